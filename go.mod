@@ -1,0 +1,3 @@
+module keelway.example/oncesig
+
+go 1.26
