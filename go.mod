@@ -1,3 +1,5 @@
 module keelway.example/oncesig
 
 go 1.26
+
+require filippo.io/edwards25519 v1.2.0

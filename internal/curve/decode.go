@@ -1,0 +1,56 @@
+package curve
+
+import (
+	"bytes"
+	"encoding/hex"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+// oneEighth is the inverse of the cofactor.
+var oneEighth = func() *Scalar {
+	eight := ScalarOf(8)
+	return new(Scalar).Invert(&eight)
+}()
+
+// smallOrder lists the eight points that the cofactor kills.
+var smallOrder = func() (list [8]Eighth) {
+	raw, err := hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
+	if err != nil {
+		panic(err)
+	}
+	generator, err := new(edwards25519.Point).SetBytes(raw)
+	if err != nil {
+		panic(err)
+	}
+	p := edwards25519.NewIdentityPoint()
+	for i := range list {
+		list[i] = affine(p)
+		p.Add(p, generator)
+	}
+	return list
+}()
+
+// Decode returns an Eighth of an encoded point. It refuses encodings that are
+// not canonical and points outside the prime-order subgroup. It costs a full
+// scalar multiplication, so keep it off the signing path.
+func Decode(e Encoded) (Eighth, error) {
+	p, err := new(edwards25519.Point).SetBytes(e[:])
+	if err != nil {
+		return Eighth{}, ErrInvalidPoint
+	}
+	p.ScalarMult(oneEighth, p)
+	if !bytes.Equal(new(edwards25519.Point).MultByCofactor(p).Bytes(), e[:]) {
+		return Eighth{}, ErrInvalidPoint
+	}
+	return affine(p), nil
+}
+
+func affine(p *edwards25519.Point) (out Eighth) {
+	x, y, z, _ := p.ExtendedCoordinates()
+	inverse := new(field.Element).Invert(z)
+	copy(out[:32], x.Multiply(x, inverse).Bytes())
+	copy(out[32:], y.Multiply(y, inverse).Bytes())
+	return out
+}

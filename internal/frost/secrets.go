@@ -1,0 +1,117 @@
+package frost
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+
+	"keelway.example/oncesig/internal/curve"
+)
+
+const redactedText = "[redacted]"
+
+// redacted keeps the struct that embeds it out of logs.
+type redacted struct{}
+
+// Format prints a placeholder, whatever the verb.
+func (redacted) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, redactedText) }
+
+// LogValue returns a placeholder.
+func (redacted) LogValue() slog.Value { return slog.StringValue(redactedText) }
+
+// KeyShare is one party's share of one signing key. It holds no pointer.
+type KeyShare struct {
+	redacted
+	s curve.Scalar
+}
+
+// NewKeyShare copies s.
+func NewKeyShare(s *curve.Scalar) KeyShare { return KeyShare{s: *s} }
+
+// Scalar returns the secret, for sealing it or checking it against its
+// verification share.
+func (k *KeyShare) Scalar() curve.Scalar { return k.s }
+
+// Seed is the secret from which a block of nonces is derived.
+type Seed [32]byte
+
+// Format prints a placeholder, whatever the verb.
+func (Seed) Format(f fmt.State, verb rune) { redacted{}.Format(f, verb) }
+
+// LogValue returns a placeholder.
+func (Seed) LogValue() slog.Value { return redacted{}.LogValue() }
+
+// Nonce is a pair of secret scalars that may yield one share.
+type Nonce struct {
+	redacted
+	d, e curve.Scalar
+	live bool
+}
+
+// Wipe erases the pair. Signing with it then panics.
+func (n *Nonce) Wipe() { *n = Nonce{} }
+
+// Nonces is a block of nonce pairs, each a function of the block's seed and
+// serial and of its own offset.
+type Nonces struct {
+	redacted
+	key  [32]byte
+	live bool
+}
+
+// NewNonces returns the block with the given seed and serial.
+func NewNonces(seed *Seed, serial []byte) *Nonces {
+	const label = "oncesig nonces v1"
+	digest := sha256.Sum256(serial)
+	var in [len(label) + len(seed) + len(digest)]byte
+	copy(in[:], label)
+	copy(in[len(label):], seed[:])
+	copy(in[len(label)+len(seed):], digest[:])
+	n := &Nonces{key: sha256.Sum256(in[:]), live: true}
+	clear(in[:])
+	return n
+}
+
+// Pair derives the pair at offset. It panics if the block has been wiped,
+// since a share under a guessable nonce gives away the key share.
+func (n *Nonces) Pair(offset int) Nonce {
+	if !n.live || offset < 0 || int64(offset) > math.MaxUint32 {
+		panic(fmt.Sprintf("frost: nonce %d asked of a block with live=%t", offset, n.live))
+	}
+	return Nonce{d: n.derive(uint32(offset), 'd'), e: n.derive(uint32(offset), 'e'), live: true}
+}
+
+// derive is a PRF: one SHA-256 compression of the key and a fixed-length input.
+func (n *Nonces) derive(offset uint32, which byte) curve.Scalar {
+	var in [37]byte
+	copy(in[:], n.key[:])
+	binary.LittleEndian.PutUint32(in[32:], offset)
+	in[36] = which
+	digest := sha256.Sum256(in[:])
+	s := curve.ShortScalar(&digest)
+	clear(in[:])
+	clear(digest[:])
+	return s
+}
+
+// Commit fills out with the commitments to the pairs at offsets 0 to len(out)-1.
+func (n *Nonces) Commit(out []Commitment) {
+	scalars := make([]curve.Scalar, 2*len(out))
+	points := make([]curve.Eighth, 2*len(out))
+	for i := range out {
+		pair := n.Pair(i)
+		scalars[2*i], scalars[2*i+1] = pair.d, pair.e
+		pair.Wipe()
+	}
+	curve.BaseMult(points, scalars)
+	clear(scalars)
+	for i := range out {
+		out[i] = Commitment{D: points[2*i], E: points[2*i+1]}
+	}
+}
+
+// Wipe erases the block.
+func (n *Nonces) Wipe() { *n = Nonces{} }
