@@ -1,0 +1,85 @@
+// Package host is all that a protocol state machine knows of the world outside.
+// A real process and the simulator each provide a Host and a Disk.
+//
+// A machine runs one step at a time: the host never overlaps Machine methods,
+// timers and done callbacks. Steps do not block. So that a seed replays
+// exactly, a machine starts no goroutine, takes time and randomness only from
+// its Host, and never lets the order of a map decide anything.
+package host
+
+import (
+	"log/slog"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// Class says how urgent a job is.
+type Class uint8
+
+// The classes of job.
+const (
+	Sign       Class = iota // a client is waiting
+	Refill                  // replaces nonces that load uses up; at most half the cores
+	Background              // runs only while no Sign job waits; at most a quarter of the cores
+	IO                      // waits for the disk, and counts against no core
+)
+
+// Host runs a machine. Its methods may be called only from within a step.
+type Host interface {
+	// Now is the time since the process started. No safety rule reads it.
+	Now() time.Duration
+	// Random fills b. A memory clone gets the same bytes (rule 4).
+	Random(b []byte)
+	// Send encodes m before it returns. The message may be lost.
+	Send(to ident.Peer, m wire.Message)
+	// After runs f as a step once d has passed.
+	After(d time.Duration, f func())
+	// Work runs job outside any step, perhaps in parallel with steps and other
+	// jobs, and then runs done as a step. Jobs may finish in any order.
+	Work(class Class, job, done func())
+	// Log is safe to keep and to use from jobs.
+	Log() *slog.Logger
+}
+
+// Machine is a process's protocol logic.
+type Machine interface {
+	// LinkUp reports that messages can now be exchanged with peer.
+	LinkUp(peer ident.Peer)
+	// LinkDown reports that the last connection to peer is gone.
+	LinkDown(peer ident.Peer)
+	// Receive hands over a message, which the machine may keep.
+	Receive(from ident.Peer, m wire.Message)
+}
+
+// File is an entry of a directory.
+type File struct {
+	Name    string // without the directory
+	Size    int64
+	Written time.Time
+}
+
+// Disk is a party's data directory. Nothing read from it is believed (rule 3).
+//
+// Calls block, so they belong in jobs or before the machine starts; they are
+// safe for concurrent use. Names are slash-separated and directories appear as
+// needed. A file is only ever appended to, replaced whole or removed. A missing
+// file gives an error that wraps fs.ErrNotExist.
+type Disk interface {
+	// Read returns a whole file.
+	Read(name string) ([]byte, error)
+	// ReadAt fills b from the given offset, or fails.
+	ReadAt(name string, b []byte, offset int64) error
+	// Replace writes a whole file atomically and durably.
+	Replace(name string, data []byte) error
+	// Append adds to a file, creating it if need be. With sync, the file is
+	// durable on return. After an error, any prefix of data may be there.
+	Append(name string, data []byte, sync bool) error
+	// Remove deletes a file, if it exists.
+	Remove(name string) error
+	// List returns a directory's files by name; a missing directory has none.
+	List(dir string) ([]File, error)
+	// Time is the clock that File.Written is read from.
+	Time() time.Time
+}

@@ -1,0 +1,105 @@
+// Package status describes a running cluster to its operators.
+package status
+
+// AlarmKind names a condition that an operator should look into.
+type AlarmKind string
+
+// The alarms.
+const (
+	RolledBack  AlarmKind = "rolled_back"  // a party came back with a shorter journal
+	Forked      AlarmKind = "forked"       // two incarnations of a party were alive at once
+	StalePolicy AlarmKind = "stale_policy" // a party started with an old policy
+	BadShare    AlarmKind = "bad_share"    // a party sent a wrong share or point
+	DiskFailing AlarmKind = "disk_failing" // a party cannot write its journal, and stands aside
+)
+
+// Alarm is a condition that one process saw in some party.
+type Alarm struct {
+	Kind       AlarmKind `json:"kind"`
+	Party      int       `json:"party"`
+	Detail     string    `json:"detail"`
+	Count      int       `json:"count"`
+	AgeSeconds float64   `json:"age_seconds"` // since it was last seen
+}
+
+// Link is a process's view of one incarnation of a party.
+type Link struct {
+	Party       int     `json:"party"`
+	Incarnation string  `json:"incarnation"`
+	Alive       bool    `json:"alive"`
+	RoundTripMS float64 `json:"round_trip_ms"`
+}
+
+// Reserve is the state of a party's sealed nonces.
+type Reserve struct {
+	Nonces      int `json:"nonces"`      // that its witnesses confirm
+	Unconfirmed int `json:"unconfirmed"` // on disk, awaiting their word
+	Witnesses   int `json:"witnesses"`   // seats of its panel that are alive
+	// Whole means that every other party holds a live seat, so that the reserve
+	// outlasts the restart of any one.
+	Whole bool `json:"whole"`
+}
+
+// Party is one party's account of itself. Totals count from its start.
+type Party struct {
+	Party         int     `json:"party"`
+	Cell          int     `json:"cell"`
+	Incarnation   string  `json:"incarnation"`
+	UptimeSeconds float64 `json:"uptime_seconds"`
+	Ready         bool    `json:"ready"`
+	Reason        string  `json:"reason,omitempty"` // why it is not ready
+	Draining      bool    `json:"draining"`
+	Keys          int     `json:"keys"`
+	PolicyVersion uint64  `json:"policy_version"`
+	Links         []Link  `json:"links"`
+
+	Lanes           int     `json:"lanes"`
+	LaneNonces      int     `json:"lane_nonces"` // unspent, leased ones included
+	Reserve         Reserve `json:"reserve"`
+	Pool            int     `json:"pool"` // LaneNonces plus Reserve.Nonces
+	PoolTarget      int     `json:"pool_target"`
+	PoolFull        bool    `json:"pool_full"` // refill has nothing left to do
+	NoncesPerSecond float64 `json:"nonces_per_second"`
+
+	Stamps        int    `json:"stamps"`
+	Names         int    `json:"names"`
+	JournalLength uint64 `json:"journal_length"`
+	DiskBytes     int64  `json:"disk_bytes"`
+
+	SpendsTotal    uint64  `json:"spends_total"`
+	SharesTotal    uint64  `json:"shares_total"`
+	GeneratedTotal uint64  `json:"generated_total"`
+	DrawnTotal     uint64  `json:"drawn_total"`
+	BurnedTotal    uint64  `json:"burned_total"`
+	Alarms         []Alarm `json:"alarms"`
+}
+
+// Coordinator is a coordinator's account of its work in one cell.
+type Coordinator struct {
+	Cell     int    `json:"cell"`
+	Ready    bool   `json:"ready"`
+	Lanes    int    `json:"lanes"` // that it could sign on now
+	Links    []Link `json:"links"`
+	InFlight int    `json:"in_flight"`
+
+	SignedTotal    uint64            `json:"signed_total"`
+	RecalledTotal  uint64            `json:"recalled_total"`
+	BatchesTotal   uint64            `json:"batches_total"`
+	HedgesTotal    uint64            `json:"hedges_total"`
+	TakeoversTotal uint64            `json:"takeovers_total"`
+	RefusedTotal   map[string]uint64 `json:"refused_total"`
+	Alarms         []Alarm           `json:"alarms"`
+}
+
+// Cell is one cell as a coordinator sees it. Parties lists those that answered.
+type Cell struct {
+	Coordinator Coordinator `json:"coordinator"`
+	Parties     []Party     `json:"parties"`
+}
+
+// Cluster is everything that a coordinator can see.
+type Cluster struct {
+	Threshold int    `json:"threshold"`
+	Parties   int    `json:"parties"`
+	Cells     []Cell `json:"cells"`
+}

@@ -1,0 +1,84 @@
+package wire
+
+import (
+	"keelway.example/oncesig/internal/codec"
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/ident"
+)
+
+// MaxLanes is the most lanes that a party sits in, clones' lanes included.
+const MaxLanes = 512
+
+// Offer is a party's seat for the lane of some incarnations. Members lists them
+// with only the sender's seat number filled in. Seats of one generation make a
+// lane; a member that loses its seat starts the next generation.
+type Offer struct {
+	Members    ident.Panel
+	Generation uint32
+}
+
+// Offers lists a party's offers for the lanes that it shares with the recipient.
+type Offers struct{ Offers []Offer }
+
+// Type implements Message.
+func (*Offers) Type() Type { return TypeOffers }
+
+// Fields implements Message.
+func (m *Offers) Fields(c *codec.Codec) {
+	codec.List(c, &m.Offers, MaxLanes, func(o *Offer, c *codec.Codec) {
+		PanelFields(&o.Members, c)
+		codec.Uint(c, &o.Generation)
+	})
+}
+
+// Lanes tells a coordinator all the lanes that a party sits in.
+type Lanes struct {
+	Version uint64
+	Panels  []ident.Panel
+}
+
+// Type implements Message.
+func (*Lanes) Type() Type { return TypeLanes }
+
+// Fields implements Message.
+func (m *Lanes) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Version)
+	codec.List(c, &m.Panels, MaxLanes, PanelFields)
+}
+
+// Lease asks a lane's member for blocks. The blocks leased to one coordinator
+// are numbered from 0. It has finished with those below Done and wants those
+// below Want, so the message may be repeated or lost.
+type Lease struct {
+	Lane       ident.PanelID
+	Done, Want uint64
+}
+
+// Type implements Message.
+func (*Lease) Type() Type { return TypeLease }
+
+// Fields implements Message.
+func (m *Lease) Fields(c *codec.Codec) {
+	c.Fixed(m.Lane[:])
+	codec.Uint(c, &m.Done)
+	codec.Uint(c, &m.Want)
+}
+
+// Leased publishes one block's commitments.
+type Leased struct {
+	Lane        ident.PanelID
+	Number      uint64
+	Block       ident.Block
+	Commitments []frost.Commitment
+}
+
+// Type implements Message.
+func (*Leased) Type() Type { return TypeLeased }
+
+// Fields implements Message.
+func (m *Leased) Fields(c *codec.Codec) {
+	c.Fixed(m.Lane[:])
+	codec.Uint(c, &m.Number)
+	BlockFields(&m.Block, c)
+	codec.List(c, &m.Commitments, ident.MaxBlockSize, CommitmentFields)
+}
