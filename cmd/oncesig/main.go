@@ -1,0 +1,10 @@
+// Command oncesig runs and talks to a threshold signing cluster.
+package main
+
+import (
+	"os"
+
+	"keelway.example/oncesig/internal/cli"
+)
+
+func main() { os.Exit(cli.Main()) }

@@ -1,0 +1,66 @@
+// Package cli is the oncesig command line. Each command is a file that calls
+// register from its init function.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set by the linker in a release.
+var version = "development"
+
+// builders holds each command's constructor under the name of its parent.
+var builders = map[string][]func() *cobra.Command{}
+
+// register adds a command under a parent: "" for the root, or a path such as
+// "party". The order of calls does not matter.
+func register(parent string, build func() *cobra.Command) {
+	builders[parent] = append(builders[parent], build)
+}
+
+func attach(cmd *cobra.Command, path string) {
+	for _, build := range builders[path] {
+		child := build()
+		cmd.AddCommand(child)
+		if path == "" {
+			attach(child, child.Name())
+		} else {
+			attach(child, path+" "+child.Name())
+		}
+	}
+}
+
+// Root builds a fresh tree of all commands.
+func Root() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "oncesig",
+		Short:         "Threshold Ed25519 signing that never reuses a nonce",
+		Version:       version,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see `%s --help`)", err, cmd.CommandPath())
+	})
+	attach(root, "")
+	return root
+}
+
+// Main runs the process's arguments and returns its exit status. The first
+// SIGINT or SIGTERM cancels the command's context; a second ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if err := Root().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "oncesig:", err)
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,3 @@
+module keelway.example/oncesig/tools
+
+go 1.26
