@@ -1,0 +1,81 @@
+package frost
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+	"time"
+)
+
+// reportV times op, which makes n signatures' worth of progress, and reports its
+// cost for each signature in V: units of one crypto/ed25519.Verify. The two take
+// turns, so that a machine whose speed drifts affects both alike.
+func reportV(b *testing.B, n int, op func()) {
+	b.Helper()
+	private := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	public, sig := ed25519.PublicKey(private[ed25519.SeedSize:]), ed25519.Sign(private, nil)
+	var work, verifying time.Duration
+	verified := 0
+	b.ReportAllocs()
+	for b.Loop() {
+		start := time.Now()
+		op()
+		work += time.Since(start)
+		for verifying < work/4 {
+			start = time.Now()
+			for range 100 {
+				ed25519.Verify(public, nil, sig)
+			}
+			verifying, verified = verifying+time.Since(start), verified+100
+		}
+	}
+	each, v := work.Seconds()/float64(b.N*n), verifying.Seconds()/float64(verified)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(each*1e6, "us/sig")
+	b.ReportMetric(each/v, "V/sig")
+}
+
+// BenchmarkSignature is all the cryptography of a cluster's signatures: four
+// signers' commitments, made in blocks, and one batch after another signed with them.
+func BenchmarkSignature(b *testing.B) {
+	for _, binding := range bindings {
+		for _, n := range []int{1, 4, 20, 64, 300} {
+			b.Run(fmt.Sprintf("%v/batch=%d", binding, n), func(b *testing.B) {
+				x := newBatch(binding, lane, n)
+				block, stock := make([]Commitment, 1024), 0
+				shares, cands := make([]Share, n*len(lane)), x.candidates()
+				reportV(b, n, func() {
+					for stock -= n * len(lane); stock < 0; stock += len(block) {
+						x.nonces[0].Commit(block)
+					}
+					must(binding.Combine(x.bySigner))
+					for s := range lane {
+						round := must(binding.Prepare(lane, x.reqs))
+						for i := range n {
+							shares[i*len(lane)+s] = x.share(round, i, s)
+						}
+					}
+					for i := range cands {
+						cands[i].Z, _ = Sum(shares[i*len(lane):][:len(lane)])
+					}
+					if _, valid := Finish(cands, [32]byte{}); !valid[0] {
+						b.Fatal("invalid signature")
+					}
+				})
+			})
+		}
+	}
+}
+
+// BenchmarkStep is one process's part in a FROST3 signature.
+func BenchmarkStep(b *testing.B) {
+	const n = 64
+	x := newBatch(FROST3, lane, n)
+	block, cands := make([]Commitment, 1024), x.candidates()
+	round := must(FROST3.Prepare(lane, x.reqs))
+	b.Run("Commit", func(b *testing.B) { reportV(b, len(block), func() { x.nonces[0].Commit(block) }) })
+	b.Run("Combine", func(b *testing.B) { reportV(b, n, func() { must(FROST3.Combine(x.bySigner)) }) })
+	b.Run("Prepare", func(b *testing.B) { reportV(b, n, func() { must(FROST3.Prepare(lane, x.reqs)) }) })
+	b.Run("Sign", func(b *testing.B) { reportV(b, 1, func() { x.share(round, 0, 0) }) })
+	b.Run("Finish", func(b *testing.B) { reportV(b, n, func() { Finish(cands, [32]byte{}) }) })
+}
