@@ -1,0 +1,98 @@
+package textfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// ErrExposed means that others than its owner may use a secret file.
+var ErrExposed = errors.New("a secret must be private to its owner")
+
+// Load reads the file at path and parses it. Errors name the path.
+func Load[T any](f Format, path string, parse func(text []byte) (T, error)) (T, error) {
+	var value T
+	text, err := f.read(path)
+	if err != nil {
+		return value, fmt.Errorf("read the %s: %w", f.Name, err)
+	}
+	if f.Secret {
+		defer clear(text)
+	}
+	if value, err = parse(text); err == nil && f.Secret {
+		// Checked second: a card given in place of a secret should be told so.
+		err = checkPrivate(path)
+	}
+	if err != nil {
+		return *new(T), fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+// read stops one byte past the limit, which is enough for Decode to refuse.
+func (f Format) read(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, int64(f.MaxBytes)+1))
+}
+
+func checkPrivate(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return fmt.Errorf("%w, and this has mode %04o; run chmod 600 on it", ErrExposed, mode)
+	}
+	return nil
+}
+
+// Create durably writes a new file, whole or not at all. If path exists it
+// returns [fs.ErrExist].
+func (f Format) Create(path string, text []byte) error {
+	err := f.write(path, text, os.Link)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s: %w, and a %s is never overwritten; choose another path", path, fs.ErrExist, f.Name)
+	}
+	return err
+}
+
+// Replace durably writes a file. A reader sees the old text or the new.
+func (f Format) Replace(path string, text []byte) error {
+	// Renaming over a symbolic link would leave the file it names unchanged.
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	return f.write(path, text, os.Rename)
+}
+
+func (f Format) write(path string, text []byte, publish func(from, to string) error) error {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer dir.Close()
+	temp, err := os.CreateTemp(dir.Name(), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer os.Remove(temp.Name())
+	mode := fs.FileMode(0o644)
+	if f.Secret {
+		mode = 0o600
+	}
+	_, err = temp.Write(text)
+	if err = errors.Join(err, temp.Chmod(mode), temp.Sync(), temp.Close()); err == nil {
+		err = publish(temp.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return dir.Sync()
+}

@@ -1,0 +1,117 @@
+// Package textfile reads and writes the small files that people pass around:
+// secrets, cards, manifests and policies. Each is TOML that starts with its
+// format and version, and survives what editors and mail do to text.
+package textfile
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Reasons why a file is refused.
+var (
+	ErrFormat  = errors.New("wrong kind of file")
+	ErrVersion = errors.New("unknown format version")
+	ErrSyntax  = errors.New("malformed file")
+	ErrTooBig  = errors.New("file too big")
+)
+
+// Format is one kind of file.
+type Format struct {
+	Name     string // such as "manifest"
+	Version  int
+	MaxBytes int
+	Comment  string // what a person who finds the file should know
+	Secret   bool   // only its owner may read it
+}
+
+// Header starts every file. A file's struct embeds it.
+type Header struct {
+	Format        string `toml:"format"`
+	FormatVersion int    `toml:"format_version"`
+}
+
+func (h *Header) header() *Header { return h }
+
+// Body is a pointer to a struct that embeds [Header].
+type Body interface{ header() *Header }
+
+const formatPrefix = "oncesig "
+
+// Encode fills in the body's header and returns the file's text.
+func (f Format) Encode(body Body) []byte {
+	*body.header() = Header{Format: formatPrefix + f.Name, FormatVersion: f.Version}
+	text := bytes.NewBufferString("# " + strings.ReplaceAll(f.Comment, "\n", "\n# ") + "\n")
+	if err := toml.NewEncoder(text).Encode(body); err != nil {
+		panic(err) // bodies hold only strings, numbers and lists
+	}
+	return text.Bytes()
+}
+
+// Decode fills body from a file's text. Unknown fields are refused, so that a
+// person never reads a line that the program ignores. No error quotes a value.
+func (f Format) Decode(text []byte, body Body) error {
+	if len(text) > f.MaxBytes {
+		return fmt.Errorf("%w: a %s is at most %d bytes", ErrTooBig, f.Name, f.MaxBytes)
+	}
+	if bytes.IndexByte(text, 0) >= 0 {
+		return fmt.Errorf("%w: it is binary or UTF-16, and a %s is UTF-8 text", ErrSyntax, f.Name)
+	}
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	var h Header
+	if err := toml.Unmarshal(text, &h); err != nil {
+		return f.syntaxError(err)
+	}
+	switch name, ours := strings.CutPrefix(h.Format, formatPrefix); {
+	case !ours:
+		return fmt.Errorf("%w: a %s has the line format = '%s%s'", ErrFormat, f.Name, formatPrefix, f.Name)
+	case name != f.Name:
+		return fmt.Errorf("%w: this is a %.40q, not a %q", ErrFormat, name, f.Name)
+	case h.FormatVersion != f.Version:
+		return fmt.Errorf("%w: this %s has format_version %d and this release reads %d; use the release that wrote it",
+			ErrVersion, f.Name, h.FormatVersion, f.Version)
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(body); err != nil {
+		return f.syntaxError(err)
+	}
+	return nil
+}
+
+func (f Format) syntaxError(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("%w: line %d: a %s has no such field", ErrSyntax, line, f.Name)
+	}
+	where := ""
+	if placed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := placed.Position()
+		where = fmt.Sprintf("line %d: ", line)
+	}
+	if f.Secret { // the parser's own words may quote the line
+		return fmt.Errorf("%w: %snot a line of a %s; restore the file from its backup", ErrSyntax, where, f.Name)
+	}
+	return fmt.Errorf("%w: %s%s", ErrSyntax, where, strings.TrimPrefix(err.Error(), "toml: "))
+}
+
+// Hex is bytes written in hexadecimal, in either letter case.
+type Hex string
+
+// ToHex spells b.
+func ToHex(b []byte) Hex { return Hex(hex.EncodeToString(b)) }
+
+// Into decodes exactly len(dst) bytes. The error names the field, never the value.
+func (h Hex) Into(dst []byte, field string) error {
+	digits := strings.TrimSpace(string(h))
+	if len(digits) != 2*len(dst) {
+		return fmt.Errorf("%w: %s must be %d hex digits, not %d characters", ErrSyntax, field, 2*len(dst), len(digits))
+	}
+	if _, err := hex.Decode(dst, []byte(digits)); err != nil {
+		return fmt.Errorf("%w: %s has a character that is not a hex digit", ErrSyntax, field)
+	}
+	return nil
+}
