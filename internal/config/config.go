@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+
+	"keelway.example/oncesig/internal/ident"
 )
 
 // DefaultPool is the number of nonce pairs that a party keeps.
@@ -86,6 +88,9 @@ func (n *Node) check() error {
 	if n.Admin != "" && !Loopback(n.Admin) {
 		errs = append(errs, errors.New("admin must be a loopback address: it has no authentication"))
 	}
+	if n.Memory < 0 {
+		errs = append(errs, errors.New("memory cannot be negative"))
+	}
 	n.LogFormat = strings.ToLower(n.LogFormat)
 	if n.LogFormat != "" && n.LogFormat != "json" && n.LogFormat != "text" {
 		errs = append(errs, fmt.Errorf(`log_format is "json" or "text", not %q`, n.LogFormat))
@@ -101,8 +106,11 @@ func (n *Node) check() error {
 
 func (p *Party) check() error {
 	errs := []error{p.Node.check(), required("policy", p.Policy), required("data_dir", p.DataDir), address("listen", p.Listen)}
-	if min(p.Pool, p.PoolStart, p.BlockSize) < 0 {
-		errs = append(errs, errors.New("pool, pool_start and block_size cannot be negative"))
+	if min(p.Pool, p.PoolStart, p.BlockSize) < 0 || min(p.JournalQuota, p.ResultsQuota, p.NamesMemory) < 0 {
+		errs = append(errs, errors.New("pool, pool_start, block_size, names_memory and the quotas cannot be negative"))
+	}
+	if p.BlockSize > ident.MaxBlockSize {
+		errs = append(errs, fmt.Errorf("block_size is at most %d", ident.MaxBlockSize))
 	}
 	return errors.Join(errs...)
 }

@@ -1,0 +1,80 @@
+package config
+
+import (
+	"log/slog"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	common = "manifest = 'manifest.json'\nsecret = '/etc/secret'\n"
+	party  = common + "policy = 'policy'\ndata_dir = 'data'\n"
+)
+
+func TestFileAsTypedOnWindows(t *testing.T) {
+	text := party + "\n  log_level = 'WARN'\nretention = '1H 30m'\nresults_quota = ' 2 gib'\njournal_quota = 4096\n" +
+		"[[route]]\nparty = 2\naddress = 'relay:1'\n"
+	var got Party
+	if err := parse([]byte("\uFEFF"+strings.ReplaceAll(text, "\n", "\r\n")), "/node", &got); err != nil {
+		t.Fatal(err)
+	}
+	want := Party{
+		Node:   Node{Manifest: "/node/manifest.json", Secret: "/etc/secret", LogLevel: slog.LevelWarn, Routes: []Route{{Party: 2, Address: "relay:1"}}},
+		Policy: "/node/policy", DataDir: "/node/data",
+		Retention: Duration{90 * time.Minute}, ResultsQuota: 2 << 30, JournalQuota: 4096,
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("got  %+v\nwant %+v", got, want)
+	}
+	path := filepath.Join(t.TempDir(), "party.toml")
+	if err := Save(path, &want); err != nil {
+		t.Fatal(err)
+	}
+	var again Party
+	if err := Load(path, &again); err != nil || !reflect.DeepEqual(again, want) {
+		t.Fatalf("saved and loaded: %+v, %v", again, err)
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for _, c := range []struct {
+		into       File
+		text, want string
+	}{
+		{&Party{}, party + "pol = 3", `line 5: unknown field "pol"`},
+		{&Party{}, party + "pool = 'many'", "line 5"},
+		{&Party{}, party + "pool = -1", "negative"},
+		{&Party{}, party + "retention = 60", "not a duration"},
+		{&Party{}, party + "memory = 'lots'", "not a size"},
+		{&Party{}, party + "memory = -1", "negative"},
+		{&Party{}, party + "listen = '7000'", "host:port"},
+		{&Party{}, party + "admin = ':7000'", "loopback"},
+		{&Party{}, common, "data_dir is missing"},
+		{&Coordinator{}, common + "listen = '0.0.0.0:443'", "needs tls_cert"},
+		{&Coordinator{}, common + "listen = ':443'", "needs tls_cert"},
+		{&Coordinator{}, common + "listen = ':443'\ntls_cert = 'c'", "go together"},
+		{&Coordinator{}, common + "listen = '[::1]:80'\nclient = 'c'", "needs token_file"},
+	} {
+		if err := parse([]byte(c.text), "/", c.into); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q: got %v, want %q", c.text, err, c.want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(party + "memory = '1 GiB'\n[[route]]\nparty = 1\naddress = 'a:1'"))
+	f.Add([]byte(common + "listen = 'localhost:1'"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var p Party
+		if parse(data, "/", &p) == nil && !filepath.IsAbs(p.DataDir) {
+			t.Errorf("accepted data_dir %q", p.DataDir)
+		}
+		var c Coordinator
+		if parse(data, "/", &c) == nil && c.TLSCert == "" && !Loopback(c.Listen) {
+			t.Errorf("accepted a plain API on %q", c.Listen)
+		}
+	})
+}

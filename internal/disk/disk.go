@@ -1,0 +1,257 @@
+// Package disk is the real host.Disk: a directory that one process holds.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+)
+
+// ErrLocked means that another process holds the directory.
+var ErrLocked = errors.New("another process is using this data directory")
+
+const (
+	// tempDir holds replacements until they are whole.
+	tempDir = ".tmp"
+	// lockWait lets a process that was just killed finish dying.
+	lockWait = 2 * time.Second
+)
+
+// Dir is a data directory.
+type Dir struct {
+	root  string
+	lock  *os.File
+	files cache
+
+	mu      sync.Mutex
+	durable map[string]bool // directories known to be on disk
+}
+
+var _ host.Disk = (*Dir)(nil)
+
+// Open creates the directory if need be, locks it, and clears what a crash left half written.
+func Open(root string) (*Dir, error) {
+	root, err := filepath.Abs(root)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(root, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := Lock(root)
+	if err != nil {
+		return nil, err
+	}
+	// Leftovers only waste space. On a disk that has turned read-only, the party
+	// should still start, so that it can say what is wrong.
+	_ = os.RemoveAll(filepath.Join(root, tempDir))
+	return &Dir{root: root, lock: lock, durable: map[string]bool{root: true}}, nil
+}
+
+// Lock holds a directory until the file is closed or the process ends. The lock
+// is the kernel's, on the directory itself, so a copy does not inherit it.
+func Lock(dir string) (*os.File, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(lockWait); ; time.Sleep(10 * time.Millisecond) {
+		err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return f, nil
+		}
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			if time.Now().Before(deadline) {
+				continue
+			}
+			err = ErrLocked
+		}
+		f.Close()
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+}
+
+// Close gives up the directory. No call may be in progress.
+func (d *Dir) Close() error {
+	d.files.closeAll()
+	return d.lock.Close()
+}
+
+func (d *Dir) path(name string) (string, error) {
+	if !filepath.IsLocal(name) {
+		return "", &fs.PathError{Op: "open", Path: name, Err: fs.ErrInvalid}
+	}
+	return filepath.Join(d.root, name), nil
+}
+
+// Read implements host.Disk.
+func (d *Dir) Read(name string) ([]byte, error) {
+	path, err := d.path(name)
+	if err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
+
+// ReadAt implements host.Disk.
+func (d *Dir) ReadAt(name string, b []byte, offset int64) error {
+	return d.with(name, func(f *file) error { return f.readAt(b, offset) })
+}
+
+// Append implements host.Disk.
+func (d *Dir) Append(name string, data []byte, sync bool) error {
+	return d.with(name, func(f *file) error {
+		return d.inDir(filepath.Dir(f.path), func() error { return f.append(data, sync) })
+	})
+}
+
+// Replace implements host.Disk.
+func (d *Dir) Replace(name string, data []byte) error {
+	return d.with(name, func(f *file) error {
+		var temp string
+		temps, dir := filepath.Join(d.root, tempDir), filepath.Dir(f.path)
+		err := d.inDir(temps, func() (err error) {
+			temp, err = writeTemp(temps, data)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		err = d.inDir(dir, func() error {
+			return f.relink(func() error { return os.Rename(temp, f.path) })
+		})
+		if err != nil {
+			os.Remove(temp)
+			return err
+		}
+		return syncDir(dir)
+	})
+}
+
+// Remove implements host.Disk. It does not wait for the disk, so a power cut
+// may bring the file back.
+func (d *Dir) Remove(name string) error {
+	err := d.with(name, func(f *file) error {
+		return f.relink(func() error { return os.Remove(f.path) })
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// List implements host.Disk.
+func (d *Dir) List(dir string) ([]host.File, error) {
+	path, err := d.path(filepath.Clean(dir))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var files []host.File
+	for _, e := range entries {
+		info, err := e.Info()
+		switch {
+		case errors.Is(err, fs.ErrNotExist): // removed meanwhile
+		case err != nil:
+			return nil, err
+		case info.Mode().IsRegular():
+			files = append(files, host.File{Name: e.Name(), Size: info.Size(), Written: info.ModTime()})
+		}
+	}
+	return files, nil
+}
+
+// Time implements host.Disk.
+func (*Dir) Time() time.Time { return time.Now() }
+
+func (d *Dir) with(name string, use func(*file) error) error {
+	path, err := d.path(name)
+	if err != nil {
+		return err
+	}
+	f := d.files.acquire(path)
+	defer d.files.release(f)
+	return use(f)
+}
+
+// inDir runs write once dir exists. After a failure it stops assuming so,
+// since someone may have removed the directory.
+func (d *Dir) inDir(dir string, write func() error) error {
+	d.mu.Lock()
+	known := d.durable[dir]
+	d.mu.Unlock()
+	if !known {
+		if err := d.makeDir(dir); err != nil {
+			return err
+		}
+	}
+	err := write()
+	if known != (err == nil) {
+		d.mu.Lock()
+		d.durable[dir] = err == nil
+		d.mu.Unlock()
+	}
+	return err
+}
+
+// makeDir syncs every ancestor's entry, even if it was there already: the
+// process that made it may have died before it synced.
+func (d *Dir) makeDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for dir != d.root {
+		dir = filepath.Dir(dir)
+		if err := syncDir(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteFile replaces a file outside any Dir, atomically and durably.
+func WriteFile(path string, data []byte) error {
+	temp, err := writeTemp(filepath.Dir(path), data)
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(temp, path); err != nil {
+		os.Remove(temp)
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func writeTemp(dir string, data []byte) (string, error) {
+	f, err := os.CreateTemp(dir, ".partial-")
+	if err != nil {
+		return "", err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = syncData(f)
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		os.Remove(f.Name())
+		return "", err
+	}
+	return f.Name(), nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}

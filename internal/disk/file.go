@@ -1,0 +1,131 @@
+package disk
+
+import (
+	"container/list"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+)
+
+// maxIdle is the number of unused files whose descriptors stay open.
+const maxIdle = 128
+
+// file is one name in the directory, with its descriptors opened on first use.
+type file struct {
+	path string
+
+	// Guarded by the cache's lock.
+	users int
+	idle  *list.Element
+
+	// name is held exclusively while the name changes what it refers to.
+	name   sync.RWMutex
+	listed atomic.Bool // its directory entry is durable
+
+	opening        sync.Mutex
+	reader, writer *os.File
+}
+
+func (f *file) open(fd **os.File, flags int) (*os.File, error) {
+	f.opening.Lock()
+	defer f.opening.Unlock()
+	var err error
+	if *fd == nil {
+		*fd, err = os.OpenFile(f.path, flags, 0o600)
+	}
+	return *fd, err
+}
+
+func (f *file) readAt(b []byte, offset int64) error {
+	f.name.RLock()
+	defer f.name.RUnlock()
+	fd, err := f.open(&f.reader, os.O_RDONLY)
+	if err == nil {
+		_, err = fd.ReadAt(b, offset)
+	}
+	return err
+}
+
+func (f *file) append(data []byte, sync bool) error {
+	f.name.RLock()
+	defer f.name.RUnlock()
+	fd, err := f.open(&f.writer, os.O_WRONLY|os.O_APPEND|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	if _, err := fd.Write(data); err != nil || !sync {
+		return err
+	}
+	if err := syncData(fd); err != nil || f.listed.Load() {
+		return err
+	}
+	if err := syncDir(filepath.Dir(f.path)); err != nil {
+		return err
+	}
+	f.listed.Store(true)
+	return nil
+}
+
+// relink runs change, after which the name refers to another file or none.
+func (f *file) relink(change func() error) error {
+	f.name.Lock()
+	defer f.name.Unlock()
+	f.close()
+	f.listed.Store(false)
+	return change()
+}
+
+func (f *file) close() {
+	// Close accepts a nil file. Whatever was promised to be durable is synced.
+	f.reader.Close()
+	f.writer.Close()
+	f.reader, f.writer = nil, nil
+}
+
+// cache keeps the files in use and those used most recently.
+type cache struct {
+	mu    sync.Mutex
+	files map[string]*file
+	idle  list.List // of *file, oldest first
+}
+
+func (c *cache) acquire(path string) *file {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.files[path]
+	if f == nil {
+		if c.files == nil {
+			c.files = map[string]*file{}
+		}
+		f = &file{path: path}
+		c.files[path] = f
+	} else if f.users == 0 {
+		c.idle.Remove(f.idle)
+	}
+	f.users++
+	return f
+}
+
+func (c *cache) release(f *file) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f.users--; f.users == 0 {
+		f.idle = c.idle.PushBack(f)
+		c.trim(maxIdle)
+	}
+}
+
+func (c *cache) closeAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trim(0)
+}
+
+func (c *cache) trim(keep int) {
+	for c.idle.Len() > keep {
+		oldest := c.idle.Remove(c.idle.Front()).(*file)
+		delete(c.files, oldest.path)
+		oldest.close()
+	}
+}
