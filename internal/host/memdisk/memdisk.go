@@ -1,0 +1,237 @@
+// Package memdisk is a host.Disk in memory, for tests and the simulator. It can
+// be copied, lose what was not synced, be damaged, fill up and fail.
+package memdisk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+)
+
+// ErrFull means that a write did not fit in the disk's capacity.
+var ErrFull = errors.New("no space left on device")
+
+// Unlimited is the capacity of a new disk.
+const Unlimited = int64(1) << 62
+
+// Bytes already in data never change, so snapshots share them.
+type file struct {
+	data    []byte
+	synced  int
+	durable bool // the name itself would survive a power cut
+	written time.Time
+}
+
+// Disk implements host.Disk.
+type Disk struct {
+	clock func() time.Time
+
+	mu       sync.Mutex
+	files    map[string]file
+	used     int64
+	capacity int64
+	syncErr  error
+}
+
+var _ host.Disk = (*Disk)(nil)
+
+// New returns an empty disk. With a nil clock its time stands still.
+func New(clock func() time.Time) *Disk {
+	if clock == nil {
+		clock = func() time.Time { return time.Unix(0, 0) }
+	}
+	return &Disk{clock: clock, files: map[string]file{}, capacity: Unlimited}
+}
+
+func (d *Disk) put(name string, f file) {
+	d.used += int64(len(f.data) - len(d.files[name].data))
+	d.files[name] = f
+}
+
+func (d *Disk) drop(name string) {
+	d.used -= int64(len(d.files[name].data))
+	delete(d.files, name)
+}
+
+func (d *Disk) contents(name string) ([]byte, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f, ok := d.files[name]
+	if !ok {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+	}
+	return f.data, nil
+}
+
+// Read implements host.Disk.
+func (d *Disk) Read(name string) ([]byte, error) {
+	data, err := d.contents(name)
+	return slices.Clone(data), err
+}
+
+// ReadAt implements host.Disk.
+func (d *Disk) ReadAt(name string, b []byte, offset int64) error {
+	data, err := d.contents(name)
+	if err != nil {
+		return err
+	}
+	if offset < 0 || offset > int64(len(data)-len(b)) {
+		return fmt.Errorf("read %s: %w", name, io.ErrUnexpectedEOF)
+	}
+	copy(b, data[offset:])
+	return nil
+}
+
+// Replace implements host.Disk. It needs room for both versions.
+func (d *Disk) Replace(name string, data []byte) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.used+int64(len(data)) > d.capacity {
+		return fmt.Errorf("write %s: %w", name, ErrFull)
+	}
+	d.put(name, file{data: slices.Clone(data), synced: len(data), durable: true, written: d.clock()})
+	return d.syncErr
+}
+
+// Append implements host.Disk. On a full disk it writes as much as fits.
+func (d *Disk) Append(name string, data []byte, sync bool) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f, exists := d.files[name]
+	fits := min(int64(len(data)), max(d.capacity-d.used, 0))
+	f.data = append(f.data, data[:fits]...)
+	if fits > 0 || !exists {
+		f.written = d.clock()
+	}
+	var err error
+	switch {
+	case fits < int64(len(data)):
+		err = fmt.Errorf("write %s: %w", name, ErrFull)
+	case sync && d.syncErr != nil:
+		err = d.syncErr
+	case sync:
+		f.synced, f.durable = len(f.data), true
+	}
+	d.put(name, f)
+	return err
+}
+
+// Remove implements host.Disk.
+func (d *Disk) Remove(name string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.drop(name)
+	return nil
+}
+
+// List implements host.Disk.
+func (d *Disk) List(dir string) ([]host.File, error) {
+	var list []host.File
+	for _, f := range d.Files() {
+		if path.Dir(f.Name) == path.Clean(dir) {
+			f.Name = path.Base(f.Name)
+			list = append(list, f)
+		}
+	}
+	return list, nil
+}
+
+// Time implements host.Disk.
+func (d *Disk) Time() time.Time { return d.clock() }
+
+// Files returns every file, with its full name, in order.
+func (d *Disk) Files() []host.File {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var list []host.File
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		f := d.files[name]
+		list = append(list, host.File{Name: name, Size: int64(len(f.data)), Written: f.written})
+	}
+	return list
+}
+
+// Used is the size of all files.
+func (d *Disk) Used() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.used
+}
+
+// Snapshot returns an independent disk with the same files and no faults.
+func (d *Disk) Snapshot() *Disk {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	twin := New(d.clock)
+	for name, f := range d.files {
+		f.data = slices.Clip(f.data)
+		twin.put(name, f)
+	}
+	return twin
+}
+
+// LoseUnsynced is a power cut. Of each file's n unsynced bytes, the first
+// keep(n) survive; with a nil keep, none does.
+func (d *Disk) LoseUnsynced(keep func(n int) int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		f := d.files[name]
+		if n := len(f.data) - f.synced; n > 0 && keep != nil {
+			f.synced += keep(n)
+		}
+		if f.synced == 0 && !f.durable {
+			d.drop(name)
+			continue
+		}
+		f.data, f.durable = slices.Clip(f.data[:f.synced]), true
+		d.put(name, f)
+	}
+}
+
+func (d *Disk) edit(name string, change func(data []byte) []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f, ok := d.files[name]; ok && len(f.data) > 0 {
+		f.data = change(slices.Clone(f.data))
+		f.synced = min(f.synced, len(f.data))
+		d.put(name, f)
+	}
+}
+
+// Corrupt flips one bit, counted modulo the file's size. It leaves a missing or
+// empty file alone.
+func (d *Disk) Corrupt(name string, bit uint64) {
+	d.edit(name, func(data []byte) []byte {
+		data[bit/8%uint64(len(data))] ^= 1 << (bit % 8)
+		return data
+	})
+}
+
+// Truncate cuts a file down to at most size bytes.
+func (d *Disk) Truncate(name string, size int64) {
+	d.edit(name, func(data []byte) []byte { return data[:min(size, int64(len(data)))] })
+}
+
+// SetCapacity makes writes fail once the files would take more than this.
+func (d *Disk) SetCapacity(bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.capacity = bytes
+}
+
+// FailSyncs makes every durable write return err although its data was
+// written. A nil err ends the fault.
+func (d *Disk) FailSyncs(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.syncErr = err
+}
