@@ -19,8 +19,7 @@ const DefaultPool = 5_000_000
 type Node struct {
 	Manifest string `toml:"manifest"`
 	Secret   string `toml:"secret"`
-	// Cell is a party's cell, or a coordinator's home cell. Zero means the
-	// manifest's first.
+	// Cell is a party's cell, or a coordinator's home cell.
 	Cell uint16 `toml:"cell,omitempty"`
 	// Admin is a loopback address for status, metrics, drain and profiles.
 	Admin     string     `toml:"admin,omitempty"`
@@ -33,7 +32,7 @@ type Node struct {
 
 // Route replaces the manifest's address of one party, for this node alone.
 type Route struct {
-	Cell    uint16 `toml:"cell,omitempty"` // zero means the node's own
+	Cell    uint16 `toml:"cell,omitempty"`
 	Party   uint8  `toml:"party"`
 	Address string `toml:"address"`
 }

@@ -1,0 +1,135 @@
+package process
+
+import (
+	"sync"
+
+	"keelway.example/oncesig/internal/host"
+)
+
+// maxIO bounds the threads that a stalled disk can tie up.
+const maxIO = 64
+
+// startOrder is the order in which waiting jobs get workers.
+var startOrder = [...]host.Class{host.Sign, host.IO, host.Refill, host.Background}
+
+type job struct {
+	class     host.Class
+	run, done func()
+}
+
+// queue is the jobs of one class, oldest first.
+type queue struct {
+	waiting        []job
+	running, limit int
+}
+
+// jobs is guarded by the process's mutex.
+type jobs struct {
+	queues [len(startOrder)]queue
+	// idle is a stack, so that the worker woken is the one with the warmest cache.
+	idle    []*worker
+	workers sync.WaitGroup
+}
+
+// worker is a goroutine that outlives its jobs, because curve arithmetic needs
+// a stack that would otherwise be grown afresh each time.
+type worker struct {
+	job    job
+	next   *worker // among those to be woken
+	signal chan struct{}
+}
+
+func (j *jobs) setCores(cores int) {
+	j.queues[host.Sign].limit = cores
+	j.queues[host.Refill].limit = max(1, cores/2)
+	j.queues[host.Background].limit = max(1, cores/4)
+	j.queues[host.IO].limit = maxIO
+}
+
+// Work implements host.Host.
+func (p *Process) Work(class host.Class, run, done func()) {
+	q := &p.jobs.queues[class]
+	q.waiting = append(q.waiting, job{class, run, done})
+}
+
+// take removes the most urgent job that may start now.
+func (j *jobs) take() (job, bool) {
+	for _, class := range startOrder {
+		q := &j.queues[class]
+		if len(q.waiting) == 0 || q.running == q.limit ||
+			class == host.Background && len(j.queues[host.Sign].waiting) > 0 {
+			continue
+		}
+		first := q.waiting[0]
+		q.waiting[0] = job{}
+		if len(q.waiting) == 1 {
+			q.waiting = q.waiting[:0] // keeps the array for the usual case of one job at a time
+		} else {
+			q.waiting = q.waiting[1:]
+		}
+		q.running++
+		return first, true
+	}
+	return job{}, false
+}
+
+// assignJobs gives a worker to every job that may start, and lists those workers.
+func (p *Process) assignJobs() (first *worker) {
+	j := &p.jobs
+	for link := &first; ; {
+		next, ok := j.take()
+		if !ok {
+			return first
+		}
+		var w *worker
+		if last := len(j.idle) - 1; last >= 0 {
+			w, j.idle = j.idle[last], j.idle[:last]
+		} else {
+			w = &worker{signal: make(chan struct{}, 1)}
+			j.workers.Go(func() { p.work(w) })
+		}
+		w.job, w.next = next, nil
+		*link, link = w, &w.next
+	}
+}
+
+func (w *worker) wake() {
+	for w != nil {
+		next := w.next
+		w.signal <- struct{}{}
+		w = next
+	}
+}
+
+func (p *Process) work(w *worker) {
+	for range w.signal {
+		for current, more := w.job, true; more; {
+			current.run()
+			p.mu.Lock()
+			if p.stopped {
+				p.mu.Unlock()
+				return
+			}
+			p.jobs.queues[current.class].running--
+			if current.done != nil {
+				current.done()
+			}
+			// Taking the next job here, even one that done just asked for, saves a wake-up.
+			if current, more = p.jobs.take(); !more {
+				w.job = job{}
+				p.jobs.idle = append(p.jobs.idle, w)
+			}
+			p.finishStep()
+		}
+	}
+}
+
+func (j *jobs) stop() {
+	for _, w := range j.idle {
+		close(w.signal)
+	}
+	j.idle = nil
+	for i := range j.queues {
+		j.queues[i].waiting = nil
+	}
+}

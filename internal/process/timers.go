@@ -1,0 +1,61 @@
+package process
+
+import (
+	"cmp"
+	"container/heap"
+	"time"
+)
+
+// timers share one alarm, so that those due together cost one wake-up and run
+// in the order of their deadlines.
+type timers struct {
+	alarm   *time.Timer
+	pending timerHeap
+	made    uint64
+}
+
+type timer struct {
+	due    time.Duration
+	number uint64
+	fire   func()
+}
+
+// After implements host.Host.
+func (p *Process) After(d time.Duration, f func()) {
+	t := &p.timers
+	t.made++
+	heap.Push(&t.pending, &timer{due: p.Now() + d, number: t.made, fire: f})
+	if t.pending[0].number == t.made {
+		t.alarm.Reset(d)
+	}
+}
+
+// fireTimers leaves timers that are set meanwhile for a later turn, so that one
+// which keeps setting itself cannot shut out other events.
+func (p *Process) fireTimers() {
+	t := &p.timers
+	now, last := p.Now(), t.made
+	for len(t.pending) > 0 && t.pending[0].due <= now && t.pending[0].number <= last {
+		heap.Pop(&t.pending).(*timer).fire()
+	}
+	if len(t.pending) > 0 {
+		t.alarm.Reset(t.pending[0].due - p.Now())
+	}
+}
+
+type timerHeap []*timer
+
+func (h timerHeap) Len() int      { return len(h) }
+func (h timerHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(x any)   { *h = append(*h, x.(*timer)) }
+
+func (h timerHeap) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].due, h[j].due), cmp.Compare(h[i].number, h[j].number)) < 0
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return t
+}
