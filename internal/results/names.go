@@ -1,0 +1,162 @@
+package results
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// Name is a keyed fingerprint of a request's name, computed by the caller.
+type Name [16]byte
+
+// key shortens the name to 64 bits and is never zero. Two of a table's n names
+// share a key with probability n/2^64 for each new name.
+func (n Name) key() uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	k := binary.LittleEndian.Uint64(n[:8]) * odd
+	return max((k^k>>32^binary.LittleEndian.Uint64(n[8:]))*odd, 1)
+}
+
+// slot takes 12 bytes, and is empty if its key is zero.
+type slot struct{ high, low, ordinal uint32 }
+
+func (s slot) key() uint64 { return uint64(s.high)<<32 | uint64(s.low) }
+
+const (
+	slotBytes = 12
+	// A shard that would outgrow this splits, so no insert moves more than this.
+	maxShardNames = 8192
+	// Runs never wrap round; they spill into this many slots past the last home.
+	spillSlots = 16
+)
+
+// shard is a linear-probing table kept in key order, so that a miss stops at
+// the first larger key and growing is one pass. It is 73% to 88% full.
+type shard struct {
+	slots []slot
+	homes uint64
+	count uint64
+	depth int // its keys agree in this many leading bits
+}
+
+func (s *shard) home(key uint64) int {
+	home, _ := bits.Mul64(key<<s.depth, s.homes)
+	return int(home)
+}
+
+// seek returns where key is, or belongs.
+func (s *shard) seek(key uint64) int {
+	i := s.home(key)
+	// An empty slot's key wraps round to the largest.
+	for i < len(s.slots) && s.slots[i].key()-1 < key-1 {
+		i++
+	}
+	return i
+}
+
+func (s *shard) insert(key uint64, ordinal uint32) {
+	at := s.seek(key)
+	end := at
+	for end < len(s.slots) && s.slots[end].key() != 0 {
+		end++
+	}
+	if end == len(s.slots) {
+		s.slots = append(s.slots, slot{})
+	}
+	copy(s.slots[at+1:end+1], s.slots[at:end])
+	s.slots[at] = slot{uint32(key >> 32), uint32(key), ordinal}
+	s.count++
+}
+
+// newShard spreads out the count keys in ordered.
+func newShard(ordered []slot, count uint64, depth int) *shard {
+	s := &shard{count: count, depth: depth}
+	// The allocator rounds sizes up, and the slack might as well hold names.
+	s.slots = slices.Grow(s.slots, int(count*11/8)+2*spillSlots)
+	s.slots = s.slots[:cap(s.slots)]
+	s.homes = uint64(len(s.slots) - spillSlots)
+	next := 0
+	for _, old := range ordered {
+		if old.key() == 0 {
+			continue
+		}
+		next = max(next, s.home(old.key()))
+		if next == len(s.slots) {
+			s.slots = append(s.slots, slot{})
+		}
+		s.slots[next] = old
+		next++
+	}
+	return s
+}
+
+// names maps keys to ordinals by extendible hashing. Only the directory holds
+// pointers, one for some thousands of names. The zero value is empty.
+type names struct {
+	directory []*shard // by the key's leading depth bits
+	depth     int
+	bytes     int64
+}
+
+func (n *names) find(key uint64) (ordinal uint32, ok bool) {
+	if n.directory == nil {
+		return 0, false
+	}
+	s := n.directory[key>>(64-n.depth)]
+	if i := s.seek(key); i < len(s.slots) && s.slots[i].key() == key {
+		return s.slots[i].ordinal, true
+	}
+	return 0, false
+}
+
+func (n *names) insert(key uint64, ordinal uint32) {
+	if n.directory == nil {
+		n.directory = []*shard{{}}
+	}
+	s := n.directory[key>>(64-n.depth)]
+	if s.count*8 >= s.homes*7 {
+		n.grow(s, key)
+		s = n.directory[key>>(64-n.depth)]
+	}
+	before := cap(s.slots)
+	s.insert(key, ordinal)
+	n.bytes += int64(cap(s.slots)-before) * slotBytes
+}
+
+// grow makes room in s, which is where key belongs.
+func (n *names) grow(s *shard, key uint64) {
+	n.bytes -= int64(cap(s.slots)) * slotBytes
+	var cut int
+	var below uint64
+	if s.count >= maxShardNames {
+		middle := (key>>(63-s.depth) | 1) << (63 - s.depth)
+		cut = s.seek(middle)
+		for _, old := range s.slots[:cut] {
+			below += min(old.key(), 1)
+		}
+	}
+	if below == 0 || below == s.count {
+		n.place(newShard(s.slots, s.count, s.depth), key)
+		return
+	}
+	if s.depth == n.depth {
+		doubled := make([]*shard, 2*len(n.directory))
+		for i := range doubled {
+			doubled[i] = n.directory[i/2]
+		}
+		n.directory, n.depth = doubled, n.depth+1
+	}
+	bit := uint64(1) << (63 - s.depth)
+	n.place(newShard(s.slots[:cut], below, s.depth+1), key&^bit)
+	n.place(newShard(s.slots[cut:], s.count-below, s.depth+1), key|bit)
+}
+
+// place makes s the shard for key and for all keys that start as it does.
+func (n *names) place(s *shard, key uint64) {
+	width := 1 << (n.depth - s.depth)
+	first := int(key>>(64-n.depth)) &^ (width - 1)
+	for i := range width {
+		n.directory[first+i] = s
+	}
+	n.bytes += int64(cap(s.slots)) * slotBytes
+}
