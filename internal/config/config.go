@@ -19,8 +19,6 @@ const DefaultPool = 5_000_000
 type Node struct {
 	Manifest string `toml:"manifest"`
 	Secret   string `toml:"secret"`
-	// Cell is a party's cell, or a coordinator's home cell.
-	Cell uint16 `toml:"cell,omitempty"`
 	// Admin is a loopback address for status, metrics, drain and profiles.
 	Admin     string     `toml:"admin,omitempty"`
 	LogLevel  slog.Level `toml:"log_level,omitempty"`
@@ -32,16 +30,17 @@ type Node struct {
 
 // Route replaces the manifest's address of one party, for this node alone.
 type Route struct {
-	Cell    uint16 `toml:"cell,omitempty"`
-	Party   uint8  `toml:"party"`
-	Address string `toml:"address"`
+	Cell    ident.Cell  `toml:"cell,omitempty"`
+	Party   ident.Party `toml:"party"`
+	Address string      `toml:"address"`
 }
 
 // Party configures `oncesig party`. A zero number means the default.
 type Party struct {
 	Node
-	Policy  string `toml:"policy"`
-	DataDir string `toml:"data_dir"`
+	Cell    ident.Cell `toml:"cell,omitempty"`
+	Policy  string     `toml:"policy"`
+	DataDir string     `toml:"data_dir"`
 	// Listen defaults to this party's address in the manifest.
 	Listen string `toml:"listen,omitempty"`
 
@@ -58,6 +57,9 @@ type Party struct {
 // Coordinator configures `oncesig coordinator`.
 type Coordinator struct {
 	Node
+	// Cell is the home cell, whose stamps the coordinator hands out. Without it,
+	// coordinators spread over the manifest's cells by their numbers.
+	Cell *ident.Cell `toml:"cell,omitempty"`
 	// Listen is the address of the public API.
 	Listen  string `toml:"listen"`
 	TLSCert string `toml:"tls_cert,omitempty"`

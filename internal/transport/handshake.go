@@ -110,12 +110,13 @@ func (c *Credentials) Accept(raw net.Conn, m *manifest.Manifest, answer func(Hel
 }
 
 // authenticate returns the card of peer, if m lists it and TLS proved its transport key.
+// Its cell need not be listed: one that is being added or retired still has work to do.
 func authenticate(m *manifest.Manifest, peer ident.Peer, state tls.ConnectionState) (*manifest.Card, error) {
 	card := m.Coordinator(peer.Coordinator)
 	if peer.IsParty() {
 		card = m.Party(peer.Party)
 	}
-	if card == nil || !holds(card, state) || m.Cell(peer.Cell) == nil {
+	if card == nil || !holds(card, state) {
 		return nil, fmt.Errorf("%v of cell %d: %w", peer, peer.Cell, ErrStranger)
 	}
 	return card, nil

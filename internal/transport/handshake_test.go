@@ -51,7 +51,7 @@ func TestWhomAPartyAccepts(t *testing.T) {
 		"itself in another cell":       {c.Parties[0], ident.Peer{Party: 1, Cell: 1}, c.Manifest, nil},
 		"itself in its cell":           {c.Parties[0], ident.Peer{Party: 1}, c.Manifest, ErrCell},
 		"another cell's other party":   {c.Parties[1], ident.Peer{Party: 2, Cell: 1}, c.Manifest, ErrCell},
-		"an unlisted cell":             {c.Parties[0], ident.Peer{Party: 1, Cell: 9}, c.Manifest, ErrStranger},
+		"another cell's coordinator":   {c.Coordinators[0], ident.Peer{Coordinator: 1, Cell: 1}, c.Manifest, ErrCell},
 		"a stranger's certificate":     {strangers.Parties[1], ident.Peer{Party: 2}, c.Manifest, ErrStranger},
 		"a party under another number": {c.Parties[2], ident.Peer{Party: 2}, c.Manifest, ErrStranger},
 		"a coordinator as a party":     {c.Coordinators[0], ident.Peer{Party: 2}, c.Manifest, ErrStranger},
