@@ -2,7 +2,9 @@ package policy_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,7 +35,7 @@ func sample() policy.Rules {
 func sign(tb testing.TB, rules policy.Rules) *policy.Signed {
 	s, err := policy.Sign(cluster.Manifest, cluster.Admins[0], 7, rules)
 	if err == nil {
-		s, err = policy.Parse(cluster.Manifest, 1, s.Bytes())
+		s, err = policy.ParseText(cluster.Manifest, 1, s.Text())
 	}
 	if err != nil {
 		tb.Fatal(err)
@@ -81,21 +83,24 @@ func TestAGateAllowsOnlyWhatThePolicySays(t *testing.T) {
 }
 
 func TestAHostCannotSupplyAPolicy(t *testing.T) {
-	text := string(sign(t, sample()).Bytes())
+	text := string(sign(t, sample()).Text())
 	for _, edit := range [][2]string{
 		{"version = 7", "version = 8"}, {"payments", "payment"}, {"retail", "*"}, {"fresh", "*"}, {"'d15a", "'d15b"}, {"'f04c", "'f04d"},
 		{"use = ['*']", "create = ['*']"}, {cluster.Client.Public().String(), stranger.Client.Public().String()},
 	} {
-		if _, err := policy.Parse(cluster.Manifest, 1, []byte(strings.Replace(text, edit[0], edit[1], 1))); !errors.Is(err, policy.ErrSignature) {
+		if _, err := policy.ParseText(cluster.Manifest, 1, []byte(strings.Replace(text, edit[0], edit[1], 1))); !errors.Is(err, policy.ErrSignature) {
 			t.Errorf("%s to %s: %v", edit[0], edit[1], err)
 		}
 	}
-	if _, err := policy.Parse(cluster.Manifest, 2, []byte(strings.Replace(text, "party = 1", "party = 2", 1))); !errors.Is(err, policy.ErrSignature) {
+	if _, err := policy.ParseText(cluster.Manifest, 2, []byte(strings.Replace(text, "party = 1", "party = 2", 1))); !errors.Is(err, policy.ErrSignature) {
 		t.Errorf("renumbered: %v", err)
 	}
 	for name, foreign := range map[string]*policy.Signed{"party": cluster.Policies[1], "cluster": stranger.Policies[0]} {
-		if _, err := policy.Parse(cluster.Manifest, 1, foreign.Bytes()); !errors.Is(err, policy.ErrForeign) {
+		if _, err := policy.ParseText(cluster.Manifest, 1, foreign.Text()); !errors.Is(err, policy.ErrForeign) {
 			t.Errorf("another %s's: %v", name, err)
+		}
+		if _, err := policy.Parse(cluster.Manifest, 1, foreign.Bytes()); !errors.Is(err, policy.ErrSignature) {
+			t.Errorf("another %s's, from a peer: %v", name, err)
 		}
 	}
 	if _, err := policy.Sign(cluster.Manifest, stranger.Admins[0], 1, sample()); !errors.Is(err, secret.ErrCard) {
@@ -104,10 +109,10 @@ func TestAHostCannotSupplyAPolicy(t *testing.T) {
 }
 
 func TestSpellingDoesNotVoidTheSignature(t *testing.T) {
-	clean := sign(t, sample()).Bytes()
+	clean := sign(t, sample()).Text()
 	retyped := strings.NewReplacer("\n", " \r\n\r\n", "d15a", "D15A", "'cards', 'retail'", `"retail", "cards"`).Replace(string(clean))
-	s, err := policy.Parse(cluster.Manifest, 1, []byte("\ufeff# a note\n"+retyped))
-	if err != nil || !bytes.Equal(s.Bytes(), clean) {
+	s, err := policy.ParseText(cluster.Manifest, 1, []byte("\ufeff# a note\n"+retyped))
+	if err != nil || !bytes.Equal(s.Text(), clean) {
 		t.Fatalf("%v for\n%s", err, retyped)
 	}
 }
@@ -129,8 +134,8 @@ func TestARefusalNamesTheCause(t *testing.T) {
 		"1 to 128 bytes":        func(r *policy.Rules) { r.Clients[0].Name = "" },
 		"printable":             func(r *policy.Rules) { r.Clients[0].Use[0] = "a\x1b[2J" },
 		"end with a space":      func(r *policy.Rules) { r.Clients[0].Create[0] = "a " },
-		"the limit is 1048576": func(r *policy.Rules) {
-			for i := range 16 << 10 {
+		"the limit is 2097152": func(r *policy.Rules) {
+			for i := range 64 << 10 {
 				r.Disabled = append(r.Disabled, ident.Key{byte(i), byte(i >> 8)})
 			}
 		},
@@ -143,13 +148,29 @@ func TestARefusalNamesTheCause(t *testing.T) {
 	}
 }
 
-func FuzzParse(f *testing.F) {
-	signed := sign(f, sample()).Bytes()
+func FuzzParseText(f *testing.F) {
+	signed := sign(f, sample()).Text()
 	f.Add(signed)
-	f.Add(cluster.Policies[1].Bytes())
+	f.Add(cluster.Policies[1].Text())
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if s, err := policy.Parse(cluster.Manifest, 1, text); err == nil && !bytes.Equal(s.Bytes(), signed) {
-			t.Fatalf("accepted what the operator never signed:\n%s", s.Bytes())
+		if s, err := policy.ParseText(cluster.Manifest, 1, text); err == nil && !bytes.Equal(s.Text(), signed) {
+			t.Fatalf("accepted what the operator never signed:\n%s", s.Text())
+		}
+	})
+}
+
+// Whatever an operator signs, even with tools of its own, is read safely or refused.
+func FuzzParse(f *testing.F) {
+	for _, s := range []*policy.Signed{sign(f, sample()), cluster.Policies[1], stranger.Policies[0]} {
+		f.Add(s.Bytes()[:len(s.Bytes())-ed25519.SignatureSize])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if _, err := policy.Parse(cluster.Manifest, 1, body); err == nil {
+			t.Fatal("accepted a policy with no signature")
+		}
+		s, err := policy.Parse(cluster.Manifest, 1, slices.Concat(body, ed25519.Sign(cluster.Admins[0].Key(), body)))
+		if id := cluster.Manifest.Cluster().ID; err == nil && (s.Party() != 1 || s.Version() == 0 || !bytes.Contains(body, id[:])) {
+			t.Fatalf("accepted\n%s", s.Text())
 		}
 	})
 }

@@ -22,10 +22,10 @@ import (
 // AnyGroup stands for every group, present and future.
 const AnyGroup = "*"
 
-// Limits on a policy. Its file must also fit [MaxBytes].
+// Limits on a policy.
 const (
-	MaxBytes = 1 << 20
-	MaxName  = 128 // bytes in the name of a client or a group
+	MaxBytes = 2 << 20 // when encoded: room for 65,000 disabled keys
+	MaxName  = 128     // bytes in the name of a client or a group
 )
 
 // Reasons why a policy is refused.
