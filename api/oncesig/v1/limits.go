@@ -1,0 +1,16 @@
+// Package oncesigv1 is the Go form of the public schema, signer.proto. Most
+// programs want package client instead.
+package oncesigv1
+
+import "time"
+
+// Limits of the API that the schema cannot state.
+const (
+	// MaxBatchCalls is the most calls in one CallBatch.
+	MaxBatchCalls = 1024
+	// MaxRequestBytes is the largest gRPC message or JSON body that a coordinator reads.
+	MaxRequestBytes = 512 << 10
+	// Heartbeat is the longest that a healthy stream with unanswered calls
+	// stays quiet, if its client has asked for heartbeats.
+	Heartbeat = 50 * time.Millisecond
+)

@@ -1,0 +1,192 @@
+// Package client is the Go SDK of oncesig.
+//
+// Make one [Client] and share it. For each job, get an ID from
+// [Client.NewRequestID], store it with the job, and pass it to [Client.Sign] on
+// every try. Concurrent calls are batched, resent to another coordinator when
+// one fails, and verified before they return.
+//
+// [Stream] is the layer below, with no retries and no verification.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+)
+
+// Defaults for Config.
+const (
+	DefaultTimeout  = 2 * time.Second
+	DefaultFailover = 100 * time.Millisecond
+)
+
+// Config is what New needs.
+type Config struct {
+	// Coordinators are URLs, in order of preference: the first healthy one gets
+	// all the traffic. To spread many clients, give each a different order.
+	Coordinators []string
+	Access
+	// Timeout is how long a call keeps trying if its context has no deadline.
+	Timeout time.Duration
+	// Failover is the silence after which a coordinator's requests go to another
+	// too. Keep it 50 ms or more above the round trip.
+	Failover time.Duration
+	// Linger is as in StreamConfig.
+	Linger time.Duration
+}
+
+// Client signs through several coordinators. It is safe for concurrent use.
+type Client struct {
+	cfg     Config
+	links   []*link
+	closed  context.Context
+	close   context.CancelFunc
+	keepers sync.WaitGroup
+	change  atomic.Pointer[chan struct{}] // closed when a link's health may have changed
+}
+
+// New starts connecting in the background. It fails only for a bad Config.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Coordinators) == 0 {
+		return nil, errors.New("no coordinator is given")
+	}
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
+	c := &Client{cfg: cfg}
+	c.change.Store(new(make(chan struct{})))
+	for _, url := range cfg.Coordinators {
+		if _, _, err := parseURL(url); err != nil {
+			return nil, err
+		}
+		c.links = append(c.links, &link{url: strings.TrimSpace(url), changed: c.changed, pending: map[uint64]attempt{}})
+	}
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	c.closed, c.close = context.WithCancel(context.Background())
+	for _, l := range c.links {
+		c.keepers.Go(func() { l.keep(c.closed, StreamConfig{Access: cfg.Access, Linger: cfg.Linger}) })
+	}
+	return c, nil
+}
+
+// Close ends the connections. Calls under way return ErrClosed.
+func (c *Client) Close() {
+	c.close()
+	c.keepers.Wait()
+}
+
+func (c *Client) changed() { close(*c.change.Swap(new(make(chan struct{})))) }
+
+// bound gives a context a timeout, unless it has a deadline.
+func bound(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+// best is the healthiest link outside a list, or nil.
+func (c *Client) best(except []*link) (best *link, top health) {
+	for _, l := range c.links {
+		if slices.Contains(except, l) {
+			continue
+		}
+		if h, _ := l.health(); h > top {
+			best, top = l, h
+		}
+		if top == healthy {
+			break
+		}
+	}
+	return best, top
+}
+
+// NewRequestID stamps a name, which should be unique to the job; an empty name
+// gets a random one. Call it once for a job and store the result: a second call
+// may give another ID, which would be signed separately. Once connected it does no I/O.
+func (c *Client) NewRequestID(ctx context.Context, name string) (RequestID, error) {
+	if name == "" {
+		name = strings.ToLower(rand.Text())
+	}
+	if err := ident.CheckName(name); err != nil {
+		return "", invalid("name", err)
+	}
+	if stamp := c.stamp(); stamp != "" {
+		return stamp.ID(name), nil
+	}
+	ctx, cancel := bound(ctx, c.cfg.Timeout)
+	defer cancel()
+	for {
+		change := *c.change.Load()
+		if stamp := c.stamp(); stamp != "" {
+			return stamp.ID(name), nil
+		}
+		err := c.trouble()
+		if !errors.Is(err, ErrRetry) {
+			return "", err
+		}
+		select {
+		case <-change:
+		case <-ctx.Done():
+			return "", gaveUp(ctx, err)
+		}
+	}
+}
+
+// stamp is that of the healthiest coordinator that has one.
+func (c *Client) stamp() (best Stamp) {
+	top := broken
+	for _, l := range c.links {
+		if h, stamp := l.health(); h > top && stamp != "" {
+			best, top = stamp, h
+		}
+		if top == healthy {
+			break
+		}
+	}
+	return best
+}
+
+// trouble says why the client cannot sign. It is final only if no link has hope.
+func (c *Client) trouble() error {
+	var final, passing error
+	for _, l := range c.links {
+		l.mu.Lock()
+		connected, err := l.stream != nil, l.err
+		l.mu.Unlock()
+		switch {
+		case connected:
+			return retry(l.url, errors.New("it cannot sign now, because too few parties are ready"))
+		case err == nil:
+			passing = cmp.Or[error](passing, retry(l.url, errors.New("no answer")))
+		case errors.Is(err, ErrRetry):
+			passing = cmp.Or(passing, err)
+		default:
+			final = cmp.Or(final, err)
+		}
+	}
+	if final != nil && passing != nil {
+		return &Refusal{Code: ErrRetry, Message: fmt.Sprintf("%v; and %v", final, passing)}
+	}
+	return cmp.Or(final, passing)
+}
+
+// gaveUp is the error of a call whose context has ended: the last refusal, which
+// also matches the context's error.
+func gaveUp(ctx context.Context, last error) error {
+	r := Refusal{Code: ErrRetry, Message: last.Error(), cause: errors.Join(ctx.Err(), last)}
+	if refusal, ok := errors.AsType[*Refusal](last); ok && refusal.Code == ErrRetry {
+		r.Message = refusal.Message
+	}
+	return &r
+}

@@ -1,0 +1,177 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/service"
+)
+
+// DefaultGroup is the group of keys whose maker names none.
+const DefaultGroup = service.DefaultGroup
+
+// createsAtOnce keeps the parties' cores busy while runs wait for the network.
+const createsAtOnce = 16
+
+// CreateKeys returns a key for each label, in order, making those that do not
+// exist yet. After any failure, call it again: a label never gets a second key.
+// It needs every party. progress, if not nil, is told each time some more are done.
+func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, progress func(more int)) ([]Key, error) {
+	group = cmp.Or(group, DefaultGroup)
+	if err := checkLabels(group, labels); err != nil {
+		return nil, err
+	}
+	keys := make([]Key, len(labels))
+	var reporting sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(createsAtOnce)
+	for start := 0; start < len(labels); start += service.MaxLabels {
+		some := labels[start:min(start+service.MaxLabels, len(labels))]
+		calls.Go(func() error {
+			made, err := c.create(ctx, service.CreateKeys{Group: group, Labels: some})
+			copy(keys[start:], made)
+			if err == nil && progress != nil {
+				reporting.Lock()
+				defer reporting.Unlock()
+				progress(len(made))
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return keys, nil
+}
+
+// checkLabels refuses a whole list before any of its keys is made.
+func checkLabels(group string, labels []string) error {
+	seen := make(map[string]bool, len(labels))
+	for _, label := range labels {
+		if err := CheckLabel(group, label); err != nil {
+			return err
+		}
+		if seen[label] {
+			return invalid("labels", fmt.Errorf("%q is listed twice", label))
+		}
+		seen[label] = true
+	}
+	return nil
+}
+
+// CheckLabel returns ErrInvalid unless a key could have this group and label.
+func CheckLabel(group, label string) error {
+	return local(service.FindKey{Group: cmp.Or(group, DefaultGroup), Label: label}.Check())
+}
+
+func (c *Client) create(ctx context.Context, r service.CreateKeys) ([]Key, error) {
+	request := &pb.CreateKeysRequest{Group: r.Group, Labels: r.Labels, Tags: c.cfg.Identity.tags(r.Digest)}
+	reply, err := unary(ctx, c, createTry, func(ctx context.Context, api pb.SignerClient) (*pb.CreateKeysResponse, error) {
+		return api.CreateKeys(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(reply.Keys, r.Labels, func(k *pb.Key, label string) bool { return k.Label == label }) {
+		return nil, errOtherKeys
+	}
+	return keysOf(reply.Keys...)
+}
+
+// Page is part of a listing.
+type Page struct {
+	Keys []Key  `json:"keys"`
+	Next string `json:"next"` // the cursor of the next page; empty on the last
+}
+
+// ListKeys returns up to limit keys (100 if zero), in order of group and label.
+// An empty group means all, and an empty cursor the first page.
+func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) (Page, error) {
+	r := service.ListKeys{Group: group, Cursor: cursor, Limit: limit}
+	if err := local(r.Check()); err != nil {
+		return Page{}, err
+	}
+	return c.list(ctx, &pb.ListKeysRequest{Group: group, Cursor: cursor, Limit: int32(limit), Tags: c.cfg.Identity.tags(r.Digest)})
+}
+
+func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest) (Page, error) {
+	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.ListKeysResponse, error) {
+		return api.ListKeys(ctx, request)
+	})
+	if err != nil {
+		return Page{}, err
+	}
+	keys, err := keysOf(reply.Keys...)
+	return Page{Keys: keys, Next: reply.Next}, err
+}
+
+// AllKeys yields every key of a group, or of all groups. It stops after an error.
+func (c *Client) AllKeys(ctx context.Context, group string) iter.Seq2[Key, error] {
+	return func(yield func(Key, error) bool) {
+		for cursor := ""; ; {
+			page, err := c.ListKeys(ctx, group, cursor, service.MaxPage)
+			if err != nil {
+				yield(Key{}, err)
+				return
+			}
+			for _, key := range page.Keys {
+				if !yield(key, nil) {
+					return
+				}
+			}
+			if cursor = page.Next; cursor == "" {
+				return
+			}
+		}
+	}
+}
+
+// FindKey returns the key with a label, or ErrUnknownKey.
+func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) {
+	r := service.FindKey{Group: cmp.Or(group, DefaultGroup), Label: label}
+	if err := local(r.Check()); err != nil {
+		return Key{}, err
+	}
+	page, err := c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Label: &label, Tags: c.cfg.Identity.tags(r.Digest)})
+	switch {
+	case err != nil:
+		return Key{}, err
+	case len(page.Keys) == 0:
+		return Key{}, &Refusal{Code: ErrUnknownKey, Message: fmt.Sprintf("group %q has no key labelled %q", r.Group, label)}
+	case page.Keys[0].Label != label:
+		return Key{}, errOtherKeys
+	}
+	return page.Keys[0], nil
+}
+
+// GetKey returns the label and group of a key, or ErrUnknownKey.
+func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
+	request := &pb.GetKeyRequest{Id: id.String(), Tags: c.cfg.Identity.tags(service.GetKey{ID: ident.Key(id)}.Digest)}
+	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
+		return api.GetKey(ctx, request)
+	})
+	if err != nil {
+		return Key{}, err
+	}
+	return Key{ID: id, Label: reply.Label, Group: reply.Group}, nil
+}
+
+func keysOf(in ...*pb.Key) ([]Key, error) {
+	keys := make([]Key, len(in))
+	for i, key := range in {
+		id, err := ParseKeyID(key.Id)
+		if err != nil {
+			return nil, errOtherKeys
+		}
+		keys[i] = Key{ID: id, Label: key.Label, Group: key.Group}
+	}
+	return keys, nil
+}

@@ -1,0 +1,227 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	minRedial = 20 * time.Millisecond
+	maxRedial = 500 * time.Millisecond
+	// deadAfter is the silence after which a connection is replaced, because one
+	// that was cut off may take minutes to fail or to recover.
+	deadAfter = 1500 * time.Millisecond
+	// shunFor is how long a coordinator that failed a request goes last.
+	shunFor = time.Second
+)
+
+var errSilent = errors.New("it has stopped answering")
+
+// outcome is what one attempt came to.
+type outcome struct {
+	link   *link
+	result Result
+	err    error
+	down   bool // err is about the stream, not the request
+}
+
+type attempt struct {
+	sent time.Time
+	to   chan<- outcome
+}
+
+// link keeps a stream open to one coordinator, and judges its health.
+type link struct {
+	url     string
+	changed func() // called when the link may have become usable
+
+	mu      sync.Mutex
+	stream  *Stream // nil while there is none
+	err     error   // why there is none; nil before the first try ends
+	pending map[uint64]attempt
+	lastRef uint64
+	heard   time.Time     // of the last batch, or of the first request after idleness
+	usual   time.Duration // moving average of the time to an answer
+	silent  bool
+	shunned time.Time // until then
+	news    news
+}
+
+// keep reopens the stream until ctx ends.
+func (l *link) keep(ctx context.Context, cfg StreamConfig) {
+	cfg.OnAnswers, cfg.Heartbeat = l.receive, true
+	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
+		opening, cancel := context.WithTimeout(ctx, dialTimeout)
+		stream, err := OpenStream(opening, l.url, cfg)
+		cancel()
+		if err == nil {
+			pause = minRedial
+			err = l.serve(ctx, stream)
+		}
+		if ctx.Err() != nil {
+			l.down(ErrClosed)
+			return
+		}
+		l.down(err)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *link) serve(ctx context.Context, stream *Stream) error {
+	defer context.AfterFunc(ctx, stream.Close)()
+	l.mu.Lock()
+	l.stream, l.err, l.silent, l.news = stream, nil, false, *stream.news.Load()
+	l.mu.Unlock()
+	l.changed()
+	ticker := time.NewTicker(deadAfter / 3)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-stream.Done():
+			return stream.Err()
+		case <-ticker.C:
+			l.mu.Lock()
+			if len(l.pending) > 0 && time.Since(l.heard) > deadAfter {
+				stream.end(retry(l.url, errSilent))
+			}
+			l.mu.Unlock()
+		}
+	}
+}
+
+// down fails every attempt under way.
+func (l *link) down(err error) {
+	l.mu.Lock()
+	for _, a := range l.pending {
+		a.to <- outcome{link: l, err: err, down: true}
+	}
+	clear(l.pending)
+	l.stream, l.err, l.news = nil, err, news{}
+	l.mu.Unlock()
+	l.changed()
+}
+
+// send starts an attempt. Its outcome goes to a channel that must have room.
+func (l *link) send(r Request, to chan<- outcome) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	err := l.err
+	if l.stream != nil {
+		l.lastRef++
+		r.Ref = l.lastRef
+		err = l.stream.Send(r)
+	}
+	if err != nil {
+		to <- outcome{link: l, err: err, down: true}
+		return
+	}
+	now := time.Now()
+	if len(l.pending) == 0 {
+		l.heard = now
+	}
+	l.pending[r.Ref] = attempt{now, to}
+}
+
+func (l *link) receive(answers []Answer) {
+	now := time.Now()
+	l.mu.Lock()
+	changed := l.silent
+	l.heard, l.silent = now, false
+	if l.stream != nil {
+		news := *l.stream.news.Load()
+		changed, l.news = changed || news != l.news, news
+	}
+	for _, answer := range answers {
+		a, ok := l.pending[answer.Ref]
+		if !ok {
+			continue
+		}
+		delete(l.pending, answer.Ref)
+		if answer.Refusal != nil {
+			a.to <- outcome{link: l, err: answer.Refusal}
+			continue
+		}
+		a.to <- outcome{link: l, result: answer.Result}
+		l.time(now.Sub(a.sent))
+	}
+	l.mu.Unlock()
+	if changed {
+		l.changed()
+	}
+}
+
+func (l *link) time(took time.Duration) {
+	if l.usual == 0 {
+		l.usual = took
+	}
+	l.usual += (took - l.usual) / 16
+}
+
+// health ranks a link for a new attempt. Higher is better.
+type health int
+
+const (
+	opening   health = iota // it cannot be tried yet
+	broken                  // an attempt fails at once, and says why
+	silent                  // it owes answers and sends nothing
+	unready                 // it says that it cannot sign
+	suspected               // it has lately failed a request that another served
+	healthy
+)
+
+func (l *link) health() (health, Stamp) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := healthy
+	switch {
+	case l.stream == nil && l.err == nil:
+		h = opening
+	case l.stream == nil:
+		h = broken
+	case l.silent:
+		h = silent
+	case !l.news.ready:
+		h = unready
+	case time.Now().Before(l.shunned):
+		h = suspected
+	}
+	return h, l.news.stamp
+}
+
+func (l *link) shun() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shunned = time.Now().Add(shunFor)
+}
+
+// patience is how much longer to wait for an attempt sent at a given time before
+// trying another coordinator too. A second attempt costs the cluster a takeover,
+// so a coordinator that shows signs of life gets longer, the more so under load.
+func (l *link) patience(sent time.Time, failover time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	toSilence := failover - time.Since(l.heard)
+	if toSilence <= 0 && len(l.pending) > 0 {
+		l.silent = true
+	}
+	if !l.news.ready {
+		return 0
+	}
+	toHedge := max(failover*3/2, 2*l.usual) - time.Since(sent)
+	return min(toSilence, toHedge)
+}
+
+// conn is the connection under the stream, for unary calls.
+func (l *link) conn() (*conn, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stream == nil {
+		return nil, l.err
+	}
+	return l.stream.conn, nil
+}

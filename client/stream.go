@@ -1,0 +1,265 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/ident"
+)
+
+// DefaultLinger is the least time between batches while requests are unanswered.
+const DefaultLinger = 2 * time.Millisecond
+
+const (
+	maxQueued = 1 << 16
+	// callOverhead is more than a call takes on the wire besides its ID and message.
+	callOverhead = 256
+	maxIDBytes   = 1024
+)
+
+var errBacklog = errors.New("too many requests are waiting to be sent")
+
+// Request is one call on a Stream.
+type Request struct {
+	Ref     uint64 // any number; the answer repeats it
+	ID      RequestID
+	Key     KeyID
+	Message []byte // not copied, so leave it unchanged
+	Lookup  bool   // look ID up instead of signing
+}
+
+// Answer is the outcome of one Request. Nobody has verified it.
+type Answer struct {
+	Ref uint64
+	// Result has only its Signature, unless the request was a lookup.
+	Result
+	Refusal *Refusal // nil if there is a signature
+}
+
+// StreamConfig is what OpenStream needs.
+type StreamConfig struct {
+	Access
+	// OnAnswers gets each batch that arrives, empty ones too, on one goroutine.
+	// The slice is reused after it returns; the bytes that answers point to are not.
+	OnAnswers func([]Answer)
+	// Linger is DefaultLinger if zero. Negative never waits.
+	Linger time.Duration
+	// Heartbeat asks for a batch at least every 50 ms while requests are unanswered.
+	Heartbeat bool
+}
+
+// Stream sends batches to one coordinator. It neither retries nor verifies: it
+// is for load generators and for building clients. It is safe for concurrent use.
+type Stream struct {
+	conn *conn
+	cfg  StreamConfig
+	wire pb.Signer_SignStreamClient
+	ctx  context.Context
+	end  context.CancelCauseFunc
+	done chan struct{}
+	wake chan struct{}
+
+	news       atomic.Pointer[news]
+	unanswered atomic.Int64
+
+	mu    sync.Mutex
+	queue []Request
+}
+
+type news struct {
+	stamp Stamp
+	ready bool
+}
+
+// OpenStream connects to the coordinator at a URL, and returns once that has
+// accepted the caller. ctx bounds only the opening.
+func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, error) {
+	c, err := dial(url, cfg.Access)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Linger = cmp.Or(cfg.Linger, DefaultLinger)
+	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1)}
+	s.ctx, s.end = context.WithCancelCause(context.Background())
+	stop := context.AfterFunc(ctx, func() { s.end(retry(c.url, fmt.Errorf("no answer: %w", ctx.Err()))) })
+	err = s.open()
+	if !stop() {
+		<-s.ctx.Done()
+		err = s.Err()
+	}
+	if err != nil {
+		s.end(err)
+		_ = c.grpc.Close()
+		return nil, err
+	}
+	go s.write()
+	go s.read()
+	return s, nil
+}
+
+func (s *Stream) open() error {
+	err := s.conn.introduce(s.ctx)
+	if err != nil {
+		return err
+	}
+	if s.wire, err = s.conn.api.SignStream(s.conn.authorize(s.ctx)); err != nil {
+		return explain(s.conn.url, err)
+	}
+	first, err := s.wire.Recv()
+	if err != nil {
+		return explain(s.conn.url, err)
+	}
+	s.news.Store(&news{Stamp(first.Stamp), first.Ready})
+	return nil
+}
+
+// Stamp is the coordinator's stamp for new IDs, or empty while it has none.
+func (s *Stream) Stamp() Stamp { return s.news.Load().stamp }
+
+// Ready reports whether the coordinator last said that it could sign.
+func (s *Stream) Ready() bool { return s.news.Load().ready }
+
+// Done is closed when the stream has ended and OnAnswers has run for the last
+// time. Requests still unanswered then may or may not have been signed.
+func (s *Stream) Done() <-chan struct{} { return s.done }
+
+// Err is why the stream ended, or nil.
+func (s *Stream) Err() error { return context.Cause(s.ctx) }
+
+// Close ends the stream without waiting.
+func (s *Stream) Close() { s.end(ErrClosed) }
+
+// Send queues a request and never blocks. After an error no answer will come.
+func (s *Stream) Send(r Request) error {
+	if no := r.check(); no != nil {
+		return no
+	}
+	select {
+	case <-s.ctx.Done():
+		return s.Err()
+	default:
+	}
+	s.mu.Lock()
+	queued := len(s.queue)
+	if queued < maxQueued {
+		s.queue = append(s.queue, r)
+	}
+	s.mu.Unlock()
+	switch queued {
+	case maxQueued:
+		return retry(s.conn.url, errBacklog)
+	case 0:
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// check refuses what would break the whole stream. The coordinator judges the rest.
+func (r *Request) check() *Refusal {
+	switch {
+	case len(r.Message) > MaxMessage:
+		return invalid("message", fmt.Errorf("the limit is %d bytes, and this one has %d", MaxMessage, len(r.Message)))
+	case len(r.ID) > maxIDBytes || !utf8.ValidString(string(r.ID)):
+		return invalid("request_id", fmt.Errorf("a name is 1 to %d bytes of UTF-8 text", ident.MaxName))
+	}
+	return nil
+}
+
+func (s *Stream) write() {
+	var requests []Request
+	var sent time.Time
+	var b batcher
+	for {
+		select {
+		case <-s.wake:
+		case <-s.ctx.Done():
+			return
+		}
+		// With nothing unanswered the stream is idle, and there is no load to wait for.
+		if s.unanswered.Load() > 0 {
+			time.Sleep(s.cfg.Linger - time.Since(sent))
+		}
+		sent = time.Now()
+		s.mu.Lock()
+		requests, s.queue = s.queue, requests[:0]
+		s.mu.Unlock()
+		s.unanswered.Add(int64(len(requests)))
+		for rest := requests; len(rest) > 0; {
+			calls := b.fill(rest, s.cfg.Identity)
+			if s.wire.Send(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat}) != nil {
+				return // the reader learns why
+			}
+			rest = rest[len(calls):]
+		}
+		clear(requests)
+	}
+}
+
+// batcher holds the memory of a batch, which gRPC has copied when Send returns.
+type batcher struct {
+	calls []*pb.Call
+}
+
+// fill encodes as many of the requests as one batch holds.
+func (b *batcher) fill(requests []Request, identity *Identity) []*pb.Call {
+	size := 0
+	for i := range requests {
+		r := &requests[i]
+		size += callOverhead + len(r.ID) + len(r.Message)
+		if i == pb.MaxBatchCalls || size > pb.MaxRequestBytes {
+			return b.calls[:i]
+		}
+		if i == len(b.calls) {
+			b.calls = append(b.calls, &pb.Call{})
+		}
+		call := b.calls[i]
+		call.Ref, call.RequestId, call.Lookup = r.Ref, string(r.ID), r.Lookup
+		call.Key, call.Message = r.Key.String(), r.Message
+		call.Tags = identity.appendRequestTags(call.Tags[:0], r)
+	}
+	return b.calls[:len(requests)]
+}
+
+func (s *Stream) read() {
+	defer close(s.done)
+	defer s.conn.grpc.Close()
+	var answers []Answer
+	for {
+		batch, err := s.wire.Recv()
+		if err != nil {
+			s.end(explain(s.conn.url, err))
+			return
+		}
+		if now := (news{Stamp(batch.Stamp), batch.Ready}); now != *s.news.Load() {
+			s.news.Store(new(now))
+		}
+		s.unanswered.Add(-int64(len(batch.Answers)))
+		answers = answers[:0]
+		for _, in := range batch.Answers {
+			answers = append(answers, answerOf(in))
+		}
+		if s.cfg.OnAnswers != nil {
+			s.cfg.OnAnswers(answers)
+		}
+	}
+}
+
+func answerOf(in *pb.Answer) Answer {
+	a := Answer{Ref: in.Ref, Result: Result{Message: in.Message, Signature: in.Signature}}
+	if in.Refusal != nil {
+		a.Refusal = refusalOf(in.Refusal)
+	} else if in.Key != "" {
+		a.Key, _ = ParseKeyID(in.Key) // a bad one fails verification
+	}
+	return a
+}

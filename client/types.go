@@ -1,0 +1,79 @@
+package client
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"strings"
+
+	"keelway.example/oncesig/internal/ident"
+)
+
+// Limits on a request, in bytes.
+const (
+	MaxName    = ident.MaxName
+	MaxMessage = ident.MaxMessage
+)
+
+// KeyID is a key's ID, which is its Ed25519 public key.
+type KeyID [ed25519.PublicKeySize]byte
+
+// ParseKeyID reads a key ID in hex.
+func ParseKeyID(text string) (KeyID, error) {
+	key, err := ident.ParseKey(text)
+	return KeyID(key), err
+}
+
+func (k KeyID) String() string { return ident.Key(k).String() }
+
+// MarshalText writes the ID in hex.
+func (k KeyID) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText reads the ID in hex.
+func (k *KeyID) UnmarshalText(text []byte) (err error) {
+	*k, err = ParseKeyID(string(text))
+	return err
+}
+
+// PublicKey is the key in the form that crypto/ed25519 takes.
+func (k KeyID) PublicKey() ed25519.PublicKey { return k[:] }
+
+// PEM is the public key as OpenSSL reads it.
+func (k KeyID) PEM() []byte {
+	der, _ := x509.MarshalPKIXPublicKey(k.PublicKey()) // fails only for other types
+	return pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: der})
+}
+
+// Key is a confirmed key.
+type Key struct {
+	ID    KeyID  `json:"id"`
+	Label string `json:"label"`
+	Group string `json:"group"`
+}
+
+// Stamp names the parties that will remember a request ID. It is good for new
+// IDs for a few minutes at most.
+type Stamp string
+
+// ID joins the stamp to a name.
+func (s Stamp) ID(name string) RequestID { return RequestID(string(s) + "." + name) }
+
+// RequestID is <stamp>.<name>. Make one when a job is first taken up, store it
+// with the job, and send that same ID on every try.
+type RequestID string
+
+// Name is the part of the ID that its maker chose.
+func (id RequestID) Name() string {
+	_, name, _ := strings.Cut(string(id), ".")
+	return name
+}
+
+// Result is a signature with what it signs.
+type Result struct {
+	Key       KeyID
+	Message   []byte
+	Signature []byte
+}
+
+// Valid reports whether crypto/ed25519 accepts the signature.
+func (r Result) Valid() bool { return ed25519.Verify(r.Key[:], r.Message, r.Signature) }
