@@ -18,6 +18,9 @@ import (
 // DefaultGroup is the group of keys whose maker names none.
 const DefaultGroup = service.DefaultGroup
 
+// MaxPage is the most keys in one page of a listing.
+const MaxPage = service.MaxPage
+
 // createsAtOnce keeps the parties' cores busy while runs wait for the network.
 const createsAtOnce = 16
 
@@ -117,7 +120,7 @@ func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest) (Page, e
 func (c *Client) AllKeys(ctx context.Context, group string) iter.Seq2[Key, error] {
 	return func(yield func(Key, error) bool) {
 		for cursor := ""; ; {
-			page, err := c.ListKeys(ctx, group, cursor, service.MaxPage)
+			page, err := c.ListKeys(ctx, group, cursor, MaxPage)
 			if err != nil {
 				yield(Key{}, err)
 				return

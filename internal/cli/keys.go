@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/client"
+)
+
+// maxNewKeys is the most keys that one `keys create` makes.
+const maxNewKeys = 10_000_000
+
+func init() {
+	register("", func() *cobra.Command {
+		return &cobra.Command{
+			Use: "keys", Short: "Create, list and show signing keys",
+			Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		}
+	})
+	register("keys", newKeysCreateCmd)
+	register("keys", newKeysListCmd)
+	register("keys", newKeysShowCmd)
+}
+
+// keyPrinter writes keys as tab-separated lines, JSON lines or PEM.
+type keyPrinter struct{ json, pem bool }
+
+func addKeyPrinter(cmd *cobra.Command) *keyPrinter {
+	p := &keyPrinter{}
+	cmd.Flags().BoolVar(&p.json, "json", false, "print one JSON object a line")
+	cmd.Flags().BoolVar(&p.pem, "pem", false, "print public keys as OpenSSL reads them")
+	cmd.MarkFlagsMutuallyExclusive("json", "pem")
+	return p
+}
+
+func (p *keyPrinter) print(w io.Writer, keys ...client.Key) error {
+	out := bufio.NewWriter(w) // it keeps the first error for Flush
+	for _, key := range keys {
+		switch {
+		case p.pem:
+			_, _ = out.Write(key.ID.PEM())
+		case p.json:
+			_ = json.NewEncoder(out).Encode(key)
+		default:
+			fmt.Fprintf(out, "%s\t%s\t%s\n", key.ID, key.Group, key.Label)
+		}
+	}
+	return out.Flush()
+}
+
+func newKeysCreateCmd() *cobra.Command {
+	var group, file, prefix string
+	var count int
+	cmd := &cobra.Command{
+		Use:   "create [LABEL...]",
+		Short: "Make a key for each label that has none yet",
+		Long: `Make a key for each label that has none yet, and print the ID, group and label of all.
+
+A label never gets a second key, so after a crash or a lost reply run the same
+command again. Every party must be up.`,
+		Example: `  oncesig keys create treasury
+  oncesig keys create --labels customers.txt > keys.tsv
+  oncesig keys create --count 60000 --prefix customer-`,
+	}
+	conn, printer := addConnectFlags(cmd), addKeyPrinter(cmd)
+	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "the keys' group, which policies name")
+	cmd.Flags().StringVar(&file, "labels", "", "`FILE` with one label a line, or - for standard input")
+	cmd.Flags().IntVar(&count, "count", 0, "use the labels PREFIX1 to PREFIX`N`")
+	cmd.Flags().StringVar(&prefix, "prefix", "key-", "start of the labels of --count")
+	cmd.MarkFlagsMutuallyExclusive("labels", "count")
+	cmd.MarkFlagsMutuallyExclusive("labels", "prefix")
+	cmd.RunE = func(cmd *cobra.Command, labels []string) (err error) {
+		switch counted := cmd.Flags().Changed("count"); {
+		case (len(labels) > 0) == (file != "" || counted):
+			return errors.New("give the labels in one way: as arguments, with --labels FILE, or with --count N")
+		case file != "":
+			labels, err = readLabelsFile(cmd, file)
+		case counted:
+			labels, err = countLabels(prefix, count)
+		}
+		if err != nil {
+			return err
+		}
+		keys, err := createKeys(cmd, conn, group, labels)
+		if err != nil {
+			return err
+		}
+		return printer.print(cmd.OutOrStdout(), keys...)
+	}
+	return cmd
+}
+
+func countLabels(prefix string, count int) ([]string, error) {
+	if count < 1 || count > maxNewKeys {
+		return nil, fmt.Errorf("--count is 1 to %d", maxNewKeys)
+	}
+	labels := make([]string, count)
+	for i := range labels {
+		labels[i] = fmt.Sprint(prefix, i+1)
+	}
+	return labels, nil
+}
+
+func createKeys(cmd *cobra.Command, conn *connectFlags, group string, labels []string) ([]client.Key, error) {
+	c, err := conn.open()
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	const worthABar = 100
+	bar := progressbar.NewOptions(len(labels),
+		progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionSetVisibility(len(labels) >= worthABar),
+		progressbar.OptionSetDescription("creating keys"), progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetRenderBlankState(true))
+	keys, err := c.CreateKeys(cmd.Context(), group, labels, func(more int) { _ = bar.Add(more) })
+	if len(labels) >= worthABar {
+		fmt.Fprintln(cmd.ErrOrStderr())
+	}
+	if errors.Is(err, client.ErrRetry) {
+		return nil, fmt.Errorf("%w\nRun the same command again: keys made so far are kept, and none is made twice", err)
+	}
+	return keys, err
+}
+
+func newKeysListCmd() *cobra.Command {
+	var group, cursor string
+	var limit int
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "Print the ID, group and label of every key that you may use",
+		Args:  cobra.NoArgs,
+	}
+	conn, printer := addConnectFlags(cmd), addKeyPrinter(cmd)
+	cmd.Flags().StringVar(&group, "group", "", "list this group only")
+	cmd.Flags().IntVar(&limit, "limit", 0, "print one page of at most `N` keys (up to 10000)")
+	cmd.Flags().StringVar(&cursor, "cursor", "", "start where an earlier page ended")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := conn.open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		for {
+			page, err := c.ListKeys(cmd.Context(), group, cursor, cmp.Or(limit, client.MaxPage))
+			if err != nil {
+				return err
+			}
+			if err := printer.print(cmd.OutOrStdout(), page.Keys...); err != nil || page.Next == "" {
+				return err
+			}
+			if cursor = page.Next; limit != 0 {
+				fmt.Fprintf(cmd.ErrOrStderr(), "There are more: add --cursor=%s\n", cursor)
+				return nil
+			}
+		}
+	}
+	return cmd
+}
+
+func newKeysShowCmd() *cobra.Command {
+	var group string
+	cmd := &cobra.Command{
+		Use:     "show KEY",
+		Short:   "Print one key, given its ID or its label",
+		Example: "  oncesig keys show treasury --pem > treasury.pem",
+		Args:    oneArg("a key's ID or label"),
+	}
+	conn, printer := addConnectFlags(cmd), addKeyPrinter(cmd)
+	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := conn.open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		var key client.Key
+		if id, notID := client.ParseKeyID(args[0]); notID == nil {
+			key, err = c.GetKey(cmd.Context(), id)
+		} else {
+			key, err = c.FindKey(cmd.Context(), group, args[0])
+		}
+		if err != nil {
+			return err
+		}
+		return printer.print(cmd.OutOrStdout(), key)
+	}
+	return cmd
+}
+
+// oneArg demands exactly one argument, and says what it is for.
+func oneArg(what string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != 1 {
+			return fmt.Errorf("`%s` takes one argument, %s, and got %d", cmd.CommandPath(), what, len(args))
+		}
+		return nil
+	}
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"keelway.example/oncesig/client"
+)
+
+// openInput opens a file, or standard input for "-".
+func openInput(cmd *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(cmd.InOrStdin()), nil
+	}
+	return os.Open(path)
+}
+
+func readLabelsFile(cmd *cobra.Command, path string) ([]string, error) {
+	file, err := openInput(cmd, path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	labels, err := readLabels(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return labels, nil
+}
+
+// readLabels takes one label a line, without blank lines and outer spaces. A key
+// is for ever, so it refuses what looks like a table instead of guessing.
+func readLabels(r io.Reader) ([]string, error) {
+	var labels []string
+	firstAt := map[string]int{}
+	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	n := 1
+	for ; lines.Scan(); n++ {
+		label := strings.TrimSpace(lines.Text())
+		switch err := client.CheckLabel("", label); {
+		case label == "":
+			continue
+		case strings.ContainsAny(label, ",;\t") || label[0] == '"' || label[0] == '#':
+			return nil, fmt.Errorf("line %d: %.60q looks like a table's row or a comment; the file takes one bare label a line (such a label can be given as an argument)", n, label)
+		case err != nil:
+			return nil, fmt.Errorf("line %d: %w", n, err)
+		case firstAt[label] != 0:
+			return nil, fmt.Errorf("line %d: %q is also on line %d", n, label, firstAt[label])
+		case len(labels) == maxNewKeys:
+			return nil, fmt.Errorf("more than %d labels; split the file", maxNewKeys)
+		}
+		firstAt[label], labels = n, append(labels, label)
+	}
+	switch err := lines.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return nil, fmt.Errorf("line %d: a label has at most %d bytes", n, client.MaxName)
+	case err != nil:
+		return nil, err
+	case len(labels) == 0:
+		return nil, errors.New("no labels in it")
+	}
+	return labels, nil
+}

@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/client"
+)
+
+func init() {
+	register("", newRequestIDCmd)
+	register("", newSignCmd)
+	register("", newLookupCmd)
+}
+
+func newRequestIDCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "request-id [NAME]",
+		Short: "Make a request ID to store with a job",
+		Long: `Make a request ID from the current stamp and a name, which is random if not given.
+
+Make it once, store it with the job, and pass it to every try of 'oncesig sign'.
+A second run may print another ID for the same name.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	conn := addConnectFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 1 && args[0] == "" {
+			return errors.New("the name is empty; leave it out for a random one")
+		}
+		c, err := conn.open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		id, err := c.NewRequestID(cmd.Context(), strings.Join(args, ""))
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), id)
+		return err
+	}
+	return cmd
+}
+
+// messageFlags says which bytes are signed.
+type messageFlags struct{ text, file string }
+
+func addMessageFlags(cmd *cobra.Command) *messageFlags {
+	m := &messageFlags{}
+	cmd.Flags().StringVarP(&m.text, "message", "m", "", "the message, as `TEXT` with no line end added")
+	cmd.Flags().StringVar(&m.file, "in", "", "`FILE` with the message's exact bytes, or - for standard input")
+	cmd.MarkFlagsMutuallyExclusive("message", "in")
+	return m
+}
+
+func (m *messageFlags) read(cmd *cobra.Command) ([]byte, error) {
+	switch {
+	case cmd.Flags().Changed("message"):
+		return []byte(m.text), nil
+	case m.file == "":
+		return nil, errors.New("give the message: --message TEXT, --in FILE, or --in - for standard input")
+	}
+	file, err := openInput(cmd, m.file)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	message, err := io.ReadAll(io.LimitReader(file, client.MaxMessage+1))
+	if len(message) > client.MaxMessage {
+		return nil, fmt.Errorf("%s: a message has at most %d bytes; sign its hash instead", m.file, client.MaxMessage)
+	}
+	return message, err
+}
+
+// resolveKey takes a key's ID, or else finds its label.
+func resolveKey(ctx context.Context, c *client.Client, group, key string) (client.KeyID, error) {
+	if id, err := client.ParseKeyID(key); err == nil {
+		return id, nil
+	}
+	found, err := c.FindKey(ctx, group, key)
+	if errors.Is(err, client.ErrUnknownKey) {
+		err = fmt.Errorf("%w, and that is not a key ID of 64 hex digits", err)
+	}
+	return found.ID, err
+}
+
+// signaturePrinter writes a signature as base64, JSON or a raw file.
+type signaturePrinter struct {
+	json bool
+	file string
+}
+
+func addSignaturePrinter(cmd *cobra.Command) *signaturePrinter {
+	p := &signaturePrinter{}
+	cmd.Flags().BoolVar(&p.json, "json", false, "print request ID, key, message and signature as JSON")
+	cmd.Flags().StringVar(&p.file, "out", "", "also write the signature's 64 raw bytes to `FILE`")
+	return p
+}
+
+func (p *signaturePrinter) print(w io.Writer, id client.RequestID, r client.Result) (err error) {
+	if p.json {
+		err = json.NewEncoder(w).Encode(struct {
+			ID        client.RequestID `json:"request_id"`
+			Key       client.KeyID     `json:"key"`
+			Message   string           `json:"message"`
+			Signature []byte           `json:"signature"`
+		}{id, r.Key, base64.StdEncoding.EncodeToString(r.Message), r.Signature})
+	} else {
+		_, err = fmt.Fprintln(w, base64.StdEncoding.EncodeToString(r.Signature))
+	}
+	if err == nil && p.file != "" {
+		err = os.WriteFile(p.file, r.Signature, 0o644)
+	}
+	return err
+}
+
+func newSignCmd() *cobra.Command {
+	var key, group, given string
+	cmd := &cobra.Command{
+		Use:   "sign --key KEY (--message TEXT | --in FILE)",
+		Short: "Sign a message, and print the signature in base64",
+		Example: `  id=$(oncesig request-id payout-1042)
+  oncesig sign --key treasury --request-id "$id" --in payout.bin --out payout.sig`,
+		Args: cobra.NoArgs,
+	}
+	conn, input, printer := addConnectFlags(cmd), addMessageFlags(cmd), addSignaturePrinter(cmd)
+	cmd.Flags().StringVar(&key, "key", "", "the key's ID or label")
+	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
+	cmd.Flags().StringVar(&given, "request-id", "", "an `ID` from 'oncesig request-id'; without it a new one is made and shown")
+	_ = cmd.MarkFlagRequired("key")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		id, ctx := client.RequestID(given), cmd.Context()
+		if id == "" && cmd.Flags().Changed("request-id") {
+			return errors.New("--request-id is empty; leave it out to sign under a new ID")
+		}
+		var result client.Result
+		if result.Message, err = input.read(cmd); err != nil {
+			return err
+		}
+		c, err := conn.open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if result.Key, err = resolveKey(ctx, c, group, key); err != nil {
+			return err
+		}
+		if id == "" {
+			if id, err = c.NewRequestID(ctx, ""); err != nil {
+				return err
+			}
+			// Before signing, so that a lost reply can be asked for again.
+			fmt.Fprintln(cmd.ErrOrStderr(), "request ID:", id)
+		}
+		if result.Signature, err = c.Sign(ctx, id, result.Key, result.Message); err != nil {
+			return withNextStep(err)
+		}
+		return printer.print(cmd.OutOrStdout(), id, result)
+	}
+	return cmd
+}
+
+// withNextStep adds what to do about a refusal to sign.
+func withNextStep(err error) error {
+	switch {
+	case errors.Is(err, client.ErrRetry):
+		return fmt.Errorf("%w\nIt may have been signed. Try again with the same --request-id", err)
+	case errors.Is(err, client.ErrConflict):
+		return fmt.Errorf("%w\n`oncesig lookup` shows what this ID signed. Another message needs a new ID", err)
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return fmt.Errorf("%w\nSign the same message under a new ID from `oncesig request-id`", err)
+	}
+	return err
+}
+
+func newLookupCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "lookup REQUEST_ID",
+		Short: "Print the signature stored for a request ID, without signing",
+		Args:  oneArg("a request ID"),
+	}
+	conn, printer := addConnectFlags(cmd), addSignaturePrinter(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := conn.open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		id := client.RequestID(args[0])
+		result, err := c.Lookup(cmd.Context(), id)
+		if err != nil {
+			return err
+		}
+		return printer.print(cmd.OutOrStdout(), id, result)
+	}
+	return cmd
+}
