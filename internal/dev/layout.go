@@ -23,7 +23,7 @@ import (
 type Plan struct {
 	Threshold, Parties  int
 	Cells, Coordinators int
-	Binding             *frost.Binding
+	Binding             frost.Binding
 	// Rand makes the secrets; nil means crypto/rand.
 	Rand io.Reader
 	// Address gives a fresh host:port on each call. Coordinators' APIs get the

@@ -17,7 +17,7 @@ func portsFrom(port int) func() string {
 
 func TestReopeningKeepsTheCluster(t *testing.T) {
 	dir := t.TempDir()
-	first, err := dev.Write(dir, dev.Plan{Cells: 2, Binding: new(frost.RFC9591), Address: portsFrom(100)})
+	first, err := dev.Write(dir, dev.Plan{Cells: 2, Binding: frost.RFC9591, Address: portsFrom(100)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +43,7 @@ func TestReopeningKeepsTheCluster(t *testing.T) {
 	if err := config.Load(again.Coordinators[0].Config, &coordinator); err != nil || coordinator.Listen != "127.0.0.1:500" {
 		t.Errorf("the first coordinator: %+v, %v", coordinator, err)
 	}
-	_, err = dev.Write(dir, dev.Plan{Binding: new(frost.FROST3), Address: portsFrom(100)})
+	_, err = dev.Write(dir, dev.Plan{Binding: frost.FROST3, Address: portsFrom(100)})
 	if err == nil || !strings.Contains(err.Error(), "cannot change") {
 		t.Errorf("changing the binding: %v", err)
 	}

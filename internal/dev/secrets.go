@@ -60,7 +60,7 @@ func (l *Layout) openSecrets() error {
 	}
 	m, plan := l.Cluster.Manifest, l.plan
 	if cmp.Or(plan.Threshold, m.Threshold) != m.Threshold || cmp.Or(plan.Parties, len(m.Parties)) != len(m.Parties) ||
-		plan.Binding != nil && *plan.Binding != m.Binding {
+		cmp.Or(plan.Binding, m.Binding) != m.Binding {
 		return fmt.Errorf("%s holds a %d-of-%d cluster with binding %v, which cannot change; use another directory",
 			l.Dir, m.Threshold, len(m.Parties), m.Binding)
 	}
@@ -69,8 +69,8 @@ func (l *Layout) openSecrets() error {
 
 // makeSecrets writes them elsewhere first, so that a crash leaves all or none.
 func (l *Layout) makeSecrets() error {
-	binding := cmp.Or(l.plan.Binding, new(manifest.DefaultBinding))
-	c, err := fixture.New(l.random(), cmp.Or(l.plan.Threshold, 4), cmp.Or(l.plan.Parties, 7), cmp.Or(l.plan.Coordinators, 2), *binding)
+	binding := cmp.Or(l.plan.Binding, manifest.DefaultBinding)
+	c, err := fixture.New(l.random(), cmp.Or(l.plan.Threshold, 4), cmp.Or(l.plan.Parties, 7), cmp.Or(l.plan.Coordinators, 2), binding)
 	if err != nil {
 		return err
 	}
