@@ -46,11 +46,12 @@ type Client struct {
 // Run is the start of an incarnation, as status shows it.
 type Run [8]byte
 
-// ParseRun reads the 16 hex digits of an incarnation.
+// ParseRun reads the 16 hex digits of an incarnation, alone or as in "p3/...".
 func ParseRun(text string) (Run, error) {
 	var r Run
+	text = text[strings.IndexByte(text, '/')+1:]
 	if textfile.Hex(text).Into(r[:], "") != nil {
-		return r, fmt.Errorf("%.40q is not an incarnation: give the 16 hex digits that `oncesig status` shows", text)
+		return r, errors.New("an incarnation is the 16 hex digits that `oncesig status` shows")
 	}
 	return r, nil
 }

@@ -1,0 +1,73 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Reasons why a change is refused. Taking away what was never given is an
+// error, since a misspelt name would otherwise look like a revocation.
+var (
+	ErrNoClient = errors.New("the policy has no such client")
+	ErrNoGroup  = errors.New("the group cannot be denied")
+)
+
+// Find returns the client with that name or ID.
+func (r *Rules) Find(nameOrID string) (*Client, error) {
+	nameOrID = strings.TrimSpace(nameOrID)
+	i := slices.IndexFunc(r.Clients, func(c Client) bool { return strings.EqualFold(c.Key.ID().String(), nameOrID) })
+	if i < 0 {
+		i = slices.IndexFunc(r.Clients, func(c Client) bool { return c.Name == nameOrID })
+	}
+	if i < 0 {
+		return nil, fmt.Errorf("%w as %.140q; `oncesig policy show` lists names and IDs", ErrNoClient, nameOrID)
+	}
+	return &r.Clients[i], nil
+}
+
+// Revoke removes the client with that name or ID.
+func (r *Rules) Revoke(nameOrID string) error {
+	found, err := r.Find(nameOrID)
+	if err != nil {
+		return err
+	}
+	key := found.Key
+	r.Clients = slices.DeleteFunc(r.Clients, func(c Client) bool { return c.Key == key })
+	return nil
+}
+
+// Allow lets the client use the groups' keys and, with create, make keys there.
+func (c *Client) Allow(groups []string, create bool) {
+	for _, group := range groups {
+		c.Use = append(c.Use, strings.TrimSpace(group))
+		if create {
+			c.Create = append(c.Create, strings.TrimSpace(group))
+		}
+	}
+}
+
+// Deny stops the client making keys in the groups and, unless createOnly,
+// using them. Denying [AnyGroup] takes every group away.
+func (c *Client) Deny(groups []string, createOnly bool) error {
+	lists := []*[]string{&c.Create, &c.Use}
+	if createOnly {
+		lists = lists[:1]
+	}
+	for _, group := range groups {
+		group, held := strings.TrimSpace(group), false
+		for _, list := range lists {
+			if group != AnyGroup && slices.Contains(*list, AnyGroup) {
+				return fmt.Errorf("%w: client %q has every group; deny '*', then allow the groups that it should keep", ErrNoGroup, c.Name)
+			}
+			before := len(*list)
+			*list = slices.DeleteFunc(*list, func(g string) bool { return g == group || group == AnyGroup })
+			held = held || len(*list) < before
+		}
+		if !held && group != AnyGroup {
+			return fmt.Errorf("%w: client %q does not have %.140q; `oncesig policy show` lists its groups", ErrNoGroup, c.Name, group)
+		}
+	}
+	return nil
+}
