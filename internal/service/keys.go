@@ -156,6 +156,9 @@ func checkGroup(group string) *Refusal {
 	if refusal := checkText(group, MaxGroup); refusal != nil {
 		return invalid("group: %s", refusal.Message)
 	}
+	if group == "*" {
+		return invalid(`group: "*" stands for every group in a policy, so no group has that name`)
+	}
 	return nil
 }
 

@@ -1,0 +1,77 @@
+package keys
+
+import (
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// Desk is a coordinator's side of making and finding keys in one cell. It is a
+// host.Machine, its methods are steps, and it keeps nothing that matters.
+// Callbacks run exactly once, perhaps before the method returns.
+type Desk struct {
+	host    host.Host
+	cluster ident.Cluster
+	cell    ident.Cell
+	links   []ident.Peer // oldest first
+
+	queued  []*creation
+	running []*creation
+	polls   map[wire.Ticket]*poll
+}
+
+// NewDesk returns the desk for one cell.
+func NewDesk(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
+	return &Desk{host: h, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{}}
+}
+
+// LinkUp implements host.Machine.
+func (d *Desk) LinkUp(peer ident.Peer) {
+	if d.serves(peer) && !slices.Contains(d.links, peer) {
+		d.links = append(d.links, peer)
+	}
+}
+
+func (d *Desk) serves(peer ident.Peer) bool {
+	return peer.Cell == d.cell && d.cluster.Everyone().Has(peer.Party)
+}
+
+// LinkDown implements host.Machine.
+func (d *Desk) LinkDown(peer ident.Peer) {
+	d.links = slices.DeleteFunc(d.links, func(p ident.Peer) bool { return p == peer })
+	for _, c := range slices.Clone(d.running) {
+		if slices.Contains(c.peers, peer) {
+			d.retry(c, fmt.Sprintf("party %d went away", peer.Party))
+		}
+	}
+}
+
+// Receive implements host.Machine.
+func (d *Desk) Receive(from ident.Peer, m wire.Message) {
+	if !d.serves(from) {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.RunReply:
+		d.runReply(from, m)
+	case *wire.KeyAnswer:
+		d.answer(from.Party, m)
+	}
+}
+
+// linked is the set of parties that the desk has a link to.
+func (d *Desk) linked() (set ident.PartySet) {
+	for _, peer := range d.links {
+		set = set.With(peer.Party)
+	}
+	return set
+}
+
+func refuse(code service.Code, format string, args ...any) *service.Refusal {
+	return &service.Refusal{Code: code, Message: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,174 @@
+// Package keys makes, holds, copies and finds keys (rules 19 and 20).
+//
+// A [Holder] is a party's side and a [Desk] a coordinator's; both are state
+// machines. docs/keys.md describes the protocol and why a label has one key.
+package keys
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/policy"
+	"keelway.example/oncesig/internal/secret"
+	"keelway.example/oncesig/internal/wire"
+)
+
+const tickEvery = 250 * time.Millisecond
+
+// Config says which party a Holder is.
+type Config struct {
+	Manifest *manifest.Manifest
+	Secret   *secret.Party
+	Self     ident.Peer
+	Gate     func() *policy.Gate // the current policy; called in steps
+}
+
+// Holder is a party's keys, and its side of making them.
+type Holder struct {
+	host   host.Host
+	self   ident.Peer
+	gate   func() *policy.Gate
+	cells  []ident.Cell // in rising order
+	member *dkg.Member
+	vault  *Vault
+	table  *table
+
+	usable, certain atomic.Bool
+	requests        map[ident.Peer]int // unanswered, for each identity
+
+	shelf
+	catchUp
+	maker
+	listing
+}
+
+// Open loads a party's keys from d. It blocks. Damage is never fatal: whatever
+// is missing is fetched again.
+func Open(h host.Host, d host.Disk, cfg Config) *Holder {
+	vault := NewVault(d, cfg.Manifest, cfg.Secret, cfg.Self.Cell)
+	k := &Holder{
+		host: h, self: cfg.Self, gate: cfg.Gate, cells: cellsOf(cfg.Manifest),
+		member: vault.member, vault: vault, table: newTable(), requests: map[ident.Peer]int{},
+		shelf:   shelf{byID: map[ident.Digest]*run{}, coming: map[ident.Digest]bool{}},
+		catchUp: catchUp{met: map[ident.Peer]acquaintance{}},
+		maker: maker{
+			dealing: map[name]*session{}, locked: map[name]*lock{}, locks: map[ident.Digest]*lock{},
+		},
+	}
+	k.loadShares()
+	k.loadTranscripts()
+	k.loadLocks()
+	h.After(0, k.tick)
+	return k
+}
+
+// SetManifest takes the cells of a later revision. It is a step.
+func (k *Holder) SetManifest(m *manifest.Manifest) {
+	k.cells = cellsOf(m)
+	k.advance()
+}
+
+// Find returns the party's share of a key, or nil. It is safe in jobs.
+func (k *Holder) Find(key ident.Key) *Share { return k.table.find(&key) }
+
+// Group returns the group of a share's key. It is safe in jobs.
+func (k *Holder) Group(s *Share) string { return k.table.group(s) }
+
+// Usable reports whether the party has caught up with t-1 peers since it
+// started, and so may sign. It is safe in jobs.
+func (k *Holder) Usable() bool { return k.usable.Load() }
+
+// Certain reports whether a key that the party lacks does not exist: it has
+// caught up with everyone, other cells included. It is safe in jobs.
+func (k *Holder) Certain() bool { return k.certain.Load() }
+
+// Count is the number of keys held.
+func (k *Holder) Count() int { return int(k.table.count) }
+
+// Bytes is about how much of the disk the keys take.
+func (k *Holder) Bytes() int64 { return k.diskBytes }
+
+// LinkUp implements host.Machine.
+func (k *Holder) LinkUp(peer ident.Peer) {
+	if peer.IsParty() {
+		k.addSource(peer)
+	}
+}
+
+// LinkDown implements host.Machine.
+func (k *Holder) LinkDown(peer ident.Peer) {
+	k.dropSource(peer)
+	k.endSessions(func(s *session) bool { return s.coordinator == peer })
+	k.advance()
+}
+
+// Receive implements host.Machine.
+func (k *Holder) Receive(from ident.Peer, m wire.Message) {
+	if from.IsParty() {
+		k.receiveFromParty(from, m)
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Deal:
+		k.takeStep(from, m.Ticket, m, func(r responder) { k.deal(from, m, r) })
+	case *wire.Check:
+		k.takeStep(from, m.Ticket, m, func(r responder) { k.check(from, m, r) })
+	case *wire.Store:
+		k.takeStep(from, m.Ticket, m, func(r responder) { k.store(from, m, r) })
+	case *wire.Certify:
+		k.takeStep(from, m.Ticket, m, func(r responder) { k.certify(m, r) })
+	case *wire.Abandon:
+		k.endSessions(func(s *session) bool { return s.coordinator == from && s.ticket == m.Ticket })
+	case *wire.KeyQuery:
+		k.query(from, m)
+	}
+}
+
+func (k *Holder) receiveFromParty(from ident.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.CatalogQuery:
+		k.sendCatalog(from, m.From)
+	case *wire.Catalog:
+		k.readCatalog(from, m)
+	case *wire.Fetch:
+		k.serve(from, m)
+	case *wire.Fetched:
+		k.fetched(from, m)
+	}
+}
+
+// admit counts a request against its sender's quota (rule 15). If it returns
+// true, the request must be answered with respond.
+func (k *Holder) admit(from ident.Peer, quota int) bool {
+	if k.requests[from.Identity()] >= quota {
+		return false
+	}
+	k.requests[from.Identity()]++
+	return true
+}
+
+func (k *Holder) respond(to ident.Peer, m wire.Message) {
+	k.requests[to.Identity()]--
+	k.host.Send(to, m)
+}
+
+func (k *Holder) tick() {
+	k.host.After(tickEvery, k.tick)
+	now := k.host.Now()
+	k.endSessions(func(s *session) bool { return now > s.leaseEnd+sessionGrace })
+	k.save()
+	k.scrub()
+	k.remind()
+	k.advance()
+}
+
+func newTicket(h host.Host) wire.Ticket {
+	var b [8]byte
+	h.Random(b[:])
+	return wire.Ticket(binary.BigEndian.Uint64(b[:]))
+}

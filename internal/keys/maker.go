@@ -1,0 +1,268 @@
+package keys
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"keelway.example/oncesig/internal/codec"
+	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+const (
+	requestQuota = 128 // unanswered requests, for each coordinator
+	sessionQuota = 32  // for each coordinator
+	// A rival coordinator must wait this long after a run's last step. The lease
+	// only saves work: one key for each label does not rest on it.
+	leaseBase    = 3 * time.Second
+	leasePerKey  = 20 * time.Millisecond
+	sessionGrace = time.Minute
+)
+
+var errNoSession = errors.New("it has given the run up")
+
+type name struct{ group, label string }
+
+// session is a run that the party has dealt for and not yet stored. It lives in
+// RAM, and ends as soon as the party deals for one of its labels again.
+type session struct {
+	coordinator  ident.Peer
+	call, ticket wire.Ticket
+	run          dkg.Run
+	leaseEnd     time.Duration
+	ended        bool
+
+	dealing    []byte          // its own, until the check begins
+	transcript *dkg.Transcript // once checked
+	keys       []dkg.Key
+}
+
+// maker is the party's side of key generation.
+type maker struct {
+	sessions []*session
+	dealing  map[name]*session
+	locks    map[ident.Digest]*lock
+	locked   map[name]*lock
+}
+
+// responder answers one step of a run, and must be called exactly once.
+type responder func(wire.RunReply)
+
+func (r responder) refuse(v wire.KeyVerdict, why error) {
+	detail := why.Error()
+	r(wire.RunReply{Verdict: v, Detail: strings.ToValidUTF8(detail[:min(len(detail), wire.MaxDetail)], "")})
+}
+
+func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, step func(responder)) {
+	if !k.admit(from, requestQuota) {
+		k.host.Send(from, &wire.RunReply{Ticket: ticket, Step: m.Type(), Verdict: wire.KeyLater, Detail: "it is overloaded"})
+		return
+	}
+	step(func(reply wire.RunReply) {
+		reply.Ticket, reply.Step = ticket, m.Type()
+		k.respond(from, &reply)
+	})
+	k.advance()
+}
+
+// renew returns a coordinator's session, or nil, and extends its lease.
+func (k *Holder) renew(from ident.Peer, ticket wire.Ticket) *session {
+	for _, s := range k.sessions {
+		if s.coordinator == from && s.ticket == ticket {
+			s.leaseEnd = k.host.Now() + leaseBase + time.Duration(len(s.run.Labels))*leasePerKey
+			return s
+		}
+	}
+	return nil
+}
+
+func (k *Holder) endSessions(doomed func(*session) bool) {
+	k.sessions = slices.DeleteFunc(k.sessions, func(s *session) bool {
+		if s.ended = doomed(s); s.ended {
+			clear(s.keys)
+			for _, label := range s.run.Labels {
+				delete(k.dealing, name{s.run.Group, label})
+			}
+		}
+		return s.ended
+	})
+}
+
+// rivals returns the sessions that have any of the labels.
+func (k *Holder) rivals(group string, labels []string) (found []*session) {
+	for _, label := range labels {
+		if s := k.dealing[name{group, label}]; s != nil && !slices.Contains(found, s) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// mayDeal returns an error unless the client approved the request and the party
+// is in a position to say which of its labels are free.
+func (k *Holder) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVerdict, error) {
+	if codec.Decode(m.Request, request.Fields) != nil || request.Check() != nil {
+		return wire.KeyFailed, errors.New("the request is malformed")
+	}
+	gate := k.gate()
+	switch {
+	case !gate.Approved(m.Client, request.Digest(k.member.Cluster.ID), m.Tag):
+		return wire.KeyDenied, errors.New("no client in its policy approved the request")
+	case !gate.MayCreate(m.Client, request.Group):
+		return wire.KeyDenied, fmt.Errorf("its policy does not let this client create keys in group %q", request.Group)
+	case k.self.Cell != k.cells[0]:
+		return wire.KeyFailed, fmt.Errorf("keys are made in cell %d only", k.cells[0])
+	case !k.current():
+		return wire.KeyLater, errors.New("it is catching up with its peers")
+	case len(k.runs) == 0 && len(k.cells) > 1 && !slices.ContainsFunc(k.cells[1:], func(c ident.Cell) bool {
+		return k.met[ident.Peer{Cell: c, Party: k.self.Party}].settled
+	}):
+		return wire.KeyLater, errors.New("it has no keys, and has not yet heard from another cell")
+	}
+	return wire.KeyDone, nil
+}
+
+// deal reports the keys that exist, and deals for the other labels.
+func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
+	var request service.CreateKeys
+	if verdict, err := k.mayDeal(m, &request); err != nil {
+		reply.refuse(verdict, err)
+		return
+	}
+	k.endSessions(func(s *session) bool { return s.coordinator == from && (s.call == m.Call || s.ticket == m.Ticket) })
+	known := make([]ident.Key, len(request.Labels))
+	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group}
+	for i, label := range request.Labels {
+		if l := k.locked[name{request.Group, label}]; l != nil {
+			k.endorse(l, reply, dkg.Record{Endorsements: l.checked, Transcript: l.transcript.Bytes})
+			return
+		}
+		share := k.table.named(request.Group, label)
+		if share == nil {
+			run.Labels = append(run.Labels, label)
+			continue
+		}
+		if verdict, err := k.durable(k.runs[share.run]); err != nil {
+			reply.refuse(verdict, err)
+			return
+		}
+		known[i] = share.id
+	}
+	if len(run.Labels) == 0 {
+		reply(wire.RunReply{Keys: known})
+		return
+	}
+	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run}
+	if err := k.begin(s); err != nil {
+		reply.refuse(wire.KeyLater, err)
+		return
+	}
+	k.makeDealing(s, known, reply)
+}
+
+// durable returns an error unless a run's transcript is on disk.
+func (k *Holder) durable(r *run) (wire.KeyVerdict, error) {
+	switch {
+	case r.unsaved != nil && k.saveErr != nil:
+		return wire.KeyFailed, diskError(k.saveErr)
+	case r.unsaved != nil || r.lost:
+		return wire.KeyLater, errors.New("it does not have the keys on disk yet")
+	}
+	return wire.KeyDone, nil
+}
+
+func diskError(err error) error { return fmt.Errorf("it cannot write to its disk: %w", err) }
+
+// begin makes s the one session for its labels.
+func (k *Holder) begin(s *session) error {
+	open := 0
+	for _, o := range k.sessions {
+		if o.coordinator.Identity() == s.coordinator.Identity() {
+			open++
+		}
+	}
+	if open >= sessionQuota {
+		return errors.New("this coordinator has too many runs open")
+	}
+	rivals := k.rivals(s.run.Group, s.run.Labels)
+	if slices.ContainsFunc(rivals, func(o *session) bool { return k.host.Now() < o.leaseEnd }) {
+		return errors.New("another call is making a key for one of the labels")
+	}
+	k.endSessions(func(o *session) bool { return slices.Contains(rivals, o) })
+	k.sessions = append(k.sessions, s)
+	for _, label := range s.run.Labels {
+		k.dealing[name{s.run.Group, label}] = s
+	}
+	k.renew(s.coordinator, s.ticket)
+	return nil
+}
+
+func (k *Holder) makeDealing(s *session, known []ident.Key, reply responder) {
+	var fresh [32]byte
+	k.host.Random(fresh[:])
+	var published []byte
+	var err error
+	k.host.Work(host.Background, func() {
+		var d *dkg.Dealing
+		if d, err = k.member.Deal(&s.run, fresh); err == nil {
+			published = k.member.Publish(&s.run, d)
+		}
+	}, func() {
+		if k.stillOpen(s, err, reply) {
+			s.dealing = published
+			reply(wire.RunReply{Keys: known, Dealing: published})
+		}
+	})
+}
+
+// stillOpen reports whether a session may go on after one of its jobs, and
+// otherwise refuses the step.
+func (k *Holder) stillOpen(s *session, jobErr error, reply responder) bool {
+	switch {
+	case jobErr != nil:
+		k.host.Log().Error("key generation failed", "coordinator", s.coordinator.String(), "err", jobErr)
+		k.endSessions(func(o *session) bool { return o == s })
+		reply.refuse(wire.KeyFailed, jobErr)
+	case s.ended:
+		reply.refuse(wire.KeyLater, errNoSession)
+	default:
+		k.renew(s.coordinator, s.ticket)
+		return true
+	}
+	return false
+}
+
+// check verifies the dealings, among which must be this very session's.
+func (k *Holder) check(from ident.Peer, m *wire.Check, reply responder) {
+	s := k.renew(from, m.Ticket)
+	if s == nil || s.dealing == nil {
+		reply.refuse(wire.KeyLater, errNoSession)
+		return
+	}
+	own := s.dealing
+	s.dealing = nil
+	var t *dkg.Transcript
+	var keys []dkg.Key
+	var err error
+	k.host.Work(host.Background, func() {
+		if len(m.Dealings) < int(k.self.Party) || !bytes.Equal(m.Dealings[k.self.Party-1], own) {
+			err = errors.New("its own dealing is not among those that the coordinator sent")
+			return
+		}
+		t, keys, err = k.member.Check(&s.run, m.Dealings)
+	}, func() {
+		if !k.stillOpen(s, err, reply) {
+			clear(keys)
+			return
+		}
+		s.transcript, s.keys = t, keys
+		reply(wire.RunReply{ID: t.ID, Endorsement: k.member.Endorse(dkg.Checked, t.ID)})
+	})
+}

@@ -1,0 +1,184 @@
+package keys
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/codec"
+	"keelway.example/oncesig/internal/curve"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+const (
+	maxPolls    = requestQuota - 2*runsAtOnce
+	pollTimeout = 900 * time.Millisecond
+	listTimeout = 5 * time.Second // a party's first listing sorts all its keys
+)
+
+// poll is one question put to every party. Nothing is believed on the word of
+// fewer than t, since a false key for a label would send money to a thief.
+type poll struct {
+	waiting ident.PartySet
+	denials int
+	answers []*wire.KeyAnswer
+	// done gets t answers that are the same, or else all that came, if t did.
+	done func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal)
+}
+
+func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done func([]*wire.KeyAnswer, bool, *service.Refusal)) {
+	p := &poll{waiting: d.linked(), done: done}
+	switch {
+	case p.waiting.Len() < d.cluster.Threshold:
+		done(nil, false, refuse(service.Retry, "fewer than %d parties can be reached", d.cluster.Threshold))
+		return
+	case len(d.polls) >= maxPolls:
+		done(nil, false, refuse(service.Retry, "too many questions about keys are in flight"))
+		return
+	}
+	ticket, timeout := newTicket(d.host), pollTimeout
+	if kind == wire.QueryList {
+		timeout = listTimeout
+	}
+	d.polls[ticket] = p
+	for _, peer := range d.links {
+		d.host.Send(peer, &wire.KeyQuery{Ticket: ticket, Kind: kind, Client: a.Client, Tag: a.Tags[peer.Party-1], Request: request})
+	}
+	d.host.After(timeout, func() { d.close(ticket) })
+}
+
+func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
+	p := d.polls[m.Ticket]
+	if p == nil || !p.waiting.Has(from) {
+		return
+	}
+	p.waiting = p.waiting.Without(from)
+	if m.Verdict == wire.KeyDenied {
+		p.denials++
+	}
+	if m.Verdict == wire.KeyDone {
+		p.answers = append(p.answers, m)
+		same := slices.DeleteFunc(slices.Clone(p.answers), func(o *wire.KeyAnswer) bool {
+			return o.More != m.More || !slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Shares, m.Shares)
+		})
+		if len(same) >= d.cluster.Threshold {
+			delete(d.polls, m.Ticket)
+			p.done(same, true, nil)
+			return
+		}
+	}
+	if p.waiting&d.linked() == 0 || p.denials > d.cluster.Parties-d.cluster.Threshold {
+		d.close(m.Ticket)
+	}
+}
+
+func (d *Desk) close(ticket wire.Ticket) {
+	p := d.polls[ticket]
+	delete(d.polls, ticket)
+	switch {
+	case p == nil:
+	case p.denials > d.cluster.Parties-d.cluster.Threshold:
+		p.done(nil, false, refuse(service.Denied, "the parties' policies do not let this client see that"))
+	case len(p.answers) < d.cluster.Threshold:
+		p.done(nil, false, refuse(service.Retry, "fewer than %d parties can answer yet; some may be down or catching up", d.cluster.Threshold))
+	default:
+		p.done(p.answers, false, nil)
+	}
+}
+
+// Find looks up the key with a label.
+func (d *Desk) Find(r service.FindKey, a service.Approval, done func(service.KeyInfo, *service.Refusal)) {
+	if refusal := r.Check(); refusal != nil {
+		done(service.KeyInfo{}, refusal)
+		return
+	}
+	unknown := refuse(service.UnknownKey, "group %q has no key labelled %q", r.Group, r.Label)
+	d.lookUp(wire.QueryFind, codec.Append(nil, r.Fields), a, unknown, done)
+}
+
+// Get looks up the key with an ID.
+func (d *Desk) Get(r service.GetKey, a service.Approval, done func(service.KeyInfo, *service.Refusal)) {
+	d.lookUp(wire.QueryGet, r.ID[:], a, refuse(service.UnknownKey, "there is no key %v", r.ID), done)
+}
+
+func (d *Desk) lookUp(kind wire.QueryKind, request []byte, a service.Approval, unknown *service.Refusal,
+	done func(service.KeyInfo, *service.Refusal),
+) {
+	d.ask(kind, request, a, func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		switch {
+		case refusal != nil:
+			done(service.KeyInfo{}, refusal)
+		case !same:
+			done(service.KeyInfo{}, refuse(service.Retry, "the parties do not agree on that key yet"))
+		case len(answers[0].Keys) == 0:
+			done(service.KeyInfo{}, unknown)
+		default:
+			done(service.KeyInfo(answers[0].Keys[0]), nil)
+		}
+	})
+}
+
+// VerificationShares passes done the public side of each party's share of a
+// key, with party p at index p-1, or nil if t parties do not agree on them.
+func (d *Desk) VerificationShares(key ident.Key, done func(byParty []curve.Eighth)) {
+	d.ask(wire.QueryShares, key[:], service.Approval{}, func(answers []*wire.KeyAnswer, same bool, _ *service.Refusal) {
+		if !same || len(answers[0].Shares) != d.cluster.Parties {
+			done(nil)
+			return
+		}
+		done(answers[0].Shares)
+	})
+}
+
+// List looks up a page of keys.
+func (d *Desk) List(r service.ListKeys, a service.Approval, done func(service.KeyPage, *service.Refusal)) {
+	refusal := r.Check()
+	if _, err := parseCursor(r.Cursor); err != nil {
+		refusal = refuse(service.Invalid, "%v", err)
+	}
+	if refusal != nil {
+		done(service.KeyPage{}, refusal)
+		return
+	}
+	d.ask(wire.QueryList, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		switch {
+		case refusal != nil:
+			done(service.KeyPage{}, refusal)
+		case same:
+			done(mergePages(answers[:1], 1, pageSize(r)), nil)
+		default:
+			done(mergePages(answers, d.cluster.Threshold, pageSize(r)), nil)
+		}
+	})
+}
+
+// mergePages keeps the keys that a quorum lists, as far as every page reaches.
+// Pages differ while keys are being made, and where policies do.
+func mergePages(pages []*wire.KeyAnswer, quorum, limit int) (merged service.KeyPage) {
+	var all []wire.KeyEntry
+	var end *wire.KeyEntry
+	for _, page := range pages {
+		slices.SortFunc(page.Keys, compareEntries)
+		keys := slices.Compact(page.Keys) // one vote each
+		all = append(all, keys...)
+		if last := len(keys) - 1; page.More && last >= 0 && (end == nil || compareEntries(keys[last], *end) < 0) {
+			end = &keys[last]
+		}
+	}
+	slices.SortFunc(all, compareEntries)
+	for i := 0; i+quorum <= len(all) && (end == nil || compareEntries(all[i], *end) <= 0); i++ {
+		if all[i] != all[i+quorum-1] || i > 0 && all[i] == all[i-1] {
+			continue
+		}
+		if len(merged.Keys) == limit {
+			end = (*wire.KeyEntry)(&merged.Keys[limit-1])
+			break
+		}
+		merged.Keys = append(merged.Keys, service.KeyInfo(all[i]))
+	}
+	if end != nil {
+		merged.Next = formatCursor(*end)
+	}
+	return merged
+}

@@ -1,0 +1,177 @@
+package keys
+
+import (
+	"encoding/base64"
+	"errors"
+	"slices"
+	"sort"
+
+	"keelway.example/oncesig/internal/codec"
+	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/policy"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+var errCursor = errors.New("cursor: not the value that an earlier page gave as next")
+
+// A cursor is the last entry of a page, so it means the same to every party.
+func formatCursor(last wire.KeyEntry) string {
+	return base64.RawURLEncoding.EncodeToString(codec.Append(nil, last.Fields))
+}
+
+func parseCursor(cursor string) (last wire.KeyEntry, err error) {
+	raw, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err != nil || cursor != "" && codec.Decode(raw, last.Fields) != nil {
+		return last, errCursor
+	}
+	return last, nil
+}
+
+func pageSize(r service.ListKeys) int {
+	if r.Limit == 0 {
+		return service.DefaultPage
+	}
+	return r.Limit
+}
+
+// listing answers requests for pages, one at a time.
+type listing struct {
+	order   []uint32 // table positions in the order of compareEntries; the running job's alone
+	waiting []func()
+}
+
+type answerer func(wire.KeyAnswer)
+
+func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
+	if !k.admit(from, requestQuota) {
+		k.host.Send(from, &wire.KeyAnswer{Ticket: m.Ticket, Verdict: wire.KeyLater})
+		return
+	}
+	answer := answerer(func(a wire.KeyAnswer) {
+		a.Ticket = m.Ticket
+		k.respond(from, &a)
+	})
+	gate, cluster := k.gate(), k.member.Cluster.ID
+	approved := func(d ident.Digest) bool { return gate.Approved(m.Client, d, m.Tag) }
+	var list service.ListKeys
+	var find service.FindKey
+	var get service.GetKey
+	isID := codec.Decode(m.Request, func(c *codec.Codec) { c.Fixed(get.ID[:]) }) == nil
+	switch {
+	case m.Kind == wire.QueryShares && isID:
+		k.verificationShares(get.ID, answer)
+	case m.Kind == wire.QueryGet && isID && approved(get.Digest(cluster)):
+		answer(k.describe(gate, m.Client, k.Find(get.ID)))
+	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&
+		gate.MaySee(m.Client, find.Group):
+		answer(k.describe(gate, m.Client, k.table.named(find.Group, find.Label)))
+	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
+		k.list(gate, m.Client, list, answer)
+	default:
+		answer(wire.KeyAnswer{Verdict: wire.KeyDenied})
+	}
+}
+
+func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share) wire.KeyAnswer {
+	switch {
+	case s == nil && k.Certain():
+		return wire.KeyAnswer{}
+	case s == nil:
+		k.Missed()
+		return wire.KeyAnswer{Verdict: wire.KeyLater}
+	case !gate.MaySee(client, k.Group(s)):
+		return wire.KeyAnswer{Verdict: wire.KeyDenied}
+	}
+	return wire.KeyAnswer{Keys: []wire.KeyEntry{k.table.entry(s)}}
+}
+
+func (k *Holder) verificationShares(key ident.Key, answer answerer) {
+	s := k.Find(key)
+	if s == nil {
+		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+		return
+	}
+	k.readRuns([]*run{k.runs[s.run]}, func(records []*dkg.Record) {
+		a := wire.KeyAnswer{Verdict: wire.KeyFailed}
+		k.host.Work(host.Refill, func() {
+			if records[0] == nil {
+				return
+			}
+			if t, err := k.member.Parse(records[0].Transcript); err == nil {
+				if a.Shares, err = t.VerificationShares(int(s.column)); err == nil {
+					a.Verdict = wire.KeyDone
+				}
+			}
+		}, func() { answer(a) })
+	})
+}
+
+func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys, answer answerer) {
+	after, err := parseCursor(r.Cursor)
+	switch {
+	case err != nil || r.Check() != nil:
+		answer(wire.KeyAnswer{Verdict: wire.KeyFailed})
+		return
+	case !k.current():
+		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+		return
+	}
+	k.waiting = append(k.waiting, func() {
+		count := k.table.count
+		var a wire.KeyAnswer
+		k.host.Work(host.Refill, func() {
+			k.order = k.table.extendOrder(k.order, count)
+			a = k.table.page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) })
+		}, func() {
+			answer(a)
+			if k.waiting = slices.Delete(k.waiting, 0, 1); len(k.waiting) > 0 {
+				k.waiting[0]()
+			}
+		})
+	})
+	if len(k.waiting) == 1 {
+		k.waiting[0]()
+	}
+}
+
+// extendOrder merges the positions from len(order) up to count into order.
+func (t *table) extendOrder(order []uint32, count uint32) []uint32 {
+	var added []uint32
+	for position := uint32(len(order)); position < count; position++ {
+		added = append(added, position)
+	}
+	if len(added) == 0 {
+		return order
+	}
+	slices.SortFunc(added, t.compare)
+	merged := make([]uint32, 0, count)
+	for _, position := range added {
+		i, _ := slices.BinarySearchFunc(order, position, t.compare)
+		merged, order = append(append(merged, order[:i]...), position), order[i:]
+	}
+	return append(merged, order...)
+}
+
+func (t *table) page(order []uint32, r service.ListKeys, after wire.KeyEntry, show func(*Share) bool) (a wire.KeyAnswer) {
+	start := sort.Search(len(order), func(i int) bool {
+		e := t.entry(t.at(order[i]))
+		return e.Group >= r.Group && compareEntries(e, after) > 0
+	})
+	for _, position := range order[start:] {
+		s := t.at(position)
+		switch {
+		case r.Group != "" && t.group(s) != r.Group:
+			return a
+		case !show(s):
+		case len(a.Keys) == pageSize(r):
+			a.More = true
+			return a
+		default:
+			a.Keys = append(a.Keys, t.entry(s))
+		}
+	}
+	return a
+}

@@ -1,0 +1,33 @@
+package keys
+
+import (
+	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/secret"
+)
+
+// NewRoster returns what key generation needs of a manifest.
+func NewRoster(m *manifest.Manifest) *dkg.Roster {
+	r := &dkg.Roster{Cluster: m.Cluster()}
+	for _, card := range m.Parties {
+		r.Identities, r.Encryption = append(r.Identities, card.Identity), append(r.Encryption, card.Encryption)
+	}
+	return r
+}
+
+// NewMember returns a party's side of key generation.
+func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member {
+	return NewRoster(m).Member(self.Number, self.Identity(), self.Encryption(), self.Sealing().Derive("key generation"))
+}
+
+// MakerCell is the one cell whose parties make keys: the lowest-numbered. Cells
+// share nothing, so two that both made keys could give one label two.
+func MakerCell(m *manifest.Manifest) ident.Cell { return m.Cells[0].Number }
+
+func cellsOf(m *manifest.Manifest) (cells []ident.Cell) {
+	for _, cell := range m.Cells {
+		cells = append(cells, cell.Number)
+	}
+	return cells
+}

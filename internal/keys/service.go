@@ -1,0 +1,57 @@
+package keys
+
+import (
+	"context"
+
+	"keelway.example/oncesig/internal/service"
+)
+
+// NewService returns the blocking form of a desk. step must run a function as a
+// step of the desk's machine, and desk is called only from there. Any cell's
+// desk finds keys, but only that of the [MakerCell] creates them.
+func NewService(step func(func()), desk func() *Desk) service.Keys { return blocking{step, desk} }
+
+type blocking struct {
+	step func(func())
+	desk func() *Desk
+}
+
+func (b blocking) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+	return wait(ctx, b, (*Desk).Create, r, a)
+}
+
+func (b blocking) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
+	return wait(ctx, b, (*Desk).List, r, a)
+}
+
+func (b blocking) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
+	return wait(ctx, b, (*Desk).Find, r, a)
+}
+
+func (b blocking) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
+	return wait(ctx, b, (*Desk).Get, r, a)
+}
+
+// wait leaves the desk to finish a call whose caller has gone, so that no run is
+// cut short needlessly.
+func wait[Request, Result any](ctx context.Context, b blocking,
+	call func(*Desk, Request, service.Approval, func(Result, *service.Refusal)), r Request, a service.Approval,
+) (none Result, err error) {
+	type outcome struct {
+		result  Result
+		refusal *service.Refusal
+	}
+	done := make(chan outcome, 1)
+	b.step(func() {
+		call(b.desk(), r, a, func(result Result, refusal *service.Refusal) { done <- outcome{result, refusal} })
+	})
+	select {
+	case <-ctx.Done():
+		return none, refuse(service.Retry, "the call ended before the parties answered: %v", ctx.Err())
+	case o := <-done:
+		if o.refusal != nil {
+			return none, o.refusal
+		}
+		return o.result, nil
+	}
+}

@@ -1,0 +1,231 @@
+package keys
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+
+	"keelway.example/oncesig/internal/codec"
+	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/seal"
+	"keelway.example/oncesig/internal/secret"
+)
+
+// Directories of the data directory. Each name is also its records' sealed kind.
+const (
+	transcriptDir = "keys/transcripts" // certified transcripts, a file each: the truth
+	pendingDir    = "keys/pending"     // transcripts that the party has endorsed as stored
+	shareDir      = "keys/shares"      // a log of decrypted shares, which only makes a start fast
+
+	sharesVersion = 1
+	segmentBytes  = 16 << 20
+	frameHeader   = 4 + len(ident.Digest{})
+)
+
+// Vault is a party's keys on disk. Its methods block.
+type Vault struct {
+	disk   host.Disk
+	box    *seal.Box
+	member *dkg.Member
+
+	// The share log's open segment, which only save touches. Every start and
+	// every failed write begins a new one, so nothing follows a torn record.
+	segment     uint64
+	segmentSize int
+}
+
+// NewVault returns the keys that a party keeps on d for one cell.
+func NewVault(d host.Disk, m *manifest.Manifest, self *secret.Party, cell ident.Cell) *Vault {
+	return &Vault{disk: d, box: seal.NewBox(self.Sealing(), self.Number, cell), member: NewMember(m, self)}
+}
+
+func fileName(dir string, id ident.Digest) string { return dir + "/" + hex.EncodeToString(id[:]) }
+
+// list returns the IDs that the files of dir are named after, and their total size.
+func (v *Vault) list(dir string) (ids []ident.Digest, size int64, err error) {
+	files, err := v.disk.List(dir)
+	for _, f := range files {
+		if id, err := hex.DecodeString(f.Name); err == nil && len(id) == len(ident.Digest{}) {
+			ids, size = append(ids, ident.Digest(id)), size+f.Size
+		}
+	}
+	return ids, size, err
+}
+
+// List returns the IDs of the certified transcripts.
+func (v *Vault) List() ([]ident.Digest, error) {
+	ids, _, err := v.list(transcriptDir)
+	return ids, err
+}
+
+// Read returns a certified transcript.
+func (v *Vault) Read(id ident.Digest) (*dkg.Record, error) { return v.read(transcriptDir, id) }
+
+func (v *Vault) read(dir string, id ident.Digest) (*dkg.Record, error) {
+	sealed, err := v.disk.Read(fileName(dir, id))
+	if err != nil {
+		return nil, err
+	}
+	return v.open(dir, id, sealed)
+}
+
+func (v *Vault) open(dir string, id ident.Digest, sealed []byte) (*dkg.Record, error) {
+	rec := new(dkg.Record)
+	plain, err := v.box.Open(nil, dir, id[:], sealed)
+	if err == nil {
+		err = codec.Decode(plain, rec.Fields)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName(dir, id), err)
+	}
+	return rec, nil
+}
+
+func (v *Vault) seal(dir string, id ident.Digest, rec *dkg.Record) []byte {
+	return v.box.Seal(nil, dir, id[:], codec.Append(nil, rec.Fields))
+}
+
+// shareSet is a party's shares of the keys of one run.
+type shareSet struct {
+	id     ident.Digest
+	group  string
+	labels []string
+	keys   []dkg.Key
+}
+
+func (s *shareSet) fields(c *codec.Codec) {
+	version := sharesVersion
+	codec.Uint(c, &version)
+	c.Require(version == sharesVersion)
+	c.String(&s.group, ident.MaxName)
+	codec.List(c, &s.labels, dkg.MaxKeys, func(label *string, c *codec.Codec) { c.String(label, ident.MaxName) })
+	codec.List(c, &s.keys, dkg.MaxKeys, keyFields)
+	c.Require(len(s.keys) == len(s.labels))
+}
+
+func keyFields(k *dkg.Key, c *codec.Codec) {
+	var raw [32]byte
+	scalar := k.Secret.Scalar()
+	if c.Reading() {
+		c.Fixed(raw[:])
+		_, err := scalar.SetCanonicalBytes(raw[:])
+		c.Require(err == nil)
+		k.Secret = frost.NewKeyShare(&scalar)
+	} else {
+		c.Fixed(scalar.Bytes())
+	}
+	c.Fixed(k.ID[:])
+	c.Fixed(k.Point[:])
+	c.Fixed(k.Public[:])
+}
+
+// files is what saving one run writes, already sealed. Either part may be nil.
+type files struct {
+	id         ident.Digest
+	transcript []byte
+	frame      []byte // for the share log
+}
+
+// Recovered is a certified transcript whose shares have been checked.
+type Recovered struct {
+	shares shareSet
+	files  files
+}
+
+// Len is the number of keys.
+func (r *Recovered) Len() int { return len(r.shares.keys) }
+
+// Recover checks a record's n signatures and the party's shares in it (rule 20).
+// It does not touch the disk, and is safe for concurrent use.
+func (v *Vault) Recover(rec *dkg.Record) (*Recovered, error) {
+	t, err := v.member.Verify(dkg.Stored, rec)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := v.member.Open(t)
+	if err != nil {
+		return nil, err
+	}
+	return v.pack(t, rec.Endorsements, keys), nil
+}
+
+func (v *Vault) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Key) *Recovered {
+	r := &Recovered{shares: shareSet{id: t.ID, group: t.Group, labels: t.Labels, keys: keys}}
+	plain := codec.Append(make([]byte, 0, (len(keys)+1)*(162+ident.MaxName)), r.shares.fields)
+	frame := binary.BigEndian.AppendUint32(nil, uint32(len(plain)+seal.Overhead))
+	r.files = files{
+		id:         t.ID,
+		transcript: v.seal(transcriptDir, t.ID, &dkg.Record{Endorsements: stored, Transcript: t.Bytes}),
+		frame:      v.box.Seal(append(frame, t.ID[:]...), shareDir, t.ID[:], plain),
+	}
+	clear(plain)
+	return r
+}
+
+// Save writes a run durably. Calls must not overlap.
+func (v *Vault) Save(r *Recovered) error { return v.save(r.files) }
+
+func (v *Vault) save(f files) error {
+	if f.transcript != nil {
+		if err := v.disk.Replace(fileName(transcriptDir, f.id), f.transcript); err != nil {
+			return err
+		}
+	}
+	if f.frame != nil {
+		if err := v.appendShares(f.frame); err != nil {
+			return err
+		}
+	}
+	return v.disk.Remove(fileName(pendingDir, f.id))
+}
+
+// appendShares does not sync: what is lost is made again from the transcripts.
+func (v *Vault) appendShares(frame []byte) error {
+	if v.segmentSize == 0 {
+		segments, err := v.disk.List(shareDir)
+		if err != nil {
+			return err
+		}
+		v.segment = 0
+		for _, f := range segments {
+			if n, err := strconv.ParseUint(f.Name, 10, 32); err == nil && f.Size > 0 {
+				v.segment = max(v.segment, n+1)
+			}
+		}
+	}
+	err := v.disk.Append(fmt.Sprintf("%s/%010d", shareDir, v.segment), frame, false)
+	if v.segmentSize += len(frame); err != nil || v.segmentSize > segmentBytes {
+		v.segmentSize = 0
+	}
+	return err
+}
+
+// readShares calls each for every sound record of a segment, and reports whether
+// there was nothing else in it.
+func (v *Vault) readShares(segment []byte, each func(*shareSet)) (sound bool) {
+	sound = true
+	var plain []byte
+	for len(segment) >= frameHeader {
+		size, id := int64(binary.BigEndian.Uint32(segment)), segment[4:frameHeader]
+		if segment = segment[frameHeader:]; size > int64(len(segment)) {
+			return false
+		}
+		set := shareSet{id: ident.Digest(id)}
+		var err error
+		if plain, err = v.box.Open(plain[:0], shareDir, id, segment[:size]); err == nil {
+			err = codec.Decode(plain, set.fields)
+		}
+		if err == nil {
+			each(&set)
+		}
+		clear(plain)
+		clear(set.keys)
+		sound, segment = sound && err == nil, segment[size:]
+	}
+	return sound && len(segment) == 0
+}
