@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -115,14 +116,18 @@ func createKeys(cmd *cobra.Command, conn *connectFlags, group string, labels []s
 		return nil, err
 	}
 	defer c.Close()
+	return createKeysWithBar(cmd.Context(), c, cmd.ErrOrStderr(), group, labels)
+}
+
+func createKeysWithBar(ctx context.Context, c *client.Client, out io.Writer, group string, labels []string) ([]client.Key, error) {
 	const worthABar = 100
 	bar := progressbar.NewOptions(len(labels),
-		progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionSetVisibility(len(labels) >= worthABar),
+		progressbar.OptionSetWriter(out), progressbar.OptionSetVisibility(len(labels) >= worthABar),
 		progressbar.OptionSetDescription("creating keys"), progressbar.OptionShowCount(),
 		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetRenderBlankState(true))
-	keys, err := c.CreateKeys(cmd.Context(), group, labels, func(more int) { _ = bar.Add(more) })
+	keys, err := c.CreateKeys(ctx, group, labels, func(more int) { _ = bar.Add(more) })
 	if len(labels) >= worthABar {
-		fmt.Fprintln(cmd.ErrOrStderr())
+		fmt.Fprintln(out)
 	}
 	if errors.Is(err, client.ErrRetry) {
 		return nil, fmt.Errorf("%w\nRun the same command again: keys made so far are kept, and none is made twice", err)

@@ -1,0 +1,63 @@
+// Package oncall answers an operator's questions about a running cluster.
+package oncall
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// ErrNoAdmin means that a node's configuration opens no admin listener.
+var ErrNoAdmin = errors.New(`the node has no admin listener; set admin = "127.0.0.1:PORT" in its configuration`)
+
+// Admin is the host:port of a node's admin listener.
+type Admin string
+
+const (
+	askWait   = 2 * time.Second
+	drainWait = 30 * time.Second
+)
+
+// Ready returns nil if the node is ready, or else the reason.
+func (a Admin) Ready(ctx context.Context) error {
+	_, err := a.call(ctx, http.MethodGet, "/readyz", askWait)
+	return err
+}
+
+// Status returns a status.Party, or a coordinator's list of status.Coordinator, as JSON.
+func (a Admin) Status(ctx context.Context) ([]byte, error) {
+	return a.call(ctx, http.MethodGet, "/status", askWait)
+}
+
+// Drain returns once the party has handed its work to the others.
+func (a Admin) Drain(ctx context.Context) error {
+	_, err := a.call(ctx, http.MethodPost, "/drain", drainWait)
+	return err
+}
+
+func (a Admin) call(ctx context.Context, method, path string, wait time.Duration) ([]byte, error) {
+	if a == "" {
+		return nil, ErrNoAdmin
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(a)+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(reply.Body, 16<<20))
+	if err == nil && reply.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answers: %s", a, strings.TrimSpace(string(body)))
+	}
+	return body, err
+}

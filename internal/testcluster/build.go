@@ -1,0 +1,80 @@
+package testcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// buildDir is set by Main.
+var buildDir string
+
+var build = sync.OnceValues(func() (string, error) {
+	binary := filepath.Join(buildDir, "oncesig")
+	out, err := exec.Command("go", "build", "-o", binary, "keelway.example/oncesig/cmd/oncesig").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, out)
+	}
+	return binary, nil
+})
+
+// Main is the TestMain of a package that starts clusters.
+func Main(m *testing.M) {
+	var err error
+	if buildDir, err = os.MkdirTemp("", "oncesig-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDir)
+	m.Run()
+}
+
+// Binary is the path of oncesig, which is built on first use. ONCESIG_BINARY
+// names one to test instead, such as a release or a build with -race.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if given := os.Getenv("ONCESIG_BINARY"); given != "" {
+		return given
+	}
+	if buildDir == "" {
+		t.Fatal("this package needs: func TestMain(m *testing.M) { testcluster.Main(m) }")
+	}
+	binary, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// Test ports lie below the kernel's own range, so that no outgoing connection
+// takes the port of a node that is down.
+const (
+	firstPort  = 24200
+	portBlocks = 16
+	// BlockPorts is the number of ports that Ports reserves.
+	BlockPorts = 49
+)
+
+var nextBlock atomic.Uint32
+
+func init() { nextBlock.Store(rand.Uint32()) }
+
+// Ports reserves BlockPorts ports until the test ends, and returns the first.
+// Listening on the port before them tells other test processes to keep off.
+func Ports(t testing.TB) int {
+	t.Helper()
+	for range portBlocks {
+		guard := firstPort + int(nextBlock.Add(1)%portBlocks)*(BlockPorts+1)
+		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", guard)); err == nil {
+			t.Cleanup(func() { l.Close() })
+			return guard + 1
+		}
+	}
+	t.Fatalf("no free block of ports from %d up", firstPort)
+	return 0
+}

@@ -1,0 +1,230 @@
+// Package testcluster runs a small cluster of real processes for a test, and
+// lets the test play their hosts.
+package testcluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/config"
+	"keelway.example/oncesig/internal/dev"
+	"keelway.example/oncesig/internal/oncall"
+	"keelway.example/oncesig/internal/status"
+)
+
+// Patience bounds a wait for something that must happen. It measures nothing.
+const Patience = time.Minute
+
+// Options shape a cluster. The zero value is 4-of-7 with two coordinators,
+// three keys and a small pool.
+type Options struct {
+	dev.Plan // Address is filled in
+	Keys     int
+	Pool     int
+}
+
+// Cluster is a running cluster. Its methods fail the test on any error, and
+// belong on the test's goroutine.
+type Cluster struct {
+	*dev.Layout
+	Keys []client.Key
+
+	t       testing.TB
+	running map[*dev.Node]*dev.Process
+	started []*dev.Node
+}
+
+// Start returns a cluster whose nodes are all ready. It stops when the test ends.
+func Start(t testing.TB, o Options) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, running: map[*dev.Node]*dev.Process{}}
+	first, used, edit := Ports(t), 0, o.Party
+	o.Address = func() string {
+		if used++; used > BlockPorts {
+			t.Fatal("the cluster is too large for its block of ports")
+		}
+		return fmt.Sprint("127.0.0.1:", first+used-1)
+	}
+	o.Party = func(n *dev.Node, cfg *config.Party) {
+		cfg.Pool, cfg.BlockSize = cmp.Or(o.Pool, 4000), 32
+		if edit != nil {
+			edit(n, cfg)
+		}
+	}
+	var err error
+	c.Layout, err = dev.Write(t.TempDir(), o.Plan)
+	c.Must(err)
+	t.Cleanup(c.finish)
+	c.Start(c.Nodes()...)
+	c.AwaitReady(c.Nodes()...)
+
+	labels := make([]string, cmp.Or(o.Keys, 3))
+	for i := range labels {
+		labels[i] = fmt.Sprint("key-", i+1)
+	}
+	c.Keys, err = c.Client().CreateKeys(t.Context(), "", labels, nil)
+	c.Must(err)
+	return c
+}
+
+func (c *Cluster) finish() {
+	for n := range c.running {
+		c.Kill(n)
+	}
+	for _, n := range c.started {
+		if tail := n.LogTail(200); strings.Contains(tail, "DATA RACE") {
+			c.t.Errorf("%s has a data race:\n%s", n.Name, tail)
+		} else if c.t.Failed() {
+			c.t.Logf("%s:\n%s", n.Name, n.LogTail(15))
+		}
+	}
+}
+
+// Must fails the test unless err is nil.
+func (c *Cluster) Must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Party is a party of the first cell.
+func (c *Cluster) Party(number int) *dev.Node { return c.Parties[number-1] }
+
+// Start starts those of the nodes that are down, and does not wait for them.
+func (c *Cluster) Start(nodes ...*dev.Node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		if c.running[n] != nil {
+			continue
+		}
+		if _, err := os.Stat(n.Log); err != nil {
+			c.started = append(c.started, n)
+		}
+		p, err := n.Start(Binary(c.t))
+		c.Must(err)
+		c.running[n] = p
+	}
+}
+
+// Kill ends nodes at once and without warning. It fails the test if one had crashed.
+func (c *Cluster) Kill(nodes ...*dev.Node) {
+	c.t.Helper()
+	c.end(syscall.SIGKILL, "signal: killed", nodes)
+}
+
+// Stop ends nodes as an operator would.
+func (c *Cluster) Stop(nodes ...*dev.Node) {
+	c.t.Helper()
+	c.end(syscall.SIGTERM, "exit status 0", nodes)
+}
+
+func (c *Cluster) end(s syscall.Signal, want string, nodes []*dev.Node) {
+	c.t.Helper()
+	c.Signal(s, nodes...)
+	for _, n := range nodes {
+		if p := c.running[n]; p != nil {
+			delete(c.running, n)
+			if got := p.State().String(); got != want {
+				c.t.Errorf("%s ended with %s:\n%s", n.Name, got, n.LogTail(200))
+			}
+		}
+	}
+}
+
+// Signal sends a signal, such as SIGSTOP, to those of the nodes that are up.
+func (c *Cluster) Signal(s syscall.Signal, nodes ...*dev.Node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		if p := c.running[n]; p != nil {
+			c.Must(p.Signal(s))
+		}
+	}
+}
+
+// Restart kills nodes and starts them again.
+func (c *Cluster) Restart(nodes ...*dev.Node) {
+	c.t.Helper()
+	c.Kill(nodes...)
+	c.Start(nodes...)
+}
+
+// Snapshot is a copy of a party's disk.
+type Snapshot string
+
+// Snapshot copies a party's disk, freezing the party meanwhile.
+func (c *Cluster) Snapshot(n *dev.Node) Snapshot {
+	c.t.Helper()
+	c.Signal(syscall.SIGSTOP, n)
+	defer c.Signal(syscall.SIGCONT, n)
+	time.Sleep(20 * time.Millisecond) // for system calls under way
+	dir := c.t.TempDir()
+	c.Must(os.CopyFS(dir, os.DirFS(n.DataDir)))
+	return Snapshot(dir)
+}
+
+// Wipe kills a party and empties its disk. It stays down.
+func (c *Cluster) Wipe(n *dev.Node) {
+	c.t.Helper()
+	c.Kill(n)
+	c.Must(os.RemoveAll(n.DataDir))
+}
+
+// Restore kills a party and replaces its disk. It stays down.
+func (c *Cluster) Restore(n *dev.Node, s Snapshot) {
+	c.t.Helper()
+	c.Wipe(n)
+	c.Must(os.CopyFS(n.DataDir, os.DirFS(string(s))))
+}
+
+// AwaitReady waits until each node says that it is ready.
+func (c *Cluster) AwaitReady(nodes ...*dev.Node) {
+	c.t.Helper()
+	c.Must(dev.AwaitReady(c.t.Context(), Patience, nodes...))
+}
+
+// Await calls check until it returns nil.
+func (c *Cluster) Await(check func() error) {
+	c.t.Helper()
+	for deadline := time.Now().Add(Patience); ; time.Sleep(25 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+// Status is a running party's account of itself.
+func (c *Cluster) Status(n *dev.Node) (s status.Party) {
+	c.t.Helper()
+	c.Await(func() error {
+		text, err := oncall.Admin(n.Admin).Status(c.t.Context())
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(text, &s)
+	})
+	return s
+}
+
+// Client connects to the given coordinators, or to all. It retries with Patience.
+func (c *Cluster) Client(coordinators ...*dev.Node) *client.Client {
+	c.t.Helper()
+	if len(coordinators) == 0 {
+		coordinators = c.Coordinators
+	}
+	cl, err := c.Connect(Patience, coordinators...)
+	c.Must(err)
+	c.t.Cleanup(cl.Close)
+	return cl
+}
