@@ -80,7 +80,7 @@ func (k *Holder) release(certified ident.Digest, group string, labels []string) 
 func (k *Holder) removePending(id ident.Digest) {
 	log := k.host.Log()
 	k.host.Work(host.IO, func() {
-		if err := k.vault.disk.Remove(fileName(pendingDir, id)); err != nil {
+		if err := k.vault.disk.Remove(FileName(pendingDir, id)); err != nil {
 			log.Warn("cannot remove a superseded key transcript", "err", err)
 		}
 	}, func() {})
@@ -161,7 +161,7 @@ func (k *Holder) endorse(l *lock, reply responder, unfinished dkg.Record) {
 	var err error
 	k.host.Work(host.IO, func() {
 		sealed := k.vault.seal(pendingDir, id, &dkg.Record{Endorsements: l.checked, Transcript: l.transcript.Bytes})
-		err = k.vault.disk.Replace(fileName(pendingDir, id), sealed)
+		err = k.vault.disk.Replace(FileName(pendingDir, id), sealed)
 	}, func() {
 		if err != nil {
 			reply.refuse(wire.KeyFailed, diskError(err))

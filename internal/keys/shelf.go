@@ -199,7 +199,7 @@ func (k *Holder) readRuns(runs []*run, done func([]*dkg.Record)) {
 	k.host.Work(host.IO, func() {
 		for i, r := range runs {
 			if inRAM[i] != nil {
-				records[i], errs[i] = k.vault.open(transcriptDir, r.ID, inRAM[i])
+				records[i], errs[i] = openRecord(k.vault.box, transcriptDir, r.ID, inRAM[i])
 			} else {
 				records[i], errs[i] = k.vault.Read(r.ID)
 			}

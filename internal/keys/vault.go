@@ -44,14 +44,23 @@ func NewVault(d host.Disk, m *manifest.Manifest, self *secret.Party, cell ident.
 	return &Vault{disk: d, box: seal.NewBox(self.Sealing(), self.Number, cell), member: NewMember(m, self)}
 }
 
-func fileName(dir string, id ident.Digest) string { return dir + "/" + hex.EncodeToString(id[:]) }
+// FileName is the name of the file in dir that holds a transcript.
+func FileName(dir string, id ident.Digest) string { return dir + "/" + hex.EncodeToString(id[:]) }
+
+func parseName(name string) (ident.Digest, bool) {
+	id, err := hex.DecodeString(name)
+	if err != nil || len(id) != len(ident.Digest{}) {
+		return ident.Digest{}, false
+	}
+	return ident.Digest(id), true
+}
 
 // list returns the IDs that the files of dir are named after, and their total size.
 func (v *Vault) list(dir string) (ids []ident.Digest, size int64, err error) {
 	files, err := v.disk.List(dir)
 	for _, f := range files {
-		if id, err := hex.DecodeString(f.Name); err == nil && len(id) == len(ident.Digest{}) {
-			ids, size = append(ids, ident.Digest(id)), size+f.Size
+		if id, ok := parseName(f.Name); ok {
+			ids, size = append(ids, id), size+f.Size
 		}
 	}
 	return ids, size, err
@@ -67,21 +76,21 @@ func (v *Vault) List() ([]ident.Digest, error) {
 func (v *Vault) Read(id ident.Digest) (*dkg.Record, error) { return v.read(transcriptDir, id) }
 
 func (v *Vault) read(dir string, id ident.Digest) (*dkg.Record, error) {
-	sealed, err := v.disk.Read(fileName(dir, id))
+	sealed, err := v.disk.Read(FileName(dir, id))
 	if err != nil {
 		return nil, err
 	}
-	return v.open(dir, id, sealed)
+	return openRecord(v.box, dir, id, sealed)
 }
 
-func (v *Vault) open(dir string, id ident.Digest, sealed []byte) (*dkg.Record, error) {
+func openRecord(box *seal.Box, dir string, id ident.Digest, sealed []byte) (*dkg.Record, error) {
 	rec := new(dkg.Record)
-	plain, err := v.box.Open(nil, dir, id[:], sealed)
+	plain, err := box.Open(nil, dir, id[:], sealed)
 	if err == nil {
 		err = codec.Decode(plain, rec.Fields)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", fileName(dir, id), err)
+		return nil, fmt.Errorf("%s: %w", FileName(dir, id), err)
 	}
 	return rec, nil
 }
@@ -172,7 +181,7 @@ func (v *Vault) Save(r *Recovered) error { return v.save(r.files) }
 
 func (v *Vault) save(f files) error {
 	if f.transcript != nil {
-		if err := v.disk.Replace(fileName(transcriptDir, f.id), f.transcript); err != nil {
+		if err := v.disk.Replace(FileName(transcriptDir, f.id), f.transcript); err != nil {
 			return err
 		}
 	}
@@ -181,7 +190,7 @@ func (v *Vault) save(f files) error {
 			return err
 		}
 	}
-	return v.disk.Remove(fileName(pendingDir, f.id))
+	return v.disk.Remove(FileName(pendingDir, f.id))
 }
 
 // appendShares does not sync: what is lost is made again from the transcripts.
