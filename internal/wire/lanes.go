@@ -9,8 +9,8 @@ import (
 // MaxLanes is the most lanes that a party sits in, clones' lanes included.
 const MaxLanes = 512
 
-// Offer is a party's seat for the lane of some incarnations. Members lists them
-// with only the sender's seat number filled in. Seats of one generation make a
+// Offer is a party's seat for the lane of some incarnations. Members lists them,
+// with the seat numbers that the sender knows. Seats of one generation make a
 // lane; a member that loses its seat starts the next generation.
 type Offer struct {
 	Members    ident.Panel

@@ -52,6 +52,9 @@ type Question struct {
 	Tag         ident.Tag
 }
 
+// MaxQuestions keeps the findings of one inquiry, messages and all, within MaxMessage.
+const MaxQuestions = 96
+
 // Inquiry asks a party about some names without spending a nonce.
 type Inquiry struct {
 	Ticket    Ticket
@@ -64,7 +67,7 @@ func (*Inquiry) Type() Type { return TypeInquiry }
 // Fields implements Message.
 func (m *Inquiry) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
-	codec.List(c, &m.Questions, MaxBatch, func(q *Question, c *codec.Codec) {
+	codec.List(c, &m.Questions, MaxQuestions, func(q *Question, c *codec.Codec) {
 		q.Subject.Fields(c)
 		codec.Uint(c, &q.Purpose)
 		c.Require(q.Purpose <= Takeover)
@@ -116,7 +119,7 @@ type Finding struct {
 	Result  *Result // if Settled and the disk still has it
 }
 
-// Findings answers an Inquiry, question by question.
+// Findings answers an Inquiry, question by question. A party that is not ready sends none.
 type Findings struct {
 	Ticket   Ticket
 	Findings []Finding
@@ -128,7 +131,7 @@ func (*Findings) Type() Type { return TypeFindings }
 // Fields implements Message.
 func (m *Findings) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
-	codec.List(c, &m.Findings, MaxBatch, (*Finding).fields)
+	codec.List(c, &m.Findings, MaxQuestions, (*Finding).fields)
 }
 
 func (f *Finding) fields(c *codec.Codec) {

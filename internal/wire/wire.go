@@ -111,3 +111,6 @@ func Decode(b []byte) (Message, error) {
 	}
 	return m, nil
 }
+
+// AboutKeys reports whether messages of this type make, copy or list keys.
+func (t Type) AboutKeys() bool { return t >= 64 }

@@ -1,0 +1,212 @@
+// Package coordinator is the state machine that turns clients' requests into
+// signatures in one cell. It holds no share and nothing durable, and the
+// parties do not trust it; its duties are rules 12, 13 and 15.
+//
+// A request is queued (door.go), sent in a batch on the best lane (dispatch.go)
+// and answered from the shares (batch.go). One that a seat did not admit goes
+// on to recall its result or take the name over (recall.go, takeover.go).
+package coordinator
+
+import (
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/presence"
+	"keelway.example/oncesig/internal/status"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// sweepPeriod is how often requests under way are checked against their timers.
+const sweepPeriod = 10 * time.Millisecond
+
+// Config is what a coordinator is built from.
+type Config struct {
+	Manifest *manifest.Manifest
+	// Self names this process, with the cell that it serves.
+	Self ident.Peer
+	// Standby is for a cell that gets little of this process's traffic.
+	Standby bool
+}
+
+// Coordinator serves one cell.
+type Coordinator struct {
+	host    host.Host
+	self    ident.Peer
+	cluster ident.Cluster
+	binding frost.Binding
+	standby bool
+
+	links  *presence.Links
+	alarms *presence.Alarms
+	desk   *keys.Desk
+
+	door      door
+	lanes     lanes
+	stamps    stamps
+	flights   flights
+	inquiries inquiries
+	outbox    outbox
+	polls     map[wire.Ticket]*poll
+
+	ballots uint64
+	blaming bool
+	wakeAt  time.Duration // of the earliest timer set, or zero
+	sweepAt time.Duration
+	totals  status.Coordinator
+
+	ready atomic.Bool
+}
+
+// New starts a coordinator.
+func New(h host.Host, cfg Config) *Coordinator {
+	c := &Coordinator{
+		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), binding: cfg.Manifest.Binding, standby: cfg.Standby,
+		links: presence.NewLinks(h), alarms: presence.NewAlarms(h), desk: keys.NewDesk(h, cfg.Manifest, cfg.Self.Cell),
+		door: newDoor(), lanes: newLanes(), flights: newFlights(), polls: map[wire.Ticket]*poll{},
+		inquiries: inquiries{sent: map[wire.Ticket]*sentInquiry{}},
+		totals:    status.Coordinator{RefusedTotal: map[string]uint64{}},
+	}
+	c.stamps.byID, c.stamps.opener.Host = map[ident.PanelID]*stamp{}, h
+	host.Every(h, presence.Period, c.tick)
+	return c
+}
+
+// Desk is where keys are made and listed.
+func (c *Coordinator) Desk() *keys.Desk { return c.desk }
+
+// SetStandby changes Config.Standby.
+func (c *Coordinator) SetStandby(standby bool) { c.standby = standby }
+
+// Ready reports whether a signature would succeed now. Any goroutine may call it.
+func (c *Coordinator) Ready() bool { return c.ready.Load() }
+
+func (c *Coordinator) tick() {
+	for _, l := range c.links.All() {
+		c.beat(l)
+	}
+	c.review()
+	c.tendStamps()
+	c.door.tidy(c.host.Now())
+}
+
+// review takes stock after the parties or lanes have changed.
+func (c *Coordinator) review() {
+	c.rateLanes()
+	c.tendLeases()
+	s := c.stamps.current
+	c.ready.Store(s != nil && c.bestLane(s, c.cluster.Everyone()) != nil)
+}
+
+func (c *Coordinator) beat(l *presence.Link) {
+	c.links.Send(l, &wire.Beat{Lanes: c.lanes.versions[l.Peer]})
+}
+
+// alive is the parties that answer.
+func (c *Coordinator) alive() ident.PartySet {
+	var set ident.PartySet
+	now := c.host.Now()
+	for _, l := range c.links.All() {
+		if l.Alive(now) {
+			set = set.With(l.Peer.Party)
+		}
+	}
+	return set
+}
+
+// LinkUp implements host.Machine.
+func (c *Coordinator) LinkUp(peer ident.Peer) {
+	if peer.IsParty() && peer.Cell == c.self.Cell {
+		c.desk.LinkUp(peer)
+		c.beat(c.links.Up(peer))
+	}
+}
+
+// LinkDown implements host.Machine.
+func (c *Coordinator) LinkDown(peer ident.Peer) {
+	c.desk.LinkDown(peer)
+	c.links.Down(peer)
+	c.forgetMember(peer)
+	c.review()
+	c.sweepAt = 0
+	c.advance()
+}
+
+// Receive implements host.Machine.
+func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
+	link := c.links.Hear(from)
+	if link == nil {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Shares:
+		c.takeShares(from, m)
+	case *wire.Beat:
+		if first := !link.Heard(); c.links.Take(link, m) && first {
+			c.beat(link)
+		}
+		return
+	case *wire.Leased:
+		c.takeLeased(from, m)
+	case *wire.Findings:
+		c.takeFindings(from, m)
+	case *wire.Lanes:
+		c.takeLanes(link, m)
+	case *wire.Described:
+		c.takeDescribed(from, m)
+	case *wire.SeatOpened:
+		c.stamps.opener.Opened(from, m)
+	case *wire.Joined:
+		c.stamps.opener.Joined(from, m)
+	case *wire.StatusReply:
+		c.takeStatus(from, m)
+	default:
+		c.desk.Receive(from, m)
+	}
+	c.advance()
+}
+
+// advance does whatever is due, and sets a timer if more will be. Every step
+// that moves a request ends with it.
+func (c *Coordinator) advance() {
+	now := c.host.Now()
+	if now >= c.sweepAt {
+		c.sweepAt = now + sweepPeriod
+		c.sweep(now)
+	}
+	if now >= c.flights.nextAt || c.door.queued >= fullBatch {
+		c.dispatch(now)
+		c.sendInquiries()
+		c.publish(now)
+	}
+	switch {
+	case now < c.flights.nextAt && (c.door.queued > 0 || len(c.door.again) > 0 || c.inquiries.unsent()):
+		c.wake(c.flights.nextAt)
+	case c.door.live > 0 || len(c.flights.list) > 0 || len(c.outbox.requests) > 0:
+		c.wake(max(c.sweepAt, c.flights.nextAt))
+	}
+}
+
+func (c *Coordinator) sweep(now time.Duration) {
+	c.expireRequests(now)
+	c.hedge(now)
+	c.expireInquiries(now)
+	c.wakeSleepers(now)
+}
+
+func (c *Coordinator) wake(at time.Duration) {
+	if c.wakeAt != 0 && c.wakeAt <= at {
+		return
+	}
+	c.wakeAt = at
+	c.host.After(at-c.host.Now(), func() {
+		if c.wakeAt == at {
+			c.wakeAt = 0
+			c.advance()
+		}
+	})
+}

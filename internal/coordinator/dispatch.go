@@ -1,0 +1,200 @@
+package coordinator
+
+import (
+	"errors"
+	"time"
+
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/wire"
+)
+
+const (
+	// Batches are spaced in proportion to the load: not at all when idle, and by
+	// maxSpacing from 2,500 requests a second. A full batch never waits.
+	spacingPerRate = 4 * time.Microsecond
+	maxSpacing     = 10 * time.Millisecond
+	fullBatch      = 256
+	maxBatch       = 512
+	maxBatchBytes  = 1 << 20
+)
+
+// route is the requests of one dispatch that will go on one lane.
+type route struct {
+	lane     *lane
+	requests []*request
+}
+
+// choice remembers the lane for requests that are alike.
+type choice struct {
+	stamp *stamp
+	among ident.PartySet
+	route *route // nil if there is no lane
+}
+
+// router sorts the requests of one dispatch by lane.
+type router struct {
+	choices []choice
+	routes  []*route
+}
+
+func (c *Coordinator) routeFor(rt *router, r *request) *route {
+	among := r.allowed &^ r.objectors
+	for _, ch := range rt.choices {
+		if ch.stamp == r.stamp && ch.among == among {
+			return ch.route
+		}
+	}
+	ch := choice{stamp: r.stamp, among: among}
+	if l := c.bestLane(r.stamp, among); l != nil {
+		for _, known := range rt.routes {
+			if known.lane == l {
+				ch.route = known
+			}
+		}
+		if ch.route == nil {
+			ch.route = &route{lane: l}
+			rt.routes = append(rt.routes, ch.route)
+		}
+	}
+	rt.choices = append(rt.choices, ch)
+	return ch.route
+}
+
+// again queues a request that is already past the door for its next attempt.
+func (c *Coordinator) again(r *request) {
+	c.door.again = append(c.door.again, r)
+}
+
+// dispatch sends as many requests as the window has room for, old ones first.
+func (c *Coordinator) dispatch(now time.Duration) {
+	d, f := &c.door, &c.flights
+	if d.queued == 0 && len(d.again) == 0 {
+		return
+	}
+	room := int(f.window) - f.pairs - len(d.sleepers)/2 - c.inquiries.open
+	var rt router
+	again := d.again
+	d.again = nil
+	for _, r := range again {
+		room -= c.place(&rt, r)
+	}
+	// A nearly full window waits for room, or batches would shrink to nothing.
+	if room >= min(d.queued, int(f.window)/8, fullBatch) {
+		for ; room > 0 && d.queued > 0; room-- {
+			c.place(&rt, d.next())
+		}
+	}
+	if f.limited = d.queued > 0; f.limited {
+		c.shed(now)
+	}
+	busiest := 0
+	for _, route := range rt.routes {
+		if len(route.requests) > busiest {
+			busiest, f.lastLane = len(route.requests), route.lane
+		}
+		c.fly(route.lane, route.requests, now)
+	}
+	if len(rt.routes) > 0 {
+		f.nextAt = now + min(time.Duration(d.rate.PerSecond(now))*spacingPerRate, maxSpacing)
+	}
+}
+
+// place puts a request on a route, and returns 1 if it did.
+func (c *Coordinator) place(rt *router, r *request) int {
+	if r.answered {
+		return 0
+	}
+	if r.call.Lookup {
+		c.lookup(r)
+		return 0
+	}
+	route := c.routeFor(rt, r)
+	if route == nil {
+		c.stranded(r)
+		return 0
+	}
+	route.requests = append(route.requests, r)
+	return 1
+}
+
+// stranded decides what becomes of a request for which no lane can be used.
+func (c *Coordinator) stranded(r *request) {
+	t := c.cluster.Threshold
+	viable, reachable := c.seatsOf(r.stamp)
+	switch {
+	case c.alive().Len() < t:
+		c.refuse(r, errTooFew)
+	case viable.Len() < t:
+		c.salvage(r, errClosed)
+	case r.stamp.panel.Seats == nil:
+		c.describe(r.stamp)
+		c.sleep(r, 0, (*Coordinator).again)
+	case reachable.Len() < t:
+		c.salvage(r, errStampApart)
+	case (reachable &^ r.objectors).Len() < t:
+		c.refuse(r, r.objection)
+	case (reachable & r.allowed &^ r.objectors).Len() < t:
+		c.takeOver(r)
+	default:
+		c.sleep(r, 0, (*Coordinator).again)
+	}
+}
+
+// fly sends the requests in as few batches as the limits allow.
+func (c *Coordinator) fly(l *lane, requests []*request, now time.Duration) {
+	l.usedAt = now + 1
+	for len(requests) > 0 && l.usable(now) {
+		n, bytes := 0, 0
+		for n < min(len(requests), maxBatch) && bytes < maxBatchBytes {
+			n, bytes = n+1, bytes+len(requests[n].call.Message)
+		}
+		taken := l.take(n)
+		n = len(taken.commitments[0])
+		c.send(l, requests[:n:n], taken, now)
+		requests = requests[n:]
+	}
+	for _, r := range requests {
+		c.again(r)
+	}
+	if l.offset < maxBatch {
+		c.lease(l, now, c.flights.rate.PerSecond(now))
+	}
+}
+
+func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.Duration) {
+	commitments, err := c.binding.Combine(taken.commitments)
+	if err != nil {
+		if culprit, ok := errors.AsType[*frost.CulpritError](err); ok {
+			c.convict(l.members[culprit.Index].peer.Party, "it published an invalid nonce commitment")
+			l.members[culprit.Index].drop()
+		}
+		c.fail(l)
+		for _, r := range requests {
+			c.sleep(r, 0, (*Coordinator).again)
+		}
+		return
+	}
+	b := &batch{ticket: host.NewTicket(c.host), lane: l, requests: requests, nonces: taken, combined: commitments, sentAt: now}
+	b.company, b.cost = c.flights.pairs+len(requests), c.cost(l, now)
+	b.replies = make([]*wire.Shares, len(l.members))
+	m := &wire.Spend{
+		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Offset: uint32(taken.offset), Commitments: commitments,
+		Items: make([]wire.Item, len(requests)), Tags: make([]ident.Tag, len(requests)),
+	}
+	for i, r := range requests {
+		// A new attempt abandons the ballot's earlier ones (rule 12).
+		r.attempt++
+		b.attempts = max(b.attempts, r.attempt)
+		m.Items[i] = wire.Item{Subject: r.subject(), Turn: r.turn, Attempt: r.attempt, Message: r.call.Message}
+	}
+	for _, member := range l.members {
+		for i, r := range requests {
+			m.Tags[i] = r.call.Tags[member.peer.Party-1]
+		}
+		c.host.Send(member.peer, m)
+	}
+	c.flights.add(b, now)
+	c.totals.BatchesTotal++
+}

@@ -1,0 +1,194 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/presence"
+	"keelway.example/oncesig/internal/service"
+)
+
+// Bounds on what is let in (rule 15). One client may take half of each.
+const (
+	maxLive  = 1 << 17
+	maxBytes = 128 << 20
+
+	// A queue that has not been empty for standingAfter is not a burst but an
+	// overload, and its requests wait only briefly before they are shed.
+	standingAfter = 500 * time.Millisecond
+	burstWait     = 500 * time.Millisecond
+	overloadWait  = 50 * time.Millisecond
+
+	// maxStrikes is how many recent denials a client may have. Each burns nonces.
+	maxStrikes = 500
+	clientLife = time.Minute
+)
+
+// client is a queue of new requests. Clients that have never been given a
+// signature share one, so that making up keys gains a stranger nothing.
+type client struct {
+	id      ident.Client
+	queue   []*request
+	emptyAt time.Duration
+	live    int
+	bytes   int
+	strikes presence.Fading
+}
+
+// door holds the requests under way, and decides whose turn it is.
+type door struct {
+	clients   map[ident.Client]*client
+	strangers *client
+	turns     []*client // every client, served in rotation
+	turn      int
+
+	byID     map[ident.RequestID]*request
+	arrivals []*request // oldest first
+	again    []*request // already let in, and due another attempt
+	sleepers []sleeper
+	queued   int
+	live     int
+	bytes    int
+	rate     presence.Fading
+}
+
+func newClient(id ident.Client) *client {
+	return &client{id: id, strikes: presence.Fading{HalfLife: time.Second}}
+}
+
+func newDoor() door {
+	strangers := newClient(ident.Client{})
+	return door{
+		clients: map[ident.Client]*client{}, strangers: strangers, turns: []*client{strangers},
+		byID: map[ident.RequestID]*request{}, rate: presence.Fading{HalfLife: 100 * time.Millisecond},
+	}
+}
+
+// Submit starts the calls, each of which is answered once, within a second.
+func (c *Coordinator) Submit(calls []*service.Call) {
+	now, enough := c.host.Now(), c.alive().Len() >= c.cluster.Threshold
+	c.door.rate.Add(now, float64(len(calls)))
+	for _, call := range calls {
+		why := errTooFew
+		if enough {
+			why = c.admit(call, now)
+		}
+		if why != nil {
+			c.reply(call, frost.Signature{}, why)
+		}
+	}
+	c.advance()
+}
+
+func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refusal {
+	d := &c.door
+	cl := d.clients[call.Client]
+	if cl == nil {
+		cl = d.strangers
+	}
+	if d.live >= maxLive || d.bytes >= maxBytes || cl.live >= maxLive/2 || cl.bytes >= maxBytes/2 {
+		return errOverloaded
+	}
+	if cl.strikes.Value(now) > maxStrikes {
+		return errThrottled
+	}
+	first := d.byID[call.ID]
+	if first != nil && same(first.call, call) {
+		first.twins = append(first.twins, call)
+		d.count(first.client, 1, len(call.Message))
+		return nil
+	}
+	s := c.stampOf(call.ID.Stamp.Panel, now)
+	if s == nil {
+		return errOverloaded
+	}
+	if call.Lookup {
+		call.Message = nil
+	}
+	r := &request{call: call, client: cl, stamp: s, arrivedAt: now, allowed: c.cluster.Everyone()}
+	c.newBallot(r, 0)
+	if first == nil && !call.Lookup {
+		d.byID[call.ID] = r
+	}
+	if len(cl.queue) == 0 {
+		cl.emptyAt = now
+	}
+	d.arrivals, cl.queue = append(d.arrivals, r), append(cl.queue, r)
+	d.queued++
+	d.count(cl, 1, len(call.Message))
+	return nil
+}
+
+// same compares the tags too: only the parties can tell whether they are good.
+func same(a, b *service.Call) bool {
+	return !b.Lookup && a.Client == b.Client && a.Key == b.Key && a.MessageHash == b.MessageHash && a.Tags == b.Tags
+}
+
+func (d *door) count(cl *client, calls, bytes int) {
+	d.live, cl.live = d.live+calls, cl.live+calls
+	d.bytes, cl.bytes = d.bytes+bytes, cl.bytes+bytes
+}
+
+func (d *door) leave(r *request) {
+	calls, bytes := 1+len(r.twins), len(r.call.Message)
+	if r.call.Lookup {
+		bytes = 0 // it came without one
+	} else if d.byID[r.call.ID] == r {
+		delete(d.byID, r.call.ID)
+	}
+	d.count(r.client, -calls, -calls*bytes)
+}
+
+// prove gives a client that the parties have served a queue of its own.
+func (d *door) prove(r *request, now time.Duration) {
+	if id := r.call.Client; r.client == d.strangers && d.clients[id] == nil {
+		cl := newClient(id)
+		cl.emptyAt = now
+		d.clients[id], d.turns = cl, append(d.turns, cl)
+	}
+}
+
+// next takes the oldest request of the next client that has one.
+func (d *door) next() *request {
+	for d.queued > 0 {
+		d.turn = (d.turn + 1) % len(d.turns)
+		if cl := d.turns[d.turn]; len(cl.queue) > 0 {
+			return d.pop(cl)
+		}
+	}
+	return nil
+}
+
+func (d *door) pop(cl *client) *request {
+	r := cl.queue[0]
+	cl.queue[0], cl.queue = nil, cl.queue[1:]
+	d.queued--
+	return r
+}
+
+// shed refuses the requests that have waited too long for room, before any
+// nonce is claimed for them.
+func (c *Coordinator) shed(now time.Duration) {
+	for _, cl := range c.door.turns {
+		wait := burstWait
+		if now-cl.emptyAt > standingAfter {
+			wait = overloadWait
+		}
+		for len(cl.queue) > 0 && now-cl.queue[0].arrivedAt > wait {
+			c.refuse(c.door.pop(cl), errOverloaded)
+		}
+	}
+}
+
+// tidy forgets clients that have been quiet for long.
+func (d *door) tidy(now time.Duration) {
+	d.turns = slices.DeleteFunc(d.turns, func(cl *client) bool {
+		quiet := cl != d.strangers && cl.live == 0 && len(cl.queue) == 0 && now-cl.emptyAt > clientLife
+		if quiet {
+			delete(d.clients, cl.id)
+		}
+		return quiet
+	})
+}

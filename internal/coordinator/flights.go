@@ -1,0 +1,137 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/presence"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// The window is how many requests may be with the parties at once. It shrinks
+// when batches take queueTarget longer than the network explains, so that
+// overload waits at the door, where it can be shed, and not in the parties.
+const (
+	minWindow, firstWindow, maxWindow = 64, 4096, 32768
+	queueTarget                       = 60 * time.Millisecond
+)
+
+const (
+	// A batch is hedged as soon as its lane looks hedgeGap worse than another.
+	hedgeGap = 70 * time.Millisecond
+	// Otherwise it gets patienceFloor more than batches have lately needed.
+	patienceFloor = 80 * time.Millisecond
+	maxPatience   = 600 * time.Millisecond
+)
+
+// flights is the batches that are with the parties.
+type flights struct {
+	byTicket map[wire.Ticket]*batch
+	list     []*batch // oldest first
+	pairs    int      // in list, or being verified
+	lastLane *lane
+	nextAt   time.Duration
+	rate     presence.Fading
+
+	window   float64
+	limited  bool // the window held requests back at the last dispatch
+	shrunkAt time.Duration
+
+	latency, deviation time.Duration
+	// hedged counts recent hedges. Past the window they stop, since overload
+	// would otherwise abandon every attempt.
+	hedged presence.Fading
+}
+
+func newFlights() flights {
+	return flights{
+		byTicket: map[wire.Ticket]*batch{}, window: firstWindow,
+		rate: presence.Fading{HalfLife: 300 * time.Millisecond}, hedged: presence.Fading{HalfLife: time.Second},
+	}
+}
+
+func (f *flights) add(b *batch, now time.Duration) {
+	f.byTicket[b.ticket], f.list = b, append(f.list, b)
+	f.pairs += len(b.requests)
+	f.rate.Add(now, float64(len(b.requests)))
+}
+
+// remove stops listening for a batch's shares.
+func (f *flights) remove(b *batch) {
+	delete(f.byTicket, b.ticket)
+	f.list = slices.DeleteFunc(f.list, func(o *batch) bool { return o == b })
+}
+
+// observe adjusts the window and the patience to the time that a batch took.
+func (f *flights) observe(b *batch, now time.Duration) {
+	took := now - b.sentAt
+	f.deviation += (max(took-f.latency, f.latency-took) - f.deviation) / 4
+	f.latency += (took - f.latency) / 8
+	allowed := b.lane.network + queueTarget
+	switch {
+	case took <= allowed && f.limited:
+		f.window = min(f.window+float64(len(b.requests))/4, maxWindow)
+	case took > allowed && b.sentAt > f.shrunkAt && float64(b.company) > f.window/4:
+		// A slow batch with little ahead of it says nothing about the window.
+		f.window, f.shrunkAt = max(f.window*max(0.6, float64(allowed)/float64(took)), minWindow), now
+	}
+}
+
+// hedge abandons the batches that another lane would finish sooner (rule 12).
+func (c *Coordinator) hedge(now time.Duration) {
+	f := &c.flights
+	for _, b := range slices.Clone(f.list) {
+		age := now - b.sentAt
+		patience := min((max(b.lane.expected*3/2, f.latency+4*f.deviation)+patienceFloor)<<min(b.attempts-1, 2), maxPatience)
+		switch {
+		case b.orphaned(now):
+		case age >= deadline:
+			f.observe(b, now)
+			c.fail(b.lane)
+		case f.hedged.Value(now) > 2*f.window || age < b.lane.network:
+			continue
+		case age > patience:
+			c.fail(b.lane)
+			if b.replied > 0 {
+				c.begrudge(b.missing(), hedgeGap)
+			}
+		case !c.outrun(b, now):
+			continue
+		}
+		f.hedged.Add(now, float64(len(b.requests)))
+		c.totals.HedgesTotal += uint64(len(b.requests))
+		c.abandon(b)
+	}
+}
+
+// orphaned reports whether a member that has yet to reply is gone.
+func (b *batch) orphaned(now time.Duration) bool {
+	for i, m := range b.lane.members {
+		if b.replies[i] == nil && !m.link.Alive(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// outrun reports whether the batch's lane has come to look much worse than another.
+func (c *Coordinator) outrun(b *batch, now time.Duration) bool {
+	if !b.lane.formed(now) {
+		return false // the member that left has replied, so the rest may yet
+	}
+	cost, r := c.cost(b.lane, now), b.requests[0]
+	if cost < b.cost+hedgeGap/2 {
+		return false
+	}
+	best := c.bestLane(r.stamp, r.allowed&^r.objectors)
+	return best != nil && cost > c.cost(best, now)*3/2+hedgeGap
+}
+
+// abandon gives a batch up, and tries its requests again.
+func (c *Coordinator) abandon(b *batch) {
+	c.flights.remove(b)
+	c.flights.pairs -= len(b.requests)
+	for _, r := range b.requests {
+		c.again(r)
+	}
+}

@@ -1,0 +1,161 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// inquiryPatience is how much longer than a round trip an inquiry waits.
+const inquiryPatience = 120 * time.Millisecond
+
+// inquiry is one question about one request, put to some parties.
+type inquiry struct {
+	request  *request
+	purpose  wire.Purpose
+	turn     wire.Turn
+	waiting  ident.PartySet
+	answered ident.PartySet
+	findings [ident.MaxParties + 1]*wire.Finding
+	until    time.Duration
+	checking bool // a signature is being verified
+	over     bool
+	// judge is called after each finding, and with last set when no more will
+	// come. It reports whether it has moved the request on.
+	judge func(q *inquiry, last bool) bool
+}
+
+// sentInquiry is the questions of one message.
+type sentInquiry struct {
+	peer      ident.Peer
+	inquiries []*inquiry
+}
+
+type sentAt struct {
+	ticket wire.Ticket
+	at     time.Duration
+}
+
+type inquiries struct {
+	outgoing []*sentInquiry // one for each peer
+	sent     map[wire.Ticket]*sentInquiry
+	tickets  []sentAt // oldest first
+	list     []*inquiry
+	open     int
+}
+
+func (is *inquiries) unsent() bool { return len(is.outgoing) > 0 }
+
+// ask starts an inquiry. Questions to one party travel together.
+func (c *Coordinator) ask(r *request, purpose wire.Purpose, peers []ident.Peer, judge func(*inquiry, bool) bool) {
+	is, now := &c.inquiries, c.host.Now()
+	q := &inquiry{request: r, purpose: purpose, turn: r.turn, until: now, judge: judge}
+	for _, peer := range peers {
+		link := c.links.Find(peer)
+		if !link.Alive(now) {
+			continue
+		}
+		q.waiting, q.until = q.waiting.With(peer.Party), max(q.until, now+link.RoundTrip+inquiryPatience)
+		i := slices.IndexFunc(is.outgoing, func(s *sentInquiry) bool { return s.peer == peer })
+		if i < 0 {
+			i, is.outgoing = len(is.outgoing), append(is.outgoing, &sentInquiry{peer: peer})
+		}
+		is.outgoing[i].inquiries = append(is.outgoing[i].inquiries, q)
+	}
+	is.list = append(is.list, q)
+	is.open++
+}
+
+// everyone is one live incarnation of each party.
+func (c *Coordinator) everyone() []ident.Peer {
+	peers := make([]ident.Peer, 0, c.cluster.Parties)
+	for p := range c.cluster.Everyone().All() {
+		if l := c.links.Best(p); l != nil {
+			peers = append(peers, l.Peer)
+		}
+	}
+	return peers
+}
+
+func (c *Coordinator) sendInquiries() {
+	is := &c.inquiries
+	for _, out := range is.outgoing {
+		for group := range slices.Chunk(out.inquiries, wire.MaxQuestions) {
+			m := &wire.Inquiry{Ticket: host.NewTicket(c.host), Questions: make([]wire.Question, len(group))}
+			for i, q := range group {
+				call := q.request.call
+				m.Questions[i] = wire.Question{
+					Subject: q.request.subject(), Purpose: q.purpose, MessageHash: call.MessageHash,
+					Turn: q.turn, Tag: call.Tags[out.peer.Party-1],
+				}
+			}
+			is.sent[m.Ticket] = &sentInquiry{peer: out.peer, inquiries: group}
+			is.tickets = append(is.tickets, sentAt{m.Ticket, c.host.Now()})
+			c.host.Send(out.peer, m)
+		}
+	}
+	is.outgoing = nil
+}
+
+func (c *Coordinator) takeFindings(from ident.Peer, m *wire.Findings) {
+	sent := c.inquiries.sent[m.Ticket]
+	if sent == nil || sent.peer != from {
+		return
+	}
+	delete(c.inquiries.sent, m.Ticket)
+	for i, q := range sent.inquiries {
+		q.waiting = q.waiting.Without(from.Party)
+		if len(m.Findings) == len(sent.inquiries) {
+			f := &m.Findings[i]
+			q.findings[from.Party], q.answered = f, q.answered.With(from.Party)
+			q.request.object(from.Party, f.Verdict)
+			if f.Verdict == wire.Closed {
+				c.noteClosed(q.request.stamp, from)
+			}
+		}
+		c.consider(q)
+	}
+}
+
+func (c *Coordinator) consider(q *inquiry) {
+	if q.over || q.checking {
+		return
+	}
+	last := q.waiting == 0 || c.host.Now() >= q.until
+	if q.request.answered || q.judge(q, last) {
+		q.over = true
+		c.inquiries.open--
+	}
+}
+
+func (c *Coordinator) expireInquiries(now time.Duration) {
+	is := &c.inquiries
+	list := is.list
+	is.list = nil
+	for _, q := range list {
+		if now >= q.until {
+			c.consider(q)
+		}
+		if !q.over {
+			is.list = append(is.list, q)
+		}
+	}
+	for len(is.tickets) > 0 && now-is.tickets[0].at > deadline {
+		delete(is.sent, is.tickets[0].ticket)
+		is.tickets = is.tickets[1:]
+	}
+}
+
+// with is the parties whose finding has the verdict.
+func (q *inquiry) with(verdict wire.Verdict) ident.PartySet {
+	var set ident.PartySet
+	for p := range q.answered.All() {
+		if q.findings[p].Verdict == verdict {
+			set = set.With(p)
+		}
+	}
+	return set
+}

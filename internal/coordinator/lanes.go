@@ -1,0 +1,213 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/presence"
+	"keelway.example/oncesig/internal/wire"
+)
+
+const (
+	// far is the price of a link that a member does not report, or of a member
+	// that is leaving: such a lane is used only if there is no other.
+	far = time.Second
+	// lagSlack is the lateness of a beat that is put down to scheduling.
+	lagSlack = 15 * time.Millisecond
+	// A lane keeps its traffic until another is better by a tenth and by stickiness.
+	stickiness = 3 * time.Millisecond
+)
+
+// lane is this coordinator's view of a panel of signers.
+type lane struct {
+	id      ident.PanelID
+	parties ident.PartySet
+	members []*member
+	offset  int // next pair in every member's first block
+
+	network  time.Duration // time for one batch, from round trips alone
+	expected time.Duration // the same with the members' reported delays
+	bias     time.Duration // spreads coordinators over equal lanes
+	grudge   presence.Fading
+	failures int
+	failedAt time.Duration
+	usedAt   time.Duration
+}
+
+// member is one seat of a lane.
+type member struct {
+	peer ident.Peer
+	link *presence.Link // nil unless the party lists the lane
+	supply
+}
+
+type lanes struct {
+	byID     map[ident.PanelID]*lane
+	list     []*lane
+	versions map[ident.Peer]uint64
+	// grudges is the time added to every lane of a party that has let requests down.
+	grudges [ident.MaxParties + 1]presence.Fading
+}
+
+func newLanes() lanes {
+	ls := lanes{byID: map[ident.PanelID]*lane{}, versions: map[ident.Peer]uint64{}}
+	for p := range ls.grudges {
+		ls.grudges[p].HalfLife = 3 * time.Second
+	}
+	return ls
+}
+
+func (l *lane) member(peer ident.Peer) int {
+	return slices.IndexFunc(l.members, func(m *member) bool { return m.peer == peer })
+}
+
+func (c *Coordinator) takeLanes(link *presence.Link, m *wire.Lanes) {
+	ls := &c.lanes
+	if m.Version <= ls.versions[link.Peer] {
+		return
+	}
+	ls.versions[link.Peer] = m.Version
+	listed := map[*lane]bool{}
+	for i := range m.Panels {
+		if panel := &m.Panels[i]; panel.Kind == ident.KindLane && panel.Valid(c.cluster) && panel.Index(link.Peer) >= 0 {
+			listed[c.laneOf(panel)] = true
+		}
+	}
+	c.relist(link.Peer, link, listed)
+	c.review()
+}
+
+func (c *Coordinator) laneOf(panel *ident.Panel) *lane {
+	id := panel.ID()
+	l := c.lanes.byID[id]
+	if l == nil {
+		l = &lane{
+			id: id, parties: panel.Parties(), grudge: presence.Fading{HalfLife: 5 * time.Second},
+			bias: time.Duration(host.Uint64(c.host) % uint64(time.Millisecond)),
+		}
+		for i := range panel.Seats {
+			l.members = append(l.members, &member{peer: panel.Peer(i)})
+		}
+		c.lanes.byID[id], c.lanes.list = l, append(c.lanes.list, l)
+	}
+	return l
+}
+
+// forgetMember drops what a party said, since it burns a lost link's leases.
+func (c *Coordinator) forgetMember(peer ident.Peer) {
+	delete(c.lanes.versions, peer)
+	c.relist(peer, nil, nil)
+}
+
+// relist records which lanes a party sits in, and forgets those that nobody lists.
+func (c *Coordinator) relist(peer ident.Peer, link *presence.Link, listed map[*lane]bool) {
+	c.lanes.list = slices.DeleteFunc(c.lanes.list, func(l *lane) bool {
+		if i := l.member(peer); listed[l] {
+			l.members[i].link = link
+		} else if i >= 0 {
+			l.members[i].link = nil
+			l.members[i].drop()
+		}
+		gone := !slices.ContainsFunc(l.members, func(m *member) bool { return m.link != nil })
+		if gone {
+			delete(c.lanes.byID, l.id)
+		}
+		return gone
+	})
+}
+
+// formed reports whether every member lists the lane and answers.
+func (l *lane) formed(now time.Duration) bool {
+	return !slices.ContainsFunc(l.members, func(m *member) bool { return !m.link.Alive(now) })
+}
+
+func (l *lane) usable(now time.Duration) bool {
+	return l.formed(now) && !slices.ContainsFunc(l.members, func(m *member) bool { return !m.link.Beat.Ready || len(m.blocks) == 0 })
+}
+
+// rateLanes estimates each lane's three trips: batch, receipt and shares.
+func (c *Coordinator) rateLanes() {
+	now := c.host.Now()
+	for _, l := range c.lanes.list {
+		if !l.formed(now) {
+			continue
+		}
+		var network time.Duration
+		l.expected = 0
+		for _, from := range l.members {
+			for _, to := range l.members {
+				trips := (from.link.RoundTrip + between(from, to) + to.link.RoundTrip) / 2
+				network, l.expected = max(network, trips), max(l.expected, trips+min(from.link.Beat.Delay, far))
+			}
+		}
+		// Load and silence lengthen round trips too, so this follows them up only slowly.
+		if l.network != 0 {
+			network = min(network, l.network+l.network/256+50*time.Microsecond)
+		}
+		l.network = network
+	}
+}
+
+// between is the round trip between two members, as the receiver sees it.
+func between(from, to *member) time.Duration {
+	if from == to {
+		return 0
+	}
+	for _, r := range to.link.Beat.Reach {
+		if r.Party == from.peer.Party && r.Run == presence.RunOf(from.peer.Incarnation) {
+			return min(r.RoundTrip, 2*far)
+		}
+	}
+	return 2 * far
+}
+
+// cost ranks a formed lane. A member's silence counts at once, so traffic
+// leaves a dead party long before it is declared gone.
+func (c *Coordinator) cost(l *lane, now time.Duration) time.Duration {
+	cost := l.expected + l.bias + time.Duration(l.grudge.Value(now))
+	for _, m := range l.members {
+		cost += 2*max(0, m.link.Lag(now)-lagSlack) + time.Duration(c.lanes.grudges[m.peer.Party].Value(now))
+		if m.link.Beat.Leaving {
+			cost += far
+		}
+	}
+	return cost
+}
+
+// bestLane picks a lane with stock that sits in the stamp and among the parties.
+func (c *Coordinator) bestLane(s *stamp, among ident.PartySet) *lane {
+	now := c.host.Now()
+	var best *lane
+	var lowest time.Duration
+	for _, l := range c.lanes.list {
+		if !among.Covers(l.parties) || !l.usable(now) {
+			continue
+		}
+		cost := c.cost(l, now)
+		if l == c.flights.lastLane {
+			cost -= cost/10 + stickiness
+		}
+		if (best == nil || cost < lowest) && s.holds(l) {
+			best, lowest = l, cost
+		}
+	}
+	return best
+}
+
+func (c *Coordinator) begrudge(parties ident.PartySet, d time.Duration) {
+	for p := range parties.All() {
+		c.lanes.grudges[p].Add(c.host.Now(), float64(d))
+	}
+}
+
+// fail counts against a lane, doubly each time in a row, and a little against
+// its members: the one at fault is in every lane that fails.
+func (c *Coordinator) fail(l *lane) {
+	if now := c.host.Now(); now-l.failedAt >= presence.Period {
+		l.grudge.Add(now, float64(100*time.Millisecond<<l.failures))
+		l.failures, l.failedAt = min(l.failures+1, 8), now
+		c.begrudge(l.parties, 20*time.Millisecond)
+	}
+}

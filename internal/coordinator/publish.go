@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// publishBatches is how many batches' results travel together under load.
+const publishBatches = 3
+
+// outbox is verified signatures that the seats have yet to be told of. If they
+// never are, a takeover finds the same signature in the shares that they keep.
+type outbox struct {
+	requests []*request
+	outcomes []wire.Outcome
+	dueAt    time.Duration
+}
+
+func (o *outbox) add(r *request, signature frost.Signature) {
+	o.requests = append(o.requests, r)
+	o.outcomes = append(o.outcomes, wire.Outcome{Subject: r.subject(), MessageHash: r.call.MessageHash, Signature: signature})
+}
+
+// publish sends the outbox to every party; one without the seat ignores it.
+func (c *Coordinator) publish(now time.Duration) {
+	o := &c.outbox
+	if len(o.requests) == 0 || now < o.dueAt && len(o.requests) < maxBatch {
+		return
+	}
+	o.dueAt = now + max(0, c.flights.nextAt-now)*(2*publishBatches-1)/2
+	for start := 0; start < len(o.requests); start += wire.MaxBatch {
+		m := &wire.Publish{Outcomes: o.outcomes[start:min(start+wire.MaxBatch, len(o.outcomes))]}
+		for _, l := range c.links.All() {
+			if !l.Alive(now) {
+				continue
+			}
+			for i := range m.Outcomes {
+				m.Outcomes[i].Tag = o.requests[start+i].call.Tags[l.Peer.Party-1]
+			}
+			c.host.Send(l.Peer, m)
+		}
+	}
+	clear(o.requests)
+	o.requests, o.outcomes = o.requests[:0], o.outcomes[:0]
+}

@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"time"
+
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+const (
+	pollPause = 25 * time.Millisecond
+	// A blocked request waits takeoverFloor and up to takeoverSpread more, on top
+	// of a batch's time: longer than the holder's hedge takes (rule 13).
+	takeoverFloor  = 150 * time.Millisecond
+	takeoverSpread = 60 * time.Millisecond
+	maxTakeover    = 300 * time.Millisecond
+)
+
+// verify checks a signature outside the step, holding the inquiry meanwhile.
+func (c *Coordinator) verify(q *inquiry, key ident.Key, message []byte, signature frost.Signature, then func(valid bool)) {
+	var valid bool
+	q.checking = true
+	c.host.Work(host.Sign, func() { valid = ed25519.Verify(key[:], message, signature[:]) }, func() {
+		q.checking = false
+		then(valid)
+		c.consider(q)
+		c.advance()
+	})
+}
+
+// tryResults verifies a stored result against the request, if one has come, and
+// answers with it (rule 14). It reports whether it found one to try.
+func (c *Coordinator) tryResults(q *inquiry) bool {
+	r := q.request
+	for p := range q.with(wire.Settled).All() {
+		result := q.findings[p].Result
+		if result == nil {
+			continue
+		}
+		q.findings[p].Result = nil
+		c.verify(q, r.call.Key, r.call.Message, result.Signature, func(valid bool) {
+			if valid {
+				c.totals.RecalledTotal++
+				c.succeed(r, result.Signature)
+			}
+		})
+		return true
+	}
+	return false
+}
+
+// recallFrom asks one party that has said it has the result.
+func (c *Coordinator) recallFrom(r *request, peer ident.Peer) {
+	c.ask(r, wire.Recall, []ident.Peer{peer}, func(q *inquiry, last bool) bool {
+		if c.tryResults(q) || !last {
+			return false
+		}
+		c.recall(r)
+		return true
+	})
+}
+
+// recall asks every party about a name that another ballot has touched. It
+// polls for that ballot's result, and takes over if none comes.
+func (c *Coordinator) recall(r *request) {
+	if r.takeoverAt == 0 {
+		jitter := time.Duration(host.Uint64(c.host) % uint64(takeoverSpread<<min(r.takeovers, 2)))
+		r.takeoverAt = c.host.Now() + min(takeoverFloor+c.flights.latency, maxTakeover) + jitter
+	}
+	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
+		if c.tryResults(q) {
+			return false
+		}
+		r.noteRounds(q)
+		switch {
+		case c.outvoted(r):
+			c.refuse(r, r.objection)
+		case !last:
+			return false
+		case c.host.Now() >= r.takeoverAt || q.with(wire.Held) == 0 && q.with(wire.Settled) != 0:
+			c.takeOver(r)
+		default:
+			c.sleep(r, pollPause, (*Coordinator).recall)
+		}
+		return true
+	})
+}
+
+// outvoted reports whether so many parties object that no lane is left.
+func (c *Coordinator) outvoted(r *request) bool {
+	return r.objectors.Len() > c.cluster.Parties-c.cluster.Threshold
+}
+
+// salvage looks for a stored result where nothing new can be signed.
+func (c *Coordinator) salvage(r *request, otherwise *service.Refusal) {
+	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
+		switch {
+		case c.tryResults(q) || !last:
+			return false
+		case r.objection != nil:
+			c.refuse(r, r.objection)
+		case q.waiting != 0 || q.answered.Len() < c.cluster.Threshold:
+			c.refuse(r, errDeadline) // a party that did not answer may have it
+		default:
+			c.refuse(r, otherwise)
+		}
+		return true
+	})
+}
+
+// lookup finds what an ID yielded, for a caller that has only the ID.
+func (c *Coordinator) lookup(r *request) {
+	c.ask(r, wire.Lookup, c.everyone(), func(q *inquiry, last bool) bool {
+		result, votes := q.likeliest()
+		if !last && votes < c.cluster.Threshold {
+			return false
+		}
+		if result != nil {
+			c.offer(q, result)
+			return false
+		}
+		switch {
+		case r.objectors.Len() > q.answered.Len()/2:
+			c.refuse(r, r.objection)
+		case q.answered.Len() < c.cluster.Threshold || q.with(wire.Held) != 0:
+			c.sleep(r, pollPause, (*Coordinator).lookup)
+		case q.with(wire.Vacant).Len() >= c.cluster.Threshold:
+			c.refuse(r, errNotFound)
+		default:
+			c.refuse(r, errClosed)
+		}
+		return true
+	})
+}
+
+// likeliest is the result, among those that came with their message, that the
+// most parties report.
+func (q *inquiry) likeliest() (best *wire.Result, most int) {
+	settled := q.with(wire.Settled)
+	for p := range settled.All() {
+		result, votes := q.findings[p].Result, 0
+		if result == nil || !result.HasMessage {
+			continue
+		}
+		for other := range settled.All() {
+			if o := q.findings[other].Result; o != nil && o.Signature == result.Signature && o.Key == result.Key {
+				votes++
+			}
+		}
+		if votes > most {
+			best, most = result, votes
+		}
+	}
+	return best, most
+}
+
+// offer answers a lookup with a result, if it verifies.
+func (c *Coordinator) offer(q *inquiry, result *wire.Result) {
+	result.HasMessage = false // so that it is tried once
+	c.verify(q, result.Key, result.Message, result.Signature, func(valid bool) {
+		if r := q.request; valid && !r.answered {
+			r.call.Key, r.call.Message, r.call.MessageHash = result.Key, result.Message, sha256.Sum256(result.Message)
+			c.succeed(r, result.Signature)
+		}
+	})
+}

@@ -1,0 +1,156 @@
+package coordinator
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// deadline leaves a refusal time to reach its caller within a second.
+const deadline = 800 * time.Millisecond
+
+func refusal(code service.Code, message string) *service.Refusal {
+	return &service.Refusal{Code: code, Message: message}
+}
+
+var (
+	errTooFew     = refusal(service.Retry, "too few parties are reachable")
+	errStampApart = refusal(service.Retry, "too few of the parties that know this ID's stamp are reachable")
+	errOverloaded = refusal(service.Retry, "the cluster is overloaded")
+	errThrottled  = refusal(service.Retry, "too many recent requests were denied or named unknown keys")
+	errDeadline   = refusal(service.Retry, "no answer could be had in time")
+	errCatchingUp = refusal(service.Retry, "a party is catching up on keys")
+	errConflict   = refusal(service.Conflict, "this request ID is bound to another key or message")
+	errClosed     = refusal(service.OutcomeUnknown, "this ID's stamp has closed and no result is stored; send the same message under a new ID")
+	errInDoubt    = refusal(service.OutcomeUnknown, "a signature may have been made and can no longer be found; send the same message under a new ID")
+	errDenied     = refusal(service.Denied, "the parties' policies do not let this client use this key")
+	errUnknownKey = refusal(service.UnknownKey, "the cluster has no such key")
+	errNotFound   = refusal(service.NotFound, "nothing has been signed under this request ID")
+)
+
+// request is a call under way. At any time it is in one place: a queue, a
+// batch, an inquiry or the list of sleepers.
+type request struct {
+	call      *service.Call
+	twins     []*service.Call // identical calls that came meanwhile
+	client    *client
+	stamp     *stamp
+	arrivedAt time.Duration
+	answered  bool
+
+	turn    wire.Turn
+	attempt uint32
+
+	allowed   ident.PartySet // all, or after a takeover the seats held
+	objectors ident.PartySet // parties that refused it for good
+	objection *service.Refusal
+	doubted   ident.PartySet // parties that said anything against it
+
+	takeoverAt time.Duration // zero until another ballot is met
+	takeovers  int
+	highRound  uint32
+}
+
+func (r *request) subject() wire.Subject {
+	return wire.Subject{Client: r.call.Client, Stamp: r.call.ID.Stamp.Panel, Name: r.call.ID.Name, Key: r.call.Key}
+}
+
+// newBallot gives the request a ballot that has never been used.
+func (c *Coordinator) newBallot(r *request, round uint32) {
+	c.ballots++
+	r.turn, r.attempt = wire.Turn{Round: round, Serial: c.ballots}, 0
+}
+
+// object notes a party's verdict if it rules the party out for this request.
+// One party's word refuses nothing while a lane without it is left.
+func (r *request) object(p ident.Party, verdict wire.Verdict) {
+	var objection *service.Refusal
+	switch verdict {
+	case wire.Conflict:
+		objection = errConflict
+	case wire.Denied:
+		objection = errDenied
+	case wire.UnknownKey:
+		objection = errUnknownKey
+	case wire.Unsure:
+		objection = errCatchingUp
+	default:
+		return
+	}
+	r.objectors, r.doubted = r.objectors.With(p), r.doubted.With(p)
+	// A party that is certain outranks one that is catching up.
+	if r.objection == nil || r.objection == errCatchingUp {
+		r.objection = objection
+	}
+}
+
+func (c *Coordinator) succeed(r *request, signature frost.Signature) {
+	if !r.answered {
+		c.door.prove(r, c.host.Now())
+		c.answer(r, signature, nil)
+	}
+}
+
+func (c *Coordinator) refuse(r *request, why *service.Refusal) {
+	if r.answered {
+		return
+	}
+	if why == errDenied || why == errUnknownKey {
+		r.client.strikes.Add(c.host.Now(), 1)
+	}
+	c.answer(r, frost.Signature{}, why)
+}
+
+func (c *Coordinator) answer(r *request, signature frost.Signature, why *service.Refusal) {
+	r.answered = true
+	c.door.leave(r)
+	c.reply(r.call, signature, why)
+	for _, twin := range r.twins {
+		c.reply(twin, signature, why)
+	}
+}
+
+func (c *Coordinator) reply(call *service.Call, signature frost.Signature, why *service.Refusal) {
+	if why != nil {
+		c.totals.RefusedTotal[string(why.Code)]++
+	}
+	call.Signature, call.Refusal = signature, why
+	call.Caller.Answer(call)
+}
+
+// expireRequests refuses whatever has run out of time (rule 15).
+func (c *Coordinator) expireRequests(now time.Duration) {
+	d := &c.door
+	for len(d.arrivals) > 0 && (d.arrivals[0].answered || now-d.arrivals[0].arrivedAt >= deadline) {
+		c.refuse(d.arrivals[0], errDeadline)
+		d.arrivals[0], d.arrivals = nil, d.arrivals[1:]
+	}
+}
+
+// sleeper is a request that will carry on at a set time.
+type sleeper struct {
+	request *request
+	until   time.Duration
+	then    func(*Coordinator, *request)
+}
+
+func (c *Coordinator) sleep(r *request, d time.Duration, then func(*Coordinator, *request)) {
+	c.door.sleepers = append(c.door.sleepers, sleeper{r, c.host.Now() + d, then})
+}
+
+func (c *Coordinator) wakeSleepers(now time.Duration) {
+	sleepers := c.door.sleepers
+	c.door.sleepers = nil
+	for _, s := range sleepers {
+		switch {
+		case s.request.answered:
+		case now < s.until:
+			c.door.sleepers = append(c.door.sleepers, s)
+		default:
+			s.then(c, s.request)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package coordinator
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/presence"
+	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/witness"
+)
+
+const (
+	// renewAfter keeps nearly all of a stamp's life ahead of whoever is handed it.
+	renewAfter = 20 * time.Second
+	// reopenPause follows an opening that left out a party which is up.
+	reopenPause = 2 * time.Second
+
+	maxStamps     = 8192
+	stampIdle     = time.Minute
+	unknownIdle   = time.Second
+	describePause = 200 * time.Millisecond
+)
+
+// stamp is what this coordinator knows of a stamp's panel.
+type stamp struct {
+	id     ident.PanelID
+	panel  ident.Panel    // empty until described
+	closed ident.PartySet // parties that said they have no seat in it
+	usedAt time.Duration
+	askAt  time.Duration
+}
+
+type stamps struct {
+	byID   map[ident.PanelID]*stamp
+	list   []*stamp
+	tidyAt time.Duration
+
+	opener   witness.Opener
+	current  *stamp
+	openedAt time.Duration
+	tried    ident.Panel // the candidates of the last opening
+	triedAt  time.Duration
+	handed   atomic.Pointer[ident.Stamp]
+}
+
+// Stamp is the stamp for new request IDs. Any goroutine may call it.
+func (c *Coordinator) Stamp() (ident.Stamp, bool) {
+	if s := c.stamps.handed.Load(); s != nil {
+		return *s, true
+	}
+	return ident.Stamp{}, false
+}
+
+func (c *Coordinator) stampOf(id ident.PanelID, now time.Duration) *stamp {
+	ss := &c.stamps
+	s := ss.byID[id]
+	if s == nil {
+		if len(ss.list) >= maxStamps {
+			return nil
+		}
+		s = ss.add(id)
+	}
+	s.usedAt = now
+	return s
+}
+
+func (ss *stamps) add(id ident.PanelID) *stamp {
+	s := &stamp{id: id}
+	ss.byID[id], ss.list = s, append(ss.list, s)
+	return s
+}
+
+// tendStamps opens a new stamp when the present one is old, or lacks a party that is up.
+func (c *Coordinator) tendStamps() {
+	ss, now := &c.stamps, c.host.Now()
+	if now >= ss.tidyAt {
+		ss.tidyAt = now + unknownIdle
+		ss.list = slices.DeleteFunc(ss.list, func(s *stamp) bool {
+			idle := s != ss.current && (now-s.usedAt > stampIdle || s.panel.Seats == nil && now-s.usedAt > unknownIdle)
+			if idle {
+				delete(ss.byID, s.id)
+			}
+			return idle
+		})
+	}
+	candidates := ident.Panel{Kind: ident.KindStamp, Cell: c.self.Cell}
+	due, newcomer := ss.current == nil || now-ss.openedAt > renewAfter, false
+	for p := range c.cluster.Everyone().All() {
+		if l := c.links.Best(p); l != nil {
+			candidates.Seats = append(candidates.Seats, ident.Seat{Party: p, Incarnation: l.Peer.Incarnation})
+			due = due || ss.current.panel.Index(l.Peer) < 0 || ss.current.closed.Has(p)
+			newcomer = newcomer || ss.tried.Index(l.Peer) < 0
+		}
+	}
+	pause := reopenPause
+	if newcomer || !c.Ready() {
+		pause = presence.Period
+	}
+	if due && len(candidates.Seats) >= c.cluster.Threshold && !ss.opener.Busy() && now-ss.triedAt >= pause {
+		ss.tried, ss.triedAt = candidates, now
+		ss.opener.Open(candidates, c.cluster.Threshold, c.opened)
+	}
+}
+
+func (c *Coordinator) opened(panel *ident.Panel) {
+	if panel == nil {
+		return
+	}
+	ss := &c.stamps
+	ss.current, ss.openedAt = ss.add(panel.ID()), c.host.Now()
+	ss.current.panel, ss.current.usedAt = *panel, ss.openedAt+renewAfter
+	ss.handed.Store(&ident.Stamp{Cell: c.self.Cell, Panel: ss.current.id})
+	c.review()
+}
+
+// describe asks the parties for a stamp that another coordinator opened.
+func (c *Coordinator) describe(s *stamp) {
+	if now := c.host.Now(); now >= s.askAt {
+		s.askAt = now + describePause
+		for _, l := range c.links.All() {
+			c.host.Send(l.Peer, &wire.Describe{Stamp: s.id})
+		}
+	}
+}
+
+func (c *Coordinator) takeDescribed(from ident.Peer, m *wire.Described) {
+	s := c.stamps.byID[m.Stamp]
+	switch {
+	case s == nil:
+	case m.Panel.Seats == nil:
+		c.noteClosed(s, from)
+	case s.panel.Seats == nil && m.Panel.Kind == ident.KindStamp && m.Panel.Cell == c.self.Cell &&
+		m.Panel.Valid(c.cluster) && m.Panel.ID() == s.id:
+		s.panel, s.closed = m.Panel, 0 // some that said no were other incarnations
+		c.sweepAt = 0
+	}
+}
+
+func (c *Coordinator) noteClosed(s *stamp, from ident.Peer) {
+	if s.panel.Seats == nil || s.panel.Index(from) >= 0 {
+		s.closed = s.closed.With(from.Party)
+	}
+}
+
+// seatsOf returns the parties whose seats in the stamp may still exist, and
+// those of them that can be reached now.
+func (c *Coordinator) seatsOf(s *stamp) (viable, reachable ident.PartySet) {
+	if s.panel.Seats == nil {
+		return c.cluster.Everyone() &^ s.closed, c.alive() &^ s.closed
+	}
+	now := c.host.Now()
+	for i, seat := range s.panel.Seats {
+		peer := s.panel.Peer(i)
+		if s.closed.Has(seat.Party) || c.links.Replaced(peer) {
+			continue
+		}
+		if viable = viable.With(seat.Party); c.links.Find(peer).Alive(now) {
+			reachable = reachable.With(seat.Party)
+		}
+	}
+	return viable, reachable
+}
+
+// holds reports whether all the lane's members have open seats in the stamp.
+func (s *stamp) holds(l *lane) bool {
+	if l.parties&s.closed != 0 {
+		return false
+	}
+	for _, m := range l.members {
+		if s.panel.Index(m.peer) < 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,129 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// A coordinator's quotas (rule 15). Pairs that it spends on approved requests
+// earn it new ones; any others come out of a slowly refilled allowance, so that
+// it cannot drain the pool by leasing and dropping.
+const (
+	maxLeaseBlocks     = 64
+	allowanceBlocks    = 512
+	allowancePerSecond = 40 // blocks
+)
+
+// account is one coordinator's use of this party, across its restarts.
+type account struct {
+	debt      float64 // blocks taken from the allowance
+	at        time.Duration
+	preparing int // requests waiting for a core
+	spends    int
+}
+
+// lease is the blocks that one coordinator holds in one lane.
+type lease struct {
+	holder     ident.Peer
+	blocks     []*Block
+	sent, want uint64
+	earned     int // pairs
+}
+
+func (ls *Lanes) accountOf(coordinator ident.Peer) *account {
+	a := ls.accounts[coordinator.Coordinator]
+	if a == nil {
+		a = &account{}
+		ls.accounts[coordinator.Coordinator] = a
+	}
+	now := ls.Host.Now()
+	a.debt, a.at = max(0, a.debt-(now-a.at).Seconds()*allowancePerSecond), now
+	return a
+}
+
+func (l *Lane) leaseOf(holder ident.Peer) *lease {
+	for _, lease := range l.leases {
+		if lease.holder == holder {
+			return lease
+		}
+	}
+	return nil
+}
+
+// Lease takes a coordinator's word on which blocks it wants and has finished with.
+func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) {
+	l := ls.byID[m.Lane]
+	if l == nil || m.Want < m.Done {
+		return
+	}
+	held := l.leaseOf(from)
+	if held == nil {
+		held = &lease{holder: from}
+		l.leases = append(l.leases, held)
+	}
+	for len(held.blocks) > 0 && held.blocks[0].number < m.Done {
+		ls.retire(l, held.blocks[0])
+		held.blocks = slices.Delete(held.blocks, 0, 1)
+	}
+	held.sent = max(held.sent, m.Done)
+	held.want = max(held.sent, m.Done+min(m.Want-m.Done, maxLeaseBlocks))
+	ls.serve(l)
+}
+
+// Forget burns the leases of a coordinator that has gone.
+func (ls *Lanes) Forget(coordinator ident.Peer) {
+	for l := range ls.all {
+		if held := l.leaseOf(coordinator); held != nil {
+			ls.cancel(l, held)
+			l.leases = slices.DeleteFunc(l.leases, func(o *lease) bool { return o == held })
+		}
+	}
+}
+
+func (ls *Lanes) cancel(l *Lane, held *lease) {
+	for _, b := range held.blocks {
+		ls.retire(l, b)
+	}
+	held.blocks = nil
+}
+
+// owed is the number of blocks that the lease wants and may have now.
+func (ls *Lanes) owed(held *lease) int {
+	wanted := min(int(held.want-held.sent), maxLeaseBlocks-len(held.blocks))
+	if wanted == 0 {
+		return 0
+	}
+	return min(wanted, held.earned/ls.BlockSize+int(allowanceBlocks-ls.accountOf(held.holder).debt))
+}
+
+// serve hands out shelved blocks, each to the lease that holds the fewest.
+func (ls *Lanes) serve(l *Lane) {
+	for len(l.shelf) > 0 {
+		var poorest *lease
+		for _, held := range l.leases {
+			if ls.owed(held) > 0 && (poorest == nil || len(held.blocks) < len(poorest.blocks)) {
+				poorest = held
+			}
+		}
+		if poorest == nil {
+			return
+		}
+		if poorest.earned >= ls.BlockSize {
+			poorest.earned -= ls.BlockSize
+		} else {
+			ls.accountOf(poorest.holder).debt++
+		}
+		b := l.shelf[0]
+		l.shelf = slices.Delete(l.shelf, 0, 1)
+		b.number, poorest.blocks = poorest.sent, append(poorest.blocks, b)
+		poorest.sent++
+		ls.Host.Send(poorest.holder, &wire.Leased{Lane: l.ID(), Number: b.number, Block: b.id, Commitments: b.commitments})
+		if ls.Binding == frost.FROST3 {
+			b.commitments = nil // a signer sees only sums, so it has no list to find them in
+		}
+	}
+}

@@ -1,0 +1,254 @@
+// Package party is the signer's state machine. It wires seats, lanes, the
+// reserve, request names and keys together, and watches its peers.
+package party
+
+import (
+	"encoding/json"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/journal"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/lane"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/policy"
+	"keelway.example/oncesig/internal/presence"
+	"keelway.example/oncesig/internal/requests"
+	"keelway.example/oncesig/internal/reserve"
+	"keelway.example/oncesig/internal/results"
+	"keelway.example/oncesig/internal/seal"
+	"keelway.example/oncesig/internal/secret"
+	"keelway.example/oncesig/internal/status"
+	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/witness"
+)
+
+const (
+	// maxInquiries bounds the inquiries of one coordinator that wait for the disk.
+	maxInquiries = 256
+	// drainQuiet is how long a draining party waits after its last spend.
+	drainQuiet = 400 * time.Millisecond
+)
+
+// Config is what a party is built from. The caller has checked the manifest
+// against the secret.
+type Config struct {
+	Manifest *manifest.Manifest
+	Secret   *secret.Party
+	Cell     ident.Cell
+	Run      *witness.Run
+	Policy   *policy.Signed
+	Tuning   Tuning
+}
+
+// Party is one incarnation of a signer.
+type Party struct {
+	cfg     Config
+	host    host.Host
+	self    ident.Peer
+	cluster ident.Cluster
+
+	links    *presence.Links
+	alarms   *presence.Alarms
+	watch    watch
+	policies policies
+	refill   refill
+
+	seats   *witness.Seats
+	book    *requests.Book
+	lanes   *lane.Lanes
+	reserve *reserve.Reserve
+	journal *journal.Journal
+	results *results.Store
+	keys    *keys.Holder
+
+	inquiries map[uint16]int // by coordinator
+	draining  bool
+}
+
+// New opens the party's disk and starts it. It blocks, and must be the first step.
+func New(h host.Host, d host.Disk, cfg Config) *Party {
+	p := &Party{
+		cfg: cfg, host: h, cluster: cfg.Manifest.Cluster(),
+		self:  ident.Peer{Cell: cfg.Cell, Party: cfg.Secret.Number, Incarnation: cfg.Run.Incarnation()},
+		links: presence.NewLinks(h), alarms: presence.NewAlarms(h), inquiries: map[uint16]int{},
+	}
+	t, box := cfg.Tuning, seal.NewBox(cfg.Secret.Sealing(), p.self.Party, cfg.Cell)
+	p.refill = refill{plan: t.plan(p.cluster), mint: lane.Mint{Secret: cfg.Secret.Nonces(), Cell: cfg.Cell}}
+	p.loadPolicies(d, box)
+	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
+	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
+	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.policies.gate.Load})
+	p.watch = watch{journalStart: p.journal.Length(), runs: map[ident.Peer]*run{}}
+	p.seats = witness.NewSeats(p.self, p.cluster)
+	p.book = requests.NewBook(h, p.seats, p.results, cfg.Secret.Sealing().Derive("name fingerprint"),
+		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})
+	p.lanes = lane.New(lane.Config{
+		Host: h, Self: p.self, Cluster: p.cluster, Binding: cfg.Manifest.Binding, Run: cfg.Run,
+		Seats: p.seats, Book: p.book, Journal: p.journal, Warden: warden{p}, BlockSize: t.BlockSize,
+	})
+	p.reserve = reserve.Open(reserve.Config{
+		Host: h, Disk: d, Box: box, Mint: p.refill.mint, Self: p.self, Cluster: p.cluster, Links: p.links,
+		BlockSize: t.BlockSize, ChunkBlocks: p.refill.plan.chunkBlocks,
+	})
+	host.Every(h, presence.Period, p.tick)
+	host.Every(h, 500*time.Millisecond, p.book.Expire)
+	return p
+}
+
+func (p *Party) tick() {
+	if err := p.journal.Err(); err != nil {
+		p.alarms.Raise(status.DiskFailing, p.self.Party, err.Error())
+	}
+	p.reviewMembers()
+	p.lanes.Tick()
+	p.reserve.Tick()
+	p.pump()
+	p.beat(p.links.All()...)
+}
+
+// LinkUp implements host.Machine.
+func (p *Party) LinkUp(peer ident.Peer) {
+	p.keys.LinkUp(peer)
+	if peer.Cell == p.self.Cell && peer.Party != p.self.Party {
+		p.beat(p.links.Up(peer))
+	}
+}
+
+// LinkDown implements host.Machine.
+func (p *Party) LinkDown(peer ident.Peer) {
+	p.keys.LinkDown(peer)
+	p.links.Down(peer)
+	p.lanes.Forget(peer)
+}
+
+// Receive implements host.Machine.
+func (p *Party) Receive(from ident.Peer, m wire.Message) {
+	link := p.links.Hear(from)
+	if m.Type().AboutKeys() {
+		p.keys.Receive(from, m)
+		return
+	}
+	if link == nil {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Beat:
+		p.takeBeat(link, m)
+	case *wire.OpenSeat:
+		p.openSeat(from, m)
+	case *wire.Join:
+		p.join(from, m)
+	default:
+		if from.IsParty() {
+			p.fromParty(from, m)
+		} else {
+			p.fromCoordinator(from, m)
+		}
+	}
+}
+
+func (p *Party) fromParty(from ident.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Receipt:
+		p.takeReceipt(from, m)
+	case *wire.Offers:
+		p.takeOffers(from, m)
+	case *wire.PolicyCopy:
+		p.takePolicy(from, m)
+	case *wire.Withdrawal:
+		if !p.quarantined(from) {
+			receipt := reserve.Witness(p.seats, from, m)
+			p.cfg.Run.Issue(p.self, from, receipt)
+			p.host.Send(from, receipt)
+		}
+	case *wire.Survey:
+		p.host.Send(from, reserve.Report(p.seats, from, m))
+	case *wire.Surveyed:
+		p.reserve.Surveyed(from, m)
+	case *wire.SeatOpened:
+		p.reserve.Opener.Opened(from, m)
+	case *wire.Joined:
+		p.reserve.Opener.Joined(from, m)
+	}
+}
+
+func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Spend:
+		p.lanes.Spend(from, m)
+	case *wire.Publish:
+		p.book.Settle(m.Outcomes, warden{p})
+	case *wire.Lease:
+		p.lanes.Lease(from, m)
+		p.pump()
+	case *wire.Inquiry:
+		p.answer(from, m)
+	case *wire.Describe:
+		p.host.Send(from, &wire.Described{Stamp: m.Stamp, Panel: p.book.Panel(m.Stamp)})
+	case *wire.StatusQuery:
+		if text, err := json.Marshal(p.Status()); err == nil {
+			p.host.Send(from, &wire.StatusReply{Ticket: m.Ticket, JSON: text})
+		}
+	}
+}
+
+func (p *Party) takeReceipt(from ident.Peer, m *wire.Receipt) {
+	if !p.cfg.Run.Authentic(from, p.self, m) {
+		return
+	}
+	if m.Kind != wire.ClaimSpend {
+		p.reserve.Receipt(from, m)
+		return
+	}
+	p.noteLength(from, m.JournalLength)
+	p.lanes.Receipt(from, m)
+}
+
+// openSeat serves stamps to coordinators and reserves to parties.
+func (p *Party) openSeat(from ident.Peer, m *wire.OpenSeat) {
+	if m.Kind == ident.KindStamp && !from.IsParty() || m.Kind == ident.KindReserve && from.IsParty() && !p.quarantined(from) {
+		p.host.Send(from, &wire.SeatOpened{Ticket: m.Ticket, Number: p.seats.Open(from, m.Kind).Number})
+	}
+}
+
+func (p *Party) join(from ident.Peer, m *wire.Join) {
+	seat := p.seats.Join(from, m.Panel)
+	if seat == nil {
+		return
+	}
+	if m.Panel.Kind == ident.KindStamp {
+		p.book.Begin(seat)
+	}
+	p.host.Send(from, &wire.Joined{Ticket: m.Ticket})
+}
+
+func (p *Party) answer(from ident.Peer, m *wire.Inquiry) {
+	reply := func(findings []wire.Finding) { p.host.Send(from, &wire.Findings{Ticket: m.Ticket, Findings: findings}) }
+	if p.unready() != "" || p.inquiries[from.Coordinator] >= maxInquiries {
+		reply(nil)
+		return
+	}
+	p.inquiries[from.Coordinator]++
+	p.book.Answer(from.Incarnation, m.Questions, warden{p}, func(findings []wire.Finding) {
+		p.inquiries[from.Coordinator]--
+		reply(findings)
+	})
+}
+
+// Drain asks coordinators to go elsewhere, and calls done once they have and
+// the disk is up to date. The party goes on serving whoever still needs it.
+func (p *Party) Drain(done func()) {
+	p.draining = true
+	p.beat(p.links.All()...)
+	var check func()
+	check = func() {
+		if !p.lanes.Idle(drainQuiet) {
+			p.host.After(presence.Period, check)
+			return
+		}
+		p.journal.Flush(func() { p.results.Flush(done) })
+	}
+	p.host.After(drainQuiet, check)
+}

@@ -1,0 +1,122 @@
+package party
+
+import (
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/lane"
+)
+
+// refill decides where the next nonces go. A lane that carries traffic gets
+// fresh blocks as fast as it uses them, so that steady load never touches the
+// disk; the reserve serves the large gaps that restarts and bursts leave.
+type refill struct {
+	plan plan
+	mint lane.Mint
+
+	urgent, background int // jobs under way
+	coming             int // pairs on their way to lanes
+	generated, drawn   uint64
+}
+
+// pump starts whatever refill work is needed and has room.
+func (p *Party) pump() {
+	for p.pumpOnce() {
+	}
+}
+
+func (p *Party) pumpOnce() bool {
+	f, cores := &p.refill, p.cfg.Tuning.Cores
+	paused, chunk := p.paused(), p.reserve.NextDraw()
+	var worst, deepest lane.Need
+	for need := range p.lanes.Needs(f.plan.lanePairs) {
+		if need.Urgency > worst.Urgency {
+			worst = need
+		}
+		large := need.Pairs >= chunk && (need.Urgency < lane.Draining || need.Pairs >= f.plan.lanePairs/2)
+		if large && (need.Urgency > deepest.Urgency || need.Urgency == deepest.Urgency && need.Pairs > deepest.Pairs) {
+			deepest = need
+		}
+	}
+	switch {
+	case chunk > 0 && deepest.Lane != nil:
+		p.draw(deepest.Lane, chunk)
+	case worst.Urgency >= lane.Wanted && f.urgent < max(1, cores/2):
+		p.generate(worst.Lane, host.Refill, &f.urgent)
+	case paused || f.background >= max(1, cores/4):
+		return false
+	case worst.Urgency == lane.Low:
+		p.generate(worst.Lane, host.Background, &f.background)
+	case p.reserveShort() && p.reserve.CanMake():
+		f.background++
+		f.generated += uint64(p.cfg.Tuning.BlockSize)
+		p.reserve.Make(func() {
+			f.background--
+			p.pump()
+		})
+	default:
+		return false
+	}
+	return true
+}
+
+func (p *Party) reserveShort() bool {
+	return p.reserve.Unfinished() || p.reserve.Pairs() < p.refill.plan.reservePairs
+}
+
+// paused reports whether the pool is held at PoolStart.
+func (p *Party) paused() bool {
+	t := &p.cfg.Tuning
+	return t.PoolStart > 0 && t.PoolStart < t.Pool && p.lanes.Totals.Spends == 0 &&
+		p.lanes.Stock()+p.refill.coming+p.reserve.Pairs()+t.BlockSize > t.PoolStart
+}
+
+// expect counts pairs as on their way to a lane until the result is called.
+func (p *Party) expect(l *lane.Lane, pairs int) func([]*lane.Block) {
+	deliver := p.lanes.Expect(l, pairs)
+	p.refill.coming += pairs
+	return func(blocks []*lane.Block) {
+		p.refill.coming -= pairs
+		deliver(blocks)
+		p.pump()
+	}
+}
+
+func (p *Party) draw(l *lane.Lane, pairs int) {
+	deliver := p.expect(l, pairs)
+	p.reserve.Draw(l.ID(), func(blocks []*lane.Block) {
+		if len(blocks) > 0 {
+			p.refill.drawn += uint64(pairs)
+		}
+		deliver(blocks)
+	})
+}
+
+func (p *Party) generate(l *lane.Lane, class host.Class, jobs *int) {
+	size, mint, id := p.cfg.Tuning.BlockSize, p.refill.mint, p.lanes.NextBlock(l)
+	deliver := p.expect(l, size)
+	var fresh lane.Fresh
+	p.host.Random(fresh[:])
+	var block *lane.Block
+	*jobs++
+	p.host.Work(class, func() {
+		block = mint.Block(id, &fresh, mint.Commit(id, &fresh, size))
+		clear(fresh[:])
+	}, func() {
+		*jobs--
+		p.refill.generated += uint64(size)
+		deliver([]*lane.Block{block})
+	})
+}
+
+// full reports whether refill has nothing left that it could do.
+func (p *Party) full() bool {
+	if p.lanes.Len() == 0 || p.refill.coming > 0 || p.refill.background > 0 {
+		return false
+	}
+	if p.paused() {
+		return true
+	}
+	for range p.lanes.Needs(p.refill.plan.lanePairs) {
+		return false
+	}
+	return !p.lanes.Resting() && (p.reserve.Status().Nonces >= p.refill.plan.reservePairs || !p.reserve.Possible())
+}

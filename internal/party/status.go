@@ -1,0 +1,39 @@
+package party
+
+import "keelway.example/oncesig/internal/status"
+
+// unready says why the party serves no spend or inquiry, or nothing if it does.
+func (p *Party) unready() string {
+	switch {
+	case p.quarantined(p.self):
+		return "its operator has quarantined this incarnation"
+	case p.journal.Err() != nil:
+		return "its journal cannot be written: " + p.journal.Err().Error()
+	case p.policies.vouched.Len() < p.cluster.Threshold-1:
+		return "too few peers have confirmed its policy"
+	case !p.keys.Usable():
+		return "it is catching up on keys"
+	}
+	return ""
+}
+
+// Status is the party's account of itself.
+func (p *Party) Status() status.Party {
+	s := status.Party{
+		Party: int(p.self.Party), Cell: int(p.self.Cell), Incarnation: p.self.Incarnation.String(),
+		UptimeSeconds: p.host.Now().Seconds(), Reason: p.unready(), Draining: p.draining,
+		Keys: p.keys.Count(), PolicyVersion: p.policies.version(p.self.Party), Links: p.links.Status(),
+
+		Lanes: p.lanes.Len(), LaneNonces: p.lanes.Stock(), Reserve: p.reserve.Status(),
+		PoolTarget: p.cfg.Tuning.Pool, PoolFull: p.full(), NoncesPerSecond: p.lanes.Rate(),
+
+		JournalLength: p.journal.Length(),
+		DiskBytes:     p.journal.Bytes() + p.results.Bytes() + p.keys.Bytes() + p.reserve.Bytes(),
+
+		SpendsTotal: p.lanes.Totals.Spends, SharesTotal: p.lanes.Totals.Shares, BurnedTotal: p.lanes.Totals.Burned,
+		GeneratedTotal: p.refill.generated, DrawnTotal: p.refill.drawn, Alarms: p.alarms.Status(),
+	}
+	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
+	s.Stamps, s.Names = p.book.Size()
+	return s
+}

@@ -1,0 +1,65 @@
+package party
+
+import (
+	"math/bits"
+	"runtime"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+)
+
+// Tuning sizes a party. None of it bears on safety.
+type Tuning struct {
+	// Pool is the number of nonce pairs to hold, in lanes and reserve together.
+	Pool int
+	// PoolStart, unless zero, pauses stocking at that level until the first spend.
+	PoolStart int
+	// BlockSize is the number of pairs in a block, up to ident.MaxBlockSize.
+	BlockSize int
+	// Cores bounds the refill jobs under way.
+	Cores int
+
+	JournalQuota int64
+	ResultsQuota int64
+	NamesMemory  int64
+	Retention    time.Duration
+	StampLife    time.Duration
+}
+
+// DefaultTuning suits a party with the given pool. Small pools get small
+// blocks, so that every lane can lease to every coordinator.
+func DefaultTuning(pool int) Tuning {
+	return Tuning{
+		Pool:         pool,
+		BlockSize:    min(max(1<<bits.Len(uint(pool/2048)), 32), ident.MaxBlockSize),
+		Cores:        runtime.GOMAXPROCS(0),
+		JournalQuota: 1 << 30,
+		ResultsQuota: 4 << 30,
+		NamesMemory:  400 << 20,
+		Retention:    24 * time.Hour,
+		StampLife:    10 * time.Minute,
+	}
+}
+
+// plan divides the pool.
+type plan struct {
+	lanePairs    int // in each lane
+	reservePairs int
+	chunkBlocks  int
+}
+
+// maxLaneBlocks bounds the RAM that a large pool takes.
+const maxLaneBlocks = 128
+
+// plan puts a quarter of the pool in lanes. For 4-of-7 and five million, that
+// is two seconds of 30,000 signatures a second in each of the party's 20.
+func (t Tuning) plan(c ident.Cluster) plan {
+	lanes := 1
+	for k := 1; k < c.Threshold; k++ {
+		lanes = lanes * (c.Parties - k) / k
+	}
+	blocks := min(max(t.Pool/4/lanes/t.BlockSize, 2), maxLaneBlocks)
+	chunkBlocks := min(max(blocks/4, 1), 16)
+	blocks = (blocks + chunkBlocks - 1) / chunkBlocks * chunkBlocks
+	return plan{lanePairs: blocks * t.BlockSize, reservePairs: max(0, t.Pool-lanes*blocks*t.BlockSize), chunkBlocks: chunkBlocks}
+}

@@ -1,0 +1,64 @@
+package party
+
+import (
+	"keelway.example/oncesig/internal/approval"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// warden applies the party's own policy to requests (rule 16).
+type warden struct{ p *Party }
+
+func (w warden) id(s *wire.Subject) ident.RequestID {
+	return ident.RequestID{Stamp: ident.Stamp{Cell: w.p.self.Cell, Panel: s.Stamp}, Name: s.Name}
+}
+
+func (w warden) Digest(s *wire.Subject, messageHash ident.Digest) ident.Digest {
+	return approval.Sign(w.p.cluster.ID, w.id(s), s.Key, messageHash)
+}
+
+func (w warden) Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool {
+	return w.p.policies.gate.Load().Approved(client, digest, tag)
+}
+
+func (w warden) ApprovedLookup(s *wire.Subject, tag ident.Tag) bool {
+	return w.Approved(s.Client, approval.Lookup(w.p.cluster.ID, w.id(s)), tag)
+}
+
+func (w warden) MayUse(client ident.Client, key ident.Key) (wire.Verdict, bool) {
+	return w.judge(client, key, w.p.keys.Find(key))
+}
+
+func (w warden) judge(client ident.Client, key ident.Key, share *keys.Share) (wire.Verdict, bool) {
+	if share != nil {
+		return wire.Denied, w.p.policies.gate.Load().MayUse(client, key, w.p.keys.Group(share))
+	}
+	certain := w.p.keys.Certain()
+	w.p.keys.Missed()
+	if certain {
+		return wire.UnknownKey, false
+	}
+	return wire.Unsure, false
+}
+
+func (w warden) Vet(s *wire.Subject, messageHash ident.Digest, tag ident.Tag) (ident.Digest, *keys.Share, wire.Verdict, bool) {
+	digest, share := w.Digest(s, messageHash), w.p.keys.Find(s.Key)
+	if !w.Approved(s.Client, digest, tag) {
+		return digest, share, wire.Denied, false
+	}
+	verdict, ok := w.judge(s.Client, s.Key, share)
+	return digest, share, verdict, ok
+}
+
+// Serving withholds this party's receipt from a member whose policy is older
+// than one it has shown before, so that an old policy signs nothing.
+func (w warden) Serving(lane *ident.Panel) bool {
+	for i := range lane.Seats {
+		peer := lane.Peer(i)
+		if peer != w.p.self && (w.p.stale(peer) || w.p.quarantined(peer)) {
+			return false
+		}
+	}
+	return w.p.unready() == ""
+}

@@ -1,0 +1,203 @@
+package party
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/lane"
+	"keelway.example/oncesig/internal/presence"
+	"keelway.example/oncesig/internal/status"
+	"keelway.example/oncesig/internal/wire"
+)
+
+const (
+	// absenceGrace is how long lanes wait for a member that may only be cut off.
+	absenceGrace = time.Minute
+	// maxClones is the most incarnations of one party that share lanes with this one.
+	maxClones   = 2
+	offerPeriod = 500 * time.Millisecond
+	// A party that restarts again within steadyAfter has its lanes stocked late.
+	steadyAfter = 30 * time.Second
+	maxRest     = 30 * time.Second
+)
+
+// watch is what a party remembers of its peers.
+type watch struct {
+	journalStart uint64
+	runs         map[ident.Peer]*run
+	order        []*run // oldest first
+	members      []lane.Member
+	parties      [ident.MaxParties + 1]history
+}
+
+// run is one incarnation of a peer.
+type run struct {
+	peer    ident.Peer
+	since   time.Duration
+	aliveAt time.Duration
+	stockAt time.Duration
+	policy  uint64
+	copyAt  time.Duration
+	offerAt time.Duration
+}
+
+// history is what outlives a peer's incarnations.
+type history struct {
+	speaker       ident.Incarnation // the last heard from
+	journalLength uint64            // the longest that it has shown
+	arrivedAt     time.Duration
+	rest          time.Duration
+}
+
+func (p *Party) beat(links ...*presence.Link) {
+	now := p.host.Now()
+	b := wire.Beat{
+		Lanes: p.lanes.Version(), Ready: p.unready() == "", Leaving: p.draining, Delay: p.lanes.Delay(),
+		JournalStart: p.watch.journalStart, JournalLength: p.journal.Length(), Policy: p.policies.version(p.self.Party),
+	}
+	var reach []wire.Reach
+	for _, m := range p.watch.members {
+		if l := p.links.Find(m.Peer); l.Alive(now) {
+			reach = append(reach, wire.Reach{Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation), RoundTrip: l.RoundTrip + l.Lag(now)})
+		}
+	}
+	for _, l := range links {
+		if b.YourPolicy, b.Reach = p.policies.version(l.Peer.Party), nil; !l.Peer.IsParty() {
+			b.Reach = reach
+			p.listLanes(l)
+		}
+		p.links.Send(l, &b)
+	}
+}
+
+// listLanes sends the lanes to a coordinator that does not have the newest list.
+func (p *Party) listLanes(l *presence.Link) {
+	if l.Heard() && l.Beat.Lanes != p.lanes.Version() && l.Lag(p.host.Now()) < presence.Period {
+		p.host.Send(l.Peer, p.lanes.List())
+	}
+}
+
+func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
+	first, alive := !link.Heard(), link.Alive(p.host.Now())
+	if !p.links.Take(link, b) {
+		return
+	}
+	if link.Peer.IsParty() {
+		r, known := p.watch.runs[link.Peer]
+		if !known {
+			r = p.meet(link)
+		}
+		p.noteLength(link.Peer, b.JournalLength)
+		p.comparePolicies(link, r, !known)
+		p.checkFork(link, r)
+	}
+	if first {
+		p.beat(link)
+	}
+	if !alive && link.Peer.IsParty() {
+		p.reviewMembers()
+	}
+}
+
+// meet takes note of a new incarnation, and checks its journal against what
+// the last one showed (rule 10).
+func (p *Party) meet(link *presence.Link) *run {
+	now, h := p.host.Now(), &p.watch.parties[link.Peer.Party]
+	if start := link.Beat.JournalStart; start < h.journalLength && h.speaker != link.Peer.Incarnation && !p.forkedAlready(link) {
+		p.alarms.Raise(status.RolledBack, link.Peer.Party,
+			fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d", link.Peer.Incarnation, start, h.speaker, h.journalLength))
+	}
+	if h.arrivedAt != 0 && now-h.arrivedAt < steadyAfter+h.rest {
+		h.rest = min(2*h.rest+time.Second, maxRest)
+	} else {
+		h.rest = 0
+	}
+	h.arrivedAt = now + 1
+	r := &run{peer: link.Peer, since: now, aliveAt: now, stockAt: now + h.rest}
+	p.watch.runs[link.Peer], p.watch.order = r, append(p.watch.order, r)
+	return r
+}
+
+// forkedAlready reports whether the incarnation has itself passed the length
+// remembered, as the older side of a fork has when it is met again.
+func (p *Party) forkedAlready(link *presence.Link) bool {
+	return link.Beat.JournalLength >= p.watch.parties[link.Peer.Party].journalLength && link.Beat.Sent > absenceGrace
+}
+
+func (p *Party) noteLength(peer ident.Peer, length uint64) {
+	h := &p.watch.parties[peer.Party]
+	if p.watch.runs[peer] == nil {
+		return
+	}
+	if h.speaker != peer.Incarnation {
+		h.speaker, h.journalLength = peer.Incarnation, 0
+	}
+	h.journalLength = max(h.journalLength, length)
+}
+
+// checkFork raises the alarm if r has answered a beat that was sent after a
+// newer incarnation appeared. Messages left over from a crash cannot do that.
+func (p *Party) checkFork(link *presence.Link, r *run) {
+	for _, newer := range p.watch.order[slices.Index(p.watch.order, r)+1:] {
+		if newer.peer.Party == r.peer.Party && link.Beat.Echo > newer.since+1 && newer.aliveAt+presence.Period >= link.Beat.Echo-time.Second {
+			p.alarms.Raise(status.Forked, r.peer.Party,
+				fmt.Sprintf("incarnations %s and %s are both alive", r.peer.Incarnation, newer.peer.Incarnation))
+		}
+	}
+}
+
+// reviewMembers decides which incarnations to share lanes with, and sends the
+// offers that are due.
+func (p *Party) reviewMembers() {
+	now, w := p.host.Now(), &p.watch
+	var members []lane.Member
+	var clones [ident.MaxParties + 1]int
+	w.order = slices.DeleteFunc(w.order, func(r *run) bool {
+		link := p.links.Find(r.peer)
+		if link.Alive(now) {
+			r.aliveAt = now
+		}
+		if link == nil && now-r.aliveAt > absenceGrace {
+			delete(w.runs, r.peer)
+			return true
+		}
+		wanted := link.Alive(now) || now-r.aliveAt <= absenceGrace && !p.links.Replaced(r.peer) && w.isMember(r.peer)
+		if wanted && !p.quarantined(r.peer) && !p.quarantined(p.self) && clones[r.peer.Party] < maxClones {
+			clones[r.peer.Party]++
+			members = append(members, lane.Member{Peer: r.peer, StockAt: r.stockAt})
+		}
+		return false
+	})
+	if !slices.Equal(members, w.members) {
+		w.members = members
+		p.lanes.SetMembers(members)
+		w.offerSoon()
+	}
+	for _, r := range w.order {
+		if now >= r.offerAt && w.isMember(r.peer) && p.links.Find(r.peer).Alive(now) {
+			r.offerAt = now + offerPeriod
+			p.host.Send(r.peer, p.lanes.Offers(r.peer))
+		}
+	}
+}
+
+func (w *watch) isMember(peer ident.Peer) bool {
+	return slices.ContainsFunc(w.members, func(m lane.Member) bool { return m.Peer == peer })
+}
+
+func (w *watch) offerSoon() {
+	for _, r := range w.order {
+		r.offerAt = 0
+	}
+}
+
+func (p *Party) takeOffers(from ident.Peer, m *wire.Offers) {
+	changed, behind := p.lanes.Offered(from, m)
+	if changed {
+		p.watch.offerSoon()
+	} else if r := p.watch.runs[from]; behind && r != nil {
+		r.offerAt = 0
+	}
+}

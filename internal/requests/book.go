@@ -1,0 +1,121 @@
+// Package requests is a party's memory of request names: who holds each, the
+// last share released for it, and its result (rules 11 to 14).
+package requests
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/results"
+	"keelway.example/oncesig/internal/seal"
+	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/witness"
+)
+
+// entryBytes is roughly what an unsettled name costs besides its message.
+const entryBytes = 320
+
+// Limits say when a stamp's seat is dropped.
+type Limits struct {
+	Life   time.Duration
+	Memory int64
+}
+
+// Book holds the names of every stamp that this incarnation sits in.
+type Book struct {
+	host   host.Host
+	seats  *witness.Seats
+	store  *results.Store
+	key    seal.Key
+	limits Limits
+	stamps map[ident.PanelID]*stamp
+	order  []*stamp // oldest first
+}
+
+type stamp struct {
+	seat     *witness.Seat
+	openedAt time.Duration
+	pending  map[results.Name]*entry
+	bytes    int64          // held by pending
+	settled  *results.Table // nil until the first result
+	lane     ident.PanelID  // the last lane found to sit wholly in the panel
+	unstored []results.Record
+}
+
+// entry is a name without a result.
+type entry struct {
+	digest  ident.Digest // of the first request seen, for good
+	holder  ident.Ballot
+	kept    wire.Kept
+	message []byte // once a share was released, so that the result can be looked up
+}
+
+// NewBook returns an empty book. The key must outlive restarts: it keys the
+// fingerprints under which results are stored.
+func NewBook(h host.Host, seats *witness.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
+	return &Book{host: h, seats: seats, store: store, key: key, limits: limits, stamps: map[ident.PanelID]*stamp{}}
+}
+
+// Begin starts keeping names for a seat that has just joined a stamp.
+func (b *Book) Begin(seat *witness.Seat) {
+	s := &stamp{seat: seat, openedAt: b.host.Now(), pending: map[results.Name]*entry{}}
+	b.stamps[seat.ID], b.order = s, append(b.order, s)
+	seat.OnDrop = func() {
+		delete(b.stamps, seat.ID)
+		b.order = slices.DeleteFunc(b.order, func(o *stamp) bool { return o == s })
+		if s.settled != nil {
+			s.settled.Close()
+		}
+	}
+}
+
+// Panel is the panel of an open stamp, or an empty one.
+func (b *Book) Panel(id ident.PanelID) ident.Panel {
+	if s := b.stamps[id]; s != nil {
+		return s.seat.Panel
+	}
+	return ident.Panel{}
+}
+
+// Expire drops the oldest seats, whole, while they are too old or the book is
+// too large (rule 14).
+func (b *Book) Expire() {
+	var memory int64
+	for _, s := range b.order {
+		memory += s.memory()
+	}
+	for len(b.order) > 0 && (memory > b.limits.Memory || b.host.Now()-b.order[0].openedAt > b.limits.Life) {
+		memory -= b.order[0].memory()
+		b.seats.Drop(b.order[0].seat)
+	}
+}
+
+// Size counts open stamps and their names.
+func (b *Book) Size() (stamps, names int) {
+	for _, s := range b.order {
+		names += len(s.pending)
+		if s.settled != nil {
+			names += s.settled.Len()
+		}
+	}
+	return len(b.order), names
+}
+
+// Fingerprint shortens a name. It is keyed so that no client can make two collide.
+func (b *Book) Fingerprint(name string) results.Name {
+	var buf [len(b.key) + ident.MaxName]byte
+	sum := sha256.Sum256(append(append(buf[:0], b.key[:]...), name...))
+	return results.Name(sum[:len(results.Name{})])
+}
+
+func (s *stamp) memory() int64 {
+	if s.settled == nil {
+		return s.bytes
+	}
+	return s.bytes + s.settled.Memory()
+}
+
+func (s *stamp) isSettled(name results.Name) bool { return s.settled != nil && s.settled.Has(name) }

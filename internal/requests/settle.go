@@ -1,0 +1,131 @@
+package requests
+
+import (
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/results"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// Warden judges requests by the party's own policy and keys (rule 16).
+type Warden interface {
+	// Digest is what a client approves when it asks for a signature.
+	Digest(s *wire.Subject, messageHash ident.Digest) ident.Digest
+	// Approved checks the client's tag on that digest.
+	Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool
+	// ApprovedLookup checks the client's tag on a request for whatever the ID yielded.
+	ApprovedLookup(s *wire.Subject, tag ident.Tag) bool
+	// MayUse reports whether the client may use the key, or else why not.
+	MayUse(client ident.Client, key ident.Key) (wire.Verdict, bool)
+}
+
+// Settle stores published signatures. A name's first result stands, and ends
+// all bidding for it (rule 14).
+func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
+	var touched []*stamp
+	seen := make(map[results.Name]ident.PanelID, len(outcomes))
+	for i := range outcomes {
+		o := &outcomes[i]
+		s := b.stamps[o.Stamp]
+		if s == nil {
+			continue
+		}
+		name, digest := b.Fingerprint(o.Name), w.Digest(&o.Subject, o.MessageHash)
+		e := s.pending[name]
+		signed := e != nil && e.digest == digest && e.kept.Members != 0
+		if !signed && !entitled(w, &o.Subject, digest, o.Tag) || e == nil && (s.isSettled(name) || seen[name] == o.Stamp) {
+			continue
+		}
+		seen[name] = o.Stamp
+		result := wire.Result{Key: o.Key, MessageHash: o.MessageHash, Signature: o.Signature}
+		if signed {
+			result.HasMessage, result.Message = true, e.message
+		}
+		if e != nil {
+			s.bytes -= entryBytes + int64(len(e.message))
+			delete(s.pending, name)
+		}
+		if s.unstored == nil {
+			touched = append(touched, s)
+			s.unstored = make([]results.Record, 0, min(len(outcomes)-i, 128))
+		}
+		s.unstored = append(s.unstored, results.Record{Name: name, Result: result})
+	}
+	for _, s := range touched {
+		if s.settled == nil {
+			s.settled = b.store.Begin(s.seat.ID)
+		}
+		s.settled.Put(s.unstored)
+		s.unstored = nil
+	}
+}
+
+func entitled(w Warden, s *wire.Subject, digest ident.Digest, tag ident.Tag) bool {
+	if !w.Approved(s.Client, digest, tag) {
+		return false
+	}
+	_, ok := w.MayUse(s.Client, s.Key)
+	return ok
+}
+
+// Answer serves an inquiry from the incarnation asker. It calls done once,
+// perhaps after reading the disk.
+func (b *Book) Answer(asker ident.Incarnation, questions []wire.Question, w Warden, done func([]wire.Finding)) {
+	findings := make([]wire.Finding, len(questions))
+	var queries []results.Query
+	var positions []int
+	for i := range questions {
+		q := &questions[i]
+		name := b.Fingerprint(q.Name)
+		findings[i] = b.find(asker, q, name, w)
+		if v := findings[i].Verdict; v == wire.Settled || v == wire.Closed {
+			queries, positions = append(queries, results.Query{Stamp: q.Stamp, Name: name}), append(positions, i)
+		}
+	}
+	if len(queries) == 0 {
+		done(findings)
+		return
+	}
+	b.store.Get(queries, func(stored []*wire.Result) {
+		for j, result := range stored {
+			if i := positions[j]; result != nil {
+				findings[i] = disclose(&questions[i], *result, w)
+			}
+		}
+		done(findings)
+	})
+}
+
+func (b *Book) find(asker ident.Incarnation, q *wire.Question, name results.Name, w Warden) wire.Finding {
+	if q.Purpose == wire.Lookup {
+		if !w.ApprovedLookup(&q.Subject, q.Tag) {
+			return wire.Finding{Verdict: wire.Denied}
+		}
+		return b.Peek(q.Stamp, name, nil)
+	}
+	digest := w.Digest(&q.Subject, q.MessageHash)
+	if !w.Approved(q.Client, digest, q.Tag) {
+		return wire.Finding{Verdict: wire.Denied}
+	}
+	if verdict, ok := w.MayUse(q.Client, q.Key); !ok {
+		return wire.Finding{Verdict: verdict}
+	}
+	if q.Purpose == wire.Recall {
+		return b.Peek(q.Stamp, name, &digest)
+	}
+	return b.Seize(&Bid{Stamp: q.Stamp, Name: name, Digest: digest, Ballot: q.Turn.Ballot(asker)})
+}
+
+// disclose decides what of a stored result the asker may see.
+func disclose(q *wire.Question, result wire.Result, w Warden) wire.Finding {
+	if q.Purpose == wire.Lookup {
+		if verdict, ok := w.MayUse(q.Client, result.Key); !ok {
+			return wire.Finding{Verdict: verdict}
+		}
+		return wire.Finding{Verdict: wire.Settled, Result: &result}
+	}
+	if result.Key != q.Key || result.MessageHash != q.MessageHash {
+		return wire.Finding{Verdict: wire.Conflict}
+	}
+	result.HasMessage, result.Message = false, nil
+	return wire.Finding{Verdict: wire.Settled, Result: &result}
+}

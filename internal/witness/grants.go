@@ -1,0 +1,56 @@
+package witness
+
+import (
+	"slices"
+	"sort"
+
+	"keelway.example/oncesig/internal/ident"
+)
+
+// Bounds on one seat's memory.
+const (
+	maxLines     = 1024
+	maxIntervals = 4096
+)
+
+// line is all the serials of one party and panel of birth.
+type line struct {
+	party ident.Party
+	birth ident.PanelID
+}
+
+type interval struct{ start, end uint64 }
+
+// grants holds, for each line, the claimed intervals in order, none touching.
+type grants map[line][]interval
+
+func lineOf(s ident.Span) line { return line{s.Block.Party, s.Block.Birth} }
+
+func (g grants) free(s ident.Span) bool {
+	start, end := s.Bounds()
+	taken, known := g[lineOf(s)]
+	i := sort.Search(len(taken), func(i int) bool { return taken[i].end > start })
+	return start < end && (known || len(g) < maxLines) && (i == len(taken) || taken[i].start >= end)
+}
+
+// add marks the span as claimed, and reports whether all of it was free.
+func (g grants) add(s ident.Span) bool {
+	free := g.free(s)
+	taken, known := g[lineOf(s)]
+	if !known && !free {
+		return false
+	}
+	start, end := s.Bounds()
+	from := sort.Search(len(taken), func(i int) bool { return taken[i].end >= start })
+	to := sort.Search(len(taken), func(i int) bool { return taken[i].start > end })
+	if from < to {
+		start, end = min(start, taken[from].start), max(end, taken[to-1].end)
+	}
+	taken = slices.Replace(taken, from, to, interval{start, end})
+	if len(taken) > maxIntervals {
+		// Closing the oldest gap burns some nonces and forgets no grant.
+		taken = slices.Replace(taken, 0, 2, interval{taken[0].start, taken[1].end})
+	}
+	g[lineOf(s)] = taken
+	return free
+}
