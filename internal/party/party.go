@@ -252,3 +252,6 @@ func (p *Party) Drain(done func()) {
 	}
 	p.host.After(drainQuiet, check)
 }
+
+// SetManifest adopts a later revision of the manifest.
+func (p *Party) SetManifest(m *manifest.Manifest) { p.keys.SetManifest(m) }
