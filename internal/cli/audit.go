@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/audit"
+	"keelway.example/oncesig/internal/config"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/secret"
+)
+
+func init() {
+	register("", func() *cobra.Command {
+		return &cobra.Command{Use: "audit", Short: "Export what a party released, and check exports offline"}
+	})
+	register("audit", newAuditExportCmd)
+	register("audit", newAuditVerifyCmd)
+}
+
+func newAuditExportCmd() *cobra.Command {
+	var configPath, dataDir, afterPath, outPath string
+	cmd := &cobra.Command{
+		Use:   "export --config FILE --out FILE",
+		Short: "Write a signed record of a party's journal, while it runs or not",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			src, m, err := auditSource(configPath)
+			if err != nil {
+				return err
+			}
+			if dataDir != "" {
+				src.DataDir = dataDir
+			}
+			after, err := auditCursor(afterPath, m)
+			if err != nil {
+				return err
+			}
+			sum, err := auditExportTo(cmd.Context(), outPath, cmd.OutOrStdout(), src, after)
+			if err == nil {
+				describeExport(cmd.ErrOrStderr(), sum)
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&configPath, "config", "", "the party's configuration `file`")
+	cmd.Flags().StringVar(&outPath, "out", "", "the new `file` to write, or - for standard output")
+	cmd.Flags().StringVar(&afterPath, "after", "", "the party's last export (a `file`); only what follows it is written")
+	cmd.Flags().StringVar(&dataDir, "data-dir", "", "read this `directory`, such as a copy, in place of the configured one")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("config"), cmd.MarkFlagRequired("out")))
+	return cmd
+}
+
+func auditSource(configPath string) (audit.Source, *manifest.Manifest, error) {
+	var cfg config.Party
+	if err := config.Load(configPath, &cfg); err != nil {
+		return audit.Source{}, nil, err
+	}
+	m, err := manifest.Load(cfg.Manifest)
+	if err != nil {
+		return audit.Source{}, nil, err
+	}
+	s, err := secret.LoadParty(cfg.Secret)
+	if err != nil {
+		return audit.Source{}, nil, err
+	}
+	return audit.Source{Secret: s, Cell: cfg.Cell, DataDir: cfg.DataDir}, m, s.Check(m)
+}
+
+func auditCursor(path string, m *manifest.Manifest) (after *audit.Cursor, err error) {
+	if path == "" {
+		return after, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if after, err = audit.ReadCursor(file, m); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return after, nil
+}
+
+// auditExportTo never replaces a file: an earlier export may be the only
+// evidence of a rollback.
+func auditExportTo(ctx context.Context, path string, stdout io.Writer, src audit.Source, after *audit.Cursor) (audit.Exported, error) {
+	if path == "-" {
+		return audit.Export(ctx, stdout, src, after)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return audit.Exported{}, err
+	}
+	sum, err := audit.Export(ctx, file, src, after)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		os.Remove(path)
+	}
+	return sum, err
+}
+
+func describeExport(w io.Writer, sum audit.Exported) {
+	fmt.Fprintf(w, "exported %d claims: %d shares released, %d unrecorded\n", sum.Claims, sum.Released, sum.Unrecorded)
+	if sum.Restarted {
+		fmt.Fprintln(w, "the journal no longer holds the end of the earlier export, so all of it was exported; run `oncesig audit verify` on both")
+	}
+	if sum.SkippedBytes > 0 {
+		fmt.Fprintf(w, "skipped %d bytes that are damaged, torn by a crash or still being written\n", sum.SkippedBytes)
+	}
+}
+
+func newAuditVerifyCmd() *cobra.Command {
+	var manifestPath string
+	var asJSON, strict bool
+	cmd := &cobra.Command{
+		Use:   "verify --manifest FILE EXPORT...",
+		Short: "Check exports for repeated nonces, forks, rollbacks and gaps",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			m, err := manifest.Load(manifestPath)
+			if err != nil {
+				return err
+			}
+			report, err := audit.Verify(cmd.Context(), m, paths)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			} else {
+				err = report.WriteText(cmd.OutOrStdout())
+			}
+			switch {
+			case len(report.Findings) > 0:
+				return errors.New("the audit has findings")
+			case strict && len(report.Unproven) > 0:
+				return errors.New("the audit leaves things unproven")
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&manifestPath, "manifest", "", "the cluster's manifest `file`")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "write the report as JSON")
+	cmd.Flags().BoolVar(&strict, "strict", false, "fail also if anything is unproven")
+	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
+	return cmd
+}
