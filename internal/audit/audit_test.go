@@ -349,3 +349,29 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkAudit exports and verifies 100,000 signatures by four parties, in claims of 50.
+func BenchmarkAudit(b *testing.B) {
+	const signatures = 100_000
+	w := newWorld(b)
+	for i := 0; i < signatures; i += 50 {
+		var names []string
+		for k := range 50 {
+			names = append(names, fmt.Sprintf("payment-%012d", i+k))
+		}
+		w.sign(spend{names: names})
+	}
+	paths := w.exportAll()
+	b.Run("export", func(b *testing.B) {
+		for b.Loop() {
+			w.export(1, "")
+		}
+		b.ReportMetric(float64(must(os.Stat(paths[0])).Size())/signatures, "B/share")
+		b.ReportMetric(float64(w.parties[1].journal.Bytes())/signatures, "journal-B/share")
+	})
+	b.Run("verify", func(b *testing.B) {
+		for b.Loop() {
+			w.expect("", paths...)
+		}
+	})
+}

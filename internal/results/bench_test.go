@@ -8,6 +8,7 @@ import (
 
 	"keelway.example/oncesig/internal/disk"
 	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/results"
 	"keelway.example/oncesig/internal/seal"
 	"keelway.example/oncesig/internal/wire"
@@ -60,5 +61,25 @@ func BenchmarkStore(b *testing.B) {
 				recs = nil
 			}
 		})
+	}
+}
+
+// BenchmarkFirstGetAfterCrash is the time to start and to rebuild the index of
+// the largest part, which the first Get for it waits for.
+func BenchmarkFirstGetAfterCrash(b *testing.B) {
+	d, box, h := memdisk.New(nil), seal.NewBox(&seal.Key{}, 1, 0), hosttest.New(1)
+	table := results.Open(h, d, box, 1<<40, time.Hour).Begin(stamp(1))
+	for i := 0; d.Used() < 127<<20; i += 1000 {
+		put(table, 1, i, i+1000)
+		h.Advance(20 * time.Millisecond)
+	}
+	for b.Loop() {
+		h := hosttest.New(2)
+		results.Open(h, d.Snapshot(), box, 1<<40, time.Hour).Get([]results.Query{{Stamp: stamp(1), Name: record(1, 0).Name}}, func(got []*wire.Result) {
+			if got[0] == nil {
+				b.Fatal("lost a result")
+			}
+		})
+		h.Run()
 	}
 }

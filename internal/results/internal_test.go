@@ -1,9 +1,12 @@
 package results
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/pages"
 	"keelway.example/oncesig/internal/seal"
@@ -89,4 +92,57 @@ func FuzzPartID(f *testing.F) {
 			t.Fatalf("accepted %q", file)
 		}
 	})
+}
+
+// BenchmarkNames fills 18 million names into tables of 60,000 or into one,
+// checking each first, with Go's map beside it for comparison.
+func BenchmarkNames(b *testing.B) {
+	const total = 18_000_000
+	kinds := map[string]func() func(key uint64){
+		"ours": func() func(uint64) {
+			n := new(names)
+			return func(key uint64) {
+				if _, ok := n.find(key); !ok {
+					n.insert(key, 0)
+				}
+			}
+		},
+		"map": func() func(uint64) {
+			m := map[uint64]uint32{}
+			return func(key uint64) {
+				if _, ok := m[key]; !ok {
+					m[key] = 0
+				}
+			}
+		},
+	}
+	for kind, fresh := range kinds {
+		for _, size := range []int{60_000, total} {
+			b.Run(fmt.Sprint(kind, "/", size), func(b *testing.B) {
+				for b.Loop() {
+					var tables []func(uint64)
+					var puts []time.Duration
+					for i := 0; i < total; i += 1000 {
+						if i%size == 0 {
+							tables = append(tables, fresh())
+						}
+						start := time.Now()
+						for range 1000 {
+							tables[len(tables)-1](rand.Uint64() | 1)
+						}
+						puts = append(puts, time.Since(start))
+					}
+					var stats runtime.MemStats
+					runtime.GC()
+					runtime.ReadMemStats(&stats)
+					runtime.KeepAlive(tables)
+					slices.Sort(puts)
+					b.ReportMetric(float64(stats.HeapAlloc)/total, "B/name")
+					b.ReportMetric(float64(puts[len(puts)*999/1000].Microseconds()), "p99.9-us/1000")
+					b.ReportMetric(float64(puts[len(puts)-1].Microseconds()), "max-us/1000")
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*total), "ns/name")
+			})
+		}
+	}
 }

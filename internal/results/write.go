@@ -11,7 +11,7 @@ import (
 const (
 	// A busy writer pauses this long, so that a stream of small Puts shares
 	// pages and write calls.
-	writePause = 2 * time.Millisecond
+	writePause = 10 * time.Millisecond
 	// After a failure it pauses this long, and the records wait in memory.
 	failurePause = time.Second
 
