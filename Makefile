@@ -1,13 +1,19 @@
 # The experiment adds vector code, which is chosen by CPU at run time.
 # `make GOEXPERIMENT= build` gives the portable build.
 export GOEXPERIMENT ?= simd
-VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo development)
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)
 BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X keelway.example/oncesig/internal/cli.version=$(VERSION)'
+PREFIX ?= /usr/local
+PLATFORMS ?= linux-amd64 linux-arm64
+LINT ?= ./...
 
-.PHONY: build test lint clean
+.PHONY: build demo test lint generate install dist clean
 
 build:
 	$(BUILD) -o bin/ ./cmd/...
+
+demo: build
+	scripts/demo.sh bin/oncesig
 
 test:
 	go test ./...
@@ -15,10 +21,26 @@ test:
 bin/golangci-lint: tools/go.mod
 	GOEXPERIMENT= go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
 
-LINT ?= ./...
 lint: bin/golangci-lint
 	go vet $(LINT)
 	bin/golangci-lint run $(LINT)
+
+generate:
+	api/generate.sh
+
+install:
+	$(BUILD) -o $(DESTDIR)$(PREFIX)/bin/ ./cmd/oncesig
+
+dist:
+	rm -rf dist
+	set -e; for platform in $(PLATFORMS); do \
+		name=oncesig-$(VERSION)-$$platform; \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(BUILD) -o dist/$$name/ ./cmd/oncesig; \
+		cp -R LICENSE $(wildcard README.md) docs deploy api/openapi.yaml api/oncesig/v1/*.proto dist/$$name/; \
+		tar -C dist --owner=0 --group=0 --sort=name -czf dist/$$name.tar.gz $$name; \
+		rm -r dist/$$name; \
+	done
+	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
 clean:
 	rm -rf bin dist

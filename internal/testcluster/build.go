@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // buildDir is set by Main.
@@ -68,7 +69,7 @@ func init() { nextBlock.Store(rand.Uint32()) }
 // Listening on the port before them tells other test processes to keep off.
 func Ports(t testing.TB) int {
 	t.Helper()
-	for range portBlocks {
+	for deadline := time.Now().Add(5 * Patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		guard := firstPort + int(nextBlock.Add(1)%portBlocks)*(BlockPorts+1)
 		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", guard)); err == nil {
 			t.Cleanup(func() { l.Close() })

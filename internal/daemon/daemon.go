@@ -1,0 +1,86 @@
+// Package daemon wires a state machine to real files, sockets and signals, as a
+// party's or a coordinator's process.
+package daemon
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"slices"
+
+	"keelway.example/oncesig/internal/config"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/process"
+	"keelway.example/oncesig/internal/transport"
+)
+
+func newLogger(cfg *config.Node) *slog.Logger {
+	options := &slog.HandlerOptions{Level: cfg.LogLevel}
+	if cfg.LogFormat == "text" {
+		return slog.New(slog.NewTextHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewJSONHandler(os.Stderr, options))
+}
+
+// gcPercent trades memory for CPU: the heap may grow to five times what is live,
+// until it nears the limit.
+const gcPercent = 400
+
+// tuneGC keeps the process under the configured size. The runtime's limit is
+// soft and leaves out the program's own image, hence the margin.
+func tuneGC(cfg *config.Node, fallback config.Size) {
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, fallback)) / 100 * 85)
+}
+
+// station is one machine's host and links.
+type station struct {
+	*process.Process
+	self   ident.Peer
+	net    *transport.Network
+	routes []config.Route
+	cell   *manifest.Cell // as last listed, so that a cell can finish its work once retired
+}
+
+func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest.Manifest, cfg *config.Node, log *slog.Logger) *station {
+	log = log.With("cell", self.Cell, "self", self.String())
+	net := transport.New(self, credentials, m, log)
+	return &station{Process: process.New(net, log), self: self, net: net, routes: cfg.Routes}
+}
+
+// follow dials and accepts as m says.
+func (s *station) follow(m *manifest.Manifest) {
+	cells := m.Cells
+	if own := m.Cell(s.self.Cell); own != nil {
+		s.cell = own
+	} else {
+		cells = append(slices.Clone(cells), *s.cell)
+	}
+	s.net.Update(m, Targets(cells, s.self, s.routes))
+}
+
+// Targets lists whom a node dials, and where once its routes are applied.
+func Targets(cells []manifest.Cell, self ident.Peer, routes []config.Route) []transport.Target {
+	targets := transport.Targets(&manifest.Manifest{Contents: manifest.Contents{Cells: cells}}, self)
+	for i, t := range targets {
+		for _, r := range routes {
+			if r.Cell == t.Cell && r.Party == t.Party {
+				targets[i].Address = r.Address
+			}
+		}
+	}
+	return targets
+}
+
+func (s *station) close() {
+	s.net.Close()
+	s.Stop()
+}
+
+// ask runs a step and returns its result.
+func ask[T any](s *station, question func() T) (answer T) {
+	s.Step(func() { answer = question() })
+	return answer
+}

@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/dev"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/testcluster"
+)
+
+// idIn waits until a coordinator hands out request IDs of the given cell.
+func (c *cluster) idIn(cell ident.Cell, via *client.Client) (id client.RequestID) {
+	c.t.Helper()
+	c.Await(func() error {
+		id = c.newID(via)
+		if parsed, err := ident.ParseRequestID(string(id)); err != nil || parsed.Stamp.Cell != cell {
+			return fmt.Errorf("%s is not of cell %d (%v)", id, cell, err) //nolint:errorlint // err may be nil
+		}
+		return nil
+	})
+	return id
+}
+
+// signsAlike checks that each coordinator gives one and the same signature for an ID.
+func (c *cluster) signsAlike(id client.RequestID, key client.Key, via ...*client.Client) {
+	c.t.Helper()
+	var first []byte
+	for _, api := range via {
+		got, err := api.Sign(c.t.Context(), id, key.ID, []byte("pay"))
+		c.Must(err)
+		if first != nil && !bytes.Equal(got, first) {
+			c.t.Fatalf("%s got two signatures", id)
+		}
+		first = got
+	}
+}
+
+func TestCellsComeAndGoUnderLoad(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	first, second := c.Client(c.Coordinators[0]), c.Client(c.Coordinators[1])
+	load, cell0 := c.startLoad(), c.Parties
+
+	cell1, err := c.AddCell(1)
+	c.Must(err)
+	c.Start(cell1...)
+	c.signsAlike(c.idIn(1, second), c.Keys[0], second, first)
+	load.advance()
+	made, err := second.CreateKeys(t.Context(), "", []string{"with two cells"}, nil)
+	c.Must(err)
+	c.signsAlike(c.idIn(1, second), made[0], first, second)
+	old := c.idIn(0, first)
+	c.signsAlike(old, made[0], second, first)
+
+	unsent := c.idIn(0, first)
+	c.Must(c.RemoveCell(0))
+	c.idIn(1, first)
+	load.advance()
+	c.signsAlike(old, made[0], first, second)
+	c.signsAlike(unsent, made[0], first, second)
+	load.advance()
+	c.Stop(cell0...)
+	load.advance()
+	again, err := first.CreateKeys(t.Context(), "", []string{"with two cells", "with one again"}, nil)
+	c.Must(err)
+	if again[0] != made[0] {
+		t.Error("a label got a second key")
+	}
+	c.signsAlike(c.idIn(1, first), again[1], first, second)
+	load.stop()
+}
+
+func TestNewRequestsLeaveADeadCell(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Cells: 2}})
+	first := c.Client(c.Coordinators[0])
+	c.signsAlike(c.idIn(1, c.Client(c.Coordinators[1])), c.Keys[0], first)
+	c.idIn(0, first)
+	c.Kill(c.Parties[:7]...)
+	c.signsAlike(c.idIn(1, first), c.Keys[0], first)
+	c.Start(c.Parties[:7]...)
+	c.signsAlike(c.idIn(0, first), c.Keys[0], first)
+}

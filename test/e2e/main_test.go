@@ -1,0 +1,183 @@
+// Package e2e tests real processes, sockets and disks, as their users see them.
+package e2e
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/dev"
+	"keelway.example/oncesig/internal/oncall"
+	"keelway.example/oncesig/internal/status"
+	"keelway.example/oncesig/internal/testcluster"
+)
+
+func TestMain(m *testing.M) { testcluster.Main(m) }
+
+type cluster struct {
+	*testcluster.Cluster
+	t   *testing.T
+	api *client.Client
+}
+
+func start(t *testing.T, o testcluster.Options) *cluster {
+	t.Parallel()
+	c := &cluster{Cluster: testcluster.Start(t, o), t: t}
+	c.api = c.Client()
+	return c
+}
+
+// reply is the body of a JSON answer, whether signature or refusal.
+type reply struct {
+	RequestID client.RequestID `json:"request_id"`
+	Signature []byte           `json:"signature"`
+	Code      client.Code      `json:"code"`
+	Message   string           `json:"message"`
+}
+
+func (r reply) err() error {
+	if r.Signature != nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %s", r.Code, r.Message)
+}
+
+var web = &http.Client{Timeout: testcluster.Patience, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+
+// post makes one JSON call with no retry, and verifies a signature if it gets one.
+func post(url, token string, key client.KeyID, id client.RequestID, message string) (r reply) {
+	fields := map[string]any{"key": key, "message": []byte(message)}
+	if id != "" {
+		fields["request_id"] = id
+	}
+	body, _ := json.Marshal(fields)
+	request, _ := http.NewRequest(http.MethodPost, url+"/v1/sign", bytes.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := web.Do(request)
+	if err == nil {
+		defer response.Body.Close()
+		err = json.NewDecoder(response.Body).Decode(&r)
+	}
+	if err != nil {
+		return reply{Code: "no answer", Message: err.Error()}
+	}
+	if r.Signature != nil && !ed25519.Verify(key.PublicKey(), []byte(message), r.Signature) {
+		panic(fmt.Sprintf("%s returned an invalid signature for %s", url, r.RequestID))
+	}
+	return r
+}
+
+func (c *cluster) post(via *dev.Node, id client.RequestID, message string) reply {
+	return post(via.URL(), c.Token, c.Keys[0].ID, id, message)
+}
+
+// signs waits until a new request for the key is signed. Until then, the only
+// acceptable refusals are those that tell the caller to come back.
+func (c *cluster) signs(key client.Key) (r reply) {
+	c.t.Helper()
+	c.Await(func() error {
+		r = post(c.Coordinators[0].URL(), c.Token, key.ID, "", "hello")
+		if r.Code != "" && r.Code != client.ErrRetry && r.Code != client.ErrOutcomeUnknown {
+			c.t.Fatal(r.err())
+		}
+		return r.err()
+	})
+	return r
+}
+
+func (c *cluster) newID(via *client.Client) client.RequestID {
+	c.t.Helper()
+	id, err := via.NewRequestID(c.t.Context(), "")
+	c.Must(err)
+	return id
+}
+
+func (c *cluster) status() *status.Cluster {
+	c.t.Helper()
+	s, err := oncall.Fetch(c.t.Context(), c.api)
+	c.Must(err)
+	return s
+}
+
+// settle waits until every pool is full and every reserve has all its witnesses.
+func (c *cluster) settle() {
+	c.t.Helper()
+	c.Await(func() error {
+		s := c.status()
+		if reasons := oncall.Obstacles(s, 0); len(reasons) > 0 {
+			return fmt.Errorf("not settled: %q", reasons)
+		}
+		for _, p := range s.Cells[0].Parties {
+			if !p.PoolFull {
+				return fmt.Errorf("party %d is still filling its pool: %+v", p.Party, p)
+			}
+		}
+		return nil
+	})
+}
+
+// run runs the command line against the cluster.
+func (c *cluster) run(args ...string) (string, error) {
+	cmd := exec.Command(testcluster.Binary(c.t), args...)
+	cmd.Env = []string{"ONCESIG_URL=" + c.Coordinators[0].URL(), "ONCESIG_TOKEN=" + c.Token}
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("oncesig %q: %w\n%s", args, err, out)
+	}
+	return string(out), err
+}
+
+// load signs through the SDK until stop is called, and fails the test for any
+// request that does not end in a signature.
+type load struct {
+	c      *cluster
+	signed atomic.Int64
+	stop   func()
+}
+
+func (c *cluster) startLoad() *load {
+	l := &load{c: c}
+	var stopped atomic.Bool
+	var sessions sync.WaitGroup
+	for i := range 8 {
+		api, key := c.Client(c.Coordinators[i%len(c.Coordinators)]), c.Keys[i%len(c.Keys)].ID
+		sessions.Go(func() {
+			for ; !stopped.Load(); time.Sleep(5 * time.Millisecond) {
+				id, err := api.NewRequestID(c.t.Context(), "")
+				if err == nil {
+					_, err = api.Sign(c.t.Context(), id, key, []byte(id))
+				}
+				if err != nil && c.t.Context().Err() == nil {
+					c.t.Errorf("a request failed under load: %s: %v", id, err)
+					return
+				}
+				l.signed.Add(1)
+			}
+		})
+	}
+	l.stop = func() { stopped.Store(true); sessions.Wait() }
+	c.t.Cleanup(l.stop)
+	l.advance()
+	return l
+}
+
+// advance waits for some more signatures.
+func (l *load) advance() {
+	l.c.t.Helper()
+	goal := l.signed.Load() + 100
+	l.c.Await(func() error {
+		if missing := goal - l.signed.Load(); missing > 0 && !l.c.t.Failed() {
+			return fmt.Errorf("the load has stalled %d signatures short", missing)
+		}
+		return nil
+	})
+}

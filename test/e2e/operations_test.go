@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/dev"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/policy"
+	"keelway.example/oncesig/internal/testcluster"
+)
+
+func TestDrainedRestartsFailNothingAndKeepTheReserves(t *testing.T) {
+	c := start(t, testcluster.Options{Pool: 20000})
+	c.settle()
+	load := c.startLoad()
+	for _, n := range c.Parties {
+		_, err := c.run("status", "--safe-to-restart", "--wait", "1m")
+		c.Must(err)
+		_, err = c.run("party", "drain", "--config", n.Config)
+		c.Must(err)
+		if out, err := c.run("status", "--safe-to-restart"); err == nil || !strings.Contains(out, "is draining") {
+			t.Errorf("while %s drains: %s", n.Name, out)
+		}
+		reserve := c.Status(n).Reserve.Nonces
+		c.Stop(n)
+		load.advance()
+		c.Start(n)
+		c.Await(func() error {
+			s := c.Status(n)
+			if kept := s.Reserve.Nonces + int(s.DrawnTotal) - int(s.GeneratedTotal); !s.Ready || reserve == 0 || kept <= 0 {
+				return fmt.Errorf("%s kept nothing of a reserve of %d: %+v", n.Name, reserve, s)
+			}
+			return nil
+		})
+	}
+	load.stop()
+	c.noAlarms()
+}
+
+func (c *cluster) metrics(n *dev.Node) string {
+	c.t.Helper()
+	response, err := web.Get("http://" + n.Admin + "/metrics")
+	c.Must(err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		c.t.Fatalf("%s: %v\n%s", response.Status, err, text)
+	}
+	return string(text)
+}
+
+func (c *cluster) awaitMetric(n *dev.Node, line string) {
+	c.t.Helper()
+	c.Await(func() error {
+		if !strings.Contains(c.metrics(n), "\n"+line+"\n") {
+			return fmt.Errorf("%s never showed %s", n.Name, line)
+		}
+		return nil
+	})
+}
+
+func TestPolicyIsReloadedAndNeverGoesBack(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	c.signs(c.Keys[0])
+	old := c.Cluster.Cluster.Policies[0]
+	for _, n := range c.Parties {
+		p := n.Peer.Party
+		c.Must(c.Cluster.Cluster.Amend(p, func(r *policy.Rules) { r.Disabled = []ident.Key{ident.Key(c.Keys[0].ID)} }))
+		c.Must(c.Cluster.Cluster.Policies[p-1].Save(c.PolicyPath(p)))
+	}
+	for _, n := range c.Parties {
+		c.awaitMetric(n, fmt.Sprintf(`oncesig_party_policy_version{cell="0",party="%d"} 2`, n.Peer.Party))
+	}
+	if r := c.post(c.Coordinators[0], "", "hello"); r.Code != client.ErrDenied {
+		t.Errorf("with a disabled key: %+v", r)
+	}
+
+	c.Must(old.Save(c.PolicyPath(1)))
+	c.Must(os.WriteFile(c.PolicyPath(2), []byte("half a fi"), 0o600))
+	c.Must(os.Remove(c.PolicyPath(3)))
+	for _, n := range c.Parties[:3] {
+		c.awaitMetric(n, "oncesig_reload_failed 1")
+		if s := c.Status(n); s.PolicyVersion != 2 || !s.Ready {
+			t.Errorf("after a bad policy file: %+v", s)
+		}
+		c.Must(c.Cluster.Cluster.Policies[n.Peer.Party-1].Save(c.PolicyPath(n.Peer.Party)))
+		c.awaitMetric(n, "oncesig_reload_failed 0")
+	}
+	c.signs(c.Keys[1])
+}
