@@ -59,6 +59,9 @@ func New(cfg Config) (*Client, error) {
 	if len(cfg.Coordinators) == 0 {
 		return nil, errors.New("no coordinator is given")
 	}
+	if cfg.Timeout < 0 || cfg.Failover != 0 && cfg.Failover < time.Millisecond {
+		return nil, errors.New("the timeout cannot be negative, nor the failover time under a millisecond")
+	}
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
 	c := &Client{cfg: cfg}
@@ -67,7 +70,7 @@ func New(cfg Config) (*Client, error) {
 		if _, _, err := parseURL(url); err != nil {
 			return nil, err
 		}
-		c.links = append(c.links, &link{url: strings.TrimSpace(url), changed: c.changed, pending: map[uint64]attempt{}})
+		c.links = append(c.links, &link{url: strings.TrimSpace(url), failover: cfg.Failover, changed: c.changed, pending: map[uint64]attempt{}})
 	}
 	if err := cfg.check(); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/url"
 	"strings"
@@ -35,6 +36,14 @@ type Access struct {
 	// TLS is for https URLs. Nil trusts the system's roots.
 	TLS *tls.Config
 }
+
+// Format hides the token from package fmt.
+func (Access) Format(f fmt.State, _ rune) { fmt.Fprint(f, redacted) }
+
+// LogValue hides the token from package slog.
+func (Access) LogValue() slog.Value { return slog.StringValue(redacted) }
+
+const redacted = "[redacted]"
 
 func (a Access) check() error {
 	token := strings.TrimSpace(a.Token)

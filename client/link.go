@@ -34,8 +34,9 @@ type attempt struct {
 
 // link keeps a stream open to one coordinator, and judges its health.
 type link struct {
-	url     string
-	changed func() // called when the link may have become usable
+	url      string
+	failover time.Duration
+	changed  func() // called when the link may have become usable
 
 	mu      sync.Mutex
 	stream  *Stream // nil while there is none
@@ -44,6 +45,7 @@ type link struct {
 	lastRef uint64
 	heard   time.Time     // of the last batch, or of the first request after idleness
 	usual   time.Duration // moving average of the time to an answer
+	pinged  bool
 	silent  bool
 	shunned time.Time // until then
 	news    news
@@ -85,13 +87,32 @@ func (l *link) serve(ctx context.Context, stream *Stream) error {
 		case <-stream.Done():
 			return stream.Err()
 		case <-ticker.C:
-			l.mu.Lock()
-			if len(l.pending) > 0 && time.Since(l.heard) > deadAfter {
+			// An idle link is probed too, or its stamp could grow old unnoticed.
+			if l.probe() > deadAfter {
 				stream.end(retry(l.url, errSilent))
 			}
-			l.mu.Unlock()
 		}
 	}
+}
+
+// owes reports whether the coordinator should be sending something.
+func (l *link) owes() bool { return l.pinged || len(l.pending) > 0 }
+
+// probe returns how long the coordinator has owed a batch and sent none. If it
+// owes none, probe asks for one.
+func (l *link) probe() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.owes() {
+		silence := time.Since(l.heard)
+		l.silent = l.silent || silence >= l.failover
+		return silence
+	}
+	if l.stream != nil {
+		l.pinged, l.heard = true, time.Now()
+		l.stream.ping()
+	}
+	return 0
 }
 
 // down fails every attempt under way.
@@ -101,7 +122,7 @@ func (l *link) down(err error) {
 		a.to <- outcome{link: l, err: err, down: true}
 	}
 	clear(l.pending)
-	l.stream, l.err, l.news = nil, err, news{}
+	l.stream, l.err, l.news, l.pinged = nil, err, news{}, false
 	l.mu.Unlock()
 	l.changed()
 }
@@ -121,7 +142,7 @@ func (l *link) send(r Request, to chan<- outcome) {
 		return
 	}
 	now := time.Now()
-	if len(l.pending) == 0 {
+	if !l.owes() {
 		l.heard = now
 	}
 	l.pending[r.Ref] = attempt{now, to}
@@ -131,7 +152,7 @@ func (l *link) receive(answers []Answer) {
 	now := time.Now()
 	l.mu.Lock()
 	changed := l.silent
-	l.heard, l.silent = now, false
+	l.heard, l.silent, l.pinged = now, false, false
 	if l.stream != nil {
 		news := *l.stream.news.Load()
 		changed, l.news = changed || news != l.news, news
@@ -202,17 +223,17 @@ func (l *link) shun() {
 // patience is how much longer to wait for an attempt sent at a given time before
 // trying another coordinator too. A second attempt costs the cluster a takeover,
 // so a coordinator that shows signs of life gets longer, the more so under load.
-func (l *link) patience(sent time.Time, failover time.Duration) time.Duration {
+func (l *link) patience(sent time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	toSilence := failover - time.Since(l.heard)
-	if toSilence <= 0 && len(l.pending) > 0 {
+	toSilence := l.failover - time.Since(l.heard)
+	if toSilence <= 0 && l.owes() {
 		l.silent = true
 	}
 	if !l.news.ready {
 		return 0
 	}
-	toHedge := max(failover*3/2, 2*l.usual) - time.Since(sent)
+	toHedge := max(l.failover*3/2, 2*l.usual) - time.Since(sent)
 	return min(toSilence, toHedge)
 }
 

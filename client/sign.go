@@ -82,7 +82,7 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 // advance starts an attempt if one is due, and says when to look again.
 func (e *errand) advance() time.Duration {
 	if n := len(e.waiting); n > 0 {
-		if wait := e.waiting[n-1].patience(e.sent, e.cfg.Failover); wait > 0 {
+		if wait := e.waiting[n-1].patience(e.sent); wait > 0 {
 			return min(wait, e.cfg.Failover/2)
 		}
 	}

@@ -68,6 +68,7 @@ type Stream struct {
 
 	news       atomic.Pointer[news]
 	unanswered atomic.Int64
+	pinging    atomic.Bool
 
 	mu    sync.Mutex
 	queue []Request
@@ -156,12 +157,22 @@ func (s *Stream) Send(r Request) error {
 	case maxQueued:
 		return retry(s.conn.url, errBacklog)
 	case 0:
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+		s.wakeWriter()
 	}
 	return nil
+}
+
+// ping makes the coordinator send a batch, if it is alive.
+func (s *Stream) ping() {
+	s.pinging.Store(true)
+	s.wakeWriter()
+}
+
+func (s *Stream) wakeWriter() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
 }
 
 // check refuses what would break the whole stream. The coordinator judges the rest.
@@ -185,6 +196,9 @@ func (s *Stream) write() {
 		case <-s.ctx.Done():
 			return
 		}
+		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{}) != nil {
+			return // the reader learns why
+		}
 		// With nothing unanswered the stream is idle, and there is no load to wait for.
 		if s.unanswered.Load() > 0 {
 			time.Sleep(s.cfg.Linger - time.Since(sent))
@@ -197,7 +211,7 @@ func (s *Stream) write() {
 		for rest := requests; len(rest) > 0; {
 			calls := b.fill(rest, s.cfg.Identity)
 			if s.wire.Send(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat}) != nil {
-				return // the reader learns why
+				return
 			}
 			rest = rest[len(calls):]
 		}

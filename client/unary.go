@@ -21,33 +21,34 @@ const (
 // until it has a reply or a final refusal. Each try may take up to perTry.
 func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 	call func(context.Context, pb.SignerClient) (*Reply, error),
-) (*Reply, error) {
-	// The client's timeout ends the retries, but does not cut a try short.
-	retrying, cancel := bound(ctx, c.cfg.Timeout)
-	defer cancel()
-	var tried []*link
+) (reply *Reply, _ error) {
 	var last error
-	for backoff := minBackoff; ; {
-		change := *c.change.Load()
-		if l, health := c.best(tried); health > broken {
+	round := func() error {
+		var tried []*link
+		for l, health := c.best(nil); health > broken; l, health = c.best(tried) {
 			tried = append(tried, l)
-			reply, err := try(ctx, l, perTry, call)
+			err := c.try(ctx, l, perTry, func(ctx context.Context, api pb.SignerClient) (err error) {
+				reply, err = call(ctx, api)
+				return err
+			})
 			if !errors.Is(err, ErrRetry) {
-				return reply, err
+				return err
 			}
 			if ctx.Err() == nil || last == nil {
 				last = err
 			}
-			continue
 		}
-		err := c.trouble()
-		if !errors.Is(err, ErrRetry) {
-			return nil, err
+		if err := c.trouble(); last == nil || !errors.Is(err, ErrRetry) {
+			return err
 		}
-		if last != nil {
-			err = last
-		}
-		tried, backoff = tried[:0], min(2*backoff, maxBackoff)
+		return last
+	}
+	change := *c.change.Load()
+	err := round()
+	// The timeout starts now and cuts no try short, since making keys is slow.
+	retrying, cancel := bound(ctx, c.cfg.Timeout)
+	defer cancel()
+	for backoff := minBackoff; errors.Is(err, ErrRetry); backoff = min(2*backoff, maxBackoff) {
 		select {
 		case <-change:
 		case <-time.After(backoff):
@@ -56,20 +57,37 @@ func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 		if retrying.Err() != nil {
 			return nil, gaveUp(retrying, err)
 		}
+		change = *c.change.Load()
+		err = round()
 	}
+	return reply, err
 }
 
-func try[Reply any](ctx context.Context, l *link, timeout time.Duration,
-	call func(context.Context, pb.SignerClient) (*Reply, error),
-) (*Reply, error) {
+// try makes one call, and abandons it if the coordinator falls silent while another answers.
+func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call func(context.Context, pb.SignerClient) error) error {
 	conn, err := l.conn()
 	if err != nil {
-		return nil, retry(l.url, err)
+		return retry(l.url, err)
 	}
 	ctx, cancel := context.WithTimeout(conn.authorize(ctx), timeout)
 	defer cancel()
-	reply, err := call(ctx, conn.api)
-	return reply, explain(l.url, err)
+	go func() {
+		ticker := time.NewTicker(c.cfg.Failover / 4)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			}
+			if l.probe() >= c.cfg.Failover {
+				if _, other := c.best([]*link{l}); other > silent {
+					cancel()
+				}
+			}
+		}
+	}()
+	return explain(l.url, call(ctx, conn.api))
 }
 
 // Status returns one coordinator's account of the cluster, as JSON.

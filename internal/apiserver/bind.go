@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -58,10 +59,10 @@ func (e *endpoint) bindURL(request proto.Message, u *url.URL) *refusal {
 	fields := map[string]string{}
 	for name, values := range query {
 		switch {
-		case !utf8.ValidString(name + "=" + values[0]):
-			return invalid("query", "the value of %.40q is not UTF-8 text", name)
+		case !utf8.ValidString(values[0]):
+			return invalid(clip(name), "must be UTF-8 text")
 		case len(values) > 1:
-			return invalid(name, "given more than once")
+			return invalid(clip(name), "given more than once")
 		}
 		fields[name] = values[0]
 	}
@@ -106,7 +107,7 @@ func reason(err error) string {
 
 // clip shortens text that a caller chose.
 func clip(text string) string {
-	return strings.ToValidUTF8(text[:min(len(text), 120)], "")
+	return cmp.Or(strings.ToValidUTF8(text[:min(len(text), 120)], ""), `""`)
 }
 
 func names(fields protoreflect.FieldDescriptors) string {

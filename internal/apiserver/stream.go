@@ -138,7 +138,7 @@ func (s *stream) owe(batch *pb.CallBatch, size int, rejected []*pb.Answer) error
 	s.owedCalls += len(batch.Calls)
 	s.owedBytes += size
 	s.heartbeat = s.heartbeat || batch.Heartbeat
-	if len(rejected) > 0 {
+	if len(rejected) > 0 || len(batch.Calls) == 0 {
 		s.rejected = append(s.rejected, rejected...)
 		signal(s.wake)
 	}

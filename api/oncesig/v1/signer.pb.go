@@ -472,7 +472,8 @@ func (x *Call) GetLookup() bool {
 	return false
 }
 
-// Up to 1,024 calls, in at most 512 KiB.
+// Up to 1,024 calls, in at most 512 KiB. An empty batch is a ping: some batch
+// comes back at once.
 type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
