@@ -3,8 +3,6 @@ module keelway.example/oncesig
 go 1.26.0
 
 require (
-	connectrpc.com/connect v1.21.1
-	connectrpc.com/vanguard v0.4.0
 	filippo.io/edwards25519 v1.2.0
 	github.com/dustin/go-humanize v1.1.0
 	github.com/pelletier/go-toml/v2 v2.4.3
