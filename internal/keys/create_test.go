@@ -1,0 +1,212 @@
+package keys
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/policy"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+func TestCreateIsIdempotentLabelByLabel(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	first := n.create("a", "b")
+	n.checkSettled(first)
+	n.checkShares(first[1].ID)
+	more := call(n, n.coordinator(2).desk.Create, wanting("c", "b", "a")).value
+	if len(more) != 3 || more[1] != first[1] || more[2] != first[0] {
+		t.Fatalf("got %v after %v", more, first)
+	}
+	other := call(n, n.coordinator(2).desk.Create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
+	n.checkSettled(append(more, other...))
+}
+
+func TestCreateRefusesBadRequestsAndAbsentParties(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	for _, r := range []service.CreateKeys{
+		wanting(), wanting("a", "a"), wanting(""), wanting("a "), wanting("a\r"), wanting("\ufeffa"), wanting("\xff"),
+		wanting(strings.Repeat("x", 129)), wanting(make([]string, 1001)...),
+		{Labels: []string{"a"}}, {Group: "*", Labels: []string{"a"}},
+	} {
+		if o := begin(n, n.coordinator(1).desk.Create, r); o.code() != service.Invalid {
+			t.Errorf("%.40q: got %v", r, o.refusal)
+		}
+	}
+	n.kill(n.party(2))
+	if o := begin(n, n.coordinator(1).desk.Create, wanting("a")); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "{2}") {
+		t.Errorf("with party 2 down: got %v", o.refusal)
+	}
+}
+
+func TestEachPartyChecksApprovalAndPolicy(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	var refusal *service.Refusal
+	n.coordinator(1).desk.Create(wanting("a", "b"), n.approve(wanting("a")), func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
+	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
+		t.Errorf("with tags for other labels: got %v", refusal)
+	}
+	if err := n.Amend(3, func(r *policy.Rules) { r.Clients[0].Create = []string{"h"} }); err != nil {
+		t.Fatal(err)
+	}
+	if o := n.tryCreate("a"); o.code() != service.Denied || !strings.Contains(o.refusal.Message, "party 3") {
+		t.Errorf("against the policy of party 3: got %v", o.refusal)
+	}
+	n.checkSettled(nil)
+}
+
+// Power is cut after each event of a call in turn, until the call gets through.
+func TestCrashAtEveryStep(t *testing.T) {
+	for name, victims := range map[string]func(*network) []*node{
+		"coordinator": func(n *network) []*node { return []*node{n.coordinator(1)} },
+		"party":       func(n *network) []*node { return []*node{n.party(2)} },
+		"everyone":    func(n *network) []*node { return slices.Clone(n.nodes) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			adopted := false
+			for cut, finished := 0, false; !finished; cut++ {
+				n := newNetwork(t, 2, 3, 1)
+				var stored []*wire.RunReply
+				n.meddle = func(p *packet) bool {
+					if m, ok := p.m.(*wire.RunReply); ok && m.Step == wire.TypeStore && m.Verdict == wire.KeyDone {
+						stored = append(stored, m)
+					} else if ok && len(m.Unfinished.Transcript) > 0 {
+						adopted = true
+					}
+					return true
+				}
+				first := begin(n, n.coordinator(1).desk.Create, wanting("a", "b"))
+				for range cut {
+					n.step()
+				}
+				finished = first.done
+				for _, x := range victims(n) {
+					n.restart(x)
+				}
+				again := call(n, n.coordinator(2).desk.Create, wanting("a", "b"))
+				if again.refusal != nil || first.value != nil && !slices.Equal(first.value, again.value) {
+					t.Fatalf("cut at %d: first %v, then %v", cut, first, again)
+				}
+				n.pass(0)
+				n.checkSettled(again.value)
+				if slices.ContainsFunc(stored, func(m *wire.RunReply) bool { return m.ID != stored[0].ID }) {
+					t.Fatalf("cut at %d: two transcripts were stored", cut)
+				}
+			}
+			if !adopted {
+				t.Error("no cut left a run to be finished")
+			}
+		})
+	}
+}
+
+func TestRunThatAllSignedOutlivesItsCertificate(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	var lost *wire.Certify
+	n.meddle = func(p *packet) bool {
+		m, certifies := p.m.(*wire.Certify)
+		if certifies {
+			lost = m
+		}
+		return !certifies
+	}
+	begin(n, n.coordinator(1).desk.Create, wanting("a", "b"))
+	n.until("a certificate", func() bool { return lost != nil })
+	for _, x := range slices.Clone(n.nodes) {
+		n.restart(x)
+	}
+	n.meddle = nil
+	n.wipe(n.party(1))
+	keys := n.create("b", "c")
+	if x := n.party(1); x.Count() != 3 || x.runs[x.Find(keys[0].ID).run].ID != lost.ID {
+		t.Fatal("the signed run was not the one finished")
+	}
+	n.checkSettled(n.create("a", "b", "c"))
+}
+
+func TestRivalCoordinatorsUnderLossAndCrashes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		n := newNetwork(t, 2, 3, seed)
+		n.meddle = func(p *packet) bool {
+			if n.rng.IntN(50) == 0 {
+				n.flying = append(n.flying, *p)
+			}
+			return n.rng.IntN(50) != 0
+		}
+		var calls []*outcome[[]service.KeyInfo]
+		for range 8 {
+			i := n.rng.IntN(4)
+			calls = append(calls, begin(n, n.coordinator(uint16(1+n.rng.IntN(2))).desk.Create, wanting(fmt.Sprint(i), fmt.Sprint(i+1))))
+			for range n.rng.IntN(100) {
+				if !n.step() {
+					n.tick()
+				}
+			}
+			if n.rng.IntN(2) == 0 {
+				n.restart(n.nodes[n.rng.IntN(len(n.nodes))])
+			}
+		}
+		n.meddle = nil
+		n.pass(10 * time.Second)
+		keys := n.create("0", "1", "2", "3", "4")
+		n.pass(0)
+		n.checkSettled(keys)
+		for _, o := range calls {
+			for _, key := range o.value {
+				if !slices.Contains(keys, key) {
+					t.Fatalf("seed %d: %v was confirmed, and then another key for its label", seed, key)
+				}
+			}
+		}
+	}
+}
+
+func TestSimultaneousCallsAllSucceed(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	var calls []*outcome[[]service.KeyInfo]
+	for i := range uint16(4) {
+		calls = append(calls, begin(n, n.coordinator(1+i%2).desk.Create, wanting("a")))
+	}
+	for _, o := range calls {
+		n.until("an answer", func() bool { return o.done })
+		if o.refusal != nil || o.value[0] != calls[0].value[0] {
+			t.Fatalf("got %v and %v", o, calls[0])
+		}
+	}
+	n.checkSettled(calls[0].value)
+}
+
+func TestKeyIsConfirmedOnlyOnceEveryDiskHasIt(t *testing.T) {
+	for _, step := range []wire.Type{wire.TypeStore, wire.TypeCertify} {
+		n := newNetwork(t, 2, 3, 1)
+		d := n.party(3).disk
+		n.meddle = func(p *packet) bool {
+			if p.m.Type() == step {
+				d.SetCapacity(d.Used())
+			}
+			return true
+		}
+		for range 2 {
+			if o := n.tryCreate("a"); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "party 3 says \"it cannot write") {
+				t.Fatalf("with a full disk: got %v", o)
+			}
+		}
+		n.meddle = nil
+		d.SetCapacity(1 << 30)
+		n.pass(2 * saveRetry)
+		n.checkSettled(n.create("a"))
+	}
+}
+
+func TestForkedPartyDoesNotStopOrSplitCreation(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.startParty(0, 2, n.party(2).disk.Snapshot())
+	keys := n.create("a")
+	n.pass(time.Second)
+	n.checkSettled(keys)
+}

@@ -1,0 +1,344 @@
+package keys
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/approval"
+	"keelway.example/oncesig/internal/curve"
+	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/manifest"
+	"keelway.example/oncesig/internal/manifest/fixture"
+	"keelway.example/oncesig/internal/policy"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// node is a process of the test network.
+type node struct {
+	*hosttest.Host
+	*Holder
+	peer    ident.Peer
+	machine host.Machine
+	disk    *memdisk.Disk
+	desk    *Desk
+}
+
+type packet struct {
+	from, to *node
+	m        wire.Message
+}
+
+// network runs holders and desks on one goroutine, in an order drawn from a seed.
+type network struct {
+	*fixture.Cluster
+	t        testing.TB
+	rng      *rand.Rand
+	approver *approval.Approver
+	nodes    []*node
+	flying   []packet
+	now      time.Duration
+	// meddle sees each packet as it is sent, may change it, and says whether it arrives.
+	meddle func(p *packet) bool
+}
+
+func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
+	n := &network{
+		Cluster: must(fixture.New(rand.NewChaCha8([32]byte{}), threshold, parties, 2, frost.FROST3)),
+		t:       tb, rng: rand.New(rand.NewPCG(seed, 1)),
+	}
+	n.approver = approval.NewApprover(n.Client, n.Manifest)
+	n.startCell(0)
+	n.startDesk(0, 1)
+	n.startDesk(0, 2)
+	n.pass(0)
+	return n
+}
+
+func (n *network) startCell(cell ident.Cell) {
+	for p := range n.Manifest.Cluster().Everyone().All() {
+		n.startParty(cell, p, memdisk.New(nil))
+	}
+}
+
+func (n *network) addCell(cell ident.Cell) {
+	addresses := slices.Clone(n.Manifest.Cells[0].Addresses)
+	for i := range addresses {
+		addresses[i] = fmt.Sprintf("cell%d.invalid:%d", cell, i+1)
+	}
+	if err := n.SetCells(append(slices.Clone(n.Manifest.Cells), manifest.Cell{Number: cell, Addresses: addresses})...); err != nil {
+		n.t.Fatal(err)
+	}
+	for _, p := range n.parties() {
+		p.SetManifest(n.Manifest)
+	}
+	n.startCell(cell)
+}
+
+func (n *network) newNode(peer ident.Peer) *node {
+	binary.BigEndian.PutUint64(peer.Incarnation[:], n.rng.Uint64())
+	return &node{Host: hosttest.New(n.rng.Uint64()), peer: peer}
+}
+
+func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *node {
+	x := n.newNode(ident.Peer{Cell: cell, Party: p})
+	var gate *policy.Gate
+	var applied *policy.Signed
+	x.disk, x.Holder = d, Open(x.Host, d, Config{Manifest: n.Manifest, Secret: n.Parties[p-1], Self: x.peer, Gate: func() *policy.Gate {
+		if applied != n.Policies[p-1] {
+			applied, gate = n.Policies[p-1], n.Gate(p)
+		}
+		return gate
+	}})
+	x.machine = x.Holder
+	return n.join(x)
+}
+
+func (n *network) startDesk(cell ident.Cell, number uint16) *node {
+	x := n.newNode(ident.Peer{Cell: cell, Coordinator: number})
+	x.desk = NewDesk(x.Host, n.Manifest, cell)
+	x.machine = x.desk
+	return n.join(x)
+}
+
+func adjacent(a, b ident.Peer) bool {
+	return (a.Cell == b.Cell) == (a.Party != b.Party) && a.Party+b.Party > 0
+}
+
+func (n *network) join(x *node) *node {
+	for _, o := range n.nodes {
+		if adjacent(x.peer, o.peer) {
+			x.machine.LinkUp(o.peer)
+			o.machine.LinkUp(x.peer)
+		}
+	}
+	n.nodes = append(n.nodes, x)
+	return x
+}
+
+// kill is a power cut. What the node had already sent may still arrive.
+func (n *network) kill(x *node) {
+	n.nodes = slices.DeleteFunc(n.nodes, func(o *node) bool { return o == x })
+	if x.disk != nil {
+		x.disk.LoseUnsynced(func(unsynced int) int { return n.rng.IntN(unsynced + 1) })
+	}
+	for _, o := range n.nodes {
+		if adjacent(x.peer, o.peer) {
+			o.machine.LinkDown(x.peer)
+		}
+	}
+}
+
+func (n *network) restart(x *node) *node {
+	if x.desk != nil {
+		n.kill(x)
+		return n.startDesk(x.peer.Cell, x.peer.Coordinator)
+	}
+	return n.restartOn(x, x.disk)
+}
+
+func (n *network) restartOn(x *node, d *memdisk.Disk) *node {
+	n.kill(x)
+	return n.startParty(x.peer.Cell, x.peer.Party, d)
+}
+
+func (n *network) find(match func(ident.Peer) bool) *node {
+	if i := slices.IndexFunc(n.nodes, func(x *node) bool { return match(x.peer) }); i >= 0 {
+		return n.nodes[i]
+	}
+	return nil
+}
+
+func (n *network) party(p ident.Party) *node {
+	return n.find(func(o ident.Peer) bool { return o.Identity() == ident.Peer{Party: p} })
+}
+
+func (n *network) coordinator(number uint16) *node {
+	return n.find(func(o ident.Peer) bool { return o.Coordinator == number })
+}
+
+func (n *network) parties() []*node {
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(x *node) bool { return x.Holder == nil })
+}
+
+// step makes one thing happen, if anything can without time passing.
+func (n *network) step() bool {
+	for _, x := range n.nodes {
+		for _, sent := range x.Outbox {
+			p := packet{x, n.find(func(o ident.Peer) bool { return o == sent.To }), sent.Message}
+			if p.to != nil && (n.meddle == nil || n.meddle(&p)) {
+				n.flying = append(n.flying, p)
+			}
+		}
+		x.Outbox = nil
+	}
+	for _, i := range n.rng.Perm(len(n.nodes) + len(n.flying)) {
+		if i < len(n.nodes) {
+			if n.nodes[i].Step() {
+				return true
+			}
+			continue
+		}
+		p := n.flying[i-len(n.nodes)]
+		n.flying = slices.Delete(n.flying, i-len(n.nodes), i-len(n.nodes)+1)
+		if slices.Contains(n.nodes, p.to) {
+			p.to.machine.Receive(p.from.peer, p.m)
+		}
+		return true
+	}
+	return false
+}
+
+func (n *network) tick() {
+	const quantum = 20 * time.Millisecond
+	n.now += quantum
+	for _, x := range n.nodes {
+		x.Skip(quantum)
+	}
+}
+
+// pass runs the network for a while, and until it is quiet.
+func (n *network) pass(d time.Duration) {
+	for end := n.now + d; ; {
+		if !n.step() {
+			if n.now >= end {
+				return
+			}
+			n.tick()
+		}
+	}
+}
+
+func (n *network) until(what string, done func() bool) {
+	n.t.Helper()
+	for end := n.now + time.Minute; !done(); {
+		if !n.step() {
+			if n.tick(); n.now > end {
+				n.t.Fatalf("never happened: %s", what)
+			}
+		}
+	}
+}
+
+type request interface {
+	Digest(ident.ClusterID) ident.Digest
+}
+
+func (n *network) approve(r request) service.Approval {
+	a := service.Approval{Client: n.approver.Client()}
+	n.approver.Tags(r.Digest(n.Manifest.Cluster().ID), &a.Tags)
+	return a
+}
+
+// outcome is the answer to a call, once it is done.
+type outcome[T any] struct {
+	done    bool
+	value   T
+	refusal *service.Refusal
+}
+
+func (o *outcome[T]) code() service.Code {
+	if o.refusal == nil {
+		return ""
+	}
+	return o.refusal.Code
+}
+
+func begin[R request, T any](n *network, call func(R, service.Approval, func(T, *service.Refusal)), r R) *outcome[T] {
+	o := new(outcome[T])
+	call(r, n.approve(r), func(value T, refusal *service.Refusal) {
+		if o.done {
+			n.t.Error("a call was answered twice")
+		}
+		*o = outcome[T]{true, value, refusal}
+	})
+	return o
+}
+
+func call[R request, T any](n *network, method func(R, service.Approval, func(T, *service.Refusal)), r R) *outcome[T] {
+	n.t.Helper()
+	o := begin(n, method, r)
+	n.until("an answer", func() bool { return o.done })
+	return o
+}
+
+func wanting(labels ...string) service.CreateKeys {
+	return service.CreateKeys{Group: "g", Labels: labels}
+}
+
+func (n *network) tryCreate(labels ...string) *outcome[[]service.KeyInfo] {
+	n.t.Helper()
+	return call(n, n.coordinator(1).desk.Create, wanting(labels...))
+}
+
+func (n *network) create(labels ...string) []service.KeyInfo {
+	n.t.Helper()
+	o := n.tryCreate(labels...)
+	if o.refusal != nil {
+		n.t.Fatalf("create %v: %v", labels, o.refusal)
+	}
+	return o.value
+}
+
+// checkHeld demands that a party has exactly these keys, each with a share that
+// is the one the cluster dealt it.
+func (n *network) checkHeld(x *node, keys []service.KeyInfo) {
+	n.t.Helper()
+	if x.Count() != len(keys) {
+		n.t.Fatalf("%v holds %d keys, want %d", x.peer, x.Count(), len(keys))
+	}
+	for _, key := range keys {
+		s := x.Find(key.ID)
+		if s == nil || service.KeyInfo(x.table.entry(s)) != key {
+			n.t.Fatalf("%v lacks %v", x.peer, key)
+		}
+	}
+}
+
+// checkShares compares every party's share of a key with its verification share.
+func (n *network) checkShares(key ident.Key) {
+	n.t.Helper()
+	var public []curve.Eighth
+	n.coordinator(1).desk.VerificationShares(key, func(byParty []curve.Eighth) { public = byParty })
+	n.until("verification shares", func() bool { return public != nil })
+	for _, x := range n.parties() {
+		points, encoded := []curve.Eighth{{}, public[x.peer.Party-1], x.Find(key).Point}, make([]curve.Encoded, 3)
+		curve.BaseMult(points[:1], []curve.Scalar{x.Find(key).Secret.Scalar()})
+		if err := curve.Encode(encoded, points); err != nil || encoded[0] != encoded[1] || ident.Key(encoded[2]) != key {
+			n.t.Fatalf("%v has a wrong share of %v (%v)", x.peer, key, err)
+		}
+	}
+}
+
+// checkSettled demands that every party, now and from its disk alone, has just
+// these keys.
+func (n *network) checkSettled(keys []service.KeyInfo) {
+	n.t.Helper()
+	for _, x := range n.parties() {
+		n.checkHeld(x, keys)
+		alone := &network{Cluster: n.Cluster, t: n.t, rng: n.rng}
+		d := x.disk.Snapshot()
+		d.LoseUnsynced(nil)
+		reborn := alone.startParty(x.peer.Cell, x.peer.Party, d)
+		alone.pass(0)
+		n.checkHeld(reborn, keys)
+		if pending := must(d.List(pendingDir)); len(pending)+len(x.locks) > 0 {
+			n.t.Fatalf("%v is left with an unfinished run", x.peer)
+		}
+	}
+}

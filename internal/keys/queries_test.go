@@ -1,0 +1,128 @@
+package keys
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/policy"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+func (n *network) listAll(r service.ListKeys) (keys []service.KeyInfo) {
+	n.t.Helper()
+	for {
+		o := call(n, n.coordinator(1).desk.List, r)
+		if o.refusal != nil || len(o.value.Keys) > pageSize(r) {
+			n.t.Fatalf("list: %v", o)
+		}
+		if keys, r.Cursor = append(keys, o.value.Keys...), o.value.Next; r.Cursor == "" {
+			return keys
+		}
+	}
+}
+
+func TestListFindAndGetWithThreeDown(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	desk := n.coordinator(1).desk
+	h := call(n, desk.Create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
+	n.create("d", "b")
+	n.listAll(service.ListKeys{})
+	g := n.create("a", "b", "c", "d", "é")
+	for p := ident.Party(1); p <= 3; p++ {
+		n.kill(n.party(p))
+	}
+	for group, want := range map[string][]service.KeyInfo{"": slices.Concat(g, h), "g": g, "h": h, "f": nil} {
+		for _, limit := range []int{0, 1, 2, 5} {
+			if got := n.listAll(service.ListKeys{Group: group, Limit: limit}); !slices.Equal(got, want) {
+				t.Errorf("group %q by %d: got %v", group, limit, got)
+			}
+		}
+	}
+	if call(n, desk.Find, service.FindKey{Group: "h", Label: "a"}).value != h[0] || call(n, desk.Get, service.GetKey{ID: g[4].ID}).value != g[4] {
+		t.Error("a key was not found")
+	}
+	if call(n, desk.Find, service.FindKey{Group: "h", Label: "b"}).code() != service.UnknownKey ||
+		call(n, desk.Get, service.GetKey{}).code() != service.UnknownKey {
+		t.Error("a key that does not exist was not called unknown")
+	}
+	for _, r := range []service.ListKeys{{Cursor: "junk"}, {Limit: -1}, {Limit: service.MaxPage + 1}} {
+		if o := begin(n, desk.List, r); o.code() != service.Invalid {
+			t.Errorf("%v: got %v", r, o)
+		}
+	}
+	n.kill(n.party(4))
+	if o := begin(n, desk.List, service.ListKeys{}); o.code() != service.Retry {
+		t.Errorf("with three up: got %v", o)
+	}
+}
+
+func TestClientSeesOnlyItsGroups(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	desk := n.coordinator(1).desk
+	hidden := call(n, desk.Create, service.CreateKeys{Group: "f", Labels: []string{"a"}}).value
+	own := n.create("a")
+	for p := range n.Manifest.Cluster().Everyone().All() {
+		if err := n.Amend(p, func(r *policy.Rules) { r.Clients[0].Use, r.Clients[0].Create = []string{"g"}, nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := n.listAll(service.ListKeys{}); !slices.Equal(got, own) {
+		t.Errorf("list: got %v", got)
+	}
+	if call(n, desk.Get, service.GetKey{ID: hidden[0].ID}).code() != service.Denied ||
+		call(n, desk.Find, service.FindKey{Group: "f", Label: "absent"}).code() != service.Denied {
+		t.Error("a client learned of another group's keys")
+	}
+	var refusal *service.Refusal
+	desk.List(service.ListKeys{}, service.Approval{Client: n.approver.Client()}, func(_ service.KeyPage, r *service.Refusal) { refusal = r })
+	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
+		t.Errorf("without tags: got %v", refusal)
+	}
+}
+
+func TestPagesThatDifferAreMergedWithoutGaps(t *testing.T) {
+	page := func(more bool, labels ...string) *wire.KeyAnswer {
+		a := &wire.KeyAnswer{More: more}
+		for _, label := range labels {
+			a.Keys = append(a.Keys, wire.KeyEntry{Label: label})
+		}
+		return a
+	}
+	got := mergePages([]*wire.KeyAnswer{page(true, "a", "b", "c"), page(true, "a", "c", "d"), page(false, "c", "d")}, 2, 3)
+	if !slices.Equal(got.Keys, []service.KeyInfo{{Label: "a"}, {Label: "c"}}) || must(parseCursor(got.Next)).Label != "c" {
+		t.Errorf("got %v", got)
+	}
+	got = mergePages([]*wire.KeyAnswer{page(false, "a", "b"), page(false, "b", "c"), page(false, "a", "c")}, 2, 2)
+	if len(got.Keys) != 2 || must(parseCursor(got.Next)).Label != "b" {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestServiceAnswersOrGivesUpWithItsCaller(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	desk := func() *Desk { return n.coordinator(1).desk }
+	keys, err := NewService(func(f func()) { f(); n.pass(0) }, desk).Create(t.Context(), wanting("a"), n.approve(wanting("a")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.checkSettled(keys)
+	ctx, cancel := context.WithCancel(t.Context())
+	_, err = NewService(func(f func()) { f(); cancel() }, desk).Create(ctx, wanting("b"), n.approve(wanting("b")))
+	if refusal, ok := errors.AsType[*service.Refusal](err); !ok || refusal.Code != service.Retry {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzCursor(f *testing.F) {
+	f.Add("")
+	f.Add(formatCursor(wire.KeyEntry{Group: "g", Label: "a"}))
+	f.Fuzz(func(t *testing.T, cursor string) {
+		if e, err := parseCursor(cursor); err == nil && must(parseCursor(formatCursor(e))) != e {
+			t.Fatalf("%q does not survive a round trip", cursor)
+		}
+	})
+}

@@ -1,0 +1,232 @@
+package keys
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+func (n *network) wipe(x *node) *node { return n.restartOn(x, memdisk.New(nil)) }
+
+// untilCertain fails if a party could ever call one of the keys unknown.
+func (n *network) untilCertain(x *node, keys []service.KeyInfo) {
+	n.t.Helper()
+	n.until("certainty", x.Certain)
+	n.checkHeld(x, keys)
+}
+
+func TestRestartNeedsNoPeerAndNoArithmetic(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	keys := n.create("a", "b")
+	old := n.party(1)
+	x := n.startParty(0, 1, old.disk.Snapshot())
+	n.checkHeld(x, keys)
+	if *x.Find(keys[0].ID) != *old.Find(keys[0].ID) || x.Usable() || x.Bytes() != x.disk.Used() {
+		t.Error("the share changed, the party is usable before any peer has spoken, or it miscounts its disk")
+	}
+	secret := x.Find(keys[0].ID).Secret.Scalar()
+	for _, f := range x.disk.Files() {
+		if bytes.Contains(must(x.disk.Read(f.Name)), secret.Bytes()) {
+			t.Errorf("%s holds a share in the clear", f.Name)
+		}
+	}
+}
+
+func TestWipedOrOldPartyRecoversFromOnePeer(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	keys := n.create("a")
+	old := n.party(1).disk.Snapshot()
+	keys = append(keys, n.create("b", "c")...)
+	n.untilCertain(n.restartOn(n.party(1), old), keys)
+
+	keeper := n.party(7)
+	n.kill(keeper)
+	for _, x := range n.parties() {
+		n.kill(x)
+	}
+	for p := ident.Party(1); p < 7; p++ {
+		n.startParty(0, p, memdisk.New(nil))
+	}
+	n.pass(time.Second)
+	if o := call(n, n.coordinator(1).desk.Get, service.GetKey{ID: keys[0].ID}); o.code() != service.Retry {
+		t.Fatalf("six empty parties said %v", o)
+	}
+	n.startParty(0, 7, keeper.disk)
+	for _, x := range n.parties() {
+		n.untilCertain(x, keys)
+	}
+	n.pass(0)
+	n.checkSettled(keys)
+	n.checkShares(keys[2].ID)
+}
+
+func TestUsableNeedsThresholdAndCertainNeedsAll(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	for _, x := range n.parties() {
+		n.kill(x)
+	}
+	for p := ident.Party(1); p <= 7; p++ {
+		n.startParty(0, p, memdisk.New(nil))
+		if n.pass(0); n.party(1).Usable() != (p >= 4) || n.party(1).Certain() != (p == 7) {
+			t.Fatalf("with %d up: usable %t, certain %t", p, n.party(1).Usable(), n.party(1).Certain())
+		}
+	}
+	n.kill(n.party(7))
+	if n.pass(time.Second); !n.party(1).Certain() {
+		t.Error("a peer that has gone can have made no key")
+	}
+}
+
+func TestAnyDamagedFileIsMended(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := slices.Concat(n.create("a"), n.create("b", "c"))
+	good := n.party(1).disk.Snapshot()
+	for _, f := range good.Files() {
+		for _, damage := range []func(*memdisk.Disk){
+			func(d *memdisk.Disk) { d.Corrupt(f.Name, 3) },
+			func(d *memdisk.Disk) { d.Corrupt(f.Name, 100) },
+			func(d *memdisk.Disk) { d.Corrupt(f.Name, uint64(f.Size*8-1)) },
+			func(d *memdisk.Disk) { d.Truncate(f.Name, f.Size/2) },
+			func(d *memdisk.Disk) { d.Truncate(f.Name, 0) },
+			func(d *memdisk.Disk) { _ = d.Remove(f.Name) },
+			func(d *memdisk.Disk) { _ = d.Replace(f.Name, must(n.party(2).disk.Read(f.Name))) },
+		} {
+			d := good.Snapshot()
+			damage(d)
+			x := n.startParty(0, 1, d)
+			n.untilCertain(x, keys)
+			n.pass(time.Second)
+			n.checkShares(keys[0].ID)
+			for _, r := range x.runs {
+				must(x.vault.Read(r.ID))
+			}
+			n.checkSettled(keys)
+			n.kill(x)
+		}
+	}
+}
+
+func TestDamageWhileRunningIsFoundInTime(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.create("a")
+	n.pass(time.Second)
+	x := n.party(1)
+	x.disk.Corrupt(FileName(transcriptDir, x.runs[0].ID), 999)
+	n.pass(rescrubEvery + time.Second)
+	must(x.vault.Read(x.runs[0].ID))
+}
+
+func TestPartyWithAFullDiskStillHoldsAndServesKeys(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := slices.Concat(n.create("a"), n.create("b"))
+	full := memdisk.New(nil)
+	full.SetCapacity(0)
+	n.untilCertain(n.restartOn(n.party(1), full), keys)
+	n.kill(n.party(2))
+	n.wipe(n.party(3))
+	n.untilCertain(n.startParty(0, 2, memdisk.New(nil)), keys)
+	for room := int64(0); room < 4000; room += 100 { // so that appends are torn too
+		full.SetCapacity(room)
+		n.pass(saveRetry + tickEvery)
+	}
+	n.checkSettled(keys)
+}
+
+func TestTranscriptThatNobodyCanReadDoesNotStopSigning(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.create("a")
+	kept := n.create("b")
+	for _, x := range n.parties() {
+		x.disk.Corrupt(FileName(transcriptDir, x.runs[0].ID), 999)
+	}
+	x := n.wipe(n.party(1))
+	n.until("the party is usable", x.Usable)
+	if n.checkHeld(x, kept); x.Certain() {
+		t.Error("the party would call an existing key unknown")
+	}
+}
+
+func TestNewCellFillsAndNeverCallsAConfirmedKeyUnknown(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	n.addCell(1)
+	for _, x := range n.parties() {
+		n.untilCertain(x, keys)
+	}
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+	keys = append(keys, n.create("b")...)
+	n.meddle = nil
+	for _, x := range n.parties() {
+		n.untilCertain(x, keys)
+	}
+	if o := call(n, n.startDesk(1, 3).desk.Create, wanting("c")); o.refusal == nil || !strings.Contains(o.refusal.Message, "cell 0") {
+		t.Errorf("the second cell made a key: %v", o)
+	}
+	for _, x := range n.parties() {
+		if x.peer.Cell == 0 {
+			n.kill(x)
+		}
+	}
+	n.startCell(0)
+	if again := n.create("a", "b"); !slices.Equal(again, keys) {
+		t.Errorf("after the first cell was wiped: got %v, want %v", again, keys)
+	}
+	n.pass(0)
+	n.checkSettled(keys)
+}
+
+func TestRollbackOfEveryoneKeepsBothKeysOfALabel(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	backup := n.party(1).disk.Snapshot()
+	for _, x := range n.parties() {
+		n.wipe(x)
+	}
+	keys = append(keys, n.create("a")...)
+	n.restartOn(n.party(1), backup)
+	n.pass(time.Second)
+	n.checkSettled(keys)
+	slices.SortFunc(keys, func(a, b service.KeyInfo) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	if got := n.create("a"); got[0] != keys[0] || !strings.Contains(n.party(2).Logged(), "two keys") {
+		t.Errorf("got %v, want %v and an error in the log", got, keys[0])
+	}
+}
+
+func TestCatchingUpIsBoundedAndIdlingIsCheap(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	var keys []service.KeyInfo
+	for i := range 3*wire.MaxFetch - 10 {
+		keys = append(keys, n.create(fmt.Sprint(i))...)
+	}
+	n.kill(n.party(3))
+	open, fetched, sent := 0, 0, 0
+	n.meddle = func(p *packet) bool {
+		switch m := p.m.(type) {
+		case *wire.Fetch:
+			if open++; open > fetchesAtOnce {
+				t.Errorf("%d fetches at once", open)
+			}
+		case *wire.Fetched:
+			open, fetched = open-1, fetched+len(m.Records)
+		}
+		sent += len(wire.Append(nil, p.m))
+		return true
+	}
+	x := n.wipe(n.party(1))
+	n.until("the party is usable", x.Usable)
+	n.checkHeld(x, keys)
+	n.pass(time.Second)
+	sent = 0
+	if n.pass(time.Minute); fetched != len(keys) || sent > 200 {
+		t.Errorf("%d transcripts fetched for %d, and %d bytes sent in an idle minute", fetched, len(keys), sent)
+	}
+}

@@ -1,0 +1,142 @@
+package keys
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"sync"
+	"testing"
+
+	"keelway.example/oncesig/internal/codec"
+	"keelway.example/oncesig/internal/disk"
+	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/manifest/fixture"
+)
+
+func fakeID(i int) ident.Key { return sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(i))) }
+
+// fakeRun has keys with labels of 20 bytes, and no real shares.
+func fakeRun(number, size int) *shareSet {
+	s := &shareSet{id: ident.Digest(fakeID(-number)), group: "g"}
+	for i := number * size; i < (number+1)*size; i++ {
+		s.labels, s.keys = append(s.labels, fmt.Sprintf("customer-%011d", i)), append(s.keys, dkg.Key{ID: fakeID(i)})
+	}
+	return s
+}
+
+func fill(t *table, from, to int) {
+	for run := from; run < to; run++ {
+		s := fakeRun(run, dkg.MaxKeys)
+		t.add(run, s.group, s.labels, s.keys)
+	}
+}
+
+func heap() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func TestTableIsSmall(t *testing.T) {
+	before, table := heap(), newTable()
+	fill(table, 0, 70) // just after the indexes have doubled
+	order := table.extendOrder(nil, table.count)
+	if perKey := (heap() - before) / int64(len(order)); perKey > 250 {
+		t.Errorf("%d bytes a key", perKey)
+	}
+	runtime.KeepAlive(table)
+	runtime.KeepAlive(order)
+}
+
+func TestJobsFindKeysWhileTheTableGrows(t *testing.T) {
+	table := newTable()
+	fill(table, 0, 1)
+	var readers sync.WaitGroup
+	readers.Go(func() {
+		for i := range 50000 {
+			id, later := fakeID(i%dkg.MaxKeys), fakeID(i)
+			if s := table.find(&id); s == nil || s.id != id {
+				t.Errorf("key %d went missing", i%dkg.MaxKeys)
+				return
+			}
+			if s := table.find(&later); s != nil && table.entry(s).Label != fmt.Sprintf("customer-%011d", i) {
+				t.Errorf("key %d was seen half made", i)
+			}
+		}
+	})
+	fill(table, 1, 20)
+	readers.Wait()
+}
+
+func TestShareIsNeverOverwritten(t *testing.T) {
+	table, s := newTable(), fakeRun(0, 1)
+	table.add(0, s.group, s.labels, s.keys)
+	before := *table.find(&s.keys[0].ID)
+	s.keys[0].Public[0]++
+	table.add(1, "other", s.labels, s.keys)
+	if *table.find(&s.keys[0].ID) != before || table.count != 1 {
+		t.Error("the share changed")
+	}
+}
+
+func fakeFiles(v *Vault, s *shareSet) files {
+	return v.pack(&dkg.Transcript{ID: s.id, Run: dkg.Run{Group: s.group, Labels: s.labels}}, nil, s.keys).files
+}
+
+func FuzzShareLog(f *testing.F) {
+	c, want := fixture.Seeded(1), fakeRun(0, 2)
+	v := NewVault(nil, c.Manifest, c.Parties[0], 0)
+	f.Add(fakeFiles(v, want).frame)
+	f.Add(codec.Append(nil, want.fields))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		v.readShares(b, func(s *shareSet) {
+			if s.id != want.id || s.keys[1] != want.keys[1] {
+				t.Fatal("a record that was never sealed was read")
+			}
+		})
+		if s := new(shareSet); codec.Decode(b, s.fields) == nil {
+			newTable().add(0, s.group, s.labels, s.keys)
+		}
+	})
+}
+
+func BenchmarkFind(b *testing.B) {
+	for _, runs := range []int{60, 1000} {
+		b.Run(fmt.Sprint(runs*dkg.MaxKeys), func(b *testing.B) {
+			table, ids := newTable(), make([]ident.Key, runs*dkg.MaxKeys)
+			fill(table, 0, runs)
+			for i := range ids {
+				ids[i] = fakeID(i * 7919 % len(ids))
+			}
+			for i := 0; b.Loop(); i++ {
+				table.find(&ids[i%len(ids)])
+			}
+		})
+	}
+}
+
+func BenchmarkOpen(b *testing.B) {
+	for _, shape := range [][2]int{{60, 1000}, {1000, 1000}, {60000, 1}} {
+		b.Run(fmt.Sprintf("%d runs of %d", shape[0], shape[1]), func(b *testing.B) {
+			c, d := fixture.Seeded(1), must(disk.Open(b.TempDir()))
+			defer d.Close()
+			v := NewVault(d, c.Manifest, c.Parties[0], 0)
+			for run := range shape[0] {
+				f := fakeFiles(v, fakeRun(run, shape[1]))
+				if d.Append(FileName(transcriptDir, f.id), f.transcript, false) != nil || v.appendShares(f.frame) != nil {
+					b.Fatal("cannot write")
+				}
+			}
+			before := heap()
+			var k *Holder
+			for b.Loop() {
+				k = Open(hosttest.New(1), d, Config{Manifest: c.Manifest, Secret: c.Parties[0], Self: ident.Peer{Party: 1}})
+			}
+			b.ReportMetric(float64(heap()-before)/float64(k.Count()), "B/key")
+		})
+	}
+}
