@@ -43,8 +43,8 @@ func parseCells(specs []string) ([]manifest.Cell, error) {
 	for _, spec := range specs {
 		digits, list, _ := strings.Cut(spec, "=")
 		number, err := strconv.ParseUint(strings.TrimSpace(digits), 10, 16)
-		if err != nil || number == 0 {
-			return nil, fmt.Errorf("--cell %.60q must start with the cell's number, from 1 up, as in 1=host1:7400,host2:7400", spec)
+		if err != nil {
+			return nil, fmt.Errorf("--cell %.60q must start with the cell's number, as in 0=host1:7400,host2:7400", spec)
 		}
 		addresses := strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 		cells = append(cells, manifest.Cell{Number: ident.Cell(number), Addresses: addresses})
@@ -69,7 +69,7 @@ func loadCards(paths []string) (parties, coordinators []manifest.Card, err error
 
 func newManifestAssembleCmd() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "assemble --cell 1=HOST:PORT,... CARD...",
+		Use:   "assemble --cell 0=HOST:PORT,... CARD...",
 		Short: "Build an unsigned manifest from the cards of all parties and coordinators",
 	}
 	path, cells := manifestFileFlag(cmd), cellsFlag(cmd)

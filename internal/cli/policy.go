@@ -207,7 +207,7 @@ func newEnableKeyCmd() *cobra.Command {
 
 func newQuarantineCmd() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "quarantine INCARNATION...", Short: "Stop working with one run of a process, such as one side of a fork", Args: positional(1),
+		Use: "quarantine INCARNATION...", Short: "Disown one run of this party, such as one side of a fork", Args: positional(1),
 	}
 	lift := cmd.Flags().Bool("lift", false, "end the quarantine")
 	return amending(cmd, func(rules *policy.Rules, args []string) error {

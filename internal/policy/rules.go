@@ -62,7 +62,7 @@ func (r Run) String() string { return string(textfile.ToHex(r[:])) }
 type Rules struct {
 	Clients     []Client
 	Disabled    []ident.Key // keys that nobody may use
-	Quarantined []Run       // incarnations that the party will not work with
+	Quarantined []Run       // the party's own incarnations that its operator disowns
 }
 
 // canonical returns a deep copy with every list sorted and free of repeats.
