@@ -47,6 +47,7 @@ func TestLyingDealerIsNamedAndNothingIsKept(t *testing.T) {
 type puppet struct {
 	*network
 	ticket  wire.Ticket
+	call    wire.Ticket // runs of one call displace each other at once
 	replies map[wire.Type][]*wire.RunReply // the parties that did each step
 }
 
@@ -88,8 +89,7 @@ func (c *puppet) message(step wire.Type, to ident.Party) wire.Message {
 	case wire.TypeDeal:
 		r := wanting("a")
 		a := c.approve(r)
-		// With the same Call, each run displaces the last at once.
-		return &wire.Deal{Ticket: c.ticket, Client: a.Client, Tag: a.Tags[to-1], Request: codec.Append(nil, r.Fields)}
+		return &wire.Deal{Ticket: c.ticket, Call: c.call, Client: a.Client, Tag: a.Tags[to-1], Request: codec.Append(nil, r.Fields)}
 	case wire.TypeCheck:
 		return &wire.Check{Ticket: c.ticket, Dealings: dealings}
 	case wire.TypeStore:
@@ -207,6 +207,20 @@ func TestFrozenCoordinatorHoldsALabelOnlyBriefly(t *testing.T) {
 		t.Fatalf("got %v, or the frozen run went on", o)
 	}
 	n.checkSettled(o.value)
+}
+
+func TestRunThatLostItsLeaseCannotBeStored(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	slow, rival := n.newPuppet(), n.newPuppet()
+	rival.call++
+	slow.all(wire.TypeDeal, wire.TypeCheck)
+	if rival.do(wire.TypeDeal, 1) {
+		t.Error("a rival took a label under lease")
+	}
+	n.pass(2 * leaseBase)
+	if !rival.do(wire.TypeDeal, 1) || slow.do(wire.TypeStore, 1) {
+		t.Error("the label did not pass to the rival, and to it alone")
+	}
 }
 
 func TestForgedTranscriptsFromAPeerAreRefused(t *testing.T) {

@@ -183,6 +183,39 @@ func TestNewCellFillsAndNeverCallsAConfirmedKeyUnknown(t *testing.T) {
 	n.checkSettled(keys)
 }
 
+func TestOtherCellIsUncertainWhileItMayLag(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.pass(0)
+	twin := n.find(func(p ident.Peer) bool { return p.Cell == 1 && p.Party == 1 })
+	certified := false
+	n.meddle = func(p *packet) bool {
+		certified = certified || p.m.Type() == wire.TypeCertify
+		return !certified || p.to.peer.Cell == 0
+	}
+	keys := n.create("a")
+	if twin.Certain() {
+		t.Error("a confirmed key is unknown in a cell that has not heard of it yet")
+	}
+	n.meddle = nil
+	n.untilCertain(twin, keys)
+	if n.kill(n.party(1)); twin.Certain() {
+		t.Error("a party is certain although it is cut off from the cell that makes keys")
+	}
+}
+
+func TestEmptyCloneDoesNotVouchForItsTwin(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.create("a")
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+	x := n.wipe(n.party(1))
+	n.wipe(n.party(3))
+	n.startParty(0, 2, memdisk.New(nil))
+	if n.pass(time.Second); x.Certain() {
+		t.Error("a party is certain although one incarnation of a peer lists a key that it lacks")
+	}
+}
+
 func TestRollbackOfEveryoneKeepsBothKeysOfALabel(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
