@@ -8,4 +8,3 @@ plugins:
     opt: paths=source_relative
   - local: protoc-gen-openapi
     out: .
-    opt: [naming=proto, title=oncesig, version=v1, default_response=false]

@@ -9,7 +9,7 @@ GOEXPERIMENT= go -C ../tools build -o "$work/bin/" \
 	github.com/bufbuild/buf/cmd/buf \
 	google.golang.org/protobuf/cmd/protoc-gen-go \
 	google.golang.org/grpc/cmd/protoc-gen-go-grpc \
-	github.com/google/gnostic/cmd/protoc-gen-openapi
+	./protoc-gen-openapi
 
 # The schema imports Google's HTTP annotations. This module has their source.
 annotations=$(cd "$work" && go mod download -json github.com/grpc-ecosystem/grpc-gateway@v1.16.0 | sed -n 's/.*"Dir": "\(.*\)",/\1/p')

@@ -1,300 +1,368 @@
-# Generated with protoc-gen-openapi
-# https://github.com/google/gnostic/tree/master/cmd/protoc-gen-openapi
-
+# Code generated from the schema by `make generate`. DO NOT EDIT.
 openapi: 3.0.3
 info:
-    title: oncesig
-    description: |-
-        Threshold Ed25519 signing that never reuses a nonce.
-
-         Every call but GetCoordinator needs an Authorization header. A refused call
-         gets a Refusal: as the body of a non-200 reply over HTTP, and in the details
-         of the status over gRPC.
-    version: v1
+  description: Threshold Ed25519 signing that never reuses a nonce.
+  title: oncesig
+  version: v1
+servers:
+  - url: /
+security:
+  - token: []
+  - client: []
 paths:
-    /v1/coordinator:
-        get:
-            tags:
-                - Signer
-            description: Returns what a client needs to make its credential for this coordinator.
-            operationId: Signer_GetCoordinator
-            responses:
-                "200":
-                    description: OK
-                    content:
-                        application/json:
-                            schema:
-                                $ref: '#/components/schemas/Coordinator'
-    /v1/keys:
-        get:
-            tags:
-                - Signer
-            description: Returns a page of keys, in byte order of group and then label.
-            operationId: Signer_ListKeys
-            parameters:
-                - name: limit
-                  in: query
-                  description: 'The most keys to return: up to 10,000, and 100 if absent.'
-                  schema:
-                    type: integer
-                    format: int32
-                - name: cursor
-                  in: query
-                  description: The value of next in the page before.
-                  schema:
-                    type: string
-                - name: group
-                  in: query
-                  description: List this group only.
-                  schema:
-                    type: string
-                - name: label
-                  in: query
-                  description: Return only the key with this label, in group or else in "default".
-                  schema:
-                    type: string
-                - name: tags
-                  in: query
-                  description: Omit it with a bearer token.
-                  schema:
-                    type: string
-                    format: bytes
-            responses:
-                "200":
-                    description: OK
-                    content:
-                        application/json:
-                            schema:
-                                $ref: '#/components/schemas/ListKeysResponse'
-        post:
-            tags:
-                - Signer
-            description: |-
-                Returns a key for each label, making those that do not exist yet. It needs
-                 every party, and is safe to repeat.
-            operationId: Signer_CreateKeys
-            requestBody:
-                content:
-                    application/json:
-                        schema:
-                            $ref: '#/components/schemas/CreateKeysRequest'
-                required: true
-            responses:
-                "200":
-                    description: OK
-                    content:
-                        application/json:
-                            schema:
-                                $ref: '#/components/schemas/CreateKeysResponse'
-    /v1/keys/{id}:
-        get:
-            tags:
-                - Signer
-            description: Returns the key with an ID.
-            operationId: Signer_GetKey
-            parameters:
-                - name: id
-                  in: path
-                  required: true
-                  schema:
-                    type: string
-                - name: tags
-                  in: query
-                  description: Omit it with a bearer token.
-                  schema:
-                    type: string
-                    format: bytes
-            responses:
-                "200":
-                    description: OK
-                    content:
-                        application/json:
-                            schema:
-                                $ref: '#/components/schemas/Key'
-    /v1/requests/{request_id}:
-        get:
-            tags:
-                - Signer
-            description: Returns what was signed under a request ID, and never signs.
-            operationId: Signer_Lookup
-            parameters:
-                - name: request_id
-                  in: path
-                  required: true
-                  schema:
-                    type: string
-                - name: tags
-                  in: query
-                  description: Omit it with a bearer token.
-                  schema:
-                    type: string
-                    format: bytes
-            responses:
-                "200":
-                    description: OK
-                    content:
-                        application/json:
-                            schema:
-                                $ref: '#/components/schemas/LookupResponse'
-    /v1/sign:
-        post:
-            tags:
-                - Signer
-            description: Signs a message. The same request ID gives the same signature or a refusal.
-            operationId: Signer_Sign
-            requestBody:
-                content:
-                    application/json:
-                        schema:
-                            $ref: '#/components/schemas/SignRequest'
-                required: true
-            responses:
-                "200":
-                    description: OK
-                    content:
-                        application/json:
-                            schema:
-                                $ref: '#/components/schemas/SignResponse'
-    /v1/stamp:
-        get:
-            tags:
-                - Signer
-            description: Returns the stamp for new request IDs.
-            operationId: Signer_GetStamp
-            responses:
-                "200":
-                    description: OK
-                    content:
-                        application/json:
-                            schema:
-                                $ref: '#/components/schemas/GetStampResponse'
-    /v1/status:
-        get:
-            tags:
-                - Signer
-            description: Returns the state of every party that answers, and of the coordinator.
-            operationId: Signer_GetStatus
-            responses:
-                "200":
-                    description: OK
-                    content:
-                        application/json:
-                            schema:
-                                type: object
+  /v1/coordinator:
+    get:
+      operationId: GetCoordinator
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Coordinator'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      security: []
+      summary: Returns what a client needs to make its credential for this coordinator.
+  /v1/keys:
+    get:
+      operationId: ListKeys
+      parameters:
+        - in: query
+          name: limit
+          schema:
+            description: 'The most keys to return: up to 10,000, and 100 if absent.'
+            type: integer
+        - in: query
+          name: cursor
+          schema:
+            description: The value of next in the page before.
+            type: string
+        - in: query
+          name: group
+          schema:
+            description: List this group only.
+            type: string
+        - in: query
+          name: label
+          schema:
+            description: Return only the key with this label, in group or else in "default".
+            type: string
+        - in: query
+          name: tags
+          schema:
+            description: Omit it with a bearer token.
+            format: byte
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ListKeysResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns a page of keys, in byte order of group and then label.
+    post:
+      operationId: CreateKeys
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/CreateKeysRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/CreateKeysResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns a key for each label, making those that do not exist yet. It needs every party, and is safe to repeat.
+  /v1/keys/{id}:
+    get:
+      operationId: GetKey
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+        - in: query
+          name: tags
+          schema:
+            description: Omit it with a bearer token.
+            format: byte
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Key'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns the key with an ID.
+  /v1/requests/{request_id}:
+    get:
+      operationId: Lookup
+      parameters:
+        - in: path
+          name: request_id
+          required: true
+          schema:
+            type: string
+        - in: query
+          name: tags
+          schema:
+            description: Omit it with a bearer token.
+            format: byte
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/LookupResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns what was signed under a request ID, and never signs.
+  /v1/sign:
+    post:
+      operationId: Sign
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/SignRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/SignResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Signs a message. The same request ID gives the same signature or a refusal.
+  /v1/stamp:
+    get:
+      operationId: GetStamp
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/GetStampResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns the stamp for new request IDs.
+  /v1/status:
+    get:
+      operationId: GetStatus
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                additionalProperties: true
+                type: object
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns the state of every party that answers, and of the coordinator.
 components:
-    schemas:
-        Coordinator:
-            type: object
-            properties:
-                cluster:
-                    type: string
-                    description: The cluster's ID in hex.
-                number:
-                    type: integer
-                    description: The coordinator's number in the manifest.
-                    format: uint32
-            description: A coordinator's public identity.
-        CreateKeysRequest:
-            type: object
-            properties:
-                labels:
-                    type: array
-                    items:
-                        type: string
-                    description: 1 to 1,000 distinct labels of 1 to 128 bytes.
-                group:
-                    type: string
-                    description: The group of the keys; "default" if absent.
-                tags:
-                    type: string
-                    description: Omit it with a bearer token.
-                    format: bytes
-            description: A request for keys.
-        CreateKeysResponse:
-            type: object
-            properties:
-                keys:
-                    type: array
-                    items:
-                        $ref: '#/components/schemas/Key'
-            description: A key for each label, in the same order.
-        GetStampResponse:
-            type: object
-            properties:
-                stamp:
-                    type: string
-            description: The stamp for new request IDs.
-        Key:
-            type: object
-            properties:
-                id:
-                    type: string
-                    description: The public key as 64 hex digits.
-                label:
-                    type: string
-                group:
-                    type: string
-            description: A confirmed key.
-        ListKeysResponse:
-            type: object
-            properties:
-                keys:
-                    type: array
-                    items:
-                        $ref: '#/components/schemas/Key'
-                next:
-                    type: string
-                    description: The cursor of the next page; empty on the last.
-            description: A page of keys.
-        LookupResponse:
-            type: object
-            properties:
-                request_id:
-                    type: string
-                signature:
-                    type: string
-                    format: bytes
-                stamp:
-                    type: string
-                    description: The stamp for new request IDs, or empty while none is open.
-                key:
-                    type: string
-                message:
-                    type: string
-                    format: bytes
-            description: A stored signature, with what it signs.
-        SignRequest:
-            type: object
-            properties:
-                key:
-                    type: string
-                    description: 'The key''s ID: its public key as 64 hex digits.'
-                request_id:
-                    type: string
-                    description: |-
-                        STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and
-                         a lost reply cannot be asked for again.
-                message:
-                    type: string
-                    description: 'What to sign: 0 to 65,536 bytes. Required, even when empty.'
-                    format: bytes
-                tags:
-                    type: string
-                    description: The client's 16-byte approval for each party. Omit it with a bearer token.
-                    format: bytes
-            description: A request for one signature.
-        SignResponse:
-            type: object
-            properties:
-                request_id:
-                    type: string
-                signature:
-                    type: string
-                    description: 64 bytes of plain Ed25519 (RFC 8032).
-                    format: bytes
-                stamp:
-                    type: string
-                    description: The stamp for new request IDs, or empty while none is open.
-            description: A signature.
-tags:
-    - name: Signer
+  responses:
+    Refusal:
+      content:
+        application/json:
+          schema:
+            $ref: '#/components/schemas/Refusal'
+      description: An explicit no, whose code says what to do.
+      headers:
+        Retry-After:
+          description: With code retry, the seconds to wait.
+          schema:
+            type: integer
+  schemas:
+    Coordinator:
+      description: A coordinator's public identity.
+      properties:
+        cluster:
+          description: The cluster's ID in hex.
+          type: string
+        number:
+          description: The coordinator's number in the manifest.
+          type: integer
+      required:
+        - cluster
+        - number
+      type: object
+    CreateKeysRequest:
+      description: A request for keys.
+      properties:
+        group:
+          description: The group of the keys; "default" if absent.
+          type: string
+        labels:
+          description: 1 to 1,000 distinct labels of 1 to 128 bytes. Required.
+          items:
+            type: string
+          type: array
+        tags:
+          description: Omit it with a bearer token.
+          format: byte
+          type: string
+      required:
+        - labels
+      type: object
+    CreateKeysResponse:
+      description: A key for each label, in the same order.
+      properties:
+        keys:
+          items:
+            $ref: '#/components/schemas/Key'
+          type: array
+      required:
+        - keys
+      type: object
+    GetStampResponse:
+      description: The stamp for new request IDs.
+      properties:
+        stamp:
+          type: string
+      required:
+        - stamp
+      type: object
+    Key:
+      description: A confirmed key.
+      properties:
+        group:
+          type: string
+        id:
+          description: The public key as 64 hex digits.
+          type: string
+        label:
+          type: string
+      required:
+        - id
+        - label
+        - group
+      type: object
+    ListKeysResponse:
+      description: A page of keys.
+      properties:
+        keys:
+          items:
+            $ref: '#/components/schemas/Key'
+          type: array
+        next:
+          description: The cursor of the next page; empty on the last.
+          type: string
+      required:
+        - keys
+        - next
+      type: object
+    LookupResponse:
+      description: A stored signature, with what it signs.
+      properties:
+        key:
+          type: string
+        message:
+          format: byte
+          type: string
+        request_id:
+          type: string
+        signature:
+          format: byte
+          type: string
+        stamp:
+          description: The stamp for new request IDs, or empty while none is open.
+          type: string
+      required:
+        - request_id
+        - signature
+        - stamp
+        - key
+        - message
+      type: object
+    Refusal:
+      description: An explicit no.
+      properties:
+        code:
+          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid or not_found. Required.'
+          type: string
+        field:
+          description: With code invalid, the field at fault.
+          type: string
+        message:
+          description: The cause, for people. Required.
+          type: string
+        request_id:
+          description: The ID of the refused request, which the coordinator may have made.
+          type: string
+        stamp:
+          description: The stamp for new request IDs. On a stream, the batch carries it.
+          type: string
+        suggested_request_id:
+          description: For an ID with no stamp, a stamped one to store and use.
+          type: string
+      required:
+        - code
+        - message
+      type: object
+    SignRequest:
+      description: A request for one signature.
+      properties:
+        key:
+          description: 'The key''s ID: its public key as 64 hex digits. Required.'
+          type: string
+        message:
+          description: 'What to sign: 0 to 65,536 bytes. Required, even when empty.'
+          format: byte
+          type: string
+        request_id:
+          description: STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and a lost reply cannot be asked for again.
+          type: string
+        tags:
+          description: The client's 16-byte approval for each party. Omit it with a bearer token.
+          format: byte
+          type: string
+      required:
+        - key
+        - message
+      type: object
+    SignResponse:
+      description: A signature.
+      properties:
+        request_id:
+          type: string
+        signature:
+          description: 64 bytes of plain Ed25519 (RFC 8032).
+          format: byte
+          type: string
+        stamp:
+          description: The stamp for new request IDs, or empty while none is open.
+          type: string
+      required:
+        - request_id
+        - signature
+        - stamp
+      type: object
+  securitySchemes:
+    client:
+      description: The word Client and a credential. Calls then carry tags.
+      in: header
+      name: Authorization
+      type: apiKey
+    token:
+      description: A gateway's token.
+      scheme: bearer
+      type: http

@@ -27,9 +27,9 @@ const (
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to do: retry, id_conflict, outcome_unknown, denied, unknown_key,
-	// invalid or not_found.
+	// invalid or not_found. Required.
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	// The cause, for people.
+	// The cause, for people. Required.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With code invalid, the field at fault.
 	Field string `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
@@ -118,7 +118,7 @@ func (x *Refusal) GetStamp() string {
 // A request for one signature.
 type SignRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The key's ID: its public key as 64 hex digits.
+	// The key's ID: its public key as 64 hex digits. Required.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and
 	// a lost reply cannot be asked for again.
@@ -817,7 +817,7 @@ func (x *Key) GetGroup() string {
 // A request for keys.
 type CreateKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 1,000 distinct labels of 1 to 128 bytes.
+	// 1 to 1,000 distinct labels of 1 to 128 bytes. Required.
 	Labels []string `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
 	// The group of the keys; "default" if absent.
 	Group string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
