@@ -1,0 +1,107 @@
+// Signs one job file over plain HTTP, so that the job gets one signature however
+// many workers take it up and wherever they crash.
+//
+//   npm ci && npm run build
+//   ONCESIG_URL=... ONCESIG_TOKEN=... node dist/worker.js [-crash] KEY JOB
+//
+// Files beside JOB stand in for the columns of a job queue.
+import { createPublicKey, randomUUID, verify } from "node:crypto";
+import * as fs from "node:fs";
+import { basename, dirname } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+class Refusal extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(`${code}: ${message}`);
+  }
+}
+
+const urls = (process.env.ONCESIG_URL ?? "").split(",");
+const deadline = Date.now() + 30_000;
+
+// Sends the very same request to one coordinator after another, until there is a
+// reply or a final refusal. A lost connection is treated like the code "retry".
+async function call<Reply>(path: string, body?: object): Promise<Reply> {
+  for (let tries = 1; ; tries++) {
+    const url = new URL(path, urls[(tries - 1) % urls.length]);
+    let pause = 1;
+    try {
+      const response = await fetch(url, {
+        method: body ? "POST" : "GET",
+        headers: { Authorization: `Bearer ${process.env.ONCESIG_TOKEN}`, "Content-Type": "application/json" },
+        body: JSON.stringify(body),
+        signal: AbortSignal.timeout(2000),
+      });
+      if (response.ok) return (await response.json()) as Reply;
+      pause = Number(response.headers.get("Retry-After") ?? pause);
+      const { code, message } = (await response.json()) as { code: string; message: string };
+      throw new Refusal(code, message);
+    } catch (error) {
+      if ((error instanceof Refusal && error.code !== "retry") || Date.now() > deadline) throw error;
+    }
+    if (tries % urls.length === 0) await sleep(pause * 1000);
+  }
+}
+
+// Returns the value stored at path, first storing one if there is none. Of two
+// workers that race, both get the winner's. In SQL this is
+// UPDATE jobs SET id = COALESCE(id, $1) WHERE ... RETURNING id.
+async function once(path: string, makeValue: () => Promise<string>): Promise<string> {
+  if (!fs.existsSync(path)) {
+    const draft = `${path}.${randomUUID()}`;
+    fs.writeFileSync(draft, await makeValue(), { flush: true });
+    try {
+      fs.linkSync(draft, path);
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== "EEXIST") throw error;
+    } finally {
+      fs.unlinkSync(draft);
+    }
+    const dir = fs.openSync(dirname(path), "r");
+    fs.fsyncSync(dir);
+    fs.closeSync(dir);
+  }
+  return fs.readFileSync(path, "utf8");
+}
+
+function check(key: string, message: Buffer, signature: string): string {
+  const x = Buffer.from(key, "hex").toString("base64url");
+  const publicKey = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } });
+  if (!verify(null, message, publicKey, Buffer.from(signature, "base64"))) throw new Error("invalid signature");
+  return signature;
+}
+
+async function sign(key: string, job: string): Promise<string> {
+  const message = fs.readFileSync(job);
+  for (let n = 1; ; n++) {
+    // The ID is stored before it is first sent. A replacement finds it there.
+    const request_id = await once(`${job}.id${n}`, async () => {
+      const { stamp } = await call<{ stamp: string }>("/v1/stamp");
+      return `${stamp}.${basename(job)}/${n}`;
+    });
+    try {
+      const reply = await call<{ signature: string }>("/v1/sign", { key, request_id, message: message.toString("base64") });
+      return check(key, message, reply.signature);
+    } catch (error) {
+      // Only this refusal calls for a new ID, and the message stays the same.
+      if (!(error instanceof Refusal && error.code === "outcome_unknown")) throw error;
+    }
+  }
+}
+
+const crash = process.argv[2] === "-crash";
+const [key, job] = process.argv.slice(crash ? 3 : 2);
+if (!key || !job) throw new Error("usage: worker [-crash] KEY JOB");
+
+const stored = await once(`${job}.sig`, async () => {
+  const signature = await sign(key, job);
+  if (crash) {
+    console.log(signature);
+    throw new Error("crashed before storing the signature");
+  }
+  return signature;
+});
+console.log(stored);

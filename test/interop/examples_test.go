@@ -1,0 +1,61 @@
+package interop_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/testcluster"
+)
+
+// workers builds each example, and returns the command that runs it.
+var workers = map[string]func(shell) []string{
+	"go": func(s shell) []string {
+		binary := filepath.Join(s.dir, "worker")
+		s.run("", "go", "build", "-o", binary, "../../examples/go")
+		return []string{binary}
+	},
+	"typescript": func(s shell) []string {
+		const dir = "../../examples/typescript"
+		s.needPackages(dir)
+		s.run("", "node", dir+"/node_modules/typescript/bin/tsc", "--project", dir, "--outDir", s.dir)
+		s.write("package.json", `{"type": "module"}`)
+		return []string{"node", filepath.Join(s.dir, "worker.js")}
+	},
+}
+
+func TestAReplacedWorkerGetsTheSameSignature(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	key, first := cluster.Keys[0].ID, cluster.Coordinators[0]
+	for language, build := range workers {
+		t.Run(language, func(t *testing.T) {
+			s := newShell(t, cluster)
+			worker := build(s)
+			with := func(args ...string) []string { return slices.Concat(worker, args) }
+			cluster.Start(first)
+			cluster.AwaitReady(first)
+
+			job := s.write(language+"-payout", "pay 5")
+			lost, err := s.try("", with("-crash", key.String(), job)...)
+			if _, stored := os.Stat(job + ".sig"); err == nil || !strings.Contains(err.Error(), "crashed") || stored == nil {
+				t.Fatalf("the first worker should have crashed: %v", err)
+			}
+			s.wantValid(key, "pay 5", lost)
+			cluster.Kill(first)
+			if again := s.run("", with(key.String(), job)...); again != lost {
+				t.Errorf("the first worker got %q, and its replacement %q", lost, again)
+			}
+
+			// No party knows this stamp, as when a job has lain for too long.
+			old := s.write(language+"-old", "pay 6")
+			s.write(language+"-old.id1", ident.Stamp{Panel: ident.PanelID{1}}.String()+".old")
+			s.wantValid(key, "pay 6", s.run("", with(key.String(), old)...))
+			if _, err := os.Stat(old + ".id2"); err != nil {
+				t.Errorf("the new ID was not stored: %v", err)
+			}
+		})
+	}
+}
