@@ -2,11 +2,13 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
@@ -42,6 +44,7 @@ func readLabels(r io.Reader) ([]string, error) {
 	var labels []string
 	firstAt := map[string]int{}
 	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	lines.Split(scanAnyLines)
 	n := 1
 	for ; lines.Scan(); n++ {
 		label := strings.TrimSpace(lines.Text())
@@ -50,6 +53,8 @@ func readLabels(r io.Reader) ([]string, error) {
 			continue
 		case strings.ContainsAny(label, ",;\t") || label[0] == '"' || label[0] == '#':
 			return nil, fmt.Errorf("line %d: %.60q looks like a table's row or a comment; the file takes one bare label a line (such a label can be given as an argument)", n, label)
+		case strings.ContainsRune(label, utf8.RuneError):
+			return nil, fmt.Errorf("line %d is not UTF-8 text; save the file as UTF-8", n)
 		case err != nil:
 			return nil, fmt.Errorf("line %d: %w", n, err)
 		case firstAt[label] != 0:
@@ -68,4 +73,12 @@ func readLabels(r io.Reader) ([]string, error) {
 		return nil, errors.New("no labels in it")
 	}
 	return labels, nil
+}
+
+// scanAnyLines is bufio.ScanLines, but a lone CR ends a line too.
+func scanAnyLines(data []byte, atEOF bool) (int, []byte, error) {
+	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && data[i] == '\r' && i+1 < len(data) && data[i+1] != '\n' {
+		return i + 1, data[:i], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
