@@ -95,6 +95,9 @@ func (c *Coordinator) faulted(b *batch, i int) {
 			m.drop()
 		}
 	}
+	if b.replies[i].Fault == wire.FaultBusy {
+		c.flights.window.shrink(b, minShrink, c.host.Now())
+	}
 	c.fail(b.lane)
 	c.begrudge(ident.PartySet(0).With(m.peer.Party), 10*time.Millisecond)
 	c.flights.remove(b)

@@ -65,12 +65,14 @@ type Coordinator struct {
 // New starts a coordinator.
 func New(h host.Host, cfg Config) *Coordinator {
 	c := &Coordinator{
-		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), binding: cfg.Manifest.Binding, standby: cfg.Standby,
-		links: presence.NewLinks(h), alarms: presence.NewAlarms(h), desk: keys.NewDesk(h, cfg.Manifest, cfg.Self.Cell),
+		self: cfg.Self, cluster: cfg.Manifest.Cluster(), binding: cfg.Manifest.Binding, standby: cfg.Standby,
+		alarms: presence.NewAlarms(h), desk: keys.NewDesk(h, cfg.Manifest, cfg.Self.Cell),
 		door: newDoor(), lanes: newLanes(), flights: newFlights(), polls: map[wire.Ticket]*poll{},
 		inquiries: inquiries{sent: map[wire.Ticket]*sentInquiry{}},
 		totals:    status.Coordinator{RefusedTotal: map[string]uint64{}},
 	}
+	c.links = presence.NewLinks(h, func(l *presence.Link) wire.Beat { return wire.Beat{Lanes: c.lanes.versions[l.Peer]} })
+	c.host = c.links.Host()
 	c.stamps.byID, c.stamps.opener.Host = map[ident.PanelID]*stamp{}, h
 	host.Every(h, presence.Period, c.tick)
 	return c
@@ -86,12 +88,10 @@ func (c *Coordinator) SetStandby(standby bool) { c.standby = standby }
 func (c *Coordinator) Ready() bool { return c.ready.Load() }
 
 func (c *Coordinator) tick() {
-	for _, l := range c.links.All() {
-		c.beat(l)
-	}
 	c.review()
 	c.tendStamps()
 	c.door.tidy(c.host.Now())
+	c.links.Tick()
 }
 
 // review takes stock after the parties or lanes have changed.
@@ -100,10 +100,6 @@ func (c *Coordinator) review() {
 	c.tendLeases()
 	s := c.stamps.current
 	c.ready.Store(s != nil && c.bestLane(s, c.cluster.Everyone()) != nil)
-}
-
-func (c *Coordinator) beat(l *presence.Link) {
-	c.links.Send(l, &wire.Beat{Lanes: c.lanes.versions[l.Peer]})
 }
 
 // alive is the parties that answer.
@@ -122,7 +118,7 @@ func (c *Coordinator) alive() ident.PartySet {
 func (c *Coordinator) LinkUp(peer ident.Peer) {
 	if peer.IsParty() && peer.Cell == c.self.Cell {
 		c.desk.LinkUp(peer)
-		c.beat(c.links.Up(peer))
+		c.links.Up(peer)
 	}
 }
 
@@ -138,7 +134,7 @@ func (c *Coordinator) LinkDown(peer ident.Peer) {
 
 // Receive implements host.Machine.
 func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
-	link := c.links.Hear(from)
+	link := c.links.Find(from)
 	if link == nil {
 		return
 	}
@@ -146,9 +142,7 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 	case *wire.Shares:
 		c.takeShares(from, m)
 	case *wire.Beat:
-		if first := !link.Heard(); c.links.Take(link, m) && first {
-			c.beat(link)
-		}
+		c.links.Take(link, m)
 		return
 	case *wire.Leased:
 		c.takeLeased(from, m)

@@ -73,7 +73,7 @@ func (c *Coordinator) dispatch(now time.Duration) {
 	if d.queued == 0 && len(d.again) == 0 {
 		return
 	}
-	room := int(f.window) - f.pairs - len(d.sleepers)/2 - c.inquiries.open
+	room := int(f.window.size) - f.pairs - len(d.sleepers)/2 - c.inquiries.open
 	var rt router
 	again := d.again
 	d.again = nil
@@ -81,12 +81,12 @@ func (c *Coordinator) dispatch(now time.Duration) {
 		room -= c.place(&rt, r)
 	}
 	// A nearly full window waits for room, or batches would shrink to nothing.
-	if room >= min(d.queued, int(f.window)/8, fullBatch) {
+	if room >= min(d.queued, int(f.window.size)/8, fullBatch) {
 		for ; room > 0 && d.queued > 0; room-- {
 			c.place(&rt, d.next())
 		}
 	}
-	if f.limited = d.queued > 0; f.limited {
+	if f.window.limited = d.queued > 0; f.window.limited {
 		c.shed(now)
 	}
 	busiest := 0

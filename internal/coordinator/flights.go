@@ -8,14 +8,6 @@ import (
 	"keelway.example/oncesig/internal/wire"
 )
 
-// The window is how many requests may be with the parties at once. It shrinks
-// when batches take queueTarget longer than the network explains, so that
-// overload waits at the door, where it can be shed, and not in the parties.
-const (
-	minWindow, firstWindow, maxWindow = 64, 4096, 32768
-	queueTarget                       = 60 * time.Millisecond
-)
-
 const (
 	// A batch is hedged as soon as its lane looks hedgeGap worse than another.
 	hedgeGap = 70 * time.Millisecond
@@ -33,9 +25,7 @@ type flights struct {
 	nextAt   time.Duration
 	rate     presence.Fading
 
-	window   float64
-	limited  bool // the window held requests back at the last dispatch
-	shrunkAt time.Duration
+	window window
 
 	latency, deviation time.Duration
 	// hedged counts recent hedges. Past the window they stop, since overload
@@ -45,7 +35,7 @@ type flights struct {
 
 func newFlights() flights {
 	return flights{
-		byTicket: map[wire.Ticket]*batch{}, window: firstWindow,
+		byTicket: map[wire.Ticket]*batch{}, window: newWindow(),
 		rate: presence.Fading{HalfLife: 300 * time.Millisecond}, hedged: presence.Fading{HalfLife: time.Second},
 	}
 }
@@ -67,14 +57,7 @@ func (f *flights) observe(b *batch, now time.Duration) {
 	took := now - b.sentAt
 	f.deviation += (max(took-f.latency, f.latency-took) - f.deviation) / 4
 	f.latency += (took - f.latency) / 8
-	allowed := b.lane.network + queueTarget
-	switch {
-	case took <= allowed && f.limited:
-		f.window = min(f.window+float64(len(b.requests))/4, maxWindow)
-	case took > allowed && b.sentAt > f.shrunkAt && float64(b.company) > f.window/4:
-		// A slow batch with little ahead of it says nothing about the window.
-		f.window, f.shrunkAt = max(f.window*max(0.6, float64(allowed)/float64(took)), minWindow), now
-	}
+	f.window.observe(b, took, now)
 }
 
 // hedge abandons the batches that another lane would finish sooner (rule 12).
@@ -88,9 +71,10 @@ func (c *Coordinator) hedge(now time.Duration) {
 		case age >= deadline:
 			f.observe(b, now)
 			c.fail(b.lane)
-		case f.hedged.Value(now) > 2*f.window || age < b.lane.network:
+		case f.hedged.Value(now) > 2*f.window.size || age < b.lane.network:
 			continue
 		case age > patience:
+			f.observe(b, now)
 			c.fail(b.lane)
 			if b.replied > 0 {
 				c.begrudge(b.missing(), hedgeGap)

@@ -69,6 +69,7 @@ func (c *Coordinator) takeLanes(link *presence.Link, m *wire.Lanes) {
 		return
 	}
 	ls.versions[link.Peer] = m.Version
+	c.links.Beat(link) // or the party would go on sending the list
 	listed := map[*lane]bool{}
 	for i := range m.Panels {
 		if panel := &m.Panels[i]; panel.Kind == ident.KindLane && panel.Valid(c.cluster) && panel.Index(link.Peer) >= 0 {

@@ -132,11 +132,17 @@ func (ls *Lanes) all(yield func(*Lane) bool) {
 func (ls *Lanes) Delay() time.Duration {
 	now := ls.Host.Now()
 	delay := time.Duration(max(ls.diskDelay.Value(now), ls.workDelay.Value(now)))
-	stuck := func(s *spend) bool { return s.batch != nil && !s.over && (!s.recorded || s.round == nil) }
-	if i := slices.IndexFunc(ls.flying, stuck); i >= 0 {
-		return max(delay, now-ls.flying[i].startedAt)
+	return max(delay, ls.waiting(func(s *spend) bool { return !s.recorded || unprepared(s) }))
+}
+
+// waiting is the age of the oldest spend that is stuck in some stage.
+func (ls *Lanes) waiting(stuck func(*spend) bool) time.Duration {
+	for _, s := range ls.flying {
+		if s.batch != nil && stuck(s) {
+			return ls.Host.Now() - s.startedAt
+		}
 	}
-	return delay
+	return 0
 }
 
 // Idle reports whether no spend is under way, and none has come for a while.
@@ -146,7 +152,7 @@ func (ls *Lanes) Idle(quiet time.Duration) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(ls.flying, func(s *spend) bool { return s.batch != nil && !s.over })
+	return !slices.ContainsFunc(ls.flying, func(s *spend) bool { return s.batch != nil })
 }
 
 // Tick gives up on stuck spends and serves leases whose quota has come back.

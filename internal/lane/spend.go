@@ -26,10 +26,11 @@ import (
 
 // Bounds on spends under way (rule 15).
 const (
-	spendLife    = 2 * time.Second
-	maxPreparing = 8192 // requests of one coordinator
-	maxSpends    = 1024 // batches of one coordinator
-	maxOrphans   = 1024 // in one lane
+	spendLife    = time.Second
+	maxQueueing  = 300 * time.Millisecond // for a core; past it, new batches are refused
+	maxPreparing = 8192                   // requests of one coordinator
+	maxSpends    = 1024                   // batches of one coordinator
+	maxOrphans   = 1024                   // in one lane
 )
 
 type spend struct {
@@ -93,7 +94,8 @@ func (ls *Lanes) claim(l *Lane, from ident.Peer, m *wire.Spend) (*spend, wire.Fa
 	ls.count(l, -len(m.Items))
 	ls.claimed.Add(now, float64(len(m.Items)))
 	a := ls.accountOf(from)
-	if a.preparing >= maxPreparing || a.spends >= maxSpends || !ls.Warden.Serving(&l.seat.Panel) {
+	if a.preparing >= maxPreparing || a.spends >= maxSpends || ls.waiting(unprepared) > maxQueueing ||
+		!ls.Warden.Serving(&l.seat.Panel) {
 		ls.Totals.Burned += uint64(len(m.Items))
 		return nil, wire.FaultBusy
 	}
@@ -106,6 +108,8 @@ func (ls *Lanes) claim(l *Lane, from ident.Peer, m *wire.Spend) (*spend, wire.Fa
 	s.batch, s.coordinator, s.block, s.startedAt = m, from, block, now
 	return s, wire.NoFault
 }
+
+func unprepared(s *spend) bool { return s.round == nil }
 
 // spans checks the batch's shape and returns each member's serials.
 func (ls *Lanes) spans(l *Lane, m *wire.Spend) ([]ident.Span, bool) {

@@ -70,10 +70,13 @@ type Party struct {
 // New opens the party's disk and starts it. It blocks, and must be the first step.
 func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p := &Party{
-		cfg: cfg, host: h, cluster: cfg.Manifest.Cluster(),
-		self:  ident.Peer{Cell: cfg.Cell, Party: cfg.Secret.Number, Incarnation: cfg.Run.Incarnation()},
-		links: presence.NewLinks(h), alarms: presence.NewAlarms(h), inquiries: map[uint16]int{},
+		cfg: cfg, cluster: cfg.Manifest.Cluster(),
+		self:   ident.Peer{Cell: cfg.Cell, Party: cfg.Secret.Number, Incarnation: cfg.Run.Incarnation()},
+		alarms: presence.NewAlarms(h), inquiries: map[uint16]int{},
 	}
+	p.links = presence.NewLinks(h, p.composeBeat)
+	h = p.links.Host()
+	p.host = h
 	t, box := cfg.Tuning, seal.NewBox(cfg.Secret.Sealing(), p.self.Party, cfg.Cell)
 	p.refill = refill{plan: t.plan(p.cluster), mint: lane.Mint{Secret: cfg.Secret.Nonces(), Cell: cfg.Cell}}
 	p.loadPolicies(d, box)
@@ -105,14 +108,15 @@ func (p *Party) tick() {
 	p.lanes.Tick()
 	p.reserve.Tick()
 	p.pump()
-	p.beat(p.links.All()...)
+	p.listLanes()
+	p.links.Tick()
 }
 
 // LinkUp implements host.Machine.
 func (p *Party) LinkUp(peer ident.Peer) {
 	p.keys.LinkUp(peer)
 	if peer.Cell == p.self.Cell && peer.Party != p.self.Party {
-		p.beat(p.links.Up(peer))
+		p.links.Up(peer)
 	}
 }
 
@@ -125,7 +129,7 @@ func (p *Party) LinkDown(peer ident.Peer) {
 
 // Receive implements host.Machine.
 func (p *Party) Receive(from ident.Peer, m wire.Message) {
-	link := p.links.Hear(from)
+	link := p.links.Find(from)
 	if m.Type().AboutKeys() {
 		p.keys.Receive(from, m)
 		return
@@ -241,7 +245,9 @@ func (p *Party) answer(from ident.Peer, m *wire.Inquiry) {
 // the disk is up to date. The party goes on serving whoever still needs it.
 func (p *Party) Drain(done func()) {
 	p.draining = true
-	p.beat(p.links.All()...)
+	for _, l := range p.links.All() {
+		p.links.Beat(l)
+	}
 	var check func()
 	check = func() {
 		if !p.lanes.Idle(drainQuiet) {

@@ -51,36 +51,36 @@ type history struct {
 	rest          time.Duration
 }
 
-func (p *Party) beat(links ...*presence.Link) {
-	now := p.host.Now()
+func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.unready() == "", Leaving: p.draining, Delay: p.lanes.Delay(),
-		JournalStart: p.watch.journalStart, JournalLength: p.journal.Length(), Policy: p.policies.version(p.self.Party),
+		JournalStart: p.watch.journalStart, JournalLength: p.journal.Length(),
+		Policy: p.policies.version(p.self.Party), YourPolicy: p.policies.version(to.Peer.Party),
 	}
-	var reach []wire.Reach
+	if to.Peer.IsParty() {
+		return b
+	}
+	now := p.host.Now()
+	b.Reach = make([]wire.Reach, 0, len(p.watch.members))
 	for _, m := range p.watch.members {
 		if l := p.links.Find(m.Peer); l.Alive(now) {
-			reach = append(reach, wire.Reach{Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation), RoundTrip: l.RoundTrip + l.Lag(now)})
+			b.Reach = append(b.Reach, wire.Reach{Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation), RoundTrip: l.RoundTrip + l.Lag(now)})
 		}
 	}
-	for _, l := range links {
-		if b.YourPolicy, b.Reach = p.policies.version(l.Peer.Party), nil; !l.Peer.IsParty() {
-			b.Reach = reach
-			p.listLanes(l)
-		}
-		p.links.Send(l, &b)
-	}
+	return b
 }
 
-// listLanes sends the lanes to a coordinator that does not have the newest list.
-func (p *Party) listLanes(l *presence.Link) {
-	if l.Heard() && l.Beat.Lanes != p.lanes.Version() && l.Lag(p.host.Now()) < presence.Period {
-		p.host.Send(l.Peer, p.lanes.List())
+// listLanes sends the lanes to the coordinators that do not have the newest list.
+func (p *Party) listLanes() {
+	for _, l := range p.links.All() {
+		if !l.Peer.IsParty() && l.Heard() && l.Beat.Lanes != p.lanes.Version() && l.Lag(p.host.Now()) < presence.Period {
+			p.host.Send(l.Peer, p.lanes.List())
+		}
 	}
 }
 
 func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
-	first, alive := !link.Heard(), link.Alive(p.host.Now())
+	alive := link.Alive(p.host.Now())
 	if !p.links.Take(link, b) {
 		return
 	}
@@ -92,9 +92,6 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 		p.noteLength(link.Peer, b.JournalLength)
 		p.comparePolicies(link, r, !known)
 		p.checkFork(link, r)
-	}
-	if first {
-		p.beat(link)
 	}
 	if !alive && link.Peer.IsParty() {
 		p.reviewMembers()

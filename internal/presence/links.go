@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// Period is the time between beats.
+	// Period is the time between ticks.
 	Period = 50 * time.Millisecond
 	// silence is the lag at which a peer counts as gone.
 	silence = 600 * time.Millisecond
+	// maxUnechoed bounds the beats remembered for a peer that never echoes.
+	maxUnechoed = 64
 )
 
 // Link is a connection to one incarnation.
@@ -28,8 +30,13 @@ type Link struct {
 	RoundTrip time.Duration
 	Down      bool
 
-	beatAt  time.Duration
-	heardAt time.Duration
+	beatAt   time.Duration
+	dueAt    time.Duration   // of the peer's next beat
+	unechoed []time.Duration // Sent of our beats, oldest first
+	unheard  time.Duration   // how overdue the oldest of those was at the last beat
+	sentAt   time.Duration
+	lastSent time.Duration
+	promised time.Duration // the tick at which we must beat again
 }
 
 // Heard reports whether a beat has arrived.
@@ -37,9 +44,7 @@ func (l *Link) Heard() bool { return l.Beat.Sent != 0 }
 
 // Lag is how overdue the peer is, in either direction.
 func (l *Link) Lag(now time.Duration) time.Duration {
-	inbound := now - l.heardAt - Period
-	outbound := now - l.Beat.Echo - l.RoundTrip - 2*Period
-	return max(0, inbound, outbound)
+	return max(0, now-l.dueAt, l.unheard)
 }
 
 // Alive reports whether messages are getting through both ways. A nil link is not.
@@ -55,10 +60,15 @@ type Links struct {
 	host   host.Host
 	list   []*Link
 	byPeer map[ident.Peer]*Link
+
+	compose  func(*Link) wire.Beat
+	nextTick time.Duration
 }
 
-// NewLinks returns an empty set.
-func NewLinks(h host.Host) *Links { return &Links{host: h, byPeer: map[ident.Peer]*Link{}} }
+// NewLinks returns an empty set. Compose supplies each beat, less its clock fields.
+func NewLinks(h host.Host, compose func(*Link) wire.Beat) *Links {
+	return &Links{host: h, byPeer: map[ident.Peer]*Link{}, compose: compose, nextTick: h.Now() + Period}
+}
 
 // All is the links, oldest first. The caller must not change the slice.
 func (ls *Links) All() []*Link { return ls.list }
@@ -66,13 +76,13 @@ func (ls *Links) All() []*Link { return ls.list }
 // Find returns the link to peer, or nil.
 func (ls *Links) Find(peer ident.Peer) *Link { return ls.byPeer[peer] }
 
-// Up adds a link.
-func (ls *Links) Up(peer ident.Peer) *Link {
+// Up adds a link, and greets the peer.
+func (ls *Links) Up(peer ident.Peer) {
 	ls.Down(peer)
 	now := ls.host.Now()
-	l := &Link{Peer: peer, Since: now, heardAt: now}
+	l := &Link{Peer: peer, Since: now, dueAt: now + Period}
 	ls.list, ls.byPeer[peer] = append(ls.list, l), l
-	return l
+	ls.Beat(l)
 }
 
 // Down removes a link.
@@ -82,41 +92,6 @@ func (ls *Links) Down(peer ident.Peer) {
 		delete(ls.byPeer, peer)
 		ls.list = slices.DeleteFunc(slices.Clone(ls.list), func(o *Link) bool { return o == l })
 	}
-}
-
-// Hear notes a message, and returns its link or nil.
-func (ls *Links) Hear(from ident.Peer) *Link {
-	l := ls.byPeer[from]
-	if l != nil {
-		l.heardAt = ls.host.Now()
-	}
-	return l
-}
-
-// Take records a beat, and reports false if a newer one had overtaken it.
-func (ls *Links) Take(l *Link, b *wire.Beat) bool {
-	now := ls.host.Now()
-	if b.Sent <= l.Beat.Sent || b.Echo > now+1 {
-		return false
-	}
-	if b.Echo > l.Beat.Echo {
-		sample := max(0, now-b.Echo-min(b.Held, now))
-		if l.Beat.Echo == 0 {
-			l.RoundTrip = min(sample, silence)
-		} else {
-			// The cap keeps one pause from passing for a long distance.
-			l.RoundTrip += (min(sample, 2*l.RoundTrip+Period) - l.RoundTrip) / 4
-		}
-	}
-	l.Beat, l.beatAt = *b, now
-	return true
-}
-
-// Send fills in b's clock fields and sends it.
-func (ls *Links) Send(l *Link, b *wire.Beat) {
-	now := ls.host.Now()
-	b.Sent, b.Echo, b.Held = now+1, l.Beat.Sent, now-l.beatAt // zero means "none yet"
-	ls.host.Send(l.Peer, b)
 }
 
 // Best returns a live link to the party, or nil. Among clones it prefers one

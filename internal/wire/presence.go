@@ -12,6 +12,8 @@ type Beat struct {
 	// Sent is the sender's clock. Echo is the last Sent that it received, and
 	// Held how long ago that was; from these each side learns the round trip.
 	Sent, Echo, Held time.Duration
+	// Next is the longest that the sender will wait before its next beat.
+	Next time.Duration
 	// Lanes is the version of the party's lane list that the sender has.
 	Lanes uint64
 
@@ -41,6 +43,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Sent)
 	codec.Uint(c, &m.Echo)
 	codec.Uint(c, &m.Held)
+	codec.Uint(c, &m.Next)
 	codec.Uint(c, &m.Lanes)
 	c.Bool(&m.Ready)
 	c.Bool(&m.Leaving)

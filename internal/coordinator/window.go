@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/presence"
+)
+
+const (
+	minWindow, firstWindow, maxWindow = 32, 512, 32768
+
+	// queueTarget is how much longer than the network explains a batch may take.
+	queueTarget = 60 * time.Millisecond
+	minShrink   = 0.5
+	// calmAfter is the time since the last shrinking from which growth is fast again.
+	calmAfter = time.Second
+	// headroom is the seconds of recent throughput that a calm window allows, so
+	// that the backlog of a failover goes out at once.
+	headroom = 0.4
+)
+
+// window is how many requests may be with the parties at once. It shrinks when
+// batches queue, so that overload waits at the door, where it can be shed.
+type window struct {
+	size     float64
+	limited  bool // it held requests back at the last dispatch
+	shrunkAt time.Duration
+	finished presence.Fading
+}
+
+func newWindow() window {
+	return window{size: firstWindow, shrunkAt: -calmAfter, finished: presence.Fading{HalfLife: time.Second}}
+}
+
+func (w *window) observe(b *batch, took, now time.Duration) {
+	n := float64(len(b.requests))
+	if allowed := b.lane.network + queueTarget; took > allowed {
+		w.shrink(b, max(minShrink, float64(allowed)/float64(took)), now)
+		return
+	}
+	w.finished.Add(now, n)
+	calm, roomy := now-w.shrunkAt > calmAfter, max(firstWindow, headroom*w.finished.PerSecond(now))
+	switch {
+	case calm && (w.limited || w.size < roomy):
+		w.size += n
+	case w.limited:
+		w.size += n / 8
+	case w.size > roomy:
+		w.size = max(roomy, w.size-n/8)
+	}
+	w.size = min(w.size, maxWindow)
+}
+
+// shrink acts once for each round of batches. A slow batch that had little
+// ahead of it says nothing about the window.
+func (w *window) shrink(b *batch, factor float64, now time.Duration) {
+	if b.sentAt > w.shrunkAt && float64(b.company) > w.size/2 {
+		w.size, w.shrunkAt = max(w.size*factor, minWindow), now
+	}
+}
