@@ -24,7 +24,9 @@ type Node struct {
 	LogLevel  slog.Level `toml:"log_level,omitempty"`
 	LogFormat string     `toml:"log_format,omitempty"` // "json" (the default) or "text"
 	// Memory is the size that the garbage collector tries to stay under.
-	Memory Size    `toml:"memory,omitempty"`
+	Memory Size `toml:"memory,omitempty"`
+	// Cores is how many cores may compute at once.
+	Cores  int     `toml:"cores,omitempty"`
 	Routes []Route `toml:"route,omitempty"`
 }
 
@@ -89,8 +91,8 @@ func (n *Node) check() error {
 	if n.Admin != "" && !Loopback(n.Admin) {
 		errs = append(errs, errors.New("admin must be a loopback address: it has no authentication"))
 	}
-	if n.Memory < 0 {
-		errs = append(errs, errors.New("memory cannot be negative"))
+	if n.Memory < 0 || n.Cores < 0 {
+		errs = append(errs, errors.New("memory and cores cannot be negative"))
 	}
 	n.LogFormat = strings.ToLower(n.LogFormat)
 	if n.LogFormat != "" && n.LogFormat != "json" && n.LogFormat != "text" {

@@ -26,7 +26,7 @@ const (
 
 // RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way.
 func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
-	tuneGC(&cfg.Node, coordinatorMemory)
+	tuneRuntime(&cfg.Node, coordinatorMemory)
 	log := newLogger(&cfg.Node)
 	api, err := loadCoordinator(cfg)
 	if err != nil {

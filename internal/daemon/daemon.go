@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 
@@ -28,9 +29,17 @@ func newLogger(cfg *config.Node) *slog.Logger {
 // until it nears the limit.
 const gcPercent = 400
 
-// tuneGC keeps the process under the configured size. The runtime's limit is
+// defaultCores is more than one cell can use. Each further one only gives the
+// scheduler and the garbage collector another thread to wake.
+var defaultCores = min(runtime.GOMAXPROCS(0), 16)
+
+func cores(cfg *config.Node) int { return cmp.Or(cfg.Cores, defaultCores) }
+
+// tuneRuntime keeps the process under the configured size. The runtime's limit is
 // soft and leaves out the program's own image, hence the margin.
-func tuneGC(cfg *config.Node, fallback config.Size) {
+func tuneRuntime(cfg *config.Node, fallback config.Size) {
+	// With a thread to spare, the network is read at once while jobs fill every core.
+	runtime.GOMAXPROCS(cores(cfg) + 1)
 	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, fallback)) / 100 * 85)
 }
@@ -47,7 +56,9 @@ type station struct {
 func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest.Manifest, cfg *config.Node, log *slog.Logger) *station {
 	log = log.With("cell", self.Cell, "self", self.String())
 	net := transport.New(self, credentials, m, log)
-	return &station{Process: process.New(net, log), self: self, net: net, routes: cfg.Routes}
+	p := process.New(net, log)
+	p.SetCores(cores(cfg))
+	return &station{Process: p, self: self, net: net, routes: cfg.Routes}
 }
 
 // follow dials and accepts as m says.

@@ -48,7 +48,7 @@ func hook[T any](wrap func(T) T, v T) T {
 
 // RunParty runs a party until ctx ends, and then drains it.
 func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
-	tuneGC(&cfg.Node, partyMemory)
+	tuneRuntime(&cfg.Node, partyMemory)
 	setup, err := loadParty(cfg, hooks.Seed)
 	if err != nil {
 		return err
@@ -135,6 +135,7 @@ func loadParty(cfg *config.Party, seed *[32]byte) (setup party.Config, err error
 // Tuning is the defaults with what cfg sets.
 func Tuning(cfg *config.Party) party.Tuning {
 	t := party.DefaultTuning(cmp.Or(cfg.Pool, config.DefaultPool))
+	t.Cores = cores(&cfg.Node)
 	t.PoolStart = cmp.Or(cfg.PoolStart, t.PoolStart)
 	t.BlockSize = cmp.Or(cfg.BlockSize, t.BlockSize)
 	t.JournalQuota = cmp.Or(int64(cfg.JournalQuota), t.JournalQuota)

@@ -26,6 +26,7 @@ type queue struct {
 // jobs is guarded by the process's mutex.
 type jobs struct {
 	queues [len(startOrder)]queue
+	cores  int // for all classes but IO together
 	// idle is a stack, so that the worker woken is the one with the warmest cache.
 	idle    []*worker
 	workers sync.WaitGroup
@@ -39,7 +40,10 @@ type worker struct {
 	signal chan struct{}
 }
 
-func (j *jobs) setCores(cores int) {
+// SetCores bounds the jobs that compute at once. It is for before the first step.
+func (p *Process) SetCores(cores int) {
+	j := &p.jobs
+	j.cores = cores
 	j.queues[host.Sign].limit = cores
 	j.queues[host.Refill].limit = max(1, cores/2)
 	j.queues[host.Background].limit = max(1, cores/4)
@@ -56,8 +60,7 @@ func (p *Process) Work(class host.Class, run, done func()) {
 func (j *jobs) take() (job, bool) {
 	for _, class := range startOrder {
 		q := &j.queues[class]
-		if len(q.waiting) == 0 || q.running == q.limit ||
-			class == host.Background && len(j.queues[host.Sign].waiting) > 0 {
+		if !j.mayStart(class) {
 			continue
 		}
 		first := q.waiting[0]
@@ -71,6 +74,22 @@ func (j *jobs) take() (job, bool) {
 		return first, true
 	}
 	return job{}, false
+}
+
+func (j *jobs) mayStart(class host.Class) bool {
+	q, sign, refill := &j.queues[class], &j.queues[host.Sign], &j.queues[host.Refill]
+	free := j.cores - sign.running - refill.running - j.queues[host.Background].running
+	switch {
+	case len(q.waiting) == 0 || q.running == q.limit:
+		return false
+	case class == host.IO:
+		return true
+	case class == host.Sign && len(refill.waiting) > 0 && refill.running == 0:
+		return free > 1 // or an overload would keep refill off every core, and drain the pool
+	case class == host.Background && len(sign.waiting) > 0:
+		return false
+	}
+	return free > 0
 }
 
 // assignJobs gives a worker to every job that may start, and lists those workers.

@@ -36,7 +36,7 @@ var _ host.Host = (*Process)(nil)
 // New returns a process that sends through net.
 func New(net *transport.Network, log *slog.Logger) *Process {
 	p := &Process{log: log, net: net, start: time.Now()}
-	p.jobs.setCores(runtime.GOMAXPROCS(0))
+	p.SetCores(runtime.GOMAXPROCS(0))
 	p.timers.alarm = time.AfterFunc(time.Hour, func() { p.Step(p.fireTimers) })
 	return p
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -14,6 +15,12 @@ type socket struct {
 	raw syscall.RawConn
 	// beforeRead and afterRead surround each read that goes to the kernel.
 	beforeRead, afterRead func()
+
+	// Owned by the reader.
+	into     []byte
+	got      int
+	readErr  error
+	readOnce func(fd uintptr) bool
 
 	mu        sync.Mutex
 	gathering bool
@@ -29,7 +36,7 @@ func newSocket(tcp *net.TCPConn) (*socket, error) {
 	raw, err := tcp.SyscallConn()
 	s := &socket{TCPConn: tcp, raw: raw, beforeRead: func() {}, afterRead: func() {}}
 	s.writeOnce = func(fd uintptr) bool {
-		n, err := syscall.Write(int(fd), s.unsent)
+		n, err := writeNow(fd, s.unsent)
 		if err == nil {
 			s.unsent = s.unsent[n:]
 		} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
@@ -37,14 +44,24 @@ func newSocket(tcp *net.TCPConn) (*socket, error) {
 		}
 		return true
 	}
+	s.readOnce = func(fd uintptr) bool {
+		s.got, s.readErr = readNow(fd, s.into)
+		return !errors.Is(s.readErr, syscall.EAGAIN)
+	}
 	return s, err
 }
 
 func (s *socket) Read(b []byte) (int, error) {
 	s.beforeRead()
-	n, err := s.TCPConn.Read(b)
-	s.afterRead()
-	return n, err
+	defer s.afterRead()
+	s.into = b
+	if err := s.raw.Read(s.readOnce); err != nil {
+		return 0, err
+	}
+	if s.got == 0 && s.readErr == nil {
+		return 0, io.EOF
+	}
+	return s.got, s.readErr
 }
 
 func (s *socket) Write(b []byte) (int, error) {
