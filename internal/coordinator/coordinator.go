@@ -98,6 +98,7 @@ func (c *Coordinator) tick() {
 func (c *Coordinator) review() {
 	c.rateLanes()
 	c.tendLeases()
+	c.hand()
 	s := c.stamps.current
 	c.ready.Store(s != nil && c.bestLane(s, c.cluster.Everyone()) != nil)
 }

@@ -111,8 +111,22 @@ func (c *Coordinator) opened(panel *ident.Panel) {
 	ss := &c.stamps
 	ss.current, ss.openedAt = ss.add(panel.ID()), c.host.Now()
 	ss.current.panel, ss.current.usedAt = *panel, ss.openedAt+renewAfter
-	ss.handed.Store(&ident.Stamp{Cell: c.self.Cell, Panel: ss.current.id})
 	c.review()
+}
+
+// hand offers the present stamp only while enough of its seats can be reached:
+// an ID is never restamped, so one made now would be refused for long.
+func (c *Coordinator) hand() {
+	ss := &c.stamps
+	if ss.current == nil {
+		return
+	}
+	stamp := ident.Stamp{Cell: c.self.Cell, Panel: ss.current.id}
+	if _, reachable := c.seatsOf(ss.current); reachable.Len() < c.cluster.Threshold {
+		ss.handed.Store(nil)
+	} else if old := ss.handed.Load(); old == nil || *old != stamp {
+		ss.handed.Store(&stamp)
+	}
 }
 
 // describe asks the parties for a stamp that another coordinator opened.

@@ -4,6 +4,7 @@ package party
 
 import (
 	"encoding/json"
+	"math"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
@@ -84,6 +85,9 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
 	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.policies.gate.Load})
 	p.watch = watch{journalStart: p.journal.Length(), runs: map[ident.Peer]*run{}}
+	if p.journal.Err() != nil {
+		p.watch.journalStart = math.MaxUint64 // a journal that cannot be read is not a short one
+	}
 	p.seats = witness.NewSeats(p.self, p.cluster)
 	p.book = requests.NewBook(h, p.seats, p.results, cfg.Secret.Sealing().Derive("name fingerprint"),
 		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})
