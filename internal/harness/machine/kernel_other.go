@@ -1,0 +1,25 @@
+//go:build !linux
+
+package machine
+
+import (
+	"errors"
+	"syscall"
+	"time"
+)
+
+var errNotLinux = errors.New("the harness needs Linux")
+
+func childAttributes() *syscall.SysProcAttr { return nil }
+
+// ThreadTime is not measured outside Linux.
+func ThreadTime() time.Duration { return 0 }
+
+// Sleep is time.Sleep.
+func Sleep(d time.Duration) { time.Sleep(d) }
+
+func inSync(string) bool { return false }
+
+func identify(string) (fileID, error) { return fileID{}, errNotLinux }
+
+func interceptSyncs(func(string) func()) error { return errNotLinux }

@@ -1,0 +1,162 @@
+// Package machine is the hostile host under one node: it starts, freezes and
+// kills the process, and snapshots, restores and damages its disk. Most of it
+// works on Linux only.
+package machine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Process is a running child. It dies with the harness.
+type Process struct {
+	cmd    *exec.Cmd
+	done   chan struct{}
+	killed atomic.Bool
+}
+
+// Start runs argv with its output appended to a log file. With a disk, the
+// child's syncs go through that disk's watcher.
+func Start(argv []string, logPath string, watched *Disk) (*Process, error) {
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), done: make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, childAttributes()
+	started := make(chan error)
+	go func() {
+		// The child inherits this thread's sync filter, and is killed when this
+		// thread ends. So the thread is never unlocked, and outlives the child.
+		runtime.LockOSThread()
+		var err error
+		if watched != nil {
+			err = interceptSyncs(watched.syncing)
+		}
+		if err == nil {
+			err = p.cmd.Start()
+		}
+		if started <- err; err == nil {
+			_ = p.cmd.Wait() // Crash reports the status
+			close(p.done)
+		}
+	}()
+	return p, <-started
+}
+
+// PID is the process's ID.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
+
+// Done is closed once the process has ended.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Running reports whether the process has not ended.
+func (p *Process) Running() bool {
+	select {
+	case <-p.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// Crash says how the process ended, if it did so by itself.
+func (p *Process) Crash() error {
+	if p.Running() || p.killed.Load() {
+		return nil
+	}
+	return errors.New(p.cmd.ProcessState.String())
+}
+
+// signal fails only if the process has ended, which is then no matter.
+func (p *Process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
+
+// Kill ends the process without warning, and does not wait.
+func (p *Process) Kill() {
+	if p.Running() {
+		p.killed.Store(true)
+		p.signal(syscall.SIGKILL)
+	}
+}
+
+// Freeze stops the process, and does not wait.
+func (p *Process) Freeze() { p.signal(syscall.SIGSTOP) }
+
+// Thaw undoes Freeze.
+func (p *Process) Thaw() { p.signal(syscall.SIGCONT) }
+
+// AwaitFrozen returns once no thread of a frozen process can change a file.
+func (p *Process) AwaitFrozen() {
+	for p.Running() && !p.frozen() {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
+
+func (p *Process) frozen() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", p.PID()))
+	for _, thread := range threads {
+		fields := statFields(filepath.Join(thread, "stat"))
+		if len(fields) > 0 && !bytes.ContainsAny(fields[0], "TZX") && !inSync(thread) {
+			return false
+		}
+	}
+	return true
+}
+
+// statFields returns the fields of a stat file, from the state on.
+func statFields(path string) [][]byte {
+	stat, _ := os.ReadFile(path) // empty if the process is gone
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+}
+
+// Usage is what a process has consumed so far.
+type Usage struct {
+	CPU     time.Duration
+	RSS     int64 // bytes
+	PeakRSS int64
+}
+
+// Usage works after the process has ended, too.
+func (p *Process) Usage() Usage {
+	if u, alive := UsageOf(p.PID()); alive && p.Running() {
+		return u
+	}
+	<-p.done
+	state := p.cmd.ProcessState
+	return Usage{CPU: state.UserTime() + state.SystemTime()}
+}
+
+// UsageOf reads a live process's usage from /proc.
+func UsageOf(pid int) (u Usage, alive bool) {
+	const userTime, systemTime, tick = 11, 12, 10 * time.Millisecond
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	fields := statFields(fmt.Sprintf("/proc/%d/stat", pid))
+	if len(fields) <= systemTime {
+		return u, false
+	}
+	u.CPU = time.Duration(number(fields[userTime])+number(fields[systemTime])) * tick
+	for line := range bytes.Lines(status) {
+		switch words := bytes.Fields(line); {
+		case bytes.HasPrefix(line, []byte("VmRSS:")):
+			u.RSS = number(words[1]) << 10
+		case bytes.HasPrefix(line, []byte("VmHWM:")):
+			u.PeakRSS = number(words[1]) << 10
+		}
+	}
+	return u, true
+}
+
+func number(text []byte) int64 {
+	n, _ := strconv.ParseInt(string(text), 10, 64) // the kernel writes only digits here
+	return n
+}

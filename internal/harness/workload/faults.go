@@ -1,0 +1,92 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Verb is what a fault does.
+type Verb string
+
+// The verbs.
+const (
+	Kill      Verb = "kill"
+	Pause     Verb = "pause"
+	Snapshot  Verb = "snapshot"
+	Restore   Verb = "restore"
+	Wipe      Verb = "wipe"
+	Fork      Verb = "fork"
+	Partition Verb = "partition"
+	SlowLink  Verb = "slow_link"
+	SlowDisk  Verb = "slow_disk"
+)
+
+// Fault is something that the hosts do to the cluster.
+type Fault struct {
+	At    *Seconds `json:"at_s"`
+	Do    Verb     `json:"do"`
+	On    Nodes    `json:"on"`
+	For   *Seconds `json:"for_s"` // nil means that it lasts
+	Times *Count   `json:"times"`
+	Every Seconds  `json:"every_s"`
+
+	LoseUnsynced bool    `json:"lose_unsynced"`
+	As           string  `json:"as"`
+	From         string  `json:"from"`
+	Serves       Nodes   `json:"serves"`
+	Sides        []Nodes `json:"sides"`
+	OneWay       bool    `json:"one_way"`
+	Delay        Millis  `json:"delay_ms"`
+	Loss         float64 `json:"loss"`
+	Sync         Millis  `json:"sync_ms"`
+}
+
+func (f *Fault) String() string {
+	if f.Do == Partition {
+		return fmt.Sprintf("%s %v", f.Do, f.Sides)
+	}
+	return fmt.Sprintf("%s %v", f.Do, f.On)
+}
+
+// Occurrence is one repetition of a fault.
+type Occurrence struct {
+	*Fault
+	Start time.Duration
+}
+
+// Event is an occurrence or its undoing.
+type Event struct {
+	*Occurrence
+	Time time.Duration
+	Undo bool
+}
+
+// Timeline lists the events up to the end of the load, ties in file order.
+func (w *Workload) Timeline() []Event {
+	var events []Event
+	end := w.Duration.Duration()
+	for i := range w.Faults {
+		f := &w.Faults[i]
+		for n := range int(*f.Times) {
+			o := &Occurrence{Fault: f, Start: (*f.At + Seconds(n)*f.Every).Duration()}
+			if o.Start > end {
+				break
+			}
+			events = append(events, Event{o, o.Start, false})
+			if f.For != nil && f.Do != Snapshot && o.Start+f.For.Duration() <= end {
+				events = append(events, Event{o, o.Start + f.For.Duration(), true})
+			}
+		}
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
+	return events
+}
+
+// WatchesSyncs reports whether some fault must see or delay a node's syncs.
+func (w *Workload) WatchesSyncs(n Node) bool {
+	return !n.Coordinator && slices.ContainsFunc(w.Faults, func(f Fault) bool {
+		return (f.LoseUnsynced || f.Do == SlowDisk) && f.On.Has(n)
+	})
+}
