@@ -210,7 +210,9 @@ func (e *End) view(node *End) *End {
 	return node
 }
 
-func linked(a, b *End) bool { return b != nil && a.view(b.original()) == b && b.view(a.original()) == a }
+func linked(a, b *End) bool {
+	return b != nil && a.view(b.original()) == b && b.view(a.original()) == a
+}
 
 // side is e's place in a partition, or -1.
 func (e *End) side(sides []workload.Nodes) int {

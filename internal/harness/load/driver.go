@@ -27,13 +27,14 @@ type Link interface {
 
 // Dialer opens a link that hands its answers to a function, perhaps on several
 // goroutines. The context bounds only the opening.
-type Dialer func(ctx context.Context, url string, answers func([]client.Answer)) (Link, error)
+type Dialer func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error)
 
 // Coordinator is somewhere to send requests. With several cells, more than one
 // may answer to the same name.
 type Coordinator struct {
-	Name workload.Node
-	URL  string
+	Name   workload.Node
+	Number uint16 // in the manifest
+	URL    string
 }
 
 // Part is one machine's share of the load.

@@ -189,7 +189,9 @@ func (r *Record) merge(o *Record) {
 // Millis is a set of milliseconds.
 type Millis []uint64
 
-func (m *Millis) set(t time.Duration) { *at(m, int(t.Milliseconds()/64)) |= 1 << (t.Milliseconds() % 64) }
+func (m *Millis) set(t time.Duration) {
+	*at(m, int(t.Milliseconds()/64)) |= 1 << (t.Milliseconds() % 64)
+}
 
 func (m Millis) has(ms int64) bool { return ms/64 < int64(len(m)) && m[ms/64]>>(ms%64)&1 == 1 }
 
@@ -258,4 +260,12 @@ func (h Histogram) Quantile(q float64, total int64) (time.Duration, bool) {
 		}
 	}
 	return 0, total == 0
+}
+
+// NewSignatures counts the requests that were signed.
+func (r *Record) NewSignatures() (total int64) {
+	for i := range r.Seconds {
+		total += r.Seconds[i].New
+	}
+	return total
 }

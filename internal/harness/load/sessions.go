@@ -93,7 +93,7 @@ func (d *Driver) newStream(index int) (*stream, error) {
 func (d *Driver) keep(l *line) {
 	for d.stopped.Err() == nil {
 		ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
-		link, err := d.cfg.Dial(ctx, l.target.URL, func(answers []client.Answer) { d.receive(l, answers) })
+		link, err := d.cfg.Dial(ctx, l.target.Coordinator, func(answers []client.Answer) { d.receive(l, answers) })
 		cancel()
 		d.mu.Lock()
 		if l.err = err; err == nil {

@@ -74,7 +74,7 @@ type Snapshot struct {
 func (d *Disk) Snapshot(dir string) (*Snapshot, error) {
 	s := &Snapshot{Dir: dir, files: map[string]fs.FileInfo{}}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+		return s, err
 	}
 	return s, walk(d.Dir, func(name string, info fs.FileInfo) error {
 		if info.IsDir() {
@@ -83,6 +83,13 @@ func (d *Disk) Snapshot(dir string) (*Snapshot, error) {
 		s.files[name] = info
 		return os.Link(filepath.Join(d.Dir, name), filepath.Join(dir, name))
 	})
+}
+
+// Link makes a second copy of the snapshot under dir.
+func (s *Snapshot) Link(dir string) (*Snapshot, error) {
+	twin, err := (&Disk{Dir: s.Dir}).Snapshot(dir)
+	twin.files = s.files
+	return twin, err
 }
 
 // Wipe empties the disk. The process must be dead.

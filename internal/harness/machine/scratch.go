@@ -25,6 +25,7 @@ type Scratch struct {
 
 	mu    sync.Mutex
 	next  int
+	spare []string
 	holds []io.Closer
 }
 
@@ -77,6 +78,11 @@ func sweep() {
 func (s *Scratch) Address() (string, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.spare) > 0 {
+		address := s.spare[0]
+		s.spare = s.spare[1:]
+		return address, nil
+	}
 	for ; s.next <= lastPort; s.next++ {
 		address := fmt.Sprintf("127.0.0.1:%d", s.next)
 		hold, err := net.ListenPacket("udp", address)
@@ -92,6 +98,13 @@ func (s *Scratch) Address() (string, error) {
 		return address, probe.Close()
 	}
 	return "", fmt.Errorf("no free loopback port from %d to %d", firstPort, lastPort)
+}
+
+// Release lets Address return these again.
+func (s *Scratch) Release(addresses ...string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spare = append(s.spare, addresses...)
 }
 
 // Close gives everything back.

@@ -53,7 +53,7 @@ func (in *Inputs) Equation(party ident.Party, share frost.Share) (Equation, erro
 	r := new(edwards25519.Point).VarTimeMultiScalarMult(scalars, points)
 	below := in.Signers & (1<<party - 1)
 	eq.Rho = *factors[below.Len()%len(factors)]
-	eq.Weight.Multiply(hashToScalar(r.Bytes(), in.Key[:], in.Message), Lagrange(in.Signers, party))
+	eq.Weight.Multiply(hashToScalar(r.Bytes(), in.Key[:], in.Message), Lagrange(in.Signers, party, 0))
 	return eq, nil
 }
 
@@ -95,15 +95,23 @@ func (eq *Equation) Holds(own frost.Commitment, public curve.Eighth) bool {
 	return sum.Equal(new(edwards25519.Point).ScalarBaseMult(&eq.Z)) == 1
 }
 
-// Lagrange is the coefficient of a party's share in the whole key.
-func Lagrange(signers ident.PartySet, party ident.Party) *curve.Scalar {
-	above, below, self := curve.ScalarOf(1), curve.ScalarOf(1), curve.ScalarOf(uint64(party))
+// Lagrange is the coefficient of a party's share in the share of party at, or
+// in the whole key if at is 0.
+func Lagrange(signers ident.PartySet, party, at ident.Party) *curve.Scalar {
+	above, below := curve.ScalarOf(1), curve.ScalarOf(1)
+	self, target := curve.ScalarOf(uint64(party)), curve.ScalarOf(uint64(at))
 	for p := range signers.Without(party).All() {
 		x := curve.ScalarOf(uint64(p))
-		above.Multiply(&above, &x)
+		above.Multiply(&above, new(curve.Scalar).Subtract(&x, &target))
 		below.Multiply(&below, x.Subtract(&x, &self))
 	}
 	return above.Multiply(&above, below.Invert(&below))
+}
+
+// Opens reports whether secret is the discrete logarithm of point.
+func Opens(secret curve.Scalar, point curve.Eighth) bool {
+	ok, err := curve.VarTimeCheck(secret.Negate(&secret), []curve.Scalar{curve.ScalarOf(1)}, []curve.Eighth{point})
+	return ok && err == nil
 }
 
 // products returns the points that the commitments stand for, D before E.

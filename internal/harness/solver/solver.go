@@ -206,7 +206,5 @@ func confirms(public PublicShares, unknown Unknown, secret curve.Scalar) bool {
 		return false
 	}
 	point, known := public(unknown)
-	one := curve.ScalarOf(1)
-	ok, err := curve.VarTimeCheck(secret.Negate(&secret), []curve.Scalar{one}, []curve.Eighth{point})
-	return known && ok && err == nil
+	return known && Opens(secret, point)
 }

@@ -1,0 +1,51 @@
+// Package meter measures what nodes consume and hold.
+package meter
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"keelway.example/oncesig/internal/harness/machine"
+	"keelway.example/oncesig/internal/oncall"
+	"keelway.example/oncesig/internal/status"
+)
+
+// Interval is the time between readings.
+const Interval = time.Second
+
+// Reading is one process at one moment.
+type Reading struct {
+	Node  string
+	Party bool
+	Clone bool
+	PID   int
+	At    time.Time
+	machine.Usage
+
+	Answered          bool // the rest is known
+	Pool              int
+	Generated, Shares uint64
+	DiskBytes         int64
+	Alarms            []status.Alarm
+}
+
+// Status asks a party's admin listener how it is.
+func Status(ctx context.Context, admin string) (s status.Party, err error) {
+	text, err := oncall.Admin(admin).Status(ctx)
+	if err == nil {
+		err = json.Unmarshal(text, &s)
+	}
+	return s, err
+}
+
+// Ask completes a party's reading, unless the party is too slow to answer.
+func (r *Reading) Ask(ctx context.Context, admin string, disk *machine.Disk) {
+	ctx, cancel := context.WithTimeout(ctx, Interval*4/5)
+	defer cancel()
+	s, err := Status(ctx, admin)
+	if err == nil {
+		r.Answered, r.Pool, r.Generated, r.Shares, r.Alarms = true, s.Pool, s.GeneratedTotal, s.SharesTotal, s.Alarms
+		r.DiskBytes = disk.Bytes()
+	}
+}

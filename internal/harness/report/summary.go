@@ -1,0 +1,61 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+func verdict(passed bool) string {
+	if passed {
+		return "PASS"
+	}
+	return "FAIL"
+}
+
+func millis(ms float64) string {
+	if ms >= Missed {
+		return "missed"
+	}
+	return fmt.Sprintf("%.1f ms", ms)
+}
+
+func (r *Report) headline() string {
+	return fmt.Sprintf("%.0f signatures/s, p50 %s, p99 %s, longest gap %.0f ms, cost %.2f V",
+		r.Rate, millis(r.P50), millis(r.P99), r.LongestGap, r.V)
+}
+
+func (r *Report) conditions() string {
+	return fmt.Sprintf("scale %v, %s, %d cell(s), %s API on %d connection(s) to each coordinator", r.Scale, r.Binding, r.Cells, r.API, r.Connections)
+}
+
+// Summarize prints the report for people. The verdict is the last line.
+func (r *Report) Summarize(w io.Writer) {
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(w, "%-9s%s\n", label, fmt.Sprintf(format, args...))
+	}
+	for _, failure := range r.Failures {
+		line("failure", "%s", failure)
+	}
+	for _, note := range r.Notes {
+		line("note", "%s", note)
+	}
+	for _, text := range slices.Sorted(maps.Keys(r.Reasons)) {
+		line("refused", "%d from %.1f to %.1f s: %q", r.Reasons[text].Count, r.Reasons[text].First, r.Reasons[text].Last, text)
+	}
+	for _, check := range r.Checks {
+		line(verdict(check.Passed), "%s: %s", check.Name, check.Detail)
+	}
+	if len(r.Alarms) > 0 {
+		line("alarms", "%s", strings.Join(r.Alarms, ", "))
+	}
+	line("run", "%s", r.conditions())
+	line("clients", "%d requests, %d retries, %d ended as outcome_unknown; the harness sent 99%% within %s", r.Requests, r.Retries, r.OutcomeUnknown, millis(r.SendDelayP99))
+	line("cpu", "%.1f us a signature (parties %.1f, coordinators %.1f), verify %.1f us; %.1f cores, and the harness %.1f",
+		r.CPU, r.Party, r.Coordinator, r.Verify, r.CoresUsed, r.HarnessCPU)
+	line("held", "pool %d to %d, %.2f nonces made a share; peak RSS party %.0f MiB, coordinator %.0f MiB; disk %.0f MiB",
+		r.PoolStart, r.PoolEnd, r.Refill, r.PartyRSS, r.CoordinatorRSS, r.PeakDisk)
+	line(verdict(r.Passed), "%s: %s", r.Workload, r.headline())
+}
