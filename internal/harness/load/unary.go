@@ -24,7 +24,6 @@ import (
 	"keelway.example/oncesig/internal/approval"
 	"keelway.example/oncesig/internal/credential"
 	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest"
 )
 
 // caller makes single calls. A refusal comes back as an answer, not an error.
