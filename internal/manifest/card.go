@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"filippo.io/edwards25519"
 
@@ -100,7 +101,7 @@ func ParseCard(text []byte) (Card, error) {
 	if err := cardFormat.Decode(text, &file); err != nil {
 		return Card{}, err
 	}
-	return file.card(file.Role)
+	return file.card(strings.ToLower(strings.TrimSpace(file.Role)))
 }
 
 func (c *Card) text() cardText {

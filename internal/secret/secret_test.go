@@ -199,7 +199,7 @@ func TestSecretsDoNotPrint(t *testing.T) {
 		slog.New(slog.NewJSONHandler(&out, nil)).Info("", "v", v)
 	}
 	for _, key := range append(partyKeys(party), c.Admins[0].Key().Seed(), c.Coordinators[0].Transport().Seed(), c.Client.Approval().Bytes()) {
-		for _, spelling := range []string{string(key), fmt.Sprintf("%x", key), fmt.Sprint(key), string(must(json.Marshal(key)))} {
+		for _, spelling := range []string{string(key), fmt.Sprintf("%x", key), fmt.Sprintf("%d", key), string(must(json.Marshal(key)))} {
 			if strings.Contains(out.String(), spelling[1:20]) {
 				t.Fatalf("a key was printed as %q", spelling)
 			}

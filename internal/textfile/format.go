@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -62,14 +63,19 @@ func (f Format) Decode(text []byte, body Body) error {
 	if bytes.IndexByte(text, 0) >= 0 {
 		return fmt.Errorf("%w: it is binary or UTF-16, and a %s is UTF-8 text", ErrSyntax, f.Name)
 	}
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	// Mail and chat programs put in no-break spaces, which no value may hold.
+	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\u00a0"), []byte(" "))
+	defer clear(text) // it is a copy, perhaps of a secret
+	if len(bytes.TrimSpace(text)) == 0 {
+		return fmt.Errorf("%w: it is empty, and should be a %s", ErrSyntax, f.Name)
+	}
 	var h Header
 	if err := toml.Unmarshal(text, &h); err != nil {
 		return f.syntaxError(err)
 	}
 	switch name, ours := strings.CutPrefix(h.Format, formatPrefix); {
 	case !ours:
-		return fmt.Errorf("%w: a %s has the line format = '%s%s'", ErrFormat, f.Name, formatPrefix, f.Name)
+		return fmt.Errorf("%w: it lacks the line format = '%s%s'", ErrFormat, formatPrefix, f.Name)
 	case name != f.Name:
 		return fmt.Errorf("%w: this is a %.40q, not a %q", ErrFormat, name, f.Name)
 	case h.FormatVersion != f.Version:
@@ -95,8 +101,11 @@ func (f Format) syntaxError(err error) error {
 	if f.Secret { // the parser's own words may quote the line
 		return fmt.Errorf("%w: %snot a line of a %s; restore the file from its backup", ErrSyntax, where, f.Name)
 	}
-	return fmt.Errorf("%w: %s%s", ErrSyntax, where, strings.TrimPrefix(err.Error(), "toml: "))
+	return fmt.Errorf("%w: %s%s", ErrSyntax, where, goNames.ReplaceAllString(err.Error(), ""))
 }
+
+// goNames matches the parts of the parser's messages that mean nothing to an operator.
+var goNames = regexp.MustCompile(`^toml: |struct field \S+ of type `)
 
 // Hex is bytes written in hexadecimal, in either letter case.
 type Hex string

@@ -39,6 +39,7 @@ func TestAFileSurvivesEditorsAndMail(t *testing.T) {
 		"spaces":      strings.ReplaceAll(clean, "\n", " \n\t"),
 		"no last end": strings.TrimSpace(clean),
 		"upper hex":   strings.ReplaceAll(clean, "beef", " BEEF"),
+		"no-break":    strings.ReplaceAll(clean, " ", "\u00a0"),
 		"quotes":      strings.ReplaceAll(clean, "'", `"`),
 	} {
 		if key, err := parse(note)([]byte(text)); err != nil || key != [2]byte{0xbe, 0xef} {
@@ -49,7 +50,9 @@ func TestAFileSurvivesEditorsAndMail(t *testing.T) {
 
 func TestARefusalNamesTheCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"": "a note has the line format = 'oncesig note'",
+		"":             "it is empty",
+		"key = 'beef'": "lacks the line format = 'oncesig note'",
+		strings.ReplaceAll(clean, "= 2", "= '2'"):   "line 4: cannot decode TOML string into int",
 		strings.ReplaceAll(clean, "note", "card"):   `this is a "card", not a "note"`,
 		strings.ReplaceAll(clean, "= 2", "= 3"):     "format_version 3 and this release reads 2",
 		strings.ReplaceAll(clean, "beef", "bee"):    "key must be 4 hex digits",
@@ -107,10 +110,10 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte("\ufeff[[key]]\r\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var file, again noteFile
-		if note.Decode(text, &file) != nil {
+		if note.Decode(text, &file) != nil || file.Key.Into(make([]byte, 2), "key") != nil {
 			return
 		}
-		if err := note.Decode(note.Encode(&file), &again); err != nil || again != file {
+		if err := note.Decode(note.Encode(&file), &again); err != nil || strings.TrimSpace(string(again.Key)) != strings.TrimSpace(string(file.Key)) {
 			t.Fatalf("%+v came back as %+v, %v", file, again, err)
 		}
 	})

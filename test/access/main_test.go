@@ -32,7 +32,7 @@ type cluster struct {
 func start(t *testing.T, plan dev.Plan) *cluster {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Plan: plan})
-	return &cluster{Cluster: c, t: t, operators: c.Layout.Cluster}
+	return &cluster{Cluster: c, t: t, operators: c.Cluster}
 }
 
 func (c *cluster) connect(via *dev.Node, access client.Access) *client.Client {
