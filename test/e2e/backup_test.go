@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/dev"
+	"keelway.example/oncesig/internal/testcluster"
+)
+
+var backupKeys = flag.Int("backup-keys", 300, "how many keys TestOneBackupRestoresEveryKey makes")
+
+// signWithEach relies on the SDK to verify every signature.
+func (c *cluster) signWithEach(keys []client.Key) {
+	c.t.Helper()
+	group, ctx := errgroup.WithContext(c.t.Context())
+	group.SetLimit(256)
+	for _, key := range keys {
+		group.Go(func() error {
+			id, err := c.api.NewRequestID(ctx, "")
+			if err == nil {
+				_, err = c.api.Sign(ctx, id, key.ID, []byte(key.Label))
+			}
+			return err
+		})
+	}
+	c.Must(group.Wait())
+}
+
+func (c *cluster) backup(verb string, party *dev.Node, dir, want string) {
+	c.t.Helper()
+	out, err := c.run("backup", verb, "--config", party.Config, dir)
+	if err != nil {
+		out = err.Error()
+	}
+	if !strings.Contains(out, want) {
+		c.t.Fatalf("backup %s: got %q, want %q", verb, out, want)
+	}
+}
+
+func TestOneBackupRestoresEveryKey(t *testing.T) {
+	c, dir := start(t, testcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	timed := func(what string, f func()) {
+		began := time.Now()
+		f()
+		t.Logf("%s: %v", what, time.Since(began).Round(time.Millisecond))
+	}
+	c.backup("export", c.Party(3), dir, "1 transcripts written")
+	keys, labels := c.Keys, make([]string, *backupKeys)
+	for i := range labels {
+		labels[i] = fmt.Sprint("customer-", i)
+	}
+	timed("create", func() {
+		made, err := c.api.CreateKeys(t.Context(), "", labels, nil)
+		c.Must(err)
+		keys = append(made, keys...)
+	})
+	whole := fmt.Sprintf("%d keys in", len(keys))
+	timed("export", func() { c.backup("export", c.Party(3), dir, whole) })
+	timed("export with nothing new", func() { c.backup("export", c.Party(3), dir, "\n0 transcripts written") })
+	timed("verify", func() { c.backup("verify", c.Party(6), dir, whole) })
+	c.backup("restore", c.Party(6), dir, "stop the party first")
+
+	// With four up, every signature needs party 1.
+	c.Kill(c.Parties[4:]...)
+	timed("restart, until it signs", func() {
+		c.Restart(c.Party(1))
+		c.signs(keys[0])
+	})
+	c.Wipe(c.Party(1))
+	timed("start with a wiped disk, until it signs", func() {
+		c.Start(c.Party(1))
+		c.signs(keys[0])
+	})
+	timed("sign with each key", func() { c.signWithEach(keys) })
+
+	for _, p := range c.Parties {
+		c.Wipe(p)
+	}
+	timed("restore seven parties in turn", func() {
+		for _, p := range c.Parties {
+			c.backup("restore", p, dir, whole)
+		}
+	})
+	c.Start(c.Parties...)
+	c.AwaitReady(c.Parties...)
+	for _, p := range c.Parties {
+		if got := c.Status(p).Keys; got != len(keys) {
+			t.Errorf("%s has %d keys, want %d", p.Name, got, len(keys))
+		}
+	}
+	c.signs(keys[0])
+	timed("sign with each key again", func() { c.signWithEach(keys) })
+
+	files, err := filepath.Glob(filepath.Join(dir, "transcripts", "*"))
+	c.Must(err)
+	c.Must(os.Remove(files[0]))
+	c.backup("verify", c.Party(6), dir, "the backup is not whole")
+}
