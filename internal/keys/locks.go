@@ -164,6 +164,7 @@ func (k *Holder) endorse(l *lock, reply responder, unfinished dkg.Record) {
 		err = k.vault.disk.Replace(FileName(pendingDir, id), sealed)
 	}, func() {
 		if err != nil {
+			k.host.Log().Error("cannot write a key transcript; refusing to make keys", "err", err)
 			reply.refuse(wire.KeyFailed, diskError(err))
 			return
 		}
