@@ -1,0 +1,93 @@
+# Key generation
+
+The job: 60,000 keys, each from its own DKG, for at most 45 V a key across all seven parties and in 15 s; a label that
+never gets two keys; and a party that restarts in well under a second. V is one `ed25519.Verify`, about 50 µs here.
+Figures are from a 32-core Xeon that other work was loading, on the portable curve code, unless a line says otherwise.
+
+## The proof of possession
+
+A count of operations showed that proofs would be about half the cost: a fifth base multiplication for the dealer, and two
+points a key for each of six checks. Both forms are in `BenchmarkProofs` (`internal/dkg`):
+
+| Proof | All seven parties, for each key | Bytes a key in a dealing |
+|---|---|---|
+| One for each key, checked in one random combination | 19.8 V | 96 |
+| One batched Schnorr proof for each dealing | 11.0 V | 0 |
+
+The whole run's arithmetic is 23 to 24.5 V with the batched proof, so it would be about 33 V with the other.
+
+I guessed that a proof for each key would miss the bar on arithmetic alone. It would not. But the real cluster used 1.8 ms
+of CPU a key where the benchmark used 1.2, because cores are slower when all are busy, and the batched proof is what leaves
+room for that. Its price is that the published proofs of FROST assume a proof for each key.
+
+A third form, with an independent 128-bit challenge for each key, would shorten the scalars and be cheaper still. I did not
+build it: powers of one challenge are the published scheme (I checked the formula against a description of it, not the
+paper), and for one key they are exactly the Zcash Foundation's proof, so their vector runs through the real code.
+
+## What a transcript holds
+
+All seven dealings take 3,360 bytes a key: 3.4 GB on each party at a million keys. With additive pads, ciphertexts can be
+summed like commitments, and the transcript takes 480. Recovery then checks one sum, at 0.35 V a key. What is lost is the
+means to blame a dealer later, which nobody needs once all seven have signed that their shares are right.
+
+The random combination of shares is a secret. Handing it to the variable-time check as the base scalar was the obvious
+call, and safe with today's code only by luck, so it goes through the constant-time multiplication first.
+
+## One key for each label
+
+This is atomic commit with a coordinator that may vanish or lie. These options fell to reasoning, not to code:
+
+| Option | Why not |
+|---|---|
+| Sign once; forget a run that gets no certificate | The certificate may exist. A retry makes a second one, and both spread. |
+| Sign once; hold the labels for good | Two coordinators get parties 1 to 3 to sign one transcript and 4 to 7 another. The label is blocked for ever, with nobody at fault. |
+| The same, but release the labels when some party swears never to sign | One broken party swears and signs anyway: two certificates. |
+| Derive the polynomial from the label, so that every run is the same | A broken dealer changes its own part and gets many related keys for one label. It also breaks rule 4. |
+| Paxos ballots on each label | Promises must survive a restart, which costs a disk write for each attempt. |
+
+Chosen: sign twice. "Checked" binds nobody; "stored" is for good and needs seven "checked". I first expected to need ballots
+to order rival runs. They are not needed: a party's latest dealing is its promise, it lives in RAM, and losing it only kills
+the run. docs/keys.md has the argument, and `TestInterleavedRunsNeverSplitTheParties` searches for a counter-example. The
+extra round costs seven verifications for each party and run.
+
+Cells share nothing, so two cells could each certify a label. Asking every cell would make creation need them all, so one
+cell makes keys. A dead first cell stops creation until the manifest drops it.
+
+## Finding what is missing
+
+A hash of the set of transcripts is the usual way, but says only that two sets differ. Each incarnation's catalog only
+grows, so a peer remembers a position, and nothing needs reconciling. Three parties exchange under 200 bytes in an idle minute.
+
+Two traps showed up in reasoning about it. If signing waited for every transcript that a peer lists, one unreadable file, or
+one lie, would stop a cluster of four: so a peer that fails to deliver counts as caught up with for signing, though not for
+saying "unknown key". And another cell hears of a key only after it is confirmed, so it would call a new key unknown: hence
+the first cell announces that it is making keys from the first step.
+
+Of 14 checks broken on purpose, the first tests caught 10. The four that survived (the end of a lease, and three conditions
+for "unknown key") now have tests.
+
+## Starting fast
+
+| Start with | Time | Memory a key |
+|---|---|---|
+| 60,000 keys from transcripts (`BenchmarkRecover`, one core) | 1.0 s | |
+| 60,000 keys from the share log (`BenchmarkOpen`) | 54 ms | 215 bytes |
+| 60,000 keys that were made one at a time | 363 ms | 404 bytes |
+| 1,000,000 keys | 1.7 s | 213 bytes |
+
+The share log is only a cache, so it is never synced. Finding a share takes 57 ns among 60,000 and 185 ns among a million.
+
+## On real processes
+
+`oncesig keys create --count 60000` against `oncesig dev` took 4.4 s and 108 s of CPU, and repeating it 0.15 s.
+`go test ./test/e2e -run OneBackup -v -backup-keys 60000`, with the machine's load average near 100, gave:
+
+| Step | Time |
+|---|---|
+| Create | 11.9 s |
+| Export; verify | 0.24 s; 0.62 s |
+| With four up, one restarts, until it signs (with the tests' small pool) | 0.37 s |
+| The same with its disk wiped | 0.59 s |
+| Restore all seven from one backup, in turn | 3.4 s |
+
+Every key signed after the wipe, and again after the restore.
