@@ -212,7 +212,7 @@ components:
           description: The group of the keys; "default" if absent.
           type: string
         labels:
-          description: 1 to 1,000 distinct labels of 1 to 128 bytes. Required.
+          description: 1 to 1,000 distinct labels of 1 to 128 bytes in Unicode form NFC, to which others are converted. Required.
           items:
             type: string
           type: array

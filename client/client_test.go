@@ -142,6 +142,10 @@ func TestKeys(t *testing.T) {
 		if must[client.Key](t)(c.FindKey(ctx, "", "k0007")) != all[7] || must[client.Key](t)(c.GetKey(ctx, all[7].ID)) != all[7] {
 			t.Error("found another key")
 		}
+		accented := must[[]client.Key](t)(c.CreateKeys(ctx, "e\u0301", []string{"Zoe\u0308"}, nil))[0]
+		if must[client.Key](t)(c.FindKey(ctx, "é", "Zoë")) != accented || must[client.Key](t)(c.FindKey(ctx, "e\u0301", "Zoe\u0308")) != accented {
+			t.Error("two spellings of one label gave two keys")
+		}
 		want(t, second(c.FindKey(ctx, "other", "k0007")), client.ErrUnknownKey)
 		if status, err := c.Status(ctx); err != nil || !strings.Contains(string(status), `"pool":5000000`) {
 			t.Errorf("status %s, %v", status, err)
@@ -245,6 +249,22 @@ func BenchmarkFailover(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestARequestThatOneCoordinatorDropsGoesToAnother(t *testing.T) {
+	c, cluster, first := pair(t)
+	first.Handle(func(call *service.Call) {
+		if call.ID.Name != "dropped" {
+			cluster.Serve(call)
+		}
+	})
+	done := make(chan error, 1)
+	go func() { done <- sign(t.Context(), c, keyOf(cluster), "dropped") }()
+	for len(done) == 0 {
+		want(t, sign(t.Context(), c, keyOf(cluster), "served"), nil)
+		time.Sleep(10 * time.Millisecond)
+	}
+	want(t, <-done, nil)
 }
 
 func TestAKeyCallLeavesAFrozenCoordinator(t *testing.T) {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -28,7 +27,7 @@ const createsAtOnce = 16
 // exist yet. After any failure, call it again: a label never gets a second key.
 // It needs every party. progress, if not nil, is told each time some more are done.
 func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, progress func(more int)) ([]Key, error) {
-	group = cmp.Or(group, DefaultGroup)
+	group, labels = pb.Group(group), pb.Labels(labels)
 	if err := checkLabels(group, labels); err != nil {
 		return nil, err
 	}
@@ -72,7 +71,7 @@ func checkLabels(group string, labels []string) error {
 
 // CheckLabel returns ErrInvalid unless a key could have this group and label.
 func CheckLabel(group, label string) error {
-	return local(service.FindKey{Group: cmp.Or(group, DefaultGroup), Label: label}.Check())
+	return local(service.FindKey{Group: pb.Group(group), Label: pb.Label(label)}.Check())
 }
 
 func (c *Client) create(ctx context.Context, r service.CreateKeys) ([]Key, error) {
@@ -98,11 +97,11 @@ type Page struct {
 // ListKeys returns up to limit keys (100 if zero), in order of group and label.
 // An empty group means all, and an empty cursor the first page.
 func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) (Page, error) {
-	r := service.ListKeys{Group: group, Cursor: cursor, Limit: limit}
+	r := service.ListKeys{Group: pb.Label(group), Cursor: cursor, Limit: limit}
 	if err := local(r.Check()); err != nil {
 		return Page{}, err
 	}
-	return c.list(ctx, &pb.ListKeysRequest{Group: group, Cursor: cursor, Limit: int32(limit), Tags: c.cfg.Identity.tags(r.Digest)})
+	return c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Cursor: cursor, Limit: int32(limit), Tags: c.cfg.Identity.tags(r.Digest)})
 }
 
 func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest) (Page, error) {
@@ -139,17 +138,17 @@ func (c *Client) AllKeys(ctx context.Context, group string) iter.Seq2[Key, error
 
 // FindKey returns the key with a label, or ErrUnknownKey.
 func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) {
-	r := service.FindKey{Group: cmp.Or(group, DefaultGroup), Label: label}
+	r := service.FindKey{Group: pb.Group(group), Label: pb.Label(label)}
 	if err := local(r.Check()); err != nil {
 		return Key{}, err
 	}
-	page, err := c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Label: &label, Tags: c.cfg.Identity.tags(r.Digest)})
+	page, err := c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Label: &r.Label, Tags: c.cfg.Identity.tags(r.Digest)})
 	switch {
 	case err != nil:
 		return Key{}, err
 	case len(page.Keys) == 0:
 		return Key{}, &Refusal{Code: ErrUnknownKey, Message: fmt.Sprintf("group %q has no key labelled %q", r.Group, label)}
-	case page.Keys[0].Label != label:
+	case page.Keys[0].Label != r.Label:
 		return Key{}, errOtherKeys
 	}
 	return page.Keys[0], nil

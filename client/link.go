@@ -15,6 +15,8 @@ const (
 	deadAfter = 1500 * time.Millisecond
 	// shunFor is how long a coordinator that failed a request goes last.
 	shunFor = time.Second
+	// overdue is longer than an honest coordinator takes to answer.
+	overdue = 1200 * time.Millisecond
 )
 
 var errSilent = errors.New("it has stopped answering")
@@ -44,6 +46,7 @@ type link struct {
 	pending map[uint64]attempt
 	lastRef uint64
 	heard   time.Time     // of the last batch, or of the first request after idleness
+	signed  time.Time     // of the last signature
 	usual   time.Duration // moving average of the time to an answer
 	pinged  bool
 	silent  bool
@@ -168,19 +171,13 @@ func (l *link) receive(answers []Answer) {
 			continue
 		}
 		a.to <- outcome{link: l, result: answer.Result}
-		l.time(now.Sub(a.sent))
+		l.signed = now
+		l.usual += (now.Sub(a.sent) - l.usual) / 16
 	}
 	l.mu.Unlock()
 	if changed {
 		l.changed()
 	}
-}
-
-func (l *link) time(took time.Duration) {
-	if l.usual == 0 {
-		l.usual = took
-	}
-	l.usual += (took - l.usual) / 16
 }
 
 // health ranks a link for a new attempt. Higher is better.
@@ -222,7 +219,8 @@ func (l *link) shun() {
 
 // patience is how much longer to wait for an attempt sent at a given time before
 // trying another coordinator too. A second attempt costs the cluster a takeover,
-// so a coordinator that shows signs of life gets longer, the more so under load.
+// so a coordinator that is slow but still signing is left alone: under overload,
+// second attempts would only double the load.
 func (l *link) patience(sent time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -233,8 +231,9 @@ func (l *link) patience(sent time.Time) time.Duration {
 	if !l.news.ready {
 		return 0
 	}
-	toHedge := max(l.failover*3/2, 2*l.usual) - time.Since(sent)
-	return min(toSilence, toHedge)
+	waited := time.Since(sent)
+	toStuck := max(l.failover*3/2, 2*l.usual) - min(waited, time.Since(l.signed))
+	return min(toSilence, toStuck, max(overdue, 2*l.failover)-waited)
 }
 
 // conn is the connection under the stream, for unary calls.

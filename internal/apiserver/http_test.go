@@ -223,7 +223,7 @@ func TestJSONAsPeopleWriteIt(t *testing.T) {
 func TestKeys(t *testing.T) {
 	r := newRig(t)
 	made := r.do("POST", "/v1/keys", `{"labels":["b","a & é"]}`)
-	if again := r.do("POST", "/v1/keys", `{"labels":["b","a & é"]}`); len(made.Keys) != 2 || !bytes.Equal(made.body, again.body) {
+	if again := r.do("POST", "/v1/keys", `{"labels":["b","a & e\u0301"]}`); len(made.Keys) != 2 || !bytes.Equal(made.body, again.body) {
 		t.Fatalf("made %s, then %s", made.body, again.body)
 	}
 	first := r.get("/v1/keys?limit=2")

@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -36,7 +35,7 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *api, r Reque
 }
 
 func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.CreateKeysResponse, error) {
-	request := service.CreateKeys{Group: cmp.Or(r.Group, service.DefaultGroup), Labels: r.Labels}
+	request := service.CreateKeys{Group: pb.Group(r.Group), Labels: pb.Labels(r.Labels)}
 	keys, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
 	return &pb.CreateKeysResponse{Keys: keysOf(keys...)}, err
 }
@@ -45,13 +44,13 @@ func (a *api) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 	if r.Label != nil {
 		return a.findKey(ctx, r)
 	}
-	request := service.ListKeys{Group: r.Group, Cursor: r.Cursor, Limit: int(r.Limit)}
+	request := service.ListKeys{Group: pb.Label(r.Group), Cursor: r.Cursor, Limit: int(r.Limit)}
 	page, err := askKeys(ctx, a, request, r.Tags, a.keys.List)
 	return &pb.ListKeysResponse{Keys: keysOf(page.Keys...), Next: page.Next}, err
 }
 
 func (a *api) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
-	request := service.FindKey{Group: cmp.Or(r.Group, service.DefaultGroup), Label: *r.Label}
+	request := service.FindKey{Group: pb.Group(r.Group), Label: pb.Label(*r.Label)}
 	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
 	if no, ok := errors.AsType[*refusal](err); ok && no.body.Code == string(service.UnknownKey) {
 		return &pb.ListKeysResponse{}, nil

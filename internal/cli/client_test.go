@@ -84,6 +84,7 @@ func TestSignLookupAndVerifyCommands(t *testing.T) {
 	u.fails("needs a new ID", "sign", "--key", key, "--request-id", id, "-m", "pay 6")
 	u.fails(id, "sign", "--key", key, "--request-id", "job-1", "-m", "pay 5")
 	u.fails("--request-id is empty", "sign", "--key", key, "--request-id", "", "-m", "pay 5")
+	u.fails("belongs to no flag", "sign", "--key", key, "pay 5")
 	u.fails("give the message", "sign", "--key", key)
 	u.fails("at most 65536", "sign", "--key", key, "--in", u.file("big", strings.Repeat("x", client.MaxMessage+1)))
 	u.fails("64 hex digits", "sign", "--key", key[1:], "-m", "")
@@ -166,7 +167,7 @@ func TestWaysToConnect(t *testing.T) {
 
 func TestLabelsAsPeopleSaveThem(t *testing.T) {
 	for _, text := range []string{
-		"a b\né\n", "a b\r\né", "a b\ré\r", "\ufeffa b\n\n \n\té \n", "\xff\xfea\x00 \x00b\x00\n\x00\xe9\x00",
+		"a b\né\n", "a b\ne\u0301", "a b\r\né", "a b\ré\r", "\ufeffa b\n\n \n\té \n", "\xff\xfea\x00 \x00b\x00\n\x00\xe9\x00",
 	} {
 		if got, err := readLabels(strings.NewReader(text)); !slices.Equal(got, []string{"a b", "é"}) {
 			t.Errorf("%q gave %q, %v", text, got, err)

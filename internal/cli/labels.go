@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 )
 
@@ -47,7 +48,7 @@ func readLabels(r io.Reader) ([]string, error) {
 	lines.Split(scanAnyLines)
 	n := 1
 	for ; lines.Scan(); n++ {
-		label := strings.TrimSpace(lines.Text())
+		label := pb.Label(strings.TrimSpace(lines.Text()))
 		switch err := client.CheckLabel("", label); {
 		case label == "":
 			continue

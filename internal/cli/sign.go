@@ -81,6 +81,14 @@ func (m *messageFlags) read(cmd *cobra.Command) ([]byte, error) {
 	return message, err
 }
 
+// flagsOnly refuses arguments, which could be a message or a file's name.
+func flagsOnly(_ *cobra.Command, args []string) error {
+	if len(args) > 0 {
+		return fmt.Errorf("%.40q belongs to no flag; give the message with --message TEXT or --in FILE", args[0])
+	}
+	return nil
+}
+
 // resolveKey takes a key's ID, or else finds its label.
 func resolveKey(ctx context.Context, c *client.Client, group, key string) (client.KeyID, error) {
 	if id, err := client.ParseKeyID(key); err == nil {
@@ -130,7 +138,7 @@ func newSignCmd() *cobra.Command {
 		Short: "Sign a message, and print the signature in base64",
 		Example: `  id=$(oncesig request-id payout-1042)
   oncesig sign --key treasury --request-id "$id" --in payout.bin --out payout.sig`,
-		Args: cobra.NoArgs,
+		Args: flagsOnly,
 	}
 	conn, input, printer := addConnectFlags(cmd), addMessageFlags(cmd), addSignaturePrinter(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "the key's ID or label")

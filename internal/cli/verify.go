@@ -28,7 +28,7 @@ func newVerifyCmd() *cobra.Command {
 		Use:   "verify --key KEY --signature SIGNATURE (--message TEXT | --in FILE)",
 		Short: "Check a signature",
 		Long:  "Check a signature. The cluster is called only if the key is given by its label.",
-		Args:  cobra.NoArgs,
+		Args:  flagsOnly,
 	}
 	conn, input := addConnectFlags(cmd), addMessageFlags(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "the key's ID, its PEM file, or its label")

@@ -817,7 +817,8 @@ func (x *Key) GetGroup() string {
 // A request for keys.
 type CreateKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 1,000 distinct labels of 1 to 128 bytes. Required.
+	// 1 to 1,000 distinct labels of 1 to 128 bytes in Unicode form NFC, to which
+	// others are converted. Required.
 	Labels []string `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
 	// The group of the keys; "default" if absent.
 	Group string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
