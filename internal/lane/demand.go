@@ -26,6 +26,7 @@ type Need struct {
 	Lane    *Lane
 	Urgency Urgency
 	Pairs   int
+	First   bool // it is the lane that is stocked before all others
 }
 
 // Needs yields the lanes that are short of a target number of pairs, counting
@@ -53,7 +54,7 @@ func (ls *Lanes) need(l *Lane, target int, now time.Duration) Need {
 	if !active && now < l.circle.stockAt {
 		short = 0
 	}
-	need := Need{Lane: l, Pairs: max(short, waiting)}
+	need := Need{Lane: l, First: l.circle == ls.circles[0], Pairs: max(short, waiting)}
 	switch {
 	case waiting > 0 && active:
 		need.Urgency = Starving

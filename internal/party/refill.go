@@ -28,6 +28,9 @@ func (p *Party) pumpOnce() bool {
 	paused, chunk := p.paused(), p.reserve.NextDraw()
 	var worst, deepest lane.Need
 	for need := range p.lanes.Needs(f.plan.lanePairs) {
+		if paused && !need.First {
+			continue // one lane is always served, or load could never start
+		}
 		if need.Urgency > worst.Urgency {
 			worst = need
 		}
@@ -65,7 +68,7 @@ func (p *Party) reserveShort() bool {
 // paused reports whether the pool is held at PoolStart.
 func (p *Party) paused() bool {
 	t := &p.cfg.Tuning
-	return t.PoolStart > 0 && t.PoolStart < t.Pool && p.lanes.Totals.Spends == 0 &&
+	return t.PoolStart > 0 && t.PoolStart < t.Pool && p.lanes.Totals.Spends == 0 && !p.watch.peersSpend &&
 		p.lanes.Stock()+p.refill.coming+p.reserve.Pairs()+t.BlockSize > t.PoolStart
 }
 

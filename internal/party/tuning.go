@@ -12,7 +12,7 @@ import (
 type Tuning struct {
 	// Pool is the number of nonce pairs to hold, in lanes and reserve together.
 	Pool int
-	// PoolStart, unless zero, pauses stocking at that level until the first spend.
+	// PoolStart, unless zero, pauses stocking at that level until the first spend in the cell.
 	PoolStart int
 	// BlockSize is the number of pairs in a block, up to ident.MaxBlockSize.
 	BlockSize int

@@ -26,6 +26,7 @@ const (
 // watch is what a party remembers of its peers.
 type watch struct {
 	journalStart uint64
+	peersSpend   bool // some peer's journal has grown since it started
 	runs         map[ident.Peer]*run
 	order        []*run // oldest first
 	members      []lane.Member
@@ -90,6 +91,7 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 			r = p.meet(link)
 		}
 		p.noteLength(link.Peer, b.JournalLength)
+		p.watch.peersSpend = p.watch.peersSpend || b.JournalLength > b.JournalStart
 		p.comparePolicies(link, r, !known)
 		p.checkFork(link, r)
 	}
