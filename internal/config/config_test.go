@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	common = "manifest = 'manifest.json'\nsecret = '/etc/secret'\n"
+	common = "manifest = 'manifest.toml'\nsecret = '/etc/secret'\n"
 	party  = common + "policy = 'policy'\ndata_dir = 'data'\n"
 )
 
@@ -22,7 +22,7 @@ func TestFileAsTypedOnWindows(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := Party{
-		Node:   Node{Manifest: "/node/manifest.json", Secret: "/etc/secret", LogLevel: slog.LevelWarn, Routes: []Route{{Party: 2, Address: "relay:1"}}},
+		Node:   Node{Manifest: "/node/manifest.toml", Secret: "/etc/secret", LogLevel: slog.LevelWarn, Routes: []Route{{Party: 2, Address: "relay:1"}}},
 		Policy: "/node/policy", DataDir: "/node/data",
 		Retention: Duration{90 * time.Minute}, ResultsQuota: 2 << 30, JournalQuota: 4096,
 	}

@@ -25,7 +25,7 @@ const trustDir = "cluster"
 func (l *Layout) file(name string) string { return filepath.Join(l.Dir, trustDir, name) }
 
 // ManifestPath is the manifest that every node reads.
-func (l *Layout) ManifestPath() string { return l.file("manifest.json") }
+func (l *Layout) ManifestPath() string { return l.file("manifest.toml") }
 
 // ClientPath is the secret of the client that may do everything.
 func (l *Layout) ClientPath() string { return l.file("client.secret") }

@@ -2,7 +2,9 @@ package process_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/transport"
 	"keelway.example/oncesig/internal/wire"
@@ -116,4 +119,35 @@ func BenchmarkGRPCStream(b *testing.B) {
 		}()
 		return send
 	})
+}
+
+// BenchmarkBusyRoundTrip is the delay that a message meets while jobs fill the
+// cores, with and without a thread to spare. Run it under taskset with two cores.
+func BenchmarkBusyRoundTrip(b *testing.B) {
+	const cores = 2
+	for spare := range 2 {
+		b.Run(fmt.Sprint("spare=", spare), func(b *testing.B) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores + spare))
+			near, far := startPair(b)
+			var keepBusy func()
+			keepBusy = func() {
+				far.Work(host.Sign, func() {
+					for start := time.Now(); time.Since(start) < 3*time.Millisecond; {
+						sha256.Sum256(nil)
+					}
+				}, keepBusy)
+			}
+			far.Step(func() {
+				far.receive = far.Send
+				for range cores {
+					keepBusy()
+				}
+			})
+			for b.Loop() {
+				time.Sleep(time.Millisecond) // so that the reader has gone to sleep, as between batches
+				near.send(far, &wire.StatusQuery{})
+				<-near.inbox
+			}
+		})
+	}
 }

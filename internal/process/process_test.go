@@ -1,7 +1,6 @@
 package process_test
 
 import (
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -11,8 +10,9 @@ import (
 )
 
 func startAlone(t *testing.T, cores int) *node {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
-	return startNode(t, newCluster(), ident.Peer{Party: 1})
+	n := startNode(t, newCluster(), ident.Peer{Party: 1})
+	n.Step(func() { n.SetCores(cores) })
+	return n
 }
 
 func TestJobsRunInOrderUpToTheirLimit(t *testing.T) {
@@ -43,21 +43,26 @@ func TestJobsRunInOrderUpToTheirLimit(t *testing.T) {
 	}
 }
 
-func TestBackgroundYieldsToWaitingSignJobs(t *testing.T) {
-	n := startAlone(t, 1)
-	release, background := make(chan bool), make(chan bool, 1)
+func TestWhoGetsAFreeCore(t *testing.T) {
+	n := startAlone(t, 2)
+	started, finishSign, finishRefill := make(chan host.Class, 10), make(chan bool), make(chan bool)
+	defer close(finishRefill)
 	n.Step(func() {
-		n.Work(host.Background, func() { background <- true }, func() {})
-		for range 2 {
-			n.Work(host.Sign, func() { <-release }, func() {})
+		n.Work(host.Background, func() { started <- host.Background }, func() {})
+		for range 3 {
+			n.Work(host.Sign, func() { started <- host.Sign; <-finishSign }, func() {})
 		}
+		n.Work(host.Refill, func() { started <- host.Refill; <-finishRefill }, func() {})
 	})
-	time.Sleep(50 * time.Millisecond)
-	if len(background) != 0 {
-		t.Error("a background job started while a sign job waited")
+	if a, b := next(t, started), next(t, started); min(a, b) != host.Sign || max(a, b) != host.Refill {
+		t.Errorf("classes %d and %d started first; refill must keep one core", a, b)
 	}
-	close(release)
-	next(t, background)
+	for _, want := range []host.Class{host.Sign, host.Sign, host.Background} {
+		finishSign <- true
+		if got := next(t, started); got != want {
+			t.Errorf("class %d started, want %d", got, want)
+		}
+	}
 }
 
 func TestTimersFireInOrderAndNotEarly(t *testing.T) {

@@ -58,13 +58,10 @@ func TestOldDiskIsReportedAndKeepsOnlyWhatPeersConfirm(t *testing.T) {
 	c := start(t, testcluster.Options{})
 	c.settle()
 	n := c.Party(1)
-	old, reserve := c.Snapshot(n), c.Status(n).Reserve.Nonces
+	old := c.Snapshot(n)
 
-	// A restart burns the lanes' stock, and restocking them draws on the reserve.
-	c.Restart(n)
-	c.settle()
-	drawn := int(c.Status(n).DrawnTotal)
-	// With only three others up, party 1 must sign, and its journal grows.
+	// With only three others up, party 1 must sign, and its journal grows. The
+	// old disk's reserve is left with too few witnesses to confirm any of it.
 	c.Stop(c.Parties[4:]...)
 	c.signs(c.Keys[0])
 	c.Start(c.Parties[4:]...)
@@ -73,8 +70,8 @@ func TestOldDiskIsReportedAndKeepsOnlyWhatPeersConfirm(t *testing.T) {
 	c.Restore(n, old)
 	c.Start(n)
 	c.awaitAlarm(status.RolledBack, 1)
-	if kept := c.inherited(n); drawn == 0 || kept > max(0, reserve-drawn) {
-		t.Errorf("it kept %d nonces of %d, though %d had been drawn", kept, reserve, drawn)
+	if kept := c.inherited(n); kept > 0 {
+		t.Errorf("it kept %d nonces that nobody can confirm", kept)
 	}
 	out, err := c.run("status")
 	if err != nil || !strings.Contains(out, "ALARM rolled_back: party 1") {
@@ -90,7 +87,7 @@ func TestOldDiskKeepsItsUndrawnReserve(t *testing.T) {
 	c.settle()
 	n := c.Party(1)
 	old, reserve := c.Snapshot(n), c.Status(n).Reserve.Nonces
-	c.Restart(n)
+	c.Restart(n) // this burns the lanes' stock, and restocking draws on the reserve
 	c.settle()
 	drawn := int(c.Status(n).DrawnTotal)
 	c.Restore(n, old)
