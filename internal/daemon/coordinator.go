@@ -53,7 +53,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	defer r.close()
 	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, r.adopt))
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.local, unready: r.unready, metrics: metrics.Coordinator(r.local, r.Ready, r.latency, anyRefused(watchers)),
+		status: r.local, unready: r.unready, metrics: metrics.Coordinator(api.Manifest.Cluster(), r.local, r.Ready, r.latency, anyRefused(watchers)),
 	}.serve(cfg.Admin)
 	if err != nil {
 		return err

@@ -79,7 +79,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	watchers := p.watchers(cfg, setup)
 	stopAdmin, err := admin[status.Party]{
-		status: p.status, unready: p.unready, drain: p.drain, metrics: metrics.Party(p.status, anyRefused(watchers)),
+		status: p.status, unready: p.unready, drain: p.drain, metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
 	}.serve(cfg.Admin)
 	if err != nil {
 		return err

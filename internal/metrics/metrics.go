@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/service"
 	"keelway.example/oncesig/internal/status"
 )
@@ -70,7 +71,7 @@ func flag(on bool) float64 {
 }
 
 // peers reports by party and not by incarnation, so that restarts add no series.
-func (s scrape) peers(links []status.Link, alarms []status.Alarm) {
+func (s scrape) peers(c ident.Cluster, self int, links []status.Link, alarms []status.Alarm) {
 	s.prefix = ""
 	roundTrips := map[int]float64{}
 	for _, l := range links {
@@ -78,7 +79,12 @@ func (s scrape) peers(links []status.Link, alarms []status.Alarm) {
 			roundTrips[l.Party] = max(roundTrips[l.Party], l.RoundTripMS/1000)
 		}
 	}
-	s.gauge("parties_heard", "Other parties of the cell that this node hears from.", float64(len(roundTrips)))
+	present := len(roundTrips)
+	if self != 0 {
+		present++
+	}
+	s.gauge("parties_missing", "Parties of the cell that this node does not hear from.", float64(c.Parties-present))
+	s.gauge("parties_spare", "Parties present beyond the threshold.", float64(present-c.Threshold))
 	for party, seconds := range roundTrips {
 		s.with("peer", strconv.Itoa(party)).gauge("round_trip_seconds", "Round trip to a party.", seconds)
 	}
@@ -100,7 +106,7 @@ func (s scrape) peers(links []status.Link, alarms []status.Alarm) {
 }
 
 // Party serves a party's metrics.
-func Party(read func() status.Party, reloadFailed func() bool) http.Handler {
+func Party(cluster ident.Cluster, read func() status.Party, reloadFailed func() bool) http.Handler {
 	return handler(reloadFailed, collector(func(out chan<- prometheus.Metric) {
 		p := read()
 		s := scrape{out: out, prefix: "party_"}.with("cell", strconv.Itoa(p.Cell)).with("party", strconv.Itoa(p.Party))
@@ -125,12 +131,12 @@ func Party(read func() status.Party, reloadFailed func() bool) http.Handler {
 		s.counter("nonces_generated", "Nonces made.", p.GeneratedTotal)
 		s.counter("nonces_drawn", "Nonces moved from the reserve to lanes.", p.DrawnTotal)
 		s.counter("nonces_burned", "Nonces destroyed unused.", p.BurnedTotal)
-		s.peers(p.Links, p.Alarms)
+		s.peers(cluster, p.Party, p.Links, p.Alarms)
 	}))
 }
 
 // Coordinator serves a coordinator's metrics.
-func Coordinator(read func() []status.Coordinator, ready func() bool, latency *Latency, reloadFailed func() bool) http.Handler {
+func Coordinator(cluster ident.Cluster, read func() []status.Coordinator, ready func() bool, latency *Latency, reloadFailed func() bool) http.Handler {
 	return handler(reloadFailed, latency.seconds, collector(func(out chan<- prometheus.Metric) {
 		all := scrape{out: out, prefix: "coordinator_"}
 		all.gauge("ready", "Whether a signature would succeed.", flag(ready()))
@@ -147,7 +153,7 @@ func Coordinator(read func() []status.Coordinator, ready func() bool, latency *L
 			for _, code := range refusalCodes {
 				s.with("code", string(code)).counter("refused", "Refusals.", c.RefusedTotal[string(code)])
 			}
-			s.peers(c.Links, c.Alarms)
+			s.peers(cluster, 0, c.Links, c.Alarms)
 		}
 	}))
 }

@@ -1,0 +1,126 @@
+# Prometheus alert rules. Each has an entry in docs/runbook.md.
+groups:
+  - name: oncesig
+    rules:
+      - alert: OncesigRolledBack
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="rolled_back"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} came back with a shorter journal"
+          runbook: docs/runbook.md#rolled_back
+
+      - alert: OncesigForked
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="forked"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} is running twice"
+          runbook: docs/runbook.md#forked
+
+      - alert: OncesigStalePolicy
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="stale_policy"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} started with an old policy"
+          runbook: docs/runbook.md#stale_policy
+
+      - alert: OncesigBadShare
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="bad_share"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} sent a wrong share or point"
+          runbook: docs/runbook.md#bad_share
+
+      - alert: OncesigDiskFailing
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="disk_failing"}) < 60
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} cannot write its journal"
+          runbook: docs/runbook.md#disk_failing
+
+      - alert: OncesigCannotSign
+        expr: oncesig_coordinator_ready == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Coordinator {{ $labels.instance }} cannot sign in any cell"
+          runbook: docs/runbook.md#cannot-sign
+
+      - alert: OncesigCellDown
+        expr: oncesig_coordinator_cell_ready == 0 and on (instance) oncesig_coordinator_ready == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} cannot sign, and new requests go elsewhere"
+          runbook: docs/runbook.md#cannot-sign
+
+      - alert: OncesigNodeDown
+        expr: up{job="oncesig"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/runbook.md#node-down
+
+      - alert: OncesigPartyNotReady
+        expr: oncesig_party_ready == 0 or oncesig_party_draining == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Party {{ $labels.party }} of cell {{ $labels.cell }} is not ready, or was drained and never restarted"
+          runbook: docs/runbook.md#party-not-ready
+
+      - alert: OncesigPartiesMissing
+        expr: oncesig_parties_missing > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear from {{ $value }} parties of cell {{ $labels.cell }}"
+          runbook: docs/runbook.md#parties-missing
+
+      - alert: OncesigNoPartyToSpare
+        expr: oncesig_parties_spare <= 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} sees no party to spare in cell {{ $labels.cell }}"
+          runbook: docs/runbook.md#parties-missing
+
+      - alert: OncesigPoolDraining
+        expr: oncesig_party_pool_nonces < oncesig_party_pool_target_nonces / 2 and predict_linear(oncesig_party_pool_nonces[2m], 300) < 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.party }} of cell {{ $labels.cell }} will run out of nonces within five minutes"
+          runbook: docs/runbook.md#pool-draining
+
+      - alert: OncesigReserveAtRisk
+        expr: oncesig_party_reserve_whole == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Party {{ $labels.party }} of cell {{ $labels.cell }} would lose its reserve to one more restart"
+          runbook: docs/runbook.md#reserve-at-risk
+
+      - alert: OncesigSlowSigning
+        expr: histogram_quantile(0.99, rate(oncesig_coordinator_request_seconds_bucket{outcome="signed"}[1m])) > 0.25
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 1% of signatures through {{ $labels.instance }} take more than 250 ms"
+          runbook: docs/runbook.md#slow-or-refused
+
+      - alert: OncesigRefusing
+        expr: sum by (instance) (rate(oncesig_coordinator_refused_total{code=~"retry|outcome_unknown"}[1m])) > sum by (instance) (rate(oncesig_coordinator_request_seconds_count[1m])) / 100
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} turns away over 1% of requests"
+          runbook: docs/runbook.md#slow-or-refused
+
+      - alert: OncesigReloadFailed
+        expr: oncesig_reload_failed == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a changed file, and runs on the previous version"
+          runbook: docs/runbook.md#reload-failed

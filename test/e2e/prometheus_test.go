@@ -1,0 +1,118 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/testcluster"
+)
+
+const deploy = "../../deploy/"
+
+func tool(t *testing.T, name string) string {
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") != "" {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip(err)
+	}
+	return path
+}
+
+func read(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// startPrometheus runs the shipped configuration at a faster pace, and returns
+// a check that a query has a result.
+func (c *cluster) startPrometheus(binary string) func(query string) func() error {
+	var targets []string
+	for _, n := range c.Nodes() {
+		targets = append(targets, n.Admin)
+	}
+	dir, address := c.t.TempDir(), fmt.Sprint("127.0.0.1:", testcluster.Ports(c.t))
+	config := strings.NewReplacer("127.0.0.1:7401", strings.Join(targets, `", "`), "5s", "1s").Replace(read(c.t, deploy+"prometheus.yml"))
+	c.Must(os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
+	c.Must(os.WriteFile(filepath.Join(dir, "alerts.yml"), []byte(read(c.t, deploy+"alerts.yml")), 0o600))
+	launch(c.t, binary, "--log.level=warn", "--config.file="+dir+"/prometheus.yml", "--storage.tsdb.path="+dir+"/data", "--web.listen-address="+address)
+	return func(query string) func() error {
+		return func() error {
+			response, err := web.Get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(query))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			var body struct {
+				Error string
+				Data  struct{ Result []json.RawMessage }
+			}
+			if err := json.NewDecoder(response.Body).Decode(&body); err != nil || len(body.Data.Result) > 0 {
+				return err
+			}
+			return fmt.Errorf("no result for %s %s", query, body.Error)
+		}
+	}
+}
+
+func TestPrometheusScrapesAndAlerts(t *testing.T) {
+	binary := tool(t, "prometheus")
+	c := start(t, testcluster.Options{})
+	holds := c.startPrometheus(binary)
+	old, load := c.Snapshot(c.Party(1)), c.startLoad()
+	c.Await(holds("sum(up) == 9 and sum(oncesig_parties_missing) == 0 and count(rate(oncesig_party_shares_total[5s])) == 7"))
+	c.Await(holds(`absent(ALERTS{alertstate="firing"})`))
+
+	c.Kill(c.Parties[4:]...)
+	c.signs(c.Keys[0])
+	load.stop()
+	c.Restore(c.Party(1), old)
+	c.Start(c.Party(1))
+	c.Await(holds(`ALERTS{alertname="OncesigRolledBack", alertstate="firing", peer="1"}`))
+	for _, alert := range []string{"NodeDown", "PartiesMissing", "NoPartyToSpare", "ReserveAtRisk"} {
+		c.Await(holds(`ALERTS{alertname="Oncesig` + alert + `"}`))
+	}
+
+	// Every metric that a rule names exists, and every panel has something to draw.
+	for _, name := range regexp.MustCompile(`oncesig_\w+`).FindAllString(read(t, deploy+"alerts.yml"), -1) {
+		c.Await(holds(name))
+	}
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	c.Must(json.Unmarshal([]byte(read(t, deploy+"grafana.json")), &dashboard))
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			c.Await(holds(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")))
+		}
+	}
+}
+
+func TestAlertRules(t *testing.T) {
+	if out, err := exec.Command(tool(t, "promtool"), "test", "rules", "testdata/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
+func TestEveryAlertHasARunbookEntry(t *testing.T) {
+	rules, runbook := read(t, deploy+"alerts.yml"), strings.ToLower(read(t, "../../docs/runbook.md"))
+	anchors := regexp.MustCompile(`runbook\.md#(\S+)`).FindAllStringSubmatch(rules, -1)
+	if alerts := strings.Count(rules, "- alert:"); len(anchors) != alerts {
+		t.Errorf("%d alerts have %d links", alerts, len(anchors))
+	}
+	for _, anchor := range anchors {
+		if !strings.Contains(runbook, "\n## "+strings.ReplaceAll(anchor[1], "-", " ")+"\n") {
+			t.Errorf("the runbook has no entry %s", anchor[1])
+		}
+	}
+}

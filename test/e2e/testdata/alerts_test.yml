@@ -1,0 +1,45 @@
+# The rules that take minutes to fire, each against a node that should and one that should not.
+rule_files: [../../../deploy/alerts.yml]
+evaluation_interval: 10s
+tests:
+  - interval: 10s
+    input_series:
+      - {series: 'oncesig_party_pool_nonces{instance="falling"}', values: 5000000-100000x40}
+      - {series: 'oncesig_party_pool_nonces{instance="filling"}', values: 0+10000x40}
+      - {series: 'oncesig_party_pool_target_nonces{instance="falling"}', values: 5000000x40}
+      - {series: 'oncesig_party_pool_target_nonces{instance="filling"}', values: 5000000x40}
+
+      - {series: 'oncesig_coordinator_request_seconds_bucket{instance="slow",outcome="signed",le="0.25"}', values: 0+980x40}
+      - {series: 'oncesig_coordinator_request_seconds_bucket{instance="slow",outcome="signed",le="1"}', values: 0+1000x40}
+      - {series: 'oncesig_coordinator_request_seconds_bucket{instance="slow",outcome="signed",le="+Inf"}', values: 0+1000x40}
+      - {series: 'oncesig_coordinator_request_seconds_bucket{instance="quick",outcome="signed",le="0.25"}', values: 0+995x40}
+      - {series: 'oncesig_coordinator_request_seconds_bucket{instance="quick",outcome="signed",le="1"}', values: 0+1000x40}
+      - {series: 'oncesig_coordinator_request_seconds_bucket{instance="quick",outcome="signed",le="+Inf"}', values: 0+1000x40}
+
+      - {series: 'oncesig_coordinator_request_seconds_count{instance="shedding"}', values: 0+1000x40}
+      - {series: 'oncesig_coordinator_refused_total{instance="shedding",code="retry"}', values: 0+20x40}
+      - {series: 'oncesig_coordinator_request_seconds_count{instance="denying"}', values: 0+1000x40}
+      - {series: 'oncesig_coordinator_refused_total{instance="denying",code="denied"}', values: 0+500x40}
+
+      - {series: 'oncesig_coordinator_ready{instance="dead"}', values: 0x40}
+      - {series: 'oncesig_coordinator_cell_ready{instance="dead"}', values: 0x40}
+      - {series: 'oncesig_coordinator_ready{instance="moved"}', values: 1x40}
+      - {series: 'oncesig_coordinator_cell_ready{instance="moved"}', values: 0x40}
+
+      - {series: 'oncesig_party_ready{instance="drained"}', values: 1x40}
+      - {series: 'oncesig_party_draining{instance="drained"}', values: 1x40}
+      - {series: 'oncesig_reload_failed{instance="stuck"}', values: 1x40}
+      - {series: 'oncesig_alarm_age_seconds{kind="forked",peer="1"}', values: 0x40}
+      - {series: 'oncesig_alarm_age_seconds{kind="disk_failing",peer="2"}', values: 0+10x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="OncesigPoolDraining",instance="falling"}', value: 1}
+          - {labels: '{alertname="OncesigSlowSigning",instance="slow"}', value: 1}
+          - {labels: '{alertname="OncesigRefusing",instance="shedding"}', value: 1}
+          - {labels: '{alertname="OncesigCannotSign",instance="dead"}', value: 1}
+          - {labels: '{alertname="OncesigCellDown",instance="moved"}', value: 1}
+          - {labels: '{alertname="OncesigPartyNotReady",instance="drained"}', value: 1}
+          - {labels: '{alertname="OncesigReloadFailed",instance="stuck"}', value: 1}
+          - {labels: '{alertname="OncesigForked"}', value: 1}
