@@ -19,7 +19,7 @@ import (
 )
 
 // DefaultBinding is the binding of a new cluster unless its operators choose.
-const DefaultBinding = frost.RFC9591
+const DefaultBinding = frost.FROST3
 
 // Limits on a manifest.
 const (
