@@ -14,20 +14,33 @@ var oneEighth = func() *Scalar {
 	return new(Scalar).Invert(&eight)
 }()
 
+var (
+	identity  = Eighth{32: 1}
+	generator = affine(new(edwards25519.Point).ScalarBaseMult(oneEighth))
+
+	oneHalf = fraction(1, 2)
+	twiceD  = new(field.Element).Negate(fraction(2*121665, 121666))
+)
+
+func fraction(numerator, denominator uint32) *field.Element {
+	v := new(field.Element).One()
+	return v.Mult32(v.Invert(v.Mult32(v, denominator)), numerator)
+}
+
 // smallOrder lists the eight points that the cofactor kills.
 var smallOrder = func() (list [8]Eighth) {
 	raw, err := hex.DecodeString("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
 	if err != nil {
 		panic(err)
 	}
-	generator, err := new(edwards25519.Point).SetBytes(raw)
+	orderEight, err := new(edwards25519.Point).SetBytes(raw)
 	if err != nil {
 		panic(err)
 	}
 	p := edwards25519.NewIdentityPoint()
 	for i := range list {
 		list[i] = affine(p)
-		p.Add(p, generator)
+		p.Add(p, orderEight)
 	}
 	return list
 }()

@@ -1,0 +1,207 @@
+//go:build goexperiment.simd && amd64
+
+package curve
+
+import (
+	"simd/archsimd"
+	"sync"
+	"unsafe"
+
+	"filippo.io/edwards25519/field"
+)
+
+func vectorBackend() (backend, bool) {
+	if !archsimd.X86.AVX512() {
+		return nil, false
+	}
+	constants = newFactors()
+	return newEngine[wide](eightLanes{}), true
+}
+
+type eightLanes struct{}
+
+const wideBaseWindow = 7
+
+func (eightLanes) shape() shape {
+	return shape{lanes: maxLanes, baseWindow: wideBaseWindow, window: 5, checkWindow: 4}
+}
+
+type (
+	words    = archsimd.Uint64x8
+	integers = archsimd.Int64x8
+)
+
+// Indexes into two vectors laid end to end.
+var (
+	evens      = [8]uint64{0, 2, 4, 6, 8, 10, 12, 14}
+	odds       = [8]uint64{1, 3, 5, 7, 9, 11, 13, 15}
+	lowHalves  = [8]uint64{0, 8, 1, 9, 2, 10, 3, 11}
+	highHalves = [8]uint64{4, 12, 5, 13, 6, 14, 7, 15}
+)
+
+func shuffle(a, b words, first, second *[8]uint64) (x, y words) {
+	return a.ConcatPermute(b, archsimd.LoadUint64x8(first)), a.ConcatPermute(b, archsimd.LoadUint64x8(second))
+}
+
+// pairs views lanes two at a time, which is the size of a vector.
+func (b *laneBytes) pairs() *[4][8]uint64 { return (*[4][8]uint64)(unsafe.Pointer(b)) }
+
+func (eightLanes) load(dst *wide, src *laneBytes) {
+	in := src.pairs()
+	a, b := shuffle(archsimd.LoadUint64x8(&in[0]), archsimd.LoadUint64x8(&in[1]), &evens, &odds)
+	c, d := shuffle(archsimd.LoadUint64x8(&in[2]), archsimd.LoadUint64x8(&in[3]), &evens, &odds)
+	w0, w2 := shuffle(a, c, &evens, &odds)
+	w1, w3 := shuffle(b, d, &evens, &odds)
+	// Each limb is moved to the top of a word, where its last bit is a sign. A
+	// negative limb has borrowed one from the next.
+	k := constants
+	top := w3.ShiftAllLeft(1)
+	borrowed := top.AsInt64x8().ShiftAllRight(63).Mul(getInt(&k.nineteen))
+	by21 := getInt(&k.spare[0]).AsUint64x8()
+	borrowed = k.setLimb(dst, 0, w0.ShiftAllLeft(21), borrowed)
+	borrowed = k.setLimb(dst, 1, w0.ShiftRight(by21).Or(w1.ShiftAllLeft(43)), borrowed)
+	borrowed = k.setLimb(dst, 2, w1, borrowed)
+	borrowed = k.setLimb(dst, 3, w2.ShiftAllLeft(22), borrowed)
+	borrowed = k.setLimb(dst, 4, w2.ShiftRight(by21).Or(w3.ShiftAllLeft(43)), borrowed)
+	k.setLimb(dst, 5, top, borrowed)
+	archsimd.ClearAVXUpperBits()
+}
+
+func (k *factors) setLimb(dst *wide, i int, top words, borrowed integers) (borrows integers) {
+	limb := top.AsInt64x8().ShiftRight(getInt(&k.spare[i])).Sub(borrowed)
+	dst[i] = limb.ConvertToFloat64().Mul(get(&k.unit[i]))
+	return top.AsInt64x8().ShiftAllRight(63)
+}
+
+// carry adds in to the lowest limb, reduces each limb to its width, and returns
+// 19 times what is left over at bit 255.
+func (k *factors) carry(n *[limbs]integers, in integers) integers {
+	for i := range n {
+		in = in.Add(n[i])
+		n[i] = in.And(getInt(&k.mask[i]))
+		in = in.ShiftRight(getInt(&k.width[i]))
+	}
+	return in.ShiftAllLeft(4).Add(in).Add(in.Add(in))
+}
+
+func (eightLanes) store(dst *laneBytes, src *wide) {
+	k := constants
+	var n [limbs]integers
+	for i := range n {
+		n[i] = src[i].Mul(get(&k.perUnit[i])).ConvertToInt64()
+	}
+	// After one round the value is within a few hundred of [0, 2^255). Adding 19
+	// makes it carry if it is p or more; taking 19 away again leaves it below p.
+	// If it is then negative, the last round adds p.
+	var zero integers
+	over := k.carry(&n, zero)
+	over = k.carry(&n, over.Add(getInt(&k.nineteen)))
+	over = k.carry(&n, over.Sub(getInt(&k.nineteen)))
+	k.carry(&n, over)
+
+	w0 := n[0].Or(n[1].ShiftAllLeft(43)).AsUint64x8()
+	w1 := n[1].ShiftAllRight(21).Or(n[2].ShiftAllLeft(21)).AsUint64x8()
+	w2 := n[3].Or(n[4].ShiftAllLeft(42)).AsUint64x8()
+	w3 := n[4].ShiftAllRight(22).Or(n[5].ShiftAllLeft(21)).AsUint64x8()
+	a, c := shuffle(w0, w2, &lowHalves, &highHalves)
+	b, d := shuffle(w1, w3, &lowHalves, &highHalves)
+	out := dst.pairs()
+	w0, w1 = shuffle(a, b, &lowHalves, &highHalves)
+	w2, w3 = shuffle(c, d, &lowHalves, &highHalves)
+	w0.Store(&out[0])
+	w1.Store(&out[1])
+	w2.Store(&out[2])
+	w3.Store(&out[3])
+	archsimd.ClearAVXUpperBits()
+}
+
+// invert leaves the vectors, since one scalar inversion serves all the lanes
+// and takes half as long.
+func (l eightLanes) invert(v *wide) {
+	var b laneBytes
+	var values, scratch [maxLanes]field.Element
+	l.store(&b, v)
+	for lane := range values {
+		setBytes(&values[lane], &b[lane])
+	}
+	invertAll(values[:], scratch[:])
+	for lane := range values {
+		b[lane] = [32]byte(values[lane].Bytes())
+	}
+	l.load(v, &b)
+}
+
+// flat views an addend's limbs as one array.
+func flat(q *addend[wide]) *[4 * limbs]vector { return (*[4 * limbs]vector)(unsafe.Pointer(q)) }
+
+// negateWhere negates the point in the chosen lanes.
+func negateWhere(q *addend[wide], chosen archsimd.Mask64x8) {
+	var zero vector
+	for i := range limbs {
+		sum, difference, t2d := q.sum[i], q.difference[i], q.t2d[i]
+		q.sum[i], q.difference[i] = difference.Merge(sum, chosen), sum.Merge(difference, chosen)
+		q.t2d[i] = zero.Sub(t2d).Merge(t2d, chosen)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func (eightLanes) pick(room *addend[wide], table []addend[wide], digits *[maxLanes]int8) *addend[wide] {
+	var from [maxLanes]*[4 * limbs]vector
+	var negative uint8
+	for lane, digit := range digits {
+		sign := digit >> 7
+		from[lane] = flat(&table[(digit^sign)-sign])
+		negative |= uint8(sign) & (1 << lane)
+	}
+	odd, upperPair, upperHalf := archsimd.Mask64x8FromBits(0xaa), archsimd.Mask64x8FromBits(0xcc), archsimd.Mask64x8FromBits(0xf0)
+	f0, f1, f2, f3, f4, f5, f6, f7 := from[0], from[1], from[2], from[3], from[4], from[5], from[6], from[7]
+	out := flat(room)
+	for i := range out {
+		lower := f3[i].Merge(f2[i], odd).Merge(f1[i].Merge(f0[i], odd), upperPair)
+		upper := f7[i].Merge(f6[i], odd).Merge(f5[i].Merge(f4[i], odd), upperPair)
+		out[i] = upper.Merge(lower, upperHalf)
+	}
+	negateWhere(room, archsimd.Mask64x8FromBits(negative))
+	return room
+}
+
+// wideRow holds each limb of each coordinate of a row's entries, eight entries
+// to a vector.
+type wideRow [3 * limbs][1 << (wideBaseWindow - 1) / maxLanes]vector
+
+var wideTable = sync.OnceValue(func() []wideRow {
+	rows := make([]wideRow, baseRows(wideBaseWindow))
+	entries := baseTable(wideBaseWindow)
+	for i := range len(entries) / maxLanes {
+		row, column := &rows[i/len(rows[0][0])], i%len(rows[0][0])
+		for k := range entries[0] {
+			var b laneBytes
+			var v wide
+			for lane := range b {
+				b[lane] = entries[i*maxLanes+lane][k]
+			}
+			eightLanes{}.load(&v, &b)
+			for j := range v {
+				row[k*limbs+j][column] = v[j]
+			}
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+	return rows
+})
+
+// lookup reads the whole row and chooses within registers.
+func (eightLanes) lookup(dst *addend[wide], row int, choice *baseChoice) {
+	entries, out := &wideTable()[row], flat(dst)
+	index := archsimd.LoadUint64x8(&choice.index)
+	var zero words
+	bit4 := index.And(archsimd.BroadcastUint64x8(16)).NotEqual(zero)
+	bit5 := index.And(archsimd.BroadcastUint64x8(32)).NotEqual(zero)
+	for i := range entries {
+		e := &entries[i]
+		lower := e[2].ConcatPermute(e[3], index).Merge(e[0].ConcatPermute(e[1], index), bit4)
+		upper := e[6].ConcatPermute(e[7], index).Merge(e[4].ConcatPermute(e[5], index), bit4)
+		out[i] = upper.Merge(lower, bit5)
+	}
+	negateWhere(dst, archsimd.LoadUint64x8(&choice.negate).NotEqual(zero))
+}
