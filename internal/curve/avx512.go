@@ -6,8 +6,6 @@ import (
 	"simd/archsimd"
 	"sync"
 	"unsafe"
-
-	"filippo.io/edwards25519/field"
 )
 
 func vectorBackend() (backend, bool) {
@@ -115,22 +113,6 @@ func (eightLanes) store(dst *laneBytes, src *wide) {
 	archsimd.ClearAVXUpperBits()
 }
 
-// invert leaves the vectors, since one scalar inversion serves all the lanes
-// and takes half as long.
-func (l eightLanes) invert(v *wide) {
-	var b laneBytes
-	var values, scratch [maxLanes]field.Element
-	l.store(&b, v)
-	for lane := range values {
-		setBytes(&values[lane], &b[lane])
-	}
-	invertAll(values[:], scratch[:])
-	for lane := range values {
-		b[lane] = [32]byte(values[lane].Bytes())
-	}
-	l.load(v, &b)
-}
-
 // flat views an addend's limbs as one array.
 func flat(q *addend[wide]) *[4 * limbs]vector { return (*[4 * limbs]vector)(unsafe.Pointer(q)) }
 
@@ -145,24 +127,54 @@ func negateWhere(q *addend[wide], chosen archsimd.Mask64x8) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func (eightLanes) pick(room *addend[wide], table []addend[wide], digits *[maxLanes]int8) *addend[wide] {
-	var from [maxLanes]*[4 * limbs]vector
-	var negative uint8
-	for lane, digit := range digits {
+// transpose writes the transpose of the 8 by 8 matrix with the given rows.
+func transpose(dst *[maxLanes]vector, r0, r1, r2, r3, r4, r5, r6, r7 *vector) {
+	even, odd := archsimd.LoadUint64x8(&evens), archsimd.LoadUint64x8(&odds)
+	deal := func(a, b vector) (x, y vector) { return a.ConcatPermute(b, even), a.ConcatPermute(b, odd) }
+	a0, a4 := deal(*r0, *r1)
+	a1, a5 := deal(*r2, *r3)
+	a2, a6 := deal(*r4, *r5)
+	a3, a7 := deal(*r6, *r7)
+	b0, b4 := deal(a0, a1)
+	b1, b5 := deal(a2, a3)
+	b2, b6 := deal(a4, a5)
+	b3, b7 := deal(a6, a7)
+	dst[0], dst[4] = deal(b0, b1)
+	dst[1], dst[5] = deal(b2, b3)
+	dst[2], dst[6] = deal(b4, b5)
+	dst[3], dst[7] = deal(b6, b7)
+}
+
+// blocks views an addend's 24 limbs as three square matrices.
+func blocks(q *addend[wide]) *[3][maxLanes]vector { return (*[3][maxLanes]vector)(unsafe.Pointer(q)) }
+
+// shelve puts each lane's limbs together, so that pick reads three cache lines
+// of an entry and not 24.
+func (eightLanes) shelve(entry *addend[wide]) {
+	for i := range 3 {
+		b := &blocks(entry)[i]
+		transpose(b, &b[0], &b[1], &b[2], &b[3], &b[4], &b[5], &b[6], &b[7])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func (eightLanes) pick(room *addend[wide], table []addend[wide], d *digits) *addend[wide] {
+	var from [maxLanes]*[3][maxLanes]vector
+	for lane, digit := range d {
 		sign := digit >> 7
-		from[lane] = flat(&table[(digit^sign)-sign])
-		negative |= uint8(sign) & (1 << lane)
+		from[lane] = blocks(&table[(digit^sign)-sign])
 	}
-	odd, upperPair, upperHalf := archsimd.Mask64x8FromBits(0xaa), archsimd.Mask64x8FromBits(0xcc), archsimd.Mask64x8FromBits(0xf0)
-	f0, f1, f2, f3, f4, f5, f6, f7 := from[0], from[1], from[2], from[3], from[4], from[5], from[6], from[7]
-	out := flat(room)
-	for i := range out {
-		lower := f3[i].Merge(f2[i], odd).Merge(f1[i].Merge(f0[i], odd), upperPair)
-		upper := f7[i].Merge(f6[i], odd).Merge(f5[i].Merge(f4[i], odd), upperPair)
-		out[i] = upper.Merge(lower, upperHalf)
+	for i := range 3 {
+		transpose(&blocks(room)[i], &from[0][i][0], &from[1][i][1], &from[2][i][2], &from[3][i][3],
+			&from[4][i][4], &from[5][i][5], &from[6][i][6], &from[7][i][7])
 	}
-	negateWhere(room, archsimd.Mask64x8FromBits(negative))
+	negateWhere(room, d.widen().Less(integers{}))
 	return room
+}
+
+func (d *digits) widen() integers {
+	var both archsimd.Int64x2
+	return both.SetElem(0, *(*int64)(unsafe.Pointer(d))).AsInt8x16().ExtendLo8ToInt64()
 }
 
 // wideRow holds each limb of each coordinate of a row's entries, eight entries
@@ -170,7 +182,7 @@ func (eightLanes) pick(room *addend[wide], table []addend[wide], digits *[maxLan
 type wideRow [3 * limbs][1 << (wideBaseWindow - 1) / maxLanes]vector
 
 var wideTable = sync.OnceValue(func() []wideRow {
-	rows := make([]wideRow, baseRows(wideBaseWindow))
+	rows := make([]wideRow, windowRows(wideBaseWindow))
 	entries := baseTable(wideBaseWindow)
 	for i := range len(entries) / maxLanes {
 		row, column := &rows[i/len(rows[0][0])], i%len(rows[0][0])
@@ -191,9 +203,10 @@ var wideTable = sync.OnceValue(func() []wideRow {
 })
 
 // lookup reads the whole row and chooses within registers.
-func (eightLanes) lookup(dst *addend[wide], row int, choice *baseChoice) {
+func (eightLanes) lookup(dst *addend[wide], row int, choices *digits) {
 	entries, out := &wideTable()[row], flat(dst)
-	index := archsimd.LoadUint64x8(&choice.index)
+	digit := choices.widen()
+	index := digit.Xor(digit.ShiftAllRight(63)).AsUint64x8()
 	var zero words
 	bit4 := index.And(archsimd.BroadcastUint64x8(16)).NotEqual(zero)
 	bit5 := index.And(archsimd.BroadcastUint64x8(32)).NotEqual(zero)
@@ -203,5 +216,5 @@ func (eightLanes) lookup(dst *addend[wide], row int, choice *baseChoice) {
 		upper := e[6].ConcatPermute(e[7], index).Merge(e[4].ConcatPermute(e[5], index), bit4)
 		out[i] = upper.Merge(lower, bit5)
 	}
-	negateWhere(dst, archsimd.LoadUint64x8(&choice.negate).NotEqual(zero))
+	negateWhere(dst, digit.Less(integers{}))
 }

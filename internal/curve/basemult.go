@@ -1,7 +1,7 @@
 package curve
 
 import (
-	"encoding/binary"
+	"slices"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
@@ -11,23 +11,15 @@ import (
 // needs no doubling. With G = B/8 and m = (2^w - 1)/2, a window of value v in
 // row j stands for (v - m)·2^(wj)·G. That is an odd multiple of 2^(wj)·G/2 and
 // never zero, and v and its complement give opposite points, so a row has
-// 2^(w-1) entries. The last row takes the scalar's few remaining bits as they
-// are, and its entries put back every m that was subtracted.
+// 2^(w-1) entries. For the digit d = v - 2^(w-1) the point is entry d, or if d
+// is negative, minus entry ^d. The last row's window is short, so its digit is
+// always negative, and its entries also put back every m that was subtracted.
 
-const scalarBits = 253
-
-// baseRows is the number of rows for a window size. The last row has room for
-// window-1 bits.
-func baseRows(window int) int { return scalarBits/window + 1 }
+// baseSets is how many sets of lanes take their turn at a row while it is in cache.
+const baseSets = 8
 
 // baseEntry is y+x, y-x and 2d·xy of an affine point.
 type baseEntry [3][32]byte
-
-// baseChoice names a row's entry for each lane.
-type baseChoice struct {
-	index  [maxLanes]uint64
-	negate [maxLanes]uint64 // all ones or zero
-}
 
 // baseTable returns the rows one after another. Back ends store them as suits
 // their look-up.
@@ -41,14 +33,15 @@ func baseTable(window int) []baseEntry {
 	}
 	half := new(edwards25519.Point).ScalarBaseMult(new(Scalar).Invert(new(ScalarOf(16))))
 	subtracted := edwards25519.NewIdentityPoint()
-	for range baseRows(window) - 1 {
+	for range windowRows(window) - 1 {
 		row(half, new(edwards25519.Point).Double(half))
 		subtracted.Add(subtracted, &points[len(points)-1])
 		for range window {
 			half.Double(half)
 		}
 	}
-	row(subtracted, half.Double(half))
+	row(subtracted.Negate(subtracted), half.Negate(half.Double(half)))
+	slices.Reverse(points[len(points)-1<<(window-1):])
 	return baseEntries(points)
 }
 
@@ -69,54 +62,59 @@ func baseEntries(points []edwards25519.Point) []baseEntry {
 	return entries
 }
 
-// scalarWords is a scalar with a spare word, so that any window can be read.
-type scalarWords [5]uint64
-
-func (k *scalarWords) set(s *Scalar) {
-	b := s.Bytes()
-	for i := range 4 {
-		k[i] = binary.LittleEndian.Uint64(b[8*i:])
-	}
-	clear(b)
-}
-
-// from returns the 64 bits that start at a position below 256.
-func (k *scalarWords) from(position int) uint64 {
-	word, shift := position>>6&3, position&63
-	return k[word]>>shift | k[word+1]<<1<<(63-shift)
-}
-
 func (e *engine[E, P]) baseMult(s span, out []Eighth, scalars []Scalar) {
-	_ = e.produce(s, out, nil, func(w *worker[E, P], p *point[E], items span) error {
-		w.multiplyBase(p, scalars[items.lo:items.hi])
-		return nil
-	})
+	w := e.worker()
+	defer e.workers.Put(w)
+	for chunk := range s.pieces(chunkItems) {
+		w.results = resize(w.results, chunk.count(w.size.lanes))
+		for items := range chunk.pieces(baseSets * w.size.lanes) {
+			points := w.results[(items.lo-chunk.lo)/w.size.lanes:][:items.count(w.size.lanes)]
+			w.multiplyBase(points, scalars[items.lo:items.hi])
+		}
+		w.normalize(w.results)
+		w.write(chunk, out, nil)
+		// Projective coordinates say something about the additions that led to them.
+		clear(w.results)
+		clear(w.products)
+	}
+	w.wipe(&w.term)
 }
 
 // multiplyBase has no branch or address that depends on the scalars.
-func (w *worker[E, P]) multiplyBase(p *point[E], scalars []Scalar) {
-	var words [maxLanes]scalarWords
-	for lane := range scalars {
-		words[lane].set(&scalars[lane])
+func (w *worker[E, P]) multiplyBase(points []point[E], scalars []Scalar) {
+	rows := windowRows(w.size.baseWindow)
+	w.digits = resize(w.digits, rows*len(points))
+	clear(w.digits)
+	var k scalarWords
+	for i := range scalars {
+		k.set(&scalars[i])
+		k.windows(w.digits[i/w.size.lanes:], len(points), i%w.size.lanes, w.size.baseWindow)
 	}
-	window := w.size.baseWindow
-	last := baseRows(window) - 1
-	for lane := range w.size.lanes {
-		w.choice.index[lane], w.choice.negate[lane] = words[lane].from(last*window), 0
-	}
-	w.lookup(&w.term, last, &w.choice)
-	w.fromAffineAddend(p, &w.term)
-	for row := range last {
-		for lane := range w.size.lanes {
-			v := words[lane].from(row * window)
-			negate := v>>(window-1)&1 - 1
-			w.choice.index[lane], w.choice.negate[lane] = (v^negate)&(1<<(window-1)-1), negate
+	for row := range rows {
+		for i := range points {
+			w.lookup(&w.term, row, &w.digits[row*len(points)+i])
+			if row == 0 {
+				w.fromAffineAddend(&points[i], &w.term)
+			} else {
+				w.addAffine(&points[i], &w.term)
+			}
 		}
-		w.lookup(&w.term, row, &w.choice)
-		w.addAffine(p, &w.term)
 	}
-	// The last entry, and the temporaries made from it, would reveal a window.
-	clear(words[:])
-	w.choice = baseChoice{}
-	w.wipe(p, &w.term)
+	clear(k[:])
+	clear(w.digits)
+}
+
+// invertAll inverts non-zero values with one inversion, using as much scratch.
+func invertAll(values, scratch []field.Element) {
+	product := new(field.Element).One()
+	for i := range values {
+		scratch[i] = *product
+		product.Multiply(product, &values[i])
+	}
+	product.Invert(product)
+	for i := len(values) - 1; i >= 0; i-- {
+		scratch[i].Multiply(&scratch[i], product)
+		product.Multiply(product, &values[i])
+		values[i] = scratch[i]
+	}
 }

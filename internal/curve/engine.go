@@ -1,10 +1,11 @@
 package curve
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sync"
+
+	"filippo.io/edwards25519/field"
 )
 
 // laneBytes holds a 255-bit little-endian integer for each lane.
@@ -15,13 +16,14 @@ type lanes[E any] interface {
 	shape() shape
 	load(dst *E, src *laneBytes)
 	store(dst *laneBytes, src *E) // fully reduced
-	invert(v *E)
+	// shelve rearranges a table's entry for pick, after which it is no addend.
+	shelve(entry *addend[E])
 	// pick returns table[|digit|], negated if the digit is negative, for each
 	// lane. It may use room for the result, and its time may depend on the digits.
-	pick(room *addend[E], table []addend[E], digits *[maxLanes]int8) *addend[E]
+	pick(room *addend[E], table []addend[E], digits *digits) *addend[E]
 	// lookup sets each lane of dst to an entry of a row of the back end's
 	// [baseTable], in constant time.
-	lookup(dst *addend[E], row int, choice *baseChoice)
+	lookup(dst *addend[E], row int, choices *digits)
 }
 
 // shape holds the sizes that suit a back end.
@@ -46,7 +48,7 @@ type worker[E any, P element[E]] struct {
 	results  []point[E]
 	products []E
 	tables   []addend[E]
-	digits   [][maxLanes]int8
+	digits   []digits
 }
 
 // registers holds no pointer, so the allocator aligns it for vectors.
@@ -56,7 +58,8 @@ type registers[E any, P element[E]] struct {
 	term, step    addend[E]
 	value         E
 	xs, ys        laneBytes
-	choice        baseChoice
+	points        [maxLanes]Eighth
+	scalars       [maxLanes]Scalar
 }
 
 func newEngine[E any, P element[E]](l lanes[E]) *engine[E, P] {
@@ -87,6 +90,9 @@ func (w *worker[E, P]) constant(dst *E, value [32]byte) {
 // resize returns n elements of scratch, with whatever they held before.
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
+// count is the number of pieces.
+func (s span) count(n int) int { return (s.hi - s.lo + n - 1) / n }
+
 // pieces yields s in spans of at most n items.
 func (s span) pieces(n int) func(yield func(span) bool) {
 	return func(yield func(span) bool) {
@@ -100,11 +106,11 @@ func (s span) pieces(n int) func(yield func(span) bool) {
 
 // reduced reports whether a coordinate is below 2^255 - 19.
 func reduced(b []byte) bool {
-	word := binary.LittleEndian.Uint64
-	_, carry := bits.Add64(word(b), 19, 0)
-	_, carry = bits.Add64(word(b[8:]), 0, carry)
-	_, carry = bits.Add64(word(b[16:]), 0, carry)
-	return word(b[24:]) < 1<<63-carry
+	w0, w1, w2, w3 := wordsOf((*[32]byte)(b))
+	_, carry := bits.Add64(w0, 19, 0)
+	_, carry = bits.Add64(w1, 0, carry)
+	_, carry = bits.Add64(w2, 0, carry)
+	return w3 < 1<<63-carry
 }
 
 // read checks the points of a row in s, one for each lane, and puts them in p
@@ -138,7 +144,7 @@ func (e *engine[E, P]) produce(s span, out []Eighth, encoded []Encoded, compute 
 	w := e.worker()
 	defer e.workers.Put(w)
 	for chunk := range s.pieces(chunkItems) {
-		w.results = resize(w.results, 2*((chunk.hi-chunk.lo-1)/w.size.lanes+1))
+		w.results = resize(w.results, 2*chunk.count(w.size.lanes))
 		n := 0
 		for items := range chunk.pieces(w.size.lanes) {
 			p := &w.results[n]
@@ -178,6 +184,26 @@ func (w *worker[E, P]) normalize(points []point[E]) {
 		P(&p.x).Multiply(&p.x, inverse)
 		P(&p.y).Multiply(&p.y, inverse)
 	}
+}
+
+// export converts each lane of v.
+func (w *worker[E, P]) export(dst *[maxLanes]field.Element, v *E) {
+	w.store(&w.xs, v)
+	for lane := range w.size.lanes {
+		_, _ = dst[lane].SetBytes(w.xs[lane][:]) // fails only on a wrong length
+	}
+}
+
+// invert leaves the back end, since one scalar inversion serves all the lanes
+// and takes half as long as a vector one.
+func (w *worker[E, P]) invert(v *E) {
+	var values, scratch [maxLanes]field.Element
+	w.export(&values, v)
+	invertAll(values[:w.size.lanes], scratch[:])
+	for lane := range w.size.lanes {
+		w.xs[lane] = [32]byte(values[lane].Bytes())
+	}
+	w.load(v, &w.xs)
 }
 
 // write stores normalized results in the order that produce made them.

@@ -69,17 +69,17 @@ func (g *group[E, P]) curveEquation(two *E, p *point[E], q *addend[E]) {
 
 // double sets r to 2p.
 func (g *group[E, P]) double(r, p *point[E]) {
+	P(&g.b).Square(&p.y)
 	P(&g.d).Add(&p.x, &p.y)
 	P(&g.a).Square(&p.x)
-	P(&g.b).Square(&p.y)
 	P(&g.c).Square(&p.z)
-	P(&r.h).Add(&g.b, &g.a)
-	P(&g.g).Subtract(&g.b, &g.a)
+	P(&r.h).Add(&g.a, &g.b)
+	P(&g.g).Subtract(&g.a, &g.b)
 	P(&g.d).Square(&g.d)
 	P(&g.c).Add(&g.c, &g.c)
-	P(&g.f).Subtract(&g.c, &g.g)
+	P(&g.f).Add(&g.c, &g.g)
 	P(&r.y).Multiply(&g.g, &r.h)
-	P(&r.e).Subtract(&g.d, &r.h)
+	P(&r.e).Subtract(&r.h, &g.d)
 	P(&r.x).Multiply(&r.e, &g.f)
 	P(&r.z).Multiply(&g.f, &g.g)
 }
@@ -129,9 +129,9 @@ func (g *group[E, P]) fromAffineAddend(p *point[E], q *addend[E]) {
 	g.completeAffine(p)
 }
 
-// wipe erases q, the temporaries, and all of p but x, y and z.
-func (g *group[E, P]) wipe(p *point[E], q *addend[E]) {
-	for _, v := range [...]*E{&g.a, &g.b, &g.c, &g.d, &g.f, &g.g, &p.e, &p.h, &q.sum, &q.difference, &q.t2d} {
+// wipe erases q and the temporaries.
+func (g *group[E, P]) wipe(q *addend[E]) {
+	for _, v := range [...]*E{&g.a, &g.b, &g.c, &g.d, &g.f, &g.g, &q.sum, &q.difference, &q.t2d} {
 		g.set(v, &g.zero)
 	}
 }

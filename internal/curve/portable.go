@@ -1,14 +1,9 @@
 package curve
 
-import (
-	"encoding/binary"
-	"sync"
+import "sync"
 
-	"filippo.io/edwards25519/field"
-)
-
-// portable runs on every CPU, one item at a time, on filippo.io's field.
-var portable backend = newEngine[field.Element](oneLane{})
+// portable runs on every CPU, one item at a time.
+var portable backend = newEngine[narrow](oneLane{})
 
 type oneLane struct{}
 
@@ -18,78 +13,62 @@ func (oneLane) shape() shape {
 	return shape{lanes: 1, baseWindow: portableBaseWindow, window: 5, checkWindow: 5}
 }
 
-func (oneLane) load(dst *field.Element, src *laneBytes) { setBytes(dst, &src[0]) }
+func (oneLane) load(dst *narrow, src *laneBytes) { dst.setWords(wordsOf(&src[0])) }
 
-func (oneLane) store(dst *laneBytes, src *field.Element) { dst[0] = [32]byte(src.Bytes()) }
+func (oneLane) store(dst *laneBytes, src *narrow) { src.putBytes(&dst[0]) }
 
-func (oneLane) invert(v *field.Element) { v.Invert(v) }
+func (oneLane) shelve(*addend[narrow]) {}
 
-func (oneLane) pick(room *addend[field.Element], table []addend[field.Element], digits *[maxLanes]int8) *addend[field.Element] {
+func (oneLane) pick(room *addend[narrow], table []addend[narrow], digits *digits) *addend[narrow] {
 	if digits[0] >= 0 {
 		return &table[digits[0]]
 	}
 	q := &table[-digits[0]]
 	room.sum, room.difference, room.z2 = q.difference, q.sum, q.z2
-	room.t2d.Negate(&q.t2d)
+	room.t2d.Subtract(&narrow{}, &q.t2d)
 	return room
 }
 
-// packedRow holds each coordinate of a row's entries as four words.
-type packedRow [3][1 << (portableBaseWindow - 1)][4]uint64
+const packedEntries = 1 << (portableBaseWindow - 1)
+
+// packedRow holds each coordinate of a row's entries as four words, which is
+// less to scan than five limbs.
+type packedRow [3][packedEntries][4]uint64
 
 var packedTable = sync.OnceValue(func() []packedRow {
-	rows := make([]packedRow, baseRows(portableBaseWindow))
+	rows := make([]packedRow, windowRows(portableBaseWindow))
 	for i, entry := range baseTable(portableBaseWindow) {
-		row := &rows[i/len(rows[0][0])]
 		for k := range entry {
-			words := &row[k][i%len(row[k])]
-			for j := range words {
-				words[j] = binary.LittleEndian.Uint64(entry[k][8*j:])
-			}
+			w := &rows[i/packedEntries][k][i%packedEntries]
+			w[0], w[1], w[2], w[3] = wordsOf(&entry[k])
 		}
 	}
 	return rows
 })
 
-func (oneLane) lookup(dst *addend[field.Element], row int, choice *baseChoice) {
+func (oneLane) lookup(dst *addend[narrow], row int, choices *digits) {
 	entries := &packedTable()[row]
-	var masks [len(entries[0])]uint64
+	negate := uint64(int64(choices[0]) >> 63)
+	index := uint64(int64(choices[0])) ^ negate
+	var masks [packedEntries]uint64
 	for i := range masks {
-		masks[i] = -(((uint64(i) ^ choice.index[0]) - 1) >> 63)
+		masks[i] = uint64(int64((uint64(i)^index)-1) >> 63)
 	}
-	for k, v := range [...]*field.Element{&dst.sum, &dst.difference, &dst.t2d} {
-		var w0, w1, w2, w3 uint64
-		for i := range masks {
-			words, mask := &entries[k][i], masks[i]
-			w0, w1, w2, w3 = w0|words[0]&mask, w1|words[1]&mask, w2|words[2]&mask, w3|words[3]&mask
-		}
-		var b [32]byte
-		binary.LittleEndian.PutUint64(b[0:], w0)
-		binary.LittleEndian.PutUint64(b[8:], w1)
-		binary.LittleEndian.PutUint64(b[16:], w2)
-		binary.LittleEndian.PutUint64(b[24:], w3)
-		setBytes(v, &b)
-	}
-	negate := int(choice.negate[0] & 1)
-	dst.sum.Swap(&dst.difference, negate)
-	dst.t2d.Select(new(field.Element).Negate(&dst.t2d), &dst.t2d, negate)
+	scan(&dst.sum, &entries[0], &masks)
+	scan(&dst.difference, &entries[1], &masks)
+	scan(&dst.t2d, &entries[2], &masks)
+	dst.sum.swap(&dst.difference, negate)
+	dst.t2d.swap(new(narrow).Subtract(&narrow{}, &dst.t2d), negate)
 }
 
-func setBytes(v *field.Element, b *[32]byte) {
-	_, _ = v.SetBytes(b[:]) // fails only on a wrong length
-}
-
-// invertAll inverts non-zero values with one inversion, using as much scratch.
-func invertAll(values, scratch []field.Element) {
-	product := new(field.Element).One()
-	for i := range values {
-		scratch[i] = *product
-		product.Multiply(product, &values[i])
+// scan reads every entry and keeps the one whose mask is set.
+func scan(dst *narrow, entries *[packedEntries][4]uint64, masks *[packedEntries]uint64) {
+	var w0, w1, w2, w3 uint64
+	for i := 0; i < packedEntries-1; i += 2 {
+		e, m := &entries[i], masks[i]
+		w0, w1, w2, w3 = w0|e[0]&m, w1|e[1]&m, w2|e[2]&m, w3|e[3]&m
+		e, m = &entries[i+1], masks[i+1]
+		w0, w1, w2, w3 = w0|e[0]&m, w1|e[1]&m, w2|e[2]&m, w3|e[3]&m
 	}
-	product.Invert(product)
-	for i := len(values) - 1; i >= 0; i-- {
-		scratch[i].Multiply(&scratch[i], product)
-		product.Multiply(product, &values[i])
-		values[i] = scratch[i]
-	}
+	dst.setWords(w0, w1, w2, w3)
 }
