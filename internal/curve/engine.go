@@ -190,7 +190,7 @@ func (w *worker[E, P]) normalize(points []point[E]) {
 func (w *worker[E, P]) export(dst *[maxLanes]field.Element, v *E) {
 	w.store(&w.xs, v)
 	for lane := range w.size.lanes {
-		_, _ = dst[lane].SetBytes(w.xs[lane][:]) // fails only on a wrong length
+		setBytes(&dst[lane], &w.xs[lane])
 	}
 }
 

@@ -1,9 +1,14 @@
 package curve
 
-import "sync"
+import (
+	"encoding/binary"
+	"sync"
 
-// portable runs on every CPU, one item at a time.
-var portable backend = newEngine[narrow](oneLane{})
+	"filippo.io/edwards25519/field"
+)
+
+// portable runs on every CPU, one item at a time, on filippo.io's field.
+var portable backend = newEngine[field.Element](oneLane{})
 
 type oneLane struct{}
 
@@ -13,26 +18,25 @@ func (oneLane) shape() shape {
 	return shape{lanes: 1, baseWindow: portableBaseWindow, window: 5, checkWindow: 5}
 }
 
-func (oneLane) load(dst *narrow, src *laneBytes) { dst.setWords(wordsOf(&src[0])) }
+func (oneLane) load(dst *field.Element, src *laneBytes) { setBytes(dst, &src[0]) }
 
-func (oneLane) store(dst *laneBytes, src *narrow) { src.putBytes(&dst[0]) }
+func (oneLane) store(dst *laneBytes, src *field.Element) { dst[0] = [32]byte(src.Bytes()) }
 
-func (oneLane) shelve(*addend[narrow]) {}
+func (oneLane) shelve(*addend[field.Element]) {}
 
-func (oneLane) pick(room *addend[narrow], table []addend[narrow], digits *digits) *addend[narrow] {
+func (oneLane) pick(room *addend[field.Element], table []addend[field.Element], digits *digits) *addend[field.Element] {
 	if digits[0] >= 0 {
 		return &table[digits[0]]
 	}
 	q := &table[-digits[0]]
 	room.sum, room.difference, room.z2 = q.difference, q.sum, q.z2
-	room.t2d.Subtract(&narrow{}, &q.t2d)
+	room.t2d.Negate(&q.t2d)
 	return room
 }
 
 const packedEntries = 1 << (portableBaseWindow - 1)
 
-// packedRow holds each coordinate of a row's entries as four words, which is
-// less to scan than five limbs.
+// packedRow holds each coordinate of a row's entries as four words.
 type packedRow [3][packedEntries][4]uint64
 
 var packedTable = sync.OnceValue(func() []packedRow {
@@ -46,7 +50,7 @@ var packedTable = sync.OnceValue(func() []packedRow {
 	return rows
 })
 
-func (oneLane) lookup(dst *addend[narrow], row int, choices *digits) {
+func (oneLane) lookup(dst *addend[field.Element], row int, choices *digits) {
 	entries := &packedTable()[row]
 	negate := uint64(int64(choices[0]) >> 63)
 	index := uint64(int64(choices[0])) ^ negate
@@ -54,15 +58,19 @@ func (oneLane) lookup(dst *addend[narrow], row int, choices *digits) {
 	for i := range masks {
 		masks[i] = uint64(int64((uint64(i)^index)-1) >> 63)
 	}
-	scan(&dst.sum, &entries[0], &masks)
-	scan(&dst.difference, &entries[1], &masks)
-	scan(&dst.t2d, &entries[2], &masks)
-	dst.sum.swap(&dst.difference, negate)
-	dst.t2d.swap(new(narrow).Subtract(&narrow{}, &dst.t2d), negate)
+	var found baseEntry
+	for k := range found {
+		scan(&found[k], &entries[k], &masks)
+	}
+	setBytes(&dst.sum, &found[0])
+	setBytes(&dst.difference, &found[1])
+	setBytes(&dst.t2d, &found[2])
+	dst.sum.Swap(&dst.difference, int(negate&1))
+	dst.t2d.Select(new(field.Element).Negate(&dst.t2d), &dst.t2d, int(negate&1))
 }
 
 // scan reads every entry and keeps the one whose mask is set.
-func scan(dst *narrow, entries *[packedEntries][4]uint64, masks *[packedEntries]uint64) {
+func scan(dst *[32]byte, entries *[packedEntries][4]uint64, masks *[packedEntries]uint64) {
 	var w0, w1, w2, w3 uint64
 	for i := 0; i < packedEntries-1; i += 2 {
 		e, m := &entries[i], masks[i]
@@ -70,5 +78,17 @@ func scan(dst *narrow, entries *[packedEntries][4]uint64, masks *[packedEntries]
 		e, m = &entries[i+1], masks[i+1]
 		w0, w1, w2, w3 = w0|e[0]&m, w1|e[1]&m, w2|e[2]&m, w3|e[3]&m
 	}
-	dst.setWords(w0, w1, w2, w3)
+	binary.LittleEndian.PutUint64(dst[0:], w0)
+	binary.LittleEndian.PutUint64(dst[8:], w1)
+	binary.LittleEndian.PutUint64(dst[16:], w2)
+	binary.LittleEndian.PutUint64(dst[24:], w3)
+}
+
+func wordsOf(b *[32]byte) (w0, w1, w2, w3 uint64) {
+	le := binary.LittleEndian
+	return le.Uint64(b[0:]), le.Uint64(b[8:]), le.Uint64(b[16:]), le.Uint64(b[24:])
+}
+
+func setBytes(v *field.Element, b *[32]byte) {
+	_, _ = v.SetBytes(b[:]) // fails only on a wrong length
 }
