@@ -18,7 +18,7 @@ import (
 // A limb is tight if it is no more than half of the next limb's unit. Products
 // and loaded values are tight; sums are not reduced. Every operation is exact
 // as long as a product's operands are at most a and b times tight, with
-// a·b <= maxProduct. TestLimbBounds proves it. No value is ever subnormal or
+// a·b <= 12. TestLimbBounds proves it. No value is ever subnormal or
 // infinite, the cases in which these instructions take longer.
 //
 // Every function that the engine calls ends by clearing the upper halves of the
@@ -38,7 +38,7 @@ type factors struct {
 	fence                                atomic.Uint32
 }
 
-func spread[T int64 | float64](x T) [maxLanes]T { return [...]T{x, x, x, x, x, x, x, x} }
+func spread[T int64 | uint64 | float64](x T) [maxLanes]T { return [...]T{x, x, x, x, x, x, x, x} }
 
 // constants is on the heap, where it is aligned.
 var constants *factors

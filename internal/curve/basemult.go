@@ -78,6 +78,7 @@ func (e *engine[E, P]) baseMult(s span, out []Eighth, scalars []Scalar) {
 		clear(w.products)
 	}
 	w.wipe(&w.term)
+	w.set(&w.value, &w.zero)
 }
 
 // multiplyBase has no branch or address that depends on the scalars.

@@ -19,7 +19,9 @@ func (b Binding) Combine(bySigner [][]Commitment) ([]Commitment, error) {
 		return nil, ErrSigners
 	}
 	n := len(bySigner[0])
-	points := rows[curve.Eighth](len(bySigner), 2*n)
+	work := getScratch()
+	defer work.release()
+	points := rows(resize(&work.points, 2*n*len(bySigner)), len(bySigner))
 	for s, own := range bySigner {
 		if len(own) != n {
 			return nil, ErrCount
@@ -52,9 +54,7 @@ func sumCommitments(points [][]curve.Eighth) ([]Commitment, error) {
 		return nil, ErrIdentity
 	}
 	out := make([]Commitment, len(sums)/2)
-	for i := range out {
-		out[i] = Commitment{D: sums[2*i], E: sums[2*i+1]}
-	}
+	setCommitments(out, sums)
 	return out, nil
 }
 

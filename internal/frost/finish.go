@@ -39,12 +39,15 @@ type Candidate struct {
 // accepts it. The entropy must be unknown to whoever supplied the candidates.
 func Finish(cands []Candidate, entropy [32]byte) (sigs []Signature, valid []bool) {
 	sigs, valid = make([]Signature, len(cands)), make([]bool, len(cands))
-	points := make([]curve.Eighth, 2*len(cands))
+	work := getScratch()
+	defer work.release()
+	points := resize(&work.points, 2*len(cands))
 	for i := range cands {
 		points[2*i], points[2*i+1] = cands[i].R, cands[i].KeyPoint
 	}
 	encoded := encodeOrIdentity(points)
-	batch := newEquations(cands, points, encoded, entropy)
+	batch := newEquations(work, cands, encoded)
+	batch.weigh(entropy)
 	batch.sift(0, len(batch.owners), false, func(i int) {
 		valid[i] = true
 		copy(sigs[i][:32], encoded[2*i][:])
@@ -69,56 +72,63 @@ func encodeOrIdentity(points []curve.Eighth) []curve.Encoded {
 // equations holds w·R + w·c·A = w·z·B for each well-formed candidate, where w is
 // a random weight.
 type equations struct {
-	owners        []int // positions among the candidates
-	r, key        []curve.Eighth
-	w, wc, wz     []curve.Scalar
-	scratch       []curve.Scalar
-	scratchPoints []curve.Eighth
+	cands   []Candidate
+	owners  []int          // positions among the candidates
+	w, c, z []curve.Scalar // by equation; c and z are multiplied by w once weighed
+	scalars []curve.Scalar // room for the terms of a check
+	points  []curve.Eighth
 }
 
-func newEquations(cands []Candidate, points []curve.Eighth, encoded []curve.Encoded, entropy [32]byte) *equations {
+// newEquations takes each candidate's encoded R and key in turn.
+func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded) equations {
 	n := len(cands)
-	scalars, columns := rows[curve.Scalar](3, n), rows[curve.Eighth](2, n)
-	e := &equations{
-		owners: make([]int, 0, n), r: columns[0], key: columns[1], w: scalars[0], wc: scalars[1], wz: scalars[2],
-		scratch: make([]curve.Scalar, 0, 2*n), scratchPoints: make([]curve.Eighth, 0, 2*n),
+	room := resize(&work.scalars, 5*n)
+	e := equations{
+		cands: cands, owners: make([]int, 0, n),
+		w: room[:n], c: room[n:], z: room[2*n:], scalars: room[3*n:], points: resize(&work.points, 2*n),
 	}
-	// Hashing the inputs keeps the check sound even if the entropy repeats.
-	transcript := sha256.New()
-	transcript.Write([]byte("oncesig batch verification v1"))
-	transcript.Write(entropy[:])
 	for i := range cands {
 		r, key := &encoded[2*i], &encoded[2*i+1]
 		z, canonical := cands[i].Z.scalar()
-		if !canonical || *key != cands[i].Key || key.IsIdentity() || r.IsIdentity() {
-			continue
+		if canonical && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
+			challenge(&work.hasher, &e.c[len(e.owners)], r, key, cands[i].Message)
+			e.z[len(e.owners)] = z
+			e.owners = append(e.owners, i)
 		}
-		j := len(e.owners)
-		e.owners = append(e.owners, i)
-		e.r[j], e.key[j] = points[2*i], points[2*i+1]
-		e.wc[j], e.wz[j] = challenge(r, key, cands[i].Message), z
-		transcript.Write(e.wc[j].Bytes()) // covers R, key and message
-		transcript.Write(cands[i].Z[:])
+	}
+	work.hasher.Flush()
+	return e
+}
+
+// weigh hashes the equations into the weights, which keeps the check sound even
+// if the entropy repeats.
+func (e *equations) weigh(entropy [32]byte) {
+	transcript := sha256.New()
+	transcript.Write([]byte("oncesig batch verification v1"))
+	transcript.Write(entropy[:])
+	for j, i := range e.owners {
+		transcript.Write(e.c[j].Bytes()) // covers R, key and message
+		transcript.Write(e.cands[i].Z[:])
 	}
 	var seed [32]byte
 	transcript.Sum(seed[:0])
 	curve.Weights(e.w[:len(e.owners)], seed)
 	for j := range e.owners {
-		e.wc[j].Multiply(&e.wc[j], &e.w[j])
-		e.wz[j].Multiply(&e.wz[j], &e.w[j])
+		e.c[j].Multiply(&e.c[j], &e.w[j])
+		e.z[j].Multiply(&e.z[j], &e.w[j])
 	}
-	return e
 }
 
 // hold reports whether the equations from lo up to hi hold in sum.
 func (e *equations) hold(lo, hi int) bool {
 	var base curve.Scalar
-	for j := lo; j < hi; j++ {
-		base.Subtract(&base, &e.wz[j])
+	n := hi - lo
+	for j, i := range e.owners[lo:hi] {
+		base.Subtract(&base, &e.z[lo+j])
+		e.scalars[j], e.points[j] = e.c[lo+j], e.cands[i].KeyPoint
+		e.scalars[n+j], e.points[n+j] = e.w[lo+j], e.cands[i].R
 	}
-	e.scratch = append(append(e.scratch[:0], e.wc[lo:hi]...), e.w[lo:hi]...)
-	e.scratchPoints = append(append(e.scratchPoints[:0], e.key[lo:hi]...), e.r[lo:hi]...)
-	ok, err := curve.VarTimeCheck(&base, e.scratch, e.scratchPoints)
+	ok, err := curve.VarTimeCheck(&base, e.scalars[:2*n], e.points[:2*n])
 	return ok && err == nil
 }
 

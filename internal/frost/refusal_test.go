@@ -232,7 +232,8 @@ func TestFinishFindsExactlyTheBadOnes(t *testing.T) {
 		func(c *Candidate) { c.Key, c.KeyPoint, c.R, c.Z = encode(identity), orderFour, baseMult(one), Share{1} },
 		func(c *Candidate) {
 			c.Key, c.KeyPoint, c.R = encode(baseMult(one)), baseMult(one), identity
-			c.Z = Share(new(challenge(new(encode(identity)), &c.Key, c.Message)).Bytes())
+			z := curve.WideScalar(new(hash(new(encode(identity))[:], c.Key[:], c.Message)))
+			c.Z = Share(z.Bytes())
 		},
 	}
 	good := newBatch(FROST3, lane, 21).candidates()

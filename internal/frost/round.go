@@ -36,37 +36,42 @@ func (b Binding) Prepare(signers []uint8, reqs []Request) (*Round, error) {
 
 func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 	n, width := len(reqs), b.Width(len(signers))
+	scalars := make([]curve.Scalar, n+width*n+len(signers))
+	encoded := make([]curve.Encoded, n+2*width*n)
 	r := &Round{
 		binding:    b,
 		signers:    signers,
-		lambdas:    make([]curve.Scalar, len(signers)),
-		listed:     make([]curve.Encoded, 2*width*n),
-		factors:    rows[curve.Scalar](width, n),
-		group:      make([]curve.Encoded, n),
+		lambdas:    scalars[n+width*n:],
+		listed:     encoded[n:],
+		factors:    rows(scalars[n:][:width*n], width),
+		group:      encoded[:n],
 		groupPoint: make([]curve.Eighth, n),
-		challenges: make([]curve.Scalar, n),
+		challenges: scalars[:n],
 	}
 	for s, id := range signers {
 		r.lambdas[s] = lagrange(signers, id)
 	}
-	if err := r.bind(reqs); err != nil {
+	work := getScratch()
+	defer work.release()
+	if err := r.bind(work, reqs); err != nil {
 		return nil, err
 	}
-	if err := r.commit(reqs); err != nil {
+	if err := r.commit(work, reqs); err != nil {
 		return nil, err
 	}
 	for i := range reqs {
 		if r.group[i].IsIdentity() {
 			return nil, fmt.Errorf("request %d: %w", i, ErrIdentity)
 		}
-		r.challenges[i] = challenge(&r.group[i], &reqs[i].Key, reqs[i].Message)
+		challenge(&work.hasher, &r.challenges[i], &r.group[i], &reqs[i].Key, reqs[i].Message)
 	}
+	work.hasher.Flush()
 	return r, nil
 }
 
 // bind checks the commitments and computes the binding factors.
-func (r *Round) bind(reqs []Request) error {
-	points := make([]curve.Eighth, 0, len(r.listed))
+func (r *Round) bind(work *scratch, reqs []Request) error {
+	points := resize(&work.points, len(r.listed))[:0]
 	for i := range reqs {
 		if len(reqs[i].Commitments) != len(r.factors) {
 			return fmt.Errorf("request %d: %w", i, ErrCount)
@@ -82,18 +87,19 @@ func (r *Round) bind(reqs []Request) error {
 			return fmt.Errorf("request %d: %w", i, ErrIdentity)
 		}
 		if r.binding == FROST3 {
-			r.factors[0][i] = frost3Factor(r.signers, list, &reqs[i])
+			frost3Factor(&work.hasher, &r.factors[0][i], r.signers, list, &reqs[i])
 		} else {
-			rfcFactors(r.factors, i, r.signers, list, &reqs[i])
+			rfcFactors(&work.hasher, r.factors, i, r.signers, list, &reqs[i])
 		}
 	}
+	work.hasher.Flush()
 	return nil
 }
 
 // commit computes the group commitments (RFC 9591, section 4.5).
-func (r *Round) commit(reqs []Request) error {
+func (r *Round) commit(work *scratch, reqs []Request) error {
 	width := len(r.factors)
-	points := rows[curve.Eighth](2*width, len(reqs)) // every D, then every E
+	points := rows(resize(&work.points, 2*width*len(reqs)), 2*width) // every D, then every E
 	for i := range reqs {
 		for k := range width {
 			points[k][i], points[width+k][i] = reqs[i].Commitments[k].D, reqs[i].Commitments[k].E
@@ -162,21 +168,4 @@ func (r *Round) sign(i int, self identifier, key *KeyShare, nonce *Nonce) Share 
 	z.MultiplyAdd(r.factor(i, s), &nonce.e, &z)
 	nonce.Wipe()
 	return Share(z.Bytes())
-}
-
-// rows returns count slices of n values each.
-func rows[T curve.Scalar | curve.Eighth](count, n int) [][]T {
-	flat := make([]T, count*n)
-	out := make([][]T, count)
-	for k := range out {
-		out[k] = flat[k*n:][:n:n]
-	}
-	return out
-}
-
-func appendPoints(points []curve.Eighth, commitments []Commitment) []curve.Eighth {
-	for i := range commitments {
-		points = append(points, commitments[i].D, commitments[i].E)
-	}
-	return points
 }

@@ -99,8 +99,9 @@ func (n *Nonces) derive(offset uint32, which byte) curve.Scalar {
 
 // Commit fills out with the commitments to the pairs at offsets 0 to len(out)-1.
 func (n *Nonces) Commit(out []Commitment) {
-	scalars := make([]curve.Scalar, 2*len(out))
-	points := make([]curve.Eighth, 2*len(out))
+	work := getScratch()
+	defer work.release()
+	scalars, points := resize(&work.scalars, 2*len(out)), resize(&work.points, 2*len(out))
 	for i := range out {
 		pair := n.Pair(i)
 		scalars[2*i], scalars[2*i+1] = pair.d, pair.e
@@ -108,9 +109,7 @@ func (n *Nonces) Commit(out []Commitment) {
 	}
 	curve.BaseMult(points, scalars)
 	clear(scalars)
-	for i := range out {
-		out[i] = Commitment{D: points[2*i], E: points[2*i+1]}
-	}
+	setCommitments(out, points)
 }
 
 // Wipe erases the block.

@@ -1,0 +1,144 @@
+//go:build goexperiment.simd && amd64
+
+package curve
+
+import (
+	"crypto/sha512"
+	"encoding/binary"
+	"math/big"
+	"simd/archsimd"
+	"sync"
+)
+
+// SHA-512 (FIPS 180-4) of eight messages at once, one in each lane.
+
+const (
+	shaRounds = 80
+	// shaBreakEven is how many blocks crypto/sha512 hashes while the lanes hash one each.
+	shaBreakEven = 3
+)
+
+type laneWords = [maxLanes]uint64
+
+type shaTable struct {
+	round      [shaRounds]laneWords
+	initial    [8]laneWords
+	six, seven laneWords
+}
+
+// shaConstants follows their definition: roots of the first primes.
+var shaConstants = sync.OnceValue(func() *shaTable {
+	k := &shaTable{six: spread[uint64](6), seven: spread[uint64](7)}
+	for n, i := int64(2), 0; i < shaRounds; n++ {
+		if !big.NewInt(n).ProbablyPrime(0) {
+			continue
+		}
+		k.round[i] = spread(rootFraction(n, 3))
+		if i < len(k.initial) {
+			k.initial[i] = spread(rootFraction(n, 2))
+		}
+		i++
+	}
+	return k
+})
+
+// rootFraction returns the first 64 bits of the fractional part of a root of n < 512.
+func rootFraction(n int64, degree uint) uint64 {
+	limit := new(big.Int).Lsh(big.NewInt(n), 64*degree)
+	var root, power big.Int
+	for bit := 68; bit >= 0; bit-- {
+		if power.Exp(root.SetBit(&root, bit, 1), big.NewInt(int64(degree)), nil).Cmp(limit) > 0 {
+			root.SetBit(&root, bit, 0)
+		}
+	}
+	return binary.BigEndian.Uint64(root.FillBytes(make([]byte, 16))[8:])
+}
+
+// shaState is pooled so that it is on the heap, and so aligned.
+type shaState struct {
+	schedule [shaRounds]laneWords
+	hash     [8]laneWords
+}
+
+var shaStates = sync.Pool{New: func() any { return new(shaState) }}
+
+// paddedBlocks counts a message's blocks, with its end mark and 16-byte length.
+func paddedBlocks(input []byte) int { return (len(input)+16)/sha512.BlockSize + 1 }
+
+// vectorSum512 hashes the inputs, unless one at a time would be quicker.
+func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
+	total, longest := 0, 0
+	for _, input := range inputs {
+		total, longest = total+paddedBlocks(input), max(longest, paddedBlocks(input))
+	}
+	if constants == nil || total <= shaBreakEven*longest {
+		return false
+	}
+	s, _ := shaStates.Get().(*shaState)
+	defer shaStates.Put(s)
+	k := shaConstants()
+	s.hash = k.initial
+	for block := range longest {
+		for lane, input := range inputs {
+			s.setBlock(lane, input, block)
+		}
+		s.compress(k)
+		for lane, input := range inputs {
+			if block == paddedBlocks(input)-1 {
+				for i := range s.hash {
+					binary.BigEndian.PutUint64(digests[lane][8*i:], s.hash[i][lane])
+				}
+			}
+		}
+	}
+	return true
+}
+
+// setBlock starts a lane's schedule with one block of its padded input.
+func (s *shaState) setBlock(lane int, input []byte, index int) {
+	var block [sha512.BlockSize]byte
+	if start := index * len(block); start <= len(input) {
+		if n := copy(block[:], input[start:]); n < len(block) {
+			block[n] = 0x80
+		}
+	}
+	lane &= maxLanes - 1
+	for i := range 16 {
+		s.schedule[i][lane] = binary.BigEndian.Uint64(block[8*i:])
+	}
+	if index == paddedBlocks(input)-1 {
+		s.schedule[15][lane] = 8 * uint64(len(input))
+	}
+}
+
+func getWords(x *laneWords) words { return archsimd.LoadUint64x8(x) }
+
+func (s *shaState) compress(k *shaTable) {
+	w := &s.schedule
+	for i := 16; i < shaRounds; i++ {
+		x, y := getWords(&w[i-15]), getWords(&w[i-2])
+		x = x.RotateAllRight(1).Xor(x.RotateAllRight(8)).Xor(x.ShiftRight(getWords(&k.seven)))
+		y = y.RotateAllRight(19).Xor(y.RotateAllRight(61)).Xor(y.ShiftRight(getWords(&k.six)))
+		x.Add(getWords(&w[i-16])).Add(getWords(&w[i-7])).Add(y).Store(&w[i])
+	}
+	v := &s.hash
+	a, b, c, d := getWords(&v[0]), getWords(&v[1]), getWords(&v[2]), getWords(&v[3])
+	e, f, g, h := getWords(&v[4]), getWords(&v[5]), getWords(&v[6]), getWords(&v[7])
+	for i := range shaRounds {
+		t1 := h.Add(getWords(&w[i])).Add(getWords(&k.round[i])).Add(f.Xor(g).And(e).Xor(g))
+		t1 = t1.Add(e.RotateAllRight(14).Xor(e.RotateAllRight(18)).Xor(e.RotateAllRight(41)))
+		t2 := a.RotateAllRight(28).Xor(a.RotateAllRight(34)).Xor(a.RotateAllRight(39))
+		t2 = t2.Add(a.Or(b).And(c).Or(a.And(b)))
+		a, b, c, d, e, f, g, h = t1.Add(t2), a, b, c, d.Add(t1), e, f, g
+	}
+	addTo := func(x *laneWords, y words) { getWords(x).Add(y).Store(x) }
+	addTo(&v[0], a)
+	addTo(&v[1], b)
+	addTo(&v[2], c)
+	addTo(&v[3], d)
+	addTo(&v[4], e)
+	addTo(&v[5], f)
+	addTo(&v[6], g)
+	addTo(&v[7], h)
+	archsimd.ClearAVXUpperBits()
+}

@@ -1,0 +1,41 @@
+package curve
+
+import "crypto/sha512"
+
+// Hasher computes SHA-512 digests reduced to scalars, several at a time where
+// the CPU allows. It is for public input. The zero value is ready, and keeps its
+// buffers for reuse.
+type Hasher struct {
+	inputs  [maxLanes][]byte
+	results [maxLanes]*Scalar
+	queued  int
+}
+
+// Add queues the hash of the parts, joined. The result is in dst once Flush has
+// returned, or sooner.
+func (h *Hasher) Add(dst *Scalar, parts ...[]byte) {
+	input := h.inputs[h.queued][:0]
+	for _, part := range parts {
+		input = append(input, part...)
+	}
+	h.inputs[h.queued], h.results[h.queued] = input, dst
+	if h.queued++; h.queued == maxLanes {
+		h.Flush()
+	}
+}
+
+// Flush finishes the hashes that are queued.
+func (h *Hasher) Flush() {
+	var digests [maxLanes][sha512.Size]byte
+	inputs := h.inputs[:h.queued]
+	if !vectorSum512(&digests, inputs) {
+		for i, input := range inputs {
+			digests[i] = sha512.Sum512(input)
+		}
+	}
+	for i := range inputs {
+		*h.results[i] = WideScalar(&digests[i])
+	}
+	clear(h.results[:])
+	h.queued = 0
+}
