@@ -44,6 +44,7 @@ func shuffle(a, b words, first, second *[8]uint64) (x, y words) {
 // pairs views lanes two at a time, which is the size of a vector.
 func (b *laneBytes) pairs() *[4][8]uint64 { return (*[4][8]uint64)(unsafe.Pointer(b)) }
 
+//go:norace
 func (eightLanes) load(dst *wide, src *laneBytes) {
 	in := src.pairs()
 	a, b := shuffle(archsimd.LoadUint64x8(&in[0]), archsimd.LoadUint64x8(&in[1]), &evens, &odds)
@@ -73,6 +74,8 @@ func (k *factors) setLimb(dst *wide, i int, top words, borrowed integers) (borro
 
 // carry adds in to the lowest limb, reduces each limb to its width, and returns
 // 19 times what is left over at bit 255.
+//
+//go:norace
 func (k *factors) carry(n *[limbs]integers, in integers) integers {
 	for i := range n {
 		in = in.Add(n[i])
@@ -82,6 +85,7 @@ func (k *factors) carry(n *[limbs]integers, in integers) integers {
 	return in.ShiftAllLeft(4).Add(in).Add(in.Add(in))
 }
 
+//go:norace
 func (eightLanes) store(dst *laneBytes, src *wide) {
 	k := constants
 	var n [limbs]integers
@@ -117,6 +121,8 @@ func (eightLanes) store(dst *laneBytes, src *wide) {
 func flat(q *addend[wide]) *[4 * limbs]vector { return (*[4 * limbs]vector)(unsafe.Pointer(q)) }
 
 // negateWhere negates the point in the chosen lanes.
+//
+//go:norace
 func negateWhere(q *addend[wide], chosen archsimd.Mask64x8) {
 	var zero vector
 	for i := range limbs {
@@ -128,6 +134,8 @@ func negateWhere(q *addend[wide], chosen archsimd.Mask64x8) {
 }
 
 // transpose writes the transpose of the 8 by 8 matrix with the given rows.
+//
+//go:norace
 func transpose(dst *[maxLanes]vector, r0, r1, r2, r3, r4, r5, r6, r7 *vector) {
 	even, odd := archsimd.LoadUint64x8(&evens), archsimd.LoadUint64x8(&odds)
 	deal := func(a, b vector) (x, y vector) { return a.ConcatPermute(b, even), a.ConcatPermute(b, odd) }
@@ -150,6 +158,8 @@ func blocks(q *addend[wide]) *[3][maxLanes]vector { return (*[3][maxLanes]vector
 
 // shelve puts each lane's limbs together, so that pick reads three cache lines
 // of an entry and not 24.
+//
+//go:norace
 func (eightLanes) shelve(entry *addend[wide]) {
 	for i := range 3 {
 		b := &blocks(entry)[i]
@@ -158,6 +168,7 @@ func (eightLanes) shelve(entry *addend[wide]) {
 	archsimd.ClearAVXUpperBits()
 }
 
+//go:norace
 func (eightLanes) pick(room *addend[wide], table []addend[wide], d *digits) *addend[wide] {
 	var from [maxLanes]*[3][maxLanes]vector
 	for lane, digit := range d {
@@ -203,6 +214,8 @@ var wideTable = sync.OnceValue(func() []wideRow {
 })
 
 // lookup reads the whole row and chooses within registers.
+//
+//go:norace
 func (eightLanes) lookup(dst *addend[wide], row int, choices *digits) {
 	entries, out := &wideTable()[row], flat(dst)
 	digit := choices.widen()

@@ -22,7 +22,9 @@ import (
 // infinite, the cases in which these instructions take longer.
 //
 // Every function that the engine calls ends by clearing the upper halves of the
-// vector registers, or the SSE instructions of ordinary Go code would stall.
+// vector registers, or the SSE instructions of ordinary Go code would stall. For
+// the same reason vector code takes its constants from memory, has no scalar
+// floating point and no variable shift count, and is kept from the race detector.
 
 type vector = archsimd.Float64x8
 
@@ -60,6 +62,7 @@ func get(x *[maxLanes]float64) vector { return archsimd.LoadFloat64x8(x) }
 
 func getInt(x *[maxLanes]int64) integers { return archsimd.LoadInt64x8(x) }
 
+//go:norace
 func (v *wide) Add(a, b *wide) *wide {
 	v[0], v[1], v[2] = a[0].Add(b[0]), a[1].Add(b[1]), a[2].Add(b[2])
 	v[3], v[4], v[5] = a[3].Add(b[3]), a[4].Add(b[4]), a[5].Add(b[5])
@@ -67,6 +70,7 @@ func (v *wide) Add(a, b *wide) *wide {
 	return v
 }
 
+//go:norace
 func (v *wide) Subtract(a, b *wide) *wide {
 	v[0], v[1], v[2] = a[0].Sub(b[0]), a[1].Sub(b[1]), a[2].Sub(b[2])
 	v[3], v[4], v[5] = a[3].Sub(b[3]), a[4].Sub(b[4]), a[5].Sub(b[5])
@@ -74,7 +78,7 @@ func (v *wide) Subtract(a, b *wide) *wide {
 	return v
 }
 
-// split returns high + a·b, which the size of high rounds to a multiple of the
+// split returns start + a·b, which the size of start rounds to a multiple of the
 // next limb's unit, and exactly what the rounding dropped.
 func split(a *vector, b vector, start *[maxLanes]float64) (newHigh, low vector) {
 	high := archsimd.LoadFloat64x8(start)
@@ -82,7 +86,7 @@ func split(a *vector, b vector, start *[maxLanes]float64) (newHigh, low vector) 
 	return newHigh, a.MulAdd(b, high.Sub(newHigh))
 }
 
-// accumulate adds a·b to a column.
+// accumulate adds a·b to a column. Given a pointer, it loads just before use.
 func accumulate(a *vector, b, high, low vector) (newHigh, newLow vector) {
 	newHigh = a.MulAdd(b, high)
 	return newHigh, low.Add(a.MulAdd(b, high.Sub(newHigh)))
@@ -96,6 +100,12 @@ func twice(x vector) vector { return x.Add(x) }
 // vector registers, and would otherwise spill them to a stack that is not aligned.
 func (k *factors) reload() { k.fence.Load() }
 
+// Multiply sums column k of the product as a high half hk and a low half lk, one
+// row at a time. It ends by moving each high half, and then each limb's integer
+// part, into the next limb. Square ends the same way, in a copy, because the
+// compiler would not inline so much and the columns must stay in registers.
+//
+//go:norace
 func (v *wide) Multiply(a, b *wide) *wide {
 	k := constants
 	x := a[0]
@@ -175,6 +185,7 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	return v
 }
 
+//go:norace
 func (v *wide) Square(a *wide) *wide {
 	k := constants
 	x := a[0]

@@ -113,6 +113,7 @@ func (s *shaState) setBlock(lane int, input []byte, index int) {
 
 func getWords(x *laneWords) words { return archsimd.LoadUint64x8(x) }
 
+//go:norace
 func (s *shaState) compress(k *shaTable) {
 	w := &s.schedule
 	for i := 16; i < shaRounds; i++ {
