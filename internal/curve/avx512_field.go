@@ -101,9 +101,9 @@ func twice(x vector) vector { return x.Add(x) }
 func (k *factors) reload() { k.fence.Load() }
 
 // Multiply sums column k of the product as a high half hk and a low half lk, one
-// row at a time. It ends by moving each high half, and then each limb's integer
-// part, into the next limb. Square ends the same way, in a copy, because the
-// compiler would not inline so much and the columns must stay in registers.
+// row at a time. It ends by moving each high half, and then whatever a limb holds
+// of the next limb's unit, into that next limb. Square has a copy of that ending,
+// since a shared function is too long to inline and the call spills the columns.
 //
 //go:norace
 func (v *wide) Multiply(a, b *wide) *wide {
