@@ -1,7 +1,7 @@
 package curve
 
-// backend is an engine with its field type erased. Each method works on the
-// items of a batch from lo up to hi.
+// backend is an engine with its field type erased. A method that takes a span
+// works on that part of the batch.
 type backend interface {
 	baseMult(s span, out []Eighth, scalars []Scalar)
 	validate(s span, points []Eighth) error
@@ -22,12 +22,10 @@ var fastest = func() backend {
 	return portable
 }()
 
-// fewItems is the most for which one pass of the vector back end, which costs
-// the same however few lanes are filled, loses to the portable one.
-const fewItems = 2
-
+// backendFor leaves a lone item to the portable back end. A pass of the vector
+// one costs as much as two items, however few of its lanes are filled.
 func backendFor(items int) backend {
-	if items <= fewItems {
+	if items <= 1 {
 		return portable
 	}
 	return fastest
@@ -78,7 +76,7 @@ func VarTimeCombine(out []Eighth, encoded []Encoded, points [][]Eighth, scalars 
 	sameLength(len(points), len(scalars)+1)
 	sameLengths(n, points)
 	sameLengths(n, scalars)
-	// Here a pass costs so much that the odd items are worth a second inversion.
+	// Here a pass costs so much that an odd item is worth a second inversion.
 	odd := n % maxLanes
 	if backendFor(odd) == fastest {
 		odd = 0

@@ -4,9 +4,15 @@
 // Eighths it is given, and whatever it reports about one concerns the product
 // 8·Eighth, which always lies in the prime-order subgroup (rule 18).
 //
-// Only [BaseMult] may be given secrets. Functions keep no state, read no
+// Of the operations on points only [BaseMult] may be given secrets. All read no
 // randomness and are safe for concurrent use. Slices that must be of one length
-// and are not cause a panic.
+// and are not cause a panic, and after an error the outputs mean nothing.
+//
+// One engine (engine.go, basemult.go, vartime.go) holds the algorithms and one
+// file (group.go) the formulas. A back end supplies a field and table look-ups.
+// The portable one takes an item at a time. With GOEXPERIMENT=simd and AVX-512
+// another takes eight, so batches of a multiple of eight cost least. Both give
+// the same bytes.
 package curve
 
 import (
