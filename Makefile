@@ -5,7 +5,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X keelway.example/oncesig/internal/cli.version=$(VERSION)'
 PREFIX ?= /usr/local
 PLATFORMS ?= linux-amd64 linux-arm64
-LINT ?= ./...
+LINT = ./...
 
 .PHONY: build demo test lint generate install dist clean
 
