@@ -152,6 +152,7 @@ func TestWaysToConnect(t *testing.T) {
 	manifest, secret := u.cluster.Files(t, u.cluster.Client)
 	dev := filepath.Dir(u.file("dev.json", fmt.Sprintf(`{"token":%q,"coordinators":[{"url":%q}]}`, apitest.Token, u.gateway.URL)))
 	t.Setenv("ONCESIG_TOKEN", "stale")
+	t.Setenv("ONCESIG_DEV", dev)
 	u.fails("token is wrong", "keys", "list")
 	u.run("keys", "list", "--dev", dev)
 	u.run("keys", "list", "--token-file", u.file("token", "\ufeff"+apitest.Token+"\r\n"))
@@ -162,6 +163,8 @@ func TestWaysToConnect(t *testing.T) {
 	t.Setenv("ONCESIG_TOKEN", "")
 	u.fails("who is asking", "keys", "list")
 	t.Setenv("ONCESIG_URL", "")
+	u.run("keys", "list")
+	t.Setenv("ONCESIG_DEV", "")
 	u.fails("where the cluster is", "keys", "list")
 }
 

@@ -64,6 +64,9 @@ func (c *connectFlags) coordinators() (urls []string, devToken string, err error
 	urls, dev := c.urls, c.dev
 	if len(urls) == 0 && dev == "" {
 		urls = strings.FieldsFunc(os.Getenv("ONCESIG_URL"), func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+	}
+	// A dev cluster's token goes to another URL only if flags name both.
+	if len(urls) == 0 && dev == "" {
 		dev = os.Getenv("ONCESIG_DEV")
 	}
 	if dev == "" {
