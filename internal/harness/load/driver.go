@@ -35,6 +35,7 @@ type Coordinator struct {
 	Name   workload.Node
 	Number uint16 // in the manifest
 	URL    string
+	Far    bool // from this machine, so that it gets retries and no sessions
 }
 
 // Part is one machine's share of the load.

@@ -75,7 +75,7 @@ type attempt struct {
 func (d *Driver) newStream(index int) (*stream, error) {
 	s := &stream{schedule: newSchedule(d.cfg.Workload, index, d.cfg.Part)}
 	for _, t := range d.targets {
-		if s.spec.Via.Has(t.Name) {
+		if s.spec.Via.Has(t.Name) && !t.Far {
 			s.via = append(s.via, t)
 		}
 	}

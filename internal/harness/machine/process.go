@@ -11,7 +11,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -159,4 +161,29 @@ func UsageOf(pid int) (u Usage, alive bool) {
 func number(text []byte) int64 {
 	n, _ := strconv.ParseInt(string(text), 10, 64) // the kernel writes only digits here
 	return n
+}
+
+// Configured finds the processes that were started with --config, by the real
+// path of that file.
+func Configured() map[string]int {
+	found := map[string]int{}
+	commands, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, command := range commands {
+		text, _ := os.ReadFile(command) // empty if the process is gone
+		args := strings.Split(strings.Replace(string(text), "\x00--config=", "\x00--config\x00", 1), "\x00")
+		at := slices.Index(args, "--config")
+		if at < 0 || at+1 == len(args) {
+			continue
+		}
+		dir, path := filepath.Dir(command), args[at+1]
+		if !filepath.IsAbs(path) {
+			cwd, _ := os.Readlink(filepath.Join(dir, "cwd"))
+			path = filepath.Join(cwd, path)
+		}
+		// A wrapper such as timeout has the same arguments, after its own.
+		if path, err := filepath.EvalSymlinks(path); err == nil && at == 2 {
+			found[path] = int(number([]byte(filepath.Base(dir))))
+		}
+	}
+	return found
 }

@@ -4,6 +4,7 @@ package meter
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"keelway.example/oncesig/internal/harness/machine"
@@ -48,4 +49,25 @@ func (r *Reading) Ask(ctx context.Context, admin string, disk *machine.Disk) {
 		r.Answered, r.Pool, r.Generated, r.Shares, r.Alarms = true, s.Pool, s.GeneratedTotal, s.SharesTotal, s.Alarms
 		r.DiskBytes = disk.Bytes()
 	}
+}
+
+// AwaitStock returns once all the parties that ask returns have the keys and have
+// filled their pools. It gives up after a minute without progress.
+func AwaitStock(ctx context.Context, keys int, ask func() ([]status.Party, error)) error {
+	for best, progressed := -1, time.Now(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		parties, lack := ask()
+		held := 0
+		for _, p := range parties {
+			if held += p.Pool + p.Keys; lack == nil && (!p.Ready || !p.PoolFull || p.Keys < keys) {
+				lack = fmt.Errorf("party %d of cell %d is stuck with %d keys and %d nonces: %s", p.Party, p.Cell, p.Keys, p.Pool, p.Reason)
+			}
+		}
+		if held > best {
+			best, progressed = held, time.Now()
+		}
+		if lack == nil || time.Since(progressed) > time.Minute {
+			return lack
+		}
+	}
+	return context.Cause(ctx)
 }

@@ -68,7 +68,7 @@ func lives(readings []meter.Reading) (all []life) {
 func (l life) cpu(t time.Time) float64 {
 	switch next := slices.IndexFunc(l, func(r meter.Reading) bool { return r.At.After(t) }); next {
 	case 0:
-		return 0
+		return 0 // it had not started
 	case -1:
 		return l[len(l)-1].CPU.Seconds()
 	default:

@@ -5,7 +5,6 @@ package stage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/harness/watch"
 	"keelway.example/oncesig/internal/harness/workload"
 	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/status"
 )
 
 // Config describes a stage.
@@ -168,28 +168,15 @@ func (s *Stage) Coordinators() (list []load.Coordinator) {
 	return list
 }
 
-// AwaitStock returns once every party has the keys and has filled its pool. It
-// gives up when a party that has not makes no progress for a minute.
+// AwaitStock returns once every party has the keys and has filled its pool.
 func (s *Stage) AwaitStock(ctx context.Context) error {
-	for _, n := range s.Layout.Parties {
-		best, progressed := -1, time.Now()
-		for ; ; time.Sleep(100 * time.Millisecond) {
-			p, err := meter.Status(ctx, n.Admin)
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			if p.Ready && p.PoolFull && p.Keys >= int(s.cfg.Workload.Cluster.Keys) {
-				break
-			}
-			if p.Pool+p.Keys > best {
-				best, progressed = p.Pool+p.Keys, time.Now()
-			}
-			if time.Since(progressed) > time.Minute {
-				return errors.Join(fmt.Errorf("%s is stuck with %d keys and %d nonces: %s", n.Name, p.Keys, p.Pool, p.Reason), err)
-			}
+	return meter.AwaitStock(ctx, int(s.cfg.Workload.Cluster.Keys), func() (parties []status.Party, err error) {
+		for _, n := range s.Layout.Parties {
+			p, statusErr := meter.Status(ctx, n.Admin)
+			parties, err = append(parties, p), errors.Join(err, statusErr)
 		}
-	}
-	return nil
+		return parties, err
+	})
 }
 
 func (s *Stage) all() []*node {
