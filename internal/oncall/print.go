@@ -68,7 +68,7 @@ func printParties(out *strings.Builder, cell status.Cell, parties int) {
 				p.Keys, p.Lanes, humanize.Comma(int64(p.Pool)), lasts(p), reserve(p.Reserve), humanize.IBytes(uint64(p.DiskBytes)), state(p))
 		}
 	}
-	table.Flush() //nolint:errcheck // a strings.Builder takes everything
+	table.Flush()
 }
 
 // lasts is how long the pool would last at the present rate, with no refill.

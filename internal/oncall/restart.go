@@ -28,7 +28,7 @@ func Obstacles(c *status.Cluster, party int) (reasons []string) {
 			case len(answers) > 1:
 				note("party %d is forked", number)
 			default:
-				if reason := obstacle(answers[0], cell, number == party); reason != "" {
+				if reason := obstacle(answers[0], cell, party); reason != "" {
 					note("party %d %s", number, reason)
 				}
 			}
@@ -37,14 +37,16 @@ func Obstacles(c *status.Cluster, party int) (reasons []string) {
 	return reasons
 }
 
-func obstacle(p status.Party, cell status.Cell, restarting bool) string {
+func obstacle(p status.Party, cell status.Cell, restarting int) string {
 	switch {
-	case restarting && (p.Draining || !p.Ready):
+	case p.Party == restarting && (p.Draining || !p.Ready):
 		return "" // it has nothing more to give
 	case p.Draining:
 		return "is draining"
 	case !p.Ready:
 		return "is not ready: " + plain(p.Reason)
+	case restarting != 0 && len(incarnations(cell, restarting)) == 0:
+		return "" // the reserves have already lost that witness
 	case !p.Reserve.Whole:
 		return "has not yet moved its reserve to the witnesses that are up"
 	case p.Reserve.Unconfirmed > 0:

@@ -47,7 +47,7 @@ func (r reply) err() error {
 	if r.Signature != nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %s", r.Code, r.Message)
+	return fmt.Errorf("%w: %s", r.Code, r.Message)
 }
 
 var web = &http.Client{Timeout: testcluster.Patience, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
