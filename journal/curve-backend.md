@@ -1,0 +1,138 @@
+# Curve back end
+
+## The problem
+
+With FROST3 on filippo.io/edwards25519, a signature's cryptography cost 6.4 V (V is one `crypto/ed25519.Verify`),
+against 2 V for everything. Four variable-base multiplications were 55% of that and eight fixed-base ones 37%. The
+project allows no assembly of its own, but all the work comes in batches, and Go 1.26 has `simd/archsimd`. The aim was
+1.3 V with AVX-512 and 5.3 V without.
+
+## Result
+
+V for each FROST3 signature, all parties together: the median of three runs of
+`go test -run - -bench Signature ./internal/frost` on a shared 32-core Xeon. V was 49 to 75 us, and is timed in turns
+with the work.
+
+| Batch | filippo.io's points (fa62a1d) | Portable (961f655) | AVX-512 (961f655) |
+|---|---|---|---|
+| 1 | 8.7 | 7.3 | 5.8 |
+| 4 | 7.0 | 6.3 | 2.65 |
+| 20 | 6.5 | 5.9 | 1.49 |
+| 64 | 6.4 | 5.8 | 1.27 |
+| 300 | 6.5 | 5.9 | 1.25 |
+
+| Step, in batches of 64 | Times a signature | filippo.io's points | Portable | AVX-512 |
+|---|---|---|---|---|
+| Commit | 4 | 0.59 | 0.47 | 0.065 |
+| Combine | 1 | 0.075 | 0.051 | 0.017 |
+| Prepare | 4 | 0.87 | 0.82 | 0.214 |
+| Sign | 4 | 0.009 | 0.009 | 0.009 |
+| Finish | 1 | 0.40 | 0.37 | 0.141 |
+
+The AVX-512 aim is met from about 64 to a batch on a busy machine, where V suffers more than the vector code does. On a
+quiet one it is 1.33 V, and comparing fastest runs 1.4 (62 us against 44). A batch of 20 pays for 24 lanes, eleven
+inversions and Finish's 250 doublings. The portable aim is missed by a tenth.
+
+## The vector field
+
+archsimd has no IFMA and no 512-bit widening multiplication, which leaves floating point. The times are for eight
+elements, from throwaway straight-line prototypes that were timed but not checked.
+
+| Layout | Operations to multiply | Multiply | Square |
+|---|---|---|---|
+| filippo.io's assembly, eight times | | 115 ns | 78 ns |
+| 12 limbs of 21.25 bits, exact products | 215 | 80 ns | 39 ns |
+| 6 limbs of 42.5 bits, products split by FMA | 174 | 35.3 ns | 22.7 ns |
+| The same, carrying with VREDUCEPD (chosen) | 168 | 34.0 ns | 22.0 ns |
+
+Twelve limbs was the favourite, since a product takes one FMA where six limbs need four operations. But 36 times 4 is
+also 144, and everything else halves: carries, additions, tables, and above all registers. The twelve-limb multiply
+spilled; without spills its count suggests 43 ns, still the slower.
+
+Three things took the six-limb count down. The high halves of a column accumulate inside the FMA that rounds them. The
+rounding constants are never subtracted: each is carried into the next column, whose own constant cancels it. And with
+limbs scaled by powers of 2^43 a carry is a fractional part, three operations in place of four. The formulas need factors
+up to 12 times a reduced limb's size, and the layout allows just under 13.
+
+Multiply and Square are now 68% of the profile, and run at about two operations a cycle, the limit of the two vector
+ports. By count, Karatsuba would save 8% but needs four times the headroom; five limbs of 51 bits leave none for
+sums; and 16-bit dot products come to about 205 operations. None was built.
+
+## What the compiler did
+
+The first whole version ran at 3.2 V, though its field was already at full speed in isolation.
+
+| Change | V, batch of 64 |
+|---|---|
+| First version | 3.21 |
+| No SSE instruction between vector ones | 1.95 |
+| Multiply by rows, with operands reloaded | 1.70 |
+| Loads moved inside the inlined helpers, so no spills; the last SSE instruction gone (7eca691) | 1.45 |
+| Tables stored by lane, base rows taken in turn (e77c84f); eight-lane SHA-512, pooled scratch (6b705e8) | 1.33 |
+
+- **One legacy SSE instruction costs about 130 ns** while the upper halves of the registers are in use. Go emits them
+  for scalar floats, for zeroing and copying arrays, and for shift counts, even the constant count of
+  `Uint64x8.ShiftAllRight`. Converting to bytes was 30% of the profile until its constants came from memory. The race
+  detector's calls did the same, making the tests up to four times slower.
+- **Only 15 of the 32 vector registers are allotted**, and spills go to a stack that is not 64-byte aligned. The
+  prototype spilled too and was fast, presumably by luck of alignment. An atomic load between rows stops the compiler
+  from keeping operands alive, and passing pointers stops it from hoisting loads.
+- **Sharing the end of Multiply and Square** as a function cost 2.5%, so it is written twice.
+- **Generics cost nothing measurable.** The formulas are written once over a type parameter, so each field operation is
+  an indirect call. The guess was 5 to 10% on the portable path; a copy with concrete types took 265.7 us against 265.5.
+  Profile-guided optimisation gained nothing either. So there is no generator.
+
+After a change of Go version, run the benchmarks: these are observations about one compiler. They affect only speed.
+
+## Tables
+
+Fastest runs, in us for each signature in a batch of 64.
+
+| Choice | Options |
+|---|---|
+| Fixed-base window, Commit | 6 bits 3.54; **7 bits 3.31**; 8 bits 3.27, with a table of 590 KB in place of 341 |
+| Sets of lanes that share a row of it | 1: 3.46; **8: 3.31** |
+| Variable-base window, Prepare | 4 bits 10.23; **5 bits 9.99** |
+| Batch-check window, Finish | **4 bits 6.63**; 5 bits 6.52, with twice the cache |
+| Picking an entry for each lane, share of Finish | blending eight entries 19%; **transposed tables 8%** |
+| Portable fixed-base window, Commit | 4 bits 23.6; **5 bits 21.9** |
+
+The fixed-base digits are odd multiples of half the base, with the offset folded into the last row. That needs no carry,
+no zero entry and no branch. Building the table takes 2.8 ms, at first use.
+
+One pass of the vector back end costs 72 us however few lanes are filled, against 40 for one portable item and 74 for
+two. So a lone item goes to the portable one, as does the odd item of a batch of 8k + 1.
+
+Pippenger's method was estimated and not built: nothing at 64, and about 1 us a signature at 300.
+
+## The portable path
+
+| Field | Prepare | Commit | Finish |
+|---|---|---|---|
+| Our own, in Go, with unreduced sums (e77c84f) | 42.9 us | 23.6 us | 19.7 us |
+| **filippo.io's** (8b8397c) | 38.6 us | 22.3 us | 17.7 us |
+
+Our own field was a wrong guess, from a misread benchmark that showed Go multiplying as fast as filippo.io's assembly.
+It takes 20 ns against 14, because the compiler does all 25 multiplications first and spills them. What remains is 56%
+in that assembly, 11% in additions that always carry, and 11% in constant-time table scans. Reaching into the library's
+limbs with `unsafe` might save a tenth, and would rest key safety on its private bounds.
+
+curve25519-voi, with its AVX2 assembly, takes 8.8 us for a base multiple, 35 for a variable one and 14 for each
+signature checked (`go -C bench/peer test -bench .`, V = 54 us). That sums to 4.2 V, which looks better. But it takes
+points only in compressed form, so about 20 square roots and as many unshared inversions would return. Its last version is
+from 2023. Without its assembly it is no faster than ours.
+
+An AVX2 back end was not built. It has the same 15 registers, but lacks the carry, conversion and permutation
+instructions used here, so it would share little but the idea. It is the next step if hosts without AVX-512 matter.
+
+## How it is checked
+
+- Every operation is compared with filippo.io's on both back ends, with awkward scalars, small-order parts and every
+  base-table entry, and is fuzzed under both builds.
+- `TestLimbBounds` follows the worst case through the vector multiplication. `TestFormulasStayInBounds` runs the real
+  engine on a field that tracks sizes, and shows that the formulas stay within what was proved.
+- The same field records each operation and address of a fixed-base multiplication, and they do not depend on the
+  scalars. The look-ups read whole rows. Timing was not measured statistically, and no vendor promises that floating
+  point is constant-time; we rely on there being no subnormal value.
+- Once, 8.6 million multiplications were cross-checked on 32 goroutines under constant garbage collection and profiling
+  signals, in case preemption lost a vector register. None differed. libsodium and OpenSSL accepted all of 400 signatures.
