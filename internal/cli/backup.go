@@ -79,8 +79,11 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 			return err
 		}
 		report, err := act(cmd, o, cfg.DataDir, args[0])
-		if err != nil {
+		if errors.Is(err, backup.ErrNoBackup) {
 			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if err != nil {
+			return err
 		}
 		return printBackupReport(cmd, verb, report)
 	}
