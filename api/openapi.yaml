@@ -178,6 +178,25 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Returns the state of every party that answers, and of the coordinator.
+  /v1/vouchers:
+    post:
+      operationId: VouchKeys
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/VouchKeysRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/VouchKeysResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns the parties' signatures on some keys, so that a client need not take a coordinator's word for them.
 components:
   responses:
     Refusal:
@@ -355,6 +374,43 @@ components:
         - request_id
         - signature
         - stamp
+      type: object
+    VouchKeysRequest:
+      description: A request for the parties' word on some keys.
+      properties:
+        keys:
+          description: 1 to 1,000 keys, each with its ID, label and group. Required.
+          items:
+            $ref: '#/components/schemas/Key'
+          type: array
+        tags:
+          description: Omit it with a bearer token.
+          format: byte
+          type: string
+      required:
+        - keys
+      type: object
+    VouchKeysResponse:
+      description: The signatures of a threshold of parties.
+      properties:
+        vouchers:
+          items:
+            $ref: '#/components/schemas/Voucher'
+          type: array
+      required:
+        - vouchers
+      type: object
+    Voucher:
+      description: A party's signature, under its identity key, on the keys of a request.
+      properties:
+        party:
+          type: integer
+        signature:
+          format: byte
+          type: string
+      required:
+        - party
+        - signature
       type: object
   securitySchemes:
     client:

@@ -77,7 +77,11 @@ func CheckLabel(group, label string) error {
 func (c *Client) create(ctx context.Context, r service.CreateKeys) ([]Key, error) {
 	request := &pb.CreateKeysRequest{Group: r.Group, Labels: r.Labels, Tags: c.cfg.Identity.tags(r.Digest)}
 	reply, err := unary(ctx, c, createTry, func(ctx context.Context, api pb.SignerClient) (*pb.CreateKeysResponse, error) {
-		return api.CreateKeys(ctx, request)
+		reply, err := api.CreateKeys(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return reply, c.cfg.Identity.confirm(ctx, api, r.Group, reply.Keys...)
 	})
 	if err != nil {
 		return nil, err
@@ -106,7 +110,11 @@ func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) 
 
 func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest) (Page, error) {
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.ListKeysResponse, error) {
-		return api.ListKeys(ctx, request)
+		reply, err := api.ListKeys(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return reply, c.cfg.Identity.confirm(ctx, api, request.Group, reply.Keys...)
 	})
 	if err != nil {
 		return Page{}, err
@@ -158,7 +166,11 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
 	request := &pb.GetKeyRequest{Id: id.String(), Tags: c.cfg.Identity.tags(service.GetKey{ID: ident.Key(id)}.Digest)}
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
-		return api.GetKey(ctx, request)
+		reply, err := api.GetKey(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return reply, c.cfg.Identity.confirm(ctx, api, "", &pb.Key{Id: request.Id, Group: reply.Group, Label: reply.Label})
 	})
 	if err != nil {
 		return Key{}, err

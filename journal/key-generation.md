@@ -53,6 +53,14 @@ extra round costs seven verifications for each party and run.
 Cells share nothing, so two cells could each certify a label. Asking every cell would make creation need them all, so one
 cell makes keys. A dead first cell stops creation until the manifest drops it.
 
+## A coordinator that returns the wrong key
+
+The design keeps a dishonest coordinator from signing anything, but not from answering "create" with its own public key, to
+which the customer then pays. I noticed this only when writing down what a look-up can be trusted for. The certificate would
+prove the binding, but covers a whole transcript of half a megabyte. Signatures inside each answer do not survive the merging
+of pages that differ. So vouching is a call of its own, which serves all four kinds of answer for one more round trip and
+four verifications for each thousand keys.
+
 ## Finding what is missing
 
 A hash of the set of transcripts is the usual way, but says only that two sets differ. Each incarnation's catalog only

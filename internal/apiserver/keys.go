@@ -67,6 +67,23 @@ func (a *api) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 	return keysOf(key)[0], err
 }
 
+func (a *api) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchKeysResponse, error) {
+	var request service.VouchKeys
+	for i, key := range r.Keys {
+		id, err := ident.ParseKey(key.Id)
+		if err != nil {
+			return nil, invalid("keys", "key %d: %v", i, err)
+		}
+		request.Keys = append(request.Keys, service.KeyInfo{ID: id, Group: key.Group, Label: key.Label})
+	}
+	vouchers, err := askKeys(ctx, a, request, r.Tags, a.keys.Vouch)
+	reply := new(pb.VouchKeysResponse)
+	for _, v := range vouchers {
+		reply.Vouchers = append(reply.Vouchers, &pb.Voucher{Party: uint32(v.Party), Signature: v.Signature[:]})
+	}
+	return reply, err
+}
+
 func keysOf(infos ...service.KeyInfo) []*pb.Key {
 	keys := make([]*pb.Key, len(infos))
 	for i, info := range infos {

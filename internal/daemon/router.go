@@ -136,6 +136,11 @@ func (k cellKeys) Find(ctx context.Context, r service.FindKey, a service.Approva
 	return k.reader().Find(ctx, r, a)
 }
 
+// Vouch implements service.Keys.
+func (k cellKeys) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
+	return k.reader().Vouch(ctx, r, a)
+}
+
 // Get implements service.Keys.
 func (k cellKeys) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
 	return k.reader().Get(ctx, r, a)

@@ -15,10 +15,11 @@ import (
 // host.Machine, its methods are steps, and it keeps nothing that matters.
 // Callbacks run exactly once, perhaps before the method returns.
 type Desk struct {
-	host    host.Host
-	cluster ident.Cluster
-	cell    ident.Cell
-	links   []ident.Peer // oldest first
+	host     host.Host
+	manifest *manifest.Manifest // for the parties' cards, which no revision changes
+	cluster  ident.Cluster
+	cell     ident.Cell
+	links    []ident.Peer // oldest first
 
 	queued  []*creation
 	running []*creation
@@ -27,7 +28,7 @@ type Desk struct {
 
 // NewDesk returns the desk for one cell.
 func NewDesk(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
-	return &Desk{host: h, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{}}
+	return &Desk{host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{}}
 }
 
 // LinkUp implements host.Machine.

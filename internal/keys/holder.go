@@ -32,6 +32,7 @@ type Config struct {
 type Holder struct {
 	host   host.Host
 	self   ident.Peer
+	secret *secret.Party
 	gate   func() *policy.Gate
 	cells  []ident.Cell // in rising order
 	member *dkg.Member
@@ -52,7 +53,7 @@ type Holder struct {
 func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	vault := NewVault(d, cfg.Manifest, cfg.Secret, cfg.Self.Cell)
 	k := &Holder{
-		host: h, self: cfg.Self, gate: cfg.Gate, cells: cellsOf(cfg.Manifest),
+		host: h, self: cfg.Self, secret: cfg.Secret, gate: cfg.Gate, cells: cellsOf(cfg.Manifest),
 		member: vault.member, vault: vault, table: newTable(), requests: map[ident.Peer]int{},
 		shelf:   shelf{byID: map[ident.Digest]*run{}, coming: map[ident.Digest]bool{}},
 		catchUp: catchUp{met: map[ident.Peer]acquaintance{}},

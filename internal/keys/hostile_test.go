@@ -47,7 +47,7 @@ func TestLyingDealerIsNamedAndNothingIsKept(t *testing.T) {
 type puppet struct {
 	*network
 	ticket  wire.Ticket
-	call    wire.Ticket // runs of one call displace each other at once
+	call    wire.Ticket                    // runs of one call displace each other at once
 	replies map[wire.Type][]*wire.RunReply // the parties that did each step
 }
 
@@ -278,6 +278,33 @@ func TestFewerThanThresholdCannotMisleadALookUp(t *testing.T) {
 	}
 	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); !slices.Equal(o.value.Keys, keys[1:]) {
 		t.Errorf("list among three honest parties: got %v", o)
+	}
+}
+
+func TestPartiesVouchOnlyForTheirOwnKeys(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	keys, desk := n.create("a", "b"), n.coordinator(1).desk
+	n.meddle = func(p *packet) bool {
+		if m, ok := p.m.(*wire.KeyAnswer); ok && p.from.peer.Party <= 3 {
+			m.Voucher = make([]byte, 64)
+		}
+		return true
+	}
+	r := service.VouchKeys{Keys: keys}
+	good := call(n, desk.Vouch, r).value
+	if !r.Vouched(n.Manifest, good) {
+		t.Fatalf("got %v", good)
+	}
+	if r.Vouched(n.Manifest, good[:3]) || r.Vouched(n.Manifest, append(good[:3:3], good[0])) {
+		t.Error("three parties were enough")
+	}
+	for _, other := range []service.KeyInfo{
+		{ID: ident.Key{1}, Group: "g", Label: "b"}, {ID: keys[0].ID, Group: "g", Label: "b"}, {ID: keys[1].ID, Group: "h", Label: "b"},
+	} {
+		r := service.VouchKeys{Keys: []service.KeyInfo{keys[0], other}}
+		if o := call(n, desk.Vouch, r); o.code() != service.UnknownKey || r.Vouched(n.Manifest, good) {
+			t.Errorf("%v: got %v", other, o)
+		}
 	}
 }
 

@@ -23,19 +23,21 @@ type poll struct {
 	waiting ident.PartySet
 	denials int
 	answers []*wire.KeyAnswer
+	sound   func(ident.Party, *wire.KeyAnswer) bool // if set, other answers are ignored
 	// done gets t answers that are the same, or else all that came, if t did.
 	done func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal)
 }
 
-func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done func([]*wire.KeyAnswer, bool, *service.Refusal)) {
+// ask returns the poll, to which no answer can come before the step ends.
+func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done func([]*wire.KeyAnswer, bool, *service.Refusal)) *poll {
 	p := &poll{waiting: d.linked(), done: done}
 	switch {
 	case p.waiting.Len() < d.cluster.Threshold:
 		done(nil, false, refuse(service.Retry, "fewer than %d parties can be reached", d.cluster.Threshold))
-		return
+		return p
 	case len(d.polls) >= maxPolls:
 		done(nil, false, refuse(service.Retry, "too many questions about keys are in flight"))
-		return
+		return p
 	}
 	ticket, timeout := newTicket(d.host), pollTimeout
 	if kind == wire.QueryList {
@@ -46,6 +48,7 @@ func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done
 		d.host.Send(peer, &wire.KeyQuery{Ticket: ticket, Kind: kind, Client: a.Client, Tag: a.Tags[peer.Party-1], Request: request})
 	}
 	d.host.After(timeout, func() { d.close(ticket) })
+	return p
 }
 
 func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
@@ -57,10 +60,11 @@ func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
 	if m.Verdict == wire.KeyDenied {
 		p.denials++
 	}
-	if m.Verdict == wire.KeyDone {
+	if m.Verdict == wire.KeyDone && (p.sound == nil || p.sound(from, m)) {
 		p.answers = append(p.answers, m)
 		same := slices.DeleteFunc(slices.Clone(p.answers), func(o *wire.KeyAnswer) bool {
-			return o.More != m.More || !slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Shares, m.Shares)
+			return o.More != m.More || len(o.Voucher) != len(m.Voucher) ||
+				!slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Shares, m.Shares)
 		})
 		if len(same) >= d.cluster.Threshold {
 			delete(d.polls, m.Ticket)
@@ -129,6 +133,36 @@ func (d *Desk) VerificationShares(key ident.Key, done func(byParty []curve.Eight
 		}
 		done(answers[0].Shares)
 	})
+}
+
+// Vouch gathers t parties' signatures on some keys.
+func (d *Desk) Vouch(r service.VouchKeys, a service.Approval, done func([]service.Voucher, *service.Refusal)) {
+	if refusal := r.Check(); refusal != nil {
+		done(nil, refusal)
+		return
+	}
+	var vouchers []service.Voucher
+	p := d.ask(wire.QueryVouch, codec.Append(nil, r.Fields), a, func(_ []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		switch {
+		case len(vouchers) >= d.cluster.Threshold:
+			done(vouchers, nil)
+		case refusal != nil:
+			done(nil, refusal)
+		case same:
+			done(nil, refuse(service.UnknownKey, "one of the keys does not exist, or has another group or label"))
+		default:
+			done(nil, refuse(service.Retry, "the parties do not agree on those keys yet"))
+		}
+	})
+	digest := r.Digest(d.cluster.ID)
+	p.sound = func(from ident.Party, m *wire.KeyAnswer) bool {
+		v := service.Voucher{Party: from}
+		if copy(v.Signature[:], m.Voucher) == len(v.Signature) && v.Valid(d.manifest, digest) {
+			vouchers = append(vouchers, v)
+			return true
+		}
+		return len(m.Voucher) == 0
+	}
 }
 
 // List looks up a page of keys.

@@ -59,6 +59,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	var list service.ListKeys
 	var find service.FindKey
 	var get service.GetKey
+	var vouch service.VouchKeys
 	isID := codec.Decode(m.Request, func(c *codec.Codec) { c.Fixed(get.ID[:]) }) == nil
 	switch {
 	case m.Kind == wire.QueryShares && isID:
@@ -70,6 +71,8 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		answer(k.describe(gate, m.Client, k.table.named(find.Group, find.Label)))
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
 		k.list(gate, m.Client, list, answer)
+	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
+		answer(k.vouch(gate, m.Client, vouch))
 	default:
 		answer(wire.KeyAnswer{Verdict: wire.KeyDenied})
 	}
@@ -86,6 +89,16 @@ func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share) wire
 		return wire.KeyAnswer{Verdict: wire.KeyDenied}
 	}
 	return wire.KeyAnswer{Keys: []wire.KeyEntry{k.table.entry(s)}}
+}
+
+func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKeys) wire.KeyAnswer {
+	for _, key := range r.Keys {
+		if a := k.describe(gate, client, k.Find(key.ID)); len(a.Keys) == 0 || a.Keys[0] != wire.KeyEntry(key) {
+			return wire.KeyAnswer{Verdict: a.Verdict}
+		}
+	}
+	v := service.NewVoucher(k.self.Party, k.secret.Identity(), r.Digest(k.member.Cluster.ID))
+	return wire.KeyAnswer{Voucher: v.Signature[:]}
 }
 
 func (k *Holder) verificationShares(key ident.Key, answer answerer) {

@@ -32,6 +32,10 @@ func (b blocking) Get(ctx context.Context, r service.GetKey, a service.Approval)
 	return wait(ctx, b, (*Desk).Get, r, a)
 }
 
+func (b blocking) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
+	return wait(ctx, b, (*Desk).Vouch, r, a)
+}
+
 // wait leaves the desk to finish a call whose caller has gone, so that no run is
 // cut short needlessly.
 func wait[Request, Result any](ctx context.Context, b blocking,

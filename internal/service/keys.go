@@ -53,6 +53,8 @@ type Keys interface {
 	Find(ctx context.Context, r FindKey, a Approval) (KeyInfo, error)
 	// Get returns the key with an ID, or refuses with UnknownKey.
 	Get(ctx context.Context, r GetKey, a Approval) (KeyInfo, error)
+	// Vouch returns t parties' signatures on the keys, or refuses with UnknownKey.
+	Vouch(ctx context.Context, r VouchKeys, a Approval) ([]Voucher, error)
 }
 
 // CreateKeys asks for a key for each of 1 to MaxLabels distinct labels.

@@ -30,7 +30,7 @@ func init() {
 	register[Certify](true)
 	register[Abandon](true)
 	register[RunReply](true)
-	register[KeyQuery](false)
+	register[KeyQuery](true)
 	register[KeyAnswer](true)
 	register[CatalogQuery](false)
 	register[Catalog](true)
@@ -66,6 +66,7 @@ const (
 	QueryFind                        // service.FindKey
 	QueryGet                         // a key ID
 	QueryShares                      // a key ID; needs no client's approval
+	QueryVouch                       // service.VouchKeys
 )
 
 // KeyQuery asks a party about its keys.
@@ -86,7 +87,7 @@ func (m *KeyQuery) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Kind)
 	c.Fixed(m.Client[:])
 	c.Fixed(m.Tag[:])
-	c.Bytes(&m.Request, 1024)
+	c.Bytes(&m.Request, dkg.MaxTranscript)
 }
 
 // KeyEntry describes a key.
@@ -110,6 +111,7 @@ type KeyAnswer struct {
 	Keys    []KeyEntry
 	More    bool           // the listing goes on
 	Shares  []curve.Eighth // verification shares, by party
+	Voucher []byte         // the party's signature; empty if one of the keys is not as described
 }
 
 // Type implements Message.
@@ -122,6 +124,7 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 	codec.List(c, &m.Keys, MaxKeyPage, (*KeyEntry).Fields)
 	c.Bool(&m.More)
 	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
+	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))
 }
 
 // CatalogQuery asks a party for a page of its catalog.

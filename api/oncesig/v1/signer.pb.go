@@ -1114,6 +1114,159 @@ func (x *GetKeyRequest) GetTags() []byte {
 	return nil
 }
 
+// A request for the parties' word on some keys.
+type VouchKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 1,000 keys, each with its ID, label and group. Required.
+	Keys []*Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Omit it with a bearer token.
+	Tags          []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchKeysRequest) Reset() {
+	*x = VouchKeysRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchKeysRequest) ProtoMessage() {}
+
+func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchKeysRequest.ProtoReflect.Descriptor instead.
+func (*VouchKeysRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *VouchKeysRequest) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *VouchKeysRequest) GetTags() []byte {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+// The signatures of a threshold of parties.
+type VouchKeysResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vouchers      []*Voucher             `protobuf:"bytes,1,rep,name=vouchers,proto3" json:"vouchers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchKeysResponse) Reset() {
+	*x = VouchKeysResponse{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchKeysResponse) ProtoMessage() {}
+
+func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchKeysResponse.ProtoReflect.Descriptor instead.
+func (*VouchKeysResponse) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *VouchKeysResponse) GetVouchers() []*Voucher {
+	if x != nil {
+		return x.Vouchers
+	}
+	return nil
+}
+
+// A party's signature, under its identity key, on the keys of a request.
+type Voucher struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Party         uint32                 `protobuf:"varint,1,opt,name=party,proto3" json:"party,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voucher) Reset() {
+	*x = Voucher{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voucher) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voucher) ProtoMessage() {}
+
+func (x *Voucher) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
+func (*Voucher) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Voucher) GetParty() uint32 {
+	if x != nil {
+		return x.Party
+	}
+	return 0
+}
+
+func (x *Voucher) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // A request for the cluster's state.
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1123,7 +1276,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1288,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1301,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
 }
 
 // A request for the coordinator's public identity.
@@ -1160,7 +1313,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1325,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1338,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
 }
 
 // A coordinator's public identity.
@@ -1201,7 +1354,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1366,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1379,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -1327,12 +1480,20 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"3\n" +
 	"\rGetKeyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04tags\x18\x02 \x01(\fR\x04tags\"\x12\n" +
+	"\x04tags\x18\x02 \x01(\fR\x04tags\"K\n" +
+	"\x10VouchKeysRequest\x12#\n" +
+	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12\x12\n" +
+	"\x04tags\x18\x02 \x01(\fR\x04tags\"D\n" +
+	"\x11VouchKeysResponse\x12/\n" +
+	"\bvouchers\x18\x01 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"=\n" +
+	"\aVoucher\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\rR\x05party\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x12\n" +
 	"\x10GetStatusRequest\"\x17\n" +
 	"\x15GetCoordinatorRequest\"?\n" +
 	"\vCoordinator\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number2\x9f\x06\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number2\x82\a\n" +
 	"\x06Signer\x12N\n" +
 	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12@\n" +
 	"\n" +
@@ -1343,7 +1504,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"CreateKeys\x12\x1d.oncesig.v1.CreateKeysRequest\x1a\x1e.oncesig.v1.CreateKeysResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/keys\x12W\n" +
 	"\bListKeys\x12\x1b.oncesig.v1.ListKeysRequest\x1a\x1c.oncesig.v1.ListKeysResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
 	"\x12\b/v1/keys\x12K\n" +
-	"\x06GetKey\x12\x19.oncesig.v1.GetKeyRequest\x1a\x0f.oncesig.v1.Key\"\x15\x82\xd3\xe4\x93\x02\x0f\x12\r/v1/keys/{id}\x12V\n" +
+	"\x06GetKey\x12\x19.oncesig.v1.GetKeyRequest\x1a\x0f.oncesig.v1.Key\"\x15\x82\xd3\xe4\x93\x02\x0f\x12\r/v1/keys/{id}\x12a\n" +
+	"\tVouchKeys\x12\x1c.oncesig.v1.VouchKeysRequest\x1a\x1d.oncesig.v1.VouchKeysResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/vouchers\x12V\n" +
 	"\tGetStatus\x12\x1c.oncesig.v1.GetStatusRequest\x1a\x17.google.protobuf.Struct\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12e\n" +
 	"\x0eGetCoordinator\x12!.oncesig.v1.GetCoordinatorRequest\x1a\x17.oncesig.v1.Coordinator\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/coordinatorB2Z0keelway.example/oncesig/api/oncesig/v1;oncesigv1b\x06proto3"
@@ -1360,7 +1522,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -1379,10 +1541,13 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*ListKeysRequest)(nil),       // 14: oncesig.v1.ListKeysRequest
 	(*ListKeysResponse)(nil),      // 15: oncesig.v1.ListKeysResponse
 	(*GetKeyRequest)(nil),         // 16: oncesig.v1.GetKeyRequest
-	(*GetStatusRequest)(nil),      // 17: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 18: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 19: oncesig.v1.Coordinator
-	(*structpb.Struct)(nil),       // 20: google.protobuf.Struct
+	(*VouchKeysRequest)(nil),      // 17: oncesig.v1.VouchKeysRequest
+	(*VouchKeysResponse)(nil),     // 18: oncesig.v1.VouchKeysResponse
+	(*Voucher)(nil),               // 19: oncesig.v1.Voucher
+	(*GetStatusRequest)(nil),      // 20: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 21: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 22: oncesig.v1.Coordinator
+	(*structpb.Struct)(nil),       // 23: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	5,  // 0: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
@@ -1390,29 +1555,33 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	7,  // 2: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
 	11, // 3: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
 	11, // 4: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
-	1,  // 5: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	6,  // 6: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	3,  // 7: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	9,  // 8: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	12, // 9: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	14, // 10: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	16, // 11: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	17, // 12: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	18, // 13: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	2,  // 14: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	8,  // 15: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	4,  // 16: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	10, // 17: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	13, // 18: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	15, // 19: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	11, // 20: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	20, // 21: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	19, // 22: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	14, // [14:23] is the sub-list for method output_type
-	5,  // [5:14] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 5: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
+	19, // 6: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	1,  // 7: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	6,  // 8: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	3,  // 9: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	9,  // 10: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	12, // 11: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	14, // 12: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	16, // 13: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	17, // 14: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	20, // 15: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	21, // 16: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	2,  // 17: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	8,  // 18: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	4,  // 19: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	10, // 20: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	13, // 21: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	15, // 22: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	11, // 23: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	18, // 24: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	23, // 25: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	22, // 26: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	17, // [17:27] is the sub-list for method output_type
+	7,  // [7:17] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -1428,7 +1597,7 @@ func file_oncesig_v1_signer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Signer_CreateKeys_FullMethodName     = "/oncesig.v1.Signer/CreateKeys"
 	Signer_ListKeys_FullMethodName       = "/oncesig.v1.Signer/ListKeys"
 	Signer_GetKey_FullMethodName         = "/oncesig.v1.Signer/GetKey"
+	Signer_VouchKeys_FullMethodName      = "/oncesig.v1.Signer/VouchKeys"
 	Signer_GetStatus_FullMethodName      = "/oncesig.v1.Signer/GetStatus"
 	Signer_GetCoordinator_FullMethodName = "/oncesig.v1.Signer/GetCoordinator"
 )
@@ -56,6 +57,9 @@ type SignerClient interface {
 	ListKeys(ctx context.Context, in *ListKeysRequest, opts ...grpc.CallOption) (*ListKeysResponse, error)
 	// Returns the key with an ID.
 	GetKey(ctx context.Context, in *GetKeyRequest, opts ...grpc.CallOption) (*Key, error)
+	// Returns the parties' signatures on some keys, so that a client need not
+	// take a coordinator's word for them.
+	VouchKeys(ctx context.Context, in *VouchKeysRequest, opts ...grpc.CallOption) (*VouchKeysResponse, error)
 	// Returns the state of every party that answers, and of the coordinator.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*structpb.Struct, error)
 	// Returns what a client needs to make its credential for this coordinator.
@@ -143,6 +147,16 @@ func (c *signerClient) GetKey(ctx context.Context, in *GetKeyRequest, opts ...gr
 	return out, nil
 }
 
+func (c *signerClient) VouchKeys(ctx context.Context, in *VouchKeysRequest, opts ...grpc.CallOption) (*VouchKeysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VouchKeysResponse)
+	err := c.cc.Invoke(ctx, Signer_VouchKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *signerClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*structpb.Struct, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(structpb.Struct)
@@ -188,6 +202,9 @@ type SignerServer interface {
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
 	// Returns the key with an ID.
 	GetKey(context.Context, *GetKeyRequest) (*Key, error)
+	// Returns the parties' signatures on some keys, so that a client need not
+	// take a coordinator's word for them.
+	VouchKeys(context.Context, *VouchKeysRequest) (*VouchKeysResponse, error)
 	// Returns the state of every party that answers, and of the coordinator.
 	GetStatus(context.Context, *GetStatusRequest) (*structpb.Struct, error)
 	// Returns what a client needs to make its credential for this coordinator.
@@ -222,6 +239,9 @@ func (UnimplementedSignerServer) ListKeys(context.Context, *ListKeysRequest) (*L
 }
 func (UnimplementedSignerServer) GetKey(context.Context, *GetKeyRequest) (*Key, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetKey not implemented")
+}
+func (UnimplementedSignerServer) VouchKeys(context.Context, *VouchKeysRequest) (*VouchKeysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method VouchKeys not implemented")
 }
 func (UnimplementedSignerServer) GetStatus(context.Context, *GetStatusRequest) (*structpb.Struct, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -365,6 +385,24 @@ func _Signer_GetKey_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Signer_VouchKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).VouchKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_VouchKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).VouchKeys(ctx, req.(*VouchKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Signer_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -431,6 +469,10 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetKey",
 			Handler:    _Signer_GetKey_Handler,
+		},
+		{
+			MethodName: "VouchKeys",
+			Handler:    _Signer_VouchKeys_Handler,
 		},
 		{
 			MethodName: "GetStatus",

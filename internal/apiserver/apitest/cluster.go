@@ -182,6 +182,23 @@ func (c *Cluster) Get(_ context.Context, r service.GetKey, a service.Approval) (
 	return c.first(c.approved(a, r.Digest(c.Manifest.Cluster().ID)), func(k service.KeyInfo) bool { return k.ID == r.ID })
 }
 
+// Vouch implements service.Keys.
+func (c *Cluster) Vouch(_ context.Context, r service.VouchKeys, a service.Approval) (vouchers []service.Voucher, _ error) {
+	digest := r.Digest(c.Manifest.Cluster().ID)
+	if refusal := cmp.Or(r.Check(), c.approved(a, digest)); refusal != nil {
+		return nil, refusal
+	}
+	for _, key := range r.Keys {
+		if _, err := c.first(nil, func(k service.KeyInfo) bool { return k == key }); err != nil {
+			return nil, err
+		}
+	}
+	for _, p := range c.Parties[:c.Manifest.Threshold] {
+		vouchers = append(vouchers, service.NewVoucher(p.Number, p.Identity(), digest))
+	}
+	return vouchers, nil
+}
+
 func (c *Cluster) first(refusal *service.Refusal, match func(service.KeyInfo) bool) (service.KeyInfo, error) {
 	if refusal != nil {
 		return service.KeyInfo{}, refusal
