@@ -25,8 +25,9 @@ type conn struct {
 	tls    *tls.Conn
 	link   *link // set in the step that attaches it
 
-	silent atomic.Int32 // ticks spent waiting for bytes; notWaiting while the reader is busy
-	quiet  int          // ticks since something was sent; used in steps
+	silent    atomic.Int32 // ticks spent waiting for bytes; notWaiting while the reader is busy
+	quiet     int          // ticks since something was sent; used in steps
+	warmTicks int          // used in steps
 
 	failOnce sync.Once
 	failed   chan struct{}

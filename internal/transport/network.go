@@ -160,6 +160,11 @@ func (n *Network) eachConn(f func(*conn)) {
 }
 
 func (n *Network) sweep() {
+	for _, l := range n.links {
+		if l.up {
+			n.warm(l.conns[urgent][0])
+		}
+	}
 	n.eachConn(func(c *conn) {
 		if c.silent.Add(1) >= silentTicks {
 			c.fail(errSilent)
@@ -171,7 +176,7 @@ func (n *Network) sweep() {
 
 // run serves a connection until it fails or ctx ends, and returns the cause.
 func (n *Network) run(ctx context.Context, c *conn) error {
-	defer context.AfterFunc(ctx, func() { c.fail(ctx.Err()) })()
+	defer context.AfterFunc(ctx, func() { c.fail(context.Cause(ctx)) })()
 	n.step(func() { n.attach(c) })
 	if c.link == nil {
 		c.fail(errTooMany)
