@@ -17,7 +17,12 @@ cleanup() {
 trap cleanup EXIT
 
 say() { printf '\n== %s\n' "$*"; }
-show() { printf '$ %s\n' "$*" >&2 && "$@"; }
+show() {
+	local word line='$'
+	for word; do [[ $word == *" "* ]] && line+=" '$word'" || line+=" $word"; done
+	echo "$line" >&2
+	"$@"
+}
 fail() { echo "demo failed: $*" >&2 && exit 1; }
 await() {
 	local deadline=$((SECONDS + 40))
@@ -28,6 +33,7 @@ await() {
 	done
 }
 pid_of() { awk -v name="\"$1\"," '$2 == name { getline; print $2 + 0 }' cluster/dev.json; }
+copy_disk() { rm -rf old-disk && cp -R cluster/p1 old-disk; }
 gone() { ! kill -0 "$1"; }
 caught() { [[ $(oncesig status) == *"ALARM rolled_back: party 1"* ]]; }
 sign() { oncesig sign --timeout 20s --key treasury "$@"; }
@@ -42,7 +48,9 @@ show oncesig keys create --timeout 20s treasury payroll
 
 say "Party 1's host copies its disk"
 p1=$(pid_of p1)
-kill -STOP "$p1" && sleep 0.1 && cp -R cluster/p1 old-disk && kill -CONT "$p1"
+kill -STOP "$p1"
+await copy_disk
+kill -CONT "$p1"
 
 say "Three parties die, so that party 1 has to sign"
 for name in p5 p6 p7; do

@@ -162,9 +162,13 @@ type Snapshot string
 // Snapshot copies a party's disk, freezing the party meanwhile.
 func (c *Cluster) Snapshot(n *dev.Node) Snapshot {
 	c.t.Helper()
-	c.Signal(syscall.SIGSTOP, n)
-	defer c.Signal(syscall.SIGCONT, n)
-	time.Sleep(20 * time.Millisecond) // for system calls under way
+	if p := c.running[n]; p != nil {
+		c.Signal(syscall.SIGSTOP, n)
+		defer c.Signal(syscall.SIGCONT, n)
+		// This returns once every thread has left its system call and stopped.
+		_, err := syscall.Wait4(p.PID(), nil, syscall.WUNTRACED, nil)
+		c.Must(err)
+	}
 	dir := c.t.TempDir()
 	c.Must(os.CopyFS(dir, os.DirFS(n.DataDir)))
 	return Snapshot(dir)
