@@ -9,16 +9,17 @@ Figures are from a 32-core Xeon that other work was loading, on the portable cur
 A count of operations showed that proofs would be about half the cost: a fifth base multiplication for the dealer, and two
 points a key for each of six checks. Both forms are in `BenchmarkProofs` (`internal/dkg`):
 
-| Proof | All seven parties, for each key | Bytes a key in a dealing |
-|---|---|---|
-| One for each key, checked in one random combination | 19.8 V | 96 |
-| One batched Schnorr proof for each dealing | 11.0 V | 0 |
+| Proof, for all seven parties and each key | Portable | Vector code | Bytes in a dealing |
+|---|---|---|---|
+| One for each key, checked in one random combination | 19.8 V | 5.9 V | 96 |
+| One batched Schnorr proof for each dealing | 11.0 V | 2.9 V | 0 |
 
-The whole run's arithmetic is 23 to 24.5 V with the batched proof, so it would be about 33 V with the other.
+The whole run's arithmetic is 23 to 24.5 V with the batched proof (6.8 V with the vector code), so it would be about 33 V with
+the other.
 
 I guessed that a proof for each key would miss the bar on arithmetic alone. It would not. But the real cluster used 1.8 ms
-of CPU a key where the benchmark used 1.2, because cores are slower when all are busy, and the batched proof is what leaves
-room for that. Its price is that the published proofs of FROST assume a proof for each key.
+of CPU a key where the benchmark used 1.2 (it adds TLS, copies and disks, and all cores were busy), and on the portable code
+the batched proof is what leaves room for that. Its price is that the published proofs of FROST assume a proof for each key.
 
 A third form, with an independent 128-bit challenge for each key, would shorten the scalars and be cheaper still. I did not
 build it: powers of one challenge are the published scheme (I checked the formula against a description of it, not the
@@ -87,7 +88,17 @@ The share log is only a cache, so it is never synced. Finding a share takes 57 n
 
 ## On real processes
 
-`oncesig keys create --count 60000` against `oncesig dev` took 4.4 s and 108 s of CPU, and repeating it 0.15 s.
+`oncesig keys create --count N` against `oncesig dev`, counting the CPU of all parties and coordinators:
+
+| Keys | Curve code | Time | CPU a key | The same call again |
+|---|---|---|---|---|
+| 60,000 | portable | 4.4 s | 1,797 µs, about 36 V | 0.15 s |
+| 60,000 | vector | 2.6 s | 537 µs, 10.1 V | 0.16 s |
+| 1,000,000 | vector | 61 s | 598 µs, 11.8 V | 2.4 s |
+
+With a million keys, listing them all took 3.3 s, and a party was ready 2.0 s after a restart and 2.9 s after a wipe. Parties
+peaked at 1.2 GB resident while making them, and one took 470 MB after its restart.
+
 `go test ./test/e2e -run OneBackup -v -backup-keys 60000`, with the machine's load average near 100, gave:
 
 | Step | Time |
