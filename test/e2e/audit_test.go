@@ -1,0 +1,218 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/audit"
+	"keelway.example/oncesig/internal/config"
+	"keelway.example/oncesig/internal/dev"
+	"keelway.example/oncesig/internal/status"
+	"keelway.example/oncesig/internal/testcluster"
+)
+
+// export runs `audit export` for a party and returns the file.
+func (c *cluster) export(n *dev.Node, flags ...string) string {
+	c.t.Helper()
+	path := filepath.Join(c.t.TempDir(), n.Name+".jsonl")
+	_, err := c.run(append([]string{"audit", "export", "--config", n.Config, "--out", path}, flags...)...)
+	c.Must(err)
+	return path
+}
+
+// exportAll exports every party, from where its file in after ends if there is one.
+func (c *cluster) exportAll(after ...string) (paths []string) {
+	c.t.Helper()
+	for i, n := range c.Parties {
+		if after == nil {
+			paths = append(paths, c.export(n))
+		} else {
+			paths = append(paths, c.export(n, "--after", after[i]))
+		}
+	}
+	return paths
+}
+
+// audit runs `audit verify`, and returns each kind and party of finding once, as "branched:1".
+func (c *cluster) audit(exports ...[]string) (findings []string) {
+	c.t.Helper()
+	out, failed := c.run(slices.Concat([]string{"audit", "verify", "--json", "--manifest", c.ManifestPath()}, slices.Concat(exports...))...)
+	var report audit.Report
+	if err := json.NewDecoder(strings.NewReader(out)).Decode(&report); err != nil || (failed != nil) != (len(report.Findings) > 0) {
+		c.t.Fatalf("audit verify: %v, %v\n%s", failed, err, out)
+	}
+	for _, f := range report.Findings {
+		findings = append(findings, fmt.Sprintf("%s:%d", f.Kind, f.Party))
+	}
+	slices.Sort(findings)
+	return slices.Compact(findings)
+}
+
+func (c *cluster) expectFindings(got []string, want ...string) {
+	c.t.Helper()
+	if !slices.Equal(got, want) {
+		c.t.Errorf("the audit found %q, want %q", got, want)
+	}
+}
+
+// signsWith has the given four parties sign a few times, with the others stopped meanwhile.
+func (c *cluster) signsWith(signers ...int) (last reply) {
+	c.t.Helper()
+	var others []*dev.Node
+	for i, n := range c.Parties {
+		if !slices.Contains(signers, i+1) {
+			others = append(others, n)
+		}
+	}
+	c.Stop(others...)
+	for range 5 {
+		last = c.signs(c.Keys[0])
+	}
+	c.Start(others...)
+	c.AwaitReady(others...)
+	return last
+}
+
+func TestAuditOfCrashesUnderLoadFindsNothing(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	load := c.startLoad()
+	rounds := [][]string{c.exportAll()}
+	for _, crashed := range [][]*dev.Node{c.Parties[:3], c.Parties[3:6]} {
+		c.Kill(crashed...)
+		load.advance()
+		rounds = append(rounds, c.exportAll(rounds[len(rounds)-1]...))
+		c.Start(crashed...)
+		c.AwaitReady(crashed...)
+		c.settle()
+	}
+	load.stop()
+	last := c.signs(c.Keys[0])
+	c.Stop(c.Parties...)
+	final := c.exportAll(rounds[len(rounds)-1]...)
+
+	out, err := c.run(slices.Concat([]string{"audit", "verify", "--strict", "--manifest", c.ManifestPath()}, slices.Concat(rounds...), final)...)
+	if c.Must(err); !strings.Contains(out, "No findings, and every chain is whole") {
+		t.Error(out)
+	}
+	if out, err := c.run(slices.Concat([]string{"audit", "verify", "--strict", "--manifest", c.ManifestPath()}, rounds[0], final)...); err == nil || !strings.Contains(out, "unproven gap") {
+		t.Errorf("leaving exports out went unnoticed:\n%s", out)
+	}
+	released := fmt.Appendf(nil, `{"request":{"share":"released","client":"%s","request_id":"%s","key":"%s"`, c.Cluster.Cluster.Client.ID(), last.RequestID, c.Keys[0].ID)
+	signers := 0
+	for _, path := range final {
+		text, err := os.ReadFile(path)
+		c.Must(err)
+		signers += min(bytes.Count(text, released), 1)
+	}
+	if signers < 4 {
+		t.Errorf("%d exports have %s", signers, released)
+	}
+}
+
+func TestStalledExportHoldsUpNothing(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	c.Stop(c.Parties[4:]...)
+	load := c.startLoad()
+	for range 4 { // until the export is more than a pipe holds
+		load.advance()
+	}
+	cmd := exec.CommandContext(t.Context(), testcluster.Binary(t), "audit", "export", "--config", c.Party(1).Config, "--out", "-")
+	pipe, err := cmd.StdoutPipe()
+	c.Must(err)
+	c.Must(cmd.Start())
+	var export bytes.Buffer
+	first := make([]byte, 1)
+	_, err = pipe.Read(first)
+	c.Must(err)
+	load.advance()
+	load.advance()
+
+	export.Write(first)
+	_, err = export.ReadFrom(pipe)
+	c.Must(err)
+	c.Must(cmd.Wait())
+	if _, err := audit.ReadCursor(bytes.NewReader(export.Bytes()), c.Cluster.Cluster.Manifest); err != nil || export.Len() < 128<<10 {
+		t.Errorf("an export of %d bytes: %v", export.Len(), err)
+	}
+}
+
+func TestAuditCatchesOneRestoredPartyWithoutEarlierExports(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	old := c.Snapshot(c.Party(1))
+	c.signsWith(1, 2, 3, 4)
+	c.Restore(c.Party(1), old)
+	c.Start(c.Party(1))
+	c.signsWith(1, 5, 6, 7)
+	c.Stop(c.Parties...)
+	c.expectFindings(c.audit(c.exportAll()), "disowned-claim:1")
+}
+
+func TestAuditCatchesAllSevenRestored(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	var old []testcluster.Snapshot
+	for _, n := range c.Parties {
+		old = append(old, c.Snapshot(n))
+	}
+	everyoneSigns := func() {
+		c.signsWith(1, 2, 3, 4)
+		c.signsWith(4, 5, 6, 7)
+		c.Stop(c.Parties...)
+	}
+	each := func(kind audit.Kind) (want []string) {
+		for p := range 7 {
+			want = append(want, fmt.Sprintf("%s:%d", kind, p+1))
+		}
+		return want
+	}
+	everyoneSigns()
+	before := c.exportAll()
+	for i, n := range c.Parties {
+		c.Restore(n, old[i])
+	}
+	c.expectFindings(c.audit(before, c.exportAll()), each(audit.RolledBack)...)
+
+	c.Start(c.Parties...)
+	c.AwaitReady(c.Parties...)
+	everyoneSigns()
+	// A new history may also be shorter than the old one.
+	found := slices.DeleteFunc(c.audit(before, c.exportAll(before...)), func(f string) bool { return strings.HasPrefix(f, string(audit.RolledBack)) })
+	c.expectFindings(found, each(audit.Branched)...)
+}
+
+// Coordinator 1 reaches party 1, and coordinator 2 its clone.
+func TestAuditCatchesAFork(t *testing.T) {
+	port := testcluster.Ports(t)
+	address, admin := fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
+	var cfg config.Party
+	c := start(t, testcluster.Options{Plan: dev.Plan{Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
+		if n.Peer.Coordinator == 2 {
+			cfg.Routes = []config.Route{{Party: 1, Address: address}}
+		}
+	}}})
+	clone := *c.Party(1)
+	clone.Name, clone.Address, clone.Admin, clone.DataDir = "p1b", address, admin, string(c.Snapshot(c.Party(1)))
+	clone.Config, clone.Log = filepath.Join(c.Dir, "p1b.toml"), filepath.Join(c.Dir, "logs", "p1b.log")
+	c.Must(config.Load(c.Party(1).Config, &cfg))
+	cfg.Listen, cfg.Admin, cfg.DataDir = clone.Address, clone.Admin, clone.DataDir
+	c.Must(config.Save(clone.Config, &cfg))
+	c.Start(&clone)
+	c.awaitAlarm(status.Forked, 1)
+
+	c.Stop(c.Parties[4:]...)
+	for range 5 {
+		for _, via := range c.Coordinators {
+			c.Await(func() error { return c.post(via, "", "hello").err() })
+		}
+	}
+	c.Stop(append(c.Parties[:4:4], &clone)...)
+	exports := c.exportAll()
+	c.expectFindings(c.audit(exports), "disowned-claim:1")
+	c.expectFindings(c.audit(exports, []string{c.export(&clone)}), "branched:1")
+}

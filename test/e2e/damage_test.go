@@ -1,0 +1,203 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/dev"
+	"keelway.example/oncesig/internal/testcluster"
+)
+
+// Every kind of file in a data directory, as a pattern.
+const (
+	journalFiles  = "journal/*.log"
+	resultLogs    = "results/*.log"
+	resultIndexes = "results/*.idx"
+	transcripts   = "keys/transcripts/*"
+	shareLogs     = "keys/shares/*"
+	reserveDeed   = "reserve/deed"
+	reserveChunks = "reserve/????????????????????????????????"
+	policyCopies  = "policies/*"
+)
+
+var storedKinds = []string{journalFiles, resultLogs, resultIndexes, transcripts, shareLogs, reserveDeed, reserveChunks, policyCopies}
+
+var damages = map[string]func(data []byte) []byte{
+	"first bit flipped":  func(data []byte) []byte { data[0] ^= 0x80; return data },
+	"middle bit flipped": func(data []byte) []byte { data[len(data)/2] ^= 0x10; return data },
+	"last byte cut":      func(data []byte) []byte { return data[:len(data)-1] },
+	"emptied":            func([]byte) []byte { return nil },
+}
+
+func (c *cluster) stored(n *dev.Node, kind string) []string {
+	paths, err := filepath.Glob(filepath.Join(n.DataDir, kind))
+	c.Must(err)
+	return paths
+}
+
+// damage changes every file of some kinds on a party that is down, and returns
+// what they held.
+func (c *cluster) damage(n *dev.Node, change func([]byte) []byte, kinds ...string) map[string][]byte {
+	c.t.Helper()
+	was := map[string][]byte{}
+	for _, kind := range kinds {
+		paths := c.stored(n, kind)
+		if len(paths) == 0 {
+			c.t.Fatalf("%s has no %s to damage", n.Name, kind)
+		}
+		for _, path := range paths {
+			data, err := os.ReadFile(path)
+			if c.Must(err); len(data) > 0 {
+				was[path] = data
+				c.Must(os.WriteFile(path, change(bytes.Clone(data)), 0o600))
+			}
+		}
+	}
+	return was
+}
+
+// fillDisks returns once every party has files of every kind, with signatures
+// that are by now only on the disks.
+func (c *cluster) fillDisks() []reply {
+	c.t.Helper()
+	signed := []reply{c.signsWith(1, 2, 3, 4), c.signsWith(4, 5, 6, 7)}
+	// A party stores results only for stamps that it sits in.
+	c.Await(func() error {
+		signed = append(signed, c.signs(c.Keys[0]))
+		return c.everyoneHas(resultLogs)
+	})
+	c.Stop(c.Parties...)
+	c.Start(c.Parties...)
+	c.settle()
+	c.Await(func() error { return c.everyoneHas(storedKinds...) })
+	c.Must(fs.WalkDir(os.DirFS(c.Party(1).DataDir), ".", func(path string, d fs.DirEntry, err error) error {
+		known := func(kind string) bool { ok, _ := filepath.Match(kind, path); return ok }
+		if err == nil && !d.IsDir() && !strings.HasPrefix(path, ".tmp/") && !slices.ContainsFunc(storedKinds, known) {
+			return fmt.Errorf("%s is of a kind that this test does not damage", path)
+		}
+		return err
+	}))
+	return signed
+}
+
+func (c *cluster) everyoneHas(kinds ...string) error {
+	for _, n := range c.Parties {
+		for _, kind := range kinds {
+			if len(c.stored(n, kind)) == 0 {
+				return fmt.Errorf("%s has no %s", n.Name, kind)
+			}
+		}
+	}
+	return nil
+}
+
+// retried sends earlier requests again, and counts those that get their
+// signature back. The rest must be refused as lost.
+func (c *cluster) retried(signed []reply) (same int) {
+	c.t.Helper()
+	for _, first := range signed {
+		signature, err := c.api.Sign(c.t.Context(), first.RequestID, c.Keys[0].ID, []byte("hello"))
+		switch {
+		case err == nil && bytes.Equal(signature, first.Signature):
+			same++
+		case !errors.Is(err, client.ErrOutcomeUnknown):
+			c.t.Errorf("%s was signed as %x, and now gives %x, %v", first.RequestID, first.Signature, signature, err)
+		}
+	}
+	return same
+}
+
+func (c *cluster) everyKeySigns() {
+	c.t.Helper()
+	for _, key := range c.Keys {
+		c.signs(key)
+	}
+}
+
+func (c *cluster) awaitLog(n *dev.Node, text string) {
+	c.t.Helper()
+	c.Await(func() error {
+		if !strings.Contains(n.LogTail(10_000), text) {
+			return fmt.Errorf("%s has not logged %q", n.Name, text)
+		}
+		return nil
+	})
+}
+
+// awaitMended waits until the files of a kind hold what they held before.
+func (c *cluster) awaitMended(n *dev.Node, kind string, was map[string][]byte) {
+	c.t.Helper()
+	c.Await(func() error {
+		for _, path := range c.stored(n, kind) {
+			if data, err := os.ReadFile(path); err != nil || was[path] != nil && !bytes.Equal(data, was[path]) {
+				return fmt.Errorf("%s is still damaged: %w", path, err)
+			}
+		}
+		return nil
+	})
+}
+
+// Parties are damaged one at a time, so that their reserves are still wanted.
+// A file that would hide the damage to another is left for another party.
+func TestDamagedPartiesHeal(t *testing.T) {
+	t.Parallel()
+	for name, change := range damages {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, testcluster.Options{Keys: 10})
+			signed := c.fillDisks()
+			for i, kinds := range [][]string{
+				{journalFiles, resultLogs, reserveChunks, shareLogs},
+				{resultIndexes, reserveDeed, transcripts},
+				{policyCopies},
+				storedKinds,
+			} {
+				n := c.Parties[i]
+				c.Kill(n)
+				was := c.damage(n, change, kinds...)
+				c.Start(n)
+				c.settle()
+				c.awaitMended(n, transcripts, was)
+				c.awaitMended(n, policyCopies, was)
+			}
+			c.awaitLog(c.Party(1), "a chunk of the reserve is damaged")
+			c.awaitLog(c.Party(2), "deed is damaged")
+			c.awaitLog(c.Party(2), "transcript is damaged")
+			if same := c.retried(signed); same != len(signed) {
+				t.Errorf("%d of %d results are left, though each had a sound copy", same, len(signed))
+			}
+
+			// The damaged four sign alone, and again from what they have written since.
+			c.Kill(c.Parties[4:]...)
+			c.everyKeySigns()
+			c.Restart(c.Parties[:4]...)
+			c.everyKeySigns()
+			c.retried(signed)
+		})
+	}
+}
+
+// A party keeps each key twice, as a transcript and in its share log. Either is enough.
+func TestKeysOutliveDamageToAllSevenDisks(t *testing.T) {
+	t.Parallel()
+	for _, spared := range []string{transcripts, shareLogs} {
+		t.Run("sparing "+filepath.Dir(spared), func(t *testing.T) {
+			c := start(t, testcluster.Options{Keys: 10})
+			signed := c.fillDisks()
+			c.Kill(c.Parties...)
+			for _, n := range c.Parties {
+				c.damage(n, damages["middle bit flipped"], slices.DeleteFunc(slices.Clone(storedKinds), func(k string) bool { return k == spared })...)
+			}
+			c.Start(c.Parties...)
+			c.everyKeySigns()
+			c.retried(signed)
+		})
+	}
+}
