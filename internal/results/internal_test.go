@@ -14,6 +14,7 @@ import (
 )
 
 func TestNamesAgreeWithAMap(t *testing.T) {
+	t.Parallel()
 	for name, spread := range map[string]struct {
 		n   int
 		key func(r uint64) uint64

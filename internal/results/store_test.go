@@ -183,6 +183,7 @@ func TestCrashes(t *testing.T) {
 }
 
 func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
+	t.Parallel()
 	const n = 400
 	r := newRig(t, 1<<30)
 	r.fill(1, n)
@@ -310,6 +311,7 @@ func TestRetentionOutlastsARestart(t *testing.T) {
 // Calls and jobs interleave at random. With a sound disk and room to spare,
 // every record is found; otherwise every Get still ends, and none is wrong.
 func TestRandomSchedules(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		rng, faulty := rand.New(rand.NewPCG(seed, 1)), seed%2 == 1
 		r := newRig(t, map[bool]int64{false: 1 << 30, true: 100 << 10}[faulty])

@@ -119,8 +119,8 @@ func TestNoKeyIsConfirmedUntilAFullDiskHasIt(t *testing.T) {
 	free := c.fill(n)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	if keys, err := c.api.CreateKeys(ctx, "", labels, nil); err == nil {
-		t.Fatalf("confirmed %v, which a party cannot have stored", keys)
+	if keys, err := c.api.CreateKeys(ctx, "", labels, nil); err == nil || !strings.Contains(err.Error(), "no space left") {
+		t.Fatalf("want a refusal that names the cause, got %v, %v", keys, err)
 	}
 	c.awaitLog(n, "no space left")
 
