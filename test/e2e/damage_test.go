@@ -201,3 +201,45 @@ func TestKeysOutliveDamageToAllSevenDisks(t *testing.T) {
 		})
 	}
 }
+
+// scribble flips a bit in the middle of every file of a running party.
+func (c *cluster) scribble(n *dev.Node) {
+	c.t.Helper()
+	for _, kind := range storedKinds {
+		for _, path := range c.stored(n, kind) {
+			f, err := os.OpenFile(path, os.O_RDWR, 0)
+			if errors.Is(err, fs.ErrNotExist) {
+				continue // the party has just used it up
+			}
+			c.Must(err)
+			info, err := f.Stat()
+			if c.Must(err); info.Size() > 0 {
+				b := make([]byte, 1)
+				_, err = f.ReadAt(b, info.Size()/2)
+				c.Must(err)
+				_, err = f.WriteAt([]byte{b[0] ^ 4}, info.Size()/2)
+			}
+			c.Must(errors.Join(err, f.Close()))
+		}
+	}
+}
+
+func TestDamageUnderLoadFailsNoRequest(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	c.settle()
+	load := c.startLoad()
+	var signed []reply
+	for _, n := range c.Parties[:6] {
+		signed = append(signed, c.signs(c.Keys[0]))
+		c.scribble(n)
+		load.advance()
+	}
+	load.stop()
+	c.Stop(c.Parties...)
+	c.Start(c.Parties...)
+	c.AwaitReady(c.Nodes()...)
+	c.everyKeySigns()
+	if same := c.retried(signed); same != len(signed) {
+		t.Errorf("%d of %d results are left, though party 7 has them all", same, len(signed))
+	}
+}
