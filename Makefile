@@ -7,13 +7,18 @@ PREFIX ?= /usr/local
 PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 
-.PHONY: build demo test lint generate install dist clean
+.PHONY: build bench demo test lint generate install dist clean
 
 build:
 	$(BUILD) -o bin/ ./cmd/...
 
 demo: build
 	scripts/demo.sh bin/oncesig
+
+# It needs the whole machine for about a quarter of an hour. `make bench BENCH='--rows peak,idle'` runs less.
+bench: build
+	GOEXPERIMENT= $(BUILD) -o bin/portable/ ./cmd/oncesig
+	bin/oncesig-harness bench workloads --portable bin/portable/oncesig $(BENCH)
 
 test:
 	go test ./...

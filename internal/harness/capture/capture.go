@@ -144,6 +144,11 @@ func (c *Capture) leased(from Process, m *wire.Leased) {
 
 func (c *Capture) shares(from Process, to ident.Peer, m *wire.Shares) {
 	if len(m.Shares) == 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if batches := c.window.byTicket[ticketKey{to, m.Ticket}]; len(batches) == 1 && len(batches[0].sentTo) <= len(batches[0].blocks) {
+			batches[0].heard(from)
+		}
 		return
 	}
 	r := &release{from: from, name: m.Block, offset: int(m.Offset), shares: append([]frost.Share(nil), m.Shares...)}

@@ -32,6 +32,10 @@ type batch struct {
 // size allows for the shares that will be attached.
 func (b *batch) size() int { return len(b.encoded) + len(b.blocks)*(b.count*40+400) }
 
+func (b *batch) heard(from Process) {
+	b.silent = slices.DeleteFunc(b.silent, func(p Process) bool { return p == from })
+}
+
 func (b *batch) decode() *wire.Spend {
 	m, err := wire.Decode(b.encoded)
 	if spend, ok := m.(*wire.Spend); ok && err == nil {
@@ -132,7 +136,7 @@ func (w *window) answer(key ticketKey, r *release) (asked bool, fitting []*batch
 	}
 	if len(fitting) > 0 && len(r.items) == len(r.shares) {
 		b := fitting[max(0, slices.IndexFunc(fitting, func(b *batch) bool { return slices.Contains(b.silent, r.from) }))]
-		b.silent = slices.DeleteFunc(b.silent, func(p Process) bool { return p == r.from })
+		b.heard(r.from)
 		b.releases = append(b.releases, r)
 	}
 	return asked, fitting

@@ -85,14 +85,19 @@ func (o *output) check() error {
 	return errors.Join(os.MkdirAll(filepath.Dir(o.report), 0o755), os.MkdirAll(filepath.Dir(o.page), 0o755))
 }
 
-// write returns errFailed if the report is of a failure.
-func (o *output) write(cmd *cobra.Command, r *report.Report) (err error) {
+func (o *output) save(r *report.Report) (err error) {
 	if o.report != "" {
 		err = r.Save(o.report)
 	}
 	if o.page != "" {
 		err = errors.Join(err, r.SavePage(o.page))
 	}
+	return err
+}
+
+// write returns errFailed if the report is of a failure.
+func (o *output) write(cmd *cobra.Command, r *report.Report) error {
+	err := o.save(r)
 	if r.Summarize(cmd.OutOrStdout()); err == nil && !r.Passed {
 		return errFailed
 	}

@@ -22,7 +22,7 @@ func (f *Fleet) Merge(ctx context.Context, w *workload.Workload) (*report.Report
 	if err != nil {
 		return nil, err
 	}
-	notes := f.readings(ctx, e)
+	f.readings(ctx, e)
 	var commitments keyring.Commitments
 	if err := f.call(ctx, f.capturing()[0], "Learnt", true, &commitments); err != nil {
 		return nil, err
@@ -38,18 +38,16 @@ func (f *Fleet) Merge(ctx context.Context, w *workload.Workload) (*report.Report
 		e.Faults = append(e.Faults, stage.Done{What: event.String(), Undo: event.Undo, Planned: event.Time.Seconds()})
 	}
 	if len(e.Faults) > 0 {
-		notes = append(notes, "the faults are those that the workload declares; the harness neither made nor saw them")
+		e.Notes = append(e.Notes, "the faults are those that the workload declares; the harness neither made nor saw them")
 	}
 	w.Pass.Always = slices.DeleteFunc(w.Pass.Always, func(c workload.Check) bool {
 		unseen := c == workload.StaleWaits || c == workload.NoWholeKey
 		if unseen {
-			notes = append(notes, fmt.Sprintf("%s was not checked: taps see neither disks nor the links between parties", c))
+			e.Notes = append(e.Notes, fmt.Sprintf("%s was not checked: taps see neither disks nor the links between parties", c))
 		}
 		return unseen
 	})
-	r := report.New(e)
-	r.Notes = append(r.Notes, notes...)
-	return r, nil
+	return report.New(e), nil
 }
 
 // records adds up the drivers' records, which must all be there.
@@ -81,7 +79,7 @@ func (f *Fleet) records(ctx context.Context, w *workload.Workload) (*report.Evid
 }
 
 // readings gathers what the taps measured. A signer's machine may be gone.
-func (f *Fleet) readings(ctx context.Context, e *report.Evidence) (notes []string) {
+func (f *Fleet) readings(ctx context.Context, e *report.Evidence) {
 	span := Span{e.Record.Start.Add(-3 * meter.Interval), e.Record.Start.Add(e.Workload.Duration.Duration() + 3*meter.Interval)}
 	for _, h := range f.Hosts {
 		var some []meter.Reading
@@ -90,9 +88,8 @@ func (f *Fleet) readings(ctx context.Context, e *report.Evidence) (notes []strin
 			err = fmt.Errorf("the tap on %s saw no node", h.Name)
 		}
 		if err != nil {
-			notes = append(notes, fmt.Sprintf("CPU, memory and pool leave out a host: %v", err))
+			e.Notes = append(e.Notes, fmt.Sprintf("CPU, memory and pool leave out a host: %v", err))
 		}
 		e.Readings = append(e.Readings, some...)
 	}
-	return notes
 }

@@ -5,6 +5,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -124,7 +125,7 @@ func (d *Driver) lacking() error {
 	for _, t := range d.targets {
 		for _, l := range t.lines {
 			if l.link == nil {
-				return fmt.Errorf("no connection to %s (%v)", t.URL, l.err)
+				return errors.Join(fmt.Errorf("no connection to %s", t.URL), l.err)
 			}
 			if l.link.Stamp() == "" {
 				return fmt.Errorf("%s has no stamp", t.URL)

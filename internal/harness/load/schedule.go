@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"container/heap"
 	"encoding/binary"
 	"math"
@@ -187,8 +188,9 @@ func (s *schedule) planRetries(r *request, rule *workload.Retry) {
 			return
 		}
 		o := order{due: due, request: r, message: r.message, rule: rule, pick: s.random.Uint32()}
-		if o.changed = s.random.Float64() < rule.Changed; o.changed {
+		if s.random.Float64() < rule.Changed {
 			o.message = s.message()
+			o.changed = !bytes.Equal(o.message, r.message)
 		}
 		r.open++
 		heap.Push(&s.retries, o)

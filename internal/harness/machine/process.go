@@ -121,6 +121,9 @@ func statFields(path string) [][]byte {
 	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 }
 
+// tick is the unit of CPU time in /proc.
+const tick = 10 * time.Millisecond
+
 // Usage is what a process has consumed so far.
 type Usage struct {
 	CPU     time.Duration
@@ -140,7 +143,7 @@ func (p *Process) Usage() Usage {
 
 // UsageOf reads a live process's usage from /proc.
 func UsageOf(pid int) (u Usage, alive bool) {
-	const userTime, systemTime, tick = 11, 12, 10 * time.Millisecond
+	const userTime, systemTime = 11, 12
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	fields := statFields(fmt.Sprintf("/proc/%d/stat", pid))
 	if len(fields) <= systemTime {
@@ -158,8 +161,21 @@ func UsageOf(pid int) (u Usage, alive bool) {
 	return u, true
 }
 
+// BusyTime is the CPU time that the whole machine has used.
+func BusyTime() (busy time.Duration) {
+	const idle, waiting, stolen = 4, 5, 8
+	stat, _ := os.ReadFile("/proc/stat")
+	first, _, _ := bytes.Cut(stat, []byte("\n"))
+	for i, field := range bytes.Fields(first) {
+		if i != idle && i != waiting && i <= stolen {
+			busy += time.Duration(number(field)) * tick
+		}
+	}
+	return busy
+}
+
 func number(text []byte) int64 {
-	n, _ := strconv.ParseInt(string(text), 10, 64) // the kernel writes only digits here
+	n, _ := strconv.ParseInt(string(text), 10, 64) // zero if it is not a number
 	return n
 }
 

@@ -21,7 +21,7 @@ const (
 	plotHeight  = 150
 	panelHeight = plotHeight + 58
 	faultRow    = 15
-	faultRows   = 5
+	faultRows   = 3
 )
 
 // colours can be told apart with the common kinds of colour blindness.
@@ -102,11 +102,11 @@ func (p *page) line(x1, y1, x2, y2 float64, style string) {
 // SavePage draws the run as one SVG file.
 func (r *Report) SavePage(path string) error {
 	p, panels := &page{seconds: r.Duration}, r.panels()
-	top := 76.0 + faultRow*float64(min(len(r.Faults), faultRows))
+	top := 68.0 + faultRow*float64(min(len(r.Faults), faultRows))
 	height := top + panelHeight*float64(len(panels))
 	fmt.Fprintf(p, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%.0f" font-family="sans-serif" font-size="12">`+
 		`<rect width="100%%" height="100%%" fill="white"/>`+"\n", pageWidth, height)
-	p.text(plotLeft, 26, `font-size="18" font-weight="bold"`, r.Workload+": "+verdict(r.Passed))
+	p.text(plotLeft, 26, `font-size="18" font-weight="bold"`, r.Workload+": "+Verdict(r.Passed))
 	p.text(plotLeft, 46, "", r.headline())
 	p.text(plotLeft, 62, `fill="#666"`, r.conditions())
 	p.faults(r, top, len(panels))
@@ -133,7 +133,7 @@ func (p *page) faults(r *Report, top float64, panels int) {
 		left := min(x, pageWidth-width-6)
 		if row := slices.IndexFunc(free[:], func(end float64) bool { return end < left }); row >= 0 && !f.Undo {
 			y := top - faultRow*float64(row)
-			p.line(x, y-10, x, top+6, style)
+			p.line(x, y-10, x, y+2, style)
 			p.text(left+3, y, `fill="#b00020"`, f.What)
 			free[row] = left + width + 6
 		}
@@ -176,7 +176,7 @@ func (p *page) panel(panel *panel, top float64) {
 	p.text(plotLeft, top-6, `font-weight="bold"`, panel.title)
 	for _, v := range ticks {
 		p.line(plotLeft, y(v), plotLeft+plotWidth, y(v), `stroke="#000" stroke-opacity="0.1"`)
-		p.text(plotLeft-6, y(v)+4, `text-anchor="end" fill="#666"`, humanize.CommafWithDigits(v, 1))
+		p.text(plotLeft-6, y(v)+4, `text-anchor="end" fill="#666"`, humanize.Commaf(round(v)))
 	}
 	for t := 0.0; t <= p.seconds; t += step(p.seconds, 12) {
 		p.text(p.x(t), top+plotHeight+15, `text-anchor="middle" fill="#666"`, humanize.FtoaWithDigits(t, 3)+" s")
@@ -184,13 +184,14 @@ func (p *page) panel(panel *panel, top float64) {
 	fmt.Fprintf(p, `<rect x="%d" y="%.1f" width="%d" height="%d" fill="none" stroke="#999"/>`+"\n", plotLeft, top, plotWidth, plotHeight)
 	legend := plotLeft + 300.0
 	for i, s := range panel.series {
-		if width := 14 + 7*float64(len(s.name)); legend+width < pageWidth {
+		if width := 16 + 7.6*float64(len(s.name)); legend+width < pageWidth {
 			p.text(legend, top-6, `font-weight="bold" fill="`+colours[i%len(colours)]+`"`, s.name)
 			legend += width
 		}
 	}
 	for i, s := range slices.Backward(panel.series) {
-		fmt.Fprintf(p, `<path fill="none" stroke-width="1.5" stroke-linecap="round" stroke="%s" d="`, colours[i%len(colours)])
+		fmt.Fprintf(p, `<path fill="none" stroke-width="1.5" stroke-linecap="round" stroke="%s" stroke-dasharray="%s" d="`,
+			colours[i%len(colours)], []string{"none", "2 4"}[min(1, i/len(colours))])
 		for second, v := range s.values {
 			x := p.x(min(float64(second)+0.5, p.seconds))
 			if !math.IsNaN(v) && (second == 0 || math.IsNaN(s.values[second-1])) {

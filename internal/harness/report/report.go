@@ -3,6 +3,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -33,7 +34,7 @@ type Setup struct {
 	KeygenS     float64  `json:"keygen_s,omitempty"`
 	KeygenCPU   float64  `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted
 	StockS      float64  `json:"pool_fill_s,omitempty"`
-	HarnessCPU  float64  `json:"harness_cores,omitempty"`
+	meter.Weather
 }
 
 // Evidence is everything that was gathered. A nil checker's result means that
@@ -45,6 +46,7 @@ type Evidence struct {
 	Readings []meter.Reading
 	Faults   []stage.Done
 	Troubles []string
+	Notes    []string
 	Capture  *capture.Verdict
 	Waits    *waits.Result
 	Leaks    *leaks.Result
@@ -119,13 +121,13 @@ type Moment struct {
 func New(e *Evidence) *Report {
 	rec, length := e.Record, e.Workload.Duration.Duration()
 	r := &Report{
-		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...),
+		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...), Notes: e.Notes,
 		Attempts: rec.Attempts, Retries: rec.Retries, Resent: rec.Resent, Unreachable: rec.Unreachable, Verified: rec.Verified,
 		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
 		Capture:      e.Capture, Waits: e.Waits, Leaks: e.Leaks, Faults: append([]stage.Done{}, e.Faults...),
 	}
-	slices.SortStableFunc(r.Faults, func(a, b stage.Done) int { return int(math.Round(1e6 * (a.Planned - b.Planned))) })
+	slices.SortStableFunc(r.Faults, func(a, b stage.Done) int { return cmp.Compare(a.Planned, b.Planned) })
 	whole := sum(rec, 0, length)
 	r.Service, r.P999, r.Signatures = service(rec, 0, length), quantile(whole.Latency, 0.999, whole.Requests), whole.New
 	for from := time.Duration(0); from < length; from += 30 * time.Second {

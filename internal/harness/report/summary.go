@@ -8,7 +8,8 @@ import (
 	"strings"
 )
 
-func verdict(passed bool) string {
+// Verdict is PASS or FAIL.
+func Verdict(passed bool) string {
 	if passed {
 		return "PASS"
 	}
@@ -46,16 +47,20 @@ func (r *Report) Summarize(w io.Writer) {
 		line("refused", "%d from %.1f to %.1f s: %q", r.Reasons[text].Count, r.Reasons[text].First, r.Reasons[text].Last, text)
 	}
 	for _, check := range r.Checks {
-		line(verdict(check.Passed), "%s: %s", check.Name, check.Detail)
+		line(Verdict(check.Passed), "%s: %s", check.Name, check.Detail)
 	}
 	if len(r.Alarms) > 0 {
 		line("alarms", "%s", strings.Join(r.Alarms, ", "))
 	}
 	line("run", "%s", r.conditions())
 	line("clients", "%d requests, %d retries, %d ended as outcome_unknown; the harness sent 99%% within %s", r.Requests, r.Retries, r.OutcomeUnknown, millis(r.SendDelayP99))
-	line("cpu", "%.1f us a signature (parties %.1f, coordinators %.1f), verify %.1f us; %.1f cores, and the harness %.1f",
-		r.CPU, r.Party, r.Coordinator, r.Verify, r.CoresUsed, r.HarnessCPU)
+	line("cpu", "%.1f us a signature (parties %.1f, coordinators %.1f), verify %.1f us; %.1f cores",
+		r.CPU, r.Party, r.Coordinator, r.Verify, r.CoresUsed)
+	if r.Cores > 0 {
+		line("machine", "%.1f of %d cores busy, %.1f with the harness; its slowest test sync took %.0f ms, at %.1f s",
+			r.BusyCores, r.Cores, r.HarnessCores, r.SlowestSync, r.SlowestSyncAt)
+	}
 	line("held", "pool %d to %d, %.2f nonces made a share; peak RSS party %.0f MiB, coordinator %.0f MiB; disk %.0f MiB",
 		r.PoolStart, r.PoolEnd, r.Refill, r.PartyRSS, r.CoordinatorRSS, r.PeakDisk)
-	line(verdict(r.Passed), "%s: %s", r.Workload, r.headline())
+	line(Verdict(r.Passed), "%s: %s", r.Workload, r.headline())
 }

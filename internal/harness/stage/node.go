@@ -217,7 +217,7 @@ func (s *Stage) drop(snapshot *machine.Snapshot) {
 	})
 }
 
-// Disks lists the directories of all disks and snapshots. The stage must be closed.
+// Disks lists the directories of all disks and snapshots. The stage must be stopped.
 func (s *Stage) Disks() (dirs []string) {
 	for _, n := range s.nodes {
 		if n.disk != nil {
@@ -230,7 +230,7 @@ func (s *Stage) Disks() (dirs []string) {
 	return dirs
 }
 
-// Logs lists the logs of all nodes that ever ran. The stage must be closed.
+// Logs lists the logs of all nodes that ever ran. The stage must be stopped.
 func (s *Stage) Logs() (paths []string) {
 	for _, n := range s.nodes {
 		if n.process.Load() != nil {

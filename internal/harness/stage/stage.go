@@ -227,8 +227,14 @@ type Outcome struct {
 	Troubles []string // crashes, and faults that could not be carried out
 }
 
-// Close kills every node and closes the links. It may be called again.
-func (s *Stage) Close() Outcome {
+// Close ends the stage, and with it the use of its watch.
+func (s *Stage) Close() {
+	s.Stop()
+	s.spill.Close()
+}
+
+// Stop kills every node and closes the links. It may be called again.
+func (s *Stage) Stop() Outcome {
 	s.busy.Wait()
 	for _, n := range s.all() {
 		if p := n.process.Load(); p != nil {

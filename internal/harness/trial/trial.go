@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -159,6 +158,12 @@ func (t *trial) learnKeys() error {
 	if err != nil {
 		return err
 	}
+	for _, n := range t.stage.Layout.Parties {
+		nonces, err := keyring.Nonces(cluster.Parties[n.Peer.Party-1], n.Peer.Cell, n.DataDir)
+		if secrets = append(secrets, nonces...); err != nil {
+			t.evidence.Notes = append(t.evidence.Notes, fmt.Sprintf("the nonces of %s were not searched for: %v", n.Name, err))
+		}
+	}
 	return watch.Leaks.Learn(secrets)
 }
 
@@ -171,15 +176,20 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 	zero := time.Now().Add(10 * time.Millisecond)
 	var aside sync.WaitGroup
 	aside.Go(func() { t.stage.Play(ctx, zero) })
+	over := make(chan struct{})
 	aside.Go(func() {
-		before, _ := machine.UsageOf(os.Getpid())
+		var err error
+		if t.evidence.Setup.Weather, err = meter.WatchWeather(filepath.Join(t.stage.Layout.Dir, "probe"), zero, over); err != nil {
+			t.evidence.Notes = append(t.evidence.Notes, fmt.Sprint("the harness could not write to the disk: ", err))
+		}
+	})
+	aside.Go(func() {
+		defer close(over)
 		for at := time.Duration(0); at < length && ctx.Err() == nil; {
 			at = min(at+meter.Interval, length)
 			time.Sleep(time.Until(zero.Add(at)))
 			t.stage.Read(ctx)
 		}
-		after, _ := machine.UsageOf(os.Getpid())
-		t.evidence.Setup.HarnessCPU = float64((after.CPU-before.CPU)*100/length) / 100
 	})
 	if t.Profiles != "" {
 		aside.Go(func() { t.profile(ctx, zero, length) })
@@ -191,7 +201,7 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 // examine stops the cluster and makes the checks that need all of the run.
 func (t *trial) examine() error {
 	t.say("checking")
-	outcome, e, watch := t.stage.Close(), &t.evidence, t.stage.Watch
+	outcome, e, watch := t.stage.Stop(), &t.evidence, t.stage.Watch
 	e.Readings, e.Faults, e.Troubles, e.Waits = outcome.Readings, outcome.Faults, outcome.Troubles, new(watch.Waits.Result())
 	var checks errgroup.Group
 	checks.Go(watch.Err)

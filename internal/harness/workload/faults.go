@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -45,7 +46,15 @@ type Fault struct {
 
 func (f *Fault) String() string {
 	if f.Do == Partition {
-		return fmt.Sprintf("%s %v", f.Do, f.Sides)
+		var sides []string
+		for _, side := range f.Sides {
+			sides = append(sides, side.String())
+		}
+		between := " | "
+		if f.OneWay {
+			between = " to "
+		}
+		return "partition " + strings.Join(sides, between)
 	}
 	return fmt.Sprintf("%s %v", f.Do, f.On)
 }
