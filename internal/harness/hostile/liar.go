@@ -116,7 +116,9 @@ func (l *Liar) hear(from ident.Peer, m wire.Message) {
 }
 
 func (l *Liar) hearReceipt(from ident.Peer, m *wire.Receipt) {
-	if m.Kind != wire.ClaimSpend {
+	// Echoes have no journal length and reflections no valid MAC. Answering
+	// them would have two liars flood each other.
+	if m.Kind != wire.ClaimSpend || m.JournalLength == 0 || !l.Run.Authentic(from, l.Self, m) {
 		return
 	}
 	if l.heard = remember(l.heard, m); l.tells(FalseReceipts) {
@@ -152,7 +154,7 @@ func (l *Liar) sendReceipt(to ident.Peer, m *wire.Receipt) {
 		case 1:
 			m.Granted = nil
 		default:
-			m.JournalLength = l.dice.Uint64()
+			m.JournalLength <<= 20
 		}
 	}
 	l.Run.Issue(l.Self, to, m)
