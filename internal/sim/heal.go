@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+)
+
+const (
+	// recovery is how long healed parties have to sign with every key.
+	recovery = 3 * time.Second
+	// amongLiars is the same while some parties that are up go on lying.
+	amongLiars = 30 * time.Second
+	// mending is how long all n have to get witnesses for their reserves again.
+	mending = 10 * time.Second
+)
+
+// heal ends every fault, and leaves one run of each given party and none of the
+// others. It restarts as little as it can, since a restart would hide a process
+// that is stuck. Liars among the parties go on lying.
+func (w *world) heal(up ident.PartySet) {
+	w.say("heal %v", up)
+	w.weather, w.cuts, w.filter, w.triggers = weather{}, nil, nil, nil
+	w.unite()
+	w.attackers.cheat = 0
+	cloned := w.referee.Threat.Broken &^ w.attackers.liars
+	for _, p := range w.processes {
+		p.hurry()
+		p.clock.set(w.now, 1, 0)
+	}
+	for _, p := range w.all(func(p *process) bool { return p.cheat != nil || p.clock.setBack || cloned.Has(p.peer.Party) }) {
+		w.kill(p)
+	}
+	for party := range w.cluster.Everyone().All() {
+		w.healParty(party, up.Has(party))
+	}
+	if len(w.coordinators()) == 0 {
+		w.startCoordinator(1)
+	}
+	for _, p := range slices.Clone(w.processes) {
+		p.resume()
+	}
+	for _, p := range w.parties() {
+		p.step(func(p *process) { p.disk.mend() })
+	}
+	w.reconnect()
+}
+
+func (w *world) healParty(party ident.Party, up bool) {
+	runs := w.runsOf(party)
+	if up && len(runs) == 0 {
+		w.disks[party].mend()
+		w.startParty(party, w.disks[party])
+		return
+	}
+	for i, kept := 0, w.rand.IntN(max(len(runs), 1)); i < len(runs); i++ {
+		if !up || i != kept {
+			w.kill(runs[i])
+		}
+	}
+}
+
+// demandProgress requires every coordinator to sign in time with every
+// confirmed key that is on the disk of some honest party that is up.
+func (w *world) demandProgress(limit time.Duration) {
+	var owed keySet
+	for _, p := range w.parties() {
+		if p.honest() {
+			owed |= p.disk.keys
+		}
+	}
+	start, left := w.now, 0
+	for _, via := range w.coordinators() {
+		for i, key := range w.confirmed {
+			if owed>>i&1 == 1 {
+				left++
+				w.insist(via, key, func() { left-- })
+			}
+		}
+	}
+	if !w.runUntil(limit, func() bool { return left == 0 }) {
+		w.fail(ErrStuck, "%d signatures are still owed %v after the faults ended", left, limit)
+		w.describe()
+	}
+	w.recoveredIn = max(w.recoveredIn, w.now-start)
+}
+
+// insist asks for a signature under new IDs until it gets one. A refusal takes
+// most of a second, so it does not wait for them.
+func (w *world) insist(via *process, key ident.Key, done func()) {
+	signed := false
+	var try func()
+	try = func() {
+		if signed {
+			return
+		}
+		w.after(250*ms, try)
+		if r, ok := w.newRequest(via, key); ok {
+			w.submit(via, r)[0].then = func(c *call) {
+				if c.signed() && !signed {
+					signed = true
+					done()
+				}
+			}
+		}
+	}
+	try()
+}
+
+// demandReserves requires every party's reserve to have all its witnesses.
+func (w *world) demandReserves() {
+	waiting := w.parties()
+	if !w.runUntil(mending, func() bool {
+		waiting = slices.DeleteFunc(waiting, func(p *process) bool { return p.party.Status().Reserve.Whole })
+		return len(waiting) == 0
+	}) {
+		w.fail(ErrStuck, "the reserves of %v still lack witnesses", waiting)
+		w.describe()
+	}
+}
+
+// describe narrates every process's account of itself.
+func (w *world) describe() {
+	for _, p := range w.processes {
+		if p.party != nil {
+			w.say("%v: %+v", p, p.party.Status())
+		} else {
+			w.say("%v: %+v", p, p.coordinator.Local())
+		}
+	}
+}
