@@ -17,7 +17,7 @@ const (
 	// lagSlack is the lateness of a beat that is put down to scheduling.
 	lagSlack = 15 * time.Millisecond
 	// A lane keeps its traffic until another is better by a tenth and by stickiness.
-	stickiness = 3 * time.Millisecond
+	stickiness = 10 * time.Millisecond
 )
 
 // lane is this coordinator's view of a panel of signers.

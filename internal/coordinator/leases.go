@@ -11,8 +11,8 @@ import (
 // How much to lease. An idle lane holds enough to carry the whole load until
 // more can arrive, so that failing over never waits for commitments.
 const (
-	idleCover, activeCover = 0.3, 0.5 // seconds of load
-	minIdle, minActive     = 2, 4     // blocks
+	idleCover, activeCover = 0.3, 0.4 // seconds of load
+	minIdle, minActive     = 2, 3     // blocks
 	maxIdlePairs           = 10 * ident.MaxBlockSize
 	maxBlocks              = 64
 

@@ -99,7 +99,7 @@ func (e *Entry) fields(c *codec.Codec) {
 	wire.SpanFields(&e.Nonces, c)
 	c.Fixed(e.Claim[:])
 	codec.List(c, &e.Items, wire.MaxBatch, func(it *Item, c *codec.Codec) {
-		it.Fields(c)
+		wire.SubjectFields(&it.Subject, c)
 		c.Fixed(it.MessageHash[:])
 		c.Bool(&it.Admitted)
 	})

@@ -58,7 +58,7 @@ func (ls *Lanes) need(l *Lane, target int, now time.Duration) Need {
 	switch {
 	case waiting > 0 && active:
 		need.Urgency = Starving
-	case short > 0 && active:
+	case short > 0 && active && (l.stock+l.coming < target || shelved < target/8):
 		need.Urgency = Draining
 	case waiting > 0:
 		need.Urgency = Wanted

@@ -68,7 +68,7 @@ func (*Inquiry) Type() Type { return TypeInquiry }
 func (m *Inquiry) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.List(c, &m.Questions, MaxQuestions, func(q *Question, c *codec.Codec) {
-		q.Subject.Fields(c)
+		SubjectFields(&q.Subject, c)
 		codec.Uint(c, &q.Purpose)
 		c.Require(q.Purpose <= Takeover)
 		c.Fixed(q.MessageHash[:])
@@ -171,7 +171,7 @@ func (*Publish) Type() Type { return TypePublish }
 // Fields implements Message.
 func (m *Publish) Fields(c *codec.Codec) {
 	codec.List(c, &m.Outcomes, MaxBatch, func(o *Outcome, c *codec.Codec) {
-		o.Subject.Fields(c)
+		SubjectFields(&o.Subject, c)
 		c.Fixed(o.MessageHash[:])
 		c.Fixed(o.Signature[:])
 		c.Fixed(o.Tag[:])

@@ -18,8 +18,8 @@ type Subject struct {
 	Key    ident.Key
 }
 
-// Fields codes the subject.
-func (s *Subject) Fields(c *codec.Codec) {
+// SubjectFields codes a subject.
+func SubjectFields(s *Subject, c *codec.Codec) {
 	c.Fixed(s.Client[:])
 	c.Fixed(s.Stamp[:])
 	c.String(&s.Name, ident.MaxName)
@@ -73,7 +73,7 @@ func (m *Spend) Fields(c *codec.Codec) {
 	codec.List(c, &m.Blocks, ident.MaxParties, BlockFields)
 	codec.Uint(c, &m.Offset)
 	codec.List(c, &m.Items, MaxBatch, func(it *Item, c *codec.Codec) {
-		it.Subject.Fields(c)
+		SubjectFields(&it.Subject, c)
 		it.Turn.Fields(c)
 		codec.Uint(c, &it.Attempt)
 		c.Bytes(&it.Message, ident.MaxMessage)
