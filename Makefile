@@ -6,11 +6,13 @@ BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X keelway.example/oncesig/in
 PREFIX ?= /usr/local
 PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
+BIN = bin
 
-.PHONY: build bench demo test lint generate install dist clean
+.PHONY: build attack bench demo test lint generate install dist clean
 
 build:
-	$(BUILD) -o bin/ ./cmd/...
+	$(BUILD) -o $(BIN)/ ./cmd/...
+	$(BUILD) -tags unprotected -o $(BIN)/oncesig-UNPROTECTED ./cmd/oncesig-unprotected
 
 demo: build
 	scripts/demo.sh bin/oncesig
@@ -19,6 +21,9 @@ demo: build
 bench: build
 	GOEXPERIMENT= $(BUILD) -o bin/portable/ ./cmd/oncesig
 	bin/oncesig-harness bench workloads --portable bin/portable/oncesig $(BENCH)
+
+attack: build
+	bin/oncesig-harness attack
 
 test:
 	go test ./...
@@ -29,6 +34,7 @@ bin/golangci-lint: tools/go.mod
 lint: bin/golangci-lint
 	go vet $(LINT)
 	bin/golangci-lint run $(LINT)
+	bin/golangci-lint run --build-tags unprotected ./cmd/oncesig-unprotected ./internal/unprotected
 
 generate:
 	api/generate.sh

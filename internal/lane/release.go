@@ -2,6 +2,7 @@ package lane
 
 import (
 	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/unprotected"
 	"keelway.example/oncesig/internal/wire"
 )
 
@@ -17,6 +18,7 @@ func (ls *Lanes) release(s *spend) {
 	for i, receipt := range s.receipts {
 		switch {
 		case i == l.self:
+		case unprotected.NoSpendWitnesses: // the constant false, except in the control experiment
 		case receipt == nil:
 			return
 		case receipt.Claim != s.claim:

@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/codec"
 	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/unprotected"
 	"keelway.example/oncesig/internal/wire"
 	"keelway.example/oncesig/internal/witness"
 )
@@ -37,7 +38,7 @@ func Report(seats *witness.Seats, owner ident.Peer, m *wire.Survey) *wire.Survey
 func mark(spans []ident.Span, ok func(ident.Span) bool) wire.Bits {
 	bits := wire.NewBits(len(spans))
 	for i, span := range spans {
-		if ok(span) {
+		if ok(span) || unprotected.NoDrawWitnesses { // the constant false, except in the control experiment
 			bits.Set(i)
 		}
 	}
