@@ -38,6 +38,7 @@ lint: bin/golangci-lint
 
 generate:
 	api/generate.sh
+	go generate ./internal/curve
 
 install:
 	$(BUILD) -o $(DESTDIR)$(PREFIX)/bin/ ./cmd/oncesig

@@ -8,14 +8,6 @@ import (
 	"unsafe"
 )
 
-func vectorBackend() (backend, bool) {
-	if !archsimd.X86.AVX512() {
-		return nil, false
-	}
-	constants = newFactors()
-	return newEngine[wide](eightLanes{}), true
-}
-
 type eightLanes struct{}
 
 const wideBaseWindow = 7
@@ -25,9 +17,12 @@ func (eightLanes) shape() shape {
 }
 
 type (
+	vector   = archsimd.Float64x8
 	words    = archsimd.Uint64x8
 	integers = archsimd.Int64x8
 )
+
+func getInt(x *[maxLanes]int64) integers { return archsimd.LoadInt64x8(x) }
 
 // Indexes into two vectors laid end to end.
 var (
@@ -68,7 +63,7 @@ func (eightLanes) load(dst *wide, src *laneBytes) {
 
 func (k *factors) setLimb(dst *wide, i int, top words, borrowed integers) (borrows integers) {
 	limb := top.AsInt64x8().ShiftRight(getInt(&k.spare[i])).Sub(borrowed)
-	dst[i] = limb.ConvertToFloat64().Mul(get(&k.unit[i]))
+	dst[i] = limb.ConvertToFloat64().Mul(get8(&k.unit[i]))
 	return top.AsInt64x8().ShiftAllRight(63)
 }
 
@@ -90,7 +85,7 @@ func (eightLanes) store(dst *laneBytes, src *wide) {
 	k := constants
 	var n [limbs]integers
 	for i := range n {
-		n[i] = src[i].Mul(get(&k.perUnit[i])).ConvertToInt64()
+		n[i] = src[i].Mul(get8(&k.perUnit[i])).ConvertToInt64()
 	}
 	// After one round the value is within a few hundred of [0, 2^255). Adding 19
 	// makes it carry if it is p or more; taking 19 away again leaves it below p.
@@ -194,21 +189,11 @@ type wideRow [3 * limbs][1 << (wideBaseWindow - 1) / maxLanes]vector
 
 var wideTable = sync.OnceValue(func() []wideRow {
 	rows := make([]wideRow, windowRows(wideBaseWindow))
-	entries := baseTable(wideBaseWindow)
-	for i := range len(entries) / maxLanes {
-		row, column := &rows[i/len(rows[0][0])], i%len(rows[0][0])
-		for k := range entries[0] {
-			var b laneBytes
-			var v wide
-			for lane := range b {
-				b[lane] = entries[i*maxLanes+lane][k]
-			}
-			eightLanes{}.load(&v, &b)
-			for j := range v {
-				row[k*limbs+j][column] = v[j]
-			}
+	loadBaseTable(eightLanes{}, func(row, coordinate, column int, v *wide) {
+		for j := range v {
+			rows[row][coordinate*limbs+j][column] = v[j]
 		}
-	}
+	})
 	archsimd.ClearAVXUpperBits()
 	return rows
 })

@@ -71,7 +71,7 @@ func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
 	for _, input := range inputs {
 		total, longest = total+paddedBlocks(input), max(longest, paddedBlocks(input))
 	}
-	if constants == nil || total <= shaBreakEven*longest {
+	if !archsimd.X86.AVX512() || total <= shaBreakEven*longest {
 		return false
 	}
 	s, _ := shaStates.Get().(*shaState)

@@ -14,30 +14,31 @@ type backend interface {
 // span is the items of a batch from lo up to hi.
 type span struct{ lo, hi int }
 
-// fastest is the best back end for this build and CPU.
-var fastest = func() backend {
-	if b, ok := vectorBackend(); ok {
-		return b
-	}
-	return portable
-}()
+// choice is a back end that this build and CPU can run.
+type choice struct {
+	backend
+	name  string
+	lanes int
+}
 
-// backendFor leaves a lone item to the portable back end. A pass of the vector
-// one costs as much as two items, however few of its lanes are filled.
+var (
+	choices = append([]choice{{portable, "portable", 1}}, vectorBackends()...)
+	fastest = choices[len(choices)-1]
+)
+
+// backendFor returns the narrowest back end that takes the items in one pass, or
+// else the widest. A pass costs the same however few of its lanes are filled.
 func backendFor(items int) backend {
-	if items <= 1 {
-		return portable
+	for _, c := range choices {
+		if items <= c.lanes {
+			return c.backend
+		}
 	}
-	return fastest
+	return fastest.backend
 }
 
-// Backend names the arithmetic in use: "avx512" or "portable".
-func Backend() string {
-	if fastest == portable {
-		return "portable"
-	}
-	return "avx512"
-}
+// Backend names the widest arithmetic in use: "avx512", "avx2" or "portable".
+func Backend() string { return fastest.name }
 
 // BaseMult sets out[i] to scalars[i]·B, in constant time.
 func BaseMult(out []Eighth, scalars []Scalar) {
@@ -76,15 +77,15 @@ func VarTimeCombine(out []Eighth, encoded []Encoded, points [][]Eighth, scalars 
 	sameLength(len(points), len(scalars)+1)
 	sameLengths(n, points)
 	sameLengths(n, scalars)
-	// Here a pass costs so much that an odd item is worth a second inversion.
-	odd := n % maxLanes
-	if backendFor(odd) == fastest {
+	// Here a pass costs so much that the odd items are worth a second inversion.
+	odd := n % fastest.lanes
+	if backendFor(odd) == fastest.backend {
 		odd = 0
 	}
 	if err := fastest.combine(span{0, n - odd}, out, encoded, points, scalars); err != nil {
 		return err
 	}
-	return portable.combine(span{n - odd, n}, out, encoded, points, scalars)
+	return backendFor(odd).combine(span{n - odd, n}, out, encoded, points, scalars)
 }
 
 // VarTimeCheck reports whether base·B plus the sum of scalars[i]·points[i] is

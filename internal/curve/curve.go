@@ -10,10 +10,12 @@
 //
 // One engine (engine.go, basemult.go, vartime.go) holds the algorithms and one
 // file (group.go) the formulas. A back end supplies a field and table look-ups.
-// The portable one takes an item at a time. With GOEXPERIMENT=simd and AVX-512
-// another takes eight, so batches of a multiple of eight cost least. Both give
-// the same bytes.
+// The portable one takes an item at a time. With GOEXPERIMENT=simd one takes
+// four with AVX2 and FMA, and one eight with AVX-512, so batches of a multiple of
+// eight cost least. All give the same bytes.
 package curve
+
+//go:generate go run ./gen
 
 import (
 	"crypto/sha512"

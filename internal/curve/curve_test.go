@@ -41,7 +41,13 @@ func (exported) check(base *Scalar, scalars []Scalar, points []Eighth) (bool, er
 	return VarTimeCheck(base, scalars, points)
 }
 
-var backends = map[string]backend{"portable": portable, Backend(): fastest, "exported": exported{}}
+var backends = func() map[string]backend {
+	all := map[string]backend{"exported": exported{}}
+	for _, c := range choices {
+		all[c.name] = c.backend
+	}
+	return all
+}()
 
 func eachBackend(t *testing.T, test func(*testing.T, backend, *source)) {
 	t.Helper()

@@ -29,3 +29,11 @@ func columnStart(i int) float64 {
 	}
 	return magic(i) - magic(i-1)/radix
 }
+
+// primeLimb is limb i of 2^255 - 19, in its units.
+func primeLimb(i int) int64 {
+	if i == 0 {
+		return 1<<limbStart[1] - 19
+	}
+	return 1<<(limbStart[i+1]-limbStart[i]) - 1
+}

@@ -2,6 +2,6 @@
 
 package curve
 
-func vectorBackend() (backend, bool) { return nil, false }
+func vectorBackends() []choice { return nil }
 
 func vectorSum512(*[maxLanes][64]byte, [][]byte) bool { return false }

@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/apiserver"
 	"keelway.example/oncesig/internal/config"
+	"keelway.example/oncesig/internal/curve"
 	"keelway.example/oncesig/internal/manifest"
 	"keelway.example/oncesig/internal/metrics"
 	"keelway.example/oncesig/internal/secret"
@@ -70,7 +71,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 		serveErr = server.Serve(listener)
 	})
 	running.Go(func() { r.tend(ctx) })
-	log.Info("coordinator started", "listen", listener.Addr().String(), "tls", api.TLS != nil,
+	log.Info("coordinator started", "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,
 		"holds_client_key", api.Client != nil, "manifest_revision", api.Manifest.Revision)
 
 	watch(ctx, log, watchers...)

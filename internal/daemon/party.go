@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/config"
+	"keelway.example/oncesig/internal/curve"
 	"keelway.example/oncesig/internal/disk"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
@@ -85,7 +86,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 	defer stopAdmin()
-	p.Log().Info("party started", "listen", listener.Addr().String(), "data_dir", cfg.DataDir,
+	p.Log().Info("party started", "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "data_dir", cfg.DataDir,
 		"manifest_revision", m.Revision, "policy_version", setup.Policy.Version())
 
 	watch(ctx, p.Log(), watchers...)

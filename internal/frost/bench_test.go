@@ -39,7 +39,7 @@ func reportV(b *testing.B, n int, op func()) {
 // signers' commitments, made in blocks, and one batch after another signed with them.
 func BenchmarkSignature(b *testing.B) {
 	for _, binding := range bindings {
-		for _, n := range []int{1, 4, 20, 64, 300} {
+		for _, n := range []int{1, 4, 20, 40, 300} {
 			b.Run(fmt.Sprintf("%v/batch=%d", binding, n), func(b *testing.B) {
 				x := newBatch(binding, lane, n)
 				block, stock := make([]Commitment, 1024), 0
@@ -69,7 +69,7 @@ func BenchmarkSignature(b *testing.B) {
 
 // BenchmarkStep is one process's part in a FROST3 signature.
 func BenchmarkStep(b *testing.B) {
-	const n = 64
+	const n = 40
 	x := newBatch(FROST3, lane, n)
 	block, cands := make([]Commitment, 1024), x.candidates()
 	round := must(FROST3.Prepare(lane, x.reqs))

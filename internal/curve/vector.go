@@ -1,0 +1,97 @@
+//go:build goexperiment.simd && amd64
+
+package curve
+
+import (
+	"math"
+	"simd/archsimd"
+	"sync/atomic"
+)
+
+// Arithmetic modulo 2^255 - 19 on four or eight lanes, in floating point, because
+// archsimd has no wide integer multiplication.
+//
+// An element is six signed limbs. Limb i is a multiple of 2^ceil(42.5·i), and
+// is stored divided by 2^(43·(i+1)). With that scale a carry is a fractional
+// part, the high half of a product is in the next limb's units, and a product
+// that passes 2^255 comes back multiplied by 19·2^3.
+//
+// A limb is tight if it is no more than half of the next limb's unit. Products
+// and loaded values are tight; sums are not reduced. Every operation is exact
+// as long as a product's operands are at most a and b times tight, with
+// a·b <= 12. TestLimbBounds proves it. No value is ever subnormal or
+// infinite, the cases in which these instructions take longer.
+//
+// The operations themselves are generated, for each width, by gen.
+//
+// Every function that the engine calls ends by clearing the upper halves of the
+// vector registers, or the SSE instructions of ordinary Go code would stall. For
+// the same reason vector code takes its constants from memory, has no scalar
+// floating point and no variable shift count, and is kept from the race detector.
+
+// vectorBackends returns those that this CPU can run, slowest first.
+func vectorBackends() (found []choice) {
+	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
+		found = append(found, choice{newEngine[quad](fourLanes{}), "avx2", quadLanes})
+	}
+	if archsimd.X86.AVX512() {
+		found = append(found, choice{newEngine[wide](eightLanes{}), "avx512", maxLanes})
+	}
+	return found
+}
+
+// factors holds the constants of limbs.go in every lane.
+type factors struct {
+	start, rounder, unit, perUnit, whole [limbs][maxLanes]float64
+	width, spare, mask, loadBias         [limbs][maxLanes]int64
+	storeBias, prime                     [limbs][maxLanes]int64
+	nineteen, signBit, toSign, upperHalf [maxLanes]int64
+	wrap, unstart, up, down, wrappedDown [maxLanes]float64
+	fence                                atomic.Uint32
+}
+
+func spread[T int64 | uint64 | float64](x T) [maxLanes]T { return [...]T{x, x, x, x, x, x, x, x} }
+
+// constants is on the heap, where it is aligned.
+var constants = newFactors()
+
+//go:noinline
+func newFactors() *factors {
+	k := &factors{
+		nineteen: spread[int64](19), signBit: spread[int64](math.MinInt64), toSign: spread[int64](63),
+		upperHalf: spread[int64](1 << 32), wrap: spread(wrap), unstart: spread(-wrap * magic(limbs-1)),
+		up: spread[float64](radix), down: spread(1.0 / radix), wrappedDown: spread(wrap / radix),
+	}
+	for i := range k.start {
+		k.start[i], k.rounder[i] = spread(columnStart(i)), spread(magic(i)*radix)
+		k.unit[i], k.perUnit[i], k.whole[i] = spread(unit(i)), spread(1/unit(i)), spread(magic(i-1))
+		width := int64(limbStart[i+1] - limbStart[i])
+		k.width[i], k.spare[i], k.mask[i] = spread(width), spread(64-width), spread[int64](1<<width-1)
+		k.prime[i] = spread(primeLimb(i))
+		whole := int64(math.Float64bits(magic(i - 1)))
+		k.loadBias[i], k.storeBias[i] = spread(whole-1<<(width-1)), spread(8*primeLimb(i)-whole)
+	}
+	return k
+}
+
+// reload makes the compiler read operands from memory again. It allots only 15
+// vector registers, and would otherwise spill them to a stack that is not aligned.
+func (k *factors) reload() { k.fence.Load() }
+
+// loadBaseTable gives put each coordinate of a back end's [baseTable], as many
+// entries at a time as there are lanes.
+func loadBaseTable[E any](l lanes[E], put func(row, coordinate, column int, v *E)) {
+	size := l.shape()
+	entries, columns := baseTable(size.baseWindow), 1<<(size.baseWindow-1)/size.lanes
+	var b laneBytes
+	var v E
+	for i := range len(entries) / size.lanes {
+		for k := range entries[0] {
+			for lane := range size.lanes {
+				b[lane] = entries[i*size.lanes+lane][k]
+			}
+			l.load(&v, &b)
+			put(i/columns, k, i%columns, &v)
+		}
+	}
+}
