@@ -65,6 +65,7 @@ var Marks = []Mark{
 type lookout struct {
 	marks       map[Mark]int
 	triggers    []trigger
+	spies       []func(from *process, to ident.Peer, m wire.Message)
 	recoveredIn time.Duration
 
 	batches   map[wire.Ticket]*wire.Spend // with serials and a count of items only
@@ -121,6 +122,9 @@ func (w *world) sighted(from *process, to ident.Peer, message wire.Message) {
 		w.triggers = slices.Delete(w.triggers, i, i+1)
 		fire(from, to)
 	}
+	for _, spy := range w.spies {
+		spy(from, to, message)
+	}
 	if w.log != nil && w.logMessages && message.Type() != wire.TypeBeat {
 		w.say("  %v > %.7s %s", from, to.String(), brief(message))
 	}
@@ -133,7 +137,7 @@ func (w *world) sighted(from *process, to ident.Peer, message wire.Message) {
 	case *wire.Shares:
 		w.sightedShares(from, m)
 	case *wire.Receipt:
-		w.sightedReceipt(from, to, m)
+		w.sightedReceipt(from, m)
 	case *wire.Join:
 		w.seats[seat{to, m.Panel.ID()}] = true
 	case *wire.Inquiry:
@@ -175,7 +179,7 @@ func (w *world) sightedShares(from *process, m *wire.Shares) {
 	}
 }
 
-func (w *world) sightedReceipt(from *process, _ ident.Peer, m *wire.Receipt) {
+func (w *world) sightedReceipt(from *process, m *wire.Receipt) {
 	granted, seated := m.Granted.Has(0), len(m.Granted) > 0
 	switch m.Kind {
 	case wire.ClaimDraw:

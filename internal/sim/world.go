@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/curve"
+	"keelway.example/oncesig/internal/harness/capture"
 	"keelway.example/oncesig/internal/harness/solver"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/party"
@@ -20,6 +21,9 @@ const ms = time.Millisecond
 
 // maxEvents ends a run in which machines keep each other busy without end.
 const maxEvents = 2_000_000
+
+// sampleEvery is high because a check costs as much as a whole signature.
+const sampleEvery = 32
 
 // epoch is the wall clock's reading when a world begins.
 var epoch = time.Unix(1_800_000_000, 0)
@@ -78,7 +82,7 @@ type world struct {
 
 func newWorld(seed uint64, im *image) *world {
 	w := &world{image: im, rand: rand.New(rand.NewPCG(seed, 0x6f6e6365736967)), clients: newClients(im), lookout: newLookout()}
-	w.referee = referee.New(im.cluster, im.binding, w.publicShare, seed)
+	w.appoint(sampleEvery)
 	w.latency = ms
 	w.size(2, 8)
 	for p := range im.cluster.Everyone().All() {
@@ -87,6 +91,12 @@ func newWorld(seed uint64, im *image) *world {
 	}
 	w.every(reconnectPeriod, w.reconnect)
 	return w
+}
+
+// appoint gives the world a new referee, which checks one share in so many
+// against the nonce that it names.
+func (w *world) appoint(sampleEvery int) {
+	w.referee = referee.New(w.cluster, capture.Config{Binding: w.binding, Public: w.publicShare, SampleEvery: sampleEvery, Seed: w.rand.Uint64()})
 }
 
 // size gives each lane the least stock that a party allows, and each reserve

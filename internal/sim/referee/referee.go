@@ -9,9 +9,9 @@ import (
 	"fmt"
 
 	"keelway.example/oncesig/internal/curve"
-	"keelway.example/oncesig/internal/frost"
 	"keelway.example/oncesig/internal/harness/capture"
 	"keelway.example/oncesig/internal/harness/solver"
+	"keelway.example/oncesig/internal/harness/waits"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/status"
 	"keelway.example/oncesig/internal/wire"
@@ -20,6 +20,7 @@ import (
 // The broken promises, besides capture.ErrReuse and capture.ErrUnaccounted.
 var (
 	ErrTwoLanes      = errors.New("one block was leased for two lanes")
+	ErrUnwitnessed   = errors.New("a share was released without its receipts")
 	ErrUnapproved    = errors.New("a share was released that no client approved")
 	ErrTwoMessages   = errors.New("one ID was used for two messages")
 	ErrTwoSignatures = errors.New("one ID yielded two signatures")
@@ -28,9 +29,6 @@ var (
 	ErrFalseRefusal  = errors.New("a refusal was untrue")
 	ErrFalseAlarm    = errors.New("an alarm was untrue")
 )
-
-// sampleEvery is how rarely a share is checked against the nonce that it names.
-const sampleEvery = 32
 
 // Threat is what has been done to the cluster so far. It only grows.
 type Threat struct {
@@ -50,11 +48,13 @@ type Referee struct {
 	cluster ident.Cluster
 	public  solver.PublicShares
 	capture *capture.Capture
+	waits   *waits.Checker
 	err     error
 
 	lanes    map[curve.Eighth]ident.PanelID // by a block's first commitment
 	spends   map[spendKey]*wire.Spend       // that a party is working on
 	arriving *spendKey
+	issued   map[issue]bool
 	approved map[request]bool
 	shared   map[name]request // what honest parties have released shares for
 	history  map[name]*history
@@ -77,12 +77,17 @@ type spendKey struct {
 	ticket      wire.Ticket
 }
 
+// issue is a receipt as its issuer addressed it.
+type issue struct {
+	from, to ident.Peer
+	mac      [32]byte
+}
+
 // New returns a referee that has seen nothing.
-func New(cluster ident.Cluster, binding frost.Binding, public solver.PublicShares, seed uint64) *Referee {
+func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 	return &Referee{
-		cluster: cluster, public: public,
-		capture: capture.New(capture.Config{Binding: binding, Public: public, SampleEvery: sampleEvery, Seed: seed}),
-		lanes:   map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
+		cluster: cluster, public: cfg.Public, capture: capture.New(cfg), waits: waits.New(cluster), issued: map[issue]bool{},
+		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
 		approved: map[request]bool{}, shared: map[name]request{}, history: map[name]*history{},
 	}
 }
@@ -108,10 +113,15 @@ func (r *Referee) Judge() (*capture.Verdict, error) {
 // Deliver watches a party that does not lie take a message, which receive hands to it.
 func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Message, receive func()) {
 	switch m := message.(type) {
+	case *wire.Receipt:
+		if r.issued[issue{from, to.Peer, m.MAC}] {
+			r.waits.Delivered(from, to.Peer, m)
+		}
 	case *wire.Inquiry:
 		r.capture.Observe(capture.Process{Peer: from}, to, m)
 	case *wire.Spend:
 		r.capture.Observe(capture.Process{Peer: from}, to, m)
+		r.waits.Sent(from, to.Peer, m)
 		key := spendKey{to, from, m.Ticket}
 		r.arriving = &key
 		defer func() {
@@ -126,7 +136,10 @@ func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Mess
 // Sent takes a message from a party that does not lie, delivered or not.
 func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message) {
 	r.capture.Observe(from, capture.Process{Peer: to}, message)
+	r.waits.Sent(from.Peer, to, message)
 	switch m := message.(type) {
+	case *wire.Receipt:
+		r.issued[issue{from.Peer, to, m.MAC}] = true
 	case *wire.Leased:
 		first := m.Commitments[0].D
 		if lane, known := r.lanes[first]; known && lane != m.Lane {
@@ -138,6 +151,10 @@ func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message
 		if r.arriving != nil && *r.arriving == key && len(m.Shares) == 0 {
 			r.arriving = nil // refused at once, so an earlier batch may still have the ticket
 			return
+		}
+		// The receipts of liars are not seen, and those of clones cannot be told apart.
+		if found := r.waits.Result(); found.Early > 0 && r.Threat.Broken == 0 {
+			r.fault(ErrUnwitnessed, "%s", found.Examples[0])
 		}
 		r.released(from, r.spends[key], m)
 		delete(r.spends, key)

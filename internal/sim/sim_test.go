@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"io"
+	"runtime"
+	"testing"
+)
+
+// quickSeeds is enough to reach every mark.
+const quickSeeds = 100
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	summary := RunRange(1, quickSeeds, min(runtime.GOMAXPROCS(0), 4), nil)
+	for _, r := range summary.Failures {
+		t.Errorf("seed %d, %s: %v", r.Seed, r.Setting, r.Err)
+	}
+	if unreached := summary.Unreached(); len(unreached) > 0 {
+		t.Errorf("no seed reached %q", unreached)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	traces := map[uint64]bool{}
+	for seed := uint64(1); seed <= 12; seed++ {
+		first, second := Run(seed, Options{}), Run(seed, Options{Log: io.Discard})
+		if first.Trace != second.Trace || first.Signatures != second.Signatures {
+			t.Errorf("seed %d gave traces %x and %x", seed, first.Trace, second.Trace)
+		}
+		if traces[first.Trace] {
+			t.Errorf("seed %d has another seed's trace", seed)
+		}
+		traces[first.Trace] = true
+	}
+}
