@@ -18,6 +18,8 @@ const (
 	lagSlack = 15 * time.Millisecond
 	// A lane keeps its traffic until another is better by a tenth and by stickiness.
 	stickiness = 10 * time.Millisecond
+	// leaseNumbers is more blocks than one lane is ever leased.
+	leaseNumbers = 1 << 36
 )
 
 // lane is this coordinator's view of a panel of signers.
@@ -47,6 +49,8 @@ type lanes struct {
 	byID     map[ident.PanelID]*lane
 	list     []*lane
 	versions map[ident.Peer]uint64
+	// firstLease is the number of the first block leased in the newest lane.
+	firstLease uint64
 	// grudges is the time added to every lane of a party that has let requests down.
 	grudges [ident.MaxParties + 1]presence.Fading
 }
@@ -88,8 +92,12 @@ func (c *Coordinator) laneOf(panel *ident.Panel) *lane {
 			id: id, parties: panel.Parties(), grudge: presence.Fading{HalfLife: 5 * time.Second},
 			bias: time.Duration(host.Uint64(c.host) % uint64(time.Millisecond)),
 		}
+		// A party that did not see the link break still has the old lease, if this
+		// lane was known before. Higher numbers end that one and start another.
+		c.lanes.firstLease += leaseNumbers
+		first := c.lanes.firstLease
 		for i := range panel.Seats {
-			l.members = append(l.members, &member{peer: panel.Peer(i)})
+			l.members = append(l.members, &member{peer: panel.Peer(i), supply: supply{next: first, done: first, want: first}})
 		}
 		c.lanes.byID[id], c.lanes.list = l, append(c.lanes.list, l)
 	}

@@ -47,7 +47,7 @@ func (m *Lanes) Fields(c *codec.Codec) {
 }
 
 // Lease asks a lane's member for blocks. The blocks leased to one coordinator
-// are numbered from 0. It has finished with those below Done and wants those
+// are numbered from its first Done. It has finished with those below Done and wants those
 // below Want, so the message may be repeated or lost.
 type Lease struct {
 	Lane       ident.PanelID
