@@ -85,7 +85,12 @@ func (p *Party) expect(l *lane.Lane, pairs int) func([]*lane.Block) {
 
 func (p *Party) draw(l *lane.Lane, pairs int) {
 	deliver := p.expect(l, pairs)
-	p.reserve.Draw(l.ID(), func(blocks []*lane.Block) {
+	late := func() {
+		giveUp := deliver
+		deliver = p.expect(l, 0)
+		giveUp(nil)
+	}
+	p.reserve.Draw(l.ID(), late, func(blocks []*lane.Block) {
 		if len(blocks) > 0 {
 			p.refill.drawn += uint64(pairs)
 		}

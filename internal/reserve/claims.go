@@ -12,8 +12,10 @@ import (
 
 const (
 	claimPatience = 3 * time.Second
-	maxDraws      = 4
-	maxDrawPause  = 30 * time.Second
+	// drawSlack is how much longer than a round trip a lane counts on a draw.
+	drawSlack    = 50 * time.Millisecond
+	maxDraws     = 4
+	maxDrawPause = 30 * time.Second
 )
 
 // claim is a withdrawal that is gathering receipts.
@@ -77,7 +79,7 @@ func (r *Reserve) decide(ticket wire.Ticket) {
 
 // NextDraw is the number of pairs that Draw would claim, or 0 if it cannot be called now.
 func (r *Reserve) NextDraw() int {
-	if len(r.chunks) == 0 || !r.chunks[0].confirmed || r.moving || len(r.claims) >= maxDraws ||
+	if len(r.chunks) == 0 || !r.chunks[0].confirmed || r.moving || len(r.claims) >= maxDraws || r.lateDraws > 0 ||
 		r.Host.Now() < r.drawAt || !r.whole() {
 		return 0
 	}
@@ -91,10 +93,22 @@ func (r *Reserve) whole() bool {
 }
 
 // Draw claims the oldest chunk for a lane, and hands done its blocks, or none.
-func (r *Reserve) Draw(target ident.PanelID, done func([]*lane.Block)) {
+// If the seats are slow to answer it first calls late, and no draw starts until
+// this one ends: they may have just died, and the lane must not wait for them.
+func (r *Reserve) Draw(target ident.PanelID, late func(), done func([]*lane.Block)) {
+	answered, overdue := false, false
+	r.Host.After(r.farthest()+drawSlack, func() {
+		if overdue = !answered; overdue {
+			r.lateDraws++
+			late()
+		}
+	})
 	c := r.chunks[0]
 	r.chunks, r.dirty = slices.Delete(r.chunks, 0, 1), true
 	r.withdraw(wire.ClaimDraw, target, []*chunk{c}, func(granted, refused []*chunk) {
+		if answered = true; overdue {
+			r.lateDraws--
+		}
 		if len(granted) == 0 {
 			// Another run got there first, or a seat lies. Ask what is left, and
 			// slow down so that refusals cannot burn the reserve quickly.

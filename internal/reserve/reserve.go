@@ -71,17 +71,18 @@ type Reserve struct {
 	nextIndex uint64
 	unseated  ident.PartySet // seats that said they are gone
 
-	claims   map[wire.Ticket]*claim
-	survey   *survey
-	moving   bool
-	inMove   int // pairs
-	making   *making
-	writing  int // pairs
-	surveyAt time.Duration
-	moveAt   time.Duration
-	drawAt   time.Duration
-	makeAt   time.Duration
-	pause    time.Duration // after a failed draw
+	claims    map[wire.Ticket]*claim
+	lateDraws int
+	survey    *survey
+	moving    bool
+	inMove    int // pairs
+	making    *making
+	writing   int // pairs
+	surveyAt  time.Duration
+	moveAt    time.Duration
+	drawAt    time.Duration
+	makeAt    time.Duration
+	pause     time.Duration // after a failed draw
 
 	saving, dirty bool
 }
