@@ -62,6 +62,9 @@ type admitted struct {
 // Spend takes a coordinator's batch.
 func (ls *Lanes) Spend(from ident.Peer, m *wire.Spend) {
 	l := ls.byID[m.Lane]
+	if l != nil && l.spends[m.Ticket] != nil && l.spends[m.Ticket].batch != nil {
+		return // a refusal of this copy would pass for one of the batch under way
+	}
 	s, fault := ls.claim(l, from, m)
 	if fault != wire.NoFault {
 		ls.Host.Send(from, &wire.Shares{Ticket: m.Ticket, Fault: fault})
@@ -78,7 +81,7 @@ func (ls *Lanes) claim(l *Lane, from ident.Peer, m *wire.Spend) (*spend, wire.Fa
 		return nil, wire.FaultLane
 	}
 	spans, ok := ls.spans(l, m)
-	if s := l.spends[m.Ticket]; !ok || s != nil && s.batch != nil {
+	if !ok {
 		return nil, wire.FaultInvalid
 	}
 	held, own := l.leaseOf(from), spans[l.self]
