@@ -105,22 +105,32 @@ func (w *world) submit(via *process, requests ...request) []*call {
 	for _, r := range requests {
 		c := w.newCall(via, r)
 		c.asked = w.referee.Ask(&c.Call)
-		w.say("ask %v for %+v", via, r)
+		w.say("ask %v for %.4s.%s: key %.4s, %q, lookup %v", via, r.id.Stamp.Panel, r.id.Name, r.key, r.message, r.lookup)
 		calls, inner = append(calls, c), append(inner, &c.Call)
 	}
 	w.waiting = append(w.waiting, calls...)
 	via.step(func(p *process) {
-		disturbances := p.disturbances
-		p.After(referee.Patience, func() {
-			for _, c := range calls {
-				if p.honest() && p.disturbances == disturbances {
-					w.referee.Overdue(c.asked)
-				}
-			}
-		})
+		// Until a clock that was set back has caught up, deadlines lie that much further off.
+		if p.honest() && p.now >= p.clock.highest {
+			p.checkAnswered(calls, p.now+referee.Patience, p.disturbances)
+		}
 		p.coordinator.Submit(inner)
 	})
 	return calls
+}
+
+// checkAnswered has the referee look at calls when the coordinator's own clock
+// reads due, unless that has been disturbed.
+func (p *process) checkAnswered(calls []*call, due time.Duration, disturbances int) {
+	switch {
+	case p.disturbances != disturbances:
+	case p.now < due:
+		p.After(due-p.now, func() { p.checkAnswered(calls, due, disturbances) })
+	default:
+		for _, c := range calls {
+			p.w.referee.Overdue(c.asked)
+		}
+	}
 }
 
 // quiet reports whether no live coordinator owes an answer.

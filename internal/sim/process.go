@@ -76,6 +76,7 @@ type clock struct {
 	rate        float64
 	base, since time.Duration
 	setBack     bool
+	highest     time.Duration // reading at which it was set
 }
 
 func (c *clock) read(now time.Duration) time.Duration {
@@ -84,7 +85,7 @@ func (c *clock) read(now time.Duration) time.Duration {
 
 // set changes the clock's rate and moves it, though not to before the start.
 func (c *clock) set(now time.Duration, rate float64, jump time.Duration) {
-	*c = clock{rate: rate, base: max(0, c.read(now)+jump), since: now, setBack: c.setBack || jump < 0}
+	*c = clock{rate: rate, base: max(0, c.read(now)+jump), since: now, setBack: c.setBack || jump < 0, highest: max(c.highest, c.read(now))}
 }
 
 func (w *world) newProcess(seed [32]byte) *process {

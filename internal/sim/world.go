@@ -54,6 +54,7 @@ func (a *agenda) Pop() any {
 // world is everything in one run. All its randomness comes from rand.
 type world struct {
 	*image
+	seed        uint64
 	rand        *rand.Rand
 	tuning      party.Tuning
 	standby     bool
@@ -81,7 +82,7 @@ type world struct {
 }
 
 func newWorld(seed uint64, im *image) *world {
-	w := &world{image: im, rand: rand.New(rand.NewPCG(seed, 0x6f6e6365736967)), clients: newClients(im), lookout: newLookout()}
+	w := &world{image: im, seed: seed, rand: rand.New(rand.NewPCG(seed, 0x6f6e6365736967)), clients: newClients(im), lookout: newLookout()}
 	w.appoint(sampleEvery)
 	w.latency = ms
 	w.size(2, 8)
@@ -96,7 +97,7 @@ func newWorld(seed uint64, im *image) *world {
 // appoint gives the world a new referee, which checks one share in so many
 // against the nonce that it names.
 func (w *world) appoint(sampleEvery int) {
-	w.referee = referee.New(w.cluster, capture.Config{Binding: w.binding, Public: w.publicShare, SampleEvery: sampleEvery, Seed: w.rand.Uint64()})
+	w.referee = referee.New(w.cluster, capture.Config{Binding: w.binding, Public: w.publicShare, SampleEvery: sampleEvery, Seed: w.seed})
 }
 
 // size gives each lane the least stock that a party allows, and each reserve

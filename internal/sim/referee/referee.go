@@ -123,6 +123,9 @@ func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Mess
 		r.capture.Observe(capture.Process{Peer: from}, to, m)
 		r.waits.Sent(from, to.Peer, m)
 		key := spendKey{to, from, m.Ticket}
+		if r.spends[key] != nil {
+			break // the party ignores it, or fails the check of what it releases
+		}
 		r.arriving = &key
 		defer func() {
 			if r.arriving != nil {
@@ -149,7 +152,7 @@ func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message
 	case *wire.Shares:
 		key := spendKey{from, to, m.Ticket}
 		if r.arriving != nil && *r.arriving == key && len(m.Shares) == 0 {
-			r.arriving = nil // refused at once, so an earlier batch may still have the ticket
+			r.arriving = nil // refused at once
 			return
 		}
 		// The receipts of liars are not seen, and those of clones cannot be told apart.
