@@ -26,12 +26,12 @@ type fault struct {
 var accidents = []fault{
 	{12, (*storm).crash}, {2, (*storm).crashMany}, {4, (*storm).freeze}, {5, (*storm).partition},
 	{3, (*storm).resetLinks}, {4, (*storm).turnWeather}, {4, (*storm).eatMessages}, {3, (*storm).slowDown},
-	{2, (*storm).failDisk}, {1, (*storm).makeKey},
+	{3, (*storm).failDisk}, {3, (*storm).makeKey},
 }
 
 // sabotage is what hostile hosts add.
 var sabotage = []fault{
-	{6, (*storm).restore}, {1, (*storm).restoreAll}, {5, (*storm).forkOne}, {1, (*storm).forkAll},
+	{6, (*storm).restore}, {2, (*storm).restoreAll}, {5, (*storm).forkOne}, {2, (*storm).forkAll}, {4, (*storm).raceToMove},
 	{5, (*storm).split}, {2, (*storm).wipe}, {4, (*storm).corrupt}, {3, (*storm).setClock},
 }
 
@@ -254,6 +254,14 @@ func (s *storm) twin(p *process, side int) {
 func (s *storm) forkOne(p *process) {
 	if p = s.partyNear(p); p != nil && !s.crowded() {
 		s.twin(p, 0)
+	}
+}
+
+// raceToMove restarts a witness of a party that has two runs, so that both move the reserve.
+func (s *storm) raceToMove(p *process) {
+	s.forkOne(p)
+	for _, witness := range s.runsOf(s.anyParty()) {
+		s.restart(witness)
 	}
 }
 

@@ -28,12 +28,17 @@ func TestOnlyTheCoordinatorNoticesABrokenLink(t *testing.T) {
 func TestWitnessesLosePowerDuringDraws(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
-		w.eaten = 1 << wire.TypeWithdrawal
-		for p := range set(5, 6, 7).All() {
-			w.first(p).pause()
-		}
-		w.run(150 * ms)
-		w.mustCarry(24, c1)
+		// The heir's lanes are empty, so its peers draw for them at once.
+		w.restart(w.first(1))
+		w.shortly(wire.TypeOffers, func() {
+			w.eaten = 1 << wire.TypeWithdrawal
+			for p := range set(5, 6, 7).All() {
+				w.first(p).pause()
+			}
+		})
+		w.run(ms)
+		w.demandProgress(recovery / 2)
+		w.mustCarry(8, c1)
 	})
 }
 
