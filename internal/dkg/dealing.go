@@ -16,14 +16,13 @@ import (
 type Dealing struct {
 	Sharing
 	Ephemeral [32]byte // the X25519 key that the shares are encrypted with
-	Proof     Proof
+	Proofs    []Proof  // by key
 }
 
 func (d *Dealing) fields(c *codec.Codec) {
 	d.Sharing.fields(c)
 	c.Fixed(d.Ephemeral[:])
-	c.Fixed(d.Proof.R[:])
-	c.Fixed(d.Proof.Z[:])
+	codec.List(c, &d.Proofs, MaxKeys, (*Proof).fields)
 }
 
 // Deal makes the member's dealing. Every secret in it depends on the whole run
@@ -33,15 +32,15 @@ func (m *Member) Deal(run *Run, fresh [32]byte) (*Dealing, error) {
 	context, keys := m.context(run), len(run.Labels)
 	seed := m.prf.Derive("dkg dealing", context[:], fresh[:])
 	defer clear(seed[:])
-	secrets := expand(seed.Derive("polynomials"), m.Cluster.Threshold*keys+1)
+	secrets := expand(seed.Derive("polynomials"), (m.Cluster.Threshold+1)*keys)
 	defer clear(secrets)
-	flat, nonce := secrets[:len(secrets)-1], secrets[len(secrets)-1:]
+	nonces, flat := secrets[:keys], secrets[keys:]
 	coefficients := slices.Collect(slices.Chunk(flat, keys))
 
 	points := make([]curve.Eighth, len(flat))
 	curve.BaseMult(points, flat)
 	d := &Dealing{Sharing: Sharing{Commitments: slices.Collect(slices.Chunk(points, keys))}}
-	d.Proof = prove(context[:], m.party, coefficients[0], d.Commitments[0], nonce)
+	d.Proofs = prove(context[:], m.party, coefficients[0], d.Commitments[0], nonces)
 
 	private := seed.Derive("ephemeral")
 	ephemeral, err := ecdh.X25519().NewPrivateKey(private[:])
@@ -71,9 +70,10 @@ func (m *Member) Publish(run *Run, d *Dealing) []byte {
 	return append(body, ed25519.Sign(m.identity, digest[:])...)
 }
 
-// BytesPerKey is what each key adds to a dealing, and to a transcript beside its label.
+// BytesPerKey is what each key adds to a dealing. A transcript has its label in
+// place of the proof.
 func BytesPerKey(c ident.Cluster) int {
-	return c.Threshold*len(curve.Eighth{}) + c.Parties*len(Ciphertext{})
+	return c.Threshold*len(curve.Eighth{}) + c.Parties*len(Ciphertext{}) + len(Proof{}.R) + len(Proof{}.Z)
 }
 
 // size is a little more than a dealing for so many keys takes.
@@ -98,9 +98,9 @@ func (m *Member) readDealing(context ident.Digest, dealer ident.Party, keys int,
 		return nil, digest, err
 	}
 	if dealer == m.party {
-		return d, digest, nil // it signed this, so it made the proof
+		return d, digest, nil // it signed this, so it made the proofs
 	}
-	return d, digest, d.Proof.verify(context[:], dealer, d.Commitments[0])
+	return d, digest, verifyProofs(context[:], dealer, d.Commitments[0], d.Proofs, m.prf.Derive("dkg proof weights", digest[:]))
 }
 
 // Check verifies the published dealings of all n parties, in order, and returns

@@ -31,9 +31,9 @@ const MaxKeys = 1000
 
 // Reasons for refusing a dealing or a transcript.
 var (
-	ErrShape     = errors.New("wrong number of commitments or shares")
+	ErrShape     = errors.New("wrong number of commitments, shares or proofs")
 	ErrSignature = errors.New("a signature is missing or wrong")
-	ErrProof     = errors.New("the proof of possession is wrong")
+	ErrProof     = errors.New("a proof of possession is wrong")
 	ErrShare     = errors.New("a share does not match its commitments")
 	ErrIdentity  = errors.New("a commitment is the identity")
 )

@@ -140,11 +140,18 @@ func TestBadDealingNamesItsDealer(t *testing.T) {
 		"a wrong commitment":    {func(d *Dealing) { d.Commitments[2][1] = other.Commitments[2][1] }, ErrShare},
 		"a rogue constant term": {func(d *Dealing) { d.Commitments[0][2] = other.Commitments[0][2] }, ErrProof},
 		"another's dealing":     {func(d *Dealing) { *d = *other }, ErrProof},
-		"a wrong share":         {func(d *Dealing) { shift(&d.Shares[0][2], one) }, ErrShare},
-		"an oversized share":    {func(d *Dealing) { d.Shares[5][0][31] = 0xff }, ErrShare},
-		"swapped recipients":    {func(d *Dealing) { d.Shares[0], d.Shares[1] = d.Shares[1], d.Shares[0] }, ErrShare},
-		"another's ephemeral":   {func(d *Dealing) { d.Ephemeral = other.Ephemeral }, ErrShare},
-		"a weak ephemeral":      {func(d *Dealing) { d.Ephemeral = [32]byte{} }, nil},
+		"a missing proof":       {func(d *Dealing) { d.Proofs = d.Proofs[1:] }, ErrShape},
+		"an oversized proof":    {func(d *Dealing) { d.Proofs[2].Z[31] = 0xff }, ErrProof},
+		"another key's proof":   {func(d *Dealing) { d.Commitments[0][1], d.Proofs[1] = d.Commitments[0][0], d.Proofs[0] }, ErrProof},
+		"proofs that are right only in sum": {func(d *Dealing) {
+			shift((*Ciphertext)(&d.Proofs[0].Z), one)
+			shift((*Ciphertext)(&d.Proofs[1].Z), *new(curve.Scalar).Negate(&one))
+		}, ErrProof},
+		"a wrong share":       {func(d *Dealing) { shift(&d.Shares[0][2], one) }, ErrShare},
+		"an oversized share":  {func(d *Dealing) { d.Shares[5][0][31] = 0xff }, ErrShare},
+		"swapped recipients":  {func(d *Dealing) { d.Shares[0], d.Shares[1] = d.Shares[1], d.Shares[0] }, ErrShare},
+		"another's ephemeral": {func(d *Dealing) { d.Ephemeral = other.Ephemeral }, ErrShare},
+		"a weak ephemeral":    {func(d *Dealing) { d.Ephemeral = [32]byte{} }, nil},
 		"errors that cancel": {func(d *Dealing) {
 			shift(&d.Shares[0][0], one)
 			shift(&d.Shares[0][1], *new(curve.Scalar).Negate(&one))
@@ -188,7 +195,7 @@ func TestClonesWithOneRandomStreamShareNoSecretAcrossRuns(t *testing.T) {
 	b.Labels[0] = "another"
 	x := must(m.Deal(a, [32]byte{}))
 	for _, y := range []*Dealing{must(m.Deal(b, [32]byte{})), must(m.Deal(a, [32]byte{1}))} {
-		if x.Proof.R == y.Proof.R || x.Ephemeral == y.Ephemeral || x.Commitments[0][0] == y.Commitments[0][0] {
+		if x.Proofs[0].R == y.Proofs[0].R || x.Proofs[0].R == x.Commitments[0][0] || x.Ephemeral == y.Ephemeral || x.Commitments[0][0] == y.Commitments[0][0] {
 			t.Error("two different dealings have a secret in common")
 		}
 	}

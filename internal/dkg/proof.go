@@ -1,71 +1,94 @@
 package dkg
 
 import (
-	"crypto/sha512"
+	"bytes"
+	"encoding/binary"
+	"slices"
 
+	"keelway.example/oncesig/internal/codec"
 	"keelway.example/oncesig/internal/curve"
 	"keelway.example/oncesig/internal/ident"
 )
 
-// Proof shows that a dealer knows the constant term x_i of every one of its
-// polynomials, so that it cannot have chosen one to cancel the others' terms.
+// Proof shows that a dealer knows the constant term x of one polynomial, so that
+// it cannot have chosen it to cancel the others' terms.
 //
-// It is the batched Schnorr proof of Gennaro, Leigh, Sundaram and Yerazunis:
-// Z = r + e·x_1 + e²·x_2 + …, where R = r·B. For one key and no context it is
-// the proof of the FROST paper, byte for byte as the Zcash Foundation makes it.
+// It is the Schnorr proof of PedPoP (Komlo and Goldberg, figure 1): Z = r + e·x,
+// where R = r·B. For the first key and no context it is byte for byte as the
+// Zcash Foundation makes it.
 type Proof struct {
 	R curve.Eighth
 	Z [32]byte
 }
 
-// challenges returns e, e², … for the given constant terms.
-func challenges(context []byte, dealer ident.Party, constants []curve.Eighth, r curve.Eighth) ([]curve.Scalar, error) {
-	n := len(constants)
-	encoded := make([]curve.Encoded, n+1)
-	if err := curve.Encode(encoded, append(constants[:n:n], r)); err != nil {
-		return nil, err
-	}
-	h := sha512.New()
-	h.Write([]byte("FROST-ED25519-SHA512-v1dkg"))
-	h.Write((&[32]byte{byte(dealer)})[:])
-	h.Write(context)
-	for i := range encoded {
-		h.Write(encoded[i][:])
-	}
-	powers := make([]curve.Scalar, n, n+1)
-	powers[0] = curve.WideScalar((*[64]byte)(h.Sum(nil)))
-	for i := 1; i < n; i++ {
-		powers[i].Multiply(&powers[i-1], &powers[0])
-	}
-	return powers, nil
+func (p *Proof) fields(c *codec.Codec) {
+	c.Fixed(p.R[:])
+	c.Fixed(p.Z[:])
 }
 
-// prove needs a nonce that is used for no other context or secrets.
-func prove(context []byte, dealer ident.Party, secrets []curve.Scalar, constants []curve.Eighth, nonce []curve.Scalar) Proof {
-	r := make([]curve.Eighth, 1)
-	curve.BaseMult(r, nonce)
-	powers, err := challenges(context, dealer, constants, r[0])
+// challenges takes every key's constant term and then every key's R. A challenge
+// covers its key's position, without leading zeros: that is unambiguous, since
+// nothing else in it varies in length.
+func challenges(context []byte, dealer ident.Party, points []curve.Eighth) ([]curve.Scalar, error) {
+	encoded := make([]curve.Encoded, len(points))
+	if err := curve.Encode(encoded, points); err != nil {
+		return nil, err
+	}
+	prefix := slices.Concat([]byte("FROST-ED25519-SHA512-v1dkg"), (&[32]byte{byte(dealer)})[:], context)
+	out := make([]curve.Scalar, len(points)/2)
+	var hasher curve.Hasher
+	var position [4]byte
+	for i := range out {
+		binary.BigEndian.PutUint32(position[:], uint32(i))
+		hasher.Add(&out[i], prefix, bytes.TrimLeft(position[:], "\x00"), encoded[i][:], encoded[len(out)+i][:])
+	}
+	hasher.Flush()
+	return out, nil
+}
+
+// prove needs nonces that are used for no other context or secrets.
+func prove(context []byte, dealer ident.Party, secrets []curve.Scalar, constants []curve.Eighth, nonces []curve.Scalar) []Proof {
+	n := len(secrets)
+	points := slices.Concat(constants, make([]curve.Eighth, n))
+	curve.BaseMult(points[n:], nonces)
+	e, err := challenges(context, dealer, points)
 	if err != nil {
 		panic(err) // the points are our own
 	}
-	z := nonce[0]
-	for i := range secrets {
-		z.MultiplyAdd(&powers[i], &secrets[i], &z)
+	proofs := make([]Proof, n)
+	for i := range proofs {
+		proofs[i] = Proof{R: points[n+i], Z: [32]byte(e[i].MultiplyAdd(&e[i], &secrets[i], &nonces[i]).Bytes())}
 	}
-	return Proof{R: r[0], Z: [32]byte(z.Bytes())}
+	return proofs
 }
 
-func (p *Proof) verify(context []byte, dealer ident.Party, constants []curve.Eighth) error {
-	z, err := new(curve.Scalar).SetCanonicalBytes(p.Z[:])
-	if err != nil {
-		return ErrProof
+// verifyProofs checks a random combination of the proofs. The dealer must have
+// been unable to predict seed.
+func verifyProofs(context []byte, dealer ident.Party, constants []curve.Eighth, proofs []Proof, seed [32]byte) error {
+	n := len(constants)
+	if len(proofs) != n {
+		return ErrShape
 	}
-	powers, err := challenges(context, dealer, constants, p.R)
+	points := append(make([]curve.Eighth, 0, 2*n), constants...)
+	for i := range proofs {
+		points = append(points, proofs[i].R)
+	}
+	e, err := challenges(context, dealer, points)
 	if err != nil {
 		return err
 	}
-	n := len(constants)
-	ok, err := curve.VarTimeCheck(z.Negate(z), append(powers, curve.ScalarOf(1)), append(constants[:n:n], p.R))
+	scalars := make([]curve.Scalar, 2*n)
+	weights := scalars[n:]
+	curve.Weights(weights, seed)
+	var base, z curve.Scalar
+	for i := range proofs {
+		if _, err := z.SetCanonicalBytes(proofs[i].Z[:]); err != nil {
+			return ErrProof
+		}
+		scalars[i].Multiply(&weights[i], &e[i])
+		base.MultiplyAdd(&weights[i], &z, &base)
+	}
+	ok, err := curve.VarTimeCheck(base.Negate(&base), scalars, points)
 	if err == nil && !ok {
 		return ErrProof
 	}

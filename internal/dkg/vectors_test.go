@@ -61,12 +61,12 @@ func TestZcashFoundationVector(t *testing.T) {
 	var dealings []*Dealing
 	for i, v := range parties {
 		dealer := ident.Party(i + 1)
-		d := &Dealing{Proof: Proof{R: hexPoint(v.Proof[:64]), Z: [32]byte(must(hex.DecodeString(v.Proof[64:])))}}
+		d := &Dealing{Proofs: []Proof{{R: hexPoint(v.Proof[:64]), Z: [32]byte(must(hex.DecodeString(v.Proof[64:])))}}}
 		d.Commitments = [][]curve.Eighth{{hexPoint(v.Commitments[0])}, {hexPoint(v.Commitments[1])}}
-		if err := d.Proof.verify(nil, dealer, d.Commitments[0]); err != nil {
+		if err := verifyProofs(nil, dealer, d.Commitments[0], d.Proofs, [32]byte{}); err != nil {
 			t.Errorf("proof of party %d: %v", dealer, err)
 		}
-		if d.Proof.verify(nil, dealer+1, d.Commitments[0]) == nil {
+		if verifyProofs(nil, dealer+1, d.Commitments[0], d.Proofs, [32]byte{}) == nil {
 			t.Errorf("proof of party %d passes as another's", dealer)
 		}
 		for j, recipient := range parties {

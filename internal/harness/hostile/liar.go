@@ -285,7 +285,7 @@ func (l *Liar) dealing(m wire.RunReply) *wire.RunReply {
 	case 1:
 		l.dice.spoil(&d.Commitments[l.dice.IntN(len(d.Commitments))][key])
 	default:
-		d.Proof.Z[0] ^= 1
+		d.Proofs[0].Z[0] ^= 1
 	}
 	m.Dealing = l.Member.Publish(run, d)
 	return &m
