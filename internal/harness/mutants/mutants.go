@@ -1,0 +1,149 @@
+// Package mutants tests the tests. It plants breaks of the protocol's numbered
+// rules in the source, one at a time, and demands that a named test then fails.
+// The breaks reach the compiler through `go test -overlay`, so no file changes.
+package mutants
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Rules is how many rules docs/protocol.md numbers.
+const Rules = 20
+
+// The ways in which a list of breaks fails.
+var (
+	ErrStale    = errors.New("the substitution no longer applies")
+	ErrSurvived = errors.New("the test passes with the break in place")
+	ErrNoResult = errors.New("the test did not run to a result")
+	ErrBaseline = errors.New("the test fails without any break")
+	ErrUnbroken = errors.New("a rule has no break")
+)
+
+// Edit replaces the one occurrence of Old in a file under internal/.
+type Edit struct{ File, Old, New string }
+
+// Break is a way to violate one rule.
+type Break struct {
+	Rule int
+	What string
+	// Test is a package under internal/, a dot, and the test that catches the break.
+	Test  string
+	Edits []Edit
+}
+
+func (b *Break) String() string { return fmt.Sprintf("rule %d, %s", b.Rule, b.What) }
+
+// Load reads a list of breaks, which must leave no rule out.
+func Load(path string) ([]Break, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file struct{ Break []Break }
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for rule := 1; rule <= Rules; rule++ {
+		if !slices.ContainsFunc(file.Break, func(b Break) bool { return b.Rule == rule }) {
+			return nil, fmt.Errorf("%s: %w: %d", path, ErrUnbroken, rule)
+		}
+	}
+	return file.Break, nil
+}
+
+// Apply returns the broken text of each file, by its path under the module at root.
+func (b *Break) Apply(root string) (map[string]string, error) {
+	files := map[string]string{}
+	for _, e := range b.Edits {
+		path := filepath.Join(root, "internal", e.File)
+		if _, read := files[path]; !read {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrStale, err)
+			}
+			files[path] = string(text)
+		}
+		if n := strings.Count(files[path], e.Old); n != 1 {
+			return nil, fmt.Errorf("%w: %s has %q %d times", ErrStale, e.File, e.Old, n)
+		}
+		files[path] = strings.Replace(files[path], e.Old, e.New, 1)
+	}
+	return files, nil
+}
+
+// Try is nil if the test passes on the module at root, and fails with the break.
+// The go command caches the pass, so breaks that share a test pay for it once.
+func (b *Break) Try(ctx context.Context, root string) error {
+	files, err := b.Apply(root)
+	if err != nil {
+		return err
+	}
+	if passed, err := b.run(ctx, root); err != nil {
+		return err
+	} else if !passed {
+		return ErrBaseline
+	}
+	dir, err := os.MkdirTemp("", "oncesig-mutant-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	overlay, err := writeOverlay(dir, files)
+	if err != nil {
+		return err
+	}
+	passed, err := b.run(ctx, root, "-overlay", overlay)
+	if passed {
+		return ErrSurvived
+	}
+	return err
+}
+
+func writeOverlay(dir string, files map[string]string) (path string, err error) {
+	replace := map[string]string{}
+	for original, text := range files {
+		replace[original] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		err = errors.Join(err, os.WriteFile(replace[original], []byte(text), 0o600))
+	}
+	text, _ := json.Marshal(struct{ Replace map[string]string }{replace}) // strings always encode
+	path = filepath.Join(dir, "overlay.json")
+	return path, errors.Join(err, os.WriteFile(path, text, 0o600))
+}
+
+// run takes only the test's own verdict, so that a break which does not compile
+// is not mistaken for one that was caught.
+func (b *Break) run(ctx context.Context, root string, flags ...string) (passed bool, _ error) {
+	pkg, test, _ := strings.Cut(b.Test, ".")
+	args := slices.Concat([]string{"test", "-v", "-vet=off", "-timeout=5m", "-run", "^" + test + "$"}, flags, []string{"./internal/" + pkg})
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Dir = root
+	out, err := cmd.CombinedOutput()
+	switch {
+	case err == nil && bytes.Contains(out, []byte("--- PASS: "+test+" ")):
+		return true, nil
+	case bytes.Contains(out, []byte("--- FAIL: "+test+" ")):
+		return false, nil
+	}
+	return false, errors.Join(fmt.Errorf("%w:\n%.2000s", ErrNoResult, out), err)
+}
+
+// Table lists rule against break against test, in Markdown.
+func Table(breaks []Break) string {
+	var table strings.Builder
+	table.WriteString("| Rule | Break | Caught by |\n|---|---|---|\n")
+	for _, b := range breaks {
+		fmt.Fprintf(&table, "| %d | %s | `%s` |\n", b.Rule, b.What, b.Test)
+	}
+	return table.String()
+}
