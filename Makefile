@@ -8,7 +8,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build attack bench demo test lint generate install dist clean
+.PHONY: build attack bench demo test mutants lint generate install dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
@@ -27,6 +27,10 @@ attack: build
 
 test:
 	go test ./...
+
+# `make mutants MUTANTS="--rule 8"` runs less, and `MUTANTS=--check` only sees that the breaks still apply.
+mutants: build
+	bin/oncesig-harness mutants $(MUTANTS)
 
 bin/golangci-lint: tools/go.mod
 	GOEXPERIMENT= go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint

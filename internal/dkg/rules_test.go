@@ -17,3 +17,15 @@ func TestATranscriptOpensOnlyToItsRecipient(t *testing.T) {
 		t.Errorf("party 3's key on party 2's shares gave %v", err)
 	}
 }
+
+func TestNoPartysEndorsementIsOptional(t *testing.T) {
+	members := newMembers(4, 7)
+	rec := certified(t, members, newRun(1))
+	for i := range rec.Endorsements {
+		rec.Endorsements[i][0]++
+		if _, err := members[0].Verify(Stored, rec); !errors.Is(err, ErrSignature) {
+			t.Errorf("without party %d: %v", i+1, err)
+		}
+		rec.Endorsements[i][0]--
+	}
+}
