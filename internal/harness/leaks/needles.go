@@ -61,10 +61,15 @@ func (n *needles) probe(w uint64) (at, mask uint64) {
 	return w >> (n.shift & 63), 1<<(w&63) | 1<<(w>>6&63) | 1<<(w>>12&63) | 1<<(w>>18&63) | 1<<(w>>24&63) | 1<<(w>>30&63)
 }
 
+func (n *needles) mayHold(w uint64) bool {
+	at, mask := n.probe(w)
+	return n.filter[at]&mask == mask
+}
+
 // find calls found for each secret in b.
 func (n *needles) find(b []byte, found func(Kind)) {
 	for i := 0; i+word <= len(b); i += stride {
-		if at, mask := n.probe(wordAt(b[i:])); n.filter[at]&mask == mask {
+		if n.mayHold(wordAt(b[i:])) {
 			n.confirm(b[max(0, i-stride+1):min(len(b), i+len(Secret{}.Bytes))], found)
 		}
 	}
@@ -73,6 +78,9 @@ func (n *needles) find(b []byte, found func(Kind)) {
 func (n *needles) confirm(b []byte, found func(Kind)) {
 	for ; len(b) >= len(Secret{}.Bytes); b = b[1:] {
 		first := wordAt(b)
+		if !n.mayHold(first) || !n.mayHold(wordAt(b[stride-1:])) {
+			continue
+		}
 		at := sort.Search(len(n.secrets), func(i int) bool { return wordAt(n.secrets[i].Bytes[:]) >= first })
 		for ; at < len(n.secrets) && wordAt(n.secrets[at].Bytes[:]) == first; at++ {
 			if n.secrets[at].Bytes == [32]byte(b) {

@@ -77,7 +77,7 @@ type Violations struct {
 }
 
 const (
-	maxExamples = 10
+	maxExamples = 5
 	maxReasons  = 40
 )
 

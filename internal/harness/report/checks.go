@@ -53,6 +53,9 @@ func (r *Report) judge(e *Evidence) {
 			r.Failures = append(r.Failures, strings.Join(append([]string{check.Name + ": " + check.Detail}, check.Examples...), "\n  "))
 		}
 	}
+	if limit := e.Record.Within.Seconds() * 1000 / 5; len(r.Failures) > 0 && max(r.SendDelayP99, r.SlowestSync) > limit {
+		r.Notes = append(r.Notes, "the machine delayed the harness's own sends or syncs, so the times may say more about it than about the cluster")
+	}
 	r.Passed = len(r.Failures) == 0
 }
 
