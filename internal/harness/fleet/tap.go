@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/rpc"
 	"os"
 	"path/filepath"
@@ -71,12 +72,14 @@ func (f *Fleet) RunTap(ctx context.Context, name string) error {
 		return err
 	}
 	defer network.Close()
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go server.ServeConn(conn)
-		}
-	}()
+	go serve(server, listener)
 	return t.measure(ctx)
+}
+
+func serve(server *rpc.Server, listener net.Listener) {
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		go server.ServeConn(conn)
+	}
 }
 
 func (t *Tap) loadParties() error {
