@@ -128,7 +128,7 @@ func (o *owner) answer(peer ident.Peer, message wire.Message) {
 
 // draws reports whether the oldest chunk came out.
 func (o *owner) draws() (out bool) {
-	o.Draw(ident.PanelID{1}, func(blocks []*lane.Block) { out = len(blocks) > 0 })
+	o.Draw(ident.PanelID{1}, func() {}, func(blocks []*lane.Block) { out = len(blocks) > 0 })
 	o.run(2 * claimPatience)
 	return out
 }
