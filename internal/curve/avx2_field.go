@@ -13,9 +13,10 @@ func get4(x *[maxLanes]float64) archsimd.Float64x4 {
 	return archsimd.LoadFloat64x4((*[4]float64)(x[:]))
 }
 
-// split4 returns high + a·b, which the size of high rounds to a multiple of the
+// split4 returns start + a·b, which the size of start rounds to a multiple of the
 // next limb's unit, and exactly what the rounding dropped.
-func split4(a *archsimd.Float64x4, b, high archsimd.Float64x4) (newHigh, low archsimd.Float64x4) {
+func split4(a *archsimd.Float64x4, b archsimd.Float64x4, start *[maxLanes]float64) (newHigh, low archsimd.Float64x4) {
+	high := archsimd.LoadFloat64x4((*[4]float64)(start[:]))
 	newHigh = a.MulAdd(b, high)
 	return newHigh, a.MulAdd(b, high.Sub(newHigh))
 }
@@ -55,12 +56,12 @@ func (v *quad) Multiply(a, b *quad) *quad {
 	k := constants
 	var x archsimd.Float64x4
 	x = a[0]
-	h0, l0 := split4(&b[0], x, get4(&k.start[0]))
-	h1, l1 := split4(&b[1], x, get4(&k.start[1]))
-	h2, l2 := split4(&b[2], x, get4(&k.start[2]))
-	h3, l3 := split4(&b[3], x, get4(&k.start[3]))
-	h4, l4 := split4(&b[4], x, get4(&k.start[4]))
-	h5, l5 := split4(&b[5], x, get4(&k.start[5]))
+	h0, l0 := split4(&b[0], x, &k.start[0])
+	h1, l1 := split4(&b[1], x, &k.start[1])
+	h2, l2 := split4(&b[2], x, &k.start[2])
+	h3, l3 := split4(&b[3], x, &k.start[3])
+	h4, l4 := split4(&b[4], x, &k.start[4])
+	h5, l5 := split4(&b[5], x, &k.start[5])
 	k.reload()
 	x = a[1]
 	h1, l1 = accumulate4(&b[0], x, h1, l1)
@@ -142,13 +143,13 @@ func (v *quad) Square(a *quad) *quad {
 	k := constants
 	var x archsimd.Float64x4
 	x = a[0]
-	h0, l0 := split4(&a[0], x, get4(&k.start[0]))
+	h0, l0 := split4(&a[0], x, &k.start[0])
 	x = x.Add(x)
-	h1, l1 := split4(&a[1], x, get4(&k.start[1]))
-	h2, l2 := split4(&a[2], x, get4(&k.start[2]))
-	h3, l3 := split4(&a[3], x, get4(&k.start[3]))
-	h4, l4 := split4(&a[4], x, get4(&k.start[4]))
-	h5, l5 := split4(&a[5], x, get4(&k.start[5]))
+	h1, l1 := split4(&a[1], x, &k.start[1])
+	h2, l2 := split4(&a[2], x, &k.start[2])
+	h3, l3 := split4(&a[3], x, &k.start[3])
+	h4, l4 := split4(&a[4], x, &k.start[4])
+	h5, l5 := split4(&a[5], x, &k.start[5])
 	k.reload()
 	x = a[1]
 	h2, l2 = accumulate4(&a[1], x, h2, l2)

@@ -13,9 +13,10 @@ func get8(x *[maxLanes]float64) archsimd.Float64x8 {
 	return archsimd.LoadFloat64x8((*[8]float64)(x[:]))
 }
 
-// split8 returns high + a·b, which the size of high rounds to a multiple of the
+// split8 returns start + a·b, which the size of start rounds to a multiple of the
 // next limb's unit, and exactly what the rounding dropped.
-func split8(a *archsimd.Float64x8, b, high archsimd.Float64x8) (newHigh, low archsimd.Float64x8) {
+func split8(a *archsimd.Float64x8, b archsimd.Float64x8, start *[maxLanes]float64) (newHigh, low archsimd.Float64x8) {
+	high := archsimd.LoadFloat64x8((*[8]float64)(start[:]))
 	newHigh = a.MulAdd(b, high)
 	return newHigh, a.MulAdd(b, high.Sub(newHigh))
 }
@@ -55,12 +56,12 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	k := constants
 	var x archsimd.Float64x8
 	x = a[0]
-	h0, l0 := split8(&b[0], x, get8(&k.start[0]))
-	h1, l1 := split8(&b[1], x, get8(&k.start[1]))
-	h2, l2 := split8(&b[2], x, get8(&k.start[2]))
-	h3, l3 := split8(&b[3], x, get8(&k.start[3]))
-	h4, l4 := split8(&b[4], x, get8(&k.start[4]))
-	h5, l5 := split8(&b[5], x, get8(&k.start[5]))
+	h0, l0 := split8(&b[0], x, &k.start[0])
+	h1, l1 := split8(&b[1], x, &k.start[1])
+	h2, l2 := split8(&b[2], x, &k.start[2])
+	h3, l3 := split8(&b[3], x, &k.start[3])
+	h4, l4 := split8(&b[4], x, &k.start[4])
+	h5, l5 := split8(&b[5], x, &k.start[5])
 	k.reload()
 	x = a[1]
 	h1, l1 = accumulate8(&b[0], x, h1, l1)
@@ -142,13 +143,13 @@ func (v *wide) Square(a *wide) *wide {
 	k := constants
 	var x archsimd.Float64x8
 	x = a[0]
-	h0, l0 := split8(&a[0], x, get8(&k.start[0]))
+	h0, l0 := split8(&a[0], x, &k.start[0])
 	x = x.Add(x)
-	h1, l1 := split8(&a[1], x, get8(&k.start[1]))
-	h2, l2 := split8(&a[2], x, get8(&k.start[2]))
-	h3, l3 := split8(&a[3], x, get8(&k.start[3]))
-	h4, l4 := split8(&a[4], x, get8(&k.start[4]))
-	h5, l5 := split8(&a[5], x, get8(&k.start[5]))
+	h1, l1 := split8(&a[1], x, &k.start[1])
+	h2, l2 := split8(&a[2], x, &k.start[2])
+	h3, l3 := split8(&a[3], x, &k.start[3])
+	h4, l4 := split8(&a[4], x, &k.start[4])
+	h5, l5 := split8(&a[5], x, &k.start[5])
 	k.reload()
 	x = a[1]
 	h2, l2 = accumulate8(&a[1], x, h2, l2)

@@ -62,6 +62,24 @@ func baseEntries(points []edwards25519.Point) []baseEntry {
 	return entries
 }
 
+// loadBaseTable gives put each coordinate of a back end's [baseTable], as many
+// entries at a time as there are lanes.
+func loadBaseTable[E any](l lanes[E], put func(row, coordinate, column int, v *E)) {
+	size := l.shape()
+	entries, columns := baseTable(size.baseWindow), 1<<(size.baseWindow-1)/size.lanes
+	var b laneBytes
+	var v E
+	for i := range len(entries) / size.lanes {
+		for k := range entries[0] {
+			for lane := range size.lanes {
+				b[lane] = entries[i*size.lanes+lane][k]
+			}
+			l.load(&v, &b)
+			put(i/columns, k, i%columns, &v)
+		}
+	}
+}
+
 func (e *engine[E, P]) baseMult(s span, out []Eighth, scalars []Scalar) {
 	w := e.worker()
 	defer e.workers.Put(w)

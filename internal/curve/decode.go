@@ -67,3 +67,7 @@ func affine(p *edwards25519.Point) (out Eighth) {
 	copy(out[32:], y.Multiply(y, inverse).Bytes())
 	return out
 }
+
+func setBytes(v *field.Element, b *[32]byte) {
+	_, _ = v.SetBytes(b[:]) // fails only on a wrong length
+}

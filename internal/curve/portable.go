@@ -2,13 +2,78 @@ package curve
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"sync"
-
-	"filippo.io/edwards25519/field"
 )
 
-// portable runs on every CPU, one item at a time, on filippo.io's field.
-var portable backend = newEngine[field.Element](oneLane{})
+// portable runs on every CPU, one item at a time.
+var portable backend = newEngine[narrow](oneLane{})
+
+// narrow is one field element: any 256-bit number, lowest word first. Its
+// products are in portable_field.go. Every operation takes constant time.
+type narrow [4]uint64
+
+// A carry out of the top word is worth 38. If taking it in carries again, what
+// is left is small, so the lowest word can absorb the second.
+
+func (v *narrow) Add(a, b *narrow) *narrow {
+	w0, c := bits.Add64(a[0], b[0], 0)
+	w1, c := bits.Add64(a[1], b[1], c)
+	w2, c := bits.Add64(a[2], b[2], c)
+	w3, c := bits.Add64(a[3], b[3], c)
+	w0, c = bits.Add64(w0, -c&38, 0)
+	w1, c = bits.Add64(w1, 0, c)
+	w2, c = bits.Add64(w2, 0, c)
+	w3, c = bits.Add64(w3, 0, c)
+	v[0], v[1], v[2], v[3] = w0+-c&38, w1, w2, w3
+	return v
+}
+
+func (v *narrow) Subtract(a, b *narrow) *narrow {
+	w0, c := bits.Sub64(a[0], b[0], 0)
+	w1, c := bits.Sub64(a[1], b[1], c)
+	w2, c := bits.Sub64(a[2], b[2], c)
+	w3, c := bits.Sub64(a[3], b[3], c)
+	w0, c = bits.Sub64(w0, -c&38, 0)
+	w1, c = bits.Sub64(w1, 0, c)
+	w2, c = bits.Sub64(w2, 0, c)
+	w3, c = bits.Sub64(w3, 0, c)
+	v[0], v[1], v[2], v[3] = w0- -c&38, w1, w2, w3
+	return v
+}
+
+// exchange swaps a and b if mask is all ones, and leaves them if it is zero.
+func exchange(a, b *narrow, mask uint64) {
+	d0, d1, d2, d3 := (a[0]^b[0])&mask, (a[1]^b[1])&mask, (a[2]^b[2])&mask, (a[3]^b[3])&mask
+	a[0], a[1], a[2], a[3] = a[0]^d0, a[1]^d1, a[2]^d2, a[3]^d3
+	b[0], b[1], b[2], b[3] = b[0]^d0, b[1]^d1, b[2]^d2, b[3]^d3
+}
+
+const topBit = 1 << 63
+
+// setBytes ignores the last bit.
+func (v *narrow) setBytes(b *[32]byte) {
+	v[0], v[1], v[2], v[3] = wordsOf(b)
+	v[3] &^= topBit
+}
+
+// putBytes writes the least residue.
+func (v *narrow) putBytes(b *[32]byte) {
+	// Without its top bit the value is below 2^255 + 19. Adding 19 more sets that
+	// bit if it is p or over; otherwise the 19 is taken away again.
+	w0, c := bits.Add64(v[0], 19+v[3]>>63*19, 0)
+	w1, c := bits.Add64(v[1], 0, c)
+	w2, c := bits.Add64(v[2], 0, c)
+	w3, _ := bits.Add64(v[3]&^topBit, 0, c)
+	w0, c = bits.Sub64(w0, (w3>>63-1)&19, 0)
+	w1, c = bits.Sub64(w1, 0, c)
+	w2, c = bits.Sub64(w2, 0, c)
+	w3, _ = bits.Sub64(w3&^topBit, 0, c)
+	binary.LittleEndian.PutUint64(b[0:], w0)
+	binary.LittleEndian.PutUint64(b[8:], w1)
+	binary.LittleEndian.PutUint64(b[16:], w2)
+	binary.LittleEndian.PutUint64(b[24:], w3)
+}
 
 type oneLane struct{}
 
@@ -18,39 +83,34 @@ func (oneLane) shape() shape {
 	return shape{lanes: 1, baseWindow: portableBaseWindow, window: 5, checkWindow: 5}
 }
 
-func (oneLane) load(dst *field.Element, src *laneBytes) { setBytes(dst, &src[0]) }
+func (oneLane) load(dst *narrow, src *laneBytes) { dst.setBytes(&src[0]) }
 
-func (oneLane) store(dst *laneBytes, src *field.Element) { dst[0] = [32]byte(src.Bytes()) }
+func (oneLane) store(dst *laneBytes, src *narrow) { src.putBytes(&dst[0]) }
 
-func (oneLane) shelve(*addend[field.Element]) {}
+func (oneLane) shelve(*addend[narrow]) {}
 
-func (oneLane) pick(room *addend[field.Element], table []addend[field.Element], digits *digits) *addend[field.Element] {
+func (oneLane) pick(room *addend[narrow], table []addend[narrow], digits *digits) *addend[narrow] {
 	if digits[0] >= 0 {
 		return &table[digits[0]]
 	}
 	q := &table[-digits[0]]
 	room.sum, room.difference, room.z2 = q.difference, q.sum, q.z2
-	room.t2d.Negate(&q.t2d)
+	room.t2d.Subtract(&narrow{}, &q.t2d)
 	return room
 }
 
 const packedEntries = 1 << (portableBaseWindow - 1)
 
-// packedRow holds each coordinate of a row's entries as four words.
-type packedRow [3][packedEntries][4]uint64
+// packedRow holds each coordinate of a row's entries.
+type packedRow [3][packedEntries]narrow
 
 var packedTable = sync.OnceValue(func() []packedRow {
 	rows := make([]packedRow, windowRows(portableBaseWindow))
-	for i, entry := range baseTable(portableBaseWindow) {
-		for k := range entry {
-			w := &rows[i/packedEntries][k][i%packedEntries]
-			w[0], w[1], w[2], w[3] = wordsOf(&entry[k])
-		}
-	}
+	loadBaseTable(oneLane{}, func(row, coordinate, column int, v *narrow) { rows[row][coordinate][column] = *v })
 	return rows
 })
 
-func (oneLane) lookup(dst *addend[field.Element], row int, choices *digits) {
+func (oneLane) lookup(dst *addend[narrow], row int, choices *digits) {
 	entries := &packedTable()[row]
 	negate := uint64(int64(choices[0]) >> 63)
 	index := uint64(int64(choices[0])) ^ negate
@@ -58,19 +118,16 @@ func (oneLane) lookup(dst *addend[field.Element], row int, choices *digits) {
 	for i := range masks {
 		masks[i] = uint64(int64((uint64(i)^index)-1) >> 63)
 	}
-	var found baseEntry
-	for k := range found {
-		scan(&found[k], &entries[k], &masks)
-	}
-	setBytes(&dst.sum, &found[0])
-	setBytes(&dst.difference, &found[1])
-	setBytes(&dst.t2d, &found[2])
-	dst.sum.Swap(&dst.difference, int(negate&1))
-	dst.t2d.Select(new(field.Element).Negate(&dst.t2d), &dst.t2d, int(negate&1))
+	scan(&dst.sum, &entries[0], &masks)
+	scan(&dst.difference, &entries[1], &masks)
+	scan(&dst.t2d, &entries[2], &masks)
+	exchange(&dst.sum, &dst.difference, negate)
+	var negated narrow
+	exchange(&dst.t2d, negated.Subtract(&negated, &dst.t2d), negate)
 }
 
 // scan reads every entry and keeps the one whose mask is set.
-func scan(dst *[32]byte, entries *[packedEntries][4]uint64, masks *[packedEntries]uint64) {
+func scan(dst *narrow, entries *[packedEntries]narrow, masks *[packedEntries]uint64) {
 	var w0, w1, w2, w3 uint64
 	for i := 0; i < packedEntries-1; i += 2 {
 		e, m := &entries[i], masks[i]
@@ -78,17 +135,10 @@ func scan(dst *[32]byte, entries *[packedEntries][4]uint64, masks *[packedEntrie
 		e, m = &entries[i+1], masks[i+1]
 		w0, w1, w2, w3 = w0|e[0]&m, w1|e[1]&m, w2|e[2]&m, w3|e[3]&m
 	}
-	binary.LittleEndian.PutUint64(dst[0:], w0)
-	binary.LittleEndian.PutUint64(dst[8:], w1)
-	binary.LittleEndian.PutUint64(dst[16:], w2)
-	binary.LittleEndian.PutUint64(dst[24:], w3)
+	dst[0], dst[1], dst[2], dst[3] = w0, w1, w2, w3
 }
 
 func wordsOf(b *[32]byte) (w0, w1, w2, w3 uint64) {
 	le := binary.LittleEndian
 	return le.Uint64(b[0:]), le.Uint64(b[8:]), le.Uint64(b[16:]), le.Uint64(b[24:])
-}
-
-func setBytes(v *field.Element, b *[32]byte) {
-	_, _ = v.SetBytes(b[:]) // fails only on a wrong length
 }

@@ -77,21 +77,3 @@ func newFactors() *factors {
 // reload makes the compiler read operands from memory again. It allots only 15
 // vector registers, and would otherwise spill them to a stack that is not aligned.
 func (k *factors) reload() { k.fence.Load() }
-
-// loadBaseTable gives put each coordinate of a back end's [baseTable], as many
-// entries at a time as there are lanes.
-func loadBaseTable[E any](l lanes[E], put func(row, coordinate, column int, v *E)) {
-	size := l.shape()
-	entries, columns := baseTable(size.baseWindow), 1<<(size.baseWindow-1)/size.lanes
-	var b laneBytes
-	var v E
-	for i := range len(entries) / size.lanes {
-		for k := range entries[0] {
-			for lane := range size.lanes {
-				b[lane] = entries[i*size.lanes+lane][k]
-			}
-			l.load(&v, &b)
-			put(i/columns, k, i%columns, &v)
-		}
-	}
-}

@@ -8,13 +8,13 @@ import (
 )
 
 func TestGeneratedFilesAreCurrent(t *testing.T) {
-	for _, target := range targets {
-		want, err := target.source()
+	for file, write := range files {
+		want, err := generate(write)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := os.ReadFile(filepath.Join("..", target.file)); err != nil || !bytes.Equal(got, want) {
-			t.Errorf("%s is out of date (%v): run make generate", target.file, err)
+		if got, err := os.ReadFile(filepath.Join("..", file)); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s is out of date (%v): run make generate", file, err)
 		}
 	}
 }
