@@ -33,6 +33,14 @@ The first version let signing jobs fill every one of Go's processors. Go then po
 
 The first fix tried gave Go a processor for every job that could run at once, 1.75 times the cores plus one, and let the kernel share them out. On four 2-core parties at 8,000 signatures a second, p99 was 22 and 23 ms against 75 and 25. Nearer saturation it did worse in three runs of four, but the machine was too busy then for that to mean much. It was never pushed. What stayed (1f89de9) bounds all computing jobs together, keeps one core for refill, and adds one processor.
 
+## Background work on a shared machine
+
+Within a process, background refill yields to signing. Between the seven processes of `oncesig dev` it does not: while they fill their pools on two shared cores, 500 signatures a second had a median of 269 and 393 ms.
+
+Running background jobs on threads of their own at nice 10 looked like the answer, and was far worse. In two runs, 68 and 198 of 2,500 requests were signed, against 1,776 and 2,500 without it. The likely cause, not confirmed by a trace, is that the garbage collector stops the world and then waits for a thread that the kernel will not run. It was never pushed. Untried: pausing between background jobs in proportion to the time that they wait for a core.
+
+The same contention shows in a drained restart of all seven at 30,000 a second, with 60,000 keys and pools of five million. Each restart has the seven remake about five million nonces. With 1 to 3 cores taken by other work, and disks in RAM, none of 1,080,000 requests was refused, and p99 was 119 ms. With 5 to 13 cores taken, on the real disk, 9% and 12% were shed as overload, in bursts after each restart. A probe's `fsync` stayed within 20 ms, so the disk is unlikely to be the cause. The reserves survived every time.
+
 ## Slow start
 
 The guess was that an idle link would lose its congestion window, and the first draft of the manual told operators to set `tcp_slow_start_after_idle=0`. Measured through a TUN device that delays packets by 35 ms each way, with an MTU of 1,500, that was wrong: with a beat every 250 ms the setting changed nothing, even after 20 s. The slow link is the one that has *never* been used, which is exactly the link to a far party at a failover.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"syscall"
@@ -79,8 +80,8 @@ func (c *Cluster) finish() {
 		c.Kill(n)
 	}
 	for _, n := range c.started {
-		if tail := n.LogTail(200); strings.Contains(tail, "DATA RACE") {
-			c.t.Errorf("%s has a data race:\n%s", n.Name, tail)
+		if _, report, raced := strings.Cut(n.LogTail(math.MaxInt), "DATA RACE"); raced {
+			c.t.Errorf("%s has a data race:%.8000s", n.Name, report)
 		} else if c.t.Failed() {
 			c.t.Logf("%s:\n%s", n.Name, n.LogTail(15))
 		}
