@@ -22,7 +22,7 @@ import (
 )
 
 // sweepPeriod is how often requests under way are checked against their timers.
-const sweepPeriod = 10 * time.Millisecond
+const sweepPeriod = maxSpacing
 
 // Config is what a coordinator is built from.
 type Config struct {
@@ -170,7 +170,7 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 func (c *Coordinator) advance() {
 	now := c.host.Now()
 	if now >= c.sweepAt {
-		c.sweepAt = now + sweepPeriod
+		c.sweepAt = host.Next(now, sweepPeriod)
 		c.sweep(now)
 	}
 	if now >= c.flights.nextAt || c.door.queued >= fullBatch {

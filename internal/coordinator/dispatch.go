@@ -13,8 +13,9 @@ import (
 const (
 	// Batches are spaced in proportion to the load: not at all when idle, and by
 	// maxSpacing from 2,500 requests a second. A full batch never waits.
-	spacingPerRate = 4 * time.Microsecond
-	maxSpacing     = 10 * time.Millisecond
+	spacingPerRate = 5 * time.Microsecond
+	minSpacing     = host.Phase / 32
+	maxSpacing     = host.Phase / 4
 	fullBatch      = 256
 	maxBatch       = 512
 	maxBatchBytes  = 1 << 20
@@ -97,8 +98,21 @@ func (c *Coordinator) dispatch(now time.Duration) {
 		c.fly(route.lane, route.requests, now)
 	}
 	if len(rt.routes) > 0 {
-		f.nextAt = now + min(time.Duration(d.rate.PerSecond(now))*spacingPerRate, maxSpacing)
+		f.spacing, f.nextAt = spacing(d.rate.PerSecond(now)), now
+		if f.spacing > 0 {
+			f.nextAt = host.Next(now, f.spacing)
+		}
 	}
+}
+
+// spacing divides host.Phase, so that all coordinators' batches reach a party together.
+func spacing(rate float64) time.Duration {
+	for s := maxSpacing; s >= minSpacing; s /= 2 {
+		if s <= time.Duration(rate)*spacingPerRate {
+			return s
+		}
+	}
+	return 0
 }
 
 // place puts a request on a route, and returns 1 if it did.

@@ -22,6 +22,7 @@ type flights struct {
 	list     []*batch // oldest first
 	pairs    int      // in list, or being verified
 	lastLane *lane
+	spacing  time.Duration
 	nextAt   time.Duration
 	rate     presence.Fading
 

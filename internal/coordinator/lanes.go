@@ -1,10 +1,11 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
+	"sort"
 	"time"
 
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/presence"
 	"keelway.example/oncesig/internal/wire"
@@ -16,8 +17,11 @@ const (
 	far = time.Second
 	// lagSlack is the lateness of a beat that is put down to scheduling.
 	lagSlack = 15 * time.Millisecond
-	// A lane keeps its traffic until another is better by a tenth and by stickiness.
-	stickiness = 10 * time.Millisecond
+	// Among lanes within sameCost of the cheapest, every coordinator picks the
+	// same one, so that their batches share fsyncs and receipts.
+	sameCost = 8 * time.Millisecond
+	// The lane in use counts as cheaper by a tenth and by stickiness.
+	stickiness = 4 * time.Millisecond
 	// leaseNumbers is more blocks than one lane is ever leased.
 	leaseNumbers = 1 << 36
 )
@@ -27,11 +31,11 @@ type lane struct {
 	id      ident.PanelID
 	parties ident.PartySet
 	members []*member
-	offset  int // next pair in every member's first block
+	heldBy  *stamp // the last stamp found to seat all the members
+	offset  int    // next pair in every member's first block
 
 	network  time.Duration // time for one batch, from round trips alone
 	expected time.Duration // the same with the members' reported delays
-	bias     time.Duration // spreads coordinators over equal lanes
 	grudge   presence.Fading
 	failures int
 	failedAt time.Duration
@@ -47,7 +51,7 @@ type member struct {
 
 type lanes struct {
 	byID     map[ident.PanelID]*lane
-	list     []*lane
+	list     []*lane // by rising set of parties
 	versions map[ident.Peer]uint64
 	// firstLease is the number of the first block leased in the newest lane.
 	firstLease uint64
@@ -88,10 +92,7 @@ func (c *Coordinator) laneOf(panel *ident.Panel) *lane {
 	id := panel.ID()
 	l := c.lanes.byID[id]
 	if l == nil {
-		l = &lane{
-			id: id, parties: panel.Parties(), grudge: presence.Fading{HalfLife: 5 * time.Second},
-			bias: time.Duration(host.Uint64(c.host) % uint64(time.Millisecond)),
-		}
+		l = &lane{id: id, parties: panel.Parties(), grudge: presence.Fading{HalfLife: 5 * time.Second}}
 		// A party that did not see the link break still has the old lease, if this
 		// lane was known before. Higher numbers end that one and start another.
 		c.lanes.firstLease += leaseNumbers
@@ -99,7 +100,8 @@ func (c *Coordinator) laneOf(panel *ident.Panel) *lane {
 		for i := range panel.Seats {
 			l.members = append(l.members, &member{peer: panel.Peer(i), supply: supply{next: first, done: first, want: first}})
 		}
-		c.lanes.byID[id], c.lanes.list = l, append(c.lanes.list, l)
+		at := sort.Search(len(c.lanes.list), func(i int) bool { return c.lanes.list[i].parties > l.parties })
+		c.lanes.byID[id], c.lanes.list = l, slices.Insert(c.lanes.list, at, l)
 	}
 	return l
 }
@@ -175,7 +177,7 @@ func between(from, to *member) time.Duration {
 // cost ranks a formed lane. A member's silence counts at once, so traffic
 // leaves a dead party long before it is declared gone.
 func (c *Coordinator) cost(l *lane, now time.Duration) time.Duration {
-	cost := l.expected + l.bias + time.Duration(l.grudge.Value(now))
+	cost := l.expected + time.Duration(l.grudge.Value(now))
 	for _, m := range l.members {
 		cost += 2*max(0, m.link.Lag(now)-lagSlack) + time.Duration(c.lanes.grudges[m.peer.Party].Value(now))
 		if m.link.Beat.Leaving {
@@ -188,21 +190,27 @@ func (c *Coordinator) cost(l *lane, now time.Duration) time.Duration {
 // bestLane picks a lane with stock that sits in the stamp and among the parties.
 func (c *Coordinator) bestLane(s *stamp, among ident.PartySet) *lane {
 	now := c.host.Now()
-	var best *lane
-	var lowest time.Duration
+	type offer struct {
+		lane *lane
+		cost time.Duration
+	}
+	offers, lowest := make([]offer, 0, 64), time.Duration(math.MaxInt64-sameCost)
 	for _, l := range c.lanes.list {
-		if !among.Covers(l.parties) || !l.usable(now) {
+		if !among.Covers(l.parties) || !l.usable(now) || !s.holds(l) {
 			continue
 		}
 		cost := c.cost(l, now)
 		if l == c.flights.lastLane {
 			cost -= cost/10 + stickiness
 		}
-		if (best == nil || cost < lowest) && s.holds(l) {
-			best, lowest = l, cost
+		offers, lowest = append(offers, offer{l, cost}), min(lowest, cost)
+	}
+	for _, o := range offers {
+		if o.cost <= lowest+sameCost {
+			return o.lane
 		}
 	}
-	return best
+	return nil
 }
 
 func (c *Coordinator) begrudge(parties ident.PartySet, d time.Duration) {

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/wire"
 )
 
 // publishBatches is how many batches' results travel together under load.
-const publishBatches = 3
+const publishBatches = 4
 
 // outbox is verified signatures that the seats have yet to be told of. If they
 // never are, a takeover finds the same signature in the shares that they keep.
@@ -29,7 +30,9 @@ func (c *Coordinator) publish(now time.Duration) {
 	if len(o.requests) == 0 || now < o.dueAt && len(o.requests) < maxBatch {
 		return
 	}
-	o.dueAt = now + max(0, c.flights.nextAt-now)*(2*publishBatches-1)/2
+	if spacing := c.flights.spacing; spacing > 0 {
+		o.dueAt = host.Next(now, publishBatches*spacing)
+	}
 	for start := 0; start < len(o.requests); start += wire.MaxBatch {
 		m := &wire.Publish{Outcomes: o.outcomes[start:min(start+wire.MaxBatch, len(o.outcomes))]}
 		for _, l := range c.links.All() {

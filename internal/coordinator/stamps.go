@@ -179,13 +179,9 @@ func (c *Coordinator) seatsOf(s *stamp) (viable, reachable ident.PartySet) {
 
 // holds reports whether all the lane's members have open seats in the stamp.
 func (s *stamp) holds(l *lane) bool {
-	if l.parties&s.closed != 0 {
+	if l.heldBy != s && slices.ContainsFunc(l.members, func(m *member) bool { return s.panel.Index(m.peer) < 0 }) {
 		return false
 	}
-	for _, m := range l.members {
-		if s.panel.Index(m.peer) < 0 {
-			return false
-		}
-	}
-	return true
+	l.heldBy = s
+	return l.parties&s.closed == 0
 }

@@ -40,6 +40,7 @@ func cores(cfg *config.Node) int { return cmp.Or(cfg.Cores, defaultCores) }
 func tuneRuntime(cfg *config.Node, fallback config.Size) {
 	// With a thread to spare, the network is read at once while jobs fill every core.
 	runtime.GOMAXPROCS(cores(cfg) + 1)
+	slackenTimers()
 	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, fallback)) / 100 * 85)
 }

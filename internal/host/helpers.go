@@ -17,12 +17,16 @@ func Uint64(h Host) uint64 {
 // NewTicket returns a ticket that others cannot guess.
 func NewTicket(h Host) wire.Ticket { return wire.Ticket(Uint64(h)) }
 
-// Every runs f as a step each time period has passed, for ever.
+// Next is the first multiple of period that is at least a quarter period away.
+func Next(now, period time.Duration) time.Duration {
+	return (now+period/4)/period*period + period
+}
+
+// Every runs f as a step at each multiple of period, for ever.
 func Every(h Host, period time.Duration, f func()) {
-	var tick func()
-	tick = func() {
+	now := h.Now()
+	h.After(Next(now, period)-now, func() {
 		f()
-		h.After(period, tick)
-	}
-	h.After(period, tick)
+		Every(h, period, f)
+	})
 }

@@ -15,6 +15,10 @@ import (
 	"keelway.example/oncesig/internal/wire"
 )
 
+// Phase lets processes act in step. Messages that arrive together share one
+// wake-up and one fsync, which cost more than the messages do.
+const Phase = 50 * time.Millisecond
+
 // Class says how urgent a job is.
 type Class uint8
 
@@ -28,7 +32,8 @@ const (
 
 // Host runs a machine. Its methods may be called only from within a step.
 type Host interface {
-	// Now is the time since the process started. No safety rule reads it.
+	// Now is the time since about when the process started. No safety rule reads
+	// it. Where wall clocks agree, multiples of Phase fall together on all hosts.
 	Now() time.Duration
 	// Random fills b. A memory clone gets the same bytes (rule 4).
 	Random(b []byte)

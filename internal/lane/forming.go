@@ -56,21 +56,21 @@ func (ls *Lanes) SetMembers(members []Member) {
 		}
 		return false
 	})
-	ls.gather([]Member{{Peer: ls.Self}}, members)
+	ls.complete([]Member{{Peer: ls.Self}}, members)
 	// One order on every party, so that at a cold start all four members of a
 	// lane stock it at the same time.
 	slices.SortStableFunc(ls.circles, func(a, b *circle) int { return cmp.Compare(a.members.Parties(), b.members.Parties()) })
 }
 
-// gather makes sure of a circle for each way to complete chosen from rest.
-func (ls *Lanes) gather(chosen, rest []Member) {
+// complete makes sure of a circle for each way to fill chosen up from rest.
+func (ls *Lanes) complete(chosen, rest []Member) {
 	if len(chosen) == ls.Cluster.Threshold {
 		ls.ensure(chosen)
 		return
 	}
 	for i, m := range rest {
 		if !slices.ContainsFunc(chosen, func(o Member) bool { return o.Peer.Party == m.Peer.Party }) {
-			ls.gather(append(chosen, m), rest[i+1:])
+			ls.complete(append(chosen, m), rest[i+1:])
 		}
 	}
 }

@@ -55,6 +55,7 @@ type Lanes struct {
 	version  uint64
 	accounts map[uint16]*account
 	flying   []*spend // oldest first
+	gathered []func()
 	stock    int
 
 	diskDelay presence.Fading

@@ -33,6 +33,11 @@ const (
 	maxOrphans   = 1024                   // in one lane
 )
 
+const (
+	gatherRate = 5000 // pairs a second
+	gatherFor  = time.Millisecond
+)
+
 type spend struct {
 	lane      *Lane
 	ticket    wire.Ticket
@@ -71,8 +76,27 @@ func (ls *Lanes) Spend(from ident.Peer, m *wire.Spend) {
 		return
 	}
 	entry, reqs := ls.vet(s)
-	ls.Journal.Append(entry, func(length uint64, err error) { ls.record(s, length, err) })
 	ls.prepare(s, reqs)
+	ls.gather(func() { ls.Journal.Append(entry, func(length uint64, err error) { ls.record(s, length, err) }) })
+}
+
+// gather holds back journal entries briefly under load. Coordinators send in
+// step, so the others' batches are about to arrive and can share the fsync and
+// the receipts' journey. The curve work goes on meanwhile.
+func (ls *Lanes) gather(write func()) {
+	if ls.Rate() < gatherRate {
+		write()
+		return
+	}
+	if ls.gathered = append(ls.gathered, write); len(ls.gathered) == 1 {
+		ls.Host.After(gatherFor, func() {
+			writes := ls.gathered
+			ls.gathered = nil
+			for _, write := range writes {
+				write()
+			}
+		})
+	}
 }
 
 // claim has this party's seat grant the serials of all the members' nonces.

@@ -38,7 +38,7 @@ func (c carrier) Send(to ident.Peer, m wire.Message) {
 // Tick sends the beats that are due. It is to be called every Period.
 func (ls *Links) Tick() {
 	now := ls.host.Now()
-	ls.nextTick = now + Period
+	ls.nextTick = host.Next(now, Period)
 	for _, l := range ls.list {
 		if now+Period/2 >= l.promised {
 			ls.Beat(l)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// Period is the time between ticks.
-	Period = 50 * time.Millisecond
+	Period = host.Phase
 	// silence is the lag at which a peer counts as gone.
 	silence = 600 * time.Millisecond
 	// maxUnechoed bounds the beats remembered for a peer that never echoes.
@@ -67,7 +67,7 @@ type Links struct {
 
 // NewLinks returns an empty set. Compose supplies each beat, less its clock fields.
 func NewLinks(h host.Host, compose func(*Link) wire.Beat) *Links {
-	return &Links{host: h, byPeer: map[ident.Peer]*Link{}, compose: compose, nextTick: h.Now() + Period}
+	return &Links{host: h, byPeer: map[ident.Peer]*Link{}, compose: compose, nextTick: host.Next(h.Now(), Period)}
 }
 
 // All is the links, oldest first. The caller must not change the slice.

@@ -35,7 +35,8 @@ var _ host.Host = (*Process)(nil)
 
 // New returns a process that sends through net.
 func New(net *transport.Network, log *slog.Logger) *Process {
-	p := &Process{log: log, net: net, start: time.Now()}
+	now := time.Now()
+	p := &Process{log: log, net: net, start: now.Add(-time.Duration(now.UnixNano()) % host.Phase)}
 	p.SetCores(runtime.GOMAXPROCS(0))
 	p.timers.alarm = time.AfterFunc(time.Hour, func() { p.Step(p.fireTimers) })
 	return p
