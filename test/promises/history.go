@@ -1,0 +1,114 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// The limits that the documents state.
+const (
+	fast     = 250 * time.Millisecond
+	prompt   = time.Second
+	recovery = 3 * time.Second
+	sdkLimit = 2 * time.Second
+	window   = 30 * time.Second
+)
+
+// subject is what a request ID gets bound to.
+type subject struct {
+	key     string
+	message message
+}
+
+func (c *call) subject() subject { return subject{c.Key, c.Message} }
+func (c *call) signed() bool     { return c.Code == served && (c.Kind == signCall || c.Kind == lookupCall) }
+
+// history is a record, indexed for the checks.
+type history struct {
+	*record
+	byID      map[string][]*call
+	signature map[string]*call // the first signing call to be served, by ID
+	confirmed map[string]sighting
+}
+
+// sighting is the first time that a label was shown with a key.
+type sighting struct {
+	id string
+	at time.Duration
+}
+
+func index(r *record) *history {
+	h := &history{record: r, byID: map[string][]*call{}, signature: map[string]*call{}, confirmed: map[string]sighting{}}
+	slices.SortStableFunc(r.Calls, func(a, b *call) int { return cmp.Compare(a.Time.To, b.Time.To) })
+	for _, c := range r.Calls {
+		if c.ID != "" {
+			h.byID[c.ID] = append(h.byID[c.ID], c)
+		}
+		if c.Kind == signCall && c.signed() && h.signature[c.ID] == nil {
+			h.signature[c.ID] = c
+		}
+		for _, k := range c.Keys {
+			if _, seen := h.confirmed[k.Label]; !seen {
+				h.confirmed[k.Label] = sighting{k.ID, c.Time.To}
+			}
+		}
+	}
+	return h
+}
+
+func (f fault) isOutage() bool { return f.Kind == killed || f.Kind == paused }
+
+// steady reports whether a node ran throughout s, and for long enough before it to have recovered.
+func (h *history) steady(n node, s span) bool {
+	s.From -= recovery
+	return !slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Node == n && f.isOutage() && f.Time.overlaps(s) })
+}
+
+// owed reports whether service was owed through a coordinator for all of s.
+func (h *history) owed(via node, s span) bool {
+	up := 0
+	for _, n := range allParties() {
+		if h.steady(n, s) {
+			up++
+		}
+	}
+	return up >= threshold && h.steady(via, s)
+}
+
+// calm reports whether nothing at all was wrong during s or shortly before.
+func (h *history) calm(s span) bool {
+	s.From -= recovery
+	return !slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Kind != restored && f.Time.overlaps(s) })
+}
+
+// did reports whether a fault of that kind hit the node at some time in s.
+func (h *history) did(kind faultKind, n node, s span) bool {
+	return slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Kind == kind && f.Node == n && f.Time.overlaps(s) })
+}
+
+// signedBefore returns the call that had got c's ID signed by the time c was sent.
+func (h *history) signedBefore(c *call) *call {
+	if s := h.signature[c.ID]; s != nil && s.Time.To < c.Time.From {
+		return s
+	}
+	return nil
+}
+
+// stored reports whether one of the four that signed s must still have had the result when later ended.
+func (h *history) stored(s, later *call) bool {
+	// A crash may lose the last second's results, and clones' disks are thrown away.
+	around := span{s.Time.From, s.Time.To + time.Second}
+	lost := map[node]bool{}
+	for _, f := range h.Faults {
+		switch {
+		case f.Kind == restored && f.Time.overlaps(around) && f.Time.To < later.Time.To,
+			f.Kind != restored && f.Time.overlaps(around) && (f.Time.From >= around.From || f.Kind == forked):
+			if !f.Node.isParty() {
+				return false
+			}
+			lost[f.Node] = true
+		}
+	}
+	return len(lost) < threshold
+}

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"slices"
+	"time"
+)
+
+func validSignatures(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if !c.signed() {
+			continue
+		}
+		id, text := c.Key, c.Message.bytes()
+		if c.Kind == lookupCall {
+			id, text = c.GotKey, c.GotMessage
+		}
+		public, _ := hex.DecodeString(id) // a bad one fails on its length
+		v.require(len(public) == ed25519.PublicKeySize && ed25519.Verify(public, text, c.Signature) && c.GotID == c.ID, "%v", c)
+	}
+}
+
+func oneSignature(h *history, v *verdict) {
+	first := map[string]*call{}
+	for _, c := range h.Calls {
+		if f := first[c.ID]; c.signed() && f == nil {
+			first[c.ID] = c
+		} else if c.signed() {
+			v.require(bytes.Equal(f.Signature, c.Signature), "%v, after %v", c, f)
+		}
+	}
+}
+
+func oneMessage(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if s := h.signature[c.ID]; c.Kind == signCall && s != nil && s.subject() != c.subject() {
+			v.require(!c.signed(), "%v, and another message in %v", c, s)
+		}
+	}
+}
+
+func lookupsNeverSign(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if c.Kind == lookupCall {
+			v.require(!c.signed() || slices.ContainsFunc(h.byID[c.ID], func(s *call) bool {
+				return s.Kind == signCall && s.Time.From < c.Time.To && s.Key == c.GotKey && bytes.Equal(s.Message.bytes(), c.GotMessage)
+			}), "nobody asked for this: %v", c)
+		}
+	}
+}
+
+func freshCommitments(h *history, v *verdict) {
+	owner := map[string]*call{}
+	for _, c := range h.Calls {
+		if c.signed() && len(c.Signature) == ed25519.SignatureSize {
+			r := string(c.Signature[:32])
+			o := owner[r]
+			v.require(o == nil || o.ID == c.ID && bytes.Equal(o.Signature, c.Signature), "%v has the R of %v", c, o)
+			owner[r] = c
+		}
+	}
+}
+
+func noncesUsedOnce(h *history, v *verdict) {
+	used := map[string]string{}
+	for _, s := range h.Shares {
+		if s.Released {
+			id, seen := used[s.Nonce]
+			v.require(!seen || id == s.ID, "nonce %s served %s and %s", s.Nonce, id, s.ID)
+			used[s.Nonce] = s.ID
+		}
+	}
+}
+
+func thresholdNeeded(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		away := map[node]bool{}
+		for _, f := range h.Faults {
+			// A signal takes a moment to land, and SIGTERM only ever hits one party.
+			if f.isOutage() && f.Node.isParty() && (span{f.Time.From + prompt, f.Time.To - fast}).covers(c.Time) {
+				away[f.Node] = true
+			}
+		}
+		if c.Fresh && parties-len(away) < threshold {
+			v.require(!c.signed(), "with %d parties away: %v", len(away), c)
+		}
+	}
+}
+
+func oneKeyForALabel(h *history, v *verdict) {
+	labels := map[string]string{}
+	for _, c := range h.Calls {
+		for i, k := range c.Keys {
+			label, seen := labels[k.ID]
+			asked := len(c.Labels) == 0 || i < len(c.Labels) && c.Labels[i] == k.Label
+			v.require(asked && h.confirmed[k.Label].id == k.ID && (!seen || label == k.Label), "%v gave %v", c, k)
+			labels[k.ID] = k.Label
+		}
+	}
+}
+
+func keysKept(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if c.Kind == signCall && c.Earns == "" {
+			v.require(c.Code != unknownKey, "a confirmed key: %v", c)
+		}
+		if c.Kind != findCall || c.Code != served {
+			continue
+		}
+		for label, s := range h.confirmed {
+			if s.at < c.Time.From && (len(c.Labels) == 0 || c.Labels[0] == label) {
+				v.require(slices.Contains(c.Keys, key{s.id, label}), "%s is missing from %v", label, c)
+			}
+		}
+	}
+}
+
+func auditHolds(h *history, v *verdict) {
+	always := span{0, 1<<63 - 1}
+	flagged := map[node]bool{}
+	for _, f := range h.Findings {
+		flagged[f.Party] = true
+		history := slices.Contains([]string{"branched", "rolled-back", "disowned-claim"}, f.Kind)
+		v.require(history && (h.did(restored, f.Party, always) || h.did(forked, f.Party, always)), "%+v", f)
+	}
+	for _, f := range h.Faults {
+		if f.Kind == restored && f.AlarmDue {
+			v.require(flagged[f.Node], "no finding on %v, whose disk went back at %v", f.Node, f.Time.To)
+		}
+	}
+	signers := map[string]map[node]bool{}
+	for _, s := range h.Shares {
+		if signers[s.ID] == nil {
+			signers[s.ID] = map[node]bool{}
+		}
+		signers[s.ID][s.Party] = true
+	}
+	for _, c := range h.Calls {
+		if c.signed() {
+			v.require(len(signers[c.ID]) >= threshold, "only %d exports show %v", len(signers[c.ID]), c)
+		} else if c.Earns != "" {
+			v.require(len(signers[c.ID]) == 0, "a share was released for %v", c)
+		}
+	}
+}
+
+var alarmOf = map[faultKind]string{restored: "rolled_back", forked: "forked"}
+
+// noticed is when the fault can raise its alarm. A busy machine may be slow to start a node.
+func (f fault) noticed() span {
+	if f.Kind == restored {
+		return span{f.Time.To, f.Time.To + 10*time.Second}
+	}
+	return span{f.Time.From, f.Time.To + recovery}
+}
+
+func alarmsWhenDue(h *history, v *verdict) {
+	for _, f := range h.Faults {
+		if f.AlarmDue {
+			v.require(slices.ContainsFunc(h.Alarms, func(a alarm) bool {
+				return a.Kind == alarmOf[f.Kind] && a.Party == f.Node && a.Raised.overlaps(f.noticed())
+			}), "no alarm for %+v", f)
+		}
+	}
+}
+
+func noFalseAlarms(h *history, v *verdict) {
+	for _, a := range h.Alarms {
+		v.require(slices.ContainsFunc(h.Faults, func(f fault) bool {
+			// A clone starts from a copy that has since fallen behind, so it is rolled back as well.
+			fits := a.Kind == alarmOf[f.Kind] || f.Kind == forked && a.Kind == alarmOf[restored]
+			return fits && a.Party == f.Node && a.Raised.overlaps(f.noticed())
+		}), "%+v", a)
+	}
+}
