@@ -95,7 +95,7 @@ func (l *load) run(ctx context.Context) {
 
 // sweep ends a run on a healed cluster: every key signs and is listed, and old IDs are asked for again.
 func (l *load) sweep() {
-	l.do(call{Kind: findCall, Via: coordinator(0)})
+	l.learn(l.do(call{Kind: findCall, Via: coordinator(0)})) // a call that failed may still have made its keys
 	r := rand.New(rand.NewPCG(l.cluster.seed, 0))
 	deadline := time.Now().Add(patience)
 	for i, k := range l.keys {
