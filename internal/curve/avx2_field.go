@@ -4,27 +4,16 @@
 
 package curve
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"sync/atomic"
+)
 
 // quad is a field element in each of 4 lanes.
 type quad [limbs]archsimd.Float64x4
 
 func get4(x *[maxLanes]float64) archsimd.Float64x4 {
 	return archsimd.LoadFloat64x4((*[4]float64)(x[:]))
-}
-
-// split4 returns start + a·b, which the size of start rounds to a multiple of the
-// next limb's unit, and exactly what the rounding dropped.
-func split4(a *archsimd.Float64x4, b archsimd.Float64x4, start *[maxLanes]float64) (newHigh, low archsimd.Float64x4) {
-	high := archsimd.LoadFloat64x4((*[4]float64)(start[:]))
-	newHigh = a.MulAdd(b, high)
-	return newHigh, a.MulAdd(b, high.Sub(newHigh))
-}
-
-// accumulate4 adds a·b to a column. Given a pointer, it loads just before use.
-func accumulate4(a *archsimd.Float64x4, b, high, low archsimd.Float64x4) (newHigh, newLow archsimd.Float64x4) {
-	newHigh = a.MulAdd(b, high)
-	return newHigh, low.Add(a.MulAdd(b, high.Sub(newHigh)))
 }
 
 //go:norace
@@ -54,81 +43,195 @@ func (v *quad) Subtract(a, b *quad) *quad {
 //go:norace
 func (v *quad) Multiply(a, b *quad) *quad {
 	k := constants
-	var x archsimd.Float64x4
+	var x, y, high archsimd.Float64x4
 	x = a[0]
-	h0, l0 := split4(&b[0], x, &k.start[0])
-	h1, l1 := split4(&b[1], x, &k.start[1])
-	h2, l2 := split4(&b[2], x, &k.start[2])
-	h3, l3 := split4(&b[3], x, &k.start[3])
-	h4, l4 := split4(&b[4], x, &k.start[4])
-	h5, l5 := split4(&b[5], x, &k.start[5])
-	k.reload()
+	h0 := archsimd.LoadFloat64x4((*[4]float64)(k.start[0][:]))
+	y = b[0]
+	high = y.MulAdd(x, h0)
+	l0 := y.MulAdd(x, h0.Sub(high))
+	h0 = high
+	h1 := archsimd.LoadFloat64x4((*[4]float64)(k.start[1][:]))
+	y = b[1]
+	high = y.MulAdd(x, h1)
+	l1 := y.MulAdd(x, h1.Sub(high))
+	h1 = high
+	h2 := archsimd.LoadFloat64x4((*[4]float64)(k.start[2][:]))
+	y = b[2]
+	high = y.MulAdd(x, h2)
+	l2 := y.MulAdd(x, h2.Sub(high))
+	h2 = high
+	h3 := archsimd.LoadFloat64x4((*[4]float64)(k.start[3][:]))
+	y = b[3]
+	high = y.MulAdd(x, h3)
+	l3 := y.MulAdd(x, h3.Sub(high))
+	h3 = high
+	h4 := archsimd.LoadFloat64x4((*[4]float64)(k.start[4][:]))
+	y = b[4]
+	high = y.MulAdd(x, h4)
+	l4 := y.MulAdd(x, h4.Sub(high))
+	h4 = high
+	h5 := archsimd.LoadFloat64x4((*[4]float64)(k.start[5][:]))
+	y = b[5]
+	high = y.MulAdd(x, h5)
+	l5 := y.MulAdd(x, h5.Sub(high))
+	h5 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[1]
-	h1, l1 = accumulate4(&b[0], x, h1, l1)
-	h2, l2 = accumulate4(&b[1], x, h2, l2)
-	h3, l3 = accumulate4(&b[2], x, h3, l3)
-	h4, l4 = accumulate4(&b[3], x, h4, l4)
-	h5, l5 = accumulate4(&b[4], x, h5, l5)
-	x = x.Mul(get4(&k.wrap))
-	h0, l0 = accumulate4(&b[5], x, h0, l0)
-	k.reload()
+	y = b[0]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = b[1]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = b[2]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = b[3]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = b[4]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])))
+	y = b[5]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[2]
-	h2, l2 = accumulate4(&b[0], x, h2, l2)
-	h3, l3 = accumulate4(&b[1], x, h3, l3)
-	h4, l4 = accumulate4(&b[2], x, h4, l4)
-	h5, l5 = accumulate4(&b[3], x, h5, l5)
-	x = x.Mul(get4(&k.wrap))
-	h0, l0 = accumulate4(&b[4], x, h0, l0)
-	h1, l1 = accumulate4(&b[5], x, h1, l1)
-	k.reload()
+	y = b[0]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = b[1]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = b[2]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = b[3]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])))
+	y = b[4]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = b[5]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[3]
-	h3, l3 = accumulate4(&b[0], x, h3, l3)
-	h4, l4 = accumulate4(&b[1], x, h4, l4)
-	h5, l5 = accumulate4(&b[2], x, h5, l5)
-	x = x.Mul(get4(&k.wrap))
-	h0, l0 = accumulate4(&b[3], x, h0, l0)
-	h1, l1 = accumulate4(&b[4], x, h1, l1)
-	h2, l2 = accumulate4(&b[5], x, h2, l2)
-	k.reload()
+	y = b[0]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = b[1]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = b[2]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])))
+	y = b[3]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = b[4]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = b[5]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[4]
-	h4, l4 = accumulate4(&b[0], x, h4, l4)
-	h5, l5 = accumulate4(&b[1], x, h5, l5)
-	x = x.Mul(get4(&k.wrap))
-	h0, l0 = accumulate4(&b[2], x, h0, l0)
-	h1, l1 = accumulate4(&b[3], x, h1, l1)
-	h2, l2 = accumulate4(&b[4], x, h2, l2)
-	h3, l3 = accumulate4(&b[5], x, h3, l3)
-	k.reload()
+	y = b[0]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = b[1]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])))
+	y = b[2]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = b[3]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = b[4]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = b[5]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[5]
-	h5, l5 = accumulate4(&b[0], x, h5, l5)
-	x = x.Mul(get4(&k.wrap))
-	h0, l0 = accumulate4(&b[1], x, h0, l0)
-	h1, l1 = accumulate4(&b[2], x, h1, l1)
-	h2, l2 = accumulate4(&b[3], x, h2, l2)
-	h3, l3 = accumulate4(&b[4], x, h3, l3)
-	h4, l4 = accumulate4(&b[5], x, h4, l4)
-	k.reload()
-	up := get4(&k.up)
+	y = b[0]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])))
+	y = b[1]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = b[2]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = b[3]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = b[4]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = b[5]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	atomic.LoadUint32(&k.fence)
+	up := archsimd.LoadFloat64x4((*[4]float64)(k.up[:]))
 	t1 := l1.MulAdd(up, h0)
 	t2 := l2.MulAdd(up, h1)
 	t3 := l3.MulAdd(up, h2)
 	t4 := l4.MulAdd(up, h3)
 	t5 := l5.MulAdd(up, h4)
-	t0 := l0.MulAdd(up, h5.MulAdd(get4(&k.wrap), get4(&k.unstart)))
-	q0 := t0.Add(get4(&k.rounder[0])).Sub(get4(&k.rounder[0]))
+	t0 := l0.MulAdd(up, h5.MulAdd(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])), archsimd.LoadFloat64x4((*[4]float64)(k.unstart[:]))))
+	q0 := t0.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[0][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[0][:])))
 	r0 := t0.Sub(q0)
-	q1 := t1.Add(get4(&k.rounder[1])).Sub(get4(&k.rounder[1]))
+	q1 := t1.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[1][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[1][:])))
 	r1 := t1.Sub(q1)
-	q2 := t2.Add(get4(&k.rounder[2])).Sub(get4(&k.rounder[2]))
+	q2 := t2.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[2][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[2][:])))
 	r2 := t2.Sub(q2)
-	q3 := t3.Add(get4(&k.rounder[3])).Sub(get4(&k.rounder[3]))
+	q3 := t3.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[3][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[3][:])))
 	r3 := t3.Sub(q3)
-	q4 := t4.Add(get4(&k.rounder[4])).Sub(get4(&k.rounder[4]))
+	q4 := t4.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[4][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[4][:])))
 	r4 := t4.Sub(q4)
-	q5 := t5.Add(get4(&k.rounder[5])).Sub(get4(&k.rounder[5]))
+	q5 := t5.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[5][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[5][:])))
 	r5 := t5.Sub(q5)
-	v[0] = q5.MulAdd(get4(&k.wrappedDown), r0)
-	down := get4(&k.down)
+	v[0] = q5.MulAdd(archsimd.LoadFloat64x4((*[4]float64)(k.wrappedDown[:])), r0)
+	down := archsimd.LoadFloat64x4((*[4]float64)(k.down[:]))
 	v[1] = q0.MulAdd(down, r1)
 	v[2] = q1.MulAdd(down, r2)
 	v[3] = q2.MulAdd(down, r3)
@@ -141,66 +244,135 @@ func (v *quad) Multiply(a, b *quad) *quad {
 //go:norace
 func (v *quad) Square(a *quad) *quad {
 	k := constants
-	var x archsimd.Float64x4
+	var x, y, high archsimd.Float64x4
 	x = a[0]
-	h0, l0 := split4(&a[0], x, &k.start[0])
+	h0 := archsimd.LoadFloat64x4((*[4]float64)(k.start[0][:]))
+	y = a[0]
+	high = y.MulAdd(x, h0)
+	l0 := y.MulAdd(x, h0.Sub(high))
+	h0 = high
 	x = x.Add(x)
-	h1, l1 := split4(&a[1], x, &k.start[1])
-	h2, l2 := split4(&a[2], x, &k.start[2])
-	h3, l3 := split4(&a[3], x, &k.start[3])
-	h4, l4 := split4(&a[4], x, &k.start[4])
-	h5, l5 := split4(&a[5], x, &k.start[5])
-	k.reload()
+	h1 := archsimd.LoadFloat64x4((*[4]float64)(k.start[1][:]))
+	y = a[1]
+	high = y.MulAdd(x, h1)
+	l1 := y.MulAdd(x, h1.Sub(high))
+	h1 = high
+	h2 := archsimd.LoadFloat64x4((*[4]float64)(k.start[2][:]))
+	y = a[2]
+	high = y.MulAdd(x, h2)
+	l2 := y.MulAdd(x, h2.Sub(high))
+	h2 = high
+	h3 := archsimd.LoadFloat64x4((*[4]float64)(k.start[3][:]))
+	y = a[3]
+	high = y.MulAdd(x, h3)
+	l3 := y.MulAdd(x, h3.Sub(high))
+	h3 = high
+	h4 := archsimd.LoadFloat64x4((*[4]float64)(k.start[4][:]))
+	y = a[4]
+	high = y.MulAdd(x, h4)
+	l4 := y.MulAdd(x, h4.Sub(high))
+	h4 = high
+	h5 := archsimd.LoadFloat64x4((*[4]float64)(k.start[5][:]))
+	y = a[5]
+	high = y.MulAdd(x, h5)
+	l5 := y.MulAdd(x, h5.Sub(high))
+	h5 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[1]
-	h2, l2 = accumulate4(&a[1], x, h2, l2)
+	y = a[1]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
 	x = x.Add(x)
-	h3, l3 = accumulate4(&a[2], x, h3, l3)
-	h4, l4 = accumulate4(&a[3], x, h4, l4)
-	h5, l5 = accumulate4(&a[4], x, h5, l5)
-	k.reload()
+	y = a[2]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = a[3]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = a[4]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[2]
-	h4, l4 = accumulate4(&a[2], x, h4, l4)
+	y = a[2]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
 	x = x.Add(x)
-	h5, l5 = accumulate4(&a[3], x, h5, l5)
-	k.reload()
-	x = a[3].Mul(get4(&k.wrap))
-	h0, l0 = accumulate4(&a[3], x, h0, l0)
-	k.reload()
-	x = a[4].Mul(get4(&k.wrap))
-	h2, l2 = accumulate4(&a[4], x, h2, l2)
+	y = a[3]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	atomic.LoadUint32(&k.fence)
+	x = a[3].Mul(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])))
+	y = a[3]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	atomic.LoadUint32(&k.fence)
+	x = a[4].Mul(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])))
+	y = a[4]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
 	x = x.Add(x)
-	h0, l0 = accumulate4(&a[2], x, h0, l0)
-	h1, l1 = accumulate4(&a[3], x, h1, l1)
-	k.reload()
-	x = a[5].Mul(get4(&k.wrap))
-	h4, l4 = accumulate4(&a[5], x, h4, l4)
+	y = a[2]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = a[3]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	atomic.LoadUint32(&k.fence)
+	x = a[5].Mul(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])))
+	y = a[5]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
 	x = x.Add(x)
-	h0, l0 = accumulate4(&a[1], x, h0, l0)
-	h1, l1 = accumulate4(&a[2], x, h1, l1)
-	h2, l2 = accumulate4(&a[3], x, h2, l2)
-	h3, l3 = accumulate4(&a[4], x, h3, l3)
-	k.reload()
-	up := get4(&k.up)
+	y = a[1]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = a[2]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = a[3]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = a[4]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	atomic.LoadUint32(&k.fence)
+	up := archsimd.LoadFloat64x4((*[4]float64)(k.up[:]))
 	t1 := l1.MulAdd(up, h0)
 	t2 := l2.MulAdd(up, h1)
 	t3 := l3.MulAdd(up, h2)
 	t4 := l4.MulAdd(up, h3)
 	t5 := l5.MulAdd(up, h4)
-	t0 := l0.MulAdd(up, h5.MulAdd(get4(&k.wrap), get4(&k.unstart)))
-	q0 := t0.Add(get4(&k.rounder[0])).Sub(get4(&k.rounder[0]))
+	t0 := l0.MulAdd(up, h5.MulAdd(archsimd.LoadFloat64x4((*[4]float64)(k.wrap[:])), archsimd.LoadFloat64x4((*[4]float64)(k.unstart[:]))))
+	q0 := t0.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[0][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[0][:])))
 	r0 := t0.Sub(q0)
-	q1 := t1.Add(get4(&k.rounder[1])).Sub(get4(&k.rounder[1]))
+	q1 := t1.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[1][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[1][:])))
 	r1 := t1.Sub(q1)
-	q2 := t2.Add(get4(&k.rounder[2])).Sub(get4(&k.rounder[2]))
+	q2 := t2.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[2][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[2][:])))
 	r2 := t2.Sub(q2)
-	q3 := t3.Add(get4(&k.rounder[3])).Sub(get4(&k.rounder[3]))
+	q3 := t3.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[3][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[3][:])))
 	r3 := t3.Sub(q3)
-	q4 := t4.Add(get4(&k.rounder[4])).Sub(get4(&k.rounder[4]))
+	q4 := t4.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[4][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[4][:])))
 	r4 := t4.Sub(q4)
-	q5 := t5.Add(get4(&k.rounder[5])).Sub(get4(&k.rounder[5]))
+	q5 := t5.Add(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[5][:]))).Sub(archsimd.LoadFloat64x4((*[4]float64)(k.rounder[5][:])))
 	r5 := t5.Sub(q5)
-	v[0] = q5.MulAdd(get4(&k.wrappedDown), r0)
-	down := get4(&k.down)
+	v[0] = q5.MulAdd(archsimd.LoadFloat64x4((*[4]float64)(k.wrappedDown[:])), r0)
+	down := archsimd.LoadFloat64x4((*[4]float64)(k.down[:]))
 	v[1] = q0.MulAdd(down, r1)
 	v[2] = q1.MulAdd(down, r2)
 	v[3] = q2.MulAdd(down, r3)

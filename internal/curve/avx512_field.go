@@ -4,27 +4,16 @@
 
 package curve
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"sync/atomic"
+)
 
 // wide is a field element in each of 8 lanes.
 type wide [limbs]archsimd.Float64x8
 
 func get8(x *[maxLanes]float64) archsimd.Float64x8 {
 	return archsimd.LoadFloat64x8((*[8]float64)(x[:]))
-}
-
-// split8 returns start + a·b, which the size of start rounds to a multiple of the
-// next limb's unit, and exactly what the rounding dropped.
-func split8(a *archsimd.Float64x8, b archsimd.Float64x8, start *[maxLanes]float64) (newHigh, low archsimd.Float64x8) {
-	high := archsimd.LoadFloat64x8((*[8]float64)(start[:]))
-	newHigh = a.MulAdd(b, high)
-	return newHigh, a.MulAdd(b, high.Sub(newHigh))
-}
-
-// accumulate8 adds a·b to a column. Given a pointer, it loads just before use.
-func accumulate8(a *archsimd.Float64x8, b, high, low archsimd.Float64x8) (newHigh, newLow archsimd.Float64x8) {
-	newHigh = a.MulAdd(b, high)
-	return newHigh, low.Add(a.MulAdd(b, high.Sub(newHigh)))
 }
 
 //go:norace
@@ -54,67 +43,181 @@ func (v *wide) Subtract(a, b *wide) *wide {
 //go:norace
 func (v *wide) Multiply(a, b *wide) *wide {
 	k := constants
-	var x archsimd.Float64x8
+	var x, y, high archsimd.Float64x8
 	x = a[0]
-	h0, l0 := split8(&b[0], x, &k.start[0])
-	h1, l1 := split8(&b[1], x, &k.start[1])
-	h2, l2 := split8(&b[2], x, &k.start[2])
-	h3, l3 := split8(&b[3], x, &k.start[3])
-	h4, l4 := split8(&b[4], x, &k.start[4])
-	h5, l5 := split8(&b[5], x, &k.start[5])
-	k.reload()
+	h0 := archsimd.LoadFloat64x8((*[8]float64)(k.start[0][:]))
+	y = b[0]
+	high = y.MulAdd(x, h0)
+	l0 := y.MulAdd(x, h0.Sub(high))
+	h0 = high
+	h1 := archsimd.LoadFloat64x8((*[8]float64)(k.start[1][:]))
+	y = b[1]
+	high = y.MulAdd(x, h1)
+	l1 := y.MulAdd(x, h1.Sub(high))
+	h1 = high
+	h2 := archsimd.LoadFloat64x8((*[8]float64)(k.start[2][:]))
+	y = b[2]
+	high = y.MulAdd(x, h2)
+	l2 := y.MulAdd(x, h2.Sub(high))
+	h2 = high
+	h3 := archsimd.LoadFloat64x8((*[8]float64)(k.start[3][:]))
+	y = b[3]
+	high = y.MulAdd(x, h3)
+	l3 := y.MulAdd(x, h3.Sub(high))
+	h3 = high
+	h4 := archsimd.LoadFloat64x8((*[8]float64)(k.start[4][:]))
+	y = b[4]
+	high = y.MulAdd(x, h4)
+	l4 := y.MulAdd(x, h4.Sub(high))
+	h4 = high
+	h5 := archsimd.LoadFloat64x8((*[8]float64)(k.start[5][:]))
+	y = b[5]
+	high = y.MulAdd(x, h5)
+	l5 := y.MulAdd(x, h5.Sub(high))
+	h5 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[1]
-	h1, l1 = accumulate8(&b[0], x, h1, l1)
-	h2, l2 = accumulate8(&b[1], x, h2, l2)
-	h3, l3 = accumulate8(&b[2], x, h3, l3)
-	h4, l4 = accumulate8(&b[3], x, h4, l4)
-	h5, l5 = accumulate8(&b[4], x, h5, l5)
-	x = x.Mul(get8(&k.wrap))
-	h0, l0 = accumulate8(&b[5], x, h0, l0)
-	k.reload()
+	y = b[0]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = b[1]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = b[2]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = b[3]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = b[4]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])))
+	y = b[5]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[2]
-	h2, l2 = accumulate8(&b[0], x, h2, l2)
-	h3, l3 = accumulate8(&b[1], x, h3, l3)
-	h4, l4 = accumulate8(&b[2], x, h4, l4)
-	h5, l5 = accumulate8(&b[3], x, h5, l5)
-	x = x.Mul(get8(&k.wrap))
-	h0, l0 = accumulate8(&b[4], x, h0, l0)
-	h1, l1 = accumulate8(&b[5], x, h1, l1)
-	k.reload()
+	y = b[0]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = b[1]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = b[2]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = b[3]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])))
+	y = b[4]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = b[5]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[3]
-	h3, l3 = accumulate8(&b[0], x, h3, l3)
-	h4, l4 = accumulate8(&b[1], x, h4, l4)
-	h5, l5 = accumulate8(&b[2], x, h5, l5)
-	x = x.Mul(get8(&k.wrap))
-	h0, l0 = accumulate8(&b[3], x, h0, l0)
-	h1, l1 = accumulate8(&b[4], x, h1, l1)
-	h2, l2 = accumulate8(&b[5], x, h2, l2)
-	k.reload()
+	y = b[0]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = b[1]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = b[2]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])))
+	y = b[3]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = b[4]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = b[5]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[4]
-	h4, l4 = accumulate8(&b[0], x, h4, l4)
-	h5, l5 = accumulate8(&b[1], x, h5, l5)
-	x = x.Mul(get8(&k.wrap))
-	h0, l0 = accumulate8(&b[2], x, h0, l0)
-	h1, l1 = accumulate8(&b[3], x, h1, l1)
-	h2, l2 = accumulate8(&b[4], x, h2, l2)
-	h3, l3 = accumulate8(&b[5], x, h3, l3)
-	k.reload()
+	y = b[0]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = b[1]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])))
+	y = b[2]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = b[3]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = b[4]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = b[5]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[5]
-	h5, l5 = accumulate8(&b[0], x, h5, l5)
-	x = x.Mul(get8(&k.wrap))
-	h0, l0 = accumulate8(&b[1], x, h0, l0)
-	h1, l1 = accumulate8(&b[2], x, h1, l1)
-	h2, l2 = accumulate8(&b[3], x, h2, l2)
-	h3, l3 = accumulate8(&b[4], x, h3, l3)
-	h4, l4 = accumulate8(&b[5], x, h4, l4)
-	k.reload()
-	up := get8(&k.up)
+	y = b[0]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	x = x.Mul(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])))
+	y = b[1]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = b[2]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = b[3]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = b[4]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = b[5]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	atomic.LoadUint32(&k.fence)
+	up := archsimd.LoadFloat64x8((*[8]float64)(k.up[:]))
 	t1 := l1.MulAdd(up, h0)
 	t2 := l2.MulAdd(up, h1)
 	t3 := l3.MulAdd(up, h2)
 	t4 := l4.MulAdd(up, h3)
 	t5 := l5.MulAdd(up, h4)
-	t0 := l0.MulAdd(up, h5.MulAdd(get8(&k.wrap), get8(&k.unstart)))
+	t0 := l0.MulAdd(up, h5.MulAdd(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])), archsimd.LoadFloat64x8((*[8]float64)(k.unstart[:]))))
 	r0 := t0.RoundToEvenScaledResidue(0)
 	q0 := t0.Sub(r0)
 	r1 := t1.RoundToEvenScaledResidue(1)
@@ -127,8 +230,8 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	q4 := t4.Sub(r4)
 	r5 := t5.RoundToEvenScaledResidue(3)
 	q5 := t5.Sub(r5)
-	v[0] = q5.MulAdd(get8(&k.wrappedDown), r0)
-	down := get8(&k.down)
+	v[0] = q5.MulAdd(archsimd.LoadFloat64x8((*[8]float64)(k.wrappedDown[:])), r0)
+	down := archsimd.LoadFloat64x8((*[8]float64)(k.down[:]))
 	v[1] = q0.MulAdd(down, r1)
 	v[2] = q1.MulAdd(down, r2)
 	v[3] = q2.MulAdd(down, r3)
@@ -141,52 +244,121 @@ func (v *wide) Multiply(a, b *wide) *wide {
 //go:norace
 func (v *wide) Square(a *wide) *wide {
 	k := constants
-	var x archsimd.Float64x8
+	var x, y, high archsimd.Float64x8
 	x = a[0]
-	h0, l0 := split8(&a[0], x, &k.start[0])
+	h0 := archsimd.LoadFloat64x8((*[8]float64)(k.start[0][:]))
+	y = a[0]
+	high = y.MulAdd(x, h0)
+	l0 := y.MulAdd(x, h0.Sub(high))
+	h0 = high
 	x = x.Add(x)
-	h1, l1 := split8(&a[1], x, &k.start[1])
-	h2, l2 := split8(&a[2], x, &k.start[2])
-	h3, l3 := split8(&a[3], x, &k.start[3])
-	h4, l4 := split8(&a[4], x, &k.start[4])
-	h5, l5 := split8(&a[5], x, &k.start[5])
-	k.reload()
+	h1 := archsimd.LoadFloat64x8((*[8]float64)(k.start[1][:]))
+	y = a[1]
+	high = y.MulAdd(x, h1)
+	l1 := y.MulAdd(x, h1.Sub(high))
+	h1 = high
+	h2 := archsimd.LoadFloat64x8((*[8]float64)(k.start[2][:]))
+	y = a[2]
+	high = y.MulAdd(x, h2)
+	l2 := y.MulAdd(x, h2.Sub(high))
+	h2 = high
+	h3 := archsimd.LoadFloat64x8((*[8]float64)(k.start[3][:]))
+	y = a[3]
+	high = y.MulAdd(x, h3)
+	l3 := y.MulAdd(x, h3.Sub(high))
+	h3 = high
+	h4 := archsimd.LoadFloat64x8((*[8]float64)(k.start[4][:]))
+	y = a[4]
+	high = y.MulAdd(x, h4)
+	l4 := y.MulAdd(x, h4.Sub(high))
+	h4 = high
+	h5 := archsimd.LoadFloat64x8((*[8]float64)(k.start[5][:]))
+	y = a[5]
+	high = y.MulAdd(x, h5)
+	l5 := y.MulAdd(x, h5.Sub(high))
+	h5 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[1]
-	h2, l2 = accumulate8(&a[1], x, h2, l2)
+	y = a[1]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
 	x = x.Add(x)
-	h3, l3 = accumulate8(&a[2], x, h3, l3)
-	h4, l4 = accumulate8(&a[3], x, h4, l4)
-	h5, l5 = accumulate8(&a[4], x, h5, l5)
-	k.reload()
+	y = a[2]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	y = a[3]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
+	y = a[4]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	atomic.LoadUint32(&k.fence)
 	x = a[2]
-	h4, l4 = accumulate8(&a[2], x, h4, l4)
+	y = a[2]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
 	x = x.Add(x)
-	h5, l5 = accumulate8(&a[3], x, h5, l5)
-	k.reload()
-	x = a[3].Mul(get8(&k.wrap))
-	h0, l0 = accumulate8(&a[3], x, h0, l0)
-	k.reload()
-	x = a[4].Mul(get8(&k.wrap))
-	h2, l2 = accumulate8(&a[4], x, h2, l2)
+	y = a[3]
+	high = y.MulAdd(x, h5)
+	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
+	h5 = high
+	atomic.LoadUint32(&k.fence)
+	x = a[3].Mul(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])))
+	y = a[3]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	atomic.LoadUint32(&k.fence)
+	x = a[4].Mul(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])))
+	y = a[4]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
 	x = x.Add(x)
-	h0, l0 = accumulate8(&a[2], x, h0, l0)
-	h1, l1 = accumulate8(&a[3], x, h1, l1)
-	k.reload()
-	x = a[5].Mul(get8(&k.wrap))
-	h4, l4 = accumulate8(&a[5], x, h4, l4)
+	y = a[2]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = a[3]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	atomic.LoadUint32(&k.fence)
+	x = a[5].Mul(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])))
+	y = a[5]
+	high = y.MulAdd(x, h4)
+	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
+	h4 = high
 	x = x.Add(x)
-	h0, l0 = accumulate8(&a[1], x, h0, l0)
-	h1, l1 = accumulate8(&a[2], x, h1, l1)
-	h2, l2 = accumulate8(&a[3], x, h2, l2)
-	h3, l3 = accumulate8(&a[4], x, h3, l3)
-	k.reload()
-	up := get8(&k.up)
+	y = a[1]
+	high = y.MulAdd(x, h0)
+	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
+	h0 = high
+	y = a[2]
+	high = y.MulAdd(x, h1)
+	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
+	h1 = high
+	y = a[3]
+	high = y.MulAdd(x, h2)
+	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
+	h2 = high
+	y = a[4]
+	high = y.MulAdd(x, h3)
+	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
+	h3 = high
+	atomic.LoadUint32(&k.fence)
+	up := archsimd.LoadFloat64x8((*[8]float64)(k.up[:]))
 	t1 := l1.MulAdd(up, h0)
 	t2 := l2.MulAdd(up, h1)
 	t3 := l3.MulAdd(up, h2)
 	t4 := l4.MulAdd(up, h3)
 	t5 := l5.MulAdd(up, h4)
-	t0 := l0.MulAdd(up, h5.MulAdd(get8(&k.wrap), get8(&k.unstart)))
+	t0 := l0.MulAdd(up, h5.MulAdd(archsimd.LoadFloat64x8((*[8]float64)(k.wrap[:])), archsimd.LoadFloat64x8((*[8]float64)(k.unstart[:]))))
 	r0 := t0.RoundToEvenScaledResidue(0)
 	q0 := t0.Sub(r0)
 	r1 := t1.RoundToEvenScaledResidue(1)
@@ -199,8 +371,8 @@ func (v *wide) Square(a *wide) *wide {
 	q4 := t4.Sub(r4)
 	r5 := t5.RoundToEvenScaledResidue(3)
 	q5 := t5.Sub(r5)
-	v[0] = q5.MulAdd(get8(&k.wrappedDown), r0)
-	down := get8(&k.down)
+	v[0] = q5.MulAdd(archsimd.LoadFloat64x8((*[8]float64)(k.wrappedDown[:])), r0)
+	down := archsimd.LoadFloat64x8((*[8]float64)(k.down[:]))
 	v[1] = q0.MulAdd(down, r1)
 	v[2] = q1.MulAdd(down, r2)
 	v[3] = q2.MulAdd(down, r3)

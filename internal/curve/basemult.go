@@ -89,27 +89,38 @@ func (e *engine[E, P]) baseMult(s span, out []Eighth, scalars []Scalar) {
 			points := w.results[(items.lo-chunk.lo)/w.size.lanes:][:items.count(w.size.lanes)]
 			w.multiplyBase(points, scalars[items.lo:items.hi])
 		}
-		w.normalize(w.results)
-		w.write(chunk, out, nil)
-		// Projective coordinates say something about the additions that led to them.
-		clear(w.results)
-		clear(w.products)
+		w.writeSecrets(chunk, out)
 	}
+}
+
+// writeSecrets writes the results, and erases what led to them. Even projective
+// coordinates say something about that.
+func (w *worker[E, P]) writeSecrets(chunk span, out []Eighth) {
+	w.normalize(w.results)
+	w.write(chunk, out, nil)
+	clear(w.results)
+	clear(w.products)
 	w.wipe(&w.term)
 	w.set(&w.value, &w.zero)
 }
 
-// multiplyBase has no branch or address that depends on the scalars.
-func (w *worker[E, P]) multiplyBase(points []point[E], scalars []Scalar) {
-	rows := windowRows(w.size.baseWindow)
-	w.digits = resize(w.digits, rows*len(points))
+// recodeSecrets sets w.digits to a row for each window, in constant time.
+func (w *worker[E, P]) recodeSecrets(scalars []Scalar) {
+	sets := span{0, len(scalars)}.count(w.size.lanes)
+	w.digits = resize(w.digits, windowRows(w.size.baseWindow)*sets)
 	clear(w.digits)
 	var k scalarWords
 	for i := range scalars {
 		k.set(&scalars[i])
-		k.windows(w.digits[i/w.size.lanes:], len(points), i%w.size.lanes, w.size.baseWindow)
+		k.windows(w.digits[i/w.size.lanes:], sets, i%w.size.lanes, w.size.baseWindow)
 	}
-	for row := range rows {
+	clear(k[:])
+}
+
+// multiplyBase has no branch or address that depends on the scalars.
+func (w *worker[E, P]) multiplyBase(points []point[E], scalars []Scalar) {
+	w.recodeSecrets(scalars)
+	for row := range windowRows(w.size.baseWindow) {
 		for i := range points {
 			w.lookup(&w.term, row, &w.digits[row*len(points)+i])
 			if row == 0 {
@@ -119,7 +130,6 @@ func (w *worker[E, P]) multiplyBase(points []point[E], scalars []Scalar) {
 			}
 		}
 	}
-	clear(k[:])
 	clear(w.digits)
 }
 

@@ -252,6 +252,9 @@ func TestEveryBaseEntry(t *testing.T) {
 			}
 		}
 		checkBaseMult(t, b, scalars)
+		for few := range slices.Chunk(scalars, affineLeast-1) {
+			checkBaseMult(t, b, few)
+		}
 	})
 }
 

@@ -7,7 +7,10 @@ import (
 )
 
 // portable runs on every CPU, one item at a time.
-var portable backend = newEngine[narrow](oneLane{})
+var portable backend = portableEngine{
+	engine: newEngine[narrow](oneLane{}),
+	chords: &sync.Pool{New: func() any { return new([affineChunk]chord) }},
+}
 
 // narrow is one field element: any 256-bit number, lowest word first. Its
 // products are in portable_field.go. Every operation takes constant time.
@@ -112,30 +115,27 @@ var packedTable = sync.OnceValue(func() []packedRow {
 
 func (oneLane) lookup(dst *addend[narrow], row int, choices *digits) {
 	entries := &packedTable()[row]
-	negate := uint64(int64(choices[0]) >> 63)
-	index := uint64(int64(choices[0])) ^ negate
-	var masks [packedEntries]uint64
-	for i := range masks {
-		masks[i] = uint64(int64((uint64(i)^index)-1) >> 63)
-	}
-	scan(&dst.sum, &entries[0], &masks)
-	scan(&dst.difference, &entries[1], &masks)
-	scan(&dst.t2d, &entries[2], &masks)
+	index, negate := entryFor(choices[0])
+	scan(&dst.sum, &entries[0], index)
+	scan(&dst.difference, &entries[1], index)
+	scan(&dst.t2d, &entries[2], index)
 	exchange(&dst.sum, &dst.difference, negate)
-	var negated narrow
-	exchange(&dst.t2d, negated.Subtract(&negated, &dst.t2d), negate)
+	dst.t2d.negateIf(negate)
 }
 
-// scan reads every entry and keeps the one whose mask is set.
-func scan(dst *narrow, entries *[packedEntries]narrow, masks *[packedEntries]uint64) {
-	var w0, w1, w2, w3 uint64
-	for i := 0; i < packedEntries-1; i += 2 {
-		e, m := &entries[i], masks[i]
-		w0, w1, w2, w3 = w0|e[0]&m, w1|e[1]&m, w2|e[2]&m, w3|e[3]&m
-		e, m = &entries[i+1], masks[i+1]
-		w0, w1, w2, w3 = w0|e[0]&m, w1|e[1]&m, w2|e[2]&m, w3|e[3]&m
-	}
-	dst[0], dst[1], dst[2], dst[3] = w0, w1, w2, w3
+// entryFor returns a digit's place in its row, and all ones if the entry is to be negated.
+func entryFor(digit int8) (index int32, negate uint64) {
+	return int32(digit ^ digit>>7), uint64(int64(digit) >> 63)
+}
+
+// negateIf negates v, which is below p, if mask is all ones. The complement of v
+// is 2^256 - 1 - v, which is 37 too much.
+func (v *narrow) negateIf(mask uint64) {
+	w0, c := bits.Sub64(v[0]^mask, 37&mask, 0)
+	w1, c := bits.Sub64(v[1]^mask, 0, c)
+	w2, c := bits.Sub64(v[2]^mask, 0, c)
+	w3, _ := bits.Sub64(v[3]^mask, 0, c)
+	v[0], v[1], v[2], v[3] = w0, w1, w2, w3
 }
 
 func wordsOf(b *[32]byte) (w0, w1, w2, w3 uint64) {

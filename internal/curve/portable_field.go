@@ -2,7 +2,10 @@
 
 package curve
 
-import "math/bits"
+import (
+	"crypto/subtle"
+	"math/bits"
+)
 
 func (v *narrow) Multiply(a, b *narrow) *narrow {
 	var t [4]uint64
@@ -137,4 +140,87 @@ func (v *narrow) Square(a *narrow) *narrow {
 	l3, _ = bits.Add64(l3, 0, c)
 	v[0], v[1], v[2], v[3] = l0, l1, l2, l3
 	return v
+}
+
+const _ int = 1 << 62 // a word must fit in an int
+
+// scan reads every entry and keeps the one at index.
+func scan(dst *narrow, entries *[16]narrow, index int32) {
+	w0, w1, w2, w3 := int(entries[0][0]), int(entries[0][1]), int(entries[0][2]), int(entries[0][3])
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 1), int(entries[1][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 1), int(entries[1][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 1), int(entries[1][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 1), int(entries[1][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 2), int(entries[2][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 2), int(entries[2][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 2), int(entries[2][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 2), int(entries[2][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 3), int(entries[3][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 3), int(entries[3][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 3), int(entries[3][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 3), int(entries[3][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 4), int(entries[4][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 4), int(entries[4][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 4), int(entries[4][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 4), int(entries[4][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 5), int(entries[5][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 5), int(entries[5][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 5), int(entries[5][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 5), int(entries[5][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 6), int(entries[6][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 6), int(entries[6][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 6), int(entries[6][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 6), int(entries[6][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 7), int(entries[7][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 7), int(entries[7][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 7), int(entries[7][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 7), int(entries[7][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 8), int(entries[8][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 8), int(entries[8][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 8), int(entries[8][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 8), int(entries[8][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 9), int(entries[9][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 9), int(entries[9][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 9), int(entries[9][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 9), int(entries[9][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 10), int(entries[10][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 10), int(entries[10][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 10), int(entries[10][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 10), int(entries[10][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 11), int(entries[11][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 11), int(entries[11][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 11), int(entries[11][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 11), int(entries[11][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 12), int(entries[12][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 12), int(entries[12][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 12), int(entries[12][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 12), int(entries[12][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 13), int(entries[13][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 13), int(entries[13][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 13), int(entries[13][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 13), int(entries[13][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 14), int(entries[14][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 14), int(entries[14][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 14), int(entries[14][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 14), int(entries[14][3]), w3)
+	dst[0] = uint64(w0)
+	w0 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 15), int(entries[15][0]), w0)
+	w1 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 15), int(entries[15][1]), w1)
+	w2 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 15), int(entries[15][2]), w2)
+	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 15), int(entries[15][3]), w3)
+	dst[0], dst[1], dst[2], dst[3] = uint64(w0), uint64(w1), uint64(w2), uint64(w3)
 }

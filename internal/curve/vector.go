@@ -5,7 +5,6 @@ package curve
 import (
 	"math"
 	"simd/archsimd"
-	"sync/atomic"
 )
 
 // Arithmetic modulo 2^255 - 19 on four or eight lanes, in floating point, because
@@ -47,7 +46,7 @@ type factors struct {
 	storeBias, prime                     [limbs][maxLanes]int64
 	nineteen, signBit, toSign, upperHalf [maxLanes]int64
 	wrap, unstart, up, down, wrappedDown [maxLanes]float64
-	fence                                atomic.Uint32
+	fence                                uint32 // loaded to order other loads
 }
 
 func spread[T int64 | uint64 | float64](x T) [maxLanes]T { return [...]T{x, x, x, x, x, x, x, x} }
@@ -73,7 +72,3 @@ func newFactors() *factors {
 	}
 	return k
 }
-
-// reload makes the compiler read operands from memory again. It allots only 15
-// vector registers, and would otherwise spill them to a stack that is not aligned.
-func (k *factors) reload() { k.fence.Load() }
