@@ -13,6 +13,7 @@ import (
 // Each scenario here broke some simpler way of keeping nonces.
 
 // With any three witnesses, 1a would ask {2,3,4} and 1b would ask {5,6,7}.
+// The new lanes must also not wait for draws whose witnesses have just gone silent.
 func TestTwoForksPickDisjointWitnesses(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()

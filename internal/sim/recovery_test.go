@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"keelway.example/oncesig/internal/wire"
-)
+import "testing"
 
 // Each scenario here once kept healthy parties from signing.
 
@@ -22,23 +18,6 @@ func TestOnlyTheCoordinatorNoticesABrokenLink(t *testing.T) {
 		}
 		w.run(500 * ms)
 		w.demandProgress(recovery)
-	})
-}
-
-func TestWitnessesLosePowerDuringDraws(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, _ := w.open()
-		// The heir's lanes are empty, so its peers draw for them at once.
-		w.restart(w.first(1))
-		w.shortly(wire.TypeOffers, func() {
-			w.eaten = 1 << wire.TypeWithdrawal
-			for p := range set(5, 6, 7).All() {
-				w.first(p).pause()
-			}
-		})
-		w.run(ms)
-		w.demandProgress(recovery / 2)
-		w.mustCarry(8, c1)
 	})
 }
 
