@@ -37,7 +37,7 @@ func (g grants) free(s ident.Span) bool {
 func (g grants) add(s ident.Span) bool {
 	free := g.free(s)
 	taken, known := g[lineOf(s)]
-	if !known && !free {
+	if !known && !free || s.Count == 0 {
 		return false
 	}
 	start, end := s.Bounds()
