@@ -121,6 +121,9 @@ func (l *Liar) hearReceipt(from ident.Peer, m *wire.Receipt) {
 	if m.Kind != wire.ClaimSpend || m.JournalLength == 0 || !l.Run.Authentic(from, l.Self, m) {
 		return
 	}
+	if slices.ContainsFunc(l.heard, func(old *wire.Receipt) bool { return old.MAC == m.MAC }) {
+		return // the network may hand a reflection back
+	}
 	if l.heard = remember(l.heard, m); l.tells(FalseReceipts) {
 		l.Host.Send(from, l.heard[max(0, len(l.heard)-1-l.dice.IntN(3))])
 	}
