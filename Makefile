@@ -32,6 +32,11 @@ test:
 mutants: build
 	bin/oncesig-harness mutants $(MUTANTS)
 
+SEED ?= 1
+SEEDS ?= 1000
+simulate:
+	go run ./internal/sim/cmd/simulate -seed $(SEED) -count $(SEEDS)
+
 bin/golangci-lint: tools/go.mod
 	GOEXPERIMENT= go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
 

@@ -40,6 +40,8 @@ type storm struct {
 	*world
 	faults []fault
 	over   bool
+	// stretch multiplies the length of the storm and of each fault.
+	stretch time.Duration
 }
 
 // moments are the messages at whose sending a fault hurts most.
@@ -75,7 +77,7 @@ func (s *storm) strike() {
 
 // later ends a fault after a while, unless the storm is over by then.
 func (s *storm) later(undo func()) {
-	s.after(s.upTo(pick(s.world, 20*ms, 300*ms, 300*ms, 1500*ms)), func() {
+	s.after(s.upTo(pick(s.world, 20*ms, 300*ms, 300*ms, 1500*ms))*s.stretch, func() {
 		if !s.over {
 			undo()
 		}

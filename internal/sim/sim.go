@@ -128,12 +128,15 @@ func (w *world) improvise(against threat) {
 	if w.chance(0.1) {
 		w.tuning.StampLife = time.Second
 	}
-	s := &storm{world: w, faults: w.arm(against)}
+	s := &storm{world: w, faults: w.arm(against), stretch: 1}
+	if w.n <= 4 && w.seed%8 == 0 {
+		s.stretch = 50 // small clusters are cheap enough to outlast the slow timers
+	}
 	w.boot(pick[uint16](w, 2, 2, 2, maxCoordinators))
 	w.run(w.upTo(300 * ms))
 
-	length := time.Second + w.upTo(1500*ms)
-	s.traffic(pick(w, 50*ms, 100*ms, 150*ms))
+	length := (time.Second + w.upTo(1500*ms)) * s.stretch
+	s.traffic(pick(w, 50*ms, 100*ms, 150*ms) * s.stretch)
 	for range 2 + w.rand.IntN(8) {
 		w.after(w.upTo(length), s.strike)
 	}
