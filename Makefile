@@ -8,7 +8,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build attack bench demo test mutants lint generate install dist clean
+.PHONY: build attack bench demo test simulate mutants lint generate install dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
