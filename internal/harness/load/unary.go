@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -51,10 +52,16 @@ type unary struct {
 	end     context.CancelFunc
 	done    chan struct{}
 
-	work  chan client.Request // to idle workers, whose stacks have grown already
-	mu    sync.Mutex          // orders the start of a worker with the end of the link
-	calls sync.WaitGroup
+	queue   chan client.Request
+	workers sync.WaitGroup
 }
+
+// callsAtOnce bounds a link's open calls. Without a bound, one stall leaves so
+// many goroutines that the harness never catches up. Time in the queue counts
+// as latency.
+const callsAtOnce = 512
+
+var errBacklog = errors.New("too many requests are waiting to be sent")
 
 func (c *Client) unaryDialer(dial func(address *url.URL, header string) (caller, error)) Dialer {
 	return func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
@@ -63,7 +70,7 @@ func (c *Client) unaryDialer(dial func(address *url.URL, header string) (caller,
 			return nil, err
 		}
 		header := credential.Scheme + " " + credential.Make(c.manifest.Cluster().ID, c.approver, c.manifest.Coordinator(to.Number))
-		u := &unary{client: c, answers: answers, done: make(chan struct{}), work: make(chan client.Request)}
+		u := &unary{client: c, answers: answers, done: make(chan struct{}), queue: make(chan client.Request, backlog+1)}
 		if u.caller, err = dial(address, header); err != nil {
 			return nil, err
 		}
@@ -74,6 +81,9 @@ func (c *Client) unaryDialer(dial func(address *url.URL, header string) (caller,
 		}
 		u.latest.Store(&first.Stamp)
 		u.ctx, u.end = context.WithCancel(context.Background())
+		for range callsAtOnce {
+			u.workers.Go(u.work)
+		}
 		go u.watch()
 		return u, nil
 	}
@@ -89,10 +99,7 @@ func (u *unary) watch() {
 			u.latest.Store(&a.Stamp)
 		}
 	}
-	u.mu.Lock()
-	close(u.work)
-	u.mu.Unlock()
-	u.calls.Wait()
+	u.workers.Wait()
 	u.caller.close()
 	close(u.done)
 }
@@ -102,21 +109,23 @@ func (u *unary) Done() <-chan struct{} { return u.done }
 func (u *unary) Close()                { u.end() }
 
 func (u *unary) Send(r client.Request) error {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.ctx.Err() != nil {
-		return client.ErrClosed
-	}
 	select {
-	case u.work <- r:
+	case u.queue <- r:
+		return nil
 	default:
-		u.calls.Go(func() {
-			for more := true; more; r, more = <-u.work {
-				u.call(&r)
-			}
-		})
+		return errBacklog
 	}
-	return nil
+}
+
+func (u *unary) work() {
+	for {
+		select {
+		case r := <-u.queue:
+			u.call(&r)
+		case <-u.ctx.Done():
+			return
+		}
+	}
 }
 
 func (u *unary) call(r *client.Request) {
@@ -184,10 +193,6 @@ func refusalIn(a answer, err error) (answer, error) {
 	return a, err
 }
 
-// httpConnections bounds a link's HTTP/1.1 connections, each of which carries
-// one call at a time.
-const httpConnections = 512
-
 type jsonCaller struct {
 	transport *http.Transport
 	base      string
@@ -196,7 +201,7 @@ type jsonCaller struct {
 
 func (c *Client) dialJSON(address *url.URL, header string) (caller, error) {
 	return &jsonCaller{
-		&http.Transport{TLSClientConfig: c.Access.TLS, MaxConnsPerHost: httpConnections, MaxIdleConnsPerHost: httpConnections, DisableCompression: true},
+		&http.Transport{TLSClientConfig: c.Access.TLS, MaxConnsPerHost: callsAtOnce + 1, MaxIdleConnsPerHost: callsAtOnce + 1, DisableCompression: true},
 		address.String(), http.Header{"Authorization": {header}, "Content-Type": {"application/json"}},
 	}, nil
 }
