@@ -41,6 +41,30 @@ func (v *wide) Subtract(a, b *wide) *wide {
 }
 
 //go:norace
+func (v *wide) AddTwice(a, b *wide) *wide {
+	v[0] = b[0].Add(b[0]).Add(a[0])
+	v[1] = b[1].Add(b[1]).Add(a[1])
+	v[2] = b[2].Add(b[2]).Add(a[2])
+	v[3] = b[3].Add(b[3]).Add(a[3])
+	v[4] = b[4].Add(b[4]).Add(a[4])
+	v[5] = b[5].Add(b[5]).Add(a[5])
+	archsimd.ClearAVXUpperBits()
+	return v
+}
+
+//go:norace
+func (v *wide) Butterfly(difference, a, b *wide) *wide {
+	v[0], difference[0] = a[0].Add(b[0]), a[0].Sub(b[0])
+	v[1], difference[1] = a[1].Add(b[1]), a[1].Sub(b[1])
+	v[2], difference[2] = a[2].Add(b[2]), a[2].Sub(b[2])
+	v[3], difference[3] = a[3].Add(b[3]), a[3].Sub(b[3])
+	v[4], difference[4] = a[4].Add(b[4]), a[4].Sub(b[4])
+	v[5], difference[5] = a[5].Add(b[5]), a[5].Sub(b[5])
+	archsimd.ClearAVXUpperBits()
+	return v
+}
+
+//go:norace
 func (v *wide) Multiply(a, b *wide) *wide {
 	k := constants
 	var x, y, high archsimd.Float64x8

@@ -51,6 +51,20 @@ func (v *observed) Subtract(a, b *observed) *observed {
 	return v.apply('-', a, b, a.size+b.size, (*field.Element).Subtract)
 }
 
+func (v *observed) AddTwice(a, b *observed) *observed {
+	return v.apply('2', a, b, a.size+2*b.size, func(v, a, b *field.Element) *field.Element {
+		return v.Add(a, new(field.Element).Add(b, b))
+	})
+}
+
+func (v *observed) Butterfly(difference, a, b *observed) *observed {
+	if v == a || v == b || v == difference || difference == a || difference == b {
+		panic("a butterfly is stored over an operand")
+	}
+	difference.Subtract(a, b)
+	return v.Add(a, b)
+}
+
 func (v *observed) Multiply(a, b *observed) *observed {
 	observer.largest = max(observer.largest, a.size*b.size, a.size, b.size)
 	return v.apply('*', a, b, 1, (*field.Element).Multiply)

@@ -14,6 +14,8 @@ type element[E any] interface {
 	*E
 	Add(a, b *E) *E
 	Subtract(a, b *E) *E
+	AddTwice(a, b *E) *E              // a + 2b
+	Butterfly(difference, a, b *E) *E // a + b, with a - b besides; neither over an operand
 	Multiply(a, b *E) *E
 	Square(a *E) *E
 }
@@ -51,8 +53,7 @@ func (g *group[E, P]) completeAffine(p *point[E]) {
 
 func (g *group[E, P]) toAddend(q *addend[E], p *point[E]) {
 	P(&q.t2d).Multiply(&p.e, &p.h)
-	P(&q.sum).Add(&p.y, &p.x)
-	P(&q.difference).Subtract(&p.y, &p.x)
+	P(&q.sum).Butterfly(&q.difference, &p.y, &p.x)
 	P(&q.z2).Add(&p.z, &p.z)
 	P(&q.t2d).Multiply(&q.t2d, &g.d2)
 }
@@ -73,11 +74,9 @@ func (g *group[E, P]) double(r, p *point[E]) {
 	P(&g.d).Add(&p.x, &p.y)
 	P(&g.a).Square(&p.x)
 	P(&g.c).Square(&p.z)
-	P(&r.h).Add(&g.a, &g.b)
-	P(&g.g).Subtract(&g.a, &g.b)
+	P(&r.h).Butterfly(&g.g, &g.a, &g.b)
 	P(&g.d).Square(&g.d)
-	P(&g.c).Add(&g.c, &g.c)
-	P(&g.f).Add(&g.c, &g.g)
+	P(&g.f).AddTwice(&g.g, &g.c)
 	P(&r.y).Multiply(&g.g, &r.h)
 	P(&r.e).Subtract(&r.h, &g.d)
 	P(&r.x).Multiply(&r.e, &g.f)
@@ -99,16 +98,13 @@ func (g *group[E, P]) addAffine(p *point[E], q *addend[E]) {
 }
 
 func (g *group[E, P]) finishAdd(p *point[E], q *addend[E]) {
-	P(&g.a).Subtract(&p.y, &p.x)
-	P(&g.b).Add(&p.y, &p.x)
+	P(&g.b).Butterfly(&g.a, &p.y, &p.x)
 	P(&g.c).Multiply(&g.c, &q.t2d)
 	P(&g.a).Multiply(&g.a, &q.difference)
-	P(&g.f).Subtract(&g.d, &g.c)
-	P(&g.g).Add(&g.d, &g.c)
+	P(&g.g).Butterfly(&g.f, &g.d, &g.c)
 	P(&g.b).Multiply(&g.b, &q.sum)
 	P(&p.z).Multiply(&g.f, &g.g)
-	P(&p.e).Subtract(&g.b, &g.a)
-	P(&p.h).Add(&g.b, &g.a)
+	P(&p.h).Butterfly(&p.e, &g.b, &g.a)
 	P(&p.x).Multiply(&p.e, &g.f)
 	P(&p.y).Multiply(&g.g, &p.h)
 }
@@ -122,8 +118,7 @@ func (g *group[E, P]) clearCofactor(r, p *point[E]) {
 
 // fromAffineAddend sets p to q, where q has z = 1.
 func (g *group[E, P]) fromAffineAddend(p *point[E], q *addend[E]) {
-	P(&p.x).Subtract(&q.sum, &q.difference)
-	P(&p.y).Add(&q.sum, &q.difference)
+	P(&p.y).Butterfly(&p.x, &q.sum, &q.difference)
 	P(&p.x).Multiply(&p.x, &g.half)
 	P(&p.y).Multiply(&p.y, &g.half)
 	g.completeAffine(p)

@@ -13,37 +13,8 @@ var portable backend = portableEngine{
 }
 
 // narrow is one field element: any 256-bit number, lowest word first. Its
-// products are in portable_field.go. Every operation takes constant time.
+// arithmetic is in portable_field.go. Every operation takes constant time.
 type narrow [4]uint64
-
-// A carry out of the top word is worth 38. If taking it in carries again, what
-// is left is small, so the lowest word can absorb the second.
-
-func (v *narrow) Add(a, b *narrow) *narrow {
-	w0, c := bits.Add64(a[0], b[0], 0)
-	w1, c := bits.Add64(a[1], b[1], c)
-	w2, c := bits.Add64(a[2], b[2], c)
-	w3, c := bits.Add64(a[3], b[3], c)
-	w0, c = bits.Add64(w0, -c&38, 0)
-	w1, c = bits.Add64(w1, 0, c)
-	w2, c = bits.Add64(w2, 0, c)
-	w3, c = bits.Add64(w3, 0, c)
-	v[0], v[1], v[2], v[3] = w0+-c&38, w1, w2, w3
-	return v
-}
-
-func (v *narrow) Subtract(a, b *narrow) *narrow {
-	w0, c := bits.Sub64(a[0], b[0], 0)
-	w1, c := bits.Sub64(a[1], b[1], c)
-	w2, c := bits.Sub64(a[2], b[2], c)
-	w3, c := bits.Sub64(a[3], b[3], c)
-	w0, c = bits.Sub64(w0, -c&38, 0)
-	w1, c = bits.Sub64(w1, 0, c)
-	w2, c = bits.Sub64(w2, 0, c)
-	w3, c = bits.Sub64(w3, 0, c)
-	v[0], v[1], v[2], v[3] = w0- -c&38, w1, w2, w3
-	return v
-}
 
 // exchange swaps a and b if mask is all ones, and leaves them if it is zero.
 func exchange(a, b *narrow, mask uint64) {

@@ -7,6 +7,76 @@ import (
 	"math/bits"
 )
 
+func (v *narrow) Add(a, b *narrow) *narrow {
+	var c, w0, w1, w2, w3 uint64
+	w0, c = bits.Add64(a[0], b[0], 0)
+	w1, c = bits.Add64(a[1], b[1], c)
+	w2, c = bits.Add64(a[2], b[2], c)
+	w3, c = bits.Add64(a[3], b[3], c)
+	w0, c = bits.Add64(w0, -c&38, 0)
+	w1, c = bits.Add64(w1, 0, c)
+	w2, c = bits.Add64(w2, 0, c)
+	w3, c = bits.Add64(w3, 0, c)
+	v[0], v[1], v[2], v[3] = w0+(-c&38), w1, w2, w3
+	return v
+}
+
+func (v *narrow) Subtract(a, b *narrow) *narrow {
+	var c, w0, w1, w2, w3 uint64
+	w0, c = bits.Sub64(a[0], b[0], 0)
+	w1, c = bits.Sub64(a[1], b[1], c)
+	w2, c = bits.Sub64(a[2], b[2], c)
+	w3, c = bits.Sub64(a[3], b[3], c)
+	w0, c = bits.Sub64(w0, -c&38, 0)
+	w1, c = bits.Sub64(w1, 0, c)
+	w2, c = bits.Sub64(w2, 0, c)
+	w3, c = bits.Sub64(w3, 0, c)
+	v[0], v[1], v[2], v[3] = w0-(-c&38), w1, w2, w3
+	return v
+}
+
+func (v *narrow) AddTwice(a, b *narrow) *narrow {
+	var c, w0, w1, w2, w3 uint64
+	w0, c = bits.Add64(a[0], b[0], 0)
+	w1, c = bits.Add64(a[1], b[1], c)
+	w2, c = bits.Add64(a[2], b[2], c)
+	w3, c = bits.Add64(a[3], b[3], c)
+	first := c
+	w0, c = bits.Add64(w0, b[0], 0)
+	w1, c = bits.Add64(w1, b[1], c)
+	w2, c = bits.Add64(w2, b[2], c)
+	w3, c = bits.Add64(w3, b[3], c)
+	w0, c = bits.Add64(w0, (c+first)*38, 0)
+	w1, c = bits.Add64(w1, 0, c)
+	w2, c = bits.Add64(w2, 0, c)
+	w3, c = bits.Add64(w3, 0, c)
+	v[0], v[1], v[2], v[3] = w0+(-c&38), w1, w2, w3
+	return v
+}
+
+func (v *narrow) Butterfly(difference, a, b *narrow) *narrow {
+	var c, w0, w1, w2, w3 uint64
+	w0, c = bits.Add64(a[0], b[0], 0)
+	w1, c = bits.Add64(a[1], b[1], c)
+	w2, c = bits.Add64(a[2], b[2], c)
+	w3, c = bits.Add64(a[3], b[3], c)
+	w0, c = bits.Add64(w0, -c&38, 0)
+	w1, c = bits.Add64(w1, 0, c)
+	w2, c = bits.Add64(w2, 0, c)
+	w3, c = bits.Add64(w3, 0, c)
+	v[0], v[1], v[2], v[3] = w0+(-c&38), w1, w2, w3
+	w0, c = bits.Sub64(a[0], b[0], 0)
+	w1, c = bits.Sub64(a[1], b[1], c)
+	w2, c = bits.Sub64(a[2], b[2], c)
+	w3, c = bits.Sub64(a[3], b[3], c)
+	w0, c = bits.Sub64(w0, -c&38, 0)
+	w1, c = bits.Sub64(w1, 0, c)
+	w2, c = bits.Sub64(w2, 0, c)
+	w3, c = bits.Sub64(w3, 0, c)
+	difference[0], difference[1], difference[2], difference[3] = w0-(-c&38), w1, w2, w3
+	return v
+}
+
 func (v *narrow) Multiply(a, b *narrow) *narrow {
 	var t [4]uint64
 	var c, h0, h1, h2, h3, l0, l1, l2, l3, r0, r1, r2, r3, r4, r5, r6, r7 uint64

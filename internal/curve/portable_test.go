@@ -29,6 +29,9 @@ func checkNarrow(t *testing.T, a, b narrow) {
 	check("alone, and not", &a, a.big())
 	check("plus", sum.Add(&sum, &b), new(big.Int).Add(x, y))
 	check("minus", difference.Subtract(&a, &difference), new(big.Int).Sub(x, y))
+	check("plus twice", new(narrow).AddTwice(&a, &b), new(big.Int).Add(x, new(big.Int).Add(y, y)))
+	check("plus, in a butterfly,", sum.Butterfly(&difference, &a, &b), new(big.Int).Add(x, y))
+	check("minus, in a butterfly,", &difference, new(big.Int).Sub(x, y))
 	check("times", product.Multiply(&product, &b), new(big.Int).Mul(x, y))
 	check("squared, and not", square.Square(&square), new(big.Int).Mul(x, x))
 }

@@ -27,6 +27,17 @@ import (
 // holds back the next row.
 func portableSource(w *writer) {
 	w.line(portablePreamble)
+	w.sum("Add", "a, b", func() { w.addWords("v", "Add", "+", "a[%d]", "0") })
+	w.sum("Subtract", "a, b", func() { w.addWords("v", "Sub", "-", "a[%d]", "0") })
+	w.sum("AddTwice", "a, b", func() {
+		w.carried("Add", "a[%d]", "b[%d]")
+		w.line("first := c")
+		w.addWords("v", "Add", "+", "w%d", "first")
+	})
+	w.sum("Butterfly", "difference, a, b", func() {
+		w.addWords("v", "Add", "+", "a[%d]", "0")
+		w.addWords("difference", "Sub", "-", "a[%d]", "0")
+	})
 	w.product("Multiply", "a, b", w.rows)
 	w.product("Square", "a", w.triangle)
 	w.scan()
@@ -45,6 +56,37 @@ func (w *writer) scan() {
 		}
 	}
 	w.line("dst[0], dst[1], dst[2], dst[3] = uint64(w0), uint64(w1), uint64(w2), uint64(w3)\n}")
+}
+
+func (w *writer) sum(name, operands string, body func()) {
+	w.line("\nfunc (v *narrow) %s(%s *narrow) *narrow {\nvar c, w0, w1, w2, w3 uint64", name, operands)
+	body()
+	w.line("return v\n}")
+}
+
+// carried adds or subtracts word by word, into w0 to w3 and the carry c.
+func (w *writer) carried(op, x, y string) {
+	in := "0"
+	for i := range words {
+		w.line("w%d, c = bits.%s64(%s, %s, %s)", i, op, fmt.Sprintf(x, i), fmt.Sprintf(y, i), in)
+		in = "c"
+	}
+}
+
+// addWords sets dst to x plus or minus b, given any earlier carry out of x. Such a
+// carry is worth 38. If taking it in carries again, the lowest word has just
+// wrapped, so it has room for the second.
+func (w *writer) addWords(dst, op, sign, x, earlier string) {
+	w.carried(op, x, "b[%d]")
+	if earlier == "0" {
+		w.line("w0, c = bits.%s64(w0, -c&38, 0)", op)
+	} else {
+		w.line("w0, c = bits.%s64(w0, (c+%s)*38, 0)", op, earlier)
+	}
+	for i := 1; i < words; i++ {
+		w.line("w%[1]d, c = bits.%[2]s64(w%[1]d, 0, c)", i, op)
+	}
+	w.line("%[1]s[0], %[1]s[1], %[1]s[2], %[1]s[3] = w0%[2]s(-c&38), w1, w2, w3", dst, sign)
 }
 
 func (w *writer) product(name, operands string, body func()) {

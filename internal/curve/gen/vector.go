@@ -35,8 +35,10 @@ func get%[2]d(x *[maxLanes]float64) archsimd.Float64x%[2]d {
 
 func (w vectorWriter) source() {
 	w.line(preamble, w.element, w.lanes)
-	w.method("Add", "a, b", func() { w.limbwise("Add") })
-	w.method("Subtract", "a, b", func() { w.limbwise("Sub") })
+	w.method("Add", "a, b", w.limbwise("v[%[1]d] = a[%[1]d].Add(b[%[1]d])"))
+	w.method("Subtract", "a, b", w.limbwise("v[%[1]d] = a[%[1]d].Sub(b[%[1]d])"))
+	w.method("AddTwice", "a, b", w.limbwise("v[%[1]d] = b[%[1]d].Add(b[%[1]d]).Add(a[%[1]d])"))
+	w.method("Butterfly", "difference, a, b", w.limbwise("v[%[1]d], difference[%[1]d] = a[%[1]d].Add(b[%[1]d]), a[%[1]d].Sub(b[%[1]d])"))
 	w.method("Multiply", "a, b", w.multiply)
 	w.method("Square", "a", w.square)
 }
@@ -47,9 +49,11 @@ func (w vectorWriter) method(name, operands string, body func()) {
 	w.line("archsimd.ClearAVXUpperBits()\nreturn v\n}")
 }
 
-func (w vectorWriter) limbwise(op string) {
-	for i := range limbs {
-		w.line("v[%[1]d] = a[%[1]d].%[2]s(b[%[1]d])", i, op)
+func (w vectorWriter) limbwise(statement string) func() {
+	return func() {
+		for i := range limbs {
+			w.line(statement, i)
+		}
 	}
 }
 
