@@ -72,7 +72,7 @@ var affineTable = sync.OnceValue(func() *chordTable {
 
 func (v *narrow) setElement(e *field.Element) { v.setBytes((*[32]byte)(e.Bytes())) }
 
-func (e portableEngine) baseMult(s span, out []Eighth, scalars []Scalar) {
+func (e portableEngine) baseMult(s span, out []Eighth, scalars [][32]byte) {
 	if s.hi-s.lo < affineLeast {
 		e.engine.baseMult(s, out, scalars)
 		return

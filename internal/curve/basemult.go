@@ -80,7 +80,7 @@ func loadBaseTable[E any](l lanes[E], put func(row, coordinate, column int, v *E
 	}
 }
 
-func (e *engine[E, P]) baseMult(s span, out []Eighth, scalars []Scalar) {
+func (e *engine[E, P]) baseMult(s span, out []Eighth, scalars [][32]byte) {
 	w := e.worker()
 	defer e.workers.Put(w)
 	for chunk := range s.pieces(chunkItems) {
@@ -105,20 +105,20 @@ func (w *worker[E, P]) writeSecrets(chunk span, out []Eighth) {
 }
 
 // recodeSecrets sets w.digits to a row for each window, in constant time.
-func (w *worker[E, P]) recodeSecrets(scalars []Scalar) {
+func (w *worker[E, P]) recodeSecrets(scalars [][32]byte) {
 	sets := span{0, len(scalars)}.count(w.size.lanes)
 	w.digits = resize(w.digits, windowRows(w.size.baseWindow)*sets)
 	clear(w.digits)
 	var k scalarWords
 	for i := range scalars {
-		k.set(&scalars[i])
+		k[0], k[1], k[2], k[3] = wordsOf(&scalars[i])
 		k.windows(w.digits[i/w.size.lanes:], sets, i%w.size.lanes, w.size.baseWindow)
 	}
 	clear(k[:])
 }
 
 // multiplyBase has no branch or address that depends on the scalars.
-func (w *worker[E, P]) multiplyBase(points []point[E], scalars []Scalar) {
+func (w *worker[E, P]) multiplyBase(points []point[E], scalars [][32]byte) {
 	w.recodeSecrets(scalars)
 	for row := range windowRows(w.size.baseWindow) {
 		for i := range points {

@@ -3,7 +3,7 @@ package curve
 // backend is an engine with its field type erased. A method that takes a span
 // works on that part of the batch.
 type backend interface {
-	baseMult(s span, out []Eighth, scalars []Scalar)
+	baseMult(s span, out []Eighth, scalars [][32]byte) // each below 2^253
 	validate(s span, points []Eighth) error
 	encode(s span, out []Encoded, points []Eighth) error
 	evaluate(s span, out []Eighth, coefficients [][]Eighth, x uint8) error
@@ -43,7 +43,30 @@ func Backend() string { return fastest.name }
 // BaseMult sets out[i] to scalars[i]·B, in constant time.
 func BaseMult(out []Eighth, scalars []Scalar) {
 	sameLength(len(out), len(scalars))
-	backendFor(len(out)).baseMult(span{0, len(out)}, out, scalars)
+	raw := scalarBytes(scalars)
+	backendFor(len(out)).baseMult(span{0, len(out)}, out, raw)
+	clear(raw)
+}
+
+func scalarBytes(scalars []Scalar) [][32]byte {
+	raw := make([][32]byte, len(scalars))
+	for i := range raw {
+		b := scalars[i].Bytes()
+		raw[i] = [32]byte(b)
+		clear(b)
+	}
+	return raw
+}
+
+// BaseMultShort is [BaseMult] of each secret's [ShortScalar], without the cost of
+// making it. It erases the secrets.
+func BaseMultShort(out []Eighth, secrets [][32]byte) {
+	sameLength(len(out), len(secrets))
+	for i := range secrets {
+		secrets[i][31] &= shortMask
+	}
+	backendFor(len(out)).baseMult(span{0, len(out)}, out, secrets)
+	clear(secrets)
 }
 
 // Validate returns a [*PointError] if any of points is invalid.

@@ -4,9 +4,10 @@
 // Eighths it is given, and whatever it reports about one concerns the product
 // 8·Eighth, which always lies in the prime-order subgroup (rule 18).
 //
-// Of the operations on points only [BaseMult] may be given secrets. All read no
-// randomness and are safe for concurrent use. Slices that must be of one length
-// and are not cause a panic, and after an error the outputs mean nothing.
+// Of the operations on points only [BaseMult] and [BaseMultShort] may be given
+// secrets. All read no randomness and are safe for concurrent use. Slices that
+// must be of one length and are not cause a panic, and after an error the outputs
+// mean nothing.
 //
 // One engine (engine.go, basemult.go, vartime.go) holds the algorithms and one
 // file (group.go) the formulas. A back end supplies a field and table look-ups.
@@ -73,12 +74,14 @@ func ScalarOf(n uint64) Scalar {
 	return ShortScalar(&b)
 }
 
+const shortMask = 0x0f
+
 // ShortScalar returns the low 252 bits of b, little-endian, in constant time.
 // The order is 2^252 plus a 125-bit number, so uniform bytes give a scalar
 // within 2^-127 of uniform.
 func ShortScalar(b *[32]byte) (s Scalar) {
 	short := *b
-	short[31] &= 0x0f
+	short[31] &= shortMask
 	if _, err := s.SetCanonicalBytes(short[:]); err != nil {
 		panic(err)
 	}

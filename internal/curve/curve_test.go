@@ -23,8 +23,15 @@ var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19
 // exported reaches the back ends as callers do.
 type exported struct{}
 
-func (exported) baseMult(_ span, out []Eighth, scalars []Scalar) { BaseMult(out, scalars) }
-func (exported) validate(_ span, points []Eighth) error          { return Validate(points) }
+func (exported) baseMult(_ span, out []Eighth, raw [][32]byte) {
+	scalars := make([]Scalar, len(raw))
+	for i := range raw {
+		must(scalars[i].SetCanonicalBytes(raw[i][:]))
+	}
+	BaseMult(out, scalars)
+}
+
+func (exported) validate(_ span, points []Eighth) error { return Validate(points) }
 func (exported) encode(_ span, out []Encoded, points []Eighth) error {
 	return Encode(out, points)
 }
@@ -140,7 +147,7 @@ func product(p *reference) Encoded { return Encoded(new(reference).MultByCofacto
 func checkBaseMult(t *testing.T, b backend, scalars []Scalar) {
 	t.Helper()
 	out := make([]Eighth, len(scalars))
-	b.baseMult(span{0, len(out)}, out, scalars)
+	b.baseMult(span{0, len(out)}, out, scalarBytes(scalars))
 	for i := range out {
 		if want := new(reference).ScalarBaseMult(new(Scalar).Multiply(&scalars[i], oneEighth)); out[i] != affine(want) {
 			t.Fatalf("item %d of %d: %x·B gave %x", i, len(out), scalars[i].Bytes(), out[i])
@@ -256,6 +263,18 @@ func TestEveryBaseEntry(t *testing.T) {
 			checkBaseMult(t, b, few)
 		}
 	})
+}
+
+func TestBaseMultShort(t *testing.T) {
+	secrets := [][32]byte{{}, {31: 0xf0}, sha512.Sum512_256(nil), [32]byte(bytes.Repeat([]byte{0xff}, 32))}
+	got, want := make([]Eighth, len(secrets)), make([]Eighth, len(secrets))
+	for i := range secrets {
+		BaseMult(want[i:i+1], []Scalar{ShortScalar(&secrets[i])})
+	}
+	BaseMultShort(got, secrets)
+	if !slices.Equal(got, want) || !slices.Equal(secrets, make([][32]byte, len(secrets))) {
+		t.Errorf("got %x and left %x, want %x", got, secrets, want)
+	}
 }
 
 // invalidPoints are off the curve, or on it but not written canonically.

@@ -10,6 +10,7 @@ import (
 // scratch is the working memory of one call, kept for the next.
 type scratch struct {
 	points  []curve.Eighth
+	secrets [][32]byte
 	scalars []curve.Scalar
 	hasher  curve.Hasher
 }
@@ -27,7 +28,7 @@ func (s *scratch) release() {
 }
 
 // resize makes *s hold n values, which are whatever it held before.
-func resize[T curve.Scalar | curve.Eighth](s *[]T, n int) []T {
+func resize[T curve.Scalar | curve.Eighth | [32]byte](s *[]T, n int) []T {
 	*s = slices.Grow((*s)[:0], n)[:n]
 	return *s
 }

@@ -78,37 +78,38 @@ func NewNonces(seed *Seed, serial []byte) *Nonces {
 // Pair derives the pair at offset. It panics if the block has been wiped,
 // since a share under a guessable nonce gives away the key share.
 func (n *Nonces) Pair(offset int) Nonce {
+	var raw [2][32]byte
+	n.derive(&raw, offset)
+	pair := Nonce{d: curve.ShortScalar(&raw[0]), e: curve.ShortScalar(&raw[1]), live: true}
+	clear(raw[:])
+	return pair
+}
+
+// derive is a PRF. Each half of a pair takes one SHA-256 compression of the key
+// and a fixed-length input.
+func (n *Nonces) derive(pair *[2][32]byte, offset int) {
 	if !n.live || offset < 0 || int64(offset) > math.MaxUint32 {
 		panic(fmt.Sprintf("frost: nonce %d asked of a block with live=%t", offset, n.live))
 	}
-	return Nonce{d: n.derive(uint32(offset), 'd'), e: n.derive(uint32(offset), 'e'), live: true}
-}
-
-// derive is a PRF: one SHA-256 compression of the key and a fixed-length input.
-func (n *Nonces) derive(offset uint32, which byte) curve.Scalar {
 	var in [37]byte
 	copy(in[:], n.key[:])
-	binary.LittleEndian.PutUint32(in[32:], offset)
-	in[36] = which
-	digest := sha256.Sum256(in[:])
-	s := curve.ShortScalar(&digest)
+	binary.LittleEndian.PutUint32(in[32:], uint32(offset))
+	for i, which := range [...]byte{'d', 'e'} {
+		in[36] = which
+		pair[i] = sha256.Sum256(in[:])
+	}
 	clear(in[:])
-	clear(digest[:])
-	return s
 }
 
 // Commit fills out with the commitments to the pairs at offsets 0 to len(out)-1.
 func (n *Nonces) Commit(out []Commitment) {
 	work := getScratch()
 	defer work.release()
-	scalars, points := resize(&work.scalars, 2*len(out)), resize(&work.points, 2*len(out))
+	secrets, points := resize(&work.secrets, 2*len(out)), resize(&work.points, 2*len(out))
 	for i := range out {
-		pair := n.Pair(i)
-		scalars[2*i], scalars[2*i+1] = pair.d, pair.e
-		pair.Wipe()
+		n.derive((*[2][32]byte)(secrets[2*i:]), i)
 	}
-	curve.BaseMult(points, scalars)
-	clear(scalars)
+	curve.BaseMultShort(points, secrets)
 	setCommitments(out, points)
 }
 
