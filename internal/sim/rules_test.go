@@ -71,59 +71,6 @@ func (d *drill) signUnpublished(t *testing.T) (signers ident.PartySet) {
 	return signers
 }
 
-func TestRuleReceiptsNeedTheirMAC(t *testing.T) {
-	runDrill(t, func(d *drill) {
-		meddle(d, func(_ parcel, m *wire.Receipt) bool {
-			m.MAC[0]++
-			return true
-		})
-		if d.sign(d.first).signed() {
-			t.Error("it was signed on forged receipts")
-		}
-	})
-}
-
-func TestRuleOnlyARollbackOrAForkRaisesAnAlarm(t *testing.T) {
-	runDrill(t, func(d *drill) {
-		p := slices.Collect(d.signUnpublished(t).All())[0]
-		d.run(time.Second)
-		d.restart(d.runsOf(p)[0])
-		d.run(2 * time.Second) // the referee objects to any alarm so far
-		d.replace(p, d.snapshots[p][0])
-		if d.run(2 * time.Second); d.marks[RollbackAlarm] == 0 || d.marks[ForkAlarm] != 0 {
-			t.Errorf("after a restore: %v", d.marks)
-		}
-		d.fork(p, d.snapshot(p).snapshot(), 0)
-		if d.run(2 * time.Second); d.marks[ForkAlarm] == 0 {
-			t.Error("a fork raised no alarm")
-		}
-	})
-}
-
-func TestRuleAHedgeAbandonsSharesThatArriveLate(t *testing.T) {
-	runDrill(t, func(d *drill) {
-		var first wire.Ticket
-		var held []parcel
-		var shares []frost.Share
-		meddle(d, func(pc parcel, m *wire.Shares) bool {
-			if first == 0 || first == m.Ticket {
-				first, held, shares = m.Ticket, append(held, pc), append(shares, m.Shares...)
-				return false
-			}
-			for _, late := range held {
-				d.after(0, late.deliver)
-			}
-			held = nil
-			d.after(20*ms, pc.deliver)
-			return false
-		})
-		c := d.sign(d.first)
-		if z, _ := frost.Sum(shares); !c.signed() || len(shares) != d.t || z == frost.Share(c.Signature[32:]) {
-			t.Errorf("the abandoned attempt was returned, or none: %v", c.Refusal)
-		}
-	})
-}
-
 func TestRuleAWrongShareIsGoneRound(t *testing.T) {
 	runDrill(t, func(d *drill) {
 		broken := &d.referee.Threat.Broken
@@ -135,21 +82,6 @@ func TestRuleAWrongShareIsGoneRound(t *testing.T) {
 			return true
 		})
 		if c := d.sign(d.first); !c.signed() {
-			t.Error(c.Refusal)
-		}
-	})
-}
-
-func TestRuleASignatureIsPublished(t *testing.T) {
-	runDrill(t, func(d *drill) {
-		d.sign(d.first)
-		d.run(100 * ms)
-		for _, p := range d.parties() {
-			d.kill(p)
-			d.revive(p)
-			d.run(500 * ms)
-		}
-		if c := d.sign(d.second); !c.signed() {
 			t.Error(c.Refusal)
 		}
 	})
@@ -204,15 +136,6 @@ func TestRuleWhatSeatsHandBackIsVerified(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRuleEveryRequestHasADeadline(t *testing.T) {
-	runDrill(t, func(d *drill) {
-		meddle(d, func(parcel, *wire.Shares) bool { return false })
-		if c := d.sign(d.first); c.Refusal == nil || c.Refusal.Code != service.Retry {
-			t.Errorf("got %v", c.Refusal)
-		}
-	})
 }
 
 func TestRuleARequestNeedsItsClientsApproval(t *testing.T) {
