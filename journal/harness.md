@@ -12,7 +12,7 @@ key) is about 400 bytes a signature, so keeping everything would write over 20 G
 |---|---|
 | Keep all batches on disk | Not built: the size above |
 | One hash table of all commitments | Not built: 16 bytes each is 3.5 GB before slack, and it cannot be merged across machines |
-| A flag for each serial | Not built: a party that gives one nonce two names evades it, and the design notes list three such bugs |
+| A flag for each serial | Not built: a party that gives one nonce two names evades it |
 | 16 bytes beside each leased commitment, spilled by block, sorted at the end | Chosen |
 
 Observing costs 1.7 us a signature after decoding (`BenchmarkObserve`), and judging 216 million marks took 16 s on four
@@ -28,7 +28,7 @@ event. They are matched at the end, by value or through the batches that some me
 
 ## Searching traffic for keys
 
-There are 480,000 keys and shares, and about 3 KB of traffic for each signature. A 32-byte secret wholly contains one of
+There are 480,000 keys and shares to look for in every byte of traffic. A 32-byte secret wholly contains one of
 the 8-byte words at every 24th byte, so the search probes a Bloom filter once in 24 bytes. The guess was that cache
 misses in the 32 MiB filter would be the cost. Half of it was confirming false hits, at 24 binary searches each: 464 MB/s.
 Asking the filter about each candidate's first and last word before searching gave 958 MB/s.
