@@ -11,11 +11,15 @@ const quickSeeds = 100
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	summary := RunRange(1, quickSeeds, min(runtime.GOMAXPROCS(0), 4), nil)
+	seeds := quickSeeds
+	if testing.Short() {
+		seeds /= 10 // the race detector has only the images to check, and is slow
+	}
+	summary := RunRange(1, seeds, min(runtime.GOMAXPROCS(0), 4), nil)
 	for _, r := range summary.Failures {
 		t.Errorf("seed %d, %s: %v", r.Seed, r.Setting, r.Err)
 	}
-	if unreached := summary.Unreached(); len(unreached) > 0 {
+	if unreached := summary.Unreached(); len(unreached) > 0 && !testing.Short() {
 		t.Errorf("no seed reached %q", unreached)
 	}
 }
