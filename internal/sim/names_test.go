@@ -132,6 +132,27 @@ func TestAHedgeAbandonsTheAttemptThatItRaces(t *testing.T) {
 	})
 }
 
+// A late share of the first attempt must not replace that of the second, or a
+// taker would find both dead.
+func TestAnAbandonedAttemptCompletesLate(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.eaten = 1 << wire.TypePublish
+		spends, r := tap[*wire.Spend](w), w.fresh(c1)
+		release := w.hold(func(pc parcel) bool {
+			m, _ := wire.Decode(pc.encoded)
+			receipt, ok := m.(*wire.Receipt)
+			return ok && len(*spends) > 0 && receipt.Ticket == (*spends)[0].m.Ticket
+		})
+		w.mustSign(c1, r)
+		w.kill(c1)
+		release()
+		w.run(20 * ms)
+		w.mustSign(c2, r)
+		w.reached(Hedged, TakeoverRevived)
+	})
+}
+
 func TestTheSameIDsGoToBothSidesOfASplit(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()

@@ -3,6 +3,7 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/harness/hostile"
 	"keelway.example/oncesig/internal/ident"
@@ -230,6 +231,20 @@ func TestDrawReceiptsAreReplayed(t *testing.T) {
 		})
 		w.settle()
 		w.mustCarry(8, c1, c2)
+	})
+}
+
+func TestThreeWitnessesAreHeardTwice(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		a, drawn := w.first(1), w.first(1).party.Status().DrawnTotal
+		w.duplication, w.filter = 1, func(pc parcel) bool {
+			return pc.kind != wire.TypeWithdrawal || pc.from() != a || pc.to.owner.peer.Party <= 4
+		}
+		w.restart(c1)
+		w.mustCarry(8, c2)
+		w.run(4 * time.Second)
+		w.require(a.party.Status().DrawnTotal == drawn, "three witnesses sufficed")
 	})
 }
 

@@ -20,6 +20,9 @@ var errScript = errors.New("the scenario did not go as it must")
 // watches it as it would any seed.
 func scenario(t *testing.T, script func(*world)) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("a scenario runs in one goroutine, and takes long under the race detector")
+	}
 	t.Parallel()
 	for _, binding := range []frost.Binding{frost.RFC9591, frost.FROST3} {
 		var story bytes.Buffer

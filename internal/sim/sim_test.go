@@ -27,7 +27,7 @@ func TestSeeds(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	traces := map[uint64]bool{}
-	for seed := uint64(1); seed <= 12; seed++ {
+	for seed := uint64(1); seed <= 3 || seed <= 12 && !testing.Short(); seed++ {
 		first, second := Run(seed, Options{}), Run(seed, Options{Log: io.Discard})
 		if first.Trace != second.Trace || first.Signatures != second.Signatures {
 			t.Errorf("seed %d gave traces %x and %x", seed, first.Trace, second.Trace)
