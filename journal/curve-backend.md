@@ -7,7 +7,29 @@ against 2 V for everything. Four variable-base multiplications were 55% of that 
 project allows no assembly of its own, but all the work comes in batches, and Go 1.26 has `simd/archsimd`. The aim was
 1.3 V with AVX-512 and 5.3 V without.
 
-## Result
+## Where it stands
+
+V for each FROST3 signature, all parties together, at 1ad2624: medians of five runs on a 32-core Xeon with a load average
+over 100. The AVX2 column is the same CPU under `GODEBUG=cpu.avx512f=off`; nothing here was timed on an AMD CPU. Before
+(a487e64) is in brackets. "Second round", at the end, says how; the sections between describe the first.
+
+| Batch | Portable | AVX2 | AVX-512 |
+|---|---|---|---|
+| 1 | 5.75 (7.66) | 5.20 | 4.79 (5.77) |
+| 4 | 4.64 (6.29) | 2.63 | 2.33 (2.46) |
+| 20 | 4.27 (6.01) | 2.18 | 1.47 (1.49) |
+| 40 | 4.24 (5.95) | 2.15 | 1.32 (1.33) |
+| 300 | 4.32 (6.23) | 2.11 | 1.28 (1.29) |
+
+| Step, in batches of 40 | Times a signature | Portable | AVX2 | AVX-512 |
+|---|---|---|---|---|
+| Commit | 4 | 0.276 | 0.130 | 0.063 |
+| Combine | 1 | 0.038 | 0.024 | 0.018 |
+| Prepare | 4 | 0.656 | 0.325 | 0.202 |
+| Sign | 4 | 0.009 | 0.009 | 0.008 |
+| Finish | 1 | 0.307 | 0.202 | 0.151 |
+
+## The first round's result
 
 V for each FROST3 signature, all parties together: the median of three runs of
 `go test -run - -bench Signature ./internal/frost` on a shared 32-core Xeon. V was 49 to 75 us, and is timed in turns
@@ -80,7 +102,7 @@ The first whole version ran at 3.2 V, though its field was already at full speed
 - **Sharing the end of Multiply and Square** as a function cost 2.5%, so it is written twice.
 - **Generics cost nothing measurable.** The formulas are written once over a type parameter, so each field operation is
   an indirect call. The guess was 5 to 10% on the portable path; a copy with concrete types took 265.7 us against 265.5.
-  Profile-guided optimisation gained nothing either. So there is no generator.
+  Profile-guided optimisation gained nothing either. So the formulas are not generated.
 
 After a change of Go version, run the benchmarks: these are observations about one compiler. They affect only speed.
 
@@ -122,12 +144,9 @@ signature checked (`go -C bench/peer test -bench .`, V = 54 us). That sums to 4.
 points only in compressed form, so about 20 square roots and as many unshared inversions would return. Its last version is
 from 2023. Without its assembly it is no faster than ours.
 
-An AVX2 back end was not built. It has the same 15 registers, but lacks the carry, conversion and permutation
-instructions used here, so it would share little but the idea. It is the next step if hosts without AVX-512 matter.
-
 ## How it is checked
 
-- Every operation is compared with filippo.io's on both back ends, with awkward scalars, small-order parts and every
+- Every operation is compared with filippo.io's on every back end, with awkward scalars, small-order parts and every
   base-table entry, and is fuzzed under both builds.
 - `TestLimbBounds` follows the worst case through the vector multiplication. `TestFormulasStayInBounds` runs the real
   engine on a field that tracks sizes, and shows that the formulas stay within what was proved.
@@ -136,3 +155,81 @@ instructions used here, so it would share little but the idea. It is the next st
   point is constant-time; we rely on there being no subnormal value.
 - Once, 8.6 million multiplications were cross-checked on 32 goroutines under constant garbage collection and profiling
   signals, in case preemption lost a vector register. None differed. libsodium and OpenSSL accepted all of 400 signatures.
+
+## Second round
+
+AMD's Zen 2 and 3 have no AVX-512, and there the whole cluster cost 8.7 V a signature on the portable code.
+
+### AVX2
+
+The first round guessed that an AVX2 back end would share little but the idea. It shares the limbs, the bound proof and
+the whole engine. A carry takes four operations for three (add and subtract a rounding constant), and a limb becomes an
+integer by being added to a constant whose last place is its unit. The first version cost 2.2 V, 1.7 times AVX-512's.
+
+A ten-limb field on VPMULUDQ was not built: by count it takes about 260 operations to our 174, and ours divide evenly
+between Zen's two multiplying and two adding pipes. A six-bit base window was not built either. By the profile it would
+save 2% here, and it doubles the cross-lane permutations, which Zen is slow at.
+
+Many of archsimd's 256-bit operations need AVX-512, an arithmetic shift of words for one, and this CPU would run them
+without complaint. So `TestAVX2NeedsNoAVX512` reads the test binary's machine code; it fails when that shift is planted.
+The tests of `curve` and `frost` also passed under valgrind, whose CPU has AVX2 and nothing wider.
+
+With AVX2 there, a batch or a remainder of two to four items goes to it on AVX-512 CPUs too.
+
+### The portable field
+
+The first round gave up on a field in Go because the compiler did all the multiplications first and spilled them. But it
+never moves a load before a store, so a store after each row holds the next row back. Prototypes, timed but not checked,
+for two independent operations, as medians of seven noisy runs:
+
+| Field | Multiply | Instructions | Square | Instructions |
+|---|---|---|---|---|
+| filippo.io's assembly, five limbs | 48 ns | 169 | 35 ns | 130 |
+| Go, five limbs | 58 ns | 284 | 41 ns | 187 |
+| Go, four words, by columns | 49 ns | 200 | | |
+| **Go, four words, by rows** | 39 ns | 182 | 29 ns | 126 |
+
+Four words need 20 multiplications for 25, and many of their instructions are register moves, which cost next to nothing.
+The price is arithmetic of our own under every nonce. Its rare carries are tested against math/big with words at their edges.
+
+| Change, in V for one step | Commit | Prepare | Finish |
+|---|---|---|---|
+| filippo.io's field (a487e64) | 0.456 | 0.792 | 0.376 |
+| Four words (a50eca6) | 0.375 | 0.675 | 0.309 |
+| Table scan by `subtle.ConstantTimeSelect`, unrolled: every load was hoisted and spilled | 0.393 | | |
+| The same with a store after each entry, and a cheaper negation | 0.315 | | |
+| Large batches added in affine Weierstrass coordinates (93a6368) | 0.281 | | |
+| A sum and its difference in one call (e062655) | 0.279 | 0.643 | 0.303 |
+
+The affine form gained 11%, half of what a count had promised before the scan got cheaper. It suits only this back end:
+its x is a sum of earlier x's, which the vector fields would have to carry, and one inversion a row is too dear beside
+eight lanes. A scan that stores each entry at a secret offset within one cache line would be faster still, and is not
+constant-time.
+
+### The vector fields
+
+Each inlined helper had left a no-op behind, about 50 in a multiplication. The generator now writes the operations out.
+
+| Change, in V for one step | AVX2: Commit | Prepare | AVX-512: Commit | Prepare |
+|---|---|---|---|---|
+| With helpers (a50eca6) | 0.144 | 0.343 | 0.068 | 0.208 |
+| Written out: 340 instructions become 291, and 347 become 273 (93a6368) | 0.139 | 0.329 | 0.064 | 0.200 |
+| A sum and its difference in one call (e062655) | 0.134 | 0.329 | 0.067 | 0.212 |
+| Nonces multiplied straight from their bytes (1ad2624) | 0.130 | 0.325 | 0.063 | 0.202 |
+
+The AVX-512 differences are no larger than the noise between runs, and the whole gain there is 1%. A doubling is about
+980 vector operations and takes 196 ns, which is the two ports' limit, so instructions that use no port were already free.
+
+### Counted and not built
+
+| Idea | By count or profile |
+|---|---|
+| Karatsuba, one level or of arbitrary degree | 138 operations, the same as the schoolbook's, once both halves of each column are recombined |
+| Seven limbs, with the low halves from 32-bit multiplications | Over 200 operations for 168 |
+| A Montgomery ladder in Prepare | 5M + 4S a bit, the same as the windows' average |
+| Pippenger or Bos-Coster in Finish | About 3,100 additions at 40 signatures, the same as Straus |
+| A half-size lattice split | It halves the doublings of one check. Prepare computes, and Finish already shares its doublings. |
+| Faster inversion | Inversions are 1.8% of the AVX-512 profile at 40 |
+| Scalars of our own | filippo.io's take about 4% |
+| Four-lane SHA-512 | SHA-512 is 2.5% of the AVX2 profile |
+| The coordinator computes each R, and signers check them in a batch | About 1.5 V less on the portable code and 0.35 V with AVX-512, but rule 17 has each signer compute R |

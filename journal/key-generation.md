@@ -7,7 +7,7 @@ Figures are from a 32-core Xeon that other work was loading, on the portable cur
 ## The proof of possession
 
 A count of operations showed that proofs would be about half the cost: a fifth base multiplication for the dealer, and two
-points a key for each of six checks. Both forms are in `BenchmarkProofs` (`internal/dkg`):
+points a key for each of six checks. Both forms are in `BenchmarkProofs` (`internal/dkg`, at a487e64):
 
 | Proof, for all seven parties and each key | Portable | Vector code | Bytes in a dealing |
 |---|---|---|---|
@@ -24,6 +24,18 @@ the batched proof is what leaves room for that. Its price is that the published 
 A third form, with an independent 128-bit challenge for each key, would shorten the scalars and be cheaper still. I did not
 build it: powers of one challenge are the published scheme (I checked the formula against a description of it, not the
 paper), and for one key they are exactly the Zcash Foundation's proof, so their vector runs through the real code.
+
+**The batched proof was then dropped** (c1fe24f). It is published, but no proof of FROST uses it, and rule 17 asks for
+published schemes, not published parts. Each key now has PedPoP's own proof. The whole run's arithmetic, from `BenchmarkRun`:
+
+| Curve code | Batched proof | A proof for each key | The same, with the faster curve code of 1ad2624 |
+|---|---|---|---|
+| Portable | 23 to 24.5 V | 31 to 33 V | 22.9 V |
+| AVX2 | | 12 to 16 V | 13.2 V |
+| AVX-512 | 6.8 V | 11.4 V | 8.9 V |
+
+So the faster portable code pays for the proofs. A dealing grows from 480 to 576 bytes a key, and the transcript not at all.
+The figures under "On real processes" date from the batched proof.
 
 ## What a transcript holds
 

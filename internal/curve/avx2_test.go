@@ -8,15 +8,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
 	"testing"
 )
-
-// An instruction needs AVX-512 if it has the EVEX prefix or uses a mask register.
-var needsAVX512 = regexp.MustCompile(`(?m)^ *([0-9a-f]+):\t(62 .*|.*%k[0-7].*)$`)
 
 // A CPU with AVX-512 would run such an instruction without complaint, so only
 // the machine code can show that one without it will not crash.
@@ -33,8 +29,13 @@ func TestAVX2NeedsNoAVX512(t *testing.T) {
 	}
 	here, _ := runtime.FuncForPC(self).FileLine(self)
 	allowed := 0
-	for _, match := range needsAVX512.FindAllStringSubmatch(string(listing), -1) {
-		f := runtime.FuncForPC(uintptr(must(strconv.ParseUint(match[1], 16, 64))))
+	for line := range strings.Lines(string(listing)) {
+		// An instruction needs AVX-512 if it has the EVEX prefix or uses a mask register.
+		address, code, _ := strings.Cut(strings.TrimSpace(line), ":\t")
+		if !strings.HasPrefix(code, "62 ") && !strings.Contains(code, "%k") {
+			continue
+		}
+		f := runtime.FuncForPC(uintptr(must(strconv.ParseUint(address, 16, 64))))
 		if f == nil {
 			continue
 		}
@@ -44,7 +45,7 @@ func TestAVX2NeedsNoAVX512(t *testing.T) {
 		case strings.HasPrefix(filepath.Base(file), "avx512"):
 			allowed++
 		default:
-			t.Errorf("%s: %s", f.Name(), match[2])
+			t.Errorf("%s: %s", f.Name(), code)
 		}
 	}
 	if allowed == 0 {
