@@ -1,0 +1,64 @@
+# The simulator
+
+The protocol's present form, with serials, had never been model-checked, and its code had never run under faults. The simulator was built to find out whether it is safe. It found no safety bug in about 20,000 seeds, three bugs that stopped healthy parties from signing, and one weakness that is still open.
+
+## Choices
+
+- **Memory clones by replay.** A party's inputs are recorded and fed to a second instance with the same random stream. A deep copy cannot follow the closures in timers and jobs. Replay also tests determinism: the clone must end with as many tasks as its original.
+- **Each end of a connection learns of a break by itself.** That is how the transport behaves, and it exposed the first bug below. One shared up or down state would have hidden it.
+- **Rare branches are read from traffic and logs.** Counters in the machines would be exact, but they would put test code on the signing path.
+- **Healing restarts as little as it can,** since a restart clears the very state that would be stuck.
+- **Real curve arithmetic.** The aim was 100 to 150 ms a seed. It measured 270 ms of CPU (4,000 seeds, AVX-512, on a machine at load 100 to 200), so the aim is missed. A profile of 40 seeds has 30% in making commitments and 7% in capturing them: two coordinators lease two blocks from every member of 35 lanes before anything is signed. A toy group would be faster, but the reuse check would then not see the real derivation of nonces.
+
+## Bugs found
+
+| Found by | Cause | Fix |
+|---|---|---|
+| 2 of the first 2,500 seeds | A coordinator saw a link break, while the parties saw the new connection before they missed the old. It asked for leases from block 0; they had counted on. It caught up at one block a second, so a lane that had carried real load was dry for hours. | Each lease starts above any earlier number (af26d55). |
+| The split scenario: 0 of 24 signed on the forked side | Draws started just after witnesses went silent counted as stock for 3 s, so new lanes were not refilled. | A draw later than a round trip and 50 ms no longer counts (ecff370). |
+| Two scenarios that duplicate every message | A member refused the second copy of a batch, and the coordinator took that for a refusal of the first. | The copy is ignored (eae9ec3). |
+| The grants' naive twin | A claim on no serials left an empty interval, which refused later claims across it. Safe, but wrong. | 3a46827 |
+
+One more of those 2,500 seeds (5-of-9) stalled while a coordinator's lease allowance went to lanes with dead members. It passes with the fixes above and has not come back, but its cause was not pinned down.
+
+## Open: a dishonest coordinator can burn other coordinators' leases
+
+A seat records the serials of all four members (rule 8), but can check only that its own block is leased to the sender. Block names are easy to guess. So a coordinator can spend one of its own blocks at one member, name other members' blocks that are leased to someone else, and have that seat refuse them for ever. It needs no client's approval. In a script that was handed the names, 140 such batches made an honest coordinator take 44 batches for what needs 8, though every request was still signed. A sustained attack was not tried. By reading, made-up panels of birth would also fill a seat and end its lane.
+
+Nothing is reused, and the threat model promises no progress against a coordinator. But rule 15 means to stop one bad host from draining the rest. Recording foreign serials only for admitted names is not enough, since one approved request can be sent again and again. A sound cure is for each lease to carry a MAC from its owner to each other member, over block and coordinator. Until then the remedy is to remove the coordinator from the manifest.
+
+## Does it see anything?
+
+The first 200 seeds all passed, which proved little. Twenty breaks were planted, one at a time. The count is of failing seeds among 100.
+
+| Break | Seeds | Scenario |
+|---|---|---|
+| A seat grants overlapping claims | 18 | yes |
+| A seat records only its own serials | 0 | yes |
+| A receipt's MAC is not checked | 10 | yes |
+| A receipt's claim is not compared | 2 | yes |
+| The draw quorum is one less | 2 | yes |
+| A block's seed leaves out its serial | 12 | yes |
+| A draw receipt counts twice | 0 | added for it |
+| A move keeps refused chunks | 1 | no |
+| The holder is ignored | 53 | yes |
+| An earlier attempt is admitted | 0 | added for it |
+| A name is not bound to its digest | 25 | no |
+| A takeover takes no hold | 0 | yes |
+| Peers' admissions are ignored | 61 | yes |
+| An open attempt counts as dead | 3 | yes |
+| Approval is not checked | 42 | yes |
+| The aggregate is not verified | 6 | yes |
+| A stored result is not verified | 18 | no |
+| The deadline is 1.2 s | 31 | yes |
+| A seat admits a lane outside the stamp | 0 | no |
+| A takeover decides on three replies | 0 | no |
+
+The last two seem to be covered by other checks: a member outside the stamp has no seat and admits nothing, and three seats held make no lane. Four real breaks got past 100 random seeds, so the scenarios are not optional.
+
+## Mistakes in the simulator itself
+
+- Two liars answered each other's false receipts without end, and one run grew to 58 GB. Liars now answer each true receipt once, and a run fails at two million events.
+- Two seeds failed the check for an answer within a second, wrongly. One check fired early, because the clock's rate changed after its timer was set. In the other the coordinator's clock had been set back. The check now reads the coordinator's own clock, and excuses a call only while that clock is below a reading that it once had.
+- Only 1 seed in 40 had two forks race to move a reserve, too few for a test of 100. A fault now aims at that; it raised the rate only to 1 in 31.
+- A scenario written for the late draws passed without the fix, and was dropped. The split scenario fails without it.
