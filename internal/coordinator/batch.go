@@ -147,6 +147,7 @@ func (c *Coordinator) collect(b *batch) {
 		signatures, valid = frost.Finish(candidates, entropy)
 	}, func() {
 		c.conclude(b, signings, signatures, valid)
+		c.publish(0)
 		c.advance()
 	})
 }

@@ -176,7 +176,7 @@ func (c *Coordinator) advance() {
 	if now >= c.flights.nextAt || c.door.queued >= fullBatch {
 		c.dispatch(now)
 		c.sendInquiries()
-		c.publish(now)
+		c.publish(c.flights.spacing * 3 / 2)
 	}
 	switch {
 	case now < c.flights.nextAt && (c.door.queued > 0 || len(c.door.again) > 0 || c.inquiries.unsent()):

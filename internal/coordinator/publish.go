@@ -9,7 +9,7 @@ import (
 )
 
 // publishBatches is how many batches' results travel together under load.
-const publishBatches = 4
+const publishBatches = 5
 
 // outbox is verified signatures that the seats have yet to be told of. If they
 // never are, a takeover finds the same signature in the shares that they keep.
@@ -24,10 +24,12 @@ func (o *outbox) add(r *request, signature frost.Signature) {
 	o.outcomes = append(o.outcomes, wire.Outcome{Subject: r.subject(), MessageHash: r.call.MessageHash, Signature: signature})
 }
 
-// publish sends the outbox to every party; one without the seat ignores it.
-func (c *Coordinator) publish(now time.Duration) {
-	o := &c.outbox
-	if len(o.requests) == 0 || now < o.dueAt && len(o.requests) < maxBatch {
+// publish sends the outbox to every party, if it is overdue by the given time.
+// The best moment is just after a batch is answered: sent with the next one,
+// results would hold it up. A party without the seat ignores them.
+func (c *Coordinator) publish(overdue time.Duration) {
+	o, now := &c.outbox, c.host.Now()
+	if len(o.requests) == 0 || now < o.dueAt+overdue && len(o.requests) < wire.MaxBatch {
 		return
 	}
 	if spacing := c.flights.spacing; spacing > 0 {

@@ -50,13 +50,13 @@ type Lanes struct {
 	Config
 	Totals Totals
 
-	circles  []*circle // by rising set of parties
-	byID     map[ident.PanelID]*Lane
-	version  uint64
-	accounts map[uint16]*account
-	flying   []*spend // oldest first
-	gathered []func()
-	stock    int
+	circles   []*circle // by rising set of parties
+	byID      map[ident.PanelID]*Lane
+	version   uint64
+	accounts  map[uint16]*account
+	flying    []*spend // oldest first
+	unwritten []unwritten
+	stock     int
 
 	diskDelay presence.Fading
 	workDelay presence.Fading

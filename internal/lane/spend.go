@@ -33,10 +33,13 @@ const (
 	maxOrphans   = 1024                   // in one lane
 )
 
-const (
-	gatherRate = 5000 // pairs a second
-	gatherFor  = time.Millisecond
-)
+// gatherRate is the load, in pairs a second, from which claims wait for company.
+const gatherRate = 5000
+
+type unwritten struct {
+	spend *spend
+	entry *journal.Entry
+}
 
 type spend struct {
 	lane      *Lane
@@ -76,27 +79,22 @@ func (ls *Lanes) Spend(from ident.Peer, m *wire.Spend) {
 		return
 	}
 	entry, reqs := ls.vet(s)
+	ls.unwritten = append(ls.unwritten, unwritten{s, entry})
 	ls.prepare(s, reqs)
-	ls.gather(func() { ls.Journal.Append(entry, func(length uint64, err error) { ls.record(s, length, err) }) })
+	if len(reqs) == 0 || ls.Rate() < gatherRate {
+		ls.write()
+	}
 }
 
-// gather holds back journal entries briefly under load. Coordinators send in
-// step, so the others' batches are about to arrive and can share the fsync and
-// the receipts' journey. The curve work goes on meanwhile.
-func (ls *Lanes) gather(write func()) {
-	if ls.Rate() < gatherRate {
-		write()
-		return
+// write hands the waiting claims to the journal. Under load they wait until some
+// curve job ends: coordinators send in step, so by then the others' batches have
+// come, and all share one fsync and one write of receipts to each peer.
+func (ls *Lanes) write() {
+	for _, u := range ls.unwritten {
+		ls.Journal.Append(u.entry, func(length uint64, err error) { ls.record(u.spend, length, err) })
 	}
-	if ls.gathered = append(ls.gathered, write); len(ls.gathered) == 1 {
-		ls.Host.After(gatherFor, func() {
-			writes := ls.gathered
-			ls.gathered = nil
-			for _, write := range writes {
-				write()
-			}
-		})
-	}
+	clear(ls.unwritten)
+	ls.unwritten = ls.unwritten[:0]
 }
 
 // claim has this party's seat grant the serials of all the members' nonces.
@@ -279,6 +277,7 @@ func (ls *Lanes) prepare(s *spend, reqs []frost.Request) {
 		now := ls.Host.Now()
 		ls.workDelay.Toward(now, float64(now-s.startedAt))
 		a.preparing -= len(reqs)
+		ls.write()
 		if err != nil {
 			ls.abort(s, wire.FaultInvalid)
 			return
