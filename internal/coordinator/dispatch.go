@@ -124,6 +124,9 @@ func (c *Coordinator) place(rt *router, r *request) int {
 		c.lookup(r)
 		return 0
 	}
+	if r.stamp == nil && !c.vet(r) {
+		return 0
+	}
 	route := c.routeFor(rt, r)
 	if route == nil {
 		c.stranded(r)
@@ -148,7 +151,7 @@ func (c *Coordinator) stranded(r *request) {
 	case reachable.Len() < t:
 		c.salvage(r, errStampApart)
 	case (reachable &^ r.objectors).Len() < t:
-		c.refuse(r, r.objection)
+		c.refuse(r, c.objection(r, errDivided))
 	case (reachable & r.allowed &^ r.objectors).Len() < t:
 		c.takeOver(r)
 	default:

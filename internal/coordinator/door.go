@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/presence"
 	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
 )
 
 // Bounds on what is let in (rule 15). One client may take half of each.
@@ -23,11 +24,11 @@ const (
 
 	// maxStrikes is how many recent denials a client may have. Each burns nonces.
 	maxStrikes = 500
-	clientLife = time.Minute
+	clientLife = 10 * time.Minute
 )
 
-// client is a queue of new requests. Clients that have never been given a
-// signature share one, so that making up keys gains a stranger nothing.
+// client is a queue of new requests. Clients that no party has yet
+// accepted share one, so that making up keys gains a stranger nothing.
 type client struct {
 	id      ident.Client
 	queue   []*request
@@ -100,14 +101,10 @@ func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refu
 		d.count(first.client, 1, len(call.Message))
 		return nil
 	}
-	s := c.stampOf(call.ID.Stamp.Panel, now)
-	if s == nil {
-		return errOverloaded
-	}
 	if call.Lookup {
 		call.Message = nil
 	}
-	r := &request{call: call, client: cl, stamp: s, arrivedAt: now, allowed: c.cluster.Everyone()}
+	r := &request{call: call, client: cl, arrivedAt: now, allowed: c.cluster.Everyone()}
 	c.newBallot(r, 0)
 	if first == nil && !call.Lookup {
 		d.byID[call.ID] = r
@@ -141,9 +138,39 @@ func (d *door) leave(r *request) {
 	d.count(r.client, -calls, -calls*bytes)
 }
 
-// prove gives a client that the parties have served a queue of its own.
-func (d *door) prove(r *request, now time.Duration) {
-	if id := r.call.Client; r.client == d.strangers && d.clients[id] == nil {
+// vet reports whether a request may go on to claim a nonce. If no party has
+// accepted its client yet, they are asked first, which costs none.
+func (c *Coordinator) vet(r *request) bool {
+	d, id := &c.door, r.call.Client
+	if d.clients[id] != nil {
+		s := c.stampOf(r.call.ID.Stamp.Panel, c.host.Now())
+		if s == nil {
+			c.refuse(r, errOverloaded)
+			return false
+		}
+		r.stamp = s
+		return true
+	}
+	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
+		switch {
+		case q.answered&^q.with(wire.Denied) != 0:
+			d.welcome(id, c.host.Now())
+			c.again(r)
+		case c.objection(r, nil) != nil || last && q.answered != 0:
+			c.refuse(r, c.objection(r, errDivided))
+		case last:
+			c.sleep(r, pollPause, (*Coordinator).again)
+		default:
+			return false
+		}
+		return true
+	})
+	return false
+}
+
+// welcome gives a client a queue of its own.
+func (d *door) welcome(id ident.Client, now time.Duration) {
+	if d.clients[id] == nil {
 		cl := newClient(id)
 		cl.emptyAt = now
 		d.clients[id], d.turns = cl, append(d.turns, cl)

@@ -112,7 +112,7 @@ func (c *Coordinator) takeFindings(from ident.Peer, m *wire.Findings) {
 			f := &m.Findings[i]
 			q.findings[from.Party], q.answered = f, q.answered.With(from.Party)
 			q.request.object(from.Party, f.Verdict)
-			if f.Verdict == wire.Closed {
+			if f.Verdict == wire.Closed && q.request.stamp != nil {
 				c.noteClosed(q.request.stamp, from)
 			}
 		}

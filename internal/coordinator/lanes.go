@@ -180,7 +180,8 @@ func (c *Coordinator) cost(l *lane, now time.Duration) time.Duration {
 	cost := l.expected + time.Duration(l.grudge.Value(now))
 	for _, m := range l.members {
 		cost += 2*max(0, m.link.Lag(now)-lagSlack) + time.Duration(c.lanes.grudges[m.peer.Party].Value(now))
-		if m.link.Beat.Leaving {
+		// Honest members agree on a size. A shorter block burns the rest of the others'.
+		if m.link.Beat.Leaving || m.size != l.members[0].size {
 			cost += far
 		}
 	}
@@ -194,7 +195,7 @@ func (c *Coordinator) bestLane(s *stamp, among ident.PartySet) *lane {
 		lane *lane
 		cost time.Duration
 	}
-	offers, lowest := make([]offer, 0, 64), time.Duration(math.MaxInt64-sameCost)
+	offers, lowest := make([]offer, 0, 64), math.MaxInt64-sameCost
 	for _, l := range c.lanes.list {
 		if !among.Covers(l.parties) || !l.usable(now) || !s.holds(l) {
 			continue

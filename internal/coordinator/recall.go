@@ -14,6 +14,8 @@ import (
 
 const (
 	pollPause = 25 * time.Millisecond
+	// lookupPatience is how long a lookup waits for a result to reach enough parties.
+	lookupPatience = 400 * time.Millisecond
 	// A blocked request waits takeoverFloor and up to takeoverSpread more, on top
 	// of a batch's time: longer than the holder's hedge takes (rule 13).
 	takeoverFloor  = 150 * time.Millisecond
@@ -78,8 +80,8 @@ func (c *Coordinator) recall(r *request) {
 		}
 		r.noteRounds(q)
 		switch {
-		case c.outvoted(r):
-			c.refuse(r, r.objection)
+		case c.objection(r, nil) != nil:
+			c.refuse(r, c.objection(r, nil))
 		case !last:
 			return false
 		case c.host.Now() >= r.takeoverAt || q.with(wire.Held) == 0 && q.with(wire.Settled) != 0:
@@ -91,46 +93,48 @@ func (c *Coordinator) recall(r *request) {
 	})
 }
 
-// outvoted reports whether so many parties object that no lane is left.
-func (c *Coordinator) outvoted(r *request) bool {
-	return r.objectors.Len() > c.cluster.Parties-c.cluster.Threshold
-}
-
 // salvage looks for a stored result where nothing new can be signed.
 func (c *Coordinator) salvage(r *request, otherwise *service.Refusal) {
 	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
 		switch {
 		case c.tryResults(q) || !last:
 			return false
-		case r.objection != nil:
-			c.refuse(r, r.objection)
-		case q.waiting != 0 || q.answered.Len() < c.cluster.Threshold:
-			c.refuse(r, errDeadline) // a party that did not answer may have it
+		case q.incomplete(c.cluster.Threshold):
+			c.refuse(r, c.objection(r, errDeadline))
 		default:
-			c.refuse(r, otherwise)
+			c.refuse(r, c.objection(r, otherwise))
 		}
 		return true
 	})
 }
 
-// lookup finds what an ID yielded, for a caller that has only the ID.
+// incomplete reports whether a party that did not answer might have had the result.
+func (q *inquiry) incomplete(threshold int) bool {
+	return q.waiting != 0 || q.answered.Len() < threshold
+}
+
+// lookup finds what an ID yielded, for a caller that has only the ID. With no
+// request to check it against, a result counts only if t parties report it.
 func (c *Coordinator) lookup(r *request) {
+	t := c.cluster.Threshold
 	c.ask(r, wire.Lookup, c.everyone(), func(q *inquiry, last bool) bool {
 		result, votes := q.likeliest()
-		if !last && votes < c.cluster.Threshold {
-			return false
-		}
-		if result != nil {
+		if votes >= t {
 			c.offer(q, result)
 			return false
 		}
+		underWay := q.with(wire.Held) != 0 || votes > 0
 		switch {
-		case r.objectors.Len() > q.answered.Len()/2:
-			c.refuse(r, r.objection)
-		case q.answered.Len() < c.cluster.Threshold || q.with(wire.Held) != 0:
-			c.sleep(r, pollPause, (*Coordinator).lookup)
-		case q.with(wire.Vacant).Len() >= c.cluster.Threshold:
+		case c.objection(r, nil) != nil:
+			c.refuse(r, c.objection(r, nil))
+		case !last:
+			return false
+		case q.with(wire.Vacant).Len() >= t:
 			c.refuse(r, errNotFound)
+		case underWay && c.host.Now()-r.arrivedAt > lookupPatience:
+			c.refuse(r, errUnvouched)
+		case underWay || q.incomplete(t):
+			c.sleep(r, pollPause, (*Coordinator).lookup)
 		default:
 			c.refuse(r, errClosed)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // deadline leaves a refusal time to reach its caller within a second.
-const deadline = 800 * time.Millisecond
+const deadline = 750 * time.Millisecond
 
 func refusal(code service.Code, message string) *service.Refusal {
 	return &service.Refusal{Code: code, Message: message}
@@ -23,6 +23,8 @@ var (
 	errThrottled  = refusal(service.Retry, "too many recent requests were denied or named unknown keys")
 	errDeadline   = refusal(service.Retry, "no answer could be had in time")
 	errCatchingUp = refusal(service.Retry, "a party is catching up on keys")
+	errDivided    = refusal(service.Retry, "some parties refuse this request or are catching up, and too few others can be reached")
+	errUnvouched  = refusal(service.Retry, "too few parties have a result for this ID; send the whole request again to get it")
 	errConflict   = refusal(service.Conflict, "this request ID is bound to another key or message")
 	errClosed     = refusal(service.OutcomeUnknown, "this ID's stamp has closed and no result is stored; send the same message under a new ID")
 	errInDoubt    = refusal(service.OutcomeUnknown, "a signature may have been made and can no longer be found; send the same message under a new ID")
@@ -37,7 +39,7 @@ type request struct {
 	call      *service.Call
 	twins     []*service.Call // identical calls that came meanwhile
 	client    *client
-	stamp     *stamp
+	stamp     *stamp // nil until the client is vetted, and for a lookup
 	arrivedAt time.Duration
 	answered  bool
 
@@ -46,7 +48,7 @@ type request struct {
 
 	allowed   ident.PartySet // all, or after a takeover the seats held
 	objectors ident.PartySet // parties that refused it for good
-	objection *service.Refusal
+	votes     [len(objections)]ident.PartySet
 	doubted   ident.PartySet // parties that said anything against it
 
 	takeoverAt time.Duration // zero until another ballot is met
@@ -64,32 +66,36 @@ func (c *Coordinator) newBallot(r *request, round uint32) {
 	r.turn, r.attempt = wire.Turn{Round: round, Serial: c.ballots}, 0
 }
 
-// object notes a party's verdict if it rules the party out for this request.
-// One party's word refuses nothing while a lane without it is left.
+// objections are the verdicts that rule a party out for a request.
+var objections = [...]struct {
+	verdict wire.Verdict
+	refusal *service.Refusal
+}{{wire.Conflict, errConflict}, {wire.Denied, errDenied}, {wire.UnknownKey, errUnknownKey}, {wire.Unsure, errCatchingUp}}
+
+// object notes a party's verdict if it is an objection.
 func (r *request) object(p ident.Party, verdict wire.Verdict) {
-	var objection *service.Refusal
-	switch verdict {
-	case wire.Conflict:
-		objection = errConflict
-	case wire.Denied:
-		objection = errDenied
-	case wire.UnknownKey:
-		objection = errUnknownKey
-	case wire.Unsure:
-		objection = errCatchingUp
-	default:
-		return
+	for i := range objections {
+		if objections[i].verdict == verdict {
+			r.votes[i], r.objectors, r.doubted = r.votes[i].With(p), r.objectors.With(p), r.doubted.With(p)
+		}
 	}
-	r.objectors, r.doubted = r.objectors.With(p), r.doubted.With(p)
-	// A party that is certain outranks one that is catching up.
-	if r.objection == nil || r.objection == errCatchingUp {
-		r.objection = objection
+}
+
+// objection is the refusal on which t parties agree, or else the fallback. Fewer
+// might all be lying. A denial tells the caller nothing false about the request,
+// so most of the parties that are up are enough for one.
+func (c *Coordinator) objection(r *request, fallback *service.Refusal) *service.Refusal {
+	for i := range objections {
+		votes := r.votes[i].Len()
+		if votes >= c.cluster.Threshold || objections[i].verdict == wire.Denied && votes > 1 && votes > c.alive().Len()/2 {
+			return objections[i].refusal
+		}
 	}
+	return fallback
 }
 
 func (c *Coordinator) succeed(r *request, signature frost.Signature) {
 	if !r.answered {
-		c.door.prove(r, c.host.Now())
 		c.answer(r, signature, nil)
 	}
 }
@@ -98,7 +104,7 @@ func (c *Coordinator) refuse(r *request, why *service.Refusal) {
 	if r.answered {
 		return
 	}
-	if why == errDenied || why == errUnknownKey {
+	if (why == errDenied || why == errUnknownKey) && r.client != c.door.strangers {
 		r.client.strikes.Add(c.host.Now(), 1)
 	}
 	c.answer(r, frost.Signature{}, why)

@@ -56,8 +56,8 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	switch {
 	case hopeful != 0:
 		c.sleep(r, pollPause, (*Coordinator).recall)
-	case r.objection != nil:
-		c.refuse(r, r.objection)
+	case r.objectors != 0:
+		c.refuse(r, c.objection(r, errDivided))
 	default:
 		c.salvage(r, errInDoubt)
 	}

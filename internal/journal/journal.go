@@ -43,6 +43,7 @@ type Journal struct {
 	err    error
 
 	writing     bool
+	gathering   bool
 	groups      uint64 // begun by this run
 	queue       []waiter
 	queuedItems int
@@ -112,7 +113,7 @@ func (j *Journal) Flush(done func()) {
 
 // write starts the next group, if there is one and the disk is free.
 func (j *Journal) write() {
-	if j.writing {
+	if j.writing || j.gathering {
 		return
 	}
 	urgent := len(j.queue) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
@@ -218,4 +219,12 @@ func (j *Journal) trim() {
 			}
 		}
 	}, func() {})
+}
+
+// Together puts all that appends adds into one group, as far as it fits.
+func (j *Journal) Together(appends func()) {
+	j.gathering = true
+	appends()
+	j.gathering = false
+	j.write()
 }

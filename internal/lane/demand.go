@@ -43,12 +43,12 @@ func (ls *Lanes) Needs(target int) func(yield func(Need) bool) {
 }
 
 func (ls *Lanes) need(l *Lane, target int, now time.Duration) Need {
-	shelved := len(l.shelf)*ls.BlockSize + l.coming
+	shelved := len(l.shelf)*l.BlockSize() + l.coming
 	// Leases may take most of the target, but some stock always stays at hand.
 	short := max(target-l.stock-l.coming, target/4-shelved)
 	waiting := -shelved
 	for _, held := range l.leases {
-		waiting += ls.owed(held) * ls.BlockSize
+		waiting += ls.owed(l, held) * l.BlockSize()
 	}
 	active := l.usedAt != 0 && now-l.usedAt < activeFor
 	if !active && now < l.circle.stockAt {

@@ -30,6 +30,7 @@ type Member struct {
 type circle struct {
 	members    ident.Panel // seat numbers are zero until offered
 	generation uint32
+	blockSize  int // the largest that a member has asked for
 	seat       *witness.Seat
 	lane       *Lane // once every member has offered
 	startedAt  time.Duration
@@ -121,7 +122,7 @@ func (ls *Lanes) restart(c *circle, generation uint32) {
 
 // Offers returns this party's offers for the lanes it would share with peer.
 func (ls *Lanes) Offers(peer ident.Peer) *wire.Offers {
-	m := &wire.Offers{}
+	m := &wire.Offers{BlockSize: ls.BlockSize}
 	for _, c := range ls.circles {
 		if c.members.Index(peer) >= 0 {
 			m.Offers = append(m.Offers, wire.Offer{Members: c.members, Generation: c.generation})
@@ -152,7 +153,7 @@ func (ls *Lanes) Offered(from ident.Peer, m *wire.Offers) (changed, behind bool)
 		if generation != c.generation || offer.Generation != generation || c.lane != nil {
 			continue
 		}
-		c.members.Seats[i].Number = number
+		c.members.Seats[i].Number, c.blockSize = number, max(c.blockSize, m.BlockSize, ls.BlockSize)
 		unheard := slices.ContainsFunc(c.members.Seats, func(s ident.Seat) bool { return s.Number == 0 })
 		if !unheard && ls.Seats.Join(ls.Self, c.members) != nil {
 			ls.begin(c)

@@ -38,7 +38,7 @@ type Config struct {
 	Book    *requests.Book
 	Journal *journal.Journal
 	Warden  Warden
-	// BlockSize is the size of the blocks that will be supplied.
+	// BlockSize is the least size of a block in this party's lanes.
 	BlockSize int
 }
 
@@ -96,6 +96,9 @@ func New(cfg Config) *Lanes {
 
 // ID is the lane's panel ID.
 func (l *Lane) ID() ident.PanelID { return l.seat.ID }
+
+// BlockSize is the size of the blocks that the lane must be given.
+func (l *Lane) BlockSize() int { return l.circle.blockSize }
 
 // Ended reports whether the lane is gone for good.
 func (l *Lane) Ended() bool { return l.seat.Dropped() }

@@ -92,12 +92,12 @@ func (ls *Lanes) cancel(l *Lane, held *lease) {
 }
 
 // owed is the number of blocks that the lease wants and may have now.
-func (ls *Lanes) owed(held *lease) int {
+func (ls *Lanes) owed(l *Lane, held *lease) int {
 	wanted := min(int(held.want-held.sent), maxLeaseBlocks-len(held.blocks))
 	if wanted == 0 {
 		return 0
 	}
-	return min(wanted, held.earned/ls.BlockSize+int(allowanceBlocks-ls.accountOf(held.holder).debt))
+	return min(wanted, held.earned/l.BlockSize()+int(allowanceBlocks-ls.accountOf(held.holder).debt))
 }
 
 // serve hands out shelved blocks, each to the lease that holds the fewest.
@@ -105,15 +105,15 @@ func (ls *Lanes) serve(l *Lane) {
 	for len(l.shelf) > 0 {
 		var poorest *lease
 		for _, held := range l.leases {
-			if ls.owed(held) > 0 && (poorest == nil || len(held.blocks) < len(poorest.blocks)) {
+			if ls.owed(l, held) > 0 && (poorest == nil || len(held.blocks) < len(poorest.blocks)) {
 				poorest = held
 			}
 		}
 		if poorest == nil {
 			return
 		}
-		if poorest.earned >= ls.BlockSize {
-			poorest.earned -= ls.BlockSize
+		if poorest.earned >= l.BlockSize() {
+			poorest.earned -= l.BlockSize()
 		} else {
 			ls.accountOf(poorest.holder).debt++
 		}

@@ -90,9 +90,11 @@ func (ls *Lanes) Spend(from ident.Peer, m *wire.Spend) {
 // curve job ends: coordinators send in step, so by then the others' batches have
 // come, and all share one fsync and one write of receipts to each peer.
 func (ls *Lanes) write() {
-	for _, u := range ls.unwritten {
-		ls.Journal.Append(u.entry, func(length uint64, err error) { ls.record(u.spend, length, err) })
-	}
+	ls.Journal.Together(func() {
+		for _, u := range ls.unwritten {
+			ls.Journal.Append(u.entry, func(length uint64, err error) { ls.record(u.spend, length, err) })
+		}
+	})
 	clear(ls.unwritten)
 	ls.unwritten = ls.unwritten[:0]
 }
@@ -195,7 +197,7 @@ func (ls *Lanes) vet(s *spend) (*journal.Entry, []frost.Request) {
 		s.verdicts[i] = verdict
 		entry.Items[i] = journal.Item{Subject: it.Subject, MessageHash: hash, Admitted: ok}
 	}
-	l.leaseOf(s.coordinator).earn(approved, ls.BlockSize)
+	l.leaseOf(s.coordinator).earn(approved, l.BlockSize())
 	s.claim, ls.scratch = sha256.Sum256(text), text
 	entry.Claim = s.claim
 	return entry, reqs

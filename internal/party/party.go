@@ -30,6 +30,8 @@ const (
 	maxInquiries = 256
 	// drainQuiet is how long a draining party waits after its last spend.
 	drainQuiet = 400 * time.Millisecond
+	// drainStragglers is how long it serves the few requests that no other lane can.
+	drainStragglers = 2 * time.Second
 )
 
 // Config is what a party is built from. The caller has checked the manifest
@@ -252,15 +254,27 @@ func (p *Party) Drain(done func()) {
 	for _, l := range p.links.All() {
 		p.links.Beat(l)
 	}
+	giveUpAt := p.host.Now() + drainStragglers
 	var check func()
 	check = func() {
-		if !p.lanes.Idle(drainQuiet) {
+		if !p.lanes.Idle(drainQuiet) && (p.host.Now() < giveUpAt || !p.dispensable()) {
 			p.host.After(presence.Period, check)
 			return
 		}
 		p.journal.Flush(func() { p.results.Flush(done) })
 	}
 	p.host.After(drainQuiet, check)
+}
+
+// dispensable reports whether enough other parties are serving, and mean to stay.
+func (p *Party) dispensable() bool {
+	staying := 0
+	for other := range p.cluster.Everyone().All() {
+		if l := p.links.Best(other); l != nil && l.Beat.Ready && !l.Beat.Leaving {
+			staying++
+		}
+	}
+	return staying >= p.cluster.Threshold
 }
 
 // SetManifest adopts a later revision of the manifest.

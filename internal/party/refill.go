@@ -35,7 +35,8 @@ func (p *Party) pumpOnce() bool {
 			worst = need
 		}
 		large := need.Pairs >= chunk && (need.Urgency < lane.Draining || need.Pairs >= f.plan.lanePairs/2)
-		if large && (need.Urgency > deepest.Urgency || need.Urgency == deepest.Urgency && need.Pairs > deepest.Pairs) {
+		fits := need.Lane.BlockSize() == p.cfg.Tuning.BlockSize
+		if large && fits && (need.Urgency > deepest.Urgency || need.Urgency == deepest.Urgency && need.Pairs > deepest.Pairs) {
 			deepest = need
 		}
 	}
@@ -99,7 +100,7 @@ func (p *Party) draw(l *lane.Lane, pairs int) {
 }
 
 func (p *Party) generate(l *lane.Lane, class host.Class, jobs *int) {
-	size, mint, id := p.cfg.Tuning.BlockSize, p.refill.mint, p.lanes.NextBlock(l)
+	size, mint, id := l.BlockSize(), p.refill.mint, p.lanes.NextBlock(l)
 	deliver := p.expect(l, size)
 	var fresh lane.Fresh
 	p.host.Random(fresh[:])

@@ -3,6 +3,7 @@
 package requests
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -80,16 +81,24 @@ func (b *Book) Panel(id ident.PanelID) ident.Panel {
 	return ident.Panel{}
 }
 
-// Expire drops the oldest seats, whole, while they are too old or the book is
-// too large (rule 14).
+// Expire drops seats, whole, while they are too old or the book is too large
+// (rule 14). The oldest go first, unless unsettled names take most of the room:
+// a coordinator that never publishes then loses its own stamps, not the others'.
 func (b *Book) Expire() {
-	var memory int64
-	for _, s := range b.order {
-		memory += s.memory()
-	}
-	for len(b.order) > 0 && (memory > b.limits.Memory || b.host.Now()-b.order[0].openedAt > b.limits.Life) {
-		memory -= b.order[0].memory()
+	for len(b.order) > 0 && b.host.Now()-b.order[0].openedAt > b.limits.Life {
 		b.seats.Drop(b.order[0].seat)
+	}
+	var memory, unsettled int64
+	for _, s := range b.order {
+		memory, unsettled = memory+s.memory(), unsettled+s.bytes
+	}
+	for memory > b.limits.Memory {
+		s := b.order[0]
+		if unsettled > b.limits.Memory/2 {
+			s = slices.MaxFunc(b.order, func(x, y *stamp) int { return cmp.Compare(x.bytes, y.bytes) })
+		}
+		memory, unsettled = memory-s.memory(), unsettled-s.bytes
+		b.seats.Drop(s.seat)
 	}
 }
 

@@ -22,7 +22,7 @@ type Warden interface {
 // all bidding for it (rule 14).
 func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
 	var touched []*stamp
-	seen := make(map[results.Name]ident.PanelID, len(outcomes))
+	seen := make(map[results.Query]bool, len(outcomes))
 	for i := range outcomes {
 		o := &outcomes[i]
 		s := b.stamps[o.Stamp]
@@ -32,10 +32,10 @@ func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
 		name, digest := b.Fingerprint(o.Name), w.Digest(&o.Subject, o.MessageHash)
 		e := s.pending[name]
 		signed := e != nil && e.digest == digest && e.kept.Members != 0
-		if !signed && !entitled(w, &o.Subject, digest, o.Tag) || e == nil && (s.isSettled(name) || seen[name] == o.Stamp) {
+		if !signed && !entitled(w, &o.Subject, digest, o.Tag) || e == nil && (s.isSettled(name) || seen[results.Query{Stamp: o.Stamp, Name: name}]) {
 			continue
 		}
-		seen[name] = o.Stamp
+		seen[results.Query{Stamp: o.Stamp, Name: name}] = true
 		result := wire.Result{Key: o.Key, MessageHash: o.MessageHash, Signature: o.Signature}
 		if signed {
 			result.HasMessage, result.Message = true, e.message

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"keelway.example/oncesig/internal/codec"
 	"keelway.example/oncesig/internal/frost"
@@ -60,7 +61,8 @@ func (c *chunk) file() string { return dir + "/" + c.name() }
 
 func (c *chunk) identity() []byte { return c.first.Append(c.tag()) }
 
-// load reads the deed, and deletes the files that it does not list.
+// load reads the deed, and deletes the files that it does not list or whose
+// blocks are not of the size now configured.
 func (r *Reserve) load() {
 	var d deed
 	plain, err := r.Disk.Read(deedFile)
@@ -81,6 +83,7 @@ func (r *Reserve) load() {
 	if err != nil {
 		r.Host.Log().Warn("the reserve cannot be listed", "error", err)
 	}
+	d.chunks = slices.DeleteFunc(d.chunks, func(c *chunk) bool { return int(c.blockSize) != r.BlockSize })
 	stray := map[string]bool{}
 	for _, f := range files {
 		stray[f.Name] = f.Name != deedName

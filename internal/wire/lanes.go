@@ -18,7 +18,12 @@ type Offer struct {
 }
 
 // Offers lists a party's offers for the lanes that it shares with the recipient.
-type Offers struct{ Offers []Offer }
+type Offers struct {
+	Offers []Offer
+	// BlockSize is the sender's own. A lane uses the largest of its members', since
+	// their blocks are spent in step.
+	BlockSize int
+}
 
 // Type implements Message.
 func (*Offers) Type() Type { return TypeOffers }
@@ -29,6 +34,8 @@ func (m *Offers) Fields(c *codec.Codec) {
 		PanelFields(&o.Members, c)
 		codec.Uint(c, &o.Generation)
 	})
+	codec.Uint(c, &m.BlockSize)
+	c.Require(m.BlockSize <= ident.MaxBlockSize)
 }
 
 // Lanes tells a coordinator all the lanes that a party sits in.

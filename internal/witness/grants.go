@@ -9,8 +9,10 @@ import (
 
 // Bounds on one seat's memory.
 const (
-	maxLines     = 1024
-	maxIntervals = 4096
+	maxLines = 1024
+	// The first roomyLines lines may each have maxIntervals. Later ones get fewer.
+	roomyLines                 = 8
+	minIntervals, maxIntervals = 32, 4096
 )
 
 // line is all the serials of one party and panel of birth.
@@ -47,7 +49,7 @@ func (g grants) add(s ident.Span) bool {
 		start, end = min(start, taken[from].start), max(end, taken[to-1].end)
 	}
 	taken = slices.Replace(taken, from, to, interval{start, end})
-	if len(taken) > maxIntervals {
+	if len(taken) > max(maxIntervals/max(len(g)/roomyLines, 1), minIntervals) {
 		// Closing the oldest gap burns some nonces and forgets no grant.
 		taken = slices.Replace(taken, 0, 2, interval{taken[0].start, taken[1].end})
 	}
