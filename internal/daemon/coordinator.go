@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/curve"
 	"keelway.example/oncesig/internal/manifest"
 	"keelway.example/oncesig/internal/metrics"
+	"keelway.example/oncesig/internal/rawconn"
 	"keelway.example/oncesig/internal/secret"
 	"keelway.example/oncesig/internal/status"
 	"keelway.example/oncesig/internal/transport"
@@ -28,6 +29,7 @@ const (
 // RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way.
 func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	tuneRuntime(&cfg.Node, coordinatorMemory)
+	go fitThreads(ctx)
 	log := newLogger(&cfg.Node)
 	api, err := loadCoordinator(cfg)
 	if err != nil {
@@ -68,7 +70,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	var running sync.WaitGroup
 	running.Go(func() {
 		defer cancel()
-		serveErr = server.Serve(listener)
+		serveErr = server.Serve(rawconn.Listener{TCPListener: listener})
 	})
 	running.Go(func() { r.tend(ctx) })
 	log.Info("coordinator started", "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,

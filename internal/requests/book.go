@@ -33,7 +33,8 @@ type Book struct {
 	key    seal.Key
 	limits Limits
 	stamps map[ident.PanelID]*stamp
-	order  []*stamp // oldest first
+	order  []*stamp               // oldest first
+	seen   map[results.Query]bool // within one call of Settle
 }
 
 type stamp struct {
@@ -57,7 +58,10 @@ type entry struct {
 // NewBook returns an empty book. The key must outlive restarts: it keys the
 // fingerprints under which results are stored.
 func NewBook(h host.Host, seats *witness.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
-	return &Book{host: h, seats: seats, store: store, key: key, limits: limits, stamps: map[ident.PanelID]*stamp{}}
+	return &Book{
+		host: h, seats: seats, store: store, key: key, limits: limits,
+		stamps: map[ident.PanelID]*stamp{}, seen: map[results.Query]bool{},
+	}
 }
 
 // Begin starts keeping names for a seat that has just joined a stamp.

@@ -22,7 +22,8 @@ type Warden interface {
 // all bidding for it (rule 14).
 func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
 	var touched []*stamp
-	seen := make(map[results.Query]bool, len(outcomes))
+	seen := b.seen
+	defer clear(seen)
 	for i := range outcomes {
 		o := &outcomes[i]
 		s := b.stamps[o.Stamp]

@@ -8,7 +8,7 @@ import (
 
 // window is zero for a socket that has been closed.
 func (s *socket) window() (w window) {
-	_ = s.raw.Control(func(fd uintptr) {
+	_ = s.Raw.Control(func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			w = window{
 				size:      int(min(info.Snd_cwnd*info.Snd_mss, info.Snd_wnd)),

@@ -1,12 +1,9 @@
-package transport
+package rawconn
 
 import (
 	"syscall"
 	"unsafe"
 )
-
-// The socket never blocks, so the runtime need not be told of these calls.
-// Telling it wakes its monitor thread, which cost as much as the call itself.
 
 func readNow(fd uintptr, b []byte) (int, error) { return transfer(syscall.SYS_READ, fd, b) }
 
