@@ -27,7 +27,7 @@ const (
 	clientLife = 10 * time.Minute
 )
 
-// client is a queue of new requests. Clients that no party has yet
+// client is a queue of new requests. Clients that the parties have not yet
 // accepted share one, so that making up keys gains a stranger nothing.
 type client struct {
 	id      ident.Client
@@ -138,8 +138,9 @@ func (d *door) leave(r *request) {
 	d.count(r.client, -calls, -calls*bytes)
 }
 
-// vet reports whether a request may go on to claim a nonce. If no party has
-// accepted its client yet, they are asked first, which costs none.
+// vet reports whether a request may go on to claim a nonce. If the parties have
+// not accepted its client yet, they are asked first, which costs none. It takes
+// t of them, or a liar could have a queue opened for every key that it makes up.
 func (c *Coordinator) vet(r *request) bool {
 	d, id := &c.door, r.call.Client
 	if d.clients[id] != nil {
@@ -153,10 +154,10 @@ func (c *Coordinator) vet(r *request) bool {
 	}
 	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
 		switch {
-		case q.answered&^q.with(wire.Denied) != 0:
+		case (q.answered &^ q.with(wire.Denied)).Len() >= c.cluster.Threshold:
 			d.welcome(id, c.host.Now())
 			c.again(r)
-		case c.objection(r, nil) != nil || last && q.answered != 0:
+		case c.objection(r, nil) != nil || last && q.with(wire.Denied) != 0:
 			c.refuse(r, c.objection(r, errDivided))
 		case last:
 			c.sleep(r, pollPause, (*Coordinator).again)
