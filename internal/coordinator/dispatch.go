@@ -170,7 +170,9 @@ func (c *Coordinator) fly(l *lane, requests []*request, now time.Duration) {
 		taken := l.take(n)
 		n = len(taken.commitments[0])
 		c.send(l, requests[:n:n], taken, now)
-		requests = requests[n:]
+		if requests = requests[n:]; l.uneven() {
+			break // another lane may now be better
+		}
 	}
 	for _, r := range requests {
 		c.again(r)

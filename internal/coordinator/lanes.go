@@ -138,6 +138,15 @@ func (l *lane) usable(now time.Duration) bool {
 	return l.formed(now) && !slices.ContainsFunc(l.members, func(m *member) bool { return !m.link.Beat.Ready || len(m.blocks) == 0 })
 }
 
+// uneven reports whether the blocks that are next in line differ in size. Honest
+// members agree on one, and a shorter block burns the rest of the others'.
+func (l *lane) uneven() bool {
+	first := l.members[0].blocks
+	return len(first) > 0 && slices.ContainsFunc(l.members, func(m *member) bool {
+		return len(m.blocks) > 0 && len(m.blocks[0].Commitments) != len(first[0].Commitments)
+	})
+}
+
 // rateLanes estimates each lane's three trips: batch, receipt and shares.
 func (c *Coordinator) rateLanes() {
 	now := c.host.Now()
@@ -180,10 +189,12 @@ func (c *Coordinator) cost(l *lane, now time.Duration) time.Duration {
 	cost := l.expected + time.Duration(l.grudge.Value(now))
 	for _, m := range l.members {
 		cost += 2*max(0, m.link.Lag(now)-lagSlack) + time.Duration(c.lanes.grudges[m.peer.Party].Value(now))
-		// Honest members agree on a size. A shorter block burns the rest of the others'.
-		if m.link.Beat.Leaving || m.size != l.members[0].size {
+		if m.link.Beat.Leaving {
 			cost += far
 		}
+	}
+	if l.uneven() {
+		cost += far
 	}
 	return cost
 }
