@@ -123,7 +123,7 @@ func (c *Coordinator) lookup(r *request) {
 			c.offer(q, result)
 			return false
 		}
-		underWay := q.with(wire.Held) != 0 || votes > 0
+		underWay := q.with(wire.Held)|q.with(wire.Settled) != 0
 		switch {
 		case c.objection(r, nil) != nil:
 			c.refuse(r, c.objection(r, nil))
@@ -135,6 +135,8 @@ func (c *Coordinator) lookup(r *request) {
 			c.refuse(r, errUnvouched)
 		case underWay || q.incomplete(t):
 			c.sleep(r, pollPause, (*Coordinator).lookup)
+		case (c.cluster.Everyone() &^ q.with(wire.Closed)).Len() >= t:
+			c.refuse(r, errStampApart)
 		default:
 			c.refuse(r, errClosed)
 		}
