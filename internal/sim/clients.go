@@ -111,8 +111,8 @@ func (w *world) submit(via *process, requests ...request) []*call {
 	w.waiting = append(w.waiting, calls...)
 	via.step(func(p *process) {
 		// Until a clock that was set back has caught up, deadlines lie that much further off.
-		if p.honest() && p.now >= p.clock.highest {
-			p.checkAnswered(calls, p.now+referee.Patience, p.disturbances)
+		if p.honest() {
+			p.checkAnswered(calls, max(p.now, p.clock.highest)+referee.Patience, p.disturbances)
 		}
 		p.coordinator.Submit(inner)
 	})
