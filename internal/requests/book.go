@@ -87,7 +87,7 @@ func (b *Book) Panel(id ident.PanelID) ident.Panel {
 
 // Expire drops seats, whole, while they are too old or the book is too large
 // (rule 14). The oldest go first, unless unsettled names take most of the room:
-// a coordinator that never publishes then loses its own stamps, not the others'.
+// the stamp that holds most of them then goes first.
 func (b *Book) Expire() {
 	for len(b.order) > 0 && b.host.Now()-b.order[0].openedAt > b.limits.Life {
 		b.seats.Drop(b.order[0].seat)

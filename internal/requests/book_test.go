@@ -245,3 +245,35 @@ func TestMemoryPressureDropsTheOldestStampWhole(t *testing.T) {
 	c.expect("the old stamp", c.release(old, nil), wire.Closed)
 	c.expect("the new stamp", c.release(c.bid(1, 1), nil), wire.Held)
 }
+
+func TestUnsettledNamesCloseTheirOwnStampFirst(t *testing.T) {
+	c := newClerk(t, memdisk.New(nil))
+	older := c.stamp
+	c.release(c.bid(0, 1), []byte("pay"))
+	c.stamp = c.newStamp()
+	c.release(c.bid(0, 1), make([]byte, 1<<20))
+	c.Expire()
+	if c.Panel(older).Seats == nil || c.Panel(c.stamp).Seats != nil {
+		t.Errorf("the modest stamp has %d seats, and the greedy one %d", len(c.Panel(older).Seats), len(c.Panel(c.stamp).Seats))
+	}
+}
+
+func TestOneNameUnderTwoStampsIsStoredOnceInEach(t *testing.T) {
+	c := newClerk(t, memdisk.New(nil))
+	stamps := []ident.PanelID{c.stamp, c.newStamp()}
+	var outcomes []wire.Outcome
+	for i := range 4 {
+		c.stamp = stamps[i%2]
+		outcomes = append(outcomes, wire.Outcome{Subject: c.subject(), MessageHash: messageHash, Signature: frost.Signature{byte(i)}, Tag: goodTag})
+	}
+	c.Settle(outcomes, doorman{})
+	if _, names := c.Size(); names != len(stamps) {
+		t.Errorf("%d names are kept", names)
+	}
+	for i, stamp := range stamps {
+		c.stamp = stamp
+		if got := c.ask(wire.Recall, nil).Result; got == nil || got.Signature != outcomes[i].Signature {
+			t.Errorf("stamp %d has %+v, not its first result", i, got)
+		}
+	}
+}

@@ -10,7 +10,7 @@ import (
 // Bounds on one seat's memory.
 const (
 	maxLines = 1024
-	// The first roomyLines lines may each have maxIntervals. Later ones get fewer.
+	// A line may grow to maxIntervals, divided by the seat's whole sets of roomyLines lines.
 	roomyLines                 = 8
 	minIntervals, maxIntervals = 32, 4096
 )

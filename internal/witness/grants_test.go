@@ -80,3 +80,24 @@ func TestAFullSeatRefusesNewLinesAndKeepsOldOnes(t *testing.T) {
 		t.Errorf("a seat with %d lines granted the wrong claims", len(g))
 	}
 }
+
+func TestScatteredClaimsCannotFillASeatsMemory(t *testing.T) {
+	const limit = 1 << 18 // intervals, which take 4 MiB
+	g, kept := grants{}, 0
+	for i := range maxLines {
+		s := ident.Span{Block: ident.Block{Birth: ident.PanelID{byte(i), byte(i >> 8)}}, Count: 1}
+		for ; s.Offset < 2*maxIntervals; s.Offset += 2 {
+			if !g.add(s) {
+				t.Fatalf("%+v was refused", s)
+			}
+		}
+		for s.Offset = 0; s.Offset < 2*maxIntervals; s.Offset += 2 * 61 {
+			if g.free(s) {
+				t.Fatalf("%+v was forgotten", s)
+			}
+		}
+		if kept += len(g[lineOf(s)]); kept > limit {
+			t.Fatalf("%d lines hold %d intervals", i+1, kept)
+		}
+	}
+}
