@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"keelway.example/oncesig/internal/frost"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/wire"
 )
@@ -35,12 +34,11 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	}
 	r, seized := q.request, q.with(wire.Seized)
 	if seized.Len() >= c.cluster.Threshold {
-		complete, open := q.attempts(seized, c.cluster.Threshold)
-		switch {
-		case complete != nil:
-			c.revive(q, complete)
+		switch vote := q.highestVote(seized); {
+		case vote != nil:
+			c.finish(q, vote)
 			return false
-		case !open && (last || c.bestLane(r.stamp, seized&^r.objectors) != nil):
+		case last || c.bestLane(r.stamp, seized&^r.objectors) != nil:
 			r.allowed = seized
 			c.again(r)
 			return true
@@ -54,7 +52,7 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	// Seats that answer with a result which they have lost will never say more.
 	hopeful := viable &^ seized &^ q.with(wire.Settled) &^ r.objectors
 	switch {
-	case hopeful != 0:
+	case hopeful != 0 && viable.Len() >= c.cluster.Threshold:
 		c.sleep(r, pollPause, (*Coordinator).recall)
 	case r.objectors != 0:
 		c.refuse(r, c.objection(r, errDivided))
@@ -64,45 +62,28 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	return true
 }
 
-// attempts examines the shares that the seized seats keep. It returns an
-// attempt of which they hold every share, and whether any other is not dead.
-func (q *inquiry) attempts(seized ident.PartySet, threshold int) (complete *wire.Attempt, open bool) {
+// highestVote is the vote of the highest ballot among the promises, if any has one.
+func (q *inquiry) highestVote(seized ident.PartySet) (highest *wire.Vote) {
 	for p := range seized.All() {
-		attempt := &q.findings[p].Kept.Attempt
-		if !attempt.Members.Has(p) || attempt.Members.Len() != threshold {
-			continue // it keeps none
-		}
-		dead := false
-		for member := range (attempt.Members & seized).All() {
-			dead = dead || q.findings[member].Kept.Attempt != *attempt
-		}
-		switch {
-		case dead:
-		case seized.Covers(attempt.Members):
-			complete = attempt
-		default:
-			open = true
+		vote := &q.findings[p].Vote
+		if vote.Ballot != (ident.Ballot{}) && (highest == nil || vote.Ballot.Compare(highest.Ballot) > 0) {
+			highest = vote
 		}
 	}
-	return complete, open
+	return highest
 }
 
-// revive rebuilds the signature of a complete attempt. Its coordinator may have
-// returned it, so no other may be made, even if a member's share is now wrong.
-func (c *Coordinator) revive(q *inquiry, attempt *wire.Attempt) {
+// finish proposes a signature that may have been chosen. No other may be made,
+// even if the seat has spoiled this one.
+func (c *Coordinator) finish(q *inquiry, vote *wire.Vote) {
 	r := q.request
-	var shares []frost.Share
-	for member := range attempt.Members.All() {
-		shares = append(shares, q.findings[member].Kept.Share)
-	}
-	z, _ := frost.Sum(shares) // a bad sum fails verification
-	signature := frost.Signature(append(attempt.R[:len(attempt.R):len(attempt.R)], z[:]...))
-	c.verify(q, r.call.Key, r.call.Message, signature, func(valid bool) {
+	c.verify(q, r.call.Key, r.call.Message, vote.Signature, func(valid bool) {
 		if !valid {
 			c.refuse(r, errInDoubt)
 			return
 		}
-		c.outbox.add(r, signature)
-		c.succeed(r, signature)
+		q.over = true
+		c.inquiries.open--
+		c.propose(r, vote.Signature)
 	})
 }

@@ -46,28 +46,26 @@ func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
 	return s, e, wire.Withheld
 }
 
-// Admit applies rule 11 to a spend on the given lane. It changes no holder.
-// Without ok, the verdict says why not.
+// Admit treats a spend as the first phase of Paxos: a share is a promise from a
+// seat that has accepted nothing. Without ok, the verdict says why not.
 func (b *Book) Admit(bid *Bid, lane *witness.Seat) (a Admission, verdict wire.Verdict, ok bool) {
 	s, e, verdict := b.bind(bid)
 	switch {
 	case e == nil:
 		return a, verdict, false
-	case e.holder != (ident.Ballot{}) && e.holder != bid.Ballot:
+	case e.holder.Compare(bid.Ballot) > 0 || e.vote.Ballot != (ident.Ballot{}):
 		return a, wire.Held, false
-	case e.kept.Members != 0 && e.kept.Ballot == bid.Ballot && e.kept.Number >= bid.Attempt:
-		return a, wire.Withheld, false
 	case !s.seats(lane):
 		return a, wire.Withheld, false
 	}
 	return Admission{s, e}, wire.Withheld, true
 }
 
-// Keep records a share that is being released: its ballot becomes the holder.
-func (a Admission) Keep(kept wire.Kept, message []byte) {
-	a.entry.holder, a.entry.kept = kept.Ballot, kept
-	if a.entry.message == nil {
-		a.entry.message = bytes.Clone(message)
+// Promise records that a share is being released: no lower ballot is accepted now.
+func (a Admission) Promise(ballot ident.Ballot, message []byte) {
+	a.entry.holder = ballot
+	if !a.entry.signed {
+		a.entry.signed, a.entry.message = true, bytes.Clone(message)
 		a.stamp.bytes += int64(len(message))
 	}
 }
@@ -87,7 +85,7 @@ func (s *stamp) seats(lane *witness.Seat) bool {
 }
 
 // Seize applies rule 13: unless a higher ballot holds the name, the bid's
-// becomes its holder and learns the share kept.
+// becomes its holder and learns the last vote.
 func (b *Book) Seize(bid *Bid) wire.Finding {
 	_, e, verdict := b.bind(bid)
 	switch {
@@ -97,7 +95,7 @@ func (b *Book) Seize(bid *Bid) wire.Finding {
 		return wire.Finding{Verdict: wire.Held, Round: e.holder.Round}
 	}
 	e.holder = bid.Ballot
-	return wire.Finding{Verdict: wire.Seized, Kept: e.kept}
+	return wire.Finding{Verdict: wire.Seized, Vote: e.vote}
 }
 
 // Peek says how a name stands, and changes nothing. A nil digest matches any.

@@ -48,6 +48,8 @@ const (
 	TypePublish
 	TypeStatusQuery
 	TypeStatusReply
+	TypePropose
+	TypeAccepted
 )
 
 type kind struct {
@@ -88,6 +90,8 @@ func init() {
 	register[Inquiry](false)
 	register[Findings](false)
 	register[Publish](false)
+	register[Propose](false)
+	register[Accepted](false)
 	register[StatusQuery](false)
 	register[StatusReply](false)
 }
