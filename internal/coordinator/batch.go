@@ -147,11 +147,12 @@ func (c *Coordinator) collect(b *batch) {
 		signatures, valid = frost.Finish(candidates, entropy)
 	}, func() {
 		c.conclude(b, signings, signatures, valid)
+		c.publish(0)
 		c.advance()
 	})
 }
 
-// conclude proposes the verified signatures (rule 12).
+// conclude answers and publishes the verified signatures (rule 12).
 func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.Signature, valid []bool) {
 	c.flights.pairs -= len(b.requests)
 	c.flights.observe(b, c.host.Now())
@@ -168,7 +169,8 @@ func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.
 		}
 		c.totals.SignedTotal++
 		c.begrudge(r.doubted&^b.lane.parties, doubtPrice)
-		c.propose(r, signatures[i])
+		c.outbox.add(r, signatures[i])
+		c.succeed(r, signatures[i])
 	}
 }
 
@@ -199,8 +201,6 @@ func (c *Coordinator) unsigned(b *batch, i int) {
 	case r.answered:
 	case settled != nil:
 		c.recallFrom(r, settled.peer)
-	case held && r.takeovers == 0:
-		c.takeOver(r) // Paxos has no hedge to wait for
 	case held:
 		c.recall(r)
 	case explained:

@@ -51,7 +51,6 @@ type Coordinator struct {
 	flights   flights
 	inquiries inquiries
 	outbox    outbox
-	proposals proposals
 	polls     map[wire.Ticket]*poll
 
 	ballots uint64
@@ -148,8 +147,6 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 		return
 	case *wire.Leased:
 		c.takeLeased(from, m)
-	case *wire.Accepted:
-		c.takeAccepted(from, m)
 	case *wire.Findings:
 		c.takeFindings(from, m)
 	case *wire.Lanes:
@@ -176,7 +173,6 @@ func (c *Coordinator) advance() {
 		c.sweepAt = host.Next(now, sweepPeriod)
 		c.sweep(now)
 	}
-	c.sendProposals(now)
 	if now >= c.flights.nextAt || c.door.queued >= fullBatch {
 		c.dispatch(now)
 		c.sendInquiries()
@@ -185,7 +181,7 @@ func (c *Coordinator) advance() {
 	switch {
 	case now < c.flights.nextAt && (c.door.queued > 0 || len(c.door.again) > 0 || c.inquiries.unsent()):
 		c.wake(c.flights.nextAt)
-	case c.door.live > 0 || len(c.flights.list) > 0 || len(c.outbox.chosen) > 0:
+	case c.door.live > 0 || len(c.flights.list) > 0 || len(c.outbox.requests) > 0:
 		c.wake(max(c.sweepAt, c.flights.nextAt))
 	}
 }
@@ -193,7 +189,6 @@ func (c *Coordinator) advance() {
 func (c *Coordinator) sweep(now time.Duration) {
 	c.expireRequests(now)
 	c.hedge(now)
-	c.expireProposals(now)
 	c.expireInquiries(now)
 	c.wakeSleepers(now)
 }

@@ -45,7 +45,6 @@ type request struct {
 
 	turn    wire.Turn
 	attempt uint32
-	value   frost.Signature // the ballot's one proposal
 
 	allowed   ident.PartySet // all, or after a takeover the seats held
 	objectors ident.PartySet // parties that refused it for good

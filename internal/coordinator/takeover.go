@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"keelway.example/oncesig/internal/frost"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/wire"
 )
@@ -34,11 +35,12 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	}
 	r, seized := q.request, q.with(wire.Seized)
 	if seized.Len() >= c.cluster.Threshold {
-		switch vote := q.highestVote(seized); {
-		case vote != nil:
-			c.finish(q, vote)
+		complete, open := q.attempts(seized, c.cluster.Threshold)
+		switch {
+		case complete != nil:
+			c.revive(q, complete)
 			return false
-		case last || c.bestLane(r.stamp, seized&^r.objectors) != nil:
+		case !open && (last || c.bestLane(r.stamp, seized&^r.objectors) != nil):
 			r.allowed = seized
 			c.again(r)
 			return true
@@ -52,7 +54,7 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	// Seats that answer with a result which they have lost will never say more.
 	hopeful := viable &^ seized &^ q.with(wire.Settled) &^ r.objectors
 	switch {
-	case hopeful != 0 && viable.Len() >= c.cluster.Threshold:
+	case hopeful != 0:
 		c.sleep(r, pollPause, (*Coordinator).recall)
 	case r.objectors != 0:
 		c.refuse(r, c.objection(r, errDivided))
@@ -62,28 +64,45 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	return true
 }
 
-// highestVote is the vote of the highest ballot among the promises, if any has one.
-func (q *inquiry) highestVote(seized ident.PartySet) (highest *wire.Vote) {
+// attempts examines the shares that the seized seats keep. It returns an
+// attempt of which they hold every share, and whether any other is not dead.
+func (q *inquiry) attempts(seized ident.PartySet, threshold int) (complete *wire.Attempt, open bool) {
 	for p := range seized.All() {
-		vote := &q.findings[p].Vote
-		if vote.Ballot != (ident.Ballot{}) && (highest == nil || vote.Ballot.Compare(highest.Ballot) > 0) {
-			highest = vote
+		attempt := &q.findings[p].Kept.Attempt
+		if !attempt.Members.Has(p) || attempt.Members.Len() != threshold {
+			continue // it keeps none
+		}
+		dead := false
+		for member := range (attempt.Members & seized).All() {
+			dead = dead || q.findings[member].Kept.Attempt != *attempt
+		}
+		switch {
+		case dead:
+		case seized.Covers(attempt.Members):
+			complete = attempt
+		default:
+			open = true
 		}
 	}
-	return highest
+	return complete, open
 }
 
-// finish proposes a signature that may have been chosen. No other may be made,
-// even if the seat has spoiled this one.
-func (c *Coordinator) finish(q *inquiry, vote *wire.Vote) {
+// revive rebuilds the signature of a complete attempt. Its coordinator may have
+// returned it, so no other may be made, even if a member's share is now wrong.
+func (c *Coordinator) revive(q *inquiry, attempt *wire.Attempt) {
 	r := q.request
-	c.verify(q, r.call.Key, r.call.Message, vote.Signature, func(valid bool) {
+	var shares []frost.Share
+	for member := range attempt.Members.All() {
+		shares = append(shares, q.findings[member].Kept.Share)
+	}
+	z, _ := frost.Sum(shares) // a bad sum fails verification
+	signature := frost.Signature(append(attempt.R[:len(attempt.R):len(attempt.R)], z[:]...))
+	c.verify(q, r.call.Key, r.call.Message, signature, func(valid bool) {
 		if !valid {
 			c.refuse(r, errInDoubt)
 			return
 		}
-		q.over = true
-		c.inquiries.open--
-		c.propose(r, vote.Signature)
+		c.outbox.add(r, signature)
+		c.succeed(r, signature)
 	})
 }

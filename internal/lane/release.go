@@ -51,8 +51,9 @@ func (ls *Lanes) release(s *spend) {
 		}
 		nonce := s.block.nonces.Pair(int(s.batch.Offset) + a.index)
 		share := s.round.Sign(j, self, &a.key.Secret, &nonce)
-		_, point := s.round.GroupCommitment(j)
-		admission.Promise(a.bid.Ballot, s.batch.Items[a.index].Message)
+		r, point := s.round.GroupCommitment(j)
+		attempt := wire.Attempt{Ballot: a.bid.Ballot, Number: a.bid.Attempt, Members: l.parties, R: r}
+		admission.Keep(wire.Kept{Attempt: attempt, Share: share}, s.batch.Items[a.index].Message)
 
 		s.verdicts[a.index], reply.Shares = wire.Released, append(reply.Shares, share)
 		released.Set(a.index)

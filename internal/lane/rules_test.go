@@ -349,6 +349,9 @@ func TestATakeoverOvertakesASpend(t *testing.T) {
 	seize(&s.Items[1])
 	m.vouch(receipt, 2, 3, 4)
 	m.wantShares(1, "with one name seized meanwhile")
+	if seize(&s.Items[0]).Kept.Share != sent[*wire.Shares](m)[0].Shares[0] {
+		t.Error("the share that was released is not kept")
+	}
 }
 
 func TestLeasingAndDroppingCannotDrainThePool(t *testing.T) {

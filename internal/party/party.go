@@ -190,9 +190,6 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 		p.lanes.Spend(from, m)
 	case *wire.Publish:
 		p.book.Settle(m.Outcomes, warden{p})
-		p.book.Learn(from.Incarnation, m.Chosen)
-	case *wire.Propose:
-		p.host.Send(from, &wire.Accepted{Ticket: m.Ticket, Verdicts: p.book.Accept(from.Incarnation, m, warden{p})})
 	case *wire.Lease:
 		p.lanes.Lease(from, m)
 		p.pump()

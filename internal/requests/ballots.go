@@ -46,26 +46,28 @@ func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
 	return s, e, wire.Withheld
 }
 
-// Admit treats a spend as the first phase of Paxos: a share is a promise from a
-// seat that has accepted nothing. Without ok, the verdict says why not.
+// Admit applies rule 11 to a spend on the given lane. It changes no holder.
+// Without ok, the verdict says why not.
 func (b *Book) Admit(bid *Bid, lane *witness.Seat) (a Admission, verdict wire.Verdict, ok bool) {
 	s, e, verdict := b.bind(bid)
 	switch {
 	case e == nil:
 		return a, verdict, false
-	case e.holder.Compare(bid.Ballot) > 0 || e.vote.Ballot != (ident.Ballot{}):
+	case e.holder != (ident.Ballot{}) && e.holder != bid.Ballot:
 		return a, wire.Held, false
+	case e.kept.Members != 0 && e.kept.Ballot == bid.Ballot && e.kept.Number >= bid.Attempt:
+		return a, wire.Withheld, false
 	case !s.seats(lane):
 		return a, wire.Withheld, false
 	}
 	return Admission{s, e}, wire.Withheld, true
 }
 
-// Promise records that a share is being released: no lower ballot is accepted now.
-func (a Admission) Promise(ballot ident.Ballot, message []byte) {
-	a.entry.holder = ballot
-	if !a.entry.signed {
-		a.entry.signed, a.entry.message = true, bytes.Clone(message)
+// Keep records a share that is being released: its ballot becomes the holder.
+func (a Admission) Keep(kept wire.Kept, message []byte) {
+	a.entry.holder, a.entry.kept = kept.Ballot, kept
+	if a.entry.message == nil {
+		a.entry.message = bytes.Clone(message)
 		a.stamp.bytes += int64(len(message))
 	}
 }
@@ -85,7 +87,7 @@ func (s *stamp) seats(lane *witness.Seat) bool {
 }
 
 // Seize applies rule 13: unless a higher ballot holds the name, the bid's
-// becomes its holder and learns the last vote.
+// becomes its holder and learns the share kept.
 func (b *Book) Seize(bid *Bid) wire.Finding {
 	_, e, verdict := b.bind(bid)
 	switch {
@@ -95,7 +97,7 @@ func (b *Book) Seize(bid *Bid) wire.Finding {
 		return wire.Finding{Verdict: wire.Held, Round: e.holder.Round}
 	}
 	e.holder = bid.Ballot
-	return wire.Finding{Verdict: wire.Seized, Vote: e.vote}
+	return wire.Finding{Verdict: wire.Seized, Kept: e.kept}
 }
 
 // Peek says how a name stands, and changes nothing. A nil digest matches any.

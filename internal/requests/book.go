@@ -33,9 +33,8 @@ type Book struct {
 	key    seal.Key
 	limits Limits
 	stamps map[ident.PanelID]*stamp
-	order  []*stamp // oldest first
-
-	offers map[offerID]*offer
+	order  []*stamp               // oldest first
+	seen   map[results.Query]bool // within one call of Settle
 }
 
 type stamp struct {
@@ -52,15 +51,17 @@ type stamp struct {
 type entry struct {
 	digest  ident.Digest // of the first request seen, for good
 	holder  ident.Ballot
-	vote    wire.Vote
-	signed  bool   // this seat released a share
+	kept    wire.Kept
 	message []byte // once a share was released, so that the result can be looked up
 }
 
 // NewBook returns an empty book. The key must outlive restarts: it keys the
 // fingerprints under which results are stored.
 func NewBook(h host.Host, seats *witness.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
-	return &Book{host: h, seats: seats, store: store, key: key, limits: limits, stamps: map[ident.PanelID]*stamp{}, offers: map[offerID]*offer{}}
+	return &Book{
+		host: h, seats: seats, store: store, key: key, limits: limits,
+		stamps: map[ident.PanelID]*stamp{}, seen: map[results.Query]bool{},
+	}
 }
 
 // Begin starts keeping names for a seat that has just joined a stamp.
@@ -88,7 +89,6 @@ func (b *Book) Panel(id ident.PanelID) ident.Panel {
 // (rule 14). The oldest go first, unless unsettled names take most of the room:
 // the stamp that holds most of them then goes first.
 func (b *Book) Expire() {
-	b.expireOffers()
 	for len(b.order) > 0 && b.host.Now()-b.order[0].openedAt > b.limits.Life {
 		b.seats.Drop(b.order[0].seat)
 	}

@@ -80,13 +80,17 @@ func (c *clerk) bid(round, attempt uint32) *requests.Bid {
 	}
 }
 
+func keptFor(bid *requests.Bid) wire.Kept {
+	return wire.Kept{Attempt: wire.Attempt{Ballot: bid.Ballot, Number: bid.Attempt, Members: 0b11110}}
+}
+
 // release does what a spend does, and returns Released or why not.
 func (c *clerk) release(bid *requests.Bid, message []byte) wire.Verdict {
 	admission, verdict, ok := c.Admit(bid, c.lane)
 	if !ok {
 		return verdict
 	}
-	admission.Promise(bid.Ballot, message)
+	admission.Keep(keptFor(bid), message)
 	return wire.Released
 }
 
@@ -118,9 +122,10 @@ func TestASeatAgreesWithItsHistory(t *testing.T) {
 	for range 300 {
 		c := newClerk(t, memdisk.New(nil))
 		var holders []ident.Ballot
+		kept := []wire.Kept{{}}
 		for range 20 {
 			bid := c.bid(dice.Uint32N(4), 1+dice.Uint32N(4))
-			holder := bid.Ballot
+			last, holder := kept[len(kept)-1], bid.Ballot
 			if len(holders) > 0 {
 				holder = holders[len(holders)-1]
 			}
@@ -132,15 +137,17 @@ func TestASeatAgreesWithItsHistory(t *testing.T) {
 					t.Fatalf("a lower ballot got %+v", f)
 				}
 			case move == 1:
-				if f := c.Seize(bid); f.Verdict != wire.Seized || f.Vote != (wire.Vote{}) {
-					t.Fatalf("a takeover got %+v", f)
+				if f := c.Seize(bid); f.Verdict != wire.Seized || f.Kept != last {
+					t.Fatalf("a takeover got %+v, not %+v", f, last)
 				}
 				holders = append(holders, bid.Ballot)
-			case holder.Compare(bid.Ballot) > 0:
-				c.expect("a lower ballot", c.release(bid, nil), wire.Held)
+			case holder != bid.Ballot:
+				c.expect("another ballot", c.release(bid, nil), wire.Held)
+			case last.Ballot == bid.Ballot && last.Number >= bid.Attempt:
+				c.expect("an old attempt", c.release(bid, nil), wire.Withheld)
 			default:
 				c.expect("the holder", c.release(bid, nil), wire.Released)
-				holders = append(holders, bid.Ballot)
+				holders, kept = append(holders, bid.Ballot), append(kept, keptFor(bid))
 			}
 		}
 	}
@@ -236,7 +243,7 @@ func TestMemoryPressureDropsTheOldestStampWhole(t *testing.T) {
 	c.Expire()
 	old.Name[0]++
 	c.expect("the old stamp", c.release(old, nil), wire.Closed)
-	c.expect("the new stamp", c.ask(wire.Recall, nil).Verdict, wire.Held)
+	c.expect("the new stamp", c.release(c.bid(1, 1), nil), wire.Held)
 }
 
 func TestUnsettledNamesCloseTheirOwnStampFirst(t *testing.T) {

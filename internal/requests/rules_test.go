@@ -56,19 +56,15 @@ func (s *seated) admits(bid *Bid) bool {
 	return ok
 }
 
-func (s *seated) release(bid *Bid) {
+func (s *seated) release(bid *Bid) wire.Kept {
 	s.t.Helper()
 	admission, verdict, ok := s.Admit(bid, s.lane)
 	if !ok {
 		s.t.Fatalf("attempt %d of round %d got verdict %d", bid.Attempt, bid.Ballot.Round, verdict)
 	}
-	admission.Promise(bid.Ballot, []byte("message"))
-}
-
-// propose offers a signature that names its round, under a ticket that does too.
-func (s *seated) propose(round uint32) wire.Verdict {
-	p := wire.Proposal{Outcome: wire.Outcome{Subject: s.subject(), Signature: frost.Signature{byte(round)}}, Turn: wire.Turn{Round: round, Serial: 1}}
-	return s.Accept(ident.Incarnation{}, &wire.Propose{Ticket: wire.Ticket(round), Proposals: []wire.Proposal{p}}, doorman{})[0]
+	kept := wire.Kept{Attempt: wire.Attempt{Ballot: bid.Ballot, Number: bid.Attempt, Members: 0b11110}, Share: frost.Share{byte(bid.Attempt)}}
+	admission.Keep(kept, []byte("message"))
+	return kept
 }
 
 // doorman approves the zero tag, and lets the zero client use every key.
@@ -108,29 +104,18 @@ func TestANameKeepsItsFirstMessage(t *testing.T) {
 	}
 }
 
-func TestAShareIsAPromise(t *testing.T) {
+func TestAReleaseShutsOutOtherBallotsAndOlderAttempts(t *testing.T) {
 	s := sit(t)
-	s.release(s.bid(2, 1))
-	if s.admits(s.bid(1, 1)) || s.propose(1) != wire.Held {
-		t.Error("a lower ballot was heard")
+	s.release(s.bid(1, 2))
+	for what, bid := range map[string]*Bid{
+		"a lower ballot": s.bid(0, 3), "a higher ballot": s.bid(2, 3), "the same attempt": s.bid(1, 2), "an earlier attempt": s.bid(1, 1),
+	} {
+		if s.admits(bid) {
+			t.Errorf("%s was admitted", what)
+		}
 	}
-	s.release(s.bid(2, 2))
-	if s.propose(2) != wire.Voted || s.admits(s.bid(3, 1)) {
-		t.Error("a spend promised without reporting the vote")
-	}
-}
-
-func TestOnlyAChosenSignatureIsStored(t *testing.T) {
-	s := sit(t)
-	s.propose(1)
-	s.Learn(ident.Incarnation{}, []wire.Choice{{Ticket: 1, Which: wire.Bits{0}}})
-	if f := s.ask(wire.Question{Subject: s.subject()}); f.Verdict != wire.Held {
-		t.Errorf("after one vote: %+v", f)
-	}
-	s.propose(2)
-	s.Learn(ident.Incarnation{}, []wire.Choice{{Ticket: 2, Which: wire.Bits{1}}})
-	if f := s.ask(wire.Question{Subject: s.subject()}); f.Result == nil || f.Result.Signature[0] != 2 {
-		t.Errorf("after the choice: %+v", f)
+	if hedge := s.release(s.bid(1, 3)); s.Seize(s.bid(2, 0)).Kept != hedge {
+		t.Error("the later share did not replace the one kept")
 	}
 }
 
@@ -149,16 +134,17 @@ func TestALaneMustSitWhollyInTheStamp(t *testing.T) {
 
 func TestATakeoverFencesLowerBallots(t *testing.T) {
 	s := sit(t)
-	s.propose(1)
-	if f := s.Seize(s.bid(3, 0)); f.Verdict != wire.Seized || f.Vote.Signature[0] != 1 {
+	kept := s.release(s.bid(1, 1))
+	if f := s.Seize(s.bid(3, 0)); f.Verdict != wire.Seized || f.Kept != kept {
 		t.Fatalf("the takeover found %+v", f)
 	}
-	if s.admits(s.bid(1, 2)) || s.propose(1) != wire.Held {
+	if s.admits(s.bid(1, 2)) {
 		t.Error("the old holder may still sign")
 	}
 	if f := s.Seize(s.bid(2, 0)); f.Verdict != wire.Held {
 		t.Errorf("a lower takeover got verdict %d", f.Verdict)
 	}
+	s.release(s.bid(3, 1))
 }
 
 func TestAResultEndsAllBidding(t *testing.T) {

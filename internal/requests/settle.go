@@ -18,71 +18,40 @@ type Warden interface {
 	MayUse(client ident.Client, key ident.Key) (wire.Verdict, bool)
 }
 
-// decision is a vetted signature for a name.
-type decision struct {
-	stamp  *stamp // nil if it failed the vetting
-	name   results.Name
-	digest ident.Digest
-}
-
-// vet checks an outcome's approval, unless this seat has already done so.
-func (b *Book) vet(o *wire.Outcome, w Warden) (decision, wire.Verdict) {
-	s := b.stamps[o.Stamp]
-	if s == nil {
-		return decision{}, wire.Closed
-	}
-	name, digest := b.Fingerprint(o.Name), w.Digest(&o.Subject, o.MessageHash)
-	if e := s.pending[name]; (e == nil || e.digest != digest || !e.signed) && !entitled(w, &o.Subject, digest, o.Tag) {
-		return decision{}, wire.Withheld
-	}
-	return decision{s, name, digest}, wire.Voted
-}
-
 // Settle stores published signatures. A name's first result stands, and ends
 // all bidding for it (rule 14).
 func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
-	st := settlement{seen: make(map[named]bool, len(outcomes))}
+	var touched []*stamp
+	seen := b.seen
+	defer clear(seen)
 	for i := range outcomes {
-		if d, _ := b.vet(&outcomes[i], w); d.stamp != nil {
-			st.add(d, &outcomes[i])
+		o := &outcomes[i]
+		s := b.stamps[o.Stamp]
+		if s == nil {
+			continue
 		}
-	}
-	b.commit(&st)
-}
-
-type named struct {
-	stamp *stamp
-	name  results.Name
-}
-
-// settlement gathers results, so that each stamp's are stored together.
-type settlement struct {
-	seen    map[named]bool
-	touched []*stamp
-}
-
-func (st *settlement) add(d decision, o *wire.Outcome) {
-	s, e := d.stamp, d.stamp.pending[d.name]
-	if e == nil && (s.isSettled(d.name) || st.seen[named{s, d.name}]) {
-		return
-	}
-	st.seen[named{s, d.name}] = true
-	result := wire.Result{Key: o.Key, MessageHash: o.MessageHash, Signature: o.Signature}
-	if e != nil {
-		if e.signed && e.digest == d.digest {
+		name, digest := b.Fingerprint(o.Name), w.Digest(&o.Subject, o.MessageHash)
+		e := s.pending[name]
+		signed := e != nil && e.digest == digest && e.kept.Members != 0
+		if !signed && !entitled(w, &o.Subject, digest, o.Tag) || e == nil && (s.isSettled(name) || seen[results.Query{Stamp: o.Stamp, Name: name}]) {
+			continue
+		}
+		seen[results.Query{Stamp: o.Stamp, Name: name}] = true
+		result := wire.Result{Key: o.Key, MessageHash: o.MessageHash, Signature: o.Signature}
+		if signed {
 			result.HasMessage, result.Message = true, e.message
 		}
-		s.bytes -= entryBytes + int64(len(e.message))
-		delete(s.pending, d.name)
+		if e != nil {
+			s.bytes -= entryBytes + int64(len(e.message))
+			delete(s.pending, name)
+		}
+		if s.unstored == nil {
+			touched = append(touched, s)
+			s.unstored = make([]results.Record, 0, min(len(outcomes)-i, 128))
+		}
+		s.unstored = append(s.unstored, results.Record{Name: name, Result: result})
 	}
-	if s.unstored == nil {
-		st.touched, s.unstored = append(st.touched, s), make([]results.Record, 0, 16)
-	}
-	s.unstored = append(s.unstored, results.Record{Name: d.name, Result: result})
-}
-
-func (b *Book) commit(st *settlement) {
-	for _, s := range st.touched {
+	for _, s := range touched {
 		if s.settled == nil {
 			s.settled = b.store.Begin(s.seat.ID)
 		}

@@ -48,7 +48,6 @@ type storm struct {
 var moments = []wire.Type{
 	wire.TypeSpend, wire.TypeReceipt, wire.TypeReceipt, wire.TypeShares, wire.TypeShares, wire.TypeShares,
 	wire.TypeWithdrawal, wire.TypeWithdrawal, wire.TypeInquiry, wire.TypeFindings, wire.TypeJoin, wire.TypeStore,
-	wire.TypePropose, wire.TypePropose, wire.TypeAccepted, wire.TypeAccepted,
 }
 
 // strike lets one fault loose, now or when a certain message is next sent.
@@ -164,7 +163,7 @@ func (s *storm) turnWeather(*process) {
 
 // eatMessages loses every message of one type for a while.
 func (s *storm) eatMessages(*process) {
-	kind := pick(s.world, wire.TypePublish, wire.TypePublish, wire.TypeShares, wire.TypeAccepted, wire.Type(1+s.rand.IntN(int(wire.TypePublish))))
+	kind := pick(s.world, wire.TypePublish, wire.TypePublish, wire.TypeShares, wire.Type(1+s.rand.IntN(int(wire.TypePublish))))
 	s.say("lose all messages of type %d", kind)
 	s.eaten |= 1 << kind
 	s.later(func() { s.eaten &^= 1 << kind })

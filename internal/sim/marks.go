@@ -147,8 +147,8 @@ func (w *world) sighted(from *process, to ident.Peer, message wire.Message) {
 		}
 	case *wire.Findings:
 		w.sightedFindings(from, m)
-	case *wire.Propose:
-		for _, o := range m.Proposals {
+	case *wire.Publish:
+		for _, o := range m.Outcomes {
 			w.markIf(from.honest() && w.seizing[bid{from, o.Name}], TakeoverRevived)
 		}
 	case *wire.RunReply:

@@ -41,7 +41,7 @@ func TestACoordinatorDiesBeforeItPublishes(t *testing.T) {
 	})
 }
 
-// Four votes outlast any one seat, so nothing is left in doubt.
+// The one refusal that remains: three shares cannot show whether a fourth was sent.
 func TestAMemberAndTheCoordinatorBothDie(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
@@ -51,8 +51,8 @@ func TestAMemberAndTheCoordinatorBothDie(t *testing.T) {
 		w.kill(c1)
 		w.restart((*replies)[0].from)
 		w.settle()
-		w.mustSign(c2, r)
-		w.reached(TakeoverRevived)
+		w.mustRefuse(c2, r, service.OutcomeUnknown)
+		w.reached(TakeoverInDoubt)
 	})
 }
 

@@ -99,48 +99,18 @@ func TestRuleATakeoverRebuildsACompleteAttempt(t *testing.T) {
 	})
 }
 
-func TestRuleATakeoverNeedsAQuorumOfPromises(t *testing.T) {
+func TestRuleATakeoverSignsNothingWhileAnAttemptMayBeComplete(t *testing.T) {
 	for unheard := 1; unheard <= 4; unheard++ {
 		runDrill(t, func(d *drill) {
 			silent := d.someParties(d.signUnpublished(t), unheard)
 			meddle(d, func(pc parcel, m *wire.Findings) bool {
 				return !silent.Has(pc.from().peer.Party) || m.Findings[0].Verdict != wire.Seized
 			})
-			if d.sign(d.second).signed() != (unheard < 4) {
-				t.Errorf("wrong outcome without a word from %v", silent)
+			if d.sign(d.second).signed() {
+				t.Errorf("it was signed without a word from %v", silent)
 			}
 		})
 	}
-}
-
-// The first signature has one vote, at party 1, and the second is chosen without
-// party 1. Whoever then hears party 1 must still finish the second.
-func TestRuleOnlyTheHighestVoteIsFinished(t *testing.T) {
-	runDrill(t, func(d *drill) {
-		d.eaten = 1 << wire.TypePublish
-		meddle(d, func(pc parcel, _ *wire.Propose) bool { return pc.to.owner.peer.Party == 1 })
-		d.shortly(wire.TypePropose, func() { d.kill(d.first) })
-		d.sign(d.first)
-		d.filter = nil
-		d.sever(d.second, 1)
-		d.settle()
-		d.require(d.sign(d.second).signed(), "the second ballot was refused")
-		d.kill(d.second)
-		third := d.revive(d.first)
-		d.heal(set(1, 2, 3, 4))
-		d.settle()
-		d.require(d.sign(third).signed(), "the third ballot was refused")
-		d.reached(TakeoverAfresh, TakeoverRevived)
-	})
-}
-
-func TestRuleThreeVotesChooseNothing(t *testing.T) {
-	runDrill(t, func(d *drill) {
-		meddle(d, func(pc parcel, _ *wire.Propose) bool { return pc.to.owner.peer.Party <= 3 })
-		if d.sign(d.first).signed() {
-			t.Error("a signature was returned before it was chosen")
-		}
-	})
 }
 
 func TestRuleWhatSeatsHandBackIsVerified(t *testing.T) {
@@ -157,7 +127,7 @@ func TestRuleWhatSeatsHandBackIsVerified(t *testing.T) {
 				if f := &m.Findings[0]; f.Result != nil {
 					f.Result.Signature[32]++
 				} else {
-					f.Vote.Signature[32]++
+					f.Kept.Share[0]++
 				}
 				return true
 			})

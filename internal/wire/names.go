@@ -115,8 +115,7 @@ func (r *Result) Fields(c *codec.Codec) {
 type Finding struct {
 	Verdict Verdict
 	Round   uint32  // of the holder, if Held
-	Kept    Kept    // always empty
-	Vote    Vote    // if Seized
+	Kept    Kept    // if Seized
 	Result  *Result // if Settled and the disk still has it
 }
 
@@ -144,8 +143,6 @@ func (f *Finding) fields(c *codec.Codec) {
 		codec.Uint(c, &f.Kept.Members)
 		c.Fixed(f.Kept.R[:])
 		c.Fixed(f.Kept.Share[:])
-		ballotFields(&f.Vote.Ballot, c)
-		c.Fixed(f.Vote.Signature[:])
 	}
 	stored := f.Result != nil
 	c.Bool(&stored)
@@ -166,26 +163,17 @@ type Outcome struct {
 }
 
 // Publish hands signatures to a party for keeping (rule 12).
-type Publish struct {
-	Outcomes []Outcome
-	Chosen   []Choice
-}
+type Publish struct{ Outcomes []Outcome }
 
 // Type implements Message.
 func (*Publish) Type() Type { return TypePublish }
 
 // Fields implements Message.
 func (m *Publish) Fields(c *codec.Codec) {
-	codec.List(c, &m.Outcomes, MaxBatch, (*Outcome).fields)
-	codec.List(c, &m.Chosen, MaxBatch, func(ch *Choice, c *codec.Codec) {
-		codec.Uint(c, &ch.Ticket)
-		ch.Which.fields(c)
+	codec.List(c, &m.Outcomes, MaxBatch, func(o *Outcome, c *codec.Codec) {
+		SubjectFields(&o.Subject, c)
+		c.Fixed(o.MessageHash[:])
+		c.Fixed(o.Signature[:])
+		c.Fixed(o.Tag[:])
 	})
-}
-
-func (o *Outcome) fields(c *codec.Codec) {
-	SubjectFields(&o.Subject, c)
-	c.Fixed(o.MessageHash[:])
-	c.Fixed(o.Signature[:])
-	c.Fixed(o.Tag[:])
 }

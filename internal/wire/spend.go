@@ -98,7 +98,6 @@ const (
 	Denied                    // not approved, or against policy
 	UnknownKey                // the party is up to date and has no such key
 	Unsure                    // the party is catching up
-	Voted                     // the seat accepted the proposed signature
 )
 
 // Fault is why a whole batch yielded nothing.

@@ -48,8 +48,6 @@ const (
 	TypePublish
 	TypeStatusQuery
 	TypeStatusReply
-	TypePropose
-	TypeAccepted
 )
 
 type kind struct {
@@ -90,8 +88,6 @@ func init() {
 	register[Inquiry](false)
 	register[Findings](false)
 	register[Publish](false)
-	register[Propose](false)
-	register[Accepted](false)
 	register[StatusQuery](false)
 	register[StatusReply](false)
 }

@@ -129,10 +129,10 @@ func (c *Coordinator) Send(to ident.Peer, message wire.Message) {
 			c.play(b)
 		}
 		return
-	case *wire.Propose:
+	case *wire.Publish:
 		if c.plays(FalsePublish) {
 			m = deepCopy(m)
-			c.dice.flip(m.Proposals[c.dice.IntN(len(m.Proposals))].Signature[:])
+			c.dice.flip(m.Outcomes[c.dice.IntN(len(m.Outcomes))].Signature[:])
 			message = m
 		}
 	case *wire.Inquiry:
