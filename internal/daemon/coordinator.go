@@ -29,7 +29,7 @@ const (
 // RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way.
 func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	tuneRuntime(&cfg.Node, coordinatorMemory)
-	go fitThreads(ctx)
+	go fitThreads(ctx, coordinatorThreads)
 	log := newLogger(&cfg.Node)
 	api, err := loadCoordinator(cfg)
 	if err != nil {

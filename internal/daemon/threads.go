@@ -9,36 +9,40 @@ import (
 	"keelway.example/oncesig/internal/host"
 )
 
-// Shares of one core.
 const (
-	widenAbove  = 0.7
-	narrowBelow = 0.45
-	// narrowAfter is how many more looks must find the load light than not.
-	narrowAfter = 40
+	// A process is given threads enough to keep each idealLoad busy, and all of
+	// them as soon as those it has are busier than widenAbove.
+	idealLoad  = 0.4
+	widenAbove = 0.7
+	// narrowEvery is how many looks at the load lie between two narrowings.
+	narrowEvery = 40
+
+	// A party keeps enough threads to take a failed peer's place at once.
+	partyThreads, coordinatorThreads = 3, 1
 )
 
-// fitThreads runs the process on one thread while that is plenty. A request
-// passes through five goroutines, and with threads to spare each hand-off wakes
-// one, which takes longer than the work handed over.
-func fitThreads(ctx context.Context) {
-	full, light := runtime.GOMAXPROCS(0), 0
+// fitThreads runs the process on no more threads than its load needs. With
+// threads to spare, each hand-off between goroutines wakes one, which on a
+// virtual machine takes longer than the work handed over.
+func fitThreads(ctx context.Context, least int) {
+	full := runtime.GOMAXPROCS(0)
+	threads, looks, sum := full, 0, 0.0
 	then, used := time.Now(), cpuTime()
 	for ctx.Err() == nil {
 		time.Sleep(host.Phase - time.Duration(time.Now().UnixNano())%host.Phase)
 		now, total := time.Now(), cpuTime()
-		share := float64(total-used) / float64(now.Sub(then))
-		then, used = now, total
+		load := float64(total-used) / float64(max(now.Sub(then), host.Phase))
+		then, used, looks, sum = now, total, looks+1, sum+load
 		switch {
-		case share > widenAbove:
-			light = 0
-			runtime.GOMAXPROCS(full)
-		case share > narrowBelow:
-			light = max(0, light-1)
+		case load > widenAbove*float64(threads):
+			threads = full
+		case looks == narrowEvery:
+			threads = min(max(int(sum/narrowEvery/idealLoad)+1, least), full)
 		default:
-			if light = min(light+1, narrowAfter); light == narrowAfter {
-				runtime.GOMAXPROCS(1)
-			}
+			continue
 		}
+		runtime.GOMAXPROCS(threads)
+		looks, sum = 0, 0
 	}
 }
 
