@@ -20,6 +20,8 @@ const (
 	// Among lanes within sameCost of the cheapest, every coordinator picks the
 	// same one, so that their batches share fsyncs and receipts.
 	sameCost = 8 * time.Millisecond
+	// spreadRate is the load, in requests a second, from which they pick different ones.
+	spreadRate = 8000
 	// The lane in use counts as cheaper by a tenth and by stickiness.
 	stickiness = 4 * time.Millisecond
 	// leaseNumbers is more blocks than one lane is ever leased.
@@ -53,6 +55,7 @@ type lanes struct {
 	byID     map[ident.PanelID]*lane
 	list     []*lane // by rising set of parties
 	versions map[ident.Peer]uint64
+	spread   bool
 	// firstLease is the number of the first block leased in the newest lane.
 	firstLease uint64
 	// grudges is the time added to every lane of a party that has let requests down.
@@ -217,12 +220,26 @@ func (c *Coordinator) bestLane(s *stamp, among ident.PartySet) *lane {
 		}
 		offers, lowest = append(offers, offer{l, cost}), min(lowest, cost)
 	}
+	var best *lane
+	own := c.ownParties(now)
 	for _, o := range offers {
-		if o.cost <= lowest+sameCost {
-			return o.lane
+		if o.cost <= lowest+sameCost && (best == nil || (o.lane.parties&own).Len() > (best.parties&own).Len()) {
+			best = o.lane
 		}
 	}
-	return nil
+	return best
+}
+
+// ownParties is the parties that this coordinator favours once its batches are
+// so large that spreading the work gains more than sharing a lane does.
+func (c *Coordinator) ownParties(now time.Duration) (own ident.PartySet) {
+	rate := c.flights.rate.PerSecond(now)
+	if c.lanes.spread = rate > spreadRate || c.lanes.spread && rate > spreadRate*3/4; c.lanes.spread {
+		for i := range c.cluster.Threshold {
+			own = own.With(ident.Party((int(c.self.Coordinator)*c.cluster.Threshold+i)%c.cluster.Parties + 1))
+		}
+	}
+	return own
 }
 
 func (c *Coordinator) begrudge(parties ident.PartySet, d time.Duration) {
