@@ -48,12 +48,18 @@ type plan struct {
 	chunkBlocks  int
 }
 
-// plan puts the whole pool in lanes, so no nonce reaches the disk.
+// maxLaneBlocks bounds the RAM that a large pool takes.
+const maxLaneBlocks = 128
+
+// plan puts a quarter of the pool in lanes. For 4-of-7 and five million, that
+// is two seconds of 30,000 signatures a second in each of the party's 20.
 func (t Tuning) plan(c ident.Cluster) plan {
 	lanes := 1
 	for k := 1; k < c.Threshold; k++ {
 		lanes = lanes * (c.Parties - k) / k
 	}
-	blocks := max((t.Pool+lanes*t.BlockSize-1)/(lanes*t.BlockSize), 2)
-	return plan{lanePairs: blocks * t.BlockSize, chunkBlocks: min(max(blocks/4, 1), 16)}
+	blocks := min(max(t.Pool/4/lanes/t.BlockSize, 2), maxLaneBlocks)
+	chunkBlocks := min(max(blocks/4, 1), 16)
+	blocks = (blocks + chunkBlocks - 1) / chunkBlocks * chunkBlocks
+	return plan{lanePairs: blocks * t.BlockSize, reservePairs: max(0, t.Pool-lanes*blocks*t.BlockSize), chunkBlocks: chunkBlocks}
 }
