@@ -243,6 +243,29 @@ func TestAClientThatNeverReadsIsHeldBack(t *testing.T) {
 	}
 }
 
+func TestAStreamThatStaysFullRefusesFurtherCalls(t *testing.T) {
+	r := newRig(t)
+	held, stream := r.hold(), r.open()
+	const batches = 40
+	go func() {
+		batch := r.batch(pb.MaxBatchCalls)
+		for range batches {
+			_ = stream.Send(batch)
+		}
+	}()
+	refused := 0
+	for refused == 0 || refused+len(held) < batches*pb.MaxBatchCalls {
+		for _, answer := range r.next(stream).Answers {
+			if refused++; answer.Refusal.GetCode() != string(service.Retry) {
+				t.Fatalf("got %v", answer)
+			}
+		}
+	}
+	if len(held) > 16384+pb.MaxBatchCalls {
+		t.Errorf("%d calls were taken up", len(held))
+	}
+}
+
 func TestShutdownAnswersWhatIsUnderWay(t *testing.T) {
 	r := newRig(t)
 	held, stream := r.hold(), r.open()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/peer"
 
@@ -12,15 +13,20 @@ import (
 	"keelway.example/oncesig/internal/service"
 )
 
-// Bounds on one stream. Past the first two it is not read until answers have left.
+// Bounds on one stream.
 const (
 	maxOwedCalls = 16384
 	maxOwedBytes = 16 << 20
+	// burstTicks is how long a full stream holds its client back. A longer crowd is
+	// an overload, whose calls would wait unseen and unbounded on the client's side.
+	burstTicks = int(200 * time.Millisecond / tick)
 	// maxStuckTicks is how long a client may leave answers unread.
 	maxStuckTicks = int(readTimeout / tick)
 )
 
 const stopping = "this coordinator is stopping; send the same ID to another"
+
+var errCrowded = refuse(service.Retry, "too many calls on this stream are unanswered")
 
 // stream is one SignStream. Its reader submits calls, the coordinator's step
 // queues their answers, and its writer sends whatever has gathered.
@@ -41,6 +47,7 @@ type stream struct {
 	heartbeat bool
 	sending   bool
 	quiet     int   // ticks since the writer last took a batch
+	crowded   int   // ticks for which it has been at least half full
 	last      error // why the stream ends once nothing is owed
 }
 
@@ -83,10 +90,20 @@ func (s *stream) read(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		room, err := s.awaitRoom(ctx)
+		if err != nil {
+			return err
+		}
 		var rejected []*pb.Answer
-		size := 0
-		slab := make([]service.Call, len(batch.Calls))
-		for i, in := range batch.Calls {
+		size, taken := 0, batch.Calls
+		if !room {
+			taken = nil
+			for _, in := range batch.Calls {
+				rejected = append(rejected, &pb.Answer{Ref: in.Ref, Refusal: errCrowded.body})
+			}
+		}
+		slab := make([]service.Call, len(taken))
+		for i, in := range taken {
 			call := &slab[i]
 			if no := s.api.prepare(call, s.who, in); no != nil {
 				rejected = append(rejected, &pb.Answer{Ref: in.Ref, Refusal: no.body})
@@ -104,12 +121,23 @@ func (s *stream) read(ctx context.Context) error {
 		}
 		clear(calls)
 		calls = calls[:0]
-		for s.full() {
-			select {
-			case <-s.room:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	}
+}
+
+// awaitRoom waits until the stream may take up another batch, or should refuse
+// it. A client that does not read its refusals is not read either.
+func (s *stream) awaitRoom(ctx context.Context) (bool, error) {
+	for {
+		s.mu.Lock()
+		room, shed := !s.owes(1), s.crowded > burstTicks && s.owedCalls < 2*maxOwedCalls
+		s.mu.Unlock()
+		if room || shed {
+			return room, nil
+		}
+		select {
+		case <-s.room:
+		case <-ctx.Done():
+			return false, ctx.Err()
 		}
 	}
 }
@@ -145,10 +173,9 @@ func (s *stream) owe(batch *pb.CallBatch, size int, rejected []*pb.Answer) error
 	return nil
 }
 
-func (s *stream) full() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.owedCalls >= maxOwedCalls || s.owedBytes >= maxOwedBytes
+// owes reports whether the stream has reached 1/part of either bound.
+func (s *stream) owes(part int) bool {
+	return s.owedCalls >= maxOwedCalls/part || s.owedBytes >= maxOwedBytes/part
 }
 
 // finish takes no more calls, and ends the stream with err after the last answer.
@@ -176,6 +203,11 @@ func (s *stream) tick(now news) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.quiet++
+	if s.crowded++; !s.owes(2) {
+		s.crowded = 0
+	} else if s.crowded > burstTicks {
+		signal(s.room)
+	}
 	switch {
 	case s.sending && s.quiet > maxStuckTicks:
 		s.end(refuse(service.Retry, "this stream's answers were left unread for too long"))
