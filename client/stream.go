@@ -19,6 +19,9 @@ const DefaultLinger = 2 * time.Millisecond
 
 const (
 	maxQueued = 1 << 16
+	// maxDraining is how long the writer spends on what was queued at one moment.
+	// The rest is more than the link carries, and is refused rather than sent late.
+	maxDraining = 150 * time.Millisecond
 	// callOverhead is more than a call takes on the wire besides its ID and message.
 	callOverhead = 256
 	maxIDBytes   = 1024
@@ -46,7 +49,8 @@ type Answer struct {
 // StreamConfig is what OpenStream needs.
 type StreamConfig struct {
 	Access
-	// OnAnswers gets each batch that arrives, empty ones too, on one goroutine.
+	// OnAnswers gets each batch that arrives, empty ones too, one at a time. It also
+	// gets refusals for requests that waited too long to be sent.
 	// The slice is reused after it returns; the bytes that answers point to are not.
 	OnAnswers func([]Answer)
 	// Linger is DefaultLinger if zero. Negative never waits.
@@ -69,6 +73,8 @@ type Stream struct {
 	news       atomic.Pointer[news]
 	unanswered atomic.Int64
 	pinging    atomic.Bool
+
+	answering sync.Mutex // held for OnAnswers
 
 	mu    sync.Mutex
 	queue []Request
@@ -100,9 +106,17 @@ func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, err
 		_ = c.grpc.Close()
 		return nil, err
 	}
-	go s.write()
-	go s.read()
+	go s.run()
 	return s, nil
+}
+
+func (s *Stream) run() {
+	defer close(s.done)
+	var writer sync.WaitGroup
+	writer.Go(s.write)
+	s.read()
+	_ = s.conn.grpc.Close()
+	writer.Wait()
 }
 
 func (s *Stream) open() error {
@@ -213,9 +227,29 @@ func (s *Stream) write() {
 			if s.wire.Send(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat}) != nil {
 				return
 			}
-			rest = rest[len(calls):]
+			if rest = rest[len(calls):]; len(rest) > 0 && time.Since(sent) > maxDraining {
+				s.shed(rest)
+				break
+			}
 		}
 		clear(requests)
+	}
+}
+
+func (s *Stream) shed(requests []Request) {
+	answers, why := make([]Answer, len(requests)), retry(s.conn.url, errBacklog)
+	for i := range requests {
+		answers[i] = Answer{Ref: requests[i].Ref, Refusal: why}
+	}
+	s.deliver(answers)
+}
+
+func (s *Stream) deliver(answers []Answer) {
+	s.unanswered.Add(-int64(len(answers)))
+	if s.cfg.OnAnswers != nil {
+		s.answering.Lock()
+		defer s.answering.Unlock()
+		s.cfg.OnAnswers(answers)
 	}
 }
 
@@ -245,8 +279,6 @@ func (b *batcher) fill(requests []Request, identity *Identity) []*pb.Call {
 }
 
 func (s *Stream) read() {
-	defer close(s.done)
-	defer s.conn.grpc.Close()
 	var answers []Answer
 	for {
 		batch, err := s.wire.Recv()
@@ -257,14 +289,11 @@ func (s *Stream) read() {
 		if now := (news{Stamp(batch.Stamp), batch.Ready}); now != *s.news.Load() {
 			s.news.Store(new(now))
 		}
-		s.unanswered.Add(-int64(len(batch.Answers)))
 		answers = answers[:0]
 		for _, in := range batch.Answers {
 			answers = append(answers, answerOf(in))
 		}
-		if s.cfg.OnAnswers != nil {
-			s.cfg.OnAnswers(answers)
-		}
+		s.deliver(answers)
 	}
 }
 

@@ -33,7 +33,7 @@ const (
 	writeTimeout    = 2 * time.Minute // key creation is the slowest call
 	idleTimeout     = 2 * time.Minute
 	// A fixed window turns off gRPC's probing, which costs a ping for each batch.
-	flowWindow = 1 << 20
+	flowWindow = 4 << 20
 )
 
 // Config is what a Server needs.
@@ -72,7 +72,7 @@ func New(cfg Config) *Server {
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxCallsPerConn),
 		grpc.StaticStreamWindowSize(flowWindow),
-		grpc.StaticConnWindowSize(4*flowWindow),
+		grpc.StaticConnWindowSize(2*flowWindow),
 		grpc.ConnectionTimeout(readTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: readTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
