@@ -168,6 +168,7 @@ func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.
 			continue
 		}
 		c.totals.SignedTotal++
+		c.door.learn(r, false)
 		c.begrudge(r.doubted&^b.lane.parties, doubtPrice)
 		c.outbox.add(r, signatures[i])
 		c.succeed(r, signatures[i])

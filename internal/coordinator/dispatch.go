@@ -127,6 +127,9 @@ func (c *Coordinator) place(rt *router, r *request) int {
 	if r.stamp == nil && !c.vet(r) {
 		return 0
 	}
+	if r.repeat && c.probe(r, c.host.Now()) {
+		return 1
+	}
 	route := c.routeFor(rt, r)
 	if route == nil {
 		c.stranded(r)
@@ -155,6 +158,7 @@ func (c *Coordinator) stranded(r *request) {
 	case (reachable & r.allowed &^ r.objectors).Len() < t:
 		c.takeOver(r)
 	default:
+		c.stockFor(r)
 		c.sleep(r, 0, (*Coordinator).again)
 	}
 }

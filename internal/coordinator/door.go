@@ -30,13 +30,22 @@ const (
 // client is a queue of new requests. Clients that the parties have not yet
 // accepted share one, so that making up keys gains a stranger nothing.
 type client struct {
-	id      ident.Client
-	queue   []*request
-	emptyAt time.Duration
-	live    int
-	bytes   int
-	strikes presence.Fading
+	id             ident.Client
+	fresh, repeats queue
+	served         int // requests taken while both queues had some
+	evidence       int // that its requests with other coordinators' stamps are repeats
+	live           int
+	bytes          int
+	strikes        presence.Fading
 }
+
+// queue is requests that wait for room, oldest first.
+type queue struct {
+	requests []*request
+	emptyAt  time.Duration
+}
+
+func (cl *client) waiting() int { return len(cl.fresh.requests) + len(cl.repeats.requests) }
 
 // door holds the requests under way, and decides whose turn it is.
 type door struct {
@@ -49,6 +58,7 @@ type door struct {
 	arrivals []*request // oldest first
 	again    []*request // already let in, and due another attempt
 	sleepers []sleeper
+	recent   *recent
 	queued   int
 	live     int
 	bytes    int
@@ -62,7 +72,7 @@ func newClient(id ident.Client) *client {
 func newDoor() door {
 	strangers := newClient(ident.Client{})
 	return door{
-		clients: map[ident.Client]*client{}, strangers: strangers, turns: []*client{strangers},
+		clients: map[ident.Client]*client{}, strangers: strangers, turns: []*client{strangers}, recent: new(recent),
 		byID: map[ident.RequestID]*request{}, rate: presence.Fading{HalfLife: 100 * time.Millisecond},
 	}
 }
@@ -109,10 +119,14 @@ func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refu
 	if first == nil && !call.Lookup {
 		d.byID[call.ID] = r
 	}
-	if len(cl.queue) == 0 {
-		cl.emptyAt = now
+	q := &cl.fresh
+	if c.guess(r); r.repeat {
+		q = &cl.repeats
 	}
-	d.arrivals, cl.queue = append(d.arrivals, r), append(cl.queue, r)
+	if len(q.requests) == 0 {
+		q.emptyAt = now
+	}
+	d.arrivals, q.requests = append(d.arrivals, r), append(q.requests, r)
 	d.queued++
 	d.count(cl, 1, len(call.Message))
 	return nil
@@ -173,7 +187,7 @@ func (c *Coordinator) vet(r *request) bool {
 func (d *door) welcome(id ident.Client, now time.Duration) {
 	if d.clients[id] == nil {
 		cl := newClient(id)
-		cl.emptyAt = now
+		cl.fresh.emptyAt = now
 		d.clients[id], d.turns = cl, append(d.turns, cl)
 	}
 }
@@ -182,16 +196,28 @@ func (d *door) welcome(id ident.Client, now time.Duration) {
 func (d *door) next() *request {
 	for d.queued > 0 {
 		d.turn = (d.turn + 1) % len(d.turns)
-		if cl := d.turns[d.turn]; len(cl.queue) > 0 {
-			return d.pop(cl)
+		if cl := d.turns[d.turn]; cl.waiting() > 0 {
+			return d.pop(cl.due())
 		}
 	}
 	return nil
 }
 
-func (d *door) pop(cl *client) *request {
-	r := cl.queue[0]
-	cl.queue[0], cl.queue = nil, cl.queue[1:]
+// due is the queue whose turn it is.
+func (cl *client) due() *queue {
+	if len(cl.repeats.requests) == 0 {
+		return &cl.fresh
+	}
+	if cl.served++; len(cl.fresh.requests) > 0 && cl.served <= newPerRepeat {
+		return &cl.fresh
+	}
+	cl.served = 0
+	return &cl.repeats
+}
+
+func (d *door) pop(q *queue) *request {
+	r := q.requests[0]
+	q.requests[0], q.requests = nil, q.requests[1:]
 	d.queued--
 	return r
 }
@@ -200,12 +226,14 @@ func (d *door) pop(cl *client) *request {
 // nonce is claimed for them.
 func (c *Coordinator) shed(now time.Duration) {
 	for _, cl := range c.door.turns {
-		wait := burstWait
-		if now-cl.emptyAt > standingAfter {
-			wait = overloadWait
-		}
-		for len(cl.queue) > 0 && now-cl.queue[0].arrivedAt > wait {
-			c.refuse(c.door.pop(cl), errOverloaded)
+		for _, q := range [...]*queue{&cl.fresh, &cl.repeats} {
+			wait := burstWait
+			if now-q.emptyAt > standingAfter {
+				wait = overloadWait
+			}
+			for len(q.requests) > 0 && now-q.requests[0].arrivedAt > wait {
+				c.refuse(c.door.pop(q), errOverloaded)
+			}
 		}
 	}
 }
@@ -213,7 +241,7 @@ func (c *Coordinator) shed(now time.Duration) {
 // tidy forgets clients that have been quiet for long.
 func (d *door) tidy(now time.Duration) {
 	d.turns = slices.DeleteFunc(d.turns, func(cl *client) bool {
-		quiet := cl != d.strangers && cl.live == 0 && len(cl.queue) == 0 && now-cl.emptyAt > clientLife
+		quiet := cl != d.strangers && cl.live == 0 && cl.waiting() == 0 && now-max(cl.fresh.emptyAt, cl.repeats.emptyAt) > clientLife
 		if quiet {
 			delete(d.clients, cl.id)
 		}

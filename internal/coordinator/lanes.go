@@ -58,6 +58,7 @@ type lanes struct {
 	spread   bool
 	// firstLease is the number of the first block leased in the newest lane.
 	firstLease uint64
+	stockAt    time.Duration // when stockFor may next act
 	// grudges is the time added to every lane of a party that has let requests down.
 	grudges [ident.MaxParties + 1]presence.Fading
 }
@@ -137,8 +138,13 @@ func (l *lane) formed(now time.Duration) bool {
 	return !slices.ContainsFunc(l.members, func(m *member) bool { return !m.link.Alive(now) })
 }
 
+// serving reports whether the lane lacks nothing, except perhaps leases.
+func (l *lane) serving(now time.Duration) bool {
+	return l.formed(now) && !slices.ContainsFunc(l.members, func(m *member) bool { return !m.link.Beat.Ready })
+}
+
 func (l *lane) usable(now time.Duration) bool {
-	return l.formed(now) && !slices.ContainsFunc(l.members, func(m *member) bool { return !m.link.Beat.Ready || len(m.blocks) == 0 })
+	return l.serving(now) && !slices.ContainsFunc(l.members, func(m *member) bool { return len(m.blocks) == 0 })
 }
 
 // uneven reports whether the blocks that are next in line differ in size. Honest

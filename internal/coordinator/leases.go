@@ -19,6 +19,9 @@ const (
 	activeFor = time.Second
 	// standbyRate is the load above which a standby coordinator leases like any other.
 	standbyRate = 200
+	// standbyKeep is how long it keeps the blocks of a lane that it has used.
+	standbyKeep = 10 * time.Second
+	stockPause  = 150 * time.Millisecond
 
 	askAgainAfter = 500 * time.Millisecond
 	giveUpAfter   = 2 * time.Second
@@ -60,32 +63,60 @@ func (c *Coordinator) takeLeased(from ident.Peer, m *wire.Leased) {
 func (c *Coordinator) tendLeases() {
 	now := c.host.Now()
 	rate := c.flights.rate.PerSecond(now)
+	frugal := c.standby && rate < standbyRate
 	var spare *lane
-	if c.standby && rate < standbyRate {
-		spare = c.standbyLane(now)
+	if frugal {
+		spare = c.spareLane(now)
 	}
 	for _, l := range c.lanes.list {
-		if spare == nil || l == spare || l.active(now) {
+		switch {
+		case !frugal || l == spare || l.active(now):
 			c.lease(l, now, rate)
+		case l.usedAt == 0 || now-l.usedAt > standbyKeep:
+			c.surrender(l)
 		}
 	}
 }
 
-// standbyLane is the one lane that a standby coordinator keeps stocked.
-func (c *Coordinator) standbyLane(now time.Duration) *lane {
-	best := &lane{}
+// spareLane is the one lane that a standby coordinator keeps stocked, or nil.
+// Commitments for all lanes of all cells would not fit in its memory.
+func (c *Coordinator) spareLane(now time.Duration) (spare *lane) {
 	for _, l := range c.lanes.list {
-		if l.usable(now) && c.stamps.current != nil && c.stamps.current.holds(l) && c.door.live == 0 {
+		switch s := c.stamps.current; {
+		case s == nil || !l.serving(now) || !s.holds(l):
+		case l.usable(now):
 			return l
-		}
-		if l.formed(now) && best.members == nil {
-			best = l
+		case spare == nil:
+			spare = l
 		}
 	}
-	if c.door.live > 0 && len(c.door.sleepers) > 0 {
-		return nil // a request's stamp needs some other lane
+	return spare
+}
+
+// stockFor has a standby coordinator lease one more lane that could take the request.
+func (c *Coordinator) stockFor(r *request) {
+	now := c.host.Now()
+	if !c.standby || now < c.lanes.stockAt {
+		return
 	}
-	return best
+	for _, l := range c.lanes.list {
+		if (r.allowed &^ r.objectors).Covers(l.parties) && l.serving(now) && !l.active(now) && r.stamp.holds(l) {
+			l.usedAt, c.lanes.stockAt = now+1, now+stockPause
+			c.lease(l, now, 0)
+			return
+		}
+	}
+}
+
+// surrender gives up a lane's blocks, which its members then burn.
+func (c *Coordinator) surrender(l *lane) {
+	for _, m := range l.members {
+		if m.link != nil && m.done < m.want {
+			m.drop()
+			m.done, m.want = m.next, m.next
+			c.host.Send(m.peer, &wire.Lease{Lane: l.id, Done: m.done, Want: m.want})
+		}
+	}
 }
 
 func (l *lane) active(now time.Duration) bool { return l.usedAt != 0 && now-l.usedAt < activeFor }

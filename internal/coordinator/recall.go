@@ -48,6 +48,7 @@ func (c *Coordinator) tryResults(q *inquiry) bool {
 		c.verify(q, r.call.Key, r.call.Message, result.Signature, func(valid bool) {
 			if valid {
 				c.totals.RecalledTotal++
+				c.door.learn(r, true)
 				c.succeed(r, result.Signature)
 			}
 		})
@@ -67,13 +68,19 @@ func (c *Coordinator) recallFrom(r *request, peer ident.Peer) {
 	})
 }
 
-// recall asks every party about a name that another ballot has touched. It
-// polls for that ballot's result, and takes over if none comes.
-func (c *Coordinator) recall(r *request) {
+// blocked returns when a request that has met another ballot may take over.
+func (c *Coordinator) blocked(r *request) time.Duration {
 	if r.takeoverAt == 0 {
 		jitter := time.Duration(host.Uint64(c.host) % uint64(takeoverSpread<<min(r.takeovers, 2)))
 		r.takeoverAt = c.host.Now() + min(takeoverFloor+c.flights.latency, maxTakeover) + jitter
 	}
+	return r.takeoverAt
+}
+
+// recall asks every party about a name that another ballot has touched. It
+// polls for that ballot's result, and takes over if none comes.
+func (c *Coordinator) recall(r *request) {
+	c.blocked(r)
 	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
 		if c.tryResults(q) {
 			return false

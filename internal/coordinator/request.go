@@ -42,6 +42,8 @@ type request struct {
 	stamp     *stamp // nil until the client is vetted, and for a lookup
 	arrivedAt time.Duration
 	answered  bool
+	foreign   bool // another coordinator opened its stamp
+	repeat    bool // it has likely been signed, and no party has been asked yet
 
 	turn    wire.Turn
 	attempt uint32

@@ -28,6 +28,7 @@ type stamp struct {
 	id     ident.PanelID
 	panel  ident.Panel    // empty until described
 	closed ident.PartySet // parties that said they have no seat in it
+	own    bool           // this coordinator opened it
 	usedAt time.Duration
 	askAt  time.Duration
 }
@@ -110,7 +111,7 @@ func (c *Coordinator) opened(panel *ident.Panel) {
 	}
 	ss := &c.stamps
 	ss.current, ss.openedAt = ss.add(panel.ID()), c.host.Now()
-	ss.current.panel, ss.current.usedAt = *panel, ss.openedAt+renewAfter
+	ss.current.panel, ss.current.own, ss.current.usedAt = *panel, true, ss.openedAt+renewAfter
 	c.review()
 }
 

@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"hash/crc32"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// A retry of a request that was signed burns four nonces to learn so, and a
+// storm of them crowds out new work. So the coordinator guesses which requests
+// are repeats, queues them behind the rest, and asks one party before it spends.
+// A wrong guess costs a round trip; no rule rests on it.
+const (
+	// maxEvidence is how many surprises it takes to change the guess about a client.
+	maxEvidence = 16
+	// newPerRepeat is how many new requests go first while both kinds wait.
+	newPerRepeat = 7
+	probePause   = 2 * pollPause
+)
+
+// recent remembers roughly the last few seconds of IDs that were signed here.
+type recent [1 << 16]uint32
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (t *recent) slot(id *ident.RequestID) (*uint32, uint32) {
+	mark := crc32.Checksum(id.Stamp.Panel[:4], castagnoli)
+	for i := range len(id.Name) {
+		mark = castagnoli[byte(mark)^id.Name[i]] ^ mark>>8
+	}
+	return &t[mark%uint32(len(t))], mark
+}
+
+// guess judges a request as it arrives. A stamp from another coordinator
+// suggests a retry, unless this client is in the habit of mixing them.
+func (c *Coordinator) guess(r *request) {
+	if r.call.Lookup {
+		return
+	}
+	s := c.stamps.current
+	if id := r.call.ID.Stamp.Panel; s == nil || s.id != id {
+		s = c.stamps.byID[id]
+	}
+	slot, mark := c.door.recent.slot(&r.call.ID)
+	r.foreign = s == nil || !s.own
+	r.repeat = *slot == mark || r.foreign && r.client.evidence > 0
+}
+
+// learn notes how a request came by its signature.
+func (d *door) learn(r *request, wasRepeat bool) {
+	slot, mark := d.recent.slot(&r.call.ID)
+	*slot = mark
+	switch cl := r.client; {
+	case r.foreign && wasRepeat:
+		cl.evidence = min(cl.evidence+1, maxEvidence)
+	case r.foreign:
+		cl.evidence = max(cl.evidence-1, -maxEvidence)
+	}
+}
+
+// probe asks one member of the lane in use for a likely repeat's result. It
+// reports false if there is nobody to ask.
+func (c *Coordinator) probe(r *request, now time.Duration) bool {
+	l := c.flights.lastLane
+	if r.repeat = false; l == nil || !l.formed(now) {
+		return false
+	}
+	// The members take turns, so that one dispatch makes one message.
+	c.probeAt(r, l.members[c.totals.BatchesTotal%uint64(len(l.members))].peer)
+	return true
+}
+
+func (c *Coordinator) probeAt(r *request, peer ident.Peer) {
+	c.ask(r, wire.Recall, []ident.Peer{peer}, func(q *inquiry, last bool) bool {
+		switch {
+		case c.tryResults(q) || !last:
+			return false
+		case q.with(wire.Held) == 0:
+			c.again(r)
+		case c.host.Now()+probePause < c.blocked(r):
+			c.sleep(r, probePause, func(c *Coordinator, r *request) { c.probeAt(r, peer) })
+		default:
+			c.recall(r)
+		}
+		return true
+	})
+}
