@@ -35,7 +35,7 @@ func (ls *Lanes) Needs(target int) func(yield func(Need) bool) {
 	return func(yield func(Need) bool) {
 		now := ls.Host.Now()
 		for l := range ls.all {
-			if need := ls.need(l, target, now); need.Urgency != Stocked && !yield(need) {
+			if need := ls.need(l, target, now); need.Urgency != Stocked && !l.circle.dormant && !yield(need) {
 				return
 			}
 		}

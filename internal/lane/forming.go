@@ -23,6 +23,9 @@ type Member struct {
 	// StockAt is when lanes with it may be fully stocked. It lies in the future
 	// for a party that keeps failing (rule 15).
 	StockAt time.Duration
+	// Absent is set while it is out of reach but may come back. Its lanes keep
+	// their stock, and get no more.
+	Absent bool
 }
 
 // circle is t incarnations that want a lane. Nobody leads: each offers a seat,
@@ -36,6 +39,7 @@ type circle struct {
 	startedAt  time.Duration
 	stockAt    time.Duration
 	rest       time.Duration
+	dormant    bool // a member is absent
 }
 
 func sameMembers(a, b *ident.Panel) bool {
@@ -80,10 +84,12 @@ func (ls *Lanes) ensure(members []Member) {
 	c := &circle{members: ident.Panel{Kind: ident.KindLane, Cell: ls.Self.Cell}}
 	for _, m := range members {
 		c.members.Seats = append(c.members.Seats, ident.Seat{Party: m.Peer.Party, Incarnation: m.Peer.Incarnation})
-		c.stockAt = max(c.stockAt, m.StockAt)
+		c.stockAt, c.dormant = max(c.stockAt, m.StockAt), c.dormant || m.Absent
 	}
 	slices.SortFunc(c.members.Seats, func(a, b ident.Seat) int { return cmp.Compare(a.Party, b.Party) })
-	if ls.circleOf(&c.members) == nil && len(ls.circles) < wire.MaxLanes {
+	if known := ls.circleOf(&c.members); known != nil {
+		known.dormant = c.dormant
+	} else if len(ls.circles) < wire.MaxLanes {
 		ls.circles = append(ls.circles, c)
 		ls.sit(c)
 	}

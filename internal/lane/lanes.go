@@ -198,6 +198,9 @@ func (ls *Lanes) end(c *circle) {
 		ls.retire(l, b)
 	}
 	for _, lease := range l.leases {
+		// The lane's end is not the coordinator's doing.
+		a := ls.accountOf(lease.holder)
+		a.debt = max(0, a.debt-float64(len(lease.blocks)))
 		ls.cancel(l, lease)
 	}
 	l.shelf, l.leases = nil, nil

@@ -102,7 +102,7 @@ func (ls *Lanes) owed(l *Lane, held *lease) int {
 
 // serve hands out shelved blocks, each to the lease that holds the fewest.
 func (ls *Lanes) serve(l *Lane) {
-	for len(l.shelf) > 0 {
+	for len(l.shelf) > 0 && !l.circle.dormant {
 		var poorest *lease
 		for _, held := range l.leases {
 			if ls.owed(l, held) > 0 && (poorest == nil || len(held.blocks) < len(poorest.blocks)) {

@@ -165,7 +165,7 @@ func (p *Party) reviewMembers() {
 		wanted := link.Alive(now) || now-r.aliveAt <= absenceGrace && !p.links.Replaced(r.peer) && w.isMember(r.peer)
 		if wanted && !p.quarantined(r.peer) && !p.quarantined(p.self) && clones[r.peer.Party] < maxClones {
 			clones[r.peer.Party]++
-			members = append(members, lane.Member{Peer: r.peer, StockAt: r.stockAt})
+			members = append(members, lane.Member{Peer: r.peer, StockAt: r.stockAt, Absent: !link.Alive(now)})
 		}
 		return false
 	})
