@@ -11,7 +11,9 @@ const (
 
 	// queueTarget is how much longer than the network explains a batch may take.
 	queueTarget = 60 * time.Millisecond
-	minShrink   = 0.5
+	// leastAllowed keeps a busy machine's jitter from shedding load that could be on time.
+	leastAllowed = 130 * time.Millisecond
+	minShrink    = 0.5
 	// calmAfter is the time since the last shrinking from which growth is fast again.
 	calmAfter = time.Second
 	// headroom is the seconds of recent throughput that a calm window allows, so
@@ -34,7 +36,7 @@ func newWindow() window {
 
 func (w *window) observe(b *batch, took, now time.Duration) {
 	n := float64(len(b.requests))
-	if allowed := b.lane.network + queueTarget; took > allowed {
+	if allowed := max(b.lane.network+queueTarget, leastAllowed); took > allowed {
 		w.shrink(b, max(minShrink, float64(allowed)/float64(took)), now)
 		return
 	}
