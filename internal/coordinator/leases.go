@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/frost"
 	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/presence"
 	"keelway.example/oncesig/internal/wire"
 )
 
@@ -68,10 +69,15 @@ func (c *Coordinator) tendLeases() {
 	if frugal {
 		spare = c.spareLane(now)
 	}
-	for _, l := range c.lanes.list {
+	// Idle lanes grow with the load one at a time: all at once, their commitments
+	// would swamp the links just when the load has risen.
+	growing := int(now/presence.Period) % max(len(c.lanes.list), 1)
+	for i, l := range c.lanes.list {
 		switch {
-		case !frugal || l == spare || l.active(now):
+		case l.active(now) || !frugal && i == growing:
 			c.lease(l, now, rate)
+		case !frugal || l == spare:
+			c.lease(l, now, 0)
 		case l.usedAt == 0 || now-l.usedAt > standbyKeep:
 			c.surrender(l)
 		}
