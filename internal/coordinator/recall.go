@@ -108,6 +108,10 @@ func (c *Coordinator) salvage(r *request, otherwise *service.Refusal) {
 			return false
 		case q.incomplete(c.cluster.Threshold):
 			c.refuse(r, c.objection(r, errDeadline))
+		case otherwise.Code == service.OutcomeUnknown && q.with(wire.Conflict) != 0:
+			// The ID is lost either way, and one party may hold the last copy of its result.
+			// To say that there is none would invite a signature on the changed message.
+			c.refuse(r, c.objection(r, errConflict))
 		default:
 			c.refuse(r, c.objection(r, otherwise))
 		}

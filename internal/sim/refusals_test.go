@@ -130,18 +130,42 @@ func TestALookupSaysHowToGetAResultThatItCannotGive(t *testing.T) {
 
 var finalVerdicts = []wire.Verdict{wire.Conflict, wire.Denied, wire.UnknownKey}
 
-func TestThreePartiesCannotSayWhyAStampIsClosed(t *testing.T) {
+// They can call an unsigned ID a conflict, as the next scenario needs, and nothing else.
+func TestThreePartiesCannotRefuseAClosedStampsResult(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
-		r := w.fresh(c1)
-		w.mustCarry(1, c1)
+		signed, unsent := w.fresh(c1), w.fresh(c1)
+		w.mustSign(c1, signed)
+		w.settle()
 		w.heal(0)
 		w.heal(w.cluster.Everyone())
 		w.settle()
 		for _, verdict := range finalVerdicts {
 			w.rewrite(set(1, 2, 3), finding(wire.Finding{Verdict: verdict}))
-			w.mustRefuse(c1, r, service.OutcomeUnknown)
+			w.mustSign(c1, signed)
+			if verdict == wire.Conflict {
+				w.mustRefuse(c1, unsent, service.Conflict)
+			} else {
+				w.mustRefuse(c1, unsent, service.OutcomeUnknown)
+			}
 		}
+	})
+}
+
+// With outcome_unknown, the caller would go on to have the changed message signed too.
+func TestAChangedMessageConflictsWithTheLastCopyOfAResult(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		r := w.fresh(c1)
+		w.mustSign(c1, r)
+		w.settle()
+		for p := range w.cluster.Everyone().Without(1).All() {
+			w.replace(p, w.snapshots[p][0])
+		}
+		w.settle()
+		w.mustSign(c1, r)
+		r.message += " changed"
+		w.mustRefuse(c1, r, service.Conflict)
 	})
 }
 
