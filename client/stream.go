@@ -21,7 +21,7 @@ const (
 	maxQueued = 1 << 16
 	// maxDraining is how long the writer spends on what was queued at one moment.
 	// The rest is more than the link carries, and is refused rather than sent late.
-	maxDraining = 150 * time.Millisecond
+	maxDraining = 100 * time.Millisecond
 	// callOverhead is more than a call takes on the wire besides its ID and message.
 	callOverhead = 256
 	maxIDBytes   = 1024

@@ -19,7 +19,7 @@ const (
 	maxOwedBytes = 16 << 20
 	// burstTicks is how long a full stream holds its client back. A longer crowd is
 	// an overload, whose calls would wait unseen and unbounded on the client's side.
-	burstTicks = int(200 * time.Millisecond / tick)
+	burstTicks = int(100 * time.Millisecond / tick)
 	// maxStuckTicks is how long a client may leave answers unread.
 	maxStuckTicks = int(readTimeout / tick)
 )

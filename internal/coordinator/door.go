@@ -43,6 +43,8 @@ type client struct {
 type queue struct {
 	requests []*request
 	emptyAt  time.Duration
+	// shedUntil keeps an overload from passing for a burst each time the queue empties.
+	shedUntil time.Duration
 }
 
 func (cl *client) waiting() int { return len(cl.fresh.requests) + len(cl.repeats.requests) }
@@ -228,11 +230,12 @@ func (c *Coordinator) shed(now time.Duration) {
 	for _, cl := range c.door.turns {
 		for _, q := range [...]*queue{&cl.fresh, &cl.repeats} {
 			wait := burstWait
-			if now-q.emptyAt > standingAfter {
+			if now-q.emptyAt > standingAfter || now < q.shedUntil {
 				wait = overloadWait
 			}
 			for len(q.requests) > 0 && now-q.requests[0].arrivedAt > wait {
 				c.refuse(c.door.pop(q), errOverloaded)
+				q.shedUntil = now + standingAfter
 			}
 		}
 	}

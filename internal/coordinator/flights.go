@@ -63,7 +63,7 @@ func (f *flights) observe(b *batch, now time.Duration) {
 
 // hedge abandons the batches that another lane would finish sooner (rule 12).
 func (c *Coordinator) hedge(now time.Duration) {
-	f := &c.flights
+	f, futile := &c.flights, c.punctual(now) < c.cluster.Threshold
 	for _, b := range slices.Clone(f.list) {
 		age := now - b.sentAt
 		patience := min((max(b.lane.expected*3/2, f.latency+4*f.deviation)+patienceFloor)<<min(b.attempts-1, 2), maxPatience)
@@ -72,7 +72,7 @@ func (c *Coordinator) hedge(now time.Duration) {
 		case age >= deadline:
 			f.observe(b, now)
 			c.fail(b.lane)
-		case f.hedged.Value(now) > 2*f.window.size || age < b.lane.network:
+		case futile || f.hedged.Value(now) > 2*f.window.size || age < b.lane.network:
 			continue
 		case age > patience:
 			f.observe(b, now)
@@ -87,6 +87,17 @@ func (c *Coordinator) hedge(now time.Duration) {
 		c.totals.HedgesTotal += uint64(len(b.requests))
 		c.abandon(b)
 	}
+}
+
+// punctual counts the links whose beats are on time. With fewer than a lane's
+// worth, the delay is most likely here, and the shares are already on their way.
+func (c *Coordinator) punctual(now time.Duration) (n int) {
+	for _, l := range c.links.All() {
+		if l.Alive(now) && l.Lag(now) < hedgeGap/2 {
+			n++
+		}
+	}
+	return n
 }
 
 // orphaned reports whether a member that has yet to reply is gone.
