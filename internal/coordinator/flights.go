@@ -44,6 +44,7 @@ func newFlights() flights {
 func (f *flights) add(b *batch, now time.Duration) {
 	f.byTicket[b.ticket], f.list = b, append(f.list, b)
 	f.pairs += len(b.requests)
+	f.window.open(b)
 	f.rate.Add(now, float64(len(b.requests)))
 }
 

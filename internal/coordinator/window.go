@@ -16,9 +16,14 @@ const (
 	minShrink    = 0.5
 	// calmAfter is the time since the last shrinking from which growth is fast again.
 	calmAfter = time.Second
+	restAfter = 5 * time.Second
 	// headroom is the seconds of recent throughput that a calm window allows, so
 	// that the backlog of a failover goes out at once.
 	headroom = 0.4
+	// restingRate is the requests a second that a calm window lets cross the network
+	// on top of firstWindow, so that a far coordinator can take up load as fast as a near one.
+	restingRate = 40000
+	maxDistance = 100 * time.Millisecond
 )
 
 // window is how many requests may be with the parties at once. It shrinks when
@@ -31,7 +36,16 @@ type window struct {
 }
 
 func newWindow() window {
-	return window{size: firstWindow, shrunkAt: -calmAfter, finished: presence.Fading{HalfLife: time.Second}}
+	return window{size: firstWindow, shrunkAt: -restAfter, finished: presence.Fading{HalfLife: time.Second}}
+}
+
+func resting(l *lane) float64 { return firstWindow + restingRate*min(l.network, maxDistance).Seconds() }
+
+// open is told of each batch as it is sent.
+func (w *window) open(b *batch) {
+	if b.sentAt-w.shrunkAt > restAfter {
+		w.size = max(w.size, resting(b.lane))
+	}
 }
 
 func (w *window) observe(b *batch, took, now time.Duration) {
@@ -41,7 +55,7 @@ func (w *window) observe(b *batch, took, now time.Duration) {
 		return
 	}
 	w.finished.Add(now, n)
-	calm, roomy := now-w.shrunkAt > calmAfter, max(firstWindow, headroom*w.finished.PerSecond(now))
+	calm, roomy := now-w.shrunkAt > calmAfter, max(resting(b.lane), headroom*w.finished.PerSecond(now))
 	switch {
 	case calm && (w.limited || w.size < roomy):
 		w.size += n
