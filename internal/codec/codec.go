@@ -131,6 +131,9 @@ func List[T any](c *Codec, p *[]T, limit int, element func(*T, *Codec)) {
 	n := c.length(len(*p), limit)
 	if c.reading && n > 0 {
 		*p = make([]T, n)
+		// On fresh memory, the read in a nil check would map the shared zero page,
+		// and the write after it would then interrupt every core to replace that.
+		clear(*p)
 	}
 	for i := range n {
 		element(&(*p)[i], c)

@@ -13,12 +13,12 @@ const (
 	// A process is given threads enough to keep each idealLoad busy, and all of
 	// them as soon as those it has are busier than widenAbove.
 	idealLoad  = 0.27
-	widenAbove = 0.7
+	widenAbove = 0.6
 	// narrowEvery is how many looks at the load lie between two narrowings.
 	narrowEvery = 40
 
 	// A party keeps enough threads to take a failed peer's place at once.
-	partyThreads, coordinatorThreads = 3, 1
+	partyThreads, coordinatorThreads = 4, 1
 )
 
 // fitThreads runs the process on no more threads than its load needs. With

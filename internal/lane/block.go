@@ -32,6 +32,7 @@ func (m Mint) Commit(id ident.Block, fresh *Fresh, size int) []frost.Commitment 
 	nonces := m.nonces(id, fresh)
 	defer nonces.Wipe()
 	commitments := make([]frost.Commitment, size)
+	clear(commitments) // touches fresh pages with a write first, as in codec.List
 	nonces.Commit(commitments)
 	return commitments
 }

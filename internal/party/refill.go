@@ -1,9 +1,14 @@
 package party
 
 import (
+	"time"
+
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/lane"
 )
+
+// busyFor is how long after a spend the cell counts as serving clients.
+const busyFor = time.Second
 
 // refill decides where the next nonces go. A lane that carries traffic gets
 // fresh blocks as fast as it uses them, so that steady load never touches the
@@ -25,6 +30,12 @@ func (p *Party) pump() {
 
 func (p *Party) pumpOnce() bool {
 	f, cores := &p.refill, p.cfg.Tuning.Cores
+	// Restocking after a restart can use every core of every party at once. While
+	// clients are being served, nonces that no one is waiting for get one core.
+	spare := cores
+	if p.watch.busyAt != 0 && p.host.Now()-p.watch.busyAt < busyFor {
+		spare = 1
+	}
 	paused, chunk := p.paused(), p.reserve.NextDraw()
 	var worst, deepest lane.Need
 	for need := range p.lanes.Needs(f.plan.lanePairs) {
@@ -43,9 +54,10 @@ func (p *Party) pumpOnce() bool {
 	switch {
 	case chunk > 0 && deepest.Lane != nil:
 		p.draw(deepest.Lane, chunk)
-	case worst.Urgency >= lane.Wanted && f.urgent < max(1, cores/2):
+	case worst.Urgency >= lane.Draining && f.urgent < max(1, cores/2),
+		worst.Urgency == lane.Wanted && f.urgent < max(1, spare/2):
 		p.generate(worst.Lane, host.Refill, &f.urgent)
-	case paused || f.background >= max(1, cores/4):
+	case paused || f.background >= max(1, spare/4) || spare == 1 && worst.Urgency == lane.Wanted:
 		return false
 	case worst.Urgency == lane.Low:
 		p.generate(worst.Lane, host.Background, &f.background)
@@ -69,7 +81,7 @@ func (p *Party) reserveShort() bool {
 // paused reports whether the pool is held at PoolStart.
 func (p *Party) paused() bool {
 	t := &p.cfg.Tuning
-	return t.PoolStart > 0 && t.PoolStart < t.Pool && p.lanes.Totals.Spends == 0 && !p.watch.peersSpend &&
+	return t.PoolStart > 0 && t.PoolStart < t.Pool && p.watch.busyAt == 0 &&
 		p.lanes.Stock()+p.refill.coming+p.reserve.Pairs()+t.BlockSize > t.PoolStart
 }
 

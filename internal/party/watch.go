@@ -26,7 +26,7 @@ const (
 // watch is what a party remembers of its peers.
 type watch struct {
 	journalStart uint64
-	peersSpend   bool // some peer's journal has grown since it started
+	busyAt       time.Duration // when some party's journal was last seen to grow
 	runs         map[ident.Peer]*run
 	order        []*run // oldest first
 	members      []lane.Member
@@ -91,7 +91,6 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 			r = p.meet(link)
 		}
 		p.noteLength(link.Peer, b.JournalLength)
-		p.watch.peersSpend = p.watch.peersSpend || b.JournalLength > b.JournalStart
 		p.comparePolicies(link, r, !known)
 		p.checkFork(link, r)
 	}
@@ -132,6 +131,9 @@ func (p *Party) noteLength(peer ident.Peer, length uint64) {
 	}
 	if h.speaker != peer.Incarnation {
 		h.speaker, h.journalLength = peer.Incarnation, 0
+	}
+	if h.journalLength != 0 && length > h.journalLength {
+		p.watch.busyAt = p.host.Now()
 	}
 	h.journalLength = max(h.journalLength, length)
 }
