@@ -129,6 +129,7 @@ func loadParty(cfg *config.Party, seed *[32]byte) (setup party.Config, err error
 	if seed == nil {
 		seed = new([32]byte)
 		rand.Read(seed[:])
+		*seed = setup.Secret.Nonces().Derive("incarnation", seed[:]) // rule 4
 	}
 	setup.Cell, setup.Run, setup.Tuning = cfg.Cell, witness.NewRun(*seed), Tuning(cfg)
 	return setup, nil
