@@ -38,3 +38,13 @@ It has two prices. Work comes in bursts, so it queues more and shares hardware t
 At 30,000 a second on Intel with AVX-512, of about 185 us: group commitments 55, making nonces 19, batch verification and sums 14, other hashing and scalar work in the scheme 12, vetting and storing requests 30, journal 8, and 45 in sockets, scheduling and the API. The arithmetic runs a third slower than in its benchmark, because it runs in 0.7 ms bursts on cold cores.
 
 The 2 V goal and the 25 ms bar pull against each other. At 100,000 a second, where batches are three times as large, the same code costs 2.4 to 2.7 V.
+
+## A stall that was not about batching
+
+The example fault workload failed on a quiet machine: for most of a second after a party restarted, almost nothing was signed. A jump from idle to 100,000 a second lost its first five seconds in the same way.
+
+We blamed, in turn, the window, the thread count, the garbage collector, the growth of leases and the refill of new lanes. Restocking with one core while clients are served cut the refusals from 7,500 to 280, and the stall remained. `perf` on that one second showed a quarter of the machine in page faults, most of it spinning on a page-table lock under `do_wp_page`.
+
+The decoder allocated a slice of commitments and filled it. Go's nil check reads each element first. On memory fresh from the kernel, the read maps the shared zero page, and the write that follows must replace it and interrupt every core that runs the process. A restart decodes 640 MB that way.
+
+One `clear` after the `make` touches each page with a write. The p99 of a 12 s run with one restart fell from 483 ms to 45 ms, and 100,000 a second passed from a standing start.
