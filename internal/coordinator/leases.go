@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/frost"
@@ -14,7 +15,7 @@ import (
 const (
 	idleCover, activeCover = 0.3, 0.4 // seconds of load
 	minIdle, minActive     = 2, 3     // blocks
-	maxIdlePairs           = 10 * ident.MaxBlockSize
+	maxIdlePairs           = 7 * ident.MaxBlockSize
 	maxBlocks              = 64
 
 	activeFor = time.Second
@@ -138,6 +139,8 @@ func (c *Coordinator) lease(l *lane, now time.Duration, rate float64) {
 			target = minActive + int(rate*activeCover)/m.size
 		} else if m.size > 0 {
 			target = max(minIdle, 1+int(min(rate*idleCover, maxIdlePairs))/m.size)
+			// A lane that once carried the load would otherwise keep its share of memory.
+			m.blocks = slices.Delete(m.blocks, 0, max(0, len(m.blocks)-max(minIdle, 1+maxIdlePairs/m.size)))
 		}
 		if m.next >= m.want {
 			m.movedAt = now
