@@ -7,8 +7,12 @@ import (
 	"keelway.example/oncesig/internal/lane"
 )
 
-// busyFor is how long after a spend the cell counts as serving clients.
-const busyFor = time.Second
+const (
+	// busyFor is how long after a spend the cell counts as serving clients.
+	busyFor = time.Second
+	// pairsPerJob is what one core makes in a second, on the slowest arithmetic.
+	pairsPerJob = 25000
+)
 
 // refill decides where the next nonces go. A lane that carries traffic gets
 // fresh blocks as fast as it uses them, so that steady load never touches the
@@ -29,13 +33,7 @@ func (p *Party) pump() {
 }
 
 func (p *Party) pumpOnce() bool {
-	f, cores := &p.refill, p.cfg.Tuning.Cores
-	// Restocking after a restart can use every core of every party at once. While
-	// clients are being served, nonces that no one is waiting for get one core.
-	spare := cores
-	if p.watch.busyAt != 0 && p.host.Now()-p.watch.busyAt < busyFor {
-		spare = 1
-	}
+	f := &p.refill
 	paused, chunk := p.paused(), p.reserve.NextDraw()
 	var worst, deepest lane.Need
 	for need := range p.lanes.Needs(f.plan.lanePairs) {
@@ -54,10 +52,9 @@ func (p *Party) pumpOnce() bool {
 	switch {
 	case chunk > 0 && deepest.Lane != nil:
 		p.draw(deepest.Lane, chunk)
-	case worst.Urgency >= lane.Draining && f.urgent < max(1, cores/2),
-		worst.Urgency == lane.Wanted && f.urgent < max(1, spare/2):
+	case worst.Urgency >= lane.Wanted && f.urgent < p.jobsFor(worst.Urgency):
 		p.generate(worst.Lane, host.Refill, &f.urgent)
-	case paused || f.background >= max(1, spare/4) || spare == 1 && worst.Urgency == lane.Wanted:
+	case paused || worst.Urgency == lane.Wanted || f.background >= p.jobsFor(lane.Low):
 		return false
 	case worst.Urgency == lane.Low:
 		p.generate(worst.Lane, host.Background, &f.background)
@@ -72,6 +69,21 @@ func (p *Party) pumpOnce() bool {
 		return false
 	}
 	return true
+}
+
+// jobsFor bounds the refill jobs under way. Restocking after a restart could use
+// every core, so while clients are served it gets little more than their load needs.
+func (p *Party) jobsFor(u lane.Urgency) int {
+	cores := p.cfg.Tuning.Cores
+	switch {
+	case u == lane.Starving:
+		return max(1, cores/2)
+	case u == lane.Draining:
+		return min(1+int(p.lanes.Rate()/pairsPerJob), max(1, cores/2))
+	case p.watch.busyAt != 0 && p.host.Now()-p.watch.busyAt < busyFor:
+		return 1
+	}
+	return max(1, cores/4)
 }
 
 func (p *Party) reserveShort() bool {
