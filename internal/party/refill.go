@@ -10,6 +10,8 @@ import (
 const (
 	// busyFor is how long after a spend the cell counts as serving clients.
 	busyFor = time.Second
+	// drawPause spaces the draws for idle lanes meanwhile; each reads megabytes.
+	drawPause = 40 * time.Millisecond
 	// pairsPerJob is what one core makes in a second, on the slowest arithmetic.
 	pairsPerJob = 25000
 )
@@ -23,6 +25,7 @@ type refill struct {
 
 	urgent, background int // jobs under way
 	coming             int // pairs on their way to lanes
+	drawAt             time.Duration
 	generated, drawn   uint64
 }
 
@@ -49,8 +52,10 @@ func (p *Party) pumpOnce() bool {
 			deepest = need
 		}
 	}
+	drawable := chunk > 0 && deepest.Lane != nil
 	switch {
-	case chunk > 0 && deepest.Lane != nil:
+	case drawable && (!p.busy() || deepest.Urgency > lane.Wanted || p.host.Now() >= f.drawAt):
+		f.drawAt = p.host.Now() + drawPause
 		p.draw(deepest.Lane, chunk)
 	case worst.Urgency >= lane.Wanted && f.urgent < p.jobsFor(worst.Urgency):
 		p.generate(worst.Lane, host.Refill, &f.urgent)
@@ -80,11 +85,13 @@ func (p *Party) jobsFor(u lane.Urgency) int {
 		return max(1, cores/2)
 	case u == lane.Draining:
 		return min(1+int(p.lanes.Rate()/pairsPerJob), max(1, cores/2))
-	case p.watch.busyAt != 0 && p.host.Now()-p.watch.busyAt < busyFor:
+	case p.busy():
 		return 1
 	}
 	return max(1, cores/4)
 }
+
+func (p *Party) busy() bool { return p.watch.busyAt != 0 && p.host.Now()-p.watch.busyAt < busyFor }
 
 func (p *Party) reserveShort() bool {
 	return p.reserve.Unfinished() || p.reserve.Pairs() < p.refill.plan.reservePairs
