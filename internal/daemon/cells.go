@@ -72,6 +72,7 @@ func (r *router) adopt(m *manifest.Manifest) {
 	defer r.mu.Unlock()
 	now, old := time.Now(), r.view.Load()
 	r.manifest = m
+	r.chooseHome(old)
 	all := slices.Clone(old.all)
 	for i, listed := range m.Cells {
 		if old.find(listed.Number) == nil {
@@ -107,13 +108,23 @@ func (r *router) startCell(number ident.Cell, standby bool) *cell {
 	return c
 }
 
+// chooseHome moves this coordinator only from a cell that has left, or to one that
+// is new or configured. Otherwise every change would move nearly all the load.
+func (r *router) chooseHome(old *view) {
+	cells := r.manifest.Cells
+	due := cells[int(r.number-1)%len(cells)].Number
+	known := old.find(due)
+	switch {
+	case r.cfg.Cell != nil && r.manifest.Cell(*r.cfg.Cell) != nil:
+		r.homeCell = *r.cfg.Cell
+	case known == nil || !known.retired.IsZero() || r.manifest.Cell(r.homeCell) == nil:
+		r.homeCell = due
+	}
+}
+
 // home is the position of the home cell in the manifest.
 func (r *router) home() int {
-	cells := r.manifest.Cells
-	if i := slices.IndexFunc(cells, func(c manifest.Cell) bool { return r.cfg.Cell != nil && c.Number == *r.cfg.Cell }); i >= 0 {
-		return i
-	}
-	return int(r.number-1) % len(cells)
+	return slices.IndexFunc(r.manifest.Cells, func(c manifest.Cell) bool { return c.Number == r.homeCell })
 }
 
 // publish ranks the cells: home, then the others, then those still settling. Each

@@ -30,6 +30,7 @@ type router struct {
 
 	mu       sync.Mutex // held to make a new view
 	manifest *manifest.Manifest
+	homeCell ident.Cell
 }
 
 func newRouter(cfg *config.Coordinator, number uint16, credentials *transport.Credentials, log *slog.Logger) *router {

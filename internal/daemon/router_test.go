@@ -93,6 +93,12 @@ func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
 	r.tendOnce(time.Now().Add(retirement + time.Second))
 	prefers(2, 0)
 	refuses(service.Retry, service.OutcomeUnknown, service.Retry)
+
+	// Another cell's coming and going leaves this coordinator where it is.
+	r.adopt(listing(0, 2, 3))
+	r.adopt(listing(2, 3))
+	r.tendOnce(time.Now().Add(settling))
+	prefers(2, 3, 0)
 }
 
 func TestOnlyALaterSignedManifestIsAdopted(t *testing.T) {

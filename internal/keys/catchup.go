@@ -314,8 +314,31 @@ func (k *Holder) assess() {
 			certain = certain && k.met[twin].complete && (live || i > 0)
 		}
 	}
-	k.usable.Store(peers >= k.member.Cluster.Threshold-1 && !k.imminence()[0])
+	k.usable.Store(!k.awaitsCells() && peers >= k.member.Cluster.Threshold-1 && !k.imminence()[0])
 	k.certain.Store(certain)
+}
+
+// cellsWait is how long a party with no keys waits to hear from another cell.
+const cellsWait = 2 * time.Second
+
+// awaitsCells reports whether a party that started with no keys is still taking
+// them from other cells. The peers of a new cell have none either, so it would
+// otherwise pass for caught up, and be sent requests that it cannot sign.
+func (k *Holder) awaitsCells() bool {
+	if !k.newcomer {
+		return false
+	}
+	now, met := k.host.Now(), len(k.cells) == 1
+	for _, s := range k.sources {
+		if s.peer.Cell == k.self.Cell {
+			continue
+		}
+		if met = true; now < s.hopeUntil && !k.met[s.peer.Identity()].settled {
+			return true
+		}
+	}
+	k.newcomer = !met && now < cellsWait
+	return k.newcomer
 }
 
 // current reports whether the party has all that its linked peers could give it

@@ -40,6 +40,7 @@ type Holder struct {
 	table  *table
 
 	usable, certain atomic.Bool
+	newcomer        bool               // it started with no keys, and may yet get some from other cells
 	requests        map[ident.Peer]int // unanswered, for each identity
 
 	shelf
@@ -64,6 +65,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	k.loadShares()
 	k.loadTranscripts()
 	k.loadLocks()
+	k.newcomer = k.Count() == 0
 	h.After(0, k.tick)
 	return k
 }

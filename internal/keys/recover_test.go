@@ -183,6 +183,25 @@ func TestNewCellFillsAndNeverCallsAConfirmedKeyUnknown(t *testing.T) {
 	n.checkSettled(keys)
 }
 
+func TestNewCellIsNotUsableWithoutItsKeys(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+	n.addCell(1)
+	n.pass(time.Second)
+	for _, x := range n.parties() {
+		if x.Usable() != (x.peer.Cell == 0) {
+			t.Errorf("%v: usable %t with %d keys", x.peer, x.Usable(), x.Count())
+		}
+	}
+	n.meddle = nil
+	for _, x := range n.parties() {
+		if n.untilCertain(x, keys); !x.Usable() {
+			t.Errorf("%v has its keys and is not usable", x.peer)
+		}
+	}
+}
+
 func TestOtherCellIsUncertainWhileItMayLag(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
