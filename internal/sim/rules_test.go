@@ -138,6 +138,39 @@ func TestRuleWhatSeatsHandBackIsVerified(t *testing.T) {
 	}
 }
 
+// A retry under the ballot of a call that was refused could pass for its hedge.
+func TestRuleEachTakingUpHasItsOwnBallot(t *testing.T) {
+	runDrill(t, func(d *drill) {
+		var turns []wire.Turn
+		meddle(d, func(_ parcel, m *wire.Spend) bool {
+			turns = append(turns, m.Items[0].Turn)
+			return false
+		})
+		d.sign(d.first)
+		d.run(time.Second)
+		earlier := turns
+		turns = nil
+		d.sign(d.first)
+		if len(earlier) == 0 || len(turns) == 0 || slices.Contains(earlier, turns[0]) {
+			t.Errorf("the first call used %v, and the second %v", earlier, turns)
+		}
+	})
+}
+
+// The client's first request is stopped by an inquiry, so this one is its second.
+func TestRuleASpendNeedsItsClientsApproval(t *testing.T) {
+	runDrill(t, func(d *drill) {
+		if c := d.sign(d.first); !c.signed() {
+			t.Fatal(c.Refusal)
+		}
+		d.job, _ = d.newRequest(d.first, d.keys[0])
+		d.job.forged = true
+		if c := d.sign(d.first); c.Refusal == nil || c.Refusal.Code != service.Denied {
+			t.Errorf("got %v", c.Refusal)
+		}
+	})
+}
+
 func TestRuleARequestNeedsItsClientsApproval(t *testing.T) {
 	runDrill(t, func(d *drill) {
 		d.job.forged = true
