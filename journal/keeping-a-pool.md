@@ -40,3 +40,29 @@ These reuses obeyed the rules of an earlier draft. Each is now a scenario in the
 **Nobody opens lanes.** If the lowest-numbered member opened them, a fork of any other member would need it to open both. If coordinators did, each would need its own stock. Here every member offers a seat for every set of incarnations it can hear, and equal generation numbers make a panel. The offers are state, not events, so losing one costs half a second.
 
 **Steady load bypasses the reserve.** Drawing a chunk and making its replacement costs a seal, a write, a read and an unseal on top of the generation that is needed anyway. A busy lane therefore gets fresh blocks directly.
+
+## The reserve against memory-only stock
+
+The simple rival keeps all five million pairs in its lanes and stores none. It is commit `36d3282`, reverted in `c883410`. We applied its change of plan to `6dac768` and ran the two in turn, three times each, on a quiet 32-core AMD EPYC with AVX2. The load was `workloads/peak.json`'s 30,000 requests a second for 36 s, with one party killed and started again at 8 s. All six runs passed.
+
+| | Sealed reserve | Memory only |
+|---|---|---|
+| Largest party's memory before the restart | 1,025-1,045 MiB | 1,220-1,246 MiB |
+| Its disk then | 553 MiB | 129 MiB |
+| Cluster's CPU before the restart | 7.7-8.1 cores | 8.2-9.3 cores |
+| Restarted party's pool, first reading | 3.6 million | 70,000 |
+| A peer's pool, at its lowest | 4.3 million | 2.6 million |
+| That peer is full again after | 8-9 s | 21-25 s |
+| The restarted party is full after | 13-15 s | not in the 28 s left: 2.6-3.0 million |
+| CPU above the steady rate, in those 28 s | 62-83 s | 143-162 s, and unfinished |
+| CPU a signature, whole run | 315-348 us | 424-443 us |
+| p99, whole run | 30-33 ms | 32-33 ms |
+| p99, worst second | 137-199 ms | 168-190 ms |
+| Longest gap | 71-97 ms | 60-79 ms |
+| Refusals | 0 | 0 |
+
+The reserve buys no latency here. With six other parties up and cores to spare, clients cannot tell the two apart. The difference in steady CPU is within the machine's drift: V ranged from 69 to 85 us over these runs.
+
+It stays because a restart ends 10 of each peer's 20 lanes, and their nonces with them. Without a reserve, one restart costs every peer half its pool and the party itself all of it. With one, the restart's CPU is about half or less, and a party needs 200 MiB less memory. The price is 425 MiB of disk, and the code for draws and moves.
+
+Not measured: signers with few cores, and several restarts close together. With three parties down the reserve cannot be drawn, so there it helps nothing.
