@@ -193,3 +193,10 @@ func gaveUp(ctx context.Context, last error) error {
 	}
 	return &r
 }
+
+// expired reports whether ctx has ended or is due to. The server knows the
+// deadline too, and may cancel a call just before ctx notices.
+func expired(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return ctx.Err() != nil || ok && time.Until(deadline) <= 0
+}

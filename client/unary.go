@@ -34,7 +34,7 @@ func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 			if !errors.Is(err, ErrRetry) {
 				return err
 			}
-			if ctx.Err() == nil || last == nil {
+			if last == nil || !expired(ctx) {
 				last = err
 			}
 		}

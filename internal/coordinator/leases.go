@@ -25,6 +25,7 @@ const (
 	standbyKeep = 10 * time.Second
 	stockPause  = 150 * time.Millisecond
 
+	restockPrice  = 200 * time.Millisecond
 	askAgainAfter = 500 * time.Millisecond
 	giveUpAfter   = 2 * time.Second
 )
@@ -88,13 +89,18 @@ func (c *Coordinator) tendLeases() {
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
 // Commitments for all lanes of all cells would not fit in its memory.
 func (c *Coordinator) spareLane(now time.Duration) (spare *lane) {
+	var lowest time.Duration
 	for _, l := range c.lanes.list {
-		switch s := c.stamps.current; {
-		case s == nil || !l.serving(now) || !s.holds(l):
-		case l.usable(now):
-			return l
-		case spare == nil:
-			spare = l
+		if s := c.stamps.current; s == nil || !l.serving(now) || !s.holds(l) {
+			continue
+		}
+		// A stocked lane is kept unless it has been failing.
+		cost := c.cost(l, now)
+		if !l.usable(now) {
+			cost += restockPrice
+		}
+		if spare == nil || cost+sameCost < lowest {
+			spare, lowest = l, cost
 		}
 	}
 	return spare

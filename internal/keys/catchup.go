@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	remindEvery   = 5 * time.Second // all that idle peers exchange is a count, this often
-	fetchTimeout  = 3 * time.Second
-	fetchRetry    = 2 * time.Second
+	remindEvery  = 5 * time.Second // all that idle peers exchange is a count, this often
+	fetchTimeout = 3 * time.Second
+	// A small fetch is given up sooner, since the party cannot sign meanwhile.
+	leastTimeout  = 750 * time.Millisecond
+	fetchRetry    = time.Second
 	fetchesAtOnce = 2 // for each source
 	serveQuota    = 4 * fetchesAtOnce
 	keysPerFetch  = 2 * dkg.MaxKeys
@@ -195,7 +197,7 @@ func (k *Holder) advance() {
 func (k *Holder) startFetches(s *source, now time.Duration) {
 	diskBehind := len(k.unsaved) > 2*saveBatch && k.saveErr == nil
 	for len(s.fetches) < fetchesAtOnce && now >= s.quietUntil && !diskBehind {
-		f, keys := &fetch{deadline: now + fetchTimeout}, 0
+		f, keys := &fetch{}, 0
 		for _, w := range s.wanted {
 			if l := k.locks[w.ID]; k.coming[w.ID] || now < w.notBefore || l != nil && now < l.fetchAfter {
 				continue
@@ -208,6 +210,7 @@ func (k *Holder) startFetches(s *source, now time.Duration) {
 		if len(f.ids) == 0 {
 			return
 		}
+		f.deadline = now + leastTimeout + (fetchTimeout-leastTimeout)*time.Duration(min(keys, dkg.MaxKeys))/dkg.MaxKeys
 		f.ticket, s.fetches = newTicket(k.host), append(s.fetches, f)
 		k.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
 	}

@@ -16,6 +16,9 @@ const (
 	maxLeaseBlocks     = 64
 	allowanceBlocks    = 512
 	allowancePerSecond = 40 // blocks
+	// An empty lease gets a block every trickle whatever the allowance, which
+	// lanes that keep failing could otherwise take for themselves.
+	trickle = 500 * time.Millisecond
 )
 
 // account is one coordinator's use of this party, across its restarts.
@@ -32,6 +35,7 @@ type lease struct {
 	blocks     []*Block
 	sent, want uint64
 	earned     int // pairs
+	servedAt   time.Duration
 }
 
 func (ls *Lanes) accountOf(coordinator ident.Peer) *account {
@@ -62,7 +66,7 @@ func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) {
 	}
 	held := l.leaseOf(from)
 	if held == nil {
-		held = &lease{holder: from}
+		held = &lease{holder: from, servedAt: ls.Host.Now()}
 		l.leases = append(l.leases, held)
 	}
 	for len(held.blocks) > 0 && held.blocks[0].number < m.Done {
@@ -97,7 +101,11 @@ func (ls *Lanes) owed(l *Lane, held *lease) int {
 	if wanted == 0 {
 		return 0
 	}
-	return min(wanted, held.earned/l.BlockSize()+int(allowanceBlocks-ls.accountOf(held.holder).debt))
+	allowed := held.earned/l.BlockSize() + int(allowanceBlocks-ls.accountOf(held.holder).debt)
+	if len(held.blocks) == 0 && ls.Host.Now()-held.servedAt >= trickle {
+		allowed = max(allowed, 1)
+	}
+	return min(wanted, allowed)
 }
 
 // serve hands out shelved blocks, each to the lease that holds the fewest.
@@ -115,12 +123,13 @@ func (ls *Lanes) serve(l *Lane) {
 		if poorest.earned >= l.BlockSize() {
 			poorest.earned -= l.BlockSize()
 		} else {
-			ls.accountOf(poorest.holder).debt++
+			a := ls.accountOf(poorest.holder)
+			a.debt = min(a.debt+1, allowanceBlocks)
 		}
 		b := l.shelf[0]
 		l.shelf = slices.Delete(l.shelf, 0, 1)
 		b.number, poorest.blocks = poorest.sent, append(poorest.blocks, b)
-		poorest.sent++
+		poorest.sent, poorest.servedAt = poorest.sent+1, ls.Host.Now()
 		ls.Host.Send(poorest.holder, &wire.Leased{Lane: l.ID(), Number: b.number, Block: b.id, Commitments: b.commitments})
 		if ls.Binding == frost.FROST3 {
 			b.commitments = nil // a signer sees only sums, so it has no list to find them in

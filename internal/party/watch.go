@@ -42,6 +42,11 @@ type run struct {
 	policy  uint64
 	copyAt  time.Duration
 	offerAt time.Duration
+	// rollback is the alarm that it has earned, if it turns out to be alive.
+	rollback string
+	// proven is set once it has answered a beat sent after it was met. A beat left
+	// over from before a crash looks like a new incarnation with a short journal.
+	proven bool
 }
 
 // history is what outlives a peer's incarnations.
@@ -92,6 +97,8 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 		}
 		p.noteLength(link.Peer, b.JournalLength)
 		p.comparePolicies(link, r, !known)
+		r.proven = r.proven || b.Echo > r.since
+		p.checkRollback(r)
 		p.checkFork(link, r)
 	}
 	if !alive && link.Peer.IsParty() {
@@ -103,9 +110,9 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 // the last one showed (rule 10).
 func (p *Party) meet(link *presence.Link) *run {
 	now, h := p.host.Now(), &p.watch.parties[link.Peer.Party]
+	var rollback string
 	if start := link.Beat.JournalStart; start < h.journalLength && h.speaker != link.Peer.Incarnation && !p.forkedAlready(link) {
-		p.alarms.Raise(status.RolledBack, link.Peer.Party,
-			fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d", link.Peer.Incarnation, start, h.speaker, h.journalLength))
+		rollback = fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d", link.Peer.Incarnation, start, h.speaker, h.journalLength)
 	}
 	if h.arrivedAt != 0 && now-h.arrivedAt < steadyAfter+h.rest {
 		h.rest = min(2*h.rest+time.Second, maxRest)
@@ -113,7 +120,7 @@ func (p *Party) meet(link *presence.Link) *run {
 		h.rest = 0
 	}
 	h.arrivedAt = now + 1
-	r := &run{peer: link.Peer, since: now, aliveAt: now, stockAt: now + h.rest}
+	r := &run{peer: link.Peer, since: now, aliveAt: now, stockAt: now + h.rest, rollback: rollback}
 	p.watch.runs[link.Peer], p.watch.order = r, append(p.watch.order, r)
 	return r
 }
@@ -138,11 +145,18 @@ func (p *Party) noteLength(peer ident.Peer, length uint64) {
 	h.journalLength = max(h.journalLength, length)
 }
 
+func (p *Party) checkRollback(r *run) {
+	if r.rollback != "" && r.proven {
+		p.alarms.Raise(status.RolledBack, r.peer.Party, r.rollback)
+		r.rollback = ""
+	}
+}
+
 // checkFork raises the alarm if r has answered a beat that was sent after a
 // newer incarnation appeared. Messages left over from a crash cannot do that.
 func (p *Party) checkFork(link *presence.Link, r *run) {
 	for _, newer := range p.watch.order[slices.Index(p.watch.order, r)+1:] {
-		if newer.peer.Party == r.peer.Party && link.Beat.Echo > newer.since+1 && newer.aliveAt+presence.Period >= link.Beat.Echo-time.Second {
+		if newer.proven && newer.peer.Party == r.peer.Party && link.Beat.Echo > newer.since+1 && newer.aliveAt+presence.Period >= link.Beat.Echo-time.Second {
 			p.alarms.Raise(status.Forked, r.peer.Party,
 				fmt.Sprintf("incarnations %s and %s are both alive", r.peer.Incarnation, newer.peer.Incarnation))
 		}
