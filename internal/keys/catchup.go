@@ -11,12 +11,11 @@ import (
 )
 
 const (
-	remindEvery  = 5 * time.Second // all that idle peers exchange is a count, this often
-	fetchTimeout = 3 * time.Second
-	// A small fetch is given up sooner, since the party cannot sign meanwhile.
-	leastTimeout  = 750 * time.Millisecond
-	fetchRetry    = time.Second
-	fetchesAtOnce = 2 // for each source
+	remindEvery   = 5 * time.Second // all that idle peers exchange is a count, this often
+	fetchTimeout  = 3 * time.Second
+	fetchRetry    = 2 * time.Second
+	fetchAgain    = time.Second // a fetch is repeated this often, in case it or its answer was lost
+	fetchesAtOnce = 2           // for each source
 	serveQuota    = 4 * fetchesAtOnce
 	keysPerFetch  = 2 * dkg.MaxKeys
 	certifyWait   = time.Second // for a coordinator to bring a certificate, before a peer is asked
@@ -47,6 +46,7 @@ type fetch struct {
 	ticket   wire.Ticket
 	ids      []ident.Digest
 	deadline time.Duration
+	againAt  time.Duration
 	answered bool
 }
 
@@ -173,6 +173,9 @@ func (k *Holder) advance() {
 			if !f.answered && now > f.deadline {
 				s.quietUntil = now + fetchRetry
 				k.endFetch(s, f)
+			} else if !f.answered && now >= f.againAt {
+				f.againAt = now + fetchAgain
+				k.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
 			}
 		}
 		if (!s.heard || s.read < s.total) && len(s.wanted) < wire.MaxCatalogPage && now >= s.askAfter {
@@ -197,7 +200,7 @@ func (k *Holder) advance() {
 func (k *Holder) startFetches(s *source, now time.Duration) {
 	diskBehind := len(k.unsaved) > 2*saveBatch && k.saveErr == nil
 	for len(s.fetches) < fetchesAtOnce && now >= s.quietUntil && !diskBehind {
-		f, keys := &fetch{}, 0
+		f, keys := &fetch{deadline: now + fetchTimeout, againAt: now + fetchAgain}, 0
 		for _, w := range s.wanted {
 			if l := k.locks[w.ID]; k.coming[w.ID] || now < w.notBefore || l != nil && now < l.fetchAfter {
 				continue
@@ -210,7 +213,6 @@ func (k *Holder) startFetches(s *source, now time.Duration) {
 		if len(f.ids) == 0 {
 			return
 		}
-		f.deadline = now + leastTimeout + (fetchTimeout-leastTimeout)*time.Duration(min(keys, dkg.MaxKeys))/dkg.MaxKeys
 		f.ticket, s.fetches = newTicket(k.host), append(s.fetches, f)
 		k.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
 	}

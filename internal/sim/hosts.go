@@ -40,6 +40,9 @@ func (w *world) newDisk(files map[string][]byte, held keySet) *disk {
 
 func (d *disk) snapshot() *disk { return &disk{d.Snapshot(), d.keys, d.damaged} }
 
+// twin is for memory clones, which must meet the same faults when they replay.
+func (d *disk) twin() *disk { return &disk{d.Twin(), d.keys, d.damaged} }
+
 // attackers says who misbehaves, in each of their incarnations.
 type attackers struct {
 	liars  ident.PartySet
@@ -81,7 +84,7 @@ func (w *world) startParty(number ident.Party, d *disk) *process {
 	p.disk, p.peer = d, ident.Peer{Party: number, Incarnation: witness.NewRun(runSeed).Incarnation()}
 	w.say("start %v", p)
 	if w.attackers.cloneable.Has(number) {
-		p.firstDisk = d.snapshot()
+		p.firstDisk = d.twin()
 	}
 	cfg := party.Config{Manifest: f.Manifest, Secret: f.Parties[number-1], Policy: f.Policies[number-1], Tuning: w.tuning}
 	lies, lying := w.attackers.lies, w.attackers.liars.Has(number)

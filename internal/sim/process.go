@@ -210,7 +210,7 @@ func (p *process) clone() *process {
 	w := p.w
 	twin := w.newProcess(p.seed)
 	twin.peer, twin.copy, twin.side, twin.clock = p.peer, twin.id, p.side, p.clock
-	twin.firstDisk, twin.disk, twin.past = p.firstDisk, p.firstDisk.snapshot(), slices.Clone(p.past)
+	twin.firstDisk, twin.disk, twin.past = p.firstDisk, p.firstDisk.twin(), slices.Clone(p.past)
 
 	skew := w.wallSkew
 	twin.replaying = true

@@ -178,6 +178,15 @@ func (d *Disk) Snapshot() *Disk {
 	return twin
 }
 
+// Twin is a snapshot that is also as full, and as failing, as the disk is.
+func (d *Disk) Twin() *Disk {
+	twin := d.Snapshot()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	twin.capacity, twin.syncErr = d.capacity, d.syncErr
+	return twin
+}
+
 // LoseUnsynced is a power cut. Of each file's n unsynced bytes, the first
 // keep(n) survive; with a nil keep, none does.
 func (d *Disk) LoseUnsynced(keep func(n int) int) {
