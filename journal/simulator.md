@@ -62,3 +62,16 @@ The last two seem to be covered by other checks: a member outside the stamp has 
 - Two seeds failed the check for an answer within a second, wrongly. One check fired early, because the clock's rate changed after its timer was set. In the other the coordinator's clock had been set back. The check now reads the coordinator's own clock, and excuses a call only while that clock is below a reading that it once had.
 - Only 1 seed in 40 had two forks race to move a reserve, too few for a test of 100. A fault now aims at that; it raised the rate only to 1 in 31.
 - A scenario written for the late draws passed without the fix, and was dropped. The split scenario fails without it.
+
+## The first 100,000 seeds
+
+A few thousand seeds had passed many times. At 100,000, 46 failed, none of them on safety.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 36 | No progress among liars | A standby coordinator keeps one lane stocked, and kept choosing the one whose members it had convicted. We first blamed the lease allowance, which explained two of the ten seeds that we retried. |
+| 5 | A false `rolled_back` | A beat from before a crash arrived after the restart, and looked like a new incarnation with a short journal. Delaying that alarm turned it into a false `forked`. Both now wait for the incarnation to answer a later beat. |
+| 3 | No progress within 3 s | A lost fetch of keys was repeated only after 3 s. Giving up sooner let a new cell pass for caught up, so the fetch is now resent instead. |
+| 2 | A panic in the simulator | A memory clone replayed its inputs on a healthy disk, where the original had started on a full one. |
+
+After the fixes, seeds 1 to 100,016 all pass at `228ceb4`.
