@@ -213,7 +213,7 @@ func (k *Holder) startFetches(s *source, now time.Duration) {
 		if len(f.ids) == 0 {
 			return
 		}
-		f.ticket, s.fetches = newTicket(k.host), append(s.fetches, f)
+		f.ticket, s.fetches = host.NewTicket(k.host), append(s.fetches, f)
 		k.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"keelway.example/oncesig/internal/codec"
 	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/service"
 	"keelway.example/oncesig/internal/wire"
@@ -54,7 +55,7 @@ func (d *Desk) Create(r service.CreateKeys, a service.Approval, done func([]serv
 		done(nil, refusal)
 		return
 	}
-	c := &creation{request: r, approval: a, done: done, call: newTicket(d.host), trouble: "the parties are slow"}
+	c := &creation{request: r, approval: a, done: done, call: host.NewTicket(d.host), trouble: "the parties are slow"}
 	d.queued = append(d.queued, c)
 	d.host.After(queueTimeout, func() {
 		if slices.Contains(d.queued, c) {
@@ -110,7 +111,7 @@ func (d *Desk) retry(c *creation, trouble string) {
 	c.trouble = trouble
 	c.retries++
 	pause := backOff << min(c.retries, 4)
-	d.host.After(time.Duration(uint64(newTicket(d.host))%uint64(pause)), func() {
+	d.host.After(time.Duration(host.Uint64(d.host)%uint64(pause)), func() {
 		if c.done != nil {
 			d.start(c)
 		}
@@ -124,7 +125,7 @@ func (d *Desk) start(c *creation) {
 		d.finish(c, nil, refuse(service.Retry, "making keys needs all %d parties, and %v cannot be reached", d.cluster.Parties, absent))
 		return
 	}
-	c.ticket, c.peers = newTicket(d.host), nil
+	c.ticket, c.peers = host.NewTicket(d.host), nil
 	for p := range d.cluster.Everyone().All() {
 		runs := slices.DeleteFunc(slices.Clone(d.links), func(peer ident.Peer) bool { return peer.Party != p })
 		c.peers = append(c.peers, runs[len(runs)-1-c.retries%len(runs)])

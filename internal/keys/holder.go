@@ -5,7 +5,6 @@
 package keys
 
 import (
-	"encoding/binary"
 	"sync/atomic"
 	"time"
 
@@ -168,10 +167,4 @@ func (k *Holder) tick() {
 	k.scrub()
 	k.remind()
 	k.advance()
-}
-
-func newTicket(h host.Host) wire.Ticket {
-	var b [8]byte
-	h.Random(b[:])
-	return wire.Ticket(binary.BigEndian.Uint64(b[:]))
 }

@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/codec"
 	"keelway.example/oncesig/internal/curve"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/service"
 	"keelway.example/oncesig/internal/wire"
@@ -39,7 +40,7 @@ func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done
 		done(nil, false, refuse(service.Retry, "too many questions about keys are in flight"))
 		return p
 	}
-	ticket, timeout := newTicket(d.host), pollTimeout
+	ticket, timeout := host.NewTicket(d.host), pollTimeout
 	if kind == wire.QueryList {
 		timeout = listTimeout
 	}

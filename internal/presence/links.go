@@ -4,6 +4,7 @@ package presence
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -105,6 +106,17 @@ func (ls *Links) Best(p ident.Party) *Link {
 		}
 	}
 	return best
+}
+
+// Live yields the Best incarnation of each of the parties that has one, in rising order.
+func (ls *Links) Live(parties ident.PartySet) iter.Seq[ident.Peer] {
+	return func(yield func(ident.Peer) bool) {
+		for p := range parties.All() {
+			if l := ls.Best(p); l != nil && !yield(l.Peer) {
+				return
+			}
+		}
+	}
 }
 
 // Replaced reports whether a party's incarnation is out of reach while another

@@ -77,10 +77,8 @@ func (r *Reserve) Surveyed(from ident.Peer, m *wire.Surveyed) {
 // candidates is a panel of every other party that is up.
 func (r *Reserve) candidates() ident.Panel {
 	panel := ident.Panel{Kind: ident.KindReserve, Cell: r.Self.Cell, Owner: r.Self.Party}
-	for p := range r.Cluster.Everyone().Without(r.Self.Party).All() {
-		if l := r.Links.Best(p); l != nil {
-			panel.Seats = append(panel.Seats, ident.Seat{Party: p, Incarnation: l.Peer.Incarnation})
-		}
+	for peer := range r.Links.Live(r.Cluster.Everyone().Without(r.Self.Party)) {
+		panel.Seats = append(panel.Seats, ident.Seat{Party: peer.Party, Incarnation: peer.Incarnation})
 	}
 	return panel
 }
