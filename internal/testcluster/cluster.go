@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,6 +23,9 @@ import (
 
 // Patience bounds a wait for something that must happen. It measures nothing.
 const Patience = time.Minute
+
+// largePool is the size from which a pool keeps the blocks that a real party has.
+const largePool = 500_000
 
 // Options shape a cluster. The zero value is 4-of-7 with two coordinators,
 // three keys and a small pool.
@@ -45,24 +49,16 @@ type Cluster struct {
 // Start returns a cluster whose nodes are all ready. It stops when the test ends.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, running: map[*dev.Node]*dev.Process{}}
-	first, used, edit := Ports(t), 0, o.Party
-	o.Address = func() string {
-		if used++; used > BlockPorts {
-			t.Fatal("the cluster is too large for its block of ports")
-		}
-		return fmt.Sprint("127.0.0.1:", first+used-1)
-	}
+	edit := o.Party
 	o.Party = func(n *dev.Node, cfg *config.Party) {
-		cfg.Pool, cfg.BlockSize = cmp.Or(o.Pool, 4000), 32
+		if cfg.Pool = cmp.Or(o.Pool, 4000); cfg.Pool < largePool {
+			cfg.BlockSize = 32
+		}
 		if edit != nil {
 			edit(n, cfg)
 		}
 	}
-	var err error
-	c.Layout, err = dev.Write(t.TempDir(), o.Plan)
-	c.Must(err)
-	t.Cleanup(c.finish)
+	c := Open(t, t.TempDir(), o.Plan)
 	c.Start(c.Nodes()...)
 	c.AwaitReady(c.Nodes()...)
 
@@ -70,8 +66,28 @@ func Start(t testing.TB, o Options) *Cluster {
 	for i := range labels {
 		labels[i] = fmt.Sprint("key-", i+1)
 	}
+	var err error
 	c.Keys, err = c.Client().CreateKeys(t.Context(), "", labels, nil)
 	c.Must(err)
+	return c
+}
+
+// Open lays a cluster out in dir, on ports of its own, and starts no node. It
+// keeps the secrets and disks that dir holds.
+func Open(t testing.TB, dir string, plan dev.Plan) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, running: map[*dev.Node]*dev.Process{}}
+	first, used := Ports(t), 0
+	plan.Address = func() string {
+		if used++; used > BlockPorts {
+			t.Fatal("the cluster is too large for its block of ports")
+		}
+		return fmt.Sprint("127.0.0.1:", first+used-1)
+	}
+	var err error
+	c.Layout, err = dev.Write(dir, plan)
+	c.Must(err)
+	t.Cleanup(c.finish)
 	return c
 }
 
@@ -232,4 +248,15 @@ func (c *Cluster) Client(coordinators ...*dev.Node) *client.Client {
 	c.Must(err)
 	c.t.Cleanup(cl.Close)
 	return cl
+}
+
+// Run runs the command line against the first coordinator, and returns all that it printed.
+func (c *Cluster) Run(args ...string) (string, error) {
+	cmd := exec.Command(Binary(c.t), args...)
+	cmd.Env = []string{"ONCESIG_URL=" + c.Coordinators[0].URL(), "ONCESIG_TOKEN=" + c.Token}
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("oncesig %q: %w\n%s", args, err, out)
+	}
+	return string(out), err
 }

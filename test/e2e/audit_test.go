@@ -22,7 +22,7 @@ import (
 func (c *cluster) export(n *dev.Node, flags ...string) string {
 	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), n.Name+".jsonl")
-	_, err := c.run(append([]string{"audit", "export", "--config", n.Config, "--out", path}, flags...)...)
+	_, err := c.Run(append([]string{"audit", "export", "--config", n.Config, "--out", path}, flags...)...)
 	c.Must(err)
 	return path
 }
@@ -43,7 +43,7 @@ func (c *cluster) exportAll(after ...string) (paths []string) {
 // audit runs `audit verify`, and returns each kind and party of finding once, as "branched:1".
 func (c *cluster) audit(exports ...[]string) (findings []string) {
 	c.t.Helper()
-	out, failed := c.run(slices.Concat([]string{"audit", "verify", "--json", "--manifest", c.ManifestPath()}, slices.Concat(exports...))...)
+	out, failed := c.Run(slices.Concat([]string{"audit", "verify", "--json", "--manifest", c.ManifestPath()}, slices.Concat(exports...))...)
 	var report audit.Report
 	if err := json.NewDecoder(strings.NewReader(out)).Decode(&report); err != nil || (failed != nil) != (len(report.Findings) > 0) {
 		c.t.Fatalf("audit verify: %v, %v\n%s", failed, err, out)
@@ -97,11 +97,11 @@ func TestAuditOfCrashesUnderLoadFindsNothing(t *testing.T) {
 	c.Stop(c.Parties...)
 	final := c.exportAll(rounds[len(rounds)-1]...)
 
-	out, err := c.run(slices.Concat([]string{"audit", "verify", "--strict", "--manifest", c.ManifestPath()}, slices.Concat(rounds...), final)...)
+	out, err := c.Run(slices.Concat([]string{"audit", "verify", "--strict", "--manifest", c.ManifestPath()}, slices.Concat(rounds...), final)...)
 	if c.Must(err); !strings.Contains(out, "No findings, and every chain is whole") {
 		t.Error(out)
 	}
-	if out, err := c.run(slices.Concat([]string{"audit", "verify", "--strict", "--manifest", c.ManifestPath()}, rounds[0], final)...); err == nil || !strings.Contains(out, "unproven gap") {
+	if out, err := c.Run(slices.Concat([]string{"audit", "verify", "--strict", "--manifest", c.ManifestPath()}, rounds[0], final)...); err == nil || !strings.Contains(out, "unproven gap") {
 		t.Errorf("leaving exports out went unnoticed:\n%s", out)
 	}
 	released := fmt.Appendf(nil, `{"request":{"share":"released","client":"%s","request_id":"%s","key":"%s"`, c.Cluster.Cluster.Client.ID(), last.RequestID, c.Keys[0].ID)

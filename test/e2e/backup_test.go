@@ -37,7 +37,7 @@ func (c *cluster) signWithEach(keys []client.Key) {
 
 func (c *cluster) backup(verb string, party *dev.Node, dir, want string) {
 	c.t.Helper()
-	out, err := c.run("backup", verb, "--config", party.Config, dir)
+	out, err := c.Run("backup", verb, "--config", party.Config, dir)
 	if err != nil {
 		out = err.Error()
 	}

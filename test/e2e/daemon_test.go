@@ -71,7 +71,7 @@ func TestNodesSayWhyTheyCannotStart(t *testing.T) {
 	} {
 		path := filepath.Join(c.Dir, "edited.toml")
 		c.Must(os.WriteFile(path, []byte(e.text), 0o600))
-		if out, err := c.run(e.command, "--config", path); err == nil || !strings.Contains(out, e.want) {
+		if out, err := c.Run(e.command, "--config", path); err == nil || !strings.Contains(out, e.want) {
 			t.Errorf("got %q, want %q", out, e.want)
 		}
 	}

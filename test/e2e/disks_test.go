@@ -73,7 +73,7 @@ func TestOldDiskIsReportedAndKeepsOnlyWhatPeersConfirm(t *testing.T) {
 	if kept := c.inherited(n); kept > 0 {
 		t.Errorf("it kept %d nonces that nobody can confirm", kept)
 	}
-	out, err := c.run("status")
+	out, err := c.Run("status")
 	if err != nil || !strings.Contains(out, "ALARM rolled_back: party 1") {
 		t.Errorf("status does not show it: %v\n%s", err, out)
 	}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"os/exec"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -123,17 +122,6 @@ func (c *cluster) settle() {
 		}
 		return nil
 	})
-}
-
-// run runs the command line against the cluster.
-func (c *cluster) run(args ...string) (string, error) {
-	cmd := exec.Command(testcluster.Binary(c.t), args...)
-	cmd.Env = []string{"ONCESIG_URL=" + c.Coordinators[0].URL(), "ONCESIG_TOKEN=" + c.Token}
-	out, err := cmd.CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("oncesig %q: %w\n%s", args, err, out)
-	}
-	return string(out), err
 }
 
 // load signs through the SDK until stop is called, and fails the test for any

@@ -20,11 +20,11 @@ func TestDrainedRestartsFailNothingAndKeepTheReserves(t *testing.T) {
 	c.settle()
 	load := c.startLoad()
 	for _, n := range c.Parties {
-		_, err := c.run("status", "--safe-to-restart", "--wait", "1m")
+		_, err := c.Run("status", "--safe-to-restart", "--wait", "1m")
 		c.Must(err)
-		_, err = c.run("party", "drain", "--config", n.Config)
+		_, err = c.Run("party", "drain", "--config", n.Config)
 		c.Must(err)
-		if out, err := c.run("status", "--safe-to-restart"); err == nil || !strings.Contains(out, "is draining") {
+		if out, err := c.Run("status", "--safe-to-restart"); err == nil || !strings.Contains(out, "is draining") {
 			t.Errorf("while %s drains: %s", n.Name, out)
 		}
 		reserve := c.Status(n).Reserve.Nonces
