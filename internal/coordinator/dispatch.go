@@ -203,7 +203,7 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 	b.company, b.cost = c.flights.pairs+len(requests), c.cost(l, now)
 	b.replies = make([]*wire.Shares, len(l.members))
 	m := &wire.Spend{
-		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Offset: uint32(taken.offset), Commitments: commitments,
+		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Titles: taken.titles, Offset: uint32(taken.offset), Commitments: commitments,
 		Items: make([]wire.Item, len(requests)), Tags: make([]ident.Tag, len(requests)),
 	}
 	for i, r := range requests {

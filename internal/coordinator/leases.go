@@ -169,6 +169,7 @@ func (c *Coordinator) lease(l *lane, now time.Duration, rate float64) {
 // nonces is a run of pairs at one offset in a block of each member.
 type nonces struct {
 	blocks      []ident.Block
+	titles      []wire.Title
 	offset      int
 	commitments [][]frost.Commitment // by member
 }
@@ -184,7 +185,7 @@ func (l *lane) take(n int) nonces {
 	end := min(start+n, size)
 	taken := nonces{offset: start}
 	for _, m := range l.members {
-		taken.blocks = append(taken.blocks, m.blocks[0].Block)
+		taken.blocks, taken.titles = append(taken.blocks, m.blocks[0].Block), append(taken.titles, m.blocks[0].Title)
 		taken.commitments = append(taken.commitments, m.blocks[0].Commitments[start:end])
 		if end == size {
 			m.blocks[0], m.blocks = nil, m.blocks[1:]

@@ -7,6 +7,7 @@ import (
 	"keelway.example/oncesig/internal/frost"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/witness"
 )
 
 // A coordinator's quotas (rule 15). Pairs that it spends on approved requests
@@ -36,6 +37,7 @@ type lease struct {
 	sent, want uint64
 	earned     int // pairs
 	servedAt   time.Duration
+	titled     []ident.Block // those of its last spend
 }
 
 func (ls *Lanes) accountOf(coordinator ident.Peer) *account {
@@ -130,9 +132,38 @@ func (ls *Lanes) serve(l *Lane) {
 		l.shelf = slices.Delete(l.shelf, 0, 1)
 		b.number, poorest.blocks = poorest.sent, append(poorest.blocks, b)
 		poorest.sent, poorest.servedAt = poorest.sent+1, ls.Host.Now()
-		ls.Host.Send(poorest.holder, &wire.Leased{Lane: l.ID(), Number: b.number, Block: b.id, Commitments: b.commitments})
+		ls.Host.Send(poorest.holder, &wire.Leased{
+			Lane: l.ID(), Number: b.number, Block: b.id, Title: ls.title(l, b.id, poorest.holder), Commitments: b.commitments,
+		})
 		if ls.Binding == frost.FROST3 {
 			b.commitments = nil // a signer sees only sums, so it has no list to find them in
 		}
 	}
+}
+
+func (ls *Lanes) title(l *Lane, block ident.Block, holder ident.Peer) wire.Title {
+	title := make(wire.Title, len(l.signers))
+	for i := range title {
+		if i != l.self {
+			title[i] = ls.Run.Entitle(ls.Self, l.seat.Panel.Peer(i), witness.Lease{Lane: l.ID(), Block: block, Holder: holder})
+		}
+	}
+	return title
+}
+
+// entitled reports whether the other members' blocks in a spend are leased to
+// its sender too. A seat records their serials for good, so without this check a
+// coordinator could burn what is leased to others.
+func (ls *Lanes) entitled(l *Lane, held *lease, m *wire.Spend) bool {
+	if slices.Equal(held.titled, m.Blocks) {
+		return true
+	}
+	for i, block := range m.Blocks {
+		lease := witness.Lease{Lane: l.ID(), Block: block, Holder: held.holder}
+		if i != l.self && (len(m.Titles[i]) != len(m.Blocks) || !ls.Run.Entitled(l.seat.Panel.Peer(i), ls.Self, lease, m.Titles[i][l.self])) {
+			return false
+		}
+	}
+	held.titled = append(held.titled[:0], m.Blocks...)
+	return true
 }

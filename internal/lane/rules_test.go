@@ -119,9 +119,21 @@ func (m *member) batch(ticket wire.Ticket) *wire.Spend {
 	return s
 }
 
+// leasedTo gives the batch the titles that its blocks' owners would have issued to holder.
+func leasedTo(holder ident.Peer, s *wire.Spend) *wire.Spend {
+	s.Titles = nil
+	for _, block := range s.Blocks {
+		owner, lease := witness.NewRun([32]byte{1: byte(block.Party)}), witness.Lease{Lane: s.Lane, Block: block, Holder: holder}
+		s.Titles = append(s.Titles, wire.Title{owner.Entitle(peerOf(block.Party), peerOf(1), lease), {}, {}, {}})
+	}
+	return s
+}
+
 // spend returns the party's own receipt for the batch, or nil.
 func (m *member) spend(s *wire.Spend) *wire.Receipt {
-	m.h.Outbox = nil
+	if m.h.Outbox = nil; s.Titles == nil {
+		leasedTo(m.coordinator, s)
+	}
 	m.Spend(m.coordinator, s)
 	m.h.Run()
 	if receipts := sent[*wire.Receipt](m); receipts != nil {
@@ -304,7 +316,7 @@ func TestNothingLeavesBeforeTheClaimIsOnDisk(t *testing.T) {
 	m := newMember(t)
 	m.disk.FailSyncs(errors.New("the disk is gone"))
 	m.vouch(receipt, 2, 3, 4)
-	m.Spend(m.coordinator, m.batch(1))
+	m.Spend(m.coordinator, leasedTo(m.coordinator, m.batch(1)))
 	m.h.Run()
 	if m.wantShares(0, "with a failing disk"); sent[*wire.Receipt](m) != nil {
 		t.Error("a receipt left")
@@ -313,7 +325,7 @@ func TestNothingLeavesBeforeTheClaimIsOnDisk(t *testing.T) {
 	// Without the journal's answer, the curve work alone must not release.
 	m = newMember(t)
 	m.vouch(receipt, 2, 3, 4)
-	s, _ := m.claim(m.lane, m.coordinator, m.batch(1))
+	s, _ := m.claim(m.lane, m.coordinator, leasedTo(m.coordinator, m.batch(1)))
 	_, reqs := m.vet(s)
 	m.prepare(s, reqs)
 	m.h.Run()
@@ -365,5 +377,29 @@ func TestLeasingAndDroppingCannotDrainThePool(t *testing.T) {
 	}
 	if leased != allowanceBlocks {
 		t.Errorf("a coordinator that signed nothing was leased %d blocks", leased)
+	}
+}
+
+func TestACoordinatorCannotBurnBlocksLeasedToOthers(t *testing.T) {
+	for name, forge := range map[string]func(*member, *wire.Spend){
+		"another's title": func(_ *member, s *wire.Spend) { leasedTo(ident.Peer{Coordinator: 2}, s) },
+		"an earlier run's title": func(_ *member, s *wire.Spend) {
+			leasedTo(ident.Peer{Coordinator: 1, Incarnation: ident.Incarnation{1}}, s)
+		},
+		"another block's title": func(m *member, s *wire.Spend) {
+			s.Blocks[3].Index++
+			leasedTo(m.coordinator, s).Blocks[3].Index--
+		},
+		"an empty title": func(m *member, s *wire.Spend) { leasedTo(m.coordinator, s).Titles[2] = nil },
+		"too few titles": func(m *member, s *wire.Spend) { s.Titles = leasedTo(m.coordinator, s).Titles[:3] },
+	} {
+		m := newMember(t)
+		s := m.batch(1)
+		if forge(m, s); m.spend(s) != nil {
+			t.Errorf("a batch with %s got a receipt", name)
+		}
+		if m.spend(m.batch(2)) == nil {
+			t.Errorf("a batch with %s burned the blocks that it named", name)
+		}
 	}
 }

@@ -112,6 +112,9 @@ func (ls *Lanes) claim(l *Lane, from ident.Peer, m *wire.Spend) (*spend, wire.Fa
 	if held == nil {
 		return nil, wire.FaultNonces
 	}
+	if !ls.entitled(l, held, m) {
+		return nil, wire.FaultInvalid
+	}
 	i := slices.IndexFunc(held.blocks, func(b *Block) bool { return b.id == own.Block })
 	if i < 0 || int(own.Offset+own.Count) > held.blocks[i].size || !l.seat.Grant(spans...) {
 		return nil, wire.FaultNonces
@@ -142,7 +145,7 @@ func unprepared(s *spend) bool { return s.round == nil }
 func (ls *Lanes) spans(l *Lane, m *wire.Spend) ([]ident.Span, bool) {
 	n := len(m.Items)
 	if n == 0 || len(m.Tags) != n || len(m.Commitments) != n*ls.Binding.Width(len(l.signers)) ||
-		len(m.Blocks) != len(l.signers) || uint64(m.Offset)+uint64(n) > ident.MaxBlockSize {
+		len(m.Blocks) != len(l.signers) || len(m.Titles) != len(m.Blocks) || uint64(m.Offset)+uint64(n) > ident.MaxBlockSize {
 		return nil, false
 	}
 	spans := make([]ident.Span, len(m.Blocks))

@@ -71,11 +71,18 @@ func (m *Lease) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Want)
 }
 
+// Title shows a lane's members that a block is leased to the coordinator which
+// names it. It holds a tag from the block's owner for each, in the order of the seats.
+type Title []ident.Tag
+
+func (t *Title) fields(c *codec.Codec) { codec.List(c, (*[]ident.Tag)(t), ident.MaxParties, tagFields) }
+
 // Leased publishes one block's commitments.
 type Leased struct {
 	Lane        ident.PanelID
 	Number      uint64
 	Block       ident.Block
+	Title       Title
 	Commitments []frost.Commitment
 }
 
@@ -87,5 +94,6 @@ func (m *Leased) Fields(c *codec.Codec) {
 	c.Fixed(m.Lane[:])
 	codec.Uint(c, &m.Number)
 	BlockFields(&m.Block, c)
+	m.Title.fields(c)
 	codec.List(c, &m.Commitments, ident.MaxBlockSize, CommitmentFields)
 }

@@ -57,6 +57,7 @@ type Spend struct {
 	Ticket      Ticket
 	Lane        ident.PanelID
 	Blocks      []ident.Block // in the order of the lane's seats
+	Titles      []Title       // one for each block
 	Offset      uint32
 	Items       []Item
 	Commitments []frost.Commitment // as frost.Binding.Combine returns them
@@ -71,6 +72,7 @@ func (m *Spend) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	c.Fixed(m.Lane[:])
 	codec.List(c, &m.Blocks, ident.MaxParties, BlockFields)
+	codec.List(c, &m.Titles, ident.MaxParties, (*Title).fields)
 	codec.Uint(c, &m.Offset)
 	codec.List(c, &m.Items, MaxBatch, func(it *Item, c *codec.Codec) {
 		SubjectFields(&it.Subject, c)

@@ -21,6 +21,7 @@ const maxChannels = 256
 type Run struct {
 	key      *ecdh.PrivateKey
 	channels map[[2]ident.Peer]hash.Hash
+	text     []byte
 }
 
 // NewRun makes an incarnation from fresh random bytes.
@@ -52,9 +53,41 @@ func (r *Run) Authentic(issuer, recipient ident.Peer, receipt *wire.Receipt) boo
 	return ok && hmac.Equal(want[:], receipt.MAC[:])
 }
 
-// mac covers every field of the receipt under a key for one direction between
-// two incarnations, so that no receipt can be turned back on its issuer.
+// Lease is one block of a lane in the hands of one coordinator.
+type Lease struct {
+	Lane   ident.PanelID
+	Block  ident.Block
+	Holder ident.Peer
+}
+
+func (l *Lease) fields(c *codec.Codec) {
+	c.Fixed(l.Lane[:])
+	wire.BlockFields(&l.Block, c)
+	codec.Uint(c, &l.Holder.Coordinator)
+	c.Fixed(l.Holder.Incarnation[:])
+}
+
+// Entitle is the word of this run, which is owner, to another member that it has granted the lease.
+func (r *Run) Entitle(owner, member ident.Peer, lease Lease) ident.Tag {
+	sum, _ := r.sum(owner, member, member, wire.TypeLeased, lease.fields)
+	return ident.Tag(sum[:])
+}
+
+// Entitled reports whether owner made the tag for this run, which is member.
+func (r *Run) Entitled(owner, member ident.Peer, lease Lease, tag ident.Tag) bool {
+	want, ok := r.sum(owner, member, owner, wire.TypeLeased, lease.fields)
+	return ok && hmac.Equal(want[:len(tag)], tag[:])
+}
+
+// mac covers every field of the receipt.
 func (r *Run) mac(issuer, recipient, other ident.Peer, receipt wire.Receipt) (sum [32]byte, ok bool) {
+	receipt.MAC = sum
+	return r.sum(issuer, recipient, other, wire.TypeReceipt, receipt.Fields)
+}
+
+// sum authenticates fields of one type under a key for one direction between two
+// incarnations, so that nothing can be turned back on its issuer.
+func (r *Run) sum(issuer, recipient, other ident.Peer, kind wire.Type, fields func(*codec.Codec)) (sum [32]byte, ok bool) {
 	channel := [2]ident.Peer{issuer, recipient}
 	mac := r.channels[channel]
 	if mac == nil {
@@ -73,10 +106,10 @@ func (r *Run) mac(issuer, recipient, other ident.Peer, receipt wire.Receipt) (su
 		mac = hmac.New(sha256.New, key[:])
 		r.channels[channel] = mac
 	}
-	receipt.MAC = sum
+	r.text = codec.Append(append(r.text[:0], byte(kind)), fields)
 	mac.Reset()
-	mac.Write(codec.Append(make([]byte, 0, 256), receipt.Fields))
-	return [32]byte(mac.Sum(nil)), true
+	mac.Write(r.text)
+	return [32]byte(mac.Sum(r.text[:0])), true
 }
 
 func peerBytes(p ident.Peer) []byte {

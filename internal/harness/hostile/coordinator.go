@@ -69,7 +69,7 @@ type Coordinator struct {
 	dice      dice
 	gathering batch
 	past      []batch
-	spares    map[supplier][]ident.Block // leased and not yet used, oldest first
+	spares    map[supplier][]*wire.Leased // leased and not yet used, oldest first
 }
 
 // supplier is one member of one lane.
@@ -88,7 +88,7 @@ type parcel struct {
 
 // NewCoordinator returns the host to build the coordinator on. It must be called in a step.
 func NewCoordinator(h host.Host, cfg CoordinatorConfig) *Coordinator {
-	return &Coordinator{Host: h, CoordinatorConfig: cfg, dice: newDice(h), spares: map[supplier][]ident.Block{}}
+	return &Coordinator{Host: h, CoordinatorConfig: cfg, dice: newDice(h), spares: map[supplier][]*wire.Leased{}}
 }
 
 // Wrap returns the machine that the real host should run in place of coordinator.
@@ -105,7 +105,7 @@ func (c *Coordinator) plays(trick Tricks) bool {
 func (c *Coordinator) hear(from ident.Peer, message wire.Message) {
 	if m, ok := message.(*wire.Leased); ok {
 		s := supplier{m.Lane, from.Party}
-		c.spares[s] = remember(c.spares[s], m.Block)
+		c.spares[s] = remember(c.spares[s], &wire.Leased{Block: m.Block, Title: m.Title})
 	}
 }
 
@@ -150,7 +150,7 @@ func (c *Coordinator) Send(to ident.Peer, message wire.Message) {
 func (c *Coordinator) play(b batch) {
 	for i, block := range b[0].spend.Blocks {
 		s := supplier{b[0].spend.Lane, b[i].to.Party}
-		c.spares[s] = c.spares[s][slices.Index(c.spares[s], block)+1:]
+		c.spares[s] = c.spares[s][slices.IndexFunc(c.spares[s], func(m *wire.Leased) bool { return m.Block == block })+1:]
 	}
 	c.past = remember(c.past, b.copy())
 	if c.plays(FalsePublish) {
@@ -236,7 +236,8 @@ func (c *Coordinator) twin(b batch, victim, k int) batch {
 		m := p.spend
 		for i := range m.Blocks {
 			if spares := c.spares[supplier{m.Lane, b[i].to.Party}]; i != victim && len(spares) > 0 {
-				m.Blocks[i] = spares[min(k, len(spares))-1]
+				spare := spares[min(k, len(spares))-1]
+				m.Blocks[i], m.Titles[i] = spare.Block, spare.Title
 			}
 		}
 		if rotate {
