@@ -24,7 +24,7 @@ type Config struct {
 	Manifest *manifest.Manifest
 	Secret   *secret.Party
 	Self     ident.Peer
-	Gate     func() *policy.Gate // the current policy; called in steps
+	Gate     func() *policy.Gate // the current policy, or nil while it may be an old one; called in steps
 }
 
 // Holder is a party's keys, and its side of making them.

@@ -113,6 +113,8 @@ func (k *Holder) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVer
 	}
 	gate := k.gate()
 	switch {
+	case gate == nil:
+		return wire.KeyLater, errors.New("its peers have not confirmed its policy")
 	case !gate.Approved(m.Client, request.Digest(k.member.Cluster.ID), m.Tag):
 		return wire.KeyDenied, errors.New("no client in its policy approved the request")
 	case !gate.MayCreate(m.Client, request.Group):

@@ -64,6 +64,8 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	switch {
 	case m.Kind == wire.QueryShares && isID:
 		k.verificationShares(get.ID, answer)
+	case gate == nil:
+		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 	case m.Kind == wire.QueryGet && isID && approved(get.Digest(cluster)):
 		answer(k.describe(gate, m.Client, k.Find(get.ID)))
 	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&

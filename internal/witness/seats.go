@@ -33,6 +33,9 @@ type Seat struct {
 // Dropped reports whether the seat has been given up, and so refuses for ever.
 func (s *Seat) Dropped() bool { return s.dropped }
 
+// Requester is who asked for the seat, without its incarnation.
+func (s *Seat) Requester() ident.Peer { return s.account.requester }
+
 // Grant records a claim on all the spans, and reports whether it overlaps none
 // granted before (rule 2). A refused claim burns its spans just the same.
 func (s *Seat) Grant(spans ...ident.Span) bool {
