@@ -81,6 +81,12 @@ func TestSignLookupAndVerifyCommands(t *testing.T) {
 	if piped != signature || u.run("lookup", id) != signature || !strings.Contains(u.run("lookup", id, "--json"), `"key":"`+key) {
 		t.Errorf("one ID gave %q and %q", signature, piped)
 	}
+	if again := u.run("sign", "--key", key, "--request-id", id+"\r\n", "-m", "pay 5"); again != signature {
+		t.Errorf("the ID with a line end gave %q", again)
+	}
+	u.fails("ends in a space", "sign", "--key", key, "--request-id", id+" ", "-m", "pay 5")
+	u.fails("ends in a space", "request-id", "job-1\u00a0")
+	u.fails("key is empty", "sign", "--key", "", "-m", "pay 5")
 	u.fails("needs a new ID", "sign", "--key", key, "--request-id", id, "-m", "pay 6")
 	u.fails(id, "sign", "--key", key, "--request-id", "job-1", "-m", "pay 5")
 	u.fails("--request-id is empty", "sign", "--key", key, "--request-id", "", "-m", "pay 5")
@@ -157,6 +163,7 @@ func TestWaysToConnect(t *testing.T) {
 	u.run("keys", "list", "--dev", dev)
 	u.run("keys", "list", "--token-file", u.file("token", "\ufeff"+apitest.Token+"\r\n"))
 	u.run("keys", "list", "--url", shared.URL+"/", "--client", secret, "--manifest", manifest)
+	u.fails("should hold a token", "keys", "list", "--token-file", u.file("empty", "\n"))
 	u.fails("--manifest", "keys", "list", "--client", secret)
 	u.fails("once it can sign", "keys", "list", "--dev", t.TempDir())
 	u.fails("https://host:port", "keys", "list", "--url", shared.Address)
@@ -170,7 +177,7 @@ func TestWaysToConnect(t *testing.T) {
 
 func TestLabelsAsPeopleSaveThem(t *testing.T) {
 	for _, text := range []string{
-		"a b\né\n", "a b\ne\u0301", "a b\r\né", "a b\ré\r", "\ufeffa b\n\n \n\té \n", "\xff\xfea\x00 \x00b\x00\n\x00\xe9\x00",
+		"a b\né\n", "a b\ne\u0301", "a b\r\né", "\"a b\"\n\"\"\n\"é\"", "a b\ré\r", "\ufeffa b\n\n \n\té \n", "\xff\xfea\x00 \x00b\x00\n\x00\xe9\x00",
 	} {
 		if got, err := readLabels(strings.NewReader(text)); !slices.Equal(got, []string{"a b", "é"}) {
 			t.Errorf("%q gave %q, %v", text, got, err)
@@ -178,7 +185,8 @@ func TestLabelsAsPeopleSaveThem(t *testing.T) {
 	}
 	for text, want := range map[string]string{
 		"\n\n": "no labels", "a\nb\n a\n": `line 3: "a" is also on line 1`, "a\n\xe9\n": "line 2", "\ufeffa\n\xe9\n": "line 2", "id,name\n": "line 1",
-		"a\n\"b\"\n": "line 2", "# customers\n": "comment", strings.Repeat("x", 129): "128", strings.Repeat("x", 1<<17): "128",
+		"a\n\"b\",c\n": "line 2", "\"a\nb\"\n": "line 1", "```\na\n```": "line 1", "a\u00a0b": "no-break", "a\n\ufeffb": "line 2",
+		"# customers\n": "comment", strings.Repeat("x", 129): "128", strings.Repeat("x", 1<<17): "128",
 	} {
 		if _, err := readLabels(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.40q: want %q, got %v", text, want, err)
@@ -193,7 +201,11 @@ func FuzzLabels(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := readLabels(strings.NewReader(strings.Join(labels, "\n"))); !slices.Equal(again, labels) {
+		var quoted strings.Builder
+		for _, label := range labels {
+			quoted.WriteString(`"` + strings.ReplaceAll(label, `"`, `""`) + "\"\n")
+		}
+		if again, err := readLabels(strings.NewReader(quoted.String())); !slices.Equal(again, labels) {
 			t.Errorf("%q read back as %q, %v", labels, again, err)
 		}
 	})

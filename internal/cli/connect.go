@@ -104,7 +104,11 @@ func readDevFile(dir string) (urls []string, token string, err error) {
 func (c *connectFlags) access(devToken string) (client.Access, error) {
 	if c.tokenFile != "" {
 		token, err := os.ReadFile(c.tokenFile)
-		return client.Access{Token: strings.TrimPrefix(string(token), "\ufeff")}, err
+		text := strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff"))
+		if err == nil && text == "" {
+			err = fmt.Errorf("%s is empty, and should hold a token", c.tokenFile)
+		}
+		return client.Access{Token: text}, err
 	}
 	secret := c.secret
 	if secret == "" {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -48,12 +49,15 @@ func readLabels(r io.Reader) ([]string, error) {
 	lines.Split(scanAnyLines)
 	n := 1
 	for ; lines.Scan(); n++ {
-		label := pb.Label(strings.TrimSpace(lines.Text()))
+		cell, alone := onlyCell(strings.TrimSpace(lines.Text()))
+		label := pb.Label(strings.TrimSpace(cell))
 		switch err := client.CheckLabel("", label); {
 		case label == "":
 			continue
-		case strings.ContainsAny(label, ",;\t") || label[0] == '"' || label[0] == '#':
-			return nil, fmt.Errorf("line %d: %.60q looks like a table's row or a comment; the file takes one bare label a line (such a label can be given as an argument)", n, label)
+		case !alone:
+			return nil, fmt.Errorf("line %d: %.60q looks like a table's row or a comment; the file takes one label a line (put such a label in double quotes)", n, label)
+		case strings.ContainsAny(label, "\u00a0\u200b\ufeff"):
+			return nil, fmt.Errorf("line %d: %.60q has a no-break or zero-width space, so nobody could type it (such a label can be given as an argument)", n, label)
 		case strings.ContainsRune(label, utf8.RuneError):
 			return nil, fmt.Errorf("line %d is not UTF-8 text; save the file as UTF-8", n)
 		case err != nil:
@@ -74,6 +78,18 @@ func readLabels(r io.Reader) ([]string, error) {
 		return nil, errors.New("no labels in it")
 	}
 	return labels, nil
+}
+
+// onlyCell unquotes a line as a spreadsheet quotes one column, and reports
+// whether the line holds that cell and nothing else.
+func onlyCell(line string) (cell string, alone bool) {
+	if !strings.HasPrefix(line, `"`) {
+		return line, !strings.ContainsAny(line, ",;\t") && !strings.HasPrefix(line, "#") && !strings.HasPrefix(line, "```")
+	}
+	if cells, err := csv.NewReader(strings.NewReader(line)).Read(); err == nil && len(cells) == 1 {
+		return cells[0], true
+	}
+	return line, false
 }
 
 // scanAnyLines is bufio.ScanLines, but a lone CR ends a line too.

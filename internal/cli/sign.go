@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -33,15 +34,19 @@ A second run may print another ID for the same name.`,
 	}
 	conn := addConnectFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 1 && args[0] == "" {
+		if len(args) == 1 && strings.TrimSpace(args[0]) == "" {
 			return errors.New("the name is empty; leave it out for a random one")
+		}
+		name, err := pasted(strings.Join(args, ""))
+		if err != nil {
+			return err
 		}
 		c, err := conn.open()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		id, err := c.NewRequestID(cmd.Context(), strings.Join(args, ""))
+		id, err := c.NewRequestID(cmd.Context(), name)
 		if err != nil {
 			return err
 		}
@@ -49,6 +54,17 @@ A second run may print another ID for the same name.`,
 		return err
 	}
 	return cmd
+}
+
+// pasted takes a request ID or its name without the line end that a file leaves.
+// It refuses a final space, which is part of the name: an ID that was padded on
+// its way would get a second signature, and one that was trimmed would too.
+func pasted(text string) (string, error) {
+	text = strings.TrimRight(text, "\r\n")
+	if strings.TrimRightFunc(text, unicode.IsSpace) != text {
+		return "", fmt.Errorf("%.200q ends in a space, which would make it another request ID; remove the space", text)
+	}
+	return text, nil
 }
 
 // messageFlags says which bytes are signed.
@@ -93,6 +109,9 @@ func flagsOnly(_ *cobra.Command, args []string) error {
 func resolveKey(ctx context.Context, c *client.Client, group, key string) (client.KeyID, error) {
 	if id, err := client.ParseKeyID(key); err == nil {
 		return id, nil
+	}
+	if strings.TrimSpace(key) == "" {
+		return client.KeyID{}, errors.New("the key is empty; give its ID or label")
 	}
 	found, err := c.FindKey(ctx, group, key)
 	if errors.Is(err, client.ErrUnknownKey) {
@@ -146,6 +165,9 @@ func newSignCmd() *cobra.Command {
 	cmd.Flags().StringVar(&given, "request-id", "", "an `ID` from 'oncesig request-id'; without it a new one is made and shown")
 	_ = cmd.MarkFlagRequired("key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if given, err = pasted(given); err != nil {
+			return err
+		}
 		id, ctx := client.RequestID(given), cmd.Context()
 		if id == "" && cmd.Flags().Changed("request-id") {
 			return errors.New("--request-id is empty; leave it out to sign under a new ID")
@@ -198,12 +220,16 @@ func newLookupCmd() *cobra.Command {
 	}
 	conn, printer := addConnectFlags(cmd), addSignaturePrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		given, err := pasted(args[0])
+		if err != nil {
+			return err
+		}
 		c, err := conn.open()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		id := client.RequestID(args[0])
+		id := client.RequestID(given)
 		result, err := c.Lookup(cmd.Context(), id)
 		if err != nil {
 			return err

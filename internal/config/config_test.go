@@ -15,16 +15,16 @@ const (
 )
 
 func TestFileAsTypedOnWindows(t *testing.T) {
-	text := party + "\n  log_level = 'WARN'\nretention = '1H 30m'\nresults_quota = ' 2 gib'\njournal_quota = 4096\n" +
+	text := party + "\n  log_level = 'WARN'\nretention = '1H 30m'\nresults_quota = ' 2 gib'\njournal_quota\u00a0=\u00a01048576\nmemory = '1,536 MiB'\n" +
 		"[[route]]\nparty = 2\naddress = 'relay:1'\n"
 	var got Party
 	if err := parse([]byte("\uFEFF"+strings.ReplaceAll(text, "\n", "\r\n")), "/node", &got); err != nil {
 		t.Fatal(err)
 	}
 	want := Party{
-		Node:   Node{Manifest: "/node/manifest.toml", Secret: "/etc/secret", LogLevel: slog.LevelWarn, Routes: []Route{{Party: 2, Address: "relay:1"}}},
+		Node:   Node{Manifest: "/node/manifest.toml", Secret: "/etc/secret", LogLevel: slog.LevelWarn, Memory: 1536 << 20, Routes: []Route{{Party: 2, Address: "relay:1"}}},
 		Policy: "/node/policy", DataDir: "/node/data",
-		Retention: Duration{90 * time.Minute}, ResultsQuota: 2 << 30, JournalQuota: 4096,
+		Retention: Duration{90 * time.Minute}, ResultsQuota: 2 << 30, JournalQuota: 1 << 20,
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("got  %+v\nwant %+v", got, want)
@@ -49,6 +49,13 @@ func TestMistakesAreNamed(t *testing.T) {
 		{&Party{}, party + "pool = -1", "negative"},
 		{&Party{}, party + "retention = 60", "not a duration"},
 		{&Party{}, party + "memory = 'lots'", "not a size"},
+		{&Party{}, party + "memory = 512", `"512 MiB"`},
+		{&Party{}, party + "results_quota = '4'", "give a unit"},
+		{&Party{}, party + "journal_quota = 1.5", "give a unit"},
+		{&Party{}, party + "memory = '1,5 GiB'", "has a comma"},
+		{&Party{}, party + "pool = 5e6", "line 5: cannot decode TOML float into int"},
+		{&Party{}, party + "[[route]]\npool = 3", "above the first table"},
+		{&Party{}, "\xff\xfep\x00", "UTF-16"},
 		{&Party{}, party + "memory = -1", "negative"},
 		{&Party{}, party + "listen = '7000'", "host:port"},
 		{&Party{}, party + "admin = ':7000'", "loopback"},

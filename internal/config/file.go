@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
-	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
+
+	"keelway.example/oncesig/internal/textfile"
 )
 
 // Load fills into from a file. Relative paths in it start at the file's directory.
@@ -38,12 +39,20 @@ func Save(path string, from File) error {
 	return os.WriteFile(path, data, 0o600)
 }
 
+var beforeQuotes = regexp.MustCompile(`(?m)^[^"'\n]*`)
+
 func parse(data []byte, dir string, into File) error {
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	if bytes.IndexByte(data, 0) >= 0 {
+		return errors.New("it is binary or UTF-16; save it as UTF-8 text")
+	}
+	// Text copied from a web page has no-break spaces. Those in a value are kept.
+	data = beforeQuotes.ReplaceAllFunc(bytes.TrimPrefix(data, []byte("\uFEFF")), func(text []byte) []byte {
+		return bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" "))
+	})
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(into); err != nil {
 		return explain(err)
 	}
-	if err := into.check(); err != nil {
+	if err := errors.Join(into.check(), checkUnits(data)); err != nil {
 		return err
 	}
 	for _, p := range into.paths() {
@@ -59,44 +68,11 @@ func explain(err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := &unknown.Errors[0]
 		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown field %q", line, strings.Join(first.Key(), "."))
+		hint := ""
+		if len(first.Key()) > 1 {
+			hint = "; the node's own settings go above the first table"
+		}
+		return fmt.Errorf("line %d: unknown field %q%s", line, strings.Join(first.Key(), "."), hint)
 	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
+	return errors.New(textfile.Explain(err))
 }
-
-// Size is a number of bytes, written as "512 MiB" or "2GB".
-type Size int64
-
-// UnmarshalText reads a size.
-func (s *Size) UnmarshalText(text []byte) error {
-	n, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
-	if err != nil || n > 1<<62 {
-		return fmt.Errorf(`%q is not a size such as "512 MiB"`, text)
-	}
-	*s = Size(n)
-	return nil
-}
-
-// MarshalText writes the size exactly.
-func (s Size) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d B", int64(s)), nil }
-
-// Duration is a length of time, written as "90s" or "24h". It is a struct so
-// that a bare number, whose unit would be a guess, is refused.
-type Duration struct{ time.Duration }
-
-// UnmarshalText reads a duration.
-func (d *Duration) UnmarshalText(text []byte) error {
-	v, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(string(text), " ", "")))
-	if err != nil || v < 0 {
-		return fmt.Errorf(`%q is not a duration such as "10m" or "24h"`, text)
-	}
-	d.Duration = v
-	return nil
-}
-
-// MarshalText writes the duration.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }

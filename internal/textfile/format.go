@@ -93,15 +93,21 @@ func (f Format) syntaxError(err error) error {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%w: line %d: a %s has no such field", ErrSyntax, line, f.Name)
 	}
-	where := ""
+	if f.Secret { // the parser's own words may quote the line
+		return fmt.Errorf("%w: %snot a line of a %s; restore the file from its backup", ErrSyntax, where(err), f.Name)
+	}
+	return fmt.Errorf("%w: %s", ErrSyntax, Explain(err))
+}
+
+// Explain puts an error of the TOML parser in an operator's words, with its line.
+func Explain(err error) string { return where(err) + goNames.ReplaceAllString(err.Error(), "") }
+
+func where(err error) string {
 	if placed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := placed.Position()
-		where = fmt.Sprintf("line %d: ", line)
+		return fmt.Sprintf("line %d: ", line)
 	}
-	if f.Secret { // the parser's own words may quote the line
-		return fmt.Errorf("%w: %snot a line of a %s; restore the file from its backup", ErrSyntax, where, f.Name)
-	}
-	return fmt.Errorf("%w: %s%s", ErrSyntax, where, goNames.ReplaceAllString(err.Error(), ""))
+	return ""
 }
 
 // goNames matches the parts of the parser's messages that mean nothing to an operator.
