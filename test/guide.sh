@@ -2,6 +2,7 @@
 # Follows docs/setup.md and then docs/access.md word for word, with an OS user for
 # each operator, the assembler, the coordinator's owner and the client.
 # Usage: test/guide.sh [FIRST_PORT], after make build. It uses 20 loopback ports.
+# With SYSTEMD=1, which is for test/systemd/vm.sh, it goes on to install the units.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 if [ "$(id -u)" != 0 ]; then
@@ -15,6 +16,9 @@ users=()
 operators=(1 2 3 4 5 6 7)
 
 user() { echo "oncesig-$$-$1"; }
+etc() { echo "$top/$1/etc"; }
+data() { echo "$top/$1/data"; }
+[ -z "${SYSTEMD:-}" ] || . test/systemd/checks.sh
 
 finish() {
 	local status=$? pids=() file name pid
@@ -38,9 +42,11 @@ chmod 755 "$top"
 install -d -m 1777 "$top/share"
 install -D bin/oncesig "$top/bin/oncesig"
 for who in "${operators[@]}" assembler coordinator client; do
-	useradd --system --no-create-home --shell /usr/sbin/nologin "$(user "$who")"
-	users+=("$(user "$who")")
-	install -d -m 700 -o "$(user "$who")" "$top/$who" "$top/$who/"{home,etc,data}
+	if ! id "$(user "$who")" &>/dev/null; then
+		useradd --system --no-create-home --shell /usr/sbin/nologin "$(user "$who")"
+		users+=("$(user "$who")")
+	fi
+	install -d -m 700 -o "$(user "$who")" "$top/$who" "$top/$who/home" "$(etc "$who")" "$(data "$who")"
 done
 addresses=$(for n in "${operators[@]}"; do echo "127.0.0.1:$((port + n))"; done | paste -sd,)
 
@@ -52,7 +58,7 @@ as() {
 	[ -f "$top/share/manifest.toml" ] && cluster=$(bin/oncesig manifest verify --manifest "$top/share/manifest.toml")
 	setpriv --reuid "$(user "$who")" --regid "$(id -g "$(user "$who")")" --clear-groups \
 		env -i -C "$top/$who/home" PATH="$top/bin:/usr/local/bin:/usr/bin:/bin" \
-		N="$n" ADDRESSES="$addresses" SHARE="$top/share" ETC="$top/$who/etc" DATA="$top/$who/data" POOL=20000 \
+		N="$n" ADDRESSES="$addresses" SHARE="$top/share" ETC="$(etc "$who")" DATA="$(data "$who")" POOL=20000 \
 		ADMIN="127.0.0.1:$((port + 10 + n))" API_HOST=localhost API_PORT="$port" CLUSTER="$cluster" \
 		sh -eu -c "umask 022; $2" </dev/null
 }
@@ -76,9 +82,12 @@ run_block() {
 	sed 's/^/    /' "$top/output"
 }
 
+# blocks LANGUAGE FILE... prints the code blocks, each ended by a zero byte.
+blocks() { awk -v fence='```'"$1" '$0 == fence { on = 1; next } on && /^```$/ { on = 0; printf "%c", 0 } on' "${@:2}"; }
+
 while IFS= read -r -d '' block; do
 	run_block "$block"
-done < <(awk '/^```sh$/ { on = 1; next } on && /^```$/ { on = 0; printf "%c", 0 } on' docs/setup.md docs/access.md)
+done < <(blocks sh docs/setup.md docs/access.md)
 
 # The guide must have ended in a signature, with no secret in the shared folder
 # and no admin key on a host.
@@ -88,4 +97,5 @@ if grep -rlE 'SECRET|PRIVATE KEY' "$top/share" || grep -rl 'admin key' "$top"/*/
 	echo "FAILED: the guide put a secret in the files above"
 	exit 1
 fi
+[ -z "${SYSTEMD:-}" ] || check_units
 echo "the guide works"

@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/backup"
 	"keelway.example/oncesig/internal/config"
 	"keelway.example/oncesig/internal/disk"
+	"keelway.example/oncesig/internal/doctor"
 	"keelway.example/oncesig/internal/manifest"
 	"keelway.example/oncesig/internal/secret"
 )
@@ -48,6 +49,9 @@ func verifyBackup(cmd *cobra.Command, o backup.Operator, _, dir string) (*backup
 }
 
 func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
+	if owner, other := doctor.OtherOwner(dataDir); other && owner != 0 {
+		return nil, fmt.Errorf("%s belongs to user %d, who could not read what user %d writes there; restore as the party's user", dataDir, owner, os.Geteuid())
+	}
 	d, err := disk.Open(dataDir)
 	if errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("%w; stop the party first", err)

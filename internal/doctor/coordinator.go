@@ -34,6 +34,7 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	if cfg.Cell != nil && m.Cell(*cfg.Cell) == nil {
 		e.add(Warn, "cell", fmt.Sprintf("the manifest lists no cell %d", *cfg.Cell), "set cell to one that `oncesig manifest show` lists, or leave it out")
 	}
+	e.routes(m, cfg.Routes)
 	if e.Offline {
 		return
 	}

@@ -110,14 +110,20 @@ func (e *exam) manifest(path string) *manifest.Manifest {
 
 // owner warns if the checks prove little, because the node runs as someone else.
 func (e *exam) owner(secretPath string) {
-	info, err := os.Stat(secretPath)
-	if err != nil {
-		return
-	}
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok && int(stat.Uid) != os.Geteuid() {
-		e.add(Warn, "user", fmt.Sprintf("the secret belongs to user %d, and doctor runs as user %d", stat.Uid, os.Geteuid()),
+	if owner, other := OtherOwner(secretPath); other {
+		e.add(Warn, "user", fmt.Sprintf("the secret belongs to user %d, and doctor runs as user %d", owner, os.Geteuid()),
 			"run doctor as the node's user, so that it meets the same permissions")
 	}
+}
+
+// OtherOwner returns the owner of a file, if it exists and is another user's than this process's.
+func OtherOwner(path string) (user int, other bool) {
+	if info, err := os.Stat(path); err == nil {
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+			return int(stat.Uid), int(stat.Uid) != os.Geteuid()
+		}
+	}
+	return 0, false
 }
 
 // within reports whether path lies under dir, once symbolic links are followed.

@@ -64,6 +64,15 @@ func (e *exam) silentNode(admin, listen string) {
 	}
 }
 
+// routes warns of each one that the node would ignore.
+func (e *exam) routes(m *manifest.Manifest, routes []config.Route) {
+	for _, r := range routes {
+		if m.Cell(r.Cell) == nil || int(r.Party) > len(m.Parties) {
+			e.add(Warn, "route", fmt.Sprintf("the manifest lists no party %d of cell %d", r.Party, r.Cell), "correct or remove that [[route]]")
+		}
+	}
+}
+
 // links shakes hands with everyone whom the node dials. One connection alone
 // is no link, so the other ends do not take doctor for a fork.
 func (e *exam) links(ctx context.Context, m *manifest.Manifest, self transport.Secret, routes []config.Route, selves ...ident.Peer) {

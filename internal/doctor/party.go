@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/config"
 	"keelway.example/oncesig/internal/daemon"
@@ -39,6 +40,7 @@ func (e *exam) party(ctx context.Context, cfg *config.Party) {
 		e.add(Fail, "cell", fmt.Sprintf("the manifest lists no cell %d", cfg.Cell), "set cell to one that `oncesig manifest show` lists")
 		return
 	}
+	e.routes(m, cfg.Routes)
 	if e.Offline {
 		return
 	}
@@ -101,11 +103,16 @@ func (e *exam) disk(cfg *config.Party) {
 		e.fail("disk", fmt.Errorf("cannot write in %s: %w", cfg.DataDir, err))
 		return
 	}
+	used, denied := bytesUnder(cfg.DataDir)
+	if denied != nil {
+		e.fail("disk", denied)
+		return
+	}
 	tuning := daemon.Tuning(cfg)
 	free, quotas := space.Bavail*uint64(space.Bsize), uint64(tuning.JournalQuota+tuning.ResultsQuota)
-	detail := fmt.Sprintf("%s free, a synced write takes %v", humanize.IBytes(free), took.Round(10*time.Microsecond))
+	detail := fmt.Sprintf("%s has %s free, a synced write takes %v", cfg.DataDir, humanize.IBytes(free), took.Round(10*time.Microsecond))
 	switch {
-	case free+bytesUnder(cfg.DataDir) < quotas:
+	case free+used < quotas:
 		e.add(Warn, "disk", fmt.Sprintf("%s, and the quotas come to %s", detail, humanize.IBytes(quotas)),
 			"use a larger disk, or lower journal_quota and results_quota")
 	case took > slowSync:
@@ -127,17 +134,24 @@ func timeSync(dir string) (time.Duration, error) {
 	return time.Since(start), err
 }
 
-// bytesUnder leaves out what it cannot read, since a live party deletes as it goes.
-func bytesUnder(dir string) (total uint64) {
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if entry.IsDir() {
-			total += bytesUnder(filepath.Join(dir, entry.Name()))
-		} else if info, err := entry.Info(); err == nil {
+// bytesUnder fails only for what this user may not read and write, such as the files
+// of a run as root. A live party deletes as it goes, so other errors mean nothing.
+func bytesUnder(dir string) (total uint64, denied error) {
+	denied = filepath.WalkDir(dir+"/", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return nil
+		case entry.Name() == "lost+found":
+			return fs.SkipDir
+		case errors.Is(unix.Access(path, unix.R_OK|unix.W_OK), fs.ErrPermission):
+			return fmt.Errorf("%s: %w", path, fs.ErrPermission)
+		}
+		if info, err := entry.Info(); err == nil && !entry.IsDir() {
 			total += uint64(info.Size())
 		}
-	}
-	return total
+		return nil
+	})
+	return total, denied
 }
 
 func (e *exam) runningParty(text []byte, number ident.Party, signed *policy.Signed) {

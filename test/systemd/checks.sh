@@ -1,0 +1,72 @@
+# The part of test/guide.sh that needs systemd, and changes the machine for good.
+# Operator 1 uses the guide's example paths, and runs the coordinator on the same host.
+
+user() { echo "oncesig-$$-${1/coordinator/1}"; }
+etc() { case $1 in 1 | coordinator) echo /etc/oncesig ;; *) echo "$top/$1/etc" ;; esac }
+data() { case $1 in 1) echo /var/lib/oncesig ;; *) echo "$top/$1/data" ;; esac }
+
+# holds WHAT COMMAND... ends the test unless the command succeeds.
+holds() {
+	"${@:2}" && echo "ok: $1" && return
+	echo "FAILED: $1"
+	journalctl --no-pager -n 20 -u 'oncesig-*'
+	exit 1
+}
+
+fails() { ! "$@"; }
+property() { systemctl show --value -p "$2" "oncesig-$1"; }
+ready() { curl -fs -o /dev/null --retry 90 --retry-delay 1 --retry-all-errors "http://127.0.0.1:$((port + 10 + $1))/readyz"; }
+client() { as client ". ./client.env; oncesig $* --timeout 1m"; }
+signs() { ready 1 && ready 0 && client sign --key first --in message; }
+as_node() { runuser -u oncesig -- /usr/local/bin/oncesig "$@"; }
+logged() { journalctl --sync && journalctl -u oncesig-party -o cat | grep "$1"; }
+
+# in_coordinator COMMAND... sees what an intruder in the coordinator would.
+in_coordinator() { nsenter --mount --target "$(property coordinator MainPID)" setpriv --reuid oncesig --regid oncesig --clear-groups "$@"; }
+
+check_units() {
+	local who block
+	for who in 1 coordinator; do as "$who" 'kill "$(cat node.pid)" && rm node.pid'; done
+	while IFS= read -r -d '' block; do
+		holds "${block%%$'\n'*}" sh -eu -c "$block"
+	done < <(blocks console docs/setup.md)
+	holds "systemd finds no fault in the units" test -z "$(systemd-analyze verify /etc/systemd/system/oncesig-*.service 2>&1)"
+	systemd-analyze security --no-pager | grep oncesig
+	holds "the cluster signs" signs
+	holds "doctor passes the party" as_node doctor --timeout 30s --config /etc/oncesig/party.toml
+	holds "doctor passes the coordinator" as_node doctor --timeout 30s --config /etc/oncesig/coordinator.toml
+
+	holds "the coordinator reads its own secret" in_coordinator test -r /etc/oncesig/coordinator.secret
+	holds "but not the party's" fails in_coordinator grep -q root /etc/oncesig/party.secret
+	holds "nor its disk" fails in_coordinator ls /var/lib/oncesig/keys
+	holds "nor its memory" fails in_coordinator head -c 0 "/proc/$(property party MainPID)/mem"
+
+	holds "the operator can still install a policy" as 1 'oncesig policy allow-group payments more && install -m 644 policy.toml "$ETC/" && sleep 3'
+	holds "the party takes it up" logged 'reloaded the policy'
+
+	holds "a restart is safe" client status --safe-to-restart --wait 5m
+	holds "the operator drains the party" as 1 'oncesig party drain --config "$ETC/party.toml"'
+	holds "it restarts" systemctl restart oncesig-party
+	holds "it stopped by itself" logged 'party stopped"'
+	holds "the cluster signs" signs
+
+	systemctl kill --signal KILL oncesig-party oncesig-coordinator
+	sleep 3
+	holds "both come back from a crash" signs
+	holds "each was restarted once" test "$(property party NRestarts) $(property coordinator NRestarts)" = "1 1"
+
+	install -d -o oncesig /var/backups/oncesig
+	holds "a backup is made" as_node backup export --config /etc/oncesig/party.toml /var/backups/oncesig/keys
+	holds "an audit is exported" as_node audit export --config /etc/oncesig/party.toml --out /var/backups/oncesig/audit.jsonl
+	systemctl stop oncesig-party
+	rm -r /var/lib/oncesig/*
+	holds "root may not restore files that the party cannot read" fails oncesig backup restore --config /etc/oncesig/party.toml /var/backups/oncesig/keys
+	install -m 600 /dev/null /var/lib/oncesig/stray
+	holds "doctor finds a file of root's" fails as_node doctor --offline --config /etc/oncesig/party.toml
+	rm /var/lib/oncesig/stray
+	holds "the party's user restores" as_node backup restore --config /etc/oncesig/party.toml /var/backups/oncesig/keys
+	systemctl start oncesig-party
+	holds "the cluster signs" signs
+	systemctl stop oncesig-party oncesig-coordinator
+	holds "both stop cleanly" test "$(property party Result) $(property coordinator Result)" = "success success"
+}
