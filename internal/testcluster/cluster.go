@@ -214,7 +214,13 @@ func (c *Cluster) AwaitReady(nodes ...*dev.Node) {
 // Await calls check until it returns nil.
 func (c *Cluster) Await(check func() error) {
 	c.t.Helper()
-	for deadline := time.Now().Add(Patience); ; time.Sleep(25 * time.Millisecond) {
+	c.AwaitFor(Patience, check)
+}
+
+// AwaitFor is Await for something that takes longer.
+func (c *Cluster) AwaitFor(patience time.Duration, check func() error) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(25 * time.Millisecond) {
 		err := check()
 		if err == nil {
 			return

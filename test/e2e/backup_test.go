@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,8 +14,6 @@ import (
 	"keelway.example/oncesig/internal/dev"
 	"keelway.example/oncesig/internal/testcluster"
 )
-
-var backupKeys = flag.Int("backup-keys", 300, "how many keys TestOneBackupRestoresEveryKey makes")
 
 // signWithEach relies on the SDK to verify every signature.
 func (c *cluster) signWithEach(keys []client.Key) {
@@ -54,7 +51,7 @@ func TestOneBackupRestoresEveryKey(t *testing.T) {
 		t.Logf("%s: %v", what, time.Since(began).Round(time.Millisecond))
 	}
 	c.backup("export", c.Party(3), dir, "1 transcripts written")
-	keys, labels := c.Keys, make([]string, *backupKeys)
+	keys, labels := c.Keys, make([]string, *drillKeys)
 	for i := range labels {
 		labels[i] = fmt.Sprint("customer-", i)
 	}

@@ -100,9 +100,11 @@ func (c *cluster) newID(via *client.Client) client.RequestID {
 	return id
 }
 
-func (c *cluster) status() *status.Cluster {
+func (c *cluster) status() *status.Cluster { return c.statusAt(c.api) }
+
+func (c *cluster) statusAt(via *client.Client) *status.Cluster {
 	c.t.Helper()
-	s, err := oncall.Fetch(c.t.Context(), c.api)
+	s, err := oncall.Fetch(c.t.Context(), via)
 	c.Must(err)
 	return s
 }
@@ -110,7 +112,8 @@ func (c *cluster) status() *status.Cluster {
 // settle waits until every pool is full and every reserve has all its witnesses.
 func (c *cluster) settle() {
 	c.t.Helper()
-	c.Await(func() error {
+	const slowestFill = 10_000 // nonces a second
+	c.AwaitFor(testcluster.Patience+time.Duration(c.Status(c.Party(1)).PoolTarget/slowestFill)*time.Second, func() error {
 		s := c.status()
 		if reasons := oncall.Obstacles(s, 0); len(reasons) > 0 {
 			return fmt.Errorf("not settled: %q", reasons)

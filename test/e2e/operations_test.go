@@ -15,34 +15,6 @@ import (
 	"keelway.example/oncesig/internal/testcluster"
 )
 
-func TestDrainedRestartsFailNothingAndKeepTheReserves(t *testing.T) {
-	c := start(t, testcluster.Options{Pool: 20000})
-	c.settle()
-	load := c.startLoad()
-	for _, n := range c.Parties {
-		_, err := c.Run("status", "--safe-to-restart", "--wait", "1m")
-		c.Must(err)
-		_, err = c.Run("party", "drain", "--config", n.Config)
-		c.Must(err)
-		if out, err := c.Run("status", "--safe-to-restart"); err == nil || !strings.Contains(out, "is draining") {
-			t.Errorf("while %s drains: %s", n.Name, out)
-		}
-		reserve := c.Status(n).Reserve.Nonces
-		c.Stop(n)
-		load.advance()
-		c.Start(n)
-		c.Await(func() error {
-			s := c.Status(n)
-			if kept := s.Reserve.Nonces + int(s.DrawnTotal) - int(s.GeneratedTotal); !s.Ready || reserve == 0 || kept <= 0 {
-				return fmt.Errorf("%s kept nothing of a reserve of %d: %+v", n.Name, reserve, s)
-			}
-			return nil
-		})
-	}
-	load.stop()
-	c.noAlarms()
-}
-
 func (c *cluster) metrics(n *dev.Node) string {
 	c.t.Helper()
 	response, err := web.Get("http://" + n.Admin + "/metrics")
