@@ -50,9 +50,22 @@ func (g grants) add(s ident.Span) bool {
 	}
 	taken = slices.Replace(taken, from, to, interval{start, end})
 	if len(taken) > max(maxIntervals/max(len(g)/roomyLines, 1), minIntervals) {
-		// Closing the oldest gap burns some nonces and forgets no grant.
-		taken = slices.Replace(taken, 0, 2, interval{taken[0].start, taken[1].end})
+		// Closing a gap burns some nonces and forgets no grant.
+		i := cheapestGap(taken)
+		taken = slices.Replace(taken, i, i+2, interval{taken[i].start, taken[i+1].end})
 	}
 	g[lineOf(s)] = taken
 	return free
+}
+
+// cheapestGap is the interval before the oldest gap within one block, or else
+// before the oldest gap. A block has one holder, so a coordinator that scatters
+// its claims burns its own nonces and nobody else's (rule 15).
+func cheapestGap(taken []interval) int {
+	for i := range len(taken) - 1 {
+		if (taken[i].end-1)/ident.MaxBlockSize == taken[i+1].start/ident.MaxBlockSize {
+			return i
+		}
+	}
+	return 0
 }

@@ -101,3 +101,19 @@ func TestScatteredClaimsCannotFillASeatsMemory(t *testing.T) {
 		}
 	}
 }
+
+// Blocks 0 and 2 are spent, 1 is leased to an idle coordinator, and the rest to a dishonest one.
+func TestScatteredClaimsBurnOnlyTheirOwnBlocks(t *testing.T) {
+	g := grants{}
+	block := func(index uint32) ident.Span {
+		return ident.Span{Block: ident.Block{Index: index}, Count: ident.MaxBlockSize}
+	}
+	g.add(block(0))
+	g.add(block(2))
+	for i := range uint32(2 * maxIntervals) {
+		g.add(ident.Span{Block: ident.Block{Index: 3}, Offset: 2 * i, Count: 1})
+	}
+	if !g.free(block(1)) {
+		t.Error("claims in 16 blocks burned another")
+	}
+}
