@@ -66,6 +66,21 @@ extra round costs seven verifications for each party and run.
 Cells share nothing, so two cells could each certify a label. Asking every cell would make creation need them all, so one
 cell makes keys. A dead first cell stops creation until the manifest drops it.
 
+That left a hole, which reading the code found and `cells_test.go` showed. A key was confirmed on the first cell's disks alone.
+If that cell died before the next had copied the key, and was then removed as the runbook says, the key was gone and its label
+quietly got another. A removed cell whose nodes lacked the revision also went on confirming keys that nobody would copy, and
+a first cell restored from old disks gave a label a second key if it could not hear the others.
+
+| Option | Why not |
+|---|---|
+| Tell operators to compare key counts before removing a cell | It was the rule. A dead cell has no count, and keys can be made after the comparison. |
+| Confirm once every cell has the key | Any dead cell stops creation. |
+| Confirm once any other cell has it | The cell that takes over may not be the one that has it. |
+| Each party waits for its own twin | Creation would need fourteen parties up. |
+
+Chosen: four parties must be in step with their twins in the next cell. Four is the least that three liars cannot fake, and a
+cell that can sign has four. The price is that creation stops while the second cell is down, until it is started or removed.
+
 ## A coordinator that returns the wrong key
 
 The design keeps a dishonest coordinator from signing anything, but not from answering "create" with its own public key, to

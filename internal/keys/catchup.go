@@ -13,6 +13,7 @@ import (
 const (
 	remindEvery   = 5 * time.Second // all that idle peers exchange is a count, this often
 	fetchTimeout  = 3 * time.Second
+	hopeEvery     = time.Minute // a peer that has never caught the party up is waited for this often
 	fetchRetry    = 2 * time.Second
 	fetchAgain    = time.Second // a fetch is repeated this often, in case it or its answer was lost
 	fetchesAtOnce = 2           // for each source
@@ -30,6 +31,7 @@ type source struct {
 	imminent   bool
 	askAfter   time.Duration
 	wanted     []wish
+	holds      []bool // by position in this party's catalog; for twins only
 	fetches    []*fetch
 	quietUntil time.Duration // it failed to answer
 	hopeUntil  time.Duration // it is new, or has lately delivered
@@ -38,6 +40,7 @@ type source struct {
 // wish is a transcript that a source listed and this party needs.
 type wish struct {
 	wire.CatalogEntry
+	listed    bool // or else the source is only being tried
 	refused   bool // the source was asked, and did not deliver
 	notBefore time.Duration
 }
@@ -52,8 +55,9 @@ type fetch struct {
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
 type acquaintance struct {
-	settled  bool // it had all that the peer could deliver
-	complete bool // it had all that the peer listed, when last in touch
+	settled   bool          // it had all that the peer could deliver
+	complete  bool          // it had all that the peer listed, when last in touch
+	hopeUntil time.Duration // the end of the last wait for a new link to it
 }
 
 // catchUp copies transcripts from peers in this cell and twins in the others.
@@ -84,7 +88,13 @@ func (k *Holder) source(peer ident.Peer) *source {
 
 func (k *Holder) addSource(peer ident.Peer) {
 	k.dropSource(peer)
-	k.sources = append(k.sources, &source{peer: peer, hopeUntil: k.host.Now() + fetchTimeout})
+	// A host that keeps reconnecting must not keep the party waiting (rule 15).
+	met := k.met[peer.Identity()]
+	if now := k.host.Now(); met.hopeUntil == 0 || now > met.hopeUntil+hopeEvery {
+		met.hopeUntil = now + fetchTimeout
+		k.met[peer.Identity()] = met
+	}
+	k.sources = append(k.sources, &source{peer: peer, hopeUntil: met.hopeUntil})
 	k.advance()
 }
 
@@ -147,8 +157,9 @@ func (k *Holder) readCatalog(from ident.Peer, m *wire.Catalog) {
 	if seen := s.read - m.From; seen >= 0 && seen < len(m.Entries) && len(s.wanted) < wire.MaxCatalogPage {
 		for _, e := range m.Entries[seen:] {
 			if k.needs(e.ID) {
-				s.wanted = append(s.wanted, wish{CatalogEntry: e})
+				s.wanted = append(s.wanted, wish{CatalogEntry: e, listed: true})
 			}
+			k.noteListed(s, e.ID)
 			s.read++
 		}
 		s.askAfter = 0
@@ -168,7 +179,12 @@ func (k *Holder) advance() {
 	k.rebuild()
 	now := k.host.Now()
 	for _, s := range k.sources {
-		s.wanted = slices.DeleteFunc(s.wanted, func(w wish) bool { return !k.needs(w.ID) })
+		s.wanted = slices.DeleteFunc(s.wanted, func(w wish) bool {
+			if w.listed {
+				k.noteListed(s, w.ID)
+			}
+			return !k.needs(w.ID)
+		})
 		for _, f := range slices.Clone(s.fetches) {
 			if !f.answered && now > f.deadline {
 				s.quietUntil = now + fetchRetry
@@ -302,8 +318,9 @@ func (k *Holder) assess() {
 			}
 		}
 		certain = certain && complete
-		id := s.peer.Identity()
-		k.met[id] = acquaintance{settled: k.met[id].settled || settled, complete: complete}
+		met := k.met[s.peer.Identity()]
+		met.settled, met.complete = met.settled || settled, complete
+		k.met[s.peer.Identity()] = met
 	}
 	peers := 0
 	for p := range k.member.Cluster.Everyone().Without(k.self.Party).All() {

@@ -25,6 +25,8 @@ const (
 	stepBase   = time.Second
 	stepPerKey = 20 * time.Millisecond
 	backOff    = 20 * time.Millisecond
+	// heirRetries is how often dealings are made in vain for want of the next cell.
+	heirRetries = 4
 )
 
 // creation is one call to make keys. It starts runs until all n parties report
@@ -122,7 +124,11 @@ func (d *Desk) retry(c *creation, trouble string) {
 // incarnations in turn, newest first.
 func (d *Desk) start(c *creation) {
 	if absent := d.cluster.Everyone() &^ d.linked(); absent != 0 {
-		d.finish(c, nil, refuse(service.Retry, "making keys needs all %d parties, and %v cannot be reached", d.cluster.Parties, absent))
+		why := refuse(service.Retry, "making keys needs all %d parties of cell %d, and %v cannot be reached", d.cluster.Parties, d.cell, absent)
+		if absent == d.cluster.Everyone() {
+			why.Message += "; if the cell is gone for good, remove it from the manifest, and the next will make keys"
+		}
+		d.finish(c, nil, why)
 		return
 	}
 	c.ticket, c.peers = host.NewTicket(d.host), nil
@@ -165,7 +171,7 @@ func (d *Desk) runReply(from ident.Peer, m *wire.RunReply) {
 	c := d.running[i]
 	trouble := fmt.Sprintf("party %d says %q", from.Party, m.Detail)
 	switch m.Verdict {
-	case wire.KeyDone:
+	case wire.KeyDone, wire.KeyAlone:
 		if c.replies[from.Party-1] = m; !slices.Contains(c.replies, nil) {
 			d.proceed(c)
 		}
@@ -210,10 +216,16 @@ func (d *Desk) dealt(c *creation) {
 		check.Dealings = append(check.Dealings, m.Dealing)
 	}
 	ids := c.replies[0].Keys
+	alone := slices.DeleteFunc(slices.Clone(c.replies), func(m *wire.RunReply) bool { return m.Verdict != wire.KeyAlone })
+	unbacked := d.cluster.Parties-len(alone) < d.cluster.Threshold
 	switch {
 	case len(ids) != len(c.request.Labels) ||
 		slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return !slices.Equal(m.Keys, ids) }):
 		d.retry(c, "the parties disagree on which keys exist")
+	case unbacked && slices.Contains(ids, ident.Key{}) && c.retries >= heirRetries:
+		d.finish(c, nil, refuse(service.Retry, "no key was made: %d parties say %q", len(alone), alone[0].Detail))
+	case unbacked:
+		d.retry(c, fmt.Sprintf("%d parties say %q", len(alone), alone[0].Detail))
 	case slices.Contains(ids, ident.Key{}):
 		d.broadcast(c, check)
 	default:

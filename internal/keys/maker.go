@@ -120,7 +120,7 @@ func (k *Holder) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVer
 	case !gate.MayCreate(m.Client, request.Group):
 		return wire.KeyDenied, fmt.Errorf("its policy does not let this client create keys in group %q", request.Group)
 	case k.self.Cell != k.cells[0]:
-		return wire.KeyFailed, fmt.Errorf("keys are made in cell %d only", k.cells[0])
+		return wire.KeyFailed, fmt.Errorf("by its manifest, keys are made in cell %d only; install the same revision everywhere", k.cells[0])
 	case !k.current():
 		return wire.KeyLater, errors.New("it is catching up with its peers")
 	case len(k.runs) == 0 && len(k.cells) > 1 && !slices.ContainsFunc(k.cells[1:], func(c ident.Cell) bool {
@@ -140,6 +140,7 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 	}
 	k.endSessions(func(s *session) bool { return s.coordinator == from && (s.call == m.Call || s.ticket == m.Ticket) })
 	known := make([]ident.Key, len(request.Labels))
+	var holding []*run
 	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group}
 	for i, label := range request.Labels {
 		if l := k.locked[name{request.Group, label}]; l != nil {
@@ -155,10 +156,10 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 			reply.refuse(verdict, err)
 			return
 		}
-		known[i] = share.id
+		known[i], holding = share.id, append(holding, k.runs[share.run])
 	}
 	if len(run.Labels) == 0 {
-		reply(wire.RunReply{Keys: known})
+		reply(k.dealReply(known, holding))
 		return
 	}
 	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run}
@@ -166,7 +167,7 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 		reply.refuse(wire.KeyLater, err)
 		return
 	}
-	k.makeDealing(s, known, reply)
+	k.makeDealing(s, k.dealReply(known, nil), reply)
 }
 
 // durable returns an error unless a run's transcript is on disk.
@@ -206,7 +207,7 @@ func (k *Holder) begin(s *session) error {
 	return nil
 }
 
-func (k *Holder) makeDealing(s *session, known []ident.Key, reply responder) {
+func (k *Holder) makeDealing(s *session, answer wire.RunReply, reply responder) {
 	var fresh [32]byte
 	k.host.Random(fresh[:])
 	var published []byte
@@ -218,8 +219,8 @@ func (k *Holder) makeDealing(s *session, known []ident.Key, reply responder) {
 		}
 	}, func() {
 		if k.stillOpen(s, err, reply) {
-			s.dealing = published
-			reply(wire.RunReply{Keys: known, Dealing: published})
+			s.dealing, answer.Dealing = published, published
+			reply(answer)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/policy"
@@ -125,4 +126,20 @@ func FuzzCursor(f *testing.F) {
 			t.Fatalf("%q does not survive a round trip", cursor)
 		}
 	})
+}
+
+func TestAPeerThatKeepsReconnectingDoesNotStopListings(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	n.create("a")
+	n.meddle = func(p *packet) bool { return p.from.peer.Party != 7 }
+	for _, x := range n.parties() {
+		n.restart(x)
+	}
+	for i := range 10 {
+		n.restart(n.party(7))
+		n.pass(time.Second)
+		if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); i >= 4 && len(o.value.Keys) != 1 {
+			t.Fatalf("listing %d gave %v", i, o.refusal)
+		}
+	}
 }

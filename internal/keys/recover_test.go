@@ -158,10 +158,11 @@ func TestNewCellFillsAndNeverCallsAConfirmedKeyUnknown(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.addCell(1)
+	n.addCell(2) // which may lag, unlike the second
 	for _, x := range n.parties() {
 		n.untilCertain(x, keys)
 	}
-	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched || p.to.peer.Cell == 1 }
 	keys = append(keys, n.create("b")...)
 	n.meddle = nil
 	for _, x := range n.parties() {
@@ -205,12 +206,13 @@ func TestNewCellIsNotUsableWithoutItsKeys(t *testing.T) {
 func TestOtherCellIsUncertainWhileItMayLag(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
+	n.addCell(2) // which may lag, unlike the second
 	n.pass(0)
-	twin := n.find(func(p ident.Peer) bool { return p.Cell == 1 && p.Party == 1 })
+	twin := n.find(func(p ident.Peer) bool { return p.Cell == 2 && p.Party == 1 })
 	certified := false
 	n.meddle = func(p *packet) bool {
 		certified = certified || p.m.Type() == wire.TypeCertify
-		return !certified || p.to.peer.Cell == 0
+		return !certified || p.to.peer.Cell != 2
 	}
 	keys := n.create("a")
 	if twin.Certain() {

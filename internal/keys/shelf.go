@@ -21,9 +21,10 @@ const (
 // run is a certified transcript whose shares are in the table.
 type run struct {
 	wire.CatalogEntry
-	lost    bool          // its file is missing or damaged
-	unsaved *files        // kept in RAM until the disk takes it
-	waiters []func(error) // for the next attempt to save it
+	position int           // in the catalog
+	lost     bool          // its file is missing or damaged
+	unsaved  *files        // kept in RAM until the disk takes it
+	waiters  []func(error) // for the next attempt to save it
 }
 
 // shelf keeps the runs in RAM and those on disk in step.
@@ -86,7 +87,7 @@ func (k *Holder) hold(s *shareSet) *run {
 		k.host.Log().Error("some labels have two keys, so every party once lost them; both keys sign",
 			"group", s.group, "labels", clashes, "transcript", short(s.id))
 	}
-	r := &run{CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}}
+	r := &run{CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, position: len(k.runs)}
 	k.runs, k.byID[s.id] = append(k.runs, r), r
 	return r
 }

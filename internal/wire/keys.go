@@ -55,6 +55,7 @@ const (
 	KeyLater             // worth asking again in a moment
 	KeyFailed            // something is broken
 	KeyDenied
+	KeyAlone // done, but the party's twin in the next cell is absent or lacks the keys
 )
 
 // QueryKind says what a KeyQuery's Request encodes.

@@ -1,0 +1,104 @@
+package keys
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/wire"
+)
+
+func (n *network) cell(number ident.Cell) []*node {
+	return slices.DeleteFunc(n.parties(), func(x *node) bool { return x.peer.Cell != number })
+}
+
+// dropFirstCell revises the manifest in the second cell, which stops talking to
+// the first. The first has not heard of the revision.
+func (n *network) dropFirstCell() {
+	if err := n.SetCells(slices.Clone(n.Manifest.Cells[1:])...); err != nil {
+		n.t.Fatal(err)
+	}
+	n.meddle = func(p *packet) bool { return p.from.peer.Cell == p.to.peer.Cell }
+	for _, x := range n.cell(1) {
+		x.SetManifest(n.Manifest)
+		for _, old := range n.cell(0) {
+			x.LinkDown(old.peer)
+			old.LinkDown(x.peer)
+		}
+	}
+}
+
+func TestADeadFirstCellStopsCreationUntilItIsRemoved(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	keys := n.create("a")
+	for _, x := range n.cell(0) {
+		n.kill(x)
+	}
+	o := n.tryCreate("b")
+	if o.code() != service.Retry || !strings.Contains(o.refusal.Message, "cell 0") || !strings.Contains(o.refusal.Message, "manifest") {
+		t.Errorf("with the first cell dead: %v", o.refusal)
+	}
+	n.dropFirstCell()
+	o = call(n, n.startDesk(1, 1).desk.Create, wanting("a", "b"))
+	if o.refusal != nil || o.value[0] != keys[0] {
+		t.Fatalf("the next cell gave %v, %v; the first had confirmed %v", o.value, o.refusal, keys)
+	}
+	n.pass(0)
+	n.checkSettled(o.value)
+}
+
+func TestAKeyIsConfirmedOnlyOnceTheNextCellHasIt(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	n.addCell(1)
+	for copies := range ident.Party(5) {
+		n.meddle = func(p *packet) bool {
+			return p.m.Type() != wire.TypeFetched || p.to.peer.Cell == 0 || p.to.peer.Party <= copies
+		}
+		o := n.tryCreate("a")
+		if (o.refusal == nil) != (copies == 4) || o.refusal != nil && !strings.Contains(o.refusal.Message, "cell 1") {
+			t.Errorf("with %d copies in the next cell: %v", copies, o.refusal)
+		}
+	}
+}
+
+func TestARemovedCellMakesNoKey(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.create("a")
+	n.dropFirstCell()
+	began := n.now
+	if o := n.tryCreate("b"); o.code() != service.Retry || n.party(1).Count() != 1 || n.now-began > time.Second {
+		t.Errorf("after %v the removed cell gave %v, %v, and holds %d keys", n.now-began, o.value, o.refusal, n.party(1).Count())
+	}
+}
+
+func TestARolledBackFirstCellWaitsForTheNext(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.create("a")
+	var restore []func()
+	for _, x := range n.cell(0) {
+		old := x.disk.Snapshot()
+		restore = append(restore, func() { n.restartOn(x, old) })
+	}
+	keys := n.create("b")
+	n.meddle = func(p *packet) bool { return p.from.peer.Cell == p.to.peer.Cell }
+	for _, x := range n.cell(0) {
+		n.kill(x)
+	}
+	for _, f := range restore {
+		f()
+	}
+	n.pass(2 * fetchTimeout)
+	if o := n.tryCreate("b"); o.code() != service.Retry {
+		t.Errorf("label b had key %v, and now gives %v", keys, o.value)
+	}
+	n.meddle = nil
+	if n.pass(time.Second); !slices.Equal(n.create("b"), keys) {
+		t.Error("label b has another key")
+	}
+}

@@ -1,0 +1,41 @@
+package keys
+
+import (
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/wire"
+)
+
+// The heir is the cell that would make keys if this one left the manifest. A run
+// starts, and its keys are confirmed, only while t parties are in step with their
+// twins there. So the heir knows every label, and the two never both make keys.
+
+// noteListed records that a twin has one of this party's runs.
+func (k *Holder) noteListed(s *source, id ident.Digest) {
+	r := k.byID[id]
+	if r == nil || s.peer.Cell == k.self.Cell {
+		return
+	}
+	if missing := r.position + 1 - len(s.holds); missing > 0 {
+		s.holds = append(s.holds, make([]bool, missing)...)
+	}
+	s.holds[r.position] = true
+}
+
+// inStep reports whether the twin has the runs, and no label that this party lacks.
+func (k *Holder) inStep(s *source, runs []*run) bool {
+	return s.heard && s.read >= s.total &&
+		!slices.ContainsFunc(s.wanted, func(w wish) bool { return k.byID[w.ID] == nil && k.locks[w.ID] == nil }) &&
+		!slices.ContainsFunc(runs, func(r *run) bool { return r.position >= len(s.holds) || !s.holds[r.position] })
+}
+
+// dealReply begins the answer to a Deal, for labels whose keys are from those runs.
+func (k *Holder) dealReply(known []ident.Key, runs []*run) wire.RunReply {
+	if len(k.cells) == 1 || slices.ContainsFunc(k.sources, func(s *source) bool { return s.peer.Cell == k.cells[1] && k.inStep(s, runs) }) {
+		return wire.RunReply{Keys: known}
+	}
+	return wire.RunReply{Keys: known, Verdict: wire.KeyAlone, Detail: fmt.Sprintf(
+		"cell %d must copy each new key, and is out of reach or behind; start it, or remove it from the manifest", k.cells[1])}
+}
