@@ -121,7 +121,8 @@ func (k *Holder) sendCatalog(to ident.Peer, from int) {
 	from = min(from, len(k.runs))
 	m := &wire.Catalog{Total: len(k.runs), From: from, Imminent: k.imminence()[0]}
 	if to.Cell != k.self.Cell {
-		m.Imminent = k.imminence()[1]
+		// A cell that is not in this party's manifest must not count on it as its heir.
+		m.Imminent = k.imminence()[1] || !slices.Contains(k.cells, to.Cell)
 	}
 	for _, r := range k.runs[from:min(from+wire.MaxCatalogPage, len(k.runs))] {
 		m.Entries = append(m.Entries, r.CatalogEntry)

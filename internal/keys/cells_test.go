@@ -15,20 +15,15 @@ func (n *network) cell(number ident.Cell) []*node {
 	return slices.DeleteFunc(n.parties(), func(x *node) bool { return x.peer.Cell != number })
 }
 
-// dropFirstCell revises the manifest in the second cell, which stops talking to
-// the first. The first has not heard of the revision.
+// dropFirstCell revises the manifest. The first cell does not hear of that.
 func (n *network) dropFirstCell() {
 	if err := n.SetCells(slices.Clone(n.Manifest.Cells[1:])...); err != nil {
 		n.t.Fatal(err)
 	}
-	n.meddle = func(p *packet) bool { return p.from.peer.Cell == p.to.peer.Cell }
 	for _, x := range n.cell(1) {
 		x.SetManifest(n.Manifest)
-		for _, old := range n.cell(0) {
-			x.LinkDown(old.peer)
-			old.LinkDown(x.peer)
-		}
 	}
+	n.pass(0)
 }
 
 func TestADeadFirstCellStopsCreationUntilItIsRemoved(t *testing.T) {
@@ -65,14 +60,23 @@ func TestAKeyIsConfirmedOnlyOnceTheNextCellHasIt(t *testing.T) {
 	}
 }
 
-func TestARemovedCellMakesNoKey(t *testing.T) {
-	n := newNetwork(t, 2, 3, 1)
-	n.addCell(1)
-	n.create("a")
-	n.dropFirstCell()
-	began := n.now
-	if o := n.tryCreate("b"); o.code() != service.Retry || n.party(1).Count() != 1 || n.now-began > time.Second {
-		t.Errorf("after %v the removed cell gave %v, %v, and holds %d keys", n.now-began, o.value, o.refusal, n.party(1).Count())
+func TestAFirstCellWithoutItsHeirMakesNoKey(t *testing.T) {
+	for name, part := range map[string]func(*network){
+		"it was removed": (*network).dropFirstCell,
+		"the heir is dead": func(n *network) {
+			for _, x := range n.cell(1) {
+				n.kill(x)
+			}
+		},
+	} {
+		n := newNetwork(t, 2, 3, 1)
+		n.addCell(1)
+		n.create("a")
+		part(n)
+		began := n.now
+		if o := n.tryCreate("b"); o.code() != service.Retry || n.party(1).Count() != 1 || n.now-began > time.Second {
+			t.Errorf("%s: after %v it gave %v, %v, and holds %d keys", name, n.now-began, o.value, o.refusal, n.party(1).Count())
+		}
 	}
 }
 

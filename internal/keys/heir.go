@@ -24,9 +24,10 @@ func (k *Holder) noteListed(s *source, id ident.Digest) {
 	s.holds[r.position] = true
 }
 
-// inStep reports whether the twin has the runs, and no label that this party lacks.
+// inStep reports whether the twin has the runs, and neither has nor expects a
+// label that this party lacks.
 func (k *Holder) inStep(s *source, runs []*run) bool {
-	return s.heard && s.read >= s.total &&
+	return s.heard && s.read >= s.total && !s.imminent &&
 		!slices.ContainsFunc(s.wanted, func(w wish) bool { return k.byID[w.ID] == nil && k.locks[w.ID] == nil }) &&
 		!slices.ContainsFunc(runs, func(r *run) bool { return r.position >= len(s.holds) || !s.holds[r.position] })
 }
@@ -37,5 +38,5 @@ func (k *Holder) dealReply(known []ident.Key, runs []*run) wire.RunReply {
 		return wire.RunReply{Keys: known}
 	}
 	return wire.RunReply{Keys: known, Verdict: wire.KeyAlone, Detail: fmt.Sprintf(
-		"cell %d must copy each new key, and is out of reach or behind; start it, or remove it from the manifest", k.cells[1])}
+		"cell %d must copy each new key, and is down, behind or on another revision of the manifest; mend that, or remove the cell", k.cells[1])}
 }

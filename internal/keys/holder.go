@@ -72,6 +72,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 // SetManifest takes the cells of a later revision. It is a step.
 func (k *Holder) SetManifest(m *manifest.Manifest) {
 	k.cells = cellsOf(m)
+	k.announce(len(k.runs))
 	k.advance()
 }
 
