@@ -126,7 +126,7 @@ The share log is only a cache, so it is never synced. Finding a share takes 57 n
 With a million keys, listing them all took 3.3 s, and a party was ready 2.0 s after a restart and 2.9 s after a wipe. Parties
 peaked at 1.2 GB resident while making them, and one took 470 MB after its restart.
 
-`go test ./test/e2e -run OneBackup -v -backup-keys 60000`, with the machine's load average near 100, gave:
+`go test ./test/e2e -run OneBackup -v -keys 60000`, with the machine's load average near 100, gave:
 
 | Step | Time |
 |---|---|

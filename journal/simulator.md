@@ -75,3 +75,5 @@ A few thousand seeds had passed many times. At 100,000, 46 failed, none of them 
 | 2 | A panic in the simulator | A memory clone replayed its inputs on a healthy disk, where the original had started on a full one. |
 
 After the fixes, seeds 1 to 100,016 all pass at `228ceb4`.
+
+Each fix now has a scenario in `regressions_test.go` that fails without it. Two first drafts passed without their fix. The standby coordinator escaped its liars because, on a fast network, its own retries passed 200 a second and ended the standby; the seeds that failed must have been slow ones. And a restart, meant to give the coordinator an empty lease, refunded the allowance that the scenario had just used up.
