@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package curve
 
@@ -30,7 +30,7 @@ func getWords4(x *[maxLanes]int64) quadWords { return *(*quadWords)(unsafe.Point
 func transpose4(r0, r1, r2, r3 quadWords) (c0, c1, c2, c3 quadWords) {
 	a, b := r0.InterleaveLoGrouped(r1), r0.InterleaveHiGrouped(r1)
 	c, d := r2.InterleaveLoGrouped(r3), r2.InterleaveHiGrouped(r3)
-	return a.Select128FromPair(0, 2, c), b.Select128FromPair(0, 2, d), a.Select128FromPair(1, 3, c), b.Select128FromPair(1, 3, d)
+	return lowHalvesOf(a, c), lowHalvesOf(b, d), highHalvesOf(a, c), highHalvesOf(b, d)
 }
 
 func (b *laneBytes) quads() *[quadLanes]quadWords { return (*[quadLanes]quadWords)(unsafe.Pointer(b)) }
@@ -119,12 +119,11 @@ func quadPairs(q *addend[quad]) *[4][limbs / 2][2]quadWords {
 //
 //go:norace
 func (fourLanes) shelve(entry *addend[quad]) {
-	in := *(*[limbs][quadLanes][quadLanes]uint64)(unsafe.Pointer(entry))
+	in := *(*[limbs][quadLanes]quadWords)(unsafe.Pointer(entry))
 	out := (*[quadLanes][limbs]quadWords)(unsafe.Pointer(entry))
 	for i := range in {
 		b := &in[i]
-		out[0][i], out[1][i], out[2][i], out[3][i] = transpose4(
-			archsimd.LoadUint64x4(&b[0]), archsimd.LoadUint64x4(&b[1]), archsimd.LoadUint64x4(&b[2]), archsimd.LoadUint64x4(&b[3]))
+		out[0][i], out[1][i], out[2][i], out[3][i] = transpose4(b[0], b[1], b[2], b[3])
 	}
 	archsimd.ClearAVXUpperBits()
 }

@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package curve
 
@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"simd/archsimd"
 	"sync"
+	"unsafe"
 )
 
 // SHA-512 (FIPS 180-4) of eight messages at once, one in each lane.
@@ -111,7 +112,7 @@ func (s *shaState) setBlock(lane int, input []byte, index int) {
 	}
 }
 
-func getWords(x *laneWords) words { return archsimd.LoadUint64x8(x) }
+func setWords(x *laneWords, y words) { *(*words)(unsafe.Pointer(x)) = y }
 
 //go:norace
 func (s *shaState) compress(k *shaTable) {
@@ -120,7 +121,7 @@ func (s *shaState) compress(k *shaTable) {
 		x, y := getWords(&w[i-15]), getWords(&w[i-2])
 		x = x.RotateAllRight(1).Xor(x.RotateAllRight(8)).Xor(x.ShiftRight(getWords(&k.seven)))
 		y = y.RotateAllRight(19).Xor(y.RotateAllRight(61)).Xor(y.ShiftRight(getWords(&k.six)))
-		x.Add(getWords(&w[i-16])).Add(getWords(&w[i-7])).Add(y).Store(&w[i])
+		setWords(&w[i], x.Add(getWords(&w[i-16])).Add(getWords(&w[i-7])).Add(y))
 	}
 	v := &s.hash
 	a, b, c, d := getWords(&v[0]), getWords(&v[1]), getWords(&v[2]), getWords(&v[3])
@@ -132,7 +133,7 @@ func (s *shaState) compress(k *shaTable) {
 		t2 = t2.Add(a.Or(b).And(c).Or(a.And(b)))
 		a, b, c, d, e, f, g, h = t1.Add(t2), a, b, c, d.Add(t1), e, f, g
 	}
-	addTo := func(x *laneWords, y words) { getWords(x).Add(y).Store(x) }
+	addTo := func(x *laneWords, y words) { setWords(x, getWords(x).Add(y)) }
 	addTo(&v[0], a)
 	addTo(&v[1], b)
 	addTo(&v[2], c)

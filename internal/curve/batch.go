@@ -1,5 +1,7 @@
 package curve
 
+import "slices"
+
 // backend is an engine with its field type erased. A method that takes a span
 // works on that part of the batch.
 type backend interface {
@@ -17,19 +19,21 @@ type span struct{ lo, hi int }
 // choice is a back end that this build and CPU can run.
 type choice struct {
 	backend
-	name  string
-	lanes int
+	name   string
+	lanes  int
+	beaten bool // by another, on this CPU
 }
 
 var (
-	choices = append([]choice{{portable, "portable", 1}}, vectorBackends()...)
-	fastest = choices[len(choices)-1]
+	choices = append([]choice{{portable, "portable", 1, false}}, vectorBackends()...)
+	inUse   = slices.DeleteFunc(slices.Clone(choices), func(c choice) bool { return c.beaten })
+	fastest = inUse[len(inUse)-1]
 )
 
 // backendFor returns the narrowest back end that takes the items in one pass, or
 // else the widest. A pass costs the same however few of its lanes are filled.
 func backendFor(items int) backend {
-	for _, c := range choices {
+	for _, c := range inUse {
 		if items <= c.lanes {
 			return c.backend
 		}
@@ -37,7 +41,7 @@ func backendFor(items int) backend {
 	return fastest.backend
 }
 
-// Backend names the widest arithmetic in use: "avx512", "avx2" or "portable".
+// Backend names the widest arithmetic in use: "avx512-integer", "avx512", "avx2" or "portable".
 func Backend() string { return fastest.name }
 
 // BaseMult sets out[i] to scalars[i]·B, in constant time.

@@ -12,11 +12,33 @@ import (
 // the tests here that the formulas ask no more.
 const maxProduct = 12
 
+// maxDenseProduct is the same for the integer field and TestDenseLimbBounds. Its
+// limbs start out positive, so that a difference is no larger than its terms.
+const maxDenseProduct = 6
+
+// extent is how far limbs may reach, in multiples of tight.
+type extent struct {
+	size         int // either way, in floating point
+	below, above int // in integers
+}
+
+var tightExtent = extent{size: 1, above: 1}
+
+func (e extent) plus(o extent) extent {
+	return extent{e.size + o.size, e.below + o.below, e.above + o.above}
+}
+func (e extent) negated() extent { return extent{e.size, e.above, e.below} }
+func (e extent) reach() int      { return max(e.below, e.above) }
+
+func (e extent) or(o extent) extent {
+	return extent{max(e.size, o.size), max(e.below, o.below), max(e.above, o.above)}
+}
+
 // observed is eight field elements that know the most their limbs could be in the
-// vector field, in multiples of tight, and that log what is done to them.
+// vector fields, and that log what is done to them.
 type observed struct {
 	lanes [maxLanes]field.Element
-	size  int
+	extent
 }
 
 type step struct {
@@ -29,30 +51,30 @@ type step struct {
 var observer observerLanes
 
 type observerLanes struct {
-	table   []baseEntry
-	largest int
-	steps   []step
+	table                 []baseEntry
+	largest, largestDense int
+	steps                 []step
 }
 
-func (v *observed) apply(op byte, a, b *observed, size int, f func(v, a, b *field.Element) *field.Element) *observed {
+func (v *observed) apply(op byte, a, b *observed, size extent, f func(v, a, b *field.Element) *field.Element) *observed {
 	observer.steps = append(observer.steps, step{op, v, a, b})
 	for i := range v.lanes {
 		f(&v.lanes[i], &a.lanes[i], &b.lanes[i])
 	}
-	v.size = size
+	v.extent = size
 	return v
 }
 
 func (v *observed) Add(a, b *observed) *observed {
-	return v.apply('+', a, b, a.size+b.size, (*field.Element).Add)
+	return v.apply('+', a, b, a.plus(b.extent), (*field.Element).Add)
 }
 
 func (v *observed) Subtract(a, b *observed) *observed {
-	return v.apply('-', a, b, a.size+b.size, (*field.Element).Subtract)
+	return v.apply('-', a, b, a.plus(b.negated()), (*field.Element).Subtract)
 }
 
 func (v *observed) AddTwice(a, b *observed) *observed {
-	return v.apply('2', a, b, a.size+2*b.size, func(v, a, b *field.Element) *field.Element {
+	return v.apply('2', a, b, a.plus(b.extent).plus(b.extent), func(v, a, b *field.Element) *field.Element {
 		return v.Add(a, new(field.Element).Add(b, b))
 	})
 }
@@ -67,7 +89,8 @@ func (v *observed) Butterfly(difference, a, b *observed) *observed {
 
 func (v *observed) Multiply(a, b *observed) *observed {
 	observer.largest = max(observer.largest, a.size*b.size, a.size, b.size)
-	return v.apply('*', a, b, 1, (*field.Element).Multiply)
+	observer.largestDense = max(observer.largestDense, a.reach()*b.reach(), a.reach(), b.reach())
+	return v.apply('*', a, b, tightExtent, (*field.Element).Multiply)
 }
 
 func (v *observed) Square(a *observed) *observed { return v.Multiply(a, a) }
@@ -77,14 +100,14 @@ func (*observerLanes) shape() shape {
 }
 
 func (*observerLanes) load(dst *observed, src *laneBytes) {
-	dst.size = 1
+	dst.extent = tightExtent
 	for i := range src {
 		setBytes(&dst.lanes[i], &src[i])
 	}
 }
 
 func (o *observerLanes) store(dst *laneBytes, src *observed) {
-	o.largest = max(o.largest, src.size)
+	o.largest, o.largestDense = max(o.largest, src.size), max(o.largestDense, src.reach())
 	for i := range dst {
 		dst[i] = [32]byte(src.lanes[i].Bytes())
 	}
@@ -99,18 +122,23 @@ func negateLane(q *addend[observed], lane int) {
 	q.t2d.lanes[lane].Negate(&q.t2d.lanes[lane])
 }
 
+func allowNegation(q *addend[observed]) {
+	q.sum.extent = q.sum.or(q.difference.extent)
+	q.difference.extent = q.sum.extent
+	q.t2d.extent = q.t2d.or(q.t2d.negated())
+}
+
 func (*observerLanes) pick(room *addend[observed], table []addend[observed], d *digits) *addend[observed] {
 	*room = addend[observed]{}
 	for k, v := range coordinates(room) {
 		for i := range table { // whatever the digits might have been
-			v.size = max(v.size, coordinates(&table[i])[k].size)
+			v.extent = v.or(coordinates(&table[i])[k].extent)
 		}
 		for lane, digit := range d {
 			v.lanes[lane] = coordinates(&table[max(digit, -digit)])[k].lanes[lane]
 		}
 	}
-	room.sum.size = max(room.sum.size, room.difference.size)
-	room.difference.size = room.sum.size
+	allowNegation(room)
 	for lane, digit := range d {
 		if digit < 0 {
 			negateLane(room, lane)
@@ -123,20 +151,21 @@ func (o *observerLanes) lookup(dst *addend[observed], row int, choices *digits) 
 	for lane, digit := range choices {
 		for k, b := range o.table[row<<6+int(max(digit, ^digit))] {
 			v := coordinates(dst)[k]
-			v.size = 1
+			v.extent = tightExtent
 			setBytes(&v.lanes[lane], &b)
 		}
 		if digit < 0 {
 			negateLane(dst, lane)
 		}
 	}
+	allowNegation(dst)
 }
 
 func newObserver() *engine[observed, *observed] {
 	observer = observerLanes{table: baseTable(7)}
 	e := newEngine[observed](&observer)
 	w := e.worker()
-	w.zero.size = 0
+	w.zero.extent = extent{}
 	e.workers.New = func() any { return w } // so that every call uses the same addresses
 	return e
 }
@@ -152,6 +181,9 @@ func TestFormulasStayInBounds(t *testing.T) {
 	checkCombine(t, e, [][]Eighth{r.points(1), r.points(1)}, [][]Scalar{{{}}})
 	if observer.largest != maxProduct {
 		t.Errorf("the largest product is %d times tight, want %d", observer.largest, maxProduct)
+	}
+	if observer.largestDense != maxDenseProduct {
+		t.Errorf("the largest product of integers is %d times tight, want %d", observer.largestDense, maxDenseProduct)
 	}
 }
 

@@ -12,8 +12,8 @@
 // One engine (engine.go, basemult.go, vartime.go) holds the algorithms and one
 // file (group.go) the formulas. A back end supplies a field and table look-ups.
 // The portable one takes an item at a time. With GOEXPERIMENT=simd one takes
-// four with AVX2 and FMA, and one eight with AVX-512, so batches of a multiple of
-// eight cost least. All give the same bytes.
+// four with AVX2 and FMA, and two take eight with AVX-512 (one suits Intel's CPUs
+// and one AMD's), so batches of a multiple of eight cost least. All give the same bytes.
 package curve
 
 //go:generate go run ./gen

@@ -44,6 +44,7 @@ type engine[E any, P element[E]] struct{ workers sync.Pool }
 type worker[E any, P element[E]] struct {
 	*registers[E, P]
 	lanes[E]
+	formulas[E]
 	size     shape
 	results  []point[E]
 	products []E
@@ -66,6 +67,10 @@ func newEngine[E any, P element[E]](l lanes[E]) *engine[E, P] {
 	e := new(engine[E, P])
 	e.workers.New = func() any {
 		w := &worker[E, P]{registers: new(registers[E, P]), lanes: l, size: l.shape()}
+		w.formulas = &w.group
+		if f, ok := l.(fuser[E]); ok {
+			w.formulas = f.fused(&w.temporaries)
+		}
 		w.constant(&w.zero, [32]byte{})
 		w.constant(&w.half, [32]byte(oneHalf.Bytes()))
 		w.constant(&w.one, [32]byte{1})
@@ -163,6 +168,13 @@ func (e *engine[E, P]) produce(s span, out []Eighth, encoded []Encoded, compute 
 		w.write(chunk, out, encoded)
 	}
 	return nil
+}
+
+// clearCofactor sets r to 8p.
+func (w *worker[E, P]) clearCofactor(r, p *point[E]) {
+	w.double(r, p)
+	w.double(r, r)
+	w.double(r, r)
 }
 
 // normalize divides x and y by z, with one inversion for all the points. No z

@@ -31,8 +31,23 @@ type addend[E any] struct{ sum, difference, t2d, z2 E }
 // method escape, so they could not live on the stack, which is in any case not
 // aligned for vectors.
 type group[E any, P element[E]] struct {
-	a, b, c, d, f, g    E
+	temporaries[E]
 	zero, half, one, d2 E
+}
+
+type temporaries[E any] struct{ a, b, c, d, f, g E }
+
+// formulas are those of [group] that take nearly all the time. For a field so fast
+// that the calls would tell, gen reads them here and writes them out.
+type formulas[E any] interface {
+	double(r, p *point[E])
+	add(p *point[E], q *addend[E])
+	addAffine(p *point[E], q *addend[E])
+}
+
+// fuser is a back end with such formulas.
+type fuser[E any] interface {
+	fused(*temporaries[E]) formulas[E]
 }
 
 func (g *group[E, P]) setIdentity(p *point[E]) {
@@ -107,13 +122,6 @@ func (g *group[E, P]) finishAdd(p *point[E], q *addend[E]) {
 	P(&p.h).Butterfly(&p.e, &g.b, &g.a)
 	P(&p.x).Multiply(&p.e, &g.f)
 	P(&p.y).Multiply(&g.g, &p.h)
-}
-
-// clearCofactor sets r to 8p.
-func (g *group[E, P]) clearCofactor(r, p *point[E]) {
-	g.double(r, p)
-	g.double(r, r)
-	g.double(r, r)
 }
 
 // fromAffineAddend sets p to q, where q has z = 1.

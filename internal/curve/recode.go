@@ -7,6 +7,9 @@ const scalarBits = 253
 // digits holds one small signed number for each lane.
 type digits [maxLanes]int8
 
+// magnitude is the absolute value of a digit.
+func magnitude(digit int8) int { return int(digit^digit>>7) - int(digit>>7) }
+
 // The functions below write a scalar's digits, lowest first, to one lane of
 // every stride-th element of out, which must have been cleared.
 

@@ -1,14 +1,16 @@
-//go:build goexperiment.simd && amd64
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package curve
 
 import (
 	"math"
 	"simd/archsimd"
+
+	"github.com/klauspost/cpuid/v2"
 )
 
 // Arithmetic modulo 2^255 - 19 on four or eight lanes, in floating point, because
-// archsimd has no wide integer multiplication.
+// archsimd has no widening integer multiplication.
 //
 // An element is six signed limbs. Limb i is a multiple of 2^ceil(42.5·i), and
 // is stored divided by 2^(43·(i+1)). With that scale a carry is a fractional
@@ -28,13 +30,20 @@ import (
 // the same reason vector code takes its constants from memory, has no scalar
 // floating point and no variable shift count, and is kept from the race detector.
 
-// vectorBackends returns those that this CPU can run, slowest first.
+// vectorBackends returns those that this CPU can run, narrowest first.
 func vectorBackends() (found []choice) {
+	// On AMD's CPUs with AVX-512 a multiplication of words is one step, and on
+	// Intel's three. One pass of eight integers then beats one of four floats.
+	integer := archsimd.X86.AVX512() && archsimd.X86.AVX512VBMI2()
+	quick := integer && cpuid.CPU.VendorID == cpuid.AMD
 	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
-		found = append(found, choice{newEngine[quad](fourLanes{}), "avx2", quadLanes})
+		found = append(found, choice{newEngine[quad](fourLanes{}), "avx2", quadLanes, quick})
 	}
 	if archsimd.X86.AVX512() {
-		found = append(found, choice{newEngine[wide](eightLanes{}), "avx512", maxLanes})
+		found = append(found, choice{newEngine[wide](eightFloats{}), "avx512", maxLanes, quick})
+	}
+	if integer {
+		found = append(found, choice{newEngine[dense](eightIntegers{}), "avx512-integer", maxLanes, !quick})
 	}
 	return found
 }

@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package curve
 
@@ -82,7 +82,7 @@ type fieldTests interface {
 // vectorFields returns those that this CPU can run.
 func vectorFields(tb testing.TB) map[string]fieldTests {
 	tb.Helper()
-	fields := map[string]fieldTests{"avx2": vectorField[quad, *quad]{fourLanes{}}, "avx512": vectorField[wide, *wide]{eightLanes{}}}
+	fields := map[string]fieldTests{"avx2": vectorField[quad, *quad]{fourLanes{}}, "avx512": vectorField[wide, *wide]{eightFloats{}}}
 	maps.DeleteFunc(fields, func(name string, _ fieldTests) bool { return backends[name] == nil })
 	if len(fields) == 0 {
 		tb.Skip("this CPU lacks AVX2")

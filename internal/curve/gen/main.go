@@ -9,17 +9,23 @@ import (
 	"go/format"
 	"log"
 	"os"
+	"path/filepath"
 )
 
 var files = map[string]func(*writer){
-	"portable_field.go": portableSource,
-	"avx2_field.go":     func(w *writer) { vectorWriter{writer: w, element: "quad", lanes: 4}.source() },
-	"avx512_field.go":   func(w *writer) { vectorWriter{writer: w, element: "wide", lanes: 8, residue: true}.source() },
+	"portable_field.go":       portableSource,
+	"avx2_field.go":           func(w *writer) { vectorWriter{writer: w, element: "quad", lanes: 4}.source() },
+	"avx512_integer_go126.go": func(w *writer) { integerWriter{w, "!go1.27", "%s.ShiftAllLeftConcat(estimateBit, %s)"}.source() },
+	"avx512_integer_go127.go": func(w *writer) {
+		integerWriter{w, "go1.27 && !go1.28", "%s.ShiftAllLeftConcatMod64(%s, estimateBit)"}.source()
+	},
+	"avx512_tables.go":      tablesSource,
+	"avx512_float_field.go": func(w *writer) { vectorWriter{writer: w, element: "wide", lanes: 8, residue: true}.source() },
 }
 
 func main() {
 	for file, write := range files {
-		source, err := generate(write)
+		source, err := generate(".", write)
 		if err == nil {
 			err = os.WriteFile(file, source, 0o600)
 		}
@@ -29,12 +35,20 @@ func main() {
 	}
 }
 
-func generate(write func(*writer)) ([]byte, error) {
-	w := new(writer)
+// generate returns a file for the package in dir.
+func generate(dir string, write func(*writer)) ([]byte, error) {
+	formulas, err := parseFormulas(filepath.Join(dir, "group.go"))
+	if err != nil {
+		return nil, err
+	}
+	w := &writer{formulas: formulas}
 	write(w)
 	return format.Source(w.Bytes())
 }
 
-type writer struct{ bytes.Buffer }
+type writer struct {
+	bytes.Buffer
+	formulas formulas
+}
 
 func (w *writer) line(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }

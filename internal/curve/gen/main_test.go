@@ -9,7 +9,7 @@ import (
 
 func TestGeneratedFilesAreCurrent(t *testing.T) {
 	for file, write := range files {
-		want, err := generate(write)
+		want, err := generate("..", write)
 		if err != nil {
 			t.Fatal(err)
 		}
