@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
@@ -28,9 +27,10 @@ type Cursor struct {
 	end    end
 }
 
-// ReadCursor checks an export and returns where it ended.
+// ReadCursor checks an export's signature and returns where it ended. It leaves
+// the chain to Verify.
 func ReadCursor(r io.Reader, m *manifest.Manifest) (*Cursor, error) {
-	return read(r, m, func(*journal.Group, ident.Digest, int) {})
+	return read(r, m, nil)
 }
 
 // visitor is given each group of an export with its hash and line number.
@@ -40,7 +40,7 @@ type visitor func(g *journal.Group, hash ident.Digest, line int)
 type parser struct {
 	Cursor
 	manifest *manifest.Manifest
-	visit    visitor
+	visit    visitor // nil to pass over the groups
 	hash     hash.Hash
 	lines    int
 
@@ -75,12 +75,8 @@ func scanLines(r io.Reader, visit func(number int, text []byte) error) error {
 func read(r io.Reader, m *manifest.Manifest, visit visitor) (*Cursor, error) {
 	p := &parser{manifest: m, visit: visit, hash: sha256.New()}
 	err := scanLines(r, func(number int, text []byte) error {
-		var l line
-		if err := json.Unmarshal(text, &l); err != nil {
-			return err
-		}
 		p.lines = number
-		err := p.take(&l)
+		err := p.decode(text)
 		p.hash.Write(text)
 		p.hash.Write([]byte{'\n'})
 		return err
@@ -92,6 +88,17 @@ func read(r io.Reader, m *manifest.Manifest, visit visitor) (*Cursor, error) {
 		return nil, err
 	}
 	return &p.Cursor, nil
+}
+
+func (p *parser) decode(text []byte) error {
+	if p.visit == nil && p.begun && !p.ended && !bytes.HasPrefix(text, []byte(`{"end":`)) {
+		return nil
+	}
+	var l line
+	if err := decodeLine(text, &l); err != nil {
+		return err
+	}
+	return p.take(&l)
 }
 
 func (p *parser) take(l *line) error {
@@ -107,7 +114,7 @@ func (p *parser) take(l *line) error {
 		}
 	case l.End != nil:
 		p.closeGroup()
-		if p.end, p.ended = *l.End, true; p.end.Groups != p.reached.Groups || p.end.Head != p.reached.Head {
+		if p.end, p.ended = *l.End, true; p.visit != nil && (p.end.Groups != p.reached.Groups || p.end.Head != p.reached.Head) {
 			return errors.New("the last group does not have the hash that the export ends on")
 		}
 	case l.Group != nil:
