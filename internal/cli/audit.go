@@ -18,7 +18,7 @@ import (
 
 func init() {
 	register("", func() *cobra.Command {
-		return &cobra.Command{Use: "audit", Short: "Export what a party released, and check exports offline"}
+		return commandGroup("audit", "Export what a party released, and check exports offline")
 	})
 	register("audit", newAuditExportCmd)
 	register("audit", newAuditVerifyCmd)

@@ -22,12 +22,9 @@ func init() { register("", newBackupCmd) }
 type backupAction func(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error)
 
 func newBackupCmd() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "backup",
-		Short: "Export, verify and restore the keys",
-		Long: "A backup is a directory that may be stored anywhere. Any one operator's backup\n" +
-			"restores every party, each with its own secret.",
-	}
+	cmd := commandGroup("backup", "Export, verify and restore the keys")
+	cmd.Long = "A backup is a directory that may be stored anywhere. Any one operator's backup\n" +
+		"restores every party, each with its own secret."
 	cmd.AddCommand(
 		newBackupAction("export", "Add the party's new keys to a backup; the party may be running", exportBackup),
 		newBackupAction("verify", "Check that a backup is whole and holds the party's shares", verifyBackup),

@@ -20,12 +20,7 @@ import (
 const maxNewKeys = 10_000_000
 
 func init() {
-	register("", func() *cobra.Command {
-		return &cobra.Command{
-			Use: "keys", Short: "Create, list and show signing keys",
-			Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-		}
-	})
+	register("", func() *cobra.Command { return commandGroup("keys", "Create, list and show signing keys") })
 	register("keys", newKeysCreateCmd)
 	register("keys", newKeysListCmd)
 	register("keys", newKeysShowCmd)
