@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/disk"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/manifest"
@@ -19,8 +22,8 @@ import (
 func init() {
 	register("", func() *cobra.Command { return commandGroup("policy", "Say which clients may use this party's shares") })
 	for _, build := range []func() *cobra.Command{
-		newPolicyInitCmd, newPolicyShowCmd, newAddClientCmd, newRevokeClientCmd, newAllowGroupCmd, newDenyGroupCmd,
-		newDisableKeyCmd, newEnableKeyCmd, newQuarantineCmd,
+		newPolicyInitCmd, newPolicyShowCmd, newAddClientCmd, newAddClientsCmd, newRevokeClientCmd,
+		newAllowGroupCmd, newDenyGroupCmd, newDisableKeyCmd, newEnableKeyCmd, newQuarantineCmd,
 	} {
 		register("policy", build)
 	}
@@ -143,21 +146,48 @@ func printPolicy(w io.Writer, s *policy.Signed) {
 	}
 }
 
+// clientFlags are the rights of a new client.
+type clientFlags struct {
+	groups []string
+	create bool
+}
+
+func addClientFlags(cmd *cobra.Command) *clientFlags {
+	f := &clientFlags{}
+	cmd.Flags().StringArrayVar(&f.groups, "group", nil, "a `group` whose keys it may use, or '*' for all; may be repeated")
+	cmd.Flags().BoolVar(&f.create, "create", false, "also let it make keys in those groups")
+	return f
+}
+
+func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
+	if f.create && len(f.groups) == 0 {
+		return errors.New("--create needs a --group to make keys in")
+	}
+	key, err := secret.LoadClientCard(card)
+	if err != nil {
+		return err
+	}
+	client := policy.Client{Name: strings.TrimSpace(name), Key: key}
+	client.Allow(pb.Labels(f.groups), f.create)
+	rules.Clients = append(rules.Clients, client)
+	return nil
+}
+
 func newAddClientCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "add-client NAME CARD", Short: "List a client, by its card", Args: positional(2)}
-	groups := cmd.Flags().StringArray("group", nil, "a `group` whose keys it may use, or '*' for all; may be repeated")
-	create := cmd.Flags().Bool("create", false, "also let it make keys in those groups")
-	return amending(cmd, func(rules *policy.Rules, args []string) error {
-		if *create && len(*groups) == 0 {
-			return errors.New("--create needs a --group to make keys in")
+	rights := addClientFlags(cmd)
+	return amending(cmd, func(rules *policy.Rules, args []string) error { return rights.add(rules, args[0], args[1]) })
+}
+
+func newAddClientsCmd() *cobra.Command {
+	cmd := &cobra.Command{Use: "add-clients CARD...", Short: "List many clients at once, each named as its file without .card", Args: positional(1)}
+	rights := addClientFlags(cmd)
+	return amending(cmd, func(rules *policy.Rules, cards []string) error {
+		for _, card := range cards {
+			if err := rights.add(rules, strings.TrimSuffix(filepath.Base(card), ".card"), card); err != nil {
+				return err
+			}
 		}
-		key, err := secret.LoadClientCard(args[1])
-		if err != nil {
-			return err
-		}
-		client := policy.Client{Name: strings.TrimSpace(args[0]), Key: key}
-		client.Allow(*groups, *create)
-		rules.Clients = append(rules.Clients, client)
 		return nil
 	})
 }
@@ -173,7 +203,7 @@ func newAllowGroupCmd() *cobra.Command {
 	return amending(cmd, func(rules *policy.Rules, args []string) error {
 		client, err := rules.Find(args[0])
 		if err == nil {
-			client.Allow(args[1:], *create)
+			client.Allow(pb.Labels(args[1:]), *create)
 		}
 		return err
 	})
@@ -187,7 +217,13 @@ func newDenyGroupCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return client.Deny(args[1:], *createOnly)
+		groups := args[1:]
+		for i, group := range groups {
+			if !slices.Contains(client.Use, group) {
+				groups[i] = pb.Label(group)
+			}
+		}
+		return client.Deny(groups, *createOnly)
 	})
 }
 
