@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/secret"
 )
 
 // connectFlags says which coordinators a command calls, and as whom. Each flag
@@ -25,6 +27,8 @@ type connectFlags struct {
 	dev, tokenFile          string
 	manifest, secret, roots string
 	timeout                 time.Duration
+	// public is set by a command that needs no rights, and so no secret.
+	public bool
 }
 
 func addConnectFlags(cmd *cobra.Command) *connectFlags {
@@ -34,7 +38,7 @@ func addConnectFlags(cmd *cobra.Command) *connectFlags {
 	flags.StringVar(&c.dev, "dev", "", "take URLs and token from the `DIR` of a running 'oncesig dev' ($ONCESIG_DEV)")
 	flags.StringVar(&c.tokenFile, "token-file", "", "`FILE` with a gateway's token (or the token itself in $ONCESIG_TOKEN)")
 	flags.StringVar(&c.secret, "client", "", "`FILE` with a client's secret, in place of a token ($ONCESIG_CLIENT)")
-	flags.StringVar(&c.manifest, "manifest", "", "the cluster's manifest `FILE`, for --client ($ONCESIG_MANIFEST)")
+	flags.StringVar(&c.manifest, "manifest", "", "the cluster's manifest `FILE`, if there is no token ($ONCESIG_MANIFEST)")
 	flags.StringVar(&c.roots, "ca", "", "PEM `FILE` of the certificates to trust for https ($ONCESIG_CA)")
 	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long to keep trying")
 	cmd.MarkFlagsMutuallyExclusive("token-file", "client")
@@ -110,7 +114,7 @@ func (c *connectFlags) access(devToken string) (client.Access, error) {
 		}
 		return client.Access{Token: text}, err
 	}
-	secret := c.secret
+	secret, manifest := c.secret, cmp.Or(c.manifest, os.Getenv("ONCESIG_MANIFEST"))
 	if secret == "" {
 		secret = os.Getenv("ONCESIG_CLIENT")
 		token := os.Getenv("ONCESIG_TOKEN")
@@ -121,15 +125,32 @@ func (c *connectFlags) access(devToken string) (client.Access, error) {
 			return client.Access{}, errors.New("both ONCESIG_TOKEN and ONCESIG_CLIENT are set; unset one")
 		case token != "":
 			return client.Access{Token: token}, nil
+		case secret == "" && c.public:
+			return visit(manifest)
 		case secret == "":
 			return client.Access{}, errors.New("say who is asking: ONCESIG_TOKEN or --token-file for a gateway, or --client with --manifest")
 		}
 	}
-	manifest := cmp.Or(c.manifest, os.Getenv("ONCESIG_MANIFEST"))
 	if manifest == "" {
 		return client.Access{}, errors.New("a client's secret needs the cluster's manifest: give --manifest FILE")
 	}
 	identity, err := client.LoadIdentity(manifest, secret)
+	return client.Access{Identity: identity}, err
+}
+
+func visit(manifestPath string) (client.Access, error) {
+	if manifestPath == "" {
+		return client.Access{}, errors.New("give the cluster's manifest with --manifest FILE, or a gateway's token")
+	}
+	manifest, err := os.ReadFile(manifestPath)
+	if err != nil {
+		return client.Access{}, err
+	}
+	visitor, err := secret.Visitor(rand.Reader)
+	if err != nil {
+		return client.Access{}, err
+	}
+	identity, err := client.ParseIdentity(manifest, visitor)
 	return client.Access{Identity: identity}, err
 }
 

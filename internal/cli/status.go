@@ -33,6 +33,7 @@ func newStatusCmd() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	conn := addConnectFlags(cmd)
+	conn.public = true
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print everything as JSON")
 	cmd.Flags().BoolVar(&safe, "safe-to-restart", false, "succeed only if one party can restart with no failed request and no reserve lost")
 	cmd.Flags().IntVar(&party, "party", 0, "with --safe-to-restart: the party in question, which may be drained already")

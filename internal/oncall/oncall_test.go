@@ -12,7 +12,7 @@ import (
 func healthy() *status.Cluster {
 	cell := status.Cell{Coordinator: status.Coordinator{Ready: true, Lanes: 3}}
 	for number := 1; number <= 3; number++ {
-		p := status.Party{Party: number, Incarnation: fmt.Sprint("run", number), Ready: true, Pool: 9000, Reserve: status.Reserve{Whole: true}}
+		p := status.Party{Party: number, Incarnation: fmt.Sprint("run", number), Ready: true, Pool: 9000, Reserve: status.Reserve{Witnesses: 2, Whole: true}}
 		for other := 1; other <= 3; other++ {
 			if other != number {
 				p.Links = append(p.Links, status.Link{Party: other, Incarnation: fmt.Sprint("run", other), Alive: true})
@@ -59,7 +59,7 @@ func TestPrint(t *testing.T) {
 	cluster := healthy()
 	cell := &cluster.Cells[0]
 	cell.Parties = cell.Parties[:2]
-	cell.Parties[0].NoncesPerSecond = 100
+	cell.Parties[0].NoncesPerSecond, cell.Parties[0].PolicyVersion = 100, 7
 	cell.Parties[0].Alarms = []status.Alarm{{Kind: status.Forked, Party: 3, Detail: "old", AgeSeconds: 70}}
 	cell.Parties[1].Alarms = []status.Alarm{{Kind: status.Forked, Party: 3, Detail: "\x1b[2J\nNo alarms.", AgeSeconds: 5}}
 	var out strings.Builder
@@ -68,10 +68,10 @@ func TestPrint(t *testing.T) {
 	}
 	const want = `Cell 0 can sign: 2 of 3 parties ready (2 needed), 3 lanes usable
 
-PARTY  INCARNATION  UP  KEYS  LANES  POOL   LASTS  RESERVE  DISK  STATE
-1      run1         0s  0     0      9,000  1m30s  0        0 B   ready
-2      run2         0s  0     0      9,000  idle   0        0 B   ready
-3      -            -   -     -      -      -      -        -     NO ANSWER
+PARTY  INCARNATION  UP  KEYS  LANES  POOL   LASTS  RESERVE  DISK  POLICY  STATE
+1      run1         0s  0     0      9,000  1m30s  0        0 B   7       ready
+2      run2         0s  0     0      9,000  idle   0        0 B   0       ready
+3      -            -   -     -      -      -      -        -     -       NO ANSWER
 
 ALARM forked: party 3, 5s ago: "\x1b[2J\nNo alarms." (seen by p1, p2)
 `

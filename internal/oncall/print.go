@@ -57,15 +57,16 @@ func incarnations(cell status.Cell, party int) (found []status.Party) {
 
 func printParties(out *strings.Builder, cell status.Cell, parties int) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PARTY\tINCARNATION\tUP\tKEYS\tLANES\tPOOL\tLASTS\tRESERVE\tDISK\tSTATE")
+	fmt.Fprintln(table, "PARTY\tINCARNATION\tUP\tKEYS\tLANES\tPOOL\tLASTS\tRESERVE\tDISK\tPOLICY\tSTATE")
 	for number := 1; number <= parties; number++ {
 		answers := incarnations(cell, number)
 		if len(answers) == 0 {
-			fmt.Fprintf(table, "%d\t%sNO ANSWER\n", number, strings.Repeat("-\t", 8))
+			fmt.Fprintf(table, "%d\t%sNO ANSWER\n", number, strings.Repeat("-\t", 9))
 		}
 		for _, p := range answers {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", number, plain(p.Incarnation), seconds(p.UptimeSeconds),
-				p.Keys, p.Lanes, humanize.Comma(int64(p.Pool)), lasts(p), reserve(p.Reserve), humanize.IBytes(uint64(p.DiskBytes)), state(p))
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%s\n", number, plain(p.Incarnation), seconds(p.UptimeSeconds),
+				p.Keys, p.Lanes, humanize.Comma(int64(p.Pool)), lasts(p), reserve(p.Reserve, parties), humanize.IBytes(uint64(p.DiskBytes)),
+				p.PolicyVersion, state(p))
 		}
 	}
 	table.Flush()
@@ -79,12 +80,12 @@ func lasts(p status.Party) string {
 	return seconds(float64(p.Pool) / p.NoncesPerSecond)
 }
 
-func reserve(r status.Reserve) string {
+func reserve(r status.Reserve, parties int) string {
 	text := humanize.Comma(int64(r.Nonces))
 	if r.Unconfirmed > 0 {
 		text += fmt.Sprintf(" (+%s unconfirmed)", humanize.Comma(int64(r.Unconfirmed)))
 	}
-	if !r.Whole {
+	if r.Witnesses < parties-1 {
 		text += fmt.Sprintf(" (%d witnesses)", r.Witnesses)
 	}
 	return text

@@ -51,6 +51,16 @@ func (c *Client) encode() []byte {
 // Save writes the secret to a new file that only its owner can read.
 func (c *Client) Save(path string) error { return clientFormat.Create(path, c.encode()) }
 
+// Visitor is the text of a new client's secret that no policy lists. It opens
+// only what is open to all: a coordinator's stamp and status.
+func Visitor(rand io.Reader) ([]byte, error) {
+	c, err := NewClient(rand)
+	if err != nil {
+		return nil, err
+	}
+	return c.encode(), nil
+}
+
 // LoadClient reads a client's secret.
 func LoadClient(path string) (*Client, error) { return textfile.Load(clientFormat, path, ParseClient) }
 

@@ -44,7 +44,7 @@ check_units() {
 	holds "the operator can still install a policy" as 1 'oncesig policy allow-group payments more && install -m 644 policy.toml "$ETC/" && sleep 3'
 	holds "the party takes it up" logged 'reloaded the policy'
 
-	holds "a restart is safe" client status --safe-to-restart --wait 5m
+	holds "a restart is safe" as 1 '. ./status.env && oncesig status --safe-to-restart --wait 5m --timeout 1m'
 	holds "the operator drains the party" as 1 'oncesig party drain --config "$ETC/party.toml"'
 	holds "it restarts" systemctl restart oncesig-party
 	holds "it stopped by itself" logged 'party stopped"'
