@@ -197,7 +197,8 @@ func (w *world) sightedReceipt(from *process, m *wire.Receipt) {
 }
 
 func (w *world) sightedFindings(from *process, m *wire.Findings) {
-	for i, q := range w.inquiries[m.Ticket][:len(m.Findings)] {
+	asked := w.inquiries[m.Ticket]
+	for i, q := range asked[:min(len(asked), len(m.Findings))] {
 		f := &m.Findings[i]
 		w.markIf(q.Purpose == wire.Takeover && f.Verdict == wire.Held, TakeoverOutbid)
 		w.markIf(q.Purpose == wire.Takeover && f.Result != nil, TakeoverResult)
