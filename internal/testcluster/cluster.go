@@ -33,6 +33,7 @@ type Options struct {
 	dev.Plan // Address is filled in
 	Keys     int
 	Pool     int
+	Binary   string // as in Cluster
 }
 
 // Cluster is a running cluster. Its methods fail the test on any error, and
@@ -40,6 +41,8 @@ type Options struct {
 type Cluster struct {
 	*dev.Layout
 	Keys []client.Key
+	// Binary, if set, is the oncesig that nodes start with in place of the one under test.
+	Binary string
 
 	t       testing.TB
 	running map[*dev.Node]*dev.Process
@@ -59,6 +62,7 @@ func Start(t testing.TB, o Options) *Cluster {
 		}
 	}
 	c := Open(t, t.TempDir(), o.Plan)
+	c.Binary = o.Binary
 	c.Start(c.Nodes()...)
 	c.AwaitReady(c.Nodes()...)
 
@@ -125,7 +129,7 @@ func (c *Cluster) Start(nodes ...*dev.Node) {
 		if _, err := os.Stat(n.Log); err != nil {
 			c.started = append(c.started, n)
 		}
-		p, err := n.Start(Binary(c.t))
+		p, err := n.Start(cmp.Or(c.Binary, Binary(c.t)))
 		c.Must(err)
 		c.running[n] = p
 	}
