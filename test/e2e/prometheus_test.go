@@ -83,17 +83,31 @@ func TestPrometheusScrapesAndAlerts(t *testing.T) {
 		c.Await(holds(`ALERTS{alertname="Oncesig` + alert + `"}`))
 	}
 
-	// Every metric that a rule names exists, and every panel has something to draw.
+	// Every metric that a rule names exists, and every panel has something to draw,
+	// with the labels that its legend names.
 	for _, name := range regexp.MustCompile(`oncesig_\w+`).FindAllString(read(t, deploy+"alerts.yml"), -1) {
 		c.Await(holds(name))
 	}
 	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr string } }
+		Panels []struct {
+			Targets []struct{ Expr, LegendFormat string }
+		}
 	}
 	c.Must(json.Unmarshal([]byte(read(t, deploy+"grafana.json")), &dashboard))
+	if len(dashboard.Panels) == 0 {
+		t.Error("the dashboard has no panel")
+	}
 	for _, panel := range dashboard.Panels {
+		if len(panel.Targets) == 0 {
+			t.Error("a panel has no query")
+		}
 		for _, target := range panel.Targets {
-			c.Await(holds(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")))
+			query := strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")
+			// A quantile of no requests is NaN, which draws nothing.
+			c.Await(holds("(" + query + ") > -Inf"))
+			for _, label := range regexp.MustCompile(`{{(\w+)}}`).FindAllStringSubmatch(target.LegendFormat, -1) {
+				c.Await(holds(fmt.Sprintf(`(%s) unless on (%s) vector(1)`, query, label[1])))
+			}
 		}
 	}
 }
