@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/config"
 	"keelway.example/oncesig/internal/manifest"
 	"keelway.example/oncesig/internal/secret"
+	"keelway.example/oncesig/internal/textfile"
 )
 
 func init() {
@@ -25,9 +29,9 @@ func init() {
 }
 
 func newAuditExportCmd() *cobra.Command {
-	var configPath, dataDir, afterPath, outPath string
+	var configPath, dataDir, afterPath, outPath, seriesDir string
 	cmd := &cobra.Command{
-		Use:   "export --config FILE --out FILE",
+		Use:   "export --config FILE (--dir DIR | --out FILE)",
 		Short: "Write a signed record of a party's journal, while it runs or not",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -38,22 +42,35 @@ func newAuditExportCmd() *cobra.Command {
 			if dataDir != "" {
 				src.DataDir = dataDir
 			}
+			if seriesDir != "" {
+				if afterPath, outPath, err = nextInSeries(seriesDir, src, time.Now()); err != nil {
+					return err
+				}
+			}
 			after, err := auditCursor(afterPath, m)
 			if err != nil {
 				return err
 			}
 			sum, err := auditExportTo(cmd.Context(), outPath, cmd.OutOrStdout(), src, after)
-			if err == nil {
-				describeExport(cmd.ErrOrStderr(), sum)
+			if err != nil {
+				return err
 			}
-			return err
+			describeExport(cmd.ErrOrStderr(), sum)
+			if seriesDir != "" {
+				fmt.Fprintln(cmd.OutOrStdout(), outPath)
+			}
+			return nil
 		},
 	}
 	cmd.Flags().StringVar(&configPath, "config", "", "the party's configuration `file`")
 	cmd.Flags().StringVar(&outPath, "out", "", "the new `file` to write, or - for standard output")
 	cmd.Flags().StringVar(&afterPath, "after", "", "the party's last export (a `file`); only what follows it is written")
 	cmd.Flags().StringVar(&dataDir, "data-dir", "", "read this `directory`, such as a copy, in place of the configured one")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("config"), cmd.MarkFlagRequired("out")))
+	cmd.Flags().StringVar(&seriesDir, "dir", "", "add a file to this `directory` with what follows the party's last export there, and print its path")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	cmd.MarkFlagsOneRequired("out", "dir")
+	cmd.MarkFlagsMutuallyExclusive("dir", "out")
+	cmd.MarkFlagsMutuallyExclusive("dir", "after")
 	return cmd
 }
 
@@ -73,6 +90,22 @@ func auditSource(configPath string) (audit.Source, *manifest.Manifest, error) {
 	return audit.Source{Secret: s, Cell: cfg.Cell, DataDir: cfg.DataDir}, m, s.Check(m)
 }
 
+// nextInSeries finds the party's last export in dir, if any, and names the next.
+// Names hold the time, so none comes round again when files are moved away.
+func nextInSeries(dir string, src audit.Source, now time.Time) (last, next string, err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", "", err
+	}
+	entries, err := os.ReadDir(dir)
+	prefix := fmt.Sprintf("cell%d-party%d-", src.Cell, src.Secret.Number)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) && strings.HasSuffix(entry.Name(), ".jsonl") {
+			last = filepath.Join(dir, entry.Name())
+		}
+	}
+	return last, filepath.Join(dir, prefix+now.UTC().Format("20060102T150405.000Z")+".jsonl"), err
+}
+
 func auditCursor(path string, m *manifest.Manifest) (after *audit.Cursor, err error) {
 	if path == "" {
 		return after, nil
@@ -89,19 +122,16 @@ func auditCursor(path string, m *manifest.Manifest) (after *audit.Cursor, err er
 }
 
 // auditExportTo never replaces a file: an earlier export may be the only
-// evidence of a rollback.
+// evidence of a rollback. It leaves none half written, which would be a finding.
 func auditExportTo(ctx context.Context, path string, stdout io.Writer, src audit.Source, after *audit.Cursor) (audit.Exported, error) {
 	if path == "-" {
 		return audit.Export(ctx, stdout, src, after)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return audit.Exported{}, err
-	}
-	sum, err := audit.Export(ctx, file, src, after)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		os.Remove(path)
-	}
+	var sum audit.Exported
+	err := textfile.CreateWith(path, 0o600, func(w io.Writer) (err error) {
+		sum, err = audit.Export(ctx, w, src, after)
+		return err
+	})
 	return sum, err
 }
 

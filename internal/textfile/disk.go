@@ -12,6 +12,9 @@ import (
 // ErrExposed means that others than its owner may use a secret file.
 var ErrExposed = errors.New("a secret must be private to its owner")
 
+// privateMode is that of a secret, and of any file that [os.CreateTemp] makes.
+const privateMode = 0o600
+
 // Load reads the file at path and parses it. Errors name the path.
 func Load[T any](f Format, path string, parse func(text []byte) (T, error)) (T, error) {
 	var value T
@@ -56,7 +59,7 @@ func checkPrivate(path string) error {
 // Create durably writes a new file, whole or not at all. If path exists it
 // returns [fs.ErrExist].
 func (f Format) Create(path string, text []byte) error {
-	err := f.write(path, text, os.Link)
+	err := f.write(path, text, link)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s: %w, and a %s is never overwritten; choose another path", path, fs.ErrExist, f.Name)
 	}
@@ -72,7 +75,39 @@ func (f Format) Replace(path string, text []byte) error {
 	return f.write(path, text, os.Rename)
 }
 
+// CreateWith is [Format.Create] for a file of any kind and size, which fill writes.
+func CreateWith(path string, mode fs.FileMode, fill func(io.Writer) error) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w, and is never overwritten; choose another path", path, fs.ErrExist)
+	}
+	return write(path, mode, fill, link)
+}
+
+// link gives a file a second name that must be new. Where the file system has no
+// hard links, as on a FAT stick or some network shares, it checks and then renames.
+func link(from, to string) error {
+	err := os.Link(from, to)
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if _, err := os.Lstat(to); err == nil {
+		return fs.ErrExist
+	}
+	return os.Rename(from, to)
+}
+
 func (f Format) write(path string, text []byte, publish func(from, to string) error) error {
+	mode := fs.FileMode(0o644)
+	if f.Secret {
+		mode = privateMode
+	}
+	return write(path, mode, func(w io.Writer) error {
+		_, err := w.Write(text)
+		return err
+	}, publish)
+}
+
+func write(path string, mode fs.FileMode, fill func(io.Writer) error, publish func(from, to string) error) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -83,12 +118,11 @@ func (f Format) write(path string, text []byte, publish func(from, to string) er
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(temp.Name())
-	mode := fs.FileMode(0o644)
-	if f.Secret {
-		mode = 0o600
+	err = fill(temp)
+	if err == nil && mode != privateMode {
+		err = temp.Chmod(mode)
 	}
-	_, err = temp.Write(text)
-	if err = errors.Join(err, temp.Chmod(mode), temp.Sync(), temp.Close()); err == nil {
+	if err = errors.Join(err, temp.Sync(), temp.Close()); err == nil {
 		err = publish(temp.Name(), path)
 	}
 	if err != nil {

@@ -116,6 +116,39 @@ func TestAuditOfCrashesUnderLoadFindsNothing(t *testing.T) {
 	}
 }
 
+func TestScheduledExportsMakeOneChain(t *testing.T) {
+	c, dir := start(t, testcluster.Options{}), filepath.Join(t.TempDir(), "audit")
+	exported := 0
+	exportAll := func() {
+		for _, n := range c.Parties {
+			out, err := c.Run("audit", "export", "--config", n.Config, "--dir", dir)
+			c.Must(err)
+			var claims int
+			_, err = fmt.Sscanf(out, "exported %d claims", &claims)
+			c.Must(err)
+			exported += claims
+		}
+	}
+	load := c.startLoad()
+	for range 4 {
+		exportAll()
+		load.advance()
+	}
+	load.stop()
+	c.Stop(c.Parties...)
+	exportAll()
+	before := exported
+	if exportAll(); exported-before > before/4 {
+		t.Errorf("with nothing new, %d of %d claims were exported again", exported-before, before)
+	}
+	files, err := filepath.Glob(filepath.Join(dir, "*"))
+	if c.Must(err); len(files) != 6*len(c.Parties) {
+		t.Errorf("six rounds left %q", files)
+	}
+	_, err = c.Run(append([]string{"audit", "verify", "--strict", "--manifest", c.ManifestPath()}, files...)...)
+	c.Must(err)
+}
+
 func TestStalledExportHoldsUpNothing(t *testing.T) {
 	c := start(t, testcluster.Options{})
 	c.Stop(c.Parties[4:]...)
