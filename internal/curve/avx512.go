@@ -28,6 +28,11 @@ func getInt(x *[maxLanes]int64) integers       { return *(*integers)(unsafe.Poin
 func getWords(x *[maxLanes]uint64) words       { return *(*words)(unsafe.Pointer(x)) }
 func getCounts(x *[maxLanes]int64) shiftCounts { return *(*shiftCounts)(unsafe.Pointer(x)) }
 
+// put fills a vector without running a vector instruction, which the CPU may lack.
+func put[V vector | integers, T int64 | float64](v *V, x T) {
+	*(*[maxLanes]T)(unsafe.Pointer(v)) = spread(x)
+}
+
 // Indexes into two vectors laid end to end.
 var (
 	evens       = [8]uint64{0, 2, 4, 6, 8, 10, 12, 14}

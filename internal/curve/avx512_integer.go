@@ -2,10 +2,7 @@
 
 package curve
 
-import (
-	"simd/archsimd"
-	"unsafe"
-)
+import "simd/archsimd"
 
 // Arithmetic modulo 2^255 - 19 on eight lanes, for CPUs on which multiplying
 // 64-bit words costs no more than multiplying floats.
@@ -47,11 +44,6 @@ type denseFactors struct {
 
 // denseConstants is on the heap, where it is aligned.
 var denseConstants = newDenseFactors()
-
-// put fills a vector without running a vector instruction, which the CPU may lack.
-func put[V vector | integers, T int64 | float64](v *V, x T) {
-	*(*[maxLanes]T)(unsafe.Pointer(v)) = spread(x)
-}
 
 // An estimate starts from 1.5·2^113, whose last place is 2^61, so its low bits
 // count those places. Carrying its bits as they are adds 2^61 to the next limb, or

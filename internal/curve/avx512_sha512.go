@@ -19,24 +19,26 @@ const (
 	shaBreakEven = 3
 )
 
-type laneWords = [maxLanes]uint64
-
 type shaTable struct {
-	round      [shaRounds]laneWords
-	initial    [8]laneWords
-	six, seven laneWords
+	round      [shaRounds]integers
+	initial    [8]integers
+	six, seven integers
 }
+
+func wordsIn(v *integers) *[maxLanes]uint64 { return (*[maxLanes]uint64)(unsafe.Pointer(v)) }
 
 // shaConstants follows their definition: roots of the first primes.
 var shaConstants = sync.OnceValue(func() *shaTable {
-	k := &shaTable{six: spread[uint64](6), seven: spread[uint64](7)}
+	k := new(shaTable)
+	put(&k.six, int64(6))
+	put(&k.seven, int64(7))
 	for n, i := int64(2), 0; i < shaRounds; n++ {
 		if !big.NewInt(n).ProbablyPrime(0) {
 			continue
 		}
-		k.round[i] = spread(rootFraction(n, 3))
+		put(&k.round[i], int64(rootFraction(n, 3)))
 		if i < len(k.initial) {
-			k.initial[i] = spread(rootFraction(n, 2))
+			put(&k.initial[i], int64(rootFraction(n, 2)))
 		}
 		i++
 	}
@@ -57,8 +59,8 @@ func rootFraction(n int64, degree uint) uint64 {
 
 // shaState is pooled so that it is on the heap, and so aligned.
 type shaState struct {
-	schedule [shaRounds]laneWords
-	hash     [8]laneWords
+	schedule [shaRounds]integers
+	hash     [8]integers
 }
 
 var shaStates = sync.Pool{New: func() any { return new(shaState) }}
@@ -72,7 +74,7 @@ func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
 	for _, input := range inputs {
 		total, longest = total+paddedBlocks(input), max(longest, paddedBlocks(input))
 	}
-	if !archsimd.X86.AVX512() || total <= shaBreakEven*longest {
+	if !wideHashes || total <= shaBreakEven*longest {
 		return false
 	}
 	s, _ := shaStates.Get().(*shaState)
@@ -87,7 +89,7 @@ func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
 		for lane, input := range inputs {
 			if block == paddedBlocks(input)-1 {
 				for i := range s.hash {
-					binary.BigEndian.PutUint64(digests[lane][8*i:], s.hash[i][lane])
+					binary.BigEndian.PutUint64(digests[lane][8*i:], wordsIn(&s.hash[i])[lane])
 				}
 			}
 		}
@@ -105,42 +107,33 @@ func (s *shaState) setBlock(lane int, input []byte, index int) {
 	}
 	lane &= maxLanes - 1
 	for i := range 16 {
-		s.schedule[i][lane] = binary.BigEndian.Uint64(block[8*i:])
+		wordsIn(&s.schedule[i])[lane] = binary.BigEndian.Uint64(block[8*i:])
 	}
 	if index == paddedBlocks(input)-1 {
-		s.schedule[15][lane] = 8 * uint64(len(input))
+		wordsIn(&s.schedule[15])[lane] = 8 * uint64(len(input))
 	}
 }
 
-func setWords(x *laneWords, y words) { *(*words)(unsafe.Pointer(x)) = y }
-
+// compress works as [digestState.compress] does.
+//
 //go:norace
 func (s *shaState) compress(k *shaTable) {
-	w := &s.schedule
-	for i := 16; i < shaRounds; i++ {
-		x, y := getWords(&w[i-15]), getWords(&w[i-2])
-		x = x.RotateAllRight(1).Xor(x.RotateAllRight(8)).Xor(x.ShiftRight(getWords(&k.seven)))
-		y = y.RotateAllRight(19).Xor(y.RotateAllRight(61)).Xor(y.ShiftRight(getWords(&k.six)))
-		setWords(&w[i], x.Add(getWords(&w[i-16])).Add(getWords(&w[i-7])).Add(y))
-	}
-	v := &s.hash
-	a, b, c, d := getWords(&v[0]), getWords(&v[1]), getWords(&v[2]), getWords(&v[3])
-	e, f, g, h := getWords(&v[4]), getWords(&v[5]), getWords(&v[6]), getWords(&v[7])
+	w, v := &s.schedule, &s.hash
+	a, b, c, d, e, f, g, h := v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]
 	for i := range shaRounds {
-		t1 := h.Add(getWords(&w[i])).Add(getWords(&k.round[i])).Add(f.Xor(g).And(e).Xor(g))
+		t1 := h.Add(w[i]).Add(k.round[i]).Add(f.Xor(g).And(e).Xor(g))
 		t1 = t1.Add(e.RotateAllRight(14).Xor(e.RotateAllRight(18)).Xor(e.RotateAllRight(41)))
 		t2 := a.RotateAllRight(28).Xor(a.RotateAllRight(34)).Xor(a.RotateAllRight(39))
 		t2 = t2.Add(a.Or(b).And(c).Or(a.And(b)))
 		a, b, c, d, e, f, g, h = t1.Add(t2), a, b, c, d.Add(t1), e, f, g
+		if i < shaRounds-16 {
+			x, y := w[i+1], w[i+14]
+			x = x.RotateAllRight(1).Xor(x.RotateAllRight(8)).Xor(x.AsUint64x8().ShiftRight(k.seven.AsUint64x8()).AsInt64x8())
+			y = y.RotateAllRight(19).Xor(y.RotateAllRight(61)).Xor(y.AsUint64x8().ShiftRight(k.six.AsUint64x8()).AsInt64x8())
+			w[i+16] = x.Add(w[i]).Add(w[i+9]).Add(y)
+		}
 	}
-	addTo := func(x *laneWords, y words) { setWords(x, getWords(x).Add(y)) }
-	addTo(&v[0], a)
-	addTo(&v[1], b)
-	addTo(&v[2], c)
-	addTo(&v[3], d)
-	addTo(&v[4], e)
-	addTo(&v[5], f)
-	addTo(&v[6], g)
-	addTo(&v[7], h)
+	v[0], v[1], v[2], v[3] = v[0].Add(a), v[1].Add(b), v[2].Add(c), v[3].Add(d)
+	v[4], v[5], v[6], v[7] = v[4].Add(e), v[5].Add(f), v[6].Add(g), v[7].Add(h)
 	archsimd.ClearAVXUpperBits()
 }

@@ -108,13 +108,17 @@ func (w *worker[E, P]) writeSecrets(chunk span, out []Eighth) {
 func (w *worker[E, P]) recodeSecrets(scalars [][32]byte) {
 	sets := span{0, len(scalars)}.count(w.size.lanes)
 	w.digits = resize(w.digits, windowRows(w.size.baseWindow)*sets)
-	clear(w.digits)
 	var k scalarWords
-	for i := range scalars {
-		k[0], k[1], k[2], k[3] = wordsOf(&scalars[i])
-		k.windows(w.digits[i/w.size.lanes:], sets, i%w.size.lanes, w.size.baseWindow)
+	var c columns
+	for set := range sets {
+		for lane, i := 0, set*w.size.lanes; lane < w.size.lanes && i < len(scalars); lane, i = lane+1, i+1 {
+			k[0], k[1], k[2], k[3] = wordsOf(&scalars[i])
+			c.set(lane, &k)
+		}
+		c.windows(w.digits[set:], sets, w.size.baseWindow)
 	}
 	clear(k[:])
+	clear(c[:])
 }
 
 // multiplyBase has no branch or address that depends on the scalars.

@@ -89,14 +89,6 @@ func ShortScalar(b *[32]byte) (s Scalar) {
 	return s
 }
 
-// WideScalar reduces a 512-bit little-endian integer, in constant time.
-func WideScalar(b *[64]byte) (s Scalar) {
-	if _, err := s.SetUniformBytes(b[:]); err != nil {
-		panic(err)
-	}
-	return s
-}
-
 // Weights fills out with 128-bit scalars for a randomised batch check. Whoever
 // chose the equations must have been unable to predict seed.
 func Weights(out []Scalar, seed [32]byte) {

@@ -45,3 +45,14 @@ func FuzzHasher(f *testing.F) {
 		checkHashes(t, inputs)
 	})
 }
+
+// BenchmarkHasher times the challenges of eight 250-byte messages.
+func BenchmarkHasher(b *testing.B) {
+	var h Hasher
+	out, input := make([]Scalar, maxLanes), make([]byte, 64+250)
+	for b.Loop() {
+		for i := range out {
+			h.Add(&out[i], input)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package curve
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 const scalarBits = 253
 
@@ -10,8 +13,7 @@ type digits [maxLanes]int8
 // magnitude is the absolute value of a digit.
 func magnitude(digit int8) int { return int(digit^digit>>7) - int(digit>>7) }
 
-// The functions below write a scalar's digits, lowest first, to one lane of
-// every stride-th element of out, which must have been cleared.
+// The functions below write digits, lowest first, to every stride-th element of out.
 
 // scalarWords is a scalar with a spare word, so that any window can be read.
 type scalarWords [5]uint64
@@ -31,17 +33,31 @@ func (k *scalarWords) from(position int) uint64 {
 // windowRows is the number of windows in a scalar. The last has a bit to spare.
 func windowRows(window int) int { return scalarBits/window + 1 }
 
-// windows writes each window's value, less half its range, in constant time.
-func (k *scalarWords) windows(out []digits, stride, lane, window int) {
-	mask, half := uint64(1)<<(window&63)-1, uint64(1)<<((window-1)&63)
+// columns holds a scalar for each lane, byte by byte, with a spare row.
+type columns [33][maxLanes]byte
+
+func (c *columns) set(lane int, k *scalarWords) {
 	lane &= maxLanes - 1
-	var buffer uint64
-	for at, position, left := 0, 0, 0; position <= scalarBits; at, position, left = at+stride, position+window, left-window {
-		if left < window {
-			buffer, left = k.from(position), 64
-		}
-		out[at][lane] = int8(buffer&mask - half)
-		buffer >>= window & 63
+	for i, w := range k[:4] {
+		rows := (*[8][maxLanes]byte)(c[8*i:])
+		rows[0][lane], rows[1][lane], rows[2][lane], rows[3][lane] = byte(w), byte(w>>8), byte(w>>16), byte(w>>24)
+		rows[4][lane], rows[5][lane], rows[6][lane], rows[7][lane] = byte(w>>32), byte(w>>40), byte(w>>48), byte(w>>56)
+	}
+}
+
+// windows writes the value of each window of up to seven bits, less half its
+// range, in constant time. A word holds a byte of every lane.
+func (c *columns) windows(out []digits, stride, window int) {
+	const each = 0x0101010101010101
+	mask, bias := each*(uint64(1)<<window-1), each*(0x80-uint64(1)<<(window-1))
+	for at, position := 0, 0; position <= scalarBits; at, position = at+stride, position+window {
+		low, high := binary.LittleEndian.Uint64(c[position>>3&31][:]), binary.LittleEndian.Uint64(c[position>>3&31+1][:])
+		shift := position & 7
+		fromLow := each * (uint64(0xff) >> shift)
+		v := (low>>shift&fromLow|high<<(8-shift)&^fromLow)&mask + bias
+		v ^= each * 0x80
+		d := &out[at]
+		d[0], d[1], d[2], d[3], d[4], d[5], d[6], d[7] = int8(v), int8(v>>8), int8(v>>16), int8(v>>24), int8(v>>32), int8(v>>40), int8(v>>48), int8(v>>56)
 	}
 }
 
@@ -63,7 +79,8 @@ func (k *scalarWords) add(h *scalarWords) {
 }
 
 // slide writes the non-adjacent form, which has a row for each bit. An odd
-// digit d is written as ±(|d|+1)/2, its place in a table of odd multiples.
+// digit d is written as ±(|d|+1)/2, its place in a table of odd multiples. It
+// writes only those that are not zero.
 func (k *scalarWords) slide(out []digits, stride, window int) {
 	var carry uint64
 	for position := 0; position <= scalarBits; {

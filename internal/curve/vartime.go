@@ -56,17 +56,28 @@ func (w *worker[E, P]) setTerm(s *straus, term int, scalars []Scalar, points []E
 	for k := range table {
 		w.shelve(&table[k])
 	}
-	for lane := range items.hi - items.lo {
-		var k scalarWords
-		k.set(&scalars[items.lo+lane])
-		if w.size.lanes == 1 {
-			k.slide(w.digits[term:], s.terms, s.window)
-		} else {
-			k.add(&s.halves)
-			k.windows(w.digits[term:], s.terms, lane, s.window)
-		}
-	}
+	w.recode(s, term, scalars[items.lo:items.hi])
 	return nil
+}
+
+// recode sets a term's digits. Those of spare lanes are zero.
+func (w *worker[E, P]) recode(s *straus, term int, scalars []Scalar) {
+	var k scalarWords
+	if w.size.lanes == 1 {
+		k.set(&scalars[0])
+		k.slide(w.digits[term:], s.terms, s.window)
+		return
+	}
+	var c columns
+	for lane := range maxLanes {
+		k = scalarWords{}
+		if lane < len(scalars) {
+			k.set(&scalars[lane])
+		}
+		k.add(&s.halves)
+		c.set(lane, &k)
+	}
+	c.windows(w.digits[term:], s.terms, s.window)
 }
 
 // sum sets p to the sum of the terms.

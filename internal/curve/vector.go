@@ -58,7 +58,7 @@ type factors struct {
 	fence                                uint32 // loaded to order other loads
 }
 
-func spread[T int64 | uint64 | float64](x T) [maxLanes]T { return [...]T{x, x, x, x, x, x, x, x} }
+func spread[T int64 | float64](x T) [maxLanes]T { return [...]T{x, x, x, x, x, x, x, x} }
 
 // constants is on the heap, where it is aligned.
 var constants = newFactors()

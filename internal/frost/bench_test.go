@@ -35,6 +35,14 @@ func reportV(b *testing.B, n int, op func()) {
 	b.ReportMetric(each/v, "V/sig")
 }
 
+// signAll makes signer s's share of every signature.
+func (x *batch) signAll(round *Round, s int, pairs []Nonce, shares []Share) {
+	x.nonces[s].Pairs(pairs, 0)
+	for i := range pairs {
+		shares[i*len(x.signers)+s] = round.Sign(i, x.signers[s], &x.keys[i].shares[x.signers[s]], &pairs[i])
+	}
+}
+
 // BenchmarkSignature is all the cryptography of a cluster's signatures: four
 // signers' commitments, made in blocks, and one batch after another signed with them.
 func BenchmarkSignature(b *testing.B) {
@@ -44,6 +52,7 @@ func BenchmarkSignature(b *testing.B) {
 				x := newBatch(binding, lane, n)
 				block, stock := make([]Commitment, 1024), 0
 				shares, cands := make([]Share, n*len(lane)), x.candidates()
+				pairs := make([]Nonce, n)
 				reportV(b, n, func() {
 					for stock -= n * len(lane); stock < 0; stock += len(block) {
 						x.nonces[0].Commit(block)
@@ -51,9 +60,7 @@ func BenchmarkSignature(b *testing.B) {
 					must(binding.Combine(x.bySigner))
 					for s := range lane {
 						round := must(binding.Prepare(lane, x.reqs))
-						for i := range n {
-							shares[i*len(lane)+s] = x.share(round, i, s)
-						}
+						x.signAll(round, s, pairs, shares)
 					}
 					for i := range cands {
 						cands[i].Z, _ = Sum(shares[i*len(lane):][:len(lane)])
@@ -72,10 +79,11 @@ func BenchmarkStep(b *testing.B) {
 	const n = 40
 	x := newBatch(FROST3, lane, n)
 	block, cands := make([]Commitment, 1024), x.candidates()
+	pairs, shares := make([]Nonce, n), make([]Share, n*len(lane))
 	round := must(FROST3.Prepare(lane, x.reqs))
 	b.Run("Commit", func(b *testing.B) { reportV(b, len(block), func() { x.nonces[0].Commit(block) }) })
 	b.Run("Combine", func(b *testing.B) { reportV(b, n, func() { must(FROST3.Combine(x.bySigner)) }) })
 	b.Run("Prepare", func(b *testing.B) { reportV(b, n, func() { must(FROST3.Prepare(lane, x.reqs)) }) })
-	b.Run("Sign", func(b *testing.B) { reportV(b, 1, func() { x.share(round, 0, 0) }) })
+	b.Run("Sign", func(b *testing.B) { reportV(b, n, func() { x.signAll(round, 0, pairs, shares) }) })
 	b.Run("Finish", func(b *testing.B) { reportV(b, n, func() { Finish(cands, [32]byte{}) }) })
 }

@@ -167,6 +167,20 @@ func TestNoncesAreWiped(t *testing.T) {
 	}
 	wantPanic(t, "signing twice", func() { round.Sign(0, 1, key, &nonce) })
 	wantPanic(t, "using a wiped block", func() { x.nonces[0].Pair(0) })
+	wantPanic(t, "using a wiped block for many pairs", func() { x.nonces[0].Pairs(make([]Nonce, 9), 0) })
+}
+
+func TestPairsAreThoseOfPair(t *testing.T) {
+	block := NewNonces(&Seed{1}, nil)
+	for _, n := range []int{0, 1, 2, 3, 8, 9, 43, 300} {
+		pairs := make([]Nonce, n)
+		block.Pairs(pairs, 3*n)
+		for i := range pairs {
+			if pairs[i] != block.Pair(3*n+i) {
+				t.Fatalf("pair %d of %d differs", i, n)
+			}
+		}
+	}
 }
 
 func TestNoncesDependOnSeedSerialAndOffset(t *testing.T) {

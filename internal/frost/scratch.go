@@ -9,10 +9,11 @@ import (
 
 // scratch is the working memory of one call, kept for the next.
 type scratch struct {
-	points  []curve.Eighth
-	secrets [][32]byte
-	scalars []curve.Scalar
-	hasher  curve.Hasher
+	points   []curve.Eighth
+	secrets  [][32]byte
+	scalars  []curve.Scalar
+	hasher   curve.Hasher
+	digester curve.Digester
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -24,6 +25,7 @@ func getScratch() *scratch {
 
 func (s *scratch) release() {
 	s.hasher.Flush() // an early return may have left hashes queued
+	s.digester.Flush()
 	scratches.Put(s)
 }
 

@@ -78,38 +78,65 @@ func NewNonces(seed *Seed, serial []byte) *Nonces {
 // Pair derives the pair at offset. It panics if the block has been wiped,
 // since a share under a guessable nonce gives away the key share.
 func (n *Nonces) Pair(offset int) Nonce {
+	var in nonceInput
 	var raw [2][32]byte
-	n.derive(&raw, offset)
-	pair := Nonce{d: curve.ShortScalar(&raw[0]), e: curve.ShortScalar(&raw[1]), live: true}
+	for half := range raw {
+		raw[half] = sha256.Sum256(in.set(n, offset, half))
+	}
+	pair := newNonce(raw[:])
+	clear(in[:])
 	clear(raw[:])
 	return pair
 }
 
-// derive is a PRF. Each half of a pair takes one SHA-256 compression of the key
-// and a fixed-length input.
-func (n *Nonces) derive(pair *[2][32]byte, offset int) {
+// Pairs fills out with the pairs from offset first on, in about half the time
+// that [Nonces.Pair] takes for each. The caller wipes those it does not sign with.
+func (n *Nonces) Pairs(out []Nonce, first int) {
+	work := getScratch()
+	defer work.release()
+	secrets := n.derive(work, first, len(out))
+	for i := range out {
+		out[i] = newNonce(secrets[2*i:])
+	}
+	clear(secrets)
+}
+
+func newNonce(raw [][32]byte) Nonce {
+	return Nonce{d: curve.ShortScalar(&raw[0]), e: curve.ShortScalar(&raw[1]), live: true}
+}
+
+// nonceInput is hashed to give one half of a pair. That is a PRF: one SHA-256
+// compression of the key and a fixed-length input.
+type nonceInput [37]byte
+
+func (in *nonceInput) set(n *Nonces, offset, half int) []byte {
 	if !n.live || offset < 0 || int64(offset) > math.MaxUint32 {
 		panic(fmt.Sprintf("frost: nonce %d asked of a block with live=%t", offset, n.live))
 	}
-	var in [37]byte
 	copy(in[:], n.key[:])
 	binary.LittleEndian.PutUint32(in[32:], uint32(offset))
-	for i, which := range [...]byte{'d', 'e'} {
-		in[36] = which
-		pair[i] = sha256.Sum256(in[:])
+	in[36] = "de"[half]
+	return in[:]
+}
+
+// derive returns both halves of each pair in turn, for the caller to erase.
+func (n *Nonces) derive(work *scratch, first, count int) [][32]byte {
+	var in nonceInput
+	secrets := resize(&work.secrets, 2*count)
+	for i := range secrets {
+		work.digester.Add(&secrets[i], in.set(n, first+i/2, i%2))
 	}
+	work.digester.Flush()
 	clear(in[:])
+	return secrets
 }
 
 // Commit fills out with the commitments to the pairs at offsets 0 to len(out)-1.
 func (n *Nonces) Commit(out []Commitment) {
 	work := getScratch()
 	defer work.release()
-	secrets, points := resize(&work.secrets, 2*len(out)), resize(&work.points, 2*len(out))
-	for i := range out {
-		n.derive((*[2][32]byte)(secrets[2*i:]), i)
-	}
-	curve.BaseMultShort(points, secrets)
+	points := resize(&work.points, 2*len(out))
+	curve.BaseMultShort(points, n.derive(work, 0, len(out)))
 	setCommitments(out, points)
 }
 
