@@ -3,6 +3,8 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +21,7 @@ const patience = 30 * time.Second
 type process struct {
 	PID     int      `json:"pid"`
 	URL     string   `json:"url"`
+	Admin   string   `json:"admin"`
 	DataDir string   `json:"data_dir"`
 	Log     string   `json:"log"`
 	Argv    []string `json:"argv"`
@@ -60,13 +63,14 @@ type cluster struct {
 	rec     *recorder
 	dev     *process
 	clones  []*process
-	exports []string
+	network *network // nil unless links are to fail
+	trails  [parties + 1]trail
 }
 
 func (c *cluster) open() {
 	dir := filepath.Join(c.dir, "dev")
 	c.dev = &process{Log: filepath.Join(c.dir, "dev.log")}
-	c.dev.spawn([]string{c.binary, "dev", "--dir", dir, "--port", strconv.Itoa(c.port), "--keys", "200",
+	c.dev.spawn([]string{c.binary, "dev", "--dir", dir, "--port", strconv.Itoa(c.port), "--keys", strconv.Itoa(c.keys),
 		"--pool", strconv.Itoa(c.pool), "--coordinators", strconv.Itoa(coordinators)})
 	var text []byte
 	await(func() bool {
@@ -80,6 +84,12 @@ func (c *cluster) open() {
 	for _, p := range slices.Concat(c.Parties, c.Coordinators) {
 		p.running = must(os.FindProcess(p.PID))
 	}
+	if slices.Contains(c.decks, "network") {
+		c.network = listen(c)
+	}
+	if c.network != nil || c.heavy() {
+		c.reconfigure()
+	}
 }
 
 func (c *cluster) close() {
@@ -88,6 +98,9 @@ func (c *cluster) close() {
 	}
 	if c.dev != nil {
 		c.end(c.dev, syscall.SIGTERM)
+	}
+	if c.network != nil {
+		c.network.close()
 	}
 }
 
@@ -148,6 +161,26 @@ func (c *cluster) frozen(nodes []node, during func()) {
 		_ = c.process(n).running.Signal(syscall.SIGCONT)
 		c.note(fault{Kind: paused, Node: n, Time: span{from, c.rec.now()}})
 	}
+}
+
+// operate runs an operator's command, and records how it went.
+func (c *cluster) operate(args ...string) {
+	done := command{Line: fmt.Sprint(args, " at ", c.rec.now())}
+	if out, err := exec.Command(c.binary, args...).CombinedOutput(); err != nil {
+		done.Failure = fmt.Sprintf("%v: %s", err, out)
+	}
+	c.rec.edit(func(r *record) { r.Commands = append(r.Commands, done) })
+}
+
+// page reads from a node's admin listener. It is empty if there is no answer.
+func (p *process) page(path string) []byte {
+	response, err := (&http.Client{Timeout: patience}).Get(p.Admin + path)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body) // a part is no use to any caller, and no harm
+	return text
 }
 
 // await reports whether the condition came true in time.

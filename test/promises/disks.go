@@ -1,16 +1,15 @@
 package main
 
 import (
-	"bufio"
-	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
-
-	"github.com/pelletier/go-toml/v2"
+	"time"
 )
 
 // Clones listen this far above the cluster's first port.
@@ -25,41 +24,69 @@ func (c *cluster) snapshot(nodes []node) map[node]string {
 			// A file may vanish under the copy until the last thread has stopped.
 			if !await(func() bool {
 				check(os.RemoveAll(copies[n]))
-				return exec.Command("cp", "-a", c.process(n).DataDir, copies[n]).Run() == nil
+				return c.copyDisk(c.process(n).DataDir, copies[n]) == nil
 			}) {
 				check(fmt.Errorf("cannot copy the disk of %v", n))
 			}
 		}
 	})
+	for _, n := range nodes {
+		c.branchPoint(n, copies[n])
+	}
 	return copies
+}
+
+// copyDisk copies a directory. In a heavy run it links the large files that the party has finished writing.
+func (c *cluster) copyDisk(from, to string) error {
+	if !c.heavy() {
+		return exec.Command("cp", "-a", from, to).Run()
+	}
+	began := time.Now()
+	return filepath.Walk(from, func(path string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		target := to + path[len(from):]
+		switch {
+		case info.IsDir():
+			return os.Mkdir(target, 0o700)
+		case info.Size() > 1<<20 && began.Sub(info.ModTime()) > time.Second && !newest(path, info):
+			return os.Link(path, target)
+		}
+		return copyFile(path, target)
+	})
+}
+
+// newest reports whether no file of the same directory and extension was written later.
+func newest(path string, info fs.FileInfo) bool {
+	entries, _ := os.ReadDir(filepath.Dir(path)) // if it cannot be read, the file is copied
+	return !slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		other, err := e.Info()
+		return err == nil && filepath.Ext(e.Name()) == filepath.Ext(path) && other.ModTime().After(info.ModTime())
+	})
+}
+
+func copyFile(from, to string) error {
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = out.ReadFrom(in)
+	return errors.Join(err, out.Close())
 }
 
 // replaceDisk gives a stopped party an old disk, or none if old is empty.
 func (c *cluster) replaceDisk(n node, old string) {
 	dir := c.process(n).DataDir
-	c.export(n, dir)
-	check(os.RemoveAll(dir))
+	c.retire(n, dir)
 	if old != "" {
 		check(os.Rename(old, dir))
 	}
-}
-
-// route and nodeConfig are the documented settings of a node that the checker moves or copies.
-type route struct {
-	Party   int    `toml:"party"`
-	Address string `toml:"address"`
-}
-
-type nodeConfig struct {
-	Manifest  string  `toml:"manifest"`
-	Secret    string  `toml:"secret"`
-	Listen    string  `toml:"listen,omitempty"`
-	Policy    string  `toml:"policy,omitempty"`
-	DataDir   string  `toml:"data_dir,omitempty"`
-	Pool      int     `toml:"pool,omitempty"`
-	Client    string  `toml:"client,omitempty"`
-	TokenFile string  `toml:"token_file,omitempty"`
-	Routes    []route `toml:"route"`
 }
 
 func (c *cluster) cloneAddress(n node) string {
@@ -69,18 +96,18 @@ func (c *cluster) cloneAddress(n node) string {
 // towardClones returns a command for n that dials the clones in place of their originals.
 // Given a disk, it is the command of n's own clone.
 func (c *cluster) towardClones(n node, cloned []node, disk string) []string {
-	var cfg nodeConfig
-	check(toml.Unmarshal(must(os.ReadFile(c.process(n).config())), &cfg))
+	cfg := c.process(n).settings()
+	cfg.Admin = ""
 	for _, p := range cloned {
 		if p != n {
-			cfg.Routes = append(cfg.Routes, route{int(p), c.cloneAddress(p)})
+			cfg.route(p, c.cloneAddress(p))
 		}
 	}
 	if disk != "" {
 		cfg.DataDir, cfg.Listen = disk, c.cloneAddress(n)
 	}
 	path := filepath.Join(c.dir, n.String()+"-fork.toml")
-	check(os.WriteFile(path, must(toml.Marshal(cfg)), 0o600))
+	cfg.save(path)
 	return c.process(n).withConfig(path)
 }
 
@@ -104,64 +131,6 @@ func (c *cluster) cloned(nodes []node, during func()) {
 		c.note(fault{Kind: forked, Node: n, Time: span{from, c.rec.now()}, AlarmDue: n.isParty() && len(nodes) < parties})
 	}
 	for _, n := range nodes {
-		c.export(n, disks[n])
-		check(os.RemoveAll(disks[n]))
+		c.retire(n, disks[n])
 	}
-}
-
-// export saves a disk's audit trail, as an operator who exports often would have.
-func (c *cluster) export(n node, disk string) {
-	path := filepath.Join(c.dir, fmt.Sprintf("%v-%d.jsonl", n, len(c.exports)))
-	out, err := exec.Command(c.binary, "audit", "export", "--config", c.process(n).config(), "--data-dir", disk, "--out", path).CombinedOutput()
-	if err != nil {
-		c.rec.edit(func(r *record) { r.Findings = append(r.Findings, auditNote{"export-failed", n, string(out)}) })
-		return
-	}
-	c.exports = append(c.exports, path)
-}
-
-// audit exports what is left, and records both the exports' shares and the auditor's findings.
-func (c *cluster) audit() {
-	for _, n := range allParties() {
-		c.export(n, c.process(n).DataDir)
-	}
-	verify := exec.Command(c.binary, append([]string{"audit", "verify", "--json", "--manifest", c.Manifest}, c.exports...)...)
-	out, failure := verify.Output() // a finding makes it fail
-	var verdict struct{ Findings []auditNote }
-	if err := json.Unmarshal(out, &verdict); err != nil {
-		check(fmt.Errorf("audit verify gave no report (%w): %w", failure, err))
-	}
-	seen := map[share]bool{}
-	c.rec.edit(func(r *record) {
-		r.Findings = append(r.Findings, verdict.Findings...)
-		for _, path := range c.exports {
-			for _, s := range readShares(path) {
-				if !seen[s] {
-					seen[s], r.Shares = true, append(r.Shares, s)
-				}
-			}
-		}
-	})
-}
-
-func readShares(path string) (shares []share) {
-	f := must(os.Open(path))
-	defer f.Close()
-	var party node
-	for lines := json.NewDecoder(bufio.NewReader(f)); lines.More(); {
-		var line struct {
-			Export  *struct{ Party node }
-			Request *struct {
-				Share, Nonce string
-				ID           string `json:"request_id"`
-			}
-		}
-		check(lines.Decode(&line))
-		if line.Export != nil {
-			party = line.Export.Party
-		} else if q := line.Request; q != nil && q.Share != "withheld" {
-			shares = append(shares, share{party, q.ID, q.Nonce, q.Share == "released"})
-		}
-	}
-	return shares
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -25,11 +24,31 @@ type host struct {
 	*cluster
 	load   *load
 	random *rand.Rand
+	gentle span // of the card being played
 }
 
-func allParties() []node { return []node{1, 2, 3, 4, 5, 6, 7} }
+func allParties() []node      { return []node{1, 2, 3, 4, 5, 6, 7} }
+func allCoordinators() []node { return []node{coordinator(0), coordinator(1), coordinator(2)} }
+func allNodes() []node        { return append(allParties(), allCoordinators()...) }
 
-func (h *host) deck() []card {
+// deal gathers the chosen cards.
+func (h *host) deal() (deck []card) {
+	decks := map[string]func() []card{"nodes": h.nodeDeck, "network": h.networkDeck, "operator": h.operatorDeck}
+	for _, name := range h.decks {
+		if decks[name] == nil {
+			check(fmt.Errorf("there is no deck %q", name))
+		}
+		deck = append(deck, decks[name]()...)
+	}
+	deck = slices.DeleteFunc(deck, func(c card) bool { return !h.faults.MatchString(c.name) })
+	if len(deck) == 0 {
+		check(fmt.Errorf("no fault matches %q", h.faults))
+	}
+	return deck
+}
+
+// nodeDeck kills, pauses, restores and forks nodes. A change to its cards or their order changes what every seed plays.
+func (h *host) nodeDeck() []card {
 	var deck []card
 	for _, count := range []int{1, 3, 4, 7} {
 		add := func(verb string, play func(victims, others []node)) {
@@ -51,17 +70,13 @@ func (h *host) deck() []card {
 		}},
 		card{"kill-coordinator-and-3", func(order []node) { h.crash(append(order[:3:3], coordinator(int(order[0]))), order[3:]) }},
 		card{"kill-everything", func(order []node) {
-			h.crash(append([]node{coordinator(0), coordinator(1), coordinator(2)}, order...), nil)
+			h.crash(append(allCoordinators(), order...), nil)
 		}},
 	)
 }
 
 // run plays shuffled decks until the time is up or the cluster is stuck.
-func (h *host) run(ctx context.Context) {
-	deck := slices.DeleteFunc(h.deck(), func(c card) bool { return !h.faults.MatchString(c.name) })
-	if len(deck) == 0 {
-		check(fmt.Errorf("no fault matches %q", h.faults))
-	}
+func (h *host) run(ctx context.Context, deck []card) {
 	time.Sleep(recovery)
 	for i := 0; h.rec.now() < h.duration && ctx.Err() == nil; i++ {
 		if i%len(deck) == 0 {
@@ -81,12 +96,10 @@ func (h *host) play(c card) (healed bool) {
 	h.random.Shuffle(parties, func(a, b int) { order[a], order[b] = order[b], order[a] })
 	e := episode{Name: fmt.Sprint(c.name, " ", order), Time: span{From: h.rec.now()}}
 	c.play(order)
-	e.Healed = h.rec.now()
+	e.Healed, e.Gentle, h.gentle = h.rec.now(), h.gentle, span{}
 	keys := h.load.keyCount()
 	await(func() bool { e.Stuck = h.load.unwell(keys); return e.Stuck == "" })
 	e.Time.To = h.rec.now()
-	average, _ := os.ReadFile("/proc/loadavg") // only a remark
-	e.Load, _, _ = strings.Cut(string(average), " ")
 	h.rec.edit(func(r *record) { r.Episodes = append(r.Episodes, e) })
 	fmt.Fprintf(os.Stderr, "%6.1fs %s %s\n", e.Time.From.Seconds(), e.Name, e.Stuck)
 	return e.Stuck == ""

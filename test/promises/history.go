@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -41,6 +42,7 @@ type sighting struct {
 func index(r *record) *history {
 	h := &history{record: r, byID: map[string][]*call{}, signature: map[string]*call{}, confirmed: map[string]sighting{}}
 	slices.SortStableFunc(r.Calls, func(a, b *call) int { return cmp.Compare(a.Time.To, b.Time.To) })
+	h.eachCall(func(c *call) { c.owed = c.Fresh && h.owed(c.Via, span{c.Due, c.Time.To}) })
 	for _, c := range r.Calls {
 		if c.ID != "" {
 			h.byID[c.ID] = append(h.byID[c.ID], c)
@@ -57,7 +59,28 @@ func index(r *record) *history {
 	return h
 }
 
-func (f fault) isOutage() bool { return f.Kind == killed || f.Kind == paused }
+// eachCall visits the calls on all cores.
+func (h *history) eachCall(visit func(*call)) {
+	spread(slices.Collect(slices.Chunk(h.Calls, 4096)), func(calls []*call) {
+		for _, c := range calls {
+			visit(c)
+		}
+	})
+}
+
+func (f fault) isOutage() bool { return f.Kind == killed || f.Kind == paused || f.Kind == unwritable }
+
+// set has a bit for each of some nodes.
+type set uint16
+
+func setOf(nodes ...node) (s set) {
+	for _, n := range nodes {
+		s |= 1 << n
+	}
+	return s
+}
+
+func (s set) size() int { return bits.OnesCount16(uint16(s)) }
 
 // steady reports whether a node ran throughout s, and for long enough before it to have recovered.
 func (h *history) steady(n node, s span) bool {
@@ -65,15 +88,53 @@ func (h *history) steady(n node, s span) bool {
 	return !slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Node == n && f.isOutage() && f.Time.overlaps(s) })
 }
 
-// owed reports whether service was owed through a coordinator for all of s.
+// owed reports whether service was owed through a coordinator for all of s: it and four parties were steady,
+// and so was every link among them. The SDK is owed service if any coordinator is.
 func (h *history) owed(via node, s span) bool {
-	up := 0
-	for _, n := range allParties() {
-		if h.steady(n, s) {
-			up++
+	if via == sdk {
+		return slices.ContainsFunc(allCoordinators(), func(c node) bool { return h.owed(c, s) })
+	}
+	s.From -= recovery
+	var broken []set // nodes and links, none of which may lie within the five
+	for _, f := range h.Faults {
+		switch {
+		case !f.Time.overlaps(s):
+		case f.isOutage():
+			broken = append(broken, setOf(f.Node))
+		case f.Kind == severed || f.Kind == slowed:
+			broken = append(broken, setOf(f.Node, f.Peer))
 		}
 	}
-	return up >= threshold && h.steady(via, s)
+	for signers := set(0); signers < 1<<(parties+1); signers += 2 {
+		team := signers | setOf(via)
+		if signers.size() == threshold && !slices.ContainsFunc(broken, func(b set) bool { return team&b == b }) {
+			return true
+		}
+	}
+	return false
+}
+
+// away counts the parties that can have signed nothing in s: down, unable to write, or cut off from every other node.
+func (h *history) away(s span) int {
+	var down set
+	var lost [parties + coordinators + 1]set
+	for _, f := range h.Faults {
+		// A signal takes a moment to land, and SIGTERM only ever hits one party.
+		switch {
+		case !(span{f.Time.From + prompt, f.Time.To - fast}).covers(s):
+		case f.isOutage():
+			down |= setOf(f.Node)
+		case f.Kind == severed:
+			lost[f.Node] |= setOf(f.Peer)
+			lost[f.Peer] |= setOf(f.Node)
+		}
+	}
+	for n, peers := range lost {
+		if peers.size() == parties+coordinators-1 {
+			down |= setOf(node(n))
+		}
+	}
+	return (down &^ setOf(allCoordinators()...)).size()
 }
 
 // calm reports whether nothing at all was wrong during s or shortly before.
@@ -102,6 +163,11 @@ func (h *history) stored(s, later *call) bool {
 	lost := map[node]bool{}
 	for _, f := range h.Faults {
 		switch {
+		case f.Kind == severed || f.Kind == slowed || f.Kind == outdated:
+			// The result travels from the coordinator to the parties.
+			if !f.Node.isParty() && f.Time.overlaps(around) && f.Time.From >= around.From {
+				lost[f.Peer] = true
+			}
 		case f.Kind == restored && f.Time.overlaps(around) && f.Time.To < later.Time.To,
 			f.Kind != restored && f.Time.overlaps(around) && (f.Time.From >= around.From || f.Kind == forked):
 			if !f.Node.isParty() {

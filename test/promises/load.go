@@ -27,6 +27,7 @@ type load struct {
 	known  map[string]bool
 	stamps map[node]string
 	sent   []call // first sends, for later retries
+	open   []call // first sends that never got a final answer
 }
 
 func newLoad(c *cluster) *load {
@@ -88,36 +89,22 @@ func (l *load) run(ctx context.Context) {
 			j := &job{load: l, number: n / max(o.rate/2, 1), random: rand.New(rand.NewPCG(^o.seed, uint64(n)))}
 			l.jobs.Go(j.create)
 			l.jobs.Go(func() { l.status(coordinator(j.number)) })
+			l.jobs.Go(func() { l.askReady(coordinator(j.number)) })
 		}
 	}
 	l.jobs.Wait()
 }
 
-// sweep ends a run on a healed cluster: every key signs and is listed, and old IDs are asked for again.
-func (l *load) sweep() {
-	l.learn(l.do(call{Kind: findCall, Via: coordinator(0)})) // a call that failed may still have made its keys
-	r := rand.New(rand.NewPCG(l.cluster.seed, 0))
-	deadline := time.Now().Add(patience)
-	for i, k := range l.keys {
-		j := &job{load: l, number: -i - 1, random: r}
-		await(func() bool {
-			c := j.fresh()
-			c.ID, c.Key = fmt.Sprint(j.stamp(c.Via), ".sweep-", r.Uint64()), k.ID
-			return l.do(c).Code != retry || time.Now().After(deadline)
-		})
-		j.again(signCall)
-	}
-}
-
 // job is one client's errand.
 type job struct {
 	*load
-	number int
-	due    time.Duration
-	random *rand.Rand
+	number   int
+	due, lag time.Duration
+	random   *rand.Rand
 }
 
 func (j *job) run() {
+	j.lag = j.cluster.rec.now() - j.due
 	switch dice := j.random.IntN(100); {
 	case dice < 60:
 		j.first(j.fresh())
@@ -175,26 +162,30 @@ func (j *job) fresh() call {
 		name += "/ü ?#%2F.+x"
 	}
 	k, _ := recent(j.load, &j.keys, 10, j.random)
-	return call{Kind: signCall, Via: via, Due: j.due, Fresh: true, ID: j.stamp(via) + "." + name, Key: k.ID, Message: j.message()}
+	return call{Kind: signCall, Via: via, Due: j.due, Lag: j.lag, Fresh: true, ID: j.stamp(via) + "." + name, Key: k.ID, Message: j.message()}
 }
 
 // first sends a new ID, and then does what a refusal tells it to, twice at most.
 func (j *job) first(c call) {
 	j.remember(c)
 	for range 3 {
-		if got := j.do(c).Code; got != retry && got != unanswered {
+		if got := j.do(c).Code; got.final() {
 			return
 		}
 		time.Sleep(time.Duration(j.random.IntN(1500)) * time.Millisecond)
-		c.Via, c.Fresh, c.Due = j.anyCoordinator(), false, 0
+		c.Via, c.Fresh, c.Due, c.Lag = j.anyCoordinator(), false, 0, 0
 	}
+	j.keep(&j.open, c)
 }
 
-func (j *job) remember(c call) {
-	c.Fresh, c.Due = false, 0
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.sent = append(j.sent, c)
+func (j *job) remember(c call) { j.keep(&j.sent, c) }
+
+// keep adds a call to a list of those that may be sent again.
+func (l *load) keep(list *[]call, c call) {
+	c.Fresh, c.Due, c.Lag = false, 0, 0
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	*list = append(*list, c)
 }
 
 // race sends one new ID through every coordinator at once, with one message or with one each.
@@ -209,7 +200,11 @@ func (j *job) race(differ bool) {
 		rivals = append(rivals, c)
 		j.remember(c)
 	}
-	each(rivals, func(c call) { j.do(c) })
+	each(rivals, func(c call) {
+		if !j.do(c).Code.final() {
+			j.keep(&j.open, c)
+		}
+	})
 }
 
 func (j *job) earlier() (call, bool) {

@@ -13,27 +13,41 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
 type options struct {
-	binary, dir, replay        string
-	seed                       uint64
-	duration                   time.Duration
-	rate, port, pool, examples int
-	faults                     *regexp.Regexp
-	timed, keep                bool
+	binary, dir, replay  string
+	seed                 uint64
+	duration             time.Duration
+	rate, sdkRate, keys  int
+	port, pool, examples int
+	decks                []string
+	faults, trace        *regexp.Regexp
+	timed, keep          bool
 }
 
+// heavy reports whether the disks grow too fast to be copied, exported or deleted while the load runs.
+func (o options) heavy() bool { return o.sdkRate > 0 }
+
 func main() {
-	o := options{faults: regexp.MustCompile("")}
+	o := options{faults: regexp.MustCompile(""), decks: []string{"nodes"}}
 	flag.StringVar(&o.binary, "oncesig", "bin/oncesig", "the `binary` to check")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
 	flag.DurationVar(&o.duration, "duration", 4*time.Minute, "start no fault after this time")
 	flag.IntVar(&o.rate, "rate", 500, "jobs a second")
-	flag.IntVar(&o.port, "port", 29000, "the first of 50 loopback ports")
+	flag.IntVar(&o.sdkRate, "sdk-rate", 0, "further signatures a second, through the Go SDK")
+	flag.IntVar(&o.keys, "keys", 200, "keys to make at the start")
+	flag.IntVar(&o.port, "port", 29000, "the first of 120 loopback ports")
+	flag.Func("decks", "the kinds of fault, a `list` of nodes, network and operator (default nodes)", func(s string) error {
+		o.decks = strings.Split(s, ",")
+		return nil
+	})
 	flag.IntVar(&o.pool, "pool", 200_000, "nonces that each party keeps")
 	flag.Func("faults", "play only the faults whose names match this `regexp`", func(s string) (err error) {
 		o.faults, err = regexp.Compile(s)
@@ -42,6 +56,10 @@ func main() {
 	flag.BoolVar(&o.timed, "timed", true, "also judge the promises about time, which needs a quiet machine")
 	flag.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks even if all is well")
 	flag.StringVar(&o.replay, "record", "", "check this saved `file`, and run nothing")
+	flag.Func("trace", "in place of the verdict, print the calls that match this `regexp`", func(s string) (err error) {
+		o.trace, err = regexp.Compile(s)
+		return err
+	})
 	flag.IntVar(&o.examples, "examples", 5, "failing cases to print for each promise")
 	flag.Parse()
 	if err := run(o); err != nil {
@@ -51,17 +69,9 @@ func main() {
 }
 
 func run(o options) (err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			stop, ours := p.(setupError)
-			if !ours {
-				panic(p)
-			}
-			err = stop
-		}
-	}()
-	if o.rate < 1 || o.examples < 0 || flag.NArg() > 0 {
-		return errors.New("-rate must be above zero, -examples not below, and there are no arguments")
+	defer catch(&err)
+	if o.rate < 1 || o.keys < 1 || o.sdkRate < 0 || o.examples < 0 || flag.NArg() > 0 {
+		return errors.New("-rate and -keys must be above zero, -sdk-rate and -examples not below, and there are no arguments")
 	}
 	var r *record
 	if o.replay != "" {
@@ -70,7 +80,11 @@ func run(o options) (err error) {
 		o.binary, o.dir = must(filepath.Abs(o.binary)), must(os.MkdirTemp("", "promises"))
 		fmt.Fprintln(os.Stderr, "record, logs and disks:", o.dir)
 		r = drive(o)
-		check(r.save(filepath.Join(o.dir, "record.json.gz")))
+		check(r.save(filepath.Join(o.dir, "record.gob.gz")))
+	}
+	if o.trace != nil {
+		r.trace(os.Stdout, o.trace)
+		return nil
 	}
 	if broken := report(os.Stdout, r, o.timed, o.examples); broken != nil {
 		return fmt.Errorf("broken: %v", broken)
@@ -85,30 +99,54 @@ func run(o options) (err error) {
 func drive(o options) *record {
 	interrupted, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	rec := &recorder{record: record{Version: recordVersion, Seed: o.seed}}
+	rec := newRecorder(o.seed)
 	c := &cluster{options: o, rec: rec}
 	defer c.close()
+	h := &host{cluster: c, random: rand.New(rand.NewPCG(o.seed, 0))}
+	deck := h.deal()
 	c.open()
 	rec.start = time.Now()
 	l := newLoad(c)
-	defer l.sdk.Close()
+	defer l.close()
+	h.load = l
 
 	loading, stopLoad := context.WithCancel(context.Background())
 	defer stopLoad()
 	var clients sync.WaitGroup
 	clients.Go(func() { l.run(loading) })
-	(&host{c, l, rand.New(rand.NewPCG(o.seed, 0))}).run(interrupted)
+	clients.Go(func() { l.runBulk(loading) })
+	disk := must(os.Create(filepath.Join(o.dir, "fsync")))
+	defer disk.Close()
+	clients.Go(func() { watchWeather(loading, rec, disk) })
+	h.run(interrupted, deck)
 	time.Sleep(hold)
 	stopLoad()
 	clients.Wait()
 	l.sweep()
+	l.settle()
+	c.saveAdminPages()
 	c.stop(syscall.SIGTERM, allParties()...)
-	c.audit()
-	return &rec.record
+	fmt.Fprintf(os.Stderr, "%6.1fs audit\n", rec.now().Seconds())
+	secrets := l.needles()
+	c.search(secrets)
+	c.audit(secrets)
+	fmt.Fprintf(os.Stderr, "%6.1fs verdict\n", rec.now().Seconds())
+	return rec.finish()
 }
 
 // setupError is a failure of the checker's own files or processes. It unwinds to run, stopping the cluster on the way.
 type setupError struct{ error }
+
+// catch, when deferred, turns a setupError back into an error.
+func catch(err *error) {
+	if p := recover(); p != nil {
+		stop, ours := p.(setupError)
+		if !ours {
+			panic(p)
+		}
+		*err = stop
+	}
+}
 
 func check(err error) {
 	if err != nil {
@@ -121,11 +159,26 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// each calls f for all items at once, and waits.
+// each calls f for all items at once, and waits. A setupError in any unwinds the caller.
 func each[T any](items []T, f func(T)) {
 	var all sync.WaitGroup
-	for _, item := range items {
-		all.Go(func() { f(item) })
+	failures := make([]error, len(items))
+	for i, item := range items {
+		all.Go(func() {
+			defer catch(&failures[i])
+			f(item)
+		})
 	}
 	all.Wait()
+	check(errors.Join(failures...))
+}
+
+// spread calls f for every item, on as many goroutines as there are cores.
+func spread[T any](items []T, f func(T)) {
+	var next atomic.Int64
+	each(make([]struct{}, runtime.GOMAXPROCS(0)), func(struct{}) {
+		for i := next.Add(1); i <= int64(len(items)); i = next.Add(1) {
+			f(items[i-1])
+		}
+	})
 }

@@ -2,9 +2,8 @@ package main
 
 import (
 	"fmt"
-	"io"
-	"text/tabwriter"
-	"time"
+	"sync"
+	"sync/atomic"
 )
 
 // promise is one row of docs/promises.md.
@@ -22,67 +21,50 @@ var promises = []promise{
 	{"fresh-r", false, freshCommitments},
 	{"nonce-once", false, noncesUsedOnce},
 	{"needs-four", false, thresholdNeeded},
+	{"stale-waits", false, staleWaits},
+	{"policy", false, policyObeyed},
+	{"no-leak", false, nothingLeaks},
 	{"one-key", false, oneKeyForALabel},
 	{"keys-kept", false, keysKept},
+	{"key-order", false, keysInOrder},
 	{"results-kept", false, resultsKept},
 	{"refusal-form", false, wellFormedRefusals},
 	{"refusal-true", false, trueRefusals},
+	{"stamp-given", false, stampsGiven},
+	{"settles", false, retriesSettle},
 	{"bad-input", false, badRequestsRefused},
 	{"alarm-due", false, alarmsWhenDue},
 	{"alarm-true", false, noFalseAlarms},
 	{"audit", false, auditHolds},
 	{"no-hang", false, alwaysAnswers},
 	{"heals", false, healsUnaided},
+	{"commands", false, commandsWork},
 	{"one-second", true, promptAnswers},
-	{"250-ms", true, fastWithFour},
+	{"250-ms", true, viaJSON.fastWithFour},
+	{"sdk-250-ms", true, viaBulk.fastWithFour},
+	{"repeats-250-ms", true, repeats.fastWithFour},
 	{"recovery", true, quickRecovery},
 	{"rarely-unknown", true, rarelyUnknown},
+	{"ready-true", true, trueReadiness},
+	{"gentle-restart", true, gentleRestarts},
 }
 
-// verdict counts the cases that a promise applied to, and keeps those that broke it.
+// verdict counts the cases that a promise applied to and those that broke it, from any goroutine.
 type verdict struct {
-	cases  int
-	broken []string
+	cases    atomic.Int64
+	mu       sync.Mutex
+	failures int
+	examples []string // its capacity is the number wanted
 }
 
 func (v *verdict) require(holds bool, format string, args ...any) {
-	v.cases++
-	if !holds {
-		v.broken = append(v.broken, fmt.Sprintf(format, args...))
+	v.cases.Add(1)
+	if holds {
+		return
 	}
-}
-
-// report prints each promise's verdict, and returns the names of those that were broken.
-func report(out io.Writer, r *record, timed bool, examples int) (broken []string) {
-	h := index(r)
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "AT\tEPISODE\tWHOLE AFTER\tOWED\tMISSED\tLOAD AVERAGE")
-	for i, e := range h.Episodes {
-		s := span{e.Time.From, e.Time.To + hold}
-		if i+1 < len(h.Episodes) {
-			s.To = h.Episodes[i+1].Time.From
-		}
-		owed, missed := h.tally(s)
-		fmt.Fprintf(table, "%.1fs\t%s\t%v\t%d\t%d\t%s\n", s.From.Seconds(), e.Name, (e.Time.To - e.Healed).Round(time.Millisecond), owed, missed, e.Load)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.failures++; len(v.examples) < cap(v.examples) {
+		v.examples = append(v.examples, fmt.Sprintf(format, args...))
 	}
-	table.Flush()
-	fmt.Fprintf(out, "\nseed %d: %d calls, %d IDs signed, %d keys\n", r.Seed, len(r.Calls), len(h.signature), len(h.confirmed))
-	for _, p := range promises {
-		if p.timed && !timed {
-			continue
-		}
-		var v verdict
-		p.judge(h, &v)
-		word := "kept"
-		if len(v.broken) > 0 {
-			word, broken = "BROKEN", append(broken, p.name)
-		} else if v.cases == 0 {
-			word = "no case"
-		}
-		fmt.Fprintf(out, "%-8s %-19s %d of %d cases fail\n", word, p.name, len(v.broken), v.cases)
-		for _, example := range v.broken[:min(examples, len(v.broken))] {
-			fmt.Fprintln(out, "          ", example)
-		}
-	}
-	return broken
 }

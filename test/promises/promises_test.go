@@ -32,7 +32,7 @@ type fake struct {
 func seconds(from, to time.Duration) span { return span{from * time.Second, to * time.Second} }
 
 func (f *fake) add(c call, at time.Duration) *call {
-	c.Via, c.Due, c.Time = coordinator(0), at, span{at, at + 5*time.Millisecond}
+	c.Via, c.Stamped, c.Due, c.Time = coordinator(0), true, at, span{at, at + 5*time.Millisecond}
 	f.Calls = append(f.Calls, &c)
 	return &c
 }
@@ -49,7 +49,7 @@ func (f *fake) again(c *call, at time.Duration) *call {
 func (f *fake) sign(c *call) *call {
 	c.Code, c.GotID, c.Signature = served, c.ID, ed25519.Sign(f.private, c.Message.bytes())
 	for _, p := range allParties()[:threshold] {
-		f.Shares = append(f.Shares, share{p, c.ID, fmt.Sprint(p, c.ID), true})
+		f.Shares = append(f.Shares, share{p, digestOf(c.ID), digestOf(fmt.Sprint(p, c.ID)), true})
 	}
 	return c
 }
@@ -69,14 +69,31 @@ func (f *fake) bad(earns code, flaw string) *call {
 	return c
 }
 
+func (f *fake) barred() *call {
+	c := f.bad(denied, "")
+	c.Barred = true
+	return c
+}
+
+// lose adds a fault of 10 s, and returns a time in the middle of it.
+func (f *fake) lose(kind faultKind, ways ...way) time.Duration {
+	for _, w := range ways {
+		f.Faults = append(f.Faults, fault{Kind: kind, Node: w.from, Peer: w.to, Time: seconds(100, 110)})
+	}
+	return 105 * time.Second
+}
+
 func newFake() *fake {
 	f := &fake{private: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	f.Version, f.key = recordVersion, key{hex.EncodeToString(f.private[ed25519.SeedSize:]), "one"}
-	f.Faults = []fault{{restored, 1, seconds(8, 10), true}, {forked, 2, seconds(20, 25), true}}
+	f.Faults = []fault{
+		{Kind: restored, Node: 1, Time: seconds(8, 10), AlarmDue: true},
+		{Kind: forked, Node: 2, Time: seconds(20, 25), AlarmDue: true},
+	}
 	for _, p := range allParties()[:4] {
 		f.Faults = append(f.Faults, fault{Kind: killed, Node: p, Time: seconds(30, 35)})
 	}
-	f.Episodes = []episode{{Name: "kill-4", Time: seconds(30, 36), Healed: 35 * time.Second}}
+	f.Episodes = []episode{{Name: "kill-4", Time: seconds(30, 36), Healed: 35 * time.Second, Gentle: seconds(49, 51)}}
 	f.Alarms = []alarm{{Kind: "rolled_back", Party: 1, Raised: seconds(10, 11)}, {Kind: "forked", Party: 2, Raised: seconds(21, 22)}}
 	f.Findings = []auditNote{{Kind: "branched", Party: 1}}
 	f.add(call{Kind: createCall, Code: served, Labels: []string{"one"}, Keys: []key{f.key}}, 45*time.Second)
@@ -87,9 +104,19 @@ func newFake() *fake {
 	f.again(first, quiet).refuse(conflict).Message.Size++
 	f.fresh(outage).refuse(retry)
 	f.bad(invalid, "key").refuse(invalid)
+	f.barred().refuse(denied)
+	f.sign(f.again(first, quiet)).Final = true
+	f.sign(f.fresh(quiet)).Via = sdk
+	f.Probes = []probe{{coordinator(0), span{quiet, quiet}, true}, {coordinator(0), span{outage, outage}, false}}
+	f.Loners, f.Commands, f.Searches = []loner{{Party: 1}}, []command{{Line: "backup export"}}, []search{{File: "p1.log"}}
 	for i := range 20 {
 		f.sign(f.fresh(quiet + time.Duration(i)*time.Millisecond))
 	}
+	other := ed25519.NewKeyFromSeed(message{Size: ed25519.SeedSize}.bytes())
+	second := key{hex.EncodeToString(other[ed25519.SeedSize:]), "two"}
+	f.add(call{Kind: findCall, Code: served, Keys: []key{f.key, second}}, quiet)
+	last := f.sign(f.fresh(quiet))
+	last.Key, last.Signature = second.ID, ed25519.Sign(other, last.Message.bytes())
 	return f
 }
 
@@ -110,8 +137,24 @@ var forgeries = map[string][]func(*fake){
 	}},
 	"lookup-never-signs": {func(f *fake) { f.lookup(f.sign(f.fresh(quiet)), quiet-time.Second) }},
 	"fresh-r":            {func(f *fake) { copy(f.sign(f.fresh(quiet)).Signature, f.first().Signature[:32]) }},
-	"nonce-once":         {func(f *fake) { f.Shares = append(f.Shares, share{1, "stamp.other", f.Shares[0].Nonce, true}) }},
-	"needs-four":         {func(f *fake) { f.sign(f.fresh(outage)) }},
+	"nonce-once":         {func(f *fake) { f.Shares = append(f.Shares, share{1, digestOf("stamp.other"), f.Shares[0].Nonce, true}) }},
+	"needs-four": {
+		func(f *fake) { f.sign(f.fresh(outage)) },
+		func(f *fake) { f.sign(f.fresh(f.lose(severed, outward(allParties()[:4], allNodes())...))) },
+		func(f *fake) {
+			f.sign(f.fresh(f.lose(unwritable, way{from: 1}, way{from: 2}, way{from: 3}, way{from: 4})))
+		},
+	},
+	"stale-waits": {func(f *fake) { f.Loners[0].Ready = true }, func(f *fake) { f.Loners[0].Shares = 1 }},
+	"policy": {
+		func(f *fake) { f.sign(f.barred()).Time = span{outage, outage} },
+		func(f *fake) { f.barred().refuse(retry) },
+	},
+	"no-leak":     {func(f *fake) { f.Searches[0].Found = "the token" }},
+	"key-order":   {func(f *fake) { f.Calls[1].Keys = append(f.Calls[1].Keys, key{"ab", "a"}) }},
+	"stamp-given": {func(f *fake) { f.sign(f.fresh(quiet)).Stamped = false }},
+	"settles":     {func(f *fake) { f.again(f.first(), quiet).refuse(retry).Final = true }},
+	"commands":    {func(f *fake) { f.Commands[0].Failure = "exit status 1" }},
 	"one-key": {
 		func(f *fake) { f.add(call{Kind: createCall, Code: served, Keys: []key{{"ab", "one"}}}, quiet) },
 		func(f *fake) { f.add(call{Kind: createCall, Code: served, Keys: []key{{f.key.ID, "two"}}}, quiet) },
@@ -119,6 +162,7 @@ var forgeries = map[string][]func(*fake){
 	"keys-kept": {
 		func(f *fake) { f.fresh(outage).refuse(unknownKey) },
 		func(f *fake) { f.add(call{Kind: findCall, Code: served}, quiet) },
+		func(f *fake) { f.add(call{Kind: findCall, Code: served, Labels: []string{"one"}}, quiet) },
 	},
 	"results-kept": {
 		func(f *fake) { f.again(f.first(), quiet).refuse(outcomeUnknown) },
@@ -140,8 +184,21 @@ var forgeries = map[string][]func(*fake){
 		func(f *fake) { f.bad(invalid, "key").refuse(invalid).Field = "message" },
 		func(f *fake) { f.bad(invalid, "request_id").refuse(invalid).ID = "bare" },
 	},
-	"alarm-due": {func(f *fake) { f.Alarms = f.Alarms[1:] }, func(f *fake) { f.Alarms = f.Alarms[:1] }},
+	"alarm-due": {
+		func(f *fake) { f.Alarms = f.Alarms[1:] },
+		func(f *fake) { f.Alarms = f.Alarms[:1] },
+		func(f *fake) {
+			f.Faults = append(f.Faults, fault{Kind: unwritable, Node: 1, Time: seconds(8, 10), AlarmDue: true})
+		},
+		func(f *fake) {
+			f.Faults = append(f.Faults, fault{Kind: outdated, Node: 1, Time: seconds(8, 10), AlarmDue: true})
+		},
+	},
 	"alarm-true": {
+		func(f *fake) {
+			at := f.lose(severed, way{1, 2})
+			f.Alarms = append(f.Alarms, alarm{Kind: "forked", Party: 1, Raised: span{at, at}})
+		},
 		func(f *fake) {
 			f.Alarms = append(f.Alarms, alarm{Kind: "rolled_back", Party: 3, Raised: seconds(35, 36)})
 		},
@@ -166,13 +223,38 @@ var forgeries = map[string][]func(*fake){
 		func(f *fake) { f.sign(f.fresh(quiet)).Time.To += fast },
 		func(f *fake) { f.sign(f.fresh(quiet)).Due -= fast },
 		func(f *fake) { f.fresh(quiet).refuse(retry) },
+		func(f *fake) { f.fresh(f.lose(severed, between(allParties()[:3], allNodes())...)).refuse(retry) },
+		func(f *fake) {
+			f.fresh(quiet).refuse(retry)
+			for range 200 {
+				f.sign(f.fresh(quiet)).Via = sdk
+			}
+		},
+		func(f *fake) {
+			c := f.sign(f.fresh(quiet))
+			c.Due, c.Lag = c.Due-fast, fast
+			f.Weather = []weather{{Time: span{0, never}, Ticks: ticks{All: 1, Stolen: 1}, Stall: fast}}
+		},
 	},
+	"sdk-250-ms": {
+		func(f *fake) { f.fresh(quiet).refuse(retry).Via = sdk },
+		func(f *fake) { f.fresh(f.lose(killed, way{from: coordinator(0)})).refuse(retry).Via = sdk },
+	},
+	"repeats-250-ms": {
+		func(f *fake) { f.again(f.first(), quiet).refuse(retry) },
+		func(f *fake) { f.lookup(f.first(), quiet).Time.To += fast },
+	},
+	"ready-true":     {func(f *fake) { f.Probes[0].Ready = false }, func(f *fake) { f.Probes[1].Ready = true }},
+	"gentle-restart": {func(f *fake) { f.fresh(quiet).refuse(retry) }},
 	"recovery": {func(f *fake) {
 		for range 10 {
 			f.fresh(35*time.Second + recovery + time.Millisecond).refuse(retry)
 		}
 	}},
-	"rarely-unknown": {func(f *fake) { f.fresh(22 * time.Second).refuse(outcomeUnknown) }},
+	"rarely-unknown": {
+		func(f *fake) { f.fresh(22 * time.Second).refuse(outcomeUnknown) },
+		func(f *fake) { f.fresh(22 * time.Second).refuse(outcomeUnknown).Via = sdk },
+	},
 }
 
 func TestAnHonestRecordKeepsEveryPromise(t *testing.T) {
@@ -201,6 +283,26 @@ func TestEveryCheckCanFail(t *testing.T) {
 			if !slices.Contains(report(io.Discard, &f.record, p.timed, 0), p.name) {
 				t.Errorf("%s misses forgery %d", p.name, i)
 			}
+		}
+	}
+}
+
+func TestServiceIsOwedOnlyOverFourConnectedParties(t *testing.T) {
+	all, c := allParties(), coordinator(0)
+	for name, test := range map[string]struct {
+		cut  []way
+		owed bool
+	}{
+		"three and four":             {between(all[:3], all[3:]), true},
+		"three, three and one":       {append(between(all[:3], all[3:]), way{4, 5}), false},
+		"coordinator sees four":      {outward([]node{c}, all[:3]), true},
+		"coordinator sees three":     {outward([]node{c}, all[:4]), false},
+		"coordinator with the three": {append(between(all[:3], all[3:]), way{c, 7}), false},
+	} {
+		f := newFake()
+		at := f.lose(severed, test.cut...)
+		if got := index(&f.record).owed(c, span{at, at}); got != test.owed {
+			t.Errorf("%s: owed is %v", name, got)
 		}
 	}
 }

@@ -1,19 +1,15 @@
 package main
 
 import (
-	"compress/gzip"
+	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"sync"
 	"time"
 )
 
 const (
-	recordVersion = 1
+	recordVersion = 2
 	parties       = 7
 	threshold     = 4
 	coordinators  = 3
@@ -77,6 +73,9 @@ const (
 	notFound       code = "not_found"
 )
 
+// final reports whether the caller need not send the request again.
+func (c code) final() bool { return c != retry && c != unanswered }
+
 type key struct {
 	ID    string `json:"id"`
 	Label string `json:"label"`
@@ -94,15 +93,19 @@ type call struct {
 	Kind callKind
 	Via  node
 	Due  time.Duration // when the job was meant to start
+	Lag  time.Duration // how long after that the checker started it
 	Time span
 
-	ID      string
-	Fresh   bool // the only first send of a new ID
-	Key     string
-	Message message
-	Labels  []string
-	Earns   code   // the refusal that a request made bad on purpose deserves
-	Flaw    string // the field that such a request has wrong
+	ID       string
+	Fresh    bool // the only first send of a new ID
+	Key      string
+	Message  message
+	Labels   []string
+	Earns    code   // the refusal that a request made bad on purpose deserves
+	Flaw     string // the field that such a request has wrong
+	Barred   bool   // every party's policy disables its key
+	FollowUp bool   // sent to settle an ID, once all faults had healed
+	Final    bool   // the last such try
 
 	Code       code
 	Status     int
@@ -110,11 +113,14 @@ type call struct {
 	Field      string
 	RetryAfter bool
 	Suggested  string
+	Stamped    bool // the answer carried a stamp
 	Signature  []byte
 	GotID      string
 	GotKey     string
 	GotMessage []byte
 	Keys       []key
+
+	owed bool // set by index
 }
 
 func (c *call) String() string {
@@ -125,10 +131,14 @@ func (c *call) String() string {
 type faultKind string
 
 const (
-	killed   faultKind = "killed"
-	paused   faultKind = "paused"
-	restored faultKind = "restored" // its span is the stretch of history that the disk lost
-	forked   faultKind = "forked"   // a clone ran beside it, or a coordinator served the clones
+	killed     faultKind = "killed"
+	paused     faultKind = "paused"
+	restored   faultKind = "restored"   // its span is the stretch of history that the disk lost
+	forked     faultKind = "forked"     // a clone ran beside it, or a coordinator served the clones
+	unwritable faultKind = "unwritable" // every write to its disk failed
+	outdated   faultKind = "outdated"   // it was started with an old policy
+	severed    faultKind = "severed"    // the link to a peer was cut, in either direction or both
+	slowed     faultKind = "slowed"     // the link to a peer was too slow to sign over in time
 )
 
 // fault is one thing done to one node.
@@ -138,6 +148,7 @@ type fault struct {
 	Time span
 	// AlarmDue means that a peer which stayed up was in a position to notice.
 	AlarmDue bool
+	Peer     node // the other end of a link
 }
 
 // episode is one entry of the fault deck, from its start until all was well again.
@@ -145,7 +156,7 @@ type episode struct {
 	Name   string
 	Time   span
 	Healed time.Duration // when the last node was started or woken
-	Load   string        // the machine's load average at its end
+	Gentle span          // while nodes were restarted as the operators' guide says, if they were
 	Stuck  string        // what never came right, if anything
 }
 
@@ -167,10 +178,38 @@ type auditNote struct {
 // share is an audit export's line on a share that was, or may have been, released.
 type share struct {
 	Party    node
-	ID       string
-	Nonce    string
+	ID       digest
+	Nonce    digest
 	Released bool
 }
+
+// digest stands for a text of which a heavy run has tens of millions.
+type digest [2]uint64
+
+func digestOf(text string) digest {
+	sum := sha256.Sum256([]byte(text))
+	return digest{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// probe is a coordinator's answer to /readyz.
+type probe struct {
+	Via   node
+	Time  span
+	Ready bool
+}
+
+// loner is the status of a party that has reached fewer than three peers since it started on an old disk.
+type loner struct {
+	Party  node
+	Ready  bool
+	Shares int `json:"shares_total"`
+}
+
+// command is an operator's command that the documents say will succeed.
+type command struct{ Line, Failure string }
+
+// search is the outcome of looking for messages and secrets in one file.
+type search struct{ File, Found string }
 
 // record is everything that a run saw. The checks read nothing else.
 type record struct {
@@ -183,48 +222,9 @@ type record struct {
 	Deaths   []string // of nodes that nobody killed
 	Findings []auditNote
 	Shares   []share
-}
-
-// recorder gathers a record from many goroutines.
-type recorder struct {
-	start time.Time
-	mu    sync.Mutex
-	record
-}
-
-func (r *recorder) now() time.Duration { return time.Since(r.start) }
-
-func (r *recorder) edit(change func(*record)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	change(&r.record)
-}
-
-func (r *record) save(path string) error {
-	f, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	z := gzip.NewWriter(f)
-	return errors.Join(json.NewEncoder(z).Encode(r), z.Close(), f.Close())
-}
-
-func loadRecord(path string) (*record, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	z, err := gzip.NewReader(f)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	var r record
-	if err := json.NewDecoder(z).Decode(&r); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if r.Version != recordVersion {
-		return nil, fmt.Errorf("%s is a record of version %d, not %d", path, r.Version, recordVersion)
-	}
-	return &r, nil
+	Probes   []probe
+	Loners   []loner
+	Commands []command
+	Searches []search
+	Weather  []weather
 }

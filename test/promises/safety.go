@@ -4,14 +4,15 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"time"
 )
 
 func validSignatures(h *history, v *verdict) {
-	for _, c := range h.Calls {
+	h.eachCall(func(c *call) {
 		if !c.signed() {
-			continue
+			return
 		}
 		id, text := c.Key, c.Message.bytes()
 		if c.Kind == lookupCall {
@@ -19,7 +20,7 @@ func validSignatures(h *history, v *verdict) {
 		}
 		public, _ := hex.DecodeString(id) // a bad one fails on its length
 		v.require(len(public) == ed25519.PublicKeySize && ed25519.Verify(public, text, c.Signature) && c.GotID == c.ID, "%v", c)
-	}
+	})
 }
 
 func oneSignature(h *history, v *verdict) {
@@ -64,11 +65,11 @@ func freshCommitments(h *history, v *verdict) {
 }
 
 func noncesUsedOnce(h *history, v *verdict) {
-	used := map[string]string{}
+	used := make(map[digest]digest, len(h.Shares))
 	for _, s := range h.Shares {
 		if s.Released {
 			id, seen := used[s.Nonce]
-			v.require(!seen || id == s.ID, "nonce %s served %s and %s", s.Nonce, id, s.ID)
+			v.require(!seen || id == s.ID, "%v used one nonce for two IDs; audit verify names it", s.Party)
 			used[s.Nonce] = s.ID
 		}
 	}
@@ -76,15 +77,36 @@ func noncesUsedOnce(h *history, v *verdict) {
 
 func thresholdNeeded(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		away := map[node]bool{}
-		for _, f := range h.Faults {
-			// A signal takes a moment to land, and SIGTERM only ever hits one party.
-			if f.isOutage() && f.Node.isParty() && (span{f.Time.From + prompt, f.Time.To - fast}).covers(c.Time) {
-				away[f.Node] = true
-			}
+		if c.Fresh && !c.owed && parties-h.away(c.Time) < threshold {
+			v.require(!c.signed(), "with fewer than four parties: %v", c)
 		}
-		if c.Fresh && parties-len(away) < threshold {
-			v.require(!c.signed(), "with %d parties away: %v", len(away), c)
+	}
+}
+
+func staleWaits(h *history, v *verdict) {
+	for _, l := range h.Loners {
+		v.require(!l.Ready && l.Shares == 0, "%+v", l)
+	}
+}
+
+func policyObeyed(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if c.Barred {
+			v.require(c.Code == denied || !c.signed() && !h.calm(c.Time), "its key is disabled: %v", c)
+		}
+	}
+}
+
+func nothingLeaks(h *history, v *verdict) {
+	for _, s := range h.Searches {
+		v.require(s.Found == "", "%s shows %s", s.File, s.Found)
+	}
+}
+
+func keysInOrder(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		for i := 1; c.Kind == findCall && i < len(c.Keys); i++ {
+			v.require(c.Keys[i-1].Label < c.Keys[i].Label, "%v lists %v after %v", c, c.Keys[i], c.Keys[i-1])
 		}
 	}
 }
@@ -109,16 +131,23 @@ func keysKept(h *history, v *verdict) {
 		if c.Kind != findCall || c.Code != served {
 			continue
 		}
-		for label, s := range h.confirmed {
-			if s.at < c.Time.From && (len(c.Labels) == 0 || c.Labels[0] == label) {
-				v.require(slices.Contains(c.Keys, key{s.id, label}), "%s is missing from %v", label, c)
+		wanted, given := c.Labels, map[key]bool{}
+		if len(wanted) == 0 {
+			wanted = slices.Collect(maps.Keys(h.confirmed))
+		}
+		for _, k := range c.Keys {
+			given[k] = true
+		}
+		for _, label := range wanted {
+			if s, known := h.confirmed[label]; known && s.at < c.Time.From {
+				v.require(given[key{s.id, label}], "%s is missing from %v", label, c)
 			}
 		}
 	}
 }
 
 func auditHolds(h *history, v *verdict) {
-	always := span{0, 1<<63 - 1}
+	always := span{0, never}
 	flagged := map[node]bool{}
 	for _, f := range h.Findings {
 		flagged[f.Party] = true
@@ -130,27 +159,24 @@ func auditHolds(h *history, v *verdict) {
 			v.require(flagged[f.Node], "no finding on %v, whose disk went back at %v", f.Node, f.Time.To)
 		}
 	}
-	signers := map[string]map[node]bool{}
+	signers := map[digest]set{}
 	for _, s := range h.Shares {
-		if signers[s.ID] == nil {
-			signers[s.ID] = map[node]bool{}
-		}
-		signers[s.ID][s.Party] = true
+		signers[s.ID] |= setOf(s.Party)
 	}
 	for _, c := range h.Calls {
-		if c.signed() {
-			v.require(len(signers[c.ID]) >= threshold, "only %d exports show %v", len(signers[c.ID]), c)
-		} else if c.Earns != "" {
-			v.require(len(signers[c.ID]) == 0, "a share was released for %v", c)
+		if shown := signers[digestOf(c.ID)].size(); c.signed() {
+			v.require(shown >= threshold, "only %d exports show %v", shown, c)
+		} else if c.Earns != "" && (!c.Barred || h.signedBefore(c) == nil) {
+			v.require(shown == 0, "a share was released for %v", c)
 		}
 	}
 }
 
-var alarmOf = map[faultKind]string{restored: "rolled_back", forked: "forked"}
+var alarmOf = map[faultKind]string{restored: "rolled_back", forked: "forked", unwritable: "disk_failing", outdated: "stale_policy"}
 
 // noticed is when the fault can raise its alarm. A busy machine may be slow to start a node.
 func (f fault) noticed() span {
-	if f.Kind == restored {
+	if f.Kind == restored || f.Kind == outdated {
 		return span{f.Time.To, f.Time.To + 10*time.Second}
 	}
 	return span{f.Time.From, f.Time.To + recovery}

@@ -27,7 +27,7 @@ func wellFormedRefusals(h *history, v *verdict) {
 
 func badRequestsRefused(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Earns == "" || c.Code == unanswered {
+		if c.Earns == "" || c.Barred || c.Code == unanswered {
 			continue
 		}
 		// A coordinator tells malformed and unauthenticated calls by itself. The others need the parties.
@@ -62,7 +62,7 @@ func trueRefusals(h *history, v *verdict) {
 func resultsKept(h *history, v *verdict) {
 	for _, c := range h.Calls {
 		s := h.signedBefore(c)
-		if s == nil || c.Code == retry || c.Code == unanswered || !h.calm(c.Time) || !h.stored(s, c) {
+		if s == nil || c.Barred || !c.Code.final() || !h.calm(c.Time) || !h.stored(s, c) {
 			continue
 		}
 		switch {
@@ -104,83 +104,24 @@ func healsUnaided(h *history, v *verdict) {
 	}
 }
 
-func promptAnswers(h *history, v *verdict) {
+func stampsGiven(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		limit := prompt
-		if c.Via == sdk {
-			limit = sdkLimit + fast
-		}
-		if c.Kind != createCall && c.Kind != findCall && h.steady(c.Via, c.Time) {
-			v.require(c.Time.length() <= limit, "%v%s", c, h.during(c.Time.From))
+		if c.Kind == signCall && c.Via != sdk && c.Code != unanswered && c.Status != http.StatusUnauthorized && h.calm(c.Time) {
+			v.require(c.Stamped, "%v", c)
 		}
 	}
 }
 
-// tally counts the new requests that were due in s and were owed service, and those of them that missed.
-func (h *history) tally(s span) (owed, missed int) {
+func retriesSettle(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Fresh && s.From <= c.Due && c.Due < s.To && h.owed(c.Via, span{c.Due, c.Time.To}) {
-			owed++
-			if !c.signed() || c.Time.To-c.Due > fast {
-				missed++
-			}
-		}
-	}
-	return owed, missed
-}
-
-func fastWithFour(h *history, v *verdict) {
-	if len(h.Calls) == 0 {
-		return
-	}
-	end := h.Calls[len(h.Calls)-1].Time.To
-	for from := time.Duration(0); from == 0 || from+window <= end+window/3; from += window / 3 {
-		if owed, missed := h.tally(span{from, from + window}); owed > 0 {
-			v.require(100*missed <= owed, "%d of %d missed from %v%s", missed, owed, from, h.during(from+window/2))
+		if c.Final {
+			v.require(c.Code.final(), "%v", c)
 		}
 	}
 }
 
-// quickRecovery demands a signature in every second for which service was owed, the first such second included.
-func quickRecovery(h *history, v *verdict) {
-	type second struct {
-		via node
-		at  time.Duration
+func commandsWork(h *history, v *verdict) {
+	for _, c := range h.Commands {
+		v.require(c.Failure == "", "%s: %s", c.Line, c.Failure)
 	}
-	asked, signed := map[second]int{}, map[second]bool{}
-	for _, c := range h.Calls {
-		if s := (second{c.Via, c.Due.Truncate(time.Second)}); c.Fresh && h.owed(c.Via, span{c.Due, c.Time.To}) {
-			asked[s]++
-			signed[s] = signed[s] || c.signed()
-		}
-	}
-	for s, count := range asked {
-		if count >= 10 {
-			v.require(signed[s], "%v signed none of %d at %v%s", s.via, count, s.at, h.during(s.at))
-		}
-	}
-}
-
-func rarelyUnknown(h *history, v *verdict) {
-	owed, unknown := 0, []*call{}
-	for _, c := range h.Calls {
-		if c.Fresh && h.owed(c.Via, span{c.Due, c.Time.To}) {
-			if owed++; c.Code == outcomeUnknown {
-				unknown = append(unknown, c)
-			}
-		}
-	}
-	if owed > 0 {
-		v.require(10_000*len(unknown) < owed, "%d of %d, such as %v", len(unknown), owed, unknown[:min(len(unknown), 1)])
-	}
-}
-
-// during names the last episode to have begun by then.
-func (h *history) during(at time.Duration) (name string) {
-	for _, e := range h.Episodes {
-		if e.Time.From <= at {
-			name = " (" + e.Name + ", load average " + e.Load + ")"
-		}
-	}
-	return name
 }

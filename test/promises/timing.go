@@ -1,0 +1,166 @@
+package main
+
+import (
+	"fmt"
+	"time"
+)
+
+func promptAnswers(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		limit := prompt
+		if c.Via == sdk {
+			limit = sdkLimit + fast
+		}
+		if c.Kind != createCall && c.Kind != findCall && h.steady(c.Via, c.Time) {
+			v.require(c.Time.length() <= limit, "%v%v", c, stretch{h, c.Time})
+		}
+	}
+}
+
+// traffic is a class of requests. Each is judged alone, so that a large one cannot hide the misses of a small one.
+type traffic string
+
+const (
+	viaJSON traffic = "JSON"    // new IDs that were owed service
+	viaBulk traffic = "SDK"     // the same
+	repeats traffic = "repeats" // retries, races and lookups in a calm
+)
+
+func (t traffic) has(h *history, c *call) bool {
+	if t == repeats {
+		return !c.Fresh && !c.FollowUp && c.Earns == "" && (c.Kind == signCall || c.Kind == lookupCall) && h.calm(span{c.Due, c.Time.To})
+	}
+	return c.owed && (c.Via == sdk) == (t == viaBulk)
+}
+
+func (c *call) wait() time.Duration { return c.Time.To - c.Due }
+
+// missed reports whether a request was late or went without. A repeat may rightly get a final refusal.
+func (c *call) missed() bool {
+	return c.wait() > fast || !c.Code.final() || c.Fresh && !c.signed()
+}
+
+// tally is how the requests that were due in some span fared.
+type tally struct {
+	Time         span
+	owed, missed int
+	slowest, lag time.Duration
+}
+
+func (t *tally) add(c *call) {
+	if t.Time.From <= c.Due && c.Due < t.Time.To {
+		t.owed, t.slowest, t.lag = t.owed+1, max(t.slowest, c.wait()), max(t.lag, c.Lag)
+		if c.missed() {
+			t.missed++
+		}
+	}
+}
+
+func (t tally) percent() float64 { return 100 * float64(t.missed) / float64(max(t.owed, 1)) }
+
+// count tallies each of the spans.
+func (t traffic) count(h *history, spans []span) []tally {
+	tallies := make([]tally, len(spans))
+	for i, s := range spans {
+		tallies[i].Time = s
+	}
+	for _, c := range h.Calls {
+		if t.has(h, c) {
+			for i := range tallies {
+				tallies[i].add(c)
+			}
+		}
+	}
+	return tallies
+}
+
+// windows are the spans in which 99% must be fast.
+func (h *history) windows() (spans []span) {
+	if len(h.Calls) == 0 {
+		return nil
+	}
+	end := h.Calls[len(h.Calls)-1].Time.To
+	for from := time.Duration(0); from == 0 || from+window <= end+window/3; from += window / 3 {
+		spans = append(spans, span{from, from + window})
+	}
+	return spans
+}
+
+func (t traffic) fastWithFour(h *history, v *verdict) {
+	for _, w := range t.count(h, h.windows()) {
+		if w.owed > 0 {
+			v.require(100*w.missed <= w.owed, "%d of %d missed from %v", w.missed, w.owed, w.Time.From)
+		}
+	}
+}
+
+// quickRecovery demands a signature in every second for which service was owed, the first such second included.
+func quickRecovery(h *history, v *verdict) {
+	type second struct {
+		via node
+		at  time.Duration
+	}
+	asked, signed := map[second]int{}, map[second]bool{}
+	for _, c := range h.Calls {
+		if s := (second{c.Via, c.Due.Truncate(time.Second)}); c.owed {
+			asked[s]++
+			signed[s] = signed[s] || c.signed()
+		}
+	}
+	for s, count := range asked {
+		if count >= 10 {
+			v.require(signed[s], "%v signed none of %d at %v%v", s.via, count, s.at, stretch{h, span{s.at, s.at + time.Second}})
+		}
+	}
+}
+
+func rarelyUnknown(h *history, v *verdict) {
+	for _, t := range []traffic{viaJSON, viaBulk} {
+		owed, unknown := 0, []*call{}
+		for _, c := range h.Calls {
+			if t.has(h, c) {
+				if owed++; c.Code == outcomeUnknown {
+					unknown = append(unknown, c)
+				}
+			}
+		}
+		if owed > 0 {
+			v.require(10_000*len(unknown) < owed, "%d of %d, such as %v", len(unknown), owed, unknown[:min(len(unknown), 1)])
+		}
+	}
+}
+
+func trueReadiness(h *history, v *verdict) {
+	for _, p := range h.Probes {
+		if owed := h.owed(p.Via, p.Time); owed || parties-h.away(p.Time) < threshold {
+			v.require(p.Ready == owed, "%+v%v", p, stretch{h, p.Time})
+		}
+	}
+}
+
+func gentleRestarts(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		for _, e := range h.Episodes {
+			// Restarts come so fast that no four parties count as steady, so this does not ask what was owed.
+			if c.Fresh && e.Gentle.covers(span{c.Due, c.Time.To}) && h.steady(c.Via, span{c.Due, c.Time.To}) {
+				v.require(c.signed() || c.Code == conflict, "%v%v", c, stretch{h, c.Time}) // trueRefusals judges conflict
+			}
+		}
+	}
+}
+
+// stretch prints what went on in a span: the last episode to have begun, and the weather.
+type stretch struct {
+	*history
+	span
+}
+
+func (s stretch) String() string {
+	name := "no fault yet"
+	for _, e := range s.Episodes {
+		if e.Time.From <= s.To {
+			name = e.Name
+		}
+	}
+	return fmt.Sprintf(" (%s; %v)", name, s.weatherIn(s.span))
+}
