@@ -29,7 +29,7 @@ func (c *cluster) branchPoint(n node, snapshot string) {
 	if c.heavy() {
 		disk := c.shelf()
 		check(exec.Command("cp", "-al", snapshot, disk).Run())
-		c.trails[n].aside = append(c.trails[n].aside, shelved{disk, true})
+		c.setAside(n, shelved{disk, true})
 	}
 }
 
@@ -42,7 +42,19 @@ func (c *cluster) retire(n node, disk string) {
 	}
 	aside := c.shelf()
 	check(os.Rename(disk, aside))
-	c.trails[n].aside = append(c.trails[n].aside, shelved{disk: aside})
+	c.setAside(n, shelved{disk: aside})
+}
+
+func (c *cluster) setAside(n node, s shelved) {
+	c.trails[n].aside = append(c.trails[n].aside, s)
+	c.pruning.Go(func() { prune(s.disk) })
+}
+
+// prune frees the bulk of a disk, which no export reads.
+func prune(disk string) {
+	for _, dir := range []string{"results", "reserve"} {
+		_ = os.RemoveAll(filepath.Join(disk, dir)) // what is left only takes room
+	}
 }
 
 func (c *cluster) export(n node, s shelved) {
@@ -64,13 +76,11 @@ func (c *cluster) export(n node, s shelved) {
 // audit exports what is left, and records the exports' shares, what they leak and the auditor's findings.
 func (c *cluster) audit(secrets *needles) {
 	each(allParties(), func(n node) {
-		disks := append(c.trails[n].aside, shelved{disk: c.process(n).DataDir})
-		for _, s := range disks {
-			if c.heavy() { // the exports need the room
-				check(os.RemoveAll(filepath.Join(s.disk, "results")))
-			}
+		last := shelved{disk: c.process(n).DataDir}
+		if c.heavy() {
+			prune(last.disk)
 		}
-		for _, s := range disks {
+		for _, s := range append(c.trails[n].aside, last) {
 			c.export(n, s)
 		}
 	})

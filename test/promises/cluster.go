@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -64,6 +65,7 @@ type cluster struct {
 	dev     *process
 	clones  []*process
 	network *network // nil unless links are to fail
+	pruning sync.WaitGroup
 	trails  [parties + 1]trail
 }
 

@@ -92,7 +92,7 @@ func (h *history) steady(n node, s span) bool {
 // and so was every link among them. The SDK is owed service if any coordinator is.
 func (h *history) owed(via node, s span) bool {
 	if via == sdk {
-		return slices.ContainsFunc(allCoordinators(), func(c node) bool { return h.owed(c, s) })
+		return !h.lostClones(s) && slices.ContainsFunc(allCoordinators(), func(c node) bool { return h.owed(c, s) })
 	}
 	s.From -= recovery
 	var broken []set // nodes and links, none of which may lie within the five
@@ -112,6 +112,17 @@ func (h *history) owed(via node, s span) bool {
 		}
 	}
 	return false
+}
+
+// lostClones reports whether four clones were killed in s. They may have been the parties that an SDK call's stamp named.
+func (h *history) lostClones(s span) bool {
+	var lost set
+	for _, f := range h.Faults {
+		if f.Kind == forked && f.Node.isParty() && s.overlaps(span{f.Time.To - fast, f.Time.To}) {
+			lost |= setOf(f.Node)
+		}
+	}
+	return lost.size() >= threshold
 }
 
 // away counts the parties that can have signed nothing in s: down, unable to write, or cut off from every other node.

@@ -103,6 +103,7 @@ func (c *cluster) saveAdminPages() {
 
 // search looks through the parties' present disks and every log.
 func (c *cluster) search(secrets *needles) {
+	c.pruning.Wait()
 	var paths []string
 	check(filepath.WalkDir(c.dir, func(path string, e fs.DirEntry, err error) error {
 		onDisk := false

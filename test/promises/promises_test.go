@@ -237,6 +237,7 @@ var forgeries = map[string][]func(*fake){
 		},
 	},
 	"sdk-250-ms": {
+		func(f *fake) { f.fresh(25 * time.Second).refuse(retry).Via = sdk }, // as one clone is killed
 		func(f *fake) { f.fresh(quiet).refuse(retry).Via = sdk },
 		func(f *fake) { f.fresh(f.lose(killed, way{from: coordinator(0)})).refuse(retry).Via = sdk },
 	},
