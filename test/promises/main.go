@@ -123,7 +123,9 @@ func drive(o options) *record {
 	stopLoad()
 	clients.Wait()
 	l.sweep()
-	l.settle()
+	if o.timed {
+		l.settle()
+	}
 	c.saveAdminPages()
 	c.stop(syscall.SIGTERM, allParties()...)
 	fmt.Fprintf(os.Stderr, "%6.1fs audit\n", rec.now().Seconds())
