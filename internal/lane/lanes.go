@@ -55,7 +55,7 @@ type Lanes struct {
 	version   uint64
 	accounts  map[uint16]*account
 	flying    []*spend // oldest first
-	unwritten []unwritten
+	gathering gathering
 	stock     int
 
 	diskDelay presence.Fading

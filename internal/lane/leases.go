@@ -28,6 +28,8 @@ type account struct {
 	at        time.Duration
 	preparing int // requests waiting for a core
 	spends    int
+	spentAt   time.Duration
+	gathered  uint64 // the gathering that its last batch joined, counting from 1
 }
 
 // lease is the blocks that one coordinator holds in one lane.

@@ -50,8 +50,8 @@ func (ls *Lanes) release(s *spend) {
 			continue
 		}
 		nonce := s.block.nonces.Pair(int(s.batch.Offset) + a.index)
-		share := s.round.Sign(j, self, &a.key.Secret, &nonce)
-		r, point := s.round.GroupCommitment(j)
+		share := s.round.Sign(s.first+j, self, &a.key.Secret, &nonce)
+		r, point := s.round.GroupCommitment(s.first + j)
 		attempt := wire.Attempt{Ballot: a.bid.Ballot, Number: a.bid.Attempt, Members: l.parties, R: r}
 		admission.Keep(wire.Kept{Attempt: attempt, Share: share}, s.batch.Items[a.index].Message)
 
@@ -82,7 +82,7 @@ func (ls *Lanes) ownCommitmentsListed(s *spend) bool {
 	}
 	for j := range s.admitted {
 		own := &s.block.commitments[int(s.batch.Offset)+s.admitted[j].index]
-		if s.round.CheckOwn(j, uint8(ls.Self.Party), own) != nil {
+		if s.round.CheckOwn(s.first+j, uint8(ls.Self.Party), own) != nil {
 			return false
 		}
 	}

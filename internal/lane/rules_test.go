@@ -326,8 +326,7 @@ func TestNothingLeavesBeforeTheClaimIsOnDisk(t *testing.T) {
 	m = newMember(t)
 	m.vouch(receipt, 2, 3, 4)
 	s, _ := m.claim(m.lane, m.coordinator, leasedTo(m.coordinator, m.batch(1)))
-	_, reqs := m.vet(s)
-	m.prepare(s, reqs)
+	m.prepare([]vetted{m.vet(s)})
 	m.h.Run()
 	m.wantShares(0, "with a slow disk")
 }

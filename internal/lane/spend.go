@@ -8,7 +8,6 @@ import (
 
 	"keelway.example/oncesig/internal/curve"
 	"keelway.example/oncesig/internal/frost"
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/journal"
 	"keelway.example/oncesig/internal/keys"
@@ -19,6 +18,7 @@ import (
 // A spend passes through these stages, each a step:
 //
 //	Spend    claim the nonces, vet and admit each request
+//	gather   wait a moment for other coordinators' batches
 //	record   the claim is in the journal: send receipts   (in parallel)
 //	prepare  group commitments and challenges are known   (in parallel)
 //	Receipt  another member granted the same claim        (in parallel)
@@ -32,14 +32,6 @@ const (
 	maxSpends    = 1024                   // batches of one coordinator
 	maxOrphans   = 1024                   // in one lane
 )
-
-// gatherRate is the load, in pairs a second, from which claims wait for company.
-const gatherRate = 5000
-
-type unwritten struct {
-	spend *spend
-	entry *journal.Entry
-}
 
 type spend struct {
 	lane      *Lane
@@ -57,7 +49,8 @@ type spend struct {
 	admitted    []admitted
 	recorded    bool
 	length      uint64       // of the journal, with this claim
-	round       *frost.Round // covers admitted, in order
+	round       *frost.Round // covers admitted, in order,
+	first       int          // from this position
 }
 
 // admitted is a request that this party's seat admitted.
@@ -78,25 +71,7 @@ func (ls *Lanes) Spend(from ident.Peer, m *wire.Spend) {
 		ls.Host.Send(from, &wire.Shares{Ticket: m.Ticket, Fault: fault})
 		return
 	}
-	entry, reqs := ls.vet(s)
-	ls.unwritten = append(ls.unwritten, unwritten{s, entry})
-	ls.prepare(s, reqs)
-	if len(reqs) == 0 || ls.Rate() < gatherRate {
-		ls.write()
-	}
-}
-
-// write hands the waiting claims to the journal. Under load they wait until some
-// curve job ends: coordinators send in step, so by then the others' batches have
-// come, and all share one fsync and one write of receipts to each peer.
-func (ls *Lanes) write() {
-	ls.Journal.Together(func() {
-		for _, u := range ls.unwritten {
-			ls.Journal.Append(u.entry, func(length uint64, err error) { ls.record(u.spend, length, err) })
-		}
-	})
-	clear(ls.unwritten)
-	ls.unwritten = ls.unwritten[:0]
+	ls.gather(ls.vet(s))
 }
 
 // claim has this party's seat grant the serials of all the members' nonces.
@@ -171,7 +146,7 @@ func (ls *Lanes) spendOf(l *Lane, ticket wire.Ticket) *spend {
 
 // vet judges each request, and hashes every input of every share into the
 // claim's digest (rule 8).
-func (ls *Lanes) vet(s *spend) (*journal.Entry, []frost.Request) {
+func (ls *Lanes) vet(s *spend) vetted {
 	m, l := s.batch, s.lane
 	n, width := len(m.Items), ls.Binding.Width(len(l.signers))
 	entry := &journal.Entry{
@@ -203,7 +178,7 @@ func (ls *Lanes) vet(s *spend) (*journal.Entry, []frost.Request) {
 	l.leaseOf(s.coordinator).earn(approved, l.BlockSize())
 	s.claim, ls.scratch = sha256.Sum256(text), text
 	entry.Claim = s.claim
-	return entry, reqs
+	return vetted{s, entry, reqs}
 }
 
 func (held *lease) earn(pairs, blockSize int) {
@@ -266,30 +241,6 @@ func (s *spend) receipt() *wire.Receipt {
 		granted.Set(s.admitted[i].index)
 	}
 	return &wire.Receipt{Ticket: s.ticket, Kind: wire.ClaimSpend, Panel: s.lane.ID(), Claim: s.claim, Granted: granted, JournalLength: s.length}
-}
-
-// prepare does the public curve work while the disk and the peers are busy.
-func (ls *Lanes) prepare(s *spend, reqs []frost.Request) {
-	if len(reqs) == 0 {
-		s.round = &frost.Round{}
-		return
-	}
-	a, binding, signers := ls.accountOf(s.coordinator), ls.Binding, s.lane.signers
-	a.preparing += len(reqs)
-	var round *frost.Round
-	var err error
-	ls.Host.Work(host.Sign, func() { round, err = binding.Prepare(signers, reqs) }, func() {
-		now := ls.Host.Now()
-		ls.workDelay.Toward(now, float64(now-s.startedAt))
-		a.preparing -= len(reqs)
-		ls.write()
-		if err != nil {
-			ls.abort(s, wire.FaultInvalid)
-			return
-		}
-		s.round = round
-		ls.release(s)
-	})
 }
 
 // Receipt takes another member's receipt, which the caller has authenticated.
