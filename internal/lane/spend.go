@@ -164,7 +164,7 @@ func (ls *Lanes) vet(s *spend) vetted {
 		if ok {
 			approved++
 			bid := requests.Bid{
-				Stamp: it.Stamp, Name: ls.Book.Fingerprint(it.Name), Digest: digest,
+				Sender: s.coordinator.Coordinator, Stamp: it.Stamp, Name: ls.Book.Fingerprint(it.Name), Digest: digest,
 				Ballot: it.Turn.Ballot(s.coordinator.Incarnation), Attempt: it.Attempt,
 			}
 			if _, verdict, ok = ls.Book.Admit(&bid, l.seat); ok {

@@ -189,7 +189,7 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 	case *wire.Spend:
 		p.lanes.Spend(from, m)
 	case *wire.Publish:
-		p.book.Settle(m.Outcomes, warden{p})
+		p.book.Settle(from.Coordinator, m.Outcomes, warden{p})
 	case *wire.Lease:
 		p.lanes.Lease(from, m)
 		p.pump()
@@ -241,7 +241,7 @@ func (p *Party) answer(from ident.Peer, m *wire.Inquiry) {
 		return
 	}
 	p.inquiries[from.Coordinator]++
-	p.book.Answer(from.Incarnation, m.Questions, warden{p}, func(findings []wire.Finding) {
+	p.book.Answer(from, m.Questions, warden{p}, func(findings []wire.Finding) {
 		p.inquiries[from.Coordinator]--
 		reply(findings)
 	})

@@ -11,6 +11,7 @@ import (
 
 // Bid is a ballot's attempt at a name. The caller has checked its approval.
 type Bid struct {
+	Sender  uint16 // the coordinator that pays for a new name
 	Stamp   ident.PanelID
 	Name    results.Name
 	Digest  ident.Digest // covers the key and the message
@@ -21,7 +22,6 @@ type Bid struct {
 // Admission is a seat's leave to release one share, valid only within the step
 // that obtained it.
 type Admission struct {
-	stamp *stamp
 	entry *entry
 }
 
@@ -36,10 +36,12 @@ func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
 	switch {
 	case e == nil && s.isSettled(bid.Name):
 		return s, nil, wire.Settled
+	case b.barred[bid.Sender]:
+		return s, nil, wire.Withheld
 	case e == nil:
-		e = &entry{digest: bid.Digest}
+		e = &entry{digest: bid.Digest, payer: s.tallyOf(bid.Sender)}
 		s.pending[bid.Name] = e
-		s.bytes += entryBytes
+		e.payer.unsettled += entryBytes
 	case e.digest != bid.Digest:
 		return s, nil, wire.Conflict
 	}
@@ -60,7 +62,7 @@ func (b *Book) Admit(bid *Bid, lane *witness.Seat) (a Admission, verdict wire.Ve
 	case !s.seats(lane):
 		return a, wire.Withheld, false
 	}
-	return Admission{s, e}, wire.Withheld, true
+	return Admission{entry: e}, wire.Withheld, true
 }
 
 // Keep records a share that is being released: its ballot becomes the holder.
@@ -68,7 +70,7 @@ func (a Admission) Keep(kept wire.Kept, message []byte) {
 	a.entry.holder, a.entry.kept = kept.Ballot, kept
 	if a.entry.message == nil {
 		a.entry.message = bytes.Clone(message)
-		a.stamp.bytes += int64(len(message))
+		a.entry.payer.unsettled += int64(len(message))
 	}
 }
 

@@ -3,7 +3,6 @@
 package requests
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -34,6 +33,7 @@ type Book struct {
 	limits Limits
 	stamps map[ident.PanelID]*stamp
 	order  []*stamp               // oldest first
+	barred map[uint16]bool        // coordinators that may add nothing until there is room
 	seen   map[results.Query]bool // within one call of Settle
 }
 
@@ -41,7 +41,7 @@ type stamp struct {
 	seat     *witness.Seat
 	openedAt time.Duration
 	pending  map[results.Name]*entry
-	bytes    int64          // held by pending
+	tallies  []*tally
 	settled  *results.Table // nil until the first result
 	lane     ident.PanelID  // the last lane found to sit wholly in the panel
 	unstored []results.Record
@@ -50,6 +50,7 @@ type stamp struct {
 // entry is a name without a result.
 type entry struct {
 	digest  ident.Digest // of the first request seen, for good
+	payer   *tally
 	holder  ident.Ballot
 	kept    wire.Kept
 	message []byte // once a share was released, so that the result can be looked up
@@ -60,7 +61,7 @@ type entry struct {
 func NewBook(h host.Host, seats *witness.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
 	return &Book{
 		host: h, seats: seats, store: store, key: key, limits: limits,
-		stamps: map[ident.PanelID]*stamp{}, seen: map[results.Query]bool{},
+		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[results.Query]bool{},
 	}
 }
 
@@ -86,24 +87,12 @@ func (b *Book) Panel(id ident.PanelID) ident.Panel {
 }
 
 // Expire drops seats, whole, while they are too old or the book is too large
-// (rule 14). The oldest go first, unless unsettled names take most of the room:
-// the stamp that holds most of them then goes first.
+// (rule 14).
 func (b *Book) Expire() {
 	for len(b.order) > 0 && b.host.Now()-b.order[0].openedAt > b.limits.Life {
 		b.seats.Drop(b.order[0].seat)
 	}
-	var memory, unsettled int64
-	for _, s := range b.order {
-		memory, unsettled = memory+s.memory(), unsettled+s.bytes
-	}
-	for memory > b.limits.Memory {
-		s := b.order[0]
-		if unsettled > b.limits.Memory/2 {
-			s = slices.MaxFunc(b.order, func(x, y *stamp) int { return cmp.Compare(x.bytes, y.bytes) })
-		}
-		memory, unsettled = memory-s.memory(), unsettled-s.bytes
-		b.seats.Drop(s.seat)
-	}
+	b.makeRoom()
 }
 
 // Size counts open stamps and their names.
@@ -122,13 +111,6 @@ func (b *Book) Fingerprint(name string) results.Name {
 	var buf [len(b.key) + ident.MaxName]byte
 	sum := sha256.Sum256(append(append(buf[:0], b.key[:]...), name...))
 	return results.Name(sum[:len(results.Name{})])
-}
-
-func (s *stamp) memory() int64 {
-	if s.settled == nil {
-		return s.bytes
-	}
-	return s.bytes + s.settled.Memory()
 }
 
 func (s *stamp) isSettled(name results.Name) bool { return s.settled != nil && s.settled.Has(name) }

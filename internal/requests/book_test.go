@@ -2,7 +2,9 @@ package requests_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +46,7 @@ type clerk struct {
 	seats *witness.Seats
 	stamp ident.PanelID
 	lane  *witness.Seat
+	names int
 }
 
 func newClerk(t *testing.T, disk *memdisk.Disk) *clerk {
@@ -56,7 +59,11 @@ func newClerk(t *testing.T, disk *memdisk.Disk) *clerk {
 }
 
 func (c *clerk) sit(kind ident.Kind, parties ...ident.Party) *witness.Seat {
-	requester, panel := ident.Peer{Coordinator: 1}, ident.Panel{Kind: kind}
+	return c.sitFor(1, kind, parties...)
+}
+
+func (c *clerk) sitFor(coordinator uint16, kind ident.Kind, parties ...ident.Party) *witness.Seat {
+	requester, panel := ident.Peer{Coordinator: coordinator}, ident.Panel{Kind: kind}
 	number := c.seats.Open(requester, kind).Number
 	for _, p := range parties {
 		panel.Seats = append(panel.Seats, ident.Seat{Party: p, Number: number})
@@ -64,8 +71,10 @@ func (c *clerk) sit(kind ident.Kind, parties ...ident.Party) *witness.Seat {
 	return c.seats.Join(requester, panel)
 }
 
-func (c *clerk) newStamp() ident.PanelID {
-	seat := c.sit(ident.KindStamp, 1, 2, 3, 4, 5)
+func (c *clerk) newStamp() ident.PanelID { return c.stampOf(1) }
+
+func (c *clerk) stampOf(coordinator uint16) ident.PanelID {
+	seat := c.sitFor(coordinator, ident.KindStamp, 1, 2, 3, 4, 5)
 	c.Begin(seat)
 	return seat.ID
 }
@@ -75,7 +84,7 @@ func (c *clerk) subject() wire.Subject { return wire.Subject{Stamp: c.stamp, Nam
 func (c *clerk) bid(round, attempt uint32) *requests.Bid {
 	s := c.subject()
 	return &requests.Bid{
-		Stamp: c.stamp, Name: c.Fingerprint(s.Name), Digest: doorman{}.Digest(&s, messageHash),
+		Sender: 1, Stamp: c.stamp, Name: c.Fingerprint(s.Name), Digest: doorman{}.Digest(&s, messageHash),
 		Ballot: ident.Ballot{Round: round, Serial: 1}, Attempt: attempt,
 	}
 }
@@ -96,7 +105,7 @@ func (c *clerk) release(bid *requests.Bid, message []byte) wire.Verdict {
 
 func (c *clerk) publish(signature byte, tag ident.Tag) {
 	o := wire.Outcome{Subject: c.subject(), MessageHash: messageHash, Signature: frost.Signature{signature}, Tag: tag}
-	c.Settle([]wire.Outcome{o, o}, doorman{})
+	c.Settle(1, []wire.Outcome{o, o}, doorman{})
 }
 
 func (c *clerk) ask(purpose wire.Purpose, change func(*wire.Question)) (finding wire.Finding) {
@@ -104,7 +113,7 @@ func (c *clerk) ask(purpose wire.Purpose, change func(*wire.Question)) (finding 
 	if change != nil {
 		change(&q)
 	}
-	c.Answer(ident.Incarnation{}, []wire.Question{q}, doorman{}, func(f []wire.Finding) { finding = f[0] })
+	c.Answer(ident.Peer{Coordinator: 1}, []wire.Question{q}, doorman{}, func(f []wire.Finding) { finding = f[0] })
 	c.host.Run()
 	return finding
 }
@@ -266,7 +275,7 @@ func TestOneNameUnderTwoStampsIsStoredOnceInEach(t *testing.T) {
 		c.stamp = stamps[i%2]
 		outcomes = append(outcomes, wire.Outcome{Subject: c.subject(), MessageHash: messageHash, Signature: frost.Signature{byte(i)}, Tag: goodTag})
 	}
-	c.Settle(outcomes, doorman{})
+	c.Settle(1, outcomes, doorman{})
 	if _, names := c.Size(); names != len(stamps) {
 		t.Errorf("%d names are kept", names)
 	}
@@ -275,5 +284,65 @@ func TestOneNameUnderTwoStampsIsStoredOnceInEach(t *testing.T) {
 		if got := c.ask(wire.Recall, nil).Result; got == nil || got.Signature != outcomes[i].Signature {
 			t.Errorf("stamp %d has %+v, not its first result", i, got)
 		}
+	}
+}
+
+// fill has a coordinator take over n new names under a stamp, and returns how many it got.
+func (c *clerk) fill(sender uint16, stamp ident.PanelID, n int) (seized int) {
+	for range n {
+		c.names++
+		if c.Seize(&requests.Bid{Sender: sender, Stamp: stamp, Name: c.Fingerprint(fmt.Sprint(c.names))}).Verdict == wire.Seized {
+			seized++
+		}
+	}
+	return seized
+}
+
+// publishMany has a coordinator publish results for n new names under a stamp.
+func (c *clerk) publishMany(sender uint16, stamp ident.PanelID, n int) {
+	outcomes := make([]wire.Outcome, n)
+	for i := range outcomes {
+		c.names++
+		outcomes[i] = wire.Outcome{Subject: wire.Subject{Stamp: stamp, Name: fmt.Sprint(c.names)}, Tag: goodTag}
+	}
+	c.Settle(sender, outcomes, doorman{})
+	c.host.Run()
+}
+
+func TestOneCoordinatorCannotCloseAnothersStamp(t *testing.T) {
+	for name, flood := range map[string]func(c *clerk, victim ident.PanelID){
+		"with results under its own stamps": func(c *clerk, _ ident.PanelID) { c.publishMany(2, c.stampOf(2), 10000) },
+		"with names under its own stamps":   func(c *clerk, _ ident.PanelID) { c.fill(2, c.stampOf(2), 400) },
+		"with results under that stamp":     func(c *clerk, victim ident.PanelID) { c.publishMany(2, victim, 10000) },
+		"with names under that stamp":       func(c *clerk, victim ident.PanelID) { c.fill(2, victim, 400) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClerk(t, memdisk.New(nil))
+			c.fill(1, c.stamp, 500)
+			for range 30 {
+				flood(c, c.stamp)
+				c.Expire()
+			}
+			if _, names := c.Size(); c.fill(1, c.stamp, 1) != 1 || names > 100000 || names > 4000 && strings.Contains(name, "names") {
+				t.Errorf("the stamp has %d seats, and the book %d names", len(c.Panel(c.stamp).Seats), names)
+			}
+		})
+	}
+}
+
+func TestCoordinatorsThatShareStampsAreNotRefusedUnderPressure(t *testing.T) {
+	c := newClerk(t, memdisk.New(nil))
+	for range 100 {
+		for _, stamp := range []ident.PanelID{c.stampOf(1), c.stampOf(2)} {
+			if got := c.fill(1, stamp, 70) + c.fill(2, stamp, 30); got != 100 {
+				t.Fatalf("%d of 100 names were taken", got)
+			}
+			if c.Expire(); c.Panel(stamp).Seats == nil {
+				t.Fatal("a new stamp was closed")
+			}
+		}
+	}
+	if stamps, _ := c.Size(); stamps < 30 || stamps > 33 {
+		t.Errorf("%d stamps are open, where 32 fit", stamps)
 	}
 }

@@ -85,12 +85,12 @@ func (doorman) MayUse(client ident.Client, _ ident.Key) (wire.Verdict, bool) {
 func (s *seated) subject() wire.Subject { return wire.Subject{Stamp: s.stamp, Name: "job"} }
 
 func (s *seated) publish(signature byte, tag ident.Tag) {
-	s.Settle([]wire.Outcome{{Subject: s.subject(), Signature: frost.Signature{signature}, Tag: tag}}, doorman{})
+	s.Settle(1, []wire.Outcome{{Subject: s.subject(), Signature: frost.Signature{signature}, Tag: tag}}, doorman{})
 	s.clock.Advance(time.Second)
 }
 
 func (s *seated) ask(q wire.Question) (finding wire.Finding) {
-	s.Answer(ident.Incarnation{}, []wire.Question{q}, doorman{}, func(all []wire.Finding) { finding = all[0] })
+	s.Answer(ident.Peer{Coordinator: 1}, []wire.Question{q}, doorman{}, func(all []wire.Finding) { finding = all[0] })
 	s.clock.Advance(time.Second)
 	return finding
 }

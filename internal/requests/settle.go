@@ -18,9 +18,9 @@ type Warden interface {
 	MayUse(client ident.Client, key ident.Key) (wire.Verdict, bool)
 }
 
-// Settle stores published signatures. A name's first result stands, and ends
-// all bidding for it (rule 14).
-func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
+// Settle stores the signatures that a coordinator publishes. A name's first
+// result stands, and ends all bidding for it (rule 14).
+func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
 	var touched []*stamp
 	seen := b.seen
 	defer clear(seen)
@@ -33,7 +33,7 @@ func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
 		name, digest := b.Fingerprint(o.Name), w.Digest(&o.Subject, o.MessageHash)
 		e := s.pending[name]
 		signed := e != nil && e.digest == digest && e.kept.Members != 0
-		if !signed && !entitled(w, &o.Subject, digest, o.Tag) || e == nil && (s.isSettled(name) || seen[results.Query{Stamp: o.Stamp, Name: name}]) {
+		if !signed && !entitled(w, &o.Subject, digest, o.Tag) || e == nil && (b.barred[sender] || s.isSettled(name) || seen[results.Query{Stamp: o.Stamp, Name: name}]) {
 			continue
 		}
 		seen[results.Query{Stamp: o.Stamp, Name: name}] = true
@@ -42,7 +42,7 @@ func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
 			result.HasMessage, result.Message = true, e.message
 		}
 		if e != nil {
-			s.bytes -= entryBytes + int64(len(e.message))
+			e.payer.unsettled -= entryBytes + int64(len(e.message))
 			delete(s.pending, name)
 		}
 		if s.unstored == nil {
@@ -56,6 +56,7 @@ func (b *Book) Settle(outcomes []wire.Outcome, w Warden) {
 			s.settled = b.store.Begin(s.seat.ID)
 		}
 		s.settled.Put(s.unstored)
+		s.tallyOf(sender).settled += int64(len(s.unstored))
 		s.unstored = nil
 	}
 }
@@ -68,9 +69,9 @@ func entitled(w Warden, s *wire.Subject, digest ident.Digest, tag ident.Tag) boo
 	return ok
 }
 
-// Answer serves an inquiry from the incarnation asker. It calls done once,
+// Answer serves an inquiry from a coordinator. It calls done once,
 // perhaps after reading the disk.
-func (b *Book) Answer(asker ident.Incarnation, questions []wire.Question, w Warden, done func([]wire.Finding)) {
+func (b *Book) Answer(asker ident.Peer, questions []wire.Question, w Warden, done func([]wire.Finding)) {
 	findings := make([]wire.Finding, len(questions))
 	var queries []results.Query
 	var positions []int
@@ -96,7 +97,7 @@ func (b *Book) Answer(asker ident.Incarnation, questions []wire.Question, w Ward
 	})
 }
 
-func (b *Book) find(asker ident.Incarnation, q *wire.Question, name results.Name, w Warden) wire.Finding {
+func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, w Warden) wire.Finding {
 	if q.Purpose == wire.Lookup {
 		if !w.ApprovedLookup(&q.Subject, q.Tag) {
 			return wire.Finding{Verdict: wire.Denied}
@@ -113,7 +114,7 @@ func (b *Book) find(asker ident.Incarnation, q *wire.Question, name results.Name
 	if q.Purpose == wire.Recall {
 		return b.Peek(q.Stamp, name, &digest)
 	}
-	return b.Seize(&Bid{Stamp: q.Stamp, Name: name, Digest: digest, Ballot: q.Turn.Ballot(asker)})
+	return b.Seize(&Bid{Sender: asker.Coordinator, Stamp: q.Stamp, Name: name, Digest: digest, Ballot: q.Turn.Ballot(asker.Incarnation)})
 }
 
 // disclose decides what of a stored result the asker may see.
