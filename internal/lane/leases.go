@@ -10,9 +10,9 @@ import (
 	"keelway.example/oncesig/internal/witness"
 )
 
-// A coordinator's quotas (rule 15). Pairs that it spends on approved requests
-// earn it new ones; any others come out of a slowly refilled allowance, so that
-// it cannot drain the pool by leasing and dropping.
+// A coordinator's quotas (rule 15). Each approved request earns it one new pair,
+// once; any others come out of a slowly refilled allowance, so that it cannot
+// drain the pool by leasing and dropping, or by repeating a request.
 const (
 	maxLeaseBlocks     = 64
 	allowanceBlocks    = 512
@@ -62,6 +62,13 @@ func (l *Lane) leaseOf(holder ident.Peer) *lease {
 	return nil
 }
 
+// superseded reports whether the lease's coordinator has a newer one in the lane.
+func (l *Lane) superseded(held *lease) bool {
+	return slices.ContainsFunc(l.leases[slices.Index(l.leases, held)+1:], func(o *lease) bool {
+		return o.holder.Coordinator == held.holder.Coordinator
+	})
+}
+
 // Lease takes a coordinator's word on which blocks it wants and has finished with.
 func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) {
 	l := ls.byID[m.Lane]
@@ -106,7 +113,7 @@ func (ls *Lanes) owed(l *Lane, held *lease) int {
 		return 0
 	}
 	allowed := held.earned/l.BlockSize() + int(allowanceBlocks-ls.accountOf(held.holder).debt)
-	if len(held.blocks) == 0 && ls.Host.Now()-held.servedAt >= trickle {
+	if len(held.blocks) == 0 && ls.Host.Now()-held.servedAt >= trickle && !l.superseded(held) {
 		allowed = max(allowed, 1)
 	}
 	return min(wanted, allowed)

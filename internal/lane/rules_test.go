@@ -402,3 +402,41 @@ func TestACoordinatorCannotBurnBlocksLeasedToOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestOneApprovalEarnsOneNonce(t *testing.T) {
+	m := newMember(t)
+	leased := 1
+	for ticket := range wire.Ticket(2 * allowanceBlocks) {
+		s := m.batch(0)
+		s.Ticket, s.Commitments, s.Tags = ticket, m.leased.Commitments, make([]ident.Tag, testBlockSize)
+		s.Items = slices.Repeat(s.Items[:1], testBlockSize)
+		for i := 1; i < len(s.Blocks); i++ {
+			s.Blocks[i].Index = uint32(ticket)
+		}
+		m.spend(leasedTo(m.coordinator, s))
+		m.h.Outbox = nil
+		m.stockUp(m.lane)
+		m.Lease(m.coordinator, &wire.Lease{Lane: m.lane.ID(), Done: uint64(leased), Want: uint64(leased) + 1})
+		for _, m.leased = range sent[*wire.Leased](m) {
+			leased++
+		}
+	}
+	if leased != allowanceBlocks {
+		t.Errorf("a coordinator that repeated one request was leased %d blocks", leased)
+	}
+}
+
+func TestACoordinatorsIncarnationsShareOneTrickle(t *testing.T) {
+	m := newMember(t)
+	for i := range byte(8) {
+		m.Lease(ident.Peer{Coordinator: 2, Incarnation: ident.Incarnation{i}}, &wire.Lease{Lane: m.lane.ID(), Want: 1})
+	}
+	m.h.Advance(trickle)
+	m.accountOf(ident.Peer{Coordinator: 2}).debt, m.h.Outbox = allowanceBlocks, nil
+	for range 8 {
+		m.stockUp(m.lane)
+	}
+	if got := len(sent[*wire.Leased](m)); got != 1 {
+		t.Errorf("with its allowance used up, a coordinator was leased %d blocks at once", got)
+	}
+}

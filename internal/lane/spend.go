@@ -155,19 +155,22 @@ func (ls *Lanes) vet(s *spend) vetted {
 	}
 	s.verdicts, s.admitted = make([]wire.Verdict, n), make([]admitted, 0, n)
 	reqs := make([]frost.Request, 0, n)
-	text, approved := ls.claimHeader(s), 0
+	text, novel := ls.claimHeader(s), 0
 	for i := range m.Items {
 		it := &m.Items[i]
 		hash, commitments := sha256.Sum256(it.Message), m.Commitments[i*width:(i+1)*width]
 		digest, key, verdict, ok := ls.Warden.Vet(&it.Subject, hash, m.Tags[i])
 		text = appendItem(text, it, digest, key, commitments)
 		if ok {
-			approved++
 			bid := requests.Bid{
 				Sender: s.coordinator.Coordinator, Stamp: it.Stamp, Name: ls.Book.Fingerprint(it.Name), Digest: digest,
 				Ballot: it.Turn.Ballot(s.coordinator.Incarnation), Attempt: it.Attempt,
 			}
-			if _, verdict, ok = ls.Book.Admit(&bid, l.seat); ok {
+			var admission requests.Admission
+			if admission, verdict, ok = ls.Book.Admit(&bid, l.seat); ok {
+				if admission.First {
+					novel++
+				}
 				s.admitted = append(s.admitted, admitted{index: i, bid: bid, key: key})
 				reqs = append(reqs, frost.Request{Key: curve.Encoded(it.Key), Message: it.Message, MessageHash: hash, Commitments: commitments})
 			}
@@ -175,7 +178,7 @@ func (ls *Lanes) vet(s *spend) vetted {
 		s.verdicts[i] = verdict
 		entry.Items[i] = journal.Item{Subject: it.Subject, MessageHash: hash, Admitted: ok}
 	}
-	l.leaseOf(s.coordinator).earn(approved, l.BlockSize())
+	l.leaseOf(s.coordinator).earn(novel, l.BlockSize())
 	s.claim, ls.scratch = sha256.Sum256(text), text
 	entry.Claim = s.claim
 	return vetted{s, entry, reqs}

@@ -22,6 +22,8 @@ type Bid struct {
 // Admission is a seat's leave to release one share, valid only within the step
 // that obtained it.
 type Admission struct {
+	// First reports that the seat had admitted no bid for the name before.
+	First bool
 	entry *entry
 }
 
@@ -62,7 +64,8 @@ func (b *Book) Admit(bid *Bid, lane *witness.Seat) (a Admission, verdict wire.Ve
 	case !s.seats(lane):
 		return a, wire.Withheld, false
 	}
-	return Admission{entry: e}, wire.Withheld, true
+	a, e.admitted = Admission{First: !e.admitted, entry: e}, true
+	return a, wire.Withheld, true
 }
 
 // Keep records a share that is being released: its ballot becomes the holder.

@@ -49,11 +49,12 @@ type stamp struct {
 
 // entry is a name without a result.
 type entry struct {
-	digest  ident.Digest // of the first request seen, for good
-	payer   *tally
-	holder  ident.Ballot
-	kept    wire.Kept
-	message []byte // once a share was released, so that the result can be looked up
+	digest   ident.Digest // of the first request seen, for good
+	payer    *tally
+	admitted bool
+	holder   ident.Ballot
+	kept     wire.Kept
+	message  []byte // once a share was released, so that the result can be looked up
 }
 
 // NewBook returns an empty book. The key must outlive restarts: it keys the
