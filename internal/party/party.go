@@ -85,7 +85,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.loadPolicies(d, box)
 	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
-	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.policies.gate.Load})
+	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate})
 	p.watch = watch{journalStart: p.journal.Length(), runs: map[ident.Peer]*run{}}
 	if p.journal.Err() != nil {
 		p.watch.journalStart = math.MaxUint64 // a journal that cannot be read is not a short one

@@ -136,6 +136,16 @@ func (p *Party) comparePolicies(link *presence.Link, r *run, first bool) {
 	}
 }
 
+func (p *Party) vouchedFor() bool { return p.policies.vouched.Len() >= p.cluster.Threshold-1 }
+
+// trustedGate is the party's policy, or nil while that may be an old one.
+func (p *Party) trustedGate() *policy.Gate {
+	if !p.vouchedFor() || p.quarantined(p.self) {
+		return nil
+	}
+	return p.policies.gate.Load()
+}
+
 func (p *Party) stale(peer ident.Peer) bool {
 	r := p.watch.runs[peer]
 	return r == nil || r.policy < p.policies.version(peer.Party)

@@ -9,7 +9,7 @@ func (p *Party) unready() string {
 		return "its operator has quarantined this incarnation"
 	case p.journal.Err() != nil:
 		return "its journal cannot be written: " + p.journal.Err().Error()
-	case p.policies.vouched.Len() < p.cluster.Threshold-1:
+	case !p.vouchedFor():
 		return "too few peers have confirmed its policy"
 	case !p.keys.Usable():
 		return "it is catching up on keys"

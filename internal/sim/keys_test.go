@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"keelway.example/oncesig/internal/harness/hostile"
+	"keelway.example/oncesig/internal/policy"
 	"keelway.example/oncesig/internal/wire"
 )
 
@@ -107,4 +109,23 @@ func TestEachTrickLeavesOthersServed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOldPolicyMakesNoKey(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		amended := *w.fixture
+		amended.Policies = slices.Clone(amended.Policies)
+		if err := amended.Amend(1, func(r *policy.Rules) { r.Clients[0].Create = nil }); err != nil {
+			t.Fatal(err)
+		}
+		w.first(1).step(func(p *process) { p.party.SetPolicy(amended.Policies[0]) })
+		w.settle()
+		w.eaten = 1 << wire.TypePolicyCopy
+		w.replace(1, w.snapshots[1][0])
+		w.settle()
+		w.create(c1, "forbidden")
+		w.run(recovery)
+		w.require(len(w.labels) == 0, "a key was made for a client that party 1 no longer lets make any")
+	})
 }
