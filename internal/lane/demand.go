@@ -26,6 +26,7 @@ type Need struct {
 	Lane    *Lane
 	Urgency Urgency
 	Pairs   int
+	Resting bool // it is idle, and a member keeps failing
 	First   bool // it is the lane that is stocked before all others
 }
 
@@ -51,10 +52,11 @@ func (ls *Lanes) need(l *Lane, target int, now time.Duration) Need {
 		waiting += ls.owed(l, held) * l.BlockSize()
 	}
 	active := l.usedAt != 0 && now-l.usedAt < activeFor
-	if !active && now < l.circle.stockAt {
+	resting := !active && now < l.circle.stockAt
+	if resting {
 		short = 0
 	}
-	need := Need{Lane: l, First: l.circle == ls.circles[0], Pairs: max(short, waiting)}
+	need := Need{Lane: l, Resting: resting, First: l.circle == ls.circles[0], Pairs: max(short, waiting)}
 	switch {
 	case waiting > 0 && active:
 		need.Urgency = Starving

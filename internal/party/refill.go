@@ -46,7 +46,7 @@ func (p *Party) pumpOnce() bool {
 		if need.Urgency > worst.Urgency {
 			worst = need
 		}
-		large := need.Pairs >= chunk && (need.Urgency < lane.Draining || need.Pairs >= f.plan.lanePairs/2)
+		large := !need.Resting && need.Pairs >= chunk && (need.Urgency < lane.Draining || need.Pairs >= f.plan.lanePairs/2)
 		fits := need.Lane.BlockSize() == p.cfg.Tuning.BlockSize
 		if large && fits && (need.Urgency > deepest.Urgency || need.Urgency == deepest.Urgency && need.Pairs > deepest.Pairs) {
 			deepest = need

@@ -130,3 +130,23 @@ func TestOneOfTheLastFourDoesNotDrain(t *testing.T) {
 		w.require(!w.drainUnderTrickle(c1, w.fresh(c1)), "the drain has ended")
 	})
 }
+
+// Each restart ends ten of party 2's lanes, and every coordinator leases in their successors.
+func TestAHostThatKeepsRestartingDrainsNobodysReserve(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.size(1, 600)
+		w.boot(maxCoordinators)
+		w.fill()
+		w.run(31 * time.Second)
+		var before uint64
+		for i := range 11 {
+			if i == 1 { // the first restart may be an accident
+				before = w.first(2).party.Status().DrawnTotal
+			}
+			w.restart(w.first(7))
+			w.run(700 * ms)
+		}
+		drawn := w.first(2).party.Status().DrawnTotal - before
+		w.require(before > 0 && drawn == 0, "party 2 drew %d nonces for the first restart, and %d for the next ten", before, drawn)
+	})
+}
