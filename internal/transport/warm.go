@@ -1,6 +1,12 @@
 package transport
 
-import "time"
+import (
+	"context"
+	"net"
+	"time"
+
+	"keelway.example/oncesig/internal/ident"
+)
 
 // A new TCP connection may have only ten packets in flight, and doubles that
 // each time it uses them all. A link to a far party that nobody has needed yet
@@ -36,12 +42,26 @@ func (n *Network) warm(c *conn) {
 		return
 	}
 	c.warmTicks++
-	goal := coordinatorWindow
-	if n.self.IsParty() {
-		goal = partyWindow
-	}
-	if size := c.socket.window().padding(goal); size > 0 && c.pad(size) {
+	if size := c.socket.window().padding(windowGoal(n.self)); size > 0 && c.pad(size) {
 		n.outbox.add(c)
+	}
+}
+
+func windowGoal(sender ident.Peer) int {
+	if sender.IsParty() {
+		return partyWindow
+	}
+	return coordinatorWindow
+}
+
+// Warm opens a connection's window for a relay, as the sender would have opened
+// its own. It hands keep-alives to send, and returns within a few seconds.
+func Warm(ctx context.Context, tcp *net.TCPConn, sender ident.Peer, send func(frames []byte)) {
+	s, err := newSocket(tcp)
+	for i := 0; err == nil && i < maxWarmTicks && pause(ctx, tick); i++ {
+		if size := s.window().padding(windowGoal(sender)); size > 0 {
+			send(make([]byte, size))
+		}
 	}
 }
 
