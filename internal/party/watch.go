@@ -70,7 +70,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b.Reach = make([]wire.Reach, 0, len(p.watch.members))
 	for _, m := range p.watch.members {
 		if l := p.links.Find(m.Peer); l.Alive(now) {
-			b.Reach = append(b.Reach, wire.Reach{Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation), RoundTrip: l.RoundTrip + l.Lag(now)})
+			b.Reach = append(b.Reach, wire.Reach{Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation), RoundTrip: l.RoundTrip, Lag: l.Lag(now)})
 		}
 	}
 	return b

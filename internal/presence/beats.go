@@ -14,10 +14,11 @@ import (
 const (
 	// rideAfter is the age at which the next message takes a beat with it.
 	rideAfter = 15 * time.Millisecond
-	// A coordinator must know at once which parties died, to fail over.
-	toCoordinator = 30 * time.Millisecond
-	toParty       = 200 * time.Millisecond
-	maxPromise    = time.Second
+	// To fail over, a coordinator must know at once which parties died, and which
+	// cannot hear one another. So a party that serves beats briskly to everyone.
+	brisk      = 30 * time.Millisecond
+	leisurely  = 200 * time.Millisecond
+	maxPromise = time.Second
 )
 
 // Host returns the machine's host, with beats added to what it sends.
@@ -48,15 +49,14 @@ func (ls *Links) Tick() {
 
 // Beat sends a beat now.
 func (ls *Links) Beat(l *Link) {
-	now, gap := ls.host.Now(), toCoordinator
-	if l.Peer.IsParty() {
-		gap = toParty
+	now, b, gap := ls.host.Now(), ls.compose(l), brisk
+	if l.Peer.IsParty() && !b.Ready {
+		gap = leisurely
 	}
 	l.sentAt, l.promised = now, max(now, ls.nextTick)
 	for l.promised < now+gap {
 		l.promised += Period
 	}
-	b := ls.compose(l)
 	b.Sent = max(now, l.lastSent) + 1 // rising, and never zero, which means "none yet"
 	b.Echo, b.Held, b.Next = l.Beat.Sent, now-l.beatAt, l.promised-now
 	if l.lastSent = b.Sent; len(l.unechoed) < maxUnechoed {

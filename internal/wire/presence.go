@@ -33,6 +33,7 @@ type Reach struct {
 	Party     ident.Party
 	Run       uint32 // the start of the peer's incarnation, to tell clones apart
 	RoundTrip time.Duration
+	Lag       time.Duration // how overdue the peer is
 }
 
 // Type implements Message.
@@ -56,6 +57,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 		codec.Uint(c, &r.Party)
 		codec.Uint(c, &r.Run)
 		codec.Uint(c, &r.RoundTrip)
+		codec.Uint(c, &r.Lag)
 	})
 }
 
