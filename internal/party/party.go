@@ -4,7 +4,6 @@ package party
 
 import (
 	"encoding/json"
-	"math"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
@@ -86,10 +85,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
 	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate})
-	p.watch = watch{journalStart: p.journal.Length(), runs: map[ident.Peer]*run{}}
-	if p.journal.Err() != nil {
-		p.watch.journalStart = math.MaxUint64 // a journal that cannot be read is not a short one
-	}
+	p.watch = watch{journalStart: unread, runs: map[ident.Peer]*run{}}
 	p.seats = witness.NewSeats(p.self, p.cluster)
 	p.book = requests.NewBook(h, p.seats, p.results, cfg.Secret.Sealing().Derive("name fingerprint"),
 		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})

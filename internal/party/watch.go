@@ -2,6 +2,7 @@ package party
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// A party that restarts again within steadyAfter has its lanes stocked late.
 	steadyAfter = 30 * time.Second
 	maxRest     = 30 * time.Second
+	// unread stands for the start of a journal that cannot be read yet, which is not a short one.
+	unread = math.MaxUint64
 )
 
 // watch is what a party remembers of its peers.
@@ -42,8 +45,10 @@ type run struct {
 	policy  uint64
 	copyAt  time.Duration
 	offerAt time.Duration
-	// rollback is the alarm that it has earned, if it turns out to be alive.
-	rollback string
+	// before is its party's history when it was met. Until it is judged against
+	// that, it does not count, or a run that dies at once would erase the history.
+	before history
+	judged bool
 	// proven is set once it has answered a beat sent after it was met. A beat left
 	// over from before a crash looks like a new incarnation with a short journal.
 	proven bool
@@ -57,10 +62,18 @@ type history struct {
 	rest          time.Duration
 }
 
+// journalStart is the journal's length when this incarnation first read it.
+func (p *Party) journalStart() uint64 {
+	if p.watch.journalStart == unread && p.journal.Err() == nil {
+		p.watch.journalStart = p.journal.Length()
+	}
+	return p.watch.journalStart
+}
+
 func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.unready() == "", Leaving: p.draining, Delay: p.lanes.Delay(),
-		JournalStart: p.watch.journalStart, JournalLength: p.journal.Length(),
+		JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
 		Policy: p.policies.version(p.self.Party), YourPolicy: p.policies.version(to.Peer.Party),
 	}
 	if to.Peer.IsParty() {
@@ -95,10 +108,10 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 		if !known {
 			r = p.meet(link)
 		}
-		p.noteLength(link.Peer, b.JournalLength)
 		p.comparePolicies(link, r, !known)
 		r.proven = r.proven || b.Echo > r.since
-		p.checkRollback(r)
+		p.checkRollback(link, r)
+		p.noteLength(link.Peer, b.JournalLength)
 		p.checkFork(link, r)
 	}
 	if !alive && link.Peer.IsParty() {
@@ -106,34 +119,23 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 	}
 }
 
-// meet takes note of a new incarnation, and checks its journal against what
-// the last one showed (rule 10).
+// meet takes note of a new incarnation.
 func (p *Party) meet(link *presence.Link) *run {
 	now, h := p.host.Now(), &p.watch.parties[link.Peer.Party]
-	var rollback string
-	if start := link.Beat.JournalStart; start < h.journalLength && h.speaker != link.Peer.Incarnation && !p.forkedAlready(link) {
-		rollback = fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d", link.Peer.Incarnation, start, h.speaker, h.journalLength)
-	}
 	if h.arrivedAt != 0 && now-h.arrivedAt < steadyAfter+h.rest {
 		h.rest = min(2*h.rest+time.Second, maxRest)
 	} else {
 		h.rest = 0
 	}
 	h.arrivedAt = now + 1
-	r := &run{peer: link.Peer, since: now, aliveAt: now, stockAt: now + h.rest, rollback: rollback}
+	r := &run{peer: link.Peer, since: now, aliveAt: now, stockAt: now + h.rest, before: *h}
 	p.watch.runs[link.Peer], p.watch.order = r, append(p.watch.order, r)
 	return r
 }
 
-// forkedAlready reports whether the incarnation has itself passed the length
-// remembered, as the older side of a fork has when it is met again.
-func (p *Party) forkedAlready(link *presence.Link) bool {
-	return link.Beat.JournalLength >= p.watch.parties[link.Peer.Party].journalLength && link.Beat.Sent > absenceGrace
-}
-
 func (p *Party) noteLength(peer ident.Peer, length uint64) {
 	h := &p.watch.parties[peer.Party]
-	if p.watch.runs[peer] == nil {
+	if r := p.watch.runs[peer]; r == nil || !r.judged {
 		return
 	}
 	if h.speaker != peer.Incarnation {
@@ -145,10 +147,19 @@ func (p *Party) noteLength(peer ident.Peer, length uint64) {
 	h.journalLength = max(h.journalLength, length)
 }
 
-func (p *Party) checkRollback(r *run) {
-	if r.rollback != "" && r.proven {
-		p.alarms.Raise(status.RolledBack, r.peer.Party, r.rollback)
-		r.rollback = ""
+// checkRollback compares an incarnation's journal, once, with what the last one
+// showed (rule 10).
+func (p *Party) checkRollback(link *presence.Link, r *run) {
+	start, h := link.Beat.JournalStart, &r.before
+	if r.judged || !r.proven || start == unread {
+		return
+	}
+	r.judged = true
+	// The older side of a fork, when it is met again, has itself passed the length.
+	forkedAlready := link.Beat.JournalLength >= h.journalLength && link.Beat.Sent > absenceGrace
+	if start < h.journalLength && h.speaker != r.peer.Incarnation && !forkedAlready {
+		p.alarms.Raise(status.RolledBack, r.peer.Party, fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d",
+			r.peer.Incarnation, start, h.speaker, h.journalLength))
 	}
 }
 

@@ -117,3 +117,35 @@ func TestAPartyThatStartedOnAFullDiskIsCloned(t *testing.T) {
 		w.mustCarry(4, c1)
 	})
 }
+
+func TestAHostCannotHideARollbackFromThePeers(t *testing.T) {
+	for name, restore := range map[string]func(*world, *disk){
+		"behind a run that dies after its first beat": func(w *world, old *disk) {
+			decoy := w.replace(1, old)
+			w.filter = func(pc parcel) bool { return pc.to.owner != decoy }
+			w.run(500 * ms)
+			w.restart(decoy)
+		},
+		"behind a disk that fails at the start": func(w *world, old *disk) {
+			w.kill(w.first(1))
+			old.FailSyncs(errSync)
+			w.fork(1, old, 0)
+			w.run(500 * ms)
+			old.mend()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, _ := w.open()
+				w.heal(set(1, 2, 3, 4))
+				w.settle()
+				w.mustCarry(1, c1)
+				old := w.snapshot(1)
+				w.mustCarry(4, c1)
+				restore(w, old)
+				w.demandProgress(recovery)
+				w.reached(RollbackAlarm)
+			})
+		})
+	}
+}
