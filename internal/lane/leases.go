@@ -89,8 +89,14 @@ func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) {
 	ls.serve(l)
 }
 
-// Forget burns the leases of a coordinator that has gone.
+// Forget burns the leases and the spends of a coordinator that has gone. A share
+// that nobody can receive would only hold its name against the next coordinator.
 func (ls *Lanes) Forget(coordinator ident.Peer) {
+	for _, s := range ls.flying {
+		if s.coordinator == coordinator {
+			ls.finish(s, 0)
+		}
+	}
 	for l := range ls.all {
 		if held := l.leaseOf(coordinator); held != nil {
 			ls.cancel(l, held)
