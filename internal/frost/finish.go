@@ -77,6 +77,7 @@ type equations struct {
 	w, c, z []curve.Scalar // by equation; c and z are multiplied by w once weighed
 	scalars []curve.Scalar // room for the terms of a check
 	points  []curve.Eighth
+	terms   map[curve.Encoded]int // each key's place among them
 }
 
 // newEquations takes each candidate's encoded R and key in turn.
@@ -84,7 +85,7 @@ func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded) equ
 	n := len(cands)
 	room := resize(&work.scalars, 5*n)
 	e := equations{
-		cands: cands, owners: make([]int, 0, n),
+		cands: cands, owners: make([]int, 0, n), terms: work.terms,
 		w: room[:n], c: room[n:], z: room[2*n:], scalars: room[3*n:], points: resize(&work.points, 2*n),
 	}
 	for i := range cands {
@@ -119,16 +120,26 @@ func (e *equations) weigh(entropy [32]byte) {
 	}
 }
 
-// hold reports whether the equations from lo up to hi hold in sum.
+// hold reports whether the equations from lo up to hi hold in sum. Those with one
+// key share its term, which is two thirds of an equation's cost.
 func (e *equations) hold(lo, hi int) bool {
 	var base curve.Scalar
-	n := hi - lo
-	for j, i := range e.owners[lo:hi] {
-		base.Subtract(&base, &e.z[lo+j])
-		e.scalars[j], e.points[j] = e.c[lo+j], e.cands[i].KeyPoint
-		e.scalars[n+j], e.points[n+j] = e.w[lo+j], e.cands[i].R
+	scalars, points := e.scalars[:0], e.points[:0]
+	clear(e.terms)
+	for j := lo; j < hi; j++ {
+		cand := &e.cands[e.owners[j]]
+		base.Subtract(&base, &e.z[j])
+		if at, seen := e.terms[cand.Key]; seen {
+			scalars[at].Add(&scalars[at], &e.c[j])
+		} else {
+			e.terms[cand.Key] = len(scalars)
+			scalars, points = append(scalars, e.c[j]), append(points, cand.KeyPoint)
+		}
 	}
-	ok, err := curve.VarTimeCheck(&base, e.scalars[:2*n], e.points[:2*n])
+	for _, i := range e.owners[lo:hi] {
+		points = append(points, e.cands[i].R)
+	}
+	ok, err := curve.VarTimeCheck(&base, append(scalars, e.w[lo:hi]...), points)
 	return ok && err == nil
 }
 

@@ -278,6 +278,29 @@ func TestFinishSeesErrorsThatCancel(t *testing.T) {
 	}
 }
 
+// Equations with one key share a term, which must not let one vouch for another.
+func TestFinishWithRepeatedKeys(t *testing.T) {
+	x := newBatch(FROST3, lane, 30)
+	for i := range x.reqs {
+		x.keys[i], x.reqs[i].Key = x.keys[i%3], x.keys[i%3].id
+	}
+	good := x.candidates()
+	addTorsion(&good[1].KeyPoint)
+	minusOne := Share(new(curve.Scalar).Negate(new(curve.ScalarOf(1))).Bytes())
+	for _, bad := range [][]int{nil, {0}, {29}, {1, 4}, {0, 3, 14, 17}} {
+		cands := slices.Clone(good)
+		for k, i := range bad { // errors that would cancel, but for the weights
+			cands[i].Z, _ = Sum([]Share{cands[i].Z, []Share{{1}, minusOne}[k%2]})
+		}
+		sigs, valid := Finish(cands, [32]byte{})
+		for i, c := range cands {
+			if valid[i] == slices.Contains(bad, i) || valid[i] != ed25519.Verify(c.Key[:], c.Message, sigs[i][:]) {
+				t.Errorf("with %v spoilt, candidate %d has valid=%t", bad, i, valid[i])
+			}
+		}
+	}
+}
+
 func TestBlame(t *testing.T) {
 	eachBinding(t, func(t *testing.T, b Binding) {
 		x := newBatch(b, lane, 1)

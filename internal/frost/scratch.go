@@ -12,11 +12,12 @@ type scratch struct {
 	points   []curve.Eighth
 	secrets  [][32]byte
 	scalars  []curve.Scalar
+	terms    map[curve.Encoded]int
 	hasher   curve.Hasher
 	digester curve.Digester
 }
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+var scratches = sync.Pool{New: func() any { return &scratch{terms: map[curve.Encoded]int{}} }}
 
 func getScratch() *scratch {
 	s, _ := scratches.Get().(*scratch)
