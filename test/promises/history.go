@@ -50,6 +50,9 @@ func index(r *record) *history {
 		if c.Kind == signCall && c.signed() && h.signature[c.ID] == nil {
 			h.signature[c.ID] = c
 		}
+		if c.Kind == lookupCall {
+			c.scarce = h.mayBeScarce(c)
+		}
 		for _, k := range c.Keys {
 			if _, seen := h.confirmed[k.Label]; !seen {
 				h.confirmed[k.Label] = sighting{k.ID, c.Time.To}
@@ -165,6 +168,23 @@ func (h *history) signedBefore(c *call) *call {
 		return s
 	}
 	return nil
+}
+
+// mayBeScarce reports whether four parties may lack the result that a lookup asks for: they lost their disks since, or were
+// out of reach when it was made. The calls that ended before the lookup must have been indexed.
+func (h *history) mayBeScarce(lookup *call) bool {
+	s := h.signature[lookup.ID]
+	if s == nil {
+		s = h.byID[lookup.ID][0] // it may have been signed unseen
+	}
+	made := span{s.Time.From, s.Time.To + time.Second}
+	var lacking set
+	for _, f := range h.Faults {
+		if f.Time.overlaps(made) && (f.Kind != restored || f.Time.To < lookup.Time.To) {
+			lacking |= setOf(f.Node, f.Peer)
+		}
+	}
+	return (lacking & setOf(allParties()...)).size() > parties-threshold
 }
 
 // stored reports whether one of the four that signed s must still have had the result when later ended.

@@ -120,7 +120,9 @@ type call struct {
 	GotMessage []byte
 	Keys       []key
 
-	owed bool // set by index
+	// Set by index.
+	owed   bool // it is new, and was owed service
+	scarce bool // it is a lookup, and faults may have left fewer than four parties with its result
 }
 
 func (c *call) String() string {

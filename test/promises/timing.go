@@ -37,7 +37,7 @@ func (c *call) wait() time.Duration { return c.Time.To - c.Due }
 
 // missed reports whether a request was late or went without. A repeat may rightly get a final refusal.
 func (c *call) missed() bool {
-	return c.wait() > fast || !c.Code.final() || c.Fresh && !c.signed()
+	return c.wait() > fast || c.Fresh && !c.signed() || !c.Code.final() && (c.Code != retry || !c.scarce)
 }
 
 // tally is how the requests that were due in some span fared.
