@@ -23,9 +23,13 @@ const (
 
 // Sign is the digest of a request to sign.
 func Sign(cluster ident.ClusterID, id ident.RequestID, key ident.Key, messageHash ident.Digest) ident.Digest {
-	b := append(append(make([]byte, 0, 144+ident.MaxName), domainSign...), cluster[:]...)
-	b = append(append(b, key[:]...), messageHash[:]...)
-	return sha256.Sum256(appendID(b, id))
+	return sha256.Sum256(AppendSign(make([]byte, 0, 144+ident.MaxName), cluster, id, key, messageHash))
+}
+
+// AppendSign appends the text that Sign hashes.
+func AppendSign(b []byte, cluster ident.ClusterID, id ident.RequestID, key ident.Key, messageHash ident.Digest) []byte {
+	b = append(append(b, domainSign...), cluster[:]...)
+	return appendID(append(append(b, key[:]...), messageHash[:]...), id)
 }
 
 // Lookup is the digest of a request to see a stored result.

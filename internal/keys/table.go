@@ -111,6 +111,7 @@ type table struct {
 	// For steps only.
 	count       uint32
 	textUsed    uint32
+	touched     byte // keeps the compiler from dropping Expect's loads
 	groupNumber map[string]uint32
 }
 

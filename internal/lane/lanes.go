@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/curve"
 	"keelway.example/oncesig/internal/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
@@ -20,11 +21,12 @@ import (
 
 // Warden is the rest of the party, as a spend needs it.
 type Warden interface {
+	requests.Stater
 	// Serving reports whether this party may witness a spend on the lane now.
 	Serving(lane *ident.Panel) bool
 	// Vet checks one request against approval, policy and keys (rule 16). The
 	// share is set whenever the key is known; without ok, the verdict says why not.
-	Vet(s *wire.Subject, messageHash ident.Digest, tag ident.Tag) (digest ident.Digest, share *keys.Share, verdict wire.Verdict, ok bool)
+	Vet(s *wire.Subject, digest ident.Digest, tag ident.Tag) (share *keys.Share, verdict wire.Verdict, ok bool)
 }
 
 // Config is what lanes are built from.
@@ -61,7 +63,10 @@ type Lanes struct {
 	diskDelay presence.Fading
 	workDelay presence.Fading
 	claimed   presence.Fading
-	scratch   []byte
+
+	digester curve.Digester
+	scratch  []byte
+	pairs    []frost.Nonce // wiped between uses
 }
 
 // Lane is one panel of signers, with this party's stock for it.

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"keelway.example/oncesig/internal/frost"
 	"keelway.example/oncesig/internal/unprotected"
 	"keelway.example/oncesig/internal/wire"
@@ -39,6 +41,8 @@ func (ls *Lanes) release(s *spend) {
 		reply.Points = make([]wire.Points, 0, len(s.admitted))
 	}
 	released := wire.NewBits(len(s.verdicts))
+	pairs := slices.Grow(ls.pairs, len(s.verdicts))[:len(s.verdicts)]
+	s.block.nonces.Pairs(pairs, int(s.batch.Offset))
 	for j := range s.admitted {
 		a := &s.admitted[j]
 		if !s.admittedByPeers(a.index) {
@@ -49,8 +53,7 @@ func (ls *Lanes) release(s *spend) {
 			s.verdicts[a.index] = verdict
 			continue
 		}
-		nonce := s.block.nonces.Pair(int(s.batch.Offset) + a.index)
-		share := s.round.Sign(s.first+j, self, &a.key.Secret, &nonce)
+		share := s.round.Sign(s.first+j, self, &a.key.Secret, &pairs[a.index])
 		r, point := s.round.GroupCommitment(s.first + j)
 		attempt := wire.Attempt{Ballot: a.bid.Ballot, Number: a.bid.Attempt, Members: l.parties, R: r}
 		admission.Keep(wire.Kept{Attempt: attempt, Share: share}, s.batch.Items[a.index].Message)
@@ -61,6 +64,8 @@ func (ls *Lanes) release(s *spend) {
 			reply.Points = append(reply.Points, wire.Points{R: point, Key: a.key.Point})
 		}
 	}
+	clear(pairs)
+	ls.pairs = pairs[:0]
 	ls.Host.Send(s.coordinator, reply)
 	ls.Journal.Released(s.claim, released, s.journalLengths()...)
 	ls.finish(s, len(reply.Shares))

@@ -45,9 +45,12 @@ type member struct {
 
 func (m *member) Serving(*ident.Panel) bool { return !m.busy }
 
-func (m *member) Vet(s *wire.Subject, hash ident.Digest, tag ident.Tag) (ident.Digest, *keys.Share, wire.Verdict, bool) {
-	id := ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}
-	return approval.Sign(m.Cluster.ID, id, s.Key, hash), &m.key, wire.Denied, tag == ident.Tag{}
+func (m *member) Statement(dst []byte, s *wire.Subject, hash ident.Digest) []byte {
+	return approval.AppendSign(dst, m.Cluster.ID, ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}, s.Key, hash)
+}
+
+func (m *member) Vet(_ *wire.Subject, _ ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
+	return &m.key, wire.Denied, tag == ident.Tag{}
 }
 
 func newMember(t *testing.T) *member {
@@ -354,8 +357,10 @@ func TestATakeoverOvertakesASpend(t *testing.T) {
 	s := m.batch(1)
 	receipt := m.spend(s)
 	seize := func(it *wire.Item) wire.Finding {
-		digest, _, _, _ := m.Vet(&it.Subject, sha256.Sum256(it.Message), ident.Tag{})
-		return m.Book.Seize(&requests.Bid{Stamp: m.stamp, Name: m.Book.Fingerprint(it.Name), Digest: digest, Ballot: ident.Ballot{Round: 1}})
+		p := &m.Book.Prints(m, 1, func(int) (*wire.Subject, *ident.Digest) {
+			return &it.Subject, new(ident.Digest(sha256.Sum256(it.Message)))
+		})[0]
+		return m.Book.Seize(&requests.Bid{Stamp: m.stamp, Name: p.Name(), Digest: p.Digest, Ballot: ident.Ballot{Round: 1}})
 	}
 	seize(&s.Items[1])
 	m.vouch(receipt, 2, 3, 4)

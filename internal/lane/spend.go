@@ -155,15 +155,20 @@ func (ls *Lanes) vet(s *spend) vetted {
 	}
 	s.verdicts, s.admitted = make([]wire.Verdict, n), make([]admitted, 0, n)
 	reqs := make([]frost.Request, 0, n)
+	for i := range m.Items {
+		ls.digester.Add((*[sha256.Size]byte)(&entry.Items[i].MessageHash), m.Items[i].Message)
+	}
+	ls.digester.Flush()
+	prints := ls.Book.Prints(ls.Warden, n, func(i int) (*wire.Subject, *ident.Digest) { return &m.Items[i].Subject, &entry.Items[i].MessageHash })
 	text, novel := ls.claimHeader(s), 0
 	for i := range m.Items {
 		it := &m.Items[i]
-		hash, commitments := sha256.Sum256(it.Message), m.Commitments[i*width:(i+1)*width]
-		digest, key, verdict, ok := ls.Warden.Vet(&it.Subject, hash, m.Tags[i])
+		hash, digest, commitments := entry.Items[i].MessageHash, prints[i].Digest, m.Commitments[i*width:(i+1)*width]
+		key, verdict, ok := ls.Warden.Vet(&it.Subject, digest, m.Tags[i])
 		text = appendItem(text, it, digest, key, commitments)
 		if ok {
 			bid := requests.Bid{
-				Sender: s.coordinator.Coordinator, Stamp: it.Stamp, Name: ls.Book.Fingerprint(it.Name), Digest: digest,
+				Sender: s.coordinator.Coordinator, Stamp: it.Stamp, Name: prints[i].Name(), Digest: digest,
 				Ballot: it.Turn.Ballot(s.coordinator.Incarnation), Attempt: it.Attempt,
 			}
 			var admission requests.Admission

@@ -183,8 +183,12 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Spend:
+		p.keys.Expect(len(m.Items), func(i int) *ident.Key { return &m.Items[i].Key })
 		p.lanes.Spend(from, m)
 	case *wire.Publish:
+		if p.lanes.Rate() < 1 { // a signer need not find the keys again
+			p.keys.Expect(len(m.Outcomes), func(i int) *ident.Key { return &m.Outcomes[i].Key })
+		}
 		p.book.Settle(from.Coordinator, m.Outcomes, warden{p})
 	case *wire.Lease:
 		p.lanes.Lease(from, m)

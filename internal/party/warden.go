@@ -14,8 +14,8 @@ func (w warden) id(s *wire.Subject) ident.RequestID {
 	return ident.RequestID{Stamp: ident.Stamp{Cell: w.p.self.Cell, Panel: s.Stamp}, Name: s.Name}
 }
 
-func (w warden) Digest(s *wire.Subject, messageHash ident.Digest) ident.Digest {
-	return approval.Sign(w.p.cluster.ID, w.id(s), s.Key, messageHash)
+func (w warden) Statement(dst []byte, s *wire.Subject, messageHash ident.Digest) []byte {
+	return approval.AppendSign(dst, w.p.cluster.ID, w.id(s), s.Key, messageHash)
 }
 
 func (w warden) Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool {
@@ -42,13 +42,13 @@ func (w warden) judge(client ident.Client, key ident.Key, share *keys.Share) (wi
 	return wire.Unsure, false
 }
 
-func (w warden) Vet(s *wire.Subject, messageHash ident.Digest, tag ident.Tag) (ident.Digest, *keys.Share, wire.Verdict, bool) {
-	digest, share := w.Digest(s, messageHash), w.p.keys.Find(s.Key)
+func (w warden) Vet(s *wire.Subject, digest ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
+	share := w.p.keys.Find(s.Key)
 	if !w.Approved(s.Client, digest, tag) {
-		return digest, share, wire.Denied, false
+		return share, wire.Denied, false
 	}
 	verdict, ok := w.judge(s.Client, s.Key, share)
-	return digest, share, verdict, ok
+	return share, verdict, ok
 }
 
 // Serving withholds this party's receipt from a member whose policy is older

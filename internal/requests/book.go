@@ -3,10 +3,10 @@
 package requests
 
 import (
-	"crypto/sha256"
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/curve"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/results"
@@ -35,6 +35,10 @@ type Book struct {
 	order  []*stamp               // oldest first
 	barred map[uint16]bool        // coordinators that may add nothing until there is room
 	seen   map[results.Query]bool // within one call of Settle
+
+	digester curve.Digester
+	text     []byte
+	prints   []Print
 }
 
 type stamp struct {
@@ -105,13 +109,6 @@ func (b *Book) Size() (stamps, names int) {
 		}
 	}
 	return len(b.order), names
-}
-
-// Fingerprint shortens a name. It is keyed so that no client can make two collide.
-func (b *Book) Fingerprint(name string) results.Name {
-	var buf [len(b.key) + ident.MaxName]byte
-	sum := sha256.Sum256(append(append(buf[:0], b.key[:]...), name...))
-	return results.Name(sum[:len(results.Name{})])
 }
 
 func (s *stamp) isSettled(name results.Name) bool { return s.settled != nil && s.settled.Has(name) }

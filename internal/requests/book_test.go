@@ -1,7 +1,6 @@
 package requests_test
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -28,8 +27,8 @@ var (
 // doorman approves whatever has goodTag, and lets all but one client use any key.
 type doorman struct{}
 
-func (doorman) Digest(s *wire.Subject, hash ident.Digest) ident.Digest {
-	return sha256.Sum256(append(append([]byte(s.Name), s.Key[:]...), hash[:]...))
+func (doorman) Statement(dst []byte, s *wire.Subject, hash ident.Digest) []byte {
+	return append(append(append(dst, s.Name...), s.Key[:]...), hash[:]...)
 }
 func (doorman) Approved(_ ident.Client, _ ident.Digest, tag ident.Tag) bool { return tag == goodTag }
 func (doorman) ApprovedLookup(_ *wire.Subject, tag ident.Tag) bool          { return tag == goodTag }
@@ -82,9 +81,9 @@ func (c *clerk) stampOf(coordinator uint16) ident.PanelID {
 func (c *clerk) subject() wire.Subject { return wire.Subject{Stamp: c.stamp, Name: "job"} }
 
 func (c *clerk) bid(round, attempt uint32) *requests.Bid {
-	s := c.subject()
+	p := c.PrintOf(doorman{}, c.subject(), messageHash)
 	return &requests.Bid{
-		Sender: 1, Stamp: c.stamp, Name: c.Fingerprint(s.Name), Digest: doorman{}.Digest(&s, messageHash),
+		Sender: 1, Stamp: c.stamp, Name: p.Name(), Digest: p.Digest,
 		Ballot: ident.Ballot{Round: round, Serial: 1}, Attempt: attempt,
 	}
 }
@@ -291,7 +290,7 @@ func TestOneNameUnderTwoStampsIsStoredOnceInEach(t *testing.T) {
 func (c *clerk) fill(sender uint16, stamp ident.PanelID, n int) (seized int) {
 	for range n {
 		c.names++
-		if c.Seize(&requests.Bid{Sender: sender, Stamp: stamp, Name: c.Fingerprint(fmt.Sprint(c.names))}).Verdict == wire.Seized {
+		if c.Seize(&requests.Bid{Sender: sender, Stamp: stamp, Name: c.PrintOf(doorman{}, wire.Subject{Name: fmt.Sprint(c.names)}, messageHash).Name()}).Verdict == wire.Seized {
 			seized++
 		}
 	}

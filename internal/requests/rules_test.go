@@ -48,7 +48,8 @@ func sit(t *testing.T) *seated {
 }
 
 func (s *seated) bid(round, attempt uint32) *Bid {
-	return &Bid{Stamp: s.stamp, Name: s.Fingerprint("job"), Ballot: ident.Ballot{Round: round, Serial: 1}, Attempt: attempt}
+	p := s.PrintOf(doorman{}, wire.Subject{Name: "job"}, ident.Digest{})
+	return &Bid{Stamp: s.stamp, Name: p.Name(), Digest: p.Digest, Ballot: ident.Ballot{Round: round, Serial: 1}, Attempt: attempt}
 }
 
 func (s *seated) admits(bid *Bid) bool {
@@ -70,7 +71,9 @@ func (s *seated) release(bid *Bid) wire.Kept {
 // doorman approves the zero tag, and lets the zero client use every key.
 type doorman struct{}
 
-func (doorman) Digest(_ *wire.Subject, hash ident.Digest) ident.Digest { return hash }
+func (doorman) Statement(dst []byte, _ *wire.Subject, hash ident.Digest) []byte {
+	return append(dst, hash[:]...)
+}
 
 func (doorman) Approved(_ ident.Client, _ ident.Digest, tag ident.Tag) bool {
 	return tag == ident.Tag{}
@@ -170,7 +173,7 @@ func TestAStampClosesWholeAndForGood(t *testing.T) {
 		s.release(s.bid(0, 1))
 		s.publish(1, ident.Tag{})
 		unsettled := s.bid(0, 1)
-		unsettled.Name = s.Fingerprint("another job")
+		unsettled.Name = s.PrintOf(doorman{}, wire.Subject{Name: "another job"}, ident.Digest{}).Name()
 		s.release(unsettled)
 		press(s)
 		s.Expire()

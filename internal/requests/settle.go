@@ -8,8 +8,7 @@ import (
 
 // Warden judges requests by the party's own policy and keys (rule 16).
 type Warden interface {
-	// Digest is what a client approves when it asks for a signature.
-	Digest(s *wire.Subject, messageHash ident.Digest) ident.Digest
+	Stater
 	// Approved checks the client's tag on that digest.
 	Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool
 	// ApprovedLookup checks the client's tag on a request for whatever the ID yielded.
@@ -24,13 +23,14 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
 	var touched []*stamp
 	seen := b.seen
 	defer clear(seen)
+	prints := b.Prints(w, len(outcomes), func(i int) (*wire.Subject, *ident.Digest) { return &outcomes[i].Subject, &outcomes[i].MessageHash })
 	for i := range outcomes {
 		o := &outcomes[i]
 		s := b.stamps[o.Stamp]
 		if s == nil {
 			continue
 		}
-		name, digest := b.Fingerprint(o.Name), w.Digest(&o.Subject, o.MessageHash)
+		name, digest := prints[i].Name(), prints[i].Digest
 		e := s.pending[name]
 		signed := e != nil && e.digest == digest && e.kept.Members != 0
 		if !signed && !entitled(w, &o.Subject, digest, o.Tag) || e == nil && (b.barred[sender] || s.isSettled(name) || seen[results.Query{Stamp: o.Stamp, Name: name}]) {
@@ -47,7 +47,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
 		}
 		if s.unstored == nil {
 			touched = append(touched, s)
-			s.unstored = make([]results.Record, 0, min(len(outcomes)-i, 128))
+			s.unstored = make([]results.Record, 0, min(len(outcomes)-i, 320))
 		}
 		s.unstored = append(s.unstored, results.Record{Name: name, Result: result})
 	}
@@ -75,10 +75,10 @@ func (b *Book) Answer(asker ident.Peer, questions []wire.Question, w Warden, don
 	findings := make([]wire.Finding, len(questions))
 	var queries []results.Query
 	var positions []int
+	prints := b.Prints(w, len(questions), func(i int) (*wire.Subject, *ident.Digest) { return &questions[i].Subject, &questions[i].MessageHash })
 	for i := range questions {
-		q := &questions[i]
-		name := b.Fingerprint(q.Name)
-		findings[i] = b.find(asker, q, name, w)
+		q, name := &questions[i], prints[i].Name()
+		findings[i] = b.find(asker, q, name, prints[i].Digest, w)
 		if v := findings[i].Verdict; v == wire.Settled || v == wire.Closed {
 			queries, positions = append(queries, results.Query{Stamp: q.Stamp, Name: name}), append(positions, i)
 		}
@@ -97,14 +97,13 @@ func (b *Book) Answer(asker ident.Peer, questions []wire.Question, w Warden, don
 	})
 }
 
-func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, w Warden) wire.Finding {
+func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, digest ident.Digest, w Warden) wire.Finding {
 	if q.Purpose == wire.Lookup {
 		if !w.ApprovedLookup(&q.Subject, q.Tag) {
 			return wire.Finding{Verdict: wire.Denied}
 		}
 		return b.Peek(q.Stamp, name, nil)
 	}
-	digest := w.Digest(&q.Subject, q.MessageHash)
 	if !w.Approved(q.Client, digest, q.Tag) {
 		return wire.Finding{Verdict: wire.Denied}
 	}

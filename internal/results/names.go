@@ -109,6 +109,15 @@ func (n *names) find(key uint64) (ordinal uint32, ok bool) {
 	return 0, false
 }
 
+// touch reads the slot at which a search for key starts.
+func (n *names) touch(key uint64) uint32 {
+	if n.directory == nil {
+		return 0
+	}
+	s := n.directory[key>>(64-n.depth)]
+	return s.slots[s.home(key)].low
+}
+
 func (n *names) insert(key uint64, ordinal uint32) {
 	if n.directory == nil {
 		n.directory = []*shard{{}}

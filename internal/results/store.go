@@ -130,8 +130,9 @@ type Table struct {
 	begun  time.Duration
 	closed bool
 
-	names names
-	count uint32 // records ever put, and so the next one's ordinal
+	names   names
+	touched uint32 // keeps the compiler from dropping Expect's loads
+	count   uint32 // records ever put, and so the next one's ordinal
 
 	unwritten []batch // the first of these may be with the writer
 	queued    bool    // listed in writer.queue
@@ -177,6 +178,14 @@ func (t *Table) Put(recs []Record) {
 func (t *Table) Has(name Name) bool {
 	_, ok := t.names.find(name.key())
 	return ok && !t.closed
+}
+
+// Expect fetches into the cache what Has and Put will need for n names, all
+// at once instead of one miss after another.
+func (t *Table) Expect(n int, name func(int) Name) {
+	for i := range n {
+		t.touched += t.names.touch(name(i).key())
+	}
 }
 
 // Len is the number of records put.
