@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // ErrMalformed means that the bytes are not an encoding of the expected type.
@@ -112,6 +113,9 @@ func (c *Codec) Bytes(p *[]byte, limit int) {
 	if c.reading {
 		*p = c.take(n)
 		return
+	}
+	if n > cap(c.buf)-len(c.buf) {
+		c.buf = slices.Grow(c.buf, len(c.buf)+n) // append would grow a large buffer by only a quarter
 	}
 	c.buf = append(c.buf, *p...)
 }

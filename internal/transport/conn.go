@@ -77,7 +77,7 @@ func (c *conn) take() []byte {
 		return nil
 	}
 	frames := c.backlog
-	c.backlog, c.spare = c.spare, reusable(frames)
+	c.backlog, c.spare = c.spare, reusable(frames, maxKeptBacklog[c.class])
 	return frames
 }
 

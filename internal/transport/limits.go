@@ -22,12 +22,15 @@ const (
 
 // Sizes.
 const (
-	maxBacklog    = 4 * wire.MaxMessage // bytes waiting for one connection
-	maxInline     = 256 << 10           // bytes that a step's own goroutine will encrypt
-	maxKeptBuffer = 512 << 10
-	maxHello      = 1 << 10
-	readBuffer    = 16 << 10 // one TLS record
+	maxBacklog = 4 * wire.MaxMessage // bytes waiting for one connection
+	maxInline  = 256 << 10           // bytes that a step's own goroutine will encrypt
+	maxHello   = 1 << 10
+	readBuffer = 16 << 10 // one TLS record
 
 	maxHandshakes  = 256 // in progress; one more ends the oldest
 	maxPerIdentity = 16  // accepted connections, so eight incarnations
 )
+
+// maxKeptBacklog is the largest buffer that a connection keeps between writes. The
+// urgent one holds a flooded coordinator's batches, or it would be grown again for each.
+var maxKeptBacklog = [classes]int{urgent: 2 << 20, bulk: 512 << 10}

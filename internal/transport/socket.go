@@ -53,7 +53,7 @@ func (s *socket) trySend() (bool, error) {
 	s.mu.Lock()
 	s.unsent, s.records = s.records, s.spare
 	s.mu.Unlock()
-	s.spare = reusable(s.unsent)
+	s.spare = reusable(s.unsent, 2*maxInline)
 	n, err := s.Offer(s.unsent)
 	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
 		s.unsent = nil
@@ -68,8 +68,8 @@ func (s *socket) finishSend() error {
 }
 
 // reusable empties a buffer, or lets go of one that a burst made large.
-func reusable(b []byte) []byte {
-	if cap(b) > maxKeptBuffer {
+func reusable(b []byte, limit int) []byte {
+	if cap(b) > limit {
 		return nil
 	}
 	return b[:0]
