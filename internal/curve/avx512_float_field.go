@@ -442,3 +442,52 @@ func (v *wide) Square(a *wide) *wide {
 	archsimd.ClearAVXUpperBits()
 	return v
 }
+
+type wideFormulas temporaries[wide]
+
+func (eightFloats) formulas(t *temporaries[wide]) formulas[wide] { return (*wideFormulas)(t) }
+
+//go:norace
+func (g *wideFormulas) double(r, p *point[wide]) {
+	g.b.Square(&p.y)
+	g.d.Add(&p.x, &p.y)
+	g.a.Square(&p.x)
+	g.c.Square(&p.z)
+	r.h.Butterfly(&g.g, &g.a, &g.b)
+	g.d.Square(&g.d)
+	g.f.AddTwice(&g.g, &g.c)
+	r.y.Multiply(&g.g, &r.h)
+	r.e.Subtract(&r.h, &g.d)
+	r.x.Multiply(&r.e, &g.f)
+	r.z.Multiply(&g.f, &g.g)
+}
+
+//go:norace
+func (g *wideFormulas) add(p *point[wide], q *addend[wide]) {
+	g.c.Multiply(&p.e, &p.h)
+	g.d.Multiply(&p.z, &q.z2)
+	g.b.Butterfly(&g.a, &p.y, &p.x)
+	g.c.Multiply(&g.c, &q.t2d)
+	g.a.Multiply(&g.a, &q.difference)
+	g.g.Butterfly(&g.f, &g.d, &g.c)
+	g.b.Multiply(&g.b, &q.sum)
+	p.z.Multiply(&g.f, &g.g)
+	p.h.Butterfly(&p.e, &g.b, &g.a)
+	p.x.Multiply(&p.e, &g.f)
+	p.y.Multiply(&g.g, &p.h)
+}
+
+//go:norace
+func (g *wideFormulas) addAffine(p *point[wide], q *addend[wide]) {
+	g.c.Multiply(&p.e, &p.h)
+	g.d.Add(&p.z, &p.z)
+	g.b.Butterfly(&g.a, &p.y, &p.x)
+	g.c.Multiply(&g.c, &q.t2d)
+	g.a.Multiply(&g.a, &q.difference)
+	g.g.Butterfly(&g.f, &g.d, &g.c)
+	g.b.Multiply(&g.b, &q.sum)
+	p.z.Multiply(&g.f, &g.g)
+	p.h.Butterfly(&p.e, &g.b, &g.a)
+	p.x.Multiply(&p.e, &g.f)
+	p.y.Multiply(&g.g, &p.h)
+}

@@ -29,10 +29,6 @@ type dense [denseLimbs]integers
 // eightIntegers is the AVX-512 back end on dense.
 type eightIntegers struct{ eightLanes }
 
-type denseFormulas temporaries[dense]
-
-func (eightIntegers) fused(t *temporaries[dense]) formulas[dense] { return (*denseFormulas)(t) }
-
 // denseFactors holds constants in every lane.
 type denseFactors struct {
 	start                     [denseLimbs]vector

@@ -233,9 +233,26 @@ func (v *dense) Square(a *dense) *dense {
 	return v
 }
 
+type denseFormulas temporaries[dense]
+
+func (eightIntegers) formulas(t *temporaries[dense]) formulas[dense] { return (*denseFormulas)(t) }
+
 //go:norace
 func (g *denseFormulas) double(r, p *point[dense]) {
 	k := denseConstants
+	{ // g.d = Add[p.x p.y]
+		s4a0 := p.x[4].Add(p.y[4])
+		g.d[4] = s4a0
+		s3a0 := p.x[3].Add(p.y[3])
+		g.d[3] = s3a0
+		s2a0 := p.x[2].Add(p.y[2])
+		g.d[2] = s2a0
+		s1a0 := p.x[1].Add(p.y[1])
+		g.d[1] = s1a0
+		s0a0 := p.x[0].Add(p.y[0])
+		g.d[0] = s0a0
+		atomic.LoadUint32(&k.fence)
+	}
 	{ // g.b = Square[p.y]
 		x0 := p.y[0].ConvertToFloat64()
 		x1 := p.y[1].ConvertToFloat64()
@@ -288,25 +305,15 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
-		s4a0 := p.x[4].Add(p.y[4])
 		g.b[4] = r4
-		g.d[4] = s4a0
 		r3 := t3.And(mask).Add(t2.ShiftAllRight(denseWidth))
-		s3a0 := p.x[3].Add(p.y[3])
 		g.b[3] = r3
-		g.d[3] = s3a0
 		r2 := t2.And(mask).Add(t1.ShiftAllRight(denseWidth))
-		s2a0 := p.x[2].Add(p.y[2])
 		g.b[2] = r2
-		g.d[2] = s2a0
 		r1 := t1.And(mask).Add(t0.ShiftAllRight(denseWidth))
-		s1a0 := p.x[1].Add(p.y[1])
 		g.b[1] = r1
-		g.d[1] = s1a0
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
-		s0a0 := p.x[0].Add(p.y[0])
 		g.b[0] = r0
-		g.d[0] = s0a0
 		atomic.LoadUint32(&k.fence)
 	}
 	{ // g.a = Square[p.x]
@@ -753,6 +760,29 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 //go:norace
 func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 	k := denseConstants
+	{ // g.b, g.a = Butterfly[p.y p.x]
+		s4a0 := p.y[4].Add(p.x[4])
+		s4b0 := p.y[4].Sub(p.x[4])
+		g.a[4] = s4b0
+		g.b[4] = s4a0
+		s3a0 := p.y[3].Add(p.x[3])
+		s3b0 := p.y[3].Sub(p.x[3])
+		g.a[3] = s3b0
+		g.b[3] = s3a0
+		s2a0 := p.y[2].Add(p.x[2])
+		s2b0 := p.y[2].Sub(p.x[2])
+		g.a[2] = s2b0
+		g.b[2] = s2a0
+		s1a0 := p.y[1].Add(p.x[1])
+		s1b0 := p.y[1].Sub(p.x[1])
+		g.a[1] = s1b0
+		g.b[1] = s1a0
+		s0a0 := p.y[0].Add(p.x[0])
+		s0b0 := p.y[0].Sub(p.x[0])
+		g.a[0] = s0b0
+		g.b[0] = s0a0
+		atomic.LoadUint32(&k.fence)
+	}
 	{ // g.c = Multiply[p.e p.h]
 		f0 := p.h[0].ConvertToFloat64()
 		f1 := p.h[1].ConvertToFloat64()
@@ -892,110 +922,15 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
-		s4a0 := p.y[4].Add(p.x[4])
-		s4b0 := p.y[4].Sub(p.x[4])
-		g.a[4] = s4b0
-		g.b[4] = s4a0
 		g.d[4] = r4
 		r3 := t3.And(mask).Add(t2.ShiftAllRight(denseWidth))
-		s3a0 := p.y[3].Add(p.x[3])
-		s3b0 := p.y[3].Sub(p.x[3])
-		g.a[3] = s3b0
-		g.b[3] = s3a0
 		g.d[3] = r3
 		r2 := t2.And(mask).Add(t1.ShiftAllRight(denseWidth))
-		s2a0 := p.y[2].Add(p.x[2])
-		s2b0 := p.y[2].Sub(p.x[2])
-		g.a[2] = s2b0
-		g.b[2] = s2a0
 		g.d[2] = r2
 		r1 := t1.And(mask).Add(t0.ShiftAllRight(denseWidth))
-		s1a0 := p.y[1].Add(p.x[1])
-		s1b0 := p.y[1].Sub(p.x[1])
-		g.a[1] = s1b0
-		g.b[1] = s1a0
 		g.d[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
-		s0a0 := p.y[0].Add(p.x[0])
-		s0b0 := p.y[0].Sub(p.x[0])
-		g.a[0] = s0b0
-		g.b[0] = s0a0
 		g.d[0] = r0
-		atomic.LoadUint32(&k.fence)
-	}
-	{ // g.a = Multiply[g.a q.difference]
-		f0 := q.difference[0].ConvertToFloat64()
-		f1 := q.difference[1].ConvertToFloat64()
-		f2 := q.difference[2].ConvertToFloat64()
-		f3 := q.difference[3].ConvertToFloat64()
-		f4 := q.difference[4].ConvertToFloat64()
-		x0 := g.a[0].ConvertToFloat64()
-		h0 := x0.MulAdd(f0, k.start[0])
-		h1 := x0.MulAdd(f1, k.start[1])
-		h2 := x0.MulAdd(f2, k.start[2])
-		h3 := x0.MulAdd(f3, k.start[3])
-		h4 := x0.MulAdd(f4, k.start[4])
-		x1 := g.a[1].ConvertToFloat64()
-		f4 = f4.Mul(k.wrap)
-		h1 = x1.MulAdd(f0, h1)
-		h2 = x1.MulAdd(f1, h2)
-		h3 = x1.MulAdd(f2, h3)
-		h4 = x1.MulAdd(f3, h4)
-		h0 = x1.MulAdd(f4, h0)
-		x2 := g.a[2].ConvertToFloat64()
-		f3 = f3.Mul(k.wrap)
-		h2 = x2.MulAdd(f0, h2)
-		h3 = x2.MulAdd(f1, h3)
-		h4 = x2.MulAdd(f2, h4)
-		h0 = x2.MulAdd(f3, h0)
-		h1 = x2.MulAdd(f4, h1)
-		x3 := g.a[3].ConvertToFloat64()
-		f2 = f2.Mul(k.wrap)
-		h3 = x3.MulAdd(f0, h3)
-		h4 = x3.MulAdd(f1, h4)
-		h0 = x3.MulAdd(f2, h0)
-		h1 = x3.MulAdd(f3, h1)
-		h2 = x3.MulAdd(f4, h2)
-		x4 := g.a[4].ConvertToFloat64()
-		f1 = f1.Mul(k.wrap)
-		h4 = x4.MulAdd(f0, h4)
-		h0 = x4.MulAdd(f1, h0)
-		h1 = x4.MulAdd(f2, h1)
-		h2 = x4.MulAdd(f3, h2)
-		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
-		n0, n1, n2, n3, n4 := q.difference[0], q.difference[1], q.difference[2], q.difference[3], q.difference[4]
-		t4 := n4.Mul(g.a[0]).Add(n3.Mul(g.a[1])).Add(n2.Mul(g.a[2]).Add(n1.Mul(g.a[3]))).Add(n0.Mul(g.a[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[4], estimateBit))
-		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
-		n4 = n4.Mul(k.nineteen)
-		t3 := n3.Mul(g.a[0]).Add(n2.Mul(g.a[1])).Add(n1.Mul(g.a[2]).Add(n0.Mul(g.a[3]))).Add(n4.Mul(g.a[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[3], estimateBit))
-		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
-		n3 = n3.Mul(k.nineteen)
-		t2 := n2.Mul(g.a[0]).Add(n1.Mul(g.a[1])).Add(n0.Mul(g.a[2]).Add(n4.Mul(g.a[3]))).Add(n3.Mul(g.a[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[2], estimateBit))
-		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
-		n2 = n2.Mul(k.nineteen)
-		t1 := n1.Mul(g.a[0]).Add(n0.Mul(g.a[1])).Add(n4.Mul(g.a[2]).Add(n3.Mul(g.a[3]))).Add(n2.Mul(g.a[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[1], estimateBit))
-		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
-		n1 = n1.Mul(k.nineteen)
-		t0 := n0.Mul(g.a[0]).Add(n4.Mul(g.a[1])).Add(n3.Mul(g.a[2]).Add(n2.Mul(g.a[3]))).Add(n1.Mul(g.a[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[0], estimateBit))
-		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
-		t0 = t0.Add(over)
-		mask := k.mask
-		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
-		g.a[4] = r4
-		r3 := t3.And(mask).Add(t2.ShiftAllRight(denseWidth))
-		g.a[3] = r3
-		r2 := t2.And(mask).Add(t1.ShiftAllRight(denseWidth))
-		g.a[2] = r2
-		r1 := t1.And(mask).Add(t0.ShiftAllRight(denseWidth))
-		g.a[1] = r1
-		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
-		g.a[0] = r0
 		atomic.LoadUint32(&k.fence)
 	}
 	{ // g.c = Multiply[g.c q.t2d]
@@ -1086,6 +1021,81 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		s0b0 := g.d[0].Sub(r0)
 		g.f[0] = s0b0
 		g.g[0] = s0a0
+		atomic.LoadUint32(&k.fence)
+	}
+	{ // g.a = Multiply[g.a q.difference]
+		f0 := q.difference[0].ConvertToFloat64()
+		f1 := q.difference[1].ConvertToFloat64()
+		f2 := q.difference[2].ConvertToFloat64()
+		f3 := q.difference[3].ConvertToFloat64()
+		f4 := q.difference[4].ConvertToFloat64()
+		x0 := g.a[0].ConvertToFloat64()
+		h0 := x0.MulAdd(f0, k.start[0])
+		h1 := x0.MulAdd(f1, k.start[1])
+		h2 := x0.MulAdd(f2, k.start[2])
+		h3 := x0.MulAdd(f3, k.start[3])
+		h4 := x0.MulAdd(f4, k.start[4])
+		x1 := g.a[1].ConvertToFloat64()
+		f4 = f4.Mul(k.wrap)
+		h1 = x1.MulAdd(f0, h1)
+		h2 = x1.MulAdd(f1, h2)
+		h3 = x1.MulAdd(f2, h3)
+		h4 = x1.MulAdd(f3, h4)
+		h0 = x1.MulAdd(f4, h0)
+		x2 := g.a[2].ConvertToFloat64()
+		f3 = f3.Mul(k.wrap)
+		h2 = x2.MulAdd(f0, h2)
+		h3 = x2.MulAdd(f1, h3)
+		h4 = x2.MulAdd(f2, h4)
+		h0 = x2.MulAdd(f3, h0)
+		h1 = x2.MulAdd(f4, h1)
+		x3 := g.a[3].ConvertToFloat64()
+		f2 = f2.Mul(k.wrap)
+		h3 = x3.MulAdd(f0, h3)
+		h4 = x3.MulAdd(f1, h4)
+		h0 = x3.MulAdd(f2, h0)
+		h1 = x3.MulAdd(f3, h1)
+		h2 = x3.MulAdd(f4, h2)
+		x4 := g.a[4].ConvertToFloat64()
+		f1 = f1.Mul(k.wrap)
+		h4 = x4.MulAdd(f0, h4)
+		h0 = x4.MulAdd(f1, h0)
+		h1 = x4.MulAdd(f2, h1)
+		h2 = x4.MulAdd(f3, h2)
+		h3 = x4.MulAdd(f4, h3)
+		atomic.LoadUint32(&k.fence)
+		n0, n1, n2, n3, n4 := q.difference[0], q.difference[1], q.difference[2], q.difference[3], q.difference[4]
+		t4 := n4.Mul(g.a[0]).Add(n3.Mul(g.a[1])).Add(n2.Mul(g.a[2]).Add(n1.Mul(g.a[3]))).Add(n0.Mul(g.a[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[4], estimateBit))
+		over := h4.AsInt64x8().Mul(k.wrappedUp)
+		atomic.LoadUint32(&k.fence)
+		n4 = n4.Mul(k.nineteen)
+		t3 := n3.Mul(g.a[0]).Add(n2.Mul(g.a[1])).Add(n1.Mul(g.a[2]).Add(n0.Mul(g.a[3]))).Add(n4.Mul(g.a[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[3], estimateBit))
+		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
+		atomic.LoadUint32(&k.fence)
+		n3 = n3.Mul(k.nineteen)
+		t2 := n2.Mul(g.a[0]).Add(n1.Mul(g.a[1])).Add(n0.Mul(g.a[2]).Add(n4.Mul(g.a[3]))).Add(n3.Mul(g.a[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[2], estimateBit))
+		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
+		atomic.LoadUint32(&k.fence)
+		n2 = n2.Mul(k.nineteen)
+		t1 := n1.Mul(g.a[0]).Add(n0.Mul(g.a[1])).Add(n4.Mul(g.a[2]).Add(n3.Mul(g.a[3]))).Add(n2.Mul(g.a[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[1], estimateBit))
+		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
+		atomic.LoadUint32(&k.fence)
+		n1 = n1.Mul(k.nineteen)
+		t0 := n0.Mul(g.a[0]).Add(n4.Mul(g.a[1])).Add(n3.Mul(g.a[2]).Add(n2.Mul(g.a[3]))).Add(n1.Mul(g.a[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[0], estimateBit))
+		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
+		atomic.LoadUint32(&k.fence)
+		t0 = t0.Add(over)
+		mask := k.mask
+		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
+		g.a[4] = r4
+		r3 := t3.And(mask).Add(t2.ShiftAllRight(denseWidth))
+		g.a[3] = r3
+		r2 := t2.And(mask).Add(t1.ShiftAllRight(denseWidth))
+		g.a[2] = r2
+		r1 := t1.And(mask).Add(t0.ShiftAllRight(denseWidth))
+		g.a[1] = r1
+		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
+		g.a[0] = r0
 		atomic.LoadUint32(&k.fence)
 	}
 	{ // g.b = Multiply[g.b q.sum]
@@ -1408,6 +1418,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 //go:norace
 func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 	k := denseConstants
+	{ // g.b, g.a = Butterfly[p.y p.x]
+		s4a0 := p.y[4].Add(p.x[4])
+		s4b0 := p.y[4].Sub(p.x[4])
+		s4a1 := p.z[4].Add(p.z[4])
+		g.a[4] = s4b0
+		g.b[4] = s4a0
+		g.d[4] = s4a1
+		s3a0 := p.y[3].Add(p.x[3])
+		s3b0 := p.y[3].Sub(p.x[3])
+		s3a1 := p.z[3].Add(p.z[3])
+		g.a[3] = s3b0
+		g.b[3] = s3a0
+		g.d[3] = s3a1
+		s2a0 := p.y[2].Add(p.x[2])
+		s2b0 := p.y[2].Sub(p.x[2])
+		s2a1 := p.z[2].Add(p.z[2])
+		g.a[2] = s2b0
+		g.b[2] = s2a0
+		g.d[2] = s2a1
+		s1a0 := p.y[1].Add(p.x[1])
+		s1b0 := p.y[1].Sub(p.x[1])
+		s1a1 := p.z[1].Add(p.z[1])
+		g.a[1] = s1b0
+		g.b[1] = s1a0
+		g.d[1] = s1a1
+		s0a0 := p.y[0].Add(p.x[0])
+		s0b0 := p.y[0].Sub(p.x[0])
+		s0a1 := p.z[0].Add(p.z[0])
+		g.a[0] = s0b0
+		g.b[0] = s0a0
+		g.d[0] = s0a1
+		atomic.LoadUint32(&k.fence)
+	}
 	{ // g.c = Multiply[p.e p.h]
 		f0 := p.h[0].ConvertToFloat64()
 		f1 := p.h[1].ConvertToFloat64()
@@ -1472,120 +1515,15 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
-		s4a0 := p.z[4].Add(p.z[4])
-		s4a1 := p.y[4].Add(p.x[4])
-		s4b1 := p.y[4].Sub(p.x[4])
-		g.a[4] = s4b1
-		g.b[4] = s4a1
 		g.c[4] = r4
-		g.d[4] = s4a0
 		r3 := t3.And(mask).Add(t2.ShiftAllRight(denseWidth))
-		s3a0 := p.z[3].Add(p.z[3])
-		s3a1 := p.y[3].Add(p.x[3])
-		s3b1 := p.y[3].Sub(p.x[3])
-		g.a[3] = s3b1
-		g.b[3] = s3a1
 		g.c[3] = r3
-		g.d[3] = s3a0
 		r2 := t2.And(mask).Add(t1.ShiftAllRight(denseWidth))
-		s2a0 := p.z[2].Add(p.z[2])
-		s2a1 := p.y[2].Add(p.x[2])
-		s2b1 := p.y[2].Sub(p.x[2])
-		g.a[2] = s2b1
-		g.b[2] = s2a1
 		g.c[2] = r2
-		g.d[2] = s2a0
 		r1 := t1.And(mask).Add(t0.ShiftAllRight(denseWidth))
-		s1a0 := p.z[1].Add(p.z[1])
-		s1a1 := p.y[1].Add(p.x[1])
-		s1b1 := p.y[1].Sub(p.x[1])
-		g.a[1] = s1b1
-		g.b[1] = s1a1
 		g.c[1] = r1
-		g.d[1] = s1a0
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
-		s0a0 := p.z[0].Add(p.z[0])
-		s0a1 := p.y[0].Add(p.x[0])
-		s0b1 := p.y[0].Sub(p.x[0])
-		g.a[0] = s0b1
-		g.b[0] = s0a1
 		g.c[0] = r0
-		g.d[0] = s0a0
-		atomic.LoadUint32(&k.fence)
-	}
-	{ // g.a = Multiply[g.a q.difference]
-		f0 := q.difference[0].ConvertToFloat64()
-		f1 := q.difference[1].ConvertToFloat64()
-		f2 := q.difference[2].ConvertToFloat64()
-		f3 := q.difference[3].ConvertToFloat64()
-		f4 := q.difference[4].ConvertToFloat64()
-		x0 := g.a[0].ConvertToFloat64()
-		h0 := x0.MulAdd(f0, k.start[0])
-		h1 := x0.MulAdd(f1, k.start[1])
-		h2 := x0.MulAdd(f2, k.start[2])
-		h3 := x0.MulAdd(f3, k.start[3])
-		h4 := x0.MulAdd(f4, k.start[4])
-		x1 := g.a[1].ConvertToFloat64()
-		f4 = f4.Mul(k.wrap)
-		h1 = x1.MulAdd(f0, h1)
-		h2 = x1.MulAdd(f1, h2)
-		h3 = x1.MulAdd(f2, h3)
-		h4 = x1.MulAdd(f3, h4)
-		h0 = x1.MulAdd(f4, h0)
-		x2 := g.a[2].ConvertToFloat64()
-		f3 = f3.Mul(k.wrap)
-		h2 = x2.MulAdd(f0, h2)
-		h3 = x2.MulAdd(f1, h3)
-		h4 = x2.MulAdd(f2, h4)
-		h0 = x2.MulAdd(f3, h0)
-		h1 = x2.MulAdd(f4, h1)
-		x3 := g.a[3].ConvertToFloat64()
-		f2 = f2.Mul(k.wrap)
-		h3 = x3.MulAdd(f0, h3)
-		h4 = x3.MulAdd(f1, h4)
-		h0 = x3.MulAdd(f2, h0)
-		h1 = x3.MulAdd(f3, h1)
-		h2 = x3.MulAdd(f4, h2)
-		x4 := g.a[4].ConvertToFloat64()
-		f1 = f1.Mul(k.wrap)
-		h4 = x4.MulAdd(f0, h4)
-		h0 = x4.MulAdd(f1, h0)
-		h1 = x4.MulAdd(f2, h1)
-		h2 = x4.MulAdd(f3, h2)
-		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
-		n0, n1, n2, n3, n4 := q.difference[0], q.difference[1], q.difference[2], q.difference[3], q.difference[4]
-		t4 := n4.Mul(g.a[0]).Add(n3.Mul(g.a[1])).Add(n2.Mul(g.a[2]).Add(n1.Mul(g.a[3]))).Add(n0.Mul(g.a[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[4], estimateBit))
-		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
-		n4 = n4.Mul(k.nineteen)
-		t3 := n3.Mul(g.a[0]).Add(n2.Mul(g.a[1])).Add(n1.Mul(g.a[2]).Add(n0.Mul(g.a[3]))).Add(n4.Mul(g.a[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[3], estimateBit))
-		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
-		n3 = n3.Mul(k.nineteen)
-		t2 := n2.Mul(g.a[0]).Add(n1.Mul(g.a[1])).Add(n0.Mul(g.a[2]).Add(n4.Mul(g.a[3]))).Add(n3.Mul(g.a[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[2], estimateBit))
-		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
-		n2 = n2.Mul(k.nineteen)
-		t1 := n1.Mul(g.a[0]).Add(n0.Mul(g.a[1])).Add(n4.Mul(g.a[2]).Add(n3.Mul(g.a[3]))).Add(n2.Mul(g.a[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[1], estimateBit))
-		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
-		n1 = n1.Mul(k.nineteen)
-		t0 := n0.Mul(g.a[0]).Add(n4.Mul(g.a[1])).Add(n3.Mul(g.a[2]).Add(n2.Mul(g.a[3]))).Add(n1.Mul(g.a[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[0], estimateBit))
-		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
-		t0 = t0.Add(over)
-		mask := k.mask
-		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
-		g.a[4] = r4
-		r3 := t3.And(mask).Add(t2.ShiftAllRight(denseWidth))
-		g.a[3] = r3
-		r2 := t2.And(mask).Add(t1.ShiftAllRight(denseWidth))
-		g.a[2] = r2
-		r1 := t1.And(mask).Add(t0.ShiftAllRight(denseWidth))
-		g.a[1] = r1
-		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
-		g.a[0] = r0
 		atomic.LoadUint32(&k.fence)
 	}
 	{ // g.c = Multiply[g.c q.t2d]
@@ -1676,6 +1614,81 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		s0b0 := g.d[0].Sub(r0)
 		g.f[0] = s0b0
 		g.g[0] = s0a0
+		atomic.LoadUint32(&k.fence)
+	}
+	{ // g.a = Multiply[g.a q.difference]
+		f0 := q.difference[0].ConvertToFloat64()
+		f1 := q.difference[1].ConvertToFloat64()
+		f2 := q.difference[2].ConvertToFloat64()
+		f3 := q.difference[3].ConvertToFloat64()
+		f4 := q.difference[4].ConvertToFloat64()
+		x0 := g.a[0].ConvertToFloat64()
+		h0 := x0.MulAdd(f0, k.start[0])
+		h1 := x0.MulAdd(f1, k.start[1])
+		h2 := x0.MulAdd(f2, k.start[2])
+		h3 := x0.MulAdd(f3, k.start[3])
+		h4 := x0.MulAdd(f4, k.start[4])
+		x1 := g.a[1].ConvertToFloat64()
+		f4 = f4.Mul(k.wrap)
+		h1 = x1.MulAdd(f0, h1)
+		h2 = x1.MulAdd(f1, h2)
+		h3 = x1.MulAdd(f2, h3)
+		h4 = x1.MulAdd(f3, h4)
+		h0 = x1.MulAdd(f4, h0)
+		x2 := g.a[2].ConvertToFloat64()
+		f3 = f3.Mul(k.wrap)
+		h2 = x2.MulAdd(f0, h2)
+		h3 = x2.MulAdd(f1, h3)
+		h4 = x2.MulAdd(f2, h4)
+		h0 = x2.MulAdd(f3, h0)
+		h1 = x2.MulAdd(f4, h1)
+		x3 := g.a[3].ConvertToFloat64()
+		f2 = f2.Mul(k.wrap)
+		h3 = x3.MulAdd(f0, h3)
+		h4 = x3.MulAdd(f1, h4)
+		h0 = x3.MulAdd(f2, h0)
+		h1 = x3.MulAdd(f3, h1)
+		h2 = x3.MulAdd(f4, h2)
+		x4 := g.a[4].ConvertToFloat64()
+		f1 = f1.Mul(k.wrap)
+		h4 = x4.MulAdd(f0, h4)
+		h0 = x4.MulAdd(f1, h0)
+		h1 = x4.MulAdd(f2, h1)
+		h2 = x4.MulAdd(f3, h2)
+		h3 = x4.MulAdd(f4, h3)
+		atomic.LoadUint32(&k.fence)
+		n0, n1, n2, n3, n4 := q.difference[0], q.difference[1], q.difference[2], q.difference[3], q.difference[4]
+		t4 := n4.Mul(g.a[0]).Add(n3.Mul(g.a[1])).Add(n2.Mul(g.a[2]).Add(n1.Mul(g.a[3]))).Add(n0.Mul(g.a[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[4], estimateBit))
+		over := h4.AsInt64x8().Mul(k.wrappedUp)
+		atomic.LoadUint32(&k.fence)
+		n4 = n4.Mul(k.nineteen)
+		t3 := n3.Mul(g.a[0]).Add(n2.Mul(g.a[1])).Add(n1.Mul(g.a[2]).Add(n0.Mul(g.a[3]))).Add(n4.Mul(g.a[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[3], estimateBit))
+		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
+		atomic.LoadUint32(&k.fence)
+		n3 = n3.Mul(k.nineteen)
+		t2 := n2.Mul(g.a[0]).Add(n1.Mul(g.a[1])).Add(n0.Mul(g.a[2]).Add(n4.Mul(g.a[3]))).Add(n3.Mul(g.a[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[2], estimateBit))
+		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
+		atomic.LoadUint32(&k.fence)
+		n2 = n2.Mul(k.nineteen)
+		t1 := n1.Mul(g.a[0]).Add(n0.Mul(g.a[1])).Add(n4.Mul(g.a[2]).Add(n3.Mul(g.a[3]))).Add(n2.Mul(g.a[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[1], estimateBit))
+		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
+		atomic.LoadUint32(&k.fence)
+		n1 = n1.Mul(k.nineteen)
+		t0 := n0.Mul(g.a[0]).Add(n4.Mul(g.a[1])).Add(n3.Mul(g.a[2]).Add(n2.Mul(g.a[3]))).Add(n1.Mul(g.a[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcatMod64(k.unstart[0], estimateBit))
+		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
+		atomic.LoadUint32(&k.fence)
+		t0 = t0.Add(over)
+		mask := k.mask
+		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
+		g.a[4] = r4
+		r3 := t3.And(mask).Add(t2.ShiftAllRight(denseWidth))
+		g.a[3] = r3
+		r2 := t2.And(mask).Add(t1.ShiftAllRight(denseWidth))
+		g.a[2] = r2
+		r1 := t1.And(mask).Add(t0.ShiftAllRight(denseWidth))
+		g.a[1] = r1
+		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
+		g.a[0] = r0
 		atomic.LoadUint32(&k.fence)
 	}
 	{ // g.b = Multiply[g.b q.sum]

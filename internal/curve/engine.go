@@ -68,8 +68,8 @@ func newEngine[E any, P element[E]](l lanes[E]) *engine[E, P] {
 	e.workers.New = func() any {
 		w := &worker[E, P]{registers: new(registers[E, P]), lanes: l, size: l.shape()}
 		w.formulas = &w.group
-		if f, ok := l.(fuser[E]); ok {
-			w.formulas = f.fused(&w.temporaries)
+		if c, ok := l.(compiled[E]); ok {
+			w.formulas = c.formulas(&w.temporaries)
 		}
 		w.constant(&w.zero, [32]byte{})
 		w.constant(&w.half, [32]byte(oneHalf.Bytes()))

@@ -37,18 +37,17 @@ type group[E any, P element[E]] struct {
 
 type temporaries[E any] struct{ a, b, c, d, f, g E }
 
-// formulas are those of [group] that take nearly all the time. For a field so fast
-// that the calls would tell, gen reads them here and writes them out.
-// It keeps a product in registers for the sums that follow it, so they come early.
+// formulas are those of [group] that take nearly all the time. For each real back
+// end, gen reads them here and writes them out without their indirect calls.
 type formulas[E any] interface {
 	double(r, p *point[E])
 	add(p *point[E], q *addend[E])
 	addAffine(p *point[E], q *addend[E])
 }
 
-// fuser is a back end with such formulas.
-type fuser[E any] interface {
-	fused(*temporaries[E]) formulas[E]
+// compiled is a back end with such formulas.
+type compiled[E any] interface {
+	formulas(*temporaries[E]) formulas[E]
 }
 
 func (g *group[E, P]) setIdentity(p *point[E]) {
@@ -89,12 +88,12 @@ func (g *group[E, P]) double(r, p *point[E]) {
 	P(&g.b).Square(&p.y)
 	P(&g.d).Add(&p.x, &p.y)
 	P(&g.a).Square(&p.x)
-	P(&r.h).Butterfly(&g.g, &g.a, &g.b)
 	P(&g.c).Square(&p.z)
-	P(&g.f).AddTwice(&g.g, &g.c)
+	P(&r.h).Butterfly(&g.g, &g.a, &g.b)
 	P(&g.d).Square(&g.d)
-	P(&r.e).Subtract(&r.h, &g.d)
+	P(&g.f).AddTwice(&g.g, &g.c)
 	P(&r.y).Multiply(&g.g, &r.h)
+	P(&r.e).Subtract(&r.h, &g.d)
 	P(&r.x).Multiply(&r.e, &g.f)
 	P(&r.z).Multiply(&g.f, &g.g)
 }
@@ -115,12 +114,12 @@ func (g *group[E, P]) addAffine(p *point[E], q *addend[E]) {
 
 func (g *group[E, P]) finishAdd(p *point[E], q *addend[E]) {
 	P(&g.b).Butterfly(&g.a, &p.y, &p.x)
-	P(&g.a).Multiply(&g.a, &q.difference)
 	P(&g.c).Multiply(&g.c, &q.t2d)
+	P(&g.a).Multiply(&g.a, &q.difference)
 	P(&g.g).Butterfly(&g.f, &g.d, &g.c)
 	P(&g.b).Multiply(&g.b, &q.sum)
-	P(&p.h).Butterfly(&p.e, &g.b, &g.a)
 	P(&p.z).Multiply(&g.f, &g.g)
+	P(&p.h).Butterfly(&p.e, &g.b, &g.a)
 	P(&p.x).Multiply(&p.e, &g.f)
 	P(&p.y).Multiply(&g.g, &p.h)
 }

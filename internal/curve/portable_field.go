@@ -294,3 +294,52 @@ func scan(dst *narrow, entries *[16]narrow, index int32) {
 	w3 = subtle.ConstantTimeSelect(subtle.ConstantTimeEq(index, 15), int(entries[15][3]), w3)
 	dst[0], dst[1], dst[2], dst[3] = uint64(w0), uint64(w1), uint64(w2), uint64(w3)
 }
+
+type narrowFormulas temporaries[narrow]
+
+func (oneLane) formulas(t *temporaries[narrow]) formulas[narrow] { return (*narrowFormulas)(t) }
+
+//go:norace
+func (g *narrowFormulas) double(r, p *point[narrow]) {
+	g.b.Square(&p.y)
+	g.d.Add(&p.x, &p.y)
+	g.a.Square(&p.x)
+	g.c.Square(&p.z)
+	r.h.Butterfly(&g.g, &g.a, &g.b)
+	g.d.Square(&g.d)
+	g.f.AddTwice(&g.g, &g.c)
+	r.y.Multiply(&g.g, &r.h)
+	r.e.Subtract(&r.h, &g.d)
+	r.x.Multiply(&r.e, &g.f)
+	r.z.Multiply(&g.f, &g.g)
+}
+
+//go:norace
+func (g *narrowFormulas) add(p *point[narrow], q *addend[narrow]) {
+	g.c.Multiply(&p.e, &p.h)
+	g.d.Multiply(&p.z, &q.z2)
+	g.b.Butterfly(&g.a, &p.y, &p.x)
+	g.c.Multiply(&g.c, &q.t2d)
+	g.a.Multiply(&g.a, &q.difference)
+	g.g.Butterfly(&g.f, &g.d, &g.c)
+	g.b.Multiply(&g.b, &q.sum)
+	p.z.Multiply(&g.f, &g.g)
+	p.h.Butterfly(&p.e, &g.b, &g.a)
+	p.x.Multiply(&p.e, &g.f)
+	p.y.Multiply(&g.g, &p.h)
+}
+
+//go:norace
+func (g *narrowFormulas) addAffine(p *point[narrow], q *addend[narrow]) {
+	g.c.Multiply(&p.e, &p.h)
+	g.d.Add(&p.z, &p.z)
+	g.b.Butterfly(&g.a, &p.y, &p.x)
+	g.c.Multiply(&g.c, &q.t2d)
+	g.a.Multiply(&g.a, &q.difference)
+	g.g.Butterfly(&g.f, &g.d, &g.c)
+	g.b.Multiply(&g.b, &q.sum)
+	p.z.Multiply(&g.f, &g.g)
+	p.h.Butterfly(&p.e, &g.b, &g.a)
+	p.x.Multiply(&p.e, &g.f)
+	p.y.Multiply(&g.g, &p.h)
+}

@@ -59,6 +59,44 @@ func (f formulas) operations(name string) (list []operation) {
 	return list
 }
 
+// writeFormulas gives a back end its own copy of the busiest formulas.
+func (w *writer) writeFormulas(backend, element string, body func([]operation)) {
+	w.line("\ntype %[1]sFormulas temporaries[%[1]s]", element)
+	w.line("\nfunc (%s) formulas(t *temporaries[%[2]s]) formulas[%[2]s] { return (*%[2]sFormulas)(t) }", backend, element)
+	const addition = "p *point[%[2]s], q *addend[%[2]s]"
+	for _, f := range [][2]string{{"double", "r, p *point[%[2]s]"}, {"add", addition}, {"addAffine", addition}} {
+		w.line("\n//go:norace\nfunc (g *%[2]sFormulas) %[1]s("+f[1]+") {", f[0], element)
+		body(w.formulas.operations(f[0]))
+		w.line("}")
+	}
+}
+
+// calls writes a formula as it stands.
+func (w *writer) calls(steps []operation) {
+	for _, op := range steps {
+		w.line("%s.%s(&%s)", op.results[0], op.name, strings.Join(slices.Concat(op.results[1:], op.operands), ", &"))
+	}
+}
+
+// sumsFirst moves each sum as early as it may go, which is mostly to just after a
+// product that it needs.
+func sumsFirst(steps []operation) []operation {
+	for i := range steps {
+		for j := i; j > 0 && sums[steps[j].name] != nil && !disturbs(steps[j], steps[j-1]) && !disturbs(steps[j-1], steps[j]); j-- {
+			steps[j], steps[j-1] = steps[j-1], steps[j]
+		}
+	}
+	return steps
+}
+
+// disturbs reports whether a writes a place that b uses. Points r and p may be one.
+func disturbs(a, b operation) bool {
+	alias := strings.NewReplacer("r.", "p.").Replace
+	return slices.ContainsFunc(slices.Concat(b.results, b.operands), func(used string) bool {
+		return slices.ContainsFunc(a.results, func(written string) bool { return alias(written) == alias(used) })
+	})
+}
+
 // sums are the operations that take each limb on its own, with the expression for
 // each result.
 var sums = map[string][]string{

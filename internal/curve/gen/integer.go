@@ -34,13 +34,10 @@ func (w integerWriter) source() {
 	w.vectorSums("dense", denseLimbs)
 	w.vectorMethod("dense", "Multiply", "a, b", func() { w.fuse([]operation{{"Multiply", []string{"v"}, []string{"a", "b"}}}) })
 	w.vectorMethod("dense", "Square", "a", func() { w.fuse([]operation{{"Square", []string{"v"}, []string{"a"}}}) })
-	for _, f := range [][2]string{
-		{"double", "r, p *point[dense]"}, {"add", "p *point[dense], q *addend[dense]"}, {"addAffine", "p *point[dense], q *addend[dense]"},
-	} {
-		w.line("\n//go:norace\nfunc (g *denseFormulas) %s(%s) {", f[0], f[1])
-		w.fuse(w.formulas.operations(f[0]))
-		w.line("archsimd.ClearAVXUpperBits()\n}")
-	}
+	w.writeFormulas("eightIntegers", "dense", func(steps []operation) {
+		w.fuse(sumsFirst(steps))
+		w.line("archsimd.ClearAVXUpperBits()")
+	})
 }
 
 // fuse writes each product together with the sums that follow it.

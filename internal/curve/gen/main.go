@@ -14,13 +14,15 @@ import (
 
 var files = map[string]func(*writer){
 	"portable_field.go":       portableSource,
-	"avx2_field.go":           func(w *writer) { vectorWriter{writer: w, element: "quad", lanes: 4}.source() },
+	"avx2_field.go":           func(w *writer) { vectorWriter{writer: w, backend: "fourLanes", element: "quad", lanes: 4}.source() },
 	"avx512_integer_go126.go": func(w *writer) { integerWriter{w, "!go1.27", "%s.ShiftAllLeftConcat(estimateBit, %s)"}.source() },
 	"avx512_integer_go127.go": func(w *writer) {
 		integerWriter{w, "go1.27 && !go1.28", "%s.ShiftAllLeftConcatMod64(%s, estimateBit)"}.source()
 	},
-	"avx512_tables.go":      tablesSource,
-	"avx512_float_field.go": func(w *writer) { vectorWriter{writer: w, element: "wide", lanes: 8, residue: true}.source() },
+	"avx512_tables.go": tablesSource,
+	"avx512_float_field.go": func(w *writer) {
+		vectorWriter{writer: w, backend: "eightFloats", element: "wide", lanes: 8, residue: true}.source()
+	},
 }
 
 func main() {

@@ -41,6 +41,7 @@ func portableSource(w *writer) {
 	w.product("Multiply", "a, b", w.rows)
 	w.product("Square", "a", w.triangle)
 	w.scan()
+	w.writeFormulas("oneLane", "narrow", w.calls)
 }
 
 // scan is a conditional move for each word, which takes a third less than masking.
