@@ -113,7 +113,8 @@ type answer struct {
 	key       *client.Key
 	signature []byte
 	err       error
-	latency   time.Duration // from when it was due
+	late      time.Duration // from when it was due until it was sent
+	latency   time.Duration // from when it was due until it was answered
 }
 
 func (c *cluster) startSteadyLoad(rate int, deadline time.Duration) *steadyLoad {
@@ -146,7 +147,7 @@ func (c *cluster) startSteadyLoad(rate int, deadline time.Duration) *steadyLoad 
 }
 
 func (l *steadyLoad) send(api *client.Client, key *client.Key, due time.Time) {
-	a, ctx := answer{key: key}, l.c.t.Context()
+	a, ctx := answer{key: key, late: time.Since(due)}, l.c.t.Context()
 	if a.id, a.err = api.NewRequestID(ctx, ""); a.err == nil {
 		a.signature, a.err = api.Sign(ctx, a.id, key.ID, []byte(a.id))
 	}
@@ -175,8 +176,10 @@ func (l *steadyLoad) finish() (summary string) {
 	l.c.Must(checkers.Wait())
 
 	var latencies []time.Duration
+	var latest time.Duration
 	failed := 0
 	for _, a := range l.answers {
+		latest = max(latest, a.late.Round(time.Millisecond))
 		if latencies = append(latencies, a.latency.Round(time.Millisecond)); a.err != nil {
 			if failed++; failed <= 5 {
 				l.c.t.Errorf("a request failed: %s: %v", a.id, a.err)
@@ -185,8 +188,8 @@ func (l *steadyLoad) finish() (summary string) {
 	}
 	slices.Sort(latencies)
 	sent := len(latencies)
-	return fmt.Sprintf("%d requests in %v, %d signatures verified, %d failed, %d refusals retried by the SDK, p99 %v, slowest %v",
-		sent, l.took.Round(time.Second/10), sent-failed, failed, l.c.refusals(), latencies[sent*99/100], latencies[sent-1])
+	return fmt.Sprintf("%d requests in %v, %d signatures verified, %d failed, %d refusals retried by the SDK, p99 %v, slowest %v, sent up to %v late",
+		sent, l.took.Round(time.Second/10), sent-failed, failed, l.c.refusals(), latencies[sent*99/100], latencies[sent-1], latest)
 }
 
 // refusals counts what the coordinators have refused since they started.
