@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"flag"
@@ -102,8 +103,7 @@ func (c *cluster) burnedReserve(n *dev.Node) (burned int) {
 // steadyLoad sends requests at a fixed rate, however slowly they are answered.
 type steadyLoad struct {
 	load
-	mu      sync.Mutex
-	answers []answer
+	answers []*answer
 	took    time.Duration
 }
 
@@ -136,7 +136,9 @@ func (c *cluster) startSteadyLoad(rate int, deadline time.Duration) *steadyLoad 
 			case <-stopped:
 				return
 			case <-time.After(time.Until(due)):
-				requests.Go(func() { l.send(clients[i%len(clients)], &c.Keys[i%len(c.Keys)], due) })
+				a := &answer{key: &c.Keys[i%len(c.Keys)]}
+				l.answers = append(l.answers, a)
+				requests.Go(func() { l.send(clients[i%len(clients)], a, due) })
 			}
 		}
 	})
@@ -146,16 +148,15 @@ func (c *cluster) startSteadyLoad(rate int, deadline time.Duration) *steadyLoad 
 	return l
 }
 
-func (l *steadyLoad) send(api *client.Client, key *client.Key, due time.Time) {
-	a, ctx := answer{key: key, late: time.Since(due)}, l.c.t.Context()
+// send shares no lock with other requests, not even a context's.
+func (l *steadyLoad) send(api *client.Client, a *answer, due time.Time) {
+	ctx := context.Background()
+	a.late = time.Since(due)
 	if a.id, a.err = api.NewRequestID(ctx, ""); a.err == nil {
-		a.signature, a.err = api.Sign(ctx, a.id, key.ID, []byte(a.id))
+		a.signature, a.err = api.Sign(ctx, a.id, a.key.ID, []byte(a.id))
 	}
 	a.latency = time.Since(due)
 	l.signed.Add(1)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.answers = append(l.answers, a)
 }
 
 // finish fails the test unless every request got a signature that crypto/ed25519 accepts.
@@ -165,9 +166,9 @@ func (l *steadyLoad) finish() (summary string) {
 	checkers.SetLimit(runtime.GOMAXPROCS(0))
 	for some := range slices.Chunk(l.answers, 1000) {
 		checkers.Go(func() error {
-			for i, a := range some {
+			for _, a := range some {
 				if a.err == nil && !ed25519.Verify(a.key.ID.PublicKey(), []byte(a.id), a.signature) {
-					some[i].err = client.ErrBadSignature
+					a.err = client.ErrBadSignature
 				}
 			}
 			return nil
