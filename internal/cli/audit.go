@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -149,12 +150,15 @@ func newAuditVerifyCmd() *cobra.Command {
 	var manifestPath string
 	var asJSON, strict bool
 	cmd := &cobra.Command{
-		Use:   "verify --manifest FILE EXPORT...",
+		Use:   "verify --manifest FILE (EXPORT | DIR)...",
 		Short: "Check exports for repeated nonces, forks, rollbacks and gaps",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			m, err := manifest.Load(manifestPath)
 			if err != nil {
+				return err
+			}
+			if paths, err = exportsAt(paths); err != nil {
 				return err
 			}
 			report, err := audit.Verify(cmd.Context(), m, paths)
@@ -180,4 +184,28 @@ func newAuditVerifyCmd() *cobra.Command {
 	cmd.Flags().BoolVar(&strict, "strict", false, "fail also if anything is unproven")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	return cmd
+}
+
+// exportsAt replaces each directory with the .jsonl files under it.
+func exportsAt(paths []string) (files []string, err error) {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil || !info.IsDir() {
+			files = append(files, path)
+			continue
+		}
+		before := len(files)
+		err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() && strings.HasSuffix(name, ".jsonl") {
+				files = append(files, filepath.Join(path, name))
+			}
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if len(files) == before {
+			return nil, fmt.Errorf("%s holds no .jsonl file", path)
+		}
+	}
+	return files, nil
 }

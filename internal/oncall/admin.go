@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -51,7 +52,9 @@ func (a Admin) call(ctx context.Context, method, path string, wait time.Duration
 	}
 	request.Close = true
 	reply, err := http.DefaultClient.Do(request)
-	if err != nil {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return nil, fmt.Errorf("nothing listens at %s: the node is not running, or not on this machine", a)
+	} else if err != nil {
 		return nil, err
 	}
 	defer reply.Body.Close()

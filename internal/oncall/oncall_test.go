@@ -44,6 +44,9 @@ func TestObstacles(t *testing.T) {
 		{0, func(c *status.Cell) { c.Parties[0].Reserve.Whole = false }, "party 1 has not yet moved"},
 		{0, func(c *status.Cell) { c.Parties[0].Reserve.Unconfirmed = 1 }, "party 1 is still having"},
 		{0, func(c *status.Cell) { c.Parties = append(c.Parties, c.Parties[0]) }, "party 1 is forked"},
+		{0, func(c *status.Cell) {
+			c.Parties[0].Links = append(c.Parties[0].Links, status.Link{Party: 3, Incarnation: "clone", Alive: true})
+		}, "party 1 hears 2 incarnations of party 3"},
 		{0, func(c *status.Cell) { c.Parties[2].Incarnation = "just restarted" }, "party 1 does not hear from party 3"},
 	} {
 		cluster := healthy()

@@ -2,6 +2,7 @@ package oncall
 
 import (
 	"fmt"
+	"slices"
 
 	"keelway.example/oncesig/internal/status"
 )
@@ -54,22 +55,25 @@ func obstacle(p status.Party, cell status.Cell, restarting int) string {
 	}
 	// A party that has not noticed a restart yet still believes its reserve whole.
 	for _, other := range cell.Parties {
-		if other.Party != p.Party && !hears(p, other) {
+		if other.Party == p.Party {
+			continue
+		}
+		switch runs := heard(p, other.Party); {
+		case !slices.Contains(runs, other.Incarnation):
 			return fmt.Sprintf("does not hear from party %d", other.Party)
+		case len(runs) > 1:
+			return fmt.Sprintf("hears %d incarnations of party %d", len(runs), other.Party)
 		}
 	}
 	return ""
 }
 
-func hears(p, other status.Party) bool {
-	heard := false
+// heard lists the incarnations of a party with which p has a live link.
+func heard(p status.Party, party int) (runs []string) {
 	for _, l := range p.Links {
-		if l.Party == other.Party && l.Alive {
-			if l.Incarnation != other.Incarnation {
-				return false
-			}
-			heard = true
+		if l.Party == party && l.Alive {
+			runs = append(runs, l.Incarnation)
 		}
 	}
-	return heard
+	return runs
 }

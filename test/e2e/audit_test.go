@@ -145,8 +145,13 @@ func TestScheduledExportsMakeOneChain(t *testing.T) {
 	if c.Must(err); len(files) != 6*len(c.Parties) {
 		t.Errorf("six rounds left %q", files)
 	}
-	_, err = c.Run(append([]string{"audit", "verify", "--strict", "--manifest", c.ManifestPath()}, files...)...)
+	verify := []string{"audit", "verify", "--strict", "--manifest", c.ManifestPath(), filepath.Dir(dir)}
+	_, err = c.Run(verify...)
 	c.Must(err)
+	c.Must(os.Truncate(files[len(files)-1], 10))
+	if out, _ := c.Run(verify...); !strings.Contains(out, "bad-export") {
+		t.Errorf("a damaged file in the directory went unnoticed:\n%s", out)
+	}
 }
 
 func TestStalledExportHoldsUpNothing(t *testing.T) {
