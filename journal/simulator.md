@@ -1,6 +1,6 @@
 # The simulator
 
-The protocol's present form, with serials, had never been model-checked, and its code had never run under faults. The simulator was built to find out whether it is safe. It found no safety bug in about 20,000 seeds, three bugs that stopped healthy parties from signing, and one weakness that is still open.
+The protocol's present form, with serials, had never been model-checked, and its code had never run under faults. The simulator was built to find out whether it is safe. It found no safety bug in about 20,000 seeds, three bugs that stopped healthy parties from signing, and one way for a coordinator to hurt others.
 
 ## Choices
 
@@ -21,11 +21,11 @@ The protocol's present form, with serials, had never been model-checked, and its
 
 One more of those 2,500 seeds (5-of-9) stalled while a coordinator's lease allowance went to lanes with dead members. It passes with the fixes above and has not come back, but its cause was not pinned down.
 
-## Open: a dishonest coordinator can burn other coordinators' leases
+## A dishonest coordinator could burn other coordinators' leases
 
 A seat records the serials of all four members (rule 8), but can check only that its own block is leased to the sender. Block names are easy to guess. So a coordinator can spend one of its own blocks at one member, name other members' blocks that are leased to someone else, and have that seat refuse them for ever. It needs no client's approval. In a script that was handed the names, 140 such batches made an honest coordinator take 44 batches for what needs 8, though every request was still signed. A sustained attack was not tried. By reading, made-up panels of birth would also fill a seat and end its lane.
 
-Nothing is reused, and the threat model promises no progress against a coordinator. But rule 15 means to stop one bad host from draining the rest. Recording foreign serials only for admitted names is not enough, since one approved request can be sent again and again. A sound cure is for each lease to carry a MAC from its owner to each other member, over block and coordinator. Until then the remedy is to remove the coordinator from the manifest.
+Nothing is reused, and the threat model promises no progress against a coordinator. But rule 15 means to stop one bad host from draining the rest. Recording foreign serials only for admitted names is not enough, since one approved request can be sent again and again. The cure (c865448) is for each lease to carry a MAC from its owner to each other member, over block and coordinator. One way round it remained: 4,096 tiny claims in its own blocks made a seat close its oldest gaps, which held others' blocks. A seat now closes a gap within a block first.
 
 ## Does it see anything?
 
@@ -77,3 +77,27 @@ A few thousand seeds had passed many times. At 100,000, 46 failed, none of them 
 After the fixes, seeds 1 to 100,016 all pass at `228ceb4`.
 
 Each fix now has a scenario in `regressions_test.go` that fails without it. Two first drafts passed without their fix. The standby coordinator escaped its liars because, on a fast network, its own retries passed 200 a second and ended the standby; the seeds that failed must have been slow ones. And a restart, meant to give the coordinator an empty lease, refunded the allowance that the scenario had just used up.
+
+## What 100,000 seeds did not find
+
+We then read the protocol code against the rules, and wrote a test for each suspicion before changing anything. Nonce safety held. These did not:
+
+| Rule | What happened | Why no seed saw it |
+|---|---|---|
+| 19 | A confirmed key was lost, and its label got another, when the first cell was removed ([key-generation.md](key-generation.md)). | There is one cell. |
+| 16 | A party given an old disk and policy dealt keys for a client that its operator had revoked. Only spends waited for peers to confirm the policy. | Policies never change. |
+| 10 | A host hid a rollback: one beat from a decoy run erased the length that peers remembered. That came in with the fix for false alarms above. A journal that failed to open was never compared at all. | The referee checks that alarms are true, never that one is due. |
+| 13 | A likely repeat reached its takeover before the coordinator knew the stamp's seats, and asked nobody, on every retry. | Progress is demanded under new IDs. |
+| 13, 15 | One party delayed by 550 ms kept every takeover past its deadline. | The same. |
+| 15 | One approval, repeated, earned leases without limit: 1,025 blocks in 1,024 tries, against an allowance of 512. | Nothing counts nonces. |
+| 15 | A host in a restart loop drew 42 blocks a restart from each other party's reserve, through leases in the new lanes. | The same. |
+| 15 | A peer that kept reconnecting, and never sent its catalog, stopped listings at parties that had started since. | Nobody lists keys. |
+| 14, 15 | One coordinator's names closed every coordinator's stamps. | A run has 50 names. |
+
+The lesson is in the third column: every miss is a promise that the referee does not check, or a thing that no run does. More seeds would have found none of them.
+
+**Memory for names.** A hard quota for each coordinator is the obvious cure, but one coordinator may rightly carry all the load, and callers behind a load balancer use one coordinator's stamps through another. Closing the stamps of whoever added the most punishes the busier of two honest coordinators down to its newest stamp. A floor on a stamp's age lets an attacker cut everyone to that floor. We weigh a coordinator by the lesser of what it added and what its stamps hold, and refuse it only when nothing else can go. These were compared on paper; only the last was built.
+
+**Left alone.** A restart loop still costs each other party fresh nonces: 71 blocks a restart with three coordinators, made on one core while clients are served. Refusing leases in those lanes would stop it, but they may be the only lanes left.
+
+**Garbling.** We expected a panic somewhere among the handlers, and `garble_test.go` sets random fields of every message to edge values. 1,500 runs found one, in the simulator's own marks. Its twelve default runs caught one of three bounds checks taken out on purpose, so it is worth running long after a change to the wire.
