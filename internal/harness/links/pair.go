@@ -56,6 +56,10 @@ func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
 	})
 	var both sync.WaitGroup
 	both.Go(func() { p.out.run(near, far) })
+	if tcp, ok := onward.(*net.TCPConn); ok && n.cfg.Direct && !near.session.Hello.Bulk {
+		// The dialer warms only its own connection, which ends here.
+		both.Go(func() { transport.Warm(p.severed, tcp, near.session.Hello.Peer, far.send) })
+	}
 	p.back.run(far, near)
 	both.Wait()
 }
@@ -131,6 +135,8 @@ type socket struct {
 	net.Conn
 	session *transport.Session
 
+	sending sync.Mutex // held for a whole send
+
 	mu        sync.Mutex
 	gathering bool
 	records   []byte
@@ -149,6 +155,8 @@ func (s *socket) Write(b []byte) (int, error) {
 // send ignores errors: the socket's reader learns of them, after it has read
 // all that the process sent.
 func (s *socket) send(frames []byte) {
+	s.sending.Lock()
+	defer s.sending.Unlock()
 	s.mu.Lock()
 	s.gathering = true
 	s.mu.Unlock()
