@@ -52,6 +52,7 @@ type Coordinator struct {
 	inquiries inquiries
 	outbox    outbox
 	polls     map[wire.Ticket]*poll
+	absences  [ident.MaxParties + 1]absence
 
 	ballots uint64
 	blaming bool
@@ -126,6 +127,7 @@ func (c *Coordinator) LinkUp(peer ident.Peer) {
 // LinkDown implements host.Machine.
 func (c *Coordinator) LinkDown(peer ident.Peer) {
 	c.desk.LinkDown(peer)
+	c.noteAbsence(c.links.Find(peer))
 	c.links.Down(peer)
 	c.forgetMember(peer)
 	c.review()

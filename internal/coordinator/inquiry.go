@@ -71,13 +71,7 @@ func (c *Coordinator) ask(r *request, purpose wire.Purpose, peers []ident.Peer, 
 
 // everyone is one live incarnation of each party.
 func (c *Coordinator) everyone() []ident.Peer {
-	peers := make([]ident.Peer, 0, c.cluster.Parties)
-	for p := range c.cluster.Everyone().All() {
-		if l := c.links.Best(p); l != nil {
-			peers = append(peers, l.Peer)
-		}
-	}
-	return peers
+	return slices.AppendSeq(make([]ident.Peer, 0, c.cluster.Parties), c.links.Live(c.cluster.Everyone()))
 }
 
 func (c *Coordinator) sendInquiries() {

@@ -184,10 +184,8 @@ func between(from, to *member) time.Duration {
 	if from == to {
 		return 0
 	}
-	for _, r := range to.link.Beat.Reach {
-		if r.Party == from.peer.Party && r.Run == presence.RunOf(from.peer.Incarnation) {
-			return min(r.RoundTrip, 2*far)
-		}
+	if r := reach(to.link, from.peer); r != nil {
+		return min(r.RoundTrip, 2*far)
 	}
 	return 2 * far
 }

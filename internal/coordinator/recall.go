@@ -81,18 +81,22 @@ func (c *Coordinator) blocked(r *request) time.Duration {
 // polls for that ballot's result, and takes over if none comes.
 func (c *Coordinator) recall(r *request) {
 	c.blocked(r)
+	askedAt := c.host.Now()
 	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
 		if c.tryResults(q) {
 			return false
 		}
 		r.noteRounds(q)
-		switch {
+		switch now := c.host.Now(); {
 		case c.objection(r, nil) != nil:
 			c.refuse(r, c.objection(r, nil))
 		case !last:
 			return false
-		case c.host.Now() >= r.takeoverAt || q.with(wire.Held) == 0 && q.with(wire.Settled) != 0:
+		case now >= r.takeoverAt || q.with(wire.Held) == 0 && q.with(wire.Settled) != 0:
 			c.takeOver(r)
+		case r.takeoverAt-now < pollPause+now-askedAt:
+			// Another poll would end after the takeover is due, and that finds a result too.
+			c.sleep(r, r.takeoverAt-now, (*Coordinator).takeOver)
 		default:
 			c.sleep(r, pollPause, (*Coordinator).recall)
 		}

@@ -19,6 +19,7 @@ func refusal(code service.Code, message string) *service.Refusal {
 var (
 	errTooFew     = refusal(service.Retry, "too few parties are reachable")
 	errStampApart = refusal(service.Retry, "too few of the parties that know this ID's stamp are reachable")
+	errSeatAway   = refusal(service.Retry, "an earlier try of this ID is unfinished, and a party that knows how it ended is unreachable")
 	errOverloaded = refusal(service.Retry, "the cluster is overloaded")
 	errThrottled  = refusal(service.Retry, "too many recent requests were denied or named unknown keys")
 	errDeadline   = refusal(service.Retry, "no answer could be had in time")

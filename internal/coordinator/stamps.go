@@ -88,12 +88,10 @@ func (c *Coordinator) tendStamps() {
 	}
 	candidates := ident.Panel{Kind: ident.KindStamp, Cell: c.self.Cell}
 	due, newcomer := ss.current == nil || now-ss.openedAt > renewAfter, false
-	for p := range c.cluster.Everyone().All() {
-		if l := c.links.Best(p); l != nil {
-			candidates.Seats = append(candidates.Seats, ident.Seat{Party: p, Incarnation: l.Peer.Incarnation})
-			due = due || ss.current.panel.Index(l.Peer) < 0 || ss.current.closed.Has(p)
-			newcomer = newcomer || ss.tried.Index(l.Peer) < 0
-		}
+	for peer := range c.links.Live(c.cluster.Everyone()) {
+		candidates.Seats = append(candidates.Seats, ident.Seat{Party: peer.Party, Incarnation: peer.Incarnation})
+		due = due || ss.current.panel.Index(peer) < 0 || ss.current.closed.Has(peer.Party)
+		newcomer = newcomer || ss.tried.Index(peer) < 0
 	}
 	pause := reopenPause
 	if newcomer || !c.Ready() {

@@ -50,12 +50,14 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 		return false
 	}
 	r.noteRounds(q)
-	viable, _ := c.seatsOf(r.stamp)
+	viable, reachable := c.seatsOf(r.stamp)
 	// Seats that answer with a result which they have lost will never say more.
 	hopeful := viable &^ seized &^ q.with(wire.Settled) &^ r.objectors
 	switch {
-	case hopeful != 0:
+	case hopeful&reachable != 0:
 		c.sleep(r, pollPause, (*Coordinator).recall)
+	case hopeful&^c.ended(r.stamp) != 0:
+		c.refuse(r, errSeatAway)
 	case r.objectors != 0:
 		c.refuse(r, c.objection(r, errDivided))
 	default:
