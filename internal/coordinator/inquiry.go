@@ -9,8 +9,13 @@ import (
 	"keelway.example/oncesig/internal/wire"
 )
 
-// inquiryPatience is how much longer than a round trip an inquiry waits.
-const inquiryPatience = 120 * time.Millisecond
+const (
+	// inquiryPatience is how much longer than a round trip an inquiry waits.
+	inquiryPatience = 120 * time.Millisecond
+	// maxAwaited is the longest round trip that it allows for. One host could
+	// otherwise hold every takeover up past its deadline (rule 15).
+	maxAwaited = 200 * time.Millisecond
+)
 
 // inquiry is one question about one request, put to some parties.
 type inquiry struct {
@@ -58,7 +63,7 @@ func (c *Coordinator) ask(r *request, purpose wire.Purpose, peers []ident.Peer, 
 		if !link.Alive(now) {
 			continue
 		}
-		q.waiting, q.until = q.waiting.With(peer.Party), max(q.until, now+link.RoundTrip+inquiryPatience)
+		q.waiting, q.until = q.waiting.With(peer.Party), max(q.until, now+min(link.RoundTrip, maxAwaited)+inquiryPatience)
 		i := slices.IndexFunc(is.outgoing, func(s *sentInquiry) bool { return s.peer == peer })
 		if i < 0 {
 			i, is.outgoing = len(is.outgoing), append(is.outgoing, &sentInquiry{peer: peer})

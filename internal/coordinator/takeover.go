@@ -18,6 +18,10 @@ func (r *request) noteRounds(q *inquiry) {
 // takeOver sends every seat a new, higher ballot, and decides once on the
 // replies to it (rule 13).
 func (c *Coordinator) takeOver(r *request) {
+	if r.stamp.panel.Seats == nil {
+		c.stranded(r) // which finds out who the seats are
+		return
+	}
 	c.newBallot(r, max(r.highRound, r.turn.Round)+1)
 	r.allowed, r.takeoverAt = 0, 0
 	r.takeovers++

@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"keelway.example/oncesig/internal/wire"
+)
 
 // Each scenario here once kept healthy parties from signing.
 
@@ -26,5 +30,43 @@ func TestEveryMessageArrivesTwice(t *testing.T) {
 		w.duplication = 1
 		c1, c2 := w.open()
 		w.mustCarry(8, c1, c2)
+	})
+}
+
+// orphan has a request signed by a coordinator that dies before it publishes.
+func (w *world) orphan(via *process) request {
+	w.eaten = 1 << wire.TypePublish
+	r := w.fresh(via)
+	w.mustSign(via, r)
+	w.kill(via)
+	w.eaten = 0
+	return r
+}
+
+// The second coordinator takes the request for a repeat, so it meets the other
+// ballot before it has had any reason to ask who sits in the stamp.
+func TestATakeoverUnderAStampThatIsNewToTheCoordinator(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		earlier := w.fresh(c1)
+		w.mustSign(c1, earlier)
+		w.mustCarry(1, c2)
+		w.settle()
+		w.mustSign(c2, earlier)
+		c1 = w.restart(c1)
+		w.settle()
+		w.mustSign(c2, w.orphan(c1))
+	})
+}
+
+func TestOneDistantPartyHoldsUpNoTakeover(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
+		for far := w.first(7); far.lag < 550*ms; w.run(300 * ms) {
+			far.lag += 25 * ms
+		}
+		w.settle()
+		w.mustSign(c2, w.orphan(c1))
 	})
 }
