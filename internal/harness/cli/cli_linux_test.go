@@ -39,7 +39,8 @@ func execute(ctx context.Context, args ...string) error {
 func small(t *testing.T, faults, serve string) string {
 	path := filepath.Join(t.TempDir(), "small.json")
 	text := `{"format": 1, "name": "small", "duration_s": 3, "cluster": {"keys": 20, "pool": 4000}, "faults": [` + faults + `],
-		"streams": [{"sessions": 14, "rate": [[0, 20], [3, 20]], "bytes": [[1, 0, 99]], "retries": [{"share": 0.5, "after_ms": [0, 99], "to": "any"}]}],
+		"streams": [{"sessions": 14, "rate": [[0, 20], [3, 20]], "bytes": [[1, 0, 99]], "retries": [{"share": 0.5, "after_ms": [0, 99], "to": "any"}]},
+			{"client": 2, "sessions": 7, "rate": [[0, 5], [3, 5]], "bytes": [[1, 0, 99]]}],
 		"pass": {"always": ["no_nonce_reuse", "valid", "one_signature", "stale_waits", "no_whole_key"], "fraction": 0.01, "within_ms": 5000, "serve": [` + serve + `]}}`
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
@@ -72,7 +73,7 @@ func TestRunThroughEveryFault(t *testing.T) {
 		{"at_s": 1.5, "do": "partition", "sides": [["p1"], ["p2"]], "for_s": 0.5},
 		{"at_s": 2, "do": "kill", "on": ["m4"], "lose_unsynced": true, "for_s": 0},
 		{"at_s": 2, "do": "restore", "on": ["m6"], "from": "a", "for_s": 0},
-		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 0, "to_s": 3}`)
+		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`)
 	t.Setenv("TMPDIR", scratch)
 	r := reportOf(t, nil, "run", workload, "--oncesig", binary)
 	if len(r.Faults) != 18 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || len(r.Notes) > 0 {
@@ -100,7 +101,7 @@ func TestNodeThatCannotStartEndsTheRun(t *testing.T) {
 }
 
 func TestFleetOnLoopback(t *testing.T) {
-	binary, workload, dir := testcluster.Binary(t), small(t, "", `{"from_s": 0, "to_s": 3}`), filepath.Join(t.TempDir(), "prepared")
+	binary, workload, dir := testcluster.Binary(t), small(t, "", `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`), filepath.Join(t.TempDir(), "prepared")
 	hosts := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
 	if err := execute(t.Context(), "prepare", dir, workload, "--port", fmt.Sprint(testcluster.Ports(t)),
 		"--parties", strings.Repeat(hosts[0]+",", 6)+hosts[0], "--coordinators", hosts[1]+","+hosts[2]); err != nil {

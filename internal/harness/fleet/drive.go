@@ -21,7 +21,7 @@ import (
 // Ready makes the workload's keys, tells the taps about them, and waits until
 // every party holds them and has filled its pool. It is safe to repeat.
 func (f *Fleet) Ready(ctx context.Context, w *workload.Workload, progress io.Writer) error {
-	user, err := f.client()
+	user, err := load.LoadClient(f.layout().ManifestPath(), f.layout().ClientPath(), f.tls)
 	if err != nil {
 		return err
 	}
@@ -86,12 +86,8 @@ func (f *Fleet) Drive(ctx context.Context, d Drive) (*load.Record, error) {
 }
 
 func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
-	user, err := f.client()
-	if err != nil {
-		return nil, err
-	}
 	var known keyring.Commitments
-	dial, err := user.Dialer(d.API)
+	clients, err := load.Dialers(f.layout(), d.Workload.Clients(), d.API, f.tls)
 	if err := errors.Join(err, f.call(ctx, f.capturing()[0], "Learnt", false, &known)); err != nil {
 		return nil, err
 	}
@@ -104,7 +100,7 @@ func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
 	}
 	return load.Connect(ctx, load.Config{
 		Workload: d.Workload, Part: d.Part, Keys: keys, Coordinators: f.coordinators(d.Near),
-		Connections: d.Connections, Dial: dial, Down: declaredDown(d.Workload), Outside: true,
+		Connections: d.Connections, Clients: clients, Down: declaredDown(d.Workload), Outside: true,
 	})
 }
 

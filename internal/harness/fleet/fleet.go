@@ -143,7 +143,3 @@ func (f *Fleet) coordinators(near []string) (list []load.Coordinator) {
 	}
 	return list
 }
-
-func (f *Fleet) client() (*load.Client, error) {
-	return load.LoadClient(f.layout().ManifestPath(), f.layout().ClientPath(), f.tls)
-}

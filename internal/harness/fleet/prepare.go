@@ -22,6 +22,7 @@ import (
 	"keelway.example/oncesig/internal/dev"
 	"keelway.example/oncesig/internal/frost"
 	"keelway.example/oncesig/internal/harness/links"
+	"keelway.example/oncesig/internal/harness/load"
 	"keelway.example/oncesig/internal/harness/stage"
 	"keelway.example/oncesig/internal/harness/workload"
 )
@@ -97,6 +98,9 @@ func Prepare(dir string, plan Plan) (lastPort int, err error) {
 			return p.address(host)
 		},
 	})
+	if err == nil {
+		err = load.Enrol(layout, workload.MaxClients)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -48,8 +48,8 @@ type Config struct {
 	Part         Part
 	Keys         []client.KeyID
 	Coordinators []Coordinator
-	Connections  int // to each coordinator
-	Dial         Dialer
+	Connections  int      // to each coordinator, from each client
+	Clients      []Dialer // one for each of the workload's
 	// Down reports whether a coordinator was killed or paused at some time in a span.
 	Down func(coordinator workload.Node, from, to time.Duration) bool
 	// Outside says that faults are not of the harness's making, so that a
@@ -73,7 +73,7 @@ type Driver struct {
 	checkers sync.WaitGroup
 
 	mu      sync.Mutex
-	targets []*target
+	targets []*target // by client, then by coordinator
 	streams []*stream
 	random  *rand.Rand
 	stamp   client.Stamp // the last that any coordinator gave
@@ -89,12 +89,14 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
 	}
 	d.stopped, d.stop = context.WithCancel(context.Background())
-	for _, c := range cfg.Coordinators {
-		t := &target{Coordinator: c}
-		for range cfg.Connections {
-			t.lines = append(t.lines, &line{target: t})
+	for _, dial := range cfg.Clients {
+		for _, c := range cfg.Coordinators {
+			t := &target{Coordinator: c, dial: dial}
+			for range cfg.Connections {
+				t.lines = append(t.lines, &line{target: t})
+			}
+			d.targets = append(d.targets, t)
 		}
-		d.targets = append(d.targets, t)
 	}
 	for i := range cfg.Workload.Streams {
 		s, err := d.newStream(i)

@@ -30,6 +30,7 @@ type fakeCluster struct {
 
 type fakeLink struct {
 	*fakeCluster
+	client  int
 	number  int
 	answers func([]client.Answer)
 	calls   chan client.Request
@@ -38,13 +39,13 @@ type fakeLink struct {
 	done    chan struct{}
 }
 
-func (c *fakeCluster) dial(_ context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
+func (c *fakeCluster) dial(from int, to Coordinator, answers func([]client.Answer)) (Link, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.dead[to.Name.Number] {
 		return nil, errors.New("refused")
 	}
-	l := &fakeLink{fakeCluster: c, number: to.Name.Number, answers: answers, calls: make(chan client.Request, 10_000), done: make(chan struct{})}
+	l := &fakeLink{fakeCluster: c, client: from, number: to.Name.Number, answers: answers, calls: make(chan client.Request, 10_000), done: make(chan struct{})}
 	l.closed, l.close = context.WithCancel(context.Background())
 	go l.serve()
 	return l, nil
@@ -88,8 +89,13 @@ func (c *fakeCluster) run(t *testing.T, stream, pass string) *Record {
 	t.Parallel()
 	c.dead, c.sentTo = map[int]bool{}, map[client.RequestID][]int{}
 	cfg := Config{
-		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: 2, Dial: c.dial,
+		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: 2,
 		Down: func(workload.Node, time.Duration, time.Duration) bool { return c.down },
+	}
+	for i := range cfg.Workload.Clients() {
+		cfg.Clients = append(cfg.Clients, func(_ context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
+			return c.dial(i+1, to, answers)
+		})
 	}
 	for range cfg.Workload.Cluster.Keys {
 		cfg.Keys = append(cfg.Keys, client.KeyID(private[ed25519.SeedSize:]))
@@ -121,6 +127,21 @@ func TestRetriesKeepTheirIDAndAim(t *testing.T) {
 	}
 	if all, one := r.Windows[0], r.Windows[1]; all != (Served{r.Requests, r.Requests}) || one.Requests < r.Requests/4 || one.Requests > r.Requests*3/4 {
 		t.Fatalf("windows %+v", r.Windows)
+	}
+}
+
+func TestEachClientKeepsToItsOwnLinks(t *testing.T) {
+	c := &fakeCluster{answer: func(l *fakeLink, _ client.Request, a *client.Answer) bool {
+		if l.client == 2 {
+			a.Refusal = &client.Refusal{Code: client.ErrRetry}
+		}
+		return true
+	}}
+	r := c.run(t, steady+`}, {"client": 2, "sessions": 7, "retries": [{"share": 1, "after_ms": [0, 9], "to": "any"}], `+steady,
+		`, "fraction": 1, "within_ms": 60000, "serve": [{"from_s": 0, "to_s": 1, "client": 1}, {"from_s": 0, "to_s": 1, "client": 2}]`)
+	first, second := r.Streams[0].Served, r.Streams[1].Served
+	if first.InTime != first.Requests || second.InTime != 0 || second.Requests == 0 || r.Windows[0] != first || r.Windows[1] != second {
+		t.Fatalf("the streams got %+v and %+v, and the windows %+v", first, second, r.Windows)
 	}
 }
 

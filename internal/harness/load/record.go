@@ -31,6 +31,7 @@ type Record struct {
 
 	Seconds []Second
 	Windows []Served // as in the workload
+	Streams []Timed  // as in the workload
 	// A bit for each millisecond in which a request was due, or first signed.
 	Due, Signed Millis
 
@@ -56,18 +57,34 @@ func (s *Served) add(inTime bool) {
 	}
 }
 
+// Timed is some requests, without those sent with a changed message.
+type Timed struct {
+	Served
+	Latency Histogram // of those that were signed
+}
+
+func (t *Timed) add(due, signed time.Duration, inTime bool) {
+	if t.Served.add(inTime); signed != never {
+		t.Latency.Add(signed - due)
+	}
+}
+
+func (t *Timed) merge(o *Timed) {
+	t.Requests, t.InTime = t.Requests+o.Requests, t.InTime+o.InTime
+	t.Latency.Merge(o.Latency)
+}
+
 // Second is one second of a run.
 type Second struct {
-	Served            // requests due in it, without those sent with a changed message
-	Latency Histogram // of those that were signed
-	New     int64     // first valid signatures that arrived in it
+	Timed         // requests due in it
+	New     int64 // first valid signatures that arrived in it
 	Refused int64
 }
 
 // Merge adds another second's figures.
 func (s *Second) Merge(o *Second) {
-	s.Requests, s.InTime, s.New, s.Refused = s.Requests+o.Requests, s.InTime+o.InTime, s.New+o.New, s.Refused+o.Refused
-	s.Latency.Merge(o.Latency)
+	s.New, s.Refused = s.New+o.New, s.Refused+o.Refused
+	s.merge(&o.Timed)
 }
 
 // Violations counts the failures of one check.
@@ -140,12 +157,10 @@ func (r *Record) sign(t time.Duration) {
 	r.Signed.set(t)
 }
 
-func (r *Record) judge(due, signed time.Duration, inTime bool) {
+func (r *Record) judge(stream int, due, signed time.Duration, inTime bool) {
 	r.Due.set(due)
-	s := r.second(due)
-	if s.add(inTime); signed != never {
-		s.Latency.Add(signed - due)
-	}
+	r.second(due).add(due, signed, inTime)
+	at(&r.Streams, stream).add(due, signed, inTime)
 }
 
 // Merge adds up the records of one workload's run on several machines.
@@ -172,6 +187,9 @@ func (r *Record) merge(o *Record) {
 	}
 	for i := range o.Seconds {
 		at(&r.Seconds, i).Merge(&o.Seconds[i])
+	}
+	for i := range o.Streams {
+		at(&r.Streams, i).merge(&o.Streams[i])
 	}
 	for i, w := range o.Windows {
 		r.Windows[i] = Served{r.Windows[i].Requests + w.Requests, r.Windows[i].InTime + w.InTime}

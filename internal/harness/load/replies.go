@@ -118,12 +118,12 @@ func (d *Driver) finish(r *request) {
 		return
 	}
 	inTime := r.signedAt-r.due <= record.Within
-	record.judge(r.due, r.signedAt, inTime)
+	record.judge(r.stream.index, r.due, r.signedAt, inTime)
 	if r.first == nil {
 		r.first = r.stream.homes[r.session].target
 	}
 	for i, window := range pass.Serve {
-		if window.Has(r.due) && window.Via.Has(r.first.Name) {
+		if window.Takes(r.due, r.first.Name, r.stream.spec.Client) {
 			record.Windows[i].add(inTime)
 		}
 	}

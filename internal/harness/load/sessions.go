@@ -15,8 +15,10 @@ import (
 
 // The methods in this file need the driver's lock, unless they take it.
 
+// target is a coordinator, as one client reaches it.
 type target struct {
 	Coordinator
+	dial  Dialer
 	lines []*line
 }
 
@@ -40,6 +42,8 @@ func (t *target) live(pick int) *line {
 
 type stream struct {
 	*schedule
+	index  int
+	all    []*target // of its client
 	via    []*target
 	homes  []*line    // of each session; broken if there was nowhere to move to
 	parked []*attempt // wait for their session to get a connection
@@ -73,8 +77,10 @@ type attempt struct {
 }
 
 func (d *Driver) newStream(index int) (*stream, error) {
-	s := &stream{schedule: newSchedule(d.cfg.Workload, index, d.cfg.Part)}
-	for _, t := range d.targets {
+	s := &stream{schedule: newSchedule(d.cfg.Workload, index, d.cfg.Part), index: index}
+	n := len(d.cfg.Coordinators)
+	s.all = d.targets[int(s.spec.Client-1)*n:][:n]
+	for _, t := range s.all {
 		if s.spec.Via.Has(t.Name) && !t.Far {
 			s.via = append(s.via, t)
 		}
@@ -93,7 +99,7 @@ func (d *Driver) newStream(index int) (*stream, error) {
 func (d *Driver) keep(l *line) {
 	for d.stopped.Err() == nil {
 		ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
-		link, err := d.cfg.Dial(ctx, l.target.Coordinator, func(answers []client.Answer) { d.receive(l, answers) })
+		link, err := l.target.dial(ctx, l.target.Coordinator, func(answers []client.Answer) { d.receive(l, answers) })
 		cancel()
 		d.mu.Lock()
 		if l.err = err; err == nil {
@@ -175,7 +181,7 @@ func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
 		r.changed = r.changed || o.changed
 	}
 	a := &attempt{request: r, message: o.message, follows: o.rule == nil || o.rule.To == workload.Same}
-	switch l := d.aim(o, home); {
+	switch l := s.aim(o, home); {
 	case l != nil:
 		d.send(l, a, now)
 	case a.follows:
@@ -187,7 +193,7 @@ func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
 }
 
 // aim picks the line for an order. A retry may pick a coordinator that is dead.
-func (d *Driver) aim(o *order, home *line) *line {
+func (s *stream) aim(o *order, home *line) *line {
 	pick := int(o.pick)
 	switch {
 	case o.rule == nil || o.rule.To == workload.Same:
@@ -195,11 +201,11 @@ func (d *Driver) aim(o *order, home *line) *line {
 			return nil
 		}
 		return home
-	case o.rule.To == workload.Other && len(d.targets) > 1:
-		own := slices.Index(d.targets, home.target)
-		return d.targets[(own+1+pick%(len(d.targets)-1))%len(d.targets)].live(pick >> 16)
+	case o.rule.To == workload.Other && len(s.all) > 1:
+		own := slices.Index(s.all, home.target)
+		return s.all[(own+1+pick%(len(s.all)-1))%len(s.all)].live(pick >> 16)
 	default:
-		return d.targets[pick%len(d.targets)].live(pick >> 16)
+		return s.all[pick%len(s.all)].live(pick >> 16)
 	}
 }
 

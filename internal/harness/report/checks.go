@@ -43,6 +43,9 @@ func (r *Report) judge(e *Evidence) {
 		if len(window.Via) < workload.Parties {
 			name += " via " + window.Via.String()
 		}
+		if window.Client != 0 {
+			name += fmt.Sprint(" of client ", window.Client)
+		}
 		r.Checks = append(r.Checks, Check{
 			Name: name, Passed: fraction(served) >= *pass.Fraction,
 			Detail: fmt.Sprintf("%.3f%% of %d requests within %v ms", 100*fraction(served), served.Requests, pass.Within),

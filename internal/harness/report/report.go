@@ -83,6 +83,7 @@ type Report struct {
 	Waits    *waits.Result    `json:"receipts,omitempty"`
 	Leaks    *leaks.Result    `json:"secret_search,omitempty"`
 	Faults   []stage.Done     `json:"faults"`
+	Streams  []Stream         `json:"streams"`
 	Windows  []Window         `json:"windows_30s"`
 	Timeline []Moment         `json:"timeline"`
 }
@@ -95,6 +96,16 @@ type Service struct {
 	LongestGap float64 `json:"longest_gap_ms"`
 	Requests   int64   `json:"requests"`
 	InTime     float64 `json:"fraction_in_time"`
+}
+
+// Stream is what one of the workload's streams got.
+type Stream struct {
+	Name     string  `json:"name"`
+	Requests int64   `json:"requests"`
+	Signed   int64   `json:"signed"`
+	InTime   float64 `json:"fraction_in_time"`
+	P50      float64 `json:"p50_ms"`
+	P99      float64 `json:"p99_ms"`
 }
 
 // Window is half a minute of a run.
@@ -130,6 +141,12 @@ func New(e *Evidence) *Report {
 	slices.SortStableFunc(r.Faults, func(a, b stage.Done) int { return cmp.Compare(a.Planned, b.Planned) })
 	whole := sum(rec, 0, length)
 	r.Service, r.P999, r.Signatures = service(rec, 0, length), quantile(whole.Latency, 0.999, whole.Requests), whole.New
+	for i, s := range rec.Streams {
+		r.Streams = append(r.Streams, Stream{
+			Name: e.Workload.Streams[i].Name, Requests: s.Requests, Signed: s.Latency.Count(), InTime: fraction(s.Served),
+			P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests),
+		})
+	}
 	for from := time.Duration(0); from < length; from += 30 * time.Second {
 		to := min(from+30*time.Second, length)
 		r.Windows = append(r.Windows, Window{from.Seconds(), to.Seconds(), service(rec, from, to)})

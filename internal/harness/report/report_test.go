@@ -34,7 +34,7 @@ func evidence(t *testing.T) *report.Evidence {
 	zero := time.Unix(1000, 0)
 	record := &load.Record{
 		Start: zero, Windows: []load.Served{{Requests: 100, InTime: 99}}, VerifyMicros: []float64{40, 50, 900},
-		Seconds: []load.Second{{Served: load.Served{Requests: 100}, New: 100}, {}, {New: 7}}, Violations: map[workload.Check]*load.Violations{},
+		Seconds: []load.Second{{Timed: load.Timed{Served: load.Served{Requests: 100}}, New: 100}, {}, {New: 7}}, Violations: map[workload.Check]*load.Violations{},
 	}
 	for range 98 {
 		record.Seconds[0].Latency.Add(3 * time.Millisecond)

@@ -54,6 +54,11 @@ func (r *Report) Summarize(w io.Writer) {
 	}
 	line("run", "%s", r.conditions())
 	line("clients", "%d requests, %d retries, %d ended as outcome_unknown; the harness sent 99%% within %s", r.Requests, r.Retries, r.OutcomeUnknown, millis(r.SendDelayP99))
+	for _, s := range r.Streams {
+		if len(r.Streams) > 1 {
+			line("stream", "%s: %d of %d signed, %.3f%% in time, p50 %s, p99 %s", s.Name, s.Signed, s.Requests, 100*s.InTime, millis(s.P50), millis(s.P99))
+		}
+	}
 	line("cpu", "%.1f us a signature (parties %.1f, coordinators %.1f), verify %.1f us; %.1f cores",
 		r.CPU, r.Party, r.Coordinator, r.Verify, r.CoresUsed)
 	if r.Cores > 0 {

@@ -61,6 +61,9 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 		return nil, err
 	}
 	defer t.stage.Close()
+	if err := load.Enrol(t.stage.Layout, o.Workload.Clients()); err != nil {
+		return nil, err
+	}
 	m, watch := t.stage.Layout.Cluster.Manifest, t.stage.Watch
 	t.evidence = report.Evidence{Workload: o.Workload, Setup: report.Setup{
 		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Connections: o.Connections, Cores: runtime.NumCPU(),
@@ -101,7 +104,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	dial, err := user.Dialer(t.API)
+	clients, err := load.Dialers(layout, w.Clients(), t.API, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +125,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	defer cancel()
 	return load.Connect(ctx, load.Config{
 		Workload: w, Part: load.Part{Of: 1}, Keys: keys, Coordinators: t.stage.Coordinators(),
-		Connections: t.Connections, Dial: dial, Down: t.stage.Down,
+		Connections: t.Connections, Clients: clients, Down: t.stage.Down,
 	})
 }
 

@@ -58,6 +58,10 @@ func (w *Workload) check() error {
 		w.Faults[i].check(p.in("faults[%d]", i))
 	}
 	w.Pass.check(p.in("pass"))
+	for i, window := range w.Pass.Serve {
+		used := slices.ContainsFunc(w.Streams, func(s Stream) bool { return s.Client == window.Client })
+		p.in("pass").in("serve[%d]", i).need(window.Client == 0 || used, "no stream is of client %d", window.Client)
+	}
 	if len(*p.errs) == 0 {
 		w.checkSnapshots(p.in("faults"))
 	}
@@ -99,6 +103,8 @@ func checkVia(p problems, via *Nodes) {
 }
 
 func (s *Stream) check(p problems, keys Count) {
+	s.Client = max(s.Client, 1)
+	between(p, "client", s.Client, 1, MaxClients)
 	between(p, "sessions", s.Sessions, 1, maxSessions)
 	checkVia(p, &s.Via)
 	p.need(len(s.Rate) > 0, "rate is missing or empty")

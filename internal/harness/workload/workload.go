@@ -75,6 +75,7 @@ type Cluster struct {
 // Stream is one population of clients.
 type Stream struct {
 	Name     string      `json:"name"`
+	Client   Count       `json:"client"` // from 1
 	Sessions Count       `json:"sessions"`
 	Via      Nodes       `json:"via"`
 	Rate     [][]float64 `json:"rate"` // second, requests a second
@@ -83,6 +84,17 @@ type Stream struct {
 	Bytes    [][]float64 `json:"bytes"` // weight, min, max
 	Copy     float64     `json:"copy"`
 	Retries  []Retry     `json:"retries"`
+}
+
+// MaxClients is the number of client keys that a workload may use.
+const MaxClients = 4
+
+// Clients is the highest client number among the streams.
+func (w *Workload) Clients() (n int) {
+	for i := range w.Streams {
+		n = max(n, int(w.Streams[i].Client))
+	}
+	return n
 }
 
 // Keys says how a stream picks keys.
@@ -145,7 +157,13 @@ type Waiver struct {
 // Window is a span whose requests must be served.
 type Window struct {
 	Span
-	Via Nodes `json:"via"`
+	Via    Nodes `json:"via"`
+	Client Count `json:"client"` // zero means any
+}
+
+// Takes reports whether the window judges a client's request.
+func (w *Window) Takes(due time.Duration, via Node, client Count) bool {
+	return w.Has(due) && w.Via.Has(via) && (w.Client == 0 || w.Client == client)
 }
 
 // Pass is what a run must show.

@@ -85,6 +85,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"same, other or any":     {`"any"`, `"all"`},
 		"not one of the checks":  {`"valid"`, `"validity"`},
 		"serve needs fraction":   {`"fraction": 0.9,`, ``},
+		"client must be":         {`"sessions"`, `"client": 5, "sessions"`},
+		"no stream is of":        {`"to_s": 9`, `"to_s": 9, "client": 2`},
 		"names no coordinator":   {`"sessions"`, `"via": ["p1"], "sessions"`},
 		"exactly one site":       {`"pool"`, `"sites": {"a": ["m1"]}, "pool"`},
 		`lacks "a-b"`:            {`"pool"`, `"sites": {"a": ["m1"], "b": ["m2"]}, "pool"`},
