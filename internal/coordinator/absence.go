@@ -25,15 +25,11 @@ func (c *Coordinator) noteAbsence(l *presence.Link) {
 	}
 }
 
-// ended is the parties whose seats in the stamp are not worth waiting for.
-func (c *Coordinator) ended(s *stamp) (parties ident.PartySet) {
-	for i, seat := range s.panel.Seats {
-		peer, a := s.panel.Peer(i), c.absences[seat.Party]
-		if c.links.Find(peer) == nil && (a.hungUp || c.host.Now()-a.since > hopeFor) && !c.heardOf(peer) {
-			parties = parties.With(seat.Party)
-		}
-	}
-	return parties
+// ended reports whether an incarnation's seats are not worth waiting for.
+func (c *Coordinator) ended(peer ident.Peer) bool {
+	a := c.absences[peer.Party]
+	return c.links.Replaced(peer) ||
+		c.links.Find(peer) == nil && (a.hungUp || c.host.Now()-a.since > hopeFor) && !c.heardOf(peer)
 }
 
 // heardOf reports whether another party still reaches the peer.

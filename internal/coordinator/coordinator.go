@@ -145,7 +145,9 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 	case *wire.Shares:
 		c.takeShares(from, m)
 	case *wire.Beat:
-		c.links.Take(link, m)
+		if c.links.Take(link, m) && lagging(m) {
+			c.rateSilences()
+		}
 		return
 	case *wire.Leased:
 		c.takeLeased(from, m)

@@ -153,6 +153,8 @@ func (c *Coordinator) stranded(r *request) {
 		c.sleep(r, 0, (*Coordinator).again)
 	case reachable.Len() < t:
 		c.salvage(r, errStampApart)
+	case (viable&^r.rivals()).Len() < t && c.objection(r, nil) == nil:
+		c.salvage(r, errInDoubt)
 	case (reachable &^ r.objectors).Len() < t:
 		c.refuse(r, c.objection(r, errDivided))
 	case (reachable & r.allowed &^ r.objectors).Len() < t:

@@ -57,7 +57,8 @@ type door struct {
 	turn      int
 
 	byID     map[ident.RequestID]*request
-	arrivals []*request // oldest first
+	arrivals []*request // oldest first; nil once answered, or a flood would fill the memory
+	expired  int        // how many have left arrivals
 	again    []*request // already let in, and due another attempt
 	sleepers []sleeper
 	recent   *recent
@@ -116,7 +117,7 @@ func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refu
 	if call.Lookup {
 		call.Message = nil
 	}
-	r := &request{call: call, client: cl, arrivedAt: now, allowed: c.cluster.Everyone()}
+	r := &request{call: call, client: cl, arrivedAt: now, arrival: d.expired + len(d.arrivals), allowed: c.cluster.Everyone()}
 	c.newBallot(r, 0)
 	if first == nil && !call.Lookup {
 		d.byID[call.ID] = r
@@ -151,6 +152,7 @@ func (d *door) leave(r *request) {
 	} else if d.byID[r.call.ID] == r {
 		delete(d.byID, r.call.ID)
 	}
+	d.arrivals[r.arrival-d.expired] = nil
 	d.count(r.client, -calls, -calls*bytes)
 }
 

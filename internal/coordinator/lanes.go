@@ -17,6 +17,9 @@ const (
 	far = time.Second
 	// lagSlack is the lateness of a beat that is put down to scheduling.
 	lagSlack = 15 * time.Millisecond
+	// Past alarmingLag, silence soon outweighs any grudge: an old failure may
+	// have been mended, and this one is going on.
+	alarmingLag = 45 * time.Millisecond
 	// Among lanes within sameCost of the cheapest, every coordinator picks the
 	// same one, so that their batches share fsyncs and receipts.
 	sameCost = 8 * time.Millisecond
@@ -38,6 +41,7 @@ type lane struct {
 
 	network  time.Duration // time for one batch, from round trips alone
 	expected time.Duration // the same with the members' reported delays
+	unheard  time.Duration // the longest lag of one member at another
 	grudge   presence.Fading
 	failures int
 	failedAt time.Duration
@@ -177,6 +181,33 @@ func (c *Coordinator) rateLanes() {
 		}
 		l.network = network
 	}
+	c.rateSilences()
+}
+
+// rateSilences takes the members' word on which of them cannot hear one another.
+func (c *Coordinator) rateSilences() {
+	for _, l := range c.lanes.list {
+		l.unheard = 0
+		for _, to := range l.members {
+			if to.link == nil || !lagging(&to.link.Beat) {
+				continue
+			}
+			for _, from := range l.members {
+				if r := reach(to.link, from.peer); r != nil {
+					l.unheard = max(l.unheard, min(r.Lag, far))
+				}
+			}
+		}
+	}
+}
+
+func lagging(b *wire.Beat) bool {
+	return slices.ContainsFunc(b.Reach, func(r wire.Reach) bool { return r.Lag > lagSlack })
+}
+
+// silencePrice is what a lag adds to the cost of a lane.
+func silencePrice(lag time.Duration) time.Duration {
+	return 2*max(0, lag-lagSlack) + 20*max(0, lag-alarmingLag)
 }
 
 // between is the round trip between two members, as the receiver sees it.
@@ -193,9 +224,9 @@ func between(from, to *member) time.Duration {
 // cost ranks a formed lane. A member's silence counts at once, so traffic
 // leaves a dead party long before it is declared gone.
 func (c *Coordinator) cost(l *lane, now time.Duration) time.Duration {
-	cost := l.expected + time.Duration(l.grudge.Value(now))
+	cost := l.expected + silencePrice(l.unheard) + time.Duration(l.grudge.Value(now))
 	for _, m := range l.members {
-		cost += 2*max(0, m.link.Lag(now)-lagSlack) + time.Duration(c.lanes.grudges[m.peer.Party].Value(now))
+		cost += silencePrice(m.link.Lag(now)) + time.Duration(c.lanes.grudges[m.peer.Party].Value(now))
 		if m.link.Beat.Leaving {
 			cost += far
 		}

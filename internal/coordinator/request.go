@@ -42,6 +42,7 @@ type request struct {
 	client    *client
 	stamp     *stamp // nil until the client is vetted, and for a lookup
 	arrivedAt time.Duration
+	arrival   int // its number among all that came
 	answered  bool
 	foreign   bool // another coordinator opened its stamp
 	repeat    bool // it has likely been signed, and no party has been asked yet
@@ -82,6 +83,15 @@ func (r *request) object(p ident.Party, verdict wire.Verdict) {
 			r.votes[i], r.objectors, r.doubted = r.votes[i].With(p), r.objectors.With(p), r.doubted.With(p)
 		}
 	}
+}
+
+// rivals is the parties that know the ID under another message, and always will.
+// One party's word is not enough to end a request.
+func (r *request) rivals() ident.PartySet {
+	if conflicts := r.votes[0]; conflicts.Len() > 1 {
+		return conflicts
+	}
+	return 0
 }
 
 // objection is the refusal on which t parties agree, or else the fallback. Fewer
@@ -133,9 +143,11 @@ func (c *Coordinator) reply(call *service.Call, signature frost.Signature, why *
 // expireRequests refuses whatever has run out of time (rule 15).
 func (c *Coordinator) expireRequests(now time.Duration) {
 	d := &c.door
-	for len(d.arrivals) > 0 && (d.arrivals[0].answered || now-d.arrivals[0].arrivedAt >= deadline) {
-		c.refuse(d.arrivals[0], errDeadline)
-		d.arrivals[0], d.arrivals = nil, d.arrivals[1:]
+	for len(d.arrivals) > 0 && (d.arrivals[0] == nil || now-d.arrivals[0].arrivedAt >= deadline) {
+		if r := d.arrivals[0]; r != nil {
+			c.refuse(r, errDeadline)
+		}
+		d.arrivals, d.expired = d.arrivals[1:], d.expired+1
 	}
 }
 

@@ -166,7 +166,7 @@ func (c *Coordinator) seatsOf(s *stamp) (viable, reachable ident.PartySet) {
 	now := c.host.Now()
 	for i, seat := range s.panel.Seats {
 		peer := s.panel.Peer(i)
-		if s.closed.Has(seat.Party) || c.links.Replaced(peer) {
+		if s.closed.Has(seat.Party) || c.ended(peer) {
 			continue
 		}
 		if viable = viable.With(seat.Party); c.links.Find(peer).Alive(now) {

@@ -60,9 +60,9 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	switch {
 	case hopeful&reachable != 0:
 		c.sleep(r, pollPause, (*Coordinator).recall)
-	case hopeful&^c.ended(r.stamp) != 0:
+	case hopeful != 0:
 		c.refuse(r, errSeatAway)
-	case r.objectors != 0:
+	case r.objectors&^r.rivals() != 0:
 		c.refuse(r, c.objection(r, errDivided))
 	default:
 		c.salvage(r, errInDoubt)
