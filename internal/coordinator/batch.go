@@ -25,7 +25,8 @@ type batch struct {
 
 	sentAt  time.Duration
 	cost    time.Duration // of the lane when it was sent
-	company int           // requests with the parties when it was sent
+	weight  int           // of its requests
+	company int           // the weight with the parties when it was sent
 
 	replies []*wire.Shares // by member
 	replied int
@@ -101,7 +102,7 @@ func (c *Coordinator) faulted(b *batch, i int) {
 	c.fail(b.lane)
 	c.begrudge(ident.PartySet(0).With(m.peer.Party), 10*time.Millisecond)
 	c.flights.remove(b)
-	c.flights.pairs -= len(b.requests)
+	c.flights.load -= b.weight
 	for _, r := range b.requests {
 		// The pause keeps a party that refuses at once from burning nonces as fast.
 		c.sleep(r, time.Duration(r.attempt-1)*sweepPeriod, (*Coordinator).again)
@@ -154,7 +155,7 @@ func (c *Coordinator) collect(b *batch) {
 
 // conclude answers and publishes the verified signatures (rule 12).
 func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.Signature, valid []bool) {
-	c.flights.pairs -= len(b.requests)
+	c.flights.load -= b.weight
 	c.flights.observe(b, c.host.Now())
 	if bad := slices.Index(valid, false); bad >= 0 {
 		c.blame(b, signings[bad])

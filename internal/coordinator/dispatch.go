@@ -74,7 +74,7 @@ func (c *Coordinator) dispatch(now time.Duration) {
 	if d.queued == 0 && len(d.again) == 0 {
 		return
 	}
-	room := int(f.window.size) - f.pairs - len(d.sleepers)/2 - c.inquiries.open
+	room := int(f.window.size) - f.load - len(d.sleepers)/2 - c.inquiries.open
 	var rt router
 	again := d.again
 	d.again = nil
@@ -83,8 +83,8 @@ func (c *Coordinator) dispatch(now time.Duration) {
 	}
 	// A nearly full window waits for room, or batches would shrink to nothing.
 	if room >= min(d.queued, int(f.window.size)/8, fullBatch) {
-		for ; room > 0 && d.queued > 0; room-- {
-			c.place(&rt, d.next())
+		for room > 0 && d.queued > 0 {
+			room -= max(1, c.place(&rt, d.next()))
 		}
 	}
 	if f.window.limited = d.queued > 0; f.window.limited {
@@ -115,7 +115,7 @@ func spacing(rate float64) time.Duration {
 	return 0
 }
 
-// place puts a request on a route, and returns 1 if it did.
+// place puts a request on a route, and returns the room that it takes.
 func (c *Coordinator) place(rt *router, r *request) int {
 	if r.answered {
 		return 0
@@ -136,7 +136,7 @@ func (c *Coordinator) place(rt *router, r *request) int {
 		return 0
 	}
 	route.requests = append(route.requests, r)
-	return 1
+	return r.weight()
 }
 
 // stranded decides what becomes of a request for which no lane can be used.
@@ -202,7 +202,6 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 		return
 	}
 	b := &batch{ticket: host.NewTicket(c.host), lane: l, requests: requests, nonces: taken, combined: commitments, sentAt: now}
-	b.company, b.cost = c.flights.pairs+len(requests), c.cost(l, now)
 	b.replies = make([]*wire.Shares, len(l.members))
 	m := &wire.Spend{
 		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Titles: taken.titles, Offset: uint32(taken.offset), Commitments: commitments,
@@ -211,7 +210,7 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 	for i, r := range requests {
 		// A new attempt abandons the ballot's earlier ones (rule 12).
 		r.attempt++
-		b.attempts = max(b.attempts, r.attempt)
+		b.attempts, b.weight = max(b.attempts, r.attempt), b.weight+r.weight()
 		m.Items[i] = wire.Item{Subject: r.subject(), Turn: r.turn, Attempt: r.attempt, Message: r.call.Message}
 	}
 	for _, member := range l.members {
@@ -220,6 +219,7 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 		}
 		c.host.Send(member.peer, m)
 	}
+	b.company, b.cost = c.flights.load+b.weight, c.cost(l, now)
 	c.flights.add(b, now)
 	c.totals.BatchesTotal++
 }

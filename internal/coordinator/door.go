@@ -33,6 +33,7 @@ type client struct {
 	id             ident.Client
 	fresh, repeats queue
 	served         int // requests taken while both queues had some
+	debt           int // turns that it sits out for a long message
 	evidence       int // that its requests with other coordinators' stamps are repeats
 	live           int
 	bytes          int
@@ -196,12 +197,18 @@ func (d *door) welcome(id ident.Client, now time.Duration) {
 	}
 }
 
-// next takes the oldest request of the next client that has one.
+// next takes the oldest request of the next client that has one. A request
+// takes as many of its client's turns as it weighs.
 func (d *door) next() *request {
 	for d.queued > 0 {
 		d.turn = (d.turn + 1) % len(d.turns)
-		if cl := d.turns[d.turn]; cl.waiting() > 0 {
-			return d.pop(cl.due())
+		switch cl := d.turns[d.turn]; {
+		case cl.debt > 0:
+			cl.debt--
+		case cl.waiting() > 0:
+			r := d.pop(cl.due())
+			cl.debt = r.weight() - 1
+			return r
 		}
 	}
 	return nil
@@ -238,6 +245,7 @@ func (c *Coordinator) shed(now time.Duration) {
 			for len(q.requests) > 0 && now-q.requests[0].arrivedAt > wait {
 				c.refuse(c.door.pop(q), errOverloaded)
 				q.shedUntil = now + standingAfter
+				c.flights.window.shedUntil = q.shedUntil
 			}
 		}
 	}

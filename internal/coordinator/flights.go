@@ -20,7 +20,7 @@ const (
 type flights struct {
 	byTicket map[wire.Ticket]*batch
 	list     []*batch // oldest first
-	pairs    int      // in list, or being verified
+	load     int      // the weight in list, or being verified
 	lastLane *lane
 	spacing  time.Duration
 	nextAt   time.Duration
@@ -43,7 +43,7 @@ func newFlights() flights {
 
 func (f *flights) add(b *batch, now time.Duration) {
 	f.byTicket[b.ticket], f.list = b, append(f.list, b)
-	f.pairs += len(b.requests)
+	f.load += b.weight
 	f.window.open(b)
 	f.rate.Add(now, float64(len(b.requests)))
 }
@@ -81,10 +81,10 @@ func (c *Coordinator) hedge(now time.Duration) {
 			if b.replied > 0 {
 				c.begrudge(b.missing(), hedgeGap)
 			}
-		case !c.outrun(b, now):
+		case f.window.shedding(now) || !c.outrun(b, now):
 			continue
 		}
-		f.hedged.Add(now, float64(len(b.requests)))
+		f.hedged.Add(now, float64(b.weight))
 		c.totals.HedgesTotal += uint64(len(b.requests))
 		c.abandon(b)
 	}
@@ -127,7 +127,7 @@ func (c *Coordinator) outrun(b *batch, now time.Duration) bool {
 // abandon gives a batch up, and tries its requests again.
 func (c *Coordinator) abandon(b *batch) {
 	c.flights.remove(b)
-	c.flights.pairs -= len(b.requests)
+	c.flights.load -= b.weight
 	for _, r := range b.requests {
 		c.again(r)
 	}

@@ -27,6 +27,9 @@ const (
 	spreadRate = 8000
 	// The lane in use counts as cheaper by a tenth and by stickiness.
 	stickiness = 4 * time.Millisecond
+	// Under overload, whichever lane is in use looks slow, and each move leases
+	// megabytes of commitments that are then burned.
+	overloadStickiness = 60 * time.Millisecond
 	// leaseNumbers is more blocks than one lane is ever leased.
 	leaseNumbers = 1 << 36
 )
@@ -176,7 +179,11 @@ func (c *Coordinator) rateLanes() {
 			}
 		}
 		// Load and silence lengthen round trips too, so this follows them up only slowly.
-		if l.network != 0 {
+		switch {
+		case l.network == 0:
+		case c.flights.window.shedding(now):
+			network = min(network, l.network)
+		default:
 			network = min(network, l.network+l.network/256+50*time.Microsecond)
 		}
 		l.network = network
@@ -252,6 +259,9 @@ func (c *Coordinator) bestLane(s *stamp, among ident.PartySet) *lane {
 		cost := c.cost(l, now)
 		if l == c.flights.lastLane {
 			cost -= cost/10 + stickiness
+			if c.flights.window.shedding(now) {
+				cost -= overloadStickiness
+			}
 		}
 		offers, lowest = append(offers, offer{l, cost}), min(lowest, cost)
 	}

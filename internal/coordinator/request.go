@@ -9,8 +9,12 @@ import (
 	"keelway.example/oncesig/internal/wire"
 )
 
-// deadline leaves a refusal time to reach its caller within a second.
-const deadline = 750 * time.Millisecond
+const (
+	// deadline leaves a refusal time to reach its caller within a second.
+	deadline = 750 * time.Millisecond
+	// Under overload a call also waits, unseen, in the buffers on its way here.
+	overloadDeadline = 500 * time.Millisecond
+)
 
 func refusal(code service.Code, message string) *service.Refusal {
 	return &service.Refusal{Code: code, Message: message}
@@ -59,6 +63,9 @@ type request struct {
 	takeovers  int
 	highRound  uint32
 }
+
+// weight is the work that a request makes, in short requests.
+func (r *request) weight() int { return 1 + len(r.call.Message)/1024 }
 
 func (r *request) subject() wire.Subject {
 	return wire.Subject{Client: r.call.Client, Stamp: r.call.ID.Stamp.Panel, Name: r.call.ID.Name, Key: r.call.Key}
@@ -142,8 +149,11 @@ func (c *Coordinator) reply(call *service.Call, signature frost.Signature, why *
 
 // expireRequests refuses whatever has run out of time (rule 15).
 func (c *Coordinator) expireRequests(now time.Duration) {
-	d := &c.door
-	for len(d.arrivals) > 0 && (d.arrivals[0] == nil || now-d.arrivals[0].arrivedAt >= deadline) {
+	d, limit := &c.door, deadline
+	if c.flights.window.shedding(now) {
+		limit = overloadDeadline
+	}
+	for len(d.arrivals) > 0 && (d.arrivals[0] == nil || now-d.arrivals[0].arrivedAt >= limit) {
 		if r := d.arrivals[0]; r != nil {
 			c.refuse(r, errDeadline)
 		}

@@ -26,14 +26,18 @@ const (
 	maxDistance = 100 * time.Millisecond
 )
 
-// window is how many requests may be with the parties at once. It shrinks when
+// window is the weight of requests that may be with the parties at once. It shrinks when
 // batches queue, so that overload waits at the door, where it can be shed.
 type window struct {
 	size     float64
 	limited  bool // it held requests back at the last dispatch
 	shrunkAt time.Duration
 	finished presence.Fading
+	// shedUntil is when an overload counts as over, if nothing more is shed.
+	shedUntil time.Duration
 }
+
+func (w *window) shedding(now time.Duration) bool { return now < w.shedUntil }
 
 func newWindow() window {
 	return window{size: firstWindow, shrunkAt: -restAfter, finished: presence.Fading{HalfLife: time.Second}}
@@ -49,8 +53,11 @@ func (w *window) open(b *batch) {
 }
 
 func (w *window) observe(b *batch, took, now time.Duration) {
-	n := float64(len(b.requests))
-	if allowed := max(b.lane.network+queueTarget, leastAllowed); took > allowed {
+	n, allowed := float64(b.weight), b.lane.network+queueTarget
+	if !w.shedding(now) {
+		allowed = max(allowed, leastAllowed)
+	}
+	if took > allowed {
 		w.shrink(b, max(minShrink, float64(allowed)/float64(took)), now)
 		return
 	}
