@@ -32,6 +32,10 @@ type choice struct {
 	stamp *stamp
 	among ident.PartySet
 	route *route // nil if there is no lane
+
+	// Why there is none. Thousands may wait for one, and if each worked this out on
+	// every sweep, no time would be left to read the messages that bring it.
+	alive, viable, reachable ident.PartySet
 }
 
 // router sorts the requests of one dispatch by lane.
@@ -40,11 +44,11 @@ type router struct {
 	routes  []*route
 }
 
-func (c *Coordinator) routeFor(rt *router, r *request) *route {
+func (c *Coordinator) choose(rt *router, r *request) choice {
 	among := r.allowed &^ r.objectors
 	for _, ch := range rt.choices {
 		if ch.stamp == r.stamp && ch.among == among {
-			return ch.route
+			return ch
 		}
 	}
 	ch := choice{stamp: r.stamp, among: among}
@@ -58,9 +62,13 @@ func (c *Coordinator) routeFor(rt *router, r *request) *route {
 			ch.route = &route{lane: l}
 			rt.routes = append(rt.routes, ch.route)
 		}
+	} else {
+		ch.alive = c.alive()
+		ch.viable, ch.reachable = c.seatsOf(r.stamp)
+		c.stockFor(r)
 	}
 	rt.choices = append(rt.choices, ch)
-	return ch.route
+	return ch
 }
 
 // again queues a request that is already past the door for its next attempt.
@@ -130,21 +138,20 @@ func (c *Coordinator) place(rt *router, r *request) int {
 	if r.repeat && c.probe(r, c.host.Now()) {
 		return 1
 	}
-	route := c.routeFor(rt, r)
-	if route == nil {
-		c.stranded(r)
+	ch := c.choose(rt, r)
+	if ch.route == nil {
+		c.stranded(r, &ch)
 		return 0
 	}
-	route.requests = append(route.requests, r)
+	ch.route.requests = append(ch.route.requests, r)
 	return r.weight()
 }
 
 // stranded decides what becomes of a request for which no lane can be used.
-func (c *Coordinator) stranded(r *request) {
-	t := c.cluster.Threshold
-	viable, reachable := c.seatsOf(r.stamp)
+func (c *Coordinator) stranded(r *request, ch *choice) {
+	t, viable, reachable := c.cluster.Threshold, ch.viable, ch.reachable
 	switch {
-	case c.alive().Len() < t:
+	case ch.alive.Len() < t:
 		c.refuse(r, errTooFew)
 	case viable.Len() < t:
 		c.salvage(r, errClosed)
@@ -160,7 +167,6 @@ func (c *Coordinator) stranded(r *request) {
 	case (reachable & r.allowed &^ r.objectors).Len() < t:
 		c.takeOver(r)
 	default:
-		c.stockFor(r)
 		c.sleep(r, 0, (*Coordinator).again)
 	}
 }

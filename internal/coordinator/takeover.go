@@ -19,7 +19,7 @@ func (r *request) noteRounds(q *inquiry) {
 // replies to it (rule 13).
 func (c *Coordinator) takeOver(r *request) {
 	if r.stamp.panel.Seats == nil {
-		c.stranded(r) // which finds out who the seats are
+		c.again(r) // which finds out who the seats are
 		return
 	}
 	c.newBallot(r, max(r.highRound, r.turn.Round)+1)
