@@ -20,6 +20,10 @@ const (
 	// settling is how long a new cell's stamps are held back, so that the other
 	// coordinators have read the manifest before a retry brings them one.
 	settling = 2 * time.Second
+	// A cell that could not sign for an outage is ready again with its first block
+	// of nonces. If another cell can serve, it gets warming to stock its lanes.
+	outage  = time.Second
+	warming = 5 * time.Second
 	// retirement is how long a cell is still served after it left the manifest:
 	// longer than its stamps live.
 	retirement = 15 * time.Minute
@@ -36,8 +40,8 @@ type cell struct {
 	calls   atomic.Int64 // since it was last tended
 
 	// Guarded by the router's lock.
-	settled, retired, busy time.Time
-	standby                bool
+	ready, settled, retired, busy time.Time
+	standby                       bool
 }
 
 // view is the cells at one moment. It never changes.
@@ -172,6 +176,11 @@ func (r *router) tendOnce(now time.Time) {
 	defer r.mu.Unlock()
 	var kept, gone []*cell
 	for _, c := range r.view.Load().all {
+		if c.machine.Ready() {
+			c.ready = now
+		} else if now.Sub(c.ready) > outage {
+			c.settled = now.Add(warming)
+		}
 		if !c.retired.IsZero() && now.Sub(c.retired) > retirement {
 			gone = append(gone, c)
 		} else {
