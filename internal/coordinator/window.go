@@ -64,8 +64,13 @@ func (w *window) observe(b *batch, took, now time.Duration) {
 	w.finished.Add(now, n)
 	calm, roomy := now-w.shrunkAt > calmAfter, max(resting(b.lane), headroom*w.finished.PerSecond(now))
 	switch {
-	case calm && (w.limited || w.size < roomy):
+	case calm && w.size < roomy:
 		w.size += n
+	case calm && w.limited:
+		// Doubling blindly would fill the links three times over before one batch
+		// came back late. This one's pace shows how much would be on time.
+		onTime := float64(b.company) * float64(allowed) / float64(max(took, 1))
+		w.size = max(w.size+n/8, min(w.size+n, onTime))
 	case w.limited:
 		w.size += n / 8
 	case w.size > roomy:
