@@ -20,15 +20,16 @@ type clients struct {
 	// keepers is the disks whose party has told a coordinator that it holds a key.
 	keepers map[ident.Key][]*disk
 
-	stamps   []ident.Stamp // oldest first
-	requests []request     // all that were approved, oldest first
+	stamps   []ident.Stamp    // oldest first
+	requests []request        // all that were approved, oldest first
+	settled  map[request]bool // those that have had a final answer
 	names    int
 	waiting  []*call
 	signed   int
 }
 
 func newClients(im *image) clients {
-	return clients{confirmed: slices.Clone(im.keys), labels: map[string]ident.Key{}, keepers: map[ident.Key][]*disk{}}
+	return clients{confirmed: slices.Clone(im.keys), labels: map[string]ident.Key{}, keepers: map[ident.Key][]*disk{}, settled: map[request]bool{}}
 }
 
 // request is what a caller stores, and sends again on each retry.
@@ -43,6 +44,7 @@ type request struct {
 // call is a request that has been given to a coordinator.
 type call struct {
 	service.Call
+	request  request
 	via      *process
 	asked    *referee.Asked
 	answered bool
@@ -50,6 +52,10 @@ type call struct {
 }
 
 func (c *call) signed() bool { return c.answered && c.Refusal == nil }
+
+func (c *call) final() bool {
+	return c.answered && (c.Refusal == nil || c.Refusal.Code != service.Retry)
+}
 
 // Answer implements service.Caller.
 func (c *call) Answer(*service.Call) {
@@ -62,6 +68,7 @@ func (c *call) Answer(*service.Call) {
 	if c.answered = true; c.Refusal == nil {
 		w.signed++
 	}
+	w.settled[c.request] = w.settled[c.request] || c.final()
 	w.answered(c)
 	if c.then != nil {
 		w.after(0, func() { c.then(c) })
@@ -82,7 +89,7 @@ func (w *world) newRequest(via *process, key ident.Key) (request, bool) {
 }
 
 func (w *world) newCall(via *process, r request) *call {
-	c := &call{via: via, Call: service.Call{Client: w.approver.Client(), ID: r.id, Lookup: r.lookup}}
+	c := &call{request: r, via: via, Call: service.Call{Client: w.approver.Client(), ID: r.id, Lookup: r.lookup}}
 	c.Caller = c
 	if r.lookup {
 		w.approver.Tags(approval.Lookup(w.cluster.ID, r.id), &c.Tags)

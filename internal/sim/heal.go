@@ -108,6 +108,37 @@ func (w *world) insist(via *process, key ident.Key, done func()) {
 	try()
 }
 
+// demandFinalAnswers requires every ID that was last told to retry, or never
+// answered, to get a signature or a refusal that its caller can act on. A name
+// that a dishonest coordinator has been sent may stay blocked, and so may one
+// that a single seat knows under another message.
+func (w *world) demandFinalAnswers() {
+	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 {
+		return
+	}
+	last := map[request]*call{}
+	var try func(request)
+	try = func(r request) {
+		last[r] = w.submit(pick(w, w.coordinators()...), r)[0]
+		last[r].then = func(c *call) {
+			if !c.final() {
+				w.after(100*ms, func() { try(r) })
+			}
+		}
+	}
+	open := slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] || w.referee.Contested(r.id) })
+	for _, r := range open {
+		try(r)
+	}
+	if !w.runUntil(mending, func() bool {
+		open = slices.DeleteFunc(open, func(r request) bool { return last[r].final() })
+		return len(open) == 0
+	}) && !w.failed() {
+		w.runUntil(time.Second, func() bool { return last[open[0]].answered })
+		w.fail(ErrStuck, "%q has no final answer: %v", open[0].id.Name, last[open[0]].Refusal)
+	}
+}
+
 // demandReserves requires every party's reserve to have all its witnesses.
 func (w *world) demandReserves() {
 	waiting := w.parties()

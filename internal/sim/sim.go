@@ -222,6 +222,7 @@ func (w *world) recover() {
 	}
 	if up == w.cluster.Everyone() && w.attackers.liars == 0 {
 		w.demandReserves()
+		w.demandFinalAnswers()
 	}
 	if !w.runUntil(recovery, w.quiet) {
 		w.fail(ErrStuck, "%d calls have no answer", len(w.waiting))
