@@ -9,9 +9,33 @@ project allows no assembly of its own, but all the work comes in batches, and Go
 
 ## Where it stands
 
-V for each FROST3 signature, all parties together, at 1ad2624: medians of five runs on a 32-core Xeon with a load average
-over 100. The AVX2 column is the same CPU under `GODEBUG=cpu.avx512f=off`; nothing here was timed on an AMD CPU. Before
-(a487e64) is in brackets. "Second round", at the end, says how; the sections between describe the first.
+V for each FROST3 signature, all parties together, at af349a5: medians of eleven runs of
+`go test -run - -bench 'Signature|Step' ./internal/frost` on a busy AMD EPYC (Zen 5), where V was 35 us. Before (bb60105) is
+in brackets. The CPU takes the last column; the others were forced on it, by `GODEBUG=cpu.avx512f=off` for AVX2 and by
+changing the vendor test for floats. "Third round", at the end, says how. None of that round was timed on an Intel CPU.
+
+| Batch | Portable | AVX2 | AVX-512, floats | AVX-512, integers |
+|---|---|---|---|---|
+| 1 | 5.58 (5.64) | 4.88 (4.84) | 4.54 (4.65) | 4.48 |
+| 4 | 4.43 (4.73) | 2.24 (2.26) | 1.89 (1.99) | 1.48 |
+| 20 | 4.20 (4.28) | 1.86 (1.86) | 1.08 (1.16) | 0.82 |
+| 40 | 4.21 (4.49) | 1.79 (1.81) | 0.91 (1.02) | 0.69 |
+| 300 | 4.20 (4.25) | 1.74 (1.75) | 0.92 (1.01) | 0.68 |
+
+| Step, in batches of 40 | Times a signature | Portable | AVX2 | AVX-512, floats | AVX-512, integers |
+|---|---|---|---|---|---|
+| Commit | 4 | 0.259 | 0.108 | 0.042 (0.052) | 0.032 |
+| Combine | 1 | 0.037 | 0.020 | 0.015 (0.015) | 0.012 |
+| Prepare | 4 | 0.598 | 0.272 | 0.145 (0.153) | 0.107 |
+| Sign | 4 | 0.008 | 0.008 | 0.006 (0.009) | 0.006 |
+| Finish | 1 | 0.269 | 0.171 | 0.110 (0.115) | 0.085 |
+| Finish, all under one key | | 0.133 | 0.093 | 0.068 | 0.054 |
+
+## The second round's result
+
+The same at 1ad2624: medians of five runs on a 32-core Xeon with a load average over 100. The AVX2 column is that CPU
+under `GODEBUG=cpu.avx512f=off`. Before (a487e64) is in brackets. "Second round" says how; the sections before it
+describe the first.
 
 | Batch | Portable | AVX2 | AVX-512 |
 |---|---|---|---|
@@ -233,3 +257,96 @@ The AVX-512 differences are no larger than the noise between runs, and the whole
 | Scalars of our own | filippo.io's take about 4% |
 | Four-lane SHA-512 | SHA-512 is 2.5% of the AVX2 profile |
 | The coordinator computes each R, and signers check them in a batch | About 1.5 V less on the portable code and 0.35 V with AVX-512, but rule 17 has each signer compute R |
+
+## Third round
+
+On Zen 5 the cluster spent 148 us on a signature, and its profiles put about 62 of them here. The benchmark took 35 us for
+the same work, and 60% of that was the field's Multiply and Square.
+
+### What the CPU and Go 1.27 offer
+
+The hope was IFMA. Go 1.27.3's archsimd has neither that nor a 512-bit widening multiplication. It does allot 31 vector
+registers, which code written for 15 does not use: a signature takes 0.70 V against 0.69. So the Makefile leaves the
+toolchain alone. But 1.27 renamed the loads, stores and several operations, and `make build` failed with it. Loads are now
+pointer casts, the other names are in a file for each release, and a later release gets the portable code, not an error.
+
+The other guess was that code tuned for Intel's two ports would leave Zen's four pipes idle. Loops of single instructions
+showed something more useful: VPMULLQ, the low 64 bits of a product, takes three steps on Intel by its manuals, and here
+one, two to a cycle. It shares the two pipes of FMA; shifts and conversions have the other two.
+
+### A field of words and estimates
+
+Splitting a product exactly in floating point takes four operations. But the high half need not be exact if the low 64
+bits are: one FMA estimates it, and a multiplication and an addition of words give the rest. That is three operations, and
+a column may now have 112 bits, so five limbs do for six. Times are for eight elements, on a quiet core at 4.5 GHz. The
+first two designs for integers were throwaway prototypes, timed but not checked.
+
+| Field | Operations to multiply | Multiply | Square | Doubling |
+|---|---|---|---|---|
+| Six limbs of split floats | 168 | 13.0 ns | 9.7 ns | 84 ns |
+| Five limbs, one exact carry from limb to limb | 122 | 13.6 ns | 11.8 ns | 77 ns |
+| Five limbs, two carries with all limbs at once | 130 | 10.7 ns | 7.7 ns | 64 ns |
+| **The same, with the estimate's constant cancelled inside a double shift** (af349a5) | 125 | | | 60 ns |
+
+The exact carry has the fewest operations and lost on its chain of about 80 cycles. By count the integer field would take
+187 steps on Intel against 168, so both stay, and the vendor decides. The standard library and x/sys do not give the vendor,
+hence klauspost/cpuid. Either back end is tested on any CPU that can run it. Zen 4 is assumed to be like Zen 5.
+
+The first proof failed: with the formulas' factor of 12 an uncarried limb could pass 2^63 by 2%. But these limbs start out
+positive, so a difference is no larger than its terms. The test now follows both signs, and the formulas need only 6.
+
+| Change | Time |
+|---|---|
+| The integer field behind the generic formulas | 31 us a signature, with spills (see below) |
+| Formulas written out, with sums taken from registers | Doubling 67.5 ns, then 63.8 |
+| Each sum moved up to the product that it needs | Doubling 60 ns; addition 89, then 85 |
+| That order for the other fields too (28795d7, undone) | The portable addition 6% slower |
+| Look-ups written out, in functions that are given plain pointers | Base row 31 ns, then 21; table entry 26, then 19 |
+
+The generator reads the formulas from group.go, so they are still written once, and the bounds test runs the same text.
+The floating-point formulas only lose their indirect calls: written out they would be about 4,000 instructions, more than
+the decoded-instruction cache of most Intel CPUs and of Zen 3.
+
+A doubling takes 266 cycles, and its instructions with all their dependencies removed take 215. To see what order could
+gain, a list scheduler wrote them as assembly, outside the tree: 286 cycles as they stood, 273 with 14 registers and 248
+with 30. Go's code already matches the second, and 7% on Go 1.27 alone did not seem worth a scheduler. Doubling limbs by
+shifts, and other orders of the last carry, changed nothing.
+
+More of what the compiler does:
+
+- **An inlined operation is scheduled after everything else that is ready.** A one-line stand-in for a renamed shift made
+  Square spill. So the integer field is generated once for each release.
+- **Addresses derived from an indexed pointer are all worked out first, and spilled.** The first unrolled look-up took
+  47 ns. Passing the pointer to a second function cures it.
+- **Two logical operations become one only on signed vectors**, and then fail to assemble if an operand is in memory.
+
+### Everything else
+
+| Change | Before | After |
+|---|---|---|
+| SHA-256 in sixteen lanes, 37 bytes (a nonce) | 67 ns | 26 ns |
+| The same, 250 bytes | 191 ns | 74 ns |
+| Reducing a SHA-512 digest by the order's form, in place of five Montgomery products | 110 ns | 38 ns |
+| Those two, and the digits of eight scalars cut from one word at a time (a2ca024) | 23.9 us a signature | 22.5 us |
+| One term in Finish for each key, where all 40 signatures have the same (28795d7) | 3.0 us | 1.9 us |
+
+Unrolling both hashes' rounds by eight gained nothing that the noise did not hide, and was not kept. Where integers are
+used, a remainder of two to four items no longer goes to AVX2, since a pass of eight is the quicker: 1.48 V at four, for 2.00.
+
+The tests of both packages pass under Go 1.27.3, under valgrind (AVX2 only) and under constant garbage collection and
+profiling signals. Each of the seven fuzz targets ran for 20 seconds.
+
+### Counted and not built
+
+Doublings and additions, with their look-ups, are now about three quarters of the profile.
+
+| Idea | By count or profile |
+|---|---|
+| Affine chord additions in Commit, as the portable code has | A fifth fewer operations, half of which an inversion for each row takes back: about 0.4 us a signature |
+| A base window of eight bits | 31 additions with scans twice as long, the same as 36 |
+| Affine tables in Prepare | They save 650 ns a pass and cost 800 |
+| Even table entries by doubling | 0.3% of Prepare |
+| Doubling on an isogenous Jacobi quartic or double-odd curve | About the same operations, before converting for each addition |
+| Folding rule 18's factor of 8 into b | D and E are hashed, so their products are needed anyway; R's three doublings are 1% |
+| Scalars of our own in Sign | About 0.1 us a signer, for new arithmetic on key shares |
+| A faster inversion | Under 1% at 300 |
