@@ -25,6 +25,7 @@ type refill struct {
 
 	urgent, background int // jobs under way
 	coming             int // pairs on their way to lanes
+	crowding           crowding
 	drawAt             time.Duration
 	generated, drawn   uint64
 }
@@ -54,19 +55,21 @@ func (p *Party) pumpOnce() bool {
 	}
 	drawable := chunk > 0 && deepest.Lane != nil
 	switch {
-	case drawable && (!p.busy() || deepest.Urgency > lane.Wanted || p.host.Now() >= f.drawAt):
+	case drawable && !p.resting(deepest.Urgency) && (!p.busy() || deepest.Urgency > lane.Wanted || p.host.Now() >= f.drawAt):
 		f.drawAt = p.host.Now() + drawPause
 		p.draw(deepest.Lane, chunk)
-	case worst.Urgency >= lane.Wanted && f.urgent < p.jobsFor(worst.Urgency):
+	case worst.Urgency >= lane.Wanted && !p.resting(worst.Urgency) && f.urgent < p.jobsFor(worst.Urgency):
 		p.generate(worst.Lane, host.Refill, &f.urgent)
-	case paused || worst.Urgency == lane.Wanted || f.background >= p.jobsFor(lane.Low):
+	case paused || p.resting(lane.Low) || worst.Urgency == lane.Wanted || f.background >= p.jobsFor(lane.Low):
 		return false
 	case worst.Urgency == lane.Low:
 		p.generate(worst.Lane, host.Background, &f.background)
 	case p.reserveShort() && p.reserve.CanMake():
 		f.background++
 		f.generated += uint64(p.cfg.Tuning.BlockSize)
+		begun := p.host.Now()
 		p.reserve.Make(func() {
+			f.crowding.observe(begun, p.host.Now(), p.cfg.Tuning.BlockSize)
 			f.background--
 			p.pump()
 		})
@@ -92,6 +95,15 @@ func (p *Party) jobsFor(u lane.Urgency) int {
 }
 
 func (p *Party) busy() bool { return p.watch.busyAt != 0 && p.host.Now()-p.watch.busyAt < busyFor }
+
+// resting reports whether work of some urgency must leave the cores to signing for now.
+func (p *Party) resting(u lane.Urgency) bool {
+	until := p.refill.crowding.stockAt
+	if u == lane.Wanted {
+		until = p.refill.crowding.leasesAt
+	}
+	return u <= lane.Wanted && p.busy() && p.host.Now() < until
+}
 
 func (p *Party) reserveShort() bool {
 	return p.reserve.Unfinished() || p.reserve.Pairs() < p.refill.plan.reservePairs
@@ -136,12 +148,14 @@ func (p *Party) generate(l *lane.Lane, class host.Class, jobs *int) {
 	var fresh lane.Fresh
 	p.host.Random(fresh[:])
 	var block *lane.Block
+	begun := p.host.Now()
 	*jobs++
 	p.host.Work(class, func() {
 		block = mint.Block(id, &fresh, mint.Commit(id, &fresh, size))
 		clear(fresh[:])
 	}, func() {
 		*jobs--
+		p.refill.crowding.observe(begun, p.host.Now(), size)
 		p.refill.generated += uint64(size)
 		deliver([]*lane.Block{block})
 	})
