@@ -180,8 +180,12 @@ func (h *history) mayBeScarce(lookup *call) bool {
 	made := span{s.Time.From, s.Time.To + time.Second}
 	var lacking set
 	for _, f := range h.Faults {
-		if f.Time.overlaps(made) && (f.Kind != restored || f.Time.To < lookup.Time.To) {
-			lacking |= setOf(f.Node, f.Peer)
+		switch {
+		case !f.Time.overlaps(made):
+		case f.Kind == severed && !f.Node.isParty(): // the result travels from the coordinator
+			lacking |= setOf(f.Peer)
+		case f.Kind == restored && f.Time.To < lookup.Time.To, f.Kind == forked, f.isOutage(): // a long pause closes links
+			lacking |= setOf(f.Node)
 		}
 	}
 	return (lacking & setOf(allParties()...)).size() > parties-threshold

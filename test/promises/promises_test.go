@@ -242,6 +242,10 @@ var forgeries = map[string][]func(*fake){
 		func(f *fake) { f.fresh(f.lose(killed, way{from: coordinator(0)})).refuse(retry).Via = sdk },
 	},
 	"repeats-250-ms": {
+		func(f *fake) {
+			at := f.lose(severed, between(allParties()[:3], allParties()[3:])...)
+			f.lookup(f.sign(f.fresh(at)), at+window).refuse(retry)
+		},
 		func(f *fake) { f.lookup(f.first(), quiet).refuse(retry) },
 		func(f *fake) { f.lookup(f.sign(f.fresh(29*time.Second)), quiet).refuse(retry).Time.To += fast },
 		func(f *fake) { f.again(f.first(), quiet).refuse(retry) },
