@@ -196,6 +196,10 @@ var forgeries = map[string][]func(*fake){
 	},
 	"alarm-true": {
 		func(f *fake) {
+			at := f.lose(severed, way{1, 2}) // long after its peers heard the restored party
+			f.Alarms = append(f.Alarms, alarm{Kind: "rolled_back", Party: 1, Raised: span{at, at}})
+		},
+		func(f *fake) {
 			at := f.lose(severed, way{1, 2})
 			f.Alarms = append(f.Alarms, alarm{Kind: "forked", Party: 1, Raised: span{at, at}})
 		},

@@ -174,19 +174,28 @@ func auditHolds(h *history, v *verdict) {
 
 var alarmOf = map[faultKind]string{restored: "rolled_back", forked: "forked", unwritable: "disk_failing", outdated: "stale_policy"}
 
-// noticed is when the fault can raise its alarm. A busy machine may be slow to start a node.
-func (f fault) noticed() span {
+// noticed is when the fault can raise its alarm. A busy machine may be slow to start a node,
+// and a peer that is cut off from it finds out only when the link returns.
+func (h *history) noticed(f fault) span {
+	s := span{f.Time.From, f.Time.To + recovery}
 	if f.Kind == restored || f.Kind == outdated {
-		return span{f.Time.To, f.Time.To + 10*time.Second}
+		s = span{f.Time.To, f.Time.To + 10*time.Second}
 	}
-	return span{f.Time.From, f.Time.To + recovery}
+	unheard := f.Time.To
+	for _, cut := range h.Faults { // they are noted as they end
+		if cut.Kind == severed && (cut.Node == f.Node || cut.Peer == f.Node) && cut.Time.overlaps(span{unheard, unheard + prompt}) {
+			unheard = cut.Time.To
+		}
+	}
+	s.To = max(s.To, unheard+recovery)
+	return s
 }
 
 func alarmsWhenDue(h *history, v *verdict) {
 	for _, f := range h.Faults {
 		if f.AlarmDue {
 			v.require(slices.ContainsFunc(h.Alarms, func(a alarm) bool {
-				return a.Kind == alarmOf[f.Kind] && a.Party == f.Node && a.Raised.overlaps(f.noticed())
+				return a.Kind == alarmOf[f.Kind] && a.Party == f.Node && a.Raised.overlaps(h.noticed(f))
 			}), "no alarm for %+v", f)
 		}
 	}
@@ -197,7 +206,7 @@ func noFalseAlarms(h *history, v *verdict) {
 		v.require(slices.ContainsFunc(h.Faults, func(f fault) bool {
 			// A clone starts from a copy that has since fallen behind, so it is rolled back as well.
 			fits := a.Kind == alarmOf[f.Kind] || f.Kind == forked && a.Kind == alarmOf[restored]
-			return fits && a.Party == f.Node && a.Raised.overlaps(f.noticed())
+			return fits && a.Party == f.Node && a.Raised.overlaps(h.noticed(f))
 		}), "%+v", a)
 	}
 }
