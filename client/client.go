@@ -29,6 +29,9 @@ const (
 	DefaultFailover = 100 * time.Millisecond
 )
 
+// maxHold is the longest turn of a call that has been given a stamp.
+const maxHold = 500 * time.Millisecond
+
 // Config is what New needs.
 type Config struct {
 	// Coordinators are URLs, in order of preference: the first healthy one gets
@@ -52,6 +55,9 @@ type Client struct {
 	close   context.CancelFunc
 	keepers sync.WaitGroup
 	change  atomic.Pointer[chan struct{}] // closed when a link's health may have changed
+
+	refused   backlog // of calls that need another try
+	unstamped backlog // of calls that wait for a stamp
 }
 
 // New starts connecting in the background. It fails only for a bad Config.
@@ -66,11 +72,13 @@ func New(cfg Config) (*Client, error) {
 	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
 	c := &Client{cfg: cfg}
 	c.change.Store(new(make(chan struct{})))
+	c.refused.ready, c.refused.least = c.ready, 3*cfg.Failover
+	c.unstamped.ready, c.unstamped.least = func() bool { return c.stamp() != "" }, 3*cfg.Failover
 	for _, url := range cfg.Coordinators {
 		if _, _, err := parseURL(url); err != nil {
 			return nil, err
 		}
-		c.links = append(c.links, &link{url: strings.TrimSpace(url), failover: cfg.Failover, changed: c.changed, pending: map[uint64]attempt{}})
+		c.links = append(c.links, newLink(strings.TrimSpace(url), cfg.Failover, c.changed))
 	}
 	if err := cfg.check(); err != nil {
 		return nil, err
@@ -114,6 +122,11 @@ func (c *Client) best(except []*link) (best *link, top health) {
 	return best, top
 }
 
+func (c *Client) ready() bool {
+	_, top := c.best(nil)
+	return top >= suspected
+}
+
 // NewRequestID stamps a name, which should be unique to the job; an empty name
 // gets a random one. Call it once for a job and store the result: a second call
 // may give another ID, which would be signed separately. Once connected it does no I/O.
@@ -129,10 +142,42 @@ func (c *Client) NewRequestID(ctx context.Context, name string) (RequestID, erro
 	}
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()
+	stamp, err := c.stampInTurn(ctx)
+	if err != nil {
+		return "", err
+	}
+	return stamp.ID(name), nil
+}
+
+// stampInTurn waits for a stamp. A caller that has sat out an outage will seem
+// new to Sign, so its turn lasts until the cluster has had time to serve it.
+func (c *Client) stampInTurn(ctx context.Context) (Stamp, error) {
+	deadline, _ := ctx.Deadline()
+	t := c.unstamped.join(deadline)
+	select {
+	case <-t.begun:
+	case <-ctx.Done():
+		c.unstamped.leave(t)
+		if c.stamp() != "" {
+			return "", gaveUp(ctx, errCatchingUp)
+		}
+		return "", gaveUp(ctx, c.trouble())
+	}
+	stamp, err := c.awaitStamp(ctx)
+	l, _ := c.best(nil)
+	if err != nil || l == nil || time.Since(t.joined) < c.unstamped.least {
+		c.unstamped.leave(t)
+	} else {
+		time.AfterFunc(min(c.cfg.Failover+4*l.latency(), maxHold), func() { c.unstamped.leave(t) })
+	}
+	return stamp, err
+}
+
+func (c *Client) awaitStamp(ctx context.Context) (Stamp, error) {
 	for {
 		change := *c.change.Load()
 		if stamp := c.stamp(); stamp != "" {
-			return stamp.ID(name), nil
+			return stamp, nil
 		}
 		err := c.trouble()
 		if !errors.Is(err, ErrRetry) {
@@ -169,7 +214,7 @@ func (c *Client) trouble() error {
 		l.mu.Unlock()
 		switch {
 		case connected:
-			return retry(l.url, errors.New("it cannot sign now, because too few parties are ready"))
+			return l.unready
 		case err == nil:
 			passing = cmp.Or[error](passing, retry(l.url, errors.New("no answer")))
 		case errors.Is(err, ErrRetry):

@@ -42,7 +42,8 @@ var (
 	// ErrBadSignature means that a coordinator returned a signature that does not verify.
 	ErrBadSignature = errors.New("the coordinator returned an invalid signature")
 
-	errOtherKeys = errors.New("the coordinator returned other keys than those asked for")
+	errOtherKeys  = errors.New("the coordinator returned other keys than those asked for")
+	errCatchingUp = errors.New("the cluster is back, and this call's turn has not come")
 )
 
 // Refusal is an explicit no. A coordinator that cannot be reached counts as a

@@ -38,7 +38,8 @@ type attempt struct {
 type link struct {
 	url      string
 	failover time.Duration
-	changed  func() // called when the link may have become usable
+	changed  func() // called when the link may have become usable, or is shunned
+	unready  error  // made once, since every call that waits for a stamp asks for it
 
 	mu      sync.Mutex
 	stream  *Stream // nil while there is none
@@ -52,6 +53,13 @@ type link struct {
 	silent  bool
 	shunned time.Time // until then
 	news    news
+}
+
+func newLink(url string, failover time.Duration, changed func()) *link {
+	return &link{
+		url: url, failover: failover, changed: changed, pending: map[uint64]attempt{},
+		unready: retry(url, errors.New("it cannot sign now, because too few parties are ready")),
+	}
 }
 
 // keep reopens the stream until ctx ends.
@@ -212,9 +220,20 @@ func (l *link) health() (health, Stamp) {
 }
 
 func (l *link) shun() {
+	now := time.Now()
+	l.mu.Lock()
+	already := now.Before(l.shunned)
+	l.shunned = now.Add(shunFor)
+	l.mu.Unlock()
+	if !already {
+		l.changed()
+	}
+}
+
+func (l *link) latency() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.shunned = time.Now().Add(shunFor)
+	return l.usual
 }
 
 // patience is how much longer to wait for an attempt sent at a given time before

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -37,17 +38,33 @@ func (c *Client) Lookup(ctx context.Context, id RequestID) (Result, error) {
 }
 
 // errand is one request on its way through the coordinators. In each round it
-// tries each at most once, and it never has two attempts at one.
+// tries each at most once, and it never has two attempts at one. Its first
+// attempt goes at once, and so does a move away from a coordinator that has failed.
+// Any other needs a turn in the backlog, which lasts until all have refused it
+// and it has paused.
 type errand struct {
 	*Client
 	request  Request
+	deadline time.Time
 	outcomes chan outcome
 	waiting  []*link   // with an attempt under way; the last is the newest
-	sent     time.Time // of the newest attempt
 	spent    []*link   // waiting, or failed in this round
-	last     error
+	sent     time.Time // of the newest attempt
+	trusted  *link     // that the newest attempt went to, if it seemed able to sign
+	turn     *turn
+	resume   time.Time // the end of the pause after a round
 	backoff  time.Duration
+	last     error
 }
+
+// pause is what an errand waits for, besides an outcome.
+type pause struct {
+	time   time.Duration
+	turn   chan struct{}
+	change chan struct{}
+}
+
+const forever = time.Duration(math.MaxInt64)
 
 func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
@@ -56,49 +73,101 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 		return Result{}, gaveUp(ctx, ctx.Err())
 	}
 	e := errand{Client: c, request: r, outcomes: make(chan outcome, len(c.links)), backoff: minBackoff}
-	timer := time.NewTimer(e.advance())
+	e.deadline, _ = ctx.Deadline()
+	defer e.endTurn()
+	p := e.advance()
+	timer := time.NewTimer(p.time)
 	defer timer.Stop()
 	for {
-		// Only an errand with nowhere to go needs to hear of changes.
-		var change chan struct{}
-		if len(e.waiting) == 0 && e.last == nil {
-			change = *c.change.Load()
-			timer.Reset(e.advance())
-		}
 		select {
 		case o := <-e.outcomes:
 			if result, done, err := e.settle(o); done {
 				return result, err
 			}
 		case <-timer.C:
-		case <-change:
+		case <-p.turn:
+		case <-p.change:
 		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
 			return Result{}, gaveUp(ctx, e.blame())
 		}
-		timer.Reset(e.advance())
+		p = e.advance()
+		timer.Reset(p.time)
 	}
 }
 
 // advance starts an attempt if one is due, and says when to look again.
-func (e *errand) advance() time.Duration {
+func (e *errand) advance() pause {
+	change := *e.change.Load()
 	if n := len(e.waiting); n > 0 {
 		if wait := e.waiting[n-1].patience(e.sent); wait > 0 {
-			return min(wait, e.cfg.Failover/2)
+			return pause{time: min(wait, e.cfg.Failover/2)}
 		}
 	}
 	next, health := e.best(e.spent)
-	if next == nil || health < suspected && len(e.waiting) > 0 {
-		// Begin a new round. Jitter keeps refused callers from returning together.
-		e.spent = append(e.spent[:0], e.waiting...)
-		e.backoff = min(2*e.backoff, maxBackoff)
-		if len(e.waiting) > 0 {
-			return minBackoff + rand.N(minBackoff)
-		}
-		return e.backoff/2 + rand.N(e.backoff/2)
+	if next != nil && (e.sent.IsZero() || e.escapes(health)) {
+		return e.attempt(next, health)
 	}
-	e.waiting, e.spent, e.sent = append(e.waiting, next), append(e.spent, next), time.Now()
-	next.send(e.request, e.outcomes)
-	return e.cfg.Failover / 2
+	if e.sent.IsZero() {
+		return pause{time: forever, change: change}
+	}
+	// A call that all have refused gains nothing from being woken with all the others.
+	if len(e.waiting) == 0 {
+		change = nil
+	}
+	if !e.resume.IsZero() {
+		if wait := time.Until(e.resume); wait > 0 {
+			return pause{time: wait, change: change}
+		}
+		if e.resume = (time.Time{}); len(e.waiting) == 0 {
+			e.endTurn()
+		}
+	}
+	if next != nil && (health >= suspected || len(e.waiting) == 0) {
+		if e.turn == nil {
+			e.turn = e.refused.join(e.deadline)
+		}
+		if !e.turn.hasBegun() {
+			return pause{time: forever, turn: e.turn.begun, change: change}
+		}
+		return e.attempt(next, health)
+	}
+	// Begin a new round. Jitter keeps refused callers from returning together.
+	e.spent = append(e.spent[:0], e.waiting...)
+	e.backoff = min(2*e.backoff, maxBackoff)
+	wait := e.backoff/2 + rand.N(e.backoff/2)
+	e.resume = time.Now().Add(wait)
+	return pause{time: wait, change: change}
+}
+
+// escapes reports whether the coordinator last tried has since become worse than one that can sign.
+func (e *errand) escapes(other health) bool {
+	if e.trusted == nil || other < suspected {
+		return false
+	}
+	own, _ := e.trusted.health()
+	return own < other
+}
+
+func (e *errand) attempt(to *link, h health) pause {
+	if e.turn != nil && !e.turn.hasBegun() {
+		e.endTurn()
+	}
+	e.waiting, e.spent, e.sent = append(e.waiting, to), append(e.spent, to), time.Now()
+	e.trusted, e.resume = nil, time.Time{}
+	if h >= suspected {
+		e.trusted = to
+	}
+	to.send(e.request, e.outcomes)
+	return pause{time: e.cfg.Failover / 2}
+}
+
+func (e *errand) endTurn() {
+	if e.turn != nil {
+		e.refused.leave(e.turn)
+		e.turn = nil
+	}
 }
 
 // settle judges an outcome, and reports whether it ends the errand.

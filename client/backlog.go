@@ -1,0 +1,87 @@
+package client
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+// How many calls of a backlog may be under way at once.
+const (
+	probes     = 16  // while the cluster cannot serve them
+	leastTurns = 256 // otherwise this many,
+	turnsPer   = 8   // or one for so many that wait
+)
+
+// backlog is the calls that the cluster could not serve at their first try. An
+// outage leaves as many as arrive within the timeout, and together they would
+// crowd out the calls that are new. So they take turns, oldest first, and a turn
+// ends only with an answer: the slower the cluster, the less it is sent.
+type backlog struct {
+	ready func() bool   // whether the cluster can serve them
+	least time.Duration // time left that is worth a turn while others wait
+
+	mu      sync.Mutex
+	waiting list.List // of *turn
+	taken   int
+}
+
+// turn is one call's place in a backlog.
+type turn struct {
+	begun            chan struct{} // closed when the call may go on
+	joined, deadline time.Time
+	place            *list.Element // while it waits
+	taken            bool
+}
+
+// join returns a turn, which the caller must leave whether or not it has begun.
+func (b *backlog) join(deadline time.Time) *turn {
+	t := &turn{begun: make(chan struct{}), joined: time.Now(), deadline: deadline}
+	ready := b.ready()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t.place = b.waiting.PushBack(t)
+	b.admit(ready)
+	return t
+}
+
+func (b *backlog) leave(t *turn) {
+	ready := b.ready()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if t.place != nil {
+		b.waiting.Remove(t.place)
+	}
+	if t.taken {
+		b.taken--
+	}
+	b.admit(ready)
+}
+
+func (b *backlog) admit(ready bool) {
+	limit := probes
+	if ready {
+		limit = max(leastTurns, b.waiting.Len()/turnsPer)
+	}
+	for b.taken < limit && b.waiting.Len() > 0 {
+		crowded := b.waiting.Len() > limit
+		t := b.waiting.Remove(b.waiting.Front()).(*turn)
+		t.place = nil
+		// The cluster would do its work for a caller who has gone.
+		if crowded && time.Until(t.deadline) < min(b.least, time.Since(t.joined)) {
+			continue
+		}
+		t.taken = true
+		b.taken++
+		close(t.begun)
+	}
+}
+
+func (t *turn) hasBegun() bool {
+	select {
+	case <-t.begun:
+		return true
+	default:
+		return false
+	}
+}

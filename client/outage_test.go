@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/apiserver/apitest"
+	"keelway.example/oncesig/internal/service"
+)
+
+// The coordinator refuses each call's first try, and holds every later one. Were
+// each call to try again by itself, all would soon be held.
+func TestRefusedCallsReturnInTurnsAndNewOnesGoFirst(t *testing.T) {
+	const herd, turns = 2000, 256
+	cluster := apitest.NewCluster(t)
+	co, key := cluster.Start(t, 1), keyOf(cluster)
+	c := connect(t, gateway, co)
+	var mu sync.Mutex
+	seen, holding := map[string]bool{}, true
+	held, refused := make(chan *service.Call, herd), make(chan struct{}, herd)
+	co.Handle(func(call *service.Call) {
+		mu.Lock()
+		defer mu.Unlock()
+		switch name := call.ID.Name; {
+		case name == "new" || !holding:
+			cluster.Serve(call)
+		case seen[name]:
+			held <- call
+		default:
+			seen[name] = true
+			apitest.Refuse(service.Retry)(call)
+			refused <- struct{}{}
+		}
+	})
+	var calls sync.WaitGroup
+	for i := range herd {
+		calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), nil) })
+	}
+	for range herd {
+		<-refused
+	}
+	first := <-held
+	// However long this takes, no more may come. It outlasts any pause between tries.
+	time.Sleep(300 * time.Millisecond)
+	want(t, sign(t.Context(), c, key, "new"), nil)
+	mu.Lock()
+	holding = false
+	mu.Unlock()
+	if n := 1 + len(held); n > turns {
+		t.Errorf("%d of %d refused calls were under way at once", n, herd)
+	}
+	for cluster.Serve(first); len(held) > 0; {
+		cluster.Serve(<-held)
+	}
+	calls.Wait()
+}
+
+func TestCallsThatAwaitedAStampGetIt(t *testing.T) {
+	cluster := apitest.NewCluster(t)
+	co, key := cluster.Start(t, 1), keyOf(cluster)
+	co.Unready.Store(true)
+	c := connect(t, gateway, co)
+	var calls sync.WaitGroup
+	for i := range 1000 {
+		calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), nil) })
+	}
+	time.Sleep(4 * client.DefaultFailover)
+	co.Unready.Store(false)
+	calls.Wait()
+	if _, signed := cluster.Counts(); signed != 1000 {
+		t.Errorf("%d IDs were signed", signed)
+	}
+}
