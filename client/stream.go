@@ -25,6 +25,8 @@ const (
 	// callOverhead is more than a call takes on the wire besides its ID and message.
 	callOverhead = 256
 	maxIDBytes   = 1024
+	// ampleBytes make a batch that gains little by waiting for more.
+	ampleBytes = 64 << 10
 )
 
 var errBacklog = errors.New("too many requests are waiting to be sent")
@@ -53,7 +55,9 @@ type StreamConfig struct {
 	// gets refusals for requests that waited too long to be sent.
 	// The slice is reused after it returns; the bytes that answers point to are not.
 	OnAnswers func([]Answer)
-	// Linger is DefaultLinger if zero. Negative never waits.
+	// Linger is the least time between batches while requests are unanswered.
+	// If zero it is DefaultLinger, or follows the pace of a busy coordinator.
+	// Negative never waits.
 	Linger time.Duration
 	// Heartbeat asks for a batch at least every 50 ms while requests are unanswered.
 	Heartbeat bool
@@ -69,6 +73,8 @@ type Stream struct {
 	end  context.CancelCauseFunc
 	done chan struct{}
 	wake chan struct{}
+	full chan struct{} // the queue has reached ampleBytes
+	pace *pacer        // nil if the linger is fixed
 
 	news       atomic.Pointer[news]
 	unanswered atomic.Int64
@@ -78,6 +84,7 @@ type Stream struct {
 
 	mu    sync.Mutex
 	queue []Request
+	bytes int // of the queue
 }
 
 type news struct {
@@ -92,8 +99,10 @@ func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, err
 	if err != nil {
 		return nil, err
 	}
-	cfg.Linger = cmp.Or(cfg.Linger, DefaultLinger)
-	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1)}
+	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
+	if s.cfg.Linger = cmp.Or(cfg.Linger, DefaultLinger); cfg.Linger == 0 {
+		s.pace = &pacer{start: time.Now()}
+	}
 	s.ctx, s.end = context.WithCancelCause(context.Background())
 	stop := context.AfterFunc(ctx, func() { s.end(retry(c.url, fmt.Errorf("no answer: %w", ctx.Err()))) })
 	err = s.open()
@@ -165,13 +174,16 @@ func (s *Stream) Send(r Request) error {
 	queued := len(s.queue)
 	if queued < maxQueued {
 		s.queue = append(s.queue, r)
+		if s.bytes += r.size(); s.bytes >= ampleBytes && s.bytes-r.size() < ampleBytes {
+			signal(s.full)
+		}
 	}
 	s.mu.Unlock()
 	switch queued {
 	case maxQueued:
 		return retry(s.conn.url, errBacklog)
 	case 0:
-		s.wakeWriter()
+		signal(s.wake)
 	}
 	return nil
 }
@@ -179,15 +191,17 @@ func (s *Stream) Send(r Request) error {
 // ping makes the coordinator send a batch, if it is alive.
 func (s *Stream) ping() {
 	s.pinging.Store(true)
-	s.wakeWriter()
+	signal(s.wake)
 }
 
-func (s *Stream) wakeWriter() {
+func signal(c chan struct{}) {
 	select {
-	case s.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
+
+func (r *Request) size() int { return callOverhead + len(r.ID) + len(r.Message) }
 
 // check refuses what would break the whole stream. The coordinator judges the rest.
 func (r *Request) check() *Refusal {
@@ -213,18 +227,19 @@ func (s *Stream) write() {
 		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{}) != nil {
 			return // the reader learns why
 		}
-		// With nothing unanswered the stream is idle, and there is no load to wait for.
-		if s.unanswered.Load() > 0 {
-			time.Sleep(s.cfg.Linger - time.Since(sent))
-		}
+		meant := s.pace.micros(s.linger(sent))
 		sent = time.Now()
 		s.mu.Lock()
-		requests, s.queue = s.queue, requests[:0]
+		requests, s.queue, s.bytes = s.queue, requests[:0], 0
+		select {
+		case <-s.full:
+		default:
+		}
 		s.mu.Unlock()
 		s.unanswered.Add(int64(len(requests)))
 		for rest := requests; len(rest) > 0; {
 			calls := b.fill(rest, s.cfg.Identity)
-			if s.wire.Send(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat}) != nil {
+			if s.wire.Send(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat, SentMicros: meant}) != nil {
 				return
 			}
 			if rest = rest[len(calls):]; len(rest) > 0 && time.Since(sent) > maxDraining {
@@ -234,6 +249,25 @@ func (s *Stream) write() {
 		}
 		clear(requests)
 	}
+}
+
+// linger waits for more requests, and returns the time at which it meant to stop.
+func (s *Stream) linger(sent time.Time) time.Time {
+	// With nothing unanswered the stream is idle, and there is no load to wait for.
+	if s.unanswered.Load() <= 0 {
+		return time.Now()
+	}
+	if slot, ok := s.pace.slot(time.Now(), sent); ok {
+		timer := time.NewTimer(time.Until(slot))
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+			return slot
+		case <-s.full:
+		}
+	}
+	time.Sleep(s.cfg.Linger - time.Since(sent))
+	return time.Now()
 }
 
 func (s *Stream) shed(requests []Request) {
@@ -263,7 +297,7 @@ func (b *batcher) fill(requests []Request, identity *Identity) []*pb.Call {
 	size := 0
 	for i := range requests {
 		r := &requests[i]
-		size += callOverhead + len(r.ID) + len(r.Message)
+		size += r.size()
 		if i == pb.MaxBatchCalls || size > pb.MaxRequestBytes {
 			return b.calls[:i]
 		}
@@ -289,6 +323,7 @@ func (s *Stream) read() {
 		if now := (news{Stamp(batch.Stamp), batch.Ready}); now != *s.news.Load() {
 			s.news.Store(new(now))
 		}
+		s.pace.learn(batch.DueMicros, batch.PeriodMicros)
 		answers = answers[:0]
 		for _, in := range batch.Answers {
 			answers = append(answers, answerOf(in))

@@ -66,6 +66,8 @@ type instant struct {
 
 func (*instant) Stamp() (ident.Stamp, bool) { return ident.Stamp{}, true }
 
+func (*instant) Pace() (next, period time.Duration) { return 0, 0 }
+
 func (*instant) Ready() bool { return true }
 
 func (s *instant) Submit(calls []*service.Call) {

@@ -44,6 +44,7 @@ type stream struct {
 	owedCalls int
 	owedBytes int
 	told      news
+	pace      pace
 	heartbeat bool
 	sending   bool
 	quiet     int   // ticks since the writer last took a batch
@@ -118,10 +119,29 @@ func (s *stream) read(ctx context.Context) error {
 		}
 		if len(calls) > 0 {
 			s.api.signer.Submit(calls)
+			s.timed(batch.SentMicros)
 		}
 		clear(calls)
 		calls = calls[:0]
 	}
+}
+
+// pace is when a client does best to send, in microseconds on its own clock.
+type pace struct {
+	due    uint64
+	period uint32
+}
+
+// timed works out the pace from a batch that has just been submitted. The time
+// that the batch took to get here is thus allowed for, with no common clock.
+func (s *stream) timed(sent uint64) {
+	if sent == 0 {
+		return
+	}
+	next, period := s.api.signer.Pace()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pace = pace{due: sent + uint64(next.Microseconds()), period: uint32(period.Microseconds())}
 }
 
 // awaitRoom waits until the stream may take up another batch, or should refuse
@@ -227,11 +247,11 @@ func (s *stream) write(ctx context.Context) error {
 		now := s.api.news()
 		s.mu.Lock()
 		answered, s.answered = s.answered, answered[:0]
-		rejected := s.rejected
+		rejected, pace := s.rejected, s.pace
 		s.rejected, s.told, s.sending, s.quiet = nil, now, true, 0
 		s.mu.Unlock()
 
-		if err := s.send(now, rejected, answered); err != nil {
+		if err := s.send(now, pace, rejected, answered); err != nil {
 			return err
 		}
 		if err := s.settle(len(rejected), answered); err != nil {
@@ -242,7 +262,7 @@ func (s *stream) write(ctx context.Context) error {
 }
 
 // send writes the answers in batches of a size that any gRPC client accepts.
-func (s *stream) send(now news, rejected []*pb.Answer, answered []*service.Call) error {
+func (s *stream) send(now news, pace pace, rejected []*pb.Answer, answered []*service.Call) error {
 	answers := append(make([]*pb.Answer, 0, len(rejected)+len(answered)), rejected...)
 	slab := make([]pb.Answer, len(answered))
 	for i, call := range answered {
@@ -254,7 +274,8 @@ func (s *stream) send(now news, rejected []*pb.Answer, answered []*service.Call)
 		for ; n < len(answers) && n < pb.MaxBatchCalls && size < pb.MaxRequestBytes; n++ {
 			size += len(answers[n].Message)
 		}
-		if err := s.wire.Send(&pb.AnswerBatch{Answers: answers[:n], Stamp: now.stamp, Ready: now.ready}); err != nil {
+		batch := &pb.AnswerBatch{Answers: answers[:n], Stamp: now.stamp, Ready: now.ready, PeriodMicros: pace.period, DueMicros: pace.due}
+		if err := s.wire.Send(batch); err != nil {
 			return err
 		}
 		if answers = answers[n:]; len(answers) == 0 {

@@ -60,13 +60,15 @@ func (set *streams) remove(s *stream, conn string) {
 
 // watch ticks every stream until ctx ends.
 func (set *streams) watch(ctx context.Context) {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
 	for {
+		// On the wall clock's multiples the process is often awake already.
+		timer.Reset(tick - time.Duration(time.Now().UnixNano())%tick)
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 		}
 		now := set.news()
 		set.mu.Lock()

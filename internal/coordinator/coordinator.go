@@ -85,6 +85,9 @@ func (c *Coordinator) Desk() *keys.Desk { return c.desk }
 // SetStandby changes Config.Standby.
 func (c *Coordinator) SetStandby(standby bool) { c.standby = standby }
 
+// Spacing is the period on whose multiples batches go out, or zero if they go at once.
+func (c *Coordinator) Spacing() time.Duration { return c.flights.spacing }
+
 // Ready reports whether a signature would succeed now. Any goroutine may call it.
 func (c *Coordinator) Ready() bool { return c.ready.Load() }
 

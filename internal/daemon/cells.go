@@ -38,6 +38,7 @@ type cell struct {
 	machine *coordinator.Coordinator
 	keys    service.Keys
 	calls   atomic.Int64 // since it was last tended
+	spacing atomic.Int64 // of its batches, when it last got a call
 
 	// Guarded by the router's lock.
 	ready, settled, retired, busy time.Time

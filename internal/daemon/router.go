@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelway.example/oncesig/internal/config"
 	"keelway.example/oncesig/internal/ident"
@@ -49,7 +50,10 @@ func (r *router) Submit(calls []*service.Call) {
 		}
 		if c := v.find(number); c != nil {
 			c.calls.Add(int64(run))
-			c.Step(func() { c.machine.Submit(calls[:run]) })
+			c.Step(func() {
+				c.machine.Submit(calls[:run])
+				c.spacing.Store(int64(c.machine.Spacing()))
+			})
 		} else {
 			refuseUnlisted(number, calls[:run])
 		}
@@ -66,6 +70,16 @@ func refuseUnlisted(number ident.Cell, calls []*service.Call) {
 		}
 		call.Caller.Answer(call)
 	}
+}
+
+// Pace implements service.Signer. It is that of the cell that gets new IDs.
+func (r *router) Pace() (next, period time.Duration) {
+	if c := r.view.Load().serving(); c != nil {
+		if period = time.Duration(c.spacing.Load()); period > 0 {
+			return period - c.Now()%period, period
+		}
+	}
+	return 0, 0
 }
 
 // Stamp implements service.Signer.

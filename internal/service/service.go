@@ -4,6 +4,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/status"
@@ -61,6 +62,9 @@ type Caller interface {
 type Signer interface {
 	// Submit starts the calls and returns at once. It does not keep the slice.
 	Submit(calls []*Call)
+	// Pace says when calls are next passed on to the parties, and how often. Both
+	// are zero if calls go at once.
+	Pace() (next, period time.Duration)
 	// Stamp is the stamp for new request IDs, if one is open. It costs an atomic load.
 	Stamp() (ident.Stamp, bool)
 	// Ready reports whether a signature would succeed now.

@@ -478,7 +478,10 @@ type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// From now on, send a batch at least every 50 ms while calls are unanswered.
-	Heartbeat     bool `protobuf:"varint,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Heartbeat bool `protobuf:"varint,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// When this was sent, in microseconds on any clock of the client's. If it is
+	// not zero, batches of answers say when best to send.
+	SentMicros    uint64 `protobuf:"varint,3,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +528,13 @@ func (x *CallBatch) GetHeartbeat() bool {
 		return x.Heartbeat
 	}
 	return false
+}
+
+func (x *CallBatch) GetSentMicros() uint64 {
+	if x != nil {
+		return x.SentMicros
+	}
+	return 0
 }
 
 // The outcome of one call: a signature or a refusal.
@@ -614,7 +624,12 @@ type AnswerBatch struct {
 	// The stamp for new request IDs, or empty while none is open.
 	Stamp string `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Whether a signature through this coordinator would succeed now.
-	Ready         bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	// How often the coordinator passes calls on to the parties; zero if at once.
+	PeriodMicros uint32 `protobuf:"varint,4,opt,name=period_micros,json=periodMicros,proto3" json:"period_micros,omitempty"`
+	// When, on the clock of sent_micros, the latest batch would have had to be
+	// sent to be passed on with no wait. Such a moment comes once in each period.
+	DueMicros     uint64 `protobuf:"varint,5,opt,name=due_micros,json=dueMicros,proto3" json:"due_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +683,20 @@ func (x *AnswerBatch) GetReady() bool {
 		return x.Ready
 	}
 	return false
+}
+
+func (x *AnswerBatch) GetPeriodMicros() uint32 {
+	if x != nil {
+		return x.PeriodMicros
+	}
+	return 0
+}
+
+func (x *AnswerBatch) GetDueMicros() uint64 {
+	if x != nil {
+		return x.DueMicros
+	}
+	return 0
 }
 
 // A request for the stamp.
@@ -1441,20 +1470,25 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\fR\amessage\x12\x12\n" +
 	"\x04tags\x18\x05 \x01(\fR\x04tags\x12\x16\n" +
-	"\x06lookup\x18\x06 \x01(\bR\x06lookup\"Q\n" +
+	"\x06lookup\x18\x06 \x01(\bR\x06lookup\"r\n" +
 	"\tCallBatch\x12&\n" +
 	"\x05calls\x18\x01 \x03(\v2\x10.oncesig.v1.CallR\x05calls\x12\x1c\n" +
-	"\theartbeat\x18\x02 \x01(\bR\theartbeat\"\x93\x01\n" +
+	"\theartbeat\x18\x02 \x01(\bR\theartbeat\x12\x1f\n" +
+	"\vsent_micros\x18\x03 \x01(\x04R\n" +
+	"sentMicros\"\x93\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
 	"\arefusal\x18\x03 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\fR\amessage\"g\n" +
+	"\amessage\x18\x05 \x01(\fR\amessage\"\xab\x01\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"\x11\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12#\n" +
+	"\rperiod_micros\x18\x04 \x01(\rR\fperiodMicros\x12\x1d\n" +
+	"\n" +
+	"due_micros\x18\x05 \x01(\x04R\tdueMicros\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"A\n" +

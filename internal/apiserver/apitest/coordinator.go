@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/apiserver"
 	"keelway.example/oncesig/internal/ident"
@@ -24,6 +25,8 @@ type Coordinator struct {
 	Server  *apiserver.Server
 	// Unready makes it say that it cannot sign, and has no stamp.
 	Unready atomic.Bool
+	// Period is the time.Duration that it claims to leave between dispatches.
+	Period atomic.Int64
 	// Calls and Batches count what has reached the signer.
 	Calls, Batches atomic.Int64
 
@@ -104,6 +107,12 @@ func (co *Coordinator) Submit(calls []*service.Call) {
 	for _, call := range calls {
 		(*co.handler.Load())(call)
 	}
+}
+
+// Pace implements service.Signer.
+func (co *Coordinator) Pace() (next, period time.Duration) {
+	period = time.Duration(co.Period.Load())
+	return period / 2, period
 }
 
 // Stamp implements service.Signer.

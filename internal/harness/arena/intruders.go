@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"keelway.example/oncesig/internal/apiserver"
 	"keelway.example/oncesig/internal/coordinator"
@@ -57,6 +58,8 @@ type cheat struct {
 }
 
 func (c *cheat) Submit(calls []*service.Call) { c.step(func() { c.Coordinator.Submit(calls) }) }
+
+func (*cheat) Pace() (next, period time.Duration) { return 0, 0 }
 
 func (*cheat) Status(context.Context) (*status.Cluster, error) { return nil, errors.ErrUnsupported }
 
