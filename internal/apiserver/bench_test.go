@@ -1,7 +1,6 @@
 package apiserver_test
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -13,7 +12,9 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,6 +30,7 @@ import (
 	"keelway.example/oncesig/internal/apiserver"
 	"keelway.example/oncesig/internal/apiserver/apitest"
 	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/rawconn"
 	"keelway.example/oncesig/internal/service"
 )
 
@@ -36,8 +38,8 @@ import (
 // this process's CPU time is the server's alone.
 const (
 	loadVariable = "ONCESIG_TEST_LOAD"
-	loadTime     = 2 * time.Second
-	loadCallers  = 256
+	loadTime     = 4 * time.Second
+	loadConns    = 2048
 )
 
 var (
@@ -45,66 +47,76 @@ var (
 	loadMessage = make([]byte, 256)
 )
 
-var loads = map[string]func(address string, args []string){"stream": streamLoad, "json": jsonLoad, "grpc": grpcLoad}
+// A load returns its way to send one call, which calls done when it is answered.
+type load func(address string, linger time.Duration) (send func(done func()))
+
+var loads = map[string]load{"stream": streamLoad, "json": jsonLoad, "grpc": grpcLoad}
 
 func TestMain(m *testing.M) {
 	if load := loads[os.Getenv(loadVariable)]; load != nil {
-		load(os.Args[1], os.Args[2:])
+		rate, err := strconv.ParseFloat(os.Args[2], 64)
+		check(err)
+		linger, err := time.ParseDuration(os.Args[3])
+		check(err)
+		poisson(rate, load(os.Args[1], linger))
 		return
 	}
 	m.Run()
 }
 
-// instant is a signer that costs nothing. If pipelined, it answers each batch
-// when the next arrives, which stands in for latency without a timer.
-type instant struct {
+// clocked is a signer that costs nothing, and keeps a busy coordinator's time: a
+// call is passed on at the next multiple of period, and answered one period later.
+type clocked struct {
 	service.Signer
-	pipelined      bool
-	held           []*service.Call
-	calls, batches atomic.Int64
+	mu             sync.Mutex
+	queued         []*service.Call
+	calls, batches int
 }
 
-func (*instant) Stamp() (ident.Stamp, bool) { return ident.Stamp{}, true }
+const period = 10 * time.Millisecond
 
-func (*instant) Pace() (next, period time.Duration) { return 0, 0 }
+func (*clocked) Stamp() (ident.Stamp, bool) { return ident.Stamp{}, true }
 
-func (*instant) Ready() bool { return true }
+func (*clocked) Ready() bool { return true }
 
-func (s *instant) Submit(calls []*service.Call) {
-	s.calls.Add(int64(len(calls)))
-	s.batches.Add(1)
-	due := calls
-	if s.pipelined {
-		due = s.held
-	}
-	for _, call := range due {
-		call.Caller.Answer(call)
-	}
-	if s.pipelined {
-		s.held = append(s.held[:0], calls...)
+func (*clocked) Pace() (next, every time.Duration) {
+	return period - time.Duration(time.Now().UnixNano())%period, period
+}
+
+func (s *clocked) Submit(calls []*service.Call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queued = append(s.queued, calls...)
+	s.calls += len(calls)
+	s.batches++
+}
+
+func (s *clocked) run(ctx context.Context) {
+	var passed []*service.Call
+	for ctx.Err() == nil {
+		next, _ := s.Pace()
+		time.Sleep(next)
+		for _, call := range passed {
+			call.Caller.Answer(call)
+		}
+		s.mu.Lock()
+		passed, s.queued = s.queued, passed[:0]
+		s.mu.Unlock()
 	}
 }
 
-// A server starts an API over a signer, and returns its address.
-type server func(*testing.B, service.Signer) string
-
-func ours(b *testing.B, signer service.Signer) string {
+func serve(b *testing.B, signer service.Signer) (address string) {
 	cluster := apitest.NewCluster(b)
 	s := apiserver.New(apiserver.Config{
 		Manifest: cluster.Manifest, Signer: signer, Keys: cluster, Secret: cluster.Coordinators[0], Client: cluster.Client, Token: apitest.Token,
 	})
-	l := listen(b)
-	go func() { _ = s.Serve(l) }()
-	b.Cleanup(func() { _ = s.Shutdown(b.Context()) })
-	return l.Addr().String()
-}
-
-func listen(b *testing.B) net.Listener {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		b.Fatal(err)
 	}
-	return l
+	go func() { _ = s.Serve(rawconn.Listener{TCPListener: l}) }()
+	b.Cleanup(func() { _ = s.Shutdown(b.Context()) })
+	return l.Addr().String()
 }
 
 func cpuTime() time.Duration {
@@ -113,9 +125,12 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func measure(b *testing.B, start server, load string, args ...string) {
-	signer := &instant{pipelined: len(args) > 0}
-	cmd := exec.Command(os.Args[0], append([]string{start(b, signer)}, args...)...)
+func measure(b *testing.B, load, rate, linger string) {
+	// A coordinator with a seventh of the peak runs on one thread.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	signer := &clocked{}
+	go signer.run(b.Context())
+	cmd := exec.Command(os.Args[0], serve(b, signer), rate, linger)
 	cmd.Env, cmd.Stderr = append(os.Environ(), loadVariable+"="+load), os.Stderr
 	// A coordinator's heap is not empty, so it collects far less often than this process would.
 	ballast := make([]byte, 64<<20)
@@ -124,26 +139,32 @@ func measure(b *testing.B, start server, load string, args ...string) {
 	runtime.KeepAlive(bytes.Repeat(loadMessage, len(ballast)/len(loadMessage)))
 	runtime.GC()
 	before := cpuTime()
-	if err := cmd.Run(); err != nil {
+	out, err := cmd.Output()
+	if err != nil {
 		b.Fatal(err)
 	}
-	spent, calls := float64((cpuTime() - before).Microseconds()), float64(signer.calls.Load())
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(calls/loadTime.Seconds(), "calls/s")
-	b.ReportMetric(calls/float64(signer.batches.Load()), "calls/batch")
-	b.ReportMetric(spent/calls, "server-us/call")
-}
-
-func benchmark(b *testing.B, start server) {
-	for _, c := range [][2]string{{"4000", "2ms"}, {"4000", "8ms"}, {"30000", "2ms"}, {"300000", "2ms"}} {
-		b.Run("stream/rate="+c[0]+"/linger="+c[1], func(b *testing.B) { measure(b, start, "stream", c[:]...) })
+	spent := float64((cpuTime() - before).Microseconds())
+	var p50, p99 float64
+	if _, err := fmt.Sscan(string(out), &p50, &p99); err != nil {
+		b.Fatal(err)
 	}
-	b.Run("json", func(b *testing.B) { measure(b, start, "json") })
-	b.Run("grpc", func(b *testing.B) { measure(b, start, "grpc") })
+	signer.mu.Lock()
+	defer signer.mu.Unlock()
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(p50, "p50-ms")
+	b.ReportMetric(p99, "p99-ms")
+	b.ReportMetric(float64(signer.calls)/float64(signer.batches), "calls/batch")
+	b.ReportMetric(spent/float64(signer.calls), "server-us/call")
 }
 
-// BenchmarkAPI reports the rate and the server's CPU for each way to call.
-func BenchmarkAPI(b *testing.B) { benchmark(b, ours) }
+// BenchmarkAPI reports the server's CPU and the latency for each way to call.
+func BenchmarkAPI(b *testing.B) {
+	for _, rate := range []string{"4000", "30000"} {
+		for _, c := range [][2]string{{"stream", "0"}, {"stream", "2ms"}, {"json", "0"}, {"grpc", "0"}} {
+			b.Run(c[0]+"/rate="+rate+"/linger="+c[1], func(b *testing.B) { measure(b, c[0], rate, c[1]) })
+		}
+	}
+}
 
 func check(err error) {
 	if err != nil {
@@ -151,71 +172,77 @@ func check(err error) {
 	}
 }
 
-// poisson calls send at a mean rate for loadTime.
-func poisson(rate string, send func()) {
-	perSecond, err := strconv.ParseFloat(rate, 64)
-	check(err)
+// poisson sends at a mean rate for loadTime, and prints the p50 and p99 of the second half.
+func poisson(perSecond float64, send func(done func())) {
+	var mu sync.Mutex
+	var took []float64
+	var calls sync.WaitGroup
 	start := time.Now()
 	for due := time.Duration(0); due < loadTime; due += time.Duration(rand.ExpFloat64() / perSecond * float64(time.Second)) {
 		time.Sleep(due - time.Since(start))
-		send()
+		calls.Add(1)
+		send(func() {
+			defer calls.Done()
+			mu.Lock()
+			defer mu.Unlock()
+			took = append(took, (time.Since(start)-due).Seconds()*1000)
+		})
 	}
+	calls.Wait()
+	took = slices.Sorted(slices.Values(took[len(took)/2:]))
+	fmt.Println(took[len(took)/2], took[len(took)*99/100])
 }
 
-func streamLoad(address string, args []string) {
-	linger, err := time.ParseDuration(args[1])
-	check(err)
+func streamLoad(address string, linger time.Duration) func(func()) {
+	var pending sync.Map
 	stream, err := client.OpenStream(context.Background(), "http://"+address, client.StreamConfig{
 		Access: client.Access{Token: apitest.Token}, Linger: linger,
 		OnAnswers: func(answers []client.Answer) {
-			if len(answers) > 0 && answers[0].Refusal != nil {
-				check(answers[0].Refusal)
+			for _, a := range answers {
+				if a.Refusal != nil {
+					check(a.Refusal)
+				}
+				done, _ := pending.LoadAndDelete(a.Ref)
+				done.(func())()
 			}
 		},
 	})
 	check(err)
-	poisson(args[0], func() { check(stream.Send(client.Request{ID: loadID, Message: loadMessage})) })
-}
-
-// closedLoop runs loadCallers callers, each making one call after another.
-func closedLoop(caller func(n int) (call func())) {
-	end := time.Now().Add(loadTime)
-	var callers sync.WaitGroup
-	for n := range loadCallers {
-		call := caller(n)
-		callers.Go(func() {
-			for time.Now().Before(end) {
-				call()
-			}
-		})
+	var ref uint64
+	return func(done func()) {
+		ref++
+		pending.Store(ref, done)
+		check(stream.Send(client.Request{Ref: ref, ID: loadID, Message: loadMessage}))
 	}
-	callers.Wait()
 }
 
-func jsonLoad(address string, _ []string) {
+// each makes every call on a goroutine of its own.
+func each(call func()) func(func()) {
+	return func(done func()) {
+		go func() {
+			call()
+			done()
+		}()
+	}
+}
+
+func jsonLoad(address string, _ time.Duration) func(func()) {
 	body := (&rig{}).signBody(string(loadID), loadMessage)
-	request, err := http.NewRequest(http.MethodPost, "http://"+address+"/v1/sign", bytes.NewBufferString(body))
-	check(err)
-	request.Header = http.Header{"Authorization": {"Bearer " + apitest.Token}, "Content-Type": {"application/json"}}
-	var raw bytes.Buffer
-	check(request.Write(&raw))
-	closedLoop(func(int) func() {
-		conn, err := net.Dial("tcp", address)
+	transport := &http.Transport{MaxIdleConnsPerHost: loadConns, MaxConnsPerHost: loadConns, DisableCompression: true}
+	return each(func() {
+		request, err := http.NewRequest(http.MethodPost, "http://"+address+"/v1/sign", strings.NewReader(body))
 		check(err)
-		replies := bufio.NewReader(conn)
-		return func() {
-			_, _ = conn.Write(raw.Bytes())
-			reply, err := http.ReadResponse(replies, nil)
-			check(err)
-			defer reply.Body.Close()
-			if _, _ = io.Copy(io.Discard, reply.Body); reply.StatusCode != http.StatusOK {
-				check(fmt.Errorf("got %s", reply.Status))
-			}
+		request.Header = http.Header{"Authorization": {"Bearer " + apitest.Token}, "Content-Type": {"application/json"}}
+		reply, err := transport.RoundTrip(request)
+		check(err)
+		defer reply.Body.Close()
+		if _, _ = io.Copy(io.Discard, reply.Body); reply.StatusCode != http.StatusOK {
+			check(fmt.Errorf("got %s", reply.Status))
 		}
 	})
 }
 
-func grpcLoad(address string, _ []string) {
+func grpcLoad(address string, _ time.Duration) func(func()) {
 	ctx := metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+apitest.Token)
 	request := &pb.SignRequest{Key: ident.Key{}.String(), RequestId: string(loadID), Message: loadMessage}
 	var apis [4]pb.SignerClient
@@ -224,10 +251,9 @@ func grpcLoad(address string, _ []string) {
 		check(err)
 		apis[i] = pb.NewSignerClient(conn)
 	}
-	closedLoop(func(n int) func() {
-		return func() {
-			_, err := apis[n%len(apis)].Sign(ctx, request)
-			check(err)
-		}
+	var n atomic.Uint64
+	return each(func() {
+		_, err := apis[n.Add(1)%uint64(len(apis))].Sign(ctx, request)
+		check(err)
 	})
 }
