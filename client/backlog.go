@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-// How many calls of a backlog may be under way at once.
-const (
-	probes     = 16  // while the cluster cannot serve them
-	leastTurns = 256 // otherwise this many,
-	turnsPer   = 8   // or one for so many that wait
-)
+// probes is how many turns there are while the cluster cannot serve the calls.
+const probes = 16
 
 // backlog is the calls that the cluster could not serve at their first try. An
 // outage leaves as many as arrive within the timeout, and together they would
@@ -20,6 +16,8 @@ const (
 type backlog struct {
 	ready func() bool   // whether the cluster can serve them
 	least time.Duration // time left that is worth a turn while others wait
+	// When the cluster is ready there is one turn for each per calls that wait, and at least floor.
+	per, floor int
 
 	mu      sync.Mutex
 	waiting list.List // of *turn
@@ -61,7 +59,7 @@ func (b *backlog) leave(t *turn) {
 func (b *backlog) admit(ready bool) {
 	limit := probes
 	if ready {
-		limit = max(leastTurns, b.waiting.Len()/turnsPer)
+		limit = max(b.floor, b.waiting.Len()/b.per)
 	}
 	for b.taken < limit && b.waiting.Len() > 0 {
 		crowded := b.waiting.Len() > limit

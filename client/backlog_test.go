@@ -23,14 +23,14 @@ func begun(turns []*turn) (n int) {
 
 func TestABacklogOpensInProportionAndInOrder(t *testing.T) {
 	ready := false
-	b := &backlog{ready: func() bool { return ready }}
+	b := &backlog{ready: func() bool { return ready }, per: 8, floor: 256}
 	turns := joinMany(b, probes+8000, time.Hour)
 	if begun(turns) != probes {
 		t.Fatalf("%d began in an outage", begun(turns))
 	}
 	ready = true
 	b.leave(turns[0])
-	if n := begun(turns); n != 1+8000/turnsPer || begun(turns[:n]) != n {
+	if n := begun(turns); n != 1+8000/b.per || begun(turns[:n]) != n {
 		t.Fatalf("%d began, %d of them the oldest", n, begun(turns[:n]))
 	}
 	for _, turn := range turns[1:] {

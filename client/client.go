@@ -29,8 +29,8 @@ const (
 	DefaultFailover = 100 * time.Millisecond
 )
 
-// maxHold is the longest turn of a call that has been given a stamp.
-const maxHold = 500 * time.Millisecond
+// Bounds on the turn of a call that has been given a stamp.
+const minHold, maxHold = 25 * time.Millisecond, 250 * time.Millisecond
 
 // Config is what New needs.
 type Config struct {
@@ -72,8 +72,8 @@ func New(cfg Config) (*Client, error) {
 	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
 	c := &Client{cfg: cfg}
 	c.change.Store(new(make(chan struct{})))
-	c.refused.ready, c.refused.least = c.ready, 3*cfg.Failover
-	c.unstamped.ready, c.unstamped.least = func() bool { return c.stamp() != "" }, 3*cfg.Failover
+	c.refused = backlog{ready: c.ready, least: 3 * cfg.Failover, per: 8, floor: 256}
+	c.unstamped = backlog{ready: func() bool { return c.stamp() != "" }, least: 3 * cfg.Failover, per: 48, floor: 64}
 	for _, url := range cfg.Coordinators {
 		if _, _, err := parseURL(url); err != nil {
 			return nil, err
@@ -168,7 +168,7 @@ func (c *Client) stampInTurn(ctx context.Context) (Stamp, error) {
 	if err != nil || l == nil || time.Since(t.joined) < c.unstamped.least {
 		c.unstamped.leave(t)
 	} else {
-		time.AfterFunc(min(c.cfg.Failover+4*l.latency(), maxHold), func() { c.unstamped.leave(t) })
+		time.AfterFunc(min(minHold+l.latency(), maxHold), func() { c.unstamped.leave(t) })
 	}
 	return stamp, err
 }
