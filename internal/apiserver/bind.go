@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -32,14 +31,20 @@ func (e *endpoint) bind(request proto.Message, w http.ResponseWriter, r *http.Re
 	if r.ContentLength > pb.MaxRequestBytes {
 		return tooLarge()
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, pb.MaxRequestBytes))
+	room := bodies.Get().(*usualBody)
+	defer bodies.Put(room)
+	body := bytes.NewBuffer(room[:0])
+	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, pb.MaxRequestBytes))
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
 		return tooLarge()
 	}
 	if err != nil {
 		return invalid("body", "cut short: %v", err)
 	}
-	return bindJSON(request, bytes.TrimPrefix(body, []byte("\ufeff")))
+	if sign, ok := request.(*pb.SignRequest); ok && readPlain(sign, body.Bytes()) {
+		return nil
+	}
+	return bindJSON(request, bytes.TrimPrefix(body.Bytes(), []byte("\ufeff")))
 }
 
 func tooLarge() *refusal {

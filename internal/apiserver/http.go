@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 
 	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/grpc"
@@ -68,7 +69,7 @@ func (rt *router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			rt.refuse(w, no)
 			return
 		}
-		writeJSON(w, http.StatusOK, protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}, reply)
+		writeJSON(w, http.StatusOK, replyOptions, reply)
 	}
 }
 
@@ -127,23 +128,45 @@ func (rt *router) refuse(w http.ResponseWriter, no *refusal) {
 	writeJSON(w, no.http, protojson.MarshalOptions{UseProtoNames: true}, no.body)
 }
 
+var (
+	replyOptions = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+	// Header values, which net/http only reads.
+	jsonType, noStore = []string{"application/json"}, []string{"no-store"}
+)
+
+// usualBody is room for a request to sign a short message, or for its reply.
+type usualBody [2 << 10]byte
+
+var bodies = sync.Pool{New: func() any { return new(usualBody) }}
+
 func writeJSON(w http.ResponseWriter, status int, options protojson.MarshalOptions, reply proto.Message) {
-	// protojson varies its spacing from build to build, which would break scripts.
-	var body bytes.Buffer
-	text, err := options.Marshal(reply)
-	if err == nil {
-		body.Grow(len(text) + 1)
-		err = json.Compact(&body, text)
+	room := bodies.Get().(*usualBody)
+	defer bodies.Put(room)
+	body, plain := room[:0], false
+	if signed, ok := reply.(*pb.SignResponse); ok {
+		body, plain = appendPlain(body, signed)
 	}
-	if err != nil {
-		status = http.StatusInternalServerError
-		body.WriteString(`{"code":"retry","message":"the reply could not be encoded"}`)
+	if !plain {
+		var err error
+		if body, err = appendJSON(body, options, reply); err != nil {
+			status, body = http.StatusInternalServerError, []byte(`{"code":"retry","message":"the reply could not be encoded"}`)
+		}
 	}
-	body.WriteByte('\n')
+	body = append(body, '\n')
 	header := w.Header()
-	header["Content-Type"] = []string{"application/json"}
-	header["Content-Length"] = []string{strconv.Itoa(body.Len())}
-	header["Cache-Control"] = []string{"no-store"}
+	header["Content-Type"], header["Cache-Control"] = jsonType, noStore
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	w.WriteHeader(status)
-	_, _ = w.Write(body.Bytes()) // the client has gone, and will ask again
+	_, _ = w.Write(body) // the client has gone, and will ask again
+}
+
+func appendJSON(b []byte, options protojson.MarshalOptions, reply proto.Message) ([]byte, error) {
+	text, err := options.Marshal(reply)
+	if err != nil {
+		return nil, err
+	}
+	// protojson varies its spacing from build to build, which would break scripts.
+	body := bytes.NewBuffer(b)
+	err = json.Compact(body, text)
+	return body.Bytes(), err
 }

@@ -36,6 +36,10 @@ const (
 	flowWindow = 4 << 20
 )
 
+// workers is how many goroutines are kept for gRPC calls. A call beyond that gets
+// a new one, which spends a tenth of the call's cost on growing its stack.
+const workers = 256
+
 // Config is what a Server needs.
 type Config struct {
 	Manifest *manifest.Manifest
@@ -68,6 +72,7 @@ func New(cfg Config) *Server {
 	s.api = newAPI(cfg)
 	s.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(newCodec()),
+		grpc.NumStreamWorkers(workers),
 		grpc.MaxRecvMsgSize(pb.MaxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxCallsPerConn),
