@@ -290,6 +290,22 @@ func TestShutdownAnswersWhatIsUnderWay(t *testing.T) {
 	}
 }
 
+func TestAnswersSayWhenToSend(t *testing.T) {
+	r := newRig(t)
+	r.Period.Store(int64(10 * time.Millisecond))
+	stream, batch := r.open(), r.batch(1)
+	batch.SentMicros = 70_000
+	r.send(stream, batch)
+	r.send(stream, &pb.CallBatch{})
+	got := r.next(stream)
+	for got.PeriodMicros == 0 {
+		got = r.next(stream)
+	}
+	if got.PeriodMicros != 10_000 || got.DueMicros != 75_000 {
+		t.Errorf("due at %d, every %d", got.DueMicros, got.PeriodMicros)
+	}
+}
+
 func FuzzStream(f *testing.F) {
 	r := newRig(f)
 	seed, _ := proto.Marshal(r.batch(2))
