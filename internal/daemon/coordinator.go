@@ -28,8 +28,7 @@ const (
 
 // RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way.
 func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
-	tuneRuntime(&cfg.Node, coordinatorMemory)
-	go fitThreads(ctx, coordinatorThreads)
+	tuneRuntime(ctx, &cfg.Node, coordinatorRole)
 	log := newLogger(&cfg.Node)
 	api, err := loadCoordinator(cfg)
 	if err != nil {

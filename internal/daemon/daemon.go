@@ -4,11 +4,13 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/config"
 	"keelway.example/oncesig/internal/ident"
@@ -25,9 +27,21 @@ func newLogger(cfg *config.Node) *slog.Logger {
 	return slog.New(slog.NewJSONHandler(os.Stderr, options))
 }
 
-// gcPercent trades memory for CPU: the heap may grow to five times what is live,
-// until it nears the limit.
-const gcPercent = 400
+// role is how one kind of node tunes the runtime.
+type role struct {
+	memory     config.Size // unless configured
+	gcPercent  int
+	timerSlack time.Duration
+	threads    int // the fewest that it runs on
+}
+
+var (
+	// A party's heap is mostly free of pointers, so collecting it often costs little.
+	// No timer of its own is urgent, and it keeps threads beside its curve work for the disk and the network.
+	partyRole = role{memory: partyMemory, gcPercent: 100, timerSlack: time.Millisecond, threads: 3}
+	// A coordinator's timer starts each batch, and its API makes much garbage.
+	coordinatorRole = role{memory: coordinatorMemory, gcPercent: 400, timerSlack: 300 * time.Microsecond, threads: 1}
+)
 
 // defaultCores is more than one cell can use. Each further one only gives the
 // scheduler and the garbage collector another thread to wake.
@@ -37,12 +51,13 @@ func cores(cfg *config.Node) int { return cmp.Or(cfg.Cores, defaultCores) }
 
 // tuneRuntime keeps the process under the configured size. The runtime's limit is
 // soft and leaves out the program's own image, hence the margin.
-func tuneRuntime(cfg *config.Node, fallback config.Size) {
+func tuneRuntime(ctx context.Context, cfg *config.Node, r role) {
 	// With a thread to spare, the network is read at once while jobs fill every core.
 	runtime.GOMAXPROCS(cores(cfg) + 1)
-	slackenTimers()
-	debug.SetGCPercent(gcPercent)
-	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, fallback)) / 100 * 85)
+	slackenTimers(r.timerSlack)
+	debug.SetGCPercent(r.gcPercent)
+	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, r.memory)) / 100 * 85)
+	go fitThreads(ctx, r.threads)
 }
 
 // station is one machine's host and links.

@@ -49,8 +49,7 @@ func hook[T any](wrap func(T) T, v T) T {
 
 // RunParty runs a party until ctx ends, and then drains it.
 func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
-	tuneRuntime(&cfg.Node, partyMemory)
-	go fitThreads(ctx, partyThreads)
+	tuneRuntime(ctx, &cfg.Node, partyRole)
 	setup, err := loadParty(cfg, hooks.Seed)
 	if err != nil {
 		return err

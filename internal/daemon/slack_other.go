@@ -2,4 +2,6 @@
 
 package daemon
 
-func slackenTimers() {}
+import "time"
+
+func slackenTimers(time.Duration) {}

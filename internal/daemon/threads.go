@@ -16,9 +16,6 @@ const (
 	widenAbove = 0.6
 	// narrowEvery is how many looks at the load lie between two narrowings.
 	narrowEvery = 40
-
-	// A party keeps enough threads to take a failed peer's place at once.
-	partyThreads, coordinatorThreads = 4, 1
 )
 
 // fitThreads runs the process on no more threads than its load needs. With

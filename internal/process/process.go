@@ -38,7 +38,8 @@ func New(net *transport.Network, log *slog.Logger) *Process {
 	now := time.Now()
 	p := &Process{log: log, net: net, start: now.Add(-time.Duration(now.UnixNano()) % host.Phase)}
 	p.SetCores(runtime.GOMAXPROCS(0))
-	p.timers.alarm = time.AfterFunc(time.Hour, func() { p.Step(p.fireTimers) })
+	p.timers.alarm, p.timers.stop = time.NewTimer(time.Hour), make(chan struct{})
+	go p.keepTime()
 	return p
 }
 
@@ -65,7 +66,7 @@ func (p *Process) finishStep() {
 func (p *Process) Stop() {
 	p.Step(func() {
 		p.stopped = true
-		p.timers.alarm.Stop()
+		close(p.timers.stop)
 		p.jobs.stop()
 	})
 	p.jobs.workers.Wait()

@@ -10,6 +10,7 @@ import (
 // in the order of their deadlines.
 type timers struct {
 	alarm   *time.Timer
+	stop    chan struct{}
 	pending timerHeap
 	made    uint64
 }
@@ -27,6 +28,19 @@ func (p *Process) After(d time.Duration, f func()) {
 	heap.Push(&t.pending, &timer{due: p.Now() + d, number: t.made, fire: f})
 	if t.pending[0].number == t.made {
 		t.alarm.Reset(d)
+	}
+}
+
+// keepTime is one goroutine for all alarms, since a new one for each would have
+// to grow its stack for the curve arithmetic of a dispatch.
+func (p *Process) keepTime() {
+	for {
+		select {
+		case <-p.timers.alarm.C:
+			p.Step(p.fireTimers)
+		case <-p.timers.stop:
+			return
+		}
 	}
 }
 
