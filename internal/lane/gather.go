@@ -27,19 +27,20 @@ const (
 type vetted struct {
 	spend *spend
 	entry *journal.Entry
-	reqs  []frost.Request
+	size  int // of its admitted requests
 }
 
 // gathering is the spends that wait for company.
 type gathering struct {
 	spends []vetted
-	number uint64        // of gatherings that have ended
-	pace   time.Duration // of the curve work, for each request
+	reqs   []frost.Request // of all the spends, in order
+	number uint64          // of gatherings that have ended
+	pace   time.Duration   // of the curve work, for each request
 }
 
 func (ls *Lanes) gather(v vetted) {
 	g, a := &ls.gathering, ls.accountOf(v.spend.coordinator)
-	a.preparing, a.gathered, a.spentAt = a.preparing+len(v.reqs), g.number+1, ls.Host.Now()
+	a.preparing, a.gathered, a.spentAt = a.preparing+v.size, g.number+1, ls.Host.Now()
 	g.spends = append(g.spends, v)
 	if ls.Rate() < gatherRate || !ls.expectsMore() {
 		ls.proceed()
@@ -66,8 +67,8 @@ func (ls *Lanes) expectsMore() bool {
 // proceed ends the gathering: the disk and the cores start on it together.
 func (ls *Lanes) proceed() {
 	g := &ls.gathering
-	spends := g.spends
-	g.spends, g.number = make([]vetted, 0, len(spends)), g.number+1
+	spends, reqs := g.spends, g.reqs
+	g.spends, g.reqs, g.number = make([]vetted, 0, len(spends)), make([]frost.Request, 0, len(reqs)*5/4), g.number+1
 	ls.Journal.Together(func() {
 		for _, v := range spends {
 			s := v.spend
@@ -75,51 +76,40 @@ func (ls *Lanes) proceed() {
 		}
 	})
 	for len(spends) > 0 {
-		n, size := 1, len(spends[0].reqs)
-		for ; n < len(spends) && spends[n].spend.lane == spends[0].spend.lane; n++ {
-			if size += len(spends[n].reqs); time.Duration(size)*g.pace > jobTime {
-				break
-			}
+		n, size := 1, spends[0].size
+		for n < len(spends) && spends[n].spend.lane == spends[0].spend.lane && time.Duration(size+spends[n].size)*g.pace <= jobTime {
+			n, size = n+1, size+spends[n].size
 		}
-		ls.prepare(spends[:n])
-		spends = spends[n:]
+		ls.prepare(spends[:n], reqs[:size])
+		spends, reqs = spends[n:], reqs[size:]
 	}
 }
 
 // prepare does the public curve work of some spends of one lane, while the disk
 // and the peers are busy.
-func (ls *Lanes) prepare(spends []vetted) {
+func (ls *Lanes) prepare(spends []vetted, reqs []frost.Request) {
 	binding, signers, begun := ls.Binding, spends[0].spend.lane.signers, ls.Host.Now()
-	size := 0
-	for _, v := range spends {
-		size += len(v.reqs)
-	}
 	var round *frost.Round
 	var err error
-	ls.Host.Work(host.Sign, func() {
-		reqs := make([]frost.Request, 0, size)
-		for _, v := range spends {
-			reqs = append(reqs, v.reqs...)
-		}
-		round, err = binding.Prepare(signers, reqs)
-	}, func() {
+	ls.Host.Work(host.Sign, func() { round, err = binding.Prepare(signers, reqs) }, func() {
 		if err != nil && len(spends) > 1 {
-			for i := range spends { // one bad batch must not fail the rest
-				ls.prepare(spends[i : i+1])
+			for i, v := range spends { // one bad batch must not fail the rest
+				ls.prepare(spends[i:i+1], reqs[:v.size])
+				reqs = reqs[v.size:]
 			}
 			return
 		}
 		now, first := ls.Host.Now(), 0
-		ls.gathering.pace += ((now-begun)/time.Duration(max(size, 1)) - ls.gathering.pace) / 8
+		ls.gathering.pace += ((now-begun)/time.Duration(max(len(reqs), 1)) - ls.gathering.pace) / 8
 		for _, v := range spends {
 			s := v.spend
 			ls.workDelay.Toward(now, float64(now-s.startedAt))
-			ls.accountOf(s.coordinator).preparing -= len(v.reqs)
+			ls.accountOf(s.coordinator).preparing -= v.size
 			if err != nil {
 				ls.abort(s, wire.FaultInvalid)
 				continue
 			}
-			s.round, s.first, first = round, first, first+len(v.reqs)
+			s.round, s.first, first = round, first, first+v.size
 			ls.release(s)
 		}
 	})

@@ -329,7 +329,8 @@ func TestNothingLeavesBeforeTheClaimIsOnDisk(t *testing.T) {
 	m = newMember(t)
 	m.vouch(receipt, 2, 3, 4)
 	s, _ := m.claim(m.lane, m.coordinator, leasedTo(m.coordinator, m.batch(1)))
-	m.prepare([]vetted{m.vet(s)})
+	v := m.vet(s)
+	m.prepare([]vetted{v}, m.gathering.reqs)
 	m.h.Run()
 	m.wantShares(0, "with a slow disk")
 }

@@ -154,7 +154,7 @@ func (ls *Lanes) vet(s *spend) vetted {
 		Nonces: ident.Span{Block: s.block.id, Offset: m.Offset, Count: uint32(n)},
 	}
 	s.verdicts, s.admitted = make([]wire.Verdict, n), make([]admitted, 0, n)
-	reqs := make([]frost.Request, 0, n)
+	reqs := slices.Grow(ls.gathering.reqs, n)
 	for i := range m.Items {
 		ls.digester.Add((*[sha256.Size]byte)(&entry.Items[i].MessageHash), m.Items[i].Message)
 	}
@@ -186,7 +186,8 @@ func (ls *Lanes) vet(s *spend) vetted {
 	l.leaseOf(s.coordinator).earn(novel, l.BlockSize())
 	s.claim, ls.scratch = sha256.Sum256(text), text
 	entry.Claim = s.claim
-	return vetted{s, entry, reqs}
+	ls.gathering.reqs = reqs
+	return vetted{s, entry, len(s.admitted)}
 }
 
 func (held *lease) earn(pairs, blockSize int) {

@@ -30,7 +30,7 @@ type Admission struct {
 // bind returns the bid's entry, tying a new name to its digest for good, or
 // else the reason why the seat refuses.
 func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
-	s := b.stamps[bid.Stamp]
+	s := b.open(bid.Stamp)
 	if s == nil {
 		return nil, nil, wire.Closed
 	}
@@ -107,7 +107,7 @@ func (b *Book) Seize(bid *Bid) wire.Finding {
 
 // Peek says how a name stands, and changes nothing. A nil digest matches any.
 func (b *Book) Peek(id ident.PanelID, name results.Name, digest *ident.Digest) wire.Finding {
-	s := b.stamps[id]
+	s := b.open(id)
 	if s == nil {
 		return wire.Finding{Verdict: wire.Closed}
 	}

@@ -32,6 +32,7 @@ type Book struct {
 	key    seal.Key
 	limits Limits
 	stamps map[ident.PanelID]*stamp
+	last   *stamp                 // found most recently, since a batch's requests mostly share one
 	order  []*stamp               // oldest first
 	barred map[uint16]bool        // coordinators that may add nothing until there is room
 	seen   map[results.Query]bool // within one call of Settle
@@ -76,6 +77,7 @@ func (b *Book) Begin(seat *witness.Seat) {
 	b.stamps[seat.ID], b.order = s, append(b.order, s)
 	seat.OnDrop = func() {
 		delete(b.stamps, seat.ID)
+		b.last = nil
 		b.order = slices.DeleteFunc(b.order, func(o *stamp) bool { return o == s })
 		if s.settled != nil {
 			s.settled.Close()
@@ -83,9 +85,17 @@ func (b *Book) Begin(seat *witness.Seat) {
 	}
 }
 
+// open returns the stamp, or nil if this incarnation has no seat in it.
+func (b *Book) open(id ident.PanelID) *stamp {
+	if b.last == nil || b.last.seat.ID != id {
+		b.last = b.stamps[id]
+	}
+	return b.last
+}
+
 // Panel is the panel of an open stamp, or an empty one.
 func (b *Book) Panel(id ident.PanelID) ident.Panel {
-	if s := b.stamps[id]; s != nil {
+	if s := b.open(id); s != nil {
 		return s.seat.Panel
 	}
 	return ident.Panel{}

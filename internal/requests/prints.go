@@ -54,7 +54,7 @@ func (b *Book) expect(prints []Print, stampOf func(int) ident.PanelID) {
 		for end < len(prints) && stampOf(end) == id {
 			end++
 		}
-		if s := b.stamps[id]; s != nil && s.settled != nil {
+		if s := b.open(id); s != nil && s.settled != nil {
 			s.settled.Expect(end-start, func(i int) results.Name { return prints[start+i].Name() })
 		}
 	}

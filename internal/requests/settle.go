@@ -26,7 +26,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
 	prints := b.Prints(w, len(outcomes), func(i int) (*wire.Subject, *ident.Digest) { return &outcomes[i].Subject, &outcomes[i].MessageHash })
 	for i := range outcomes {
 		o := &outcomes[i]
-		s := b.stamps[o.Stamp]
+		s := b.open(o.Stamp)
 		if s == nil {
 			continue
 		}
