@@ -12,10 +12,10 @@ import (
 
 const (
 	// Batches are spaced in proportion to the load: not at all when idle, and by
-	// maxSpacing from 2,000 requests a second. A full batch never waits.
+	// maxSpacing from 2,500 requests a second. A full batch never waits.
 	spacingPerRate = 5 * time.Microsecond
 	minSpacing     = maxSpacing / 8
-	maxSpacing     = host.Phase / 5
+	maxSpacing     = host.Phase / 4
 	fullBatch      = 256
 	maxBatch       = 512
 	maxBatchBytes  = 1 << 20

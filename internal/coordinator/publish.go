@@ -9,7 +9,7 @@ import (
 )
 
 // publishBatches is how many batches' results travel together under load.
-const publishBatches = 5
+const publishBatches = 4
 
 // outbox is verified signatures that the seats have yet to be told of. If they
 // never are, a takeover finds the same signature in the shares that they keep.
