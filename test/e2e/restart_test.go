@@ -25,14 +25,15 @@ import (
 var (
 	drillKeys     = flag.Int("keys", 300, "keys of the restart and backup drills")
 	drillPool     = flag.Int("pool", 20000, "each party's pool in the restart drill")
-	drillRate     = flag.Int("rate", 300, "requests a second in the restart drill")
+	drillRate     = flag.Int("rate", 1000, "requests a second in the restart drill")
+	drillSessions = flag.Int("sessions", 8, "most requests under way in the restart drill, so that no machine is overloaded; -1 for no limit")
 	drillDeadline = flag.Duration("deadline", testcluster.Patience, "how long a request of the restart drill may take")
 )
 
 func TestDrainedRestartsFailNothingAndKeepTheReserves(t *testing.T) {
 	c := start(t, testcluster.Options{Keys: *drillKeys, Pool: *drillPool})
 	c.settle()
-	load := c.startSteadyLoad(*drillRate, *drillDeadline)
+	load := c.startSteadyLoad(*drillRate, *drillSessions, *drillDeadline)
 	leastKept := math.MaxInt
 	for _, n := range c.Parties {
 		c.awaitSafeToRestart()
@@ -100,7 +101,7 @@ func (c *cluster) burnedReserve(n *dev.Node) (burned int) {
 	return burned
 }
 
-// steadyLoad sends requests at a fixed rate, however slowly they are answered.
+// steadyLoad sends requests at a fixed rate, as long as a session is free.
 type steadyLoad struct {
 	load
 	answers []*answer
@@ -117,7 +118,7 @@ type answer struct {
 	latency   time.Duration // from when it was due until it was answered
 }
 
-func (c *cluster) startSteadyLoad(rate int, deadline time.Duration) *steadyLoad {
+func (c *cluster) startSteadyLoad(rate, sessions int, deadline time.Duration) *steadyLoad {
 	var clients []*client.Client
 	for i := range c.Coordinators {
 		api, err := c.Connect(deadline, slices.Concat(c.Coordinators[i:], c.Coordinators[:i])...)
@@ -127,22 +128,25 @@ func (c *cluster) startSteadyLoad(rate int, deadline time.Duration) *steadyLoad 
 		clients = append(clients, api)
 	}
 	l, stopped := &steadyLoad{load: load{c: c}}, make(chan struct{})
-	var requests sync.WaitGroup
-	requests.Go(func() {
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		var requests errgroup.Group
+		requests.SetLimit(sessions)
+		defer requests.Wait() //nolint:errcheck // the answers hold the errors
 		for i, began := 0, time.Now(); ; i++ {
-			l.took = time.Duration(i) * time.Second / time.Duration(rate)
-			due := began.Add(l.took)
+			due := began.Add(time.Duration(i) * time.Second / time.Duration(rate))
 			select {
 			case <-stopped:
+				l.took = time.Since(began)
 				return
 			case <-time.After(time.Until(due)):
 				a := &answer{key: &c.Keys[i%len(c.Keys)]}
 				l.answers = append(l.answers, a)
-				requests.Go(func() { l.send(clients[i%len(clients)], a, due) })
+				requests.Go(func() error { l.send(clients[i%len(clients)], a, due); return nil })
 			}
 		}
 	})
-	l.stop = sync.OnceFunc(func() { close(stopped); requests.Wait() })
+	l.stop = sync.OnceFunc(func() { close(stopped); sender.Wait() })
 	c.t.Cleanup(l.stop)
 	l.advance()
 	return l
