@@ -1,0 +1,40 @@
+# Restocking when cores are short
+
+## The problem
+
+At `228ceb4` the independent check broke the 250 ms promise in one run of six: seed 5, with 3.2% late in its worst window. The checker itself had been sending up to 300 ms late, on a machine that was losing time to its host. It would have been easy to call that the machine's fault.
+
+The same seed on the same code, with only the cores changed:
+
+| Cores for the cluster and its clients | Worst window |
+|---|---|
+| 8 | None late, of 53,188 |
+| 2 | 10.9% late |
+
+So starvation explained it. But every late request fell in the two seconds after parties *started*. Kills, pauses and lost coordinators cost nothing, even on two cores. In the quarter-seconds when both cores were full, `perf` gave 16 s to making and writing the reserve, 3 s to stocking lanes, and under 1 s to the curve work of signing.
+
+Two restarts burn every reserve, and all seven then rebuild at once. Within a process that work yields to signing. To the kernel it is the same threads at the same priority, so each of a request's ten or so hops queues behind seven busy processes. A real deployment has one party to a machine, but a host that takes cores away has the same effect.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Background jobs on threads at nice 10 | Tried before, and far worse (transport.md). The collector stops the world and waits for a thread that the kernel will not run. |
+| A fixed cap on the rate of restocking | Not built. A cap that is safe on two shared cores would slow every healthy machine. |
+| Compare a job's thread CPU time with its wall time | Not built. It needs a locked thread and a new call in `host.Host`, and the simulator would not run it. |
+| **Compare a block's time with the fastest seen** (`0171a79`) | Chosen. It needs only the clock that the party has, and it sees stolen time too. |
+
+A block that takes over twice the fastest, and 2 ms more, was kept waiting. While clients are being served, spare work then rests for 16 times that wait, and at most a second. A coordinator's lease on an idle lane rests for only the wait itself, since a failover needs it. A lane that carries traffic never rests.
+
+Two cores, seed 5, the five faults that had missed most, 50 s at 500 jobs a second:
+
+| | Late or refused | p99 | Quarter-seconds with both cores full |
+|---|---|---|---|
+| Before | 2,230 of 12,694 | 684 ms | 65 of 181 |
+| After, two runs | 0 of 12,131, and 0 of 12,308 | 90 and 128 ms | 3 of 181 |
+
+The constants were the first ones tried.
+
+## The price
+
+On a machine that stays crowded, the reserve comes back slowly: a block a second at worst. The reserve only speeds up later restarts, and signing does not depend on it.
