@@ -27,7 +27,7 @@ command now makes a throwaway secret. An unauthenticated path on the server woul
 
 ## Input that was misread
 
-Some 390 respellings of the files that people handle gave no crash, and no misread of a signed file. The misreads were in
+Some 350 respellings of the files that people handle gave no crash, and no misread of a signed file. The misreads were in
 what is typed:
 
 | Typed | Was taken as | Now |
