@@ -33,11 +33,12 @@ type endpoint struct {
 // because http.ServeMux rewrites those with "//" or "..", which a name may hold.
 type router struct {
 	api       *api
+	express   *express
 	endpoints []endpoint
 }
 
-func newRouter(a *api) *router {
-	r := &router{api: a}
+func newRouter(a *api, x *express) *router {
+	r := &router{api: a, express: x}
 	methods := pb.File_oncesig_v1_signer_proto.Services().Get(0).Methods()
 	for _, m := range pb.Signer_ServiceDesc.Methods {
 		options := methods.ByName(protoreflect.Name(m.MethodName)).Options()
@@ -59,17 +60,16 @@ func (rt *router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, "ok\n")
 	case "/readyz":
 		if !rt.api.signer.Ready() {
-			rt.refuse(w, refuse(service.Retry, "a signature would not succeed now; /v1/status says why"))
+			writeRefusal(w, refuse(service.Retry, "a signature would not succeed now; /v1/status says why"))
 			return
 		}
 		_, _ = io.WriteString(w, "ok\n")
 	default:
 		reply, no := rt.call(w, r)
-		if no != nil {
-			rt.refuse(w, no)
-			return
+		writeOutcome(w, reply, no)
+		if _, signed := reply.(*pb.SignResponse); signed {
+			rt.express.offer(w, r)
 		}
-		writeJSON(w, http.StatusOK, replyOptions, reply)
 	}
 }
 
@@ -118,7 +118,15 @@ func (rt *router) find(w http.ResponseWriter, r *http.Request) (*endpoint, *refu
 	return nil, invalid("method", "this path takes %s", strings.Join(allowed, " or ")).withHTTP(http.StatusMethodNotAllowed)
 }
 
-func (rt *router) refuse(w http.ResponseWriter, no *refusal) {
+func writeOutcome(w http.ResponseWriter, reply proto.Message, no *refusal) {
+	if no != nil {
+		writeRefusal(w, no)
+		return
+	}
+	writeJSON(w, http.StatusOK, replyOptions, reply)
+}
+
+func writeRefusal(w http.ResponseWriter, no *refusal) {
 	switch no.http {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")

@@ -79,7 +79,7 @@ func (t *plainText) quoted() (inside []byte) {
 // isPlain reports whether JSON spells some text as it stands.
 func isPlain[Text string | []byte](text Text) bool {
 	for i := range len(text) {
-		if c := text[i]; c-' ' > '~'-' ' || c == '\\' || c == '"' {
+		if c := text[i]; unprintable(c) || c == '\\' || c == '"' {
 			return false
 		}
 	}

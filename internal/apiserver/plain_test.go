@@ -1,7 +1,10 @@
 package apiserver
 
 import (
+	"bufio"
 	"bytes"
+	"net/http"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -42,6 +45,34 @@ func FuzzPlainJSONIsProtojson(f *testing.F) {
 					t.Errorf("wrote %s, and protojson %s, %v", plain, general, err)
 				}
 			}
+		}
+	})
+}
+
+func FuzzAnExpressHeadIsNetHTTPs(f *testing.F) {
+	const usual = "POST /v1/sign HTTP/1.1\r\nhost: h\r\nAuthorization:  Bearer x \r\nContent-Length: 2\r\nConnection: keep-alive\r\n\r\n{}"
+	if _, ok := readHead([]byte(usual)); !ok {
+		f.Error("an ordinary head is left to net/http")
+	}
+	for _, line := range []string{
+		"", "A: b\r\n", "A: b\n", " folded\r\n", "A : b\r\n", "Content-Length: 3\r\n", "Authorization: y\r\n",
+		"Transfer-Encoding: chunked\r\n", "A: b\nTransfer-Encoding: chunked\r\n", "Connection: close\r\n", "\r\n",
+	} {
+		f.Add(strings.Replace(usual, "Connection", line+"Connection", 1))
+	}
+	f.Add(strings.Replace(usual, "2", "+2", 1))
+	f.Add(usual[:len(usual)-4])
+	f.Fuzz(func(t *testing.T, text string) {
+		h, ok := readHead([]byte(text))
+		if !ok {
+			return
+		}
+		source := strings.NewReader(text)
+		in := bufio.NewReader(source)
+		r, err := http.ReadRequest(in)
+		if err != nil || r.Close || r.ContentLength != int64(h.bodySize) || r.Header.Get("Authorization") != h.authorization ||
+			len(text)-source.Len()-in.Buffered() != h.size {
+			t.Errorf("read %+v, and net/http %+v, %v", h, r, err)
 		}
 	})
 }
