@@ -95,7 +95,7 @@ func (c *Coordinator) dispatch(now time.Duration) {
 			room -= max(1, c.place(&rt, d.next()))
 		}
 	}
-	if f.window.limited = d.queued > 0; f.window.limited {
+	if f.window.limit(d.queued > 0, now); d.queued > 0 {
 		c.shed(now)
 	}
 	busiest := 0

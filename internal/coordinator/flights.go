@@ -14,6 +14,9 @@ const (
 	// Otherwise it gets patienceFloor more than batches have lately needed.
 	patienceFloor = 80 * time.Millisecond
 	maxPatience   = 600 * time.Millisecond
+	// maxHedged is the weight that one sweep hedges. Sending much more again would
+	// take so long that the other batches looked overdue too.
+	maxHedged = 2048
 )
 
 // flights is the batches that are with the parties.
@@ -65,6 +68,7 @@ func (f *flights) observe(b *batch, now time.Duration) {
 // hedge abandons the batches that another lane would finish sooner (rule 12).
 func (c *Coordinator) hedge(now time.Duration) {
 	f, futile := &c.flights, c.punctual(now) < c.cluster.Threshold
+	hedged := 0
 	for _, b := range slices.Clone(f.list) {
 		age := now - b.sentAt
 		patience := min((max(b.lane.expected*3/2, f.latency+4*f.deviation)+patienceFloor)<<min(b.attempts-1, 2), maxPatience)
@@ -73,7 +77,7 @@ func (c *Coordinator) hedge(now time.Duration) {
 		case age >= deadline:
 			f.observe(b, now)
 			c.fail(b.lane)
-		case futile || f.hedged.Value(now) > 2*f.window.size || age < b.lane.network:
+		case futile || hedged >= maxHedged || f.hedged.Value(now) > 2*f.window.size || age < b.lane.network:
 			continue
 		case age > patience:
 			f.observe(b, now)
@@ -81,9 +85,10 @@ func (c *Coordinator) hedge(now time.Duration) {
 			if b.replied > 0 {
 				c.begrudge(b.missing(), hedgeGap)
 			}
-		case f.window.shedding(now) || !c.outrun(b, now):
+		case f.window.crowded(now) || !c.outrun(b, now):
 			continue
 		}
+		hedged += b.weight
 		f.hedged.Add(now, float64(b.weight))
 		c.totals.HedgesTotal += uint64(len(b.requests))
 		c.abandon(b)

@@ -181,7 +181,7 @@ func (c *Coordinator) rateLanes() {
 		// Load and silence lengthen round trips too, so this follows them up only slowly.
 		switch {
 		case l.network == 0:
-		case c.flights.window.shedding(now):
+		case c.flights.window.crowded(now):
 			network = min(network, l.network)
 		default:
 			network = min(network, l.network+l.network/256+50*time.Microsecond)
@@ -259,7 +259,7 @@ func (c *Coordinator) bestLane(s *stamp, among ident.PartySet) *lane {
 		cost := c.cost(l, now)
 		if l == c.flights.lastLane {
 			cost -= cost/10 + stickiness
-			if c.flights.window.shedding(now) {
+			if c.flights.window.crowded(now) {
 				cost -= overloadStickiness
 			}
 		}
