@@ -107,20 +107,25 @@ func (c *Coordinator) recall(r *request) {
 // salvage looks for a stored result where nothing new can be signed.
 func (c *Coordinator) salvage(r *request, otherwise *service.Refusal) {
 	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
-		switch {
-		case c.tryResults(q) || !last:
+		if c.tryResults(q) || !last {
 			return false
-		case q.incomplete(c.cluster.Threshold):
-			c.refuse(r, c.objection(r, errDeadline))
-		case otherwise.Code == service.OutcomeUnknown && q.with(wire.Conflict) != 0:
-			// The ID is lost either way, and one party may hold the last copy of its result.
-			// To say that there is none would invite a signature on the changed message.
-			c.refuse(r, c.objection(r, errConflict))
-		default:
-			c.refuse(r, c.objection(r, otherwise))
 		}
+		c.giveUp(q, otherwise)
 		return true
 	})
+}
+
+// giveUp refuses a request for which every party was asked, and none had a result.
+func (c *Coordinator) giveUp(q *inquiry, why *service.Refusal) {
+	switch {
+	case q.incomplete(c.cluster.Threshold):
+		why = errDeadline
+	case why.Code == service.OutcomeUnknown && q.with(wire.Conflict) != 0:
+		// The ID is lost either way, and one party may hold the last copy of its result.
+		// To say that there is none would invite a signature on the changed message.
+		why = errConflict
+	}
+	c.refuse(q.request, c.objection(q.request, why))
 }
 
 // incomplete reports whether a party that did not answer might have had the result.

@@ -64,6 +64,8 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 		c.refuse(r, errSeatAway)
 	case r.objectors&^r.rivals() != 0:
 		c.refuse(r, c.objection(r, errDivided))
+	case q.answered.Covers(c.alive()):
+		c.giveUp(q, errInDoubt)
 	default:
 		c.salvage(r, errInDoubt)
 	}
