@@ -85,7 +85,7 @@ func (w *window) observe(b *batch, took, now time.Duration) {
 	case calm && w.limited:
 		// Doubling blindly would fill the links three times over before one batch
 		// came back late. This one's pace shows how much would be on time.
-		onTime := float64(b.company) * float64(allowed) / float64(max(took, 1))
+		onTime := float64(b.company) * float64(b.lane.network+queueTarget) / float64(max(took, 1))
 		w.size = max(w.size+n/8, min(w.size+n, onTime))
 	case w.limited:
 		w.size += n / 8
