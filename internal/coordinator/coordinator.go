@@ -60,7 +60,8 @@ type Coordinator struct {
 	sweepAt time.Duration
 	totals  status.Coordinator
 
-	ready atomic.Bool
+	ready  atomic.Bool
+	strain atomic.Uint32
 }
 
 // New starts a coordinator.
@@ -93,6 +94,7 @@ func (c *Coordinator) Ready() bool { return c.ready.Load() }
 
 func (c *Coordinator) tick() {
 	c.review()
+	c.strain.Store(uint32(c.gauge(c.host.Now())))
 	c.tendStamps()
 	c.door.tidy(c.host.Now())
 	c.links.Tick()

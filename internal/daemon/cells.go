@@ -50,6 +50,7 @@ type view struct {
 	cluster ident.Cluster
 	all     []*cell // by number
 	stamps  []*cell // those that may give stamps, best first
+	usual   []*cell // those that are settled, as they rank without a detour
 	maker   *cell   // of keys
 }
 
@@ -151,6 +152,10 @@ func (r *router) publish(all []*cell, now time.Time) {
 		}
 		return now.Before(c.settled)
 	})
+	v.usual = slices.Clone(v.stamps)
+	if i := slices.Index(v.stamps, v.find(r.detour.to)); r.detour.on && i > 0 {
+		v.stamps = slices.Concat(v.usual[i:i+1], v.usual[:i], v.usual[i+1:])
+	}
 	v.stamps = append(v.stamps, unsettled...)
 	for _, c := range all {
 		if !c.retired.IsZero() {
@@ -176,7 +181,12 @@ func (r *router) tendOnce(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var kept, gone []*cell
+	var total int64
 	for _, c := range r.view.Load().all {
+		calls := c.calls.Swap(0)
+		if total += calls; calls >= busyCalls {
+			c.busy = now
+		}
 		if c.machine.Ready() {
 			c.ready = now
 		} else if now.Sub(c.ready) > outage {
@@ -188,6 +198,7 @@ func (r *router) tendOnce(now time.Time) {
 			kept = append(kept, c)
 		}
 	}
+	r.steer(total)
 	r.publish(kept, now)
 	for _, c := range gone {
 		// With its links closed, the machine refuses what it still holds within a second.
@@ -197,9 +208,6 @@ func (r *router) tendOnce(now time.Time) {
 	}
 	serving, home := r.view.Load().serving(), r.manifest.Cells[r.home()].Number
 	for _, c := range kept {
-		if c.calls.Swap(0) >= busyCalls {
-			c.busy = now
-		}
 		standby := c != serving && c.self.Cell != home && now.Sub(c.busy) > busySpell
 		if standby != c.standby {
 			c.standby = standby

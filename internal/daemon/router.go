@@ -32,6 +32,7 @@ type router struct {
 	mu       sync.Mutex // held to make a new view
 	manifest *manifest.Manifest
 	homeCell ident.Cell
+	detour   detour
 }
 
 func newRouter(cfg *config.Coordinator, number uint16, credentials *transport.Credentials, log *slog.Logger) *router {
