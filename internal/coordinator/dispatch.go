@@ -161,7 +161,7 @@ func (c *Coordinator) stranded(r *request, ch *choice) {
 	case reachable.Len() < t:
 		c.salvage(r, errStampApart)
 	case (viable&^r.rivals()).Len() < t && c.objection(r, nil) == nil:
-		c.salvage(r, errInDoubt)
+		c.salvage(r, errDivided)
 	case (reachable &^ r.objectors).Len() < t:
 		c.refuse(r, c.objection(r, errDivided))
 	case (reachable & r.allowed &^ r.objectors).Len() < t:

@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// far is the price of a link that a member does not report, or of a member
-	// that is leaving: such a lane is used only if there is no other.
+	// far is the price of a lane that is to be used only if there is no other.
 	far = time.Second
 	// lagSlack is the lateness of a beat that is put down to scheduling.
 	lagSlack = 15 * time.Millisecond
@@ -45,6 +44,7 @@ type lane struct {
 	network  time.Duration // time for one batch, from round trips alone
 	expected time.Duration // the same with the members' reported delays
 	unheard  time.Duration // the longest lag of one member at another
+	severed  bool          // one member has given up hearing another
 	grudge   presence.Fading
 	failures int
 	failedAt time.Duration
@@ -147,7 +147,7 @@ func (l *lane) formed(now time.Duration) bool {
 
 // serving reports whether the lane lacks nothing, except perhaps leases.
 func (l *lane) serving(now time.Duration) bool {
-	return l.formed(now) && !slices.ContainsFunc(l.members, func(m *member) bool { return !m.link.Beat.Ready })
+	return l.formed(now) && !l.severed && !slices.ContainsFunc(l.members, func(m *member) bool { return !m.link.Beat.Ready })
 }
 
 func (l *lane) usable(now time.Duration) bool {
@@ -171,10 +171,12 @@ func (c *Coordinator) rateLanes() {
 			continue
 		}
 		var network time.Duration
-		l.expected = 0
+		l.expected, l.severed = 0, false
 		for _, from := range l.members {
 			for _, to := range l.members {
-				trips := (from.link.RoundTrip + between(from, to) + to.link.RoundTrip) / 2
+				across, heard := between(from, to)
+				l.severed = l.severed || !heard
+				trips := (from.link.RoundTrip + across + to.link.RoundTrip) / 2
 				network, l.expected = max(network, trips), max(l.expected, trips+min(from.link.Beat.Delay, far))
 			}
 		}
@@ -218,14 +220,14 @@ func silencePrice(lag time.Duration) time.Duration {
 }
 
 // between is the round trip between two members, as the receiver sees it.
-func between(from, to *member) time.Duration {
+func between(from, to *member) (_ time.Duration, heard bool) {
 	if from == to {
-		return 0
+		return 0, true
 	}
 	if r := reach(to.link, from.peer); r != nil {
-		return min(r.RoundTrip, 2*far)
+		return min(r.RoundTrip, 2*far), true
 	}
-	return 2 * far
+	return 2 * far, false
 }
 
 // cost ranks a formed lane. A member's silence counts at once, so traffic

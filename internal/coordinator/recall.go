@@ -14,8 +14,10 @@ import (
 
 const (
 	pollPause = 25 * time.Millisecond
-	// lookupPatience is how long a lookup waits for a result to reach enough parties.
-	lookupPatience = 400 * time.Millisecond
+	// A lookup waits publishPatience for a result to reach enough parties, or
+	// lookupPatience while some seat says that the request is under way.
+	publishPatience = 120 * time.Millisecond
+	lookupPatience  = 400 * time.Millisecond
 	// A blocked request waits takeoverFloor and up to takeoverSpread more, on top
 	// of a batch's time: longer than the holder's hedge takes (rule 13).
 	takeoverFloor  = 150 * time.Millisecond
@@ -120,7 +122,7 @@ func (c *Coordinator) giveUp(q *inquiry, why *service.Refusal) {
 	switch {
 	case q.incomplete(c.cluster.Threshold):
 		why = errDeadline
-	case why.Code == service.OutcomeUnknown && q.with(wire.Conflict) != 0:
+	case (why.Code == service.OutcomeUnknown || why == errDivided) && q.with(wire.Conflict) != 0:
 		// The ID is lost either way, and one party may hold the last copy of its result.
 		// To say that there is none would invite a signature on the changed message.
 		why = errConflict
@@ -144,6 +146,10 @@ func (c *Coordinator) lookup(r *request) {
 			return false
 		}
 		underWay := q.with(wire.Held)|q.with(wire.Settled) != 0
+		patience := publishPatience
+		if q.with(wire.Held) != 0 {
+			patience = lookupPatience
+		}
 		switch {
 		case c.objection(r, nil) != nil:
 			c.refuse(r, c.objection(r, nil))
@@ -151,7 +157,7 @@ func (c *Coordinator) lookup(r *request) {
 			return false
 		case q.with(wire.Vacant).Len() >= t:
 			c.refuse(r, errNotFound)
-		case underWay && c.host.Now()-r.arrivedAt > lookupPatience:
+		case underWay && c.host.Now()-r.arrivedAt > patience:
 			c.refuse(r, errUnvouched)
 		case underWay || q.incomplete(t):
 			c.sleep(r, pollPause, (*Coordinator).lookup)

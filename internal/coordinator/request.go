@@ -93,13 +93,7 @@ func (r *request) object(p ident.Party, verdict wire.Verdict) {
 }
 
 // rivals is the parties that know the ID under another message, and always will.
-// One party's word is not enough to end a request.
-func (r *request) rivals() ident.PartySet {
-	if conflicts := r.votes[0]; conflicts.Len() > 1 {
-		return conflicts
-	}
-	return 0
-}
+func (r *request) rivals() ident.PartySet { return r.votes[0] }
 
 // objection is the refusal on which t parties agree, or else the fallback. Fewer
 // might all be lying. A denial tells the caller nothing false about the request,

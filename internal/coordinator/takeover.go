@@ -62,7 +62,7 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 		c.sleep(r, pollPause, (*Coordinator).recall)
 	case hopeful != 0:
 		c.refuse(r, errSeatAway)
-	case r.objectors&^r.rivals() != 0:
+	case r.objectors&^(r.rivals()&^q.admitters(seized)) != 0:
 		c.refuse(r, c.objection(r, errDivided))
 	case q.answered.Covers(c.alive()):
 		c.giveUp(q, errInDoubt)
@@ -70,6 +70,15 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 		c.salvage(r, errInDoubt)
 	}
 	return true
+}
+
+// admitters is the members of the attempts whose shares are kept. They admitted
+// this very message, so one that now says it knows another is lying.
+func (q *inquiry) admitters(seized ident.PartySet) (members ident.PartySet) {
+	for p := range seized.All() {
+		members |= q.findings[p].Kept.Members
+	}
+	return members
 }
 
 // attempts examines the shares that the seized seats keep. It returns an

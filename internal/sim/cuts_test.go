@@ -44,6 +44,24 @@ func TestOnlyOneLaneIsLeftAndNobodyIsTold(t *testing.T) {
 	})
 }
 
+// Requests that the one good lane refuses used to try dead ones, whose failures
+// were held against the good lane's members until it was given up too.
+func TestNoBatchGoesToALaneThatIsKnownToBeCut(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.leaveOneLane(2, 3, 7)
+		w.settle()
+		spends := tap[*wire.Spend](w)
+		w.rewrite(set(1), func(message wire.Message) {
+			if m, ok := message.(*wire.Shares); ok {
+				m.Verdicts, m.Shares, m.Points = []wire.Verdict{wire.Unsure}, nil, nil
+			}
+		})
+		w.mustRefuse(c1, w.fresh(c1), service.Retry)
+		w.require(len(*spends) == 4, "%d spends were sent", len(*spends))
+	})
+}
+
 func TestTheOnlyLaneLeftHasLatelyFailed(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
@@ -127,5 +145,20 @@ func TestSeatsThatAreSplitBetweenTwoMessages(t *testing.T) {
 		w.settle()
 		w.mustRefuse(c1, r, service.Conflict)
 		w.mustRefuse(c2, rival, service.Conflict)
+	})
+}
+
+func TestOneOfAStampsFourSeatsKnowsAnotherMessage(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.heal(set(1, 2, 3, 4))
+		w.settle()
+		r := w.fresh(c1)
+		rival := r
+		rival.message += " changed"
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeSpend || pc.to.owner.peer.Party == 1 }
+		w.mustRefuse(c2, rival, service.Retry)
+		w.filter = nil
+		w.mustRefuse(c1, r, service.Conflict)
 	})
 }
