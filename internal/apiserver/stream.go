@@ -86,10 +86,9 @@ func signal(c chan struct{}) {
 
 func (s *stream) read(ctx context.Context) error {
 	var calls []*service.Call
-	batch := &callBatch{}
-	defer batch.release()
-	for ; ; batch.release() {
-		if err := s.wire.RecvMsg(batch); err != nil {
+	for {
+		batch, err := s.wire.Recv()
+		if err != nil {
 			return err
 		}
 		room, err := s.awaitRoom(ctx)
@@ -97,16 +96,16 @@ func (s *stream) read(ctx context.Context) error {
 			return err
 		}
 		var rejected []*pb.Answer
-		size, taken := 0, batch.calls
+		size, taken := 0, batch.Calls
 		if !room {
 			taken = nil
-			for i := range batch.calls {
-				rejected = append(rejected, &pb.Answer{Ref: batch.calls[i].Ref, Refusal: errCrowded.body})
+			for _, in := range batch.Calls {
+				rejected = append(rejected, &pb.Answer{Ref: in.Ref, Refusal: errCrowded.body})
 			}
 		}
 		slab := make([]service.Call, len(taken))
-		for i := range taken {
-			call, in := &slab[i], &taken[i]
+		for i, in := range taken {
+			call := &slab[i]
 			if no := s.api.prepare(call, s.who, in); no != nil {
 				rejected = append(rejected, &pb.Answer{Ref: in.Ref, Refusal: no.body})
 				continue
@@ -115,29 +114,15 @@ func (s *stream) read(ctx context.Context) error {
 			size += weight(call)
 			calls = append(calls, call)
 		}
-		ownMessages(calls)
 		if err := s.owe(batch, size, rejected); err != nil {
 			return err
 		}
 		if len(calls) > 0 {
 			s.api.signer.Submit(calls)
-			s.timed(batch.sentMicros)
+			s.timed(batch.SentMicros)
 		}
 		clear(calls)
 		calls = calls[:0]
-	}
-}
-
-// ownMessages moves the calls' messages out of gRPC's buffer, into one of their own.
-func ownMessages(calls []*service.Call) {
-	size := 0
-	for _, call := range calls {
-		size += len(call.Message)
-	}
-	own := make([]byte, 0, size)
-	for _, call := range calls {
-		own = append(own, call.Message...)
-		call.Message = own[len(own)-len(call.Message) : len(own) : len(own)]
 	}
 }
 
@@ -189,7 +174,7 @@ func weight(call *service.Call) int {
 }
 
 // owe records a batch as taken up, unless the stream is ending.
-func (s *stream) owe(batch *callBatch, size int, rejected []*pb.Answer) error {
+func (s *stream) owe(batch *pb.CallBatch, size int, rejected []*pb.Answer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.last != nil {
@@ -198,10 +183,10 @@ func (s *stream) owe(batch *callBatch, size int, rejected []*pb.Answer) error {
 	if s.owedCalls == 0 && !s.sending {
 		s.quiet = 0
 	}
-	s.owedCalls += len(batch.calls)
+	s.owedCalls += len(batch.Calls)
 	s.owedBytes += size
-	s.heartbeat = s.heartbeat || batch.heartbeat
-	if len(rejected) > 0 || len(batch.calls) == 0 {
+	s.heartbeat = s.heartbeat || batch.Heartbeat
+	if len(rejected) > 0 || len(batch.Calls) == 0 {
 		s.rejected = append(s.rejected, rejected...)
 		signal(s.wake)
 	}
