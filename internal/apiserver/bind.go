@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -31,20 +32,14 @@ func (e *endpoint) bind(request proto.Message, w http.ResponseWriter, r *http.Re
 	if r.ContentLength > pb.MaxRequestBytes {
 		return tooLarge()
 	}
-	room := bodies.Get().(*usualBody)
-	defer bodies.Put(room)
-	body := bytes.NewBuffer(room[:0])
-	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, pb.MaxRequestBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, pb.MaxRequestBytes))
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
 		return tooLarge()
 	}
 	if err != nil {
 		return invalid("body", "cut short: %v", err)
 	}
-	if sign, ok := request.(*pb.SignRequest); ok && readPlain(sign, body.Bytes()) {
-		return nil
-	}
-	return bindJSON(request, bytes.TrimPrefix(body.Bytes(), []byte("\ufeff")))
+	return bindJSON(request, bytes.TrimPrefix(body, []byte("\ufeff")))
 }
 
 func tooLarge() *refusal {

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 
 	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/grpc"
@@ -33,12 +32,11 @@ type endpoint struct {
 // because http.ServeMux rewrites those with "//" or "..", which a name may hold.
 type router struct {
 	api       *api
-	express   *express
 	endpoints []endpoint
 }
 
-func newRouter(a *api, x *express) *router {
-	r := &router{api: a, express: x}
+func newRouter(a *api) *router {
+	r := &router{api: a}
 	methods := pb.File_oncesig_v1_signer_proto.Services().Get(0).Methods()
 	for _, m := range pb.Signer_ServiceDesc.Methods {
 		options := methods.ByName(protoreflect.Name(m.MethodName)).Options()
@@ -60,16 +58,17 @@ func (rt *router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, "ok\n")
 	case "/readyz":
 		if !rt.api.signer.Ready() {
-			writeRefusal(w, refuse(service.Retry, "a signature would not succeed now; /v1/status says why"))
+			rt.refuse(w, refuse(service.Retry, "a signature would not succeed now; /v1/status says why"))
 			return
 		}
 		_, _ = io.WriteString(w, "ok\n")
 	default:
 		reply, no := rt.call(w, r)
-		writeOutcome(w, reply, no)
-		if _, signed := reply.(*pb.SignResponse); signed {
-			rt.express.offer(w, r)
+		if no != nil {
+			rt.refuse(w, no)
+			return
 		}
+		writeJSON(w, http.StatusOK, protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}, reply)
 	}
 }
 
@@ -118,15 +117,7 @@ func (rt *router) find(w http.ResponseWriter, r *http.Request) (*endpoint, *refu
 	return nil, invalid("method", "this path takes %s", strings.Join(allowed, " or ")).withHTTP(http.StatusMethodNotAllowed)
 }
 
-func writeOutcome(w http.ResponseWriter, reply proto.Message, no *refusal) {
-	if no != nil {
-		writeRefusal(w, no)
-		return
-	}
-	writeJSON(w, http.StatusOK, replyOptions, reply)
-}
-
-func writeRefusal(w http.ResponseWriter, no *refusal) {
+func (rt *router) refuse(w http.ResponseWriter, no *refusal) {
 	switch no.http {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
@@ -136,45 +127,23 @@ func writeRefusal(w http.ResponseWriter, no *refusal) {
 	writeJSON(w, no.http, protojson.MarshalOptions{UseProtoNames: true}, no.body)
 }
 
-var (
-	replyOptions = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
-	// Header values, which net/http only reads.
-	jsonType, noStore = []string{"application/json"}, []string{"no-store"}
-)
-
-// usualBody is room for a request to sign a short message, or for its reply.
-type usualBody [2 << 10]byte
-
-var bodies = sync.Pool{New: func() any { return new(usualBody) }}
-
 func writeJSON(w http.ResponseWriter, status int, options protojson.MarshalOptions, reply proto.Message) {
-	room := bodies.Get().(*usualBody)
-	defer bodies.Put(room)
-	body, plain := room[:0], false
-	if signed, ok := reply.(*pb.SignResponse); ok {
-		body, plain = appendPlain(body, signed)
-	}
-	if !plain {
-		var err error
-		if body, err = appendJSON(body, options, reply); err != nil {
-			status, body = http.StatusInternalServerError, []byte(`{"code":"retry","message":"the reply could not be encoded"}`)
-		}
-	}
-	body = append(body, '\n')
-	header := w.Header()
-	header["Content-Type"], header["Cache-Control"] = jsonType, noStore
-	header["Content-Length"] = []string{strconv.Itoa(len(body))}
-	w.WriteHeader(status)
-	_, _ = w.Write(body) // the client has gone, and will ask again
-}
-
-func appendJSON(b []byte, options protojson.MarshalOptions, reply proto.Message) ([]byte, error) {
-	text, err := options.Marshal(reply)
-	if err != nil {
-		return nil, err
-	}
 	// protojson varies its spacing from build to build, which would break scripts.
-	body := bytes.NewBuffer(b)
-	err = json.Compact(body, text)
-	return body.Bytes(), err
+	var body bytes.Buffer
+	text, err := options.Marshal(reply)
+	if err == nil {
+		body.Grow(len(text) + 1)
+		err = json.Compact(&body, text)
+	}
+	if err != nil {
+		status = http.StatusInternalServerError
+		body.WriteString(`{"code":"retry","message":"the reply could not be encoded"}`)
+	}
+	body.WriteByte('\n')
+	header := w.Header()
+	header["Content-Type"] = []string{"application/json"}
+	header["Content-Length"] = []string{strconv.Itoa(body.Len())}
+	header["Cache-Control"] = []string{"no-store"}
+	w.WriteHeader(status)
+	_, _ = w.Write(body.Bytes()) // the client has gone, and will ask again
 }

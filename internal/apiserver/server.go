@@ -2,8 +2,7 @@
 // one port, both served by the same methods.
 //
 // A connection that opens with the HTTP/2 preface goes to gRPC. Any other goes
-// to net/http, with routes read from the schema's annotations. One that keeps
-// signing moves on to an express lane.
+// to net/http, with routes read from the schema's annotations.
 package apiserver
 
 import (
@@ -62,8 +61,6 @@ type Server struct {
 	api     *api
 	grpc    *grpc.Server
 	http    *http.Server
-	express *express
-	kill    context.CancelFunc
 	closing context.Context
 	close   context.CancelFunc
 }
@@ -73,8 +70,6 @@ func New(cfg Config) *Server {
 	s := &Server{}
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.api = newAPI(cfg)
-	s.express = &express{api: s.api, closing: s.closing}
-	s.express.killed, s.kill = context.WithCancel(context.Background())
 	s.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(newCodec()),
 		grpc.NumStreamWorkers(workers),
@@ -90,8 +85,7 @@ func New(cfg Config) *Server {
 	pb.RegisterSignerServer(s.grpc, s.api)
 	reflection.Register(s.grpc)
 	s.http = &http.Server{
-		Handler:        newRouter(s.api, s.express),
-		ConnContext:    func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		Handler:        newRouter(s.api),
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
@@ -113,7 +107,6 @@ func (s *Server) Serve(l net.Listener) error {
 		l = tls.NewListener(l, s.tls)
 	}
 	toGRPC, toHTTP := newHandoff(l.Addr()), newHandoff(l.Addr())
-	s.express.toHTTP = toHTTP
 	// A handoff fails only when its server has closed it.
 	go func() { _ = s.grpc.Serve(toGRPC) }()
 	go func() { _ = s.http.Serve(toHTTP) }()
@@ -128,7 +121,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.api.streams.drain()
 	defer context.AfterFunc(ctx, func() {
 		_ = s.http.Close()
-		s.kill()
 		s.grpc.Stop()
 	})()
 	var stopped sync.WaitGroup
@@ -136,7 +128,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	if s.http.Shutdown(ctx) != nil {
 		_ = s.http.Close()
 	}
-	s.express.wait()
 	stopped.Wait()
 	return ctx.Err()
 }

@@ -20,14 +20,6 @@ func (a *api) Sign(ctx context.Context, r *pb.SignRequest) (*pb.SignResponse, er
 	if no != nil {
 		return nil, no
 	}
-	reply, no := a.sign(ctx, who, r)
-	if no != nil {
-		return nil, no
-	}
-	return reply, nil
-}
-
-func (a *api) sign(ctx context.Context, who *caller, r *pb.SignRequest) (*pb.SignResponse, *refusal) {
 	if r.Message == nil {
 		return nil, a.stamped(invalid("message", `missing; to sign the empty message, send ""`))
 	}

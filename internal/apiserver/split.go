@@ -1,12 +1,10 @@
 package apiserver
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 )
@@ -47,20 +45,17 @@ func route(ctx context.Context, conn net.Conn, toGRPC, toHTTP *handoff) {
 	if string(start) == http2Start {
 		to = toGRPC
 	}
-	to.give(&peekedConn{Conn: conn, start: start})
+	select {
+	case to.conns <- &peekedConn{Conn: conn, start: start}:
+	case <-to.closed:
+		_ = conn.Close()
+	}
 }
 
-// peekedConn gives back the bytes that were read before it changed hands.
+// peekedConn gives back the bytes that route has read.
 type peekedConn struct {
 	net.Conn
-	start  []byte
-	signed int // by net/http, since it got the connection
-}
-
-// unread puts back what a reader has buffered.
-func (c *peekedConn) unread(in *bufio.Reader) {
-	buffered, _ := in.Peek(in.Buffered())
-	c.start = slices.Concat(buffered, c.start)
+	start []byte
 }
 
 func (c *peekedConn) Read(p []byte) (int, error) {
@@ -80,7 +75,7 @@ func (c *peekedConn) CloseWrite() error {
 	return nil
 }
 
-// handoff is a net.Listener fed by give.
+// handoff is a net.Listener fed by route.
 type handoff struct {
 	addr   net.Addr
 	conns  chan net.Conn
@@ -90,14 +85,6 @@ type handoff struct {
 
 func newHandoff(addr net.Addr) *handoff {
 	return &handoff{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{})}
-}
-
-func (h *handoff) give(conn net.Conn) {
-	select {
-	case h.conns <- conn:
-	case <-h.closed:
-		_ = conn.Close()
-	}
 }
 
 func (h *handoff) Accept() (net.Conn, error) {
