@@ -64,8 +64,9 @@ remove the pause, at the cost of two forms of the spend in the one function that
 ## The restart drill
 
 At 10,000 requests a second on eight cores, a drained restart of all seven failed none of 156,513, with a p99 of 40 ms.
-At 30,000 it failed in all eight runs there, while other work took one to four of those cores: signing, refill and a client
-that verifies need more than was left. No reserve was burned even then.
+At 30,000 it failed in eight runs out of nine there, while other work took up to four of those cores. No reserve was burned
+even then. The ninth, at e1efcbd, was the only one started on idle cores: it failed none of 559,547, with a p99 of 145 ms,
+and used 5.9 cores. Other changes had landed by then too, so starvation is the likely cause and not a proven one.
 
 Two guesses at another cause came to little. A profile showed 30% of the client's CPU in `runtime.adjustsudogs`, which in
 Go 1.26 is quadratic in the goroutines that wait for one mutex. Taking the drill's own mutex and shared context away cut
