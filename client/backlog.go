@@ -9,9 +9,8 @@ import (
 // probes is how many turns there are while the cluster cannot serve the calls.
 const probes = 16
 
-// backlog is the calls that the cluster could not serve at their first try. An
-// outage leaves as many as arrive within the timeout, and together they would
-// crowd out the calls that are new. So they take turns, oldest first, and a turn
+// backlog makes calls take turns, oldest first. An outage leaves as many calls as
+// arrive within the timeout, and together they would overload the cluster. A turn
 // ends only with an answer: the slower the cluster, the less it is sent.
 type backlog struct {
 	ready func() bool   // whether the cluster can serve them
@@ -26,6 +25,7 @@ type backlog struct {
 
 // turn is one call's place in a backlog.
 type turn struct {
+	of               *backlog
 	begun            chan struct{} // closed when the call may go on
 	joined, deadline time.Time
 	place            *list.Element // while it waits
@@ -34,7 +34,7 @@ type turn struct {
 
 // join returns a turn, which the caller must leave whether or not it has begun.
 func (b *backlog) join(deadline time.Time) *turn {
-	t := &turn{begun: make(chan struct{}), joined: time.Now(), deadline: deadline}
+	t := &turn{of: b, begun: make(chan struct{}), joined: time.Now(), deadline: deadline}
 	ready := b.ready()
 	b.mu.Lock()
 	defer b.mu.Unlock()

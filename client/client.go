@@ -14,6 +14,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +29,10 @@ const (
 	DefaultTimeout  = 2 * time.Second
 	DefaultFailover = 100 * time.Millisecond
 )
+
+// maxFresh is how many calls may be on their first try. More would only queue at the
+// coordinator, where they look like its failure and are sent to the others too.
+const maxFresh = 8192
 
 // Bounds on the turn of a call that has been given a stamp.
 const minHold, maxHold = 25 * time.Millisecond, 250 * time.Millisecond
@@ -56,6 +61,7 @@ type Client struct {
 	keepers sync.WaitGroup
 	change  atomic.Pointer[chan struct{}] // closed when a link's health may have changed
 
+	fresh     backlog // of calls on their first try
 	refused   backlog // of calls that need another try
 	unstamped backlog // of calls that wait for a stamp
 }
@@ -72,6 +78,7 @@ func New(cfg Config) (*Client, error) {
 	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
 	c := &Client{cfg: cfg}
 	c.change.Store(new(make(chan struct{})))
+	c.fresh = backlog{ready: func() bool { return true }, least: 3 * cfg.Failover, per: math.MaxInt, floor: maxFresh}
 	c.refused = backlog{ready: c.ready, least: 3 * cfg.Failover, per: 8, floor: 256}
 	c.unstamped = backlog{ready: func() bool { return c.stamp() != "" }, least: 3 * cfg.Failover, per: 48, floor: 64}
 	for _, url := range cfg.Coordinators {

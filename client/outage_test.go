@@ -58,6 +58,35 @@ func TestRefusedCallsReturnInTurnsAndNewOnesGoFirst(t *testing.T) {
 	calls.Wait()
 }
 
+func TestAFloodOfCallsWaitsInTheClient(t *testing.T) {
+	const flood, turns = 9000, 8192
+	cluster := apitest.NewCluster(t)
+	co, key := cluster.Start(t, 1), keyOf(cluster)
+	// With so long a Failover, no call tires of its first try.
+	c := must[*client.Client](t)(client.New(client.Config{Coordinators: []string{co.URL}, Access: gateway, Timeout: time.Minute, Failover: patience}))
+	defer c.Close()
+	held := make(chan *service.Call, flood)
+	co.Handle(func(call *service.Call) { held <- call })
+	var calls sync.WaitGroup
+	for i := range flood {
+		calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), client.ErrDenied) })
+	}
+	var first []*service.Call
+	for range turns {
+		first = append(first, <-held)
+	}
+	if time.Sleep(100 * time.Millisecond); len(held) > 0 {
+		t.Errorf("%d calls were under way at once", turns+len(held))
+	}
+	for _, call := range first {
+		apitest.Refuse(service.Denied)(call)
+	}
+	for range flood - turns {
+		apitest.Refuse(service.Denied)(<-held)
+	}
+	calls.Wait()
+}
+
 func TestCallsThatAwaitedAStampGetIt(t *testing.T) {
 	cluster := apitest.NewCluster(t)
 	co, key := cluster.Start(t, 1), keyOf(cluster)

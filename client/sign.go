@@ -39,9 +39,9 @@ func (c *Client) Lookup(ctx context.Context, id RequestID) (Result, error) {
 
 // errand is one request on its way through the coordinators. In each round it
 // tries each at most once, and it never has two attempts at one. Its first
-// attempt goes at once, and so does a move away from a coordinator that has failed.
-// Any other needs a turn in the backlog, which lasts until all have refused it
-// and it has paused.
+// attempt needs a turn among the fresh calls, which is seldom a wait, and a move away
+// from a coordinator that has failed needs none. Any other attempt needs a turn among
+// the refused, which lasts until all have refused it and it has paused.
 type errand struct {
 	*Client
 	request  Request
@@ -74,6 +74,7 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 	}
 	e := errand{Client: c, request: r, outcomes: make(chan outcome, len(c.links)), backoff: minBackoff}
 	e.deadline, _ = ctx.Deadline()
+	e.turn = c.fresh.join(e.deadline)
 	defer e.endTurn()
 	p := e.advance()
 	timer := time.NewTimer(p.time)
@@ -99,6 +100,9 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 
 // advance starts an attempt if one is due, and says when to look again.
 func (e *errand) advance() pause {
+	if e.sent.IsZero() && !e.turn.hasBegun() {
+		return pause{time: forever, turn: e.turn.begun}
+	}
 	change := *e.change.Load()
 	if n := len(e.waiting); n > 0 {
 		if wait := e.waiting[n-1].patience(e.sent); wait > 0 {
@@ -115,6 +119,9 @@ func (e *errand) advance() pause {
 	// A call that all have refused gains nothing from being woken with all the others.
 	if len(e.waiting) == 0 {
 		change = nil
+	}
+	if e.turn != nil && e.turn.of == &e.fresh {
+		e.endTurn()
 	}
 	if !e.resume.IsZero() {
 		if wait := time.Until(e.resume); wait > 0 {
@@ -165,7 +172,7 @@ func (e *errand) attempt(to *link, h health) pause {
 
 func (e *errand) endTurn() {
 	if e.turn != nil {
-		e.refused.leave(e.turn)
+		e.turn.of.leave(e.turn)
 		e.turn = nil
 	}
 }
@@ -207,6 +214,8 @@ func (e *errand) blame() error {
 		return e.last
 	case len(e.waiting) > 0:
 		return retry(e.waiting[0].url, errors.New("no answer"))
+	case e.sent.IsZero() && !e.turn.hasBegun():
+		return errBacklog
 	}
 	return e.trouble()
 }
