@@ -123,9 +123,7 @@ func drive(o options) *record {
 	stopLoad()
 	clients.Wait()
 	l.sweep()
-	if o.timed {
-		l.settle()
-	}
+	l.settle()
 	c.saveAdminPages()
 	c.stop(syscall.SIGTERM, allParties()...)
 	fmt.Fprintf(os.Stderr, "%6.1fs audit\n", rec.now().Seconds())

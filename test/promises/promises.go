@@ -31,6 +31,7 @@ var promises = []promise{
 	{"refusal-form", false, wellFormedRefusals},
 	{"refusal-true", false, trueRefusals},
 	{"stamp-given", false, stampsGiven},
+	{"settles", false, retriesSettle},
 	{"bad-input", false, badRequestsRefused},
 	{"alarm-due", false, alarmsWhenDue},
 	{"alarm-true", false, noFalseAlarms},
@@ -44,7 +45,6 @@ var promises = []promise{
 	{"repeats-250-ms", true, repeats.fastWithFour},
 	{"recovery", true, quickRecovery},
 	{"rarely-unknown", true, rarelyUnknown},
-	{"settles", true, retriesSettle},
 	{"ready-true", true, trueReadiness},
 	{"gentle-restart", true, gentleRestarts},
 }
