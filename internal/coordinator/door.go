@@ -11,7 +11,8 @@ import (
 	"keelway.example/oncesig/internal/wire"
 )
 
-// Bounds on what is let in (rule 15). One client may take half of each.
+// Bounds on what is let in (rule 15). A client may hold as much of each as is
+// still free, so that no number of floods shuts out one that holds little.
 const (
 	maxLive  = 1 << 17
 	maxBytes = 128 << 20
@@ -103,7 +104,7 @@ func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refu
 	if cl == nil {
 		cl = d.strangers
 	}
-	if d.live >= maxLive || d.bytes >= maxBytes || cl.live >= maxLive/2 || cl.bytes >= maxBytes/2 {
+	if cl.live >= maxLive-d.live || cl.bytes >= maxBytes-d.bytes {
 		return errOverloaded
 	}
 	if cl.strikes.Value(now) > maxStrikes {
