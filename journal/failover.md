@@ -34,7 +34,50 @@ A step from idle to 30,000/s refused 600 to 2,900 requests at about 0.7 s, and f
 | Window of 512 | 1,154 | 98.81% |
 | Plus 40 for each millisecond of the lane's trips (`d82cb49`) | 0 | 99.33% |
 
-Most of the refusals went (one later run had 76, for their deadline), and that second's p99 is still 400 to 700 ms. Why the first batches are slow is open. One suspect is the harness: a coordinator warms its TCP connections, but here they end at the tap, whose own far connections start cold.
+Most of the refusals went, but that second's p99 stayed at 400 to 700 ms. We had guessed at cold coordinators: one thread, two blocks leased, a small window. `ss -ti` on the western machine, ten times a second, showed something else. Batches sat unsent behind a *receive* window of 80 KB, for 250 to 380 ms in all.
+
+| Step from idle, on new coordinators | p99 of the first second |
+|---|---|
+| 30,000/s through the harness's tap | 467 ms |
+| The same with no tap | 52 and 150 ms |
+| The tap warms its onward connections (`8cb2d84`) | 141, 174, 195 and 438 ms |
+
+So the harness was the first cause: a coordinator warmed its connection as far as the tap, and no further. The same would happen behind any TCP proxy, such as an enclave's, and there the proxy must do the warming.
+
+The spread in the last row was the second cause, and it was the product's. After 600 KB of padding, many far links still had a window of 120 KB. Linux grows a receive buffer when more is read in one round trip than ever before, and padding that is sized to fit the window seldom manages that. `SO_RCVBUF` is capped at 208 KiB for an ordinary user, and padding past the window would hold up receipts. A low-water mark of 2 MiB, set and at once cleared, makes the kernel grow the buffer.
+
+| Step from idle to 150,000/s | Refused | p99 of the first second |
+|---|---|---|
+| Padding alone | 10,179 and 16,090 | missed |
+| With the buffer grown first | 0 | 303 ms |
+
+## A party and its coordinator together
+
+`lost-machine.json` kills both, twice. At first 263 of 1.8 million requests timed out. They were the batches in flight: three members kept their shares, the fourth was dead, and rule 13 can then neither rebuild the signature nor make another. The takeover polled the dead seat until the deadline and said `retry`, and would have gone on so until that party came back.
+
+No choice of ours gets these a signature. What we could choose was the refusal.
+
+| The missing member | Answer | Why |
+|---|---|---|
+| Hung up, and no other party reaches it | `outcome_unknown` at once | Its seat has almost surely ended |
+| Has fallen silent | `retry` at once | After a cut or a pause it brings the fourth share |
+| Has been silent for 30 s | `outcome_unknown` | The caller has waited enough |
+
+That left 14 to 44 timeouts, all at western coordinators, whose takeover was followed by a second round to look for stored results. The takeover's replies already carry those (`2b229f9`). Then none was left. Four runs ended 148 to 257 requests as `outcome_unknown`, 0.8 to 1.4 in 10,000: about 25 ms of the dead coordinator's load each time.
+
+We expected to cut that fourfold by having members release nothing once their coordinator's link is down (`8b5e756`). Ten kills gave 152 with it and 214 without, one run each, which is within the noise of where a kill falls in a batch. A killed process seems to close its sockets too late for it, and a silent loss never does. It stays because it costs nothing. Avoiding the co-located party was not built: a coordinator cannot know which one shares its fate. Paxos has no such doubt, and lost on latency.
+
+## Silent cuts between parties
+
+The independent check broke the 250 ms promise with cuts that no coordinator could see. Each is now a scenario in `internal/sim/cuts_test.go`; the times are simulated.
+
+| Cut | Slowest request | Cause | Now |
+|---|---|---|---|
+| Three parties from four, so that one lane of 35 works | 550 ms | Parties beat each other every 200 ms, and reported lag inside a round trip, where it counted half. The coordinator tried lanes blind. | 110 ms: beats every 50 ms, with lag reported apart (`d3f24e9`) |
+| Three parties freeze, soon after the last good lane had failed | 349 ms | Its old grudge outweighed the others' silence | 110 ms: past 45 ms, silence costs 22 times its length (`90cb41f`) |
+| One good lane, and some requests that it refuses | Whole seconds with nothing signed | Those tried cut lanes, which were only dear, and each failure was held against the good lane's members | A lane with an unreported link is unusable (`28eaa09`) |
+
+The same check found IDs that got `retry` for ten minutes: raced with two messages, they had under four seats left for either. Our first fix wanted two rival seats, so that one liar could not end a request. That left 64 of 5,645, and bought nothing, since a liar can already say that its seat is closed. One rival now suffices, unless it is a member of an attempt on this very message, which proves it a liar.
 
 ## A failure of the test
 

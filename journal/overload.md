@@ -37,4 +37,26 @@ Back-pressure had moved the queue into the client, where no deadline reaches. Ou
 
 Our second guess, that the holds added up to over a second, made things no better. A heap profile then showed 321 MiB of commitments. Each lane that had carried the flood for a moment kept its large lease for ever, and the collector, pressed against the memory limit, took about a third of the CPU. We should have profiled first.
 
-With four load machines the workload still fails, by 0.017% of its attempts. The coordinator then signs about 47,000/s of the flood and refuses the rest. We have not found where the late ones wait.
+The last 1,650 did not come back in two runs of that workload. A harsher one, below, gave 31,352, and the examples were answers after 1.03 s. The coordinator's 750 ms begin when it reads a call, and under a flood the call has by then spent up to 280 ms in the client's queue and gRPC's buffers. While the door sheds, the deadline is now 500 ms. Sending each batch's age in the API would be exact, but was not needed: the five runs from `0722049` on had no late answer in 11.6 million attempts each.
+
+## Two clients at one coordinator
+
+The door serves clients in turn, so we expected this measurement to be a formality. `greedy-client.json` has an ordinary client send 4,300/s to a coordinator that others flood. The table gives its share within 250 ms, one run a row. We read the causes off a log of the window, lanes and heap at every tick.
+
+| Change | One flood of 200,000/s | Two, of 160,000 and 80,000 | 5,000/s of 64 KiB |
+|---|---|---|---|
+| None | 81.0% | 66.9% | 30.5% |
+| Weights; no moves or early hedges while shedding; a tighter window (`acdfc51`) | 18.1% | 98.0% | 98.3% |
+| Why a request has no lane is worked out once (`0722049`) | 98.2% | 98.4% | 98.7% |
+| The window grows by the last batch's pace (`1cca615`) | 99.0% | 99.2% | 97.9% |
+| Hedges in portions, and no moves from 50 ms into a flood (`ce1fac4`) | 99.6% | 98.9% | 100% |
+| Growth aims at 60 ms of queue (`8e36808`) | 99.3% | 98.2% | 99.3% |
+| The same, later (`28eaa09`) | 99.6% | 100% | 99.8% |
+
+The turns were fair all along: the two floods always got within 6% of each other. What was unfair was everything that they shared.
+
+- **The coordinator fled its own queues.** Its load made the lane in use look slow, so it moved, and hedged up to 24,000 requests in 100 ms. Each lane that it touched leased 11 MiB. With 200 MiB of commitments the collector ran up to 60 times a second.
+- **A 64 KiB message counted as one request.** The window let 160 MB be queued for one link, the transport gave the links up, and every client was told that too few parties were reachable. A request now weighs one more for each KiB, in the window and in the turns.
+- **A livelock.** In the second row the leases ran out for a moment, and 14,000 requests waited for a lane. Each worked out for itself why there was none, so a sweep outlasted its period, and every arriving message started another. Beats came so late that parties stopped listing their lanes, and the flood got 17,419 signatures in 20 s.
+
+What still misses is the first half second of a flood, before the window has found its size. The floods themselves got 60,000 to 130,000/s from run to run, for a reason that we did not find, and the runs that gave them more were the ones that came closer to the bar.
