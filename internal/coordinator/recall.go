@@ -20,8 +20,8 @@ const (
 	lookupPatience  = 400 * time.Millisecond
 	// A blocked request waits takeoverFloor and up to takeoverSpread more, on top
 	// of a batch's time: longer than the holder's hedge takes (rule 13).
-	takeoverFloor  = 150 * time.Millisecond
-	takeoverSpread = 60 * time.Millisecond
+	takeoverFloor  = 120 * time.Millisecond
+	takeoverSpread = 40 * time.Millisecond
 	maxTakeover    = 300 * time.Millisecond
 )
 
