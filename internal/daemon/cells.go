@@ -29,7 +29,7 @@ const (
 	retirement = 15 * time.Minute
 	// busyCalls in one tendInterval keep a cell out of standby for busySpell.
 	busyCalls = 100
-	busySpell = 5 * time.Second
+	busySpell = time.Second
 )
 
 // cell is the coordinator of one cell.
@@ -208,7 +208,7 @@ func (r *router) tendOnce(now time.Time) {
 	}
 	serving, home := r.view.Load().serving(), r.manifest.Cells[r.home()].Number
 	for _, c := range kept {
-		standby := c != serving && c.self.Cell != home && now.Sub(c.busy) > busySpell
+		standby := c != serving && (c.self.Cell != home || r.detour.on) && now.Sub(c.busy) > busySpell
 		if standby != c.standby {
 			c.standby = standby
 			c.Step(func() { c.machine.SetStandby(standby) })

@@ -8,9 +8,14 @@ import (
 	"keelway.example/oncesig/internal/ident"
 )
 
-// leaveOdds is one in how many looks at a swamped cell make a coordinator leave
-// it. Its coordinators so leave one by one, until the rest fit.
-const leaveOdds = 10
+const (
+	// patientLooks at a swamped cell come before any move, which starts cold. A
+	// step in load swamps a cell for a moment too.
+	patientLooks = 20
+	// leaveOdds is one in how many further looks make a coordinator leave. A cell's
+	// coordinators so leave one by one, until the rest fit.
+	leaveOdds = 20
+)
 
 // option is a settled cell.
 type option struct {
@@ -25,6 +30,7 @@ type detour struct {
 	on           bool
 	to           ident.Cell
 	load, atTurn int64 // calls in one look: lately, and when it began
+	swamped      int   // looks that found the cell in use so, less those that did not
 }
 
 // steer takes the options in their usual order, and the calls since the last look.
@@ -32,11 +38,17 @@ type detour struct {
 func (d *detour) steer(options []option, calls int64, lucky bool) {
 	d.load += (calls - d.load) / 4
 	serving := slices.IndexFunc(options, func(o option) bool { return !d.on || o.cell == d.to })
+	swamped := serving >= 0 && options[serving].strain == coordinator.Swamped
+	if swamped {
+		d.swamped = min(d.swamped+1, patientLooks)
+	} else {
+		d.swamped = max(d.swamped-1, 0)
+	}
 	switch other := slices.IndexFunc(options, option.easy); {
 	case serving < 0, d.load < d.atTurn/2 && other == 0:
 		d.on = false
-	case options[serving].strain == coordinator.Swamped && other >= 0 && lucky:
-		d.on, d.to, d.atTurn = other > 0, options[other].cell, d.load
+	case d.swamped == patientLooks && other >= 0 && lucky:
+		d.on, d.to, d.atTurn, d.swamped = other > 0, options[other].cell, d.load, 0
 	}
 }
 

@@ -32,11 +32,24 @@ func TestADetourBeginsAndEnds(t *testing.T) {
 		for i, strain := range step.strains {
 			options = append(options, option{ident.Cell(i), strain})
 		}
-		for range 20 {
+		for range 2 * patientLooks {
 			d.steer(options, step.calls, step.lucky)
 		}
 		if d.on != (step.want != 0) || d.on && d.to != step.want {
 			t.Fatalf("%s: got %+v, want cell %d", step.what, d, step.want)
+		}
+	}
+}
+
+func TestAMomentOfOverloadStartsNoDetour(t *testing.T) {
+	var d detour
+	for look := range 10 * patientLooks {
+		home := option{0, coordinator.Busy}
+		if look%(2*patientLooks) < patientLooks-1 {
+			home.strain = coordinator.Swamped
+		}
+		if d.steer([]option{home, {1, coordinator.Easy}}, 1000, true); d.on {
+			t.Fatalf("it left at look %d", look)
 		}
 	}
 }
