@@ -216,9 +216,8 @@ func (c *Client) stamp() (best Stamp) {
 func (c *Client) trouble() error {
 	var final, passing error
 	for _, l := range c.links {
-		l.mu.Lock()
-		connected, err := l.stream != nil, l.err
-		l.mu.Unlock()
+		state := l.state.Load()
+		connected, err := state.stream != nil, state.err
 		switch {
 		case connected:
 			return l.unready

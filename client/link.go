@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,25 +42,43 @@ type link struct {
 	changed  func() // called when the link may have become usable, or is shunned
 	unready  error  // made once, since every call that waits for a stamp asks for it
 
+	// Every call reads these, and must not queue for mu ahead of the stream's reader.
+	state   atomic.Pointer[linkState] // replaced under mu
+	heard   moment                    // of the last batch, or of the first request after idleness
+	signed  moment                    // of the last signature
+	shunned moment                    // when it last was
+	usual   atomic.Int64              // moving average of the time to an answer
+
 	mu      sync.Mutex
-	stream  *Stream // nil while there is none
-	err     error   // why there is none; nil before the first try ends
 	pending map[uint64]attempt
 	lastRef uint64
-	heard   time.Time     // of the last batch, or of the first request after idleness
-	signed  time.Time     // of the last signature
-	usual   time.Duration // moving average of the time to an answer
 	pinged  bool
-	silent  bool
-	shunned time.Time // until then
-	news    news
 }
 
+// linkState never changes.
+type linkState struct {
+	stream *Stream // nil while there is none
+	err    error   // why there is none; nil before the first try ends
+	silent bool
+	news   news
+}
+
+// moment is an atomic time. Its zero is long ago.
+type moment struct{ sinceOrigin atomic.Int64 }
+
+var origin = time.Now().Add(-time.Hour)
+
+func (m *moment) set(t time.Time) { m.sinceOrigin.Store(int64(t.Sub(origin))) }
+
+func (m *moment) age() time.Duration { return time.Since(origin) - time.Duration(m.sinceOrigin.Load()) }
+
 func newLink(url string, failover time.Duration, changed func()) *link {
-	return &link{
+	l := &link{
 		url: url, failover: failover, changed: changed, pending: map[uint64]attempt{},
 		unready: retry(url, errors.New("it cannot sign now, because too few parties are ready")),
 	}
+	l.state.Store(&linkState{})
+	return l
 }
 
 // keep reopens the stream until ctx ends.
@@ -88,7 +107,7 @@ func (l *link) keep(ctx context.Context, cfg StreamConfig) {
 func (l *link) serve(ctx context.Context, stream *Stream) error {
 	defer context.AfterFunc(ctx, stream.Close)()
 	l.mu.Lock()
-	l.stream, l.err, l.silent, l.news = stream, nil, false, *stream.news.Load()
+	l.state.Store(&linkState{stream: stream, news: *stream.news.Load()})
 	l.mu.Unlock()
 	l.changed()
 	ticker := time.NewTicker(deadAfter / 3)
@@ -97,14 +116,18 @@ func (l *link) serve(ctx context.Context, stream *Stream) error {
 		select {
 		case <-stream.Done():
 			return stream.Err()
-		case <-ticker.C:
+		case due := <-ticker.C:
 			// An idle link is probed too, or its stamp could grow old unnoticed.
-			if l.probe() > deadAfter {
+			if !stalled(due, l.failover) && l.probe() > deadAfter {
 				stream.end(retry(l.url, errSilent))
 			}
 		}
 	}
 }
+
+// stalled reports whether a timer was served so late that this process cannot have
+// kept up with its links either. Their silence then says nothing of the coordinators.
+func stalled(due time.Time, failover time.Duration) bool { return time.Since(due) > failover/2 }
 
 // owes reports whether the coordinator should be sending something.
 func (l *link) owes() bool { return l.pinged || len(l.pending) > 0 }
@@ -115,13 +138,17 @@ func (l *link) probe() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.owes() {
-		silence := time.Since(l.heard)
-		l.silent = l.silent || silence >= l.failover
+		silence := l.heard.age()
+		if state := *l.state.Load(); silence >= l.failover {
+			state.silent = true
+			l.state.Store(&state)
+		}
 		return silence
 	}
-	if l.stream != nil {
-		l.pinged, l.heard = true, time.Now()
-		l.stream.ping()
+	if stream := l.state.Load().stream; stream != nil {
+		l.pinged = true
+		l.heard.set(time.Now())
+		stream.ping()
 	}
 	return 0
 }
@@ -133,7 +160,8 @@ func (l *link) down(err error) {
 		a.to <- outcome{link: l, err: err, down: true}
 	}
 	clear(l.pending)
-	l.stream, l.err, l.news, l.pinged = nil, err, news{}, false
+	l.state.Store(&linkState{err: err})
+	l.pinged = false
 	l.mu.Unlock()
 	l.changed()
 }
@@ -142,11 +170,12 @@ func (l *link) down(err error) {
 func (l *link) send(r Request, to chan<- outcome) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	err := l.err
-	if l.stream != nil {
+	state := l.state.Load()
+	err := state.err
+	if state.stream != nil {
 		l.lastRef++
 		r.Ref = l.lastRef
-		err = l.stream.Send(r)
+		err = state.stream.Send(r)
 	}
 	if err != nil {
 		to <- outcome{link: l, err: err, down: true}
@@ -154,19 +183,22 @@ func (l *link) send(r Request, to chan<- outcome) {
 	}
 	now := time.Now()
 	if !l.owes() {
-		l.heard = now
+		l.heard.set(now)
 	}
 	l.pending[r.Ref] = attempt{now, to}
 }
 
 func (l *link) receive(answers []Answer) {
 	now := time.Now()
+	l.heard.set(now)
 	l.mu.Lock()
-	changed := l.silent
-	l.heard, l.silent, l.pinged = now, false, false
-	if l.stream != nil {
-		news := *l.stream.news.Load()
-		changed, l.news = changed || news != l.news, news
+	l.pinged = false
+	state, changed := l.state.Load(), false
+	if state.stream != nil {
+		news := *state.stream.news.Load()
+		if changed = state.silent || news != state.news; changed {
+			l.state.Store(&linkState{stream: state.stream, news: news})
+		}
 	}
 	for _, answer := range answers {
 		a, ok := l.pending[answer.Ref]
@@ -179,8 +211,8 @@ func (l *link) receive(answers []Answer) {
 			continue
 		}
 		a.to <- outcome{link: l, result: answer.Result}
-		l.signed = now
-		l.usual += (now.Sub(a.sent) - l.usual) / 16
+		l.signed.set(now)
+		l.usual.Add(int64(now.Sub(a.sent)-l.latency()) / 16)
 	}
 	l.mu.Unlock()
 	if changed {
@@ -201,66 +233,53 @@ const (
 )
 
 func (l *link) health() (health, Stamp) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	h := healthy
+	state, h := l.state.Load(), healthy
 	switch {
-	case l.stream == nil && l.err == nil:
+	case state.stream == nil && state.err == nil:
 		h = opening
-	case l.stream == nil:
+	case state.stream == nil:
 		h = broken
-	case l.silent:
+	case state.silent:
 		h = silent
-	case !l.news.ready:
+	case !state.news.ready:
 		h = unready
-	case time.Now().Before(l.shunned):
+	case l.shunned.age() < shunFor:
 		h = suspected
 	}
-	return h, l.news.stamp
+	return h, state.news.stamp
 }
 
 func (l *link) shun() {
-	now := time.Now()
-	l.mu.Lock()
-	already := now.Before(l.shunned)
-	l.shunned = now.Add(shunFor)
-	l.mu.Unlock()
-	if !already {
+	already := l.shunned.age() < shunFor
+	if l.shunned.set(time.Now()); !already {
 		l.changed()
 	}
 }
 
-func (l *link) latency() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.usual
-}
+func (l *link) latency() time.Duration { return time.Duration(l.usual.Load()) }
 
 // patience is how much longer to wait for an attempt sent at a given time before
 // trying another coordinator too. A second attempt costs the cluster a takeover,
 // so a coordinator that is slow but still signing is left alone: under overload,
 // second attempts would only double the load.
 func (l *link) patience(sent time.Time) time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	toSilence := l.failover - time.Since(l.heard)
-	if toSilence <= 0 && l.owes() {
-		l.silent = true
+	state, toSilence := l.state.Load(), l.failover-l.heard.age()
+	if toSilence <= 0 && !state.silent {
+		l.probe()
 	}
-	if !l.news.ready {
+	if !state.news.ready {
 		return 0
 	}
 	waited := time.Since(sent)
-	toStuck := max(l.failover*3/2, 2*l.usual) - min(waited, time.Since(l.signed))
+	toStuck := max(l.failover*3/2, 2*l.latency()) - min(waited, l.signed.age())
 	return min(toSilence, toStuck, max(overdue, 2*l.failover)-waited)
 }
 
 // conn is the connection under the stream, for unary calls.
 func (l *link) conn() (*conn, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.stream == nil {
-		return nil, l.err
+	state := l.state.Load()
+	if state.stream == nil {
+		return nil, state.err
 	}
-	return l.stream.conn, nil
+	return state.stream.conn, nil
 }

@@ -79,13 +79,20 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 	p := e.advance()
 	timer := time.NewTimer(p.time)
 	defer timer.Stop()
-	for {
+	// A stall is excused once in a row, or a program that is always late would never fail over.
+	for excused := false; ; {
 		select {
 		case o := <-e.outcomes:
 			if result, done, err := e.settle(o); done {
 				return result, err
 			}
-		case <-timer.C:
+		case due := <-timer.C:
+			if !excused && stalled(due, c.cfg.Failover) {
+				excused = true
+				timer.Reset(c.cfg.Failover / 2)
+				continue
+			}
+			excused = false
 		case <-p.turn:
 		case <-p.change:
 		case <-ctx.Done():
