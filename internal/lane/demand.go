@@ -15,9 +15,10 @@ type Urgency uint8
 // The urgencies, in rising order.
 const (
 	Stocked  Urgency = iota
-	Low              // idle, and under its target
-	Wanted           // idle, and a coordinator waits for a lease
-	Draining         // carrying traffic, and under its target
+	Low              // idle, and under its target or what coordinators ask for
+	Ebbing           // carrying traffic, and under its target
+	Wanted           // idle, and a coordinator has no block of it
+	Draining         // carrying traffic, with little left to lease
 	Starving         // carrying traffic, and a coordinator waits for a lease
 )
 
@@ -26,6 +27,7 @@ type Need struct {
 	Lane    *Lane
 	Urgency Urgency
 	Pairs   int
+	Active  bool // it carries traffic
 	Resting bool // it is idle, and a member keeps failing
 	First   bool // it is the lane that is stocked before all others
 }
@@ -47,24 +49,29 @@ func (ls *Lanes) need(l *Lane, target int, now time.Duration) Need {
 	shelved := len(l.shelf)*l.BlockSize() + l.coming
 	// Leases may take most of the target, but some stock always stays at hand.
 	short := max(target-l.stock-l.coming, target/4-shelved)
-	waiting := -shelved
+	waiting, bare := -shelved, -shelved // pairs owed to all leases, and as first blocks
 	for _, held := range l.leases {
-		waiting += ls.owed(l, held) * l.BlockSize()
+		owed := ls.owed(l, held)
+		if waiting += owed * l.BlockSize(); len(held.blocks) == 0 {
+			bare += min(owed, 1) * l.BlockSize()
+		}
 	}
 	active := l.usedAt != 0 && now-l.usedAt < activeFor
 	resting := !active && now < l.circle.stockAt
 	if resting {
 		short = 0
 	}
-	need := Need{Lane: l, Resting: resting, First: l.circle == ls.circles[0], Pairs: max(short, waiting)}
+	need := Need{Lane: l, Active: active, Resting: resting, First: l.circle == ls.circles[0], Pairs: max(short, waiting)}
 	switch {
 	case waiting > 0 && active:
 		need.Urgency = Starving
-	case short > 0 && active && (l.stock+l.coming < target || shelved < target/8):
+	case active && shelved < max(target/8, 1):
 		need.Urgency = Draining
-	case waiting > 0:
+	case bare > 0:
 		need.Urgency = Wanted
-	case short > 0:
+	case short > 0 && active:
+		need.Urgency = Ebbing
+	case need.Pairs > 0:
 		need.Urgency = Low
 	}
 	return need

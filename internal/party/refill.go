@@ -47,7 +47,7 @@ func (p *Party) pumpOnce() bool {
 		if need.Urgency > worst.Urgency {
 			worst = need
 		}
-		large := !need.Resting && need.Pairs >= chunk && (need.Urgency < lane.Draining || need.Pairs >= f.plan.lanePairs/2)
+		large := !need.Resting && need.Pairs >= chunk && (!need.Active || need.Pairs >= f.plan.lanePairs/2)
 		fits := need.Lane.BlockSize() == p.cfg.Tuning.BlockSize
 		if large && fits && (need.Urgency > deepest.Urgency || need.Urgency == deepest.Urgency && need.Pairs > deepest.Pairs) {
 			deepest = need
@@ -62,7 +62,7 @@ func (p *Party) pumpOnce() bool {
 		p.generate(worst.Lane, host.Refill, &f.urgent)
 	case paused || p.resting(lane.Low) || worst.Urgency == lane.Wanted || f.background >= p.jobsFor(lane.Low):
 		return false
-	case worst.Urgency == lane.Low:
+	case worst.Urgency != lane.Stocked:
 		p.generate(worst.Lane, host.Background, &f.background)
 	case p.reserveShort() && p.reserve.CanMake():
 		f.background++
