@@ -257,7 +257,8 @@ func (p *Party) Drain(done func()) {
 	giveUpAt := p.host.Now() + drainStragglers
 	var check func()
 	check = func() {
-		if !p.lanes.Idle(drainQuiet) && (p.host.Now() < giveUpAt || !p.dispensable()) {
+		early := p.host.Now() < giveUpAt
+		if early && !p.reserve.Saved() || !p.lanes.Idle(drainQuiet) && (early || !p.dispensable()) {
 			p.host.After(presence.Period, check)
 			return
 		}

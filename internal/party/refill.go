@@ -53,7 +53,8 @@ func (p *Party) pumpOnce() bool {
 			deepest = need
 		}
 	}
-	drawable := chunk > 0 && deepest.Lane != nil
+	// A draw just before the end would be missing from the deed, and look like a rival run's.
+	drawable := chunk > 0 && deepest.Lane != nil && !p.draining
 	switch {
 	case drawable && !p.resting(deepest.Urgency) && (!p.busy() || deepest.Urgency > lane.Wanted || p.host.Now() >= f.drawAt):
 		f.drawAt = p.host.Now() + drawPause
@@ -64,7 +65,7 @@ func (p *Party) pumpOnce() bool {
 		return false
 	case worst.Urgency != lane.Stocked:
 		p.generate(worst.Lane, host.Background, &f.background)
-	case p.reserveShort() && p.reserve.CanMake():
+	case p.reserveShort() && p.reserve.CanMake() && !p.draining:
 		f.background++
 		f.generated += uint64(p.cfg.Tuning.BlockSize)
 		begun := p.host.Now()

@@ -153,6 +153,9 @@ func (r *Reserve) Status() status.Reserve {
 	return s
 }
 
+// Saved reports that no claim is under way, and that the disk lists the chunks as they are.
+func (r *Reserve) Saved() bool { return len(r.claims) == 0 && !r.saving && !r.dirty }
+
 // Bytes is roughly the disk space in use.
 func (r *Reserve) Bytes() int64 { return int64(r.Pairs()) * commitmentBytes }
 
