@@ -96,7 +96,7 @@ We then read the protocol code against the rules, and wrote a test for each susp
 
 The lesson is in the third column: every miss is a promise that the referee does not check, or a thing that no run does. More seeds would have found none of them.
 
-Healing now also demands a final answer for every old ID. In 3,000 seeds it failed 13 times; in the three that we read, one seat alone knew the ID under another message. The coordinator will not end a request on one party's word, so such an ID gets `retry` until its stamp closes, and the check leaves out IDs that were sent with two messages. It does not replace the scenario for the unknown stamp: with that fix taken out, 1,500 seeds still pass.
+Healing now also demands a final answer for every old ID. In 3,000 seeds it failed 13 times; in the three that we read, one seat alone knew the ID under another message. The coordinator would not end a request on one party's word, so such an ID got `retry` until its stamp closed. With 28eaa09 it gets `id_conflict`, and those seeds pass. The check does not replace the scenario for the unknown stamp: with that fix taken out, 1,500 seeds still pass.
 
 **Memory for names.** A hard quota for each coordinator is the obvious cure, but one coordinator may rightly carry all the load, and callers behind a load balancer use one coordinator's stamps through another. Closing the stamps of whoever added the most punishes the busier of two honest coordinators down to its newest stamp. A floor on a stamp's age lets an attacker cut everyone to that floor. We weigh a coordinator by the lesser of what it added and what its stamps hold, and refuse it only when nothing else can go. These were compared on paper; only the last was built.
 

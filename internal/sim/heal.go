@@ -110,8 +110,7 @@ func (w *world) insist(via *process, key ident.Key, done func()) {
 
 // demandFinalAnswers requires every ID that was last told to retry, or never
 // answered, to get a signature or a refusal that its caller can act on. A name
-// that a dishonest coordinator has been sent may stay blocked, and so may one
-// that a single seat knows under another message.
+// that a dishonest coordinator has been sent may stay blocked.
 func (w *world) demandFinalAnswers() {
 	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 {
 		return
@@ -126,7 +125,7 @@ func (w *world) demandFinalAnswers() {
 			}
 		}
 	}
-	open := slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] || w.referee.Contested(r.id) })
+	open := slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] })
 	for _, r := range open {
 		try(r)
 	}

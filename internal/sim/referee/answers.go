@@ -48,9 +48,6 @@ func (r *Referee) Approve(call *service.Call) {
 	}
 }
 
-// Contested reports whether clients have approved different requests under one ID.
-func (r *Referee) Contested(id ident.RequestID) bool { return r.historyOf(id).requests > 1 }
-
 // Ask notes that a coordinator is being given a call.
 func (r *Referee) Ask(call *service.Call) *Asked {
 	return &Asked{call: call, wasSigned: r.historyOf(call.ID).signed}
@@ -103,7 +100,7 @@ func (r *Referee) refused(a *Asked) {
 	switch call.Refusal.Code {
 	case service.Retry, service.OutcomeUnknown:
 	case service.Conflict:
-		untrue = !r.Contested(call.ID)
+		untrue = r.historyOf(call.ID).requests < 2
 	case service.NotFound:
 		untrue = !call.Lookup || a.wasSigned
 	case service.UnknownKey:
