@@ -38,3 +38,24 @@ The constants were the first ones tried.
 ## The price
 
 On a machine that stays crowded, the reserve comes back slowly: a block a second at worst. The reserve only speeds up later restarts, and signing does not depend on it.
+
+## A second cause: lanes that were only touched
+
+With that fix, the `clones-race` workload still failed on 12 cores (97.5%), in the second after a clone was killed and its original came back. The old code did worse there, so it was no regression, but it was the same weakness.
+
+A count of refill jobs by urgency, every 50 ms, showed a loop. The returning party brings 19 new lanes. Restocking delays some batches, so coordinators try other lanes. One batch made a lane "active" for two seconds, and an active lane never rested: it was filled to its whole target at 17 times the rate of the load, which delayed more batches. We had first blamed only the leases of idle lanes. Hurrying just their first block changed little.
+
+Now an active lane is urgent only while under an eighth of its target is left to lease (`32958a7`).
+
+| p99 of the second in which the party returns, 12 cores, 30,000/s | |
+|---|---|
+| `bb60105` | Over 1% unsigned, twice |
+| Resting | 672 to 778 ms, five runs |
+| Only first blocks of leases hurried | 287, 623 and 672 ms |
+| Touched lanes rest too | 117, 205 and 1,008 ms; in the last, the harness itself sent 182 ms late |
+
+`clones-race` then passed on those 12 cores, with a longest gap of 38 ms.
+
+## What did not work
+
+`all-forked` starts seven more parties at once, while the harness copies and searches their disks. On 12 cores it kept 93.5% before these changes and 94.9% after; the bar is 99%. New clones serve nobody yet, so they do not rest. Making them rest too gave 77% and 70% in a shortened form, against 81% twice, and nearly doubled the time to fill a pool. It was dropped. That workload needs a larger machine.
