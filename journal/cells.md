@@ -23,10 +23,25 @@ Home was the coordinator's number modulo the number of cells. Going from eight t
 
 A party counted as caught up once it had everything that three peers of its cell had. In a new cell they all have nothing. With few keys the copy from another cell wins that race, so no test saw it. A million keys take nine seconds, in which 126,000 requests were refused, and the window kept 97.3%.
 
-A party that starts with no keys now waits for its own number in the other cells, for as long as they keep delivering. The same run then refused ten requests as the cell came back. We think those are the cold start described in failover.md.
+A party that starts with no keys now waits for its own number in the other cells, for as long as they keep delivering. The same run then refused ten requests as the cell came back.
+
+Two things were cold at that moment: its links (see "The first second" in failover.md), and its lanes, since a cell counted as ready with one block of nonces in one lane. A cell that could not sign for a second now gets five to stock up, if another can serve (`e4c8d05`). With both changes the run refused none of 21.6 million, and no second's p99 passed 140 ms. We did not try them apart.
 
 ## How linear
 
 We loaded 1, 2, 4 and 8 cells of one deployment, rather than make a million keys four times. So the one-cell figure carries the links of 24 coordinators. It holds 105,000/s within the latency bar, where a lone cell with 60,000 keys begins to refuse at 135,000/s; those are different measures, and we did not take the first for a lone cell.
 
-Four cells held 105,000/s each and eight held 90,000/s. At 105,000/s each, eight signed 793,000/s and missed the bar, from cold coordinators. Some coordinator machines had lost up to 6% of their time to their hosts, and with an even split the slowest sets the tail. Sending new IDs away from an overloaded home cell is the next thing to try.
+Four cells held 105,000/s each and eight held 90,000/s. At 105,000/s each, eight signed 793,000/s and missed the bar, from cold coordinators. Some coordinator machines had lost up to 6% of their time to their hosts, and with an even split the slowest sets the tail.
+
+## Leaving an overloaded cell
+
+A coordinator can tell a swamped cell from its own overload, since the parties report how long their jobs wait. The first design (`be0d5b5`) moved to an easy cell, one look in ten, whenever it was shedding and that wait was over 20 ms. It did harm. A step in load or a slow moment of the disks set it off, each move began cold, and the old cell's leases stayed: 140 MiB of commitments for each, so that the collector ran some 70 times a second.
+
+| Eight cells, 1,200,000/s offered | Signed | Within 250 ms | Coordinator's memory |
+|---|---|---|---|
+| Move at once; 24 coordinators | 1,110,261/s | 86.9% | 600 MiB |
+| Move after 2 s and free the old leases (`26946f8`); 48 coordinators | 1,191,753/s | 98.9% | 449 MiB |
+
+Two things changed between those rows, so the gain is not all the patience's. With 300,000/s sent to one cell's coordinators, the second design signed about 165,000/s for four seconds, and 260,000 to 290,000/s from the twelfth on. It never stopped shedding. So it is a relief for an uneven split, and no substitute for spreading clients.
+
+What missed in the second row was the first second: a step from nothing to 25,000/s at every coordinator. We suspected the 100 MiB of commitments that each then leases for its idle lanes. On one cell, stepping to 120,000/s, that second kept 88 to 97% in time as it was, 89 to 96% with those leases held back while the window was full, and 91 to 97% with none at all. So that was not it.

@@ -77,7 +77,7 @@ The independent check broke the 250 ms promise with cuts that no coordinator cou
 | Three parties freeze, soon after the last good lane had failed | 349 ms | Its old grudge outweighed the others' silence | 110 ms: past 45 ms, silence costs 22 times its length (`90cb41f`) |
 | One good lane, and some requests that it refuses | Whole seconds with nothing signed | Those tried cut lanes, which were only dear, and each failure was held against the good lane's members | A lane with an unreported link is unusable (`28eaa09`) |
 
-The same check found IDs that got `retry` for ten minutes: raced with two messages, they had under four seats left for either. Our first fix wanted two rival seats, so that one liar could not end a request. That left 64 of 5,645, and bought nothing, since a liar can already say that its seat is closed. One rival now suffices, unless it is a member of an attempt on this very message, which proves it a liar.
+The same check found IDs that got `retry` for ten minutes: raced with two messages, they had under four seats left for either. Our first fix wanted two rival seats, so that one liar could not end a request. That left 64 of 5,645, and bought nothing, since a liar can already say that its seat is closed. One rival now suffices, unless it is a member of an attempt on this very message, which proves it a liar. We first answered `id_conflict`, and once in 3.1 million that was false: a seat that had only been sent the changed message outlived the four that signed the real one. A finding now says whether the seat holds a share or a result for its rival, and without one the answer is `outcome_unknown`.
 
 ## A failure of the test
 
