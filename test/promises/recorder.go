@@ -20,8 +20,8 @@ type recorder struct {
 	start time.Time
 	mu    sync.Mutex
 	record
-	spool   spool
-	encoder *gob.Encoder
+	calls   chan *call // a lock in its place would queue the clients whenever cores are short
+	spooled chan *spool
 }
 
 // spool is memory that grows without being copied.
@@ -38,7 +38,15 @@ func (s *spool) Write(b []byte) (int, error) {
 
 func newRecorder(seed uint64) *recorder {
 	r := &recorder{record: record{Version: recordVersion, Seed: seed}}
-	r.encoder = gob.NewEncoder(&r.spool)
+	r.calls, r.spooled = make(chan *call, 1<<18), make(chan *spool)
+	go func() {
+		var s spool
+		encoder := gob.NewEncoder(&s)
+		for c := range r.calls {
+			check(encoder.Encode(c))
+		}
+		r.spooled <- &s
+	}()
 	return r
 }
 
@@ -50,15 +58,13 @@ func (r *recorder) edit(change func(*record)) {
 	change(&r.record)
 }
 
-func (r *recorder) add(c *call) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	check(r.encoder.Encode(c))
-}
+// add records a call, which must not change afterwards.
+func (r *recorder) add(c *call) { r.calls <- c }
 
 // finish returns the record, once nothing adds to it.
 func (r *recorder) finish() *record {
-	r.Calls = must(decodeAll[*call](gob.NewDecoder(&r.spool)))
+	close(r.calls)
+	r.Calls = must(decodeAll[*call](gob.NewDecoder(<-r.spooled)))
 	return &r.record
 }
 
