@@ -35,6 +35,18 @@ var sabotage = []fault{
 	{5, (*storm).split}, {2, (*storm).wipe}, {4, (*storm).corrupt}, {3, (*storm).setClock},
 }
 
+// rarities are faults whose branches the random ones reach too seldom for a
+// hundred seeds to be sure of. They strike on top of those, and early, while
+// the cluster is still whole.
+var rarities = []struct {
+	from   threat
+	chance float64
+	strike func(*storm, *process)
+}{
+	{badLuck, 0.1, (*storm).failJournal}, {hostileHosts, 0.35, (*storm).raceToMove},
+	{hostileHosts, 0.08, (*storm).forkAll}, {hostileHosts, 0.07, (*storm).restoreAll},
+}
+
 // storm is the part of a run in which faults strike.
 type storm struct {
 	*world
@@ -73,6 +85,19 @@ func (s *storm) strike() {
 		ends := append(s.all(func(p *process) bool { return p.peer == to }), from)
 		s.after(s.anyScale(4*s.latency), func() { hit(pick(s.world, ends...)) })
 	})
+}
+
+// aim lets some rarities loose in the first half of a storm.
+func (s *storm) aim(against threat, length time.Duration) {
+	for _, r := range rarities {
+		if against >= r.from && s.chance(r.chance) {
+			s.after(s.upTo(length/2), func() {
+				if len(s.processes) > 0 {
+					r.strike(s, pick(s.world, s.processes...))
+				}
+			})
+		}
+	}
 }
 
 // later ends a fault after a while, unless the storm is over by then.
@@ -259,12 +284,31 @@ func (s *storm) forkOne(p *process) {
 	}
 }
 
-// raceToMove restarts a witness of a party that has two runs, so that both move the reserve.
+// raceToMove forks a party with its reserve as it is, and then restarts a
+// witness, so that both runs move the same chunks.
 func (s *storm) raceToMove(p *process) {
-	s.forkOne(p)
-	for _, witness := range s.runsOf(s.anyParty()) {
-		s.restart(witness)
+	if p = s.partyNear(p); p == nil || s.crowded() {
+		return
 	}
+	s.say("fork %v", p)
+	s.fork(p.peer.Party, p.disk.snapshot(), p.side)
+	s.after(8*s.latency+s.upTo(100*ms), func() {
+		witnesses := s.all(func(o *process) bool { return o.peer.IsParty() && o.peer.Party != p.peer.Party })
+		if !s.over && len(witnesses) > 0 {
+			s.restart(pick(s.world, witnesses...))
+		}
+	})
+}
+
+// failJournal breaks a party's disk just as it is sent a batch.
+func (s *storm) failJournal(*process) {
+	s.when(wire.TypeSpend, func(_ *process, to ident.Peer) {
+		for _, p := range s.all(func(p *process) bool { return p.peer == to }) {
+			s.say("disk of %v fails", p)
+			p.step(func(p *process) { p.disk.FailSyncs(errSync) })
+			s.later(func() { p.step(func(p *process) { p.disk.mend() }) })
+		}
+	})
 }
 
 func (s *storm) cloneOne(*process) {

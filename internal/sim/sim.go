@@ -140,6 +140,7 @@ func (w *world) improvise(against threat) {
 	for range 2 + w.rand.IntN(8) {
 		w.after(w.upTo(length), s.strike)
 	}
+	s.aim(against, length)
 	for range 3 {
 		w.after(w.upTo(length), func() {
 			for p := range w.cluster.Everyone().All() {
@@ -177,6 +178,9 @@ func (w *world) arm(against threat) []fault {
 		a.lies = hostile.LiarConfig{Lies: hostile.GrantAll, Rate: pick(w, 0.05, 0.3, 1)}
 		if w.chance(0.6) {
 			a.lies.Lies = hostile.Lies(w.rand.Uint()) & hostile.AllLies
+		}
+		if w.chance(0.6) {
+			a.lies.Lies |= hostile.BadShares
 		}
 		if a.cloneable != 0 {
 			a.tricks.Tricks, a.tricks.Victims = a.tricks.Tricks|hostile.Equivocate, a.cloneable
