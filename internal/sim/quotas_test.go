@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/service"
 	"keelway.example/oncesig/internal/wire"
@@ -148,5 +149,38 @@ func TestAHostThatKeepsRestartingDrainsNobodysReserve(t *testing.T) {
 		}
 		drawn := w.first(2).party.Status().DrawnTotal - before
 		w.require(before > 0 && drawn == 0, "party 2 drew %d nonces for the first restart, and %d for the next ten", before, drawn)
+	})
+}
+
+// Party 7's restart ends ten of party 1's lanes, and their successors are drawn for.
+func TestAPartyThatDrainsWhileItRestocksDiscardsNothing(t *testing.T) {
+	// The exit may fall anywhere between two rounds of draws.
+	for _, delay := range []time.Duration{0, 70 * ms, 140 * ms} {
+		t.Run(delay.String(), func(t *testing.T) { drainWhileRestocking(t, delay) })
+	}
+}
+
+func drainWhileRestocking(t *testing.T, delay time.Duration) {
+	scenario(t, func(w *world) {
+		w.size(1, 600)
+		w.open()
+		w.run(31 * time.Second)
+		p, drained := w.first(1), false
+		// So that the restocking outlasts the drain, and the deed lags behind it.
+		p.lag, p.slowness[host.IO], p.slowness[host.Background] = 100*ms, 600*ms, 300*ms
+		w.settle()
+		w.restart(w.first(7))
+		w.require(w.runUntil(recovery, func() bool { return p.party.Status().DrawnTotal > 0 }), "party 1 drew nothing")
+		w.run(delay)
+		p.step(func(p *process) {
+			p.party.Drain(func() {
+				drained = true
+				w.after(0, func() { w.restart(p) })
+			})
+		})
+		w.require(w.runUntil(recovery, func() bool { return drained }), "the drain has not ended")
+		w.settle()
+		kept := w.first(1).party.Status().DrawnTotal
+		w.require(kept > 0 && w.marks[ReserveTrimmed] == 0, "the next run drew %d nonces, and discarded some %d times", kept, w.marks[ReserveTrimmed])
 	})
 }

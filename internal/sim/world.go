@@ -203,8 +203,6 @@ func (w *world) someParties(from ident.PartySet, n int) ident.PartySet {
 	return from
 }
 
-func (w *world) anyParty() ident.Party { return ident.Party(1 + w.rand.IntN(w.cluster.Parties)) }
-
 // all returns the live processes for which match is true, oldest first.
 func (w *world) all(match func(*process) bool) []*process {
 	return slices.DeleteFunc(slices.Clone(w.processes), func(p *process) bool { return !match(p) })
