@@ -61,6 +61,7 @@ The last two seem to be covered by other checks: a member outside the stamp has 
 - Two liars answered each other's false receipts without end, and one run grew to 58 GB. Liars now answer each true receipt once, and a run fails at two million events.
 - Two seeds failed the check for an answer within a second, wrongly. One check fired early, because the clock's rate changed after its timer was set. In the other the coordinator's clock had been set back. The check now reads the coordinator's own clock, and excuses a call only while that clock is below a reading that it once had.
 - Only 1 seed in 40 had two forks race to move a reserve, too few for a test of 100. A fault now aims at that; it raised the rate only to 1 in 31, and one day an unrelated change reshuffled the 100 seeds so that none reached it. Its fork had mostly started from a disk with no reserve. It now copies the disk as it is, and strikes on top of the random faults: 1 in 11, which 100 seeds miss once in 14,000 changes.
+- The demand for final answers failed 1 seed in 5,000, wrongly: a call that was refused within its own submission was never sent again.
 - A scenario written for the late draws passed without the fix, and was dropped. The split scenario fails without it.
 
 ## The first 100,000 seeds

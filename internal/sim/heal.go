@@ -118,11 +118,14 @@ func (w *world) demandFinalAnswers() {
 	last := map[request]*call{}
 	var try func(request)
 	try = func(r request) {
-		last[r] = w.submit(pick(w, w.coordinators()...), r)[0]
-		last[r].then = func(c *call) {
+		c := w.submit(pick(w, w.coordinators()...), r)[0]
+		last[r], c.then = c, func(*call) {
 			if !c.final() {
 				w.after(100*ms, func() { try(r) })
 			}
+		}
+		if c.answered { // within submit
+			c.then(c)
 		}
 	}
 	open := slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] })
