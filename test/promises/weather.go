@@ -54,8 +54,8 @@ func watchWeather(ctx context.Context, rec *recorder, disk *os.File) {
 		}
 	})
 	const nap = 5 * time.Millisecond
-	for before := readTicks(); ctx.Err() == nil; {
-		w := weather{Time: span{rec.now(), rec.now()}}
+	for before, w := readTicks(), (weather{Time: span{To: rec.now()}}); ctx.Err() == nil; {
+		w = weather{Time: span{w.Time.To, w.Time.To}}
 		for w.Time.length() < 250*time.Millisecond {
 			time.Sleep(nap)
 			now := rec.now()
