@@ -80,7 +80,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	h = p.links.Host()
 	p.host = h
 	t, box := cfg.Tuning, seal.NewBox(cfg.Secret.Sealing(), p.self.Party, cfg.Cell)
-	p.refill = refill{plan: t.plan(p.cluster), mint: lane.Mint{Secret: cfg.Secret.Nonces(), Cell: cfg.Cell}}
+	p.refill = refill{startedAt: h.Now(), plan: t.plan(p.cluster), mint: lane.Mint{Secret: cfg.Secret.Nonces(), Cell: cfg.Cell}}
 	p.loadPolicies(d, box)
 	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)

@@ -10,6 +10,7 @@ import (
 const (
 	// busyFor is how long after a spend the cell counts as serving clients.
 	busyFor = time.Second
+	warmUp  = 2 * time.Second
 	// drawPause spaces the draws for idle lanes meanwhile; each reads megabytes.
 	drawPause = 40 * time.Millisecond
 	// pairsPerJob is what one core makes in a second, on the slowest arithmetic.
@@ -25,6 +26,7 @@ type refill struct {
 
 	urgent, background int // jobs under way
 	coming             int // pairs on their way to lanes
+	startedAt          time.Duration
 	crowding           crowding
 	drawAt             time.Duration
 	generated, drawn   uint64
@@ -95,7 +97,12 @@ func (p *Party) jobsFor(u lane.Urgency) int {
 	return max(1, cores/4)
 }
 
-func (p *Party) busy() bool { return p.watch.busyAt != 0 && p.host.Now()-p.watch.busyAt < busyFor }
+// busy reports whether clients are being served. A party that has just started
+// cannot know yet, and assumes so.
+func (p *Party) busy() bool {
+	now := p.host.Now()
+	return now-p.refill.startedAt < warmUp || p.watch.busyAt != 0 && now-p.watch.busyAt < busyFor
+}
 
 // resting reports whether work of some urgency must leave the cores to signing for now.
 func (p *Party) resting(u lane.Urgency) bool {
