@@ -24,7 +24,12 @@ type socket struct {
 
 func newSocket(tcp *net.TCPConn) (*socket, error) {
 	conn, err := rawconn.Wrap(tcp)
-	return &socket{Conn: conn, beforeRead: func() {}, afterRead: func() {}}, err
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{Conn: conn, beforeRead: func() {}, afterRead: func() {}}
+	s.makeRoom(2 * coordinatorWindow)
+	return s, nil
 }
 
 func (s *socket) Read(b []byte) (int, error) {

@@ -20,3 +20,14 @@ func (s *socket) window() (w window) {
 	})
 	return w
 }
+
+// makeRoom enlarges the receive buffer, which padding that fits the window often
+// fails to do. Linux grows it to hold a low-water mark, and leaves it so. Unlike
+// SO_RCVBUF, that is not capped at 208 KiB and does not end the automatic tuning.
+func (s *socket) makeRoom(size int) {
+	_ = s.Raw.Control(func(fd uintptr) { // on failure the first burst is merely slower
+		if unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, size) == nil {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		}
+	})
+}

@@ -3,3 +3,5 @@
 package transport
 
 func (*socket) window() window { return window{} }
+
+func (*socket) makeRoom(int) {}
