@@ -122,12 +122,25 @@ func (c *Coordinator) giveUp(q *inquiry, why *service.Refusal) {
 	switch {
 	case q.incomplete(c.cluster.Threshold):
 		why = errDeadline
-	case (why.Code == service.OutcomeUnknown || why == errDivided) && q.with(wire.Conflict) != 0:
+	case why.Code != service.OutcomeUnknown && why != errDivided:
+	case q.rivalSigned():
 		// The ID is lost either way, and one party may hold the last copy of its result.
 		// To say that there is none would invite a signature on the changed message.
 		why = errConflict
+	case why == errDivided && q.with(wire.Conflict) != 0:
+		why = errInDoubt
 	}
 	c.refuse(q.request, c.objection(q.request, why))
+}
+
+// rivalSigned reports whether a party has a share or a result for another message.
+func (q *inquiry) rivalSigned() bool {
+	for p := range q.with(wire.Conflict).All() {
+		if !q.findings[p].Unsigned {
+			return true
+		}
+	}
+	return false
 }
 
 // incomplete reports whether a party that did not answer might have had the result.

@@ -94,8 +94,10 @@ func (s *stamp) seats(lane *witness.Seat) bool {
 // Seize applies rule 13: unless a higher ballot holds the name, the bid's
 // becomes its holder and learns the share kept.
 func (b *Book) Seize(bid *Bid) wire.Finding {
-	_, e, verdict := b.bind(bid)
+	s, e, verdict := b.bind(bid)
 	switch {
+	case verdict == wire.Conflict:
+		return s.pending[bid.Name].conflict()
 	case e == nil:
 		return wire.Finding{Verdict: verdict}
 	case e.holder.Compare(bid.Ballot) > 0:
@@ -115,9 +117,15 @@ func (b *Book) Peek(id ident.PanelID, name results.Name, digest *ident.Digest) w
 	case e == nil && s.isSettled(name):
 		return wire.Finding{Verdict: wire.Settled}
 	case e != nil && digest != nil && e.digest != *digest:
-		return wire.Finding{Verdict: wire.Conflict}
+		return e.conflict()
 	case e != nil && e.holder != (ident.Ballot{}):
 		return wire.Finding{Verdict: wire.Held, Round: e.holder.Round}
 	}
 	return wire.Finding{Verdict: wire.Vacant}
+}
+
+// conflict answers for another message than the entry's. A kept share shows that
+// a whole lane admitted the entry's, so that no other can have been signed.
+func (e *entry) conflict() wire.Finding {
+	return wire.Finding{Verdict: wire.Conflict, Unsigned: e.kept.Members == 0}
 }

@@ -143,8 +143,8 @@ func TestSeatsThatAreSplitBetweenTwoMessages(t *testing.T) {
 		w.filter, w.eaten, w.cuts = nil, 0, nil
 		w.restart(w.first(4))
 		w.settle()
-		w.mustRefuse(c1, r, service.Conflict)
-		w.mustRefuse(c2, rival, service.Conflict)
+		w.mustRefuse(c1, r, service.OutcomeUnknown)
+		w.mustRefuse(c2, rival, service.OutcomeUnknown)
 	})
 }
 
@@ -159,6 +159,29 @@ func TestOneOfAStampsFourSeatsKnowsAnotherMessage(t *testing.T) {
 		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeSpend || pc.to.owner.peer.Party == 1 }
 		w.mustRefuse(c2, rival, service.Retry)
 		w.filter = nil
-		w.mustRefuse(c1, r, service.Conflict)
+		w.mustRefuse(c1, r, service.OutcomeUnknown)
+	})
+}
+
+// A seat that missed the signing is sent a changed message, and then outlives the signers.
+func TestAMessageThatWasSignedNeverConflicts(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c2)
+		w.eaten = 1 << wire.TypePublish
+		replies, r := tap[*wire.Shares](w), w.fresh(c1)
+		w.mustSign(c1, r)
+		signers := (*replies)[:4]
+		rival := r
+		rival.message += " changed"
+		w.sever(c2, signers[0].from.peer.Party, signers[1].from.peer.Party, signers[2].from.peer.Party)
+		w.settle()
+		w.require(!w.ask(c2, rival).signed(), "the changed message was signed")
+		w.cuts = nil
+		for _, s := range signers {
+			w.restart(s.from)
+		}
+		w.settle()
+		w.mustRefuse(c1, r, service.OutcomeUnknown)
 	})
 }

@@ -117,6 +117,9 @@ type Finding struct {
 	Round   uint32  // of the holder, if Held
 	Kept    Kept    // if Seized
 	Result  *Result // if Settled and the disk still has it
+	// Unsigned, with Conflict, says that the seat has only been sent the other
+	// message. Other seats may then have signed this one.
+	Unsigned bool
 }
 
 // Findings answers an Inquiry, question by question. A party that is not ready sends none.
@@ -144,6 +147,7 @@ func (f *Finding) fields(c *codec.Codec) {
 		c.Fixed(f.Kept.R[:])
 		c.Fixed(f.Kept.Share[:])
 	}
+	c.Bool(&f.Unsigned)
 	stored := f.Result != nil
 	c.Bool(&stored)
 	if stored && c.Reading() {
