@@ -59,3 +59,10 @@ Now an active lane is urgent only while under an eighth of its target is left to
 ## What did not work
 
 `all-forked` starts seven more parties at once, while the harness copies and searches their disks. On 12 cores it kept 93.5% before these changes and 94.9% after; the bar is 99%. New clones serve nobody yet, so they do not rest. Making them rest too gave 77% and 70% in a shortened form, against 81% twice, and nearly doubled the time to fill a pool. It was dropped. That workload needs a larger machine.
+
+On a 32-core AVX2 machine it then kept 98.4%, so it was not only our 12 cores. The harm came in the clones' first second, before they had heard of a spend. A party now counts itself busy for two seconds after it starts, which costs the filling of a pool about as long. In a shortened form, run in turns on that machine, with the share of the fork's first 4.5 s that was in time:
+
+| | Runs |
+|---|---|
+| `bb60105` | 47.7% and 60.6%; and 99.9% when the fork came 4 s late |
+| Gentle from the start | 99.98% and 99.79%; and 76.7% while the host took away 60 s of CPU |
