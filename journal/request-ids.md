@@ -99,6 +99,28 @@ Putting coordinators on machines of their own leaves only the loss of a whole si
 the sites were a millisecond apart, or if a new ID were costly to the caller. Neither design helps once fewer than four
 seats of a stamp are left.
 
+## Racing one name
+
+The independent check sends some IDs through three coordinators at once. On four busy cores, up to 2.6% of a window's
+repeats then took over 250 ms. The slow ones all had one message, and began at 134 ms: they were takeovers. Every member
+had admitted all the bids, and each released the batch that it had ready first, so nobody got four shares. Since
+coordinators send in step, that happened in 3% of races.
+
+| Option | Takeovers in about 1,000 races | Slowest raced call |
+|---|---|---|
+| As it was | 34 | 217 ms |
+| Take over at once on seeing a split | Not built: rule 13 demands the wait, since the rival may be hedging. | |
+| Admit only the first bid | Not built: each bid would lose some seat, so none would win. It also changes rule 11. | |
+| A batch waits for the lowest ticket that bid for its name | 5 | 198 ms |
+| Contested batches all go in the order of their tickets | 0 | 96 ms |
+
+Each row is one run of 50 s. The fourth fails with three bids: two wait for a third that some seat has refused, and then
+race each other. The last is also less code. It has a winner whenever the batches finish within 60 ms, because a bid that
+all four admitted was known to each of them before any released a rival. Between distant sites they may not, and the
+takeover remains.
+
+The simulator's races never split by themselves, so its test holds receipts back to force one.
+
 ## Drafts that gave two signatures
 
 These were found by searching a small model, except the last, which is reasoning. The first three are scenarios in

@@ -32,6 +32,9 @@ func (ls *Lanes) release(s *spend) {
 		ls.abort(s, wire.FaultInvalid)
 		return
 	}
+	if ls.yields(s) {
+		return
+	}
 
 	reply := &wire.Shares{
 		Ticket: s.ticket, Block: s.block.id, Offset: s.batch.Offset,

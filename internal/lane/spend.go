@@ -47,6 +47,8 @@ type spend struct {
 	claim       ident.Digest
 	verdicts    []wire.Verdict
 	admitted    []admitted
+	rival       wire.Ticket // the last batch found to have bid for one of its names
+	contested   bool        // another coordinator's batch, under way with it, did
 	recorded    bool
 	length      uint64       // of the journal, with this claim
 	round       *frost.Round // covers admitted, in order,
@@ -173,8 +175,10 @@ func (ls *Lanes) vet(s *spend) vetted {
 			}
 			var admission requests.Admission
 			if admission, verdict, ok = ls.Book.Admit(&bid, l.seat); ok {
-				if admission.First {
+				if earlier := admission.Follow(s.ticket); admission.First {
 					novel++
+				} else {
+					ls.contest(s, earlier)
 				}
 				s.admitted = append(s.admitted, admitted{index: i, bid: bid, key: key})
 				reqs = append(reqs, frost.Request{Key: curve.Encoded(it.Key), Message: it.Message, MessageHash: hash, Commitments: commitments})

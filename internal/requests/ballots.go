@@ -68,6 +68,12 @@ func (b *Book) Admit(bid *Bid, lane *witness.Seat) (a Admission, verdict wire.Ve
 	return a, wire.Withheld, true
 }
 
+// Follow notes which batch was admitted, and returns the one before it.
+func (a Admission) Follow(t wire.Ticket) (earlier wire.Ticket) {
+	earlier, a.entry.ticket = a.entry.ticket, t
+	return earlier
+}
+
 // Keep records a share that is being released: its ballot becomes the holder.
 func (a Admission) Keep(kept wire.Kept, message []byte) {
 	a.entry.holder, a.entry.kept = kept.Ballot, kept

@@ -57,6 +57,7 @@ type entry struct {
 	digest   ident.Digest // of the first request seen, for good
 	payer    *tally
 	admitted bool
+	ticket   wire.Ticket // of the last batch admitted
 	holder   ident.Ballot
 	kept     wire.Kept
 	message  []byte // once a share was released, so that the result can be looked up
