@@ -29,6 +29,7 @@ type process struct {
 
 	running *os.Process // nil while it is meant to be down
 	since   time.Duration
+	drained bool
 }
 
 func (p *process) config() string { return p.Argv[slices.Index(p.Argv, "--config")+1] }
@@ -133,7 +134,7 @@ func (c *cluster) note(f fault) { c.rec.edit(func(r *record) { r.Faults = append
 // stop ends the nodes at one moment.
 func (c *cluster) stop(signal syscall.Signal, nodes ...node) {
 	each(nodes, func(n node) {
-		c.process(n).since = c.rec.now()
+		c.process(n).since, c.process(n).drained = c.rec.now(), signal == syscall.SIGTERM
 		c.end(c.process(n), signal)
 	})
 }
@@ -149,7 +150,7 @@ func (c *cluster) start(nodes ...node) {
 func (c *cluster) startAs(n node, argv []string) {
 	p := c.process(n)
 	p.spawn(argv)
-	c.note(fault{Kind: killed, Node: n, Time: span{p.since, c.rec.now()}})
+	c.note(fault{Kind: killed, Node: n, Time: span{p.since, c.rec.now()}, Drained: p.drained})
 }
 
 // frozen runs during while the nodes are paused.

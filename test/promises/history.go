@@ -13,6 +13,7 @@ const (
 	prompt   = time.Second
 	recovery = 3 * time.Second
 	sdkLimit = 2 * time.Second
+	failover = 100 * time.Millisecond
 	window   = 30 * time.Second
 )
 
@@ -133,9 +134,9 @@ func (h *history) away(s span) int {
 	var down set
 	var lost [parties + coordinators + 1]set
 	for _, f := range h.Faults {
-		// A signal takes a moment to land, and SIGTERM only ever hits one party.
+		// A signal takes a moment to land.
 		switch {
-		case !(span{f.Time.From + prompt, f.Time.To - fast}).covers(s):
+		case f.Drained, !(span{f.Time.From + prompt, f.Time.To - fast}).covers(s):
 		case f.isOutage():
 			down |= setOf(f.Node)
 		case f.Kind == severed:

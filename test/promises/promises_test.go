@@ -75,6 +75,16 @@ func (f *fake) barred() *call {
 	return c
 }
 
+func (f *fake) create(at time.Duration, label string) *call {
+	return f.add(call{Kind: createCall, Code: served, Labels: []string{label}}, at)
+}
+
+// gaveUp adds an SDK call that ended with "retry" in the outage.
+func (f *fake) gaveUp(after time.Duration) {
+	c := f.fresh(outage).refuse(retry)
+	c.Via, c.Time.To = sdk, outage+after
+}
+
 // lose adds a fault of 10 s, and returns a time in the middle of it.
 func (f *fake) lose(kind faultKind, ways ...way) time.Duration {
 	for _, w := range ways {
@@ -103,6 +113,9 @@ func newFake() *fake {
 	f.lookup(first, quiet)
 	f.again(first, quiet).refuse(conflict).Message.Size++
 	f.fresh(outage).refuse(retry)
+	f.gaveUp(sdkLimit)
+	f.create(outage, "late").refuse(retry)
+	f.sign(f.again(f.sign(f.fresh(quiet)), quiet))
 	f.bad(invalid, "key").refuse(invalid)
 	f.barred().refuse(denied)
 	f.sign(f.again(first, quiet)).Final = true
@@ -158,6 +171,23 @@ var forgeries = map[string][]func(*fake){
 	"one-key": {
 		func(f *fake) { f.add(call{Kind: createCall, Code: served, Keys: []key{{"ab", "one"}}}, quiet) },
 		func(f *fake) { f.add(call{Kind: createCall, Code: served, Keys: []key{{f.key.ID, "two"}}}, quiet) },
+	},
+	"needs-seven": {
+		func(f *fake) { f.create(f.lose(killed, way{from: 7}), "new") },
+		func(f *fake) { f.create(f.lose(unwritable, way{from: 7}), "new") },
+		func(f *fake) { f.create(f.lose(severed, outward([]node{7}, allNodes())...), "new") },
+		func(f *fake) { f.create(outage+time.Second, "late") },
+	},
+	"open-id-signs": {
+		func(f *fake) { f.again(f.sign(f.fresh(quiet)), quiet).refuse(outcomeUnknown) },
+		func(f *fake) { f.fresh(quiet).refuse(outcomeUnknown).Fresh = false },
+	},
+	"sdk-persists": {func(f *fake) { f.gaveUp(time.Second) }},
+	"keys-found": {
+		func(f *fake) { f.add(call{Kind: findCall}, quiet).refuse(retry) },
+		func(f *fake) {
+			f.add(call{Kind: findCall}, f.lose(killed, way{from: 1}, way{from: 2}, way{from: 3})).refuse(retry)
+		},
 	},
 	"keys-kept": {
 		func(f *fake) { f.fresh(outage).refuse(unknownKey) },

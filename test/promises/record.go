@@ -151,6 +151,7 @@ type fault struct {
 	// AlarmDue means that a peer which stayed up was in a position to notice.
 	AlarmDue bool
 	Peer     node // the other end of a link
+	Drained  bool // it was stopped by SIGTERM, so it ran on for much of the span
 }
 
 // episode is one entry of the fault deck, from its start until all was well again.

@@ -123,6 +123,25 @@ func oneKeyForALabel(h *history, v *verdict) {
 	}
 }
 
+// allNeededForKeys demands that no label gets a key while some party has been away since it was first asked for.
+func allNeededForKeys(h *history, v *verdict) {
+	asked := map[string]time.Duration{}
+	for _, c := range h.Calls {
+		for _, label := range c.Labels {
+			if first, seen := asked[label]; c.Kind == createCall && (!seen || c.Time.From < first) {
+				asked[label] = c.Time.From
+			}
+		}
+	}
+	for _, c := range h.Calls {
+		for _, label := range c.Labels {
+			if c.Kind == createCall && h.away(span{asked[label], c.Time.To}) > 0 {
+				v.require(c.Code != served, "a party was away: %v", c)
+			}
+		}
+	}
+}
+
 func keysKept(h *history, v *verdict) {
 	for _, c := range h.Calls {
 		if c.Kind == signCall && c.Earns == "" {

@@ -59,6 +59,33 @@ func trueRefusals(h *history, v *verdict) {
 	}
 }
 
+// openIDsSign covers the sends that are not an ID's only first one: races, and retries of a request that is under way.
+func openIDsSign(h *history, v *verdict) {
+	h.eachCall(func(c *call) {
+		if c.Kind != signCall || c.Fresh || c.Earns != "" || !c.Code.final() {
+			return
+		}
+		made := c.Due
+		for _, o := range h.byID[c.ID] {
+			if o.Kind == signCall && o.Time.From < c.Time.To && o.subject() != c.subject() {
+				return
+			}
+			made = min(made, o.Due)
+		}
+		if life := (span{made, c.Time.To}); life.length() < recovery && h.calm(life) {
+			v.require(c.signed(), "nothing was wrong, and it has no rival: %v", c)
+		}
+	})
+}
+
+func sdkPersists(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if c.Via == sdk && c.Code == retry {
+			v.require(c.Time.length() >= sdkLimit-3*failover, "it gave up early: %v", c)
+		}
+	}
+}
+
 func resultsKept(h *history, v *verdict) {
 	for _, c := range h.Calls {
 		s := h.signedBefore(c)

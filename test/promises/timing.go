@@ -130,6 +130,21 @@ func rarelyUnknown(h *history, v *verdict) {
 	}
 }
 
+// keysFound demands that four parties are enough to read keys.
+func keysFound(h *history, v *verdict) {
+	owed, refused := 0, []*call{}
+	for _, c := range h.Calls {
+		if c.Kind == findCall && h.owed(c.Via, c.Time) {
+			if owed++; c.Code != served {
+				refused = append(refused, c)
+			}
+		}
+	}
+	if owed > 0 {
+		v.require(100*len(refused) <= owed, "%d of %d, such as %v", len(refused), owed, refused[:min(len(refused), 3)])
+	}
+}
+
 func trueReadiness(h *history, v *verdict) {
 	for _, p := range h.Probes {
 		if owed := h.owed(p.Via, p.Time); owed || parties-h.away(p.Time) < threshold {
