@@ -77,6 +77,10 @@ The independent check broke the 250 ms promise with cuts that no coordinator cou
 | Three parties freeze, soon after the last good lane had failed | 349 ms | Its old grudge outweighed the others' silence | 110 ms: past 45 ms, silence costs 22 times its length (`90cb41f`) |
 | One good lane, and some requests that it refuses | Whole seconds with nothing signed | Those tried cut lanes, which were only dear, and each failure was held against the good lane's members | A lane with an unreported link is unusable (`28eaa09`) |
 
+The second of those cures was not enough. With cut after cut for three minutes, the check broke the promise again (1.48% late). It looked like a slow search among 35 lanes, which depended on their order. A log of every lane's cost showed that the coordinator knew which were cut within 130 ms. But a few requests can use no good lane, and each cut lane that they failed on was held against its members. After a few cuts the good lane carried 1 to 3 s of grudges, more than a cut lane's silence. And at 600 ms, when parties stop reporting a silent link, that lane looked sound until the next tick.
+
+Now 70 ms of silence outweighs any grudge, a failure that silence explains is not held against parties, and a missing report counts as silence. The same run then had none of 43,718 late. We did not cap grudges instead, because they must still rank the lanes of a liar, who is never silent. Our mistake had been to put an old suspicion and a present fact on one scale, and then to tune the slope.
+
 The same check found IDs that got `retry` for ten minutes: raced with two messages, they had under four seats left for either. Our first fix wanted two rival seats, so that one liar could not end a request. That left 64 of 5,645, and bought nothing, since a liar can already say that its seat is closed. One rival now suffices, unless it is a member of an attempt on this very message, which proves it a liar. We first answered `id_conflict`, and once in 3.1 million that was false: a seat that had only been sent the changed message outlived the four that signed the real one. A finding now says whether the seat holds a share or a result for its rival, and without one the answer is `outcome_unknown`.
 
 ## A failure of the test

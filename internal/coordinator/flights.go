@@ -82,7 +82,7 @@ func (c *Coordinator) hedge(now time.Duration) {
 		case age > patience:
 			f.observe(b, now)
 			c.fail(b.lane)
-			if b.replied > 0 {
+			if b.replied > 0 && b.lane.unheard <= damningLag {
 				c.begrudge(b.missing(), hedgeGap)
 			}
 		case f.window.crowded(now) || !c.outrun(b, now):

@@ -16,9 +16,10 @@ const (
 	far = time.Second
 	// lagSlack is the lateness of a beat that is put down to scheduling.
 	lagSlack = 15 * time.Millisecond
-	// Past alarmingLag, silence soon outweighs any grudge: an old failure may
-	// have been mended, and this one is going on.
-	alarmingLag = 45 * time.Millisecond
+	// Past alarmingLag silence is dear, and past damningLag it outweighs any grudge:
+	// an old failure may have been mended, and this one is going on.
+	alarmingLag, damningLag = 45 * time.Millisecond, 70 * time.Millisecond
+	damningPrice            = time.Hour
 	// Among lanes within sameCost of the cheapest, every coordinator picks the
 	// same one, so that their batches share fsyncs and receipts.
 	sameCost = 8 * time.Millisecond
@@ -198,13 +199,15 @@ func (c *Coordinator) rateSilences() {
 	for _, l := range c.lanes.list {
 		l.unheard = 0
 		for _, to := range l.members {
-			if to.link == nil || !lagging(&to.link.Beat) {
-				continue
-			}
 			for _, from := range l.members {
-				if r := reach(to.link, from.peer); r != nil {
-					l.unheard = max(l.unheard, min(r.Lag, far))
+				if from == to || to.link == nil {
+					continue
 				}
+				lag := far // a link that was given up is no longer reported
+				if r := reach(to.link, from.peer); r != nil {
+					lag = min(r.Lag, far)
+				}
+				l.unheard = max(l.unheard, lag)
 			}
 		}
 	}
@@ -216,7 +219,11 @@ func lagging(b *wire.Beat) bool {
 
 // silencePrice is what a lag adds to the cost of a lane.
 func silencePrice(lag time.Duration) time.Duration {
-	return 2*max(0, lag-lagSlack) + 20*max(0, lag-alarmingLag)
+	price := 2*max(0, lag-lagSlack) + 20*max(0, lag-alarmingLag)
+	if lag > damningLag {
+		price += damningPrice
+	}
+	return price
 }
 
 // between is the round trip between two members, as the receiver sees it.
@@ -296,11 +303,14 @@ func (c *Coordinator) begrudge(parties ident.PartySet, d time.Duration) {
 }
 
 // fail counts against a lane, doubly each time in a row, and a little against
-// its members: the one at fault is in every lane that fails.
+// its members: the one at fault is in every lane that fails. A cut between them
+// is nobody's fault, and costs enough while it lasts.
 func (c *Coordinator) fail(l *lane) {
 	if now := c.host.Now(); now-l.failedAt >= presence.Period {
 		l.grudge.Add(now, float64(100*time.Millisecond<<l.failures))
 		l.failures, l.failedAt = min(l.failures+1, 8), now
-		c.begrudge(l.parties, 20*time.Millisecond)
+		if l.unheard <= damningLag {
+			c.begrudge(l.parties, 20*time.Millisecond)
+		}
 	}
 }

@@ -80,6 +80,25 @@ func TestTheOnlyLaneLeftHasLatelyFailed(t *testing.T) {
 	})
 }
 
+// However much is held against the one good lane, it beats those that are cut.
+func TestTheOnlyLaneLeftHasOftenFailed(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.sever(c1, 2, 3, 7)
+		w.eaten = 1 << wire.TypeShares
+		w.settle()
+		for range 4 {
+			w.mustRefuse(c1, w.fresh(c1), service.Retry)
+		}
+		w.eaten, w.cuts = 0, nil
+		w.run(3 * time.Second)
+		w.slowest(c1)
+		w.leaveOneLane(2, 3, 7)
+		took := w.slowest(c1)
+		w.require(took < 250*ms, "a request took %v", took)
+	})
+}
+
 // inDoubt leaves a request whose coordinator is dead, and returns a member that signed it.
 func (w *world) inDoubt(via *process) (request, *process) {
 	replies := tap[*wire.Shares](w)
