@@ -165,9 +165,10 @@ func (p *Party) checkRollback(link *presence.Link, r *run) {
 
 // checkFork raises the alarm if r has answered a beat that was sent after a
 // newer incarnation appeared. Messages left over from a crash cannot do that.
+// The newer must be alive now, since the beat may have waited out a pause.
 func (p *Party) checkFork(link *presence.Link, r *run) {
 	for _, newer := range p.watch.order[slices.Index(p.watch.order, r)+1:] {
-		if newer.proven && newer.peer.Party == r.peer.Party && link.Beat.Echo > newer.since+1 && newer.aliveAt+presence.Period >= link.Beat.Echo-time.Second {
+		if newer.proven && newer.peer.Party == r.peer.Party && link.Beat.Echo > newer.since+1 && p.host.Now()-newer.aliveAt <= time.Second {
 			p.alarms.Raise(status.Forked, r.peer.Party,
 				fmt.Sprintf("incarnations %s and %s are both alive", r.peer.Incarnation, newer.peer.Incarnation))
 		}

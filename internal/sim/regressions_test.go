@@ -83,6 +83,24 @@ func TestABeatFromBeforeACrashRaisesNoAlarm(t *testing.T) {
 	})
 }
 
+// The beats that wait for a paused party show a fork that has long ended.
+func TestAPausedPartyDoesNotReportAnOldForkAgain(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		clone, sleeper := w.fork(1, w.snapshot(1).snapshot(), 0), w.first(2)
+		w.settle()
+		w.reached(ForkAlarm)
+		w.kill(clone)
+		w.run(300 * ms)
+		sleeper.pause()
+		w.run(4 * time.Second)
+		before := w.marks[ForkAlarm]
+		sleeper.resume()
+		w.settle()
+		w.require(w.marks[ForkAlarm] == before, "the alarm was raised again")
+	})
+}
+
 func TestALostFetchOfKeysIsSoonRepeated(t *testing.T) {
 	for name, lost := range map[string]wire.Type{"the request": wire.TypeFetch, "the answer": wire.TypeFetched} {
 		t.Run(name, func(t *testing.T) {
