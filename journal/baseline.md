@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `732804e`, tagged `baseline`, is the first that signs on a real seven-party cluster from start to finish. Later versions are measured against it.
+Commit `732804e`, called `baseline` here, is the first that signs on a real seven-party cluster from start to finish. Later versions are measured against it.
 
 ## Method
 

@@ -199,3 +199,7 @@ built with `GOEXPERIMENT=simd`, and the client's check would then share its code
   for the same customer.
 - **OpenAPI.** gnostic's generator left out refusals and authentication unless the schema imported its annotations, which
   every user of the schema would then need. A plugin of 150 lines in `tools/` replaced it.
+
+## A client that stalls
+
+A program that was frozen for 2 s at 30,000 calls a second once seemed never to catch up, and we suspected its turns. With four cores to itself and 16 s of load, it failed only the 432 calls whose time ran out during the freeze, and its median was back at 19 ms six seconds after it woke. A profile of those seconds gave 52% to verifying signatures and 8% to growing goroutine stacks, at about 70 us a call. So the likely cause had been a lack of spare cores, and nothing was changed. Verifying in batches would nearly halve the cost, but the SDK would then no longer check with `crypto/ed25519` itself.
