@@ -39,6 +39,8 @@ Our second guess, that the holds added up to over a second, made things no bette
 
 The last 1,650 did not come back in two runs of that workload. A harsher one, below, gave 31,352, and the examples were answers after 1.03 s. The coordinator's 750 ms begin when it reads a call, and under a flood the call has by then spent up to 280 ms in the client's queue and gRPC's buffers. While the door sheds, the deadline is now 500 ms. Sending each batch's age in the API would be exact, but was not needed: the five runs from `0722049` on had no late answer in 11.6 million attempts each.
 
+A starved machine has the same effect with no shedding. When all seven parties started empty on four full cores, 6 of 608,449 refusals and answers took up to 1.04 s. One deadline of 600 ms would be simplest, but a takeover between distant sites adds up to about 650 ms, and would then fail on every retry. So only a request that has met another ballot keeps the 750.
+
 ## Two clients at one coordinator
 
 The door serves clients in turn, so we expected this measurement to be a formality. `greedy-client.json` has an ordinary client send 4,300/s to a coordinator that others flood. The table gives its share within 250 ms, one run a row. We read the causes off a log of the window, lanes and heap at every tick.

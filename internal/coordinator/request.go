@@ -12,6 +12,8 @@ import (
 const (
 	// deadline leaves a refusal time to reach its caller within a second.
 	deadline = 750 * time.Millisecond
+	// Only a takeover needs that long. Other requests leave more, for a starved machine.
+	plainDeadline = 600 * time.Millisecond
 	// Under overload a call also waits, unseen, in the buffers on its way here.
 	overloadDeadline = 500 * time.Millisecond
 )
@@ -143,14 +145,22 @@ func (c *Coordinator) reply(call *service.Call, signature frost.Signature, why *
 
 // expireRequests refuses whatever has run out of time (rule 15).
 func (c *Coordinator) expireRequests(now time.Duration) {
-	d, limit := &c.door, deadline
+	d, least, most := &c.door, plainDeadline, deadline
 	if c.flights.window.shedding(now) {
-		limit = overloadDeadline
+		least, most = overloadDeadline, overloadDeadline
 	}
-	for len(d.arrivals) > 0 && (d.arrivals[0] == nil || now-d.arrivals[0].arrivedAt >= limit) {
-		if r := d.arrivals[0]; r != nil {
+	for _, r := range d.arrivals {
+		if r == nil {
+			continue
+		}
+		if now-r.arrivedAt < least {
+			break
+		}
+		if contested := r.takeoverAt != 0 || r.takeovers > 0; !contested || now-r.arrivedAt >= most {
 			c.refuse(r, errDeadline)
 		}
+	}
+	for len(d.arrivals) > 0 && d.arrivals[0] == nil {
 		d.arrivals, d.expired = d.arrivals[1:], d.expired+1
 	}
 }

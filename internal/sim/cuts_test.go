@@ -112,6 +112,15 @@ func (w *world) mustRefuseWithin(limit time.Duration, via *process, r request, c
 	w.require(w.now-since < limit, "the refusal took %v", w.now-since)
 }
 
+func TestARequestThatNeedsNoTakeoverIsRefusedEarly(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustCarry(1, c1)
+		w.eaten = 1 << wire.TypeShares
+		w.mustRefuseWithin(650*ms, c1, w.fresh(c1), service.Retry)
+	})
+}
+
 func TestAMemberDiesWithItsCoordinatorAndStaysDown(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
