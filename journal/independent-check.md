@@ -28,6 +28,29 @@ The first checker killed, paused, restored and forked nodes at 500 jobs a second
 
 Two of these needed a second fix, because the first mended only the case in the report. Running the failed seed again after each fix, with another seed beside it, showed that.
 
+## One fault, many times
+
+The peak passed the first time it ran through, and so did every shuffled deck. A deck plays each fault once or twice, though, and a fault that goes wrong one time in five hides in it. Playing a few cards alone for three minutes, on four cores, broke a promise in five of twelve runs at `b818640`.
+
+| Found by | Before | Cause | At `5b3bd8e` |
+|---|---|---|---|
+| `one-lane`, `split-parties` | 1.5% and 1.6% late in a window | Repeated cuts piled grudges on the one good lane, until cut lanes looked cheaper. | 0.25% and 0.14% |
+| `fork`, then `pause`, in two runs | `forked` raised anew, seconds after the clone had died | Beats had waited in the socket of a paused party. | None |
+| `restore-backup` | 6 answers just over a second | A refusal made at 750 ms left too little time on full cores. | None in that run, but see below |
+
+Another reading of the documents found four promises with no check: `needs-seven`, `keys-found`, `open-id-signs` and `sdk-persists`. They judge the record that was already made, so every seed plays what it did. None has failed.
+
+## Two open misses
+
+At `5b3bd8e`, two of 22 runs broke a timed promise. Neither was run again. Both commands had kept those promises at `b818640`, beside other runs but before a long load took eight more cores, so the runs differ in both code and company.
+
+| Run | At `b818640` | At `5b3bd8e` | Also seen |
+|---|---|---|---|
+| Forks and pauses, seed 13 | Cores 58% busy; whole about 0.55 s after `pause-7` | 78% busy; up to 1.7 s; 164 calls overran | The checker, which hosts the SDK clients, stalled for up to 257 ms. |
+| `kill-everything`, seed 3 | None missed, on 10 cores | 5.7% of a window, on 12, all but one in the same second | A run on other cores started three parties at the same point, and was also 99% busy and slow to be whole. The next `kill-everything` missed 1 of 60,684. |
+
+That points to a machine that was slower than its steal time of zero shows. Seed 5 is the warning against stopping there: the misses again fall where parties start or wake, and fill every core. The next step is to profile those seconds, and to run both commits alternately under the same neighbours.
+
 ## Choices
 
 | Question | Options | Choice |
@@ -51,4 +74,4 @@ One guess about the system was wrong too. `one-lane` collapsed after about 1.8 s
 
 ## Not checked
 
-One cell and the default binding only. No power cuts, clock changes, distance or packet loss, and no link between a client and a coordinator fails. Nobody lies: dishonest coordinators and parties are left to the harness and the simulator.
+One cell and the default binding only. No power cuts, clock changes, distance or packet loss, and no link between a client and a coordinator fails. `SignStream` is seen only through the SDK, and unary gRPC not at all. Keys are made and found only as JSON, so no voucher is fetched under faults. Nobody lies: dishonest coordinators and parties are left to the harness and the simulator.
