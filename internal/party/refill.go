@@ -13,6 +13,9 @@ const (
 	warmUp  = 2 * time.Second
 	// drawPause spaces the draws for idle lanes meanwhile; each reads megabytes.
 	drawPause = 40 * time.Millisecond
+	// spareRest is how many times its own length a job for the reserve or an idle lane
+	// rests meanwhile. Waiting until cores are seen to be short would leave no margin.
+	spareRest = 2
 	// pairsPerJob is what one core makes in a second, on the slowest arithmetic.
 	pairsPerJob = 25000
 )
@@ -28,7 +31,7 @@ type refill struct {
 	coming             int // pairs on their way to lanes
 	startedAt          time.Duration
 	crowding           crowding
-	drawAt             time.Duration
+	drawAt, spareAt    time.Duration
 	generated, drawn   uint64
 }
 
@@ -62,17 +65,22 @@ func (p *Party) pumpOnce() bool {
 		f.drawAt = p.host.Now() + drawPause
 		p.draw(deepest.Lane, chunk)
 	case worst.Urgency >= lane.Wanted && !p.resting(worst.Urgency) && f.urgent < p.jobsFor(worst.Urgency):
-		p.generate(worst.Lane, host.Refill, &f.urgent)
+		p.generate(worst.Lane, host.Refill, &f.urgent, false)
 	case paused || p.resting(lane.Low) || worst.Urgency == lane.Wanted || f.background >= p.jobsFor(lane.Low):
 		return false
-	case worst.Urgency != lane.Stocked:
-		p.generate(worst.Lane, host.Background, &f.background)
+	case worst.Urgency > lane.Low:
+		p.generate(worst.Lane, host.Background, &f.background, false)
+	case p.busy() && p.host.Now() < f.spareAt:
+		return false
+	case worst.Urgency == lane.Low:
+		p.generate(worst.Lane, host.Background, &f.background, true)
 	case p.reserveShort() && p.reserve.CanMake() && !p.draining:
 		f.background++
 		f.generated += uint64(p.cfg.Tuning.BlockSize)
 		begun := p.host.Now()
 		p.reserve.Make(func() {
 			f.crowding.observe(begun, p.host.Now(), p.cfg.Tuning.BlockSize)
+			p.restAfter(begun)
 			f.background--
 			p.pump()
 		})
@@ -113,6 +121,15 @@ func (p *Party) resting(u lane.Urgency) bool {
 	return u <= lane.Wanted && p.busy() && p.host.Now() < until
 }
 
+// restAfter holds the next spare job back, if clients are being served.
+func (p *Party) restAfter(begun time.Duration) {
+	if now := p.host.Now(); p.busy() {
+		rest := min(spareRest*(now-begun), maxPause)
+		p.refill.spareAt = now + rest
+		p.host.After(rest, p.pump)
+	}
+}
+
 func (p *Party) reserveShort() bool {
 	return p.reserve.Unfinished() || p.reserve.Pairs() < p.refill.plan.reservePairs
 }
@@ -150,7 +167,7 @@ func (p *Party) draw(l *lane.Lane, pairs int) {
 	})
 }
 
-func (p *Party) generate(l *lane.Lane, class host.Class, jobs *int) {
+func (p *Party) generate(l *lane.Lane, class host.Class, jobs *int, spare bool) {
 	size, mint, id := l.BlockSize(), p.refill.mint, p.lanes.NextBlock(l)
 	deliver := p.expect(l, size)
 	var fresh lane.Fresh
@@ -164,6 +181,9 @@ func (p *Party) generate(l *lane.Lane, class host.Class, jobs *int) {
 	}, func() {
 		*jobs--
 		p.refill.crowding.observe(begun, p.host.Now(), size)
+		if spare {
+			p.restAfter(begun)
+		}
 		p.refill.generated += uint64(size)
 		deliver([]*lane.Block{block})
 	})
