@@ -66,3 +66,18 @@ On a 32-core AVX2 machine it then kept 98.4%, so it was not only our 12 cores. T
 |---|---|
 | `bb60105` | 47.7% and 60.6%; and 99.9% when the fork came 4 s late |
 | Gentle from the start | 99.98% and 99.79%; and 76.7% while the host took away 60 s of CPU |
+
+On the whole workload, in turns on that machine, `bb60105` failed three runs of three (94.4 to 99.0%) and `16b9aae` passed all three (99.998% or more).
+
+## Resting before cores are short
+
+Resting reacts to a wait, so it lets restocking take every core that is free. At `5b3bd8e` the independent check had one second go late (5.7% of a window), just as the last three parties came back from `kill-everything` on 12 cores. Two more runs of that fault did not reproduce it. But their profile showed the cores four fifths full for seconds on end, with six of them making nonces that nobody was waiting for. That leaves no margin for a slow moment, and the rests come only after requests have queued.
+
+So we built the fixed cap that the first table rejects, though only while clients are served (`0270032`). A job for the reserve or an idle lane then rests for twice its own length.
+
+| `kill-everything` at 10,000/s, 12 cores | Cores busy over an episode |
+|---|---|
+| Resting only, two runs | 42 to 45% |
+| With the cap, one run | 33 to 34% |
+
+At 30,000/s a burned pool of five million now takes about 30 s to come back. Since the failure was never reproduced, this removes a likely cause and proves nothing. [independent-check.md](independent-check.md) has what the repeat found.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/wire"
@@ -54,5 +55,26 @@ func TestAStandbyCoordinatorLeasesFewLanes(t *testing.T) {
 			}
 		}
 		w.require(count >= 1 && count <= 4, "it holds leases in %d lanes", count)
+	})
+}
+
+// A party that has just started assumes that clients are being served. A block
+// takes it a millisecond on average, so unpaced it would make one in each.
+func TestSpareRestockingLeavesTheCoresMostlyFree(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		w.restart(w.first(2))
+		p := w.restart(w.first(1))
+		var madeAt []time.Duration
+		w.require(w.runUntil(1900*ms, func() bool {
+			s := p.party.Status()
+			for uint64(len(madeAt)*w.tuning.BlockSize) < s.GeneratedTotal {
+				madeAt = append(madeAt, w.now)
+			}
+			return s.PoolFull && s.Reserve.Whole
+		}), "the pool does not fill")
+		const blocks = 16 // the last go to the reserve
+		took := madeAt[len(madeAt)-1] - madeAt[len(madeAt)-1-blocks]
+		w.require(took > 2*blocks*ms, "%d blocks were made in %v", blocks, took)
 	})
 }
