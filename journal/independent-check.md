@@ -40,16 +40,64 @@ The peak passed the first time it ran through, and so did every shuffled deck. A
 
 Another reading of the documents found four promises with no check: `needs-seven`, `keys-found`, `open-id-signs` and `sdk-persists`. They judge the record that was already made, so every seed plays what it did. None has failed.
 
-## Two open misses
+## Two misses at `5b3bd8e`
 
-At `5b3bd8e`, two of 22 runs broke a timed promise. Neither was run again. Both commands had kept those promises at `b818640`, beside other runs but before a long load took eight more cores, so the runs differ in both code and company.
+All 22 runs kept every untimed promise, with 600 faults, 21.6 million signed IDs and 86.9 million shares. Two broke a timed one, and neither was run again on that commit.
+
+- **`one-second`:** 164 of 572,334 calls overran after `pause-7` or `fork-7`. 72 JSON calls took up to 1.17 s, and 92 SDK calls up to 2.32 s. That run also had 22 `outcome_unknown`s, where 24 would have broken `rarely-unknown`.
+- **`250-ms` and `sdk-250-ms`:** for one second, as the last three parties started after `kill-everything`, about 7,450 requests took up to 1.4 s.
+
+Both commands had kept those promises at `b818640`, beside other runs but before a long load took eight more cores, so the runs differ in both code and company.
 
 | Run | At `b818640` | At `5b3bd8e` | Also seen |
 |---|---|---|---|
 | Forks and pauses, seed 13 | Cores 58% busy; whole about 0.55 s after `pause-7` | 78% busy; up to 1.7 s; 164 calls overran | The checker, which hosts the SDK clients, stalled for up to 257 ms. |
 | `kill-everything`, seed 3 | None missed, on 10 cores | 5.7% of a window, on 12, all but one in the same second | A run on other cores started three parties at the same point, and was also 99% busy and slow to be whole. The next `kill-everything` missed 1 of 60,684. |
 
-That points to a machine that was slower than its steal time of zero shows. Seed 5 is the warning against stopping there: the misses again fall where parties start or wake, and fill every core. The next step is to profile those seconds, and to run both commits alternately under the same neighbours.
+That points to a machine that was slower than its steal time of zero shows. Seed 5 is the warning against stopping there: the misses again fall where parties start or wake, and fill every core.
+
+## The repeat
+
+A [profile](restocking.md#resting-before-cores-are-short) showed the twelve cores four fifths full after `kill-everything`, mostly with restocking, though the failure itself could not be reproduced. `0270032` holds work for the reserve and idle lanes to a third of a core in each party while clients are served. The same 22 commands then ran once each, with the same checker, seeds, cores and order, again beside a long load. The shorthands are those of [docs/promises.md](../docs/promises.md#latest-results).
+
+| Flags | Cores | IDs signed at `5b3bd8e` | Missed | Worst window | Broken | Worst window at `0270032` | Broken |
+|---|---|---|---|---|---|---|---|
+| `PEAK` | 24 | 7,379,692 | 413 of 5,447,196 | 0.07% | none | 0.28% | none |
+| `PEAK -decks network,operator -seed 7 -duration 3m` | 24 | 5,671,722 | 3,319 of 4,880,149 | 0.48% | none | 0.33% | none |
+| `-seed 1` | 4 | 85,148 | 1 of 59,686 | 0.02% | none | 0.11% | none |
+| `-seed 2` | 4 | 88,151 | 1 of 60,492 | 0.17% | none | 0.21% | none |
+| `-seed 3` | 4 | 92,060 | 0 of 64,635 | 0.00% | none | 0.16% | none |
+| `-seed 4` | 4 | 88,665 | 7 of 59,674 | 0.21% | none | 0.03% | none |
+| `-seed 5` | 4 | 86,944 | 0 of 63,470 | 0.00% | none | 0.06% | none |
+| `-seed 6` | 4 | 87,842 | 6 of 62,635 | 0.26% | none | 0.24% | none |
+| `-seed 5` | 2 | 90,550 | 21 of 69,397 | 0.67% | none | 3.30% | **`repeats-250-ms`** |
+| `-decks network,operator -sdk-rate 2000 -seed 7` | 4 | 605,760 | 8 of 529,113 | 0.03% | none | 0.12% | none |
+| `-decks network,operator -sdk-rate 2000 -seed 8` | 4 | 586,915 | 15 of 466,468 | 0.23% | none | 0.22% | none |
+| `-decks nodes,network,operator -sdk-rate 2000 -seed 7` | 4 | 586,844 | 16 of 456,271 | 0.68% | none | 0.18% | none |
+| `-decks nodes,network,operator -sdk-rate 2000 -seed 8` | 4 | 603,209 | 23 of 445,594 | 0.71% | none | 0.38% | **`one-second`** |
+| `SHORT -decks network -faults one-lane` | 4 | 449,979 | 107 of 338,869 | 0.25% | none | 0.30% | none |
+| `SHORT -decks network -faults split-parties` | 4 | 450,110 | 51 of 338,967 | 0.14% | none | 0.01% | none |
+| `SHORT -decks network -faults isolate-3` | 4 | 444,953 | 4 of 339,561 | 0.01% | none | 0.02% | none |
+| `SHORT -decks network -faults 'blinker\|split-sites'` | 4 | 442,828 | 9 of 333,892 | 0.01% | none | 0.00% | none |
+| `SHORT -faults 'pause-3\|pause-coord\|fork-3\|swap'` | 4 | 470,255 | 106 of 418,874 | 0.09% | none | 0.13% | none |
+| `SHORT -decks network,operator -faults 'damage\|trade\|backup\|old-policy\|apart' -seed 14` | 4 | 462,742 | 7 of 394,688 | 0.08% | none | 0.21% | **`one-second`** |
+| `SHORT -faults 'fork\|pause-[47]' -seed 13` | 4 | 407,146 | 43 of 272,678 | 0.20% | **`one-second`** | 0.30% | none |
+| `HIGH -faults kill-coordinator-and-3 -duration 3m` | 12 | 1,960,706 | 34 of 1,515,455 | 0.03% | none | 0.02% | none |
+| `HIGH -faults 'kill-everything\|pause-4' -duration 45s -seed 3` | 12 | 469,446 | 7,452 of 267,655 | 5.72% | **`250-ms`, `sdk-250-ms`** | 0.00% | none |
+
+Every untimed promise held again. The two commands that had failed passed, and three that had passed failed.
+
+**The passes do not prove the fix.** Both commands had also passed at `b818640`, without it. The record does show more room in the two `HIGH` runs: their cores were 31% and 30% busy, against 45% and 39%, and 30% against 50% in the `kill-everything` episodes. Seed 13 shows little change: 74% busy against 78%, and the checker still stalled for 294 ms after a `pause-7`.
+
+| New failure | At `0270032` | Also seen |
+|---|---|---|
+| Seed 5 on two cores | 3.30% of repeats late after `wipe-4`, and 1.77% in the first window | The same two moments had the most late repeats at `5b3bd8e`. New IDs went from 4 missed to 66, and their median from 5.3 to 10.7 ms, with the cores about as busy. |
+| Seed 14 | 3 refusals at 1.05 to 1.08 s after `restore-backup` | The failure of `b818640` again, so refusing at 600 ms has not removed it. The cores were 97% busy, the checker stalled for 186 ms, and an `fsync` took 90 ms. |
+| Seed 8, all decks | 1 refusal at 1.008 s after `restore-7` | The cores were 90% busy. It fell within the 16 s of the quarantine trial below, which used other cores but the same disk, and had no counterpart in the first check. |
+
+The three ran side by side, and none was run again. One sample of each commit cannot say whether pacing made seed 5 worse or the machine was slower. All five failures of the two checks have one shape: several parties start or wake together, and the cores that they share with the coordinators and clients are nearly full. What is left to do is to run both commits alternately, many times, on those episodes, and to find where a refusal that is due at 600 or 750 ms spends the rest of its second.
+
+A further reading of the user documents found promises that the page did not name. Its last table now says where each is tested. Quarantine has tests only of its command and its file, so its effect was tried once with curl, and held.
 
 ## Choices
 
