@@ -97,7 +97,7 @@ Every untimed promise held again. The two commands that had failed passed, and t
 
 The three ran side by side, and none was run again. One sample of each commit cannot say whether pacing made seed 5 worse or the machine was slower. All five failures of the two checks have one shape: several parties start or wake together, and the cores that they share with the coordinators and clients are nearly full. What is left to do is to run both commits alternately, many times, on those episodes, and to find where a refusal that is due at 600 or 750 ms spends the rest of its second.
 
-A further reading of the user documents found promises that the page did not name. Its last table now says where each is tested. Quarantine has tests only of its command and its file, so its effect was tried once with curl, and held.
+A further reading of the user documents found promises that the page did not name. Its last table now says where each is tested. Quarantine had tests only of its command and its file, so its effect was tried once with curl, and held. The simulator now tests it on a clone.
 
 ## Choices
 
