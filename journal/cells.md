@@ -45,3 +45,17 @@ A coordinator can tell a swamped cell from its own overload, since the parties r
 Two things changed between those rows, so the gain is not all the patience's. With 300,000/s sent to one cell's coordinators, the second design signed about 165,000/s for four seconds, and 260,000 to 290,000/s from the twelfth on. It never stopped shedding. So it is a relief for an uneven split, and no substitute for spreading clients.
 
 What missed in the second row was the first second: a step from nothing to 25,000/s at every coordinator. We suspected the 100 MiB of commitments that each then leases for its idle lanes. On one cell, stepping to 120,000/s, that second kept 88 to 97% in time as it was, 89 to 96% with those leases held back while the window was full, and 91 to 97% with none at all. So that was not it.
+
+## Separate deployments
+
+At `5b3bd8e` we made a million keys for each of 1, 2 and 4 cells, with two coordinators to a machine. The table gives the share within 250 ms.
+
+| Offered to each cell | 1 cell | 2 cells | 4 cells |
+|---|---|---|---|
+| 120,000/s | 99.35% | 99.51%, and 4 answers after a second | 99.70% |
+| 150,000/s | 99.59% | 99.87% | 99.81% |
+| 180,000/s | 98.31% | 99.71% | 98.76% |
+
+At `0270032`, four cells out of eight kept only 98.29% at 150,000/s each, just after all eight had kept 99.01% at that rate. By then their quotas were full, so every signer was deleting files as fast as it wrote them. We did not test whether that was the cause. Runs of 30 s from empty disks may therefore flatter a cell.
+
+Two more runs on those eight cells were made, but their reports were lost with the machines: four cells at 120,000/s each, and a whole cell killed at 240,000/s. The plot of the eight went with them. The last figure for a killed cell is from `9e19a30`: its 7,884 requests of the next half second were refused with `retry`, and then 99.98% were in time.

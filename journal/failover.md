@@ -86,3 +86,31 @@ The same check found IDs that got `retry` for ten minutes: raced with two messag
 ## A failure of the test
 
 One run of `too-few` failed its first window with 97.2%, because the cut that was due at 10 s was made at 9.3 s, inside the window. Made no earlier than 10 s, with the workload unchanged, it passed, as it had before.
+
+## Stalls after a power loss on all seven
+
+`too-few` failed its last window on a cell whose quotas were full: 95.99% at `56191d2`, 97.30% at `5b3bd8e` and 97.72% at `0270032`. On a new cell it kept 100% at the last two. Signing stalled for 300 to 500 ms about every 2.1 s.
+
+We suspected `fsync`, behind the rebuilding of the reserves. Probes on the signers saw no sync and no wake-up over 60 ms. But a coordinator's round trips to all seven rose together, and only after the first of four power losses, the one that freed gigabytes of page cache.
+
+So we took two machines with no oncesig, wrote 5 GB on one, cut its power, and timed a one-byte TCP echo. It stalled for 60 to 70 ms at a time, every 2.1 s for 20 s, and otherwise took under 8 ms. The period is that at which Linux reports free pages to its host, which we take to be the cause. With all seven in step, no lane was free of it. The workload is unchanged, and both runs are reported.
+
+## Two sets of machines
+
+The one-cell workloads ran once at `5b3bd8e`, and 40 minutes later on other machines at `0270032`. The only change between them paces the restocking of the reserve and idle lanes.
+
+| | `5b3bd8e` | `0270032` |
+|---|---|---|
+| All up: p99, worst window, answers after a second | 78 ms, 100%, 0 | 89 ms, 99.52%, 488 |
+| Three down: p99, worst window | 123 ms, 100% | 122 ms, 99.58% |
+| The same on 2-core signers | 126 ms, 100% | 129 ms, 98.88% |
+| Power losses: gap, worst window, answers after a second | 144 ms, 99.90%, 0 | 207 ms, 99.72%, 1 |
+| Network faults: worst window | 99.97% | 99.54% |
+| A flooded coordinator: answers after a second | 0 | 27,657 |
+| A client beside floods: worst window | 99.35% | 97.70% |
+| `rising`, 4-core: the worst second once refusals begin | 211,000/s | 99,000/s |
+| The same on 2-core signers | 103,000/s | 5,000/s |
+
+We did not separate the commit from the machines. Some things point to the machines. The stalls also came with three parties down, where no reserve is made. The late answers with all up were signatures, not refusals, so the time was lost where no coordinator's deadline counted it. And a trial on a third set, before either commit, had a like stall at 30,000/s. But both sets lost about the same small time to their hosts, and the dip as overload begins came in both `rising` runs of the later commit and in neither of the earlier. Running the two commits side by side would settle it.
+
+For the record, ten minutes at `9e19a30` had a p99 of 91 ms with all up and 131 ms with three down, at 173 and 164 µs a signature.

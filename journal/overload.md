@@ -62,3 +62,13 @@ The turns were fair all along: the two floods always got within 6% of each other
 - **A livelock.** In the second row the leases ran out for a moment, and 14,000 requests waited for a lane. Each worked out for itself why there was none, so a sweep outlasted its period, and every arriving message started another. Beats came so late that parties stopped listing their lanes, and the flood got 17,419 signatures in 20 s.
 
 What still misses is the first half second of a flood, before the window has found its size. The floods themselves got 60,000 to 130,000/s from run to run, for a reason that we did not find, and the runs that gave them more were the ones that came closer to the bar.
+
+## Capacity over time
+
+| Where a rising load is first refused | 4-core signers | 2-core signers |
+|---|---|---|
+| Up to `189b120` | 135,000/s | 70,000/s |
+| `5b3bd8e` | 225,000/s | 140,000/s |
+| `0270032` | 215,000/s | 145,000/s |
+
+At `5b3bd8e` every overload workload answered every attempt within a second. At `0270032`, on other machines, three did not; see "Two sets of machines" in failover.md.
