@@ -111,6 +111,6 @@ The one-cell workloads ran once at `5b3bd8e`, and 40 minutes later on other mach
 | `rising`, 4-core: the worst second once refusals begin | 211,000/s | 99,000/s |
 | The same on 2-core signers | 103,000/s | 5,000/s |
 
-We did not separate the commit from the machines. Some things point to the machines. The stalls also came with three parties down, where no reserve is made. The late answers with all up were signatures, not refusals, so the time was lost where no coordinator's deadline counted it. And a trial on a third set, before either commit, had a like stall at 30,000/s. But both sets lost about the same small time to their hosts, and the dip as overload begins came in both `rising` runs of the later commit and in neither of the earlier. Running the two commits side by side would settle it.
+We did not separate the commit from the machines. Some things point to the machines. The stalls also came with three parties down, where no reserve is made. The late answers with all up were signatures, not refusals, so the time was lost where no coordinator's deadline counted it. But both sets lost about the same small time to their hosts, and the dip as overload begins came in both `rising` runs of the later commit and in neither of the earlier. Running the two commits side by side would settle it.
 
 For the record, ten minutes at `9e19a30` had a p99 of 91 ms with all up and 131 ms with three down, at 173 and 164 µs a signature.
