@@ -109,3 +109,5 @@ We first compared these settings by whole runs, three each on a quiet machine. T
 ## Why not 2 V
 
 Rule 17 has four signers each compute the group commitment, and rule 14 has seven parties each store the result. With nonces and verification those come to 36 us, or 1 V, before a byte is sent. No other row is over 0.25 V.
+
+At `0270032`, on a quiet machine, the peak cost 90 us (2.42 V) and 100,000 a second cost 74 (1.81 V). The table's 78 came from 12 busy cores. Our guess at the difference is that idle cores sleep more deeply and wake colder; we did not test it. For the record, `228ceb4` had cost 187 us (3.67 V) on Intel, and had failed to hold 100,000 a second for a minute.
