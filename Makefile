@@ -2,7 +2,7 @@
 # `make GOEXPERIMENT= build` gives the portable build.
 export GOEXPERIMENT ?= simd
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)
-BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X keelway.example/oncesig/internal/cli.version=$(VERSION)'
+BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X keelway.example/oncesig/internal/ops/cli.version=$(VERSION)'
 PREFIX ?= /usr/local
 PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
@@ -35,7 +35,7 @@ mutants: build
 SEED ?= 1
 SEEDS ?= 1000
 simulate:
-	go run ./internal/sim/cmd/simulate -seed $(SEED) -count $(SEEDS)
+	go run ./internal/testing/sim/cmd/simulate -seed $(SEED) -count $(SEEDS)
 
 bin/golangci-lint: tools/go.mod
 	GOEXPERIMENT= go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
@@ -43,11 +43,11 @@ bin/golangci-lint: tools/go.mod
 lint: bin/golangci-lint
 	go vet $(LINT)
 	bin/golangci-lint run $(LINT)
-	bin/golangci-lint run --build-tags unprotected ./cmd/oncesig-unprotected ./internal/unprotected
+	bin/golangci-lint run --build-tags unprotected ./cmd/oncesig-unprotected ./internal/safety/unprotected
 
 generate:
 	api/generate.sh
-	go generate ./internal/curve
+	go generate ./internal/crypto/curve
 
 install:
 	$(BUILD) -o $(DESTDIR)$(PREFIX)/bin/ ./cmd/oncesig

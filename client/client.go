@@ -21,7 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Defaults for Config.

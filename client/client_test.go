@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/apiserver/apitest"
-	"keelway.example/oncesig/internal/secret"
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // patience only keeps a broken test from hanging.

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // Code tells a refused caller what to do. Test for one with errors.Is.

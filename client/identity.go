@@ -6,11 +6,11 @@ import (
 	"fmt"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/approval"
-	"keelway.example/oncesig/internal/credential"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/secret"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/credential"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Identity is a client's secret key, bound to a cluster. With it the SDK approves

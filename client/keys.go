@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // DefaultGroup is the group of keys whose maker names none.

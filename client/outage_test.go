@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/apiserver/apitest"
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // The coordinator refuses each call's first try, and holds every later one. Were

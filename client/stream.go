@@ -11,7 +11,7 @@ import (
 	"unicode/utf8"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // DefaultLinger is the least time between batches while requests are unanswered.

@@ -11,9 +11,9 @@ import (
 	"filippo.io/edwards25519"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/apiserver/apitest"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // A signature whose R is off by the point of order 2 passes every batch equation

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 var errUnvouched = errors.New("the parties do not vouch for the keys that the coordinator returned")

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/apiserver"
-	"keelway.example/oncesig/internal/apiserver/apitest"
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // thief is a coordinator that answers every question with one key, and has the

@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"keelway.example/oncesig/internal/harness/cli"
+	"keelway.example/oncesig/internal/testing/harness/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

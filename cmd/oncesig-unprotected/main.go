@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelway.example/oncesig/internal/config"
-	"keelway.example/oncesig/internal/daemon"
-	"keelway.example/oncesig/internal/harness/hosted"
-	"keelway.example/oncesig/internal/unprotected"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/safety/unprotected"
+	"keelway.example/oncesig/internal/testing/harness/hosted"
 )
 
 func main() {

@@ -14,13 +14,13 @@ import (
 	"slices"
 	"sync"
 
-	"keelway.example/oncesig/internal/daemon"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/reserve"
-	"keelway.example/oncesig/internal/wire"
-	"keelway.example/oncesig/internal/witness"
+	"keelway.example/oncesig/internal/party/reserve"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety/witness"
 )
 
 // line is one record of the seats file: the incarnation, a seat that joined a

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"keelway.example/oncesig/internal/cli"
+	"keelway.example/oncesig/internal/ops/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

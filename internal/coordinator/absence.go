@@ -3,9 +3,9 @@ package coordinator
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/presence"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // hopeFor is how long a party that fell silent is expected back with its seats.

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/curve"
-	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // doubtPrice is held against a party that refused a request which others then signed.

@@ -3,11 +3,11 @@ package coordinator
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/curve"
-	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/status"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/status"
 )
 
 // convictionPrice keeps a party that sent a wrong value out of use for about a

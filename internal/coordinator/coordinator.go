@@ -11,14 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/keys"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/presence"
-	"keelway.example/oncesig/internal/status"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // sweepPeriod is how often requests under way are checked against their timers.

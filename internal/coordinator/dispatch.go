@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
-	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/frost"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/presence"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Bounds on what is let in (rule 15). A client may hold as much of each as is

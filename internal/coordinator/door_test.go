@@ -3,8 +3,8 @@ package coordinator
 import (
 	"testing"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 func TestClientsGetEqualWeightsWhateverTheirMessages(t *testing.T) {

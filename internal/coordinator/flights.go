@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/presence"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/frost"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/presence"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // How much to lease. An idle lane holds enough to carry the whole load until

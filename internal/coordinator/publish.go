@@ -3,9 +3,9 @@ package coordinator
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // publishBatches is how many batches' results travel together under load.

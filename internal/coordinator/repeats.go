@@ -4,8 +4,8 @@ import (
 	"hash/crc32"
 	"time"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // A retry of a request that was signed burns four nonces to learn so, and a

@@ -3,10 +3,10 @@ package coordinator
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/frost"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/presence"
-	"keelway.example/oncesig/internal/wire"
-	"keelway.example/oncesig/internal/witness"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety/witness"
 )
 
 const (

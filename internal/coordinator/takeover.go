@@ -1,9 +1,9 @@
 package coordinator
 
 import (
-	"keelway.example/oncesig/internal/frost"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // maxRoundStep keeps one lying party from using up the rounds.

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/presence"
+	"keelway.example/oncesig/internal/protocol/presence"
 )
 
 const (

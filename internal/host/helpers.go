@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Uint64 returns a random number.

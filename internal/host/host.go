@@ -11,8 +11,8 @@ import (
 	"log/slog"
 	"time"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Phase lets processes act in step. Messages that arrive together share one

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"io/fs"
 
-	"keelway.example/oncesig/internal/dkg"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/seal"
-	"keelway.example/oncesig/internal/secret"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Archive reads the certified transcripts in a party's data directory. It takes

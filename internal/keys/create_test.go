@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 func TestCreateIsIdempotentLabelByLabel(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // Desk is a coordinator's side of making and finding keys in one cell. It is a

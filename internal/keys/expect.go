@@ -3,7 +3,7 @@ package keys
 import (
 	"sync/atomic"
 
-	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // touchGroup is about as many cache misses as a core keeps open.

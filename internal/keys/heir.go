@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // The heir is the cell that would make keys if this one left the manifest. A run

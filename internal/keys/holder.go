@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/secret"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 const tickEvery = 250 * time.Millisecond

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/codec"
-	"keelway.example/oncesig/internal/dkg"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // redeal returns another dealing that party p might sign for a run of one label.

@@ -8,18 +8,18 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/approval"
-	"keelway.example/oncesig/internal/curve"
-	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/manifest/fixture"
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 func must[T any](v T, err error) T {

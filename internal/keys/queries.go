@@ -6,13 +6,13 @@ import (
 	"slices"
 	"sort"
 
-	"keelway.example/oncesig/internal/codec"
-	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 var errCursor = errors.New("cursor: not the value that an earlier page gave as next")

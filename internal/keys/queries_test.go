@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 func (n *network) listAll(r service.ListKeys) (keys []service.KeyInfo) {

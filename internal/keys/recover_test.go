@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host/memdisk"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/service"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 func (n *network) wipe(x *node) *node { return n.restartOn(x, memdisk.New(nil)) }

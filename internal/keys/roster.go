@@ -1,10 +1,10 @@
 package keys
 
 import (
-	"keelway.example/oncesig/internal/dkg"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/secret"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // NewRoster returns what key generation needs of a manifest.

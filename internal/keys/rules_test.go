@@ -3,8 +3,8 @@ package keys
 import (
 	"testing"
 
-	"keelway.example/oncesig/internal/dkg"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 func TestAPartySignsOnlyATranscriptThatItHasSynced(t *testing.T) {

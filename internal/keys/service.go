@@ -3,7 +3,7 @@ package keys
 import (
 	"context"
 
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // NewService returns the blocking form of a desk. step must run a function as a

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"keelway.example/oncesig/internal/curve"
-	"keelway.example/oncesig/internal/dkg"
-	"keelway.example/oncesig/internal/frost"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Share is a party's part in one key. It never changes or moves, and holds no

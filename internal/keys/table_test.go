@@ -8,12 +8,12 @@ import (
 	"sync"
 	"testing"
 
-	"keelway.example/oncesig/internal/codec"
-	"keelway.example/oncesig/internal/disk"
-	"keelway.example/oncesig/internal/dkg"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/hosttest"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest/fixture"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
 func fakeID(i int) ident.Key { return sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(i))) }

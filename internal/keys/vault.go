@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"strconv"
 
-	"keelway.example/oncesig/internal/codec"
-	"keelway.example/oncesig/internal/dkg"
-	"keelway.example/oncesig/internal/frost"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/seal"
-	"keelway.example/oncesig/internal/secret"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Directories of the data directory. Each name is also its records' sealed kind.

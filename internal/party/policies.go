@@ -5,13 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/presence"
-	"keelway.example/oncesig/internal/seal"
-	"keelway.example/oncesig/internal/status"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 const (

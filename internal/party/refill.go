@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/lane"
+	"keelway.example/oncesig/internal/party/lane"
 )
 
 const (

@@ -1,6 +1,6 @@
 package party
 
-import "keelway.example/oncesig/internal/status"
+import "keelway.example/oncesig/internal/protocol/status"
 
 // unready says why the party serves no spend or inquiry, or nothing if it does.
 func (p *Party) unready() string {

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"keelway.example/oncesig/internal/ident"
+	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Tuning sizes a party. None of it bears on safety.

@@ -1,10 +1,10 @@
 package party
 
 import (
-	"keelway.example/oncesig/internal/approval"
-	"keelway.example/oncesig/internal/ident"
 	"keelway.example/oncesig/internal/keys"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/approval"
 )
 
 // warden applies the party's own policy to requests (rule 16).

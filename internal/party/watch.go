@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/lane"
-	"keelway.example/oncesig/internal/presence"
-	"keelway.example/oncesig/internal/status"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/party/lane"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const (

@@ -10,16 +10,16 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/config"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/manifest/fixture"
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/seal"
-	"keelway.example/oncesig/internal/status"
-	"keelway.example/oncesig/internal/testcluster"
-	"keelway.example/oncesig/internal/transport"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host/transport"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 func TestACoordinatorWithNoClientKeyGetsNothingSigned(t *testing.T) {

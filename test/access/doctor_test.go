@@ -7,10 +7,10 @@ import (
 	"syscall"
 	"testing"
 
-	"keelway.example/oncesig/internal/config"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/manifest"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // diagnoses waits until doctor prints every pattern, and fails just if it should.

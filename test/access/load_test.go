@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
+	"keelway.example/oncesig/internal/ops/dev"
 )
 
 func TestARevocationUnderLoadStopsOneClientAndNoOther(t *testing.T) {

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/manifest/fixture"
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/secret"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 func TestMain(m *testing.M) { testcluster.Main(m) }

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"testing"
 
-	"keelway.example/oncesig/internal/audit"
-	"keelway.example/oncesig/internal/config"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/status"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/audit"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // export runs `audit export` for a party and returns the file.

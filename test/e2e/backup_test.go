@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // signWithEach relies on the SDK to verify every signature.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // idIn waits until a coordinator hands out request IDs of the given cell.

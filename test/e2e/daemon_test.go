@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/config"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // certify writes a fresh certificate for loopback, and returns a configuration that trusts only it.

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // Every kind of file in a data directory, as a pattern.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // devFile has the fixed names of dev.json, spelled out again on purpose.

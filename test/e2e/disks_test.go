@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/oncall"
-	"keelway.example/oncesig/internal/status"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 func (c *cluster) noAlarms() {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // Two callers want the same labels through different coordinators, while the

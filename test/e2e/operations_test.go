@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/policy"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 func (c *cluster) metrics(n *dev.Node) string {

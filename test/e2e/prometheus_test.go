@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 const deploy = "../../deploy/"

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // foursomes yields each of the 35 sets of four parties, with the three left out.

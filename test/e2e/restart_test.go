@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // The size of the two drills, which docs/testing.md runs in full.

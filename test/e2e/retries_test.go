@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 func TestOneIDGivesOneSignatureThroughAnyCoordinator(t *testing.T) {

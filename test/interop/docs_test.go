@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // workers builds each example, and returns the command that runs it.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // signTwice signs a name under one ID through each client.

@@ -1,4 +1,4 @@
-// Plays two of four signers against internal/frost. Reads one JSON job from
+// Plays two of four signers against internal/crypto/frost. Reads one JSON job from
 // standard input and writes one JSON answer; all bytes are hex.
 //
 // Both bindings' tests use it: "rfc9591" runs @noble/curves' own FROST, and

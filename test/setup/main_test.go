@@ -9,7 +9,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"keelway.example/oncesig/internal/cli"
+	"keelway.example/oncesig/internal/ops/cli"
 )
 
 func TestMain(m *testing.M) {

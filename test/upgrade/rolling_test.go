@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 var from = flag.String("from", "", "the oncesig that TestUpgradeInTwoHalves starts with, in place of this build")

@@ -13,10 +13,10 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/config"
-	"keelway.example/oncesig/internal/dev"
-	"keelway.example/oncesig/internal/status"
-	"keelway.example/oncesig/internal/testcluster"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 func TestMain(m *testing.M) { testcluster.Main(m) }

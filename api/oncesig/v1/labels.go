@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"keelway.example/oncesig/internal/service"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // Label returns text in the form that is stored and that tags cover. Without it,

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/ident"
-	"keelway.example/oncesig/internal/wire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Sent is a message as its recipient would decode it.

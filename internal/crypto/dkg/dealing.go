@@ -1,0 +1,184 @@
+package dkg
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// Dealing is one party's contribution to every key of a run.
+type Dealing struct {
+	Sharing
+	Ephemeral [32]byte // the X25519 key that the shares are encrypted with
+	Proofs    []Proof  // by key
+}
+
+func (d *Dealing) fields(c *codec.Codec) {
+	d.Sharing.fields(c)
+	c.Fixed(d.Ephemeral[:])
+	codec.List(c, &d.Proofs, MaxKeys, (*Proof).fields)
+}
+
+// Deal makes the member's dealing. Every secret in it depends on the whole run
+// as well as on fresh, so a memory clone with the same random bytes deals the
+// same thing or something unrelated (rule 4).
+func (m *Member) Deal(run *Run, fresh [32]byte) (*Dealing, error) {
+	context, keys := m.context(run), len(run.Labels)
+	seed := m.prf.Derive("dkg dealing", context[:], fresh[:])
+	defer clear(seed[:])
+	secrets := expand(seed.Derive("polynomials"), (m.Cluster.Threshold+1)*keys)
+	defer clear(secrets)
+	nonces, flat := secrets[:keys], secrets[keys:]
+	coefficients := slices.Collect(slices.Chunk(flat, keys))
+
+	points := make([]curve.Eighth, len(flat))
+	curve.BaseMult(points, flat)
+	d := &Dealing{Sharing: Sharing{Commitments: slices.Collect(slices.Chunk(points, keys))}}
+	d.Proofs = prove(context[:], m.party, coefficients[0], d.Commitments[0], nonces)
+
+	private := seed.Derive("ephemeral")
+	ephemeral, err := ecdh.X25519().NewPrivateKey(private[:])
+	if err != nil {
+		return nil, fmt.Errorf("share encryption: %w", err)
+	}
+	d.Ephemeral = [32]byte(ephemeral.PublicKey().Bytes())
+	for recipient := range m.Cluster.Everyone().All() {
+		pad, err := pads(ephemeral, m.Encryption[recipient-1], context, m.party, recipient, d.Ephemeral, keys)
+		if err != nil {
+			return nil, err
+		}
+		shares := evaluate(coefficients, recipient)
+		for i := range shares {
+			shares[i].Add(&shares[i], &pad[i])
+		}
+		clear(pad)
+		d.Shares = append(d.Shares, ciphertexts(shares))
+	}
+	return d, nil
+}
+
+// Publish encodes a dealing and signs it, for this run and dealer alone.
+func (m *Member) Publish(run *Run, d *Dealing) []byte {
+	body := codec.Append(make([]byte, 0, m.size(len(run.Labels))), d.fields)
+	digest := m.dealingDigest(m.context(run), m.party, body)
+	return append(body, ed25519.Sign(m.identity, digest[:])...)
+}
+
+// BytesPerKey is what each key adds to a dealing. A transcript has its label in
+// place of the proof.
+func BytesPerKey(c ident.Cluster) int {
+	return c.Threshold*len(curve.Eighth{}) + c.Parties*len(Ciphertext{}) + len(Proof{}.R) + len(Proof{}.Z)
+}
+
+// size is a little more than a dealing for so many keys takes.
+func (r *Roster) size(keys int) int { return keys*BytesPerKey(r.Cluster) + 1024 }
+
+func (r *Roster) dealingDigest(context ident.Digest, dealer ident.Party, body []byte) ident.Digest {
+	return r.hash("dealing", context[:], []byte{byte(dealer)}, body)
+}
+
+// readDealing checks all that can be checked without a secret.
+func (m *Member) readDealing(context ident.Digest, dealer ident.Party, keys int, signed []byte) (*Dealing, ident.Digest, error) {
+	cut := max(0, len(signed)-ed25519.SignatureSize)
+	digest := m.dealingDigest(context, dealer, signed[:cut])
+	if !ed25519.Verify(m.Identities[dealer-1], digest[:], signed[cut:]) {
+		return nil, digest, ErrSignature
+	}
+	d := new(Dealing)
+	if err := codec.Decode(signed[:cut], d.fields); err != nil {
+		return nil, digest, err
+	}
+	if err := d.checkShape(m.Cluster, keys); err != nil {
+		return nil, digest, err
+	}
+	if dealer == m.party {
+		return d, digest, nil // it signed this, so it made the proofs
+	}
+	return d, digest, verifyProofs(context[:], dealer, d.Commitments[0], d.Proofs, m.prf.Derive("dkg proof weights", digest[:]))
+}
+
+// Check verifies the published dealings of all n parties, in order, and returns
+// their transcript and the member's shares. A fault in one is a [*DealerError].
+func (m *Member) Check(run *Run, published [][]byte) (*Transcript, []Key, error) {
+	if len(published) != m.Cluster.Parties {
+		return nil, nil, fmt.Errorf("%d dealings: %w", len(published), ErrShape)
+	}
+	context := m.context(run)
+	t := &Transcript{Run: *run, dealers: make([]dealer, len(published))}
+	dealings := make([]*Dealing, len(published))
+	for i := range published {
+		d, digest, err := m.readDealing(context, ident.Party(i+1), len(run.Labels), published[i])
+		if err != nil {
+			return nil, nil, &DealerError{Dealer: ident.Party(i + 1), Err: err}
+		}
+		dealings[i], t.dealers[i] = d, dealer{digest: digest, ephemeral: d.Ephemeral}
+	}
+	if err := t.sum(dealings); err != nil {
+		return nil, nil, err
+	}
+	if err := t.checkShape(m.Cluster, len(run.Labels)); err != nil {
+		return nil, nil, m.blame(t, dealings, err)
+	}
+	t.Bytes = codec.Append(make([]byte, 0, m.size(len(run.Labels))), t.fields)
+	t.ID = m.Identify(t.Bytes)
+	// Only the sum of the shares will ever be used, so only the sum is checked,
+	// unless there is someone to blame.
+	keys, err := m.Open(t)
+	if err != nil {
+		return nil, nil, m.blame(t, dealings, err)
+	}
+	return t, keys, nil
+}
+
+// sum adds up the dealings, whose shapes have been checked.
+func (s *Sharing) sum(dealings []*Dealing) error {
+	keys := len(dealings[0].Commitments[0])
+	terms := make([][]curve.Eighth, len(dealings))
+	for k := range dealings[0].Commitments {
+		for i, d := range dealings {
+			terms[i] = d.Commitments[k]
+		}
+		row := make([]curve.Eighth, keys)
+		if err := curve.Sum(row, terms); err != nil {
+			if bad, ok := errors.AsType[*curve.PointError](err); ok {
+				return &DealerError{Dealer: ident.Party(bad.Row + 1), Err: curve.ErrInvalidPoint}
+			}
+			return err
+		}
+		s.Commitments = append(s.Commitments, row)
+	}
+	for recipient := range dealings {
+		sums := make([]curve.Scalar, keys)
+		for i, d := range dealings {
+			if err := addTo(sums, d.Shares[recipient]); err != nil {
+				return &DealerError{Dealer: ident.Party(i + 1), Err: err}
+			}
+		}
+		s.Shares = append(s.Shares, ciphertexts(sums))
+	}
+	return nil
+}
+
+// blame names the first dealer whose shares for the member are wrong, or else
+// returns cause.
+func (m *Member) blame(t *Transcript, dealings []*Dealing, cause error) error {
+	context := m.context(&t.Run)
+	shares := make([]curve.Scalar, len(t.Labels))
+	for i, d := range dealings {
+		err := errors.Join(addTo(shares, d.Shares[m.party-1]), m.unpad(shares, context, ident.Party(i+1), d.Ephemeral))
+		if err == nil {
+			err = m.checkShares(shares, d.Commitments, t.dealers[i].digest)
+		}
+		clear(shares)
+		if err != nil {
+			return &DealerError{Dealer: ident.Party(i + 1), Err: err}
+		}
+	}
+	return cause
+}

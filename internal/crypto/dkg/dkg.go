@@ -1,0 +1,138 @@
+// Package dkg is dealerless key generation: Pedersen's protocol with proofs of
+// possession, for many independent keys at once (rules 19 and 20).
+//
+// Each party calls [Member.Deal], and then [Member.Check] on all n dealings,
+// which sums them into a [Transcript]. A transcript that all n have endorsed is
+// all that a party needs, beside its own secret, to get its shares with
+// [Member.Open].
+//
+// The package does no I/O and reads no randomness. Its functions are safe for
+// concurrent use.
+package dkg
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// MaxKeys is the most keys that one run makes. At n = 9, all its dealings still
+// fit in one message.
+const MaxKeys = 1000
+
+// Reasons for refusing a dealing or a transcript.
+var (
+	ErrShape     = errors.New("wrong number of commitments, shares or proofs")
+	ErrSignature = errors.New("a signature is missing or wrong")
+	ErrProof     = errors.New("a proof of possession is wrong")
+	ErrShare     = errors.New("a share does not match its commitments")
+	ErrIdentity  = errors.New("a commitment is the identity")
+)
+
+// DealerError names the party whose dealing is bad. Unless it wraps
+// [ErrSignature], which the carrier can cause too, that party signed the fault.
+type DealerError struct {
+	Dealer ident.Party
+	Err    error
+}
+
+func (e *DealerError) Error() string { return fmt.Sprintf("dealing of party %d: %v", e.Dealer, e.Err) }
+
+// Unwrap returns the fault.
+func (e *DealerError) Unwrap() error { return e.Err }
+
+// Roster is the public side of a cluster. Party p is at index p-1.
+type Roster struct {
+	Cluster    ident.Cluster
+	Identities []ed25519.PublicKey
+	Encryption []*ecdh.PublicKey
+}
+
+// Member is one party with its secrets.
+type Member struct {
+	*Roster
+	party      ident.Party
+	identity   ed25519.PrivateKey
+	decryption *ecdh.PrivateKey
+	prf        seal.Key
+}
+
+// Member returns party p, whose polynomials are derived under prf.
+func (r *Roster) Member(p ident.Party, identity ed25519.PrivateKey, decryption *ecdh.PrivateKey, prf seal.Key) *Member {
+	return &Member{Roster: r, party: p, identity: identity, decryption: decryption, prf: prf}
+}
+
+// Format keeps the secrets out of logs.
+func (m *Member) Format(f fmt.State, _ rune) { _, _ = fmt.Fprintf(f, "party %d", m.party) }
+
+// Run says which keys are being made, and for whom.
+type Run struct {
+	Serial uint64 // chosen at random by the coordinator
+	Client ident.Client
+	Group  string
+	Labels []string
+}
+
+func (r *Run) fields(c *codec.Codec) {
+	codec.Uint(c, &r.Serial)
+	c.Fixed(r.Client[:])
+	c.String(&r.Group, ident.MaxName)
+	codec.List(c, &r.Labels, MaxKeys, func(s *string, c *codec.Codec) { c.String(s, ident.MaxName) })
+	c.Require(len(r.Labels) > 0)
+}
+
+// context is what everything in a run is bound to.
+func (r *Roster) context(run *Run) ident.Digest { return r.hash("run", codec.Append(nil, run.fields)) }
+
+// hash is domain-separated by cluster and purpose. Only the last part may vary
+// in length.
+func (r *Roster) hash(purpose string, parts ...[]byte) (d ident.Digest) {
+	h := sha256.New()
+	h.Write([]byte("oncesig dkg v1 " + purpose + "\x00"))
+	h.Write(r.Cluster.ID[:])
+	for _, part := range parts {
+		h.Write(part)
+	}
+	h.Sum(d[:0])
+	return d
+}
+
+// expand returns n secret scalars, each a PRF of key and its position.
+func expand(key seal.Key, n int) []curve.Scalar {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err)
+	}
+	stream := make([]byte, 32*n)
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stream, stream)
+	out := make([]curve.Scalar, n)
+	for i := range out {
+		out[i] = curve.ShortScalar((*[32]byte)(stream[32*i:]))
+	}
+	clear(stream)
+	return out
+}
+
+// pads returns the one-time pads under which a dealer sends a recipient its
+// shares: one for each key of the run. Either side passes its own private key
+// and the other's public key.
+func pads(own *ecdh.PrivateKey, other *ecdh.PublicKey, context ident.Digest, dealer, recipient ident.Party,
+	ephemeral [32]byte, keys int,
+) ([]curve.Scalar, error) {
+	shared, err := own.ECDH(other)
+	if err != nil {
+		return nil, fmt.Errorf("share encryption: %w", err)
+	}
+	defer clear(shared)
+	key := (*seal.Key)(shared).Derive("dkg pads", context[:], []byte{byte(dealer), byte(recipient)}, ephemeral[:])
+	return expand(key, keys), nil
+}

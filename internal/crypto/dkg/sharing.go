@@ -1,0 +1,122 @@
+package dkg
+
+import (
+	"crypto/ecdh"
+	"slices"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// Ciphertext is a share plus its pad, as a little-endian scalar. The sum of
+// several is the sum of their shares plus the sum of their pads.
+type Ciphertext [32]byte
+
+// Sharing is a polynomial for each key of a run: one dealer's, or the sum of all.
+type Sharing struct {
+	Commitments [][]curve.Eighth // by coefficient, then by key
+	Shares      [][]Ciphertext   // by recipient, then by key
+}
+
+func (s *Sharing) fields(c *codec.Codec) {
+	codec.List(c, &s.Commitments, ident.MaxParties, func(row *[]curve.Eighth, c *codec.Codec) {
+		codec.List(c, row, MaxKeys, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
+	})
+	codec.List(c, &s.Shares, ident.MaxParties, func(row *[]Ciphertext, c *codec.Codec) {
+		codec.List(c, row, MaxKeys, func(x *Ciphertext, c *codec.Codec) { c.Fixed(x[:]) })
+	})
+}
+
+// checkShape demands exactly t commitments for each key: one more would raise
+// the threshold unnoticed, and a last one that is the identity would lower it.
+func (s *Sharing) checkShape(c ident.Cluster, keys int) error {
+	if len(s.Commitments) != c.Threshold || len(s.Shares) != c.Parties ||
+		slices.ContainsFunc(s.Commitments, func(row []curve.Eighth) bool { return len(row) != keys }) ||
+		slices.ContainsFunc(s.Shares, func(row []Ciphertext) bool { return len(row) != keys }) {
+		return ErrShape
+	}
+	for _, row := range s.Commitments {
+		for i := range row {
+			if row[i].IsIdentity() {
+				return ErrIdentity
+			}
+		}
+	}
+	return nil
+}
+
+// addTo adds one recipient's ciphertexts to sums.
+func addTo(sums []curve.Scalar, row []Ciphertext) error {
+	var x curve.Scalar
+	for i := range row {
+		if _, err := x.SetCanonicalBytes(row[i][:]); err != nil {
+			return ErrShare
+		}
+		sums[i].Add(&sums[i], &x)
+	}
+	return nil
+}
+
+func ciphertexts(scalars []curve.Scalar) []Ciphertext {
+	row := make([]Ciphertext, len(scalars))
+	for i := range row {
+		row[i] = Ciphertext(scalars[i].Bytes())
+	}
+	return row
+}
+
+// unpad removes from shares the pads that one dealer put on them.
+func (m *Member) unpad(shares []curve.Scalar, context ident.Digest, dealer ident.Party, ephemeral [32]byte) error {
+	public, err := ecdh.X25519().NewPublicKey(ephemeral[:])
+	if err != nil {
+		return err
+	}
+	pad, err := pads(m.decryption, public, context, dealer, m.party, ephemeral, len(shares))
+	if err != nil {
+		return err
+	}
+	for i := range shares {
+		shares[i].Subtract(&shares[i], &pad[i])
+	}
+	clear(pad)
+	return nil
+}
+
+// checkShares tests a random combination of the member's shares against the
+// commitments. The digest must cover both, and the weights depend on it and on
+// the member's secret, so nobody can choose errors that cancel.
+func (m *Member) checkShares(shares []curve.Scalar, commitments [][]curve.Eighth, digest ident.Digest) error {
+	n := len(shares)
+	points, weights := make([]curve.Eighth, n+1), make([]curve.Scalar, n+1)
+	if err := curve.Evaluate(points[:n], commitments, uint8(m.party)); err != nil {
+		return err
+	}
+	curve.Weights(weights[:n], m.prf.Derive("dkg weights", digest[:]))
+	// The combination is secret, so it goes through the constant-time multiplication.
+	sum := make([]curve.Scalar, 1)
+	for i := range shares {
+		sum[0].MultiplyAdd(&weights[i], &shares[i], &sum[0])
+	}
+	sum[0].Negate(&sum[0])
+	curve.BaseMult(points[n:], sum)
+	clear(sum)
+	weights[n] = curve.ScalarOf(1)
+	ok, err := curve.VarTimeCheck(new(curve.Scalar), weights, points)
+	if err == nil && !ok {
+		return ErrShare
+	}
+	return err
+}
+
+// evaluate returns every polynomial's value at x.
+func evaluate(coefficients [][]curve.Scalar, at ident.Party) []curve.Scalar {
+	x := curve.ScalarOf(uint64(at))
+	values := slices.Clone(coefficients[len(coefficients)-1])
+	for k := len(coefficients) - 2; k >= 0; k-- {
+		for i := range values {
+			values[i].MultiplyAdd(&values[i], &x, &coefficients[k][i])
+		}
+	}
+	return values
+}

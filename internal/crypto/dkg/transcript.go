@@ -1,0 +1,192 @@
+package dkg
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+const transcriptVersion = 1
+
+// MaxTranscript bounds an encoded transcript, and an encoded dealing.
+const MaxTranscript = 1 << 20
+
+// Transcript is the outcome of a run: the sum of the dealings, which takes the
+// room of one. It holds no secret in the clear.
+type Transcript struct {
+	ID    ident.Digest
+	Bytes []byte // the encoding that ID is the hash of
+	Run
+	Sharing
+	dealers []dealer
+}
+
+type dealer struct {
+	digest    ident.Digest // of its dealing, so that parties who were shown different ones disagree
+	ephemeral [32]byte
+}
+
+func (t *Transcript) fields(c *codec.Codec) {
+	version := transcriptVersion
+	codec.Uint(c, &version)
+	c.Require(version == transcriptVersion)
+	t.Run.fields(c)
+	codec.List(c, &t.dealers, ident.MaxParties, func(d *dealer, c *codec.Codec) {
+		c.Fixed(d.digest[:])
+		c.Fixed(d.ephemeral[:])
+	})
+	t.Sharing.fields(c)
+}
+
+// Identify returns the ID of an encoded transcript.
+func (r *Roster) Identify(transcript []byte) ident.Digest { return r.hash("transcript", transcript) }
+
+// Parse decodes a transcript, which counts only once its endorsements are verified.
+func (r *Roster) Parse(b []byte) (*Transcript, error) {
+	t := &Transcript{ID: r.Identify(b), Bytes: b}
+	if err := codec.Decode(b, t.fields); err != nil {
+		return nil, fmt.Errorf("transcript: %w", err)
+	}
+	if len(t.dealers) != r.Cluster.Parties {
+		return nil, ErrShape
+	}
+	if err := t.checkShape(r.Cluster, len(t.Labels)); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// Key is one party's part in one key.
+type Key struct {
+	Secret frost.KeyShare
+	ID     ident.Key
+	Point  curve.Eighth // the public key
+	Public ident.Digest // hash of the commitments, which fix every verification share
+}
+
+// Open decrypts the member's shares, one for each label, and checks them
+// against the commitments.
+func (m *Member) Open(t *Transcript) ([]Key, error) {
+	context := m.context(&t.Run)
+	shares := make([]curve.Scalar, len(t.Labels))
+	defer clear(shares)
+	if err := addTo(shares, t.Shares[m.party-1]); err != nil {
+		return nil, err
+	}
+	for i, d := range t.dealers {
+		if err := m.unpad(shares, context, ident.Party(i+1), d.ephemeral); err != nil {
+			return nil, err
+		}
+	}
+	if err := m.checkShares(shares, t.Commitments, t.ID); err != nil {
+		return nil, err
+	}
+	encoded := make([][]curve.Encoded, len(t.Commitments))
+	for k, row := range t.Commitments {
+		encoded[k] = make([]curve.Encoded, len(row))
+		if err := curve.Encode(encoded[k], row); err != nil {
+			return nil, err
+		}
+	}
+	keys := make([]Key, len(shares))
+	var all []byte
+	for i := range keys {
+		all = append(all[:0], "oncesig commitments v1"...)
+		for k := range encoded {
+			all = append(all, encoded[k][i][:]...)
+		}
+		keys[i] = Key{
+			Secret: frost.NewKeyShare(&shares[i]), ID: ident.Key(encoded[0][i]),
+			Point: t.Commitments[0][i], Public: sha256.Sum256(all),
+		}
+	}
+	return keys, nil
+}
+
+// VerificationShares returns the public side of every party's share of key i.
+func (t *Transcript) VerificationShares(i int) ([]curve.Eighth, error) {
+	column := make([][]curve.Eighth, len(t.Commitments))
+	for k, row := range t.Commitments {
+		column[k] = row[i : i+1]
+	}
+	out := make([]curve.Eighth, len(t.Shares))
+	for p := range out {
+		if err := curve.Evaluate(out[p:p+1], column, uint8(p+1)); err != nil {
+			return nil, err
+		}
+	}
+	return out, nil
+}
+
+// Statement is what a party says about a transcript by signing it.
+type Statement string
+
+// The statements.
+const (
+	// Checked means that the party's shares in the transcript are right.
+	Checked Statement = "checked"
+	// Stored means that the party has the transcript on disk, and will say so of
+	// no other with one of its labels.
+	Stored Statement = "stored"
+)
+
+// Endorsement is a party's signature on a statement.
+type Endorsement [ed25519.SignatureSize]byte
+
+// Fields codes the endorsement.
+func (e *Endorsement) Fields(c *codec.Codec) { c.Fixed(e[:]) }
+
+// Endorse signs a statement about a transcript.
+func (m *Member) Endorse(s Statement, id ident.Digest) Endorsement {
+	digest := m.hash(string(s), id[:])
+	return Endorsement(ed25519.Sign(m.identity, digest[:]))
+}
+
+// Endorsed reports whether e is party p's signature on a statement.
+func (r *Roster) Endorsed(s Statement, id ident.Digest, p ident.Party, e Endorsement) bool {
+	digest := r.hash(string(s), id[:])
+	return r.Cluster.Everyone().Has(p) && ed25519.Verify(r.Identities[p-1], digest[:], e[:])
+}
+
+// Unanimous returns an ErrSignature unless all n parties, in order, endorsed a statement.
+func (r *Roster) Unanimous(s Statement, id ident.Digest, all []Endorsement) error {
+	if len(all) != r.Cluster.Parties {
+		return fmt.Errorf("%d of %d parties: %w", len(all), r.Cluster.Parties, ErrSignature)
+	}
+	for p := range r.Cluster.Everyone().All() {
+		if !r.Endorsed(s, id, p, all[p-1]) {
+			return fmt.Errorf("party %d: %w", p, ErrSignature)
+		}
+	}
+	return nil
+}
+
+// Record is a transcript with every party's endorsement of one statement. With
+// [Stored] endorsements it is the certificate of its keys.
+type Record struct {
+	Endorsements []Endorsement
+	Transcript   []byte
+}
+
+// Fields codes the record.
+func (rec *Record) Fields(c *codec.Codec) {
+	codec.List(c, &rec.Endorsements, ident.MaxParties, (*Endorsement).Fields)
+	c.Bytes(&rec.Transcript, MaxTranscript)
+}
+
+// Verify returns the record's transcript if all n parties made the statement.
+func (r *Roster) Verify(s Statement, rec *Record) (*Transcript, error) {
+	t, err := r.Parse(rec.Transcript)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.Unanimous(s, t.ID, rec.Endorsements); err != nil {
+		return nil, err
+	}
+	return t, nil
+}

@@ -1,0 +1,125 @@
+package frost
+
+import (
+	"errors"
+	"slices"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+)
+
+// Combine turns bySigner[s][i], signer s's commitment for signature i, into
+// what the signers are sent: [Binding.Width] commitments for each signature in
+// turn. An invalid commitment gives a [*CulpritError]. Sums that cancel give
+// [ErrIdentity], and can only come from a signer who saw the others' first.
+func (b Binding) Combine(bySigner [][]Commitment) ([]Commitment, error) {
+	if err := b.check(); err != nil {
+		return nil, err
+	}
+	if len(bySigner) < 2 {
+		return nil, ErrSigners
+	}
+	n := len(bySigner[0])
+	work := getScratch()
+	defer work.release()
+	points := rows(resize(&work.points, 2*n*len(bySigner)), len(bySigner))
+	for s, own := range bySigner {
+		if len(own) != n {
+			return nil, ErrCount
+		}
+		if anyIdentity(appendPoints(points[s][:0], own)) {
+			return nil, &CulpritError{Index: s}
+		}
+	}
+	if b == FROST3 {
+		return sumCommitments(points)
+	}
+	out := make([]Commitment, n*len(bySigner))
+	for s, own := range bySigner {
+		if curve.Validate(points[s]) != nil {
+			return nil, &CulpritError{Index: s}
+		}
+		for i := range own {
+			out[i*len(bySigner)+s] = own[i]
+		}
+	}
+	return out, nil
+}
+
+func sumCommitments(points [][]curve.Eighth) ([]Commitment, error) {
+	sums := points[0]
+	if bad, ok := errors.AsType[*curve.PointError](curve.Sum(sums, points)); ok {
+		return nil, &CulpritError{Index: bad.Row}
+	}
+	if anyIdentity(sums) {
+		return nil, ErrIdentity
+	}
+	out := make([]Commitment, len(sums)/2)
+	setCommitments(out, sums)
+	return out, nil
+}
+
+func anyIdentity(points []curve.Eighth) bool {
+	for i := range points {
+		if points[i].IsIdentity() {
+			return true
+		}
+	}
+	return false
+}
+
+// Blame checks each share of one signature (RFC 9591, section 5.4). It returns
+// the identifiers of the signers whose shares are wrong, and the true group
+// commitment. The request holds the combined commitments; own, verification
+// and shares have one entry for each signer. An error means that the other
+// inputs do not fit together, so that no share can be judged.
+func (b Binding) Blame(signers []uint8, req Request, own []Commitment, verification []curve.Eighth, shares []Share) (bad []uint8, r curve.Encoded, err error) {
+	if len(own) != len(signers) || len(verification) != len(signers) || len(shares) != len(signers) {
+		return nil, r, ErrCount
+	}
+	round, err := b.Prepare(signers, []Request{req})
+	if err != nil {
+		return nil, r, err
+	}
+	if err := round.checkCombined(own); err != nil {
+		return nil, r, err
+	}
+	for s, signer := range signers {
+		ok, err := round.checkShare(s, &own[s], &verification[s], &shares[s])
+		if err != nil {
+			return nil, r, err
+		}
+		if !ok {
+			bad = append(bad, signer)
+		}
+	}
+	return bad, round.group[0], nil
+}
+
+// checkCombined checks that the first signature's commitments came from own.
+func (r *Round) checkCombined(own []Commitment) error {
+	combined, err := r.binding.Combine(slices.Collect(slices.Chunk(own, 1)))
+	if err != nil {
+		return err
+	}
+	list := make([]curve.Encoded, 2*len(combined))
+	if err := curve.Encode(list, appendPoints(nil, combined)); err != nil {
+		return err
+	}
+	if !slices.Equal(list, r.list(0)) {
+		return ErrMismatch
+	}
+	return nil
+}
+
+// checkShare tests z·B = D + ρ·E + c·λ·PK for the first signature.
+func (r *Round) checkShare(s int, own *Commitment, verification *curve.Eighth, share *Share) (bool, error) {
+	z, canonical := share.scalar()
+	if !canonical {
+		return false, nil
+	}
+	var weight curve.Scalar
+	weight.Multiply(&r.challenges[0], &r.lambdas[s])
+	return curve.VarTimeCheck(z.Negate(&z),
+		[]curve.Scalar{curve.ScalarOf(1), *r.factor(0, s), weight},
+		[]curve.Eighth{own.D, own.E, *verification})
+}

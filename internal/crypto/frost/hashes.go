@@ -1,0 +1,58 @@
+package frost
+
+import (
+	"crypto/sha512"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+)
+
+const (
+	rfcContext    = "FROST-ED25519-SHA512-v1"
+	frost3Context = "oncesig-FROST3-ED25519-SHA512-v1"
+)
+
+// hash returns the SHA-512 of its arguments, joined.
+func hash(parts ...[]byte) (digest [sha512.Size]byte) {
+	h := sha512.New()
+	for _, part := range parts {
+		h.Write(part)
+	}
+	h.Sum(digest[:0])
+	return digest
+}
+
+// challenge queues that of RFC 8032.
+func challenge(h *curve.Hasher, dst *curve.Scalar, r, key *curve.Encoded, message []byte) {
+	h.Add(dst, r[:], key[:], message)
+}
+
+// frost3Factor queues the binding factor of docs/frost3.md.
+func frost3Factor(h *curve.Hasher, dst *curve.Scalar, signers []identifier, sums []curve.Encoded, req *Request) {
+	var room [64]byte
+	head := append(room[:0], frost3Context...)
+	head = append(head, byte(len(signers)))
+	for _, id := range signers {
+		head = append(head, byte(id))
+	}
+	h.Add(dst, head, sums[0][:], sums[1][:], req.Key[:], req.MessageHash[:])
+}
+
+// rfcFactors queues signer s's binding factor for out[s][i] (RFC 9591, section
+// 4.4). The list holds each signer's D and E in turn.
+func rfcFactors(h *curve.Hasher, out [][]curve.Scalar, i int, signers []identifier, list []curve.Encoded, req *Request) {
+	const entry = 3 * 32
+	var room [9 * entry]byte
+	encoded := room[:0]
+	for s, id := range signers {
+		name := id.bytes()
+		encoded = append(encoded, name[:]...)
+		encoded = append(encoded, list[2*s][:]...)
+		encoded = append(encoded, list[2*s+1][:]...)
+	}
+	message := hash([]byte(rfcContext+"msg"), req.Message)
+	commitments := hash([]byte(rfcContext+"com"), encoded)
+	for s, id := range signers {
+		name := id.bytes()
+		h.Add(&out[s][i], []byte(rfcContext+"rho"), req.Key[:], message[:], commitments[:], name[:])
+	}
+}

@@ -1,0 +1,88 @@
+package process_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+func startAlone(t *testing.T, cores int) *node {
+	n := startNode(t, newCluster(), ident.Peer{Party: 1})
+	n.Step(func() { n.SetCores(cores) })
+	return n
+}
+
+func TestJobsRunInOrderUpToTheirLimit(t *testing.T) {
+	for class, limit := range map[host.Class]int{host.Sign: 8, host.Refill: 4, host.Background: 2, host.IO: 64} {
+		n := startAlone(t, 8)
+		const jobs = 100
+		started, release, done := make(chan int, jobs), make(chan bool), make(chan bool, jobs)
+		n.Step(func() {
+			for i := range jobs {
+				n.Work(class, func() { started <- i; <-release }, func() { done <- true })
+			}
+		})
+		for range limit {
+			if i := next(t, started); i >= limit {
+				t.Errorf("class %d: job %d started before its turn", class, i)
+			}
+		}
+		for want := limit; want < jobs; want++ {
+			release <- true
+			if i := next(t, started); i != want {
+				t.Errorf("class %d: job %d started, want %d", class, i, want)
+			}
+		}
+		close(release)
+		for range jobs {
+			next(t, done)
+		}
+	}
+}
+
+func TestWhoGetsAFreeCore(t *testing.T) {
+	n := startAlone(t, 2)
+	started, finishSign, finishRefill := make(chan host.Class, 10), make(chan bool), make(chan bool)
+	defer close(finishRefill)
+	n.Step(func() {
+		n.Work(host.Background, func() { started <- host.Background }, func() {})
+		for range 3 {
+			n.Work(host.Sign, func() { started <- host.Sign; <-finishSign }, func() {})
+		}
+		n.Work(host.Refill, func() { started <- host.Refill; <-finishRefill }, func() {})
+	})
+	if a, b := next(t, started), next(t, started); min(a, b) != host.Sign || max(a, b) != host.Refill {
+		t.Errorf("classes %d and %d started first; refill must keep one core", a, b)
+	}
+	for _, want := range []host.Class{host.Sign, host.Sign, host.Background} {
+		finishSign <- true
+		if got := next(t, started); got != want {
+			t.Errorf("class %d started, want %d", got, want)
+		}
+	}
+}
+
+func TestTimersFireInOrderAndNotEarly(t *testing.T) {
+	n := startAlone(t, 2)
+	fired := make(chan time.Duration, 10)
+	var spin func()
+	spin = func() { n.After(0, spin) } // must not shut out the others
+	n.Step(func() {
+		start := n.Now()
+		for _, d := range []time.Duration{time.Hour, 200 * time.Millisecond, 0, 100 * time.Millisecond} {
+			n.After(d, func() {
+				if n.Now()-start < d {
+					t.Errorf("%v fired early", d)
+				}
+				fired <- d / time.Millisecond
+			})
+		}
+		spin()
+	})
+	if got := []time.Duration{next(t, fired), next(t, fired), next(t, fired)}; !slices.IsSorted(got) {
+		t.Errorf("fired in the order %d", got)
+	}
+}

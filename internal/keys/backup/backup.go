@@ -1,0 +1,261 @@
+// Package backup copies a party's key transcripts to a directory that may be
+// stored anywhere, and from which every party can get its own shares back
+// (rule 20). A backup holds no nonce, so restoring one cannot cause reuse.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/disk"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+const transcriptDir = "transcripts"
+
+// Reasons why nothing was done.
+var (
+	ErrNoBackup = errors.New("there is no backup here")
+	ErrNoKeys   = errors.New("the party's data directory holds no keys")
+)
+
+// Operator is one party, working on a backup.
+type Operator struct {
+	Manifest *manifest.Manifest
+	Secret   *secret.Party
+	Cell     ident.Cell
+}
+
+// Report says what a backup holds and what was done with it.
+type Report struct {
+	Keys        int // in sound transcripts
+	Transcripts int // that are sound
+	Written     int // transcripts that were added or mended
+	// Exporter made the last export, at Exported. Both are zero without a sound index.
+	Exporter ident.Party
+	Exported time.Time
+	// Problems lists the files that are missing or unsound. The rest were still used.
+	Problems []error
+}
+
+// Export adds to the backup in dir each transcript of the party's data directory
+// that it lacks or has damaged. Nothing is ever removed, so an export from a
+// party that has lost keys does no harm.
+func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.Time) (*Report, error) {
+	archive := keys.NewArchive(data, o.Secret, o.Cell)
+	own, err := archive.List()
+	if err != nil {
+		return nil, err
+	}
+	if len(own) == 0 {
+		return nil, ErrNoKeys
+	}
+	if err := os.MkdirAll(filepath.Join(dir, transcriptDir), 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := disk.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	backup, report := os.DirFS(dir), &Report{Exporter: o.Secret.Number, Exported: now}
+	x, err := o.readIndex(backup)
+	switch {
+	case errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion):
+		return nil, fmt.Errorf("%w; export to another directory", err)
+	case err == nil:
+		own = append(own, x.ids...)
+	}
+	ids, err := withFiles(backup, own)
+	if err != nil {
+		return nil, err
+	}
+	roster := keys.NewRoster(o.Manifest)
+	err = report.each(ctx, ids, func(id ident.Digest) outcome { return o.exportOne(archive, roster, dir, id) })
+	if err != nil {
+		return nil, err
+	}
+	// The index goes last, so that an interrupted export leaves a sound backup.
+	return report, o.writeFile(dir, indexName, o.newIndex(ids, now))
+}
+
+func (o Operator) exportOne(archive *keys.Archive, roster *dkg.Roster, dir string, id ident.Digest) outcome {
+	count := func(rec *dkg.Record, err error) outcome {
+		var t *dkg.Transcript
+		if err == nil {
+			t, err = roster.Verify(dkg.Stored, rec)
+		}
+		if err != nil {
+			return outcome{problem: err}
+		}
+		return outcome{keys: len(t.Labels)}
+	}
+	old := count(o.readRecord(os.DirFS(dir), roster, id))
+	if old.problem == nil {
+		return old
+	}
+	rec, err := archive.Read(id)
+	fresh := count(rec, err)
+	if fresh.problem != nil {
+		return outcome{problem: fmt.Errorf("%w; and on the party's disk: %w", old.problem, fresh.problem)}
+	}
+	fresh.written, fresh.fatal = true, o.writeFile(dir, keys.FileName(transcriptDir, id), codec.Append(nil, rec.Fields))
+	return fresh
+}
+
+// Verify checks that the backup is whole, that all n parties signed each
+// transcript, and that the party's own shares in it are right.
+func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
+	vault := keys.NewVault(nil, o.Manifest, o.Secret, o.Cell)
+	return o.recoverAll(ctx, backup, vault, func(ident.Digest, *keys.Recovered) (bool, error) { return false, nil })
+}
+
+// Restore is Verify, and also writes to the disk of a stopped party each sound
+// transcript that it lacks.
+func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Report, error) {
+	vault := keys.NewVault(d, o.Manifest, o.Secret, o.Cell)
+	var saving sync.Mutex
+	return o.recoverAll(ctx, backup, vault, func(id ident.Digest, got *keys.Recovered) (bool, error) {
+		if _, err := vault.Read(id); err == nil {
+			return false, nil
+		}
+		saving.Lock()
+		defer saving.Unlock()
+		return true, vault.Save(got)
+	})
+}
+
+func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *keys.Vault,
+	keep func(ident.Digest, *keys.Recovered) (written bool, err error),
+) (*Report, error) {
+	report, roster := new(Report), keys.NewRoster(o.Manifest)
+	var listed []ident.Digest
+	x, indexErr := o.readIndex(backup)
+	if indexErr == nil {
+		listed, report.Exporter, report.Exported = x.ids, x.party, time.Unix(x.unix, 0)
+	} else {
+		report.Problems = append(report.Problems, fmt.Errorf("%w (so missing files cannot be noticed)", indexErr))
+	}
+	ids, err := withFiles(backup, listed)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("%w: %w", ErrNoBackup, indexErr)
+	}
+	return report, report.each(ctx, ids, func(id ident.Digest) outcome {
+		rec, err := o.readRecord(backup, roster, id)
+		if err != nil {
+			return outcome{problem: err}
+		}
+		got, err := vault.Recover(rec)
+		if err != nil {
+			return outcome{problem: fmt.Errorf("%s: %w", keys.FileName(transcriptDir, id), err)}
+		}
+		written, err := keep(id, got)
+		return outcome{keys: got.Len(), written: written, fatal: err}
+	})
+}
+
+// withFiles returns ids and those of the backup's files, once each and in order.
+func withFiles(backup fs.FS, ids []ident.Digest) ([]ident.Digest, error) {
+	present, err := keys.ListIDs(backup, transcriptDir)
+	ids = append(present, ids...)
+	slices.SortFunc(ids, func(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(ids), err
+}
+
+// outcome is what became of one transcript.
+type outcome struct {
+	keys    int
+	written bool
+	problem error // with this transcript alone
+	fatal   error
+}
+
+// each handles transcripts on all cores, and adds up their outcomes in order.
+func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident.Digest) outcome) error {
+	outcomes := make([]outcome, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, id := range ids {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			outcomes[i] = handle(id)
+			return outcomes[i].fatal
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, o := range outcomes {
+		if o.problem != nil {
+			r.Problems = append(r.Problems, o.problem)
+			continue
+		}
+		r.Keys += o.keys
+		r.Transcripts++
+		if o.written {
+			r.Written++
+		}
+	}
+	return nil
+}
+
+func (o Operator) readRecord(backup fs.FS, roster *dkg.Roster, id ident.Digest) (*dkg.Record, error) {
+	name := keys.FileName(transcriptDir, id)
+	plain, err := o.readFile(backup, name)
+	if err != nil {
+		return nil, err
+	}
+	rec := new(dkg.Record)
+	if codec.Decode(plain, rec.Fields) != nil || roster.Identify(rec.Transcript) != id {
+		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+	}
+	return rec, nil
+}
+
+func (o Operator) readFile(backup fs.FS, name string) ([]byte, error) {
+	if info, err := fs.Stat(backup, name); err == nil && (info.Size() > maxEnvelope || !info.Mode().IsRegular()) {
+		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+	}
+	file, err := fs.ReadFile(backup, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	}
+	if err != nil {
+		return nil, err
+	}
+	plain, err := disclose(o.Secret, name, file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return plain, nil
+}
+
+func (o Operator) writeFile(dir, name string, plain []byte) error {
+	file, err := enclose(o.Manifest, name, plain)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(filepath.Join(dir, name), file)
+}

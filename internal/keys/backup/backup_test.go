@@ -1,0 +1,218 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host/disk"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var noon = time.Unix(1_800_000_000, 0)
+
+// site is a cluster, party 1's data directory and a place for its backup.
+type site struct {
+	*fixture.Cluster
+	t         testing.TB
+	data, dir string
+	shares    [7][]dkg.Key
+}
+
+func newSite(tb testing.TB, seed byte) *site {
+	return &site{Cluster: fixture.Seeded(seed), t: tb, data: tb.TempDir(), dir: filepath.Join(tb.TempDir(), "backup")}
+}
+
+func (s *site) operator(p int) Operator {
+	return Operator{Manifest: s.Manifest, Secret: s.Parties[p-1]}
+}
+
+func (s *site) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// makeKeys runs a DKG, and returns its record and the name of its file in a backup.
+func (s *site) makeKeys(labels ...string) (*dkg.Record, string) {
+	run := &dkg.Run{Group: "private-group", Labels: labels}
+	var members []*dkg.Member
+	var dealings [][]byte
+	for _, p := range s.Parties {
+		m := keys.NewMember(s.Manifest, p)
+		members, dealings = append(members, m), append(dealings, m.Publish(run, must(m.Deal(run, [32]byte{}))))
+	}
+	t, _, err := members[0].Check(run, dealings)
+	s.check(err)
+	rec := &dkg.Record{Transcript: t.Bytes}
+	for i, m := range members {
+		rec.Endorsements, s.shares[i] = append(rec.Endorsements, m.Endorse(dkg.Stored, t.ID)), append(s.shares[i], must(m.Open(t))...)
+	}
+	d := must(disk.Open(s.data))
+	defer d.Close()
+	vault := keys.NewVault(d, s.Manifest, s.Parties[0], 0)
+	s.check(vault.Save(must(vault.Recover(rec))))
+	return rec, keys.FileName(transcriptDir, t.ID)
+}
+
+func (s *site) export() *Report {
+	return must(s.operator(1).Export(s.t.Context(), os.DirFS(s.data), s.dir, noon))
+}
+
+func (s *site) verify() *Report { return must(s.operator(5).Verify(s.t.Context(), os.DirFS(s.dir))) }
+
+func (s *site) read(name string) []byte { return must(os.ReadFile(filepath.Join(s.dir, name))) }
+
+func (s *site) write(name string, data []byte) {
+	s.check(os.WriteFile(filepath.Join(s.dir, name), data, 0o600))
+}
+
+func TestOneBackupRestoresEveryPartyInAnyCell(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a", "b")
+	s.makeKeys("c")
+	s.export()
+	for p := 1; p <= 7; p++ {
+		o, d := s.operator(p), memdisk.New(nil)
+		o.Cell = ident.Cell(p % 2)
+		r := must(o.Restore(t.Context(), os.DirFS(s.dir), d))
+		if r.Keys != 3 || r.Written != 2 || len(r.Problems) > 0 || r.Exporter != 1 || !r.Exported.Equal(noon) {
+			t.Fatalf("party %d: %+v", p, r)
+		}
+		if again := must(o.Restore(t.Context(), os.DirFS(s.dir), d)); again.Written != 0 {
+			t.Errorf("a second restore wrote %d transcripts", again.Written)
+		}
+		holder := keys.Open(hosttest.New(1), d, keys.Config{Manifest: s.Manifest, Secret: o.Secret, Self: ident.Peer{Cell: o.Cell, Party: o.Secret.Number}})
+		for _, want := range s.shares[p-1] {
+			if got := holder.Find(want.ID); got == nil || got.Secret != want.Secret {
+				t.Errorf("party %d lacks its share of %v", p, want.ID)
+			}
+		}
+	}
+	full := memdisk.New(nil)
+	full.SetCapacity(100)
+	if _, err := s.operator(1).Restore(t.Context(), os.DirFS(s.dir), full); !errors.Is(err, memdisk.ErrFull) {
+		t.Errorf("onto a full disk: got %v", err)
+	}
+}
+
+func TestExportOnlyAdds(t *testing.T) {
+	s := newSite(t, 1)
+	if _, err := s.operator(1).Export(t.Context(), os.DirFS(s.data), s.dir, noon); !errors.Is(err, ErrNoKeys) {
+		t.Errorf("from an empty disk: got %v", err)
+	}
+	_, first := s.makeKeys("a")
+	s.export()
+	before := s.read(first)
+	s.data = t.TempDir() // as if the party had lost its first key
+	s.makeKeys("b")
+	if r := s.export(); r.Keys != 2 || r.Written != 1 || !bytes.Equal(s.read(first), before) {
+		t.Errorf("got %+v, or an old file was rewritten", r)
+	}
+	s.check(os.Remove(filepath.Join(s.dir, first)))
+	if len(s.export().Problems) != 1 || len(s.verify().Problems) != 1 {
+		t.Error("an export hid a loss that it could not mend")
+	}
+}
+
+func TestStrangersLearnNoLabelOrKey(t *testing.T) {
+	s, stranger := newSite(t, 1), newSite(t, 2)
+	rec, name := s.makeKeys("private-label")
+	s.export()
+	key := s.shares[0][0]
+	for _, telltale := range [][]byte{[]byte("private-"), key.ID[:], key.Point[:32], rec.Endorsements[0][:]} {
+		if bytes.Contains(slices.Concat(s.read(name), s.read(indexName)), telltale) {
+			t.Errorf("%q can be read", telltale)
+		}
+	}
+	stranger.makeKeys("x")
+	stranger.dir = s.dir
+	if r := stranger.verify(); r.Keys != 0 || !errors.Is(r.Problems[1], ErrCluster) {
+		t.Errorf("another cluster's party: %+v", r)
+	}
+	if _, err := stranger.operator(1).Export(t.Context(), os.DirFS(stranger.data), s.dir, noon); !errors.Is(err, ErrCluster) {
+		t.Errorf("export over another cluster's backup: got %v", err)
+	}
+	if _, err := s.operator(1).Verify(t.Context(), os.DirFS(t.TempDir())); !errors.Is(err, ErrNoBackup) {
+		t.Errorf("an empty directory: got %v", err)
+	}
+}
+
+func TestDamageIsNoticedSparesTheRestAndIsMended(t *testing.T) {
+	s := newSite(t, 1)
+	rec, name := s.makeKeys("a")
+	_, other := s.makeKeys("b", "c")
+	s.export()
+	flip := func(name string, at int) func() {
+		return func() {
+			b := s.read(name)
+			b[(at+len(b))%len(b)] ^= 1
+			s.write(name, b)
+		}
+	}
+	forge := func(name string, plain []byte) func() {
+		return func() { s.write(name, must(enclose(s.Manifest, name, plain))) }
+	}
+	rec.Endorsements[3][0] ^= 1
+	for what, c := range map[string]struct {
+		damage func()
+		keys   int
+	}{
+		"the magic":           {flip(name, 0), 2},
+		"the version":         {flip(name, len(magic)), 2},
+		"another party's key": {flip(name, 60), 2},
+		"the body":            {flip(name, -1), 2},
+		"a cut":               {func() { s.write(name, s.read(name)[:700]) }, 2},
+		"a swap":              {func() { s.write(name, s.read(other)) }, 2},
+		"a deletion":          {func() { s.check(os.Remove(filepath.Join(s.dir, name))) }, 2},
+		"a false signature":   {forge(name, codec.Append(nil, rec.Fields)), 2},
+		"the index":           {flip(indexName, -1), 3},
+		"a forged index":      {forge(indexName, codec.Append(nil, (&index{party: 1}).fields)), 3},
+		"no index":            {func() { s.check(os.Remove(filepath.Join(s.dir, indexName))) }, 3},
+	} {
+		c.damage()
+		if r := must(s.operator(5).Restore(t.Context(), os.DirFS(s.dir), memdisk.New(nil))); len(r.Problems) != 1 || r.Keys != c.keys {
+			t.Errorf("%s: %+v", what, r)
+		}
+		s.export()
+		if r := s.verify(); len(r.Problems) > 0 || r.Keys != 3 {
+			t.Fatalf("%s, after an export: %+v", what, r)
+		}
+	}
+}
+
+func FuzzFile(f *testing.F) {
+	s := newSite(f, 1)
+	o := s.operator(1)
+	plain := o.newIndex([]ident.Digest{{1}}, noon)
+	f.Add(must(enclose(s.Manifest, indexName, plain)), false)
+	f.Add(plain, true)
+	f.Fuzz(func(t *testing.T, file []byte, enclosed bool) {
+		if enclosed {
+			file = must(enclose(s.Manifest, indexName, file))
+		}
+		backup := fstest.MapFS{indexName: {Data: file}}
+		if x, err := o.readIndex(backup); err == nil && !slices.Equal(x.ids, []ident.Digest{{1}}) {
+			t.Fatal("an index that nobody signed was read")
+		}
+	})
+}

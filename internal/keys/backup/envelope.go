@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"crypto/hpke"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+const (
+	magic       = "oncesig backup"
+	version     = 1
+	maxEnvelope = 256 << 20
+)
+
+// Reasons why a file of a backup does not open.
+var (
+	ErrDamaged = errors.New("the file is damaged, or is not the one that belongs here")
+	ErrVersion = errors.New("the file is damaged, or was written by a newer release")
+	ErrCluster = errors.New("the file is damaged, or belongs to another cluster")
+)
+
+// envelope is a file that each party can open with its own secret, and nobody
+// else. The body's seal covers the header, so any one party notices any damage.
+type envelope struct {
+	magic   [len(magic)]byte
+	version int
+	cluster ident.ClusterID
+	keys    [][]byte // the file's key under HPKE, for each party
+	body    []byte
+}
+
+func (e *envelope) header(c *codec.Codec) {
+	c.Fixed(e.magic[:])
+	codec.Uint(c, &e.version)
+	c.Fixed(e.cluster[:])
+	codec.List(c, &e.keys, ident.MaxParties, func(key *[]byte, c *codec.Codec) { c.Bytes(key, 256) })
+}
+
+func (e *envelope) fields(c *codec.Codec) {
+	e.header(c)
+	c.Bytes(&e.body, maxEnvelope)
+}
+
+func (e *envelope) info(name string) []byte {
+	return fmt.Appendf(nil, "%s v%d %x %s", magic, e.version, e.cluster, name)
+}
+
+// enclose encrypts the contents of the file with the given name.
+func enclose(m *manifest.Manifest, name string, plain []byte) ([]byte, error) {
+	e := &envelope{magic: [len(magic)]byte([]byte(magic)), version: version, cluster: m.Cluster().ID}
+	var key seal.Key
+	rand.Read(key[:])
+	for _, card := range m.Parties {
+		public, err := hpke.NewDHKEMPublicKey(card.Encryption)
+		if err != nil {
+			return nil, err
+		}
+		wrapped, err := hpke.Seal(public, hpke.HKDFSHA256(), hpke.AES256GCM(), e.info(name), key[:])
+		if err != nil {
+			return nil, err
+		}
+		e.keys = append(e.keys, wrapped)
+	}
+	e.body = seal.NewBox(&key, 0, 0).Seal(nil, magic, codec.Append(nil, e.header), plain)
+	return codec.Append(nil, e.fields), nil
+}
+
+// disclose undoes enclose. Anyone can make an envelope, so its contents must
+// prove themselves.
+func disclose(self *secret.Party, name string, file []byte) ([]byte, error) {
+	var e envelope
+	err := codec.Decode(file, e.fields)
+	switch {
+	case string(e.magic[:]) == magic && e.version > version:
+		return nil, ErrVersion
+	case err != nil || len(e.keys) < int(self.Number):
+		return nil, ErrDamaged
+	case e.cluster != self.Cluster():
+		return nil, ErrCluster
+	}
+	private, err := hpke.NewDHKEMPrivateKey(self.Encryption())
+	if err != nil {
+		return nil, err
+	}
+	key, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES256GCM(), e.info(name), e.keys[self.Number-1])
+	if err != nil || len(key) != len(seal.Key{}) {
+		return nil, ErrDamaged
+	}
+	plain, err := seal.NewBox((*seal.Key)(key), 0, 0).Open(nil, magic, codec.Append(nil, e.header), e.body)
+	if err != nil {
+		return nil, ErrDamaged
+	}
+	return plain, nil
+}

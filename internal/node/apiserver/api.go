@@ -1,0 +1,93 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/types/known/structpb"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+const noStampOpen = "no stamp is open, because too few parties are up; try again shortly"
+
+// api implements the schema's service, for gRPC and HTTP alike.
+type api struct {
+	pb.UnimplementedSignerServer
+	cluster   ident.Cluster
+	signer    service.Signer
+	keys      service.Keys
+	door      *door
+	streams   *streams
+	identity  *pb.Coordinator
+	lastStamp atomic.Pointer[spelledStamp]
+}
+
+type spelledStamp struct {
+	stamp ident.Stamp
+	text  string
+}
+
+func newAPI(cfg Config) *api {
+	a := &api{cluster: cfg.Manifest.Cluster(), signer: cfg.Signer, keys: cfg.Keys, door: newDoor(cfg)}
+	a.identity = &pb.Coordinator{
+		Cluster: hex.EncodeToString(a.cluster.ID[:]),
+		Number:  uint32(cfg.Secret.Number),
+	}
+	a.streams = newStreams(a.news)
+	return a
+}
+
+// stamp is the current stamp as text, or empty.
+func (a *api) stamp() string {
+	stamp, open := a.signer.Stamp()
+	if !open {
+		return ""
+	}
+	last := a.lastStamp.Load()
+	if last == nil || last.stamp != stamp {
+		last = &spelledStamp{stamp, stamp.String()}
+		a.lastStamp.Store(last)
+	}
+	return last.text
+}
+
+func (a *api) news() news { return news{stamp: a.stamp(), ready: a.signer.Ready()} }
+
+func (a *api) GetStamp(ctx context.Context, _ *pb.GetStampRequest) (*pb.GetStampResponse, error) {
+	if _, no := a.door.admit(ctx); no != nil {
+		return nil, no
+	}
+	stamp := a.stamp()
+	if stamp == "" {
+		return nil, refuse(service.Retry, noStampOpen)
+	}
+	return &pb.GetStampResponse{Stamp: stamp}, nil
+}
+
+func (a *api) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.Struct, error) {
+	if _, no := a.door.admit(ctx); no != nil {
+		return nil, no
+	}
+	cluster, err := a.signer.Status(ctx)
+	if err != nil {
+		return nil, refusalOf(err)
+	}
+	text, err := json.Marshal(cluster)
+	if err != nil {
+		return nil, refusalOf(err)
+	}
+	reply := &structpb.Struct{}
+	if err := reply.UnmarshalJSON(text); err != nil {
+		return nil, refusalOf(err)
+	}
+	return reply, nil
+}
+
+func (a *api) GetCoordinator(context.Context, *pb.GetCoordinatorRequest) (*pb.Coordinator, error) {
+	return a.identity, nil
+}

@@ -1,0 +1,160 @@
+package apitest
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// Token is the bearer token of every test coordinator.
+const Token = "open-sesame"
+
+// Coordinator is a real API server on loopback, with switches for faults.
+type Coordinator struct {
+	Address string
+	URL     string
+	Server  *apiserver.Server
+	// Unready makes it say that it cannot sign, and has no stamp.
+	Unready atomic.Bool
+	// Period is the time.Duration that it claims to leave between dispatches.
+	Period atomic.Int64
+	// Calls and Batches count what has reached the signer.
+	Calls, Batches atomic.Int64
+
+	cluster *Cluster
+	handler atomic.Pointer[func(*service.Call)]
+	frozen  sync.RWMutex
+}
+
+// Start runs a gateway as the given coordinator until the test ends. Each edit
+// may change its configuration first.
+func (c *Cluster) Start(t testing.TB, number int, edits ...func(*apiserver.Config)) *Coordinator {
+	t.Helper()
+	return c.StartAt(t, "127.0.0.1:0", number, edits...)
+}
+
+// StartAt is Start at a given address.
+func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...func(*apiserver.Config)) *Coordinator {
+	t.Helper()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	co := &Coordinator{Address: listener.Addr().String(), cluster: c}
+	co.Handle(c.Serve)
+	cfg := apiserver.Config{
+		Manifest: c.Manifest, Signer: co, Keys: c, Secret: c.Coordinators[number-1],
+		Client: c.Client, Token: Token, Log: slog.New(slog.DiscardHandler),
+	}
+	for _, edit := range edits {
+		edit(&cfg)
+	}
+	if co.URL = "http://" + co.Address; cfg.TLS != nil {
+		co.URL = "https://" + co.Address
+	}
+	co.Server = apiserver.New(cfg)
+	served := make(chan error)
+	go func() { served <- co.Server.Serve(freezableListener{listener, &co.frozen}) }()
+	t.Cleanup(func() {
+		co.Kill()
+		if err := <-served; err != nil {
+			t.Errorf("Serve: %v", err)
+		}
+	})
+	return co
+}
+
+// Shared is an edit that takes away the client key.
+func Shared(cfg *apiserver.Config) { cfg.Client = nil }
+
+// Handle replaces what is done with each call. The default is Cluster.Serve.
+func (co *Coordinator) Handle(handler func(*service.Call)) { co.handler.Store(&handler) }
+
+// Refuse returns a handler that refuses every call.
+func Refuse(code service.Code) func(*service.Call) {
+	return func(call *service.Call) {
+		call.Refusal = no(code)
+		call.Caller.Answer(call)
+	}
+}
+
+// Kill closes every connection without answering.
+func (co *Coordinator) Kill() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = co.Server.Shutdown(ctx)
+}
+
+// Freeze stops all traffic, with connections left open, until thaw is called.
+func (co *Coordinator) Freeze() (thaw func()) {
+	co.frozen.Lock()
+	return sync.OnceFunc(co.frozen.Unlock)
+}
+
+// Submit implements service.Signer.
+func (co *Coordinator) Submit(calls []*service.Call) {
+	co.Calls.Add(int64(len(calls)))
+	co.Batches.Add(1)
+	for _, call := range calls {
+		(*co.handler.Load())(call)
+	}
+}
+
+// Pace implements service.Signer.
+func (co *Coordinator) Pace() (next, period time.Duration) {
+	period = time.Duration(co.Period.Load())
+	return period / 2, period
+}
+
+// Stamp implements service.Signer.
+func (co *Coordinator) Stamp() (ident.Stamp, bool) { return co.cluster.Stamp(), co.Ready() }
+
+// Ready implements service.Signer.
+func (co *Coordinator) Ready() bool { return !co.Unready.Load() }
+
+// Status implements service.Signer.
+func (co *Coordinator) Status(context.Context) (*status.Cluster, error) {
+	party := status.Party{Party: 1, Pool: 5_000_000, SharesTotal: 1 << 40}
+	return &status.Cluster{Threshold: 4, Parties: 7, Cells: []status.Cell{{Parties: []status.Party{party}}}}, nil
+}
+
+type freezableListener struct {
+	net.Listener
+	frozen *sync.RWMutex
+}
+
+func (l freezableListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return freezableConn{conn, l.frozen}, err
+}
+
+type freezableConn struct {
+	net.Conn
+	frozen *sync.RWMutex
+}
+
+func (c freezableConn) waitForThaw() {
+	c.frozen.RLock()
+	defer c.frozen.RUnlock()
+}
+
+func (c freezableConn) Read(p []byte) (int, error) {
+	defer c.waitForThaw()
+	return c.Conn.Read(p)
+}
+
+func (c freezableConn) Write(p []byte) (int, error) {
+	c.waitForThaw()
+	return c.Conn.Write(p)
+}
+
+func (c freezableConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }

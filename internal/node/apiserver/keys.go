@@ -1,0 +1,93 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// keyRequest is a request about keys, which a client approves.
+type keyRequest interface {
+	Digest(ident.ClusterID) ident.Digest
+}
+
+// askKeys authenticates the caller, approves the request and makes the call.
+func askKeys[Request keyRequest, Reply any](ctx context.Context, a *api, r Request, tags []byte,
+	call func(context.Context, Request, service.Approval) (Reply, error),
+) (Reply, error) {
+	var none Reply
+	who, no := a.door.admit(ctx)
+	if no != nil {
+		return none, no
+	}
+	consent := service.Approval{Client: who.client}
+	if no := a.approve(&consent.Tags, who, tags, r.Digest); no != nil {
+		return none, no
+	}
+	reply, err := call(ctx, r, consent)
+	if err != nil {
+		return none, refusalOf(err)
+	}
+	return reply, nil
+}
+
+func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.CreateKeysResponse, error) {
+	request := service.CreateKeys{Group: pb.Group(r.Group), Labels: pb.Labels(r.Labels)}
+	keys, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
+	return &pb.CreateKeysResponse{Keys: keysOf(keys...)}, err
+}
+
+func (a *api) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
+	if r.Label != nil {
+		return a.findKey(ctx, r)
+	}
+	request := service.ListKeys{Group: pb.Label(r.Group), Cursor: r.Cursor, Limit: int(r.Limit)}
+	page, err := askKeys(ctx, a, request, r.Tags, a.keys.List)
+	return &pb.ListKeysResponse{Keys: keysOf(page.Keys...), Next: page.Next}, err
+}
+
+func (a *api) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
+	request := service.FindKey{Group: pb.Group(r.Group), Label: pb.Label(*r.Label)}
+	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
+	if no, ok := errors.AsType[*refusal](err); ok && no.body.Code == string(service.UnknownKey) {
+		return &pb.ListKeysResponse{}, nil
+	}
+	return &pb.ListKeysResponse{Keys: keysOf(key)}, err
+}
+
+func (a *api) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) {
+	id, err := ident.ParseKey(r.Id)
+	if err != nil {
+		return nil, invalid("id", "%v", err)
+	}
+	key, err := askKeys(ctx, a, service.GetKey{ID: id}, r.Tags, a.keys.Get)
+	return keysOf(key)[0], err
+}
+
+func (a *api) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchKeysResponse, error) {
+	var request service.VouchKeys
+	for i, key := range r.Keys {
+		id, err := ident.ParseKey(key.Id)
+		if err != nil {
+			return nil, invalid("keys", "key %d: %v", i, err)
+		}
+		request.Keys = append(request.Keys, service.KeyInfo{ID: id, Group: key.Group, Label: key.Label})
+	}
+	vouchers, err := askKeys(ctx, a, request, r.Tags, a.keys.Vouch)
+	reply := new(pb.VouchKeysResponse)
+	for _, v := range vouchers {
+		reply.Vouchers = append(reply.Vouchers, &pb.Voucher{Party: uint32(v.Party), Signature: v.Signature[:]})
+	}
+	return reply, err
+}
+
+func keysOf(infos ...service.KeyInfo) []*pb.Key {
+	keys := make([]*pb.Key, len(infos))
+	for i, info := range infos {
+		keys[i] = &pb.Key{Id: info.ID.String(), Label: info.Label, Group: info.Group}
+	}
+	return keys
+}

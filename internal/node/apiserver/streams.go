@@ -1,0 +1,90 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+const (
+	tick              = pb.Heartbeat / 2
+	maxStreamsPerConn = 16
+)
+
+// news is what a stream tells its client unasked.
+type news struct {
+	stamp string
+	ready bool
+}
+
+// streams is the set of open streams. One timer serves them all, so that ten
+// thousand idle ones wake nobody.
+type streams struct {
+	news func() news
+
+	mu       sync.Mutex
+	open     map[*stream]struct{}
+	perConn  map[string]int
+	draining bool
+}
+
+func newStreams(news func() news) *streams {
+	return &streams{news: news, open: map[*stream]struct{}{}, perConn: map[string]int{}}
+}
+
+func (set *streams) add(s *stream, conn string) *refusal {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	switch {
+	case set.draining:
+		return refuse(service.Retry, stopping)
+	case set.perConn[conn] == maxStreamsPerConn:
+		return invalid("stream", "a connection carries at most %d at once", maxStreamsPerConn)
+	}
+	set.open[s] = struct{}{}
+	set.perConn[conn]++
+	return nil
+}
+
+func (set *streams) remove(s *stream, conn string) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	delete(set.open, s)
+	if set.perConn[conn]--; set.perConn[conn] == 0 {
+		delete(set.perConn, conn)
+	}
+}
+
+// watch ticks every stream until ctx ends.
+func (set *streams) watch(ctx context.Context) {
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
+	for {
+		// On the wall clock's multiples the process is often awake already.
+		timer.Reset(tick - time.Duration(time.Now().UnixNano())%tick)
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		now := set.news()
+		set.mu.Lock()
+		for s := range set.open {
+			s.tick(now)
+		}
+		set.mu.Unlock()
+	}
+}
+
+// drain ends each stream once its calls are answered.
+func (set *streams) drain() {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	set.draining = true
+	for s := range set.open {
+		s.finish(refuse(service.Retry, stopping))
+	}
+}

@@ -1,0 +1,154 @@
+// Package config reads the TOML file that describes one node.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"strings"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// DefaultPool is the number of nonce pairs that a party keeps.
+const DefaultPool = 5_000_000
+
+// Node is what parties and coordinators have in common.
+type Node struct {
+	Manifest string `toml:"manifest"`
+	Secret   string `toml:"secret"`
+	// Admin is a loopback address for status, metrics, drain and profiles.
+	Admin     string     `toml:"admin,omitempty"`
+	LogLevel  slog.Level `toml:"log_level,omitempty"`
+	LogFormat string     `toml:"log_format,omitempty"` // "json" (the default) or "text"
+	// Memory is the size that the garbage collector tries to stay under.
+	Memory Size `toml:"memory,omitempty"`
+	// Cores is how many cores may compute at once.
+	Cores  int     `toml:"cores,omitempty"`
+	Routes []Route `toml:"route,omitempty"`
+}
+
+// Route replaces the manifest's address of one party, for this node alone.
+type Route struct {
+	Cell    ident.Cell  `toml:"cell,omitempty"`
+	Party   ident.Party `toml:"party"`
+	Address string      `toml:"address"`
+}
+
+// Party configures `oncesig party`. A zero number means the default.
+type Party struct {
+	Node
+	Cell    ident.Cell `toml:"cell,omitempty"`
+	Policy  string     `toml:"policy"`
+	DataDir string     `toml:"data_dir"`
+	// Listen defaults to this party's address in the manifest.
+	Listen string `toml:"listen,omitempty"`
+
+	Pool         int      `toml:"pool,omitempty"`
+	PoolStart    int      `toml:"pool_start,omitempty"`
+	BlockSize    int      `toml:"block_size,omitempty"`
+	JournalQuota Size     `toml:"journal_quota,omitempty"`
+	ResultsQuota Size     `toml:"results_quota,omitempty"`
+	NamesMemory  Size     `toml:"names_memory,omitempty"`
+	Retention    Duration `toml:"retention,omitempty"`
+	StampLife    Duration `toml:"stamp_life,omitempty"`
+}
+
+// Coordinator configures `oncesig coordinator`.
+type Coordinator struct {
+	Node
+	// Cell is the home cell, whose stamps the coordinator hands out. Without it,
+	// coordinators spread over the manifest's cells by their numbers.
+	Cell *ident.Cell `toml:"cell,omitempty"`
+	// Listen is the address of the public API.
+	Listen  string `toml:"listen"`
+	TLSCert string `toml:"tls_cert,omitempty"`
+	TLSKey  string `toml:"tls_key,omitempty"`
+	// Client is a client's secret file. With it, the coordinator approves
+	// requests for callers that present the token in TokenFile.
+	Client    string `toml:"client,omitempty"`
+	TokenFile string `toml:"token_file,omitempty"`
+}
+
+// File is the configuration of either kind of node.
+type File interface {
+	paths() []*string
+	check() error
+}
+
+func (n *Node) paths() []*string { return []*string{&n.Manifest, &n.Secret} }
+
+func (p *Party) paths() []*string { return append(p.Node.paths(), &p.Policy, &p.DataDir) }
+
+func (c *Coordinator) paths() []*string {
+	return append(c.Node.paths(), &c.TLSCert, &c.TLSKey, &c.Client, &c.TokenFile)
+}
+
+func (n *Node) check() error {
+	errs := []error{required("manifest", n.Manifest), required("secret", n.Secret), address("admin", n.Admin)}
+	if n.Admin != "" && !Loopback(n.Admin) {
+		errs = append(errs, errors.New("admin must be a loopback address: it has no authentication"))
+	}
+	if n.Memory < 0 || n.Cores < 0 {
+		errs = append(errs, errors.New("memory and cores cannot be negative"))
+	}
+	n.LogFormat = strings.ToLower(n.LogFormat)
+	if n.LogFormat != "" && n.LogFormat != "json" && n.LogFormat != "text" {
+		errs = append(errs, fmt.Errorf(`log_format is "json" or "text", not %q`, n.LogFormat))
+	}
+	for _, r := range n.Routes {
+		errs = append(errs, required("route.address", r.Address), address("route.address", r.Address))
+		if r.Party == 0 {
+			errs = append(errs, errors.New("route.party is missing"))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (p *Party) check() error {
+	errs := []error{p.Node.check(), required("policy", p.Policy), required("data_dir", p.DataDir), address("listen", p.Listen)}
+	if min(p.Pool, p.PoolStart, p.BlockSize) < 0 || min(p.JournalQuota, p.ResultsQuota, p.NamesMemory) < 0 {
+		errs = append(errs, errors.New("pool, pool_start, block_size, names_memory and the quotas cannot be negative"))
+	}
+	if p.BlockSize > ident.MaxBlockSize {
+		errs = append(errs, fmt.Errorf("block_size is at most %d", ident.MaxBlockSize))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *Coordinator) check() error {
+	errs := []error{c.Node.check(), required("listen", c.Listen), address("listen", c.Listen)}
+	if (c.TLSCert == "") != (c.TLSKey == "") {
+		errs = append(errs, errors.New("tls_cert and tls_key go together"))
+	}
+	if c.TLSCert == "" && c.Listen != "" && !Loopback(c.Listen) {
+		errs = append(errs, fmt.Errorf("listen = %q is not loopback, so the API needs tls_cert and tls_key", c.Listen))
+	}
+	if c.Client != "" && c.TokenFile == "" {
+		errs = append(errs, errors.New("client needs token_file, or anyone who can connect could sign"))
+	}
+	return errors.Join(errs...)
+}
+
+func required(field, value string) error {
+	if value == "" {
+		return fmt.Errorf("%s is missing", field)
+	}
+	return nil
+}
+
+func address(field, value string) error {
+	if _, _, err := net.SplitHostPort(value); value != "" && err != nil {
+		return fmt.Errorf("%s must be host:port, not %q", field, value)
+	}
+	return nil
+}
+
+// Loopback reports whether only this machine can reach a host:port address.
+func Loopback(address string) bool {
+	name, _, _ := net.SplitHostPort(address)
+	ip, _ := netip.ParseAddr(name)
+	return ip.IsLoopback() || strings.EqualFold(name, "localhost")
+}

@@ -1,0 +1,78 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"keelway.example/oncesig/internal/host/textfile"
+)
+
+// Load fills into from a file. Relative paths in it start at the file's directory.
+func Load(path string, into File) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	if err := parse(data, dir, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Save writes a file that Load reads.
+func Save(path string, from File) error {
+	data, err := toml.Marshal(from)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+var beforeQuotes = regexp.MustCompile(`(?m)^[^"'\n]*`)
+
+func parse(data []byte, dir string, into File) error {
+	if bytes.IndexByte(data, 0) >= 0 {
+		return errors.New("it is binary or UTF-16; save it as UTF-8 text")
+	}
+	// Text copied from a web page has no-break spaces. Those in a value are kept.
+	data = beforeQuotes.ReplaceAllFunc(bytes.TrimPrefix(data, []byte("\uFEFF")), func(text []byte) []byte {
+		return bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" "))
+	})
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(into); err != nil {
+		return explain(err)
+	}
+	if err := errors.Join(into.check(), checkUnits(data)); err != nil {
+		return err
+	}
+	for _, p := range into.paths() {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(dir, *p)
+		}
+	}
+	return nil
+}
+
+// explain adds the line and field, which the decoder's own messages leave out.
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := &unknown.Errors[0]
+		line, _ := first.Position()
+		hint := ""
+		if len(first.Key()) > 1 {
+			hint = "; the node's own settings go above the first table"
+		}
+		return fmt.Errorf("line %d: unknown field %q%s", line, strings.Join(first.Key(), "."), hint)
+	}
+	return errors.New(textfile.Explain(err))
+}

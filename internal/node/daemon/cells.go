@@ -1,0 +1,223 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/coordinator"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+const (
+	tendInterval = 100 * time.Millisecond
+	// settling is how long a new cell's stamps are held back, so that the other
+	// coordinators have read the manifest before a retry brings them one.
+	settling = 2 * time.Second
+	// A cell that could not sign for an outage is ready again with its first block
+	// of nonces. If another cell can serve, it gets warming to stock its lanes.
+	outage  = time.Second
+	warming = 5 * time.Second
+	// retirement is how long a cell is still served after it left the manifest:
+	// longer than its stamps live.
+	retirement = 15 * time.Minute
+	// busyCalls in one tendInterval keep a cell out of standby for busySpell.
+	busyCalls = 100
+	busySpell = time.Second
+)
+
+// cell is the coordinator of one cell.
+type cell struct {
+	*station
+	machine *coordinator.Coordinator
+	keys    service.Keys
+	calls   atomic.Int64 // since it was last tended
+	spacing atomic.Int64 // of its batches, when it last got a call
+
+	// Guarded by the router's lock.
+	ready, settled, retired, busy time.Time
+	standby                       bool
+}
+
+// view is the cells at one moment. It never changes.
+type view struct {
+	cluster ident.Cluster
+	all     []*cell // by number
+	stamps  []*cell // those that may give stamps, best first
+	usual   []*cell // those that are settled, as they rank without a detour
+	maker   *cell   // of keys
+}
+
+func (v *view) find(number ident.Cell) *cell {
+	i, found := slices.BinarySearchFunc(v.all, number, func(c *cell, n ident.Cell) int { return cmp.Compare(c.self.Cell, n) })
+	if !found {
+		return nil
+	}
+	return v.all[i]
+}
+
+// serving is the best cell that can sign now, or nil.
+func (v *view) serving() *cell {
+	for _, c := range v.stamps {
+		if c.machine.Ready() {
+			return c
+		}
+	}
+	return nil
+}
+
+// adopt starts a machine for each new cell, and retires those that m leaves out.
+func (r *router) adopt(m *manifest.Manifest) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, old := time.Now(), r.view.Load()
+	r.manifest = m
+	r.chooseHome(old)
+	all := slices.Clone(old.all)
+	for i, listed := range m.Cells {
+		if old.find(listed.Number) == nil {
+			c := r.startCell(listed.Number, i != r.home())
+			if len(old.all) > 0 {
+				c.settled = now.Add(settling)
+			}
+			all = append(all, c)
+		}
+	}
+	for _, c := range all {
+		if m.Cell(c.self.Cell) != nil {
+			c.retired = time.Time{}
+		} else if c.retired.IsZero() {
+			c.retired = now
+			c.Log().Info("retiring the cell: it gets no new request IDs")
+		}
+		c.follow(m)
+	}
+	slices.SortFunc(all, func(a, b *cell) int { return a.self.Compare(b.self) })
+	r.publish(all, now)
+}
+
+func (r *router) startCell(number ident.Cell, standby bool) *cell {
+	self := ident.Peer{Cell: number, Coordinator: r.number}
+	rand.Read(self.Incarnation[:])
+	c := &cell{station: newStation(self, r.credentials, r.manifest, &r.cfg.Node, r.log), standby: standby}
+	c.Step(func() {
+		c.machine = coordinator.New(c.Process, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby})
+	})
+	c.keys = keys.NewService(c.Step, c.machine.Desk)
+	c.net.Start(c.Step, c.machine)
+	return c
+}
+
+// chooseHome moves this coordinator only from a cell that has left, or to one that
+// is new or configured. Otherwise every change would move nearly all the load.
+func (r *router) chooseHome(old *view) {
+	cells := r.manifest.Cells
+	due := cells[int(r.number-1)%len(cells)].Number
+	known := old.find(due)
+	switch {
+	case r.cfg.Cell != nil && r.manifest.Cell(*r.cfg.Cell) != nil:
+		r.homeCell = *r.cfg.Cell
+	case known == nil || !known.retired.IsZero() || r.manifest.Cell(r.homeCell) == nil:
+		r.homeCell = due
+	}
+}
+
+// home is the position of the home cell in the manifest.
+func (r *router) home() int {
+	return slices.IndexFunc(r.manifest.Cells, func(c manifest.Cell) bool { return c.Number == r.homeCell })
+}
+
+// publish ranks the cells: home, then the others, then those still settling. Each
+// coordinator of one home starts the others elsewhere, to share out its load.
+// A retired cell comes last, for when no listed one can sign yet.
+func (r *router) publish(all []*cell, now time.Time) {
+	v := &view{cluster: r.manifest.Cluster(), all: all}
+	v.maker = v.find(keys.MakerCell(r.manifest))
+	listed, home := r.manifest.Cells, r.home()
+	others := slices.Concat(listed[home+1:], listed[:home])
+	v.stamps = append(v.stamps, v.find(listed[home].Number))
+	for i := range others {
+		v.stamps = append(v.stamps, v.find(others[(i+int(r.number-1)/len(listed))%len(others)].Number))
+	}
+	var unsettled []*cell
+	v.stamps = slices.DeleteFunc(v.stamps, func(c *cell) bool {
+		if now.Before(c.settled) {
+			unsettled = append(unsettled, c)
+		}
+		return now.Before(c.settled)
+	})
+	v.usual = slices.Clone(v.stamps)
+	if i := slices.Index(v.stamps, v.find(r.detour.to)); r.detour.on && i > 0 {
+		v.stamps = slices.Concat(v.usual[i:i+1], v.usual[:i], v.usual[i+1:])
+	}
+	v.stamps = append(v.stamps, unsettled...)
+	for _, c := range all {
+		if !c.retired.IsZero() {
+			v.stamps = append(v.stamps, c)
+		}
+	}
+	r.view.Store(v)
+}
+
+// tend follows the passing of time and the cells' health until ctx ends.
+func (r *router) tend(ctx context.Context) {
+	for ticks := time.Tick(tendInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			r.tendOnce(time.Now())
+		}
+	}
+}
+
+func (r *router) tendOnce(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var kept, gone []*cell
+	var total int64
+	for _, c := range r.view.Load().all {
+		calls := c.calls.Swap(0)
+		if total += calls; calls >= busyCalls {
+			c.busy = now
+		}
+		if c.machine.Ready() {
+			c.ready = now
+		} else if now.Sub(c.ready) > outage {
+			c.settled = now.Add(warming)
+		}
+		if !c.retired.IsZero() && now.Sub(c.retired) > retirement {
+			gone = append(gone, c)
+		} else {
+			kept = append(kept, c)
+		}
+	}
+	r.steer(total)
+	r.publish(kept, now)
+	for _, c := range gone {
+		// With its links closed, the machine refuses what it still holds within a second.
+		c.net.Close()
+		time.AfterFunc(stopWait, c.Stop)
+		c.Log().Info("forgot the retired cell")
+	}
+	serving, home := r.view.Load().serving(), r.manifest.Cells[r.home()].Number
+	for _, c := range kept {
+		standby := c != serving && (c.self.Cell != home || r.detour.on) && now.Sub(c.busy) > busySpell
+		if standby != c.standby {
+			c.standby = standby
+			c.Step(func() { c.machine.SetStandby(standby) })
+		}
+	}
+}
+
+func (r *router) close() {
+	for _, c := range r.view.Load().all {
+		c.close()
+	}
+}

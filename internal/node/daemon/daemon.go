@@ -1,0 +1,113 @@
+// Package daemon wires a state machine to real files, sockets and signals, as a
+// party's or a coordinator's process.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/host/process"
+	"keelway.example/oncesig/internal/host/transport"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+func newLogger(cfg *config.Node) *slog.Logger {
+	options := &slog.HandlerOptions{Level: cfg.LogLevel}
+	if cfg.LogFormat == "text" {
+		return slog.New(slog.NewTextHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewJSONHandler(os.Stderr, options))
+}
+
+// role is how one kind of node tunes the runtime.
+type role struct {
+	memory     config.Size // unless configured
+	gcPercent  int
+	timerSlack time.Duration
+	threads    int // the fewest that it runs on
+}
+
+var (
+	// A party's heap is mostly free of pointers, so collecting it often costs little.
+	// No timer of its own is urgent, and it keeps threads beside its curve work for the disk and the network.
+	partyRole = role{memory: partyMemory, gcPercent: 100, timerSlack: time.Millisecond, threads: 3}
+	// A coordinator's timer starts each batch, and its API makes much garbage.
+	coordinatorRole = role{memory: coordinatorMemory, gcPercent: 400, timerSlack: 300 * time.Microsecond, threads: 1}
+)
+
+// defaultCores is more than one cell can use. Each further one only gives the
+// scheduler and the garbage collector another thread to wake.
+var defaultCores = min(runtime.GOMAXPROCS(0), 16)
+
+func cores(cfg *config.Node) int { return cmp.Or(cfg.Cores, defaultCores) }
+
+// tuneRuntime keeps the process under the configured size. The runtime's limit is
+// soft and leaves out the program's own image, hence the margin.
+func tuneRuntime(ctx context.Context, cfg *config.Node, r role) {
+	// With a thread to spare, the network is read at once while jobs fill every core.
+	runtime.GOMAXPROCS(cores(cfg) + 1)
+	slackenTimers(r.timerSlack)
+	debug.SetGCPercent(r.gcPercent)
+	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, r.memory)) / 100 * 85)
+	go fitThreads(ctx, r.threads)
+}
+
+// station is one machine's host and links.
+type station struct {
+	*process.Process
+	self   ident.Peer
+	net    *transport.Network
+	routes []config.Route
+	cell   *manifest.Cell // as last listed, so that a cell can finish its work once retired
+}
+
+func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest.Manifest, cfg *config.Node, log *slog.Logger) *station {
+	log = log.With("cell", self.Cell, "self", self.String())
+	net := transport.New(self, credentials, m, log)
+	p := process.New(net, log)
+	p.SetCores(cores(cfg))
+	return &station{Process: p, self: self, net: net, routes: cfg.Routes}
+}
+
+// follow dials and accepts as m says.
+func (s *station) follow(m *manifest.Manifest) {
+	cells := m.Cells
+	if own := m.Cell(s.self.Cell); own != nil {
+		s.cell = own
+	} else {
+		cells = append(slices.Clone(cells), *s.cell)
+	}
+	s.net.Update(m, Targets(cells, s.self, s.routes))
+}
+
+// Targets lists whom a node dials, and where once its routes are applied.
+func Targets(cells []manifest.Cell, self ident.Peer, routes []config.Route) []transport.Target {
+	targets := transport.Targets(&manifest.Manifest{Contents: manifest.Contents{Cells: cells}}, self)
+	for i, t := range targets {
+		for _, r := range routes {
+			if r.Cell == t.Cell && r.Party == t.Party {
+				targets[i].Address = r.Address
+			}
+		}
+	}
+	return targets
+}
+
+func (s *station) close() {
+	s.net.Close()
+	s.Stop()
+}
+
+// ask runs a step and returns its result.
+func ask[T any](s *station, question func() T) (answer T) {
+	s.Step(func() { answer = question() })
+	return answer
+}

@@ -1,0 +1,205 @@
+package daemon
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/disk"
+	"keelway.example/oncesig/internal/host/transport"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/metrics"
+	"keelway.example/oncesig/internal/party"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+const (
+	partyMemory = 1536 << 20
+	// stopWait bounds the drain at shutdown. Cutting it short is no worse than a crash.
+	stopWait = 3 * time.Second
+)
+
+// Hooks let a program that embeds a party stand between it and the world, as a
+// hostile host would. Each may be nil, and `oncesig party` sets none.
+type Hooks struct {
+	Seed    *[32]byte // of the incarnation
+	Host    func(host.Host) host.Host
+	Disk    func(host.Disk) host.Disk
+	Machine func(host.Machine) host.Machine
+}
+
+func hook[T any](wrap func(T) T, v T) T {
+	if wrap == nil {
+		return v
+	}
+	return wrap(v)
+}
+
+// RunParty runs a party until ctx ends, and then drains it.
+func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
+	tuneRuntime(ctx, &cfg.Node, partyRole)
+	setup, err := loadParty(cfg, hooks.Seed)
+	if err != nil {
+		return err
+	}
+	credentials, err := transport.NewCredentials(setup.Secret)
+	if err != nil {
+		return err
+	}
+	dir, err := disk.Open(cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	m, self := setup.Manifest, ident.Peer{Cell: cfg.Cell, Party: setup.Secret.Number, Incarnation: setup.Run.Incarnation()}
+	listener, err := listen(cmp.Or(cfg.Listen, m.Cell(self.Cell).Addresses[self.Party-1]))
+	if err != nil {
+		return err
+	}
+
+	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, newLogger(&cfg.Node)), drained: make(chan struct{})}
+	defer p.close()
+	p.Step(func() {
+		p.party = party.New(hook[host.Host](hooks.Host, p.Process), hook[host.Disk](hooks.Disk, dir), setup)
+	})
+	p.net.Start(p.Step, hook[host.Machine](hooks.Machine, p.party))
+	p.net.Serve(listener)
+	p.follow(m)
+
+	watchers := p.watchers(cfg, setup)
+	stopAdmin, err := admin[status.Party]{
+		status: p.status, unready: p.unready, drain: p.drain, metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
+	}.serve(cfg.Admin)
+	if err != nil {
+		return err
+	}
+	defer stopAdmin()
+	p.Log().Info("party started", "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "data_dir", cfg.DataDir,
+		"manifest_revision", m.Revision, "policy_version", setup.Policy.Version())
+
+	watch(ctx, p.Log(), watchers...)
+	select {
+	case <-p.drain():
+		p.Log().Info("party stopped")
+	case <-time.After(stopWait):
+		p.Log().Warn("party stopped before it had drained")
+	}
+	return nil
+}
+
+// listen waits a little for the address, which a process that was just killed may still hold.
+func listen(address string) (*net.TCPListener, error) {
+	for deadline := time.Now().Add(time.Second); ; time.Sleep(20 * time.Millisecond) {
+		l, err := net.Listen("tcp", address)
+		if tcp, _ := l.(*net.TCPListener); err == nil || time.Now().After(deadline) {
+			return tcp, err
+		}
+	}
+}
+
+func loadParty(cfg *config.Party, seed *[32]byte) (setup party.Config, err error) {
+	if setup.Manifest, err = manifest.Load(cfg.Manifest); err != nil {
+		return setup, err
+	}
+	if setup.Secret, err = secret.LoadParty(cfg.Secret); err != nil {
+		return setup, err
+	}
+	if err := setup.Secret.Check(setup.Manifest); err != nil {
+		return setup, fmt.Errorf("%s: %w", cfg.Secret, err)
+	}
+	if setup.Manifest.Cell(cfg.Cell) == nil {
+		return setup, fmt.Errorf("%s lists no cell %d", cfg.Manifest, cfg.Cell)
+	}
+	if setup.Policy, err = policy.Load(setup.Manifest, setup.Secret.Number, cfg.Policy); err != nil {
+		return setup, err
+	}
+	if seed == nil {
+		seed = new([32]byte)
+		rand.Read(seed[:])
+		*seed = setup.Secret.Nonces().Derive("incarnation", seed[:]) // rule 4
+	}
+	setup.Cell, setup.Run, setup.Tuning = cfg.Cell, witness.NewRun(*seed), Tuning(cfg)
+	return setup, nil
+}
+
+// Tuning is the defaults with what cfg sets.
+func Tuning(cfg *config.Party) party.Tuning {
+	t := party.DefaultTuning(cmp.Or(cfg.Pool, config.DefaultPool))
+	t.Cores = cores(&cfg.Node)
+	t.PoolStart = cmp.Or(cfg.PoolStart, t.PoolStart)
+	t.BlockSize = cmp.Or(cfg.BlockSize, t.BlockSize)
+	t.JournalQuota = cmp.Or(int64(cfg.JournalQuota), t.JournalQuota)
+	t.ResultsQuota = cmp.Or(int64(cfg.ResultsQuota), t.ResultsQuota)
+	t.NamesMemory = cmp.Or(int64(cfg.NamesMemory), t.NamesMemory)
+	t.Retention = cmp.Or(cfg.Retention.Duration, t.Retention)
+	t.StampLife = cmp.Or(cfg.StampLife.Duration, t.StampLife)
+	return t
+}
+
+type partyDaemon struct {
+	*station
+	party *party.Party
+
+	draining sync.Once
+	drained  chan struct{}
+}
+
+func (p *partyDaemon) status() status.Party { return ask(p.station, p.party.Status) }
+
+func (p *partyDaemon) unready() string {
+	switch s := p.status(); {
+	case s.Draining:
+		return "draining"
+	case !s.Ready:
+		return cmp.Or(s.Reason, "not ready")
+	}
+	return ""
+}
+
+func (p *partyDaemon) drain() <-chan struct{} {
+	p.draining.Do(func() {
+		p.Log().Info("draining")
+		p.Step(func() { p.party.Drain(func() { close(p.drained) }) })
+	})
+	return p.drained
+}
+
+func (p *partyDaemon) watchers(cfg *config.Party, setup party.Config) []*watcher {
+	current := setup.Policy
+	adoptPolicy := func(text []byte) error {
+		next, err := policy.ParseText(setup.Manifest, p.self.Party, text)
+		if err != nil || bytes.Equal(next.Bytes(), current.Bytes()) {
+			return err
+		}
+		if next.Version() <= current.Version() {
+			return fmt.Errorf("%w: version %d is not later than %d", policy.ErrInvalid, next.Version(), current.Version())
+		}
+		current = next
+		p.Step(func() { p.party.SetPolicy(next) })
+		p.Log().Info("reloaded the policy", "version", next.Version())
+		return nil
+	}
+	adoptManifest := func(m *manifest.Manifest) {
+		p.Step(func() { p.party.SetManifest(m) })
+		p.follow(m)
+		if m.Cell(p.self.Cell) == nil {
+			p.Log().Warn("this cell is retired: stop the party once its request IDs are no longer needed")
+		}
+	}
+	return []*watcher{
+		watchManifest(cfg.Manifest, setup.Manifest, p.Log(), setup.Secret.Check, adoptManifest),
+		{path: cfg.Policy, apply: adoptPolicy},
+	}
+}

@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+const watchInterval = 250 * time.Millisecond
+
+// watcher notices when a file changes. A file that is missing or refused leaves
+// what was last applied in force.
+type watcher struct {
+	path  string
+	apply func(text []byte) error
+
+	seen    os.FileInfo
+	text    []byte
+	refused atomic.Bool // the file is not what is in force
+}
+
+// watch polls until ctx ends. Polling sees a file that is replaced, edited in
+// place, or swapped through a symbolic link, on any file system.
+func watch(ctx context.Context, log *slog.Logger, watchers ...*watcher) {
+	for ticks := time.Tick(watchInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		for _, w := range watchers {
+			if changed, err := w.check(); changed {
+				w.refused.Store(err != nil)
+				if err != nil {
+					log.Error("cannot reload; the previous version stays in force", "file", w.path, "cause", err)
+				}
+			}
+		}
+	}
+}
+
+func (w *watcher) check() (changed bool, err error) {
+	info, err := os.Stat(w.path)
+	// File times are coarse, so a file that was written just now is read again.
+	if err == nil && w.seen != nil && os.SameFile(info, w.seen) && info.ModTime().Equal(w.seen.ModTime()) &&
+		info.Size() == w.seen.Size() && time.Since(info.ModTime()).Abs() > 2*time.Second {
+		return false, nil
+	}
+	text, err := os.ReadFile(w.path)
+	if err != nil {
+		changed = w.text != nil || !w.refused.Load()
+		w.seen, w.text = nil, nil
+		return changed, err
+	}
+	if w.seen = info; w.text != nil && bytes.Equal(text, w.text) {
+		return false, nil
+	}
+	w.text = text
+	return true, w.apply(text)
+}
+
+func anyRefused(watchers []*watcher) func() bool {
+	return func() bool {
+		for _, w := range watchers {
+			if w.refused.Load() {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+// watchManifest calls adopt with each later revision that passes check.
+func watchManifest(path string, current *manifest.Manifest, log *slog.Logger,
+	check func(*manifest.Manifest) error, adopt func(*manifest.Manifest),
+) *watcher {
+	return &watcher{path: path, apply: func(text []byte) error {
+		m, err := manifest.Parse(text)
+		switch {
+		case err != nil:
+			return err
+		case m.Digest() == current.Digest():
+			return nil
+		case m.Cluster() != current.Cluster():
+			return fmt.Errorf("%w: it describes another cluster", manifest.ErrInvalid)
+		case m.Revision <= current.Revision:
+			return fmt.Errorf("%w: revision %d is not later than %d", manifest.ErrInvalid, m.Revision, current.Revision)
+		}
+		if err := check(m); err != nil {
+			return err
+		}
+		current = m
+		adopt(m)
+		log.Info("reloaded the manifest", "revision", m.Revision, "cells", len(m.Cells), "coordinators", len(m.Coordinators))
+		return nil
+	}}
+}

@@ -1,0 +1,159 @@
+// Package metrics shows a node's status to Prometheus. Nothing is counted twice:
+// each scrape reads the same structs that `oncesig status` prints.
+package metrics
+
+import (
+	"maps"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// refusalCodes are exported even at zero, so that a rate can see the first one.
+var refusalCodes = []service.Code{
+	service.Retry, service.Conflict, service.OutcomeUnknown, service.Denied, service.UnknownKey, service.Invalid, service.NotFound,
+}
+
+// scrape collects metrics that share some labels.
+type scrape struct {
+	out    chan<- prometheus.Metric
+	prefix string
+	labels prometheus.Labels
+}
+
+type collector func(chan<- prometheus.Metric)
+
+func (collector) Describe(chan<- *prometheus.Desc)       {}
+func (c collector) Collect(out chan<- prometheus.Metric) { c(out) }
+
+func handler(reloadFailed func() bool, own ...prometheus.Collector) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(own...)
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collector(func(out chan<- prometheus.Metric) {
+			scrape{out: out}.gauge("reload_failed", "Whether a manifest, policy or certificate file is refused.", flag(reloadFailed()))
+		}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// with adds a label.
+func (s scrape) with(name, value string) scrape {
+	labels := prometheus.Labels{name: value}
+	maps.Copy(labels, s.labels)
+	s.labels = labels
+	return s
+}
+
+func (s scrape) emit(kind prometheus.ValueType, name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("oncesig_"+s.prefix+name, help, nil, s.labels), kind, value)
+}
+
+func (s scrape) gauge(name, help string, value float64) {
+	s.emit(prometheus.GaugeValue, name, help, value)
+}
+
+func (s scrape) counter(name, help string, value uint64) {
+	s.emit(prometheus.CounterValue, name+"_total", help, float64(value))
+}
+
+func flag(on bool) float64 {
+	if on {
+		return 1
+	}
+	return 0
+}
+
+// peers reports by party and not by incarnation, so that restarts add no series.
+func (s scrape) peers(c ident.Cluster, self int, links []status.Link, alarms []status.Alarm) {
+	s.prefix = ""
+	roundTrips := map[int]float64{}
+	for _, l := range links {
+		if l.Alive {
+			roundTrips[l.Party] = max(roundTrips[l.Party], l.RoundTripMS/1000)
+		}
+	}
+	present := len(roundTrips)
+	if self != 0 {
+		present++
+	}
+	s.gauge("parties_missing", "Parties of the cell that this node does not hear from.", float64(c.Parties-present))
+	s.gauge("parties_spare", "Parties present beyond the threshold.", float64(present-c.Threshold))
+	for party, seconds := range roundTrips {
+		s.with("peer", strconv.Itoa(party)).gauge("round_trip_seconds", "Round trip to a party.", seconds)
+	}
+
+	type subject struct {
+		kind  status.AlarmKind
+		party int
+	}
+	ages := map[subject]float64{}
+	for _, a := range alarms {
+		if age, seen := ages[subject{a.Kind, a.Party}]; !seen || a.AgeSeconds < age {
+			ages[subject{a.Kind, a.Party}] = a.AgeSeconds
+		}
+	}
+	for about, age := range ages {
+		s.with("kind", string(about.kind)).with("peer", strconv.Itoa(about.party)).
+			gauge("alarm_age_seconds", "Time since this node last saw the condition in a party.", age)
+	}
+}
+
+// Party serves a party's metrics.
+func Party(cluster ident.Cluster, read func() status.Party, reloadFailed func() bool) http.Handler {
+	return handler(reloadFailed, collector(func(out chan<- prometheus.Metric) {
+		p := read()
+		s := scrape{out: out, prefix: "party_"}.with("cell", strconv.Itoa(p.Cell)).with("party", strconv.Itoa(p.Party))
+		s.gauge("ready", "Whether the party will sign.", flag(p.Ready))
+		s.gauge("draining", "Whether the party is being drained.", flag(p.Draining))
+		s.gauge("keys", "Keys that the party holds shares of.", float64(p.Keys))
+		s.gauge("policy_version", "Version of the policy in force.", float64(p.PolicyVersion))
+		s.gauge("lanes", "Lanes that the party sits in.", float64(p.Lanes))
+		s.gauge("lane_nonces", "Unspent nonces in lanes.", float64(p.LaneNonces))
+		s.gauge("reserve_nonces", "Sealed nonces that witnesses confirm.", float64(p.Reserve.Nonces))
+		s.gauge("reserve_unconfirmed_nonces", "Sealed nonces awaiting their witnesses.", float64(p.Reserve.Unconfirmed))
+		s.gauge("reserve_witnesses", "Live seats of the reserve's panel.", float64(p.Reserve.Witnesses))
+		s.gauge("reserve_whole", "Whether the reserve outlasts any one restart.", flag(p.Reserve.Whole))
+		s.gauge("pool_nonces", "Nonces in lanes and reserve.", float64(p.Pool))
+		s.gauge("pool_target_nonces", "The pool that refill aims for.", float64(p.PoolTarget))
+		s.gauge("stamps", "Open stamps with a seat here.", float64(p.Stamps))
+		s.gauge("names", "Request names in memory.", float64(p.Names))
+		s.gauge("journal_claims", "Length of the journal.", float64(p.JournalLength))
+		s.gauge("disk_bytes", "Size of the data directory.", float64(p.DiskBytes))
+		s.counter("spends", "Batches claimed.", p.SpendsTotal)
+		s.counter("shares", "Signature shares released.", p.SharesTotal)
+		s.counter("nonces_generated", "Nonces made.", p.GeneratedTotal)
+		s.counter("nonces_drawn", "Nonces moved from the reserve to lanes.", p.DrawnTotal)
+		s.counter("nonces_burned", "Nonces destroyed unused.", p.BurnedTotal)
+		s.peers(cluster, p.Party, p.Links, p.Alarms)
+	}))
+}
+
+// Coordinator serves a coordinator's metrics.
+func Coordinator(cluster ident.Cluster, read func() []status.Coordinator, ready func() bool, latency *Latency, reloadFailed func() bool) http.Handler {
+	return handler(reloadFailed, latency.seconds, collector(func(out chan<- prometheus.Metric) {
+		all := scrape{out: out, prefix: "coordinator_"}
+		all.gauge("ready", "Whether a signature would succeed.", flag(ready()))
+		for _, c := range read() {
+			s := all.with("cell", strconv.Itoa(c.Cell))
+			s.gauge("cell_ready", "Whether the cell can sign.", flag(c.Ready))
+			s.gauge("lanes", "Lanes that it could sign on now.", float64(c.Lanes))
+			s.gauge("in_flight", "Requests not yet answered.", float64(c.InFlight))
+			s.counter("signed", "New signatures.", c.SignedTotal)
+			s.counter("recalled", "Signatures returned again.", c.RecalledTotal)
+			s.counter("batches", "Batches sent to lanes.", c.BatchesTotal)
+			s.counter("hedges", "Attempts repeated on another lane.", c.HedgesTotal)
+			s.counter("takeovers", "Names taken over from another coordinator.", c.TakeoversTotal)
+			for _, code := range refusalCodes {
+				s.with("code", string(code)).counter("refused", "Refusals.", c.RefusedTotal[string(code)])
+			}
+			s.peers(cluster, 0, c.Links, c.Alarms)
+		}
+	}))
+}

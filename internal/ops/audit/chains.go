@@ -1,0 +1,100 @@
+package audit
+
+import (
+	"slices"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// checkChain looks for gaps, and for two groups that cannot be in one chain.
+func (v *verifier) checkChain(h *history) {
+	var last *group
+	// Branches never meet again, so only the start of a disagreement is news.
+	var next, disputedUpTo uint64
+	dispute := func(a, b *group) {
+		if disputedUpTo == 0 || a.number > disputedUpTo {
+			v.findings.addf(Branched, h.member,
+				"its journal has two histories, so it was forked, or rolled back and used again: group %d by incarnation %s (%s) and group %d by incarnation %s (%s)",
+				a.number, a.run, a.from.path, b.number, b.run, b.from.path)
+		}
+		disputedUpTo = b.number + 1
+	}
+	for _, g := range h.groups {
+		switch {
+		case g.number > next:
+			v.unproven.addf(Gap, h.member, "groups %d to %d are in no export", next, g.number-1)
+		case last == nil:
+		case g.number == last.number, g.previous != last.hash, g.start != last.start+uint64(len(last.claims)):
+			dispute(last, g)
+		}
+		last, next = g, g.number+1
+	}
+}
+
+// checkOrder looks for a journal that shrank, which leaves no branch until the
+// party signs again.
+func (v *verifier) checkOrder(h *history) {
+	for _, later := range h.exports {
+		if later.end.Groups < later.header.After {
+			v.findings.addf(RolledBack, h.member, "%s ends at %d groups, but was made after an export with %d",
+				later.path, later.end.Groups, later.header.After)
+			continue
+		}
+		i := slices.IndexFunc(h.exports, func(earlier *export) bool {
+			return earlier.end.Finished.Before(later.header.Started) && earlier.end.Groups > later.end.Groups
+		})
+		if i >= 0 {
+			v.findings.addf(RolledBack, h.member, "%s ends at %d groups, but by the exporter's clock was made after %s, which has %d",
+				later.path, later.end.Groups, h.exports[i].path, h.exports[i].end.Groups)
+		}
+	}
+}
+
+// checkReceipts holds each party to its receipts. A share is released only on
+// receipts from all signers, each of which says where in its journal the claim
+// is durable (rules 8 and 10).
+func (v *verifier) checkReceipts() {
+	type absence struct {
+		who   member
+		claim ident.Digest
+	}
+	noted, unseen := map[absence]bool{}, map[member]int{}
+	for _, h := range v.histories {
+		for _, c := range h.claims {
+			position := -1
+			for party := range c.signers.All() {
+				position++
+				other := v.byMember[member{h.cell, party}]
+				if other == nil || noted[absence{other.member, c.digest}] {
+					continue
+				}
+				theirs := other.byDigest[c.digest]
+				switch {
+				case theirs != nil && theirs.batch != c.batch && h.party < party:
+					v.findings.addf(RecordsDiffer, other.member, "its record of a claim (%s line %d) differs from party %d's (%s line %d)",
+						theirs.from.path, theirs.line, h.party, c.from.path, c.line)
+				case theirs != nil || !c.provesReceipts():
+					continue
+				case position < len(c.release.Lengths) && other.byPlace[c.release.Lengths[position]] != nil:
+					v.findings.addf(DisownedClaim, other.member,
+						"party %d has its receipt for a claim (%s line %d) as number %d of its journal, which shows another there, so it was rolled back or forked",
+						h.party, c.from.path, c.line, c.release.Lengths[position])
+				default:
+					unseen[other.member]++
+				}
+				noted[absence{other.member, c.digest}] = true
+			}
+		}
+	}
+	for _, h := range v.histories {
+		if n := unseen[h.member]; n > 0 {
+			v.unproven.addf(UnseenClaim, h.member,
+				"co-signers have its receipts for %d claims that its exports do not reach; if a newer export lacks them too and there is no gap, it was rolled back", n)
+		}
+	}
+}
+
+// provesReceipts reports whether the party had every signer's receipt for c.
+func (c *claim) provesReceipts() bool {
+	return c.release != nil && slices.ContainsFunc(c.release.Items, func(b byte) bool { return b != 0 })
+}

@@ -1,0 +1,184 @@
+// Package audit turns a party's journal into a signed export, and checks any
+// number of exports against each other, offline.
+//
+// An export is JSON Lines. It holds every field of the journal's groups, so a
+// verifier rebuilds each group and recomputes the hash chain itself.
+package audit
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+const (
+	formatName = "oncesig audit v1"
+	// signingContext keeps these signatures apart from all others by the same key.
+	signingContext = formatName + " export\x00"
+)
+
+// What an export says of a request's share.
+const (
+	shareReleased   = "released"
+	shareWithheld   = "withheld"
+	shareUnrecorded = "unrecorded" // it may have been released just before a crash, or since the export
+)
+
+// line has exactly one field set. An export is a header, then each group
+// followed by its claims (each followed by its requests) and its releases, then
+// an end and a signature.
+type line struct {
+	Export    *header      `json:"export,omitempty"`
+	Group     *groupLine   `json:"group,omitempty"`
+	Claim     *claimLine   `json:"claim,omitempty"`
+	Request   *requestLine `json:"request,omitempty"`
+	Release   *releaseLine `json:"release,omitempty"`
+	End       *end         `json:"end,omitempty"`
+	Signature hexBytes     `json:"signature,omitempty"` // over all the lines before
+}
+
+type header struct {
+	Format  string      `json:"format"`
+	Cluster hex32       `json:"cluster"`
+	Cell    ident.Cell  `json:"cell"`
+	Party   ident.Party `json:"party"`
+	Started time.Time   `json:"started"`
+	// After is how many groups an earlier export showed, if the exporter was given one.
+	After uint64 `json:"after_groups"`
+}
+
+// end says where the chain stood, and where the next export resumes.
+type end struct {
+	Groups   uint64    `json:"groups"`
+	Head     hex32     `json:"head"`
+	Segment  uint64    `json:"segment"` // with Offset, the place of the last group
+	Offset   int64     `json:"offset"`
+	Finished time.Time `json:"finished"`
+}
+
+type groupLine struct {
+	Number   uint64 `json:"number"`
+	Start    uint64 `json:"claims_before"`
+	Previous hex32  `json:"previous"`
+	Run      hex32  `json:"incarnation"`
+	UnixMS   int64  `json:"unix_ms"`
+}
+
+type claimLine struct {
+	Digest      hex32          `json:"digest"`
+	Coordinator uint16         `json:"coordinator"`
+	Run         hex32          `json:"coordinator_incarnation"`
+	Lane        hex24          `json:"lane"`
+	Signers     ident.PartySet `json:"signer_bits"`
+	Birth       hex24          `json:"birth"`
+	Block       uint32         `json:"block"`
+	Offset      uint32         `json:"offset"`
+	Count       uint32         `json:"count"`
+}
+
+type requestLine struct {
+	Share       string `json:"share"`
+	Client      hex16  `json:"client"`
+	RequestID   string `json:"request_id"`
+	NameHex     string `json:"name_hex,omitempty"` // for a name that is not text; RequestID then has none
+	Key         hex32  `json:"key"`
+	MessageHash hex32  `json:"message_hash"`
+	Signers     string `json:"signers"`
+	Nonce       string `json:"nonce"`
+	Admitted    bool   `json:"admitted"`
+}
+
+type releaseLine struct {
+	Claim   hex32    `json:"claim"`
+	Items   hexBytes `json:"item_bits"`
+	Lengths []uint64 `json:"signers_lengths"`
+}
+
+func newClaimLine(e *journal.Entry) *claimLine {
+	return &claimLine{
+		Digest: hex32(e.Claim), Coordinator: e.Coordinator.Coordinator, Run: hex32(e.Coordinator.Incarnation),
+		Lane: hex24(e.Lane), Signers: e.Signers,
+		Birth: hex24(e.Nonces.Block.Birth), Block: e.Nonces.Block.Index, Offset: e.Nonces.Offset, Count: e.Nonces.Count,
+	}
+}
+
+func (c *claimLine) entry(party ident.Party) *journal.Entry {
+	return &journal.Entry{
+		Claim: ident.Digest(c.Digest), Coordinator: ident.Peer{Coordinator: c.Coordinator, Incarnation: ident.Incarnation(c.Run)},
+		Lane: ident.PanelID(c.Lane), Signers: c.Signers,
+		Nonces: ident.Span{Block: ident.Block{Party: party, Birth: ident.PanelID(c.Birth), Index: c.Block}, Offset: c.Offset, Count: c.Count},
+	}
+}
+
+// serial spells the i'th nonce of a span as party/birth/block/offset.
+func serial(s ident.Span, i int) string {
+	start, _ := s.Bounds()
+	at := start + uint64(i)
+	return fmt.Sprintf("%d/%x/%d/%d", s.Block.Party, s.Block.Birth[:], at/ident.MaxBlockSize, at%ident.MaxBlockSize)
+}
+
+func newRequestLine(cell ident.Cell, e *journal.Entry, i int, share string) requestLine {
+	it := &e.Items[i]
+	r := requestLine{
+		Share: share, Client: hex16(it.Client), Key: hex32(it.Key), MessageHash: hex32(it.MessageHash),
+		Signers: e.Signers.String(), Nonce: serial(e.Nonces, i), Admitted: it.Admitted,
+	}
+	id := ident.RequestID{Stamp: ident.Stamp{Cell: cell, Panel: it.Stamp}, Name: it.Name}
+	if ident.CheckName(it.Name) != nil {
+		id.Name, r.NameHex = "", hex.EncodeToString([]byte(it.Name))
+	}
+	r.RequestID = id.String()
+	return r
+}
+
+// addTo appends the request to its claim.
+func (r *requestLine) addTo(cell ident.Cell, e *journal.Entry) error {
+	id, err := ident.ParseRequestID(r.RequestID)
+	if err != nil {
+		name, _ := hex.DecodeString(r.NameHex)
+		id.Name = string(name)
+	}
+	it := journal.Item{MessageHash: ident.Digest(r.MessageHash), Admitted: r.Admitted}
+	it.Client, it.Stamp, it.Name, it.Key = ident.Client(r.Client), id.Stamp.Panel, id.Name, ident.Key(r.Key)
+	e.Items = append(e.Items, it)
+	// What people read must be what the chain covers.
+	if *r != newRequestLine(cell, e, len(e.Items)-1, r.Share) ||
+		!slices.Contains([]string{shareReleased, shareWithheld, shareUnrecorded}, r.Share) {
+		return errors.New("the request does not match its claim")
+	}
+	return nil
+}
+
+type (
+	hex16    [16]byte
+	hex24    [24]byte
+	hex32    [32]byte
+	hexBytes []byte
+)
+
+func (h hex16) MarshalText() ([]byte, error)    { return hex.AppendEncode(nil, h[:]), nil }
+func (h hex24) MarshalText() ([]byte, error)    { return hex.AppendEncode(nil, h[:]), nil }
+func (h hex32) MarshalText() ([]byte, error)    { return hex.AppendEncode(nil, h[:]), nil }
+func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+func (h *hex16) UnmarshalText(text []byte) error { return decodeFixed(h[:], text) }
+func (h *hex24) UnmarshalText(text []byte) error { return decodeFixed(h[:], text) }
+func (h *hex32) UnmarshalText(text []byte) error { return decodeFixed(h[:], text) }
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+func decodeFixed(dst, text []byte) error {
+	if len(text) != 2*len(dst) {
+		return fmt.Errorf("want %d hex digits, got %d", 2*len(dst), len(text))
+	}
+	_, err := hex.Decode(dst, text)
+	return err
+}

@@ -1,0 +1,160 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// member is one party in one cell, and so one chain.
+type member struct {
+	cell  ident.Cell
+	party ident.Party
+}
+
+func (m member) compare(o member) int {
+	return cmp.Or(cmp.Compare(m.cell, o.cell), cmp.Compare(m.party, o.party))
+}
+
+// history is all that the exports show of one member, every branch included.
+type history struct {
+	member
+	exports  []*export
+	groups   []*group // by number, each once
+	claims   []*claim
+	byDigest map[ident.Digest]*claim
+	byPlace  map[uint64]*claim // by the journal's length up to and including it
+}
+
+type verifier struct {
+	histories          []*history // in order of member
+	byMember           map[member]*history
+	findings, unproven notes
+}
+
+// Verify checks exports of any parties, from any times and in any order. A file
+// that is no valid export is a finding; one that cannot be read is an error.
+func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*Report, error) {
+	v := &verifier{byMember: map[member]*history{}}
+	v.findings = notes{list: []Note{}, seen: map[Note][]int{}}
+	v.unproven = notes{list: []Note{}, seen: map[Note][]int{}}
+	if err := v.loadAll(ctx, m, paths); err != nil {
+		return nil, err
+	}
+	report := &Report{Parties: []Coverage{}}
+	for _, h := range v.histories {
+		h.index()
+		report.Parties = append(report.Parties, h.coverage())
+	}
+	for _, h := range v.histories {
+		v.checkChain(h)
+		v.checkOrder(h)
+	}
+	v.checkReceipts()
+	v.checkNonces()
+	v.checkRequests()
+	v.checkPresence(m)
+	report.Findings, report.Unproven = v.findings.list, v.unproven.list
+	return report, nil
+}
+
+func (v *verifier) loadAll(ctx context.Context, m *manifest.Manifest, paths []string) error {
+	exports, errs := make([]*export, len(paths)), make([]error, len(paths))
+	shared := &batches{known: map[ident.Digest]*batch{}}
+	var loaders errgroup.Group
+	loaders.SetLimit(runtime.GOMAXPROCS(0))
+	for i, path := range paths {
+		loaders.Go(func() error {
+			if exports[i], errs[i] = load(ctx, path, m, shared); errors.Is(errs[i], ErrBadExport) {
+				return ctx.Err()
+			}
+			return errs[i]
+		})
+	}
+	if err := loaders.Wait(); err != nil {
+		return err
+	}
+	for i, x := range exports {
+		if errs[i] != nil {
+			v.findings.addf(BadExport, member{}, "%s: %v", paths[i], errs[i])
+			continue
+		}
+		who := member{x.header.Cell, x.header.Party}
+		if v.byMember[who] == nil {
+			v.byMember[who] = &history{member: who}
+		}
+		v.byMember[who].exports = append(v.byMember[who].exports, x)
+	}
+	v.histories = slices.SortedFunc(maps.Values(v.byMember), func(a, b *history) int { return a.compare(b.member) })
+	return nil
+}
+
+// index merges the exports, which may overlap, and gives each claim its release.
+func (h *history) index() {
+	seen, releases := map[ident.Digest]bool{}, map[ident.Digest]*journal.Release{}
+	for _, x := range h.exports {
+		for _, g := range x.groups {
+			if !seen[g.hash] {
+				seen[g.hash] = true
+				h.groups = append(h.groups, g)
+			}
+		}
+		x.groups = nil
+	}
+	slices.SortStableFunc(h.groups, func(a, b *group) int { return cmp.Compare(a.number, b.number) })
+	for _, g := range h.groups {
+		for i := range g.releases {
+			r := &g.releases[i]
+			// Clones may both have released for one claim.
+			if earlier := releases[r.Claim]; earlier != nil {
+				r.Items = union(r.Items, earlier.Items)
+			}
+			releases[r.Claim] = r
+		}
+	}
+	h.byDigest, h.byPlace = map[ident.Digest]*claim{}, map[uint64]*claim{}
+	for _, g := range h.groups {
+		for i, c := range g.claims {
+			c.release = releases[c.digest]
+			h.claims = append(h.claims, c)
+			h.byDigest[c.digest], h.byPlace[g.start+uint64(i)+1] = c, c
+		}
+	}
+}
+
+func (c *claim) released(i int) bool { return c.release != nil && c.release.Items.Has(i) }
+
+func (c *claim) unrecorded(i int) bool { return c.release == nil && c.admitted.Has(i) }
+
+func (h *history) coverage() Coverage {
+	total := Coverage{Cell: h.cell, Party: h.party, Exports: len(h.exports), Groups: len(h.groups), Claims: len(h.claims)}
+	for _, c := range h.claims {
+		for i := range c.requests {
+			if c.released(i) {
+				total.Released++
+			} else if c.unrecorded(i) {
+				total.Unrecorded++
+			}
+		}
+	}
+	return total
+}
+
+func (v *verifier) checkPresence(m *manifest.Manifest) {
+	for _, cell := range m.Cells {
+		for party := range m.Cluster().Everyone().All() {
+			if who := (member{cell.Number, party}); v.byMember[who] == nil {
+				v.unproven.addf(NoExport, who, "no export was given")
+			}
+		}
+	}
+}

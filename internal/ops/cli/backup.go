@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/host/disk"
+	"keelway.example/oncesig/internal/keys/backup"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/doctor"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+func init() { register("", newBackupCmd) }
+
+// backupAction does one thing with the backup in dir, for the party with the given data directory.
+type backupAction func(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error)
+
+func newBackupCmd() *cobra.Command {
+	cmd := commandGroup("backup", "Export, verify and restore the keys")
+	cmd.Long = "A backup is a directory that may be stored anywhere. Any one operator's backup\n" +
+		"restores every party, each with its own secret."
+	cmd.AddCommand(
+		newBackupAction("export", "Add the party's new keys to a backup; the party may be running", exportBackup),
+		newBackupAction("verify", "Check that a backup is whole and holds the party's shares", verifyBackup),
+		newBackupAction("restore", "Give a stopped party the keys that it lacks", restoreBackup),
+	)
+	return cmd
+}
+
+func exportBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
+	report, err := o.Export(cmd.Context(), os.DirFS(dataDir), dir, time.Now())
+	if errors.Is(err, backup.ErrNoKeys) {
+		err = fmt.Errorf("%w: %s", err, dataDir)
+	}
+	return report, err
+}
+
+func verifyBackup(cmd *cobra.Command, o backup.Operator, _, dir string) (*backup.Report, error) {
+	return o.Verify(cmd.Context(), os.DirFS(dir))
+}
+
+func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
+	if owner, other := doctor.OtherOwner(dataDir); other && owner != 0 {
+		return nil, fmt.Errorf("%s belongs to user %d, who could not read what user %d writes there; restore as the party's user", dataDir, owner, os.Geteuid())
+	}
+	d, err := disk.Open(dataDir)
+	if errors.Is(err, disk.ErrLocked) {
+		return nil, fmt.Errorf("%w; stop the party first", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer d.Close()
+	return o.Restore(cmd.Context(), os.DirFS(dir), d)
+}
+
+func newBackupAction(verb, short string, act backupAction) *cobra.Command {
+	cmd := &cobra.Command{Use: verb + " --config PARTY.toml DIR", Short: short, Args: cobra.ExactArgs(1)}
+	path := cmd.Flags().String("config", "", "the party's configuration file")
+	_ = cmd.MarkFlagRequired("config")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var cfg config.Party
+		if err := config.Load(*path, &cfg); err != nil {
+			return err
+		}
+		o := backup.Operator{Cell: cfg.Cell}
+		if o.Manifest, err = manifest.Load(cfg.Manifest); err != nil {
+			return err
+		}
+		if o.Secret, err = secret.LoadParty(cfg.Secret); err != nil {
+			return err
+		}
+		if err := o.Secret.Check(o.Manifest); err != nil {
+			return err
+		}
+		report, err := act(cmd, o, cfg.DataDir, args[0])
+		if errors.Is(err, backup.ErrNoBackup) {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if err != nil {
+			return err
+		}
+		return printBackupReport(cmd, verb, report)
+	}
+	return cmd
+}
+
+func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error {
+	out := cmd.OutOrStdout()
+	fmt.Fprintf(out, "%d keys in %d sound transcripts\n", r.Keys, r.Transcripts)
+	if r.Exporter != 0 {
+		fmt.Fprintf(out, "last exported by party %d at %s\n", r.Exporter, r.Exported.UTC().Format(time.RFC3339))
+	}
+	if verb != "verify" {
+		fmt.Fprintf(out, "%d transcripts written\n", r.Written)
+	}
+	for _, problem := range r.Problems {
+		fmt.Fprintln(cmd.ErrOrStderr(), problem)
+	}
+	if len(r.Problems) > 0 {
+		return fmt.Errorf("the backup is not whole (bad or missing files: %d); an export from a party that has every key mends it", len(r.Problems))
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// connectFlags says which coordinators a command calls, and as whom. Each flag
+// has an environment variable, which counts only where no flag settles the matter.
+type connectFlags struct {
+	urls                    []string
+	dev, tokenFile          string
+	manifest, secret, roots string
+	timeout                 time.Duration
+	// public is set by a command that needs no rights, and so no secret.
+	public bool
+}
+
+func addConnectFlags(cmd *cobra.Command) *connectFlags {
+	c := &connectFlags{}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&c.urls, "url", nil, "coordinator `URL`s, in order of preference ($ONCESIG_URL)")
+	flags.StringVar(&c.dev, "dev", "", "take URLs and token from the `DIR` of a running 'oncesig dev' ($ONCESIG_DEV)")
+	flags.StringVar(&c.tokenFile, "token-file", "", "`FILE` with a gateway's token (or the token itself in $ONCESIG_TOKEN)")
+	flags.StringVar(&c.secret, "client", "", "`FILE` with a client's secret, in place of a token ($ONCESIG_CLIENT)")
+	flags.StringVar(&c.manifest, "manifest", "", "the cluster's manifest `FILE`, if there is no token ($ONCESIG_MANIFEST)")
+	flags.StringVar(&c.roots, "ca", "", "PEM `FILE` of the certificates to trust for https ($ONCESIG_CA)")
+	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long to keep trying")
+	cmd.MarkFlagsMutuallyExclusive("token-file", "client")
+	return c
+}
+
+// open returns a client, which the caller closes.
+func (c *connectFlags) open() (*client.Client, error) {
+	if c.timeout <= 0 {
+		return nil, errors.New("--timeout must be above zero")
+	}
+	urls, devToken, err := c.coordinators()
+	if err != nil {
+		return nil, err
+	}
+	access, err := c.access(devToken)
+	if err != nil {
+		return nil, err
+	}
+	if access.TLS, err = trustOnly(cmp.Or(c.roots, os.Getenv("ONCESIG_CA"))); err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Coordinators: urls, Access: access, Timeout: c.timeout})
+}
+
+func (c *connectFlags) coordinators() (urls []string, devToken string, err error) {
+	urls, dev := c.urls, c.dev
+	if len(urls) == 0 && dev == "" {
+		urls = strings.FieldsFunc(os.Getenv("ONCESIG_URL"), func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+	}
+	// A dev cluster's token goes to another URL only if flags name both.
+	if len(urls) == 0 && dev == "" {
+		dev = os.Getenv("ONCESIG_DEV")
+	}
+	if dev == "" {
+		if len(urls) == 0 {
+			return nil, "", errors.New("say where the cluster is: --url URL, or --dev DIR for `oncesig dev` (or set ONCESIG_URL or ONCESIG_DEV)")
+		}
+		return urls, "", nil
+	}
+	devURLs, devToken, err := readDevFile(dev)
+	if len(urls) == 0 {
+		urls = devURLs
+	}
+	return urls, devToken, err
+}
+
+func readDevFile(dir string) (urls []string, token string, err error) {
+	path := filepath.Join(dir, "dev.json")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, "", fmt.Errorf("%w; `oncesig dev --dir %s` writes it once it can sign", err, dir)
+	}
+	var file struct {
+		Token        string
+		Coordinators []struct{ URL string }
+	}
+	if err := json.Unmarshal(text, &file); err != nil {
+		return nil, "", fmt.Errorf("%s: %w", path, err)
+	}
+	for _, coordinator := range file.Coordinators {
+		urls = append(urls, coordinator.URL)
+	}
+	return urls, file.Token, nil
+}
+
+func (c *connectFlags) access(devToken string) (client.Access, error) {
+	if c.tokenFile != "" {
+		token, err := os.ReadFile(c.tokenFile)
+		text := strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff"))
+		if err == nil && text == "" {
+			err = fmt.Errorf("%s is empty, and should hold a token", c.tokenFile)
+		}
+		return client.Access{Token: text}, err
+	}
+	secret, manifest := c.secret, cmp.Or(c.manifest, os.Getenv("ONCESIG_MANIFEST"))
+	if secret == "" {
+		secret = os.Getenv("ONCESIG_CLIENT")
+		token := os.Getenv("ONCESIG_TOKEN")
+		switch {
+		case devToken != "":
+			return client.Access{Token: devToken}, nil
+		case token != "" && secret != "":
+			return client.Access{}, errors.New("both ONCESIG_TOKEN and ONCESIG_CLIENT are set; unset one")
+		case token != "":
+			return client.Access{Token: token}, nil
+		case secret == "" && c.public:
+			return visit(manifest)
+		case secret == "":
+			return client.Access{}, errors.New("say who is asking: ONCESIG_TOKEN or --token-file for a gateway, or --client with --manifest")
+		}
+	}
+	if manifest == "" {
+		return client.Access{}, errors.New("a client's secret needs the cluster's manifest: give --manifest FILE")
+	}
+	identity, err := client.LoadIdentity(manifest, secret)
+	return client.Access{Identity: identity}, err
+}
+
+func visit(manifestPath string) (client.Access, error) {
+	if manifestPath == "" {
+		return client.Access{}, errors.New("give the cluster's manifest with --manifest FILE, or a gateway's token")
+	}
+	manifest, err := os.ReadFile(manifestPath)
+	if err != nil {
+		return client.Access{}, err
+	}
+	visitor, err := secret.Visitor(rand.Reader)
+	if err != nil {
+		return client.Access{}, err
+	}
+	identity, err := client.ParseIdentity(manifest, visitor)
+	return client.Access{Identity: identity}, err
+}
+
+// trustOnly trusts the certificates in a file, or with no file the system's.
+func trustOnly(path string) (*tls.Config, error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}

@@ -1,0 +1,247 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+func init() {
+	register("", func() *cobra.Command { return commandGroup("manifest", "Agree on who is in the cluster") })
+	for _, build := range []func() *cobra.Command{
+		newManifestAssembleCmd, newManifestReviseCmd, newManifestSignCmd, newManifestMergeCmd, newManifestVerifyCmd, newManifestShowCmd,
+	} {
+		register("manifest", build)
+	}
+}
+
+func manifestFileFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("manifest", "manifest.toml", "the manifest's `file`")
+}
+
+func adminKeyFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("admin-key", "admin.key", "the `file` of the operator's admin key")
+}
+
+func cellsFlag(cmd *cobra.Command) *[]string {
+	return cmd.Flags().StringArray("cell", nil, "a cell, as `NUMBER=HOST:PORT,...` with an address for each party in order; may be repeated")
+}
+
+func parseCells(specs []string) ([]manifest.Cell, error) {
+	var cells []manifest.Cell
+	for _, spec := range specs {
+		digits, list, _ := strings.Cut(spec, "=")
+		number, err := strconv.ParseUint(strings.TrimSpace(digits), 10, 16)
+		if err != nil {
+			return nil, fmt.Errorf("--cell %.60q must start with the cell's number, as in 0=host1:7400,host2:7400", spec)
+		}
+		addresses := strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+		cells = append(cells, manifest.Cell{Number: ident.Cell(number), Addresses: addresses})
+	}
+	return cells, nil
+}
+
+func loadCards(paths []string) (parties, coordinators []manifest.Card, err error) {
+	for _, path := range paths {
+		card, err := manifest.LoadCard(path)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case card.IsParty():
+			parties = append(parties, card)
+		default:
+			coordinators = append(coordinators, card)
+		}
+	}
+	return parties, coordinators, nil
+}
+
+func newManifestAssembleCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "assemble --cell 0=HOST:PORT,... CARD...",
+		Short: "Build an unsigned manifest from the cards of all parties and coordinators",
+	}
+	path, cells := manifestFileFlag(cmd), cellsFlag(cmd)
+	threshold := cmd.Flags().Int("threshold", 0, "how many parties sign: over half, and not all (default: the least such number)")
+	binding := cmd.Flags().String("binding", manifest.DefaultBinding.String(), fmt.Sprintf("%v or %v; fixed for good", frost.FROST3, frost.RFC9591))
+	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
+		if len(cards) == 0 || len(*cells) == 0 {
+			return fmt.Errorf("give the card files and the parties' addresses: oncesig manifest %s", cmd.Use)
+		}
+		c := manifest.Contents{Revision: 1, Threshold: *threshold}
+		var errs [3]error
+		c.Parties, c.Coordinators, errs[0] = loadCards(cards)
+		c.Cells, errs[1] = parseCells(*cells)
+		c.Binding, errs[2] = frost.ParseBinding(*binding)
+		if err := errors.Join(errs[:]...); err != nil {
+			return err
+		}
+		if !cmd.Flags().Changed("threshold") {
+			c.Threshold = len(c.Parties)/2 + 1
+		}
+		m, err := manifest.New(c)
+		if err != nil {
+			return err
+		}
+		return showManifestOnce(cmd, m, m.Create(*path))
+	}
+	return cmd
+}
+
+func newManifestReviseCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revise --out FILE",
+		Short: "Draft the next revision, with other cells or coordinators",
+		Long: `Draft the next revision, with other cells or coordinators. --cell adds a cell, or
+gives an existing one new addresses. Every operator must sign the draft.`,
+		Args: cobra.NoArgs,
+	}
+	path, cellSpecs := manifestFileFlag(cmd), cellsFlag(cmd)
+	out := cmd.Flags().String("out", "", "the new `file` for the draft")
+	cards := cmd.Flags().StringArray("add-coordinator", nil, "a coordinator's `card` file; may be repeated")
+	oldCoordinators := cmd.Flags().IntSlice("remove-coordinator", nil, "coordinators' `numbers`")
+	oldCells := cmd.Flags().IntSlice("remove-cell", nil, "cells' `numbers`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *out == "" || len(*cellSpecs)+len(*cards)+len(*oldCoordinators)+len(*oldCells) == 0 {
+			return errors.New("give --out, and at least one of --cell, --remove-cell, --add-coordinator and --remove-coordinator")
+		}
+		m, err := manifest.Load(*path)
+		if err != nil {
+			return err
+		}
+		parties, added, cardsErr := loadCards(*cards)
+		cells, cellsErr := parseCells(*cellSpecs)
+		keptCoordinators, err := withoutNumbers(m.Coordinators, *oldCoordinators, "coordinator", func(c manifest.Card) int { return int(c.Number) })
+		keptCells, removeErr := withoutNumbers(m.Cells, *oldCells, "cell", func(c manifest.Cell) int { return int(c.Number) })
+		if err := errors.Join(cardsErr, cellsErr, err, removeErr); err != nil {
+			return err
+		}
+		if len(parties) > 0 {
+			return fmt.Errorf("that is the card of %v, and a revision cannot change the parties", &parties[0])
+		}
+		for _, cell := range cells {
+			keptCells = slices.DeleteFunc(keptCells, func(c manifest.Cell) bool { return c.Number == cell.Number })
+		}
+		next, err := m.Revise(func(c *manifest.Contents) {
+			c.Coordinators, c.Cells = append(keptCoordinators, added...), append(keptCells, cells...)
+		})
+		if err != nil {
+			return err
+		}
+		return showManifestOnce(cmd, next, next.Create(*out))
+	}
+	return cmd
+}
+
+func withoutNumbers[T any](list []T, numbers []int, what string, numberOf func(T) int) ([]T, error) {
+	for _, number := range numbers {
+		if !slices.ContainsFunc(list, func(item T) bool { return numberOf(item) == number }) {
+			return nil, fmt.Errorf("the manifest has no %s %d; see `oncesig manifest show`", what, number)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(item T) bool { return slices.Contains(numbers, numberOf(item)) }), nil
+}
+
+// onDraft makes a command that changes the signatures in a manifest's file.
+func onDraft(cmd *cobra.Command, change func(m *manifest.Manifest, args []string) error) *cobra.Command {
+	path := manifestFileFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		m, err := manifest.LoadDraft(*path)
+		if err != nil {
+			return err
+		}
+		if err := change(m, args); err != nil {
+			return err
+		}
+		return showManifestOnce(cmd, m, m.Save(*path))
+	}
+	return cmd
+}
+
+func newManifestSignCmd() *cobra.Command {
+	cmd := &cobra.Command{Use: "sign", Short: "Add an operator's signature, if its own card is there unchanged", Args: cobra.NoArgs}
+	adminPath := adminKeyFlag(cmd)
+	return onDraft(cmd, func(m *manifest.Manifest, _ []string) error {
+		admin, err := secret.LoadAdmin(*adminPath)
+		if err != nil {
+			return err
+		}
+		return admin.Sign(m)
+	})
+}
+
+func newManifestMergeCmd() *cobra.Command {
+	cmd := &cobra.Command{Use: "merge COPY...", Short: "Gather the signatures from copies that were signed apart", Args: cobra.MinimumNArgs(1)}
+	return onDraft(cmd, func(m *manifest.Manifest, copies []string) error {
+		for _, path := range copies {
+			other, err := manifest.LoadDraft(path)
+			if err != nil {
+				return err
+			}
+			if err := m.Merge(other); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+		return nil
+	})
+}
+
+func newManifestVerifyCmd() *cobra.Command {
+	cmd := &cobra.Command{Use: "verify", Short: "Check that every operator has signed, and print the cluster's ID", Args: cobra.NoArgs}
+	path := manifestFileFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		m, err := manifest.Load(*path)
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "%x\n", m.Cluster().ID)
+		}
+		return err
+	}
+	return cmd
+}
+
+func newManifestShowCmd() *cobra.Command {
+	cmd := &cobra.Command{Use: "show", Short: "Print a manifest, and who has signed it", Args: cobra.NoArgs}
+	path := manifestFileFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		m, err := manifest.LoadDraft(*path)
+		return showManifestOnce(cmd, m, err)
+	}
+	return cmd
+}
+
+// showManifestOnce prints m once the step whose outcome is err has succeeded.
+func showManifestOnce(cmd *cobra.Command, m *manifest.Manifest, err error) error {
+	if err == nil {
+		printManifest(cmd.OutOrStdout(), m)
+	}
+	return err
+}
+
+func printManifest(w io.Writer, m *manifest.Manifest) {
+	cluster, digest := m.Cluster(), m.Digest()
+	fmt.Fprintf(w, "cluster    %x\nrevision   %d (digest %x)\nthreshold  %d of %d\nbinding    %v\n",
+		cluster.ID, m.Revision, digest[:16], m.Threshold, cluster.Parties, m.Binding)
+	for _, card := range slices.Concat(m.Parties, m.Coordinators) {
+		fingerprint := card.Fingerprint()
+		fmt.Fprintf(w, "card       %x %v\n", fingerprint[:16], &card)
+	}
+	for _, cell := range m.Cells {
+		fmt.Fprintf(w, "cell %-5d %s\n", cell.Number, strings.Join(cell.Addresses, " "))
+	}
+	if missing := cluster.Everyone() &^ m.Signers(); missing != 0 {
+		fmt.Fprintf(w, "signed     not yet by the operators of parties %v\n", missing)
+		return
+	}
+	fmt.Fprintln(w, "signed     by every operator")
+}

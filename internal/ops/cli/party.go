@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/daemon"
+)
+
+func init() {
+	register("", newPartyCmd)
+	register("", newCoordinatorCmd)
+}
+
+func newPartyCmd() *cobra.Command {
+	var cfg config.Party
+	return withConfig(&cfg, &cobra.Command{
+		Use:   "party --config FILE",
+		Short: "Run a signer party, or set one up",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return daemon.RunParty(cmd.Context(), &cfg, daemon.Hooks{})
+		},
+	})
+}
+
+func newCoordinatorCmd() *cobra.Command {
+	var cfg config.Coordinator
+	return withConfig(&cfg, &cobra.Command{
+		Use:   "coordinator --config FILE",
+		Short: "Run a coordinator, or set one up",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return daemon.RunCoordinator(cmd.Context(), &cfg)
+		},
+	})
+}

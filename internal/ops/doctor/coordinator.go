@@ -1,0 +1,91 @@
+package doctor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+const expiryNotice = 14 * 24 * time.Hour
+
+func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
+	m := e.manifest(cfg.Manifest)
+	e.gateway(cfg)
+	if cfg.TLSCert != "" {
+		e.certificate(cfg)
+	}
+	self, err := secret.LoadCoordinator(cfg.Secret)
+	if err != nil {
+		e.fail("secret", err)
+		return
+	}
+	e.owner(cfg.Secret)
+	if m == nil || !e.check("secret", self.Check(m), fmt.Sprintf("coordinator %d", self.Number)) {
+		return
+	}
+	if cfg.Cell != nil && m.Cell(*cfg.Cell) == nil {
+		e.add(Warn, "cell", fmt.Sprintf("the manifest lists no cell %d", *cfg.Cell), "set cell to one that `oncesig manifest show` lists, or leave it out")
+	}
+	e.routes(m, cfg.Routes)
+	if e.Offline {
+		return
+	}
+	switch reason, err := e.askAdmin(ctx, cfg.Admin, "/readyz"); {
+	case err == nil:
+		e.add(OK, "process", "it is ready", "")
+	case errors.Is(err, errNotOK):
+		e.add(Fail, "process", fmt.Sprintf("it runs but is not ready: %.200s", reason), "mend any failed link below, then see docs/runbook.md")
+	default:
+		e.silentNode(cfg.Admin, cfg.Listen)
+	}
+	var selves []ident.Peer
+	for _, cell := range m.Cells {
+		selves = append(selves, ident.Peer{Cell: cell.Number, Coordinator: self.Number})
+	}
+	e.links(ctx, m, self, cfg.Routes, selves...)
+}
+
+func (e *exam) gateway(cfg *config.Coordinator) {
+	if cfg.Client != "" {
+		if client, err := secret.LoadClient(cfg.Client); err != nil {
+			e.fail("client", err)
+		} else {
+			e.add(OK, "client", fmt.Sprintf("it approves requests as client %v", client.ID()), "")
+		}
+	}
+	if cfg.TokenFile == "" {
+		return
+	}
+	if _, err := daemon.LoadToken(cfg.TokenFile); !e.check("token", err, "well formed") {
+		return
+	}
+	if info, err := os.Stat(cfg.TokenFile); err == nil && info.Mode().Perm()&0o007 != 0 {
+		e.add(Warn, "token", cfg.TokenFile+" is open to every user of this machine", "run chmod 600 on it, and put in a new token")
+	}
+}
+
+func (e *exam) certificate(cfg *config.Coordinator) {
+	pair, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
+	if err != nil {
+		e.fail("tls", fmt.Errorf("tls_cert and tls_key: %w", err))
+		return
+	}
+	leaf := pair.Leaf
+	detail := fmt.Sprintf("the certificate is valid from %s to %s", leaf.NotBefore.Format(time.DateOnly), leaf.NotAfter.Format(time.DateOnly))
+	switch left := time.Until(leaf.NotAfter); {
+	case left < 0 || time.Until(leaf.NotBefore) > 0:
+		e.add(Fail, "tls", detail, "renew it, or set this machine's clock")
+	case left < expiryNotice:
+		e.add(Warn, "tls", detail, "renew it; the coordinator takes up the new files without a restart")
+	default:
+		e.add(OK, "tls", detail, "")
+	}
+}

@@ -1,0 +1,152 @@
+package oncall
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// Print writes a table of each cell's parties, and then its alarms.
+func Print(w io.Writer, c *status.Cluster) error {
+	var out strings.Builder
+	for i, cell := range c.Cells {
+		if i > 0 {
+			out.WriteString("\n")
+		}
+		verdict := "can sign"
+		if !cell.Coordinator.Ready {
+			verdict = "CANNOT SIGN"
+		}
+		fmt.Fprintf(&out, "Cell %d %s: %d of %d parties ready (%d needed), %d lanes usable\n\n",
+			cell.Coordinator.Cell, verdict, len(readyParties(cell)), c.Parties, c.Threshold, cell.Coordinator.Lanes)
+		printParties(&out, cell, c.Parties)
+		printAlarms(&out, cell)
+	}
+	_, err := io.WriteString(w, out.String())
+	return err
+}
+
+func readyParties(cell status.Cell) map[int]bool {
+	ready := map[int]bool{}
+	for _, p := range cell.Parties {
+		if p.Ready {
+			ready[p.Party] = true
+		}
+	}
+	return ready
+}
+
+// incarnations lists the answers from one party: two or more if it is forked.
+func incarnations(cell status.Cell, party int) (found []status.Party) {
+	for _, p := range cell.Parties {
+		if p.Party == party {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+func printParties(out *strings.Builder, cell status.Cell, parties int) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PARTY\tINCARNATION\tUP\tKEYS\tLANES\tPOOL\tLASTS\tRESERVE\tDISK\tPOLICY\tSTATE")
+	for number := 1; number <= parties; number++ {
+		answers := incarnations(cell, number)
+		if len(answers) == 0 {
+			fmt.Fprintf(table, "%d\t%sNO ANSWER\n", number, strings.Repeat("-\t", 9))
+		}
+		for _, p := range answers {
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%s\n", number, plain(p.Incarnation), seconds(p.UptimeSeconds),
+				p.Keys, p.Lanes, humanize.Comma(int64(p.Pool)), lasts(p), reserve(p.Reserve, parties), humanize.IBytes(uint64(p.DiskBytes)),
+				p.PolicyVersion, state(p))
+		}
+	}
+	table.Flush()
+}
+
+// lasts is how long the pool would last at the present rate, with no refill.
+func lasts(p status.Party) string {
+	if p.NoncesPerSecond < 1 {
+		return "idle"
+	}
+	return seconds(float64(p.Pool) / p.NoncesPerSecond)
+}
+
+func reserve(r status.Reserve, parties int) string {
+	text := humanize.Comma(int64(r.Nonces))
+	if r.Unconfirmed > 0 {
+		text += fmt.Sprintf(" (+%s unconfirmed)", humanize.Comma(int64(r.Unconfirmed)))
+	}
+	if r.Witnesses < parties-1 {
+		text += fmt.Sprintf(" (%d witnesses)", r.Witnesses)
+	}
+	return text
+}
+
+func state(p status.Party) string {
+	switch {
+	case p.Draining:
+		return "draining"
+	case p.Ready:
+		return "ready"
+	}
+	return "NOT READY: " + plain(p.Reason)
+}
+
+func seconds(s float64) string { return (time.Duration(min(s, 1e9)) * time.Second).String() }
+
+// plain keeps text that another operator's process wrote from steering the terminal.
+func plain(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// Sighting is an alarm with everyone who raised it. Its detail and age are the latest one's.
+type Sighting struct {
+	status.Alarm
+	By []string
+}
+
+// Alarms gathers a cell's alarms by party and kind.
+func Alarms(cell status.Cell) (all []Sighting) {
+	add := func(by string, alarms []status.Alarm) {
+		for _, a := range alarms {
+			i := slices.IndexFunc(all, func(s Sighting) bool { return s.Kind == a.Kind && s.Party == a.Party })
+			if i < 0 {
+				i, all = len(all), append(all, Sighting{Alarm: a})
+			}
+			if all[i].By = append(all[i].By, by); a.AgeSeconds < all[i].AgeSeconds {
+				all[i].Alarm = a
+			}
+		}
+	}
+	for _, p := range cell.Parties {
+		add(fmt.Sprint("p", p.Party), p.Alarms)
+	}
+	add("the coordinator", cell.Coordinator.Alarms)
+	slices.SortFunc(all, func(a, b Sighting) int { return cmp.Or(cmp.Compare(a.Party, b.Party), cmp.Compare(a.Kind, b.Kind)) })
+	return all
+}
+
+func printAlarms(out *strings.Builder, cell status.Cell) {
+	alarms := Alarms(cell)
+	if len(alarms) == 0 {
+		out.WriteString("\nNo alarms.\n")
+		return
+	}
+	out.WriteString("\n")
+	for _, s := range alarms {
+		fmt.Fprintf(out, "ALARM %s: party %d, %s ago: %s (seen by %s)\n",
+			plain(string(s.Kind)), s.Party, seconds(s.AgeSeconds), plain(s.Detail), strings.Join(s.By, ", "))
+	}
+}

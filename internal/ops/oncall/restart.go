@@ -1,0 +1,79 @@
+package oncall
+
+import (
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// Obstacles lists why restarting a party now could fail requests or lose a
+// reserve. With party zero, it judges the restart of any one.
+//
+// A reserve needs all but one of its witnesses, so it survives one restart at a
+// time, and only once it has moved to a panel that includes the last to restart.
+func Obstacles(c *status.Cluster, party int) (reasons []string) {
+	for _, cell := range c.Cells {
+		note := func(format string, args ...any) {
+			reasons = append(reasons, fmt.Sprintf("cell %d: ", cell.Coordinator.Cell)+fmt.Sprintf(format, args...))
+		}
+		if !cell.Coordinator.Ready {
+			note("the coordinator cannot sign")
+		}
+		for number := 1; number <= c.Parties; number++ {
+			switch answers := incarnations(cell, number); {
+			case len(answers) == 0:
+				if number != party {
+					note("party %d does not answer", number)
+				}
+			case len(answers) > 1:
+				note("party %d is forked", number)
+			default:
+				if reason := obstacle(answers[0], cell, party); reason != "" {
+					note("party %d %s", number, reason)
+				}
+			}
+		}
+	}
+	return reasons
+}
+
+func obstacle(p status.Party, cell status.Cell, restarting int) string {
+	switch {
+	case p.Party == restarting && (p.Draining || !p.Ready):
+		return "" // it has nothing more to give
+	case p.Draining:
+		return "is draining"
+	case !p.Ready:
+		return "is not ready: " + plain(p.Reason)
+	case restarting != 0 && len(incarnations(cell, restarting)) == 0:
+		return "" // the reserves have already lost that witness
+	case !p.Reserve.Whole:
+		return "has not yet moved its reserve to the witnesses that are up"
+	case p.Reserve.Unconfirmed > 0:
+		return "is still having its reserve confirmed"
+	}
+	// A party that has not noticed a restart yet still believes its reserve whole.
+	for _, other := range cell.Parties {
+		if other.Party == p.Party {
+			continue
+		}
+		switch runs := heard(p, other.Party); {
+		case !slices.Contains(runs, other.Incarnation):
+			return fmt.Sprintf("does not hear from party %d", other.Party)
+		case len(runs) > 1:
+			return fmt.Sprintf("hears %d incarnations of party %d", len(runs), other.Party)
+		}
+	}
+	return ""
+}
+
+// heard lists the incarnations of a party with which p has a live link.
+func heard(p status.Party, party int) (runs []string) {
+	for _, l := range p.Links {
+		if l.Party == party && l.Alive {
+			runs = append(runs, l.Incarnation)
+		}
+	}
+	return runs
+}

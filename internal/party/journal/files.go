@@ -1,0 +1,153 @@
+package journal
+
+import (
+	"log/slog"
+	"slices"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+const (
+	// Start-up reads one segment, so this bounds its time.
+	maxSegmentBytes = 16 << 20
+	// Start-up looks no further back than this for an intact group.
+	maxSearchBytes = 4 * maxSegmentBytes
+)
+
+// tip is where the chain ends.
+type tip struct {
+	groups, claims uint64
+	hash           ident.Digest
+}
+
+func tipAfter(g *Group, encoded []byte) tip {
+	return tip{groups: g.Number + 1, claims: g.Start + uint64(len(g.Entries)), hash: Hash(encoded)}
+}
+
+// files is the journal on disk. Its methods block, and one job at a time owns it.
+type files struct {
+	disk  host.Disk
+	box   *seal.Box
+	log   *slog.Logger
+	quota int64
+
+	listed  bool      // older and tip reflect the disk
+	older   []Segment // oldest first
+	current Segment
+	bytes   int64
+	tip     tip // counts the unsaved group
+
+	// A group whose write failed may be on the disk or not. It stays here and is
+	// written again as it is, so that the chain does not branch either way.
+	unsaved []byte
+	page    []byte
+}
+
+// load finds the end of the chain. It fails only if the disk does; damage just
+// makes the chain shorter.
+func (f *files) load() error {
+	listing, err := f.disk.List(Dir)
+	if err != nil {
+		return err
+	}
+	f.older, f.bytes = Segments(listing), 0
+	for _, s := range f.older {
+		f.bytes += s.Size
+		f.current.Number = s.Number + 1
+	}
+	var searched int64
+	for _, s := range slices.Backward(f.older) {
+		found, err := f.loadTip(s)
+		if err != nil {
+			return err
+		}
+		if searched += s.Size; found || searched > maxSearchBytes {
+			break
+		}
+	}
+	f.listed = true
+	return nil
+}
+
+func (f *files) loadTip(s Segment) (found bool, err error) {
+	var reader pages.Reader
+	var last []byte
+	skipped, err := reader.Scan(f.disk, s.File(f.box), s.Size, 0, func(_ int64, page []byte) error {
+		last = append(last[:0], page...)
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	if skipped > 0 {
+		f.log.Warn("journal has a torn write or damage; continuing in a new file", "file", s.Name(), "bytes", skipped)
+	}
+	g, undecodable := DecodeGroup(last)
+	if undecodable != nil {
+		return false, nil //nolint:nilerr // damage is no failure of the disk
+	}
+	f.tip = tipAfter(g, last)
+	// The last run may have died between its write and its sync, and a length
+	// must be durable before peers hear of it.
+	return true, f.disk.Append(s.Name(), nil, true)
+}
+
+// add links g to the chain and makes it durable, with one write and one sync.
+func (f *files) add(g *Group) error {
+	g.Number, g.Start, g.Previous = f.tip.groups, f.tip.claims, f.tip.hash
+	g.UnixMS = max(f.disk.Time().UnixMilli(), 0)
+	f.unsaved = g.Append(f.unsaved[:0])
+	f.tip = tipAfter(g, f.unsaved)
+	if f.current.Size >= min(maxSegmentBytes, max(f.quota/8, 1)) {
+		f.rotate()
+	}
+	f.page = f.current.File(f.box).Append(f.page[:0], f.current.Size, f.unsaved)
+	err := f.disk.Append(f.current.Name(), f.page, true)
+	f.wrote()
+	if err != nil {
+		f.rotate()
+		return err
+	}
+	f.unsaved = f.unsaved[:0]
+	return nil
+}
+
+// repair does again whatever failed. It uses Replace, so that failing for hours
+// leaves no files behind.
+func (f *files) repair() error {
+	if !f.listed {
+		return f.load()
+	}
+	f.page = f.current.File(f.box).Append(f.page[:0], 0, f.unsaved)
+	if err := f.disk.Replace(f.current.Name(), f.page); err != nil {
+		return err
+	}
+	f.wrote()
+	f.unsaved = f.unsaved[:0]
+	return nil
+}
+
+func (f *files) wrote() {
+	f.current.Size += int64(len(f.page))
+	f.bytes += int64(len(f.page))
+}
+
+func (f *files) rotate() {
+	f.older = append(f.older, f.current)
+	f.current = Segment{Number: f.current.Number + 1}
+}
+
+// excess gives up the oldest segments until the rest fit the quota. It follows
+// a good write, so the end of the chain is in the current segment, which stays.
+func (f *files) excess() []Segment {
+	n := 0
+	for ; n < len(f.older) && f.bytes > f.quota; n++ {
+		f.bytes -= f.older[n].Size
+	}
+	excess := f.older[:n:n]
+	f.older = f.older[n:]
+	return excess
+}

@@ -1,0 +1,230 @@
+// Package journal is a party's durable, hash-chained record of the claims it
+// witnessed and the shares it released (rule 10). Its length lets peers notice
+// a rollback, and its content is what an audit exports. No safety rule depends
+// on it (rule 3).
+//
+// Claims that arrive during one write share the next: a group, which is one
+// sealed page, one write and one sync.
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	releaseDelay   = 500 * time.Millisecond // a release waits this long for a claim to ride with
+	repairInterval = 500 * time.Millisecond
+	maxQueuedItems = 8 * maxGroupItems
+)
+
+// ErrBacklog means that too many claims are waiting for a slow disk.
+var ErrBacklog = errors.New("the journal's disk is too far behind")
+
+type waiter struct {
+	entry *Entry
+	done  func(length uint64, err error)
+}
+
+// Journal is the writer. Its methods are steps.
+type Journal struct {
+	host  host.Host
+	run   ident.Incarnation
+	files *files
+
+	length uint64
+	bytes  int64
+	err    error
+
+	writing     bool
+	gathering   bool
+	groups      uint64 // begun by this run
+	queue       []waiter
+	queuedItems int
+	releases    []Release
+	releasesDue bool
+	flushes     []func()
+}
+
+// Open reads the end of the journal, and blocks while it does. Damage is logged
+// and never fatal; if the disk itself fails, Err says so until it works again.
+func Open(h host.Host, d host.Disk, box *seal.Box, self ident.Peer, quotaBytes int64) *Journal {
+	j := &Journal{host: h, run: self.Incarnation, files: &files{disk: d, box: box, log: h.Log(), quota: quotaBytes}}
+	j.settle(j.files.load())
+	return j
+}
+
+// Length is the number of claims that the party has ever made durable.
+func (j *Journal) Length() uint64 { return j.length }
+
+// Bytes is the journal's size on disk.
+func (j *Journal) Bytes() int64 { return j.bytes }
+
+// Err is not nil while the disk fails. It clears by itself.
+func (j *Journal) Err() error { return j.err }
+
+// Append records a claim, which must not change afterwards. In a later step,
+// once the claim is durable, done gets the journal's length up to and including
+// it. After an error the claim may or may not be recorded.
+func (j *Journal) Append(e *Entry, done func(length uint64, err error)) {
+	err := j.err
+	if err == nil && j.queuedItems+e.weight() > maxQueuedItems {
+		err = ErrBacklog
+	}
+	if err != nil {
+		j.host.After(0, func() { done(0, err) })
+		return
+	}
+	j.queue = append(j.queue, waiter{e, done})
+	j.queuedItems += e.weight()
+	j.write()
+}
+
+// Released notes which items of a claim got a share, and keeps its arguments.
+// lengths are the journal lengths in the signers' receipts, in rising order of
+// party; with them an audit can hold each signer to its word. The note rides
+// along with the next write, so a crash may lose the last second's.
+func (j *Journal) Released(claim ident.Digest, items wire.Bits, lengths ...uint64) {
+	j.releases = append(j.releases, Release{Claim: claim, Items: items, Lengths: lengths})
+	if len(j.releases) > 1 {
+		return
+	}
+	groups := j.groups
+	j.host.After(releaseDelay, func() {
+		// Any group begun since has taken the note along.
+		if j.groups == groups {
+			j.releasesDue = true
+			j.write()
+		}
+	})
+}
+
+// Flush calls done, in a later step, once everything so far is durable or has failed.
+func (j *Journal) Flush(done func()) {
+	j.flushes = append(j.flushes, done)
+	j.write()
+}
+
+// write starts the next group, if there is one and the disk is free.
+func (j *Journal) write() {
+	if j.writing || j.gathering {
+		return
+	}
+	urgent := len(j.queue) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
+	if j.err != nil || !urgent {
+		j.flushed(j.flushes)
+		j.flushes = nil
+		return
+	}
+	g, taken, flushes := j.take()
+	var err error
+	j.writing = true
+	j.groups++
+	j.host.Work(host.IO, func() { err = j.files.add(g) }, func() {
+		j.writing = false
+		if j.settle(err); err == nil {
+			j.trim()
+		} else {
+			taken = append(taken, j.queue...)
+			j.queue, j.queuedItems = nil, 0
+		}
+		// The disk starts on the next group before this one's receipts go out.
+		j.write()
+		for i, a := range taken {
+			if j.err != nil {
+				a.done(0, j.err)
+			} else {
+				a.done(g.Start+uint64(i)+1, nil)
+			}
+		}
+		j.flushed(flushes)
+	})
+}
+
+func (j *Journal) flushed(flushes []func()) {
+	for _, done := range flushes {
+		j.host.After(0, done)
+	}
+}
+
+// take moves as much as fits from the queues into a group.
+func (j *Journal) take() (g *Group, taken []waiter, flushes []func()) {
+	g = &Group{Run: j.run}
+	items := 0
+	for _, a := range j.queue {
+		if items+a.entry.weight() > maxGroupItems {
+			break
+		}
+		items += a.entry.weight()
+		g.Entries = append(g.Entries, a.entry)
+	}
+	j.queuedItems -= items
+	taken, j.queue = split(j.queue, len(g.Entries))
+	g.Releases, j.releases = split(j.releases, maxGroupReleases)
+	j.releasesDue = len(j.releases) > 0
+	if len(j.queue) == 0 && len(j.releases) == 0 {
+		flushes, j.flushes = j.flushes, nil
+	}
+	return g, taken, flushes
+}
+
+func split[T any](s []T, n int) (head, tail []T) {
+	if n >= len(s) {
+		return s, nil
+	}
+	return s[:n:n], s[n:]
+}
+
+// settle takes in the outcome of a job on the files.
+func (j *Journal) settle(err error) {
+	j.bytes = j.files.bytes
+	if err == nil {
+		if j.err != nil {
+			j.host.Log().Info("journal is writable again")
+		}
+		j.length, j.err = j.files.tip.claims, nil
+		return
+	}
+	if j.err == nil {
+		j.host.Log().Error("journal cannot be written; signing nothing until it can", "error", err)
+	}
+	j.err = fmt.Errorf("journal: %w", err)
+	j.host.After(repairInterval, func() {
+		j.host.Work(host.IO, func() { err = j.files.repair() }, func() {
+			j.settle(err)
+			j.releasesDue = true
+			j.write()
+		})
+	})
+}
+
+// trim deletes what exceeds the quota, in a job of its own so that no claim waits for it.
+func (j *Journal) trim() {
+	excess := j.files.excess()
+	if len(excess) == 0 {
+		return
+	}
+	j.bytes = j.files.bytes
+	disk, log := j.files.disk, j.files.log
+	j.host.Work(host.IO, func() {
+		for _, s := range excess {
+			if err := disk.Remove(s.Name()); err != nil {
+				log.Warn("cannot delete an old journal file", "error", err)
+			}
+		}
+	}, func() {})
+}
+
+// Together puts all that appends adds into one group, as far as it fits.
+func (j *Journal) Together(appends func()) {
+	j.gathering = true
+	appends()
+	j.gathering = false
+	j.write()
+}

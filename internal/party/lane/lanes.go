@@ -1,0 +1,230 @@
+// Package lane is a party's side of signing: it forms lanes with its peers,
+// keeps their stock of nonces, leases the stock to coordinators, and releases
+// shares for spends that every member has witnessed (rules 7 to 11).
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/requests"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety/witness"
+)
+
+// Warden is the rest of the party, as a spend needs it.
+type Warden interface {
+	requests.Stater
+	// Serving reports whether this party may witness a spend on the lane now.
+	Serving(lane *ident.Panel) bool
+	// Vet checks one request against approval, policy and keys (rule 16). The
+	// share is set whenever the key is known; without ok, the verdict says why not.
+	Vet(s *wire.Subject, digest ident.Digest, tag ident.Tag) (share *keys.Share, verdict wire.Verdict, ok bool)
+}
+
+// Config is what lanes are built from.
+type Config struct {
+	Host    host.Host
+	Self    ident.Peer
+	Cluster ident.Cluster
+	Binding frost.Binding
+	Run     *witness.Run
+	Seats   *witness.Seats
+	Book    *requests.Book
+	Journal *journal.Journal
+	Warden  Warden
+	// BlockSize is the least size of a block in this party's lanes.
+	BlockSize int
+}
+
+// Totals count work since the start.
+type Totals struct{ Spends, Shares, Burned uint64 }
+
+// Lanes is every lane that one incarnation sits in.
+type Lanes struct {
+	Config
+	Totals Totals
+
+	circles   []*circle // by rising set of parties
+	byID      map[ident.PanelID]*Lane
+	version   uint64
+	accounts  map[uint16]*account
+	flying    []*spend // oldest first
+	gathering gathering
+	stock     int
+
+	diskDelay presence.Fading
+	workDelay presence.Fading
+	claimed   presence.Fading
+
+	digester curve.Digester
+	scratch  []byte
+	pairs    []frost.Nonce // wiped between uses
+}
+
+// Lane is one panel of signers, with this party's stock for it.
+type Lane struct {
+	seat    *witness.Seat
+	self    int // index in the panel
+	parties ident.PartySet
+	signers []uint8
+	circle  *circle
+
+	shelf     []*Block // not leased, oldest first
+	leases    []*lease
+	stock     int // unclaimed pairs, leased or not
+	coming    int // pairs being generated or drawn
+	nextIndex uint32
+	usedAt    time.Duration
+
+	spends  map[wire.Ticket]*spend
+	orphans int // spends known only from receipts
+}
+
+// New returns an incarnation's lanes, of which there are none yet.
+func New(cfg Config) *Lanes {
+	return &Lanes{
+		Config: cfg, byID: map[ident.PanelID]*Lane{}, accounts: map[uint16]*account{}, version: 1,
+		// A slow disk is remembered for long, since only traffic can test it.
+		diskDelay: presence.Fading{HalfLife: 15 * time.Second},
+		workDelay: presence.Fading{HalfLife: 300 * time.Millisecond},
+		claimed:   presence.Fading{HalfLife: 2 * time.Second},
+	}
+}
+
+// ID is the lane's panel ID.
+func (l *Lane) ID() ident.PanelID { return l.seat.ID }
+
+// BlockSize is the size of the blocks that the lane must be given.
+func (l *Lane) BlockSize() int { return l.circle.blockSize }
+
+// Ended reports whether the lane is gone for good.
+func (l *Lane) Ended() bool { return l.seat.Dropped() }
+
+// Len is the number of lanes.
+func (ls *Lanes) Len() int { return len(ls.byID) }
+
+// Stock is the number of unclaimed pairs in all lanes.
+func (ls *Lanes) Stock() int { return ls.stock }
+
+// Rate is the recent number of pairs claimed in a second.
+func (ls *Lanes) Rate() float64 { return ls.claimed.PerSecond(ls.Host.Now()) }
+
+// Version changes whenever List does.
+func (ls *Lanes) Version() uint64 { return ls.version }
+
+// List describes the lanes to a coordinator.
+func (ls *Lanes) List() *wire.Lanes {
+	list := &wire.Lanes{Version: ls.version}
+	for l := range ls.all {
+		list.Panels = append(list.Panels, l.seat.Panel)
+	}
+	return list
+}
+
+func (ls *Lanes) all(yield func(*Lane) bool) {
+	for _, c := range ls.circles {
+		if c.lane != nil && !yield(c.lane) {
+			return
+		}
+	}
+}
+
+// Delay is how long a spend should take to get through this party.
+func (ls *Lanes) Delay() time.Duration {
+	now := ls.Host.Now()
+	delay := time.Duration(max(ls.diskDelay.Value(now), ls.workDelay.Value(now)))
+	return max(delay, ls.waiting(func(s *spend) bool { return !s.recorded || unprepared(s) }))
+}
+
+// waiting is the age of the oldest spend that is stuck in some stage.
+func (ls *Lanes) waiting(stuck func(*spend) bool) time.Duration {
+	for _, s := range ls.flying {
+		if s.batch != nil && stuck(s) {
+			return ls.Host.Now() - s.startedAt
+		}
+	}
+	return 0
+}
+
+// Idle reports whether no spend is under way, and none has come for a while.
+func (ls *Lanes) Idle(quiet time.Duration) bool {
+	for l := range ls.all {
+		if l.usedAt != 0 && ls.Host.Now()-l.usedAt < quiet {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(ls.flying, func(s *spend) bool { return s.batch != nil })
+}
+
+// Tick gives up on stuck spends and serves leases whose quota has come back.
+func (ls *Lanes) Tick() {
+	for len(ls.flying) > 0 && (ls.flying[0].over || ls.Host.Now()-ls.flying[0].startedAt > spendLife) {
+		ls.abort(ls.flying[0], wire.FaultReceipts)
+		ls.flying[0], ls.flying = nil, ls.flying[1:]
+	}
+	for _, c := range ls.circles {
+		if c.lane != nil && c.seat.Full() {
+			ls.restart(c, c.generation+1)
+		} else if c.lane != nil {
+			ls.serve(c.lane)
+		}
+	}
+}
+
+func (ls *Lanes) begin(c *circle) {
+	panel := &c.seat.Panel
+	l := &Lane{seat: c.seat, self: panel.Index(ls.Self), parties: panel.Parties(), circle: c, spends: map[wire.Ticket]*spend{}}
+	for p := range l.parties.All() {
+		l.signers = append(l.signers, uint8(p))
+	}
+	c.lane, ls.byID[l.ID()] = l, l
+	ls.version++
+}
+
+// end drops a circle's seat and burns its lane's stock (rule 7).
+func (ls *Lanes) end(c *circle) {
+	ls.Seats.Drop(c.seat)
+	l := c.lane
+	if l == nil {
+		return
+	}
+	c.lane = nil
+	delete(ls.byID, l.ID())
+	ls.version++
+	for _, b := range l.shelf {
+		ls.retire(l, b)
+	}
+	for _, lease := range l.leases {
+		// The lane's end is not the coordinator's doing.
+		a := ls.accountOf(lease.holder)
+		a.debt = max(0, a.debt-float64(len(lease.blocks)))
+		ls.cancel(l, lease)
+	}
+	l.shelf, l.leases = nil, nil
+	for _, s := range ls.flying {
+		if s.lane == l {
+			ls.abort(s, wire.FaultLane)
+		}
+	}
+}
+
+// retire burns what is left of a block.
+func (ls *Lanes) retire(l *Lane, b *Block) {
+	ls.Totals.Burned += uint64(b.left)
+	ls.count(l, -b.left)
+	b.left, b.retired = 0, true
+	b.tidy()
+}
+
+func (ls *Lanes) count(l *Lane, pairs int) {
+	l.stock += pairs
+	ls.stock += pairs
+}

@@ -1,0 +1,184 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety/witness"
+)
+
+// A coordinator's quotas (rule 15). Each approved request earns it one new pair,
+// once; any others come out of a slowly refilled allowance, so that it cannot
+// drain the pool by leasing and dropping, or by repeating a request.
+const (
+	maxLeaseBlocks     = 64
+	allowanceBlocks    = 512
+	allowancePerSecond = 40 // blocks
+	// An empty lease gets a block every trickle whatever the allowance, which
+	// lanes that keep failing could otherwise take for themselves.
+	trickle = 500 * time.Millisecond
+)
+
+// account is one coordinator's use of this party, across its restarts.
+type account struct {
+	debt      float64 // blocks taken from the allowance
+	at        time.Duration
+	preparing int // requests waiting for a core
+	spends    int
+	spentAt   time.Duration
+	gathered  uint64 // the gathering that its last batch joined, counting from 1
+}
+
+// lease is the blocks that one coordinator holds in one lane.
+type lease struct {
+	holder     ident.Peer
+	blocks     []*Block
+	sent, want uint64
+	earned     int // pairs
+	servedAt   time.Duration
+	titled     []ident.Block // those of its last spend
+}
+
+func (ls *Lanes) accountOf(coordinator ident.Peer) *account {
+	a := ls.accounts[coordinator.Coordinator]
+	if a == nil {
+		a = &account{}
+		ls.accounts[coordinator.Coordinator] = a
+	}
+	now := ls.Host.Now()
+	a.debt, a.at = max(0, a.debt-(now-a.at).Seconds()*allowancePerSecond), now
+	return a
+}
+
+func (l *Lane) leaseOf(holder ident.Peer) *lease {
+	for _, lease := range l.leases {
+		if lease.holder == holder {
+			return lease
+		}
+	}
+	return nil
+}
+
+// superseded reports whether the lease's coordinator has a newer one in the lane.
+func (l *Lane) superseded(held *lease) bool {
+	return slices.ContainsFunc(l.leases[slices.Index(l.leases, held)+1:], func(o *lease) bool {
+		return o.holder.Coordinator == held.holder.Coordinator
+	})
+}
+
+// Lease takes a coordinator's word on which blocks it wants and has finished with.
+func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) {
+	l := ls.byID[m.Lane]
+	if l == nil || m.Want < m.Done {
+		return
+	}
+	held := l.leaseOf(from)
+	if held == nil {
+		held = &lease{holder: from, servedAt: ls.Host.Now()}
+		l.leases = append(l.leases, held)
+	}
+	for len(held.blocks) > 0 && held.blocks[0].number < m.Done {
+		ls.retire(l, held.blocks[0])
+		held.blocks = slices.Delete(held.blocks, 0, 1)
+	}
+	held.sent = max(held.sent, m.Done)
+	held.want = max(held.sent, m.Done+min(m.Want-m.Done, maxLeaseBlocks))
+	ls.serve(l)
+}
+
+// Forget burns the leases and the spends of a coordinator that has gone. A share
+// that nobody can receive would only hold its name against the next coordinator.
+func (ls *Lanes) Forget(coordinator ident.Peer) {
+	for _, s := range ls.flying {
+		if s.coordinator == coordinator {
+			ls.finish(s, 0)
+		}
+	}
+	for l := range ls.all {
+		if held := l.leaseOf(coordinator); held != nil {
+			ls.cancel(l, held)
+			l.leases = slices.DeleteFunc(l.leases, func(o *lease) bool { return o == held })
+		}
+	}
+}
+
+func (ls *Lanes) cancel(l *Lane, held *lease) {
+	for _, b := range held.blocks {
+		ls.retire(l, b)
+	}
+	held.blocks = nil
+}
+
+// owed is the number of blocks that the lease wants and may have now.
+func (ls *Lanes) owed(l *Lane, held *lease) int {
+	wanted := min(int(held.want-held.sent), maxLeaseBlocks-len(held.blocks))
+	if wanted == 0 {
+		return 0
+	}
+	allowed := held.earned/l.BlockSize() + int(allowanceBlocks-ls.accountOf(held.holder).debt)
+	if len(held.blocks) == 0 && ls.Host.Now()-held.servedAt >= trickle && !l.superseded(held) {
+		allowed = max(allowed, 1)
+	}
+	return min(wanted, allowed)
+}
+
+// serve hands out shelved blocks, each to the lease that holds the fewest.
+func (ls *Lanes) serve(l *Lane) {
+	for len(l.shelf) > 0 && !l.circle.dormant {
+		var poorest *lease
+		for _, held := range l.leases {
+			if ls.owed(l, held) > 0 && (poorest == nil || len(held.blocks) < len(poorest.blocks)) {
+				poorest = held
+			}
+		}
+		if poorest == nil {
+			return
+		}
+		if poorest.earned >= l.BlockSize() {
+			poorest.earned -= l.BlockSize()
+		} else {
+			a := ls.accountOf(poorest.holder)
+			a.debt = min(a.debt+1, allowanceBlocks)
+		}
+		b := l.shelf[0]
+		l.shelf = slices.Delete(l.shelf, 0, 1)
+		b.number, poorest.blocks = poorest.sent, append(poorest.blocks, b)
+		poorest.sent, poorest.servedAt = poorest.sent+1, ls.Host.Now()
+		ls.Host.Send(poorest.holder, &wire.Leased{
+			Lane: l.ID(), Number: b.number, Block: b.id, Title: ls.title(l, b.id, poorest.holder), Commitments: b.commitments,
+		})
+		if ls.Binding == frost.FROST3 {
+			b.commitments = nil // a signer sees only sums, so it has no list to find them in
+		}
+	}
+}
+
+func (ls *Lanes) title(l *Lane, block ident.Block, holder ident.Peer) wire.Title {
+	title := make(wire.Title, len(l.signers))
+	for i := range title {
+		if i != l.self {
+			title[i] = ls.Run.Entitle(ls.Self, l.seat.Panel.Peer(i), witness.Lease{Lane: l.ID(), Block: block, Holder: holder})
+		}
+	}
+	return title
+}
+
+// entitled reports whether the other members' blocks in a spend are leased to
+// its sender too. A seat records their serials for good, so without this check a
+// coordinator could burn what is leased to others.
+func (ls *Lanes) entitled(l *Lane, held *lease, m *wire.Spend) bool {
+	if slices.Equal(held.titled, m.Blocks) {
+		return true
+	}
+	for i, block := range m.Blocks {
+		lease := witness.Lease{Lane: l.ID(), Block: block, Holder: held.holder}
+		if i != l.self && (len(m.Titles[i]) != len(m.Blocks) || !ls.Run.Entitled(l.seat.Panel.Peer(i), ls.Self, lease, m.Titles[i][l.self])) {
+			return false
+		}
+	}
+	held.titled = append(held.titled[:0], m.Blocks...)
+	return true
+}

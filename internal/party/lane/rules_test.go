@@ -1,0 +1,448 @@
+package lane
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/requests"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/trust/approval"
+)
+
+const testBlockSize = 8
+
+func peerOf(p ident.Party) ident.Peer {
+	return ident.Peer{Party: p, Incarnation: witness.NewRun([32]byte{1: byte(p)}).Incarnation()}
+}
+
+// member is party 1, with one leased block in the lane of parties 1 to 4. The
+// test plays the coordinator and the other members.
+type member struct {
+	*Lanes
+	t           *testing.T
+	h           *hosttest.Host
+	disk        *memdisk.Disk
+	coordinator ident.Peer
+	stamp       ident.PanelID
+	lane        *Lane
+	leased      *wire.Leased
+	key         keys.Share
+	busy        bool
+}
+
+func (m *member) Serving(*ident.Panel) bool { return !m.busy }
+
+func (m *member) Statement(dst []byte, s *wire.Subject, hash ident.Digest) []byte {
+	return approval.AppendSign(dst, m.Cluster.ID, ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}, s.Key, hash)
+}
+
+func (m *member) Vet(_ *wire.Subject, _ ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
+	return &m.key, wire.Denied, tag == ident.Tag{}
+}
+
+func newMember(t *testing.T) *member {
+	h, self, cluster := hosttest.New(1), peerOf(1), ident.Cluster{Threshold: 4, Parties: 7}
+	m := &member{t: t, h: h, disk: memdisk.New(h.Time), coordinator: ident.Peer{Coordinator: 1}}
+	seats, box := witness.NewSeats(self, cluster), seal.NewBox(&seal.Key{}, 1, 0)
+	book := requests.NewBook(h, seats, results.Open(h, m.disk, box, 1<<30, time.Hour), seal.Key{}, requests.Limits{})
+	m.Lanes = New(Config{
+		Host: h, Self: self, Cluster: cluster, Binding: frost.FROST3, Run: witness.NewRun([32]byte{1: 1}), Seats: seats, Book: book,
+		Journal: journal.Open(h, m.disk, box, self, 1<<30), Warden: m, BlockSize: testBlockSize,
+	})
+	stamp, number := ident.Panel{Kind: ident.KindStamp}, seats.Open(m.coordinator, ident.KindStamp).Number
+	for p := range cluster.Everyone().All() {
+		stamp.Seats = append(stamp.Seats, ident.Seat{Party: p, Incarnation: peerOf(p).Incarnation, Number: number})
+	}
+	book.Begin(seats.Join(m.coordinator, stamp))
+	m.stamp = stamp.ID()
+	m.SetMembers([]Member{{Peer: peerOf(2)}, {Peer: peerOf(3)}, {Peer: peerOf(4)}, {Peer: peerOf(5)}})
+	m.offer(0)
+	m.lane = m.circles[0].lane
+	m.stockUp(m.lane)
+	m.leased = m.leaseFrom(m.lane, 1)[0]
+	return m
+}
+
+// offer has every peer offer a seat of one generation for each lane.
+func (m *member) offer(generation uint32) {
+	for _, p := range []ident.Party{2, 3, 4, 5} {
+		offers := m.Offers(peerOf(p))
+		for i := range offers.Offers {
+			o := &offers.Offers[i]
+			o.Generation, o.Members.Seats = generation, slices.Clone(o.Members.Seats)
+			o.Members.Seats[o.Members.Index(peerOf(p))].Number = 100 + uint64(generation)
+		}
+		m.Offered(peerOf(p), offers)
+	}
+}
+
+func (m *member) stockUp(l *Lane) {
+	mint, id := Mint{Secret: &seal.Key{}}, m.NextBlock(l)
+	m.Expect(l, testBlockSize)([]*Block{mint.Block(id, &Fresh{}, mint.Commit(id, &Fresh{}, testBlockSize))})
+}
+
+func (m *member) leaseFrom(l *Lane, want uint64) []*wire.Leased {
+	m.h.Outbox = nil
+	m.Lease(m.coordinator, &wire.Lease{Lane: l.ID(), Want: want})
+	return sent[*wire.Leased](m)
+}
+
+func sent[M wire.Message](m *member) (list []M) {
+	for _, s := range m.h.Outbox {
+		if message, ok := s.Message.(M); ok {
+			list = append(list, message)
+		}
+	}
+	return list
+}
+
+// batch asks for two signatures, under names that follow from its ticket.
+func (m *member) batch(ticket wire.Ticket) *wire.Spend {
+	s := &wire.Spend{
+		Ticket: ticket, Lane: m.lane.ID(), Blocks: []ident.Block{m.leased.Block, {Party: 2}, {Party: 3}, {Party: 4}},
+		Commitments: slices.Clone(m.leased.Commitments[:2]), Tags: make([]ident.Tag, 2),
+	}
+	for i := range 2 {
+		subject := wire.Subject{Stamp: m.stamp, Name: fmt.Sprint("job ", ticket, i), Key: ident.Key{9}}
+		s.Items = append(s.Items, wire.Item{Subject: subject, Turn: wire.Turn{Serial: 1}, Attempt: 1, Message: []byte("pay")})
+	}
+	return s
+}
+
+// leasedTo gives the batch the titles that its blocks' owners would have issued to holder.
+func leasedTo(holder ident.Peer, s *wire.Spend) *wire.Spend {
+	s.Titles = nil
+	for _, block := range s.Blocks {
+		owner, lease := witness.NewRun([32]byte{1: byte(block.Party)}), witness.Lease{Lane: s.Lane, Block: block, Holder: holder}
+		s.Titles = append(s.Titles, wire.Title{owner.Entitle(peerOf(block.Party), peerOf(1), lease), {}, {}, {}})
+	}
+	return s
+}
+
+// spend returns the party's own receipt for the batch, or nil.
+func (m *member) spend(s *wire.Spend) *wire.Receipt {
+	if m.h.Outbox = nil; s.Titles == nil {
+		leasedTo(m.coordinator, s)
+	}
+	m.Spend(m.coordinator, s)
+	m.h.Run()
+	if receipts := sent[*wire.Receipt](m); receipts != nil {
+		return receipts[0]
+	}
+	return nil
+}
+
+func (m *member) vouch(r *wire.Receipt, parties ...ident.Party) {
+	for _, p := range parties {
+		m.Receipt(peerOf(p), r)
+	}
+}
+
+func (m *member) wantShares(want int, when string) {
+	m.t.Helper()
+	got := 0
+	for _, s := range sent[*wire.Shares](m) {
+		got += len(s.Shares)
+	}
+	if got != want {
+		m.t.Errorf("%s: %d shares, want %d", when, got, want)
+	}
+}
+
+func TestANonceDependsOnItsSecretSerialAndRandomBytes(t *testing.T) {
+	seen := map[frost.Commitment]bool{}
+	for i, c := range []struct {
+		secret, fresh seal.Key
+		cell          ident.Cell
+		id            ident.Block
+	}{
+		{}, {secret: seal.Key{1}}, {fresh: seal.Key{1}}, {cell: 1},
+		{id: ident.Block{Party: 1}}, {id: ident.Block{Birth: ident.PanelID{1}}}, {id: ident.Block{Index: 1}},
+	} {
+		if seen[Mint{Secret: &c.secret, Cell: c.cell}.Commit(c.id, &c.fresh, 1)[0]] = true; len(seen) != i+1 {
+			t.Fatalf("case %d repeats a nonce", i)
+		}
+	}
+}
+
+func TestABlockBelongsToOneLane(t *testing.T) {
+	m := newMember(t)
+	other := m.circles[1].lane
+	m.stockUp(other)
+	if m.leaseFrom(other, 1)[0].Block == m.leased.Block {
+		t.Error("two lanes gave one name to their blocks")
+	}
+	s := m.batch(1)
+	s.Lane, s.Blocks[3].Party = other.ID(), 5
+	if m.spend(s) != nil {
+		t.Error("the block was claimed in another lane")
+	}
+}
+
+func TestStockIsBurnedWithItsLane(t *testing.T) {
+	m := newMember(t)
+	m.stockUp(m.lane)
+	m.offer(1)
+	m.stockUp(m.lane) // it was on its way
+	next := m.circles[0].lane
+	if next == m.lane || m.Stock() != 0 || m.leaseFrom(next, 4) != nil || m.spend(m.batch(1)) != nil {
+		t.Errorf("%d nonces outlived their lane", m.Stock())
+	}
+}
+
+func TestSharesWaitForEveryMembersReceipt(t *testing.T) {
+	for _, last := range []ident.Party{2, 3, 4} {
+		m := newMember(t)
+		receipt := m.spend(m.batch(1))
+		m.vouch(receipt, slices.DeleteFunc([]ident.Party{1, 2, 2, 3, 3, 4, 4, 5}, func(p ident.Party) bool { return p == last })...)
+		m.Receipt(ident.Peer{Party: last, Incarnation: ident.Incarnation{1}}, receipt)
+		m.wantShares(0, "with one member silent")
+		m.vouch(receipt, last)
+		m.wantShares(2, "with all receipts")
+	}
+}
+
+func TestWaitingIsNoReceipt(t *testing.T) {
+	m := newMember(t)
+	receipt := m.spend(m.batch(1))
+	m.vouch(receipt, 2, 3)
+	m.h.Advance(time.Hour)
+	m.Tick()
+	m.wantShares(0, "after an hour")
+}
+
+func TestAReceiptForAnotherClaimReleasesNothing(t *testing.T) {
+	m := newMember(t)
+	receipt := m.spend(m.batch(1))
+	other := *receipt
+	other.Claim[0]++
+	m.vouch(receipt, 2, 3)
+	m.vouch(&other, 4)
+	m.wantShares(0, "with differing claims")
+}
+
+func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
+	claims := map[ident.Digest]string{}
+	for input, change := range map[string]func(*member, *wire.Spend){
+		"nothing":             func(*member, *wire.Spend) {},
+		"key":                 func(_ *member, s *wire.Spend) { s.Items[1].Key[0]++ },
+		"verification shares": func(m *member, _ *wire.Spend) { m.key.Public = sha256.Sum256(nil) },
+		"name":                func(_ *member, s *wire.Spend) { s.Items[1].Name += "!" },
+		"message":             func(_ *member, s *wire.Spend) { s.Items[1].Message = nil },
+		"hiding commitment":   func(_ *member, s *wire.Spend) { s.Commitments[1].D = s.Commitments[0].D },
+		"binding commitment":  func(_ *member, s *wire.Spend) { s.Commitments[1].E = s.Commitments[0].E },
+		"a peer's block":      func(_ *member, s *wire.Spend) { s.Blocks[2].Index++ },
+		"offset":              func(_ *member, s *wire.Spend) { s.Offset++ },
+		"order":               func(_ *member, s *wire.Spend) { slices.Reverse(s.Items) },
+		"round":               func(_ *member, s *wire.Spend) { s.Items[1].Turn.Round++ },
+		"ballot":              func(_ *member, s *wire.Spend) { s.Items[1].Turn.Serial++ },
+		"attempt":             func(_ *member, s *wire.Spend) { s.Items[1].Attempt++ },
+	} {
+		m := newMember(t)
+		s := m.batch(1)
+		change(m, s)
+		claim := m.spend(s).Claim
+		if twin, known := claims[claim]; known {
+			t.Errorf("changing %s gives the same claim as changing %s", input, twin)
+		}
+		claims[claim] = input
+	}
+}
+
+func TestAMemberWitnessesItsPeersNoncesToo(t *testing.T) {
+	m := newMember(t)
+	m.spend(m.batch(1))
+	m.stockUp(m.lane)
+	m.leased = m.leaseFrom(m.lane, 2)[0]
+	s := m.batch(2)
+	s.Blocks[1].Index, s.Blocks[2].Index = 1, 1
+	if m.spend(s) != nil {
+		t.Error("party 4's nonces were granted twice")
+	}
+}
+
+func TestAClaimedNonceIsNeverClaimedAgain(t *testing.T) {
+	for fate, first := range map[string]func(*member){
+		"signed":  func(m *member) { m.vouch(m.spend(m.batch(1)), 2, 3, 4) },
+		"pending": func(m *member) { m.spend(m.batch(1)) },
+		"lost":    func(m *member) { m.spend(m.batch(1)); m.h.Advance(time.Minute); m.Tick() },
+		"refused": func(m *member) { m.busy = true; m.spend(m.batch(1)); m.busy = false },
+	} {
+		m := newMember(t)
+		first(m)
+		overlapping := m.batch(3)
+		overlapping.Offset++
+		for _, s := range []*wire.Spend{m.batch(1), m.batch(2), overlapping} {
+			if m.spend(s) != nil {
+				t.Errorf("a %s batch's nonces were claimed under ticket %d", fate, s.Ticket)
+			}
+		}
+	}
+}
+
+func TestEachRequestGetsAPairOfItsOwn(t *testing.T) {
+	m := newMember(t)
+	shares := map[frost.Share]bool{}
+	for ticket := range wire.Ticket(2) {
+		s := m.batch(ticket)
+		s.Offset, s.Commitments[1] = 2*uint32(ticket), s.Commitments[0]
+		m.vouch(m.spend(s), 2, 3, 4, 2, 3, 4)
+		m.wantShares(2, "with each receipt twice")
+		for _, share := range sent[*wire.Shares](m)[0].Shares {
+			shares[share] = true
+		}
+	}
+	if len(shares) != 4 {
+		t.Errorf("four requests that differ only in their nonce gave %d different shares", len(shares))
+	}
+}
+
+func TestNothingLeavesBeforeTheClaimIsOnDisk(t *testing.T) {
+	twin := newMember(t)
+	receipt := twin.spend(twin.batch(1))
+	if receipt.JournalLength != 1 {
+		t.Errorf("the receipt gives a journal length of %d", receipt.JournalLength)
+	}
+	m := newMember(t)
+	m.disk.FailSyncs(errors.New("the disk is gone"))
+	m.vouch(receipt, 2, 3, 4)
+	m.Spend(m.coordinator, leasedTo(m.coordinator, m.batch(1)))
+	m.h.Run()
+	if m.wantShares(0, "with a failing disk"); sent[*wire.Receipt](m) != nil {
+		t.Error("a receipt left")
+	}
+
+	// Without the journal's answer, the curve work alone must not release.
+	m = newMember(t)
+	m.vouch(receipt, 2, 3, 4)
+	s, _ := m.claim(m.lane, m.coordinator, leasedTo(m.coordinator, m.batch(1)))
+	v := m.vet(s)
+	m.prepare([]vetted{v}, m.gathering.reqs)
+	m.h.Run()
+	m.wantShares(0, "with a slow disk")
+}
+
+func TestAShareNeedsEveryMembersAdmission(t *testing.T) {
+	m := newMember(t)
+	receipt := m.spend(m.batch(1))
+	partial := *receipt
+	partial.Granted = wire.NewBits(2)
+	partial.Granted.Set(0)
+	m.vouch(receipt, 2, 3)
+	m.vouch(&partial, 4)
+	m.wantShares(1, "with one name not admitted by a peer")
+
+	m = newMember(t)
+	s := m.batch(1)
+	s.Tags[1][0]++
+	if receipt := m.spend(s); !receipt.Granted.Has(0) || receipt.Granted.Has(1) {
+		t.Error("the receipt does not say which names were admitted")
+	}
+}
+
+func TestATakeoverOvertakesASpend(t *testing.T) {
+	m := newMember(t)
+	s := m.batch(1)
+	receipt := m.spend(s)
+	seize := func(it *wire.Item) wire.Finding {
+		p := &m.Book.Prints(m, 1, func(int) (*wire.Subject, *ident.Digest) {
+			return &it.Subject, new(ident.Digest(sha256.Sum256(it.Message)))
+		})[0]
+		return m.Book.Seize(&requests.Bid{Stamp: m.stamp, Name: p.Name(), Digest: p.Digest, Ballot: ident.Ballot{Round: 1}})
+	}
+	seize(&s.Items[1])
+	m.vouch(receipt, 2, 3, 4)
+	m.wantShares(1, "with one name seized meanwhile")
+	if seize(&s.Items[0]).Kept.Share != sent[*wire.Shares](m)[0].Shares[0] {
+		t.Error("the share that was released is not kept")
+	}
+}
+
+func TestLeasingAndDroppingCannotDrainThePool(t *testing.T) {
+	m := newMember(t)
+	leased := 1
+	for range 2 * allowanceBlocks {
+		m.h.Outbox = nil
+		m.stockUp(m.lane)
+		m.Lease(m.coordinator, &wire.Lease{Lane: m.lane.ID(), Done: uint64(leased), Want: uint64(leased) + 1})
+		leased += len(sent[*wire.Leased](m))
+	}
+	if leased != allowanceBlocks {
+		t.Errorf("a coordinator that signed nothing was leased %d blocks", leased)
+	}
+}
+
+func TestACoordinatorCannotBurnBlocksLeasedToOthers(t *testing.T) {
+	for name, forge := range map[string]func(*member, *wire.Spend){
+		"another's title": func(_ *member, s *wire.Spend) { leasedTo(ident.Peer{Coordinator: 2}, s) },
+		"an earlier run's title": func(_ *member, s *wire.Spend) {
+			leasedTo(ident.Peer{Coordinator: 1, Incarnation: ident.Incarnation{1}}, s)
+		},
+		"another block's title": func(m *member, s *wire.Spend) {
+			s.Blocks[3].Index++
+			leasedTo(m.coordinator, s).Blocks[3].Index--
+		},
+		"an empty title": func(m *member, s *wire.Spend) { leasedTo(m.coordinator, s).Titles[2] = nil },
+		"too few titles": func(m *member, s *wire.Spend) { s.Titles = leasedTo(m.coordinator, s).Titles[:3] },
+	} {
+		m := newMember(t)
+		s := m.batch(1)
+		if forge(m, s); m.spend(s) != nil {
+			t.Errorf("a batch with %s got a receipt", name)
+		}
+		if m.spend(m.batch(2)) == nil {
+			t.Errorf("a batch with %s burned the blocks that it named", name)
+		}
+	}
+}
+
+func TestOneApprovalEarnsOneNonce(t *testing.T) {
+	m := newMember(t)
+	leased := 1
+	for ticket := range wire.Ticket(2 * allowanceBlocks) {
+		s := m.batch(0)
+		s.Ticket, s.Commitments, s.Tags = ticket, m.leased.Commitments, make([]ident.Tag, testBlockSize)
+		s.Items = slices.Repeat(s.Items[:1], testBlockSize)
+		for i := 1; i < len(s.Blocks); i++ {
+			s.Blocks[i].Index = uint32(ticket)
+		}
+		m.spend(leasedTo(m.coordinator, s))
+		m.h.Outbox = nil
+		m.stockUp(m.lane)
+		m.Lease(m.coordinator, &wire.Lease{Lane: m.lane.ID(), Done: uint64(leased), Want: uint64(leased) + 1})
+		for _, m.leased = range sent[*wire.Leased](m) {
+			leased++
+		}
+	}
+	if leased != allowanceBlocks {
+		t.Errorf("a coordinator that repeated one request was leased %d blocks", leased)
+	}
+}
+
+func TestACoordinatorsIncarnationsShareOneTrickle(t *testing.T) {
+	m := newMember(t)
+	for i := range byte(8) {
+		m.Lease(ident.Peer{Coordinator: 2, Incarnation: ident.Incarnation{i}}, &wire.Lease{Lane: m.lane.ID(), Want: 1})
+	}
+	m.h.Advance(trickle)
+	m.accountOf(ident.Peer{Coordinator: 2}).debt, m.h.Outbox = allowanceBlocks, nil
+	for range 8 {
+		m.stockUp(m.lane)
+	}
+	if got := len(sent[*wire.Leased](m)); got != 1 {
+		t.Errorf("with its allowance used up, a coordinator was leased %d blocks at once", got)
+	}
+}

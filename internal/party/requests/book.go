@@ -1,0 +1,125 @@
+// Package requests is a party's memory of request names: who holds each, the
+// last share released for it, and its result (rules 11 to 14).
+package requests
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety/witness"
+)
+
+// entryBytes is roughly what an unsettled name costs besides its message.
+const entryBytes = 320
+
+// Limits say when a stamp's seat is dropped.
+type Limits struct {
+	Life   time.Duration
+	Memory int64
+}
+
+// Book holds the names of every stamp that this incarnation sits in.
+type Book struct {
+	host   host.Host
+	seats  *witness.Seats
+	store  *results.Store
+	key    seal.Key
+	limits Limits
+	stamps map[ident.PanelID]*stamp
+	last   *stamp                 // found most recently, since a batch's requests mostly share one
+	order  []*stamp               // oldest first
+	barred map[uint16]bool        // coordinators that may add nothing until there is room
+	seen   map[results.Query]bool // within one call of Settle
+
+	digester curve.Digester
+	text     []byte
+	prints   []Print
+}
+
+type stamp struct {
+	seat     *witness.Seat
+	openedAt time.Duration
+	pending  map[results.Name]*entry
+	tallies  []*tally
+	settled  *results.Table // nil until the first result
+	lane     ident.PanelID  // the last lane found to sit wholly in the panel
+	unstored []results.Record
+}
+
+// entry is a name without a result.
+type entry struct {
+	digest   ident.Digest // of the first request seen, for good
+	payer    *tally
+	admitted bool
+	ticket   wire.Ticket // of the last batch admitted
+	holder   ident.Ballot
+	kept     wire.Kept
+	message  []byte // once a share was released, so that the result can be looked up
+}
+
+// NewBook returns an empty book. The key must outlive restarts: it keys the
+// fingerprints under which results are stored.
+func NewBook(h host.Host, seats *witness.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
+	return &Book{
+		host: h, seats: seats, store: store, key: key, limits: limits,
+		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[results.Query]bool{},
+	}
+}
+
+// Begin starts keeping names for a seat that has just joined a stamp.
+func (b *Book) Begin(seat *witness.Seat) {
+	s := &stamp{seat: seat, openedAt: b.host.Now(), pending: map[results.Name]*entry{}}
+	b.stamps[seat.ID], b.order = s, append(b.order, s)
+	seat.OnDrop = func() {
+		delete(b.stamps, seat.ID)
+		b.last = nil
+		b.order = slices.DeleteFunc(b.order, func(o *stamp) bool { return o == s })
+		if s.settled != nil {
+			s.settled.Close()
+		}
+	}
+}
+
+// open returns the stamp, or nil if this incarnation has no seat in it.
+func (b *Book) open(id ident.PanelID) *stamp {
+	if b.last == nil || b.last.seat.ID != id {
+		b.last = b.stamps[id]
+	}
+	return b.last
+}
+
+// Panel is the panel of an open stamp, or an empty one.
+func (b *Book) Panel(id ident.PanelID) ident.Panel {
+	if s := b.open(id); s != nil {
+		return s.seat.Panel
+	}
+	return ident.Panel{}
+}
+
+// Expire drops seats, whole, while they are too old or the book is too large
+// (rule 14).
+func (b *Book) Expire() {
+	for len(b.order) > 0 && b.host.Now()-b.order[0].openedAt > b.limits.Life {
+		b.seats.Drop(b.order[0].seat)
+	}
+	b.makeRoom()
+}
+
+// Size counts open stamps and their names.
+func (b *Book) Size() (stamps, names int) {
+	for _, s := range b.order {
+		names += len(s.pending)
+		if s.settled != nil {
+			names += s.settled.Len()
+		}
+	}
+	return len(b.order), names
+}
+
+func (s *stamp) isSettled(name results.Name) bool { return s.settled != nil && s.settled.Has(name) }

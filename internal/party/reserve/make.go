@@ -1,0 +1,53 @@
+package reserve
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// writePause follows a chunk that could not be written.
+const writePause = 5 * time.Second
+
+// making is a chunk whose blocks are being generated, one job each, so that no
+// job holds a core for long.
+type making struct {
+	chunk             *chunk
+	commitments       [][]frost.Commitment
+	started, finished uint32
+}
+
+// CanMake reports whether Make may be called.
+func (r *Reserve) CanMake() bool {
+	return !r.moving && r.drawable() && r.Host.Now() >= r.makeAt &&
+		len(r.chunks) < wire.MaxSpans-64 && r.writing < 8*r.ChunkBlocks*r.BlockSize
+}
+
+// Unfinished reports whether a chunk has been started and needs more calls of Make.
+func (r *Reserve) Unfinished() bool { return r.making != nil }
+
+// Make generates one more block in the background, and then calls done.
+func (r *Reserve) Make(done func()) {
+	if r.making == nil {
+		c := &chunk{blocks: uint32(r.ChunkBlocks), blockSize: uint32(r.BlockSize), confirmed: true}
+		c.first.Party, c.first.Birth, c.first.Index = r.Self.Party, r.id, uint32(r.nextIndex)
+		r.nextIndex += uint64(c.blocks)
+		r.Host.Random(c.fresh[:])
+		r.making = &making{chunk: c, commitments: make([][]frost.Commitment, c.blocks)}
+	}
+	m, i, mint := r.making, r.making.started, r.Mint
+	if m.started++; m.started == m.chunk.blocks {
+		r.making = nil
+		r.writing += m.chunk.pairs()
+	}
+	r.Host.Work(host.Background, func() {
+		m.commitments[i] = mint.Commit(m.chunk.block(i), &m.chunk.fresh, int(m.chunk.blockSize))
+	}, func() {
+		if m.finished++; m.finished == m.chunk.blocks {
+			r.write(m)
+		}
+		done()
+	})
+}

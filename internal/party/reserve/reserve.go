@@ -1,0 +1,188 @@
+// Package reserve keeps the bulk of a party's nonces sealed on its disk. The
+// disk is not believed: a chunk of blocks leaves only when enough of the other
+// parties' seats have granted a claim on it (rules 5 and 6).
+package reserve
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/lane"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety/witness"
+)
+
+// Config is what a reserve is built from.
+type Config struct {
+	Host    host.Host
+	Disk    host.Disk
+	Box     *seal.Box
+	Mint    lane.Mint
+	Self    ident.Peer
+	Cluster ident.Cluster
+	Links   *presence.Links
+	// BlockSize and ChunkBlocks give the shape of new chunks.
+	BlockSize, ChunkBlocks int
+}
+
+// chunk is consecutive blocks that are stored, moved and drawn together.
+type chunk struct {
+	first     ident.Block
+	blocks    uint32
+	blockSize uint32
+	fresh     lane.Fresh
+	confirmed bool // enough seats have said that it is unclaimed
+}
+
+func (c *chunk) pairs() int { return int(c.blocks * c.blockSize) }
+
+func (c *chunk) span() ident.Span {
+	return ident.Span{Block: c.first, Count: c.blocks * ident.MaxBlockSize}
+}
+
+func (c *chunk) block(i uint32) ident.Block {
+	id := c.first
+	id.Index += i
+	return id
+}
+
+func spansOf(chunks []*chunk) []ident.Span {
+	spans := make([]ident.Span, len(chunks))
+	for i, c := range chunks {
+		spans[i] = c.span()
+	}
+	return spans
+}
+
+// Reserve is one party's sealed nonces.
+type Reserve struct {
+	Config
+	// Opener opens the reserve's panels. The party hands it their replies.
+	Opener witness.Opener
+
+	panel     ident.Panel // empty until the first is opened
+	id        ident.PanelID
+	chunks    []*chunk // oldest first
+	nextIndex uint64
+	unseated  ident.PartySet // seats that said they are gone
+
+	claims    map[wire.Ticket]*claim
+	lateDraws int
+	survey    *survey
+	moving    bool
+	inMove    int // pairs
+	making    *making
+	writing   int // pairs
+	surveyAt  time.Duration
+	moveAt    time.Duration
+	drawAt    time.Duration
+	makeAt    time.Duration
+	pause     time.Duration // after a failed draw
+
+	saving, dirty bool
+}
+
+// Open reads the reserve from the disk. It blocks. Whatever cannot be read is burned.
+func Open(cfg Config) *Reserve {
+	r := &Reserve{Config: cfg, Opener: witness.Opener{Host: cfg.Host}, claims: map[wire.Ticket]*claim{}}
+	r.load()
+	// A restored or cloned disk would name new blocks as another run already has,
+	// and the seats would grant only one of each. A jump makes that rare.
+	r.nextIndex += host.Uint64(cfg.Host) % (1 << 22)
+	return r
+}
+
+// Tick keeps the panel whole and the list of chunks honest.
+func (r *Reserve) Tick() {
+	now := r.Host.Now()
+	if r.dirty {
+		r.save()
+	}
+	if r.moving {
+		return
+	}
+	if now >= r.surveyAt && r.drawable() {
+		r.startSurvey()
+	}
+	if now >= r.moveAt && len(r.claims) == 0 {
+		r.considerMove()
+	}
+}
+
+// reachable is the parties whose seats in the panel can be asked now.
+func (r *Reserve) reachable() ident.PartySet {
+	var set ident.PartySet
+	for i, seat := range r.panel.Seats {
+		if r.Links.Find(r.panel.Peer(i)).Alive(r.Host.Now()) {
+			set = set.With(seat.Party)
+		}
+	}
+	return set
+}
+
+// seated is the parties whose seats should grant a claim now.
+func (r *Reserve) seated() ident.PartySet { return r.reachable() &^ r.unseated }
+
+func (r *Reserve) drawable() bool { return r.seated().Len() >= r.Cluster.DrawQuorum() }
+
+// Pairs counts the pairs on disk or on their way there.
+func (r *Reserve) Pairs() int {
+	s := r.Status()
+	if r.making != nil {
+		return s.Nonces + s.Unconfirmed + r.writing + int(r.making.started)*r.BlockSize
+	}
+	return s.Nonces + s.Unconfirmed + r.writing
+}
+
+// Status describes the reserve.
+func (r *Reserve) Status() status.Reserve {
+	s := status.Reserve{Witnesses: r.seated().Len(), Nonces: r.inMove}
+	s.Whole = s.Witnesses == r.Cluster.Parties-1 && !r.moving && !r.saving && !r.dirty
+	for _, c := range r.chunks {
+		if c.confirmed {
+			s.Nonces += c.pairs()
+		} else {
+			s.Unconfirmed += c.pairs()
+		}
+	}
+	return s
+}
+
+// Saved reports that no claim is under way, and that the disk lists the chunks as they are.
+func (r *Reserve) Saved() bool { return len(r.claims) == 0 && !r.saving && !r.dirty }
+
+// Bytes is roughly the disk space in use.
+func (r *Reserve) Bytes() int64 { return int64(r.Pairs()) * commitmentBytes }
+
+// discard burns the chunks for which lost is true.
+func (r *Reserve) discard(lost func(*chunk) bool, why string) {
+	var gone []*chunk
+	r.chunks = slices.DeleteFunc(r.chunks, func(c *chunk) bool {
+		if lost(c) {
+			gone = append(gone, c)
+			return true
+		}
+		return false
+	})
+	if len(gone) > 0 {
+		r.Host.Log().Info("discarded part of the reserve", "nonces", pairsOf(gone), "why", why)
+		r.remove(gone)
+		r.save()
+	}
+}
+
+func pairsOf(chunks []*chunk) int {
+	n := 0
+	for _, c := range chunks {
+		n += c.pairs()
+	}
+	return n
+}
+
+// Possible reports whether enough parties are up for a reserve to be kept.
+func (r *Reserve) Possible() bool { return len(r.candidates().Seats) >= r.Cluster.DrawQuorum() }

@@ -1,0 +1,225 @@
+package reserve
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/party/lane"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety/witness"
+)
+
+const testChunks = 3
+
+var fourOfSeven = ident.Cluster{Threshold: 4, Parties: 7}
+
+// witnesses is parties 2 to 7.
+type witnesses struct {
+	peers [8]ident.Peer
+	seats [8]*witness.Seats
+}
+
+func (ws *witnesses) restart(parties ...ident.Party) {
+	for _, p := range parties {
+		ws.peers[p].Party = p
+		ws.peers[p].Incarnation[0]++
+		ws.seats[p] = witness.NewSeats(ws.peers[p], fourOfSeven)
+	}
+}
+
+// owner is one run of party 1.
+type owner struct {
+	*Reserve
+	*witnesses
+	h    *hosttest.Host
+	disk *memdisk.Disk
+	// tamper, if set, delivers each receipt, or whatever it likes instead.
+	tamper func(from ident.Peer, r *wire.Receipt)
+	// slanderer reports every chunk as claimed.
+	slanderer ident.Party
+}
+
+func startOwner(ws *witnesses, life byte, disk *memdisk.Disk) *owner {
+	o := &owner{witnesses: ws, h: hosttest.New(uint64(life)), disk: disk}
+	o.Reserve = Open(Config{
+		Host: o.h, Disk: disk, Box: seal.NewBox(&seal.Key{}, 1, 0), Mint: lane.Mint{Secret: &seal.Key{}},
+		Self: ident.Peer{Party: 1, Incarnation: ident.Incarnation{life}}, Cluster: fourOfSeven,
+		Links: presence.NewLinks(o.h, func(*presence.Link) wire.Beat { return wire.Beat{} }), BlockSize: 1, ChunkBlocks: 1,
+	})
+	o.run(time.Second)
+	return o
+}
+
+// stocked is an owner whose reserve has six witnesses, and chunks of one pair.
+func stocked(t *testing.T) *owner {
+	ws := &witnesses{}
+	ws.restart(2, 3, 4, 5, 6, 7)
+	o := startOwner(ws, 1, memdisk.New(func() time.Time { return time.Time{} }))
+	for range testChunks {
+		o.Make(func() {})
+	}
+	if o.run(time.Second); !o.Status().Whole || o.Status().Nonces != testChunks {
+		t.Fatalf("the reserve is %+v", o.Status())
+	}
+	return o
+}
+
+func (o *owner) fork(life byte) *owner { return startOwner(o.witnesses, life, o.disk.Snapshot()) }
+
+func (o *owner) run(d time.Duration) {
+	for range d / presence.Period {
+		for _, l := range o.Links.All() {
+			if o.peers[l.Peer.Party] != l.Peer {
+				o.Links.Down(l.Peer)
+			}
+		}
+		for _, peer := range o.peers[2:] {
+			if o.Links.Find(peer) == nil {
+				o.Links.Up(peer)
+			}
+		}
+		o.deliver()
+		o.h.Advance(presence.Period)
+		o.Links.Tick()
+		o.Tick()
+	}
+	o.deliver()
+}
+
+func (o *owner) deliver() {
+	for o.h.Run(); len(o.h.Outbox) > 0; o.h.Run() {
+		sent := o.h.Outbox[0]
+		if o.h.Outbox = o.h.Outbox[1:]; o.peers[sent.To.Party] == sent.To {
+			o.answer(sent.To, sent.Message)
+		}
+	}
+}
+
+func (o *owner) answer(peer ident.Peer, message wire.Message) {
+	switch seats := o.seats[peer.Party]; m := message.(type) {
+	case *wire.Beat:
+		o.Links.Take(o.Links.Find(peer), &wire.Beat{Sent: m.Sent, Echo: m.Sent, Next: time.Second})
+	case *wire.OpenSeat:
+		o.Opener.Opened(peer, &wire.SeatOpened{Ticket: m.Ticket, Number: seats.Open(o.Self, m.Kind).Number})
+	case *wire.Join:
+		if seats.Join(o.Self, m.Panel) != nil {
+			o.Opener.Joined(peer, &wire.Joined{Ticket: m.Ticket})
+		}
+	case *wire.Survey:
+		report := Report(seats, o.Self, m)
+		if peer.Party == o.slanderer {
+			report.Free = nil
+		}
+		o.Surveyed(peer, report)
+	case *wire.Withdrawal:
+		if o.tamper != nil {
+			o.tamper(peer, Witness(seats, o.Self, m))
+		} else {
+			o.Receipt(peer, Witness(seats, o.Self, m))
+		}
+	}
+}
+
+// draws reports whether the oldest chunk came out.
+func (o *owner) draws() (out bool) {
+	o.Draw(ident.PanelID{1}, func() {}, func(blocks []*lane.Block) { out = len(blocks) > 0 })
+	o.run(2 * claimPatience)
+	return out
+}
+
+func TestADrawNeedsFiveSeats(t *testing.T) {
+	for instead, fifth := range map[string]func(*owner, ident.Peer, *wire.Receipt){
+		"":           func(o *owner, from ident.Peer, r *wire.Receipt) { o.Receipt(from, r) },
+		"silence":    func(*owner, ident.Peer, *wire.Receipt) {},
+		"a repeat":   func(o *owner, _ ident.Peer, r *wire.Receipt) { o.Receipt(o.peers[2], r) },
+		"a refusal":  func(o *owner, from ident.Peer, r *wire.Receipt) { r.Granted = nil; o.Receipt(from, r) },
+		"a mismatch": func(o *owner, from ident.Peer, r *wire.Receipt) { r.Claim[0]++; o.Receipt(from, r) },
+		"a stranger": func(o *owner, from ident.Peer, r *wire.Receipt) { from.Incarnation[0]++; o.Receipt(from, r) },
+	} {
+		o := stocked(t)
+		o.tamper = func(from ident.Peer, r *wire.Receipt) {
+			if from.Party == 6 {
+				fifth(o, from, r)
+			} else if from.Party < 6 {
+				o.Receipt(from, r)
+			}
+		}
+		if got := o.draws(); got != (instead == "") {
+			t.Errorf("with %q in place of the fifth grant, drawn = %t", instead, got)
+		}
+	}
+}
+
+func TestTwoRunsOfOneDiskCannotDrawOneChunk(t *testing.T) {
+	o := stocked(t)
+	twin := o.fork(2)
+	if twin.NextDraw() != 1 || !o.draws() || twin.draws() {
+		t.Error("the chunk did not go to the first run alone")
+	}
+}
+
+func TestAWithdrawalNamesItsDrawerAndTarget(t *testing.T) {
+	claims := map[ident.Digest]bool{}
+	for i, c := range []struct {
+		by ident.Incarnation
+		wire.Withdrawal
+	}{
+		{}, {by: ident.Incarnation{1}}, {Withdrawal: wire.Withdrawal{Target: ident.PanelID{1}}},
+		{Withdrawal: wire.Withdrawal{Kind: wire.ClaimMove}}, {Withdrawal: wire.Withdrawal{Spans: make([]ident.Span, 1)}},
+	} {
+		receipt := Witness(witness.NewSeats(ident.Peer{}, fourOfSeven), ident.Peer{Incarnation: c.by}, &c.Withdrawal)
+		if claims[receipt.Claim] = true; len(claims) != i+1 {
+			t.Fatalf("case %d repeats a claim", i)
+		}
+	}
+}
+
+func TestAMoveTakesOnlyWhatTheOldPanelGrants(t *testing.T) {
+	o := stocked(t)
+	old, want := o.id, spansOf(o.chunks[1:])
+	if !o.fork(2).draws() {
+		t.Fatal("the fork drew nothing")
+	}
+	o.surveyAt = time.Hour // so that only the move can find out
+	o.restart(7)
+	if o.run(time.Second); o.id == old || !slices.Equal(spansOf(o.chunks), want) {
+		t.Errorf("the reserve holds %v, want %v in a new panel", spansOf(o.chunks), want)
+	}
+}
+
+func TestAMovedChunkIsGoneFromTheOldPanel(t *testing.T) {
+	o := stocked(t)
+	old, spans := o.id, spansOf(o.chunks)
+	o.restart(7)
+	o.run(time.Second)
+	if o.Status().Nonces != testChunks || o.id == old {
+		t.Fatalf("the reserve is %+v", o.Status())
+	}
+	if Witness(o.seats[2], o.Self, &wire.Withdrawal{Kind: wire.ClaimDraw, Panel: old, Spans: spans}).Granted.Has(0) {
+		t.Error("the old panel would still grant it")
+	}
+}
+
+func TestAReserveDiesWithTwoOfItsSeats(t *testing.T) {
+	o := stocked(t)
+	o.restart(6, 7)
+	if o.run(5 * time.Second); !o.Status().Whole || o.Pairs() != 0 {
+		t.Errorf("the reserve is %+v", o.Status())
+	}
+}
+
+func TestOneWitnessCannotBurnAReserve(t *testing.T) {
+	o := stocked(t)
+	o.moveAt = time.Hour // with five seats left, each one's word weighs most
+	o.restart(7)
+	o.slanderer = 3
+	if o.run(10 * time.Second); o.Pairs() != testChunks {
+		t.Errorf("%d pairs are left", o.Pairs())
+	}
+}

@@ -1,0 +1,85 @@
+package results_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host/disk"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// BenchmarkStore is the time for one record, all jobs included: Has, Put, the
+// write, its share of the index and of 2% read back. Time runs at 30,000
+// records a second, with a stamp for each 60,000. Waiting for syncs counts too,
+// so point TMPDIR at a memory file system to see the CPU's part.
+func BenchmarkStore(b *testing.B) {
+	for _, size := range []int{1, 32, 1000} {
+		b.Run(fmt.Sprint("put=", size), func(b *testing.B) {
+			d, err := disk.Open(b.TempDir())
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer d.Close()
+			h, message := hosttest.New(1), make([]byte, 250)
+			store := results.Open(h, d, seal.NewBox(&seal.Key{}, 1, 0), 256<<20, time.Hour)
+			var table *results.Table
+			var recs []results.Record
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				if i%60_000 == 0 {
+					table = store.Begin(stamp(i / 60_000))
+				}
+				if recs == nil {
+					recs = make([]results.Record, 0, size)
+				}
+				var r results.Record
+				if h.Random(r.Name[:]); i%7 < 4 {
+					r.Result = wire.Result{HasMessage: true, Message: message}
+				}
+				if table.Has(r.Name) {
+					b.Fatal("has a new name")
+				}
+				if recs = append(recs, r); len(recs) < size {
+					continue
+				}
+				table.Put(recs)
+				h.Advance(time.Duration(size) * time.Second / 30_000)
+				for range (i+size)/50 - i/50 {
+					store.Get([]results.Query{{Stamp: stamp(i / 60_000), Name: recs[rand.IntN(size)].Name}}, func(got []*wire.Result) {
+						if got[0] == nil {
+							b.Fatal("lost a result")
+						}
+					})
+					h.Run()
+				}
+				recs = nil
+			}
+		})
+	}
+}
+
+// BenchmarkFirstGetAfterCrash is the time to start and to rebuild the index of
+// the largest part, which the first Get for it waits for.
+func BenchmarkFirstGetAfterCrash(b *testing.B) {
+	d, box, h := memdisk.New(nil), seal.NewBox(&seal.Key{}, 1, 0), hosttest.New(1)
+	table := results.Open(h, d, box, 1<<40, time.Hour).Begin(stamp(1))
+	for i := 0; d.Used() < 127<<20; i += 1000 {
+		put(table, 1, i, i+1000)
+		h.Advance(20 * time.Millisecond)
+	}
+	for b.Loop() {
+		h := hosttest.New(2)
+		results.Open(h, d.Snapshot(), box, 1<<40, time.Hour).Get([]results.Query{{Stamp: stamp(1), Name: record(1, 0).Name}}, func(got []*wire.Result) {
+			if got[0] == nil {
+				b.Fatal("lost a result")
+			}
+		})
+		h.Run()
+	}
+}

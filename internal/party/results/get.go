@@ -1,0 +1,199 @@
+package results
+
+import (
+	"sort"
+	"sync"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Beyond this many reads in progress, further ones find nothing.
+const maxProbes = 1 << 17
+
+// Query asks for one result.
+type Query struct {
+	Stamp ident.PanelID
+	Name  Name
+}
+
+// get is a call of Get in progress.
+type get struct {
+	found  []*wire.Result
+	probes int
+	done   func([]*wire.Result)
+}
+
+// probe is the search of one part for one name.
+type probe struct {
+	get   *get
+	query int
+	name  Name
+	part  *part
+
+	// Where to look: in index if there is one, else at offset.
+	size      int64
+	offset    uint32
+	index     pages.Source
+	indexSize int64
+	last      bool // the index is fresh, so there is no better one to wait for
+
+	result   *wire.Result
+	badIndex error
+}
+
+var readers = sync.Pool{New: func() any { return new(pages.Reader) }}
+
+// Get looks up results of open and closed stamps, and of earlier runs. In a
+// later step, done gets one for each query: nil where it is absent or damaged.
+func (s *Store) Get(queries []Query, done func([]*wire.Result)) {
+	g := &get{found: make([]*wire.Result, len(queries)), done: done}
+	var ready []*probe
+	for i, q := range queries {
+		if s.probes >= maxProbes {
+			break
+		}
+		ordinal, known := uint32(0), false
+		t := s.tables[q.Stamp]
+		if t != nil {
+			ordinal, known = t.names.find(q.Name.key())
+		}
+		if known {
+			if g.found[i] = t.findUnwritten(q.Name, ordinal); g.found[i] != nil {
+				continue
+			}
+		}
+		for _, p := range s.candidates(q.Stamp, t, ordinal, known) {
+			pr := &probe{get: g, query: i, name: q.Name, part: p}
+			g.probes++
+			s.probes++
+			if known && pr.aimAt(ordinal) || s.aimAtIndex(pr) {
+				ready = append(ready, pr)
+			}
+		}
+	}
+	if g.probes == 0 {
+		s.host.After(0, func() { done(g.found) })
+	}
+	s.read(ready)
+}
+
+// findUnwritten looks among the records that have yet to reach the disk.
+func (t *Table) findUnwritten(name Name, ordinal uint32) *wire.Result {
+	i := sort.Search(len(t.unwritten), func(i int) bool { return t.unwritten[i].first > ordinal })
+	if i == 0 {
+		return nil
+	}
+	b := t.unwritten[i-1]
+	if n := int(ordinal - b.first); n < len(b.records) && b.records[n].Name == name {
+		result := b.records[n].Result
+		return &result
+	}
+	return nil
+}
+
+// candidates returns the parts that may hold a name, given what its stamp's
+// table t, if any, knows of it.
+func (s *Store) candidates(stamp ident.PanelID, t *Table, ordinal uint32, known bool) []*part {
+	if known {
+		i := sort.Search(len(t.parts), func(i int) bool { return t.parts[i].first > ordinal })
+		if i == 0 || t.parts[i-1].evicted || t.parts[i-1].size == 0 {
+			return nil
+		}
+		return t.parts[i-1 : i]
+	}
+	all := s.byStamp[stamp]
+	if t != nil && len(t.parts) > 0 {
+		// An open table knows all that it wrote itself.
+		return all[:sort.Search(len(all), func(i int) bool { return all[i].number >= t.parts[0].number })]
+	}
+	return all
+}
+
+// aimAt points the probe at the page that holds a record, if the part still
+// knows where its pages are.
+func (pr *probe) aimAt(ordinal uint32) bool {
+	marks := pr.part.marks
+	i := sort.Search(len(marks), func(i int) bool { return marks[i].ordinal > ordinal })
+	if i > 0 {
+		pr.offset, pr.size = marks[i-1].offset, pr.part.size
+	}
+	return i > 0
+}
+
+// aimAtIndex points the probe at its part's index, or leaves it to wait for one.
+func (s *Store) aimAtIndex(pr *probe) bool {
+	p := pr.part
+	if p.indexSize > 0 || p.evicted {
+		pr.index, pr.indexSize, pr.size, pr.last = s.disk, p.indexSize, p.size, p.evicted
+		return true
+	}
+	p.waiting = append(p.waiting, pr)
+	s.wantIndex(p)
+	s.startIndex()
+	return false
+}
+
+func (s *Store) read(probes []*probe) {
+	if len(probes) == 0 {
+		return
+	}
+	s.host.Work(host.IO, func() {
+		r := readers.Get().(*pages.Reader) //nolint:forcetypeassert // the pool holds nothing else
+		defer readers.Put(r)
+		for _, pr := range probes {
+			s.search(r, pr)
+		}
+	}, func() {
+		var again []*probe
+		for _, pr := range probes {
+			if pr.badIndex == nil || pr.last {
+				s.answer(pr)
+				continue
+			}
+			s.distrustIndex(pr.part, pr.badIndex)
+			if s.aimAtIndex(pr) {
+				again = append(again, pr)
+			}
+		}
+		s.read(again)
+	})
+}
+
+// search runs in a job.
+func (s *Store) search(r *pages.Reader, pr *probe) {
+	offsets := []uint32{pr.offset}
+	if pr.index != nil {
+		offsets, pr.badIndex = searchIndex(r, pr.index, s.box, pr.part.partID, pr.indexSize, pr.name)
+	}
+	for _, offset := range offsets {
+		page, err := r.Read(s.disk, pr.part.log, pr.size, int64(offset), pageBytes*3/2)
+		if err != nil {
+			continue
+		}
+		if pr.result = findRecord(page, pr.name); pr.result != nil {
+			return
+		}
+	}
+}
+
+func (s *Store) distrustIndex(p *part, err error) {
+	if p.indexSize > 0 && !p.evicted {
+		s.host.Log().Warn("an index of stored results is damaged; rebuilding it", "file", p.path(indexSuffix), "error", err)
+		s.bytes -= p.indexSize
+		p.indexSize = 0
+	}
+}
+
+func (s *Store) answer(pr *probe) {
+	g := pr.get
+	if pr.result != nil {
+		g.found[pr.query] = pr.result
+	}
+	s.probes--
+	if g.probes--; g.probes == 0 {
+		g.done(g.found)
+	}
+}

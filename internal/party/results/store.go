@@ -1,0 +1,213 @@
+// Package results keeps signatures on disk so that a retry gets the same one
+// (rule 14). A result that is missing or damaged is simply absent.
+//
+// A stamp's results go to logs of small sealed pages, called parts. While the
+// stamp is open, its Table maps each name to its place. When a part is
+// finished it gets an index on disk, which serves it after the table has
+// closed or the process has restarted. Nothing is ever rewritten: quota and
+// retention delete whole parts, oldest first.
+//
+// All methods are steps. Four kinds of job do the I/O: the writer (write.go),
+// the indexer and the sweeper (upkeep.go), one of each at a time, and reads
+// (get.go).
+package results
+
+import (
+	"strings"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Record is a result and the name that it is kept under.
+type Record struct {
+	Name   Name
+	Result wire.Result
+}
+
+// part is one log, and its index if it has one.
+type part struct {
+	partID
+	log       pages.File
+	size      int64 // of the log's good pages
+	wasted    int64 // at most this much follows them, from a failed write
+	indexSize int64 // zero while there is no usable index
+	expires   time.Duration
+
+	// What the writer learned, kept until the index is written.
+	first   uint32 // ordinal of the first record
+	marks   []mark
+	entries []entry
+
+	table    *Table // set while the part is being written
+	finishAt time.Duration
+	dirty    bool // not synced, and listed in Store.dirty
+	indexing bool // queued for the indexer, or with it
+	evicted  bool
+	jobs     int      // that may create its files, and so must end before they are removed
+	waiting  []*probe // for the index
+}
+
+// mark says that the page at offset starts with this record of the table.
+type mark struct{ ordinal, offset uint32 }
+
+// Store is a party's results.
+type Store struct {
+	host      host.Host
+	disk      host.Disk
+	box       *seal.Box
+	quota     int64
+	retention time.Duration
+
+	tables  map[ident.PanelID]*Table // open, or closed with records still to write
+	byStamp map[ident.PanelID][]*part
+	parts   []*part // oldest first
+	next    uint64
+	bytes   int64
+	probes  int // reads in progress
+
+	writer
+	upkeep
+}
+
+// Open lists the stored files and reads none. Indexes that a crash left
+// unwritten are rebuilt in the background, or at once when a Get needs them.
+func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention time.Duration) *Store {
+	s := &Store{
+		host: h, disk: d, box: box, quota: quotaBytes, retention: retention,
+		tables: map[ident.PanelID]*Table{}, byStamp: map[ident.PanelID][]*part{},
+	}
+	files, err := d.List(Dir)
+	if err != nil {
+		h.Log().Error("cannot list stored results; serving none from before this start", "error", err)
+	}
+	now := d.Time()
+	for i, f := range files {
+		if id, ok := parsePartID(f.Name, logSuffix); ok {
+			p := s.addPart(id)
+			p.size = min(f.Size, maxLogBytes)
+			p.expires = h.Now() + retention - max(now.Sub(f.Written), 0)
+			// By name, an index comes just before its log.
+			if i > 0 && siblings(files[i-1], f) {
+				p.indexSize = files[i-1].Size
+			}
+			s.bytes += p.bytes()
+			s.wantIndex(p)
+		} else if id, ok := parsePartID(f.Name, indexSuffix); ok && (i+1 == len(files) || !siblings(f, files[i+1])) {
+			s.next = max(s.next, id.number+1)
+			s.doomed = append(s.doomed, &part{partID: id})
+		}
+	}
+	s.tick()
+	return s
+}
+
+func siblings(index, log host.File) bool {
+	return index.Name == strings.TrimSuffix(log.Name, logSuffix)+indexSuffix
+}
+
+func (p *part) bytes() int64 { return p.size + p.wasted + p.indexSize }
+
+func (s *Store) addPart(id partID) *part {
+	p := &part{partID: id, log: logFile(s.box, id)}
+	s.parts = append(s.parts, p)
+	s.byStamp[id.stamp] = append(s.byStamp[id.stamp], p)
+	s.next = max(s.next, id.number+1)
+	return p
+}
+
+// Bytes is the store's size on disk.
+func (s *Store) Bytes() int64 { return s.bytes }
+
+// Table is the results of one open stamp.
+type Table struct {
+	store  *Store
+	stamp  ident.PanelID
+	begun  time.Duration
+	closed bool
+
+	names   names
+	touched uint32 // keeps the compiler from dropping Expect's loads
+	count   uint32 // records ever put, and so the next one's ordinal
+
+	unwritten []batch // the first of these may be with the writer
+	queued    bool    // listed in writer.queue
+	live      *part
+	parts     []*part // its own, by first ordinal
+}
+
+// batch is the records of one Put.
+type batch struct {
+	first   uint32
+	records []Record
+	bytes   int64
+}
+
+// Begin returns an empty table for a stamp, closing any that it had.
+func (s *Store) Begin(stamp ident.PanelID) *Table {
+	if old := s.tables[stamp]; old != nil {
+		old.Close()
+	}
+	t := &Table{store: s, stamp: stamp, begun: s.host.Now()}
+	s.tables[stamp] = t
+	return t
+}
+
+// Put adds records whose names the table does not have, and keeps recs. They
+// can be read at once. If the disk is far behind they are dropped, though Has
+// still knows them.
+func (t *Table) Put(recs []Record) {
+	if t.closed || len(recs) == 0 {
+		return
+	}
+	b := batch{first: t.count, records: recs}
+	for i := range recs {
+		t.names.insert(recs[i].Name.key(), t.count)
+		t.count++
+		b.bytes += recordMemory + int64(len(recs[i].Result.Message))
+	}
+	t.store.enqueue(t, b)
+}
+
+// Has reports, from memory, whether name was put. It is wrong only for a name
+// that was not, with probability Len/2^64.
+func (t *Table) Has(name Name) bool {
+	_, ok := t.names.find(name.key())
+	return ok && !t.closed
+}
+
+// Expect fetches into the cache what Has and Put will need for n names, all
+// at once instead of one miss after another.
+func (t *Table) Expect(n int, name func(int) Name) {
+	for i := range n {
+		t.touched += t.names.touch(name(i).key())
+	}
+}
+
+// Len is the number of records put.
+func (t *Table) Len() int { return int(t.count) }
+
+// Memory is the size of the table's index, in bytes.
+func (t *Table) Memory() int64 { return t.names.bytes }
+
+// Close frees the table's memory, as soon as its records are written. Get still serves its results.
+func (t *Table) Close() {
+	t.closed = true
+	t.retire()
+}
+
+// retire lets go of a closed table once its records are written.
+func (t *Table) retire() {
+	if !t.closed || len(t.unwritten) > 0 {
+		return
+	}
+	t.names, t.parts = names{}, nil
+	t.store.finish(t.live)
+	if t.store.tables[t.stamp] == t {
+		delete(t.store.tables, t.stamp)
+	}
+}

@@ -1,0 +1,73 @@
+package service
+
+import (
+	"crypto/ed25519"
+
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// VouchKeys asks the parties to sign that 1 to MaxLabels keys are theirs, under
+// these groups and labels. Without that, a coordinator could give a client a
+// thief's public key in place of its own.
+type VouchKeys struct{ Keys []KeyInfo }
+
+// Voucher is one party's signature on a VouchKeys.
+type Voucher struct {
+	Party     ident.Party
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Fields codes the request.
+func (r *VouchKeys) Fields(c *codec.Codec) {
+	codec.List(c, &r.Keys, MaxLabels, func(k *KeyInfo, c *codec.Codec) {
+		c.Fixed(k.ID[:])
+		c.String(&k.Group, MaxGroup)
+		c.String(&k.Label, ident.MaxName)
+	})
+}
+
+// Digest is what the client tags, and what the parties vouch for.
+func (r VouchKeys) Digest(cluster ident.ClusterID) ident.Digest {
+	return approval.Other(cluster, "vouch for keys", codec.Append(nil, r.Fields))
+}
+
+// Check refuses a request that is past a limit.
+func (r VouchKeys) Check() *Refusal {
+	if len(r.Keys) == 0 || len(r.Keys) > MaxLabels {
+		return invalid("keys: one call takes 1 to %d, and this one has %d", MaxLabels, len(r.Keys))
+	}
+	for i, key := range r.Keys {
+		if refusal := (FindKey{Group: key.Group, Label: key.Label}).Check(); refusal != nil {
+			return invalid("keys[%d].%s", i, refusal.Message)
+		}
+	}
+	return nil
+}
+
+func voucherText(d ident.Digest) []byte { return append([]byte("oncesig voucher v1"), d[:]...) }
+
+// NewVoucher signs a request's digest with a party's identity.
+func NewVoucher(p ident.Party, identity ed25519.PrivateKey, d ident.Digest) Voucher {
+	return Voucher{Party: p, Signature: [ed25519.SignatureSize]byte(ed25519.Sign(identity, voucherText(d)))}
+}
+
+// Valid reports whether v is its party's signature on a request's digest.
+func (v Voucher) Valid(m *manifest.Manifest, d ident.Digest) bool {
+	card := m.Party(v.Party)
+	return card != nil && ed25519.Verify(card.Identity, voucherText(d), v.Signature[:])
+}
+
+// Vouched reports whether t parties, and so an honest one, signed for the keys.
+func (r VouchKeys) Vouched(m *manifest.Manifest, vouchers []Voucher) bool {
+	var parties ident.PartySet
+	d := r.Digest(m.Cluster().ID)
+	for _, v := range vouchers[:min(len(vouchers), ident.MaxParties)] {
+		if v.Valid(m, d) {
+			parties = parties.With(v.Party)
+		}
+	}
+	return parties.Len() >= m.Threshold
+}

@@ -1,0 +1,198 @@
+package wire
+
+import (
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// The types that make, find and copy keys.
+const (
+	TypeDeal Type = iota + 64
+	TypeCheck
+	TypeStore
+	TypeCertify
+	TypeAbandon
+	TypeRunReply
+	TypeKeyQuery
+	TypeKeyAnswer
+	TypeCatalogQuery
+	TypeCatalog
+	TypeFetch
+	TypeFetched
+)
+
+func init() {
+	register[Deal](true)
+	register[Check](true)
+	register[Store](true)
+	register[Certify](true)
+	register[Abandon](true)
+	register[RunReply](true)
+	register[KeyQuery](true)
+	register[KeyAnswer](true)
+	register[CatalogQuery](false)
+	register[Catalog](true)
+	register[Fetch](false)
+	register[Fetched](true)
+}
+
+// Limits on the messages below.
+const (
+	MaxKeyPage     = 10000
+	MaxCatalogPage = 4096
+	MaxFetch       = 64
+	MaxDetail      = 512
+)
+
+// KeyVerdict is a party's response to a request about keys.
+type KeyVerdict uint8
+
+// The verdicts.
+const (
+	KeyDone   KeyVerdict = iota
+	KeyLater             // worth asking again in a moment
+	KeyFailed            // something is broken
+	KeyDenied
+	KeyAlone // done, but the party's twin in the next cell is absent or lacks the keys
+)
+
+// QueryKind says what a KeyQuery's Request encodes.
+type QueryKind uint8
+
+// The kinds of query.
+const (
+	QueryList   QueryKind = iota + 1 // service.ListKeys
+	QueryFind                        // service.FindKey
+	QueryGet                         // a key ID
+	QueryShares                      // a key ID; needs no client's approval
+	QueryVouch                       // service.VouchKeys
+)
+
+// KeyQuery asks a party about its keys.
+type KeyQuery struct {
+	Ticket  Ticket
+	Kind    QueryKind
+	Client  ident.Client
+	Tag     ident.Tag
+	Request []byte
+}
+
+// Type implements Message.
+func (*KeyQuery) Type() Type { return TypeKeyQuery }
+
+// Fields implements Message.
+func (m *KeyQuery) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Kind)
+	c.Fixed(m.Client[:])
+	c.Fixed(m.Tag[:])
+	c.Bytes(&m.Request, dkg.MaxTranscript)
+}
+
+// KeyEntry describes a key.
+type KeyEntry struct {
+	ID    ident.Key
+	Group string
+	Label string
+}
+
+// Fields codes the entry.
+func (e *KeyEntry) Fields(c *codec.Codec) {
+	c.Fixed(e.ID[:])
+	c.String(&e.Group, ident.MaxName)
+	c.String(&e.Label, ident.MaxName)
+}
+
+// KeyAnswer answers a KeyQuery. KeyDone with no keys means that there are none.
+type KeyAnswer struct {
+	Ticket  Ticket
+	Verdict KeyVerdict
+	Keys    []KeyEntry
+	More    bool           // the listing goes on
+	Shares  []curve.Eighth // verification shares, by party
+	Voucher []byte         // the party's signature; empty if one of the keys is not as described
+}
+
+// Type implements Message.
+func (*KeyAnswer) Type() Type { return TypeKeyAnswer }
+
+// Fields implements Message.
+func (m *KeyAnswer) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Verdict)
+	codec.List(c, &m.Keys, MaxKeyPage, (*KeyEntry).Fields)
+	c.Bool(&m.More)
+	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
+	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))
+}
+
+// CatalogQuery asks a party for a page of its catalog.
+type CatalogQuery struct{ From int }
+
+// Type implements Message.
+func (*CatalogQuery) Type() Type { return TypeCatalogQuery }
+
+// Fields implements Message.
+func (m *CatalogQuery) Fields(c *codec.Codec) { codec.Uint(c, &m.From) }
+
+// CatalogEntry names a certified transcript.
+type CatalogEntry struct {
+	ID   ident.Digest
+	Keys int
+}
+
+// Catalog is part of the list of transcripts that one incarnation holds. The
+// list only grows, so a peer need only remember how far it has read.
+type Catalog struct {
+	Total    int
+	From     int
+	Entries  []CatalogEntry
+	Imminent bool // the sender expects to hold more in a moment
+}
+
+// Type implements Message.
+func (*Catalog) Type() Type { return TypeCatalog }
+
+// Fields implements Message.
+func (m *Catalog) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Total)
+	codec.Uint(c, &m.From)
+	codec.List(c, &m.Entries, MaxCatalogPage, func(e *CatalogEntry, c *codec.Codec) {
+		c.Fixed(e.ID[:])
+		codec.Uint(c, &e.Keys)
+		c.Require(e.Keys <= dkg.MaxKeys)
+	})
+	c.Bool(&m.Imminent)
+}
+
+// Fetch asks a party for certified transcripts.
+type Fetch struct {
+	Ticket Ticket
+	IDs    []ident.Digest
+}
+
+// Type implements Message.
+func (*Fetch) Type() Type { return TypeFetch }
+
+// Fields implements Message.
+func (m *Fetch) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.List(c, &m.IDs, MaxFetch, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
+}
+
+// Fetched carries those of a Fetch's transcripts that the party could read.
+type Fetched struct {
+	Ticket  Ticket
+	Records []dkg.Record
+}
+
+// Type implements Message.
+func (*Fetched) Type() Type { return TypeFetched }
+
+// Fields implements Message.
+func (m *Fetched) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.List(c, &m.Records, MaxFetch, (*dkg.Record).Fields)
+}

@@ -1,0 +1,125 @@
+package wire
+
+import (
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// Deal starts a run for those of a client's labels that have no key yet.
+type Deal struct {
+	Ticket  Ticket // of the run, and of all its later messages
+	Call    Ticket // the same in each run that one call starts
+	Client  ident.Client
+	Tag     ident.Tag
+	Request []byte // service.CreateKeys
+}
+
+// Type implements Message.
+func (*Deal) Type() Type { return TypeDeal }
+
+// Fields implements Message.
+func (m *Deal) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Call)
+	c.Fixed(m.Client[:])
+	c.Fixed(m.Tag[:])
+	c.Bytes(&m.Request, dkg.MaxTranscript)
+}
+
+// Check hands a party the dealings of all n.
+type Check struct {
+	Ticket   Ticket
+	Dealings [][]byte
+}
+
+// Type implements Message.
+func (*Check) Type() Type { return TypeCheck }
+
+// Fields implements Message.
+func (m *Check) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.List(c, &m.Dealings, ident.MaxParties, func(d *[]byte, c *codec.Codec) { c.Bytes(d, dkg.MaxTranscript) })
+}
+
+// Store asks a party to commit its labels to a transcript that all n have checked.
+type Store struct {
+	Ticket Ticket
+	// Checked leaves out the transcript of the ticket's own run.
+	Checked dkg.Record
+	// To finish another run, Witness says that it has stored that transcript.
+	Witness ident.Party
+	Stored  dkg.Endorsement
+}
+
+// Type implements Message.
+func (*Store) Type() Type { return TypeStore }
+
+// Fields implements Message.
+func (m *Store) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	m.Checked.Fields(c)
+	codec.Uint(c, &m.Witness)
+	m.Stored.Fields(c)
+}
+
+// Certify tells a party that all n have stored a transcript.
+type Certify struct {
+	Ticket Ticket
+	ID     ident.Digest
+	Stored []dkg.Endorsement
+}
+
+// Type implements Message.
+func (*Certify) Type() Type { return TypeCertify }
+
+// Fields implements Message.
+func (m *Certify) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	c.Fixed(m.ID[:])
+	codec.List(c, &m.Stored, ident.MaxParties, (*dkg.Endorsement).Fields)
+}
+
+// Abandon lets a party forget a run that it has not stored.
+type Abandon struct{ Ticket Ticket }
+
+// Type implements Message.
+func (*Abandon) Type() Type { return TypeAbandon }
+
+// Fields implements Message.
+func (m *Abandon) Fields(c *codec.Codec) { codec.Uint(c, &m.Ticket) }
+
+// RunReply answers a Deal, Check, Store or Certify.
+type RunReply struct {
+	Ticket  Ticket
+	Step    Type
+	Verdict KeyVerdict
+	Detail  string
+
+	// After a Check or a Store, and with Unfinished.
+	ID          ident.Digest
+	Endorsement dkg.Endorsement
+
+	// After a Deal: either Unfinished, a stored transcript that has one of the
+	// labels and lacks its certificate; or Keys, the key that the party holds on
+	// disk for each label (zero if none), and a Dealing for the other labels.
+	Unfinished dkg.Record
+	Keys       []ident.Key
+	Dealing    []byte
+}
+
+// Type implements Message.
+func (*RunReply) Type() Type { return TypeRunReply }
+
+// Fields implements Message.
+func (m *RunReply) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Step)
+	codec.Uint(c, &m.Verdict)
+	c.String(&m.Detail, MaxDetail)
+	c.Fixed(m.ID[:])
+	m.Endorsement.Fields(c)
+	m.Unfinished.Fields(c)
+	codec.List(c, &m.Keys, dkg.MaxKeys, func(k *ident.Key, c *codec.Codec) { c.Fixed(k[:]) })
+	c.Bytes(&m.Dealing, dkg.MaxTranscript)
+}

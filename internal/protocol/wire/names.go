@@ -1,0 +1,183 @@
+package wire
+
+import (
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// Describe asks a party for the panel behind a stamp.
+type Describe struct{ Stamp ident.PanelID }
+
+// Type implements Message.
+func (*Describe) Type() Type { return TypeDescribe }
+
+// Fields implements Message.
+func (m *Describe) Fields(c *codec.Codec) {
+	c.Fixed(m.Stamp[:])
+}
+
+// Described answers Describe. Panel is empty if the party has no such seat.
+type Described struct {
+	Stamp ident.PanelID
+	Panel ident.Panel
+}
+
+// Type implements Message.
+func (*Described) Type() Type { return TypeDescribed }
+
+// Fields implements Message.
+func (m *Described) Fields(c *codec.Codec) {
+	c.Fixed(m.Stamp[:])
+	PanelFields(&m.Panel, c)
+}
+
+// Purpose says what a question wants.
+type Purpose uint8
+
+// The purposes.
+const (
+	Recall   Purpose = iota // the result, for a client that holds the request
+	Lookup                  // the result and its message, for one that holds only the ID
+	Takeover                // rule 13
+)
+
+// Question is about one name. A Lookup has no Key or MessageHash.
+type Question struct {
+	Subject
+	Purpose     Purpose
+	MessageHash ident.Digest
+	Turn        Turn
+	Tag         ident.Tag
+}
+
+// MaxQuestions keeps the findings of one inquiry, messages and all, within MaxMessage.
+const MaxQuestions = 96
+
+// Inquiry asks a party about some names without spending a nonce.
+type Inquiry struct {
+	Ticket    Ticket
+	Questions []Question
+}
+
+// Type implements Message.
+func (*Inquiry) Type() Type { return TypeInquiry }
+
+// Fields implements Message.
+func (m *Inquiry) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.List(c, &m.Questions, MaxQuestions, func(q *Question, c *codec.Codec) {
+		SubjectFields(&q.Subject, c)
+		codec.Uint(c, &q.Purpose)
+		c.Require(q.Purpose <= Takeover)
+		c.Fixed(q.MessageHash[:])
+		q.Turn.Fields(c)
+		c.Fixed(q.Tag[:])
+	})
+}
+
+// Attempt identifies one try at signing a name.
+type Attempt struct {
+	Ballot  ident.Ballot
+	Number  uint32
+	Members ident.PartySet
+	R       curve.Encoded
+}
+
+// Kept is the last share that a seat released for a name. Members is empty if
+// there is none.
+type Kept struct {
+	Attempt
+	Share frost.Share
+}
+
+// Result is a signature as a party stores it. Only the members that signed
+// have the message.
+type Result struct {
+	Key         ident.Key
+	MessageHash ident.Digest
+	Signature   frost.Signature
+	HasMessage  bool
+	Message     []byte
+}
+
+// Fields codes the result.
+func (r *Result) Fields(c *codec.Codec) {
+	c.Fixed(r.Key[:])
+	c.Fixed(r.MessageHash[:])
+	c.Fixed(r.Signature[:])
+	c.Bool(&r.HasMessage)
+	c.Bytes(&r.Message, ident.MaxMessage)
+}
+
+// Finding answers a Question.
+type Finding struct {
+	Verdict Verdict
+	Round   uint32  // of the holder, if Held
+	Kept    Kept    // if Seized
+	Result  *Result // if Settled and the disk still has it
+	// Unsigned, with Conflict, says that the seat has only been sent the other
+	// message. Other seats may then have signed this one.
+	Unsigned bool
+}
+
+// Findings answers an Inquiry, question by question. A party that is not ready sends none.
+type Findings struct {
+	Ticket   Ticket
+	Findings []Finding
+}
+
+// Type implements Message.
+func (*Findings) Type() Type { return TypeFindings }
+
+// Fields implements Message.
+func (m *Findings) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.List(c, &m.Findings, MaxQuestions, (*Finding).fields)
+}
+
+func (f *Finding) fields(c *codec.Codec) {
+	codec.Uint(c, &f.Verdict)
+	codec.Uint(c, &f.Round)
+	if f.Verdict == Seized {
+		ballotFields(&f.Kept.Ballot, c)
+		codec.Uint(c, &f.Kept.Number)
+		codec.Uint(c, &f.Kept.Members)
+		c.Fixed(f.Kept.R[:])
+		c.Fixed(f.Kept.Share[:])
+	}
+	c.Bool(&f.Unsigned)
+	stored := f.Result != nil
+	c.Bool(&stored)
+	if stored && c.Reading() {
+		f.Result = new(Result)
+	}
+	if stored {
+		f.Result.Fields(c)
+	}
+}
+
+// Outcome is a verified signature on its way to a stamp's seats.
+type Outcome struct {
+	Subject
+	MessageHash ident.Digest
+	Signature   frost.Signature
+	Tag         ident.Tag
+}
+
+// Publish hands signatures to a party for keeping (rule 12).
+type Publish struct{ Outcomes []Outcome }
+
+// Type implements Message.
+func (*Publish) Type() Type { return TypePublish }
+
+// Fields implements Message.
+func (m *Publish) Fields(c *codec.Codec) {
+	codec.List(c, &m.Outcomes, MaxBatch, func(o *Outcome, c *codec.Codec) {
+		SubjectFields(&o.Subject, c)
+		c.Fixed(o.MessageHash[:])
+		c.Fixed(o.Signature[:])
+		c.Fixed(o.Tag[:])
+	})
+}

@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// Beat goes both ways on every link several times a second.
+type Beat struct {
+	// Sent is the sender's clock. Echo is the last Sent that it received, and
+	// Held how long ago that was; from these each side learns the round trip.
+	Sent, Echo, Held time.Duration
+	// Next is the longest that the sender will wait before its next beat.
+	Next time.Duration
+	// Lanes is the version of the party's lane list that the sender has.
+	Lanes uint64
+
+	// The rest is from parties only.
+	Ready         bool // it will serve spends and inquiries
+	Leaving       bool // it asks to be used only as a last resort
+	JournalStart  uint64
+	JournalLength uint64
+	Policy        uint64        // version of its own policy
+	YourPolicy    uint64        // newest version of the recipient's that it remembers
+	Delay         time.Duration // its recent time from spend to receipt
+	Reach         []Reach
+}
+
+// Reach is a party's round trip to a peer that it hears from.
+type Reach struct {
+	Party     ident.Party
+	Run       uint32 // the start of the peer's incarnation, to tell clones apart
+	RoundTrip time.Duration
+	Lag       time.Duration // how overdue the peer is
+}
+
+// Type implements Message.
+func (*Beat) Type() Type { return TypeBeat }
+
+// Fields implements Message.
+func (m *Beat) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Sent)
+	codec.Uint(c, &m.Echo)
+	codec.Uint(c, &m.Held)
+	codec.Uint(c, &m.Next)
+	codec.Uint(c, &m.Lanes)
+	c.Bool(&m.Ready)
+	c.Bool(&m.Leaving)
+	codec.Uint(c, &m.JournalStart)
+	codec.Uint(c, &m.JournalLength)
+	codec.Uint(c, &m.Policy)
+	codec.Uint(c, &m.YourPolicy)
+	codec.Uint(c, &m.Delay)
+	codec.List(c, &m.Reach, 4*ident.MaxParties, func(r *Reach, c *codec.Codec) {
+		codec.Uint(c, &r.Party)
+		codec.Uint(c, &r.Run)
+		codec.Uint(c, &r.RoundTrip)
+		codec.Uint(c, &r.Lag)
+	})
+}
+
+// PolicyCopy hands a party's signed policy to a peer that has an older one.
+type PolicyCopy struct {
+	Party  ident.Party
+	Signed []byte
+}
+
+// Type implements Message.
+func (*PolicyCopy) Type() Type { return TypePolicyCopy }
+
+// Fields implements Message.
+func (m *PolicyCopy) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Party)
+	c.Bytes(&m.Signed, MaxMessage)
+}
+
+// StatusQuery asks a party how it is.
+type StatusQuery struct{ Ticket Ticket }
+
+// Type implements Message.
+func (*StatusQuery) Type() Type { return TypeStatusQuery }
+
+// Fields implements Message.
+func (m *StatusQuery) Fields(c *codec.Codec) { codec.Uint(c, &m.Ticket) }
+
+// StatusReply carries a status.Party as JSON.
+type StatusReply struct {
+	Ticket Ticket
+	JSON   []byte
+}
+
+// Type implements Message.
+func (*StatusReply) Type() Type { return TypeStatusReply }
+
+// Fields implements Message.
+func (m *StatusReply) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	c.Bytes(&m.JSON, 1<<20)
+}

@@ -1,0 +1,148 @@
+package wire
+
+import (
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// MaxBatch is the most requests in one message.
+const MaxBatch = ident.MaxBlockSize
+
+// Subject says who asks about which name and key.
+type Subject struct {
+	Client ident.Client
+	Stamp  ident.PanelID
+	Name   string
+	Key    ident.Key
+}
+
+// SubjectFields codes a subject.
+func SubjectFields(s *Subject, c *codec.Codec) {
+	c.Fixed(s.Client[:])
+	c.Fixed(s.Stamp[:])
+	c.String(&s.Name, ident.MaxName)
+	c.Fixed(s.Key[:])
+}
+
+// Turn is a ballot without its owner, who is the message's sender.
+type Turn struct {
+	Round  uint32
+	Serial uint64
+}
+
+// Ballot completes the turn.
+func (t Turn) Ballot(owner ident.Incarnation) ident.Ballot {
+	return ident.Ballot{Round: t.Round, Serial: t.Serial, Owner: owner}
+}
+
+// Fields codes the turn.
+func (t *Turn) Fields(c *codec.Codec) {
+	codec.Uint(c, &t.Round)
+	codec.Uint(c, &t.Serial)
+}
+
+// Item is one request of a spend.
+type Item struct {
+	Subject
+	Turn    Turn
+	Attempt uint32
+	Message []byte
+}
+
+// Spend asks a lane's members to sign a batch (rule 8). Item i uses the pair at
+// Offset+i in each member's block.
+type Spend struct {
+	Ticket      Ticket
+	Lane        ident.PanelID
+	Blocks      []ident.Block // in the order of the lane's seats
+	Titles      []Title       // one for each block
+	Offset      uint32
+	Items       []Item
+	Commitments []frost.Commitment // as frost.Binding.Combine returns them
+	Tags        []ident.Tag        // the recipient's, one for each item
+}
+
+// Type implements Message.
+func (*Spend) Type() Type { return TypeSpend }
+
+// Fields implements Message.
+func (m *Spend) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	c.Fixed(m.Lane[:])
+	codec.List(c, &m.Blocks, ident.MaxParties, BlockFields)
+	codec.List(c, &m.Titles, ident.MaxParties, (*Title).fields)
+	codec.Uint(c, &m.Offset)
+	codec.List(c, &m.Items, MaxBatch, func(it *Item, c *codec.Codec) {
+		SubjectFields(&it.Subject, c)
+		it.Turn.Fields(c)
+		codec.Uint(c, &it.Attempt)
+		c.Bytes(&it.Message, ident.MaxMessage)
+	})
+	codec.List(c, &m.Commitments, MaxBatch*ident.MaxParties, CommitmentFields)
+	codec.List(c, &m.Tags, MaxBatch, tagFields)
+}
+
+// Verdict is what a party made of one request.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Withheld   Verdict = iota // no share, through no fault of the request
+	Released                  // a share follows
+	Seized                    // the takeover's ballot is now the holder
+	Held                      // another ballot holds the name
+	Settled                   // the name has a result
+	Vacant                    // the seat is open and nobody holds the name
+	Conflict                  // the name is bound to another key or message
+	Closed                    // no seat of that stamp, and no result
+	Denied                    // not approved, or against policy
+	UnknownKey                // the party is up to date and has no such key
+	Unsure                    // the party is catching up
+)
+
+// Fault is why a whole batch yielded nothing.
+type Fault uint8
+
+// The faults.
+const (
+	NoFault       Fault = iota
+	FaultLane           // the member has no such lane
+	FaultNonces         // the nonces are spent, burned or not this coordinator's
+	FaultBusy           // over quota, or not ready
+	FaultInvalid        // the batch is malformed
+	FaultJournal        // the claim could not be recorded
+	FaultReceipts       // a receipt is missing, or is for another claim
+)
+
+// Points are what a coordinator needs to check one signature.
+type Points struct{ R, Key curve.Eighth }
+
+// Shares answers Spend.
+type Shares struct {
+	Ticket   Ticket
+	Fault    Fault
+	Block    ident.Block // the sender's own nonces
+	Offset   uint32
+	Verdicts []Verdict     // one for each item; may be absent after a fault
+	Shares   []frost.Share // one for each Released verdict
+	Points   []Points      // likewise, from the lane's first member only
+}
+
+// Type implements Message.
+func (*Shares) Type() Type { return TypeShares }
+
+// Fields implements Message.
+func (m *Shares) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Fault)
+	BlockFields(&m.Block, c)
+	codec.Uint(c, &m.Offset)
+	codec.List(c, &m.Verdicts, MaxBatch, func(v *Verdict, c *codec.Codec) { codec.Uint(c, v) })
+	codec.List(c, &m.Shares, MaxBatch, func(s *frost.Share, c *codec.Codec) { c.Fixed(s[:]) })
+	codec.List(c, &m.Points, MaxBatch, func(p *Points, c *codec.Codec) {
+		c.Fixed(p.R[:])
+		c.Fixed(p.Key[:])
+	})
+}

@@ -1,0 +1,177 @@
+package witness
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+var (
+	seatHolder = ident.Peer{Party: 1, Incarnation: ident.Incarnation{1}}
+	seatOwner  = ident.Peer{Party: 7, Incarnation: ident.Incarnation{7}}
+	firstPair  = ident.Span{Count: 1}
+)
+
+func noSeats() *Seats { return NewSeats(seatHolder, ident.Cluster{Threshold: 4, Parties: 7}) }
+
+// reserveAt is a reserve of seatOwner's that lists the given seat of seatHolder's.
+func reserveAt(number uint64) ident.Panel {
+	p := ident.Panel{Kind: ident.KindReserve, Owner: seatOwner.Party}
+	for party := range ident.Party(5) {
+		p.Seats = append(p.Seats, ident.Seat{Party: party + 1, Incarnation: ident.Incarnation{byte(party + 1)}, Number: number})
+	}
+	return p
+}
+
+func seatedReserve(ss *Seats) *Seat {
+	return ss.Join(seatOwner, reserveAt(ss.Open(seatOwner, ident.KindReserve).Number))
+}
+
+func TestASeatGrantsOnlyBetweenJoinAndDrop(t *testing.T) {
+	ss := noSeats()
+	seat, drops := ss.Open(seatOwner, ident.KindReserve), 0
+	seat.OnDrop = func() { drops++ }
+	if seat.Free(firstPair) || seat.Grant(firstPair) {
+		t.Error("it granted before it joined")
+	}
+	if ss.Join(seatOwner, reserveAt(seat.Number)) != seat || !seat.Grant(firstPair) || seat.Grant(firstPair) {
+		t.Error("it did not grant exactly once")
+	}
+	other := reserveAt(seat.Number)
+	other.Seats[1].Number++
+	if ss.Join(seatOwner, other) != nil || ss.Join(seatOwner, seat.Panel) != nil {
+		t.Error("it joined twice")
+	}
+	ss.Drop(seat)
+	ss.Drop(seat)
+	if seat.Grant(ident.Span{Offset: 1, Count: 1}) || ss.Reserve(seat.ID, seatOwner.Party) != nil || ss.Join(seatOwner, seat.Panel) != nil || drops != 1 {
+		t.Errorf("it came back after %d drops", drops)
+	}
+	if ss.Open(seatOwner, ident.KindReserve).Number == seat.Number {
+		t.Error("its number was used again")
+	}
+}
+
+func TestARefusedClaimBurnsAllItsSpans(t *testing.T) {
+	seat := seatedReserve(noSeats())
+	before, after := ident.Span{Offset: 5, Count: 1}, ident.Span{Offset: 9, Count: 1}
+	if !seat.Grant(firstPair) || seat.Grant(before, firstPair, after) || seat.Free(before) || seat.Free(after) {
+		t.Error("part of a refused claim is still free")
+	}
+}
+
+func TestOnlyWhoeverOpenedASeatMayJoinIt(t *testing.T) {
+	for name, change := range map[string]func(requester *ident.Peer, p *ident.Panel){
+		"another requester":   func(r *ident.Peer, p *ident.Panel) { r.Party, p.Owner = 6, 6 },
+		"another owner":       func(_ *ident.Peer, p *ident.Panel) { p.Owner = 6 },
+		"another kind":        func(_ *ident.Peer, p *ident.Panel) { p.Kind, p.Owner = ident.KindStamp, 0 },
+		"another cell":        func(_ *ident.Peer, p *ident.Panel) { p.Cell = 1 },
+		"another incarnation": func(_ *ident.Peer, p *ident.Panel) { p.Seats[0].Incarnation[5]++ },
+		"an unopened seat":    func(_ *ident.Peer, p *ident.Panel) { p.Seats[0].Number++ },
+		"too few seats":       func(_ *ident.Peer, p *ident.Panel) { p.Seats = p.Seats[:4] },
+	} {
+		ss := noSeats()
+		requester, panel := seatOwner, reserveAt(ss.Open(seatOwner, ident.KindReserve).Number)
+		if change(&requester, &panel); ss.Join(requester, panel) != nil {
+			t.Errorf("joined with %s", name)
+		}
+	}
+	if ss := noSeats(); ss.Reserve(seatedReserve(ss).ID, 6) != nil {
+		t.Error("a party found the seat of another's reserve")
+	}
+}
+
+func TestAGreedyRequesterLosesOnlyItsOwnIdleSeats(t *testing.T) {
+	ss := noSeats()
+	used, idle, others := seatedReserve(ss), seatedReserve(ss), ss.Open(ident.Peer{Party: 2}, ident.KindReserve)
+	var unjoined []*Seat
+	for i := range byte(100) {
+		ss.Reserve(used.ID, seatOwner.Party)
+		seatedReserve(ss)
+		unjoined = append(unjoined, ss.Open(ident.Peer{Party: 3, Incarnation: ident.Incarnation{i}}, ident.KindReserve))
+	}
+	if used.Dropped() || !idle.Dropped() || others.Dropped() || !unjoined[99-maxUnjoined].Dropped() || len(ss.byPanel) != maxReserves {
+		t.Errorf("dropped: used %v, idle %v, another's %v; %d are left", used.Dropped(), idle.Dropped(), others.Dropped(), len(ss.byPanel))
+	}
+}
+
+func runAs(party ident.Party, random byte) (*Run, ident.Peer) {
+	run := NewRun([32]byte{1: random})
+	return run, ident.Peer{Party: party, Incarnation: run.Incarnation()}
+}
+
+func TestAReceiptHoldsForOneClaimOnOnePath(t *testing.T) {
+	a, peerA := runAs(1, 1)
+	b, peerB := runAs(2, 2)
+	heir, peerHeir := runAs(2, 3)
+	issue := func() *wire.Receipt {
+		r := &wire.Receipt{Ticket: 1, Kind: wire.ClaimDraw, Granted: wire.Bits{1}, JournalLength: 5}
+		a.Issue(peerA, peerB, r)
+		return r
+	}
+	if !b.Authentic(peerA, peerB, issue()) {
+		t.Fatal("a true receipt was refused")
+	}
+	renamed, abroad := peerA, peerA
+	renamed.Party, abroad.Cell = 3, 1
+	for name, accepted := range map[string]bool{
+		"by its issuer":           a.Authentic(peerB, peerA, issue()),
+		"by the recipient's heir": heir.Authentic(peerA, peerHeir, issue()),
+		"from another run":        b.Authentic(peerHeir, peerB, issue()),
+		"from another party":      b.Authentic(renamed, peerB, issue()),
+		"from another cell":       b.Authentic(abroad, peerB, issue()),
+		"from a weak key":         b.Authentic(ident.Peer{Party: 1}, peerB, &wire.Receipt{}),
+	} {
+		if accepted {
+			t.Errorf("accepted %s", name)
+		}
+	}
+	encoded := wire.Append(nil, issue())
+	for bit := range 8 * len(encoded) {
+		encoded[bit/8] ^= 1 << (bit % 8)
+		m, _ := wire.Decode(encoded)
+		if changed, ok := m.(*wire.Receipt); ok && b.Authentic(peerA, peerB, changed) {
+			t.Errorf("accepted with bit %d changed", bit)
+		}
+		encoded[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func TestARunPrintsOnlyItsName(t *testing.T) {
+	run, peer := runAs(1, 1)
+	name := peer.Incarnation.String()
+	if got := fmt.Sprintf("%v %+v %#v %x %v", run, run, run, run, run.LogValue()); got != strings.Repeat(name+" ", 4)+name {
+		t.Errorf("printed as %s", got)
+	}
+}
+
+func TestAnOpeningLeavesOutStragglers(t *testing.T) {
+	for _, c := range []struct{ opened, joined, want int }{{5, 5, 5}, {4, 4, 4}, {5, 4, 5}, {3, 3, 0}, {5, 3, 0}} {
+		h, asked := hosttest.New(1), reserveAt(0)
+		o := Opener{Host: h}
+		var sizes []int
+		o.Open(asked, 4, func(p *ident.Panel) {
+			if sizes = append(sizes, 0); p != nil {
+				sizes[0] = len(p.Seats)
+			}
+		})
+		ticket := h.Outbox[0].Message.(*wire.OpenSeat).Ticket
+		o.Opened(asked.Peer(4), &wire.SeatOpened{Ticket: ticket + 1, Number: 9})
+		for i := range c.opened {
+			o.Opened(asked.Peer(i), &wire.SeatOpened{Ticket: ticket, Number: 9})
+		}
+		if c.opened < len(asked.Seats) {
+			h.Advance(patience)
+		}
+		for i := range 2 * c.joined {
+			o.Joined(asked.Peer(i/2), &wire.Joined{Ticket: ticket})
+		}
+		if h.Advance(2 * patience); len(sizes) != 1 || sizes[0] != c.want || o.Busy() {
+			t.Errorf("%+v gave panels of %v", c, sizes)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/harness/report"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+func TestMain(m *testing.M) { testcluster.Main(m) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func execute(ctx context.Context, args ...string) error {
+	root := Root()
+	root.SetArgs(args)
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	return root.ExecuteContext(ctx)
+}
+
+// small writes a workload of three seconds whose limits any machine can meet.
+func small(t *testing.T, faults, serve string) string {
+	path := filepath.Join(t.TempDir(), "small.json")
+	text := `{"format": 1, "name": "small", "duration_s": 3, "cluster": {"keys": 20, "pool": 4000}, "faults": [` + faults + `],
+		"streams": [{"sessions": 14, "rate": [[0, 20], [3, 20]], "bytes": [[1, 0, 99]], "retries": [{"share": 0.5, "after_ms": [0, 99], "to": "any"}]},
+			{"client": 2, "sessions": 7, "rate": [[0, 5], [3, 5]], "bytes": [[1, 0, 99]]}],
+		"pass": {"always": ["no_nonce_reuse", "valid", "one_signature", "stale_waits", "no_whole_key"], "fraction": 0.01, "within_ms": 5000, "serve": [` + serve + `]}}`
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// reportOf runs a command that writes a report.
+func reportOf(t *testing.T, want error, args ...string) (r report.Report) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "out.json")
+	err := execute(t.Context(), append(args, "--report", path)...)
+	text, readErr := os.ReadFile(path)
+	if readErr != nil || json.Unmarshal(text, &r) != nil || !errors.Is(err, want) {
+		t.Fatalf("got %v with the failures %q", err, r.Failures)
+	}
+	must(os.Stat(strings.TrimSuffix(path, "json") + "svg"))
+	return r
+}
+
+func TestRunThroughEveryFault(t *testing.T) {
+	binary, scratch := testcluster.Binary(t), t.TempDir()
+	workload := small(t, `
+		{"at_s": 0.5, "do": "snapshot", "on": ["all"], "as": "a", "times": 2, "every_s": 0.1},
+		{"at_s": 1, "do": "fork", "on": ["m1", "p2"], "from": "a", "serves": ["m7"], "for_s": 1},
+		{"at_s": 1, "do": "fork", "on": ["p3"], "serves": ["c6"]},
+		{"at_s": 1, "do": "slow_disk", "on": ["m4"], "sync_ms": 20, "for_s": 1},
+		{"at_s": 1, "do": "slow_link", "on": ["p4"], "delay_ms": 5, "loss": 0.1, "for_s": 1},
+		{"at_s": 1.5, "do": "pause", "on": ["m5"], "for_s": 0.5},
+		{"at_s": 1.5, "do": "partition", "sides": [["p1"], ["p2"]], "for_s": 0.5},
+		{"at_s": 2, "do": "kill", "on": ["m4"], "lose_unsynced": true, "for_s": 0},
+		{"at_s": 2, "do": "restore", "on": ["m6"], "from": "a", "for_s": 0},
+		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`)
+	t.Setenv("TMPDIR", scratch)
+	r := reportOf(t, nil, "run", workload, "--oncesig", binary)
+	if len(r.Faults) != 18 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || len(r.Notes) > 0 {
+		t.Errorf("got %+v with %+v", r, r.Leaks)
+	}
+	if left := must(filepath.Glob(scratch + "/oncesig-harness-*")); len(left) > 0 {
+		t.Errorf("left %v behind", left)
+	}
+}
+
+func TestRunFailsWhenNothingIsServed(t *testing.T) {
+	for _, api := range []string{"json", "grpc"} {
+		workload := small(t, `{"at_s": 1.5, "do": "kill", "on": ["p1", "p2", "p3", "p4"]}`, `{"from_s": 0, "to_s": 1.5}, {"from_s": 2.5, "to_s": 3}`)
+		r := reportOf(t, errFailed, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--binding", "rfc9591")
+		if len(r.Failures) != 1 || !strings.HasPrefix(r.Failures[0], "serve 2.5-3 s") || r.Refusals["retry"] == 0 {
+			t.Errorf("%s: got %q and %v", api, r.Failures, r.Refusals)
+		}
+	}
+}
+
+func TestNodeThatCannotStartEndsTheRun(t *testing.T) {
+	if err := execute(t.Context(), "run", small(t, "", ""), "--oncesig", "/bin/false"); err == nil || !strings.Contains(err.Error(), "ended by itself") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestFleetOnLoopback(t *testing.T) {
+	binary, workload, dir := testcluster.Binary(t), small(t, "", `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`), filepath.Join(t.TempDir(), "prepared")
+	hosts := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
+	if err := execute(t.Context(), "prepare", dir, workload, "--port", fmt.Sprint(testcluster.Ports(t)),
+		"--parties", strings.Repeat(hosts[0]+",", 6)+hosts[0], "--coordinators", hosts[1]+","+hosts[2]); err != nil {
+		t.Fatal(err)
+	}
+	moved := dir + "-copy"
+	if err := os.Rename(dir, moved); err != nil {
+		t.Fatal(err)
+	}
+	var taps, drivers sync.WaitGroup
+	t.Cleanup(taps.Wait)
+	do := func(args ...string) {
+		if err := execute(t.Context(), args...); err != nil {
+			t.Errorf("%s: %v", args[0], err)
+		}
+	}
+	for _, host := range hosts {
+		taps.Go(func() { do("tap", moved, "--host", host) })
+		for _, config := range must(filepath.Glob(filepath.Join(moved, host, "*.toml"))) {
+			role := map[byte]string{'p': "party", 'c': "coordinator"}[filepath.Base(config)[0]]
+			p := must(machine.Start([]string{binary, role, "--config", config}, config+".log", nil))
+			t.Cleanup(func() { p.Kill(); <-p.Done() })
+		}
+	}
+	do("ready", moved, workload)
+	start := fmt.Sprint(time.Now().Unix() + 4)
+	for part, near := range hosts[1:] {
+		drivers.Go(func() {
+			do("drive", moved, workload, "--part", fmt.Sprint(part+1), "--of", "2", "--start", start, "--near", near)
+		})
+	}
+	drivers.Wait()
+	r := reportOf(t, nil, "merge", moved, workload)
+	if r.Requests < 30 || r.Capture.Shares < 4*r.Signatures || r.PoolEnd == 0 || r.PartyRSS == 0 || r.CoordinatorRSS == 0 || len(r.Notes) != 2 {
+		t.Errorf("got %+v", r)
+	}
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/testing/harness/load"
+	"keelway.example/oncesig/internal/testing/harness/report"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// scale is the --scale flag.
+type scale float64
+
+func (s *scale) attach(cmd *cobra.Command) {
+	cmd.Flags().Float64Var((*float64)(s), "scale", 1, "multiply all rates, session counts and pool sizes")
+}
+
+func (s scale) load(path string) (*workload.Workload, error) {
+	w, err := workload.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return w, w.Scale(float64(s))
+}
+
+// binding is the --binding flag.
+type binding string
+
+func (b *binding) attach(cmd *cobra.Command) {
+	cmd.Flags().StringVar((*string)(b), "binding", "", "frost3 or rfc9591 (default: that of a new cluster)")
+}
+
+func (b binding) parse() (frost.Binding, error) {
+	if b == "" {
+		return 0, nil
+	}
+	return frost.ParseBinding(string(b))
+}
+
+// clients is the flags that say how requests are sent.
+type clients struct {
+	api         load.API
+	connections int
+}
+
+func (c *clients) attach(cmd *cobra.Command) {
+	cmd.Flags().StringVar((*string)(&c.api), "api", string(load.Stream), "stream, or one call for each signature: grpc or json")
+	cmd.Flags().IntVar(&c.connections, "connections", 1, "connections to each coordinator, which the sessions share")
+}
+
+func (c *clients) check() error {
+	c.api = load.API(strings.ToLower(string(c.api)))
+	_, err := new(load.Client).Dialer(c.api)
+	return errors.Join(err, within("connections", c.connections, 1, 1000))
+}
+
+func within(flag string, value, low, high int) error {
+	if value < low || value > high {
+		return fmt.Errorf("--%s is from %d to %d, not %d", flag, low, high, value)
+	}
+	return nil
+}
+
+// output is the flags that say where a report goes.
+type output struct{ report, page string }
+
+func (o *output) attach(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.report, "report", "", "write the report to this JSON `file`")
+	cmd.Flags().StringVar(&o.page, "page", "", "draw the run in this SVG `file` (default: beside the report)")
+}
+
+// check fails before a long run, and not after it.
+func (o *output) check() error {
+	if o.page == "" && o.report != "" {
+		o.page = strings.TrimSuffix(o.report, ".json") + ".svg"
+	}
+	return errors.Join(os.MkdirAll(filepath.Dir(o.report), 0o755), os.MkdirAll(filepath.Dir(o.page), 0o755))
+}
+
+func (o *output) save(r *report.Report) (err error) {
+	if o.report != "" {
+		err = r.Save(o.report)
+	}
+	if o.page != "" {
+		err = errors.Join(err, r.SavePage(o.page))
+	}
+	return err
+}
+
+// write returns errFailed if the report is of a failure.
+func (o *output) write(cmd *cobra.Command, r *report.Report) error {
+	err := o.save(r)
+	if r.Summarize(cmd.OutOrStdout()); err == nil && !r.Passed {
+		return errFailed
+	}
+	return err
+}
+
+// product is the --oncesig flag.
+type product string
+
+func (p *product) attach(cmd *cobra.Command) {
+	cmd.Flags().StringVar((*string)(p), "oncesig", "", "`path` of the oncesig binary (default: the one beside this program)")
+}
+
+func (p product) find() (string, error) {
+	path := string(p)
+	if path == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(filepath.Dir(self), "oncesig")
+	}
+	path, err := filepath.Abs(path)
+	if err == nil {
+		_, err = exec.LookPath(path)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w; run `make build`, or give --oncesig", err)
+	}
+	return path, nil
+}

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/testing/harness/fleet"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+func init() { register(newPrepareCmd, newTapCmd, newReadyCmd, newDriveCmd, newMergeCmd) }
+
+func newPrepareCmd() *cobra.Command {
+	var (
+		plan   fleet.Plan
+		factor scale
+		bound  binding
+	)
+	cmd := &cobra.Command{
+		Use:   "prepare DIR WORKLOAD.json --parties HOST,... --coordinators HOST,...",
+		Short: "Many machines, step 1: write the secrets and configuration that each gets a copy of",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w, err := factor.load(args[1])
+			if err != nil {
+				return err
+			}
+			if plan.Binding, err = bound.parse(); err != nil {
+				return err
+			}
+			plan.Pools = &w.Cluster
+			last, err := fleet.Prepare(args[0], plan)
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with a folder for each host. It uses ports %d to %d.\n", args[0], plan.Port, last)
+			}
+			return err
+		},
+	}
+	factor.attach(cmd)
+	bound.attach(cmd)
+	cmd.Flags().StringSliceVar(&plan.Parties, "parties", nil, "the host of each party: seven for each cell")
+	cmd.Flags().StringSliceVar(&plan.Coordinators, "coordinators", nil, "the host of each coordinator")
+	cmd.Flags().IntVar(&plan.Port, "port", 9000, "the first port to use")
+	cmd.Flags().StringVar(&plan.Data, "data", "", "absolute `directory` for the parties' data (default: their host's folder)")
+	return cmd
+}
+
+func newTapCmd() *cobra.Command {
+	name, _ := os.Hostname() // without one, the flag is needed
+	cmd := &cobra.Command{
+		Use:   "tap DIR",
+		Short: "Many machines, step 2: measure this host's nodes, and capture its coordinators' links",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			f, err := fleet.Open(args[0])
+			if err != nil {
+				return err
+			}
+			return f.RunTap(cmd.Context(), name)
+		},
+	}
+	cmd.Flags().StringVar(&name, "host", name, "this host, as prepare was told it")
+	return cmd
+}
+
+// withFleet opens the directory and the workload that a command's arguments name.
+func withFleet(run func(*cobra.Command, *fleet.Fleet, *workload.Workload) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		f, fleetErr := fleet.Open(args[0])
+		w, workloadErr := workload.Load(args[1])
+		if err := errors.Join(fleetErr, workloadErr); err != nil {
+			return err
+		}
+		return run(cmd, f, w)
+	}
+}
+
+func newReadyCmd() *cobra.Command {
+	return &cobra.Command{
+		Use:   "ready DIR WORKLOAD.json",
+		Short: "Many machines, step 3: make the keys, and wait until the pools are full",
+		Args:  cobra.ExactArgs(2),
+		RunE: withFleet(func(cmd *cobra.Command, f *fleet.Fleet, w *workload.Workload) error {
+			return f.Ready(cmd.Context(), w, cmd.ErrOrStderr())
+		}),
+	}
+}
+
+func newDriveCmd() *cobra.Command {
+	var (
+		d       fleet.Drive
+		factor  scale
+		senders clients
+		part    int
+		start   int64
+	)
+	cmd := &cobra.Command{
+		Use:   "drive DIR WORKLOAD.json --start UNIX_SECONDS",
+		Short: "Many machines, step 4: send one part of the load",
+		Args:  cobra.ExactArgs(2),
+		RunE: withFleet(func(cmd *cobra.Command, f *fleet.Fleet, w *workload.Workload) error {
+			if err := errors.Join(w.Scale(float64(factor)), senders.check(), within("of", d.Part.Of, 1, 1000), within("part", part, 1, d.Part.Of)); err != nil {
+				return err
+			}
+			if d.Start = time.Unix(start, 0); start == 0 && d.Part.Of > 1 {
+				return errors.New("give every part the same --start, such as $(($(date +%s) + 20)) worked out once")
+			} else if start == 0 {
+				d.Start = time.Unix(time.Now().Unix()+3, 0)
+			}
+			d.Workload, d.Scale, d.Part.Index, d.API, d.Connections = w, float64(factor), part-1, senders.api, senders.connections
+			record, err := f.Drive(cmd.Context(), d)
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "Part %d of %d: %d of %d requests were signed.\n", part, d.Part.Of, record.NewSignatures(), record.Requests)
+			}
+			return err
+		}),
+	}
+	factor.attach(cmd)
+	senders.attach(cmd)
+	cmd.Flags().IntVar(&part, "part", 1, "which part this is, from 1")
+	cmd.Flags().IntVar(&d.Part.Of, "of", 1, "the number of equal parts")
+	cmd.Flags().Int64Var(&start, "start", 0, "time zero, in seconds since 1970 (default for a single part: in 3 s)")
+	cmd.Flags().StringSliceVar(&d.Near, "near", nil, "keep this part's sessions on these hosts' coordinators")
+	return cmd
+}
+
+func newMergeCmd() *cobra.Command {
+	var out output
+	cmd := &cobra.Command{
+		Use:   "merge DIR WORKLOAD.json",
+		Short: "Many machines, step 5: judge the last run from all records and captures",
+		Args:  cobra.ExactArgs(2),
+		RunE: withFleet(func(cmd *cobra.Command, f *fleet.Fleet, w *workload.Workload) error {
+			if err := out.check(); err != nil {
+				return err
+			}
+			r, err := f.Merge(cmd.Context(), w)
+			if err != nil {
+				return err
+			}
+			return out.write(cmd, r)
+		}),
+	}
+	out.attach(cmd)
+	return cmd
+}

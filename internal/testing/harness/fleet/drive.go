@@ -1,0 +1,119 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/harness/keyring"
+	"keelway.example/oncesig/internal/testing/harness/load"
+	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// Ready makes the workload's keys, tells the taps about them, and waits until
+// every party holds them and has filled its pool. It is safe to repeat.
+func (f *Fleet) Ready(ctx context.Context, w *workload.Workload, progress io.Writer) error {
+	user, err := load.LoadClient(f.layout().ManifestPath(), f.layout().ClientPath(), f.tls)
+	if err != nil {
+		return err
+	}
+	began, keys := time.Now(), int(w.Cluster.Keys)
+	fmt.Fprintf(progress, "making %d keys\n", keys)
+	if _, err := user.Keys(ctx, f.coordinators(nil), keys); err != nil {
+		return fmt.Errorf("making keys: %w", err)
+	}
+	fmt.Fprintf(progress, "made them in %.1f s; waiting for the pools\n", time.Since(began).Seconds())
+	for _, h := range f.Hosts {
+		if err := meter.AwaitStock(ctx, keys, func() (parties []status.Party, err error) {
+			err = f.call(ctx, h, "Parties", None{}, &parties)
+			return parties, err
+		}); err != nil {
+			return err
+		}
+	}
+	var commitments keyring.Commitments
+	if err := f.call(ctx, f.Hosts[0], "OnDisk", None{}, &commitments); err != nil {
+		return err
+	}
+	var telling errgroup.Group
+	for _, h := range f.capturing() {
+		telling.Go(func() error { return f.call(ctx, h, "Learn", &commitments, &None{}) })
+	}
+	return telling.Wait()
+}
+
+// Drive describes one machine's part of a load.
+type Drive struct {
+	Workload    *workload.Workload // scaled already
+	Scale       float64
+	Part        load.Part
+	Start       time.Time
+	Near        []string // hosts whose coordinators get this part's sessions; none means all
+	API         load.API
+	Connections int
+}
+
+// Drive sends the load, and leaves its record with the first capturing tap.
+func (f *Fleet) Drive(ctx context.Context, d Drive) (*load.Record, error) {
+	for _, name := range d.Near {
+		if _, err := f.host(name); err != nil {
+			return nil, err
+		}
+	}
+	if late := time.Since(d.Start); late >= 0 {
+		return nil, fmt.Errorf("the start was %v ago", late.Round(time.Second))
+	}
+	beforeStart, cancel := context.WithDeadline(ctx, d.Start)
+	defer cancel()
+	driver, err := f.connect(beforeStart, &d)
+	if err != nil {
+		return nil, fmt.Errorf("before the start: %w", err)
+	}
+	record := driver.Run(ctx, d.Start)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	deposit := &Deposit{d.Workload.Name, d.Part, d.Scale, d.API, d.Connections, record}
+	return record, f.call(ctx, f.capturing()[0], "Deposit", deposit, &None{})
+}
+
+func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
+	var known keyring.Commitments
+	clients, err := load.Dialers(f.layout(), d.Workload.Clients(), d.API, f.tls)
+	if err := errors.Join(err, f.call(ctx, f.capturing()[0], "Learnt", false, &known)); err != nil {
+		return nil, err
+	}
+	keys := make([]client.KeyID, d.Workload.Cluster.Keys)
+	if len(known.Keys) < len(keys) {
+		return nil, fmt.Errorf("the cluster has %d of the %d keys; run `oncesig-harness ready` with this workload", len(known.Keys), len(keys))
+	}
+	for i := range keys {
+		keys[i] = client.KeyID(known.Keys[i])
+	}
+	return load.Connect(ctx, load.Config{
+		Workload: d.Workload, Part: d.Part, Keys: keys, Coordinators: f.coordinators(d.Near),
+		Connections: d.Connections, Clients: clients, Down: declaredDown(d.Workload), Outside: true,
+	})
+}
+
+// slack is how far an outside fault may be from the time that the workload gives it.
+const slack = 2 * time.Second
+
+// declaredDown takes the workload's word for when coordinators are killed or paused.
+func declaredDown(w *workload.Workload) func(workload.Node, time.Duration, time.Duration) bool {
+	stopping := []workload.Verb{workload.Kill, workload.Pause, workload.Restore, workload.Wipe}
+	events := slices.DeleteFunc(w.Timeline(), func(e workload.Event) bool { return e.Undo || !slices.Contains(stopping, e.Do) })
+	return func(n workload.Node, from, to time.Duration) bool {
+		return slices.ContainsFunc(events, func(e workload.Event) bool {
+			return e.On.Has(n) && e.Start-slack <= to && (e.For == nil || from <= e.Start+e.For.Duration()+slack)
+		})
+	}
+}

@@ -1,0 +1,79 @@
+package fleet
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/rpc"
+	"time"
+
+	"keelway.example/oncesig/internal/testing/harness/capture"
+	"keelway.example/oncesig/internal/testing/harness/solver"
+)
+
+// call makes one call to a host's tap, on a connection of its own.
+func (f *Fleet) call(ctx context.Context, h *Host, method string, argument, reply any) error {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: 5 * time.Second}, Config: f.tls}
+	conn, err := dialer.DialContext(ctx, "tcp", h.Tap)
+	if err == nil {
+		client := rpc.NewClient(conn)
+		defer client.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		err = client.Call("Tap."+method, argument, reply)
+	}
+	if err != nil {
+		return fmt.Errorf("the tap on %s: %w", h.Name, err)
+	}
+	return nil
+}
+
+// source is a tap's capture, as seen from another machine.
+type source struct {
+	ctx   context.Context
+	fleet *Fleet
+	host  *Host
+	start time.Time // of the load that it must cover
+}
+
+func (s *source) call(method string, argument, reply any) error {
+	return s.fleet.call(s.ctx, s.host, method, argument, reply)
+}
+
+func (s *source) Finish() (capture.Tally, []capture.Kept, error) {
+	var out Finished
+	err := s.call("Finish", None{}, &out)
+	if err == nil && out.Since.After(s.start) {
+		err = fmt.Errorf("the tap on %s was started after the load, so its capture is not whole", s.host.Name)
+	}
+	return out.Tally, out.Kept, err
+}
+
+func (s *source) Attribute(kept []capture.Kept) error { return s.call("Attribute", kept, &None{}) }
+
+func (s *source) Marks(part capture.Part, yield func([]capture.Mark)) error {
+	var raw []byte
+	err := s.call("Marks", part, &raw)
+	for marks := make([]capture.Mark, 1<<16); len(raw) > 0; {
+		n := copy(capture.MarkBytes(marks), raw)
+		yield(marks[:n/len(marks[0])])
+		raw = raw[n:]
+	}
+	return err
+}
+
+func (s *source) Uses(nonces []solver.Nonce) ([]solver.Use, error) {
+	var sent []Use
+	errs := []error{s.call("Uses", nonces, &sent)}
+	uses := make([]solver.Use, len(sent))
+	for i, in := range sent {
+		u := &uses[i]
+		u.Nonce, u.Unknown = in.Nonce, in.Unknown
+		_, rhoErr := u.Rho.SetCanonicalBytes(in.Rho)
+		_, weightErr := u.Weight.SetCanonicalBytes(in.Weight)
+		_, zErr := u.Z.SetCanonicalBytes(in.Z)
+		errs = append(errs, rhoErr, weightErr, zErr)
+	}
+	return uses, errors.Join(errs...)
+}

@@ -1,0 +1,305 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/rpc"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/harness/capture"
+	"keelway.example/oncesig/internal/testing/harness/keyring"
+	"keelway.example/oncesig/internal/testing/harness/links"
+	"keelway.example/oncesig/internal/testing/harness/load"
+	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/solver"
+	"keelway.example/oncesig/internal/testing/harness/stage"
+	"keelway.example/oncesig/internal/testing/harness/watch"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// Tap is the harness's presence on one host. Its exported methods are what it
+// serves, in the form that net/rpc asks for.
+type Tap struct {
+	fleet   *Fleet
+	host    *Host
+	since   time.Time
+	watch   *watch.Watch
+	parties map[string]*config.Party
+
+	mu          sync.Mutex
+	commitments *keyring.Commitments
+	deposits    []Deposit
+}
+
+// None is the argument or reply of a call that has none.
+type None struct{}
+
+// RunTap serves a host until ctx ends. Its readings outlast a restart, and its
+// capture does not.
+func (f *Fleet) RunTap(ctx context.Context, name string) error {
+	h, err := f.host(name)
+	if err != nil {
+		return err
+	}
+	listener, err := tls.Listen("tcp", listenOn(h.Tap), f.tls)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	spill, err := os.CreateTemp("", "oncesig-capture-")
+	if err != nil {
+		return err
+	}
+	defer spill.Close()
+	t := &Tap{fleet: f, host: h, since: time.Now(), watch: watch.New(f.cluster.Manifest, spill), parties: map[string]*config.Party{}}
+	server := rpc.NewServer()
+	if err := errors.Join(os.Remove(spill.Name()), t.loadParties(), server.Register(t)); err != nil {
+		return err
+	}
+	network, err := t.carry()
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	go serve(server, listener)
+	return t.measure(ctx)
+}
+
+func serve(server *rpc.Server, listener net.Listener) {
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		go server.ServeConn(conn)
+	}
+}
+
+func (t *Tap) loadParties() error {
+	for _, n := range t.host.Nodes {
+		if n.Party != 0 {
+			t.parties[n.Name] = new(config.Party)
+			if err := config.Load(t.fleet.configPath(t.host, &n), t.parties[n.Name]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// carry opens the listeners through which the host's coordinators reach parties.
+func (t *Tap) carry() (*links.Net, error) {
+	network, err := links.New(links.Config{Cluster: t.fleet.cluster, Sites: &workload.Cluster{}, Observer: t.watch, Direct: true})
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range t.fleet.Hosts {
+		for _, n := range h.Nodes {
+			if n.Party != 0 {
+				network.AddParty(n.Cell, &links.End{Node: stage.NameOf(n.peer()), Address: n.Address})
+			}
+		}
+	}
+	coordinators := &links.End{}
+	for _, route := range t.host.Routes {
+		if _, err := network.Listen(coordinators, route); err != nil {
+			network.Close()
+			return nil, err
+		}
+	}
+	return network, nil
+}
+
+func (t *Tap) readingsPath() string { return filepath.Join(t.fleet.dir, t.host.Name, "readings.jsonl") }
+
+// measure appends a reading of each running node on every whole second, which is
+// when loads start and end.
+func (t *Tap) measure(ctx context.Context) error {
+	file, err := os.OpenFile(t.readingsPath(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Until(time.Now().Truncate(meter.Interval).Add(meter.Interval))):
+		}
+		var lines []byte
+		for _, r := range t.read(ctx) {
+			line, _ := json.Marshal(r)                   // it has only plain fields
+			lines = append(append(lines, '\n'), line...) // a torn line then spoils no other
+		}
+		if _, err := file.Write(lines); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *Tap) read(ctx context.Context) (readings []*meter.Reading) {
+	running := machine.Configured()
+	var asking sync.WaitGroup
+	for _, n := range t.host.Nodes {
+		path, _ := filepath.Abs(t.fleet.configPath(t.host, &n)) // an error leaves the node unmeasured
+		path, _ = filepath.EvalSymlinks(path)
+		usage, alive := machine.UsageOf(running[path])
+		if !alive {
+			continue
+		}
+		r := &meter.Reading{Node: n.Name, Party: n.Party != 0, PID: running[path], At: time.Now(), Usage: usage}
+		if readings = append(readings, r); r.Party {
+			asking.Go(func() { r.Ask(ctx, n.Admin, &machine.Disk{Dir: t.parties[n.Name].DataDir}) })
+		}
+	}
+	asking.Wait()
+	return readings
+}
+
+// Span is a stretch of wall-clock time.
+type Span struct{ From, To time.Time }
+
+// Readings returns those taken in a span.
+func (t *Tap) Readings(span Span, out *[]meter.Reading) error {
+	text, err := os.ReadFile(t.readingsPath())
+	for line := range bytes.Lines(text) {
+		var r meter.Reading
+		if json.Unmarshal(line, &r) == nil && !r.At.Before(span.From) && !r.At.After(span.To) {
+			*out = append(*out, r)
+		}
+	}
+	return err
+}
+
+// Parties returns the status of the host's parties.
+func (t *Tap) Parties(_ None, out *[]status.Party) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	for _, n := range t.host.Nodes {
+		if n.Party != 0 {
+			s, err := meter.Status(ctx, n.Admin)
+			if err != nil {
+				s.Reason = err.Error()
+			}
+			s.Party, s.Cell = int(n.Party), int(n.Cell)
+			*out = append(*out, s)
+		}
+	}
+	return nil
+}
+
+// OnDisk returns the public side of the keys that the host's first party holds.
+func (t *Tap) OnDisk(_ None, out *keyring.Commitments) error {
+	n := t.host.Nodes[0]
+	if n.Party == 0 {
+		return fmt.Errorf("%s has no party", t.host.Name)
+	}
+	transcripts, err := keyring.Transcripts(t.fleet.cluster, n.peer(), t.parties[n.Name].DataDir)
+	if err != nil {
+		return err
+	}
+	commitments, err := keyring.CommitmentsOf(transcripts)
+	if err == nil {
+		*out = *commitments
+	}
+	return err
+}
+
+// Learn tells the capture the public side of the keys.
+func (t *Tap) Learn(c *keyring.Commitments, _ *None) error {
+	t.watch.SetPublic(c.PublicShares())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.commitments = c
+	return nil
+}
+
+// Learnt returns what Learn was told, with or without the points.
+func (t *Tap) Learnt(points bool, out *keyring.Commitments) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.commitments == nil {
+		return errors.New("it knows no keys; run `oncesig-harness ready` first")
+	}
+	if out.Keys = t.commitments.Keys; points {
+		out.Points = t.commitments.Points
+	}
+	return nil
+}
+
+// Deposit is one driver's record.
+type Deposit struct {
+	Workload    string
+	Part        load.Part
+	Scale       float64
+	API         load.API
+	Connections int
+	Record      *load.Record
+}
+
+// Deposit keeps a record until a later run's arrives.
+func (t *Tap) Deposit(d *Deposit, _ *None) error {
+	if d.Record == nil {
+		return errors.New("the record is missing")
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.deposits) > 0 && !t.deposits[0].Record.Start.Equal(d.Record.Start) {
+		t.deposits = nil
+	}
+	t.deposits = append(t.deposits, *d)
+	return nil
+}
+
+// Deposits returns the records of the last run.
+func (t *Tap) Deposits(_ None, out *[]Deposit) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	*out = t.deposits
+	return nil
+}
+
+// Finished is the reply to Finish.
+type Finished struct {
+	Since time.Time
+	Tally capture.Tally
+	Kept  []capture.Kept
+}
+
+// Finish serves [capture.Source].
+func (t *Tap) Finish(_ None, out *Finished) (err error) {
+	out.Since = t.since
+	out.Tally, out.Kept, err = t.watch.Capture.Finish()
+	return errors.Join(err, t.watch.Err())
+}
+
+// Attribute serves [capture.Source].
+func (t *Tap) Attribute(kept []capture.Kept, _ *None) error { return t.watch.Capture.Attribute(kept) }
+
+// Marks serves [capture.Source].
+func (t *Tap) Marks(part capture.Part, out *[]byte) error {
+	return t.watch.Capture.Marks(part, func(marks []capture.Mark) { *out = append(*out, capture.MarkBytes(marks)...) })
+}
+
+// Use is a [solver.Use] whose scalars are bytes.
+type Use struct {
+	Nonce          solver.Nonce
+	Unknown        solver.Unknown
+	Rho, Weight, Z []byte
+}
+
+// Uses serves [capture.Source].
+func (t *Tap) Uses(nonces []solver.Nonce, out *[]Use) error {
+	uses, err := t.watch.Capture.Uses(nonces)
+	for _, u := range uses {
+		*out = append(*out, Use{u.Nonce, u.Unknown, u.Rho.Bytes(), u.Weight.Bytes(), u.Z.Bytes()})
+	}
+	return err
+}

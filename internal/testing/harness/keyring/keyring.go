@@ -1,0 +1,158 @@
+// Package keyring reads keys off a party's disk, as only someone who holds every
+// party's secret can. The harness needs them to know what to look for.
+package keyring
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/harness/leaks"
+	"keelway.example/oncesig/internal/testing/harness/solver"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+// liveDisk reads a data directory that a running party has locked.
+type liveDisk struct {
+	host.Disk
+	dir string
+}
+
+func (d liveDisk) Read(name string) ([]byte, error) { return os.ReadFile(filepath.Join(d.dir, name)) }
+
+func (d liveDisk) List(dir string) (files []host.File, err error) {
+	entries, err := os.ReadDir(filepath.Join(d.dir, dir))
+	for _, e := range entries {
+		files = append(files, host.File{Name: e.Name()})
+	}
+	return files, err
+}
+
+// Transcripts reads those in a party's data directory.
+func Transcripts(c *fixture.Cluster, party ident.Peer, dir string) ([]*dkg.Transcript, error) {
+	vault := keys.NewVault(liveDisk{dir: dir}, c.Manifest, c.Parties[party.Party-1], party.Cell)
+	roster := keys.NewRoster(c.Manifest)
+	ids, err := vault.List()
+	if err != nil {
+		return nil, err
+	}
+	transcripts := make([]*dkg.Transcript, len(ids))
+	for i, id := range ids {
+		record, err := vault.Read(id)
+		if err != nil {
+			return nil, err
+		}
+		if transcripts[i], err = roster.Parse(record.Transcript); err != nil {
+			return nil, err
+		}
+	}
+	return transcripts, nil
+}
+
+// Commitments is the public side of some keys: for each in turn, the points of
+// its polynomial's coefficients.
+type Commitments struct {
+	Keys   []curve.Encoded
+	Points []curve.Eighth
+}
+
+// CommitmentsOf takes them out of transcripts.
+func CommitmentsOf(transcripts []*dkg.Transcript) (*Commitments, error) {
+	c := &Commitments{}
+	for _, t := range transcripts {
+		ids := make([]curve.Encoded, len(t.Labels))
+		if err := curve.Encode(ids, t.Commitments[0]); err != nil {
+			return nil, err
+		}
+		c.Keys = append(c.Keys, ids...)
+		for i := range ids {
+			for _, row := range t.Commitments {
+				c.Points = append(c.Points, row[i])
+			}
+		}
+	}
+	return c, nil
+}
+
+// PublicShares gives the verification shares of the keys.
+func (c *Commitments) PublicShares() solver.PublicShares {
+	index := make(map[ident.Key]int, len(c.Keys))
+	for i, key := range c.Keys {
+		index[ident.Key(key)] = i
+	}
+	return func(u solver.Unknown) (curve.Eighth, bool) {
+		var share [1]curve.Eighth
+		i, known := index[u.Key]
+		if !known {
+			return share[0], false
+		}
+		t := len(c.Points) / len(c.Keys)
+		err := curve.Evaluate(share[:], slices.Collect(slices.Chunk(c.Points[i*t:][:t], 1)), uint8(u.Party))
+		return share[0], err == nil
+	}
+}
+
+var errNotTheKey = errors.New("the recovered shares do not add up to their key")
+
+// Secrets returns every whole key and every party's share of it.
+func Secrets(c *fixture.Cluster, transcripts []*dkg.Transcript) ([]leaks.Secret, error) {
+	shape := c.Manifest.Cluster()
+	openers := ident.PartySet(1)<<(shape.Threshold+1) - 2
+	// weights[x][p] is how much of opener p's share is in the polynomial's value at x.
+	weights := make([][]*curve.Scalar, shape.Parties+1)
+	var members []*dkg.Member
+	for p := range openers.All() {
+		members = append(members, keys.NewMember(c.Manifest, c.Parties[p-1]))
+		for x := range weights {
+			weights[x] = append(weights[x], solver.Lagrange(openers, p, ident.Party(x)))
+		}
+	}
+	secrets := make([][]leaks.Secret, len(transcripts))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, t := range transcripts {
+		group.Go(func() (err error) {
+			secrets[i], err = open(t, members, weights)
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(secrets...), err
+}
+
+func open(t *dkg.Transcript, members []*dkg.Member, weights [][]*curve.Scalar) (secrets []leaks.Secret, err error) {
+	opened := make([][]dkg.Key, len(members))
+	for m, member := range members {
+		if opened[m], err = member.Open(t); err != nil {
+			return nil, fmt.Errorf("%v cannot open its shares: %w", member, err)
+		}
+	}
+	for i := range t.Labels {
+		for x, row := range weights {
+			var value curve.Scalar
+			for m, weight := range row {
+				share := opened[m][i].Secret.Scalar()
+				value.MultiplyAdd(weight, &share, &value)
+			}
+			secret := leaks.Secret{Bytes: [32]byte(value.Bytes()), Kind: leaks.KeyShare}
+			if x == 0 {
+				secret.Kind = leaks.WholeKey
+				if i == 0 && !solver.Opens(value, opened[0][i].Point) {
+					return nil, errNotTheKey
+				}
+			}
+			secrets = append(secrets, secret)
+		}
+	}
+	return secrets, nil
+}

@@ -1,0 +1,252 @@
+// Package links is the network between nodes. It holds every secret, so it ends
+// TLS on each link, shows every frame to an observer, and then delays, holds or
+// reroutes it as the workload's sites and faults say.
+package links
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/host/transport"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+// Observer sees messages in the clear, on many goroutines. It must not keep them.
+type Observer interface {
+	// Sent sees every message that leaves a process, before it is passed on.
+	Sent(from, to ident.Peer, message []byte)
+	// Delivered sees it again just before its recipient can.
+	Delivered(from, to ident.Peer, message []byte)
+}
+
+// Config describes a network.
+type Config struct {
+	Cluster  *fixture.Cluster
+	Sites    *workload.Cluster
+	Observer Observer
+	Seed     uint64
+	// Direct forwards on the reading goroutine, which is cheaper. It is for
+	// networks without sites or faults.
+	Direct bool
+}
+
+// End is an original node or a clone.
+type End struct {
+	Node    workload.Node
+	Address string // where a party listens
+	// A clone has these.
+	Original *End
+	Fork     *workload.Occurrence
+
+	clones    []*End // live ones, oldest first
+	listeners []net.Listener
+}
+
+// Net is safe for concurrent use.
+type Net struct {
+	cfg         Config
+	manifest    *manifest.Manifest
+	credentials map[ident.Peer]*transport.Credentials // by party or coordinator number alone
+
+	mu      sync.Mutex
+	parties map[ident.Peer]*End
+	ends    []*End
+	imposed []*workload.Occurrence
+	pairs   map[*pair]bool
+	serial  uint64
+	closed  bool
+	running sync.WaitGroup
+}
+
+// New returns a network without nodes.
+func New(cfg Config) (*Net, error) {
+	n := &Net{
+		cfg: cfg, manifest: cfg.Cluster.Manifest,
+		credentials: map[ident.Peer]*transport.Credentials{}, parties: map[ident.Peer]*End{}, pairs: map[*pair]bool{},
+	}
+	var errs []error
+	add := func(who ident.Peer, s transport.Secret) {
+		c, err := transport.NewCredentials(s)
+		n.credentials[who], errs = c, append(errs, err)
+	}
+	for _, s := range cfg.Cluster.Parties {
+		add(ident.Peer{Party: s.Number}, s)
+	}
+	for _, s := range cfg.Cluster.Coordinators {
+		add(ident.Peer{Coordinator: s.Number}, s)
+	}
+	return n, errors.Join(errs...)
+}
+
+// Targets lists the parties that a node dials.
+func Targets(m *manifest.Manifest, node ident.Peer) []transport.Target {
+	if node.IsParty() {
+		return transport.Targets(m, node)
+	}
+	var targets []transport.Target
+	for _, cell := range m.Cells {
+		node.Cell = cell.Number
+		targets = append(targets, transport.Targets(m, node)...)
+	}
+	return targets
+}
+
+// AddParty says where an original party listens.
+func (n *Net) AddParty(cell ident.Cell, e *End) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.parties[ident.Peer{Cell: cell, Party: ident.Party(e.Node.Number)}] = e
+}
+
+// Listen accepts e's connections to one party. It returns the route with the
+// address that it got, which differs if the port was 0.
+func (n *Net) Listen(e *End, route config.Route) (config.Route, error) {
+	l, err := net.Listen("tcp", route.Address)
+	if err != nil {
+		return route, err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if e.listeners = append(e.listeners, l); len(e.listeners) == 1 {
+		n.ends = append(n.ends, e)
+	}
+	n.running.Go(func() {
+		for {
+			conn, err := l.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				time.Sleep(10 * time.Millisecond) // out of descriptors, for now
+				continue
+			}
+			n.running.Go(func() { n.serve(e, ident.Peer{Cell: route.Cell, Party: route.Party}, conn) })
+		}
+	})
+	return config.Route{Cell: route.Cell, Party: route.Party, Address: l.Addr().String()}, nil
+}
+
+// change applies an edit, and then brings every connection into line with it.
+func (n *Net) change(edit func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	edit()
+	for p := range n.pairs {
+		if n.closed || !linked(p.dialer, p.listener) {
+			p.sever()
+		}
+		p.out.setPath(n.path(p.dialer, p.listener))
+		p.back.setPath(n.path(p.listener, p.dialer))
+	}
+}
+
+// AddClone makes the nodes that a clone serves reconnect to it.
+func (n *Net) AddClone(e *End) {
+	n.change(func() { e.Original.clones = append(e.Original.clones, e) })
+}
+
+// RemoveClone restores the routes.
+func (n *Net) RemoveClone(e *End) {
+	n.change(func() {
+		e.Original.clones = slices.DeleteFunc(e.Original.clones, func(c *End) bool { return c == e })
+		e.closeListeners()
+	})
+}
+
+// Impose starts a partition or a slow link.
+func (n *Net) Impose(o *workload.Occurrence) { n.change(func() { n.imposed = append(n.imposed, o) }) }
+
+// Lift ends it.
+func (n *Net) Lift(o *workload.Occurrence) {
+	n.change(func() { n.imposed = slices.DeleteFunc(n.imposed, func(i *workload.Occurrence) bool { return i == o }) })
+}
+
+// Close returns once the observer has been called for the last time.
+func (n *Net) Close() {
+	n.change(func() {
+		n.closed = true
+		for _, e := range n.ends {
+			e.closeListeners()
+		}
+	})
+	n.running.Wait()
+}
+
+func (e *End) closeListeners() {
+	for _, l := range e.listeners {
+		l.Close()
+	}
+}
+
+func (e *End) original() *End {
+	if e.Original != nil {
+		return e.Original
+	}
+	return e
+}
+
+// view is the process that e reaches when it asks for a node, or nil. A clone
+// reaches the nodes that it serves, and other clones that serve one of those.
+func (e *End) view(node *End) *End {
+	if e.Fork != nil && e.Fork.Serves.Has(node.Node) {
+		return node
+	}
+	for _, clone := range slices.Backward(node.clones) {
+		if e.Fork == nil && clone.Fork.Serves.Has(e.Node) ||
+			e.Fork != nil && (e.Fork == clone.Fork || slices.ContainsFunc(e.Fork.Serves, clone.Fork.Serves.Has)) {
+			return clone
+		}
+	}
+	if e.Fork != nil {
+		return nil
+	}
+	return node
+}
+
+func linked(a, b *End) bool {
+	return b != nil && a.view(b.original()) == b && b.view(a.original()) == a
+}
+
+// side is e's place in a partition, or -1.
+func (e *End) side(sides []workload.Nodes) int {
+	node := e.Node
+	if e.Fork != nil && len(e.Fork.Serves) > 0 {
+		node = e.Fork.Serves[0]
+	}
+	return slices.IndexFunc(sides, func(side workload.Nodes) bool { return side.Has(node) })
+}
+
+// path is what happens to packets from one process to another.
+type path struct {
+	delay     time.Duration
+	roundTrip time.Duration
+	loss      float64 // 1 while it is cut
+}
+
+func (n *Net) path(from, to *End) path {
+	p := path{roundTrip: n.cfg.Sites.RoundTrip(from.Node, to.Node)}
+	p.delay = p.roundTrip / 2
+	slowed := func(o *workload.Occurrence, e *End) bool {
+		return o.Do == workload.SlowLink && e.Fork == nil && o.On.Has(e.Node)
+	}
+	for _, o := range n.imposed {
+		if a, b := from.side(o.Sides), to.side(o.Sides); a >= 0 && b >= 0 && (a < b || a > b && !o.OneWay) {
+			p.loss = 1
+		}
+		if slowed(o, from) {
+			p.delay, p.roundTrip = p.delay+o.Delay.Duration(), p.roundTrip+o.Delay.Duration()
+			p.loss = 1 - (1-p.loss)*(1-o.Loss)
+		}
+		if slowed(o, to) {
+			p.roundTrip += o.Delay.Duration()
+		}
+	}
+	return p
+}

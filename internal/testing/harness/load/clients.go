@@ -1,0 +1,61 @@
+package load
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// secretPath is the file of a workload's client. The first is the layout's own.
+func secretPath(l *dev.Layout, client int) string {
+	if client == 1 {
+		return l.ClientPath()
+	}
+	return filepath.Join(filepath.Dir(l.ClientPath()), fmt.Sprintf("client%d.secret", client))
+}
+
+// Enrol makes the secrets of clients 2 to n, and lets them use every key.
+func Enrol(l *dev.Layout, n int) error {
+	var added []policy.Client
+	for i := 2; i <= n; i++ {
+		s, err := secret.NewClient(rand.Reader)
+		if err == nil {
+			err = s.Save(secretPath(l, i))
+		}
+		if err != nil {
+			return err
+		}
+		added = append(added, policy.Client{Name: fmt.Sprint("client", i), Key: s.Public(), Use: []string{policy.AnyGroup}})
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	var errs []error
+	for p := range l.Cluster.Manifest.Cluster().Everyone().All() {
+		errs = append(errs,
+			l.Cluster.Amend(p, func(r *policy.Rules) { r.Clients = append(r.Clients, added...) }),
+			l.Cluster.Policies[p-1].Save(l.PolicyPath(p)))
+	}
+	return errors.Join(errs...)
+}
+
+// Dialers opens links of one API for clients 1 to n. trust is for https URLs.
+func Dialers(l *dev.Layout, n int, api API, trust *tls.Config) ([]Dialer, error) {
+	dialers := make([]Dialer, n)
+	for i := range dialers {
+		c, err := LoadClient(l.ManifestPath(), secretPath(l, i+1), trust)
+		if err == nil {
+			dialers[i], err = c.Dialer(api)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return dialers, nil
+}

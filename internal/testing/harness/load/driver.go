@@ -1,0 +1,211 @@
+// Package load plays a workload's clients. Requests go out when the schedule
+// says, whatever has been answered; latency counts from that moment; and every
+// signature is verified with crypto/ed25519.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// Link is one connection to a coordinator, as a [client.Stream] is.
+type Link interface {
+	Send(client.Request) error
+	Stamp() client.Stamp
+	Done() <-chan struct{}
+	Close()
+}
+
+// Dialer opens a link that hands its answers to a function, perhaps on several
+// goroutines. The context bounds only the opening.
+type Dialer func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error)
+
+// Coordinator is somewhere to send requests. With several cells, more than one
+// may answer to the same name.
+type Coordinator struct {
+	Name   workload.Node
+	Number uint16 // in the manifest
+	URL    string
+	Far    bool // from this machine, so that it gets retries and no sessions
+}
+
+// Part is one machine's share of the load.
+type Part struct{ Index, Of int }
+
+// Config describes one machine's load.
+type Config struct {
+	Workload     *workload.Workload
+	Part         Part
+	Keys         []client.KeyID
+	Coordinators []Coordinator
+	Connections  int      // to each coordinator, from each client
+	Clients      []Dialer // one for each of the workload's
+	// Down reports whether a coordinator was killed or paused at some time in a span.
+	Down func(coordinator workload.Node, from, to time.Duration) bool
+	// Outside says that faults are not of the harness's making, so that a
+	// broken connection is taken for a killed coordinator.
+	Outside bool
+}
+
+// The scheduler wakes at most once a tick. Requests that it sends late are
+// charged the delay.
+const tick = 500 * time.Microsecond
+
+// Driver runs the load once.
+type Driver struct {
+	cfg      Config
+	start    time.Time
+	prefix   string // of names, unique to the run and the part
+	replies  chan []reply
+	stop     context.CancelFunc
+	stopped  context.Context
+	keepers  sync.WaitGroup
+	checkers sync.WaitGroup
+
+	mu      sync.Mutex
+	targets []*target // by client, then by coordinator
+	streams []*stream
+	random  *rand.Rand
+	stamp   client.Stamp // the last that any coordinator gave
+	serial  uint64
+	open    int // requests that may yet be sent or answered
+	record  *Record
+}
+
+// Connect returns once every connection is open and has a stamp.
+func Connect(ctx context.Context, cfg Config) (*Driver, error) {
+	d := &Driver{
+		cfg: cfg, replies: make(chan []reply, 1<<16), record: newRecord(cfg.Workload),
+		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
+	}
+	d.stopped, d.stop = context.WithCancel(context.Background())
+	for _, dial := range cfg.Clients {
+		for _, c := range cfg.Coordinators {
+			t := &target{Coordinator: c, dial: dial}
+			for range cfg.Connections {
+				t.lines = append(t.lines, &line{target: t})
+			}
+			d.targets = append(d.targets, t)
+		}
+	}
+	for i := range cfg.Workload.Streams {
+		s, err := d.newStream(i)
+		if err != nil {
+			return nil, err
+		}
+		d.streams = append(d.streams, s)
+	}
+	for _, t := range d.targets {
+		for _, l := range t.lines {
+			d.keepers.Go(func() { d.keep(l) })
+		}
+	}
+	for lacking := d.lacking(); lacking != nil; lacking = d.lacking() {
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-ctx.Done():
+			d.Close()
+			return nil, fmt.Errorf("%w: %w", lacking, ctx.Err())
+		}
+	}
+	return d, nil
+}
+
+func (d *Driver) lacking() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, t := range d.targets {
+		for _, l := range t.lines {
+			if l.link == nil {
+				return errors.Join(fmt.Errorf("no connection to %s", t.URL), l.err)
+			}
+			if l.link.Stamp() == "" {
+				return fmt.Errorf("%s has no stamp", t.URL)
+			}
+			d.stamp = l.link.Stamp()
+		}
+	}
+	return nil
+}
+
+// Close ends the connections.
+func (d *Driver) Close() {
+	d.stop()
+	d.keepers.Wait()
+}
+
+func (d *Driver) now() time.Duration { return time.Since(d.start) }
+
+// Run sends the load with time zero at start, waits for the last answers and
+// closes the driver. If ctx ends first, the record is of what was sent.
+func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
+	d.mu.Lock()
+	d.start, d.prefix = start, fmt.Sprintf("%s-%d-", strconv.FormatInt(start.UnixMilli(), 36), d.cfg.Part.Index)
+	d.record.Start = start
+	d.mu.Unlock()
+	for range runtime.GOMAXPROCS(0) {
+		d.checkers.Go(d.verify)
+	}
+	var senders sync.WaitGroup
+	for _, s := range d.streams {
+		senders.Go(func() { d.play(ctx, s) })
+	}
+	var verifyTimes []float64
+	senders.Go(func() { verifyTimes = timeVerify(ctx, start, d.cfg.Workload.Duration.Duration()) })
+	senders.Wait()
+
+	pass := &d.cfg.Workload.Pass
+	giveUp := d.now() + max(pass.Answer, pass.Within).Duration() + 2*time.Second
+	for d.unsettled() && d.now() < giveUp && ctx.Err() == nil {
+		time.Sleep(5 * time.Millisecond)
+	}
+	d.Close()
+	close(d.replies)
+	d.checkers.Wait()
+	for _, s := range d.streams {
+		for _, a := range s.parked {
+			d.finish(a.request)
+		}
+	}
+	d.record.VerifyMicros = verifyTimes
+	return d.record
+}
+
+func (d *Driver) unsettled() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.open > 0
+}
+
+func (d *Driver) play(ctx context.Context, s *stream) {
+	const most = 256 // orders under one hold of the lock
+	var orders []order
+	for woke := -tick; s.next() != never && ctx.Err() == nil; {
+		now := d.now()
+		if s.next() > now {
+			machine.Sleep(min(max(s.next(), woke+tick)-now, 100*time.Millisecond))
+			woke = d.now()
+			continue
+		}
+		for orders = orders[:0]; s.next() <= now && len(orders) < most; {
+			orders = s.appendNext(orders)
+		}
+		d.mu.Lock()
+		now = d.now()
+		for i := range orders {
+			d.record.SendDelay.Add(now - orders[i].due)
+			d.carryOut(s, &orders[i], now)
+		}
+		d.mu.Unlock()
+	}
+}

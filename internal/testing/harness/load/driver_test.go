@@ -1,0 +1,219 @@
+package load
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+var private = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// fakeCluster answers as a test tells it to. Its stamp changes on every look.
+type fakeCluster struct {
+	// answer may spoil the right answer; if it returns false, none is sent.
+	answer func(l *fakeLink, r client.Request, a *client.Answer) bool
+	down   bool
+
+	mu     sync.Mutex
+	stamps int
+	dead   map[int]bool
+	sentTo map[client.RequestID][]int
+}
+
+type fakeLink struct {
+	*fakeCluster
+	client  int
+	number  int
+	answers func([]client.Answer)
+	calls   chan client.Request
+	closed  context.Context
+	close   context.CancelFunc
+	done    chan struct{}
+}
+
+func (c *fakeCluster) dial(from int, to Coordinator, answers func([]client.Answer)) (Link, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dead[to.Name.Number] {
+		return nil, errors.New("refused")
+	}
+	l := &fakeLink{fakeCluster: c, client: from, number: to.Name.Number, answers: answers, calls: make(chan client.Request, 10_000), done: make(chan struct{})}
+	l.closed, l.close = context.WithCancel(context.Background())
+	go l.serve()
+	return l, nil
+}
+
+func (l *fakeLink) serve() {
+	defer close(l.done)
+	for l.closed.Err() == nil {
+		select {
+		case <-l.closed.Done():
+		case r := <-l.calls:
+			a := client.Answer{Ref: r.Ref, Result: client.Result{Signature: ed25519.Sign(private, r.Message)}}
+			l.mu.Lock()
+			l.sentTo[r.ID] = append(l.sentTo[r.ID], l.number)
+			send := l.answer == nil || l.answer(l, r, &a)
+			if l.mu.Unlock(); send {
+				l.answers([]client.Answer{a})
+			}
+		}
+	}
+}
+
+func (l *fakeLink) Send(r client.Request) error { l.calls <- r; return nil }
+func (l *fakeLink) Done() <-chan struct{}       { return l.done }
+func (l *fakeLink) Close()                      { l.close() }
+
+func (l *fakeLink) Stamp() client.Stamp {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stamps++
+	return client.Stamp(fmt.Sprint(l.stamps))
+}
+
+const (
+	steady  = `"rate": [[0, 300], [0.3, 300]], "bytes": [[1, 20, 30]]`
+	patient = `, "fraction": 1, "within_ms": 60000, "serve": [{"from_s": 0, "to_s": 1}, {"from_s": 0, "to_s": 1, "via": ["c1"]}]`
+)
+
+func (c *fakeCluster) run(t *testing.T, stream, pass string) *Record {
+	t.Helper()
+	t.Parallel()
+	c.dead, c.sentTo = map[int]bool{}, map[client.RequestID][]int{}
+	cfg := Config{
+		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: 2,
+		Down: func(workload.Node, time.Duration, time.Duration) bool { return c.down },
+	}
+	for i := range cfg.Workload.Clients() {
+		cfg.Clients = append(cfg.Clients, func(_ context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
+			return c.dial(i+1, to, answers)
+		})
+	}
+	for range cfg.Workload.Cluster.Keys {
+		cfg.Keys = append(cfg.Keys, client.KeyID(private[ed25519.SeedSize:]))
+	}
+	for _, n := range workload.All().Coordinators() {
+		cfg.Coordinators = append(cfg.Coordinators, Coordinator{Name: n})
+	}
+	d, err := Connect(t.Context(), cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := d.Run(t.Context(), time.Now())
+	if r.Requests < 50 {
+		t.Fatalf("only %d requests", r.Requests)
+	}
+	return r
+}
+
+func TestRetriesKeepTheirIDAndAim(t *testing.T) {
+	c := &fakeCluster{}
+	r := c.run(t, steady+`, "via": ["c1", "c2"], "retries": [{"share": 1, "after_ms": [0, 9], "to": "other"}, {"share": 1, "after_ms": [0, 9], "to": "same"}]`, patient)
+	if int64(len(c.sentTo)) != r.Requests || r.Verified != 3*r.Requests || r.NewSignatures() != r.Requests || len(r.Violations) != 0 {
+		t.Fatalf("%d IDs for %+v", len(c.sentTo), r)
+	}
+	for id, to := range c.sentTo {
+		if twice := strings.Count(fmt.Sprint(to), "1") == 2 || strings.Count(fmt.Sprint(to), "2") == 2; !twice {
+			t.Fatalf("%s went to %v", id, to)
+		}
+	}
+	if all, one := r.Windows[0], r.Windows[1]; all != (Served{r.Requests, r.Requests}) || one.Requests < r.Requests/4 || one.Requests > r.Requests*3/4 {
+		t.Fatalf("windows %+v", r.Windows)
+	}
+}
+
+func TestEachClientKeepsToItsOwnLinks(t *testing.T) {
+	c := &fakeCluster{answer: func(l *fakeLink, _ client.Request, a *client.Answer) bool {
+		if l.client == 2 {
+			a.Refusal = &client.Refusal{Code: client.ErrRetry}
+		}
+		return true
+	}}
+	r := c.run(t, steady+`}, {"client": 2, "sessions": 7, "retries": [{"share": 1, "after_ms": [0, 9], "to": "any"}], `+steady,
+		`, "fraction": 1, "within_ms": 60000, "serve": [{"from_s": 0, "to_s": 1, "client": 1}, {"from_s": 0, "to_s": 1, "client": 2}]`)
+	first, second := r.Streams[0].Served, r.Streams[1].Served
+	if first.InTime != first.Requests || second.InTime != 0 || second.Requests == 0 || r.Windows[0] != first || r.Windows[1] != second {
+		t.Fatalf("the streams got %+v and %+v, and the windows %+v", first, second, r.Windows)
+	}
+}
+
+func TestInvalidSignatureIsAViolationAndAMiss(t *testing.T) {
+	c := &fakeCluster{answer: func(l *fakeLink, _ client.Request, a *client.Answer) bool {
+		if l.number == 1 {
+			a.Signature[5]++
+		}
+		return true
+	}}
+	r := c.run(t, steady, patient)
+	if bad := r.Windows[1].Requests; bad == 0 || r.violation(workload.Valid).Count != bad || r.Windows[0].InTime != r.Requests-bad {
+		t.Fatalf("got %+v and %+v", r.Windows, r.violation(workload.Valid))
+	}
+}
+
+func TestSecondSignatureForAnID(t *testing.T) {
+	for name, waiver := range map[string]string{"elsewhere": `"from_s": 900`, "waived": `"from_s": 0`} {
+		t.Run(name, func(t *testing.T) {
+			r := (&fakeCluster{}).run(t, steady+`, "retries": [{"share": 1, "after_ms": [0, 9], "to": "any", "changed": 1}]`,
+				patient+`, "waive": [{"check": "one_signature", `+waiver+`, "to_s": 999}]`)
+			v := r.violation(workload.OneSignature)
+			if v.Count+v.Waived != r.Requests || (v.Count == 0) != (name == "waived") || r.violation(workload.Valid).Count != 0 {
+				t.Fatalf("got %+v", v)
+			}
+			if r.Windows[0].Requests != 0 {
+				t.Fatal("requests with a changed message were judged")
+			}
+		})
+	}
+}
+
+func TestRefusalIsAMissUnlessARetrySucceeds(t *testing.T) {
+	c := &fakeCluster{answer: func(l *fakeLink, _ client.Request, a *client.Answer) bool {
+		a.Refusal = &client.Refusal{Code: client.ErrOutcomeUnknown}
+		if l.number != 1 {
+			a.Refusal = nil
+		}
+		return true
+	}}
+	r := c.run(t, steady+`, "via": ["c1"], "retries": [{"share": 0.5, "after_ms": [0, 9], "to": "other", "only_unsigned": true}]`, patient)
+	if r.Retries == 0 || r.Windows[0].InTime != r.Retries || r.OutcomeUnknown != r.Requests-r.Retries || r.Refusals["outcome_unknown"] != r.Requests {
+		t.Fatalf("got %+v", r)
+	}
+}
+
+func TestSilenceIsLateUnlessTheCoordinatorWasDown(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		t.Run(fmt.Sprint(down), func(t *testing.T) {
+			c := &fakeCluster{down: down, answer: func(*fakeLink, client.Request, *client.Answer) bool { return false }}
+			if r := c.run(t, steady, `, "answer_ms": 10`); (r.Late.Count == r.Requests) == down || (r.Late.Count == 0) != down {
+				t.Fatalf("%d of %d are late", r.Late.Count, r.Requests)
+			}
+		})
+	}
+}
+
+func TestSessionsMoveAndResend(t *testing.T) {
+	c := &fakeCluster{down: true, answer: func(l *fakeLink, _ client.Request, _ *client.Answer) bool {
+		if l.number == 1 {
+			l.dead[1] = true
+			l.close()
+		}
+		return l.number != 1
+	}}
+	r := c.run(t, steady+`, "via": ["c1", "c2"]`, patient)
+	if r.Resent == 0 || r.Windows[0].InTime != r.Requests || r.Windows[1].Requests == 0 || int64(len(c.sentTo)) != r.Requests {
+		t.Fatalf("%d IDs for %+v", len(c.sentTo), r)
+	}
+	for id, to := range c.sentTo {
+		if to[len(to)-1] != 2 {
+			t.Fatalf("%s went to %v", id, to)
+		}
+	}
+}

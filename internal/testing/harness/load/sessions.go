@@ -1,0 +1,239 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// The methods in this file need the driver's lock, unless they take it.
+
+// target is a coordinator, as one client reaches it.
+type target struct {
+	Coordinator
+	dial  Dialer
+	lines []*line
+}
+
+// line is a place for one connection, which many sessions share.
+type line struct {
+	target  *target
+	link    Link // nil while it is broken
+	err     error
+	pending map[uint64]*attempt
+}
+
+// live is one of the target's open lines, or nil.
+func (t *target) live(pick int) *line {
+	for i := range t.lines {
+		if l := t.lines[(pick+i)%len(t.lines)]; l.link != nil {
+			return l
+		}
+	}
+	return nil
+}
+
+type stream struct {
+	*schedule
+	index  int
+	all    []*target // of its client
+	via    []*target
+	homes  []*line    // of each session; broken if there was nowhere to move to
+	parked []*attempt // wait for their session to get a connection
+}
+
+type request struct {
+	due     time.Duration
+	session int
+	key     int
+	message []byte
+	open    int // attempts that are planned or unanswered
+
+	stream     *stream
+	id         client.RequestID
+	first      *target
+	changed    bool // it was also sent with another message
+	unknown    bool // it was refused as outcome_unknown
+	replied    bool // with a signature, perhaps not yet verified
+	firstReply time.Duration
+	signature  [64]byte
+	differs    bool
+	signedAt   time.Duration // when the first valid signature arrived
+}
+
+type attempt struct {
+	request *request
+	message []byte
+	follows bool // it goes wherever its session does
+	sent    time.Duration
+	target  *target
+}
+
+func (d *Driver) newStream(index int) (*stream, error) {
+	s := &stream{schedule: newSchedule(d.cfg.Workload, index, d.cfg.Part), index: index}
+	n := len(d.cfg.Coordinators)
+	s.all = d.targets[int(s.spec.Client-1)*n:][:n]
+	for _, t := range s.all {
+		if s.spec.Via.Has(t.Name) && !t.Far {
+			s.via = append(s.via, t)
+		}
+	}
+	if len(s.via) == 0 {
+		return nil, fmt.Errorf("stream %q: the cluster has none of the coordinators %v", s.spec.Name, s.spec.Via)
+	}
+	for i := range s.sessions {
+		at := d.cfg.Part.Index*s.sessions + i
+		s.homes = append(s.homes, s.via[at%len(s.via)].lines[at/len(s.via)%d.cfg.Connections])
+	}
+	return s, nil
+}
+
+// keep holds a line open until the driver closes.
+func (d *Driver) keep(l *line) {
+	for d.stopped.Err() == nil {
+		ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
+		link, err := l.target.dial(ctx, l.target.Coordinator, func(answers []client.Answer) { d.receive(l, answers) })
+		cancel()
+		d.mu.Lock()
+		if l.err = err; err == nil {
+			l.link, l.pending = link, map[uint64]*attempt{}
+			d.rehome()
+		}
+		d.mu.Unlock()
+		if err != nil {
+			time.Sleep(50 * time.Millisecond)
+			continue
+		}
+		select {
+		case <-link.Done():
+		case <-d.stopped.Done():
+			link.Close()
+			<-link.Done()
+		}
+		d.broke(l)
+	}
+}
+
+// broke moves a line's sessions, and resends what they had not been answered.
+func (d *Driver) broke(l *line) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l.link = nil
+	over := d.stopped.Err() != nil
+	for _, ref := range slices.Sorted(maps.Keys(l.pending)) {
+		a := l.pending[ref]
+		if over || !d.cfg.Outside {
+			d.timeAnswer(a, never)
+		}
+		if s := a.request.stream; a.follows && !over {
+			d.record.Resent++
+			s.parked = append(s.parked, a)
+		} else {
+			d.finish(a.request)
+		}
+	}
+	if l.pending = nil; !over {
+		d.record.Breaks++
+		d.rehome()
+	}
+}
+
+// rehome gives each session whose line is broken a random reachable coordinator.
+func (d *Driver) rehome() {
+	if d.start.IsZero() || d.stopped.Err() != nil {
+		return
+	}
+	for _, s := range d.streams {
+		reachable := slices.DeleteFunc(slices.Clone(s.via), func(t *target) bool { return t.live(0) == nil })
+		if len(reachable) == 0 {
+			continue
+		}
+		for i, home := range s.homes {
+			if home.link == nil {
+				s.homes[i] = reachable[d.random.IntN(len(reachable))].live(d.random.IntN(d.cfg.Connections))
+			}
+		}
+		for _, a := range s.parked {
+			d.send(s.homes[a.request.session], a, d.now())
+		}
+		s.parked = nil
+	}
+}
+
+func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
+	r := o.request
+	home := s.homes[r.session]
+	if o.rule == nil {
+		r.stream = s
+		d.open++
+	} else if o.rule.OnlyUnsigned && r.replied {
+		d.finish(r)
+		return
+	} else {
+		d.record.Retries++
+		r.changed = r.changed || o.changed
+	}
+	a := &attempt{request: r, message: o.message, follows: o.rule == nil || o.rule.To == workload.Same}
+	switch l := s.aim(o, home); {
+	case l != nil:
+		d.send(l, a, now)
+	case a.follows:
+		s.parked = append(s.parked, a)
+	default:
+		d.record.Unreachable++
+		d.finish(r)
+	}
+}
+
+// aim picks the line for an order. A retry may pick a coordinator that is dead.
+func (s *stream) aim(o *order, home *line) *line {
+	pick := int(o.pick)
+	switch {
+	case o.rule == nil || o.rule.To == workload.Same:
+		if home.link == nil {
+			return nil
+		}
+		return home
+	case o.rule.To == workload.Other && len(s.all) > 1:
+		own := slices.Index(s.all, home.target)
+		return s.all[(own+1+pick%(len(s.all)-1))%len(s.all)].live(pick >> 16)
+	default:
+		return s.all[pick%len(s.all)].live(pick >> 16)
+	}
+}
+
+// send makes the request's ID if this is its first attempt, and never again.
+func (d *Driver) send(l *line, a *attempt, now time.Duration) {
+	d.serial++
+	r := a.request
+	if r.id == "" {
+		if stamp := l.link.Stamp(); stamp != "" {
+			d.stamp = stamp
+		}
+		r.id, r.first = client.RequestID(string(d.stamp)+"."+d.prefix+strconv.FormatUint(d.serial, 36)), l.target
+	}
+	d.record.Attempts++
+	a.sent, a.target = now, l.target
+	err := l.link.Send(client.Request{Ref: d.serial, ID: r.id, Key: d.cfg.Keys[r.key], Message: a.message})
+	switch {
+	case errors.Is(err, client.ErrInvalid):
+		d.record.Refusals[string(client.ErrInvalid)]++
+		d.finish(r)
+	case err != nil && len(l.pending) > backlog:
+		d.timeAnswer(a, never)
+		d.finish(r)
+	default: // after any other error the line is about to break
+		l.pending[d.serial] = a
+	}
+}
+
+// backlog is the number of unanswered requests beyond which a link that takes
+// no more is stuck, and not merely closing.
+const backlog = 1 << 15

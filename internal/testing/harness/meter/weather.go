@@ -1,0 +1,47 @@
+package meter
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"keelway.example/oncesig/internal/testing/harness/machine"
+)
+
+// Weather is the state of the machine during a run. It tells a slow cluster
+// from one that shared its cores or its disk with something else.
+type Weather struct {
+	HarnessCores float64 `json:"harness_cores,omitempty"`
+	BusyCores    float64 `json:"machine_busy_cores,omitempty"`
+	// SlowestSync is the longest that a one-byte write of the harness's own took to sync.
+	SlowestSync   float64 `json:"slowest_probe_sync_ms,omitempty"`
+	SlowestSyncAt float64 `json:"slowest_probe_sync_at_s,omitempty"`
+}
+
+// WatchWeather observes the machine until stop is closed, using a new file at path.
+func WatchWeather(path string, zero time.Time, stop <-chan struct{}) (w Weather, err error) {
+	probe, err := os.Create(path)
+	if err != nil {
+		return w, err
+	}
+	defer probe.Close()
+	own, _ := machine.UsageOf(os.Getpid())
+	busy := machine.BusyTime()
+	for err == nil {
+		select {
+		case <-time.After(Interval / 4):
+		case <-stop:
+			cores := func(used time.Duration) float64 { return float64(used*100/time.Since(zero)) / 100 }
+			now, _ := machine.UsageOf(os.Getpid())
+			w.HarnessCores, w.BusyCores = cores(now.CPU-own.CPU), cores(machine.BusyTime()-busy)
+			return w, nil
+		}
+		began := time.Now()
+		_, err = probe.Write([]byte{0})
+		err = errors.Join(err, probe.Sync())
+		if took := float64(time.Since(began).Milliseconds()); took > w.SlowestSync {
+			w.SlowestSync, w.SlowestSyncAt = took, began.Sub(zero).Round(time.Millisecond).Seconds()
+		}
+	}
+	return w, err
+}

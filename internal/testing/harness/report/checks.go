@@ -1,0 +1,99 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"keelway.example/oncesig/internal/testing/harness/load"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// Check is one thing that the workload demands.
+type Check struct {
+	Name     string   `json:"name"`
+	Passed   bool     `json:"passed"`
+	Detail   string   `json:"detail"`
+	Waived   int64    `json:"waived,omitempty"`
+	Examples []string `json:"examples,omitempty"`
+}
+
+func (r *Report) judge(e *Evidence) {
+	pass := &e.Workload.Pass
+	if e.Capture != nil {
+		r.Stolen = len(e.Capture.Solution.Stolen)
+	}
+	for _, name := range workload.Checks {
+		check, made := always(name, e)
+		switch {
+		case slices.Contains(pass.Always, name):
+			r.Checks = append(r.Checks, check)
+		case made && !check.Passed:
+			r.Notes = append(r.Notes, fmt.Sprintf("%s, which the workload does not demand, failed: %s", name, check.Detail))
+		}
+	}
+	if late := e.Record.Late; pass.Answer > 0 {
+		r.Checks = append(r.Checks, Check{
+			Name: "answer_ms", Passed: late.Count == 0, Examples: late.Examples,
+			Detail: fmt.Sprintf("%d of %d attempts had no answer within %v ms", late.Count, e.Record.Attempts, pass.Answer),
+		})
+	}
+	for i, window := range pass.Serve {
+		served, name := e.Record.Windows[i], fmt.Sprintf("serve %v-%v s", window.From, window.To)
+		if len(window.Via) < workload.Parties {
+			name += " via " + window.Via.String()
+		}
+		if window.Client != 0 {
+			name += fmt.Sprint(" of client ", window.Client)
+		}
+		r.Checks = append(r.Checks, Check{
+			Name: name, Passed: fraction(served) >= *pass.Fraction,
+			Detail: fmt.Sprintf("%.3f%% of %d requests within %v ms", 100*fraction(served), served.Requests, pass.Within),
+		})
+	}
+	for _, check := range r.Checks {
+		if !check.Passed {
+			r.Failures = append(r.Failures, strings.Join(append([]string{check.Name + ": " + check.Detail}, check.Examples...), "\n  "))
+		}
+	}
+	if limit := e.Record.Within.Seconds() * 1000 / 5; len(r.Failures) > 0 && max(r.SendDelayP99, r.SlowestSync) > limit {
+		r.Notes = append(r.Notes, "the machine delayed the harness's own sends or syncs, so the times may say more about it than about the cluster")
+	}
+	r.Passed = len(r.Failures) == 0
+}
+
+// always judges one of the checks that cover the whole run. One that could not
+// be made does not pass.
+func always(name workload.Check, e *Evidence) (c Check, made bool) {
+	c.Name = string(name)
+	switch {
+	case name == workload.Valid || name == workload.OneSignature:
+		v := e.Record.Violations[name]
+		if v == nil {
+			v = &load.Violations{}
+		}
+		c.Passed, c.Waived, c.Examples = v.Count == 0, v.Waived, v.Examples
+		c.Detail = fmt.Sprintf("%d violations and %d waived among %d signatures", v.Count, v.Waived, e.Record.Verified)
+	case name == workload.NoNonceReuse && e.Capture != nil:
+		c.Passed, c.Detail = true, fmt.Sprintf("%d shares, each under a commitment of its own", e.Capture.Shares)
+		if err := e.Capture.Err(); err != nil {
+			c.Passed, c.Detail = false, err.Error()
+		} else if need := int64(threshold) * e.Record.NewSignatures(); e.Capture.Shares < need {
+			c.Passed, c.Detail = false, fmt.Sprintf("only %d shares were captured, and the signatures took %d", e.Capture.Shares, need)
+		}
+	case name == workload.StaleWaits && e.Waits != nil:
+		c.Passed, c.Examples = e.Waits.Early == 0, e.Waits.Examples
+		c.Detail = fmt.Sprintf("%d of %d releases came before the peers' receipts", e.Waits.Early, e.Waits.Batches)
+	case name == workload.NoWholeKey && e.Leaks != nil:
+		l := e.Leaks
+		c.Passed, c.Examples = l.Found == 0, l.Examples
+		c.Detail = fmt.Sprintf("%d sightings of %d secrets in %d MiB of traffic, disks and logs", l.Found, l.Secrets, (l.TrafficBytes+l.DiskBytes+l.LogBytes)>>20)
+	default:
+		c.Detail = "this check needs a cluster whose disks and links the harness owns"
+		return c, false
+	}
+	return c, true
+}
+
+// threshold is that of every workload's keys.
+const threshold = 4

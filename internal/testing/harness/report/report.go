@@ -1,0 +1,208 @@
+// Package report judges a run by its workload, and describes it in JSON, in a
+// few lines of text and on one page of plots.
+package report
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/testing/harness/capture"
+	"keelway.example/oncesig/internal/testing/harness/leaks"
+	"keelway.example/oncesig/internal/testing/harness/load"
+	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/stage"
+	"keelway.example/oncesig/internal/testing/harness/waits"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// Missed is the latency, in milliseconds, of a request that was never signed.
+const Missed = 1e6
+
+// Setup is how a run was made, beyond what its workload says.
+type Setup struct {
+	Scale       float64  `json:"scale"`
+	Binding     string   `json:"binding"`
+	Cells       int      `json:"cells"`
+	API         load.API `json:"api"`
+	Connections int      `json:"connections_per_coordinator"`
+	Cores       int      `json:"cores,omitempty"`
+	KeygenS     float64  `json:"keygen_s,omitempty"`
+	KeygenCPU   float64  `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted
+	StockS      float64  `json:"pool_fill_s,omitempty"`
+	meter.Weather
+}
+
+// Evidence is everything that was gathered. A nil checker's result means that
+// its check could not be made.
+type Evidence struct {
+	Workload *workload.Workload
+	Setup    Setup
+	Record   *load.Record
+	Readings []meter.Reading
+	Faults   []stage.Done
+	Troubles []string
+	Notes    []string
+	Capture  *capture.Verdict
+	Waits    *waits.Result
+	Leaks    *leaks.Result
+}
+
+// Report is the outcome of a run. docs/harness.md explains its fields.
+type Report struct {
+	Passed   bool     `json:"passed"`
+	Failures []string `json:"failures"`
+	Notes    []string `json:"notes,omitempty"`
+	Workload string   `json:"workload"`
+	Duration float64  `json:"duration_s"`
+	Setup
+
+	Service
+	P999 float64 `json:"p999_ms"`
+	Cost
+	Holdings
+
+	Signatures     int64                   `json:"signatures"`
+	Attempts       int64                   `json:"attempts"`
+	Retries        int64                   `json:"retries"`
+	Resent         int64                   `json:"resent_after_break"`
+	Unreachable    int64                   `json:"retries_to_dead_coordinator"`
+	Verified       int64                   `json:"signatures_verified"`
+	OutcomeUnknown int64                   `json:"outcome_unknown"`
+	Refusals       map[string]int64        `json:"refusals"`
+	Reasons        map[string]*load.Reason `json:"refusal_reasons"`
+	SendDelayP99   float64                 `json:"send_delay_p99_ms"`
+
+	Checks   []Check          `json:"checks"`
+	Capture  *capture.Verdict `json:"capture,omitempty"`
+	Stolen   int              `json:"key_shares_solved"`
+	Waits    *waits.Result    `json:"receipts,omitempty"`
+	Leaks    *leaks.Result    `json:"secret_search,omitempty"`
+	Faults   []stage.Done     `json:"faults"`
+	Streams  []Stream         `json:"streams"`
+	Windows  []Window         `json:"windows_30s"`
+	Timeline []Moment         `json:"timeline"`
+}
+
+// Service is what clients got in some span.
+type Service struct {
+	Rate       float64 `json:"signatures_per_s"`
+	P50        float64 `json:"p50_ms"`
+	P99        float64 `json:"p99_ms"`
+	LongestGap float64 `json:"longest_gap_ms"`
+	Requests   int64   `json:"requests"`
+	InTime     float64 `json:"fraction_in_time"`
+}
+
+// Stream is what one of the workload's streams got.
+type Stream struct {
+	Name     string  `json:"name"`
+	Requests int64   `json:"requests"`
+	Signed   int64   `json:"signed"`
+	InTime   float64 `json:"fraction_in_time"`
+	P50      float64 `json:"p50_ms"`
+	P99      float64 `json:"p99_ms"`
+}
+
+// Window is half a minute of a run.
+type Window struct {
+	From float64 `json:"from_s"`
+	To   float64 `json:"to_s"`
+	Service
+}
+
+// Moment is one second of a run.
+type Moment struct {
+	Second  int                `json:"s"`
+	Due     int64              `json:"due"`
+	Signed  int64              `json:"signed"`
+	Refused int64              `json:"refused"`
+	P50     float64            `json:"p50_ms"`
+	P99     float64            `json:"p99_ms"`
+	Pool    map[string]int     `json:"pool"`
+	RSS     map[string]float64 `json:"rss_mib"`  // of the largest party and coordinator
+	Disk    float64            `json:"disk_mib"` // of the largest party
+}
+
+// New judges a run.
+func New(e *Evidence) *Report {
+	rec, length := e.Record, e.Workload.Duration.Duration()
+	r := &Report{
+		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...), Notes: e.Notes,
+		Attempts: rec.Attempts, Retries: rec.Retries, Resent: rec.Resent, Unreachable: rec.Unreachable, Verified: rec.Verified,
+		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
+		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
+		Capture:      e.Capture, Waits: e.Waits, Leaks: e.Leaks, Faults: append([]stage.Done{}, e.Faults...),
+	}
+	slices.SortStableFunc(r.Faults, func(a, b stage.Done) int { return cmp.Compare(a.Planned, b.Planned) })
+	whole := sum(rec, 0, length)
+	r.Service, r.P999, r.Signatures = service(rec, 0, length), quantile(whole.Latency, 0.999, whole.Requests), whole.New
+	for i, s := range rec.Streams {
+		r.Streams = append(r.Streams, Stream{
+			Name: e.Workload.Streams[i].Name, Requests: s.Requests, Signed: s.Latency.Count(), InTime: fraction(s.Served),
+			P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests),
+		})
+	}
+	for from := time.Duration(0); from < length; from += 30 * time.Second {
+		to := min(from+30*time.Second, length)
+		r.Windows = append(r.Windows, Window{from.Seconds(), to.Seconds(), service(rec, from, to)})
+	}
+	for at := time.Duration(0); at < length; at += time.Second {
+		s := sum(rec, at, at+time.Second)
+		r.Timeline = append(r.Timeline, Moment{
+			Second: len(r.Timeline), Due: s.Requests, Signed: s.New, Refused: s.Refused,
+			P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests),
+			Pool: map[string]int{}, RSS: map[string]float64{},
+		})
+	}
+	r.account(e)
+	r.judge(e)
+	return r
+}
+
+// sum adds up the seconds that a span touches.
+func sum(rec *load.Record, from, to time.Duration) (total load.Second) {
+	for i := int(from / time.Second); i < len(rec.Seconds) && time.Duration(i)*time.Second < to; i++ {
+		total.Merge(&rec.Seconds[i])
+	}
+	return total
+}
+
+func service(rec *load.Record, from, to time.Duration) Service {
+	s := sum(rec, from, to)
+	return Service{
+		Rate: round(float64(s.New) / (to - from).Seconds()), Requests: s.Requests, InTime: fraction(s.Served),
+		P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests),
+		LongestGap: float64(rec.LongestGap(from, to).Milliseconds()),
+	}
+}
+
+func fraction(s load.Served) float64 {
+	if s.Requests == 0 {
+		return 1
+	}
+	return float64(s.InTime) / float64(s.Requests)
+}
+
+func quantile(h load.Histogram, q float64, total int64) float64 {
+	d, ok := h.Quantile(q, total)
+	if !ok {
+		return Missed
+	}
+	return round(d.Seconds() * 1000)
+}
+
+func round(f float64) float64 { return math.Round(f*100) / 100 }
+
+// Save writes the report as JSON.
+func (r *Report) Save(path string) error {
+	text, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return fmt.Errorf("encoding the report: %w", err)
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}

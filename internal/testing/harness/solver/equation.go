@@ -1,0 +1,144 @@
+package solver
+
+import (
+	"crypto/sha256"
+	"crypto/sha512"
+	"errors"
+	"fmt"
+
+	"filippo.io/edwards25519"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// ErrInputs means that no share could have been made from the given inputs.
+var ErrInputs = errors.New("the inputs of the share do not fit together")
+
+// Inputs are the public values that one signature's shares are made from.
+type Inputs struct {
+	Binding     frost.Binding
+	Signers     ident.PartySet
+	Key         ident.Key
+	Message     []byte
+	Commitments []frost.Commitment // as the signers were sent them
+}
+
+// Equation is one share: Z = d + Rho·e + Weight·s, where (d, e) is the nonce
+// pair and s the key share.
+type Equation struct{ Rho, Weight, Z curve.Scalar }
+
+// Equation works out what a party's share says about its secrets. It follows
+// RFC 9591 and docs/frost3.md by itself and calls nothing in package frost, so
+// that a mistake there cannot hide itself.
+func (in *Inputs) Equation(party ident.Party, share frost.Share) (Equation, error) {
+	var eq Equation
+	if !in.Signers.Has(party) || len(in.Commitments) != in.Binding.Width(in.Signers.Len()) {
+		return eq, ErrInputs
+	}
+	if _, err := eq.Z.SetCanonicalBytes(share[:]); err != nil {
+		return eq, fmt.Errorf("%w: %w", ErrInputs, err)
+	}
+	points, err := products(in.Commitments...)
+	if err != nil {
+		return eq, err
+	}
+	factors := in.factors(points)
+	scalars := make([]*curve.Scalar, 0, len(points))
+	one := curve.ScalarOf(1)
+	for _, factor := range factors {
+		scalars = append(scalars, &one, factor)
+	}
+	r := new(edwards25519.Point).VarTimeMultiScalarMult(scalars, points)
+	below := in.Signers & (1<<party - 1)
+	eq.Rho = *factors[below.Len()%len(factors)]
+	eq.Weight.Multiply(hashToScalar(r.Bytes(), in.Key[:], in.Message), Lagrange(in.Signers, party, 0))
+	return eq, nil
+}
+
+// factors returns a binding factor for each commitment.
+func (in *Inputs) factors(points []*edwards25519.Point) []*curve.Scalar {
+	if in.Binding == frost.FROST3 {
+		head := append([]byte("oncesig-FROST3-ED25519-SHA512-v1"), byte(in.Signers.Len()))
+		for p := range in.Signers.All() {
+			head = append(head, byte(p))
+		}
+		message := sha256.Sum256(in.Message)
+		return []*curve.Scalar{hashToScalar(head, points[0].Bytes(), points[1].Bytes(), in.Key[:], message[:])}
+	}
+	const suite = "FROST-ED25519-SHA512-v1"
+	var names [][]byte
+	list := []byte(suite + "com")
+	for p := range in.Signers.All() {
+		name, at := [32]byte{byte(p)}, 2*len(names)
+		names = append(names, name[:])
+		list = append(append(append(list, name[:]...), points[at].Bytes()...), points[at+1].Bytes()...)
+	}
+	listed, message := sha512.Sum512(list), sha512.Sum512(append([]byte(suite+"msg"), in.Message...))
+	var factors []*curve.Scalar
+	for _, name := range names {
+		factors = append(factors, hashToScalar([]byte(suite+"rho"), in.Key[:], message[:], listed[:], name))
+	}
+	return factors
+}
+
+// Holds reports whether the share was made with the nonce pair behind own and
+// the key share behind public.
+func (eq *Equation) Holds(own frost.Commitment, public curve.Eighth) bool {
+	points, err := products(own, frost.Commitment{D: public, E: public})
+	if err != nil {
+		return false
+	}
+	one := curve.ScalarOf(1)
+	sum := new(edwards25519.Point).VarTimeMultiScalarMult([]*curve.Scalar{&one, &eq.Rho, &eq.Weight}, points[:3])
+	return sum.Equal(new(edwards25519.Point).ScalarBaseMult(&eq.Z)) == 1
+}
+
+// Lagrange is the coefficient of a party's share in the share of party at, or
+// in the whole key if at is 0.
+func Lagrange(signers ident.PartySet, party, at ident.Party) *curve.Scalar {
+	above, below := curve.ScalarOf(1), curve.ScalarOf(1)
+	self, target := curve.ScalarOf(uint64(party)), curve.ScalarOf(uint64(at))
+	for p := range signers.Without(party).All() {
+		x := curve.ScalarOf(uint64(p))
+		above.Multiply(&above, new(curve.Scalar).Subtract(&x, &target))
+		below.Multiply(&below, x.Subtract(&x, &self))
+	}
+	return above.Multiply(&above, below.Invert(&below))
+}
+
+// Opens reports whether secret is the discrete logarithm of point.
+func Opens(secret curve.Scalar, point curve.Eighth) bool {
+	ok, err := curve.VarTimeCheck(secret.Negate(&secret), []curve.Scalar{curve.ScalarOf(1)}, []curve.Eighth{point})
+	return ok && err == nil
+}
+
+// products returns the points that the commitments stand for, D before E.
+func products(commitments ...frost.Commitment) ([]*edwards25519.Point, error) {
+	var eighths []curve.Eighth
+	for _, c := range commitments {
+		eighths = append(eighths, c.D, c.E)
+	}
+	encoded := make([]curve.Encoded, len(eighths))
+	if err := curve.Encode(encoded, eighths); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInputs, err)
+	}
+	points := make([]*edwards25519.Point, len(encoded))
+	for i := range encoded {
+		var err error
+		if points[i], err = new(edwards25519.Point).SetBytes(encoded[i][:]); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInputs, err)
+		}
+	}
+	return points, nil
+}
+
+func hashToScalar(parts ...[]byte) *curve.Scalar {
+	h := sha512.New()
+	for _, part := range parts {
+		h.Write(part)
+	}
+	s := curve.WideScalar((*[sha512.Size]byte)(h.Sum(nil)))
+	return &s
+}

@@ -1,0 +1,264 @@
+// Package stage runs a workload's cluster on one machine, and plays the hosts
+// under it: it owns every node's process, disk and links.
+package stage
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/harness/links"
+	"keelway.example/oncesig/internal/testing/harness/load"
+	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/watch"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// Config describes a stage.
+type Config struct {
+	Workload *workload.Workload
+	Scratch  *machine.Scratch
+	Binary   string
+	Binding  frost.Binding // zero means the default
+	// Each cell has seven parties and seven coordinators of its own. A workload's
+	// name for a node stands for that node in every cell.
+	Cells int
+}
+
+// Stage is a cluster and its hosts.
+type Stage struct {
+	Layout *dev.Layout
+	Watch  *watch.Watch
+
+	cfg       Config
+	net       *links.Net
+	spill     *os.File
+	originals []*node
+	busy      sync.WaitGroup // operations on nodes
+	failed    context.Context
+	fail      context.CancelCauseFunc
+
+	mu       sync.Mutex
+	zero     time.Time
+	nodes    []*node // clones too
+	clones   map[*workload.Occurrence][]*node
+	readings []meter.Reading
+	troubles []string
+	done     []Done
+	serial   int
+}
+
+// New writes the cluster's files and opens its links. Nothing runs yet.
+func New(cfg Config) (_ *Stage, err error) {
+	s := &Stage{cfg: cfg, clones: map[*workload.Occurrence][]*node{}}
+	s.failed, s.fail = context.WithCancelCause(context.Background())
+	if err := s.layOut(); err != nil {
+		return nil, err
+	}
+	if s.spill, err = os.Create(filepath.Join(s.Layout.Dir, "capture")); err != nil {
+		return nil, err
+	}
+	w := cfg.Workload
+	s.Watch = watch.New(s.Layout.Cluster.Manifest, s.spill)
+	s.net, err = links.New(links.Config{
+		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Seed: uint64(w.Seed),
+		Direct: len(w.Faults) == 0 && len(w.Cluster.RoundTrips) == 0,
+	})
+	for _, n := range s.originals {
+		if err == nil {
+			err = s.connect(n)
+		}
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// NameOf is what a workload calls a node.
+func NameOf(p ident.Peer) workload.Node {
+	if p.IsParty() {
+		return workload.Node{Number: int(p.Party)}
+	}
+	return workload.Node{Coordinator: true, Number: int(p.Coordinator-1)%workload.Parties + 1}
+}
+
+// Stock sets a party's pool as a workload says.
+func Stock(cfg *config.Party, c *workload.Cluster) {
+	// To a party, a starting level of zero means none.
+	cfg.Pool, cfg.PoolStart = int(c.Pool), max(1, int(*c.PoolStart))
+}
+
+func (s *Stage) layOut() error {
+	var errs []error
+	add := func(n *dev.Node) *node {
+		s.originals = append(s.originals, &node{Node: *n, end: &links.End{Node: NameOf(n.Peer), Address: n.Address}})
+		return s.originals[len(s.originals)-1]
+	}
+	layout, err := dev.Write(s.cfg.Scratch.Dir, dev.Plan{
+		Cells: s.cfg.Cells, Coordinators: s.cfg.Cells * workload.Parties, Binding: s.cfg.Binding,
+		Address: func() string {
+			address, err := s.cfg.Scratch.Address()
+			errs = append(errs, err)
+			return address
+		},
+		Party: func(n *dev.Node, cfg *config.Party) {
+			Stock(cfg, &s.cfg.Workload.Cluster)
+			add(n).party = cfg
+		},
+		Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
+			cfg.Client, cfg.TokenFile, cfg.Cell = "", "", new(ident.Cell((n.Peer.Coordinator-1)/workload.Parties))
+			add(n).coordinator = cfg
+		},
+	})
+	s.Layout, s.nodes = layout, slices.Clone(s.originals)
+	return errors.Join(append(errs, err)...)
+}
+
+// connect gives a node its disk, and routes that lead through the harness.
+func (s *Stage) connect(n *node) (err error) {
+	common := n.common()
+	common.Routes = nil
+	for _, t := range links.Targets(s.Layout.Cluster.Manifest, n.Peer) {
+		route, err := s.net.Listen(n.end, config.Route{Cell: t.Cell, Party: t.Party, Address: "127.0.0.1:0"})
+		if err != nil {
+			return err
+		}
+		common.Routes = append(common.Routes, route)
+	}
+	if n.party == nil {
+		return nil
+	}
+	if n.end.Fork == nil {
+		s.net.AddParty(n.Peer.Cell, n.end)
+	}
+	n.disk, err = machine.NewDisk(n.DataDir)
+	return err
+}
+
+// Start starts every node. The context that it returns ends if one crashes
+// before the load has begun.
+func (s *Stage) Start(ctx context.Context) (context.Context, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	context.AfterFunc(s.failed, func() { cancel(context.Cause(s.failed)) })
+	for _, n := range s.originals {
+		if err := s.start(n); err != nil {
+			return ctx, err
+		}
+	}
+	return ctx, nil
+}
+
+// Coordinators lists where clients connect.
+func (s *Stage) Coordinators() (list []load.Coordinator) {
+	for _, n := range s.Layout.Coordinators {
+		list = append(list, load.Coordinator{Name: NameOf(n.Peer), Number: n.Peer.Coordinator, URL: n.URL()})
+	}
+	return list
+}
+
+// AwaitStock returns once every party has the keys and has filled its pool.
+func (s *Stage) AwaitStock(ctx context.Context) error {
+	return meter.AwaitStock(ctx, int(s.cfg.Workload.Cluster.Keys), func() (parties []status.Party, err error) {
+		for _, n := range s.Layout.Parties {
+			p, statusErr := meter.Status(ctx, n.Admin)
+			parties, err = append(parties, p), errors.Join(err, statusErr)
+		}
+		return parties, err
+	})
+}
+
+func (s *Stage) all() []*node {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.nodes)
+}
+
+// Read takes a reading of every running process.
+func (s *Stage) Read(ctx context.Context) {
+	var asking sync.WaitGroup
+	for _, n := range s.all() {
+		if p := n.process.Load(); p != nil && p.Running() {
+			r := n.reading(p)
+			asking.Go(func() {
+				if r.Party {
+					r.Ask(ctx, n.Admin, n.disk)
+				}
+				s.keep(r)
+			})
+		}
+	}
+	asking.Wait()
+}
+
+func (s *Stage) keep(r meter.Reading) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readings = append(s.readings, r)
+}
+
+// Busiest returns the admin address of the party, or of the coordinator, that
+// has used most CPU among those that run.
+func (s *Stage) Busiest(party bool) (admin string) {
+	var most time.Duration
+	for _, n := range s.originals {
+		if p := n.process.Load(); n.Peer.IsParty() == party && p.Running() && p.Usage().CPU >= most {
+			admin, most = n.Admin, p.Usage().CPU
+		}
+	}
+	return admin
+}
+
+// Outcome is what happened on the stage.
+type Outcome struct {
+	Readings []meter.Reading
+	Faults   []Done
+	Troubles []string // crashes, and faults that could not be carried out
+}
+
+// Close ends the stage, and with it the use of its watch.
+func (s *Stage) Close() {
+	s.Stop()
+	s.spill.Close()
+}
+
+// Stop kills every node and closes the links. It may be called again.
+func (s *Stage) Stop() Outcome {
+	s.busy.Wait()
+	for _, n := range s.all() {
+		if p := n.process.Load(); p != nil {
+			p.Kill()
+		}
+	}
+	for _, n := range s.all() {
+		s.kill(n)
+	}
+	s.net.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Outcome{s.readings, s.done, s.troubles}
+}
+
+// AwaitReady returns once every party says that it is ready.
+func (s *Stage) AwaitReady(ctx context.Context) error {
+	return dev.AwaitReady(ctx, time.Minute, s.Layout.Parties...)
+}
+
+// CPU is what the originals' present processes have used.
+func (s *Stage) CPU() (total time.Duration) {
+	for _, n := range s.originals {
+		total += n.process.Load().Usage().CPU
+	}
+	return total
+}

@@ -1,0 +1,227 @@
+// Package trial runs one workload on one machine, from start to report.
+package trial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/testing/harness/capture"
+	"keelway.example/oncesig/internal/testing/harness/keyring"
+	"keelway.example/oncesig/internal/testing/harness/leaks"
+	"keelway.example/oncesig/internal/testing/harness/load"
+	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/report"
+	"keelway.example/oncesig/internal/testing/harness/stage"
+	"keelway.example/oncesig/internal/testing/harness/waits"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+// Options describe a trial.
+type Options struct {
+	Workload    *workload.Workload // scaled already
+	Scale       float64
+	Binary      string
+	Binding     frost.Binding // zero means the default
+	Cells       int
+	API         load.API
+	Connections int
+	Keep        string // a new directory to work in and leave behind
+	Profiles    string // a directory for CPU profiles
+	Progress    io.Writer
+}
+
+type trial struct {
+	Options
+	stage    *stage.Stage
+	evidence report.Evidence
+	began    time.Time
+}
+
+// Run returns an error only if the workload could not be run to its end.
+func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
+	scratch, err := machine.NewScratch(o.Keep)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, scratch.Close()) }()
+	t := &trial{Options: o, began: time.Now()}
+	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Binding: o.Binding, Cells: o.Cells}); err != nil {
+		return nil, err
+	}
+	defer t.stage.Close()
+	if err := load.Enrol(t.stage.Layout, o.Workload.Clients()); err != nil {
+		return nil, err
+	}
+	m, watch := t.stage.Layout.Cluster.Manifest, t.stage.Watch
+	t.evidence = report.Evidence{Workload: o.Workload, Setup: report.Setup{
+		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Connections: o.Connections, Cores: runtime.NumCPU(),
+	}}
+	watch.Waits = waits.New(m.Cluster())
+	if slices.Contains(o.Workload.Pass.Always, workload.NoWholeKey) {
+		if watch.Leaks, err = leaks.New(filepath.Join(scratch.Dir, "early-traffic")); err != nil {
+			return nil, err
+		}
+	}
+	if ctx, err = t.stage.Start(ctx); err != nil {
+		return nil, err
+	}
+	driver, err := t.prepare(ctx)
+	if err == nil {
+		t.perform(ctx, driver)
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := t.examine(); err != nil {
+		return nil, err
+	}
+	return report.New(&t.evidence), nil
+}
+
+func (t *trial) say(format string, args ...any) {
+	fmt.Fprintf(t.Progress, "%6.1f s  %s\n", time.Since(t.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// prepare brings the cluster to the state that time zero starts from.
+func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
+	layout, w := t.stage.Layout, t.Workload
+	user, err := load.LoadClient(layout.ManifestPath(), layout.ClientPath(), nil)
+	if err != nil {
+		return nil, err
+	}
+	clients, err := load.Dialers(layout, w.Clients(), t.API, nil)
+	if err != nil {
+		return nil, err
+	}
+	t.say("making %d keys in %s", w.Cluster.Keys, layout.Dir)
+	keys, err := t.makeKeys(ctx, user)
+	if err != nil {
+		return nil, fmt.Errorf("making keys: %w", err)
+	}
+	t.say("filling the pools to %d", *w.Cluster.PoolStart)
+	if err := t.stage.AwaitStock(ctx); err != nil {
+		return nil, err
+	}
+	t.evidence.Setup.StockS = time.Since(t.began).Round(time.Millisecond).Seconds()
+	if err := t.learnKeys(); err != nil {
+		return nil, fmt.Errorf("reading the keys off a disk: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return load.Connect(ctx, load.Config{
+		Workload: w, Part: load.Part{Of: 1}, Keys: keys, Coordinators: t.stage.Coordinators(),
+		Connections: t.Connections, Clients: clients, Down: t.stage.Down,
+	})
+}
+
+func (t *trial) makeKeys(ctx context.Context, user *load.Client) ([]client.KeyID, error) {
+	if err := t.stage.AwaitReady(ctx); err != nil {
+		return nil, err
+	}
+	n, began, cpu := int(t.Workload.Cluster.Keys), time.Now(), t.stage.CPU()
+	keys, err := user.Keys(ctx, t.stage.Coordinators(), n)
+	t.evidence.Setup.KeygenS = time.Since(began).Round(time.Millisecond).Seconds()
+	t.evidence.Setup.KeygenCPU = float64((t.stage.CPU() - cpu).Microseconds() / int64(n))
+	return keys, err
+}
+
+// learnKeys tells the checkers what the keys are.
+func (t *trial) learnKeys() error {
+	cluster, party, watch := t.stage.Layout.Cluster, t.stage.Layout.Parties[0], t.stage.Watch
+	transcripts, err := keyring.Transcripts(cluster, party.Peer, party.DataDir)
+	if err != nil {
+		return err
+	}
+	commitments, err := keyring.CommitmentsOf(transcripts)
+	if err != nil {
+		return err
+	}
+	if want := int(t.Workload.Cluster.Keys); len(commitments.Keys) < want {
+		return fmt.Errorf("%s holds %d of the %d keys", party.Name, len(commitments.Keys), want)
+	}
+	if watch.SetPublic(commitments.PublicShares()); watch.Leaks == nil {
+		return nil
+	}
+	secrets, err := keyring.Secrets(cluster, transcripts)
+	if err != nil {
+		return err
+	}
+	for _, n := range t.stage.Layout.Parties {
+		nonces, err := keyring.Nonces(cluster.Parties[n.Peer.Party-1], n.Peer.Cell, n.DataDir)
+		if secrets = append(secrets, nonces...); err != nil {
+			t.evidence.Notes = append(t.evidence.Notes, fmt.Sprintf("the nonces of %s were not searched for: %v", n.Name, err))
+		}
+	}
+	return watch.Leaks.Learn(secrets)
+}
+
+// perform runs the load and the faults, and measures the cluster meanwhile.
+func (t *trial) perform(ctx context.Context, driver *load.Driver) {
+	length := t.Workload.Duration.Duration()
+	t.say("running %q for %v", t.Workload.Name, length)
+	runtime.GC() // of the set-up's garbage, so that it does not fall into the first second
+	t.stage.Read(ctx)
+	zero := time.Now().Add(10 * time.Millisecond)
+	var aside sync.WaitGroup
+	aside.Go(func() { t.stage.Play(ctx, zero) })
+	over := make(chan struct{})
+	aside.Go(func() {
+		var err error
+		if t.evidence.Setup.Weather, err = meter.WatchWeather(filepath.Join(t.stage.Layout.Dir, "probe"), zero, over); err != nil {
+			t.evidence.Notes = append(t.evidence.Notes, fmt.Sprint("the harness could not write to the disk: ", err))
+		}
+	})
+	aside.Go(func() {
+		defer close(over)
+		for at := time.Duration(0); at < length && ctx.Err() == nil; {
+			at = min(at+meter.Interval, length)
+			time.Sleep(time.Until(zero.Add(at)))
+			t.stage.Read(ctx)
+		}
+	})
+	if t.Profiles != "" {
+		aside.Go(func() { t.profile(ctx, zero, length) })
+	}
+	t.evidence.Record = driver.Run(ctx, zero)
+	aside.Wait()
+}
+
+// examine stops the cluster and makes the checks that need all of the run.
+func (t *trial) examine() error {
+	t.say("checking")
+	outcome, e, watch := t.stage.Stop(), &t.evidence, t.stage.Watch
+	e.Readings, e.Faults, e.Troubles, e.Waits = outcome.Readings, outcome.Faults, outcome.Troubles, new(watch.Waits.Result())
+	var checks errgroup.Group
+	checks.Go(watch.Err)
+	checks.Go(func() (err error) {
+		e.Capture, err = capture.Judge(watch.Public, watch.Capture)
+		return err
+	})
+	if watch.Leaks == nil {
+		return checks.Wait()
+	}
+	for _, dir := range t.stage.Disks() {
+		checks.Go(func() error { return watch.Leaks.Disk(dir) })
+	}
+	for _, path := range t.stage.Logs() {
+		checks.Go(func() error { return watch.Leaks.Log(path) })
+	}
+	err := checks.Wait()
+	e.Leaks = new(watch.Leaks.Result())
+	return err
+}

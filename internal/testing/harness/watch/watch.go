@@ -1,0 +1,94 @@
+// Package watch hands the traffic that package links decrypts to the checkers.
+package watch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/harness/capture"
+	"keelway.example/oncesig/internal/testing/harness/leaks"
+	"keelway.example/oncesig/internal/testing/harness/solver"
+	"keelway.example/oncesig/internal/testing/harness/waits"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// sampleEvery checks about one share of each full block against its commitment.
+const sampleEvery = 1024
+
+// Watch is a links.Observer. Set Waits and Leaks, if wanted, before any traffic.
+type Watch struct {
+	Capture *capture.Capture
+	Waits   *waits.Checker
+	Leaks   *leaks.Scanner
+
+	public      atomic.Pointer[solver.PublicShares]
+	undecodable atomic.Int64
+}
+
+// New returns a watch whose capture overflows into spill.
+func New(m *manifest.Manifest, spill *os.File) *Watch {
+	w := &Watch{}
+	w.Capture = capture.New(capture.Config{
+		Binding: m.Binding, Public: w.Public, SampleEvery: sampleEvery, Seed: rand.Uint64(), Background: true, Spill: spill,
+	})
+	return w
+}
+
+// SetPublic supplies the verification shares, once the keys exist.
+func (w *Watch) SetPublic(public solver.PublicShares) { w.public.Store(&public) }
+
+// Public is a [solver.PublicShares].
+func (w *Watch) Public(u solver.Unknown) (curve.Eighth, bool) {
+	if public := w.public.Load(); public != nil {
+		return (*public)(u)
+	}
+	return curve.Eighth{}, false
+}
+
+// Err reports messages that the checkers could not read, and so did not check.
+func (w *Watch) Err() error {
+	if n := w.undecodable.Load(); n > 0 {
+		return fmt.Errorf("%d messages could not be decoded: the nodes and the harness speak different wire formats", n)
+	}
+	return nil
+}
+
+func (w *Watch) decode(message []byte) wire.Message {
+	m, err := wire.Decode(message)
+	if err != nil {
+		w.undecodable.Add(1)
+	}
+	return m
+}
+
+// Sent implements links.Observer.
+func (w *Watch) Sent(from, to ident.Peer, message []byte) {
+	t := wire.Type(message[0])
+	if w.Leaks != nil {
+		w.Leaks.Traffic(message, func() string { return fmt.Sprintf("a message of type %d from %v to %v", t, from, to) })
+	}
+	toWaits := w.Waits != nil && waits.Wants(t)
+	if !toWaits && !capture.Wants(t) {
+		return
+	}
+	m := w.decode(message)
+	w.Capture.Observe(capture.Process{Peer: from}, capture.Process{Peer: to}, m)
+	if toWaits {
+		w.Waits.Sent(from, to, m)
+	}
+}
+
+// Delivered implements links.Observer.
+func (w *Watch) Delivered(from, to ident.Peer, message []byte) {
+	if w.Waits == nil || wire.Type(message[0]) != wire.TypeReceipt {
+		return
+	}
+	if receipt, ok := w.decode(message).(*wire.Receipt); ok {
+		w.Waits.Delivered(from, to, receipt)
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/harness/hostile"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// A clone with a share that the attacker knows would give away the real one.
+func TestAWipedPartyIsOfferedForgedTranscripts(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.attackers.liars, w.attackers.lies = set(2, 3, 4), hostile.LiarConfig{}
+		w.open()
+		forged := 0
+		w.filter = func(pc parcel) bool {
+			m, _ := wire.Decode(append([]byte(nil), pc.encoded...))
+			fetched, ok := m.(*wire.Fetched)
+			if !ok || len(fetched.Records) == 0 {
+				return true
+			}
+			forged++
+			text := fetched.Records[0].Transcript
+			text[len(text)-1-w.rand.IntN(len(text)/2)] ^= 1
+			w.after(ms, parcel{pc.to, pc.kind, wire.Append(nil, fetched)}.deliver)
+			return false
+		}
+		wiped := w.replace(1, w.newDisk(nil, 0))
+		w.settle()
+		w.require(forged > 0 && wiped.party.Status().Keys == 0, "it took %d keys from %d forgeries", wiped.party.Status().Keys, forged)
+		w.reform(w.attackers.liars)
+		w.heal(set(1, 5, 6, 7))
+		w.demandProgress(recovery)
+	})
+}
+
+// The absent could be dealt garbage, and nobody would know until they were needed.
+func TestNoKeyIsMadeWithFourPresent(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.heal(set(1, 2, 3, 4))
+		w.create(c1, "third")
+		w.settle()
+		w.require(len(w.confirmed) == 2, "a key was confirmed")
+		w.heal(w.cluster.Everyone())
+		w.settle()
+		w.create(c1, "third")
+		w.settle()
+		w.reached(KeyMade)
+		w.heal(set(4, 5, 6, 7))
+		w.demandProgress(recovery)
+	})
+}
+
+func TestABadDealingConfirmsNothing(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.attackers.liars, w.attackers.lies = set(3), hostile.LiarConfig{Lies: hostile.BadDealings, Rate: 1}
+		c1, _ := w.open()
+		for range 6 {
+			w.create(c1, "third")
+			w.run(200 * ms)
+		}
+		w.require(w.first(3).liar.Told >= 6 && len(w.confirmed) == 2, "%d lies gave %d keys", w.first(3).liar.Told, len(w.confirmed))
+	})
+}
+
+func TestOneDiskBringsBackEveryKey(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		for p := range w.cluster.Everyone().Without(7).All() {
+			w.replace(p, w.newDisk(nil, 0))
+		}
+		w.settle()
+		w.heal(set(1, 2, 3, 4))
+		w.settle()
+		w.mustCarry(2, w.coordinators()...)
+	})
+}
+
+func TestEachLieIsSurvived(t *testing.T) {
+	for lie := hostile.Lies(1); lie < hostile.BadDealings; lie <<= 1 {
+		t.Run(lie.String(), func(t *testing.T) {
+			scenario(t, func(w *world) {
+				w.attackers.liars, w.attackers.lies = set(1, 2, 3), hostile.LiarConfig{Lies: lie, Rate: 1}
+				w.boot(2)
+				w.run(300 * ms)
+				r := w.fresh(w.coordinators()[0])
+				for _, via := range w.coordinators() {
+					w.ask(via, r)
+				}
+				w.demandProgress(amongLiars)
+				w.require(w.first(1).liar.Told+w.first(2).liar.Told+w.first(3).liar.Told > 0, "nobody lied")
+			})
+		})
+	}
+}
+
+func TestEachTrickLeavesOthersServed(t *testing.T) {
+	for trick := hostile.Tricks(1); trick < hostile.AllTricks; trick <<= 1 {
+		t.Run(trick.String(), func(t *testing.T) {
+			scenario(t, func(w *world) {
+				w.attackers.cheat, w.attackers.tricks = 1, hostile.CoordinatorConfig{Tricks: trick, Rate: 1}
+				w.overhear()
+				c1, c2 := w.open()
+				signed := w.load(4, c1, c2)
+				w.require(c1.cheat.Played > 0 && signed[1] == 8, "after %d tricks, %d of 8 were signed", c1.cheat.Played, signed[1])
+			})
+		})
+	}
+}
+
+func TestAnOldPolicyMakesNoKey(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		amended := *w.fixture
+		amended.Policies = slices.Clone(amended.Policies)
+		if err := amended.Amend(1, func(r *policy.Rules) { r.Clients[0].Create = nil }); err != nil {
+			t.Fatal(err)
+		}
+		w.first(1).step(func(p *process) { p.party.SetPolicy(amended.Policies[0]) })
+		w.settle()
+		w.eaten = 1 << wire.TypePolicyCopy
+		w.replace(1, w.snapshots[1][0])
+		w.settle()
+		w.create(c1, "forbidden")
+		w.run(recovery)
+		w.require(len(w.labels) == 0, "a key was made for a client that party 1 no longer lets make any")
+	})
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+func TestRetriesSoonStopBurningNonces(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		var signed []request
+		for range 8 {
+			signed = append(signed, w.fresh(c1))
+			w.mustSign(c1, signed[len(signed)-1])
+		}
+		w.settle()
+		w.mustSign(c2, signed[0])
+		spends := tap[*wire.Spend](w)
+		for _, r := range signed {
+			w.mustSign(c1, r)
+			w.mustSign(c2, r)
+		}
+		w.require(len(*spends) == 0, "retries caused %d spends", len(*spends))
+		// The guess is wrong for these, and they are signed all the same.
+		for range 4 {
+			w.mustSign(c2, w.fresh(c1))
+		}
+	})
+}
+
+func TestAStandbyCoordinatorLeasesFewLanes(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.standby = true
+		leases := tap[*wire.Lease](w)
+		c1, c2 := w.open()
+		for range 8 {
+			r := w.fresh(c1)
+			w.await(w.submit(c1, r)[0], w.submit(c2, r)[0])
+			w.mustSign(c2, r)
+		}
+		w.settle()
+		held := map[ident.PanelID]bool{}
+		for _, lease := range *leases {
+			if lease.from == c2 {
+				held[lease.m.Lane] = lease.m.Want > lease.m.Done
+			}
+		}
+		count := 0
+		for _, yes := range held {
+			if yes {
+				count++
+			}
+		}
+		w.require(count >= 1 && count <= 4, "it holds leases in %d lanes", count)
+	})
+}
+
+// A party that has just started assumes that clients are being served. A block
+// takes it a millisecond on average, so unpaced it would make one in each.
+func TestSpareRestockingLeavesTheCoresMostlyFree(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		w.restart(w.first(2))
+		p := w.restart(w.first(1))
+		var madeAt []time.Duration
+		w.require(w.runUntil(1900*ms, func() bool {
+			s := p.party.Status()
+			for uint64(len(madeAt)*w.tuning.BlockSize) < s.GeneratedTotal {
+				madeAt = append(madeAt, w.now)
+			}
+			return s.PoolFull && s.Reserve.Whole
+		}), "the pool does not fill")
+		const blocks = 16 // the last go to the reserve
+		took := madeAt[len(madeAt)-1] - madeAt[len(madeAt)-1-blocks]
+		w.require(took > 2*blocks*ms, "%d blocks were made in %v", blocks, took)
+	})
+}

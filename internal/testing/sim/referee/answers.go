@@ -1,0 +1,114 @@
+package referee
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// Patience is how long a call may wait for its answer, by its coordinator's clock.
+const Patience = time.Second
+
+// history is what clients have asked and been told about one ID.
+type history struct {
+	requests  int // different ones approved
+	signed    bool
+	request   request
+	signature [64]byte
+}
+
+// Asked is a call that a coordinator has been given.
+type Asked struct {
+	call     *service.Call
+	answered bool
+	// wasSigned means that a client held the ID's signature before this call.
+	wasSigned bool
+}
+
+func requestOf(call *service.Call) request {
+	return request{name{call.ID.Stamp.Panel, call.ID.Name}, call.Key, sha256.Sum256(call.Message)}
+}
+
+func (r *Referee) historyOf(id ident.RequestID) *history {
+	n := name{id.Stamp.Panel, id.Name}
+	if r.history[n] == nil {
+		r.history[n] = &history{}
+	}
+	return r.history[n]
+}
+
+// Approve notes that a client has tagged a request to sign.
+func (r *Referee) Approve(call *service.Call) {
+	if req := requestOf(call); !r.approved[req] {
+		r.approved[req] = true
+		r.historyOf(call.ID).requests++
+	}
+}
+
+// Ask notes that a coordinator is being given a call.
+func (r *Referee) Ask(call *service.Call) *Asked {
+	return &Asked{call: call, wasSigned: r.historyOf(call.ID).signed}
+}
+
+// Overdue notes that an undisturbed coordinator has had the call for longer than Patience.
+func (r *Referee) Overdue(a *Asked) {
+	if !a.answered {
+		r.fault(ErrAnswers, "%q has no answer", a.call.ID.Name)
+	}
+}
+
+// Answer judges what an honest coordinator has answered.
+func (r *Referee) Answer(a *Asked) {
+	call := a.call
+	if a.answered {
+		r.fault(ErrAnswers, "%q was answered twice", call.ID.Name)
+	}
+	a.answered = true
+	if call.Refusal != nil {
+		r.refused(a)
+		return
+	}
+	req, h := requestOf(call), r.historyOf(call.ID)
+	repeat := h.signed && h.request == req && h.signature == call.Signature
+	switch {
+	case repeat:
+		return
+	case !ed25519.Verify(call.Key[:], call.Message, call.Signature[:]):
+		r.fault(ErrInvalid, "for %q", call.ID.Name)
+	case r.Threat.Broken != 0:
+	case !r.approved[req]:
+		r.fault(ErrUnapproved, "%q returned a signature of %q", call.ID.Name, call.Message)
+	case h.signed && h.request != req:
+		r.fault(ErrTwoMessages, "%q returned signatures of two", call.ID.Name)
+	case h.signed && !r.Threat.Dishonest:
+		r.fault(ErrTwoSignatures, "%q", call.ID.Name)
+	}
+	h.signed, h.request, h.signature = true, req, call.Signature
+}
+
+// refused checks the refusals that tell a caller to give up. Hosts may cost time,
+// but they cannot make one of these untrue.
+func (r *Referee) refused(a *Asked) {
+	call := a.call
+	if r.Threat.Broken != 0 || r.Threat.Dishonest || !call.Lookup && !r.approved[requestOf(call)] {
+		return
+	}
+	var untrue bool
+	switch call.Refusal.Code {
+	case service.Retry, service.OutcomeUnknown:
+	case service.Conflict:
+		untrue = r.historyOf(call.ID).requests < 2
+	case service.NotFound:
+		untrue = !call.Lookup || a.wasSigned
+	case service.UnknownKey:
+		untrue = r.Threat.Tampered != r.cluster.Everyone()
+	default:
+		untrue = true
+	}
+	if untrue {
+		r.fault(ErrFalseRefusal, "%q: %v", call.ID.Name, call.Refusal)
+	}
+}

@@ -1,0 +1,117 @@
+package referee_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"testing"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/harness/capture"
+	"keelway.example/oncesig/internal/testing/harness/solver"
+	"keelway.example/oncesig/internal/testing/sim/referee"
+)
+
+var (
+	private = ed25519.NewKeyFromSeed(make([]byte, 32))
+	key     = ident.Key(private[32:])
+	party   = capture.Process{Peer: ident.Peer{Party: 1}}
+	asker   = ident.Peer{Coordinator: 1}
+)
+
+func signed(message string) *service.Call {
+	return &service.Call{ID: ident.RequestID{Name: "job"}, Key: key, Message: []byte(message), Signature: [64]byte(ed25519.Sign(private, []byte(message)))}
+}
+
+func refused(code service.Code) *service.Call {
+	call := signed("pay")
+	call.Refusal, call.Lookup = &service.Refusal{Code: code}, code == service.NotFound
+	return call
+}
+
+func answer(r *referee.Referee, calls ...*service.Call) {
+	for _, call := range calls {
+		r.Approve(call)
+		r.Answer(r.Ask(call))
+	}
+}
+
+// lease has the party publish its one nonce for a lane.
+func lease(r *referee.Referee, lane byte) {
+	m := &wire.Leased{Lane: ident.PanelID{lane}, Block: ident.Block{Party: 1}, Commitments: make([]frost.Commitment, 1)}
+	frost.NewNonces(&frost.Seed{}, nil).Commit(m.Commitments)
+	r.Sent(party, asker, m)
+}
+
+// release has the party answer a batch with a share under that nonce, and no receipts.
+func release(r *referee.Referee, message string, share byte) {
+	lease(r, 1)
+	item := wire.Item{Subject: wire.Subject{Name: "job", Key: key}, Message: []byte(message)}
+	r.Deliver(asker, party, &wire.Spend{Blocks: []ident.Block{{Party: 1}}, Items: []wire.Item{item}}, func() {})
+	r.Sent(party, asker, &wire.Shares{Block: ident.Block{Party: 1}, Verdicts: []wire.Verdict{wire.Released}, Shares: []frost.Share{{share}}})
+}
+
+func TestEveryCheckCanFail(t *testing.T) {
+	broken := referee.Threat{Broken: 1 << 2}
+	for _, c := range []struct {
+		name   string
+		threat referee.Threat
+		want   error
+		play   func(*referee.Referee)
+	}{
+		{name: "a retry", play: func(r *referee.Referee) { answer(r, refused(service.Retry), signed("pay"), signed("pay")) }},
+		{name: "an invalid signature", threat: broken, want: referee.ErrInvalid, play: func(r *referee.Referee) {
+			call := signed("pay")
+			call.Signature[40]++
+			answer(r, call)
+		}},
+		{name: "two messages", threat: referee.Threat{Dishonest: true}, want: referee.ErrTwoMessages, play: func(r *referee.Referee) {
+			answer(r, signed("pay"), signed("steal"))
+		}},
+		{name: "two messages among liars", threat: broken, play: func(r *referee.Referee) { answer(r, signed("pay"), signed("steal")) }},
+		{name: "an unapproved signature", want: referee.ErrUnapproved, play: func(r *referee.Referee) { r.Answer(r.Ask(signed("steal"))) }},
+		{name: "no answer", want: referee.ErrAnswers, play: func(r *referee.Referee) { r.Overdue(r.Ask(signed("pay"))) }},
+		{name: "two answers", want: referee.ErrAnswers, play: func(r *referee.Referee) {
+			asked := r.Ask(refused(service.Retry))
+			r.Answer(asked)
+			r.Answer(asked)
+		}},
+		{name: "a false conflict", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) { answer(r, refused(service.Conflict)) }},
+		{name: "a true conflict", play: func(r *referee.Referee) { answer(r, signed("other"), refused(service.Conflict)) }},
+		{name: "a false denial", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) { answer(r, refused(service.Denied)) }},
+		{name: "a false unknown key", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) { answer(r, refused(service.UnknownKey)) }},
+		{name: "a false not found", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) {
+			answer(r, signed("pay"), refused(service.NotFound))
+		}},
+		{name: "a false alarm", threat: referee.Threat{Tampered: 1 << 2}, want: referee.ErrFalseAlarm, play: func(r *referee.Referee) {
+			r.Alarm(status.RolledBack, 1, "")
+		}},
+		{name: "a true alarm", threat: referee.Threat{Tampered: 1 << 2}, play: func(r *referee.Referee) { r.Alarm(status.Forked, 2, "") }},
+		{name: "an honest party blamed", threat: referee.Threat{Tampered: 1 << 2}, want: referee.ErrFalseAlarm, play: func(r *referee.Referee) {
+			r.Alarm(status.BadShare, 2, "")
+		}},
+		{name: "a block in two lanes", threat: broken, want: referee.ErrTwoLanes, play: func(r *referee.Referee) {
+			lease(r, 1)
+			lease(r, 2)
+		}},
+		{name: "a share without receipts", want: referee.ErrUnwitnessed, play: func(r *referee.Referee) { release(r, "pay", 1) }},
+		{name: "an unapproved share", threat: broken, want: referee.ErrUnapproved, play: func(r *referee.Referee) { release(r, "steal", 1) }},
+		{name: "a nonce used twice", threat: broken, want: capture.ErrReuse, play: func(r *referee.Referee) {
+			r.Approve(signed("pay"))
+			release(r, "pay", 1)
+			release(r, "pay", 2)
+		}},
+	} {
+		unknown := func(solver.Unknown) (curve.Eighth, bool) { return curve.Eighth{}, false }
+		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3, Public: unknown})
+		r.Threat = c.threat
+		c.play(r)
+		if _, err := r.Judge(); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, not %v", c.name, err, c.want)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+// Package approval lets a party check for itself that a client asked for
+// something (rule 16).
+//
+// The client hashes what it wants into a digest, and sends one tag on that
+// digest for each party. A tag's key is agreed between the client and that
+// party alone, so neither a coordinator nor other parties can make one.
+package approval
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// The domains are of one length, and only the last field of a digest varies in
+// length, so different requests never share an input.
+const (
+	domainSign   = "oncesig1 sign"
+	domainLookup = "oncesig1 look"
+	domainOther  = "oncesig1 misc"
+)
+
+// Sign is the digest of a request to sign.
+func Sign(cluster ident.ClusterID, id ident.RequestID, key ident.Key, messageHash ident.Digest) ident.Digest {
+	return sha256.Sum256(AppendSign(make([]byte, 0, 144+ident.MaxName), cluster, id, key, messageHash))
+}
+
+// AppendSign appends the text that Sign hashes.
+func AppendSign(b []byte, cluster ident.ClusterID, id ident.RequestID, key ident.Key, messageHash ident.Digest) []byte {
+	b = append(append(b, domainSign...), cluster[:]...)
+	return appendID(append(append(b, key[:]...), messageHash[:]...), id)
+}
+
+// Lookup is the digest of a request to see a stored result.
+func Lookup(cluster ident.ClusterID, id ident.RequestID) ident.Digest {
+	b := append(append(make([]byte, 0, 80+ident.MaxName), domainLookup...), cluster[:]...)
+	return sha256.Sum256(appendID(b, id))
+}
+
+// Other is the digest of any other request, such as one to make or list keys.
+func Other(cluster ident.ClusterID, purpose string, body []byte) ident.Digest {
+	bodyHash := sha256.Sum256(body)
+	b := append(append(make([]byte, 0, 160), domainOther...), cluster[:]...)
+	return sha256.Sum256(append(append(b, bodyHash[:]...), purpose...))
+}
+
+func appendID(b []byte, id ident.RequestID) []byte {
+	b = binary.BigEndian.AppendUint16(append(b, id.Stamp.Panel[:]...), uint16(id.Stamp.Cell))
+	return append(b, id.Name...)
+}

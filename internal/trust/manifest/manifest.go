@@ -1,0 +1,186 @@
+// Package manifest says who is in a cluster and where they listen.
+//
+// A manifest counts only when every operator has signed it. The cluster ID
+// covers the threshold, the binding and the parties' cards, so a later
+// revision of the same cluster can change only its cells and coordinators.
+package manifest
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// DefaultBinding is the binding of a new cluster unless its operators choose.
+const DefaultBinding = frost.FROST3
+
+// Limits on a manifest.
+const (
+	MaxCells        = 256
+	MaxCoordinators = 1024
+)
+
+// Reasons why a manifest is refused.
+var (
+	ErrInvalid   = errors.New("invalid manifest")
+	ErrUnsigned  = errors.New("the manifest is not signed by every operator")
+	ErrSignature = errors.New("the manifest was changed after it was signed")
+	ErrStranger  = errors.New("the admin key is not in the manifest")
+)
+
+// Cell is one group of n party processes.
+type Cell struct {
+	Number    ident.Cell
+	Addresses []string // host:port of party p at index p-1
+}
+
+// Contents is what the operators sign. In a [Manifest] each list is in rising
+// order of number.
+type Contents struct {
+	Revision     uint64
+	Threshold    int
+	Binding      frost.Binding
+	Parties      []Card // party p at index p-1
+	Coordinators []Card
+	Cells        []Cell
+}
+
+// Manifest is valid contents and the signatures gathered so far. Only Sign and
+// Merge change it; to change its contents, call [Manifest.Revise].
+type Manifest struct {
+	Contents
+	cluster    ident.Cluster
+	signatures [ident.MaxParties][]byte
+}
+
+// New checks the contents and returns a manifest that nobody has signed.
+func New(c Contents) (*Manifest, error) {
+	c = c.clone()
+	byNumber := func(a, b Card) int { return cmp.Compare(a.Number, b.Number) }
+	slices.SortFunc(c.Parties, byNumber)
+	slices.SortFunc(c.Coordinators, byNumber)
+	slices.SortFunc(c.Cells, func(a, b Cell) int { return cmp.Compare(a.Number, b.Number) })
+	if err := c.check(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	id := sha256.Sum256(codec.Append([]byte("oncesig cluster v1"), func(out *codec.Codec) {
+		codec.Uint(out, &c.Threshold)
+		codec.Uint(out, &c.Binding)
+		codec.List(out, &c.Parties, ident.MaxParties, (*Card).appendTo)
+	}))
+	return &Manifest{Contents: c, cluster: ident.Cluster{ID: id, Threshold: c.Threshold, Parties: len(c.Parties)}}, nil
+}
+
+func (c Contents) clone() Contents {
+	c.Parties, c.Coordinators, c.Cells = slices.Clone(c.Parties), slices.Clone(c.Coordinators), slices.Clone(c.Cells)
+	for i := range c.Cells {
+		c.Cells[i].Addresses = slices.Clone(c.Cells[i].Addresses)
+	}
+	return c
+}
+
+// Revise returns the next revision, unsigned, as edit leaves it.
+func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
+	c := m.clone()
+	c.Revision++
+	edit(&c)
+	next, err := New(c)
+	if err == nil && next.cluster != m.cluster {
+		return nil, fmt.Errorf("%w: a revision cannot change the parties, the threshold or the binding", ErrInvalid)
+	}
+	return next, err
+}
+
+// Cluster is the cluster's ID and shape. It costs a copy.
+func (m *Manifest) Cluster() ident.Cluster { return m.cluster }
+
+// Party is the card of party p, or nil.
+func (m *Manifest) Party(p ident.Party) *Card {
+	if p < 1 || int(p) > len(m.Parties) {
+		return nil
+	}
+	return &m.Parties[p-1]
+}
+
+// Coordinator is the card of the coordinator with that number, or nil.
+func (m *Manifest) Coordinator(number uint16) *Card {
+	if i := slices.IndexFunc(m.Coordinators, func(c Card) bool { return c.Number == number }); i >= 0 {
+		return &m.Coordinators[i]
+	}
+	return nil
+}
+
+// Cell is the cell with that number, or nil.
+func (m *Manifest) Cell(number ident.Cell) *Cell {
+	if i := slices.IndexFunc(m.Cells, func(c Cell) bool { return c.Number == number }); i >= 0 {
+		return &m.Cells[i]
+	}
+	return nil
+}
+
+// Digest is the hash of the contents, whatever their spelling in a file.
+func (m *Manifest) Digest() ident.Digest {
+	return sha256.Sum256(codec.Append([]byte("oncesig revision v1"), func(out *codec.Codec) {
+		out.Fixed(m.cluster.ID[:])
+		codec.Uint(out, &m.Revision)
+		codec.List(out, &m.Coordinators, MaxCoordinators, (*Card).appendTo)
+		codec.List(out, &m.Cells, MaxCells, func(c *Cell, out *codec.Codec) {
+			codec.Uint(out, &c.Number)
+			codec.List(out, &c.Addresses, ident.MaxParties, func(a *string, out *codec.Codec) { out.String(a, maxAddress) })
+		})
+	}))
+}
+
+func (m *Manifest) signedBytes() []byte {
+	digest := m.Digest()
+	return append([]byte("oncesig manifest v1\x00"), digest[:]...)
+}
+
+// Sign adds the signature of the operator whose admin key this is.
+func (m *Manifest) Sign(admin ed25519.PrivateKey) error {
+	i := slices.IndexFunc(m.Parties, func(c Card) bool { return c.Admin.Equal(admin.Public()) })
+	if i < 0 {
+		return ErrStranger
+	}
+	m.signatures[i] = ed25519.Sign(admin, m.signedBytes())
+	return nil
+}
+
+// Merge adds the signatures on another copy of the same contents.
+func (m *Manifest) Merge(other *Manifest) error {
+	if m.Digest() != other.Digest() {
+		return fmt.Errorf("%w: the copies differ in more than their signatures", ErrInvalid)
+	}
+	for i, signature := range other.signatures {
+		if signature != nil {
+			m.signatures[i] = signature
+		}
+	}
+	return nil
+}
+
+// Signers is the set of parties whose operators have signed.
+func (m *Manifest) Signers() ident.PartySet {
+	var set ident.PartySet
+	for p := range m.cluster.Everyone().All() {
+		if m.signatures[p-1] != nil {
+			set = set.With(p)
+		}
+	}
+	return set
+}
+
+// Complete returns [ErrUnsigned] unless every operator has signed.
+func (m *Manifest) Complete() error {
+	if missing := m.cluster.Everyone() &^ m.Signers(); missing != 0 {
+		return fmt.Errorf("%w: those of parties %v must still run `oncesig manifest sign`", ErrUnsigned, missing)
+	}
+	return nil
+}

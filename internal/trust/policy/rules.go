@@ -1,0 +1,118 @@
+// Package policy is each party's own list of who may use which keys (rule 16).
+//
+// A policy is signed by the party's operator, names its cluster and party, and
+// has a version that rises with each change, so that peers can tell an old one.
+package policy
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"keelway.example/oncesig/internal/host/textfile"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// AnyGroup stands for every group, present and future.
+const AnyGroup = "*"
+
+// Limits on a policy.
+const (
+	MaxBytes = 2 << 20 // when encoded: room for 65,000 disabled keys
+	MaxName  = 128     // bytes in the name of a client or a group
+)
+
+// Reasons why a policy is refused.
+var (
+	ErrInvalid   = errors.New("invalid policy")
+	ErrForeign   = errors.New("the policy is not this party's")
+	ErrSignature = errors.New("the policy was changed after it was signed, or signed with another admin key")
+)
+
+// Client is what one client may do.
+type Client struct {
+	Name   string // the operator's own word for it
+	Key    secret.ClientKey
+	Use    []string // groups whose keys it may sign with
+	Create []string // groups in which it may make keys
+}
+
+// Run is the start of an incarnation, as status shows it.
+type Run [8]byte
+
+// ParseRun reads the 16 hex digits of an incarnation, alone or as in "p3/...".
+func ParseRun(text string) (Run, error) {
+	var r Run
+	text = text[strings.IndexByte(text, '/')+1:]
+	if textfile.Hex(text).Into(r[:], "") != nil {
+		return r, errors.New("an incarnation is the 16 hex digits that `oncesig status` shows")
+	}
+	return r, nil
+}
+
+func (r Run) String() string { return string(textfile.ToHex(r[:])) }
+
+// Rules is what a policy says. Whatever it does not allow is denied.
+type Rules struct {
+	Clients     []Client
+	Disabled    []ident.Key // keys that nobody may use
+	Quarantined []Run       // the party's own incarnations that its operator disowns
+}
+
+// canonical returns a deep copy with every list sorted and free of repeats.
+func (r Rules) canonical() Rules {
+	r.Clients = slices.Clone(r.Clients)
+	slices.SortStableFunc(r.Clients, func(a, b Client) int { return cmp.Compare(a.Name, b.Name) })
+	for i := range r.Clients {
+		c := &r.Clients[i]
+		c.Use, c.Create = sortedSet(c.Use, strings.Compare), sortedSet(c.Create, strings.Compare)
+	}
+	r.Disabled = sortedSet(r.Disabled, func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) })
+	r.Quarantined = sortedSet(r.Quarantined, func(a, b Run) int { return bytes.Compare(a[:], b[:]) })
+	return r
+}
+
+func sortedSet[T comparable](list []T, compare func(a, b T) int) []T {
+	return slices.Compact(slices.SortedFunc(slices.Values(list), compare))
+}
+
+// check expects canonical rules.
+func (r Rules) check() error {
+	names := make(map[secret.ClientKey]string, len(r.Clients))
+	for i, c := range r.Clients {
+		if err := checkName(c.Name); err != nil {
+			return fmt.Errorf("client name %w", err)
+		}
+		if i > 0 && c.Name == r.Clients[i-1].Name {
+			return fmt.Errorf("two clients are named %q; choose another name", c.Name)
+		}
+		if other, taken := names[c.Key]; taken {
+			return fmt.Errorf("clients %q and %q have the same key; a client is listed once", other, c.Name)
+		}
+		names[c.Key] = c.Name
+		for _, group := range slices.Concat(c.Use, c.Create) {
+			if err := checkName(group); err != nil {
+				return fmt.Errorf("group %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+func checkName(name string) error {
+	switch {
+	case name == "" || len(name) > MaxName:
+		return fmt.Errorf("%.40q must be 1 to %d bytes", name, MaxName)
+	case !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return fmt.Errorf("%q must be printable text", name)
+	case name != strings.TrimSpace(name):
+		return fmt.Errorf("%q must not start or end with a space", name)
+	}
+	return nil
+}

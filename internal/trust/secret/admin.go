@@ -1,0 +1,78 @@
+package secret
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"keelway.example/oncesig/internal/host/textfile"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// Admin is an operator's key. It signs manifests and its own party's policy,
+// and is never needed on the party's host.
+type Admin struct {
+	Party ident.Party
+	root
+	card    ident.Digest // its party's, so that it signs for no impostor
+	signing func() ed25519.PrivateKey
+}
+
+func newAdmin(r root, party ident.Party) *Admin {
+	return &Admin{Party: party, root: r, signing: r.signingKey("admin")}
+}
+
+// Key is the signing key.
+func (a *Admin) Key() ed25519.PrivateKey { return a.signing() }
+
+// Check returns nil if m holds the operator's own card, unchanged.
+func (a *Admin) Check(m *manifest.Manifest) error {
+	return holds(m.Party(a.Party), a.card, "party", int(a.Party))
+}
+
+// Sign adds the operator's signature to m if it passes [Admin.Check].
+func (a *Admin) Sign(m *manifest.Manifest) error {
+	if err := a.Check(m); err != nil {
+		return err
+	}
+	return m.Sign(a.Key())
+}
+
+var adminFormat = secretFormat("secret admin key", "It signs manifests and one party's policy. Keep it off that party's host.")
+
+type adminFile struct {
+	textfile.Header
+	Party ident.Party  `toml:"party"`
+	Card  textfile.Hex `toml:"card"`
+	rootText
+}
+
+func (a *Admin) encode() []byte {
+	return adminFormat.Encode(&adminFile{
+		Party: a.Party, Card: textfile.ToHex(a.card[:]), rootText: a.text(adminFormat, []byte{byte(a.Party)}, a.card[:]),
+	})
+}
+
+// Save writes the key to a new file that only its owner can read.
+func (a *Admin) Save(path string) error { return adminFormat.Create(path, a.encode()) }
+
+// LoadAdmin reads an operator's key.
+func LoadAdmin(path string) (*Admin, error) { return textfile.Load(adminFormat, path, parseAdmin) }
+
+func parseAdmin(text []byte) (*Admin, error) {
+	var file adminFile
+	if err := adminFormat.Decode(text, &file); err != nil {
+		return nil, err
+	}
+	var card ident.Digest
+	if err := file.Card.Into(card[:], "card"); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	r, err := file.open(adminFormat, []byte{byte(file.Party)}, card[:])
+	if err != nil {
+		return nil, err
+	}
+	a := newAdmin(r, file.Party)
+	a.card = card
+	return a, nil
+}
