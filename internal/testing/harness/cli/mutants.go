@@ -27,7 +27,7 @@ func newMutantsCmd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			breaks, err := mutants.Load("test/mutants.toml")
+			breaks, err := mutants.Load("test/mutants")
 			if err != nil {
 				return err
 			}
@@ -52,7 +52,7 @@ func newMutantsCmd() *cobra.Command {
 	}
 	cmd.Flags().IntSliceVar(&rules, "rule", nil, "only the breaks of these rules")
 	cmd.Flags().BoolVar(&check, "check", false, "only check that the substitutions still apply")
-	cmd.Flags().BoolVar(&table, "table", false, "only print the table of docs/testing.md")
+	cmd.Flags().BoolVar(&table, "table", false, "only print the breaks and their tests, in Markdown")
 	return cmd
 }
 

@@ -44,22 +44,31 @@ type Break struct {
 
 func (b *Break) String() string { return fmt.Sprintf("rule %d, %s", b.Rule, b.What) }
 
-// Load reads a list of breaks, which must leave no rule out.
-func Load(path string) ([]Break, error) {
-	text, err := os.ReadFile(path)
+// Load reads every list of breaks in dir. Together they must leave no rule out.
+func Load(dir string) ([]Break, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, "*.toml"))
 	if err != nil {
 		return nil, err
 	}
-	var file struct{ Break []Break }
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	var breaks []Break
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		var file struct{ Break []Break }
+		if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		breaks = append(breaks, file.Break...)
 	}
 	for rule := 1; rule <= Rules; rule++ {
-		if !slices.ContainsFunc(file.Break, func(b Break) bool { return b.Rule == rule }) {
-			return nil, fmt.Errorf("%s: %w: %d", path, ErrUnbroken, rule)
+		if !slices.ContainsFunc(breaks, func(b Break) bool { return b.Rule == rule }) {
+			return nil, fmt.Errorf("%s: %w: %d", dir, ErrUnbroken, rule)
 		}
 	}
-	return file.Break, nil
+	slices.SortStableFunc(breaks, func(a, b Break) int { return a.Rule - b.Rule })
+	return breaks, nil
 }
 
 // Apply returns the broken text of each file, by its path under the module at root.

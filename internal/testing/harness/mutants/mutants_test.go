@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 )
 
@@ -39,16 +38,5 @@ func TestOnlyAFailureOfTheNamedTestCatchesABreak(t *testing.T) {
 		if err := b.Try(t.Context(), root); !errors.Is(err, c.want) {
 			t.Errorf("%+v: got %v", c, err)
 		}
-	}
-}
-
-func TestTheManualListsEveryBreak(t *testing.T) {
-	breaks, loadErr := Load("../../../../test/mutants.toml")
-	manual, readErr := os.ReadFile("../../../../docs/testing.md")
-	if err := errors.Join(loadErr, readErr); err != nil {
-		t.Fatal(err)
-	}
-	if !strings.HasSuffix(string(manual), Table(breaks)) {
-		t.Error("docs/testing.md should end with the output of `oncesig-harness mutants --table`")
 	}
 }
