@@ -21,7 +21,7 @@ var (
 )
 
 // oldestVersion is the oldest wire version that this build speaks.
-const oldestVersion = 2
+const oldestVersion = 3
 
 // Each end signs under its own label, so a hello cannot be sent back to its maker.
 const (
