@@ -50,19 +50,19 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	}
 	defer listener.Close()
 
-	r := newRouter(cfg, api.Secret.Number, credentials, log)
-	r.adopt(api.Manifest)
-	defer r.close()
-	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, r.adopt))
+	r, latency := newRouter(cfg, api.Secret.Number, credentials, log), metrics.NewLatency()
+	r.Adopt(api.Manifest)
+	defer r.Close()
+	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, r.Adopt))
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.local, unready: r.unready, metrics: metrics.Coordinator(api.Manifest.Cluster(), r.local, r.Ready, r.latency, anyRefused(watchers)),
+		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(api.Manifest.Cluster(), r.Local, r.Ready, latency, anyRefused(watchers)),
 	}.serve(cfg.Admin)
 	if err != nil {
 		return err
 	}
 	defer stopAdmin()
 
-	api.Signer, api.Keys, api.Log = r, cellKeys{r}, log
+	api.Signer, api.Keys, api.Log = timedSigner{r, latency}, r.Keys(), log
 	server := apiserver.New(api)
 	ctx, cancel := context.WithCancel(ctx)
 	var serveErr error
@@ -71,12 +71,12 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 		defer cancel()
 		serveErr = server.Serve(rawconn.Listener{TCPListener: listener})
 	})
-	running.Go(func() { r.tend(ctx) })
+	running.Go(func() { r.Tend(ctx) })
 	log.Info("coordinator started", "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,
 		"holds_client_key", api.Client != nil, "manifest_revision", api.Manifest.Revision)
 
 	watch(ctx, log, watchers...)
-	r.stopping.Store(true)
+	r.Drain()
 	patience, giveUp := context.WithTimeout(context.Background(), stopWait)
 	defer giveUp()
 	if err := server.Shutdown(patience); err != nil {

@@ -1,4 +1,4 @@
-package daemon
+package router
 
 import (
 	"math/rand/v2"
@@ -52,17 +52,17 @@ func (d *detour) steer(options []option, calls int64, lucky bool) {
 	}
 }
 
-func (r *router) steer(calls int64) {
+func (r *Router) steer(calls int64) {
 	var options []option
 	for _, c := range r.view.Load().usual {
-		options = append(options, option{c.self.Cell, c.machine.Strain()})
+		options = append(options, option{c.number, c.machine.Strain()})
 	}
 	before := r.detour
 	r.detour.steer(options, calls, rand.N(leaveOdds) == 0)
 	switch d := r.detour; {
 	case d.on && (!before.on || d.to != before.to):
-		r.log.Warn("the cell in use is overloaded: new request IDs go to another", "to_cell", d.to)
+		r.cfg.Log.Warn("the cell in use is overloaded: new request IDs go to another", "to_cell", d.to)
 	case before.on && !d.on:
-		r.log.Info("new request IDs go to the usual cell again")
+		r.cfg.Log.Info("new request IDs go to the usual cell again")
 	}
 }

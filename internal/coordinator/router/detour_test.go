@@ -1,4 +1,4 @@
-package daemon
+package router
 
 import (
 	"testing"

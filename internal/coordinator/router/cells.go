@@ -1,4 +1,4 @@
-package daemon
+package router
 
 import (
 	"cmp"
@@ -27,6 +27,8 @@ const (
 	// retirement is how long a cell is still served after it left the manifest:
 	// longer than its stamps live.
 	retirement = 15 * time.Minute
+	// lastAnswers is longer than any call waits for its answer.
+	lastAnswers = 2 * time.Second
 	// busyCalls in one tendInterval keep a cell out of standby for busySpell.
 	busyCalls = 100
 	busySpell = time.Second
@@ -34,7 +36,8 @@ const (
 
 // cell is the coordinator of one cell.
 type cell struct {
-	*station
+	Station
+	number  ident.Cell
 	machine *coordinator.Coordinator
 	keys    service.Keys
 	calls   atomic.Int64 // since it was last tended
@@ -55,7 +58,7 @@ type view struct {
 }
 
 func (v *view) find(number ident.Cell) *cell {
-	i, found := slices.BinarySearchFunc(v.all, number, func(c *cell, n ident.Cell) int { return cmp.Compare(c.self.Cell, n) })
+	i, found := slices.BinarySearchFunc(v.all, number, func(c *cell, n ident.Cell) int { return cmp.Compare(c.number, n) })
 	if !found {
 		return nil
 	}
@@ -72,8 +75,8 @@ func (v *view) serving() *cell {
 	return nil
 }
 
-// adopt starts a machine for each new cell, and retires those that m leaves out.
-func (r *router) adopt(m *manifest.Manifest) {
+// Adopt starts a machine for each new cell, and retires those that m leaves out.
+func (r *Router) Adopt(m *manifest.Manifest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now, old := time.Now(), r.view.Load()
@@ -90,60 +93,60 @@ func (r *router) adopt(m *manifest.Manifest) {
 		}
 	}
 	for _, c := range all {
-		if m.Cell(c.self.Cell) != nil {
+		if m.Cell(c.number) != nil {
 			c.retired = time.Time{}
 		} else if c.retired.IsZero() {
 			c.retired = now
 			c.Log().Info("retiring the cell: it gets no new request IDs")
 		}
-		c.follow(m)
+		c.Follow(m)
 	}
-	slices.SortFunc(all, func(a, b *cell) int { return a.self.Compare(b.self) })
+	slices.SortFunc(all, func(a, b *cell) int { return cmp.Compare(a.number, b.number) })
 	r.publish(all, now)
 }
 
-func (r *router) startCell(number ident.Cell, standby bool) *cell {
-	self := ident.Peer{Cell: number, Coordinator: r.number}
+func (r *Router) startCell(number ident.Cell, standby bool) *cell {
+	self := ident.Peer{Cell: number, Coordinator: r.cfg.Number}
 	rand.Read(self.Incarnation[:])
-	c := &cell{station: newStation(self, r.credentials, r.manifest, &r.cfg.Node, r.log), standby: standby}
+	c := &cell{Station: r.cfg.Open(self, r.manifest), number: number, standby: standby}
 	c.Step(func() {
-		c.machine = coordinator.New(c.Process, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby})
+		c.machine = coordinator.New(c.Station, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby})
 	})
 	c.keys = keys.NewService(c.Step, c.machine.Desk)
-	c.net.Start(c.Step, c.machine)
+	c.Start(c.machine)
 	return c
 }
 
 // chooseHome moves this coordinator only from a cell that has left, or to one that
 // is new or configured. Otherwise every change would move nearly all the load.
-func (r *router) chooseHome(old *view) {
+func (r *Router) chooseHome(old *view) {
 	cells := r.manifest.Cells
-	due := cells[int(r.number-1)%len(cells)].Number
+	due := cells[int(r.cfg.Number-1)%len(cells)].Number
 	known := old.find(due)
 	switch {
-	case r.cfg.Cell != nil && r.manifest.Cell(*r.cfg.Cell) != nil:
-		r.homeCell = *r.cfg.Cell
+	case r.cfg.Home != nil && r.manifest.Cell(*r.cfg.Home) != nil:
+		r.homeCell = *r.cfg.Home
 	case known == nil || !known.retired.IsZero() || r.manifest.Cell(r.homeCell) == nil:
 		r.homeCell = due
 	}
 }
 
 // home is the position of the home cell in the manifest.
-func (r *router) home() int {
+func (r *Router) home() int {
 	return slices.IndexFunc(r.manifest.Cells, func(c manifest.Cell) bool { return c.Number == r.homeCell })
 }
 
 // publish ranks the cells: home, then the others, then those still settling. Each
 // coordinator of one home starts the others elsewhere, to share out its load.
 // A retired cell comes last, for when no listed one can sign yet.
-func (r *router) publish(all []*cell, now time.Time) {
+func (r *Router) publish(all []*cell, now time.Time) {
 	v := &view{cluster: r.manifest.Cluster(), all: all}
 	v.maker = v.find(keys.MakerCell(r.manifest))
 	listed, home := r.manifest.Cells, r.home()
 	others := slices.Concat(listed[home+1:], listed[:home])
 	v.stamps = append(v.stamps, v.find(listed[home].Number))
 	for i := range others {
-		v.stamps = append(v.stamps, v.find(others[(i+int(r.number-1)/len(listed))%len(others)].Number))
+		v.stamps = append(v.stamps, v.find(others[(i+int(r.cfg.Number-1)/len(listed))%len(others)].Number))
 	}
 	var unsettled []*cell
 	v.stamps = slices.DeleteFunc(v.stamps, func(c *cell) bool {
@@ -165,8 +168,8 @@ func (r *router) publish(all []*cell, now time.Time) {
 	r.view.Store(v)
 }
 
-// tend follows the passing of time and the cells' health until ctx ends.
-func (r *router) tend(ctx context.Context) {
+// Tend follows the passing of time and the cells' health until ctx ends.
+func (r *Router) Tend(ctx context.Context) {
 	for ticks := time.Tick(tendInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -177,7 +180,7 @@ func (r *router) tend(ctx context.Context) {
 	}
 }
 
-func (r *router) tendOnce(now time.Time) {
+func (r *Router) tendOnce(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var kept, gone []*cell
@@ -202,13 +205,13 @@ func (r *router) tendOnce(now time.Time) {
 	r.publish(kept, now)
 	for _, c := range gone {
 		// With its links closed, the machine refuses what it still holds within a second.
-		c.net.Close()
-		time.AfterFunc(stopWait, c.Stop)
+		c.Disconnect()
+		time.AfterFunc(lastAnswers, c.Stop)
 		c.Log().Info("forgot the retired cell")
 	}
 	serving, home := r.view.Load().serving(), r.manifest.Cells[r.home()].Number
 	for _, c := range kept {
-		standby := c != serving && (c.self.Cell != home || r.detour.on) && now.Sub(c.busy) > busySpell
+		standby := c != serving && (c.number != home || r.detour.on) && now.Sub(c.busy) > busySpell
 		if standby != c.standby {
 			c.standby = standby
 			c.Step(func() { c.machine.SetStandby(standby) })
@@ -216,8 +219,10 @@ func (r *router) tendOnce(now time.Time) {
 	}
 }
 
-func (r *router) close() {
+// Close ends every cell's links and steps.
+func (r *Router) Close() {
 	for _, c := range r.view.Load().all {
-		c.close()
+		c.Disconnect()
+		c.Stop()
 	}
 }

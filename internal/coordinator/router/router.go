@@ -1,0 +1,194 @@
+// Package router makes one service of all cells: each call goes to the cell that
+// its stamp names, and new request IDs to a cell that has room.
+package router
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// Station runs one cell's coordinator and links it to that cell's parties.
+type Station interface {
+	// Host's Now must be safe outside a step too.
+	host.Host
+	// Step runs f on the machine's turn.
+	Step(f func())
+	// Start begins to hand the machine its links' events.
+	Start(m host.Machine)
+	// Follow dials as the manifest says.
+	Follow(m *manifest.Manifest)
+	// Disconnect closes the links.
+	Disconnect()
+	// Stop runs no more steps.
+	Stop()
+}
+
+// Config is what a router is built from.
+type Config struct {
+	// Number is the coordinator's, in the manifest.
+	Number uint16
+	// Home, if set and listed, is the cell that gets new request IDs.
+	Home *ident.Cell
+	// Open makes the station for a new cell.
+	Open func(self ident.Peer, m *manifest.Manifest) Station
+	Log  *slog.Logger
+}
+
+// Router implements service.Signer over all cells. It serves once it has adopted a manifest.
+type Router struct {
+	cfg Config
+
+	view     atomic.Pointer[view]
+	stopping atomic.Bool
+
+	mu       sync.Mutex // held to make a new view
+	manifest *manifest.Manifest
+	homeCell ident.Cell
+	detour   detour
+}
+
+// New returns a router with no cell.
+func New(cfg Config) *Router {
+	r := &Router{cfg: cfg}
+	r.view.Store(&view{})
+	return r
+}
+
+// Submit implements service.Signer.
+func (r *Router) Submit(calls []*service.Call) {
+	for v := r.view.Load(); len(calls) > 0; {
+		number, run := calls[0].ID.Stamp.Cell, 1
+		for run < len(calls) && calls[run].ID.Stamp.Cell == number {
+			run++
+		}
+		if c := v.find(number); c != nil {
+			c.calls.Add(int64(run))
+			c.Step(func() {
+				c.machine.Submit(calls[:run])
+				c.spacing.Store(int64(c.machine.Spacing()))
+			})
+		} else {
+			refuseUnlisted(number, calls[:run])
+		}
+		calls = calls[run:]
+	}
+}
+
+// refuseUnlisted has asked no party, so it cannot say that nothing was signed:
+// this coordinator's manifest may be behind, or the cell gone with its results.
+func refuseUnlisted(number ident.Cell, calls []*service.Call) {
+	refusal := &service.Refusal{Code: service.OutcomeUnknown, Message: fmt.Sprintf(
+		"the request ID belongs to cell %d, which is not in this coordinator's manifest; "+
+			"ask a coordinator that has it, or send the same message under a new ID", number)}
+	for _, call := range calls {
+		call.Refusal = refusal
+		call.Caller.Answer(call)
+	}
+}
+
+// Pace implements service.Signer. It is that of the cell that gets new IDs.
+func (r *Router) Pace() (next, period time.Duration) {
+	if c := r.view.Load().serving(); c != nil {
+		if period = time.Duration(c.spacing.Load()); period > 0 {
+			return period - c.Now()%period, period
+		}
+	}
+	return 0, 0
+}
+
+// Stamp implements service.Signer.
+func (r *Router) Stamp() (ident.Stamp, bool) {
+	v := r.view.Load()
+	return cmp.Or(v.serving(), v.stamps[0]).machine.Stamp()
+}
+
+// Ready implements service.Signer.
+func (r *Router) Ready() bool { return r.Unready() == "" }
+
+// Drain makes the router report itself unready. It goes on serving.
+func (r *Router) Drain() { r.stopping.Store(true) }
+
+// Unready says why a signature would not succeed now, or nothing.
+func (r *Router) Unready() string {
+	switch {
+	case r.stopping.Load():
+		return "stopping"
+	case r.view.Load().serving() == nil:
+		return "no cell has enough parties ready"
+	}
+	return ""
+}
+
+// Status implements service.Signer.
+func (r *Router) Status(ctx context.Context) (*status.Cluster, error) {
+	v := r.view.Load()
+	answers := make([]chan status.Cell, len(v.all))
+	for i, c := range v.all {
+		answers[i] = make(chan status.Cell, 1)
+		c.Step(func() { c.machine.Status(func(s status.Cell) { answers[i] <- s }) })
+	}
+	cluster := &status.Cluster{Threshold: v.cluster.Threshold, Parties: v.cluster.Parties}
+	for _, answer := range answers {
+		select {
+		case s := <-answer:
+			cluster.Cells = append(cluster.Cells, s)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return cluster, nil
+}
+
+// Local is each cell's coordinator's account of itself.
+func (r *Router) Local() (cells []status.Coordinator) {
+	for _, c := range r.view.Load().all {
+		c.Step(func() { cells = append(cells, c.machine.Local()) })
+	}
+	return cells
+}
+
+// Keys sends calls about keys to one cell; every cell learns every key.
+func (r *Router) Keys() service.Keys { return cellKeys{r} }
+
+type cellKeys struct{ *Router }
+
+func (k cellKeys) reader() service.Keys {
+	v := k.view.Load()
+	return cmp.Or(v.serving(), v.stamps[0]).keys
+}
+
+// Create implements service.Keys. Only one cell makes keys, or a label could get two.
+func (k cellKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+	return k.view.Load().maker.keys.Create(ctx, r, a)
+}
+
+// List implements service.Keys.
+func (k cellKeys) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
+	return k.reader().List(ctx, r, a)
+}
+
+// Find implements service.Keys.
+func (k cellKeys) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
+	return k.reader().Find(ctx, r, a)
+}
+
+// Vouch implements service.Keys.
+func (k cellKeys) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
+	return k.reader().Vouch(ctx, r, a)
+}
+
+// Get implements service.Keys.
+func (k cellKeys) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
+	return k.reader().Get(ctx, r, a)
+}

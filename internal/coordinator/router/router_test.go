@@ -1,0 +1,109 @@
+package router
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+// unlinked is a station whose parties are all down.
+type unlinked struct{ *hosttest.Host }
+
+func (unlinked) Step(f func())             { f() }
+func (unlinked) Start(host.Machine)        {}
+func (unlinked) Follow(*manifest.Manifest) {}
+func (unlinked) Disconnect()               {}
+func (unlinked) Stop()                     {}
+
+// idleRouter also returns a maker of manifests that list the given cells.
+func idleRouter(t *testing.T) (*Router, func(...ident.Cell) *manifest.Manifest) {
+	c := fixture.Seeded(1)
+	open := func(ident.Peer, *manifest.Manifest) Station { return unlinked{hosttest.New(1)} }
+	return New(Config{Number: 2, Open: open, Log: slog.New(slog.DiscardHandler)}), func(numbers ...ident.Cell) *manifest.Manifest {
+		var cells []manifest.Cell
+		for _, n := range numbers {
+			cell := manifest.Cell{Number: n}
+			for p := range c.Parties {
+				cell.Addresses = append(cell.Addresses, fmt.Sprintf("p%d.cell%d.example:7000", p, n))
+			}
+			cells = append(cells, cell)
+		}
+		if err := c.SetCells(cells...); err != nil {
+			t.Fatal(err)
+		}
+		return c.Manifest
+	}
+}
+
+type answers chan *service.Call
+
+func (a answers) Answer(call *service.Call) { a <- call }
+
+func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
+	r, listing := idleRouter(t)
+	prefers := func(want ...ident.Cell) {
+		t.Helper()
+		var got []ident.Cell
+		for _, c := range r.view.Load().stamps {
+			got = append(got, c.number)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("it prefers the cells %v, want %v", got, want)
+		}
+	}
+	refuses := func(want ...service.Code) {
+		t.Helper()
+		var calls []*service.Call
+		answered := make(answers, len(want))
+		for cell := range want {
+			calls = append(calls, &service.Call{ID: ident.RequestID{Stamp: ident.Stamp{Cell: ident.Cell(cell)}, Name: "n"}, Caller: answered})
+		}
+		r.Submit(calls)
+		for range calls {
+			if call := <-answered; call.Refusal == nil || call.Refusal.Code != want[call.ID.Stamp.Cell] {
+				t.Errorf("cell %d: %v", call.ID.Stamp.Cell, call.Refusal)
+			}
+		}
+	}
+
+	r.Adopt(listing(0))
+	r.Adopt(listing(0, 1, 2))
+	prefers(0, 1, 2)
+	r.tendOnce(time.Now().Add(settling))
+	prefers(1, 2, 0)
+
+	r.Adopt(listing(0, 2))
+	r.tendOnce(time.Now().Add(retirement / 2))
+	prefers(2, 0, 1)
+	refuses(service.Retry, service.Retry, service.Retry, service.OutcomeUnknown)
+	r.tendOnce(time.Now().Add(retirement + time.Second))
+	prefers(2, 0)
+	refuses(service.Retry, service.OutcomeUnknown, service.Retry)
+
+	// Another cell's coming and going leaves this coordinator where it is.
+	r.Adopt(listing(0, 2, 3))
+	r.Adopt(listing(2, 3))
+	r.tendOnce(time.Now().Add(settling))
+	prefers(2, 3, 0)
+}
+
+func TestALookupThatReachedNoPartyIsNeverNotFound(t *testing.T) {
+	r, listing := idleRouter(t)
+	r.Adopt(listing(0))
+	for cell, want := range []service.Code{service.Retry, service.OutcomeUnknown} {
+		answered := make(answers, 1)
+		r.Submit([]*service.Call{{Lookup: true, ID: ident.RequestID{Stamp: ident.Stamp{Cell: ident.Cell(cell)}, Name: "n"}, Caller: answered}})
+		if got := (<-answered).Refusal; got == nil || got.Code != want {
+			t.Errorf("cell %d: got %v, want %s", cell, got, want)
+		}
+	}
+}
