@@ -97,6 +97,11 @@ paths:
             description: Omit it with a bearer token.
             format: byte
             type: string
+        - in: query
+          name: path
+          schema:
+            description: Return the ID of the key's child at this path, with the key's label and group.
+            type: string
       responses:
         "200":
           content:
@@ -297,6 +302,9 @@ components:
         message:
           format: byte
           type: string
+        path:
+          description: If set, the signature is by the key's child at this path.
+          type: string
         request_id:
           type: string
         signature:
@@ -311,6 +319,7 @@ components:
         - stamp
         - key
         - message
+        - path
       type: object
     Refusal:
       description: An explicit no.
@@ -346,6 +355,9 @@ components:
         message:
           description: 'What to sign: 0 to 65,536 bytes. Required, even when empty.'
           format: byte
+          type: string
+        path:
+          description: 'Sign with the key''s child at this path: 1 to 128 bytes of text, as a label is.'
           type: string
         request_id:
           description: STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and a lost reply cannot be asked for again.

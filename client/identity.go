@@ -83,7 +83,7 @@ func (id *Identity) appendRequestTags(dst []byte, r *Request) []byte {
 	if r.Lookup {
 		return id.appendTags(dst, approval.Lookup(cluster, request))
 	}
-	return id.appendTags(dst, approval.Sign(cluster, request, ident.Key(r.Key), sha256.Sum256(r.Message)))
+	return id.appendTags(dst, approval.Sign(cluster, request, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)))
 }
 
 func (id *Identity) appendTags(dst []byte, digest ident.Digest) []byte {

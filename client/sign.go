@@ -18,12 +18,15 @@ const (
 // has a signature or a final refusal, or ctx ends; it never makes another ID.
 // Calling it again with the same arguments is always safe.
 func (c *Client) Sign(ctx context.Context, id RequestID, key KeyID, message []byte) ([]byte, error) {
-	r := Request{ID: id, Key: key, Message: message}
+	return c.sign(ctx, Request{ID: id, Key: key, Message: message})
+}
+
+func (c *Client) sign(ctx context.Context, r Request) ([]byte, error) {
 	if no := r.check(); no != nil {
 		return nil, no
 	}
 	// A slow coordinator's copy may still be queued when this returns.
-	r.Message = slices.Clone(message)
+	r.Message = slices.Clone(r.Message)
 	result, err := c.do(ctx, r)
 	return result.Signature, err
 }
@@ -190,7 +193,7 @@ func (e *errand) settle(o outcome) (_ Result, done bool, _ error) {
 	e.waiting = slices.DeleteFunc(e.waiting, func(l *link) bool { return l == o.link })
 	if o.err == nil {
 		if !e.request.Lookup {
-			o.result.Key, o.result.Message = e.request.Key, e.request.Message
+			o.result.Key, o.result.Path, o.result.Message = e.request.Key, e.request.Path, e.request.Message
 		}
 		if o.result.Valid() {
 			if first != o.link {

@@ -38,6 +38,7 @@ type Request struct {
 	Key     KeyID
 	Message []byte // not copied, so leave it unchanged
 	Lookup  bool   // look ID up instead of signing
+	Path    string // if set, sign with Key's child at this path
 }
 
 // Answer is the outcome of one Request. Nobody has verified it.
@@ -201,7 +202,7 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (r *Request) size() int { return callOverhead + len(r.ID) + len(r.Message) }
+func (r *Request) size() int { return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) }
 
 // check refuses what would break the whole stream. The coordinator judges the rest.
 func (r *Request) check() *Refusal {
@@ -210,6 +211,9 @@ func (r *Request) check() *Refusal {
 		return invalid("message", fmt.Errorf("the limit is %d bytes, and this one has %d", MaxMessage, len(r.Message)))
 	case len(r.ID) > maxIDBytes || !utf8.ValidString(string(r.ID)):
 		return invalid("request_id", fmt.Errorf("a name is 1 to %d bytes of UTF-8 text", ident.MaxName))
+	case r.Path != "":
+		r.Path = pb.Label(r.Path)
+		return checkPath(r.Path)
 	}
 	return nil
 }
@@ -306,7 +310,10 @@ func (b *batcher) fill(requests []Request, identity *Identity) []*pb.Call {
 		}
 		call := b.calls[i]
 		call.Ref, call.RequestId, call.Lookup = r.Ref, string(r.ID), r.Lookup
-		call.Key, call.Message = r.Key.String(), r.Message
+		call.Key, call.Path, call.Message = r.Key.String(), nil, r.Message
+		if r.Path != "" {
+			call.Path = &r.Path
+		}
 		call.Tags = identity.appendRequestTags(call.Tags[:0], r)
 	}
 	return b.calls[:len(requests)]
@@ -333,7 +340,7 @@ func (s *Stream) read() {
 }
 
 func answerOf(in *pb.Answer) Answer {
-	a := Answer{Ref: in.Ref, Result: Result{Message: in.Message, Signature: in.Signature}}
+	a := Answer{Ref: in.Ref, Result: Result{Path: in.Path, Message: in.Message, Signature: in.Signature}}
 	if in.Refusal != nil {
 		a.Refusal = refusalOf(in.Refusal)
 	} else if in.Key != "" {

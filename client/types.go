@@ -73,7 +73,17 @@ type Result struct {
 	Key       KeyID
 	Message   []byte
 	Signature []byte
+	Path      string // if set, Key is the parent of the key that signed
 }
 
 // Valid reports whether crypto/ed25519 accepts the signature.
-func (r Result) Valid() bool { return ed25519.Verify(r.Key[:], r.Message, r.Signature) }
+func (r Result) Valid() bool {
+	signer := r.Key
+	if r.Path != "" {
+		var err error
+		if signer, err = r.Key.Derive(r.Path); err != nil {
+			return false
+		}
+	}
+	return ed25519.Verify(signer[:], r.Message, r.Signature)
+}

@@ -131,7 +131,7 @@ func (c *Coordinator) collect(b *batch) {
 		}
 		points := &b.replies[0].Points[next[0]-1]
 		signings = append(signings, signing{index: i, shares: shares[start:]})
-		candidates = append(candidates, frost.Candidate{Key: curve.Encoded(r.call.Key), KeyPoint: points.Key, R: points.R, Message: r.call.Message})
+		candidates = append(candidates, frost.Candidate{Key: curve.Encoded(r.call.Key), Path: r.call.Path, KeyPoint: points.Key, R: points.R, Message: r.call.Message})
 	}
 	if len(signings) == 0 {
 		c.conclude(b, nil, nil, nil)

@@ -29,8 +29,9 @@ func (c *Coordinator) blame(b *batch, s signing) {
 	c.blaming = true
 	call, binding := b.requests[s.index].call, c.binding
 	width := binding.Width(len(b.replies))
+	signer, _ := frost.ChildOf(curve.Encoded(call.Key), call.Path) // a key that is no point has no verification shares
 	req := frost.Request{
-		Key: curve.Encoded(call.Key), Message: call.Message, MessageHash: call.MessageHash,
+		Key: signer.Key, Tweak: signer.Tweak, Message: call.Message, MessageHash: call.MessageHash,
 		Commitments: b.combined[s.index*width : (s.index+1)*width],
 	}
 	c.desk.VerificationShares(call.Key, func(byParty []curve.Eighth) {

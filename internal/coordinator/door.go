@@ -139,7 +139,7 @@ func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refu
 
 // same compares the tags too: only the parties can tell whether they are good.
 func same(a, b *service.Call) bool {
-	return !b.Lookup && a.Client == b.Client && a.Key == b.Key && a.MessageHash == b.MessageHash && a.Tags == b.Tags
+	return !b.Lookup && a.Client == b.Client && a.Key == b.Key && a.Path == b.Path && a.MessageHash == b.MessageHash && a.Tags == b.Tags
 }
 
 func (d *door) count(cl *client, calls, bytes int) {

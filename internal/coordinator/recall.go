@@ -26,10 +26,13 @@ const (
 )
 
 // verify checks a signature outside the step, holding the inquiry meanwhile.
-func (c *Coordinator) verify(q *inquiry, key ident.Key, message []byte, signature frost.Signature, then func(valid bool)) {
+func (c *Coordinator) verify(q *inquiry, key ident.Key, path string, message []byte, signature frost.Signature, then func(valid bool)) {
 	var valid bool
 	q.checking = true
-	c.host.Work(host.Sign, func() { valid = ed25519.Verify(key[:], message, signature[:]) }, func() {
+	c.host.Work(host.Sign, func() {
+		signer, err := service.SigningKey(key, path)
+		valid = err == nil && ed25519.Verify(signer[:], message, signature[:])
+	}, func() {
 		q.checking = false
 		then(valid)
 		c.consider(q)
@@ -47,7 +50,7 @@ func (c *Coordinator) tryResults(q *inquiry) bool {
 			continue
 		}
 		q.findings[p].Result = nil
-		c.verify(q, r.call.Key, r.call.Message, result.Signature, func(valid bool) {
+		c.verify(q, r.call.Key, r.call.Path, r.call.Message, result.Signature, func(valid bool) {
 			if valid {
 				c.totals.RecalledTotal++
 				c.door.learn(r, true)
@@ -193,7 +196,7 @@ func (q *inquiry) likeliest() (best *wire.Result, most int) {
 			continue
 		}
 		for other := range settled.All() {
-			if o := q.findings[other].Result; o != nil && o.Signature == result.Signature && o.Key == result.Key {
+			if o := q.findings[other].Result; o != nil && o.Signature == result.Signature && o.Key == result.Key && o.Path == result.Path {
 				votes++
 			}
 		}
@@ -207,9 +210,9 @@ func (q *inquiry) likeliest() (best *wire.Result, most int) {
 // offer answers a lookup with a result, if it verifies.
 func (c *Coordinator) offer(q *inquiry, result *wire.Result) {
 	result.HasMessage = false // so that it is tried once
-	c.verify(q, result.Key, result.Message, result.Signature, func(valid bool) {
+	c.verify(q, result.Key, result.Path, result.Message, result.Signature, func(valid bool) {
 		if r := q.request; valid && !r.answered {
-			r.call.Key, r.call.Message, r.call.MessageHash = result.Key, result.Message, sha256.Sum256(result.Message)
+			r.call.Key, r.call.Path, r.call.Message, r.call.MessageHash = result.Key, result.Path, result.Message, sha256.Sum256(result.Message)
 			c.succeed(r, result.Signature)
 		}
 	})

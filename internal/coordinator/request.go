@@ -70,7 +70,7 @@ type request struct {
 func (r *request) weight() int { return 1 + len(r.call.Message)/1024 }
 
 func (r *request) subject() wire.Subject {
-	return wire.Subject{Client: r.call.Client, Stamp: r.call.ID.Stamp.Panel, Name: r.call.ID.Name, Key: r.call.Key}
+	return wire.Subject{Client: r.call.Client, Stamp: r.call.ID.Stamp.Panel, Name: r.call.ID.Name, Key: r.call.Key, Path: r.call.Path}
 }
 
 // newBallot gives the request a ballot that has never been used.

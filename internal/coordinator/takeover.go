@@ -114,7 +114,7 @@ func (c *Coordinator) revive(q *inquiry, attempt *wire.Attempt) {
 	}
 	z, _ := frost.Sum(shares) // a bad sum fails verification
 	signature := frost.Signature(append(attempt.R[:len(attempt.R):len(attempt.R)], z[:]...))
-	c.verify(q, r.call.Key, r.call.Message, signature, func(valid bool) {
+	c.verify(q, r.call.Key, r.call.Path, r.call.Message, signature, func(valid bool) {
 		if !valid {
 			c.refuse(r, errInDoubt)
 			return

@@ -3,6 +3,7 @@ package party
 import (
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
 )
@@ -15,7 +16,7 @@ func (w warden) id(s *wire.Subject) ident.RequestID {
 }
 
 func (w warden) Statement(dst []byte, s *wire.Subject, messageHash ident.Digest) []byte {
-	return approval.AppendSign(dst, w.p.cluster.ID, w.id(s), s.Key, messageHash)
+	return approval.AppendSign(dst, w.p.cluster.ID, w.id(s), s.Key, s.Path, messageHash)
 }
 
 func (w warden) Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool {
@@ -26,9 +27,16 @@ func (w warden) ApprovedLookup(s *wire.Subject, tag ident.Tag) bool {
 	return w.Approved(s.Client, approval.Lookup(w.p.cluster.ID, w.id(s)), tag)
 }
 
-func (w warden) MayUse(client ident.Client, key ident.Key) (wire.Verdict, bool) {
-	return w.judge(client, key, w.p.keys.Find(key))
+func (w warden) MayUse(client ident.Client, key ident.Key, path string) (wire.Verdict, bool) {
+	verdict, ok := w.judge(client, key, w.p.keys.Find(key))
+	if gate := w.p.policies.gate.Load(); ok && path != "" && gate.DisablesAny() {
+		child, err := service.SigningKey(key, path)
+		return wire.Denied, err == nil && !gate.Disables(child)
+	}
+	return verdict, ok
 }
+
+func (w warden) Share(key ident.Key) *keys.Share { return w.p.keys.Find(key) }
 
 func (w warden) judge(client ident.Client, key ident.Key, share *keys.Share) (wire.Verdict, bool) {
 	if share != nil {
@@ -42,13 +50,19 @@ func (w warden) judge(client ident.Client, key ident.Key, share *keys.Share) (wi
 	return wire.Unsure, false
 }
 
-func (w warden) Vet(s *wire.Subject, digest ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
+func (w warden) Vet(s *wire.Subject, signer ident.Key, digest ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
 	share := w.p.keys.Find(s.Key)
 	if !w.Approved(s.Client, digest, tag) {
 		return share, wire.Denied, false
 	}
 	verdict, ok := w.judge(s.Client, s.Key, share)
-	return share, verdict, ok
+	switch {
+	case !ok || s.Path == "":
+		return share, verdict, ok
+	case signer == ident.Key{}: // the parent has only just come
+		return share, wire.Unsure, false
+	}
+	return share, wire.Denied, !w.p.policies.gate.Load().Disables(signer)
 }
 
 // Serving withholds this party's receipt from a member whose policy is older

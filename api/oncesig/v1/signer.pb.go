@@ -126,7 +126,9 @@ type SignRequest struct {
 	// What to sign: 0 to 65,536 bytes. Required, even when empty.
 	Message []byte `protobuf:"bytes,3,opt,name=message,proto3,oneof" json:"message,omitempty"`
 	// The client's 16-byte approval for each party. Omit it with a bearer token.
-	Tags          []byte `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
+	Tags []byte `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
+	// Sign with the key's child at this path: 1 to 128 bytes of text, as a label is.
+	Path          *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *SignRequest) GetTags() []byte {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *SignRequest) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
 }
 
 // A signature.
@@ -312,9 +321,11 @@ type LookupResponse struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The stamp for new request IDs, or empty while none is open.
-	Stamp         string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	Message       []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	Stamp   string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Key     string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Message []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	// If set, the signature is by the key's child at this path.
+	Path          string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +395,13 @@ func (x *LookupResponse) GetMessage() []byte {
 	return nil
 }
 
+func (x *LookupResponse) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
 // One request on a stream. The fields are those of SignRequest.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +413,8 @@ type Call struct {
 	Message   []byte `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	Tags      []byte `protobuf:"bytes,5,opt,name=tags,proto3" json:"tags,omitempty"`
 	// Look the ID up instead of signing. Key and message are ignored.
-	Lookup        bool `protobuf:"varint,6,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	Lookup        bool    `protobuf:"varint,6,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	Path          *string `protobuf:"bytes,7,opt,name=path,proto3,oneof" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +491,13 @@ func (x *Call) GetLookup() bool {
 	return false
 }
 
+func (x *Call) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
+}
+
 // Up to 1,024 calls, in at most 512 KiB. An empty batch is a ping: some batch
 // comes back at once.
 type CallBatch struct {
@@ -546,7 +572,9 @@ type Answer struct {
 	// Set for a lookup only.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Set for a lookup only.
-	Message       []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	Message []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	// Set for a lookup only, if the key's child signed.
+	Path          string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +642,13 @@ func (x *Answer) GetMessage() []byte {
 		return x.Message
 	}
 	return nil
+}
+
+func (x *Answer) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 // Answers. A batch, perhaps empty, also comes when the stream opens and
@@ -1094,7 +1129,9 @@ type GetKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Omit it with a bearer token.
-	Tags          []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
+	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
+	// Return the ID of the key's child at this path, with the key's label and group.
+	Path          *string `protobuf:"bytes,3,opt,name=path,proto3,oneof" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1178,13 @@ func (x *GetKeyRequest) GetTags() []byte {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *GetKeyRequest) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
 }
 
 // A request for the parties' word on some keys.
@@ -1438,15 +1482,17 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x120\n" +
 	"\x14suggested_request_id\x18\x05 \x01(\tR\x12suggestedRequestId\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\tR\x05stamp\"}\n" +
+	"\x05stamp\x18\x06 \x01(\tR\x05stamp\"\x9f\x01\n" +
 	"\vSignRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1d\n" +
 	"\amessage\x18\x03 \x01(\fH\x00R\amessage\x88\x01\x01\x12\x12\n" +
-	"\x04tags\x18\x04 \x01(\fR\x04tagsB\n" +
+	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x17\n" +
+	"\x04path\x18\x05 \x01(\tH\x01R\x04path\x88\x01\x01B\n" +
 	"\n" +
-	"\b_message\"a\n" +
+	"\b_messageB\a\n" +
+	"\x05_path\"a\n" +
 	"\fSignResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
@@ -1455,14 +1501,15 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04tags\x18\x02 \x01(\fR\x04tags\"\x8f\x01\n" +
+	"\x04tags\x18\x02 \x01(\fR\x04tags\"\xa3\x01\n" +
 	"\x0eLookupResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\fR\amessage\"\x8f\x01\n" +
+	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\"\xb1\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1470,18 +1517,21 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\fR\amessage\x12\x12\n" +
 	"\x04tags\x18\x05 \x01(\fR\x04tags\x12\x16\n" +
-	"\x06lookup\x18\x06 \x01(\bR\x06lookup\"r\n" +
+	"\x06lookup\x18\x06 \x01(\bR\x06lookup\x12\x17\n" +
+	"\x04path\x18\a \x01(\tH\x00R\x04path\x88\x01\x01B\a\n" +
+	"\x05_path\"r\n" +
 	"\tCallBatch\x12&\n" +
 	"\x05calls\x18\x01 \x03(\v2\x10.oncesig.v1.CallR\x05calls\x12\x1c\n" +
 	"\theartbeat\x18\x02 \x01(\bR\theartbeat\x12\x1f\n" +
 	"\vsent_micros\x18\x03 \x01(\x04R\n" +
-	"sentMicros\"\x93\x01\n" +
+	"sentMicros\"\xa7\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
 	"\arefusal\x18\x03 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\fR\amessage\"\xab\x01\n" +
+	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\"\xab\x01\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
@@ -1511,10 +1561,12 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06_label\"K\n" +
 	"\x10ListKeysResponse\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"3\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"U\n" +
 	"\rGetKeyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04tags\x18\x02 \x01(\fR\x04tags\"K\n" +
+	"\x04tags\x18\x02 \x01(\fR\x04tags\x12\x17\n" +
+	"\x04path\x18\x03 \x01(\tH\x00R\x04path\x88\x01\x01B\a\n" +
+	"\x05_path\"K\n" +
 	"\x10VouchKeysRequest\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\"D\n" +
@@ -1624,7 +1676,9 @@ func file_oncesig_v1_signer_proto_init() {
 		return
 	}
 	file_oncesig_v1_signer_proto_msgTypes[1].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[5].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[14].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -91,7 +91,7 @@ func newBatch(b Binding, signers []uint8, n int) *batch {
 	for i := range n {
 		key, message := deal(rng), fmt.Appendf(nil, "%032d", i)
 		x.keys = append(x.keys, key)
-		x.reqs = append(x.reqs, Request{key.id, message, sha256.Sum256(message), combined[i*width:][:width]})
+		x.reqs = append(x.reqs, Request{Key: key.id, Message: message, MessageHash: sha256.Sum256(message), Commitments: combined[i*width:][:width]})
 	}
 	return x
 }

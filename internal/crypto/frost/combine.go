@@ -111,7 +111,7 @@ func (r *Round) checkCombined(own []Commitment) error {
 	return nil
 }
 
-// checkShare tests z·B = D + ρ·E + c·λ·PK for the first signature.
+// checkShare tests z·B = D + ρ·E + c·λ·(PK + tweak·B) for the first signature.
 func (r *Round) checkShare(s int, own *Commitment, verification *curve.Eighth, share *Share) (bool, error) {
 	z, canonical := share.scalar()
 	if !canonical {
@@ -119,7 +119,7 @@ func (r *Round) checkShare(s int, own *Commitment, verification *curve.Eighth, s
 	}
 	var weight curve.Scalar
 	weight.Multiply(&r.challenges[0], &r.lambdas[s])
-	return curve.VarTimeCheck(z.Negate(&z),
+	return curve.VarTimeCheck(z.MultiplyAdd(&weight, &r.tweaks[0], z.Negate(&z)),
 		[]curve.Scalar{curve.ScalarOf(1), *r.factor(0, s), weight},
 		[]curve.Eighth{own.D, own.E, *verification})
 }

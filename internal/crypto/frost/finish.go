@@ -28,6 +28,7 @@ func Sum(shares []Share) (Share, bool) {
 // Candidate is a signature that has yet to be verified.
 type Candidate struct {
 	Key         curve.Encoded
+	Path        string       // if the signature is to verify under Key's child
 	KeyPoint, R curve.Eighth // untrusted
 	Z           Share        // from [Sum]
 	Message     []byte
@@ -46,7 +47,7 @@ func Finish(cands []Candidate, entropy [32]byte) (sigs []Signature, valid []bool
 		points[2*i], points[2*i+1] = cands[i].R, cands[i].KeyPoint
 	}
 	encoded := encodeOrIdentity(points)
-	batch := newEquations(work, cands, encoded)
+	batch := newEquations(work, cands, encoded, childrenOf(cands, points))
 	batch.weigh(entropy)
 	batch.sift(0, len(batch.owners), false, func(i int) {
 		valid[i] = true
@@ -69,8 +70,28 @@ func encodeOrIdentity(points []curve.Eighth) []curve.Encoded {
 	return encoded
 }
 
+// childrenOf derives the key of each candidate that has a path, in order, from
+// points that are valid. Whether those are the parents is checked later.
+func childrenOf(cands []Candidate, points []curve.Eighth) []Child {
+	var from []Lineage
+	for i := range cands {
+		if cands[i].Path != "" {
+			from = append(from, Lineage{Parent: cands[i].Key, Point: points[2*i+1], Path: cands[i].Path})
+		}
+	}
+	if from == nil {
+		return nil
+	}
+	children, err := Derive(from)
+	if err != nil {
+		panic(err)
+	}
+	return children
+}
+
 // equations holds w·R + w·c·A = w·z·B for each well-formed candidate, where w is
-// a random weight.
+// a random weight. For a child, A is the parent and z is less c·tweak, so that all
+// of a parent's children share one term.
 type equations struct {
 	cands   []Candidate
 	owners  []int          // positions among the candidates
@@ -81,23 +102,39 @@ type equations struct {
 }
 
 // newEquations takes each candidate's encoded R and key in turn.
-func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded) equations {
+func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded, children []Child) equations {
 	n := len(cands)
 	room := resize(&work.scalars, 5*n)
 	e := equations{
 		cands: cands, owners: make([]int, 0, n), terms: work.terms,
 		w: room[:n], c: room[n:], z: room[2*n:], scalars: room[3*n:], points: resize(&work.points, 2*n),
 	}
+	type tweaked struct {
+		equation int
+		by       *curve.Scalar
+	}
+	tweaks := make([]tweaked, 0, len(children))
 	for i := range cands {
 		r, key := &encoded[2*i], &encoded[2*i+1]
+		var child *Child
+		if cands[i].Path != "" {
+			child, children = &children[0], children[1:]
+		}
 		z, canonical := cands[i].Z.scalar()
 		if canonical && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
+			if child != nil {
+				key, tweaks = &child.Key, append(tweaks, tweaked{len(e.owners), &child.Tweak})
+			}
 			challenge(&work.hasher, &e.c[len(e.owners)], r, key, cands[i].Message)
 			e.z[len(e.owners)] = z
 			e.owners = append(e.owners, i)
 		}
 	}
 	work.hasher.Flush()
+	var product curve.Scalar
+	for _, t := range tweaks {
+		e.z[t.equation].Subtract(&e.z[t.equation], product.Multiply(&e.c[t.equation], t.by))
+	}
 	return e
 }
 

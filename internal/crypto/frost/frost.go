@@ -103,7 +103,8 @@ type Signature [64]byte
 
 // Request is what one signature is made from.
 type Request struct {
-	Key     curve.Encoded
+	Key     curve.Encoded // that the signature verifies under
+	Tweak   curve.Scalar  // if Key is a [Child]; a signer computes it, and takes it from nobody
 	Message []byte
 	// MessageHash is the SHA-256 of Message. FROST3 binds the nonces to it, so a
 	// signer must compute it and never take it from another process.

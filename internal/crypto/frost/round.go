@@ -18,6 +18,7 @@ type Round struct {
 	group      []curve.Encoded  // by signature, as are the rest
 	groupPoint []curve.Eighth
 	challenges []curve.Scalar
+	tweaks     []curve.Scalar
 }
 
 // Prepare checks a batch and computes each signature's binding factors, group
@@ -36,12 +37,13 @@ func (b Binding) Prepare(signers []uint8, reqs []Request) (*Round, error) {
 
 func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 	n, width := len(reqs), b.Width(len(signers))
-	scalars := make([]curve.Scalar, n+width*n+len(signers))
+	scalars := make([]curve.Scalar, 2*n+width*n+len(signers))
 	encoded := make([]curve.Encoded, n+2*width*n)
 	r := &Round{
 		binding:    b,
 		signers:    signers,
-		lambdas:    scalars[n+width*n:],
+		lambdas:    scalars[2*n+width*n:],
+		tweaks:     scalars[n+width*n:][:n],
 		listed:     encoded[n:],
 		factors:    rows(scalars[n:][:width*n], width),
 		group:      encoded[:n],
@@ -63,6 +65,7 @@ func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 		if r.group[i].IsIdentity() {
 			return nil, fmt.Errorf("request %d: %w", i, ErrIdentity)
 		}
+		r.tweaks[i] = reqs[i].Tweak
 		challenge(&work.hasher, &r.challenges[i], &r.group[i], &reqs[i].Key, reqs[i].Message)
 	}
 	work.hasher.Flush()
@@ -163,8 +166,9 @@ func (r *Round) sign(i int, self identifier, key *KeyShare, nonce *Nonce) Share 
 		panic(fmt.Sprintf("frost: signer %d of %v, nonce live=%t", self, r.signers, nonce.live))
 	}
 	var z curve.Scalar
-	z.Multiply(&r.challenges[i], &r.lambdas[s])
-	z.MultiplyAdd(&z, &key.s, &nonce.d)
+	z.Add(&key.s, &r.tweaks[i])
+	z.Multiply(&z, &r.lambdas[s])
+	z.MultiplyAdd(&z, &r.challenges[i], &nonce.d)
 	z.MultiplyAdd(r.factor(i, s), &nonce.e, &z)
 	nonce.Wipe()
 	return Share(z.Bytes())

@@ -117,7 +117,7 @@ func checkVector(t *testing.T, v *vectorFile) {
 func finishOne(round *Round, req *Request, shares []Share) Signature {
 	z, _ := Sum(shares)
 	_, r := round.GroupCommitment(0)
-	sigs, _ := Finish([]Candidate{{req.Key, must(curve.Decode(req.Key)), r, z, req.Message}}, [32]byte{})
+	sigs, _ := Finish([]Candidate{{Key: req.Key, KeyPoint: must(curve.Decode(req.Key)), R: r, Z: z, Message: req.Message}}, [32]byte{})
 	return sigs[0]
 }
 

@@ -287,7 +287,7 @@ func TestASharedCoordinatorSignsOnlyWhatAClientTagged(t *testing.T) {
 	own := approval.NewApprover(r.cluster.Client, m)
 	id, _ := ident.ParseRequestID(r.id("x"))
 	var tags ident.Tags
-	own.Tags(approval.Sign(m.Cluster().ID, id, r.key, sha256.Sum256([]byte("hi"))), &tags)
+	own.Tags(approval.Sign(m.Cluster().ID, id, r.key, "", sha256.Sum256([]byte("hi"))), &tags)
 	var flat []byte
 	for _, tag := range tags[:7] {
 		flat = append(flat, tag[:]...)

@@ -63,7 +63,15 @@ func (a *api) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 	if err != nil {
 		return nil, invalid("id", "%v", err)
 	}
+	path, no := pathOf(r.Path)
+	if no != nil {
+		return nil, no
+	}
 	key, err := askKeys(ctx, a, service.GetKey{ID: id}, r.Tags, a.keys.Get)
+	if err != nil {
+		return nil, err
+	}
+	key.ID, err = service.SigningKey(id, path)
 	return keysOf(key)[0], err
 }
 

@@ -31,7 +31,7 @@ func (a *api) Sign(ctx context.Context, r *pb.SignRequest) (*pb.SignResponse, er
 		}
 		id = stamp + "." + strings.ToLower(rand.Text())
 	}
-	call, no := a.await(ctx, who, &pb.Call{Key: r.Key, RequestId: id, Message: r.Message, Tags: r.Tags})
+	call, no := a.await(ctx, who, &pb.Call{Key: r.Key, Path: r.Path, RequestId: id, Message: r.Message, Tags: r.Tags})
 	if no != nil {
 		return nil, a.stamped(no)
 	}
@@ -49,7 +49,7 @@ func (a *api) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupRespon
 	}
 	return &pb.LookupResponse{
 		RequestId: r.RequestId, Signature: call.Signature[:], Stamp: a.stamp(),
-		Key: call.Key.String(), Message: call.Message,
+		Key: call.Key.String(), Path: call.Path, Message: call.Message,
 	}, nil
 }
 
@@ -93,6 +93,10 @@ func (a *api) prepare(call *service.Call, who *caller, in *pb.Call) *refusal {
 		if call.Key, err = ident.ParseKey(in.Key); err != nil {
 			return invalid("key", "%v", err)
 		}
+		var no *refusal
+		if call.Path, no = pathOf(in.Path); no != nil {
+			return no
+		}
 		if len(in.Message) > ident.MaxMessage {
 			return invalid("message", "the limit is %d bytes, and this one has %d", ident.MaxMessage, len(in.Message))
 		}
@@ -105,8 +109,21 @@ func (a *api) prepare(call *service.Call, who *caller, in *pb.Call) *refusal {
 		if in.Lookup {
 			return approval.Lookup(cluster, call.ID)
 		}
-		return approval.Sign(cluster, call.ID, call.Key, call.MessageHash)
+		return approval.Sign(cluster, call.ID, call.Key, call.Path, call.MessageHash)
 	})
+}
+
+// pathOf reads a derived key's path. An empty one is refused, or a caller's
+// unset variable would sign with the parent.
+func pathOf(given *string) (string, *refusal) {
+	if given == nil {
+		return "", nil
+	}
+	path := pb.Label(*given)
+	if no := service.CheckPath(path); no != nil {
+		return "", invalid("path", "%s", no.Message)
+	}
+	return path, nil
 }
 
 // refuseID explains a bad ID. To sign under a bare name it offers a stamped ID,

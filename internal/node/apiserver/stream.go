@@ -292,7 +292,7 @@ func fillAnswer(answer *pb.Answer, call *service.Call) {
 	}
 	answer.Signature = call.Signature[:]
 	if call.Lookup {
-		answer.Key, answer.Message = call.Key.String(), call.Message
+		answer.Key, answer.Path, answer.Message = call.Key.String(), call.Path, call.Message
 	}
 }
 

@@ -87,6 +87,7 @@ type requestLine struct {
 	RequestID   string `json:"request_id"`
 	NameHex     string `json:"name_hex,omitempty"` // for a name that is not text; RequestID then has none
 	Key         hex32  `json:"key"`
+	Path        string `json:"path,omitempty"`
 	MessageHash hex32  `json:"message_hash"`
 	Signers     string `json:"signers"`
 	Nonce       string `json:"nonce"`
@@ -125,7 +126,7 @@ func serial(s ident.Span, i int) string {
 func newRequestLine(cell ident.Cell, e *journal.Entry, i int, share string) requestLine {
 	it := &e.Items[i]
 	r := requestLine{
-		Share: share, Client: hex16(it.Client), Key: hex32(it.Key), MessageHash: hex32(it.MessageHash),
+		Share: share, Client: hex16(it.Client), Key: hex32(it.Key), Path: it.Path, MessageHash: hex32(it.MessageHash),
 		Signers: e.Signers.String(), Nonce: serial(e.Nonces, i), Admitted: it.Admitted,
 	}
 	id := ident.RequestID{Stamp: ident.Stamp{Cell: cell, Panel: it.Stamp}, Name: it.Name}
@@ -144,7 +145,7 @@ func (r *requestLine) addTo(cell ident.Cell, e *journal.Entry) error {
 		id.Name = string(name)
 	}
 	it := journal.Item{MessageHash: ident.Digest(r.MessageHash), Admitted: r.Admitted}
-	it.Client, it.Stamp, it.Name, it.Key = ident.Client(r.Client), id.Stamp.Panel, id.Name, ident.Key(r.Key)
+	it.Client, it.Stamp, it.Name, it.Key, it.Path = ident.Client(r.Client), id.Stamp.Panel, id.Name, ident.Key(r.Key), r.Path
 	e.Items = append(e.Items, it)
 	// What people read must be what the chain covers.
 	if *r != newRequestLine(cell, e, len(e.Items)-1, r.Share) ||

@@ -173,7 +173,7 @@ func newKeysShowCmd() *cobra.Command {
 		Example: "  oncesig keys show treasury --pem > treasury.pem",
 		Args:    oneArg("a key's ID or label"),
 	}
-	conn, printer := addConnectFlags(cmd), addKeyPrinter(cmd)
+	conn, printer, path := addConnectFlags(cmd), addKeyPrinter(cmd), addPathFlag(cmd)
 	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := conn.open()
@@ -188,6 +188,9 @@ func newKeysShowCmd() *cobra.Command {
 			key, err = c.FindKey(cmd.Context(), group, args[0])
 		}
 		if err != nil {
+			return err
+		}
+		if key.ID, err = path.of(key.ID); err != nil {
 			return err
 		}
 		return printer.print(cmd.OutOrStdout(), key)

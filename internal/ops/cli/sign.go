@@ -138,9 +138,10 @@ func (p *signaturePrinter) print(w io.Writer, id client.RequestID, r client.Resu
 		err = json.NewEncoder(w).Encode(struct {
 			ID        client.RequestID `json:"request_id"`
 			Key       client.KeyID     `json:"key"`
+			Path      string           `json:"path,omitempty"`
 			Message   string           `json:"message"`
 			Signature []byte           `json:"signature"`
-		}{id, r.Key, base64.StdEncoding.EncodeToString(r.Message), r.Signature})
+		}{id, r.Key, r.Path, base64.StdEncoding.EncodeToString(r.Message), r.Signature})
 	} else {
 		_, err = fmt.Fprintln(w, base64.StdEncoding.EncodeToString(r.Signature))
 	}
@@ -159,7 +160,7 @@ func newSignCmd() *cobra.Command {
   oncesig sign --key treasury --request-id "$id" --in payout.bin --out payout.sig`,
 		Args: flagsOnly,
 	}
-	conn, input, printer := addConnectFlags(cmd), addMessageFlags(cmd), addSignaturePrinter(cmd)
+	conn, input, printer, path := addConnectFlags(cmd), addMessageFlags(cmd), addSignaturePrinter(cmd), addPathFlag(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "the key's ID or label")
 	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
 	cmd.Flags().StringVar(&given, "request-id", "", "an `ID` from 'oncesig request-id'; without it a new one is made and shown")
@@ -172,7 +173,7 @@ func newSignCmd() *cobra.Command {
 		if id == "" && cmd.Flags().Changed("request-id") {
 			return errors.New("--request-id is empty; leave it out to sign under a new ID")
 		}
-		var result client.Result
+		result := client.Result{Path: string(*path)}
 		if result.Message, err = input.read(cmd); err != nil {
 			return err
 		}
@@ -191,7 +192,12 @@ func newSignCmd() *cobra.Command {
 			// Before signing, so that a lost reply can be asked for again.
 			fmt.Fprintln(cmd.ErrOrStderr(), "request ID:", id)
 		}
-		if result.Signature, err = c.Sign(ctx, id, result.Key, result.Message); err != nil {
+		if result.Path == "" {
+			result.Signature, err = c.Sign(ctx, id, result.Key, result.Message)
+		} else {
+			result.Signature, err = c.SignDerived(ctx, id, result.Key, result.Path, result.Message)
+		}
+		if err != nil {
 			return withNextStep(err)
 		}
 		return printer.print(cmd.OutOrStdout(), id, result)

@@ -30,7 +30,7 @@ func newVerifyCmd() *cobra.Command {
 		Long:  "Check a signature. The cluster is called only if the key is given by its label.",
 		Args:  flagsOnly,
 	}
-	conn, input := addConnectFlags(cmd), addMessageFlags(cmd)
+	conn, input, path := addConnectFlags(cmd), addMessageFlags(cmd), addPathFlag(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "the key's ID, its PEM file, or its label")
 	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
 	cmd.Flags().StringVar(&signature, "signature", "", "the signature in base64 or hex, or a file with it")
@@ -46,6 +46,9 @@ func newVerifyCmd() *cobra.Command {
 		}
 		if result.Key, err = readPublicKey(cmd, conn, group, key); err != nil {
 			return fmt.Errorf("--key: %w", err)
+		}
+		if result.Key, err = path.of(result.Key); err != nil {
+			return err
 		}
 		if !result.Valid() {
 			return fmt.Errorf("the signature is NOT valid for key %s and this message of %d bytes", result.Key, len(result.Message))

@@ -99,9 +99,12 @@ func (e *Entry) fields(c *codec.Codec) {
 	wire.SpanFields(&e.Nonces, c)
 	c.Fixed(e.Claim[:])
 	codec.List(c, &e.Items, wire.MaxBatch, func(it *Item, c *codec.Codec) {
-		wire.SubjectFields(&it.Subject, c)
+		c.Fixed(it.Client[:])
+		c.Fixed(it.Stamp[:])
+		c.String(&it.Name, ident.MaxName)
+		c.Fixed(it.Key[:])
 		c.Fixed(it.MessageHash[:])
-		c.Bool(&it.Admitted)
+		wire.FlagAndPath(&it.Admitted, &it.Path, c)
 	})
 }
 

@@ -24,9 +24,11 @@ type Warden interface {
 	requests.Stater
 	// Serving reports whether this party may witness a spend on the lane now.
 	Serving(lane *ident.Panel) bool
-	// Vet checks one request against approval, policy and keys (rule 16). The
-	// share is set whenever the key is known; without ok, the verdict says why not.
-	Vet(s *wire.Subject, digest ident.Digest, tag ident.Tag) (share *keys.Share, verdict wire.Verdict, ok bool)
+	// Share is this party's share of a key, or nil.
+	Share(key ident.Key) *keys.Share
+	// Vet checks one request, which signer is to sign, against approval, policy and keys
+	// (rule 16). The share is set whenever the key is known; without ok, the verdict says why not.
+	Vet(s *wire.Subject, signer ident.Key, digest ident.Digest, tag ident.Tag) (share *keys.Share, verdict wire.Verdict, ok bool)
 }
 
 // Config is what lanes are built from.

@@ -46,10 +46,12 @@ type member struct {
 func (m *member) Serving(*ident.Panel) bool { return !m.busy }
 
 func (m *member) Statement(dst []byte, s *wire.Subject, hash ident.Digest) []byte {
-	return approval.AppendSign(dst, m.Cluster.ID, ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}, s.Key, hash)
+	return approval.AppendSign(dst, m.Cluster.ID, ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}, s.Key, s.Path, hash)
 }
 
-func (m *member) Vet(_ *wire.Subject, _ ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
+func (m *member) Share(ident.Key) *keys.Share { return &m.key }
+
+func (m *member) Vet(_ *wire.Subject, _ ident.Key, _ ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
 	return &m.key, wire.Denied, tag == ident.Tag{}
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party/journal"
@@ -17,7 +16,7 @@ import (
 
 // A spend passes through these stages, each a step:
 //
-//	Spend    claim the nonces, vet and admit each request
+//	Spend    claim the nonces, derive any children, vet and admit each request
 //	gather   wait a moment for other coordinators' batches
 //	record   the claim is in the journal: send receipts   (in parallel)
 //	prepare  group commitments and challenges are known   (in parallel)
@@ -44,6 +43,7 @@ type spend struct {
 	batch       *wire.Spend
 	coordinator ident.Peer
 	block       *Block
+	children    []frost.Child // by item, if any has a path
 	claim       ident.Digest
 	verdicts    []wire.Verdict
 	admitted    []admitted
@@ -73,7 +73,7 @@ func (ls *Lanes) Spend(from ident.Peer, m *wire.Spend) {
 		ls.Host.Send(from, &wire.Shares{Ticket: m.Ticket, Fault: fault})
 		return
 	}
-	ls.gather(ls.vet(s))
+	ls.derive(s)
 }
 
 // claim has this party's seat grant the serials of all the members' nonces.
@@ -166,7 +166,8 @@ func (ls *Lanes) vet(s *spend) vetted {
 	for i := range m.Items {
 		it := &m.Items[i]
 		hash, digest, commitments := entry.Items[i].MessageHash, prints[i].Digest, m.Commitments[i*width:(i+1)*width]
-		key, verdict, ok := ls.Warden.Vet(&it.Subject, digest, m.Tags[i])
+		signer := s.signer(i)
+		key, verdict, ok := ls.Warden.Vet(&it.Subject, ident.Key(signer.Key), digest, m.Tags[i])
 		text = appendItem(text, it, digest, key, commitments)
 		if ok {
 			bid := requests.Bid{
@@ -181,7 +182,7 @@ func (ls *Lanes) vet(s *spend) vetted {
 					ls.contest(s, earlier)
 				}
 				s.admitted = append(s.admitted, admitted{index: i, bid: bid, key: key})
-				reqs = append(reqs, frost.Request{Key: curve.Encoded(it.Key), Message: it.Message, MessageHash: hash, Commitments: commitments})
+				reqs = append(reqs, frost.Request{Key: signer.Key, Tweak: signer.Tweak, Message: it.Message, MessageHash: hash, Commitments: commitments})
 			}
 		}
 		s.verdicts[i] = verdict
@@ -210,7 +211,7 @@ func (ls *Lanes) claimHeader(s *spend) []byte {
 	return binary.BigEndian.AppendUint32(text, s.batch.Offset)
 }
 
-// appendItem covers one request. Its digest covers the ID, key and message.
+// appendItem covers one request. Its digest covers the ID, key, path and message.
 func appendItem(text []byte, it *wire.Item, digest ident.Digest, key *keys.Share, commitments []frost.Commitment) []byte {
 	var public ident.Digest
 	if key != nil {
@@ -296,5 +297,5 @@ func (ls *Lanes) finish(s *spend, shares int) {
 	ls.accountOf(s.coordinator).spends--
 	s.block.holds--
 	s.block.tidy()
-	s.batch, s.admitted, s.round = nil, nil, nil
+	s.batch, s.children, s.admitted, s.round = nil, nil, nil, nil
 }

@@ -32,7 +32,7 @@ func (doorman) Statement(dst []byte, s *wire.Subject, hash ident.Digest) []byte 
 }
 func (doorman) Approved(_ ident.Client, _ ident.Digest, tag ident.Tag) bool { return tag == goodTag }
 func (doorman) ApprovedLookup(_ *wire.Subject, tag ident.Tag) bool          { return tag == goodTag }
-func (doorman) MayUse(c ident.Client, _ ident.Key) (wire.Verdict, bool) {
+func (doorman) MayUse(c ident.Client, _ ident.Key, _ string) (wire.Verdict, bool) {
 	return wire.Denied, c != barred
 }
 

@@ -81,7 +81,7 @@ func (doorman) Approved(_ ident.Client, _ ident.Digest, tag ident.Tag) bool {
 
 func (doorman) ApprovedLookup(_ *wire.Subject, tag ident.Tag) bool { return tag == ident.Tag{} }
 
-func (doorman) MayUse(client ident.Client, _ ident.Key) (wire.Verdict, bool) {
+func (doorman) MayUse(client ident.Client, _ ident.Key, _ string) (wire.Verdict, bool) {
 	return wire.Denied, client == ident.Client{}
 }
 

@@ -13,8 +13,9 @@ type Warden interface {
 	Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool
 	// ApprovedLookup checks the client's tag on a request for whatever the ID yielded.
 	ApprovedLookup(s *wire.Subject, tag ident.Tag) bool
-	// MayUse reports whether the client may use the key, or else why not.
-	MayUse(client ident.Client, key ident.Key) (wire.Verdict, bool)
+	// MayUse reports whether the client may use the key, and its child if there is a
+	// path, or else why not.
+	MayUse(client ident.Client, key ident.Key, path string) (wire.Verdict, bool)
 }
 
 // Settle stores the signatures that a coordinator publishes. A name's first
@@ -37,7 +38,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
 			continue
 		}
 		seen[results.Query{Stamp: o.Stamp, Name: name}] = true
-		result := wire.Result{Key: o.Key, MessageHash: o.MessageHash, Signature: o.Signature}
+		result := wire.Result{Key: o.Key, Path: o.Path, MessageHash: o.MessageHash, Signature: o.Signature}
 		if signed {
 			result.HasMessage, result.Message = true, e.message
 		}
@@ -65,7 +66,7 @@ func entitled(w Warden, s *wire.Subject, digest ident.Digest, tag ident.Tag) boo
 	if !w.Approved(s.Client, digest, tag) {
 		return false
 	}
-	_, ok := w.MayUse(s.Client, s.Key)
+	_, ok := w.MayUse(s.Client, s.Key, "") // a disabled child's result is kept, and shown to nobody
 	return ok
 }
 
@@ -107,7 +108,7 @@ func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, diges
 	if !w.Approved(q.Client, digest, q.Tag) {
 		return wire.Finding{Verdict: wire.Denied}
 	}
-	if verdict, ok := w.MayUse(q.Client, q.Key); !ok {
+	if verdict, ok := w.MayUse(q.Client, q.Key, q.Path); !ok {
 		return wire.Finding{Verdict: verdict}
 	}
 	if q.Purpose == wire.Recall {
@@ -119,12 +120,12 @@ func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, diges
 // disclose decides what of a stored result the asker may see.
 func disclose(q *wire.Question, result wire.Result, w Warden) wire.Finding {
 	if q.Purpose == wire.Lookup {
-		if verdict, ok := w.MayUse(q.Client, result.Key); !ok {
+		if verdict, ok := w.MayUse(q.Client, result.Key, result.Path); !ok {
 			return wire.Finding{Verdict: verdict}
 		}
 		return wire.Finding{Verdict: wire.Settled, Result: &result}
 	}
-	if result.Key != q.Key || result.MessageHash != q.MessageHash {
+	if result.Key != q.Key || result.Path != q.Path || result.MessageHash != q.MessageHash {
 		return wire.Finding{Verdict: wire.Conflict}
 	}
 	result.HasMessage, result.Message = false, nil

@@ -37,8 +37,9 @@ func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Messag
 type Call struct {
 	Client      ident.Client
 	ID          ident.RequestID
-	Lookup      bool // fill in Key, Message and MessageHash instead of signing
+	Lookup      bool // fill in Key, Path, Message and MessageHash instead of signing
 	Key         ident.Key
+	Path        string // of Key's child, if that is to sign
 	Message     []byte
 	MessageHash ident.Digest // SHA-256 of Message
 	Tags        ident.Tags

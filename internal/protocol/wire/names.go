@@ -96,6 +96,7 @@ type Kept struct {
 // have the message.
 type Result struct {
 	Key         ident.Key
+	Path        string
 	MessageHash ident.Digest
 	Signature   frost.Signature
 	HasMessage  bool
@@ -107,7 +108,7 @@ func (r *Result) Fields(c *codec.Codec) {
 	c.Fixed(r.Key[:])
 	c.Fixed(r.MessageHash[:])
 	c.Fixed(r.Signature[:])
-	c.Bool(&r.HasMessage)
+	FlagAndPath(&r.HasMessage, &r.Path, c)
 	c.Bytes(&r.Message, ident.MaxMessage)
 }
 

@@ -16,6 +16,7 @@ type Subject struct {
 	Stamp  ident.PanelID
 	Name   string
 	Key    ident.Key
+	Path   string // of Key's child, if that is to sign (rule 25)
 }
 
 // SubjectFields codes a subject.
@@ -24,6 +25,7 @@ func SubjectFields(s *Subject, c *codec.Codec) {
 	c.Fixed(s.Stamp[:])
 	c.String(&s.Name, ident.MaxName)
 	c.Fixed(s.Key[:])
+	c.String(&s.Path, frost.MaxPath)
 }
 
 // Turn is a ballot without its owner, who is the message's sender.

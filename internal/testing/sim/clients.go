@@ -36,6 +36,7 @@ func newClients(im *image) clients {
 type request struct {
 	id      ident.RequestID
 	key     ident.Key
+	path    string
 	message string
 	lookup  bool
 	forged  bool // its tags are for another message
@@ -95,12 +96,12 @@ func (w *world) newCall(via *process, r request) *call {
 		w.approver.Tags(approval.Lookup(w.cluster.ID, r.id), &c.Tags)
 		return c
 	}
-	c.Key, c.Message, c.MessageHash = r.key, []byte(r.message), sha256.Sum256([]byte(r.message))
+	c.Key, c.Path, c.Message, c.MessageHash = r.key, r.path, []byte(r.message), sha256.Sum256([]byte(r.message))
 	if r.forged {
-		w.approver.Tags(approval.Sign(w.cluster.ID, r.id, r.key, ident.Digest{}), &c.Tags)
+		w.approver.Tags(approval.Sign(w.cluster.ID, r.id, r.key, r.path, ident.Digest{}), &c.Tags)
 		return c
 	}
-	w.approver.Tags(approval.Sign(w.cluster.ID, r.id, r.key, c.MessageHash), &c.Tags)
+	w.approver.Tags(approval.Sign(w.cluster.ID, r.id, r.key, r.path, c.MessageHash), &c.Tags)
 	w.referee.Approve(&c.Call)
 	return c
 }

@@ -25,17 +25,17 @@ func TestADigestCoversEveryField(t *testing.T) {
 	var key ident.Key
 	var hash ident.Digest
 	digests := []ident.Digest{
-		approval.Sign(id, request, ident.Key{1}, hash), approval.Sign(id, request, key, ident.Digest{1}),
+		approval.Sign(id, request, ident.Key{1}, "", hash), approval.Sign(id, request, key, "", ident.Digest{1}),
 		approval.Other(id, "create", nil), approval.Other(id, "creat", []byte("e")), approval.Other(id, "create", []byte{0}),
 		approval.Other(id, "list", nil), approval.Other(ident.ClusterID{}, "create", nil),
-		approval.Sign(ident.ClusterID{}, request, key, hash), approval.Lookup(ident.ClusterID{}, request),
+		approval.Sign(ident.ClusterID{}, request, key, "", hash), approval.Lookup(ident.ClusterID{}, request),
 	}
 	long := strings.Repeat("x", ident.MaxName-1)
 	for _, r := range []ident.RequestID{
 		request, {Name: request.Name + "\x00"}, {Name: long + "a"}, {Name: long + "b"},
 		{Name: request.Name, Stamp: ident.Stamp{Cell: 256}}, {Name: request.Name, Stamp: ident.Stamp{Panel: ident.PanelID{23: 1}}},
 	} {
-		digests = append(digests, approval.Sign(id, r, key, hash), approval.Lookup(id, r))
+		digests = append(digests, approval.Sign(id, r, key, "", hash), approval.Lookup(id, r))
 	}
 	seen := map[ident.Digest]int{}
 	for i, d := range digests {
@@ -104,7 +104,7 @@ func TestAClientKeyOfSmallOrderIsRefused(t *testing.T) {
 func TestCheckingARequestAllocatesNothing(t *testing.T) {
 	key, longest := accept(t, id, 0, cluster.Client.Public()), ident.RequestID{Name: strings.Repeat("x", ident.MaxName)}
 	if n := testing.AllocsPerRun(1000, func() {
-		key.Verify(approval.Sign(id, longest, ident.Key{}, approval.Lookup(id, longest)), ident.Tag{})
+		key.Verify(approval.Sign(id, longest, ident.Key{}, "", approval.Lookup(id, longest)), ident.Tag{})
 	}); n != 0 {
 		t.Errorf("%v allocations", n)
 	}
@@ -112,7 +112,7 @@ func TestCheckingARequestAllocatesNothing(t *testing.T) {
 
 func BenchmarkDigest(b *testing.B) {
 	for b.Loop() {
-		approval.Sign(id, request, ident.Key{}, ident.Digest{})
+		approval.Sign(id, request, ident.Key{}, "", ident.Digest{})
 	}
 }
 

@@ -13,22 +13,28 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 )
 
-// The domains are of one length, and only the last field of a digest varies in
-// length, so different requests never share an input.
+// The domains are of one length, and a field whose length varies comes last or after
+// its length, so different requests never share an input.
 const (
 	domainSign   = "oncesig1 sign"
+	domainChild  = "oncesig1 path"
 	domainLookup = "oncesig1 look"
 	domainOther  = "oncesig1 misc"
 )
 
-// Sign is the digest of a request to sign.
-func Sign(cluster ident.ClusterID, id ident.RequestID, key ident.Key, messageHash ident.Digest) ident.Digest {
-	return sha256.Sum256(AppendSign(make([]byte, 0, 144+ident.MaxName), cluster, id, key, messageHash))
+// Sign is the digest of a request to sign with key, or with its child if there is a path.
+func Sign(cluster ident.ClusterID, id ident.RequestID, key ident.Key, path string, messageHash ident.Digest) ident.Digest {
+	return sha256.Sum256(AppendSign(make([]byte, 0, 144+2*ident.MaxName), cluster, id, key, path, messageHash))
 }
 
 // AppendSign appends the text that Sign hashes.
-func AppendSign(b []byte, cluster ident.ClusterID, id ident.RequestID, key ident.Key, messageHash ident.Digest) []byte {
-	b = append(append(b, domainSign...), cluster[:]...)
+func AppendSign(b []byte, cluster ident.ClusterID, id ident.RequestID, key ident.Key, path string, messageHash ident.Digest) []byte {
+	if path == "" {
+		b = append(b, domainSign...)
+	} else {
+		b = append(append(append(b, domainChild...), byte(len(path))), path...)
+	}
+	b = append(b, cluster[:]...)
 	return appendID(append(append(b, key[:]...), messageHash[:]...), id)
 }
 

@@ -74,6 +74,12 @@ func (g *Gate) MayUse(client ident.Client, key ident.Key, group string) bool {
 	return c != nil && c.use.has(group) && !g.disabled[key]
 }
 
+// Disables reports whether the policy disables a key, which may be a derived one.
+func (g *Gate) Disables(key ident.Key) bool { return g.disabled[key] }
+
+// DisablesAny reports whether the policy disables any key.
+func (g *Gate) DisablesAny() bool { return len(g.disabled) > 0 }
+
 // MayCreate reports whether the client may make keys in the group.
 func (g *Gate) MayCreate(client ident.Client, group string) bool {
 	c := g.clients[client]

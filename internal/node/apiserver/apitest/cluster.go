@@ -106,7 +106,7 @@ func (c *Cluster) approved(a service.Approval, digest ident.Digest) *service.Ref
 // Serve answers a call as the parties would.
 func (c *Cluster) Serve(call *service.Call) {
 	id := c.Manifest.Cluster().ID
-	digest := approval.Sign(id, call.ID, call.Key, call.MessageHash)
+	digest := approval.Sign(id, call.ID, call.Key, call.Path, call.MessageHash)
 	if call.Lookup {
 		digest = approval.Lookup(id, call.ID)
 	}

@@ -76,7 +76,7 @@ func TestBuilds(t *testing.T) {
 	t.Run("the same search finds them in the unprotected binary", func(t *testing.T) {
 		symbols, texts := traces(t, binaries.Unprotected)
 		for _, want := range []string{"unprotected.NoDrawWitnesses", "unprotected.NoSpendWitnesses"} {
-			if !slices.Contains(symbols, "keelway.example/oncesig/internal/"+want) {
+			if !slices.Contains(symbols, "keelway.example/oncesig/internal/safety/"+want) {
 				t.Errorf("no symbol %s", want)
 			}
 		}

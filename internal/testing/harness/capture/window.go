@@ -50,7 +50,7 @@ func inputs(cfg *Config, m *wire.Spend, i int) (in solver.Inputs, ok bool) {
 	if i >= len(m.Items) || len(m.Commitments) != width*len(m.Items) {
 		return in, false
 	}
-	in = solver.Inputs{Binding: cfg.Binding, Key: m.Items[i].Key, Message: m.Items[i].Message, Commitments: m.Commitments[i*width:][:width]}
+	in = solver.Inputs{Binding: cfg.Binding, Key: m.Items[i].Key, Path: m.Items[i].Path, Message: m.Items[i].Message, Commitments: m.Commitments[i*width:][:width]}
 	for _, b := range m.Blocks {
 		in.Signers = in.Signers.With(b.Party)
 	}

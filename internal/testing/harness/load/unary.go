@@ -144,7 +144,7 @@ func (u *unary) call(r *client.Request) {
 func (c *Client) tags(r *client.Request) []byte {
 	id, _ := ident.ParseRequestID(string(r.ID)) // the coordinator refuses a bad one
 	var tags ident.Tags
-	c.approver.Tags(approval.Sign(c.manifest.Cluster().ID, id, ident.Key(r.Key), sha256.Sum256(r.Message)), &tags)
+	c.approver.Tags(approval.Sign(c.manifest.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)), &tags)
 	joined := make([]byte, 0, len(tags)*len(tags[0]))
 	for i := range c.manifest.Parties {
 		joined = append(joined, tags[i][:]...)

@@ -21,6 +21,7 @@ type Inputs struct {
 	Binding     frost.Binding
 	Signers     ident.PartySet
 	Key         ident.Key
+	Path        string // of Key's child, if that signs
 	Message     []byte
 	Commitments []frost.Commitment // as the signers were sent them
 }
@@ -44,7 +45,8 @@ func (in *Inputs) Equation(party ident.Party, share frost.Share) (Equation, erro
 	if err != nil {
 		return eq, err
 	}
-	factors := in.factors(points)
+	signer := Child(in.Key, in.Path)
+	factors := in.factors(points, signer)
 	scalars := make([]*curve.Scalar, 0, len(points))
 	one := curve.ScalarOf(1)
 	for _, factor := range factors {
@@ -53,19 +55,39 @@ func (in *Inputs) Equation(party ident.Party, share frost.Share) (Equation, erro
 	r := new(edwards25519.Point).VarTimeMultiScalarMult(scalars, points)
 	below := in.Signers & (1<<party - 1)
 	eq.Rho = *factors[below.Len()%len(factors)]
-	eq.Weight.Multiply(hashToScalar(r.Bytes(), in.Key[:], in.Message), Lagrange(in.Signers, party, 0))
+	eq.Weight.Multiply(hashToScalar(r.Bytes(), signer[:], in.Message), Lagrange(in.Signers, party, 0))
+	if in.Path != "" { // the tweak is public, so the share is an equation in the parent's
+		eq.Z.Subtract(&eq.Z, new(curve.Scalar).Multiply(&eq.Weight, tweak(in.Key, in.Path)))
+	}
 	return eq, nil
 }
 
+func tweak(parent ident.Key, path string) *curve.Scalar {
+	return hashToScalar([]byte("oncesig child key v1"), parent[:], []byte{byte(len(path))}, []byte(path))
+}
+
+// Child follows docs/derived-keys.md by itself. With no path, or a parent that is
+// no point, it returns the parent.
+func Child(parent ident.Key, path string) ident.Key {
+	if path == "" {
+		return parent
+	}
+	p, err := new(edwards25519.Point).SetBytes(parent[:])
+	if err != nil {
+		return parent
+	}
+	return ident.Key(p.Add(p, new(edwards25519.Point).ScalarBaseMult(tweak(parent, path))).Bytes())
+}
+
 // factors returns a binding factor for each commitment.
-func (in *Inputs) factors(points []*edwards25519.Point) []*curve.Scalar {
+func (in *Inputs) factors(points []*edwards25519.Point, signer ident.Key) []*curve.Scalar {
 	if in.Binding == frost.FROST3 {
 		head := append([]byte("oncesig-FROST3-ED25519-SHA512-v1"), byte(in.Signers.Len()))
 		for p := range in.Signers.All() {
 			head = append(head, byte(p))
 		}
 		message := sha256.Sum256(in.Message)
-		return []*curve.Scalar{hashToScalar(head, points[0].Bytes(), points[1].Bytes(), in.Key[:], message[:])}
+		return []*curve.Scalar{hashToScalar(head, points[0].Bytes(), points[1].Bytes(), signer[:], message[:])}
 	}
 	const suite = "FROST-ED25519-SHA512-v1"
 	var names [][]byte
@@ -78,7 +100,7 @@ func (in *Inputs) factors(points []*edwards25519.Point) []*curve.Scalar {
 	listed, message := sha512.Sum512(list), sha512.Sum512(append([]byte(suite+"msg"), in.Message...))
 	var factors []*curve.Scalar
 	for _, name := range names {
-		factors = append(factors, hashToScalar([]byte(suite+"rho"), in.Key[:], message[:], listed[:], name))
+		factors = append(factors, hashToScalar([]byte(suite+"rho"), signer[:], message[:], listed[:], name))
 	}
 	return factors
 }

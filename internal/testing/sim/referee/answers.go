@@ -7,6 +7,7 @@ import (
 
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/testing/harness/solver"
 )
 
 // Patience is how long a call may wait for its answer, by its coordinator's clock.
@@ -29,7 +30,7 @@ type Asked struct {
 }
 
 func requestOf(call *service.Call) request {
-	return request{name{call.ID.Stamp.Panel, call.ID.Name}, call.Key, sha256.Sum256(call.Message)}
+	return request{name{call.ID.Stamp.Panel, call.ID.Name}, call.Key, call.Path, sha256.Sum256(call.Message)}
 }
 
 func (r *Referee) historyOf(id ident.RequestID) *history {
@@ -73,10 +74,11 @@ func (r *Referee) Answer(a *Asked) {
 	}
 	req, h := requestOf(call), r.historyOf(call.ID)
 	repeat := h.signed && h.request == req && h.signature == call.Signature
+	signer := solver.Child(call.Key, call.Path)
 	switch {
 	case repeat:
 		return
-	case !ed25519.Verify(call.Key[:], call.Message, call.Signature[:]):
+	case !ed25519.Verify(signer[:], call.Message, call.Signature[:]):
 		r.fault(ErrInvalid, "for %q", call.ID.Name)
 	case r.Threat.Broken != 0:
 	case !r.approved[req]:

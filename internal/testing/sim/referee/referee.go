@@ -68,6 +68,7 @@ type name struct {
 type request struct {
 	name
 	key     ident.Key
+	path    string
 	message ident.Digest
 }
 
@@ -174,7 +175,7 @@ func (r *Referee) released(from capture.Process, spend *wire.Spend, m *wire.Shar
 			return
 		}
 		it := &spend.Items[i]
-		req := request{name{it.Stamp, it.Name}, it.Key, sha256.Sum256(it.Message)}
+		req := request{name{it.Stamp, it.Name}, it.Key, it.Path, sha256.Sum256(it.Message)}
 		if !r.approved[req] {
 			r.fault(ErrUnapproved, "%v signed %q under the name %q", from, it.Message, it.Name)
 		}

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// Derive returns the ID of the key's child at a path. It calls nobody. A path is
+// 1 to 128 bytes of text, as a label is. The parent must be a key that CreateKeys
+// made: a child has no children that the cluster can sign with.
+func (k KeyID) Derive(path string) (KeyID, error) {
+	path = pb.Label(path)
+	if no := checkPath(path); no != nil {
+		return KeyID{}, no
+	}
+	child, err := service.SigningKey(ident.Key(k), path)
+	if err != nil {
+		return KeyID{}, invalid("key", errors.New("not an Ed25519 public key"))
+	}
+	return KeyID(child), nil
+}
+
+func checkPath(path string) *Refusal {
+	if no := service.CheckPath(path); no != nil {
+		return invalid("path", errors.New(no.Message))
+	}
+	return nil
+}
+
+// SignDerived is Sign with the parent's child at a path. The signature verifies
+// under parent.Derive(path).
+func (c *Client) SignDerived(ctx context.Context, id RequestID, parent KeyID, path string, message []byte) ([]byte, error) {
+	if path == "" { // which would sign with the parent
+		return nil, checkPath(path)
+	}
+	return c.sign(ctx, Request{ID: id, Key: parent, Path: path, Message: message})
+}

@@ -1,0 +1,17 @@
+package service
+
+import (
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// CheckPath refuses text that cannot be a derived key's path.
+func CheckPath(path string) *Refusal { return checkText(path, frost.MaxPath) }
+
+// SigningKey is the key that a request's signature verifies under: key itself, or
+// with a path its child. It fails if key is not a point.
+func SigningKey(key ident.Key, path string) (ident.Key, error) {
+	child, err := frost.ChildOf(curve.Encoded(key), path)
+	return ident.Key(child.Key), err
+}
