@@ -15,6 +15,7 @@ const format = 1
 const (
 	maxGroupItems    = 32 << 10
 	maxGroupReleases = 8 << 10
+	maxWeight        = wire.MaxBatch // of one entry
 )
 
 // Item is one request of a claim.
@@ -29,7 +30,8 @@ type Entry struct {
 	Coordinator ident.Peer
 	Lane        ident.PanelID
 	Signers     ident.PartySet
-	Nonces      ident.Span // the party's own; item i uses Offset+i
+	Nonces      ident.Span    // the party's own; item i uses Offset+i
+	Blocks      []ident.Block // every signer's, in rising order, used at the same offsets
 	Claim       ident.Digest
 	Items       []Item
 }
@@ -39,7 +41,8 @@ type Release struct {
 	Claim ident.Digest
 	Items wire.Bits
 	// Lengths holds, for each signer in rising order, the journal length in its
-	// receipt: the place of the same claim in that signer's journal.
+	// receipt: the place of the same claim in that signer's journal. It is zero
+	// where the receipt was unsynced.
 	Lengths []uint64
 }
 

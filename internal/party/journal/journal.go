@@ -21,7 +21,8 @@ import (
 const (
 	releaseDelay   = 500 * time.Millisecond // a release waits this long for a claim to ride with
 	repairInterval = 500 * time.Millisecond
-	maxQueuedItems = 8 * maxGroupItems
+	// A party signs on while its disk hangs: this is 35 s of 30,000 a second.
+	maxQueuedItems = 1 << 20
 )
 
 // ErrBacklog means that too many claims are waiting for a slow disk.
@@ -68,6 +69,9 @@ func (j *Journal) Bytes() int64 { return j.bytes }
 
 // Err is not nil while the disk fails. It clears by itself.
 func (j *Journal) Err() error { return j.err }
+
+// Full reports whether so much waits for the disk that Append may refuse a claim.
+func (j *Journal) Full() bool { return j.queuedItems+maxWeight > maxQueuedItems }
 
 // Append records a claim, which must not change afterwards. In a later step,
 // once the claim is durable, done gets the journal's length up to and including

@@ -211,7 +211,7 @@ func TestAFullDiskFailsClaimsUntilSpaceReturns(t *testing.T) {
 func TestAStalledDiskRefusesAtABoundAndThenCatchesUp(t *testing.T) {
 	r, e := newRig(t, 1<<30), entry(1, wire.MaxBatch)
 	var stored, refused int
-	for range 300 {
+	for range 1100 {
 		r.journal.Append(e, func(_ uint64, err error) {
 			if err == nil {
 				stored++
@@ -220,7 +220,7 @@ func TestAStalledDiskRefusesAtABoundAndThenCatchesUp(t *testing.T) {
 			}
 		})
 	}
-	if r.host.Run(); refused == 0 || stored+refused != 300 || r.journal.Length() != uint64(stored) {
+	if r.host.Run(); refused == 0 || stored+refused != 1100 || r.journal.Length() != uint64(stored) {
 		t.Fatalf("%d stored, %d refused", stored, refused)
 	}
 }

@@ -50,7 +50,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
 			touched = append(touched, s)
 			s.unstored = make([]results.Record, 0, min(len(outcomes)-i, 320))
 		}
-		s.unstored = append(s.unstored, results.Record{Name: name, Result: result})
+		s.unstored = append(s.unstored, results.Record{Name: name, Request: results.Fingerprint(digest[:]), Result: result})
 	}
 	for _, s := range touched {
 		if s.settled == nil {
@@ -76,22 +76,24 @@ func (b *Book) Answer(asker ident.Peer, questions []wire.Question, w Warden, don
 	findings := make([]wire.Finding, len(questions))
 	var queries []results.Query
 	var positions []int
+	var digests []ident.Digest
 	prints := b.Prints(w, len(questions), func(i int) (*wire.Subject, *ident.Digest) { return &questions[i].Subject, &questions[i].MessageHash })
 	for i := range questions {
 		q, name := &questions[i], prints[i].Name()
 		findings[i] = b.find(asker, q, name, prints[i].Digest, w)
 		if v := findings[i].Verdict; v == wire.Settled || v == wire.Closed {
 			queries, positions = append(queries, results.Query{Stamp: q.Stamp, Name: name}), append(positions, i)
+			digests = append(digests, prints[i].Digest)
 		}
 	}
 	if len(queries) == 0 {
 		done(findings)
 		return
 	}
-	b.store.Get(queries, func(stored []*wire.Result) {
+	b.store.Get(queries, func(stored []*results.Record) {
 		for j, result := range stored {
 			if i := positions[j]; result != nil {
-				findings[i] = disclose(&questions[i], *result, w)
+				findings[i] = disclose(&questions[i], digests[j], result, w)
 			}
 		}
 		done(findings)
@@ -118,16 +120,20 @@ func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, diges
 }
 
 // disclose decides what of a stored result the asker may see.
-func disclose(q *wire.Question, result wire.Result, w Warden) wire.Finding {
+func disclose(q *wire.Question, digest ident.Digest, stored *results.Record, w Warden) wire.Finding {
+	result := stored.Result
 	if q.Purpose == wire.Lookup {
+		if stored.Bare { // nothing says any more whose key it was
+			return wire.Finding{Verdict: wire.Settled}
+		}
 		if verdict, ok := w.MayUse(q.Client, result.Key, result.Path); !ok {
 			return wire.Finding{Verdict: verdict}
 		}
 		return wire.Finding{Verdict: wire.Settled, Result: &result}
 	}
-	if result.Key != q.Key || result.Path != q.Path || result.MessageHash != q.MessageHash {
+	if !stored.Answers(digest, &q.Subject, q.MessageHash) {
 		return wire.Finding{Verdict: wire.Conflict}
 	}
-	result.HasMessage, result.Message = false, nil
+	result = wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: result.Signature}
 	return wire.Finding{Verdict: wire.Settled, Result: &result}
 }

@@ -51,7 +51,7 @@ func BenchmarkStore(b *testing.B) {
 				table.Put(recs)
 				h.Advance(time.Duration(size) * time.Second / 30_000)
 				for range (i+size)/50 - i/50 {
-					store.Get([]results.Query{{Stamp: stamp(i / 60_000), Name: recs[rand.IntN(size)].Name}}, func(got []*wire.Result) {
+					store.Get([]results.Query{{Stamp: stamp(i / 60_000), Name: recs[rand.IntN(size)].Name}}, func(got []*results.Record) {
 						if got[0] == nil {
 							b.Fatal("lost a result")
 						}
@@ -75,7 +75,7 @@ func BenchmarkFirstGetAfterCrash(b *testing.B) {
 	}
 	for b.Loop() {
 		h := hosttest.New(2)
-		results.Open(h, d.Snapshot(), box, 1<<40, time.Hour).Get([]results.Query{{Stamp: stamp(1), Name: record(1, 0).Name}}, func(got []*wire.Result) {
+		results.Open(h, d.Snapshot(), box, 1<<40, time.Hour).Get([]results.Query{{Stamp: stamp(1), Name: record(1, 0).Name}}, func(got []*results.Record) {
 			if got[0] == nil {
 				b.Fatal("lost a result")
 			}

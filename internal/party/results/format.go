@@ -12,7 +12,6 @@ import (
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Dir is the store's place in a party's data directory.
@@ -87,12 +86,12 @@ func records(page []byte) func(yield func(Name, []byte) bool) {
 }
 
 // findRecord returns a copy of the named result, or nil.
-func findRecord(page []byte, name Name) *wire.Result {
+func findRecord(page []byte, name Name) *Record {
 	for found, encoded := range records(page) {
 		if found != name {
 			continue
 		}
-		if r := new(wire.Result); codec.Decode(bytes.Clone(encoded), r.Fields) == nil {
+		if r := (&Record{Name: name}); codec.Decode(bytes.Clone(encoded), r.Result.Fields) == nil {
 			return r
 		}
 	}

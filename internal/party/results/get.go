@@ -7,7 +7,6 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Beyond this many reads in progress, further ones find nothing.
@@ -21,9 +20,9 @@ type Query struct {
 
 // get is a call of Get in progress.
 type get struct {
-	found  []*wire.Result
+	found  []*Record
 	probes int
-	done   func([]*wire.Result)
+	done   func([]*Record)
 }
 
 // probe is the search of one part for one name.
@@ -40,7 +39,7 @@ type probe struct {
 	indexSize int64
 	last      bool // the index is fresh, so there is no better one to wait for
 
-	result   *wire.Result
+	result   *Record
 	badIndex error
 }
 
@@ -48,8 +47,8 @@ var readers = sync.Pool{New: func() any { return new(pages.Reader) }}
 
 // Get looks up results of open and closed stamps, and of earlier runs. In a
 // later step, done gets one for each query: nil where it is absent or damaged.
-func (s *Store) Get(queries []Query, done func([]*wire.Result)) {
-	g := &get{found: make([]*wire.Result, len(queries)), done: done}
+func (s *Store) Get(queries []Query, done func([]*Record)) {
+	g := &get{found: make([]*Record, len(queries)), done: done}
 	var ready []*probe
 	for i, q := range queries {
 		if s.probes >= maxProbes {
@@ -81,14 +80,14 @@ func (s *Store) Get(queries []Query, done func([]*wire.Result)) {
 }
 
 // findUnwritten looks among the records that have yet to reach the disk.
-func (t *Table) findUnwritten(name Name, ordinal uint32) *wire.Result {
+func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 	i := sort.Search(len(t.unwritten), func(i int) bool { return t.unwritten[i].first > ordinal })
 	if i == 0 {
 		return nil
 	}
 	b := t.unwritten[i-1]
 	if n := int(ordinal - b.first); n < len(b.records) && b.records[n].Name == name {
-		result := b.records[n].Result
+		result := b.records[n]
 		return &result
 	}
 	return nil

@@ -68,7 +68,7 @@ func FuzzPage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, page []byte) {
 		for name := range records(page) {
 			r := findRecord(page, name)
-			if r != nil && findRecord(appendRecord(nil, &Record{Name: name, Result: *r}), name) == nil {
+			if r != nil && findRecord(appendRecord(nil, r), name) == nil {
 				t.Fatal("a record that was read cannot be stored again")
 			}
 		}

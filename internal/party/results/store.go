@@ -23,10 +23,31 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Record is a result and the name that it is kept under.
+// Fingerprint is the start of the digest of a request's statement.
+type Fingerprint [12]byte
+
+// Record is a result and the name that it is kept under. The signature and the
+// request's fingerprint are kept longest. The rest are its details, which go first.
 type Record struct {
-	Name   Name
-	Result wire.Result
+	Name    Name
+	Request Fingerprint
+	Result  wire.Result
+	// Undo is the caller's own, of up to MaxUndo bytes.
+	Undo []byte
+
+	// Get sets these. A Bare result is only a signature.
+	Bare, UndoLost bool
+}
+
+// MaxUndo bounds Record.Undo.
+const MaxUndo = 128
+
+// Answers reports whether the record is of this request, whose statement has the given digest.
+func (r *Record) Answers(digest ident.Digest, s *wire.Subject, messageHash ident.Digest) bool {
+	if r.Request == (Fingerprint{}) { // from a log of version 1
+		return r.Result.Key == s.Key && r.Result.Path == s.Path && r.Result.MessageHash == messageHash
+	}
+	return r.Request == Fingerprint(digest[:])
 }
 
 // part is one log, and its index if it has one.

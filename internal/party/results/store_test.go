@@ -74,7 +74,7 @@ func (r *rig) ask(s, from, to int, done func(found int)) {
 		queries = append(queries, results.Query{Stamp: stamp(s), Name: record(s, i).Name})
 	}
 	returned := false
-	r.store.Get(queries, func(got []*wire.Result) {
+	r.store.Get(queries, func(got []*results.Record) {
 		if !returned || len(got) != len(queries) {
 			r.Fatalf("done ran inside Get (%v) or got %d answers to %d queries", !returned, len(got), len(queries))
 		}
@@ -83,7 +83,7 @@ func (r *rig) ask(s, from, to int, done func(found int)) {
 			if result == nil {
 				continue
 			}
-			if found++; !reflect.DeepEqual(*result, record(s, from+i).Result) {
+			if found++; !reflect.DeepEqual(result.Result, record(s, from+i).Result) {
 				r.Fatalf("stamp %d, record %d: wrong result", s, from+i)
 			}
 		}
