@@ -123,7 +123,7 @@ func (b *bench) one(cmd *cobra.Command, row benchRow) (*report.Report, error) {
 	if err := errors.Join(workloadErr, bindingErr, binaryErr, files.check()); err != nil {
 		return nil, err
 	}
-	o.Workload.Duration = min(o.Workload.Duration, workload.Seconds(b.seconds))
+	o.Workload.Shorten(workload.Seconds(b.seconds))
 	r, err := trial.Run(cmd.Context(), o)
 	if err != nil {
 		return nil, err

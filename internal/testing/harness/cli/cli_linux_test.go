@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/report"
+	"keelway.example/oncesig/internal/testing/packets"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -36,9 +38,9 @@ func execute(ctx context.Context, args ...string) error {
 }
 
 // small writes a workload of three seconds whose limits any machine can meet.
-func small(t *testing.T, faults, serve string) string {
+func small(t *testing.T, cluster, faults, serve string) string {
 	path := filepath.Join(t.TempDir(), "small.json")
-	text := `{"format": 1, "name": "small", "duration_s": 3, "cluster": {"keys": 20, "pool": 4000}, "faults": [` + faults + `],
+	text := `{"format": 1, "name": "small", "duration_s": 3, "cluster": {` + cluster + `"keys": 20, "pool": 4000}, "faults": [` + faults + `],
 		"streams": [{"sessions": 14, "rate": [[0, 20], [3, 20]], "bytes": [[1, 0, 99]], "retries": [{"share": 0.5, "after_ms": [0, 99], "to": "any"}]},
 			{"client": 2, "sessions": 7, "rate": [[0, 5], [3, 5]], "bytes": [[1, 0, 99]]}],
 		"pass": {"always": ["no_nonce_reuse", "valid", "one_signature", "stale_waits", "no_whole_key"], "fraction": 0.01, "within_ms": 5000, "serve": [` + serve + `]}}`
@@ -61,9 +63,22 @@ func reportOf(t *testing.T, want error, args ...string) (r report.Report) {
 	return r
 }
 
-func TestRunThroughEveryFault(t *testing.T) {
+func TestRunThroughEveryFault(t *testing.T) { runThroughEveryFault(t, "") }
+
+func TestRunThroughEveryFaultInPackets(t *testing.T) {
+	if !packets.Rerun(t) {
+		return
+	}
+	r := runThroughEveryFault(t, `"sites": {"a": ["m1", "m2", "m3"], "b": ["m4", "m5", "m6", "m7"]}, "rtt_ms": {"a-b": 20},
+		"network": {"mtu": 1280, "loss": 0.001, "congestion": "cubic"},`)
+	if r.P50 < 20 || r.PacketBytes < r.NodeBytes || r.BetweenSites == 0 || r.BetweenSites >= r.PacketBytes {
+		t.Errorf("got a median of %v ms, and %+v", r.P50, r.Volume)
+	}
+}
+
+func runThroughEveryFault(t *testing.T, cluster string) report.Report {
 	binary, scratch := testcluster.Binary(t), t.TempDir()
-	workload := small(t, `
+	workload := small(t, cluster, `
 		{"at_s": 0.5, "do": "snapshot", "on": ["all"], "as": "a", "times": 2, "every_s": 0.1},
 		{"at_s": 1, "do": "fork", "on": ["m1", "p2"], "from": "a", "serves": ["m7"], "for_s": 1},
 		{"at_s": 1, "do": "fork", "on": ["p3"], "serves": ["c6"]},
@@ -76,17 +91,23 @@ func TestRunThroughEveryFault(t *testing.T) {
 		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`)
 	t.Setenv("TMPDIR", scratch)
 	r := reportOf(t, nil, "run", workload, "--oncesig", binary)
-	if len(r.Faults) != 18 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || len(r.Notes) > 0 {
+	if len(r.Faults) != 18 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || r.NodeBytes == 0 || slices.ContainsFunc(r.Notes, unforced) {
 		t.Errorf("got %+v with %+v", r, r.Leaks)
 	}
 	if left := must(filepath.Glob(scratch + "/oncesig-harness-*")); len(left) > 0 {
 		t.Errorf("left %v behind", left)
 	}
+	return r
+}
+
+// unforced reports whether a note is about anything but a busy machine.
+func unforced(note string) bool {
+	return !strings.HasPrefix(note, "the machine made the network worse")
 }
 
 func TestRunFailsWhenNothingIsServed(t *testing.T) {
 	for _, api := range []string{"json", "grpc"} {
-		workload := small(t, `{"at_s": 1.5, "do": "kill", "on": ["p1", "p2", "p3", "p4"]}`, `{"from_s": 0, "to_s": 1.5}, {"from_s": 2.5, "to_s": 3}`)
+		workload := small(t, "", `{"at_s": 1.5, "do": "kill", "on": ["p1", "p2", "p3", "p4"]}`, `{"from_s": 0, "to_s": 1.5}, {"from_s": 2.5, "to_s": 3}`)
 		r := reportOf(t, errFailed, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--binding", "rfc9591")
 		if len(r.Failures) != 1 || !strings.HasPrefix(r.Failures[0], "serve 2.5-3 s") || r.Refusals["retry"] == 0 {
 			t.Errorf("%s: got %q and %v", api, r.Failures, r.Refusals)
@@ -95,13 +116,13 @@ func TestRunFailsWhenNothingIsServed(t *testing.T) {
 }
 
 func TestNodeThatCannotStartEndsTheRun(t *testing.T) {
-	if err := execute(t.Context(), "run", small(t, "", ""), "--oncesig", "/bin/false"); err == nil || !strings.Contains(err.Error(), "ended by itself") {
+	if err := execute(t.Context(), "run", small(t, "", "", ""), "--oncesig", "/bin/false"); err == nil || !strings.Contains(err.Error(), "ended by itself") {
 		t.Fatalf("got %v", err)
 	}
 }
 
 func TestFleetOnLoopback(t *testing.T) {
-	binary, workload, dir := testcluster.Binary(t), small(t, "", `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`), filepath.Join(t.TempDir(), "prepared")
+	binary, workload, dir := testcluster.Binary(t), small(t, "", "", `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`), filepath.Join(t.TempDir(), "prepared")
 	hosts := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
 	if err := execute(t.Context(), "prepare", dir, workload, "--port", fmt.Sprint(testcluster.Ports(t)),
 		"--parties", strings.Repeat(hosts[0]+",", 6)+hosts[0], "--coordinators", hosts[1]+","+hosts[2]); err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -29,6 +30,39 @@ func (s scale) load(path string) (*workload.Workload, error) {
 		return nil, err
 	}
 	return w, w.Scale(float64(s))
+}
+
+// variation is the flags that run a workload under other conditions than its own.
+type variation struct {
+	seconds    int
+	loss       float64
+	congestion string
+}
+
+func (v *variation) attach(cmd *cobra.Command) {
+	cmd.Flags().IntVar(&v.seconds, "seconds", 0, "cut the load short after this long")
+	cmd.Flags().Float64Var(&v.loss, "loss", 0, "replace the `fraction` of packets that the workload's network loses")
+	cmd.Flags().StringVar(&v.congestion, "congestion", "", "replace the TCP `algorithm` of the workload's network: cubic or bbr")
+}
+
+func (v *variation) apply(cmd *cobra.Command, w *workload.Workload) error {
+	if cmd.Flags().Changed("seconds") {
+		if err := within("seconds", v.seconds, 1, 1<<20); err != nil {
+			return err
+		}
+		w.Shorten(workload.Seconds(v.seconds))
+	}
+	network, lossGiven := w.Cluster.Network, cmd.Flags().Changed("loss")
+	if !lossGiven && v.congestion == "" {
+		return nil
+	}
+	if network == nil {
+		return errors.New("--loss and --congestion need a workload with cluster.network")
+	}
+	if network.Congestion = cmp.Or(v.congestion, network.Congestion); lossGiven {
+		network.Loss = v.loss
+	}
+	return network.Check()
 }
 
 // binding is the --binding flag.

@@ -2,22 +2,25 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/testing/harness/trial"
+	"keelway.example/oncesig/internal/testing/packets"
 )
 
 func init() { register(newRunCmd) }
 
 func newRunCmd() *cobra.Command {
 	var (
-		o       trial.Options
-		factor  scale
-		bound   binding
-		senders clients
-		out     output
-		binary  product
+		o         trial.Options
+		factor    scale
+		bound     binding
+		senders   clients
+		out       output
+		binary    product
+		overrides variation
 	)
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD.json",
@@ -30,6 +33,14 @@ func newRunCmd() *cobra.Command {
 			o.Binary, binaryErr = binary.find()
 			if err := errors.Join(workloadErr, bindingErr, binaryErr, senders.check(), out.check(), within("cells", o.Cells, 1, 16)); err != nil {
 				return err
+			}
+			if err := overrides.apply(cmd, o.Workload); err != nil {
+				return err
+			}
+			if o.Workload.Cluster.Network != nil {
+				if err := packets.Isolate(); err != nil {
+					return fmt.Errorf("cluster.network: %w", err)
+				}
 			}
 			o.Scale, o.API, o.Connections, o.Progress = float64(factor), senders.api, senders.connections, cmd.ErrOrStderr()
 			r, err := trial.Run(cmd.Context(), o)
@@ -44,6 +55,7 @@ func newRunCmd() *cobra.Command {
 	senders.attach(cmd)
 	out.attach(cmd)
 	binary.attach(cmd)
+	overrides.attach(cmd)
 	cmd.Flags().IntVar(&o.Cells, "cells", 1, "cells, each with seven parties and seven coordinators")
 	cmd.Flags().StringVar(&o.Profiles, "profile", "", "save profiles of a party, a coordinator and the harness in this `directory`")
 	cmd.Flags().StringVar(&o.Keep, "keep", "", "work in this new `directory`, and leave its disks and logs behind")

@@ -6,6 +6,7 @@ package links
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/packets"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -35,6 +37,10 @@ type Config struct {
 	// Direct forwards on the reading goroutine, which is cheaper. It is for
 	// networks without sites or faults.
 	Direct bool
+	// Packets, if set, carries each connection from its dialer to the harness, which
+	// then stands beside the party and forwards at once. Sites and faults act on
+	// its packets.
+	Packets *packets.Network
 }
 
 // End is an original node or a clone.
@@ -58,6 +64,7 @@ type Net struct {
 	mu      sync.Mutex
 	parties map[ident.Peer]*End
 	ends    []*End
+	cables  []cable
 	imposed []*workload.Occurrence
 	pairs   map[*pair]bool
 	serial  uint64
@@ -71,6 +78,7 @@ func New(cfg Config) (*Net, error) {
 		cfg: cfg, manifest: cfg.Cluster.Manifest,
 		credentials: map[ident.Peer]*transport.Credentials{}, parties: map[ident.Peer]*End{}, pairs: map[*pair]bool{},
 	}
+	n.cfg.Direct = cfg.Direct || cfg.Packets != nil
 	var errs []error
 	add := func(who ident.Peer, s transport.Secret) {
 		c, err := transport.NewCredentials(s)
@@ -98,7 +106,7 @@ func Targets(m *manifest.Manifest, node ident.Peer) []transport.Target {
 	return targets
 }
 
-// AddParty says where an original party listens.
+// AddParty says where an original party listens. It precedes any Listen for that party.
 func (n *Net) AddParty(cell ident.Cell, e *End) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -108,6 +116,9 @@ func (n *Net) AddParty(cell ident.Cell, e *End) {
 // Listen accepts e's connections to one party. It returns the route with the
 // address that it got, which differs if the port was 0.
 func (n *Net) Listen(e *End, route config.Route) (config.Route, error) {
+	if n.cfg.Packets != nil {
+		route.Address = netip.AddrPortFrom(packets.FarHost, 0).String()
+	}
 	l, err := net.Listen("tcp", route.Address)
 	if err != nil {
 		return route, err
@@ -130,7 +141,10 @@ func (n *Net) Listen(e *End, route config.Route) (config.Route, error) {
 			n.running.Go(func() { n.serve(e, ident.Peer{Cell: route.Cell, Party: route.Party}, conn) })
 		}
 	})
-	return config.Route{Cell: route.Cell, Party: route.Party, Address: l.Addr().String()}, nil
+	if route.Address = l.Addr().String(); n.cfg.Packets != nil {
+		return n.lay(e, route)
+	}
+	return route, nil
 }
 
 // change applies an edit, and then brings every connection into line with it.
@@ -142,8 +156,11 @@ func (n *Net) change(edit func()) {
 		if n.closed || !linked(p.dialer, p.listener) {
 			p.sever()
 		}
-		p.out.setPath(n.path(p.dialer, p.listener))
-		p.back.setPath(n.path(p.listener, p.dialer))
+		p.out.setPath(n.imitated(p.dialer, p.listener))
+		p.back.setPath(n.imitated(p.listener, p.dialer))
+	}
+	for _, c := range n.cables {
+		n.condition(c)
 	}
 }
 
@@ -230,9 +247,20 @@ type path struct {
 	loss      float64 // 1 while it is cut
 }
 
+// imitated is the part of a path that no packet network provides.
+func (n *Net) imitated(from, to *End) path {
+	if n.cfg.Packets != nil {
+		return path{}
+	}
+	return n.path(from, to)
+}
+
 func (n *Net) path(from, to *End) path {
 	p := path{roundTrip: n.cfg.Sites.RoundTrip(from.Node, to.Node)}
 	p.delay = p.roundTrip / 2
+	if network := n.cfg.Sites.Network; network != nil && n.cfg.Sites.Apart(from.Node, to.Node) {
+		p.loss = network.Loss
+	}
 	slowed := func(o *workload.Occurrence, e *End) bool {
 		return o.Do == workload.SlowLink && e.Fork == nil && o.On.Has(e.Node)
 	}

@@ -56,9 +56,13 @@ func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
 	})
 	var both sync.WaitGroup
 	both.Go(func() { p.out.run(near, far) })
-	if tcp, ok := onward.(*net.TCPConn); ok && n.cfg.Direct && !near.session.Hello.Bulk {
-		// The dialer warms only its own connection, which ends here.
-		both.Go(func() { transport.Warm(p.severed, tcp, near.session.Hello.Peer, far.send) })
+	outer, inner := far, near
+	if n.cfg.Packets != nil {
+		outer, inner = near, far
+	}
+	if tcp, ok := outer.Conn.(*net.TCPConn); ok && n.cfg.Direct && !near.session.Hello.Bulk {
+		// The process beside the harness warms only its own connection, which ends here.
+		both.Go(func() { transport.Warm(p.severed, tcp, inner.session.Hello.Peer, outer.send) })
 	}
 	p.back.run(far, near)
 	both.Wait()
@@ -79,7 +83,7 @@ func (n *Net) open(dialer *End, party ident.Peer) *pair {
 	newPipe := func(from, to *End) *pipe {
 		n.serial++
 		return &pipe{
-			cfg: &n.cfg, severed: p.severed, path: n.path(from, to),
+			cfg: &n.cfg, severed: p.severed, path: n.imitated(from, to),
 			wake: make(chan struct{}, 1), room: make(chan struct{}, 1), random: rand.New(rand.NewPCG(n.cfg.Seed, n.serial)),
 		}
 	}

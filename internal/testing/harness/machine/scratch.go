@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -73,8 +74,8 @@ func sweep() {
 	}
 }
 
-// Address returns a free loopback address. Holding the UDP port of the same
-// number keeps other runs off it while its node is down.
+// Address returns a free loopback address. A socket that is named after it
+// keeps other runs off it while its node is down.
 func (s *Scratch) Address() (string, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,17 +86,17 @@ func (s *Scratch) Address() (string, error) {
 	}
 	for ; s.next <= lastPort; s.next++ {
 		address := fmt.Sprintf("127.0.0.1:%d", s.next)
-		hold, err := net.ListenPacket("udp", address)
+		hold, err := net.Listen("unix", "@"+scratchPrefix+address)
 		if err != nil {
 			continue
 		}
-		probe, err := net.Listen("tcp", address)
+		tcp, udp, err := ListenBoth(address)
 		if err != nil {
 			hold.Close()
 			continue
 		}
 		s.holds = append(s.holds, hold)
-		return address, probe.Close()
+		return address, errors.Join(tcp.Close(), udp.Close())
 	}
 	return "", fmt.Errorf("no free loopback port from %d to %d", firstPort, lastPort)
 }
@@ -116,4 +117,25 @@ func (s *Scratch) Close() (err error) {
 		err = errors.Join(err, hold.Close())
 	}
 	return err
+}
+
+// ListenBoth opens the TCP and the UDP port of one number, as a party does. Port 0 finds a free pair.
+func ListenBoth(address string) (*net.TCPListener, *net.UDPConn, error) {
+	at, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	for tries := 1; ; tries++ {
+		tcp, err := net.ListenTCP("tcp", at)
+		if err != nil {
+			return nil, nil, err
+		}
+		udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(tcp.Addr().String())))
+		if err == nil {
+			return tcp, udp, nil
+		}
+		if tcp.Close(); at.Port != 0 || tries == 100 {
+			return nil, nil, err
+		}
+	}
 }

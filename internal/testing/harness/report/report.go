@@ -44,6 +44,7 @@ type Evidence struct {
 	Setup    Setup
 	Record   *load.Record
 	Readings []meter.Reading
+	Traffic  *[2]stage.Traffic // at the start of the load and at its end
 	Faults   []stage.Done
 	Troubles []string
 	Notes    []string
@@ -60,10 +61,14 @@ type Report struct {
 	Workload string   `json:"workload"`
 	Duration float64  `json:"duration_s"`
 	Setup
+	Network *workload.Network `json:"network,omitempty"`
 
 	Service
-	P999 float64 `json:"p999_ms"`
+	P999        float64 `json:"p999_ms"`
+	WorstWindow float64 `json:"worst_window_fraction_in_time"`
+	Late        int64   `json:"attempts_past_answer_ms"`
 	Cost
+	Volume
 	Holdings
 
 	Signatures     int64                   `json:"signatures"`
@@ -84,7 +89,7 @@ type Report struct {
 	Leaks    *leaks.Result    `json:"secret_search,omitempty"`
 	Faults   []stage.Done     `json:"faults"`
 	Streams  []Stream         `json:"streams"`
-	Windows  []Window         `json:"windows_30s"`
+	Windows  []Window         `json:"windows_10s"`
 	Timeline []Moment         `json:"timeline"`
 }
 
@@ -108,7 +113,9 @@ type Stream struct {
 	P99      float64 `json:"p99_ms"`
 }
 
-// Window is half a minute of a run.
+const windowLength = 10 * time.Second
+
+// Window is ten seconds of a run.
 type Window struct {
 	From float64 `json:"from_s"`
 	To   float64 `json:"to_s"`
@@ -134,6 +141,7 @@ func New(e *Evidence) *Report {
 	r := &Report{
 		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...), Notes: e.Notes,
 		Attempts: rec.Attempts, Retries: rec.Retries, Resent: rec.Resent, Unreachable: rec.Unreachable, Verified: rec.Verified,
+		WorstWindow: 1, Late: rec.Late.Count, Network: e.Workload.Cluster.Network,
 		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
 		Capture:      e.Capture, Waits: e.Waits, Leaks: e.Leaks, Faults: append([]stage.Done{}, e.Faults...),
@@ -147,9 +155,10 @@ func New(e *Evidence) *Report {
 			P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests),
 		})
 	}
-	for from := time.Duration(0); from < length; from += 30 * time.Second {
-		to := min(from+30*time.Second, length)
+	for from := time.Duration(0); from < length; from += windowLength {
+		to := min(from+windowLength, length)
 		r.Windows = append(r.Windows, Window{from.Seconds(), to.Seconds(), service(rec, from, to)})
+		r.WorstWindow = min(r.WorstWindow, r.Windows[len(r.Windows)-1].InTime)
 	}
 	for at := time.Duration(0); at < length; at += time.Second {
 		s := sum(rec, at, at+time.Second)
@@ -160,6 +169,7 @@ func New(e *Evidence) *Report {
 		})
 	}
 	r.account(e)
+	r.weigh(e)
 	r.judge(e)
 	return r
 }

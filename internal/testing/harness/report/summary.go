@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -29,7 +30,24 @@ func (r *Report) headline() string {
 }
 
 func (r *Report) conditions() string {
-	return fmt.Sprintf("scale %v, %s, %d cell(s), %s API on %d connection(s) to each coordinator", r.Scale, r.Binding, r.Cells, r.API, r.Connections)
+	text := fmt.Sprintf("scale %v, %s, %d cell(s), %s API on %d connection(s) to each coordinator", r.Scale, r.Binding, r.Cells, r.API, r.Connections)
+	if n := r.Network; n != nil {
+		text += fmt.Sprintf("; %d-byte packets, %.4g%% loss, %s", n.MTU, 100*n.Loss, n.Congestion)
+	}
+	return text
+}
+
+// windows lists each window's share in time, or only the worst of many.
+func (r *Report) windows() string {
+	worst := slices.MinFunc(r.Windows, func(a, b Window) int { return cmp.Compare(a.InTime, b.InTime) })
+	text := fmt.Sprintf("worst 10 s %.2f%% in time, from %v s", 100*worst.InTime, worst.From)
+	if len(r.Windows) <= 12 {
+		text += "; each"
+		for _, w := range r.Windows {
+			text += fmt.Sprintf(" %.2f", 100*w.InTime)
+		}
+	}
+	return text
 }
 
 // Summarize prints the report for people. The verdict is the last line.
@@ -58,6 +76,10 @@ func (r *Report) Summarize(w io.Writer) {
 		if len(r.Streams) > 1 {
 			line("stream", "%s: %d of %d signed, %.3f%% in time, p50 %s, p99 %s", s.Name, s.Signed, s.Requests, 100*s.InTime, millis(s.P50), millis(s.P99))
 		}
+	}
+	line("windows", "%s", r.windows())
+	if r.NodeBytes > 0 {
+		line("bytes", "%s", r.describe())
 	}
 	line("cpu", "%.1f us a signature (parties %.1f, coordinators %.1f), verify %.1f us; %.1f cores",
 		r.CPU, r.Party, r.Coordinator, r.Verify, r.CoresUsed)

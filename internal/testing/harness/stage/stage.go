@@ -22,6 +22,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/watch"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/packets"
 )
 
 // Config describes a stage.
@@ -42,6 +43,7 @@ type Stage struct {
 
 	cfg       Config
 	net       *links.Net
+	packets   *packets.Network // nil unless the workload has a network
 	spill     *os.File
 	originals []*node
 	busy      sync.WaitGroup // operations on nodes
@@ -70,10 +72,20 @@ func New(cfg Config) (_ *Stage, err error) {
 	}
 	w := cfg.Workload
 	s.Watch = watch.New(s.Layout.Cluster.Manifest, s.spill)
+	if n := w.Cluster.Network; n != nil {
+		if s.packets, err = packets.New(packets.Config{MTU: int(n.MTU), Congestion: n.Congestion, Seed: uint64(w.Seed)}); err != nil {
+			return nil, errors.Join(err, s.spill.Close())
+		}
+	}
 	s.net, err = links.New(links.Config{
-		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Seed: uint64(w.Seed),
+		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Seed: uint64(w.Seed), Packets: s.packets,
 		Direct: len(w.Faults) == 0 && len(w.Cluster.RoundTrips) == 0,
 	})
+	for _, n := range s.originals {
+		if n.party != nil {
+			s.net.AddParty(n.Peer.Cell, n.end)
+		}
+	}
 	for _, n := range s.originals {
 		if err == nil {
 			err = s.connect(n)
@@ -139,9 +151,6 @@ func (s *Stage) connect(n *node) (err error) {
 	}
 	if n.party == nil {
 		return nil
-	}
-	if n.end.Fork == nil {
-		s.net.AddParty(n.Peer.Cell, n.end)
 	}
 	n.disk, err = machine.NewDisk(n.DataDir)
 	return err
@@ -220,6 +229,15 @@ func (s *Stage) Busiest(party bool) (admin string) {
 	return admin
 }
 
+// Traffic is what nodes have sent each other so far.
+type Traffic struct {
+	Messages map[string]int64 // bytes, by type
+	Packets  links.Carried
+}
+
+// Traffic returns the totals so far.
+func (s *Stage) Traffic() Traffic { return Traffic{s.Watch.Bytes(), s.net.Carried()} }
+
 // Outcome is what happened on the stage.
 type Outcome struct {
 	Readings []meter.Reading
@@ -231,6 +249,9 @@ type Outcome struct {
 func (s *Stage) Close() {
 	s.Stop()
 	s.spill.Close()
+	if s.packets != nil {
+		s.packets.Close()
+	}
 }
 
 // Stop kills every node and closes the links. It may be called again.

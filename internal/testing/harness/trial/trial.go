@@ -177,6 +177,7 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 	runtime.GC() // of the set-up's garbage, so that it does not fall into the first second
 	t.stage.Read(ctx)
 	zero := time.Now().Add(10 * time.Millisecond)
+	before := t.stage.Traffic()
 	var aside sync.WaitGroup
 	aside.Go(func() { t.stage.Play(ctx, zero) })
 	over := make(chan struct{})
@@ -191,6 +192,7 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 		for at := time.Duration(0); at < length && ctx.Err() == nil; {
 			at = min(at+meter.Interval, length)
 			time.Sleep(time.Until(zero.Add(at)))
+			t.evidence.Traffic = &[2]stage.Traffic{before, t.stage.Traffic()}
 			t.stage.Read(ctx)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -28,6 +29,12 @@ type Watch struct {
 
 	public      atomic.Pointer[solver.PublicShares]
 	undecodable atomic.Int64
+	sent        [256]volume // by type
+}
+
+type volume struct {
+	name  atomic.Pointer[string]
+	bytes atomic.Int64
 }
 
 // New returns a watch whose capture overflows into spill.
@@ -66,9 +73,23 @@ func (w *Watch) decode(message []byte) wire.Message {
 	return m
 }
 
+// Bytes returns the length of all messages so far, by the name of their type.
+func (w *Watch) Bytes() map[string]int64 {
+	bytes := map[string]int64{}
+	for t := range w.sent {
+		if name := w.sent[t].name.Load(); name != nil {
+			bytes[*name] += w.sent[t].bytes.Load()
+		}
+	}
+	return bytes
+}
+
 // Sent implements links.Observer.
 func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 	t := wire.Type(message[0])
+	if v := &w.sent[t]; v.bytes.Add(int64(len(message))) == int64(len(message)) {
+		v.name.Store(new(strings.TrimPrefix(fmt.Sprintf("%T", w.decode(message)), "*wire.")))
+	}
 	if w.Leaks != nil {
 		w.Leaks.Traffic(message, func() string { return fmt.Sprintf("a message of type %d from %v to %v", t, from, to) })
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 )
 
 // Limits that keep a slip of the keyboard from exhausting the machine.
@@ -64,6 +65,7 @@ func (w *Workload) check() error {
 	}
 	if len(*p.errs) == 0 {
 		w.checkSnapshots(p.in("faults"))
+		w.Pass.split()
 	}
 	return errors.Join(*p.errs...)
 }
@@ -92,6 +94,23 @@ func (c *Cluster) check(p problems) {
 		p.need(pairs[pair], "rtt_ms: %q is not a pair of sites", pair)
 		between(p, "rtt_ms", c.RoundTrips[pair], 0, 1000*maxSeconds)
 	}
+	if c.Network != nil {
+		c.Network.check(p.in("network"))
+	}
+}
+
+// Check is for a network that was changed after it was read.
+func (n *Network) Check() error {
+	p := problems{errs: new([]error)}
+	n.check(p)
+	return errors.Join(*p.errs...)
+}
+
+func (n *Network) check(p problems) {
+	between(p, "mtu", n.MTU, 576, 65535)
+	between(p, "loss", n.Loss, 0, 1)
+	n.Congestion = strings.ToLower(n.Congestion)
+	p.need(n.Congestion == "cubic" || n.Congestion == "bbr", "congestion is cubic or bbr, not %q", n.Congestion)
 }
 
 func checkVia(p problems, via *Nodes) {
@@ -234,5 +253,19 @@ func (pass *Pass) check(p problems) {
 	for i := range pass.Serve {
 		pass.Serve[i].check(p.in("serve[%d]", i))
 		checkVia(p.in("serve[%d]", i), &pass.Serve[i].Via)
+		every := pass.Serve[i].Every
+		p.in("serve[%d]", i).need(every == 0 || every >= 1, "every_s must be 1 or more, not %v", every)
 	}
+}
+
+func (pass *Pass) split() {
+	var windows []Window
+	for _, w := range pass.Serve {
+		for w.Every > 0 && w.From+w.Every < w.To {
+			windows = append(windows, Window{Span: Span{w.From, w.From + w.Every}, Via: w.Via, Client: w.Client})
+			w.From += w.Every
+		}
+		windows = append(windows, w)
+	}
+	pass.Serve = windows
 }

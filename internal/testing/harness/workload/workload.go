@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -70,6 +71,14 @@ type Cluster struct {
 	PoolStart  *Count            `json:"pool_start"`
 	Sites      map[string]Nodes  `json:"sites"`
 	RoundTrips map[string]Millis `json:"rtt_ms"`
+	Network    *Network          `json:"network"` // nil means no real packets
+}
+
+// Network says that the links between nodes are real packets.
+type Network struct {
+	MTU        Count   `json:"mtu"`
+	Loss       float64 `json:"loss"` // between sites
+	Congestion string  `json:"congestion"`
 }
 
 // Stream is one population of clients.
@@ -157,8 +166,9 @@ type Waiver struct {
 // Window is a span whose requests must be served.
 type Window struct {
 	Span
-	Via    Nodes `json:"via"`
-	Client Count `json:"client"` // zero means any
+	Via    Nodes   `json:"via"`
+	Client Count   `json:"client"`  // zero means any
+	Every  Seconds `json:"every_s"` // splits it into windows of this length, which take its place
 }
 
 // Takes reports whether the window judges a client's request.
@@ -236,11 +246,20 @@ func (w *Workload) Scale(factor float64) error {
 	return nil
 }
 
+// Shorten ends the load early, and drops the windows that would then be empty.
+func (w *Workload) Shorten(length Seconds) {
+	w.Duration = min(w.Duration, length)
+	w.Pass.Serve = slices.DeleteFunc(w.Pass.Serve, func(window Window) bool { return window.From >= w.Duration })
+}
+
 // RoundTrip is the time that the sites add between two nodes.
 func (c *Cluster) RoundTrip(a, b Node) time.Duration {
 	trip, _ := c.between(c.site(a), c.site(b))
 	return trip.Duration()
 }
+
+// Apart reports whether two nodes are in different sites.
+func (c *Cluster) Apart(a, b Node) bool { return c.site(a) != c.site(b) }
 
 func (c *Cluster) site(n Node) string {
 	for name, nodes := range c.Sites {
