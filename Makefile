@@ -2,17 +2,21 @@
 # `make GOEXPERIMENT= build` gives the portable build.
 export GOEXPERIMENT ?= simd
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)
-BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X keelway.example/oncesig/internal/ops/cli.version=$(VERSION)'
+BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X keelway.example/oncesig/internal/protocol/status.Version=$(VERSION)'
 PREFIX ?= /usr/local
 PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build attack bench demo test simulate mutants lint generate install dist clean
+.PHONY: build profile attack bench demo test simulate mutants lint generate install dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
 	$(BUILD) -tags unprotected -o $(BIN)/oncesig-UNPROTECTED ./cmd/oncesig-unprotected
+
+# Its nodes serve profiles and print tracebacks, which show secrets. Run bin/profile/oncesig-harness with --profile.
+profile:
+	$(MAKE) build BIN=bin/profile VERSION=$(VERSION)+profile GOFLAGS=-tags=profile
 
 demo: build
 	scripts/demo.sh bin/oncesig

@@ -24,7 +24,7 @@ type poll struct {
 // Local is the coordinator's account of itself.
 func (c *Coordinator) Local() status.Coordinator {
 	s := c.totals
-	s.RefusedTotal = maps.Clone(s.RefusedTotal)
+	s.Version, s.RefusedTotal = status.Version, maps.Clone(s.RefusedTotal)
 	s.Cell, s.Ready, s.InFlight = int(c.self.Cell), c.Ready(), c.door.live
 	s.Links, s.Alarms = c.links.Status(), c.alarms.Status()
 	for _, l := range c.lanes.list {

@@ -21,7 +21,7 @@ func (p *Party) unready() string {
 func (p *Party) Status() status.Party {
 	s := status.Party{
 		Party: int(p.self.Party), Cell: int(p.self.Cell), Incarnation: p.self.Incarnation.String(),
-		UptimeSeconds: p.host.Now().Seconds(), Reason: p.unready(), Draining: p.draining,
+		Version: status.Version, UptimeSeconds: p.host.Now().Seconds(), Reason: p.unready(), Draining: p.draining,
 		Keys: p.keys.Count(), PolicyVersion: p.policies.version(p.self.Party), Links: p.links.Status(),
 
 		Lanes: p.lanes.Len(), LaneNonces: p.lanes.Stock(), Reserve: p.reserve.Status(),

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/console"
 )
 
 // maxIO bounds the threads that a stalled disk can tie up.
@@ -121,6 +122,7 @@ func (w *worker) wake() {
 }
 
 func (p *Process) work(w *worker) {
+	defer console.EndOnPanic()
 	for range w.signal {
 		for current, more := w.job, true; more; {
 			current.run()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -44,8 +45,9 @@ func New(net *transport.Network, log *slog.Logger) *Process {
 }
 
 // Step runs f on the machine's turn, on the caller's goroutine. It must not be
-// called from a step. After Stop it does nothing.
+// called from a step. After Stop it does nothing. A panic ends the process.
 func (p *Process) Step(f func()) {
+	defer console.EndOnPanic()
 	p.mu.Lock()
 	if !p.stopped {
 		f()

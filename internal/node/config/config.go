@@ -19,8 +19,10 @@ const DefaultPool = 5_000_000
 type Node struct {
 	Manifest string `toml:"manifest"`
 	Secret   string `toml:"secret"`
-	// Admin is a loopback address for status, metrics, drain and profiles.
-	Admin     string     `toml:"admin,omitempty"`
+	// Admin is a loopback address for status, probes, metrics and drain.
+	Admin string `toml:"admin,omitempty"`
+	// Monitor is any address, for probes and metrics alone.
+	Monitor   string     `toml:"monitor,omitempty"`
 	LogLevel  slog.Level `toml:"log_level,omitempty"`
 	LogFormat string     `toml:"log_format,omitempty"` // "json" (the default) or "text"
 	// Memory is the size that the garbage collector tries to stay under.
@@ -87,9 +89,9 @@ func (c *Coordinator) paths() []*string {
 }
 
 func (n *Node) check() error {
-	errs := []error{required("manifest", n.Manifest), required("secret", n.Secret), address("admin", n.Admin)}
+	errs := []error{required("manifest", n.Manifest), required("secret", n.Secret), address("admin", n.Admin), address("monitor", n.Monitor)}
 	if n.Admin != "" && !Loopback(n.Admin) {
-		errs = append(errs, errors.New("admin must be a loopback address: it has no authentication"))
+		errs = append(errs, errors.New("admin must be a loopback address: it has no authentication; monitor serves probes and metrics to other machines"))
 	}
 	if n.Memory < 0 || n.Cores < 0 {
 		errs = append(errs, errors.New("memory and cores cannot be negative"))

@@ -3,12 +3,19 @@ package daemon
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"keelway.example/oncesig/internal/node/config"
+)
+
+// Callers are not authenticated, so they must not be able to use up the node's descriptors.
+const (
+	maxCallers = 256
+	callerWait = 5 * time.Second
+	callerIdle = 30 * time.Second
 )
 
 // admin is what a node tells its own operator.
@@ -19,37 +26,67 @@ type admin[Status any] struct {
 	drain   func() <-chan struct{} // nil for a coordinator
 }
 
-// serve listens on address, if there is one, until stop is called.
-func (a admin[Status]) serve(address string) (stop func(), err error) {
-	if address == "" {
-		return func() {}, nil
-	}
-	l, err := net.Listen("tcp", address)
+// serve listens on the addresses that cfg has, until stop is called.
+func (a admin[Status]) serve(cfg *config.Node) (stop func(), err error) {
+	stopAdmin, err := serveHTTP(cfg.Admin, localOnly(a.routes()))
 	if err != nil {
 		return nil, fmt.Errorf("admin: %w", err)
 	}
-	server := &http.Server{Handler: localOnly(a.routes()), ReadHeaderTimeout: 5 * time.Second}
-	go server.Serve(l) //nolint:errcheck // it ends only when stopped
+	stopMonitor, err := serveHTTP(cfg.Monitor, a.probes())
+	if err != nil {
+		stopAdmin()
+		return nil, fmt.Errorf("monitor: %w", err)
+	}
+	return func() { stopAdmin(); stopMonitor() }, nil
+}
+
+func serveHTTP(address string, handler http.Handler) (stop func(), err error) {
+	if address == "" {
+		return func() {}, nil
+	}
+	l, err := listen(address)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{Handler: handler, ReadTimeout: callerWait, IdleTimeout: callerIdle, MaxHeaderBytes: 8 << 10}
+	go server.Serve(netutil.LimitListener(l, maxCallers)) //nolint:errcheck // it ends only when stopped
 	return func() { server.Close() }, nil
 }
 
-func (a admin[Status]) routes() *http.ServeMux {
+// stepping answers for a handler that needs a step, if steps do not run.
+func stepping(next http.HandlerFunc) http.HandlerFunc {
+	bounded := http.TimeoutHandler(next, stuckAfter+2*pulsePeriod, stuckReason)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if stuck() {
+			http.Error(w, stuckReason, http.StatusServiceUnavailable)
+			return
+		}
+		bounded.ServeHTTP(w, r)
+	}
+}
+
+// probes change nothing, so they may be served off loopback.
+func (a admin[Status]) probes() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", a.metrics)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(a.status()) // fails only if the caller has gone
-	})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET /metrics", stepping(a.metrics.ServeHTTP))
+	mux.Handle("GET /livez", stepping(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") }))
+	mux.Handle("GET /readyz", stepping(func(w http.ResponseWriter, _ *http.Request) {
 		if reason := a.unready(); reason != "" {
 			http.Error(w, reason, http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")
-	})
+	}))
+	return mux
+}
+
+func (a admin[Status]) routes() *http.ServeMux {
+	mux := a.probes()
+	addProfiles(mux)
+	mux.Handle("GET /status", stepping(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(a.status()) // fails only if the caller has gone
+	}))
 	if a.drain != nil {
 		mux.HandleFunc("POST /drain", func(w http.ResponseWriter, r *http.Request) {
 			select {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/rawconn"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/apiserver"
@@ -28,6 +29,9 @@ const (
 
 // RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way.
 func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
+	if err := console.ShowTracebacks(); err != nil {
+		return err
+	}
 	tuneRuntime(ctx, &cfg.Node, coordinatorRole)
 	log := newLogger(&cfg.Node)
 	api, err := loadCoordinator(cfg)
@@ -56,7 +60,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, r.Adopt))
 	stopAdmin, err := admin[[]status.Coordinator]{
 		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(api.Manifest.Cluster(), r.Local, r.Ready, latency, anyRefused(watchers)),
-	}.serve(cfg.Admin)
+	}.serve(&cfg.Node)
 	if err != nil {
 		return err
 	}
@@ -72,7 +76,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 		serveErr = server.Serve(rawconn.Listener{TCPListener: listener})
 	})
 	running.Go(func() { r.Tend(ctx) })
-	log.Info("coordinator started", "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,
+	log.Info("coordinator started", "version", status.Version, "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,
 		"holds_client_key", api.Client != nil, "manifest_revision", api.Manifest.Revision)
 
 	watch(ctx, log, watchers...)

@@ -6,12 +6,12 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/process"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/config"
@@ -19,12 +19,18 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
+// newLogger starts the process's log, which never waits for its reader.
 func newLogger(cfg *config.Node) *slog.Logger {
 	options := &slog.HandlerOptions{Level: cfg.LogLevel}
+	log := slog.New(slog.NewJSONHandler(console.Detach(), options))
 	if cfg.LogFormat == "text" {
-		return slog.New(slog.NewTextHandler(os.Stderr, options))
+		log = slog.New(slog.NewTextHandler(console.Detach(), options))
 	}
-	return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	console.Adopt(log)
+	if console.Profiling {
+		log.Warn("this build shows secrets in its profiles and tracebacks: never give it a real key")
+	}
+	return log
 }
 
 // role is how one kind of node tunes the runtime.
@@ -63,10 +69,11 @@ func tuneRuntime(ctx context.Context, cfg *config.Node, r role) {
 // station is one machine's host and links.
 type station struct {
 	*process.Process
-	self   ident.Peer
-	net    *transport.Network
-	routes []config.Route
-	cell   *manifest.Cell // as last listed, so that a cell can finish its work once retired
+	self      ident.Peer
+	net       *transport.Network
+	stopPulse func()
+	routes    []config.Route
+	cell      *manifest.Cell // as last listed, so that a cell can finish its work once retired
 }
 
 func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest.Manifest, cfg *config.Node, log *slog.Logger) *station {
@@ -74,7 +81,7 @@ func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest
 	net := transport.New(self, credentials, m, log)
 	p := process.New(net, log)
 	p.SetCores(cores(cfg))
-	return &station{Process: p, self: self, net: net, routes: cfg.Routes}
+	return &station{Process: p, self: self, net: net, stopPulse: startPulse(p.Step), routes: cfg.Routes}
 }
 
 // follow dials and accepts as m says.
@@ -104,6 +111,12 @@ func Targets(cells []manifest.Cell, self ident.Peer, routes []config.Route) []tr
 func (s *station) close() {
 	s.net.Close()
 	s.Stop()
+}
+
+// Stop runs no more steps.
+func (s *station) Stop() {
+	s.stopPulse()
+	s.Process.Stop()
 }
 
 // ask runs a step and returns its result.

@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/config"
@@ -49,6 +50,10 @@ func hook[T any](wrap func(T) T, v T) T {
 
 // RunParty runs a party until ctx ends, and then drains it.
 func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
+	if err := console.Shield(); err != nil {
+		return err
+	}
+	log := newLogger(&cfg.Node)
 	tuneRuntime(ctx, &cfg.Node, partyRole)
 	setup, err := loadParty(cfg, hooks.Seed)
 	if err != nil {
@@ -69,7 +74,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 
-	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, newLogger(&cfg.Node)), drained: make(chan struct{})}
+	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, log), drained: make(chan struct{})}
 	defer p.close()
 	p.Step(func() {
 		p.party = party.New(hook[host.Host](hooks.Host, p.Process), hook[host.Disk](hooks.Disk, dir), setup)
@@ -80,13 +85,14 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	watchers := p.watchers(cfg, setup)
 	stopAdmin, err := admin[status.Party]{
-		status: p.status, unready: p.unready, drain: p.drain, metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
-	}.serve(cfg.Admin)
+		status: p.status, unready: p.unready, drain: p.drain,
+		metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
+	}.serve(&cfg.Node)
 	if err != nil {
 		return err
 	}
 	defer stopAdmin()
-	p.Log().Info("party started", "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "data_dir", cfg.DataDir,
+	p.Log().Info("party started", "version", status.Version, "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "data_dir", cfg.DataDir,
 		"manifest_revision", m.Revision, "policy_version", setup.Policy.Version())
 
 	watch(ctx, p.Log(), watchers...)

@@ -27,11 +27,13 @@ func (s cellStation) Start(m host.Machine)        { s.net.Start(s.Step, m) }
 func (s cellStation) Follow(m *manifest.Manifest) { s.follow(m) }
 func (s cellStation) Disconnect()                 { s.net.Close() }
 
-// timedSigner feeds the latency histogram.
+// timedSigner feeds the latency histogram, and is unready while steps do not run.
 type timedSigner struct {
 	service.Signer
 	latency *metrics.Latency
 }
+
+func (s timedSigner) Ready() bool { return !stuck() && s.Signer.Ready() }
 
 func (s timedSigner) Submit(calls []*service.Call) {
 	s.latency.Time(calls)

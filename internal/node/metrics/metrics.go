@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -39,6 +40,8 @@ func handler(reloadFailed func() bool, own ...prometheus.Collector) http.Handler
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collector(func(out chan<- prometheus.Metric) {
 			scrape{out: out}.gauge("reload_failed", "Whether a manifest, policy or certificate file is refused.", flag(reloadFailed()))
+			scrape{out: out}.with("version", status.Version).gauge("build_info", "Always 1, with the node's release.", 1)
+			scrape{out: out}.counter("log_lines_lost", "Lines that the log's reader was too slow for.", console.LostLines())
 		}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

@@ -10,10 +10,10 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-)
 
-// version is set by the linker in a release.
-var version = "development"
+	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/protocol/status"
+)
 
 // builders holds each command's constructor under the name of its parent.
 var builders = map[string][]func() *cobra.Command{}
@@ -41,7 +41,7 @@ func Root() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "oncesig",
 		Short:         "Threshold Ed25519 signing that never reuses a nonce",
-		Version:       version,
+		Version:       status.Version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -54,13 +54,24 @@ func Root() *cobra.Command {
 
 // Main runs the process's arguments and returns its exit status. The first
 // SIGINT or SIGTERM cancels the command's context; a second ends the process.
+//
+// Every command is shielded, so that none which reads a secret can forget to be.
 func Main() int {
+	if err := console.Shield(); err != nil {
+		return fail(err)
+	}
+	defer console.Flush()
+	defer console.EndOnPanic()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	if err := Root().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "oncesig:", err)
-		return 1
+		return fail(err)
 	}
 	return 0
+}
+
+func fail(err error) int {
+	fmt.Fprintln(console.Stderr(), "oncesig:", err)
+	return 1
 }

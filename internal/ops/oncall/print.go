@@ -26,8 +26,8 @@ func Print(w io.Writer, c *status.Cluster) error {
 		if !cell.Coordinator.Ready {
 			verdict = "CANNOT SIGN"
 		}
-		fmt.Fprintf(&out, "Cell %d %s: %d of %d parties ready (%d needed), %d lanes usable\n\n",
-			cell.Coordinator.Cell, verdict, len(readyParties(cell)), c.Parties, c.Threshold, cell.Coordinator.Lanes)
+		fmt.Fprintf(&out, "Cell %d %s: %d of %d parties ready (%d needed), %d lanes usable; coordinator version %s\n\n",
+			cell.Coordinator.Cell, verdict, len(readyParties(cell)), c.Parties, c.Threshold, cell.Coordinator.Lanes, plain(cell.Coordinator.Version))
 		printParties(&out, cell, c.Parties)
 		printAlarms(&out, cell)
 	}
@@ -57,16 +57,16 @@ func incarnations(cell status.Cell, party int) (found []status.Party) {
 
 func printParties(out *strings.Builder, cell status.Cell, parties int) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PARTY\tINCARNATION\tUP\tKEYS\tLANES\tPOOL\tLASTS\tRESERVE\tDISK\tPOLICY\tSTATE")
+	fmt.Fprintln(table, "PARTY\tINCARNATION\tUP\tKEYS\tLANES\tPOOL\tLASTS\tRESERVE\tDISK\tPOLICY\tVERSION\tSTATE")
 	for number := 1; number <= parties; number++ {
 		answers := incarnations(cell, number)
 		if len(answers) == 0 {
-			fmt.Fprintf(table, "%d\t%sNO ANSWER\n", number, strings.Repeat("-\t", 9))
+			fmt.Fprintf(table, "%d\t%sNO ANSWER\n", number, strings.Repeat("-\t", 10))
 		}
 		for _, p := range answers {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%s\n", number, plain(p.Incarnation), seconds(p.UptimeSeconds),
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n", number, plain(p.Incarnation), seconds(p.UptimeSeconds),
 				p.Keys, p.Lanes, humanize.Comma(int64(p.Pool)), lasts(p), reserve(p.Reserve, parties), humanize.IBytes(uint64(p.DiskBytes)),
-				p.PolicyVersion, state(p))
+				p.PolicyVersion, plain(p.Version), state(p))
 		}
 	}
 	table.Flush()

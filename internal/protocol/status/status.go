@@ -1,6 +1,9 @@
 // Package status describes a running cluster to its operators.
 package status
 
+// Version is this program's release. The linker sets it.
+var Version = "development"
+
 // AlarmKind names a condition that an operator should look into.
 type AlarmKind string
 
@@ -45,6 +48,7 @@ type Party struct {
 	Party         int     `json:"party"`
 	Cell          int     `json:"cell"`
 	Incarnation   string  `json:"incarnation"`
+	Version       string  `json:"version"`
 	UptimeSeconds float64 `json:"uptime_seconds"`
 	Ready         bool    `json:"ready"`
 	Reason        string  `json:"reason,omitempty"` // why it is not ready
@@ -77,6 +81,7 @@ type Party struct {
 // Coordinator is a coordinator's account of its work in one cell.
 type Coordinator struct {
 	Cell     int    `json:"cell"`
+	Version  string `json:"version"`
 	Ready    bool   `json:"ready"`
 	Lanes    int    `json:"lanes"` // that it could sign on now
 	Links    []Link `json:"links"`

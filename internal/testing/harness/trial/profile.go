@@ -73,7 +73,7 @@ func fetch(ctx context.Context, url string) func(io.Writer) error {
 		}
 		defer response.Body.Close()
 		if response.StatusCode != http.StatusOK {
-			return fmt.Errorf("%s: %s", url, response.Status)
+			return fmt.Errorf("%s: %s; profiles need the binaries of `make profile`", url, response.Status)
 		}
 		_, err = io.Copy(w, response.Body)
 		return err

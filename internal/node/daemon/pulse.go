@@ -1,0 +1,49 @@
+package daemon
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/host/console"
+)
+
+const (
+	pulsePeriod = 500 * time.Millisecond
+	// stuckAfter is how long a step may wait for its turn before the node is unready.
+	stuckAfter  = time.Second
+	stuckReason = "its steps have stopped running"
+)
+
+// stuckMachines counts this process's machines whose pulse is late.
+var stuckMachines atomic.Int32
+
+// stuck is for callers that must not wait for a step to learn that none runs.
+func stuck() bool { return stuckMachines.Load() > 0 }
+
+// startPulse asks for an empty step now and then, until stop is called.
+func startPulse(step func(func())) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for ticks := time.Tick(pulsePeriod); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+				takePulse(step)
+			}
+		}
+	}()
+	return stop
+}
+
+func takePulse(step func(func())) {
+	late := time.AfterFunc(stuckAfter, func() {
+		stuckMachines.Add(1)
+		console.LogGoroutines()
+	})
+	step(func() {})
+	if !late.Stop() {
+		stuckMachines.Add(-1)
+	}
+}
