@@ -67,6 +67,7 @@ type catchUp struct {
 	remindAfter time.Duration
 	missedAfter time.Duration
 	announced   [2]bool // the Imminent last sent to this cell, and to others
+	told        int     // entries of the catalog that have been announced
 }
 
 // Missed notes that a spend named a key which the party lacks. It is a step.
@@ -130,18 +131,19 @@ func (k *Holder) sendCatalog(to ident.Peer, from int) {
 	k.host.Send(to, m)
 }
 
-func (k *Holder) announce(from int) {
-	k.announced = k.imminence()
+// announce tells every source what is new.
+func (k *Holder) announce() {
 	for _, s := range k.sources {
-		k.sendCatalog(s.peer, from)
+		k.sendCatalog(s.peer, k.told)
 	}
+	k.announced, k.told = k.imminence(), len(k.runs)
 }
 
 // remind makes up for lost announcements.
 func (k *Holder) remind() {
 	if now := k.host.Now(); now >= k.remindAfter {
 		k.remindAfter = now + remindEvery
-		k.announce(len(k.runs))
+		k.announce()
 	}
 }
 
@@ -208,14 +210,14 @@ func (k *Holder) advance() {
 			}
 		}
 	}
-	if k.imminence() != k.announced {
-		k.announce(len(k.runs))
+	if k.imminence() != k.announced || k.told < len(k.runs) {
+		k.announce()
 	}
 	k.assess()
 }
 
 func (k *Holder) startFetches(s *source, now time.Duration) {
-	diskBehind := len(k.unsaved) > 2*saveBatch && k.saveErr == nil
+	diskBehind := k.unsavedBytes > maxUnsaved && k.saveErr == nil
 	for len(s.fetches) < fetchesAtOnce && now >= s.quietUntil && !diskBehind {
 		f, keys := &fetch{deadline: now + fetchTimeout, againAt: now + fetchAgain}, 0
 		for _, w := range s.wanted {
@@ -323,20 +325,27 @@ func (k *Holder) assess() {
 		met.settled, met.complete = met.settled || settled, complete
 		k.met[s.peer.Identity()] = met
 	}
-	peers := 0
+	peers, inStep, everyone := 0, 0, true
 	for p := range k.member.Cluster.Everyone().Without(k.self.Party).All() {
 		met := k.met[ident.Peer{Cell: k.self.Cell, Party: p}]
-		if certain = certain && met.complete; met.settled {
+		if everyone = everyone && met.complete; met.settled {
 			peers++
+		}
+		if met.complete {
+			inStep++
 		}
 	}
 	for i, cell := range k.cells {
 		if twin := (ident.Peer{Cell: cell, Party: k.self.Party}); cell != k.self.Cell {
 			// The first cell may be making keys, so there only a live link will do.
 			live := slices.ContainsFunc(k.sources, func(s *source) bool { return s.heard && s.peer.Identity() == twin })
-			certain = certain && k.met[twin].complete && (live || i > 0)
+			certain, everyone = certain && (i > 0 || live), everyone && k.met[twin].complete
 		}
 	}
+	// Every confirmed key was on this disk and on each peer's. The absent can only have
+	// more if all these have lost some, which is taken to be so when they have none.
+	unheard := slices.ContainsFunc(k.sources, func(s *source) bool { return !s.heard })
+	certain = certain && (everyone || inStep >= k.member.Cluster.Threshold-1 && !unheard && k.Count() > 0 && len(k.locks) == 0)
 	k.usable.Store(!k.awaitsCells() && peers >= k.member.Cluster.Threshold-1 && !k.imminence()[0])
 	k.certain.Store(certain)
 }

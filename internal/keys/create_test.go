@@ -37,7 +37,9 @@ func TestCreateRefusesBadRequestsAndAbsentParties(t *testing.T) {
 		}
 	}
 	n.kill(n.party(2))
-	if o := begin(n, n.coordinator(1).desk.Create, wanting("a")); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "{2}") {
+	n.pass(0)
+	before := n.now
+	if o := n.tryCreate("a"); n.now != before || o.code() != service.Retry || !strings.Contains(o.refusal.Message, "{2}") {
 		t.Errorf("with party 2 down: got %v", o.refusal)
 	}
 }
@@ -208,5 +210,80 @@ func TestForkedPartyDoesNotStopOrSplitCreation(t *testing.T) {
 	n.startParty(0, 2, n.party(2).disk.Snapshot())
 	keys := n.create("a")
 	n.pass(time.Second)
+	n.checkSettled(keys)
+}
+
+func TestALabelThatExistsNeedsOnlyTheThreshold(t *testing.T) {
+	for name, fail := range map[string]func(*network){
+		"one is down":   func(n *network) { n.kill(n.party(7)) },
+		"one is silent": func(n *network) { n.meddle = func(p *packet) bool { return p.from.peer.Party != 7 } },
+		"one cannot catch up": func(n *network) {
+			n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+			n.wipe(n.party(7))
+		},
+		"three are down, and the rest restart": func(n *network) {
+			for _, x := range n.parties() {
+				if x.peer.Party > 4 {
+					n.kill(x)
+				} else {
+					n.restart(x)
+				}
+			}
+		},
+		"the heir is down": func(n *network) {
+			n.addCell(1)
+			n.pass(time.Second)
+			for _, x := range n.parties()[7:] {
+				n.kill(x)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, 7, 1)
+			keys := n.create("a", "b")
+			fail(n)
+			n.pass(time.Second)
+			if o := n.tryCreate("a", "b"); !slices.Equal(o.value, keys) {
+				t.Errorf("got %v, %v", o.value, o.refusal)
+			}
+			if o := n.tryCreate("a", "c"); o.code() != service.Retry {
+				t.Errorf("with a new label: got %v, %v", o.value, o.refusal)
+			}
+			if o := call(n, n.coordinator(1).desk.Get, service.GetKey{}); o.code() != service.UnknownKey {
+				t.Errorf("a key that does not exist: got %v", o.refusal)
+			}
+		})
+	}
+}
+
+func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	desk := n.coordinator(1).desk
+	ask := func(prefix string) (calls []*outcome[[]service.KeyInfo]) {
+		for i := range 50 {
+			calls = append(calls, begin(n, desk.Create, wanting(fmt.Sprint(prefix, i))))
+		}
+		return calls
+	}
+	var keys []service.KeyInfo
+	await := func(prefix string, calls []*outcome[[]service.KeyInfo]) {
+		for i, o := range calls {
+			if n.until("an answer", func() bool { return o.done }); len(o.value) != 1 || o.value[0].Label != fmt.Sprint(prefix, i) {
+				t.Fatalf("call %d: got %v, %v", i, o.value, o.refusal)
+			}
+			keys = append(keys, o.value...)
+		}
+	}
+	await("a", ask("a"))
+	if runs := len(n.party(1).runs); runs > smallRunsAtOnce+1 {
+		t.Errorf("50 calls took %d runs", runs)
+	}
+	calls := ask("b")
+	var refusal *service.Refusal
+	desk.Create(wanting("forged"), n.approve(wanting("b0")), func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
+	await("b", calls)
+	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
+		t.Errorf("with tags for another label: got %v", refusal)
+	}
 	n.checkSettled(keys)
 }

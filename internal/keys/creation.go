@@ -15,10 +15,13 @@ import (
 
 const (
 	// All the dealings of all runs may wait on one link at once, and must fit.
-	bytesAtOnce  = 20 << 20
-	runsAtOnce   = sessionQuota / 2
-	maxQueued    = 256
-	queueTimeout = 20 * time.Second
+	bytesAtOnce     = 20 << 20
+	runsAtOnce      = sessionQuota / 2
+	maxQueued       = 4096
+	maxQueuedLabels = 256 * dkg.MaxKeys
+	smallOrder      = 100 // labels
+	smallRunsAtOnce = 3   // for one client and group
+	queueTimeout    = 20 * time.Second
 
 	callBase   = 8 * time.Second
 	callPerKey = 50 * time.Millisecond
@@ -27,14 +30,34 @@ const (
 	backOff    = 20 * time.Millisecond
 	// heirRetries is how often dealings are made in vain for want of the next cell.
 	heirRetries = 4
+	// recallRetries is how often a run is put off before its keys are looked for instead.
+	recallRetries = 6
 )
 
-// creation is one call to make keys. It starts runs until all n parties report
-// the same key on disk for every label, and only then answers.
-type creation struct {
+// order is one call to make keys.
+type order struct {
 	request  service.CreateKeys
 	approval service.Approval
 	done     func([]service.KeyInfo, *service.Refusal) // nil once called
+	alone    bool                                      // it shares no run, since one that it shared was denied
+}
+
+func (o *order) answer(keys []service.KeyInfo, refusal *service.Refusal) {
+	if done := o.done; done != nil {
+		o.done = nil
+		done(keys, refusal)
+	}
+}
+
+func (o *order) akin(to *order) bool {
+	return o.approval.Client == to.approval.Client && o.request.Group == to.request.Group
+}
+
+// creation serves orders of one client and group. It starts runs until all n
+// parties report the same key on disk for every label, and only then answers.
+type creation struct {
+	orders   []*order           // nil once it has ended
+	request  service.CreateKeys // with the labels of them all
 	call     wire.Ticket
 	retries  int
 	timeouts int
@@ -50,21 +73,25 @@ type creation struct {
 // Create returns a key for each label, making those that do not exist.
 func (d *Desk) Create(r service.CreateKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
 	refusal := r.Check()
-	if refusal == nil && len(d.queued) >= maxQueued {
+	if refusal == nil && (len(d.queued) >= maxQueued || d.queuedLabels+len(r.Labels) > maxQueuedLabels) {
 		refusal = refuse(service.Retry, "too many calls are waiting to make keys")
 	}
 	if refusal != nil {
 		done(nil, refusal)
 		return
 	}
-	c := &creation{request: r, approval: a, done: done, call: host.NewTicket(d.host), trouble: "the parties are slow"}
-	d.queued = append(d.queued, c)
+	d.enqueue(&order{request: r, approval: a, done: done})
+	d.dispatch()
+}
+
+func (d *Desk) enqueue(o *order) {
+	d.queued, d.queuedLabels = append(d.queued, o), d.queuedLabels+len(o.request.Labels)
 	d.host.After(queueTimeout, func() {
-		if slices.Contains(d.queued, c) {
-			d.finish(c, nil, refuse(service.Retry, "too many calls are waiting to make keys"))
+		if i := slices.Index(d.queued, o); i >= 0 {
+			d.queued, d.queuedLabels = slices.Delete(d.queued, i, i+1), d.queuedLabels-len(o.request.Labels)
+			o.answer(nil, refuse(service.Retry, "too many calls are waiting to make keys"))
 		}
 	})
-	d.dispatch()
 }
 
 func (d *Desk) keysInFlight() (n int) {
@@ -74,11 +101,27 @@ func (d *Desk) keysInFlight() (n int) {
 	return n
 }
 
+// crowded reports whether a small order had better wait for company. A run costs
+// as much as some dozens of keys. One that is in trouble holds nobody up.
+func (d *Desk) crowded(o *order) bool {
+	kin := 0
+	for _, c := range d.running {
+		if c.retries == 0 && c.orders[0].akin(o) {
+			kin++
+		}
+	}
+	return kin >= smallRunsAtOnce && len(o.request.Labels) < smallOrder
+}
+
 func (d *Desk) dispatch() {
 	keysAtOnce := bytesAtOnce / (d.cluster.Parties * dkg.BytesPerKey(d.cluster))
-	for len(d.queued) > 0 && len(d.running) < runsAtOnce && d.keysInFlight()+len(d.queued[0].request.Labels) <= keysAtOnce {
-		c := d.queued[0]
-		d.queued, d.running = slices.Delete(d.queued, 0, 1), append(d.running, c)
+	for len(d.running) < runsAtOnce {
+		first, room := slices.IndexFunc(d.queued, func(o *order) bool { return !d.crowded(o) }), keysAtOnce-d.keysInFlight()
+		if first < 0 || len(d.queued[first].request.Labels) > room {
+			return
+		}
+		c := d.gather(d.queued[first], min(room, dkg.MaxKeys))
+		d.running = append(d.running, c)
 		d.host.After(callBase+time.Duration(d.keysInFlight())*callPerKey, func() {
 			d.finish(c, nil, refuse(service.Retry, "the keys are not confirmed yet: %s", c.trouble))
 		})
@@ -86,17 +129,85 @@ func (d *Desk) dispatch() {
 	}
 }
 
-func (d *Desk) finish(c *creation, keys []service.KeyInfo, refusal *service.Refusal) {
-	done := c.done
-	if done == nil {
-		return
+// gather takes an order from the queue, with all that can share its runs.
+func (d *Desk) gather(first *order, room int) *creation {
+	c := &creation{request: service.CreateKeys{Group: first.request.Group}, call: host.NewTicket(d.host), trouble: "the parties are slow"}
+	taken := map[string]bool{}
+	take := func(o *order) {
+		c.orders, c.request.Labels = append(c.orders, o), append(c.request.Labels, o.request.Labels...)
+		for _, label := range o.request.Labels {
+			taken[label] = true
+		}
 	}
+	take(first)
+	d.queued = slices.DeleteFunc(d.queued, func(o *order) bool {
+		joins := !first.alone && !o.alone && o.akin(first) && len(taken)+len(o.request.Labels) <= room &&
+			!slices.ContainsFunc(o.request.Labels, func(label string) bool { return taken[label] })
+		if joins {
+			take(o)
+		}
+		return joins || o == first
+	})
+	d.queuedLabels -= len(c.request.Labels)
+	return c
+}
+
+// end returns the orders of a creation, which the caller must answer or queue again.
+func (d *Desk) end(c *creation) []*order {
+	orders := c.orders
 	d.abandon(c)
 	*c = creation{} // timers still point to it
-	is := func(o *creation) bool { return o == c }
-	d.queued, d.running = slices.DeleteFunc(d.queued, is), slices.DeleteFunc(d.running, is)
-	done(keys, refusal)
+	d.running = slices.DeleteFunc(d.running, func(o *creation) bool { return o == c })
+	return orders
+}
+
+func (d *Desk) finish(c *creation, keys []service.KeyInfo, refusal *service.Refusal) {
+	for _, o := range d.end(c) {
+		n := min(len(keys), len(o.request.Labels))
+		o.answer(keys[:n:n], refusal)
+		keys = keys[n:]
+	}
 	d.dispatch()
+}
+
+// deny refuses an order, or else tries each by itself, so that a wrong tag on one costs the others nothing.
+func (d *Desk) deny(c *creation, refusal *service.Refusal) {
+	if len(c.orders) == 1 {
+		d.finish(c, nil, refusal)
+		return
+	}
+	for _, o := range d.end(c) {
+		o.alone = true
+		d.enqueue(o)
+	}
+	d.dispatch()
+}
+
+// giveUp refuses those orders that need a new key.
+func (d *Desk) giveUp(c *creation, refusal *service.Refusal) {
+	for _, o := range d.end(c) {
+		d.recall(o, func() { o.answer(nil, refusal) })
+	}
+	d.dispatch()
+}
+
+// recall answers an order whose keys were all made before, which t parties can
+// tell. A certificate shows that all n have stored them.
+func (d *Desk) recall(o *order, otherwise func()) {
+	if o.done == nil {
+		return
+	}
+	d.ask(wire.QueryMade, codec.Append(nil, o.request.Fields), o.approval, func(answers []*wire.KeyAnswer, same bool, _ *service.Refusal) {
+		if !same || len(answers[0].Keys) != len(o.request.Labels) {
+			otherwise()
+			return
+		}
+		keys := make([]service.KeyInfo, len(answers[0].Keys))
+		for i, key := range answers[0].Keys {
+			keys[i] = service.KeyInfo(key)
+		}
+		o.answer(keys, nil)
+	})
 }
 
 func (d *Desk) abandon(c *creation) {
@@ -114,10 +225,18 @@ func (d *Desk) retry(c *creation, trouble string) {
 	c.retries++
 	pause := backOff << min(c.retries, 4)
 	d.host.After(time.Duration(host.Uint64(d.host)%uint64(pause)), func() {
-		if c.done != nil {
+		if slices.ContainsFunc(c.orders, func(o *order) bool { return o.done != nil }) {
 			d.start(c)
+		} else {
+			d.finish(c, nil, nil)
 		}
 	})
+	if c.timeouts > 0 || c.retries%recallRetries == 0 {
+		for _, o := range c.orders {
+			d.recall(o, func() {})
+		}
+	}
+	d.dispatch()
 }
 
 // start begins a run with one incarnation of each party. Retries try a fork's
@@ -128,7 +247,7 @@ func (d *Desk) start(c *creation) {
 		if absent == d.cluster.Everyone() {
 			why.Message += "; if the cell is gone for good, remove it from the manifest, and the next will make keys"
 		}
-		d.finish(c, nil, why)
+		d.giveUp(c, why)
 		return
 	}
 	c.ticket, c.peers = host.NewTicket(d.host), nil
@@ -139,7 +258,11 @@ func (d *Desk) start(c *creation) {
 	request := codec.Append(nil, c.request.Fields)
 	d.await(c, wire.TypeDeal)
 	for i, peer := range c.peers {
-		d.host.Send(peer, &wire.Deal{Ticket: c.ticket, Call: c.call, Client: c.approval.Client, Tag: c.approval.Tags[i], Request: request})
+		m := &wire.Deal{Ticket: c.ticket, Call: c.call, Client: c.orders[0].approval.Client, Request: request}
+		for _, o := range c.orders {
+			m.Parts = append(m.Parts, wire.DealPart{Labels: len(o.request.Labels), Tag: o.approval.Tags[i]})
+		}
+		d.host.Send(peer, m)
 	}
 }
 
@@ -178,7 +301,9 @@ func (d *Desk) runReply(from ident.Peer, m *wire.RunReply) {
 	case wire.KeyLater:
 		d.retry(c, trouble)
 	case wire.KeyDenied:
-		d.finish(c, nil, refuse(service.Denied, "%s", trouble))
+		d.deny(c, refuse(service.Denied, "%s", trouble))
+	case wire.KeyClosed:
+		d.giveUp(c, refuse(service.Retry, "no key was made: %s", trouble))
 	default:
 		d.host.Log().Warn("key generation failed", "party", from.Party, "detail", m.Detail)
 		d.finish(c, nil, refuse(service.Retry, "the keys are not confirmed: %s", trouble))
@@ -223,7 +348,7 @@ func (d *Desk) dealt(c *creation) {
 		slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return !slices.Equal(m.Keys, ids) }):
 		d.retry(c, "the parties disagree on which keys exist")
 	case unbacked && slices.Contains(ids, ident.Key{}) && c.retries >= heirRetries:
-		d.finish(c, nil, refuse(service.Retry, "no key was made: %d parties say %q", len(alone), alone[0].Detail))
+		d.giveUp(c, refuse(service.Retry, "no key was made: %d parties say %q", len(alone), alone[0].Detail))
 	case unbacked:
 		d.retry(c, fmt.Sprintf("%d parties say %q", len(alone), alone[0].Detail))
 	case slices.Contains(ids, ident.Key{}):

@@ -21,9 +21,10 @@ type Desk struct {
 	cell     ident.Cell
 	links    []ident.Peer // oldest first
 
-	queued  []*creation
-	running []*creation
-	polls   map[wire.Ticket]*poll
+	queued       []*order
+	queuedLabels int
+	running      []*creation
+	polls        map[wire.Ticket]*poll
 }
 
 // NewDesk returns the desk for one cell.

@@ -22,6 +22,13 @@ func (k *Holder) noteListed(s *source, id ident.Digest) {
 		s.holds = append(s.holds, make([]bool, missing)...)
 	}
 	s.holds[r.position] = true
+	r.copied = r.copied || len(k.cells) > 1 && s.peer.Cell == k.cells[1]
+}
+
+// secured reports whether a run is on the party's disk, and has been seen in the heir.
+func (k *Holder) secured(r *run) bool {
+	_, err := k.durable(r)
+	return err == nil && (len(k.cells) == 1 || r.copied)
 }
 
 // inStep reports whether the twin has the runs, and neither has nor expects a

@@ -64,7 +64,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	k.loadShares()
 	k.loadTranscripts()
 	k.loadLocks()
-	k.newcomer = k.Count() == 0
+	k.newcomer, k.told = k.Count() == 0, len(k.runs)
 	h.After(0, k.tick)
 	return k
 }
@@ -72,7 +72,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 // SetManifest takes the cells of a later revision. It is a step.
 func (k *Holder) SetManifest(m *manifest.Manifest) {
 	k.cells = cellsOf(m)
-	k.announce(len(k.runs))
+	k.announce()
 	k.advance()
 }
 
@@ -87,7 +87,7 @@ func (k *Holder) Group(s *Share) string { return k.table.group(s) }
 func (k *Holder) Usable() bool { return k.usable.Load() }
 
 // Certain reports whether a key that the party lacks does not exist: it has
-// caught up with everyone, other cells included. It is safe in jobs.
+// caught up with every peer that it can reach, and with t-1 at least. It is safe in jobs.
 func (k *Holder) Certain() bool { return k.certain.Load() }
 
 // Count is the number of keys held.

@@ -89,7 +89,8 @@ func (c *puppet) message(step wire.Type, to ident.Party) wire.Message {
 	case wire.TypeDeal:
 		r := wanting("a")
 		a := c.approve(r)
-		return &wire.Deal{Ticket: c.ticket, Call: c.call, Client: a.Client, Tag: a.Tags[to-1], Request: codec.Append(nil, r.Fields)}
+		return &wire.Deal{Ticket: c.ticket, Call: c.call, Client: a.Client, Request: codec.Append(nil, r.Fields),
+			Parts: []wire.DealPart{{Labels: len(r.Labels), Tag: a.Tags[to-1]}}}
 	case wire.TypeCheck:
 		return &wire.Check{Ticket: c.ticket, Dealings: dealings}
 	case wire.TypeStore:

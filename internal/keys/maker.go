@@ -14,10 +14,11 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 const (
-	requestQuota = 128 // unanswered requests, for each coordinator
+	requestQuota = 512 // unanswered requests, for each coordinator
 	sessionQuota = 32  // for each coordinator
 	// A rival coordinator must wait this long after a run's last step. The lease
 	// only saves work: one key for each label does not rest on it.
@@ -115,7 +116,7 @@ func (k *Holder) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVer
 	switch {
 	case gate == nil:
 		return wire.KeyLater, errors.New("its peers have not confirmed its policy")
-	case !gate.Approved(m.Client, request.Digest(k.member.Cluster.ID), m.Tag):
+	case !k.approvesAll(gate, m, request):
 		return wire.KeyDenied, errors.New("no client in its policy approved the request")
 	case !gate.MayCreate(m.Client, request.Group):
 		return wire.KeyDenied, fmt.Errorf("its policy does not let this client create keys in group %q", request.Group)
@@ -129,6 +130,22 @@ func (k *Holder) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVer
 		return wire.KeyLater, errors.New("it has no keys, and has not yet heard from another cell")
 	}
 	return wire.KeyDone, nil
+}
+
+// approvesAll reports whether each label is in a part that the client approved.
+func (k *Holder) approvesAll(gate *policy.Gate, m *wire.Deal, request *service.CreateKeys) bool {
+	rest := request.Labels
+	for _, part := range m.Parts {
+		if part.Labels > len(rest) {
+			return false
+		}
+		call := service.CreateKeys{Group: request.Group, Labels: rest[:part.Labels]}
+		if !gate.Approved(m.Client, call.Digest(k.member.Cluster.ID), part.Tag) {
+			return false
+		}
+		rest = rest[part.Labels:]
+	}
+	return len(rest) == 0
 }
 
 // deal reports the keys that exist, and deals for the other labels.

@@ -24,9 +24,18 @@ type poll struct {
 	waiting ident.PartySet
 	denials int
 	answers []*wire.KeyAnswer
-	sound   func(ident.Party, *wire.KeyAnswer) bool // if set, other answers are ignored
+	// sound, if set, judges each voucher in a job, and an answer with a bad one is ignored.
+	sound    func(service.Voucher) bool
+	vouchers []service.Voucher // that are sound
+	unjudged []offered
+	judging  int
 	// done gets t answers that are the same, or else all that came, if t did.
 	done func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal)
+}
+
+type offered struct {
+	service.Voucher
+	answer *wire.KeyAnswer
 }
 
 // ask returns the poll, to which no answer can come before the step ends.
@@ -58,23 +67,52 @@ func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
 		return
 	}
 	p.waiting = p.waiting.Without(from)
-	if m.Verdict == wire.KeyDenied {
+	switch {
+	case m.Verdict == wire.KeyDenied:
 		p.denials++
+	case m.Verdict != wire.KeyDone:
+	case p.sound != nil && len(m.Voucher) > 0:
+		o := offered{service.Voucher{Party: from}, m}
+		copy(o.Signature[:], m.Voucher)
+		p.unjudged = append(p.unjudged, o)
+	default:
+		d.count(p, m)
 	}
-	if m.Verdict == wire.KeyDone && (p.sound == nil || p.sound(from, m)) {
-		p.answers = append(p.answers, m)
-		same := slices.DeleteFunc(slices.Clone(p.answers), func(o *wire.KeyAnswer) bool {
-			return o.More != m.More || len(o.Voucher) != len(m.Voucher) ||
-				!slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Shares, m.Shares)
+	d.review(m.Ticket)
+}
+
+// count ends the poll if m makes t answers the same.
+func (d *Desk) count(p *poll, m *wire.KeyAnswer) {
+	p.answers = append(p.answers, m)
+	same := slices.DeleteFunc(slices.Clone(p.answers), func(o *wire.KeyAnswer) bool {
+		return o.More != m.More || len(o.Voucher) != len(m.Voucher) ||
+			!slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Shares, m.Shares)
+	})
+	if len(same) >= d.cluster.Threshold {
+		delete(d.polls, m.Ticket)
+		p.done(same, true, nil)
+	}
+}
+
+// review has as many vouchers judged as may still be needed, and closes a poll that can get no further.
+func (d *Desk) review(ticket wire.Ticket) {
+	p := d.polls[ticket]
+	if p == nil {
+		return
+	}
+	for len(p.unjudged) > 0 && len(p.vouchers)+p.judging < d.cluster.Threshold {
+		o, sound := p.unjudged[0], false
+		p.unjudged, p.judging = p.unjudged[1:], p.judging+1
+		d.host.Work(host.Refill, func() { sound = p.sound(o.Voucher) }, func() {
+			if p.judging--; sound && d.polls[ticket] == p {
+				p.vouchers = append(p.vouchers, o.Voucher)
+				d.count(p, o.answer)
+			}
+			d.review(ticket)
 		})
-		if len(same) >= d.cluster.Threshold {
-			delete(d.polls, m.Ticket)
-			p.done(same, true, nil)
-			return
-		}
 	}
-	if p.waiting&d.linked() == 0 || p.denials > d.cluster.Parties-d.cluster.Threshold {
-		d.close(m.Ticket)
+	if p.waiting&d.linked() == 0 && p.judging == 0 || p.denials > d.cluster.Parties-d.cluster.Threshold {
+		d.close(ticket)
 	}
 }
 
@@ -142,11 +180,11 @@ func (d *Desk) Vouch(r service.VouchKeys, a service.Approval, done func([]servic
 		done(nil, refusal)
 		return
 	}
-	var vouchers []service.Voucher
-	p := d.ask(wire.QueryVouch, codec.Append(nil, r.Fields), a, func(_ []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+	p := new(poll)
+	p = d.ask(wire.QueryVouch, codec.Append(nil, r.Fields), a, func(_ []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
 		switch {
-		case len(vouchers) >= d.cluster.Threshold:
-			done(vouchers, nil)
+		case len(p.vouchers) >= d.cluster.Threshold:
+			done(p.vouchers, nil)
 		case refusal != nil:
 			done(nil, refusal)
 		case same:
@@ -156,14 +194,7 @@ func (d *Desk) Vouch(r service.VouchKeys, a service.Approval, done func([]servic
 		}
 	})
 	digest := r.Digest(d.cluster.ID)
-	p.sound = func(from ident.Party, m *wire.KeyAnswer) bool {
-		v := service.Voucher{Party: from}
-		if copy(v.Signature[:], m.Voucher) == len(v.Signature) && v.Valid(d.manifest, digest) {
-			vouchers = append(vouchers, v)
-			return true
-		}
-		return len(m.Voucher) == 0
-	}
+	p.sound = func(v service.Voucher) bool { return v.Valid(d.manifest, digest) }
 }
 
 // List looks up a page of keys.

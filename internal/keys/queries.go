@@ -60,6 +60,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	var find service.FindKey
 	var get service.GetKey
 	var vouch service.VouchKeys
+	var create service.CreateKeys
 	isID := codec.Decode(m.Request, func(c *codec.Codec) { c.Fixed(get.ID[:]) }) == nil
 	switch {
 	case m.Kind == wire.QueryShares && isID:
@@ -75,9 +76,28 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		k.list(gate, m.Client, list, answer)
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
 		answer(k.vouch(gate, m.Client, vouch))
+	case m.Kind == wire.QueryMade && codec.Decode(m.Request, create.Fields) == nil && approved(create.Digest(cluster)) &&
+		gate.MayCreate(m.Client, create.Group):
+		answer(k.made(gate, m.Client, create))
 	default:
 		answer(wire.KeyAnswer{Verdict: wire.KeyDenied})
 	}
+}
+
+// made describes the labels' keys, if all of them are as safe as a confirmed key must be.
+func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKeys) (a wire.KeyAnswer) {
+	for _, label := range r.Labels {
+		s := k.table.named(r.Group, label)
+		if s == nil || !k.secured(k.runs[s.run]) {
+			return wire.KeyAnswer{Verdict: wire.KeyLater}
+		}
+		one := k.describe(gate, client, s)
+		if len(one.Keys) == 0 {
+			return one
+		}
+		a.Keys = append(a.Keys, one.Keys...)
+	}
+	return a
 }
 
 func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share) wire.KeyAnswer {

@@ -14,6 +14,8 @@ import (
 const (
 	rebuildsAtOnce = 4
 	saveBatch      = 16
+	savesAtOnce    = 16       // jobs, whose syncs the file system merges
+	maxUnsaved     = 32 << 20 // bytes, past which no more is fetched
 	saveRetry      = time.Second
 	rescrubEvery   = time.Minute // for each file, after the first pass
 )
@@ -23,6 +25,7 @@ type run struct {
 	wire.CatalogEntry
 	position int           // in the catalog
 	lost     bool          // its file is missing or damaged
+	copied   bool          // its twin in the heir has listed it
 	unsaved  *files        // kept in RAM until the disk takes it
 	waiters  []func(error) // for the next attempt to save it
 }
@@ -34,10 +37,11 @@ type shelf struct {
 	coming    map[ident.Digest]bool // being fetched, certified or rebuilt
 	diskBytes int64
 
-	unsaved   []*run
-	saving    bool
-	saveErr   error
-	saveAfter time.Duration
+	unsaved      []*run // and not being saved
+	unsavedBytes int
+	saving       int
+	saveErr      error
+	saveAfter    time.Duration
 
 	toRebuild  []ident.Digest // on disk, but not in the share log
 	rebuilding int
@@ -100,7 +104,6 @@ func (k *Holder) install(got *Recovered) *run {
 	case r == nil:
 		r = k.hold(&got.shares)
 		k.release(got.shares.id, got.shares.group, got.shares.labels)
-		k.announce(len(k.runs) - 1)
 	case !r.lost:
 		return r
 	default:
@@ -109,50 +112,51 @@ func (k *Holder) install(got *Recovered) *run {
 	r.lost = false
 	if r.unsaved == nil {
 		r.unsaved, k.unsaved = &files, append(k.unsaved, r)
+		k.unsavedBytes += files.size()
 		k.save()
 	}
 	return r
 }
 
 func (k *Holder) save() {
-	if k.saving || len(k.unsaved) == 0 || k.host.Now() < k.saveAfter {
-		return
-	}
-	k.saving = true
-	var batch []*files
-	for _, r := range k.unsaved[:min(saveBatch, len(k.unsaved))] {
-		batch = append(batch, r.unsaved)
-	}
-	var saved int
-	var err error
-	k.host.Work(host.IO, func() {
-		for ; saved < len(batch); saved++ {
-			if err = k.vault.save(*batch[saved]); err != nil {
-				return
-			}
+	for k.saving < savesAtOnce && len(k.unsaved) > 0 && k.host.Now() >= k.saveAfter && (k.saveErr == nil || k.saving == 0) {
+		k.saving++
+		runs := slices.Clone(k.unsaved[:min(saveBatch, len(k.unsaved))])
+		k.unsaved = k.unsaved[len(runs):]
+		var batch []*files
+		for _, r := range runs {
+			batch = append(batch, r.unsaved)
 		}
-	}, func() { k.saved(saved, err) })
+		var saved int
+		var err error
+		k.host.Work(host.IO, func() {
+			for ; saved < len(batch); saved++ {
+				if err = k.vault.save(*batch[saved]); err != nil {
+					return
+				}
+			}
+		}, func() { k.saved(runs[:saved], runs[saved:], err) })
+	}
 }
 
-func (k *Holder) saved(count int, err error) {
-	for _, r := range k.unsaved[:count] {
-		k.diskBytes += int64(len(r.unsaved.transcript) + len(r.unsaved.frame))
+func (k *Holder) saved(done, failed []*run, err error) {
+	for _, r := range done {
+		k.diskBytes += int64(r.unsaved.size())
+		k.unsavedBytes -= r.unsaved.size()
 		r.unsaved = nil
 		r.wake(nil)
 	}
-	k.unsaved = slices.Delete(k.unsaved, 0, count)
 	if err != nil {
 		if k.saveErr == nil {
 			k.host.Log().Error("cannot write keys to disk; keeping them in memory and trying again", "err", err)
 		}
-		k.saveAfter = k.host.Now() + saveRetry
+		k.unsaved, k.saveAfter = append(failed, k.unsaved...), k.host.Now()+saveRetry
 		for _, r := range k.unsaved {
 			r.wake(err)
 		}
 	}
-	k.saving, k.saveErr = false, err
+	k.saving, k.saveErr = k.saving-1, err
 	k.save()
-	k.advance()
 }
 
 func (r *run) wake(err error) {

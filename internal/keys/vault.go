@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strconv"
+	"sync"
 
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -35,6 +36,7 @@ type Vault struct {
 
 	// The share log's open segment, which only save touches. Every start and
 	// every failed write begins a new one, so nothing follows a torn record.
+	logging     sync.Mutex
 	segment     uint64
 	segmentSize int
 }
@@ -140,6 +142,8 @@ type files struct {
 	frame      []byte // for the share log
 }
 
+func (f *files) size() int { return len(f.transcript) + len(f.frame) }
+
 // Recovered is a certified transcript whose shares have been checked.
 type Recovered struct {
 	shares shareSet
@@ -176,7 +180,7 @@ func (v *Vault) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Key
 	return r
 }
 
-// Save writes a run durably. Calls must not overlap.
+// Save writes a run durably.
 func (v *Vault) Save(r *Recovered) error { return v.save(r.files) }
 
 func (v *Vault) save(f files) error {
@@ -195,6 +199,8 @@ func (v *Vault) save(f files) error {
 
 // appendShares does not sync: what is lost is made again from the transcripts.
 func (v *Vault) appendShares(frame []byte) error {
+	v.logging.Lock()
+	defer v.logging.Unlock()
 	if v.segmentSize == 0 {
 		segments, err := v.disk.List(shareDir)
 		if err != nil {

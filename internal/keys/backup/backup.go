@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -131,13 +130,10 @@ func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
 // transcript that it lacks.
 func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Report, error) {
 	vault := keys.NewVault(d, o.Manifest, o.Secret, o.Cell)
-	var saving sync.Mutex
 	return o.recoverAll(ctx, backup, vault, func(id ident.Digest, got *keys.Recovered) (bool, error) {
 		if _, err := vault.Read(id); err == nil {
 			return false, nil
 		}
-		saving.Lock()
-		defer saving.Unlock()
 		return true, vault.Save(got)
 	})
 }

@@ -55,7 +55,8 @@ const (
 	KeyLater             // worth asking again in a moment
 	KeyFailed            // something is broken
 	KeyDenied
-	KeyAlone // done, but the party's twin in the next cell is absent or lacks the keys
+	KeyAlone  // done, but the party's twin in the next cell is absent or lacks the keys
+	KeyClosed // the party makes no keys, because of a succession
 )
 
 // QueryKind says what a KeyQuery's Request encodes.
@@ -68,6 +69,7 @@ const (
 	QueryGet                         // a key ID
 	QueryShares                      // a key ID; needs no client's approval
 	QueryVouch                       // service.VouchKeys
+	QueryMade                        // service.CreateKeys; the answer has a key for every label, or none
 )
 
 // KeyQuery asks a party about its keys.

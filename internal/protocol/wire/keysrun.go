@@ -11,8 +11,14 @@ type Deal struct {
 	Ticket  Ticket // of the run, and of all its later messages
 	Call    Ticket // the same in each run that one call starts
 	Client  ident.Client
-	Tag     ident.Tag
-	Request []byte // service.CreateKeys
+	Request []byte // service.CreateKeys, with the labels of all the parts
+	Parts   []DealPart
+}
+
+// DealPart is the client's approval of a call for the next so many labels.
+type DealPart struct {
+	Labels int
+	Tag    ident.Tag
 }
 
 // Type implements Message.
@@ -23,8 +29,11 @@ func (m *Deal) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.Call)
 	c.Fixed(m.Client[:])
-	c.Fixed(m.Tag[:])
 	c.Bytes(&m.Request, dkg.MaxTranscript)
+	codec.List(c, &m.Parts, dkg.MaxKeys, func(p *DealPart, c *codec.Codec) {
+		codec.Uint(c, &p.Labels)
+		c.Fixed(p.Tag[:])
+	})
 }
 
 // Check hands a party the dealings of all n.
