@@ -1,0 +1,182 @@
+// Package admit decides whose call is served when not all can be (rule 15). It
+// has no clock, lock or socket.
+//
+// A [Queue] orders calls that wait for room, and sheds them under overload. A
+// [Pool] shares out something that calls hold. Both go by client, and all whom
+// the parties have not accepted count as one, [Strangers], since anyone can make
+// up any number of client keys.
+package admit
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// Strangers stands for every caller that has no share of its own.
+var Strangers ident.Client
+
+const (
+	// A line that has not been empty for standingAfter is not a burst but an
+	// overload, and its calls wait only briefly before they are shed.
+	standingAfter = 500 * time.Millisecond
+	burstWait     = 500 * time.Millisecond
+	overloadWait  = 50 * time.Millisecond
+	// crowdedAfter is longer than a full window takes to let a clump of calls by.
+	crowdedAfter = 50 * time.Millisecond
+	// newPerRepeat is how many new calls of a client go first while its repeats wait too.
+	newPerRepeat = 7
+)
+
+// Level is how far the calls that arrive exceed the room for them.
+type Level int
+
+// The levels.
+const (
+	Calm     Level = iota
+	Crowded        // calls have been held back for longer than a clump explains
+	Shedding       // calls have lately been refused for want of room
+)
+
+// Entry is one call in a Queue.
+type Entry[T any] struct {
+	Call   T
+	Weight int  // how many of its client's turns it takes; at least 1
+	Repeat bool // it has likely been served before, and yields to new calls
+	At     time.Duration
+}
+
+// Queue serves clients in rotation, and each client's calls oldest first. The
+// zero value is empty.
+type Queue[T any] struct {
+	clients map[ident.Client]*client[T]
+	turns   []*client[T] // those with calls waiting
+	turn    int
+	waiting int
+
+	held      bool // calls were left waiting by the last Shed
+	heldAt    time.Duration
+	shedUntil time.Duration
+}
+
+type client[T any] struct {
+	fresh, repeats line[T]
+	served         int // new calls taken since the last repeat
+	debt           int // turns that it sits out for a heavy call
+}
+
+type line[T any] struct {
+	entries []Entry[T]
+	emptyAt time.Duration
+	// shedUntil keeps an overload from passing for a burst each time the line empties.
+	shedUntil time.Duration
+}
+
+func (c *client[T]) idle() bool { return len(c.fresh.entries)+len(c.repeats.entries) == 0 }
+
+// Len is how many calls wait.
+func (q *Queue[T]) Len() int { return q.waiting }
+
+// Push adds a call that has just arrived.
+func (q *Queue[T]) Push(who ident.Client, e Entry[T]) {
+	c := q.clients[who]
+	if c == nil {
+		if q.clients == nil {
+			q.clients = map[ident.Client]*client[T]{}
+		}
+		c = new(client[T])
+		q.clients[who] = c
+	}
+	if c.idle() {
+		q.turns = append(q.turns, c)
+	}
+	l := &c.fresh
+	if e.Repeat {
+		l = &c.repeats
+	}
+	if len(l.entries) == 0 {
+		l.emptyAt = e.At
+	}
+	l.entries = append(l.entries, e)
+	q.waiting++
+}
+
+// Next takes the call whose turn it is. The queue must not be empty.
+func (q *Queue[T]) Next() T {
+	for {
+		q.turn %= len(q.turns)
+		c := q.turns[q.turn]
+		if c.debt > 0 {
+			c.debt--
+			q.turn++
+			continue
+		}
+		e := q.pop(c.due())
+		if c.debt = e.Weight - 1; c.idle() {
+			q.turns = slices.Delete(q.turns, q.turn, q.turn+1)
+		} else {
+			q.turn++
+		}
+		return e.Call
+	}
+}
+
+func (c *client[T]) due() *line[T] {
+	if len(c.repeats.entries) == 0 {
+		return &c.fresh
+	}
+	if c.served++; len(c.fresh.entries) > 0 && c.served <= newPerRepeat {
+		return &c.fresh
+	}
+	c.served = 0
+	return &c.repeats
+}
+
+func (q *Queue[T]) pop(l *line[T]) Entry[T] {
+	e := l.entries[0]
+	l.entries[0], l.entries = Entry[T]{}, l.entries[1:]
+	q.waiting--
+	return e
+}
+
+// Shed hands refuse the calls that have waited too long. Call it each time that
+// as many have been taken as there is room for. refuse must not use the queue.
+func (q *Queue[T]) Shed(now time.Duration, refuse func(T)) {
+	if !q.held {
+		q.heldAt = now
+	}
+	q.held = q.waiting > 0
+	for _, c := range q.turns {
+		for _, l := range [...]*line[T]{&c.fresh, &c.repeats} {
+			wait := burstWait
+			if now-l.emptyAt > standingAfter || now < l.shedUntil {
+				wait = overloadWait
+			}
+			for len(l.entries) > 0 && now-l.entries[0].At > wait {
+				refuse(q.pop(l).Call)
+				l.shedUntil, q.shedUntil = now+standingAfter, now+standingAfter
+			}
+		}
+	}
+	q.turns = slices.DeleteFunc(q.turns, (*client[T]).idle)
+}
+
+// Level is the one measure of overload.
+func (q *Queue[T]) Level(now time.Duration) Level {
+	switch {
+	case now < q.shedUntil:
+		return Shedding
+	case q.held && q.waiting > 0 && now-q.heldAt > crowdedAfter:
+		return Crowded
+	}
+	return Calm
+}
+
+// Tidy forgets the clients that have nothing waiting and are not being shed.
+func (q *Queue[T]) Tidy(now time.Duration) {
+	maps.DeleteFunc(q.clients, func(_ ident.Client, c *client[T]) bool {
+		return c.idle() && now >= max(c.fresh.shedUntil, c.repeats.shedUntil)
+	})
+}
