@@ -34,6 +34,9 @@ const (
 	ErrInvalid = Code(service.Invalid)
 	// ErrNotFound means that a lookup found no signature.
 	ErrNotFound = Code(service.NotFound)
+	// ErrMessageDropped means that a lookup found a signature whose message is no
+	// longer kept. Sign again, with the same ID, to get it.
+	ErrMessageDropped = Code(service.MessageDropped)
 )
 
 var (

@@ -156,7 +156,7 @@ func (c *Coordinator) collect(b *batch) {
 // conclude answers and publishes the verified signatures (rule 12).
 func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.Signature, valid []bool) {
 	c.flights.load -= b.weight
-	c.flights.observe(b, c.host.Now())
+	c.flights.observe(b, c.host.Now(), c.level(c.host.Now()))
 	if bad := slices.Index(valid, false); bad >= 0 {
 		c.blame(b, signings[bad])
 	} else if len(signings) > 0 {

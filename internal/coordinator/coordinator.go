@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
@@ -51,7 +52,7 @@ type Coordinator struct {
 	flights   flights
 	inquiries inquiries
 	outbox    outbox
-	polls     map[wire.Ticket]*poll
+	poll      poll
 	absences  [ident.MaxParties + 1]absence
 
 	ballots uint64
@@ -69,10 +70,11 @@ func New(h host.Host, cfg Config) *Coordinator {
 	c := &Coordinator{
 		self: cfg.Self, cluster: cfg.Manifest.Cluster(), binding: cfg.Manifest.Binding, standby: cfg.Standby,
 		alarms: presence.NewAlarms(h), desk: keys.NewDesk(h, cfg.Manifest, cfg.Self.Cell),
-		door: newDoor(), lanes: newLanes(), flights: newFlights(), polls: map[wire.Ticket]*poll{},
+		lanes: newLanes(), flights: newFlights(),
 		inquiries: inquiries{sent: map[wire.Ticket]*sentInquiry{}},
 		totals:    status.Coordinator{RefusedTotal: map[string]uint64{}},
 	}
+	c.door = newDoor(admit.Roll{})
 	c.links = presence.NewLinks(h, func(l *presence.Link) wire.Beat { return wire.Beat{Lanes: c.lanes.versions[l.Peer]} })
 	c.host = c.links.Host()
 	c.stamps.byID, c.stamps.opener.Host = map[ident.PanelID]*stamp{}, h
@@ -96,7 +98,7 @@ func (c *Coordinator) tick() {
 	c.review()
 	c.strain.Store(uint32(c.gauge(c.host.Now())))
 	c.tendStamps()
-	c.door.tidy(c.host.Now())
+	c.door.queue.Tidy(c.host.Now())
 	c.links.Tick()
 }
 
@@ -182,15 +184,15 @@ func (c *Coordinator) advance() {
 		c.sweepAt = host.Next(now, sweepPeriod)
 		c.sweep(now)
 	}
-	if now >= c.flights.nextAt || c.door.queued >= fullBatch {
+	if now >= c.flights.nextAt || c.door.queue.Len() >= fullBatch {
 		c.dispatch(now)
 		c.sendInquiries()
 		c.publish(c.flights.spacing * 3 / 2)
 	}
 	switch {
-	case now < c.flights.nextAt && (c.door.queued > 0 || len(c.door.again) > 0 || c.inquiries.unsent()):
+	case now < c.flights.nextAt && (c.door.queue.Len() > 0 || len(c.door.again) > 0 || c.inquiries.unsent()):
 		c.wake(c.flights.nextAt)
-	case c.door.live > 0 || len(c.flights.list) > 0 || len(c.outbox.requests) > 0:
+	case c.door.calls.Used() > 0 || len(c.flights.list) > 0 || len(c.outbox.requests) > 0:
 		c.wake(max(c.sweepAt, c.flights.nextAt))
 	}
 }

@@ -79,7 +79,7 @@ func (c *Coordinator) again(r *request) {
 // dispatch sends as many requests as the window has room for, old ones first.
 func (c *Coordinator) dispatch(now time.Duration) {
 	d, f := &c.door, &c.flights
-	if d.queued == 0 && len(d.again) == 0 {
+	if d.queue.Len() == 0 && len(d.again) == 0 {
 		return
 	}
 	room := int(f.window.size) - f.load - len(d.sleepers)/2 - c.inquiries.open
@@ -90,14 +90,13 @@ func (c *Coordinator) dispatch(now time.Duration) {
 		room -= c.place(&rt, r)
 	}
 	// A nearly full window waits for room, or batches would shrink to nothing.
-	if room >= min(d.queued, int(f.window.size)/8, fullBatch) {
-		for room > 0 && d.queued > 0 {
-			room -= max(1, c.place(&rt, d.next()))
+	if room >= min(d.queue.Len(), int(f.window.size)/8, fullBatch) {
+		for room > 0 && d.queue.Len() > 0 {
+			room -= max(1, c.place(&rt, d.queue.Next()))
 		}
 	}
-	if f.window.limit(d.queued > 0, now); d.queued > 0 {
-		c.shed(now)
-	}
+	f.window.limited = d.queue.Len() > 0
+	c.shed(now)
 	busiest := 0
 	for _, route := range rt.routes {
 		if len(route.requests) > busiest {

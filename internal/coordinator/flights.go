@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -58,11 +59,11 @@ func (f *flights) remove(b *batch) {
 }
 
 // observe adjusts the window and the patience to the time that a batch took.
-func (f *flights) observe(b *batch, now time.Duration) {
+func (f *flights) observe(b *batch, now time.Duration, level admit.Level) {
 	took := now - b.sentAt
 	f.deviation += (max(took-f.latency, f.latency-took) - f.deviation) / 4
 	f.latency += (took - f.latency) / 8
-	f.window.observe(b, took, now)
+	f.window.observe(b, took, now, level)
 }
 
 // hedge abandons the batches that another lane would finish sooner (rule 12).
@@ -75,17 +76,17 @@ func (c *Coordinator) hedge(now time.Duration) {
 		switch {
 		case b.orphaned(now):
 		case age >= deadline:
-			f.observe(b, now)
+			f.observe(b, now, c.level(now))
 			c.fail(b.lane)
 		case futile || hedged >= maxHedged || f.hedged.Value(now) > 2*f.window.size || age < b.lane.network:
 			continue
 		case age > patience:
-			f.observe(b, now)
+			f.observe(b, now, c.level(now))
 			c.fail(b.lane)
 			if b.replied > 0 && b.lane.unheard <= damningLag {
 				c.begrudge(b.missing(), hedgeGap)
 			}
-		case f.window.crowded(now) || !c.outrun(b, now):
+		case c.level(now) >= admit.Crowded || !c.outrun(b, now):
 			continue
 		}
 		hedged += b.weight

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -184,7 +185,7 @@ func (c *Coordinator) rateLanes() {
 		// Load and silence lengthen round trips too, so this follows them up only slowly.
 		switch {
 		case l.network == 0:
-		case c.flights.window.crowded(now):
+		case c.level(now) >= admit.Crowded:
 			network = min(network, l.network)
 		default:
 			network = min(network, l.network+l.network/256+50*time.Microsecond)
@@ -268,7 +269,7 @@ func (c *Coordinator) bestLane(s *stamp, among ident.PartySet) *lane {
 		cost := c.cost(l, now)
 		if l == c.flights.lastLane {
 			cost -= cost/10 + stickiness
-			if c.flights.window.crowded(now) {
+			if c.level(now) >= admit.Crowded {
 				cost -= overloadStickiness
 			}
 		}

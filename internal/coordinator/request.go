@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -27,7 +28,6 @@ var (
 	errStampApart = refusal(service.Retry, "too few of the parties that know this ID's stamp are reachable")
 	errSeatAway   = refusal(service.Retry, "an earlier try of this ID is unfinished, and a party that knows how it ended is unreachable")
 	errOverloaded = refusal(service.Retry, "the cluster is overloaded")
-	errThrottled  = refusal(service.Retry, "too many recent requests were denied or named unknown keys")
 	errDeadline   = refusal(service.Retry, "no answer could be had in time")
 	errCatchingUp = refusal(service.Retry, "a party is catching up on keys")
 	errDivided    = refusal(service.Retry, "some parties refuse this request or are catching up, and too few others can be reached")
@@ -50,6 +50,7 @@ type request struct {
 	arrivedAt time.Duration
 	arrival   int // its number among all that came
 	answered  bool
+	vetted    bool // the parties have been asked, and allow it
 	foreign   bool // another coordinator opened its stamp
 	repeat    bool // it has likely been signed, and no party has been asked yet
 
@@ -117,18 +118,14 @@ func (c *Coordinator) succeed(r *request, signature frost.Signature) {
 }
 
 func (c *Coordinator) refuse(r *request, why *service.Refusal) {
-	if r.answered {
-		return
+	if !r.answered {
+		c.answer(r, frost.Signature{}, why)
 	}
-	if (why == errDenied || why == errUnknownKey) && r.client != c.door.strangers {
-		r.client.strikes.Add(c.host.Now(), 1)
-	}
-	c.answer(r, frost.Signature{}, why)
 }
 
 func (c *Coordinator) answer(r *request, signature frost.Signature, why *service.Refusal) {
 	r.answered = true
-	c.door.leave(r)
+	c.door.leave(r, why)
 	c.reply(r.call, signature, why)
 	for _, twin := range r.twins {
 		c.reply(twin, signature, why)
@@ -146,7 +143,7 @@ func (c *Coordinator) reply(call *service.Call, signature frost.Signature, why *
 // expireRequests refuses whatever has run out of time (rule 15).
 func (c *Coordinator) expireRequests(now time.Duration) {
 	d, least, most := &c.door, plainDeadline, deadline
-	if c.flights.window.shedding(now) {
+	if c.level(now) == admit.Shedding {
 		least, most = overloadDeadline, overloadDeadline
 	}
 	for _, r := range d.arrivals {

@@ -12,20 +12,29 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-const statusPatience = 500 * time.Millisecond
+const (
+	statusPatience = 500 * time.Millisecond
+	// statusPause is the least time between the starts of two polls. Anyone may
+	// ask for the status, and each poll costs every party a long reply.
+	statusPause = 25 * time.Millisecond
+)
 
-// poll gathers the parties' accounts of themselves.
+// poll gathers the parties' accounts of themselves. There is one at a time. Who
+// asks meanwhile waits for the next, and so never gets news older than the call.
 type poll struct {
+	ticket  wire.Ticket
 	waiting []ident.Peer
 	parties []status.Party
-	done    func(status.Cell)
+	callers []func(status.Cell)
+	later   []func(status.Cell)
+	pausing bool
 }
 
 // Local is the coordinator's account of itself.
 func (c *Coordinator) Local() status.Coordinator {
 	s := c.totals
 	s.Version, s.RefusedTotal = status.Version, maps.Clone(s.RefusedTotal)
-	s.Cell, s.Ready, s.InFlight = int(c.self.Cell), c.Ready(), c.door.live
+	s.Cell, s.Ready, s.InFlight = int(c.self.Cell), c.Ready(), c.door.calls.Used()
 	s.Links, s.Alarms = c.links.Status(), c.alarms.Status()
 	for _, l := range c.lanes.list {
 		if l.usable(c.host.Now()) {
@@ -36,21 +45,35 @@ func (c *Coordinator) Local() status.Coordinator {
 }
 
 // Status asks every party how it is, and calls done with the answers that come.
+// Callers share the result, and must not change it.
 func (c *Coordinator) Status(done func(status.Cell)) {
-	ticket, p := host.NewTicket(c.host), &poll{done: done}
-	c.polls[ticket] = p
+	c.poll.later = append(c.poll.later, done)
+	c.startPoll()
+}
+
+func (c *Coordinator) startPoll() {
+	p := &c.poll
+	if p.pausing || p.callers != nil || p.later == nil {
+		return
+	}
+	ticket := host.NewTicket(c.host)
+	*p = poll{ticket: ticket, callers: p.later, pausing: true}
 	for _, l := range c.links.All() {
 		if l.Alive(c.host.Now()) {
 			p.waiting = append(p.waiting, l.Peer)
 			c.host.Send(l.Peer, &wire.StatusQuery{Ticket: ticket})
 		}
 	}
+	c.host.After(statusPause, func() {
+		p.pausing = false
+		c.startPoll()
+	})
 	c.host.After(statusPatience, func() { c.endPoll(ticket) })
 }
 
 func (c *Coordinator) takeStatus(from ident.Peer, m *wire.StatusReply) {
-	p := c.polls[m.Ticket]
-	if p == nil || !slices.Contains(p.waiting, from) {
+	p := &c.poll
+	if m.Ticket != p.ticket || !slices.Contains(p.waiting, from) {
 		return
 	}
 	var s status.Party
@@ -64,9 +87,15 @@ func (c *Coordinator) takeStatus(from ident.Peer, m *wire.StatusReply) {
 }
 
 func (c *Coordinator) endPoll(ticket wire.Ticket) {
-	if p := c.polls[ticket]; p != nil {
-		delete(c.polls, ticket)
-		slices.SortStableFunc(p.parties, func(a, b status.Party) int { return a.Party - b.Party })
-		p.done(status.Cell{Coordinator: c.Local(), Parties: p.parties})
+	p := &c.poll
+	if ticket != p.ticket || p.callers == nil {
+		return
 	}
+	slices.SortStableFunc(p.parties, func(a, b status.Party) int { return a.Party - b.Party })
+	cell, callers := status.Cell{Coordinator: c.Local(), Parties: p.parties}, p.callers
+	p.waiting, p.callers = nil, nil
+	for _, done := range callers {
+		done(cell)
+	}
+	c.startPoll()
 }

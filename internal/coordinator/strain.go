@@ -3,6 +3,8 @@ package coordinator
 import (
 	"slices"
 	"time"
+
+	"keelway.example/oncesig/internal/coordinator/admit"
 )
 
 // Strain is how hard the cell's parties are working, as far as a coordinator can tell.
@@ -31,10 +33,10 @@ func (c *Coordinator) gauge(now time.Duration) Strain {
 	}
 	// The slowest may just have a bad disk, and lanes avoid it.
 	slices.Sort(delays)
-	switch delay, w := delays[len(delays)-2], &c.flights.window; {
-	case delay > swampedDelay && w.shedding(now):
+	switch delay, level := delays[len(delays)-2], c.level(now); {
+	case delay > swampedDelay && level == admit.Shedding:
 		return Swamped
-	case delay < easyDelay && !w.crowded(now) && c.Ready():
+	case delay < easyDelay && level == admit.Calm && c.Ready():
 		return Easy
 	}
 	return Busy

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/protocol/presence"
 )
 
@@ -17,8 +18,6 @@ const (
 	// calmAfter is the time since the last shrinking from which growth is fast again.
 	calmAfter = time.Second
 	restAfter = 5 * time.Second
-	// crowdedAfter is longer than a full window takes to let a clump of requests by.
-	crowdedAfter = 50 * time.Millisecond
 	// headroom is the seconds of recent throughput that a calm window allows, so
 	// that the backlog of a failover goes out at once.
 	headroom = 0.4
@@ -31,28 +30,10 @@ const (
 // window is the weight of requests that may be with the parties at once. It shrinks when
 // batches queue, so that overload waits at the door, where it can be shed.
 type window struct {
-	size      float64
-	limited   bool          // it held requests back at the last dispatch
-	limitedAt time.Duration // when it began to
-	shrunkAt  time.Duration
-	finished  presence.Fading
-	// shedUntil is when an overload counts as over, if nothing more is shed.
-	shedUntil time.Duration
-}
-
-func (w *window) shedding(now time.Duration) bool { return now < w.shedUntil }
-
-// limit is told at each dispatch whether requests were held back.
-func (w *window) limit(limited bool, now time.Duration) {
-	if !w.limited {
-		w.limitedAt = now
-	}
-	w.limited = limited
-}
-
-// crowded reports whether this coordinator's own load may be what slows its lane.
-func (w *window) crowded(now time.Duration) bool {
-	return w.shedding(now) || w.limited && now-w.limitedAt > crowdedAfter
+	size     float64
+	limited  bool // it held requests back at the last dispatch
+	shrunkAt time.Duration
+	finished presence.Fading
 }
 
 func newWindow() window {
@@ -68,9 +49,9 @@ func (w *window) open(b *batch) {
 	}
 }
 
-func (w *window) observe(b *batch, took, now time.Duration) {
+func (w *window) observe(b *batch, took, now time.Duration, level admit.Level) {
 	n, allowed := float64(b.weight), b.lane.network+queueTarget
-	if !w.shedding(now) {
+	if level != admit.Shedding {
 		allowed = max(allowed, leastAllowed)
 	}
 	if took > allowed {

@@ -26,6 +26,7 @@ var verdicts = map[service.Code]verdict{
 	service.Denied:         {http.StatusForbidden, codes.PermissionDenied},
 	service.UnknownKey:     {http.StatusNotFound, codes.NotFound},
 	service.Invalid:        {http.StatusBadRequest, codes.InvalidArgument},
+	service.MessageDropped: {http.StatusGone, codes.FailedPrecondition},
 	service.NotFound:       {http.StatusNotFound, codes.NotFound},
 }
 

@@ -21,7 +21,8 @@ const (
 	Denied         Code = "denied"
 	UnknownKey     Code = "unknown_key"
 	Invalid        Code = "invalid"
-	NotFound       Code = "not_found" // a lookup found no signature
+	NotFound       Code = "not_found"       // a lookup found no signature
+	MessageDropped Code = "message_dropped" // a lookup found a signature but not its message; send the request again
 )
 
 // Refusal is an explicit no. It may be shared, so nobody changes one.
@@ -43,6 +44,9 @@ type Call struct {
 	Message     []byte
 	MessageHash ident.Digest // SHA-256 of Message
 	Tags        ident.Tags
+	// Unproven means that the credential may have been replayed. The call then
+	// takes a stranger's place in the queue, not Client's.
+	Unproven bool
 
 	// Caller is told once, within a second, when Signature or Refusal is set.
 	Caller    Caller

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Rule 15: every queue has a bound. Anyone who can connect may ask for the status.
+func TestStatusCallsShareTheirPolls(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		replies := tap[*wire.StatusReply](w)
+		const calls = 2000
+		whole := 0
+		c1.step(func(p *process) {
+			for range calls {
+				p.coordinator.Status(func(s status.Cell) { whole += len(s.Parties) / 7 })
+			}
+		})
+		w.run(1000 * ms)
+		w.require(len(*replies) <= 14 && whole == calls, "%d calls made %d replies, and %d got every party's", calls, len(*replies), whole)
+	})
+}
+
+// Between bad requests, of which there are hundreds a second, good ones are signed as ever.
+func TestBadRequestsCostTheirClientsOthersNothing(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustSign(c1, w.fresh(c1))
+		for range 8 {
+			requests := []request{w.fresh(c1)}
+			for range 100 {
+				r := w.fresh(c1)
+				r.forged = true
+				requests = append(requests, r)
+			}
+			calls := w.submit(c1, requests...)
+			w.await(calls...)
+			w.require(calls[0].signed(), "a good request got %v", calls[0].Refusal)
+			for _, c := range calls[1:] {
+				w.require(c.Refusal != nil && c.Refusal.Code == service.Denied, "a bad request got %v", c.Refusal)
+			}
+		}
+	})
+}
+
+func TestAClientThatIsAlwaysDeniedStopsBurningNonces(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustSign(c1, w.fresh(c1))
+		flood := func() {
+			var requests []request
+			for range 32 {
+				r := w.fresh(c1)
+				r.forged = true
+				requests = append(requests, r)
+			}
+			w.await(w.submit(c1, requests...)...)
+		}
+		for range 12 {
+			flood()
+		}
+		spends := tap[*wire.Spend](w)
+		flood()
+		w.require(len(*spends) == 0, "%d spends were sent", len(*spends))
+		w.mustSign(c1, w.fresh(c1))
+	})
+}
