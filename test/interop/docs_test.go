@@ -18,8 +18,9 @@ func TestTheDocsWorkAsPasted(t *testing.T) {
 		programs []string
 		ending   string
 	}{
-		"api.md": {[]string{"curl", "jq", "grpcurl"}, `"signature": `},
-		"cli.md": {[]string{"openssl"}, "valid\nSignature Verified Successfully"},
+		"api.md":          {[]string{"curl", "jq", "grpcurl"}, `"signature": `},
+		"derived-keys.md": {nil, "valid\n"},
+		"cli.md":          {[]string{"openssl"}, "valid\nSignature Verified Successfully"},
 	} {
 		t.Run(page, func(t *testing.T) {
 			s := newShell(t, cluster)
