@@ -50,6 +50,9 @@ type worker[E any, P element[E]] struct {
 	products []E
 	tables   []addend[E]
 	digits   []digits
+
+	groups    []unpacked[E]
+	temporary []E
 }
 
 // registers holds no pointer, so the allocator aligns it for vectors.
