@@ -162,6 +162,7 @@ func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.
 	} else if len(signings) > 0 {
 		b.lane.failures = 0
 	}
+	signed := newParcel(b, len(signings))
 	for i, s := range signings {
 		r := b.requests[s.index]
 		if !valid[i] {
@@ -171,9 +172,10 @@ func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.
 		c.totals.SignedTotal++
 		c.door.learn(r, false)
 		c.begrudge(r.doubted&^b.lane.parties, doubtPrice)
-		c.outbox.add(r, signatures[i])
+		signed.put(s.index, r, signatures[i])
 		c.succeed(r, signatures[i])
 	}
+	c.outbox.add(signed)
 }
 
 // unsigned moves on a request that some member gave no share for.

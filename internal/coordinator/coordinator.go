@@ -192,7 +192,7 @@ func (c *Coordinator) advance() {
 	switch {
 	case now < c.flights.nextAt && (c.door.queue.Len() > 0 || len(c.door.again) > 0 || c.inquiries.unsent()):
 		c.wake(c.flights.nextAt)
-	case c.door.calls.Used() > 0 || len(c.flights.list) > 0 || len(c.outbox.requests) > 0:
+	case c.door.calls.Used() > 0 || len(c.flights.list) > 0 || c.outbox.count > 0:
 		c.wake(max(c.sweepAt, c.flights.nextAt))
 	}
 }

@@ -209,8 +209,8 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 	b := &batch{ticket: host.NewTicket(c.host), lane: l, requests: requests, nonces: taken, combined: commitments, sentAt: now}
 	b.replies = make([]*wire.Shares, len(l.members))
 	m := &wire.Spend{
-		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Titles: taken.titles, Offset: uint32(taken.offset), Commitments: commitments,
-		Items: make([]wire.Item, len(requests)), Tags: make([]ident.Tag, len(requests)),
+		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Offset: uint32(taken.offset), Commitments: commitments,
+		Items: make([]wire.Item, len(requests)), Tags: make([]ident.Tag, len(requests)), LeaseTags: make([]ident.Tag, len(l.members)),
 	}
 	for i, r := range requests {
 		// A new attempt abandons the ballot's earlier ones (rule 12).
@@ -218,7 +218,10 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 		b.attempts, b.weight = max(b.attempts, r.attempt), b.weight+r.weight()
 		m.Items[i] = wire.Item{Subject: r.subject(), Turn: r.turn, Attempt: r.attempt, Message: r.call.Message}
 	}
-	for _, member := range l.members {
+	for seat, member := range l.members {
+		for owner, tags := range taken.leaseTags {
+			m.LeaseTags[owner] = tags[seat]
+		}
 		for i, r := range requests {
 			m.Tags[i] = r.call.Tags[member.peer.Party-1]
 		}

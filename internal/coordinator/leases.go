@@ -51,7 +51,7 @@ func (c *Coordinator) takeLeased(from ident.Peer, m *wire.Leased) {
 		return
 	}
 	s := &l.members[l.member(from)].supply
-	if m.Number < s.next || m.Number >= s.want || m.Block.Party != from.Party || len(m.Commitments) == 0 {
+	if m.Number < s.next || m.Number >= s.want || m.Block.Party != from.Party || len(m.Commitments) == 0 || len(m.LeaseTags) != len(l.members) {
 		return
 	}
 	s.blocks, s.size, s.next, s.movedAt = append(s.blocks, m), len(m.Commitments), m.Number+1, c.host.Now()
@@ -169,7 +169,7 @@ func (c *Coordinator) lease(l *lane, now time.Duration, rate float64) {
 // nonces is a run of pairs at one offset in a block of each member.
 type nonces struct {
 	blocks      []ident.Block
-	titles      []wire.Title
+	leaseTags   [][]ident.Tag // by owner, then recipient
 	offset      int
 	commitments [][]frost.Commitment // by member
 }
@@ -185,7 +185,7 @@ func (l *lane) take(n int) nonces {
 	end := min(start+n, size)
 	taken := nonces{offset: start}
 	for _, m := range l.members {
-		taken.blocks, taken.titles = append(taken.blocks, m.blocks[0].Block), append(taken.titles, m.blocks[0].Title)
+		taken.blocks, taken.leaseTags = append(taken.blocks, m.blocks[0].Block), append(taken.leaseTags, m.blocks[0].LeaseTags)
 		taken.commitments = append(taken.commitments, m.blocks[0].Commitments[start:end])
 		if end == size {
 			m.blocks[0], m.blocks = nil, m.blocks[1:]

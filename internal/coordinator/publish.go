@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -14,14 +16,38 @@ const publishBatches = 4
 // outbox is verified signatures that the seats have yet to be told of. If they
 // never are, a takeover finds the same signature in the shares that they keep.
 type outbox struct {
-	requests []*request
-	outcomes []wire.Outcome
-	dueAt    time.Duration
+	parcels []parcel
+	count   int
+	dueAt   time.Duration
+	whole   []wire.Outcome // scratch
 }
 
-func (o *outbox) add(r *request, signature frost.Signature) {
-	o.requests = append(o.requests, r)
-	o.outcomes = append(o.outcomes, wire.Outcome{Subject: r.subject(), MessageHash: r.call.MessageHash, Signature: signature})
+// parcel is the signatures of one batch, or one that a takeover rebuilt.
+type parcel struct {
+	requests   []*request
+	signatures []frost.Signature
+	lane       *lane // whose members need only the sums; nil after a takeover
+	sums       wire.Sums
+}
+
+func (o *outbox) add(p parcel) {
+	if len(p.requests) > 0 {
+		o.parcels, o.count = append(o.parcels, p), o.count+len(p.requests)
+	}
+}
+
+func newParcel(b *batch, size int) parcel {
+	return parcel{
+		requests: make([]*request, 0, size), signatures: make([]frost.Signature, 0, size), lane: b.lane,
+		sums: wire.Sums{Ticket: b.ticket, Signed: wire.NewBits(len(b.requests)), Sums: make([]frost.Share, 0, size)},
+	}
+}
+
+// put adds the signature of the batch's request at the index. Indexes must rise.
+func (p *parcel) put(index int, r *request, signature frost.Signature) {
+	p.requests, p.signatures = append(p.requests, r), append(p.signatures, signature)
+	p.sums.Signed.Set(index)
+	p.sums.Sums = append(p.sums.Sums, frost.Share(signature[len(frost.Share{}):]))
 }
 
 // publish sends the outbox to every party, if it is overdue by the given time.
@@ -29,24 +55,42 @@ func (o *outbox) add(r *request, signature frost.Signature) {
 // results would hold it up. A party without the seat ignores them.
 func (c *Coordinator) publish(overdue time.Duration) {
 	o, now := &c.outbox, c.host.Now()
-	if len(o.requests) == 0 || now < o.dueAt+overdue && len(o.requests) < wire.MaxBatch {
+	if o.count == 0 || now < o.dueAt+overdue && o.count < wire.MaxBatch/2 {
 		return
 	}
 	if spacing := c.flights.spacing; spacing > 0 {
 		o.dueAt = host.Next(now, publishBatches*spacing)
 	}
-	for start := 0; start < len(o.requests); start += wire.MaxBatch {
-		m := &wire.Publish{Outcomes: o.outcomes[start:min(start+wire.MaxBatch, len(o.outcomes))]}
+	for parcels := o.parcels; len(parcels) > 0; {
+		n, size := 1, len(parcels[0].requests)
+		for n < len(parcels) && size+len(parcels[n].requests) <= wire.MaxBatch {
+			n, size = n+1, size+len(parcels[n].requests)
+		}
 		for _, l := range c.links.All() {
-			if !l.Alive(now) {
-				continue
+			if l.Alive(now) {
+				c.host.Send(l.Peer, o.message(l.Peer, parcels[:n]))
 			}
-			for i := range m.Outcomes {
-				m.Outcomes[i].Tag = o.requests[start+i].call.Tags[l.Peer.Party-1]
-			}
-			c.host.Send(l.Peer, m)
+		}
+		parcels = parcels[n:]
+	}
+	o.parcels, o.count = slices.Delete(o.parcels, 0, len(o.parcels)), 0
+}
+
+// message is valid until the next call.
+func (o *outbox) message(to ident.Peer, parcels []parcel) *wire.Publish {
+	m := &wire.Publish{Outcomes: o.whole[:0]}
+	for i := range parcels {
+		p := &parcels[i]
+		if p.lane != nil && p.lane.member(to) >= 0 {
+			m.Sums = append(m.Sums, p.sums)
+			continue
+		}
+		for j, r := range p.requests {
+			m.Outcomes = append(m.Outcomes, wire.Outcome{
+				Subject: r.subject(), MessageHash: r.call.MessageHash, Signature: p.signatures[j], Tag: r.call.Tags[to.Party-1],
+			})
 		}
 	}
-	clear(o.requests)
-	o.requests, o.outcomes = o.requests[:0], o.outcomes[:0]
+	o.whole = m.Outcomes
+	return m
 }

@@ -119,7 +119,7 @@ func (c *Coordinator) revive(q *inquiry, attempt *wire.Attempt) {
 			c.refuse(r, errInDoubt)
 			return
 		}
-		c.outbox.add(r, signature)
+		c.outbox.add(parcel{requests: []*request{r}, signatures: []frost.Signature{signature}})
 		c.succeed(r, signature)
 	})
 }

@@ -186,10 +186,11 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 		p.keys.Expect(len(m.Items), func(i int) *ident.Key { return &m.Items[i].Key })
 		p.lanes.Spend(from, m)
 	case *wire.Publish:
-		if p.lanes.Rate() < 1 { // a signer need not find the keys again
-			p.keys.Expect(len(m.Outcomes), func(i int) *ident.Key { return &m.Outcomes[i].Key })
-		}
+		p.keys.Expect(len(m.Outcomes), func(i int) *ident.Key { return &m.Outcomes[i].Key })
 		p.book.Settle(from.Coordinator, m.Outcomes, warden{p})
+		for i := range m.Sums {
+			p.book.Settle(from.Coordinator, p.lanes.Complete(from, &m.Sums[i]), warden{p})
+		}
 	case *wire.Lease:
 		p.lanes.Lease(from, m)
 		p.pump()

@@ -54,13 +54,14 @@ type Lanes struct {
 	Config
 	Totals Totals
 
-	circles   []*circle // by rising set of parties
-	byID      map[ident.PanelID]*Lane
-	version   uint64
-	accounts  map[uint16]*account
-	flying    []*spend // oldest first
-	gathering gathering
-	stock     int
+	circles     []*circle // by rising set of parties
+	byID        map[ident.PanelID]*Lane
+	version     uint64
+	accounts    map[uint16]*account
+	flying      []*spend // oldest first
+	gathering   gathering
+	unpublished unpublished
+	stock       int
 
 	diskDelay presence.Fading
 	workDelay presence.Fading
@@ -94,6 +95,7 @@ type Lane struct {
 func New(cfg Config) *Lanes {
 	return &Lanes{
 		Config: cfg, byID: map[ident.PanelID]*Lane{}, accounts: map[uint16]*account{}, version: 1,
+		unpublished: unpublished{byID: map[batchID]*halfSigned{}},
 		// A slow disk is remembered for long, since only traffic can test it.
 		diskDelay: presence.Fading{HalfLife: 15 * time.Second},
 		workDelay: presence.Fading{HalfLife: 300 * time.Millisecond},
@@ -168,6 +170,7 @@ func (ls *Lanes) Idle(quiet time.Duration) bool {
 
 // Tick gives up on stuck spends and serves leases whose quota has come back.
 func (ls *Lanes) Tick() {
+	ls.unpublished.expire(ls.Host.Now())
 	for len(ls.flying) > 0 && (ls.flying[0].over || ls.Host.Now()-ls.flying[0].startedAt > spendLife) {
 		ls.abort(ls.flying[0], wire.FaultReceipts)
 		ls.flying[0], ls.flying = nil, ls.flying[1:]

@@ -39,7 +39,7 @@ type lease struct {
 	sent, want uint64
 	earned     int // pairs
 	servedAt   time.Duration
-	titled     []ident.Block // those of its last spend
+	checked    []ident.Block // those of its last spend
 }
 
 func (ls *Lanes) accountOf(coordinator ident.Peer) *account {
@@ -148,7 +148,7 @@ func (ls *Lanes) serve(l *Lane) {
 		b.number, poorest.blocks = poorest.sent, append(poorest.blocks, b)
 		poorest.sent, poorest.servedAt = poorest.sent+1, ls.Host.Now()
 		ls.Host.Send(poorest.holder, &wire.Leased{
-			Lane: l.ID(), Number: b.number, Block: b.id, Title: ls.title(l, b.id, poorest.holder), Commitments: b.commitments,
+			Lane: l.ID(), Number: b.number, Block: b.id, LeaseTags: ls.leaseTags(l, b.id, poorest.holder), Commitments: b.commitments,
 		})
 		if ls.Binding == frost.FROST3 {
 			b.commitments = nil // a signer sees only sums, so it has no list to find them in
@@ -156,29 +156,29 @@ func (ls *Lanes) serve(l *Lane) {
 	}
 }
 
-func (ls *Lanes) title(l *Lane, block ident.Block, holder ident.Peer) wire.Title {
-	title := make(wire.Title, len(l.signers))
-	for i := range title {
+func (ls *Lanes) leaseTags(l *Lane, block ident.Block, holder ident.Peer) []ident.Tag {
+	tags := make([]ident.Tag, len(l.signers))
+	for i := range tags {
 		if i != l.self {
-			title[i] = ls.Run.Entitle(ls.Self, l.seat.Panel.Peer(i), witness.Lease{Lane: l.ID(), Block: block, Holder: holder})
+			tags[i] = ls.Run.Entitle(ls.Self, l.seat.Panel.Peer(i), witness.Lease{Lane: l.ID(), Block: block, Holder: holder})
 		}
 	}
-	return title
+	return tags
 }
 
 // entitled reports whether the other members' blocks in a spend are leased to
 // its sender too. A seat records their serials for good, so without this check a
 // coordinator could burn what is leased to others.
 func (ls *Lanes) entitled(l *Lane, held *lease, m *wire.Spend) bool {
-	if slices.Equal(held.titled, m.Blocks) {
+	if slices.Equal(held.checked, m.Blocks) {
 		return true
 	}
 	for i, block := range m.Blocks {
 		lease := witness.Lease{Lane: l.ID(), Block: block, Holder: held.holder}
-		if i != l.self && (len(m.Titles[i]) != len(m.Blocks) || !ls.Run.Entitled(l.seat.Panel.Peer(i), ls.Self, lease, m.Titles[i][l.self])) {
+		if i != l.self && !ls.Run.Entitled(l.seat.Panel.Peer(i), ls.Self, lease, m.LeaseTags[i]) {
 			return false
 		}
 	}
-	held.titled = append(held.titled[:0], m.Blocks...)
+	held.checked = append(held.checked[:0], m.Blocks...)
 	return true
 }

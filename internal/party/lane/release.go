@@ -70,6 +70,7 @@ func (ls *Lanes) release(s *spend) {
 	clear(pairs)
 	ls.pairs = pairs[:0]
 	ls.Host.Send(s.coordinator, reply)
+	ls.expectSums(s, released)
 	ls.Journal.Released(s.claim, released, s.journalLengths()...)
 	ls.finish(s, len(reply.Shares))
 }

@@ -124,19 +124,19 @@ func (m *member) batch(ticket wire.Ticket) *wire.Spend {
 	return s
 }
 
-// leasedTo gives the batch the titles that its blocks' owners would have issued to holder.
+// leasedTo gives the batch the lease tags that its blocks' owners would have issued to holder.
 func leasedTo(holder ident.Peer, s *wire.Spend) *wire.Spend {
-	s.Titles = nil
+	s.LeaseTags = nil
 	for _, block := range s.Blocks {
 		owner, lease := witness.NewRun([32]byte{1: byte(block.Party)}), witness.Lease{Lane: s.Lane, Block: block, Holder: holder}
-		s.Titles = append(s.Titles, wire.Title{owner.Entitle(peerOf(block.Party), peerOf(1), lease), {}, {}, {}})
+		s.LeaseTags = append(s.LeaseTags, owner.Entitle(peerOf(block.Party), peerOf(1), lease))
 	}
 	return s
 }
 
 // spend returns the party's own receipt for the batch, or nil.
 func (m *member) spend(s *wire.Spend) *wire.Receipt {
-	if m.h.Outbox = nil; s.Titles == nil {
+	if m.h.Outbox = nil; s.LeaseTags == nil {
 		leasedTo(m.coordinator, s)
 	}
 	m.Spend(m.coordinator, s)
@@ -389,16 +389,16 @@ func TestLeasingAndDroppingCannotDrainThePool(t *testing.T) {
 
 func TestACoordinatorCannotBurnBlocksLeasedToOthers(t *testing.T) {
 	for name, forge := range map[string]func(*member, *wire.Spend){
-		"another's title": func(_ *member, s *wire.Spend) { leasedTo(ident.Peer{Coordinator: 2}, s) },
-		"an earlier run's title": func(_ *member, s *wire.Spend) {
+		"another's lease tag": func(_ *member, s *wire.Spend) { leasedTo(ident.Peer{Coordinator: 2}, s) },
+		"an earlier run's lease tag": func(_ *member, s *wire.Spend) {
 			leasedTo(ident.Peer{Coordinator: 1, Incarnation: ident.Incarnation{1}}, s)
 		},
-		"another block's title": func(m *member, s *wire.Spend) {
+		"another block's lease tag": func(m *member, s *wire.Spend) {
 			s.Blocks[3].Index++
 			leasedTo(m.coordinator, s).Blocks[3].Index--
 		},
-		"an empty title": func(m *member, s *wire.Spend) { leasedTo(m.coordinator, s).Titles[2] = nil },
-		"too few titles": func(m *member, s *wire.Spend) { s.Titles = leasedTo(m.coordinator, s).Titles[:3] },
+		"an empty lease tag": func(m *member, s *wire.Spend) { leasedTo(m.coordinator, s).LeaseTags[2] = ident.Tag{} },
+		"too few lease tags": func(m *member, s *wire.Spend) { s.LeaseTags = leasedTo(m.coordinator, s).LeaseTags[:3] },
 	} {
 		m := newMember(t)
 		s := m.batch(1)

@@ -59,6 +59,7 @@ type spend struct {
 type admitted struct {
 	index int
 	bid   requests.Bid
+	hash  ident.Digest // of the message
 	key   *keys.Share
 }
 
@@ -122,7 +123,7 @@ func unprepared(s *spend) bool { return s.round == nil }
 func (ls *Lanes) spans(l *Lane, m *wire.Spend) ([]ident.Span, bool) {
 	n := len(m.Items)
 	if n == 0 || len(m.Tags) != n || len(m.Commitments) != n*ls.Binding.Width(len(l.signers)) ||
-		len(m.Blocks) != len(l.signers) || len(m.Titles) != len(m.Blocks) || uint64(m.Offset)+uint64(n) > ident.MaxBlockSize {
+		len(m.Blocks) != len(l.signers) || len(m.LeaseTags) != len(m.Blocks) || uint64(m.Offset)+uint64(n) > ident.MaxBlockSize {
 		return nil, false
 	}
 	spans := make([]ident.Span, len(m.Blocks))
@@ -181,7 +182,7 @@ func (ls *Lanes) vet(s *spend) vetted {
 				} else {
 					ls.contest(s, earlier)
 				}
-				s.admitted = append(s.admitted, admitted{index: i, bid: bid, key: key})
+				s.admitted = append(s.admitted, admitted{index: i, bid: bid, hash: hash, key: key})
 				reqs = append(reqs, frost.Request{Key: signer.Key, Tweak: signer.Tweak, Message: it.Message, MessageHash: hash, Commitments: commitments})
 			}
 		}

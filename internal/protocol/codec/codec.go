@@ -46,7 +46,11 @@ func (c *Codec) Require(ok bool) {
 	}
 }
 
-func (c *Codec) take(n int) []byte {
+// Write appends bytes of the caller's own making. Take reads them.
+func (c *Codec) Write(appendTo func([]byte) []byte) { c.buf = appendTo(c.buf) }
+
+// Take reads n bytes, or none if the read fails.
+func (c *Codec) Take(n int) []byte {
 	c.Require(n <= len(c.buf))
 	if c.failed {
 		return nil
@@ -59,7 +63,7 @@ func (c *Codec) take(n int) []byte {
 // Fixed codes bytes whose length both sides know.
 func (c *Codec) Fixed(b []byte) {
 	if c.reading {
-		copy(b, c.take(len(b)))
+		copy(b, c.Take(len(b)))
 		return
 	}
 	c.buf = append(c.buf, b...)
@@ -111,7 +115,7 @@ func (c *Codec) length(n, limit int) int {
 func (c *Codec) Bytes(p *[]byte, limit int) {
 	n := c.length(len(*p), limit)
 	if c.reading {
-		*p = c.take(n)
+		*p = c.Take(n)
 		return
 	}
 	if n > cap(c.buf)-len(c.buf) {
@@ -124,7 +128,7 @@ func (c *Codec) Bytes(p *[]byte, limit int) {
 func (c *Codec) String(p *string, limit int) {
 	n := c.length(len(*p), limit)
 	if c.reading {
-		*p = string(c.take(n))
+		*p = string(c.Take(n))
 		return
 	}
 	c.buf = append(c.buf, *p...)

@@ -71,18 +71,14 @@ func (m *Lease) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Want)
 }
 
-// Title shows a lane's members that a block is leased to the coordinator which
-// names it. It holds a tag from the block's owner for each, in the order of the seats.
-type Title []ident.Tag
-
-func (t *Title) fields(c *codec.Codec) { codec.List(c, (*[]ident.Tag)(t), ident.MaxParties, tagFields) }
-
 // Leased publishes one block's commitments.
 type Leased struct {
-	Lane        ident.PanelID
-	Number      uint64
-	Block       ident.Block
-	Title       Title
+	Lane   ident.PanelID
+	Number uint64
+	Block  ident.Block
+	// LeaseTags show the other members that the block is leased to the coordinator which
+	// names it: one from the block's owner for each, in the order of the seats.
+	LeaseTags   []ident.Tag
 	Commitments []frost.Commitment
 }
 
@@ -94,6 +90,6 @@ func (m *Leased) Fields(c *codec.Codec) {
 	c.Fixed(m.Lane[:])
 	codec.Uint(c, &m.Number)
 	BlockFields(&m.Block, c)
-	m.Title.fields(c)
-	codec.List(c, &m.Commitments, ident.MaxBlockSize, CommitmentFields)
+	codec.List(c, &m.LeaseTags, ident.MaxParties, tagFields)
+	commitmentList(c, &m.Commitments, ident.MaxBlockSize)
 }

@@ -67,8 +67,7 @@ func (*Inquiry) Type() Type { return TypeInquiry }
 // Fields implements Message.
 func (m *Inquiry) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
-	codec.List(c, &m.Questions, MaxQuestions, func(q *Question, c *codec.Codec) {
-		SubjectFields(&q.Subject, c)
+	subjectList(c, &m.Questions, MaxQuestions, func(q *Question) *Subject { return &q.Subject }, func(q *Question, c *codec.Codec) {
 		codec.Uint(c, &q.Purpose)
 		c.Require(q.Purpose <= Takeover)
 		c.Fixed(q.MessageHash[:])
@@ -167,16 +166,30 @@ type Outcome struct {
 	Tag         ident.Tag
 }
 
+// Sums completes the signatures of a spend for its members, who know the rest.
+type Sums struct {
+	Ticket Ticket
+	Signed Bits          // by item
+	Sums   []frost.Share // of all the shares, for each item that was signed
+}
+
 // Publish hands signatures to a party for keeping (rule 12).
-type Publish struct{ Outcomes []Outcome }
+type Publish struct {
+	Sums     []Sums
+	Outcomes []Outcome
+}
 
 // Type implements Message.
 func (*Publish) Type() Type { return TypePublish }
 
 // Fields implements Message.
 func (m *Publish) Fields(c *codec.Codec) {
-	codec.List(c, &m.Outcomes, MaxBatch, func(o *Outcome, c *codec.Codec) {
-		SubjectFields(&o.Subject, c)
+	codec.List(c, &m.Sums, MaxBatch, func(s *Sums, c *codec.Codec) {
+		codec.Uint(c, &s.Ticket)
+		s.Signed.fields(c)
+		codec.List(c, &s.Sums, MaxBatch, shareFields)
+	})
+	subjectList(c, &m.Outcomes, MaxBatch, func(o *Outcome) *Subject { return &o.Subject }, func(o *Outcome, c *codec.Codec) {
 		c.Fixed(o.MessageHash[:])
 		c.Fixed(o.Signature[:])
 		c.Fixed(o.Tag[:])

@@ -59,7 +59,7 @@ type Spend struct {
 	Ticket      Ticket
 	Lane        ident.PanelID
 	Blocks      []ident.Block // in the order of the lane's seats
-	Titles      []Title       // one for each block
+	LeaseTags   []ident.Tag   // the recipient's, one for each block
 	Offset      uint32
 	Items       []Item
 	Commitments []frost.Commitment // as frost.Binding.Combine returns them
@@ -74,15 +74,14 @@ func (m *Spend) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	c.Fixed(m.Lane[:])
 	codec.List(c, &m.Blocks, ident.MaxParties, BlockFields)
-	codec.List(c, &m.Titles, ident.MaxParties, (*Title).fields)
+	codec.List(c, &m.LeaseTags, ident.MaxParties, tagFields)
 	codec.Uint(c, &m.Offset)
-	codec.List(c, &m.Items, MaxBatch, func(it *Item, c *codec.Codec) {
-		SubjectFields(&it.Subject, c)
+	subjectList(c, &m.Items, MaxBatch, func(it *Item) *Subject { return &it.Subject }, func(it *Item, c *codec.Codec) {
 		it.Turn.Fields(c)
 		codec.Uint(c, &it.Attempt)
 		c.Bytes(&it.Message, ident.MaxMessage)
 	})
-	codec.List(c, &m.Commitments, MaxBatch*ident.MaxParties, CommitmentFields)
+	commitmentList(c, &m.Commitments, MaxBatch*ident.MaxParties)
 	codec.List(c, &m.Tags, MaxBatch, tagFields)
 }
 
@@ -142,9 +141,8 @@ func (m *Shares) Fields(c *codec.Codec) {
 	BlockFields(&m.Block, c)
 	codec.Uint(c, &m.Offset)
 	codec.List(c, &m.Verdicts, MaxBatch, func(v *Verdict, c *codec.Codec) { codec.Uint(c, v) })
-	codec.List(c, &m.Shares, MaxBatch, func(s *frost.Share, c *codec.Codec) { c.Fixed(s[:]) })
-	codec.List(c, &m.Points, MaxBatch, func(p *Points, c *codec.Codec) {
-		c.Fixed(p.R[:])
-		c.Fixed(p.Key[:])
-	})
+	codec.List(c, &m.Shares, MaxBatch, shareFields)
+	pairList(c, &m.Points, MaxBatch, func(p *Points) [2]*curve.Eighth { return [2]*curve.Eighth{&p.R, &p.Key} })
 }
+
+func shareFields(s *frost.Share, c *codec.Codec) { c.Fixed(s[:]) }

@@ -147,6 +147,7 @@ func TestBits(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte{0})
+	f.Add(Append(nil, mixedSpend(6, 1)))
 	for _, m := range samples() {
 		f.Add(Append(nil, m))
 	}

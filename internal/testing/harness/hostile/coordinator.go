@@ -105,7 +105,7 @@ func (c *Coordinator) plays(trick Tricks) bool {
 func (c *Coordinator) hear(from ident.Peer, message wire.Message) {
 	if m, ok := message.(*wire.Leased); ok {
 		s := supplier{m.Lane, from.Party}
-		c.spares[s] = remember(c.spares[s], &wire.Leased{Block: m.Block, Title: m.Title})
+		c.spares[s] = remember(c.spares[s], &wire.Leased{Block: m.Block, LeaseTags: m.LeaseTags})
 	}
 }
 
@@ -132,7 +132,12 @@ func (c *Coordinator) Send(to ident.Peer, message wire.Message) {
 	case *wire.Publish:
 		if c.plays(FalsePublish) {
 			m = deepCopy(m)
-			c.dice.flip(m.Outcomes[c.dice.IntN(len(m.Outcomes))].Signature[:])
+			if i := c.dice.IntN(len(m.Outcomes) + len(m.Sums)); i < len(m.Outcomes) {
+				c.dice.flip(m.Outcomes[i].Signature[:])
+			} else {
+				sums := m.Sums[i-len(m.Outcomes)].Sums
+				c.dice.flip(sums[c.dice.IntN(len(sums))][:])
+			}
 			message = m
 		}
 	case *wire.Inquiry:
@@ -232,12 +237,12 @@ func (c *Coordinator) twin(b batch, victim, k int) batch {
 	twin := b.copy()
 	twin.retry(wire.Ticket(c.dice.Uint64()), uint32(k))
 	rotate := len(b[0].spend.Items) > k && c.dice.IntN(2) == 0
-	for _, p := range twin {
+	for seat, p := range twin {
 		m := p.spend
 		for i := range m.Blocks {
 			if spares := c.spares[supplier{m.Lane, b[i].to.Party}]; i != victim && len(spares) > 0 {
 				spare := spares[min(k, len(spares))-1]
-				m.Blocks[i], m.Titles[i] = spare.Block, spare.Title
+				m.Blocks[i], m.LeaseTags[i] = spare.Block, spare.LeaseTags[seat]
 			}
 		}
 		if rotate {

@@ -1,0 +1,157 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// pairList codes up to limit pairs of points, packed. Invalid points may arrive
+// as other invalid points, and spoil their neighbours.
+func pairList[T any](c *codec.Codec, list *[]T, limit int, pair func(*T) [2]*curve.Eighth) {
+	n := len(*list)
+	codec.Uint(c, &n)
+	c.Require(n <= limit)
+	point := func(i int) *curve.Eighth { return pair(&(*list)[i/2])[i%2] }
+	if !c.Reading() {
+		c.Write(func(dst []byte) []byte { return curve.Pack(dst, 2*n, point) })
+	} else if packed := c.Take(curve.PackedSize(2 * min(n, limit))); len(packed) > 0 {
+		*list = make([]T, n)
+		clear(*list) // as in codec.List
+		curve.Unpack(packed, 2*n, point)
+	}
+}
+
+func commitmentList(c *codec.Codec, list *[]frost.Commitment, limit int) {
+	pairList(c, list, limit, func(m *frost.Commitment) [2]*curve.Eighth { return [2]*curve.Eighth{&m.D, &m.E} })
+}
+
+// subjects codes the subjects of one message, each by what sets it apart from the
+// earlier ones. A client's names and keys are compared only with its own, so that
+// a message's length tells one client nothing of another's.
+type subjects struct {
+	earlier []*Subject
+	// The last of the earlier to have a client or key, by a hash of it, counting from 1.
+	clients [64]uint16
+	keys    [1024]uint16
+}
+
+// The flags of a subject.
+const (
+	sameClient = 1 << iota // as the subject just before
+	sameStamp              // as that client's last
+	knownKey
+	hasPath
+	allFlags = 1<<iota - 1
+)
+
+func slot(table []uint16, id []byte) *uint16 {
+	return &table[int(binary.LittleEndian.Uint16(id))%len(table)]
+}
+
+// back codes one of the earlier subjects, or none, by how far back it lies.
+func (ss *subjects) back(c *codec.Codec, place uint16) *Subject {
+	distance := 0
+	if place != 0 {
+		distance = len(ss.earlier) + 1 - int(place)
+	}
+	codec.Uint(c, &distance)
+	if c.Require(distance <= len(ss.earlier)); distance == 0 || distance > len(ss.earlier) {
+		return nil
+	}
+	return ss.earlier[len(ss.earlier)-distance]
+}
+
+// describe finds the earlier subjects that s can be written after.
+func (ss *subjects) describe(s *Subject) (flags uint8, client, key uint16) {
+	next := uint16(len(ss.earlier) + 1)
+	clientSlot, keySlot := slot(ss.clients[:], s.Client[:]), slot(ss.keys[:], s.Key[:])
+	if at := *clientSlot; at != 0 && ss.earlier[at-1].Client == s.Client {
+		if client = at; at == next-1 {
+			flags |= sameClient
+		}
+		if ss.earlier[at-1].Stamp == s.Stamp {
+			flags |= sameStamp
+		}
+	}
+	if at := *keySlot; at != 0 && ss.earlier[at-1].Key == s.Key && ss.earlier[at-1].Client == s.Client {
+		flags, key = flags|knownKey, at
+	}
+	if s.Path != "" {
+		flags |= hasPath
+	}
+	*clientSlot, *keySlot = next, next
+	return flags, client, key
+}
+
+func (ss *subjects) fields(s *Subject, c *codec.Codec) {
+	var flags uint8
+	var client, key uint16
+	if !c.Reading() {
+		flags, client, key = ss.describe(s)
+	}
+	codec.Uint(c, &flags)
+	c.Require(flags <= allFlags)
+
+	var like *Subject // the client's last
+	if flags&sameClient != 0 && len(ss.earlier) > 0 {
+		like = ss.earlier[len(ss.earlier)-1]
+	} else if like = ss.back(c, client); like == nil {
+		c.Fixed(s.Client[:])
+		like = &Subject{Client: s.Client}
+	}
+	if flags&sameStamp == 0 {
+		c.Fixed(s.Stamp[:])
+	} else if c.Reading() {
+		s.Stamp = like.Stamp
+	}
+	if c.Reading() {
+		s.Client = like.Client
+	}
+	nameFields(&s.Name, like.Name, c)
+	if flags&knownKey == 0 {
+		c.Fixed(s.Key[:])
+	} else if owner := ss.back(c, key); c.Reading() {
+		if c.Require(owner != nil); owner != nil {
+			s.Key = owner.Key
+		}
+	}
+	if flags&hasPath != 0 {
+		c.String(&s.Path, frost.MaxPath)
+	}
+	ss.earlier = append(ss.earlier, s)
+}
+
+// nameFields codes a name as the start of another, and the rest.
+func nameFields(name *string, other string, c *codec.Codec) {
+	shared := 0
+	for shared < min(len(*name), len(other)) && (*name)[shared] == other[shared] {
+		shared++
+	}
+	codec.Uint(c, &shared)
+	if !c.Reading() {
+		rest := (*name)[shared:]
+		c.String(&rest, ident.MaxName)
+		return
+	}
+	var rest []byte
+	c.Require(shared <= len(other))
+	if c.Bytes(&rest, ident.MaxName-shared); shared <= len(other) {
+		*name = other[:shared] + string(rest)
+	}
+}
+
+// subjectList codes up to limit elements that each begin with a subject.
+func subjectList[T any](c *codec.Codec, list *[]T, limit int, subject func(*T) *Subject, rest func(*T, *codec.Codec)) {
+	var ss subjects
+	codec.List(c, list, limit, func(element *T, c *codec.Codec) {
+		if ss.earlier == nil {
+			ss.earlier = make([]*Subject, 0, len(*list))
+		}
+		ss.fields(subject(element), c)
+		rest(element, c)
+	})
+}

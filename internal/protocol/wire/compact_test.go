@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// mixedSpend has n requests from a few clients, stamps and keys, some of which share a hash.
+func mixedSpend(n int, seed uint64) *Spend {
+	r := rand.New(rand.NewPCG(seed, 0))
+	few := func() byte { return byte(r.IntN(3)) }
+	m := &Spend{Commitments: make([]frost.Commitment, n)}
+	frost.NewNonces(&frost.Seed{byte(seed)}, nil).Commit(m.Commitments)
+	for range n {
+		s := Subject{
+			Client: ident.Client{few(), 5: few()}, Stamp: ident.PanelID{few()}, Key: ident.Key{few(), 9: few()},
+			Name: fmt.Sprint("job-", r.IntN(200)), Path: []string{"", "a", "b"}[few()],
+		}
+		m.Items = append(m.Items, Item{Subject: s, Message: []byte{1}})
+	}
+	return m
+}
+
+func TestCompactListsComeBack(t *testing.T) {
+	for seed, n := range []int{1, 2, 3, 4, 5, 64, 301, MaxBatch} {
+		m := mixedSpend(n, uint64(seed))
+		if got, err := Decode(Append(nil, m)); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("a batch of %d came back changed: %v", n, err)
+		}
+	}
+}
+
+func TestARequestTakesLittleBesidesItsMessage(t *testing.T) {
+	const n, most = 100, 142 // 80 of commitments, 32 of key, 16 of tag
+	m := mixedSpend(n, 1)
+	m.Tags = make([]ident.Tag, n)
+	for i := range m.Items {
+		m.Items[i] = Item{Subject: Subject{Name: fmt.Sprint("payment-", 10000+i), Key: ident.Key{byte(i)}}, Turn: Turn{Serial: 1 << 20}}
+	}
+	if size := len(Append(nil, m)); size > n*most {
+		t.Errorf("each takes %d bytes", size/n)
+	}
+}
+
+func TestALengthTellsOneClientNothingOfAnother(t *testing.T) {
+	size := func(guess Subject) int {
+		victim := Subject{Client: ident.Client{1}, Name: "secret", Key: ident.Key{1}}
+		guess.Client = ident.Client{2}
+		return len(Append(nil, &Spend{Items: []Item{{Subject: victim}, {Subject: guess}}}))
+	}
+	if right, wrong := size(Subject{Name: "secret", Key: ident.Key{1}}), size(Subject{Name: "public", Key: ident.Key{2}}); right != wrong {
+		t.Errorf("a right guess takes %d bytes, and a wrong one %d", right, wrong)
+	}
+}
