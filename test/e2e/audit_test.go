@@ -228,19 +228,13 @@ func TestAuditCatchesAllSevenRestored(t *testing.T) {
 func TestAuditCatchesAFork(t *testing.T) {
 	port := testcluster.Ports(t)
 	address, admin := fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
-	var cfg config.Party
 	c := start(t, testcluster.Options{Plan: dev.Plan{Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
 		if n.Peer.Coordinator == 2 {
 			cfg.Routes = []config.Route{{Party: 1, Address: address}}
 		}
 	}}})
-	clone := *c.Party(1)
-	clone.Name, clone.Address, clone.Admin, clone.DataDir = "p1b", address, admin, string(c.Snapshot(c.Party(1)))
-	clone.Config, clone.Log = filepath.Join(c.Dir, "p1b.toml"), filepath.Join(c.Dir, "logs", "p1b.log")
-	c.Must(config.Load(c.Party(1).Config, &cfg))
-	cfg.Listen, cfg.Admin, cfg.DataDir = clone.Address, clone.Admin, clone.DataDir
-	c.Must(config.Save(clone.Config, &cfg))
-	c.Start(&clone)
+	clone := c.Fork(c.Party(1), "p1b", address, admin)
+	c.Start(clone)
 	c.awaitAlarm(status.Forked, 1)
 
 	c.Stop(c.Parties[4:]...)
@@ -249,8 +243,8 @@ func TestAuditCatchesAFork(t *testing.T) {
 			c.Await(func() error { return c.post(via, "", "hello").err() })
 		}
 	}
-	c.Stop(append(c.Parties[:4:4], &clone)...)
+	c.Stop(append(c.Parties[:4:4], clone)...)
 	exports := c.exportAll()
 	c.expectFindings(c.audit(exports), "disowned-claim:1")
-	c.expectFindings(c.audit(exports, []string{c.export(&clone)}), "branched:1")
+	c.expectFindings(c.audit(exports, []string{c.export(clone)}), "branched:1")
 }

@@ -6,9 +6,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
-	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Patience bounds a wait for something that must happen. It measures nothing.
@@ -44,9 +46,8 @@ type Cluster struct {
 	// Binary, if set, is the oncesig that nodes start with in place of the one under test.
 	Binary string
 
-	t       testing.TB
-	running map[*dev.Node]*dev.Process
-	started []*dev.Node
+	t      testing.TB
+	hosted map[*dev.Node]*rig.Node
 }
 
 // Start returns a cluster whose nodes are all ready. It stops when the test ends.
@@ -80,7 +81,7 @@ func Start(t testing.TB, o Options) *Cluster {
 // keeps the secrets and disks that dir holds.
 func Open(t testing.TB, dir string, plan dev.Plan) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, running: map[*dev.Node]*dev.Process{}}
+	c := &Cluster{t: t, hosted: map[*dev.Node]*rig.Node{}}
 	first, used := Ports(t), 0
 	plan.Address = func() string {
 		if used++; used > BlockPorts {
@@ -96,10 +97,9 @@ func Open(t testing.TB, dir string, plan dev.Plan) *Cluster {
 }
 
 func (c *Cluster) finish() {
-	for n := range c.running {
-		c.Kill(n)
-	}
-	for _, n := range c.started {
+	nodes := slices.SortedFunc(maps.Values(c.hosted), func(a, b *rig.Node) int { return cmp.Compare(a.Name, b.Name) })
+	rig.Kill(nodes...)
+	for _, n := range nodes {
 		if _, report, raced := strings.Cut(n.LogTail(math.MaxInt), "DATA RACE"); raced {
 			c.t.Errorf("%s has a data race:%.8000s", n.Name, report)
 		} else if c.t.Failed() {
@@ -119,53 +119,53 @@ func (c *Cluster) Must(err error) {
 // Party is a party of the first cell.
 func (c *Cluster) Party(number int) *dev.Node { return c.Parties[number-1] }
 
+// Host is the rig under a node.
+func (c *Cluster) Host(n *dev.Node) *rig.Node {
+	c.t.Helper()
+	if c.hosted[n] == nil {
+		node, err := rig.NewNode(n)
+		c.Must(err)
+		c.adopt(node)
+	}
+	return c.hosted[n]
+}
+
+// adopt fails the test if the node ever crashes.
+func (c *Cluster) adopt(n *rig.Node) {
+	c.hosted[n.Node], n.Ended = n, func(_ *rig.Process, crash error) {
+		if crash != nil {
+			c.t.Error(crash)
+		}
+	}
+}
+
+func (c *Cluster) hosts(nodes []*dev.Node) (hosts []*rig.Node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		hosts = append(hosts, c.Host(n))
+	}
+	return hosts
+}
+
 // Start starts those of the nodes that are down, and does not wait for them.
 func (c *Cluster) Start(nodes ...*dev.Node) {
 	c.t.Helper()
-	for _, n := range nodes {
-		if c.running[n] != nil {
-			continue
-		}
-		if _, err := os.Stat(n.Log); err != nil {
-			c.started = append(c.started, n)
-		}
-		p, err := n.Start(cmp.Or(c.Binary, Binary(c.t)))
-		c.Must(err)
-		c.running[n] = p
+	for _, n := range c.hosts(nodes) {
+		c.Must(n.Start(n.Argv(cmp.Or(c.Binary, Binary(c.t)))))
 	}
 }
 
-// Kill ends nodes at once and without warning. It fails the test if one had crashed.
-func (c *Cluster) Kill(nodes ...*dev.Node) {
-	c.t.Helper()
-	c.end(syscall.SIGKILL, "signal: killed", nodes)
-}
+// Kill ends nodes at once and without warning.
+func (c *Cluster) Kill(nodes ...*dev.Node) { rig.Kill(c.hosts(nodes)...) }
 
 // Stop ends nodes as an operator would.
-func (c *Cluster) Stop(nodes ...*dev.Node) {
-	c.t.Helper()
-	c.end(syscall.SIGTERM, "exit status 0", nodes)
-}
-
-func (c *Cluster) end(s syscall.Signal, want string, nodes []*dev.Node) {
-	c.t.Helper()
-	c.Signal(s, nodes...)
-	for _, n := range nodes {
-		if p := c.running[n]; p != nil {
-			delete(c.running, n)
-			if got := p.State().String(); got != want {
-				c.t.Errorf("%s ended with %s:\n%s", n.Name, got, n.LogTail(200))
-			}
-		}
-	}
-}
+func (c *Cluster) Stop(nodes ...*dev.Node) { rig.Stop(c.hosts(nodes)...) }
 
 // Signal sends a signal, such as SIGSTOP, to those of the nodes that are up.
 func (c *Cluster) Signal(s syscall.Signal, nodes ...*dev.Node) {
-	c.t.Helper()
-	for _, n := range nodes {
-		if p := c.running[n]; p != nil {
-			c.Must(p.Signal(s))
+	for _, n := range c.hosts(nodes) {
+		if p := n.Running(); p != nil {
+			p.Signal(s)
 		}
 	}
 }
@@ -177,36 +177,52 @@ func (c *Cluster) Restart(nodes ...*dev.Node) {
 	c.Start(nodes...)
 }
 
-// Snapshot is a copy of a party's disk.
+// Snapshot is the directory of a copy of a party's disk.
 type Snapshot string
+
+func (c *Cluster) disk(s Snapshot) *rig.Disk {
+	c.t.Helper()
+	d, err := rig.NewDisk(string(s))
+	c.Must(err)
+	return d
+}
+
+func (c *Cluster) copyDisk(n *dev.Node, to *rig.Disk) {
+	c.t.Helper()
+	defer rig.Hold(c.Host(n))()
+	c.Must(c.Host(n).Disk.Copy(to))
+}
 
 // Snapshot copies a party's disk, freezing the party meanwhile.
 func (c *Cluster) Snapshot(n *dev.Node) Snapshot {
 	c.t.Helper()
-	if p := c.running[n]; p != nil {
-		c.Signal(syscall.SIGSTOP, n)
-		defer c.Signal(syscall.SIGCONT, n)
-		// This returns once every thread has left its system call and stopped.
-		_, err := syscall.Wait4(p.PID(), nil, syscall.WUNTRACED, nil)
-		c.Must(err)
-	}
-	dir := c.t.TempDir()
-	c.Must(os.CopyFS(dir, os.DirFS(n.DataDir)))
-	return Snapshot(dir)
+	s := Snapshot(c.t.TempDir())
+	c.copyDisk(n, c.disk(s))
+	return s
 }
 
 // Wipe kills a party and empties its disk. It stays down.
 func (c *Cluster) Wipe(n *dev.Node) {
 	c.t.Helper()
 	c.Kill(n)
-	c.Must(os.RemoveAll(n.DataDir))
+	c.Must(c.Host(n).Disk.Wipe())
 }
 
 // Restore kills a party and replaces its disk. It stays down.
 func (c *Cluster) Restore(n *dev.Node, s Snapshot) {
 	c.t.Helper()
-	c.Wipe(n)
-	c.Must(os.CopyFS(n.DataDir, os.DirFS(string(s))))
+	c.Kill(n)
+	c.Must(c.disk(s).Copy(c.Host(n).Disk))
+}
+
+// Fork prepares a second process with a party's identity, on a copy of its disk.
+func (c *Cluster) Fork(n *dev.Node, name, address, admin string) *dev.Node {
+	c.t.Helper()
+	twin, err := c.Host(n).Fork(name, address, admin)
+	c.Must(err)
+	c.adopt(twin)
+	c.copyDisk(n, twin.Disk)
+	return twin.Node
 }
 
 // AwaitReady waits until each node says that it is ready.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -21,8 +20,8 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/hosted"
 	"keelway.example/oncesig/internal/testing/harness/keyring"
 	"keelway.example/oncesig/internal/testing/harness/load"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // A small pool, so that a few hundred signatures reach deep into the reserve.
@@ -38,9 +37,6 @@ const Victim ident.Party = 1
 
 // patience bounds every wait of a script.
 const patience = 2 * time.Minute
-
-// Ports are reserved in blocks, below those that outgoing connections get.
-const firstPort, portBlocks, blockPorts = 28000, 20, 50
 
 // Binaries are the programs that an arena starts.
 type Binaries struct{ Product, Harness, Unprotected string }
@@ -66,21 +62,19 @@ type Arena struct {
 	keys     []client.KeyID
 	fail     context.CancelCauseFunc
 	cleanups []func()
-	port     int
+	scratch  *rig.Scratch
 	nowhere  string // a reserved address at which nothing listens
 	serial   int
-
-	coordinators []*config.Coordinator
 }
 
 // Run sets a cluster up with keys and full pools, runs the script, ends every
 // process, and returns the record. The script's context ends if a node crashes.
 func Run(ctx context.Context, cfg Config, script func(context.Context, *Arena) error) (_ *Record, err error) {
-	scratch, err := machine.NewScratch(cfg.Keep)
+	scratch, err := rig.NewScratch(cfg.Keep)
 	if err != nil {
 		return nil, err
 	}
-	a := &Arena{cfg: cfg}
+	a := &Arena{cfg: cfg, scratch: scratch}
 	ctx, a.fail = context.WithCancelCause(ctx)
 	defer func() {
 		for _, cleanup := range slices.Backward(a.cleanups) {
@@ -108,23 +102,13 @@ func (a *Arena) onClose(f func()) func() {
 	return once
 }
 
-// reservePorts listens on the first port of a block, to keep other arenas off it.
-func (a *Arena) reservePorts() error {
-	for block := range portBlocks {
-		a.port = firstPort + block*blockPorts
-		if guard, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", a.port)); err == nil {
-			a.onClose(func() { guard.Close() })
-			return nil
-		}
-	}
-	return fmt.Errorf("no free block of loopback ports from %d to %d", firstPort, a.port)
-}
-
+// address ends the script if there is none left.
 func (a *Arena) address() string {
-	if a.port++; a.port%blockPorts == 0 {
-		panic("a script needs more addresses than a block has")
+	address, err := a.scratch.Address()
+	if err != nil {
+		a.fail(err)
 	}
-	return fmt.Sprint("127.0.0.1:", a.port)
+	return address
 }
 
 func (a *Arena) newPath(prefix string) string {
@@ -133,27 +117,26 @@ func (a *Arena) newPath(prefix string) string {
 }
 
 func (a *Arena) layOut(dir string) (err error) {
-	if err := a.reservePorts(); err != nil {
-		return err
-	}
 	a.nowhere = a.address()
 	a.layout, err = dev.Write(dir, dev.Plan{
 		Coordinators: coordinators, Binding: a.cfg.Binding, Address: a.address,
-		Party: func(n *dev.Node, cfg *config.Party) {
+		Party: func(_ *dev.Node, cfg *config.Party) {
 			cfg.Pool, cfg.BlockSize, cfg.Cores = pool, blockSize, 1
-			a.Parties[n.Peer.Party] = &Party{node: *n, cfg: *cfg}
 		},
 		Coordinator: func(_ *dev.Node, cfg *config.Coordinator) {
 			cfg.Client, cfg.TokenFile, cfg.Cores = "", "", 1
-			a.coordinators = append(a.coordinators, cfg)
 		},
 	})
 	if err != nil {
 		return err
 	}
 	a.Record = newRecord(a.layout.Cluster.Manifest)
-	for _, p := range a.Everyone() {
-		if err := a.install(p); err != nil {
+	for _, n := range a.layout.Parties {
+		node, err := rig.NewNode(n)
+		if err != nil {
+			return err
+		}
+		if a.Parties[n.Peer.Party], err = a.install(node); err != nil {
 			return err
 		}
 	}
@@ -187,7 +170,7 @@ func (a *Arena) boot(ctx context.Context) error {
 
 // learnKeys reads the verification shares, against which a theft is checked.
 func (a *Arena) learnKeys() error {
-	first := &a.Parties[1].node
+	first := a.Parties[1].node
 	transcripts, err := keyring.Transcripts(a.layout.Cluster, first.Peer, first.DataDir)
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
@@ -14,42 +13,35 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
 	"keelway.example/oncesig/internal/testing/harness/links"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Party is an original or a fork, across its restarts.
 type Party struct {
-	// Kill ends the process, and waits for that. It is set by starting the party.
-	Kill func()
-
-	node    dev.Node
-	cfg     config.Party
-	disk    *machine.Disk
-	front   string // where others dial it, so that the record sees their traffic
-	process *machine.Process
+	node  *rig.Node
+	front string // where others dial it, so that the record sees their traffic
 }
 
 // Number is the party's number.
 func (p *Party) Number() ident.Party { return p.node.Peer.Party }
 
-// Restore replaces the dead party's disk with a snapshot.
-func (p *Party) Restore(s *machine.Snapshot) error { return p.disk.CopyFrom(s) }
+// Kill ends the process, and waits for that.
+func (p *Party) Kill() { rig.Kill(p.node) }
 
-// install gives a party its disk and its front.
-func (a *Arena) install(p *Party) (err error) {
-	if p.disk, err = machine.NewDisk(p.node.DataDir); err != nil {
-		return err
-	}
+// Restore replaces the dead party's disk with a snapshot.
+func (p *Party) Restore(s *rig.Snapshot) error { return p.node.Disk.CopyFrom(s) }
+
+// install gives a party its front.
+func (a *Arena) install(n *rig.Node) (*Party, error) {
 	network, err := links.New(links.Config{Cluster: a.layout.Cluster, Sites: &workload.Cluster{}, Observer: a.Record, Direct: true})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	a.onClose(network.Close)
-	network.AddParty(0, &links.End{Node: workload.Node{Number: int(p.Number())}, Address: p.node.Address})
-	route, err := network.Listen(&links.End{}, config.Route{Party: p.Number(), Address: "127.0.0.1:0"})
-	p.front = route.Address
-	return err
+	network.AddParty(0, &links.End{Node: workload.Node{Number: int(n.Peer.Party)}, Address: n.Address})
+	route, err := network.Listen(&links.End{}, config.Route{Party: n.Peer.Party, Address: "127.0.0.1:0"})
+	return &Party{n, route.Address}, err
 }
 
 // routes lead to these parties, and nowhere for the other numbers.
@@ -64,24 +56,18 @@ func (a *Arena) routes(reached []*Party) []config.Route {
 	return routes
 }
 
-// spawn starts a node. If it ends by itself, so does the script.
-func (a *Arena) spawn(n *dev.Node, cfg config.File, argv []string) (_ *machine.Process, kill func(), _ error) {
-	if err := config.Save(n.Config, cfg); err != nil {
-		return nil, nil, err
-	}
-	process, err := machine.Start(argv, n.Log, nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	go func() {
-		if <-process.Done(); process.Crash() != nil {
-			a.fail(fmt.Errorf("%s ended by itself (%w); its log ends with:\n%s", n.Name, process.Crash(), n.LogTail(30)))
+// spawn starts a node that reaches these parties. If it ends by itself, so does the script.
+func (a *Arena) spawn(n *rig.Node, argv []string, reached []*Party) error {
+	n.Ended = func(_ *rig.Process, crash error) {
+		if crash != nil {
+			a.fail(crash)
 		}
-	}()
-	return process, a.onClose(func() {
-		process.Kill()
-		<-process.Done()
-	}), nil
+	}
+	a.onClose(func() { rig.Kill(n) })
+	if err := n.Route(a.routes(reached)); err != nil {
+		return err
+	}
+	return n.Start(argv)
 }
 
 // argv runs a command of the given binary, or of the unprotected one in its place.
@@ -92,11 +78,7 @@ func (a *Arena) argv(binary, command string, p *Party) []string {
 	return []string{a.cfg.Unprotected, command, "--config", p.node.Config, "--without", string(a.cfg.Without)}
 }
 
-func (a *Arena) start(p *Party, argv []string) (err error) {
-	p.cfg.Routes = a.routes(a.Everyone())
-	p.process, p.Kill, err = a.spawn(&p.node, &p.cfg, argv)
-	return err
-}
+func (a *Arena) start(p *Party, argv []string) error { return a.spawn(p.node, argv, a.Everyone()) }
 
 // Start starts parties that are dead.
 func (a *Arena) Start(parties ...*Party) (err error) {
@@ -118,28 +100,27 @@ func (a *Arena) Break(lies hostile.Lies, rate float64, parties ...*Party) (err e
 }
 
 // Snapshot copies the disks of running parties at one instant.
-func (a *Arena) Snapshot(parties ...*Party) (snapshots []*machine.Snapshot, err error) {
+func (a *Arena) Snapshot(parties ...*Party) (snapshots []*rig.Snapshot, err error) {
+	var nodes []*rig.Node
 	for _, p := range parties {
-		p.process.Freeze()
-		defer p.process.Thaw()
+		nodes = append(nodes, p.node)
 	}
-	for _, p := range parties {
-		p.process.AwaitFrozen()
-		s, copyErr := p.disk.Snapshot(a.newPath(p.node.DataDir + "-snapshot"))
+	defer rig.Hold(nodes...)()
+	for _, n := range nodes {
+		s, copyErr := n.Disk.Snapshot(a.newPath(n.DataDir + "-snapshot"))
 		snapshots, err = append(snapshots, s), errors.Join(err, copyErr)
 	}
 	return snapshots, err
 }
 
 // Fork prepares another process with the party's identity, on a copy of a snapshot.
-func (a *Arena) Fork(of *Party, from *machine.Snapshot) (*Party, error) {
-	p := &Party{node: of.node, cfg: of.cfg}
-	n := &p.node
-	n.Name, n.Address, n.Admin = a.newPath(n.Name+"-fork"), a.address(), a.address()
-	n.DataDir = filepath.Join(a.layout.Dir, n.Name)
-	n.Config, n.Log = n.DataDir+".toml", filepath.Join(a.layout.Dir, "logs", n.Name+".log")
-	p.cfg.Listen, p.cfg.Admin, p.cfg.DataDir = n.Address, n.Admin, n.DataDir
-	if err := a.install(p); err != nil {
+func (a *Arena) Fork(of *Party, from *rig.Snapshot) (*Party, error) {
+	twin, err := of.node.Fork(a.newPath(of.node.Name+"-fork"), a.address(), a.address())
+	if err != nil {
+		return nil, err
+	}
+	p, err := a.install(twin)
+	if err != nil {
 		return nil, err
 	}
 	return p, p.Restore(from)
@@ -155,11 +136,12 @@ type Coordinator struct {
 
 // Coordinator starts the honest coordinator with this number, 1 or 2. It reaches
 // only the given parties.
-func (a *Arena) Coordinator(number int, reached ...*Party) (c *Coordinator, err error) {
-	c, cfg := &Coordinator{node: a.layout.Coordinators[number-1]}, a.coordinators[number-1]
-	cfg.Routes = a.routes(reached)
-	_, c.Stop, err = a.spawn(c.node, cfg, c.node.Argv(a.cfg.Product))
-	return c, err
+func (a *Arena) Coordinator(number int, reached ...*Party) (*Coordinator, error) {
+	n, err := rig.NewNode(a.layout.Coordinators[number-1])
+	if err != nil {
+		return nil, err
+	}
+	return &Coordinator{func() { rig.Kill(n) }, n.Node}, a.spawn(n, n.Argv(a.cfg.Product), reached)
 }
 
 // Named is the parties that an honest coordinator has caught sending wrong values.

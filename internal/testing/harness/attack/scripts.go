@@ -10,7 +10,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/harness/arena"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
-	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 const (
@@ -99,7 +99,7 @@ func forks(ctx context.Context, a *arena.Arena) error {
 	return err
 }
 
-func race(ctx context.Context, a *arena.Arena, from *machine.Snapshot) error {
+func race(ctx context.Context, a *arena.Arena, from *rig.Snapshot) error {
 	one, oneErr := a.Fork(a.Parties[arena.Victim], from)
 	other, otherErr := a.Fork(a.Parties[arena.Victim], from)
 	if err := errors.Join(oneErr, otherErr); err != nil {

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/packets"
+	"keelway.example/oncesig/internal/testing/rig"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -143,7 +143,7 @@ func TestFleetOnLoopback(t *testing.T) {
 		taps.Go(func() { do("tap", moved, "--host", host) })
 		for _, config := range must(filepath.Glob(filepath.Join(moved, host, "*.toml"))) {
 			role := map[byte]string{'p': "party", 'c': "coordinator"}[filepath.Base(config)[0]]
-			p := must(machine.Start([]string{binary, role, "--config", config}, config+".log", nil))
+			p := must(rig.Start([]string{binary, role, "--config", config}, config+".log", nil))
 			t.Cleanup(func() { p.Kill(); <-p.Done() })
 		}
 	}

@@ -20,12 +20,12 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/keyring"
 	"keelway.example/oncesig/internal/testing/harness/links"
 	"keelway.example/oncesig/internal/testing/harness/load"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 	"keelway.example/oncesig/internal/testing/harness/stage"
 	"keelway.example/oncesig/internal/testing/harness/watch"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Tap is the harness's presence on one host. Its exported methods are what it
@@ -145,18 +145,18 @@ func (t *Tap) measure(ctx context.Context) error {
 }
 
 func (t *Tap) read(ctx context.Context) (readings []*meter.Reading) {
-	running := machine.Configured()
+	running := rig.Configured()
 	var asking sync.WaitGroup
 	for _, n := range t.host.Nodes {
 		path, _ := filepath.Abs(t.fleet.configPath(t.host, &n)) // an error leaves the node unmeasured
 		path, _ = filepath.EvalSymlinks(path)
-		usage, alive := machine.UsageOf(running[path])
+		usage, alive := rig.UsageOf(running[path])
 		if !alive {
 			continue
 		}
 		r := &meter.Reading{Node: n.Name, Party: n.Party != 0, PID: running[path], At: time.Now(), Usage: usage}
 		if readings = append(readings, r); r.Party {
-			asking.Go(func() { r.Ask(ctx, n.Admin, &machine.Disk{Dir: t.parties[n.Name].DataDir}) })
+			asking.Go(func() { r.Ask(ctx, n.Admin, &rig.Disk{Dir: t.parties[n.Name].DataDir}) })
 		}
 	}
 	asking.Wait()

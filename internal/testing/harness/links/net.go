@@ -68,6 +68,7 @@ type Net struct {
 	imposed []*workload.Occurrence
 	pairs   map[*pair]bool
 	serial  uint64
+	lossy   bool
 	closed  bool
 	running sync.WaitGroup
 }
@@ -177,6 +178,9 @@ func (n *Net) RemoveClone(e *End) {
 	})
 }
 
+// BeginLoss starts the loss of the workload's network.
+func (n *Net) BeginLoss() { n.change(func() { n.lossy = true }) }
+
 // Impose starts a partition or a slow link.
 func (n *Net) Impose(o *workload.Occurrence) { n.change(func() { n.imposed = append(n.imposed, o) }) }
 
@@ -258,7 +262,7 @@ func (n *Net) imitated(from, to *End) path {
 func (n *Net) path(from, to *End) path {
 	p := path{roundTrip: n.cfg.Sites.RoundTrip(from.Node, to.Node)}
 	p.delay = p.roundTrip / 2
-	if network := n.cfg.Sites.Network; network != nil && n.cfg.Sites.Apart(from.Node, to.Node) {
+	if network := n.cfg.Sites.Network; network != nil && n.lossy && n.cfg.Sites.Apart(from.Node, to.Node) {
 		p.loss = network.Loss
 	}
 	slowed := func(o *workload.Occurrence, e *End) bool {

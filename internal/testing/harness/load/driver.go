@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Link is one connection to a coordinator, as a [client.Stream] is.
@@ -193,7 +193,7 @@ func (d *Driver) play(ctx context.Context, s *stream) {
 	for woke := -tick; s.next() != never && ctx.Err() == nil; {
 		now := d.now()
 		if s.next() > now {
-			machine.Sleep(min(max(s.next(), woke+tick)-now, 100*time.Millisecond))
+			rig.Sleep(min(max(s.next(), woke+tick)-now, 100*time.Millisecond))
 			woke = d.now()
 			continue
 		}

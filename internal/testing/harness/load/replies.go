@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // reply is a signature that has yet to be verified.
@@ -146,11 +146,11 @@ func timeVerify(ctx context.Context, start time.Time, length time.Duration) (mic
 		message[0] = byte(i)
 		signature := ed25519.Sign(private, message)
 		ed25519.Verify(public, message, signature) // warms the caches
-		before := machine.ThreadTime()
+		before := rig.ThreadTime()
 		for range batch {
 			ed25519.Verify(public, message, signature)
 		}
-		micros = append(micros, (machine.ThreadTime()-before).Seconds()*1e6/batch)
+		micros = append(micros, (rig.ThreadTime()-before).Seconds()*1e6/batch)
 	}
 	return micros
 }

@@ -9,7 +9,7 @@ import (
 
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/protocol/status"
-	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Interval is the time between readings.
@@ -22,7 +22,7 @@ type Reading struct {
 	Clone bool
 	PID   int
 	At    time.Time
-	machine.Usage
+	rig.Usage
 
 	Answered          bool // the rest is known
 	Pool              int
@@ -41,7 +41,7 @@ func Status(ctx context.Context, admin string) (s status.Party, err error) {
 }
 
 // Ask completes a party's reading, unless the party is too slow to answer.
-func (r *Reading) Ask(ctx context.Context, admin string, disk *machine.Disk) {
+func (r *Reading) Ask(ctx context.Context, admin string, disk *rig.Disk) {
 	ctx, cancel := context.WithTimeout(ctx, Interval*4/5)
 	defer cancel()
 	s, err := Status(ctx, admin)

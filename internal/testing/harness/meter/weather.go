@@ -5,7 +5,7 @@ import (
 	"os"
 	"time"
 
-	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Weather is the state of the machine during a run. It tells a slow cluster
@@ -25,15 +25,15 @@ func WatchWeather(path string, zero time.Time, stop <-chan struct{}) (w Weather,
 		return w, err
 	}
 	defer probe.Close()
-	own, _ := machine.UsageOf(os.Getpid())
-	busy := machine.BusyTime()
+	own, _ := rig.UsageOf(os.Getpid())
+	busy := rig.BusyTime()
 	for err == nil {
 		select {
 		case <-time.After(Interval / 4):
 		case <-stop:
 			cores := func(used time.Duration) float64 { return float64(used*100/time.Since(zero)) / 100 }
-			now, _ := machine.UsageOf(os.Getpid())
-			w.HarnessCores, w.BusyCores = cores(now.CPU-own.CPU), cores(machine.BusyTime()-busy)
+			now, _ := rig.UsageOf(os.Getpid())
+			w.HarnessCores, w.BusyCores = cores(now.CPU-own.CPU), cores(rig.BusyTime()-busy)
 			return w, nil
 		}
 		began := time.Now()

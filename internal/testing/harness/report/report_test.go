@@ -14,12 +14,12 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/capture"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
 	"keelway.example/oncesig/internal/testing/harness/load"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/harness/stage"
 	"keelway.example/oncesig/internal/testing/harness/waits"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // evidence is that of a good run of two seconds, in which p1 was restarted.
@@ -42,7 +42,7 @@ func evidence(t *testing.T) *report.Evidence {
 	read := func(node string, pid int, at, cpu time.Duration, pool int) meter.Reading {
 		return meter.Reading{
 			Node: node, Party: node[0] == 'p', PID: pid, At: zero.Add(at * time.Second), Answered: pool > 0, Pool: pool,
-			Usage: machine.Usage{CPU: cpu * time.Millisecond, PeakRSS: int64(pid) << 20},
+			Usage: rig.Usage{CPU: cpu * time.Millisecond, PeakRSS: int64(pid) << 20},
 		}
 	}
 	return &report.Evidence{

@@ -9,8 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Done is a fault, or its undoing, as it was carried out.
@@ -36,8 +37,9 @@ func (s *Stage) Play(ctx context.Context, zero time.Time) {
 	s.zero = zero
 	s.mu.Unlock()
 	for _, n := range s.originals {
-		if n.party != nil {
-			n.party.PoolStart = 0 // it describes time zero, not a restart
+		// pool_start describes time zero, not a restart.
+		if err := n.Edit(func(cfg *config.Party) { cfg.PoolStart = 0 }, nil); err != nil {
+			s.trouble(err)
 		}
 	}
 	for _, next := range s.cfg.Workload.Timeline() {
@@ -97,11 +99,11 @@ func (s *Stage) strike(e *event, n *node) error {
 	switch {
 	case e.Do == workload.Pause:
 		s.pause(n, !e.Undo)
-	case e.Do == workload.SlowDisk && n.disk == nil:
+	case e.Do == workload.SlowDisk && n.Disk == nil:
 	case e.Do == workload.SlowDisk && e.Undo:
-		n.disk.AddSyncDelay(-e.Sync.Duration())
+		n.Disk.AddSyncDelay(-e.Sync.Duration())
 	case e.Do == workload.SlowDisk:
-		n.disk.AddSyncDelay(e.Sync.Duration())
+		n.Disk.AddSyncDelay(e.Sync.Duration())
 	case e.Undo:
 		return s.start(n)
 	default:
@@ -114,23 +116,23 @@ func (s *Stage) strike(e *event, n *node) error {
 // damage does to a dead node's disk what its fault says. Coordinators have none.
 func (s *Stage) damage(e *event, n *node) error {
 	switch {
-	case n.disk == nil:
+	case n.Disk == nil:
 	case e.Do == workload.Restore:
-		return errors.Join(s.discard(n), n.disk.Restore(n.snapshots[e.From]))
+		return errors.Join(s.discard(n), n.Disk.Restore(n.snapshots[e.From]))
 	case e.Do == workload.Wipe:
-		return errors.Join(s.discard(n), n.disk.Wipe())
+		return errors.Join(s.discard(n), n.Disk.Wipe())
 	case e.LoseUnsynced:
-		lost, err := n.disk.LoseUnsynced()
+		lost, err := n.Disk.LoseUnsynced()
 		e.lost.Add(lost)
 		return err
 	}
 	return nil
 }
 
-func (s *Stage) label(as string) func(*node, *machine.Snapshot) {
-	return func(n *node, snapshot *machine.Snapshot) {
+func (s *Stage) label(as string) func(*node, *rig.Snapshot) {
+	return func(n *node, snapshot *rig.Snapshot) {
 		if n.snapshots == nil {
-			n.snapshots = map[string]*machine.Snapshot{}
+			n.snapshots = map[string]*rig.Snapshot{}
 		}
 		if old := n.snapshots[as]; old != nil {
 			s.drop(old)
@@ -140,31 +142,26 @@ func (s *Stage) label(as string) func(*node, *machine.Snapshot) {
 }
 
 // snapshot saves the nodes' disks at one instant: none thaws until all are frozen.
-func (s *Stage) snapshot(e *event, nodes []*node, taken func(*node, *machine.Snapshot)) {
+func (s *Stage) snapshot(e *event, nodes []*node, taken func(*node, *rig.Snapshot)) {
 	var free, frozen sync.WaitGroup
 	for _, n := range nodes {
-		if n.disk != nil {
+		if n.Disk != nil {
 			free.Add(1)
 			frozen.Add(1)
 		}
 	}
 	for _, n := range nodes {
-		if n.disk == nil {
+		if n.Disk == nil {
 			continue
 		}
 		s.queue(e, n, func() error {
 			free.Done()
 			free.Wait()
-			p := n.running()
-			if p != nil {
-				p.Freeze()
-				p.AwaitFrozen()
-			}
+			release := rig.Hold(n.Node)
 			frozen.Done()
-			snapshot, err := n.disk.Snapshot(s.newPath(n.DataDir + "-snapshot"))
-			if frozen.Wait(); p != nil && !n.paused {
-				p.Thaw()
-			}
+			snapshot, err := n.Disk.Snapshot(s.newPath(n.DataDir + "-snapshot"))
+			frozen.Wait()
+			release()
 			taken(n, snapshot)
 			return err
 		})
@@ -174,21 +171,21 @@ func (s *Stage) snapshot(e *event, nodes []*node, taken func(*node, *machine.Sna
 // fork starts the clones together, once all their disks are ready.
 func (s *Stage) fork(e *event, nodes []*node) {
 	var copied sync.WaitGroup
-	sources, clones := map[*node]chan *machine.Snapshot{}, map[*node]*node{}
+	sources, clones := map[*node]chan *rig.Snapshot{}, map[*node]*node{}
 	for _, n := range nodes {
 		clone, err := s.newClone(n, e.Occurrence)
 		if err != nil {
 			s.trouble(err)
 			return
 		}
-		sources[n], clones[n] = make(chan *machine.Snapshot, 1), clone
+		sources[n], clones[n] = make(chan *rig.Snapshot, 1), clone
 		copied.Add(1)
 	}
 	if e.From == "" {
-		s.snapshot(e, nodes, func(n *node, snapshot *machine.Snapshot) { sources[n] <- snapshot })
+		s.snapshot(e, nodes, func(n *node, snapshot *rig.Snapshot) { sources[n] <- snapshot })
 	}
 	for _, n := range nodes {
-		if e.From != "" && n.disk != nil {
+		if e.From != "" && n.Disk != nil {
 			// A snapshot of the snapshot outlives the reuse of its label.
 			s.queue(e, n, func() error {
 				own, err := n.snapshots[e.From].Link(s.newPath(n.DataDir + "-snapshot"))
@@ -198,9 +195,9 @@ func (s *Stage) fork(e *event, nodes []*node) {
 		}
 		clone := clones[n]
 		s.queue(e, clone, func() (err error) {
-			if n.disk != nil {
+			if n.Disk != nil {
 				source := <-sources[n]
-				err = clone.disk.CopyFrom(source)
+				err = clone.Disk.CopyFrom(source)
 				s.drop(source)
 			}
 			copied.Done()
@@ -217,10 +214,10 @@ func (s *Stage) unfork(e *event) {
 			s.kill(clone)
 			s.net.RemoveClone(clone.end)
 			s.cfg.Scratch.Release(clone.Address, clone.Admin)
-			if clone.disk == nil {
+			if clone.Disk == nil {
 				return nil
 			}
-			return errors.Join(s.discard(clone), clone.disk.Wipe())
+			return errors.Join(s.discard(clone), clone.Disk.Wipe())
 		})
 	}
 }

@@ -4,92 +4,58 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/node/config"
-	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/harness/links"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // node is an original or a clone, across all its restarts.
 type node struct {
-	dev.Node
-	end         *links.End
-	party       *config.Party // one of these two
-	coordinator *config.Coordinator
-	disk        *machine.Disk // of a party
-	process     atomic.Pointer[machine.Process]
+	*rig.Node
+	end *links.End
 
-	// Operations on a node run one at a time, and own these.
-	paused    bool
-	mourned   chan struct{} // closed once the process's end is on record
-	snapshots map[string]*machine.Snapshot
-
-	last   chan struct{} // closed after the last operation; the timeline owns it
-	outage []span        // under the stage's lock
+	snapshots map[string]*rig.Snapshot // operations on a node run one at a time, and own this
+	last      chan struct{}            // closed after the last operation; the timeline owns it
+	outage    []span                   // under the stage's lock
 }
 
 // span is a time for which a node was killed or paused. A zero end means that it still is.
 type span struct{ from, to time.Time }
 
-func (n *node) common() *config.Node {
-	if n.party != nil {
-		return &n.party.Node
-	}
-	return &n.coordinator.Node
+func (n *node) reading(p *rig.Process) meter.Reading {
+	return meter.Reading{Node: n.Name, Party: n.Peer.IsParty(), Clone: n.end.Fork != nil, PID: p.PID(), Usage: p.Usage(), At: time.Now()}
 }
 
-func (n *node) file() config.File {
-	if n.party != nil {
-		return n.party
+// adopt puts a node's ends on record, and gives it routes that lead through the harness.
+func (s *Stage) adopt(n *node) error {
+	n.WatchSyncs = n.end.Fork == nil && s.cfg.Workload.WatchesSyncs(n.end.Node)
+	n.Ended = func(p *rig.Process, crash error) {
+		if s.keep(n.reading(p)); crash != nil {
+			s.trouble(crash)
+		}
 	}
-	return n.coordinator
-}
-
-func (n *node) reading(p *machine.Process) meter.Reading {
-	return meter.Reading{Node: n.Name, Party: n.party != nil, Clone: n.end.Fork != nil, PID: p.PID(), Usage: p.Usage(), At: time.Now()}
-}
-
-func (n *node) running() *machine.Process {
-	if p := n.process.Load(); p != nil && p.Running() {
-		return p
+	var routes []config.Route
+	for _, t := range links.Targets(s.Layout.Cluster.Manifest, n.Peer) {
+		route, err := s.net.Listen(n.end, config.Route{Cell: t.Cell, Party: t.Party, Address: "127.0.0.1:0"})
+		if err != nil {
+			return err
+		}
+		routes = append(routes, route)
 	}
-	return nil
+	return n.Route(routes)
 }
 
 // start does nothing if the node is running.
 func (s *Stage) start(n *node) error {
-	if n.running() != nil {
-		return nil
-	}
-	if err := config.Save(n.Config, n.file()); err != nil {
+	if err := n.Start(n.Argv(s.cfg.Binary)); err != nil {
 		return err
 	}
-	var watched *machine.Disk
-	if n.end.Fork == nil && s.cfg.Workload.WatchesSyncs(n.end.Node) {
-		watched = n.disk
-	}
-	p, err := machine.Start(n.Argv(s.cfg.Binary), n.Log, watched)
-	if err != nil {
-		return fmt.Errorf("starting %s: %w", n.Name, err)
-	}
-	mourned := make(chan struct{})
-	n.process.Store(p)
-	n.paused, n.mourned = false, mourned
-	s.setDown(n, false)
-	s.keep(n.reading(p))
-	go func() {
-		defer close(mourned)
-		<-p.Done()
-		s.keep(n.reading(p))
-		if crash := p.Crash(); crash != nil {
-			s.trouble(fmt.Errorf("%s ended by itself (%w); its log ends with:\n%s", n.Name, crash, n.LogTail(60)))
-		}
-	}()
+	s.setDown(n, n.Paused())
+	s.keep(n.reading(n.Process()))
 	return nil
 }
 
@@ -104,24 +70,14 @@ func (s *Stage) trouble(err error) {
 }
 
 func (s *Stage) kill(n *node) {
-	if p := n.process.Load(); p != nil {
-		s.setDown(n, true)
-		p.Kill()
-		<-n.mourned
-	}
+	s.setDown(n, true)
+	rig.Kill(n.Node)
 }
 
 func (s *Stage) pause(n *node, paused bool) {
-	p := n.running()
-	if p == nil {
-		return
-	}
-	if n.paused = paused; paused {
-		s.setDown(n, true)
-		p.Freeze()
-	} else {
-		p.Thaw()
-		s.setDown(n, false)
+	if n.Running() != nil {
+		s.setDown(n, paused)
+		n.Pause(paused)
 	}
 }
 
@@ -162,27 +118,15 @@ func (s *Stage) newPath(prefix string) string {
 func (s *Stage) newClone(of *node, fork *workload.Occurrence) (*node, error) {
 	address, addressErr := s.cfg.Scratch.Address()
 	admin, adminErr := s.cfg.Scratch.Address()
-	name := s.newPath(of.Name + "-clone")
-	base := s.Layout.Dir + "/" + name
-	n := &node{
-		Node: dev.Node{
-			Name: name, Peer: of.Peer, Address: address, Admin: admin,
-			Config: base + ".toml", DataDir: base, Log: s.Layout.Dir + "/logs/" + name + ".log",
-		},
-		end: &links.End{Node: of.end.Node, Address: address, Original: of.end, Fork: fork},
-	}
-	if of.party != nil {
-		n.party = new(*of.party)
-		n.party.Listen, n.party.DataDir = address, base
-	} else {
-		n.coordinator = new(*of.coordinator)
-		n.coordinator.Listen = address
-	}
-	n.common().Admin = admin
 	if err := errors.Join(addressErr, adminErr); err != nil {
 		return nil, err
 	}
-	if err := s.connect(n); err != nil {
+	twin, err := of.Fork(s.newPath(of.Name+"-clone"), address, admin)
+	if err != nil {
+		return nil, err
+	}
+	n := &node{Node: twin, end: &links.End{Node: of.end.Node, Address: address, Original: of.end, Fork: fork}}
+	if err := s.adopt(n); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -194,10 +138,10 @@ func (s *Stage) newClone(of *node, fork *workload.Occurrence) (*node, error) {
 // discard makes way for a disk's replacement. If secrets are being searched for,
 // a snapshot keeps the files until that is done, so the fault need not wait.
 func (s *Stage) discard(n *node) error {
-	if s.Watch.Leaks == nil || n.disk == nil {
+	if s.Watch.Leaks == nil || n.Disk == nil {
 		return nil
 	}
-	old, err := n.disk.Snapshot(s.newPath(n.DataDir + "-discarded"))
+	old, err := n.Disk.Snapshot(s.newPath(n.DataDir + "-discarded"))
 	if err == nil {
 		s.drop(old)
 	}
@@ -205,7 +149,7 @@ func (s *Stage) discard(n *node) error {
 }
 
 // drop removes a snapshot in the background, after searching it for secrets.
-func (s *Stage) drop(snapshot *machine.Snapshot) {
+func (s *Stage) drop(snapshot *rig.Snapshot) {
 	s.busy.Go(func() {
 		var err error
 		if s.Watch.Leaks != nil {
@@ -220,8 +164,8 @@ func (s *Stage) drop(snapshot *machine.Snapshot) {
 // Disks lists the directories of all disks and snapshots. The stage must be stopped.
 func (s *Stage) Disks() (dirs []string) {
 	for _, n := range s.nodes {
-		if n.disk != nil {
-			dirs = append(dirs, n.disk.Dir)
+		if n.Disk != nil {
+			dirs = append(dirs, n.Disk.Dir)
 		}
 		for _, snapshot := range n.snapshots {
 			dirs = append(dirs, snapshot.Dir)
@@ -233,7 +177,7 @@ func (s *Stage) Disks() (dirs []string) {
 // Logs lists the logs of all nodes that ever ran. The stage must be stopped.
 func (s *Stage) Logs() (paths []string) {
 	for _, n := range s.nodes {
-		if n.process.Load() != nil {
+		if n.Process() != nil {
 			paths = append(paths, n.Log)
 		}
 	}

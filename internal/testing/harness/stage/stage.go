@@ -18,17 +18,17 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/harness/links"
 	"keelway.example/oncesig/internal/testing/harness/load"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/watch"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/packets"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Config describes a stage.
 type Config struct {
 	Workload *workload.Workload
-	Scratch  *machine.Scratch
+	Scratch  *rig.Scratch
 	Binary   string
 	Binding  frost.Binding // zero means the default
 	// Each cell has seven parties and seven coordinators of its own. A workload's
@@ -82,13 +82,13 @@ func New(cfg Config) (_ *Stage, err error) {
 		Direct: len(w.Faults) == 0 && len(w.Cluster.RoundTrips) == 0,
 	})
 	for _, n := range s.originals {
-		if n.party != nil {
+		if n.Peer.IsParty() {
 			s.net.AddParty(n.Peer.Cell, n.end)
 		}
 	}
 	for _, n := range s.originals {
 		if err == nil {
-			err = s.connect(n)
+			err = s.adopt(n)
 		}
 	}
 	if err != nil {
@@ -114,10 +114,6 @@ func Stock(cfg *config.Party, c *workload.Cluster) {
 
 func (s *Stage) layOut() error {
 	var errs []error
-	add := func(n *dev.Node) *node {
-		s.originals = append(s.originals, &node{Node: *n, end: &links.End{Node: NameOf(n.Peer), Address: n.Address}})
-		return s.originals[len(s.originals)-1]
-	}
 	layout, err := dev.Write(s.cfg.Scratch.Dir, dev.Plan{
 		Cells: s.cfg.Cells, Coordinators: s.cfg.Cells * workload.Parties, Binding: s.cfg.Binding,
 		Address: func() string {
@@ -125,35 +121,23 @@ func (s *Stage) layOut() error {
 			errs = append(errs, err)
 			return address
 		},
-		Party: func(n *dev.Node, cfg *config.Party) {
-			Stock(cfg, &s.cfg.Workload.Cluster)
-			add(n).party = cfg
-		},
+		Party: func(_ *dev.Node, cfg *config.Party) { Stock(cfg, &s.cfg.Workload.Cluster) },
 		Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
 			cfg.Client, cfg.TokenFile, cfg.Cell = "", "", new(ident.Cell((n.Peer.Coordinator-1)/workload.Parties))
-			add(n).coordinator = cfg
 		},
 	})
-	s.Layout, s.nodes = layout, slices.Clone(s.originals)
-	return errors.Join(append(errs, err)...)
-}
-
-// connect gives a node its disk, and routes that lead through the harness.
-func (s *Stage) connect(n *node) (err error) {
-	common := n.common()
-	common.Routes = nil
-	for _, t := range links.Targets(s.Layout.Cluster.Manifest, n.Peer) {
-		route, err := s.net.Listen(n.end, config.Route{Cell: t.Cell, Party: t.Party, Address: "127.0.0.1:0"})
+	if err := errors.Join(append(errs, err)...); err != nil {
+		return err
+	}
+	for _, n := range layout.Nodes() {
+		hosted, err := rig.NewNode(n)
 		if err != nil {
 			return err
 		}
-		common.Routes = append(common.Routes, route)
+		s.originals = append(s.originals, &node{Node: hosted, end: &links.End{Node: NameOf(n.Peer), Address: n.Address}})
 	}
-	if n.party == nil {
-		return nil
-	}
-	n.disk, err = machine.NewDisk(n.DataDir)
-	return err
+	s.Layout, s.nodes = layout, slices.Clone(s.originals)
+	return nil
 }
 
 // Start starts every node. The context that it returns ends if one crashes
@@ -168,6 +152,9 @@ func (s *Stage) Start(ctx context.Context) (context.Context, error) {
 	}
 	return ctx, nil
 }
+
+// BeginLoss starts the loss of the workload's network, which set-up is spared until then.
+func (s *Stage) BeginLoss() { s.net.BeginLoss() }
 
 // Coordinators lists where clients connect.
 func (s *Stage) Coordinators() (list []load.Coordinator) {
@@ -198,11 +185,11 @@ func (s *Stage) all() []*node {
 func (s *Stage) Read(ctx context.Context) {
 	var asking sync.WaitGroup
 	for _, n := range s.all() {
-		if p := n.process.Load(); p != nil && p.Running() {
+		if p := n.Running(); p != nil {
 			r := n.reading(p)
 			asking.Go(func() {
 				if r.Party {
-					r.Ask(ctx, n.Admin, n.disk)
+					r.Ask(ctx, n.Admin, n.Disk)
 				}
 				s.keep(r)
 			})
@@ -222,7 +209,7 @@ func (s *Stage) keep(r meter.Reading) {
 func (s *Stage) Busiest(party bool) (admin string) {
 	var most time.Duration
 	for _, n := range s.originals {
-		if p := n.process.Load(); n.Peer.IsParty() == party && p.Running() && p.Usage().CPU >= most {
+		if p := n.Process(); n.Peer.IsParty() == party && p.Running() && p.Usage().CPU >= most {
 			admin, most = n.Admin, p.Usage().CPU
 		}
 	}
@@ -257,14 +244,11 @@ func (s *Stage) Close() {
 // Stop kills every node and closes the links. It may be called again.
 func (s *Stage) Stop() Outcome {
 	s.busy.Wait()
+	var all []*rig.Node
 	for _, n := range s.all() {
-		if p := n.process.Load(); p != nil {
-			p.Kill()
-		}
+		all = append(all, n.Node)
 	}
-	for _, n := range s.all() {
-		s.kill(n)
-	}
+	rig.Kill(all...)
 	s.net.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -279,7 +263,7 @@ func (s *Stage) AwaitReady(ctx context.Context) error {
 // CPU is what the originals' present processes have used.
 func (s *Stage) CPU() (total time.Duration) {
 	for _, n := range s.originals {
-		total += n.process.Load().Usage().CPU
+		total += n.Process().Usage().CPU
 	}
 	return total
 }

@@ -20,12 +20,12 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/keyring"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
 	"keelway.example/oncesig/internal/testing/harness/load"
-	"keelway.example/oncesig/internal/testing/harness/machine"
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/harness/stage"
 	"keelway.example/oncesig/internal/testing/harness/waits"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Options describe a trial.
@@ -51,7 +51,7 @@ type trial struct {
 
 // Run returns an error only if the workload could not be run to its end.
 func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
-	scratch, err := machine.NewScratch(o.Keep)
+	scratch, err := rig.NewScratch(o.Keep)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +113,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making keys: %w", err)
 	}
+	t.stage.BeginLoss()
 	t.say("filling the pools to %d", *w.Cluster.PoolStart)
 	if err := t.stage.AwaitStock(ctx); err != nil {
 		return nil, err

@@ -1,7 +1,4 @@
-// Package machine is the hostile host under one node: it starts, freezes and
-// kills the process, and snapshots, restores and damages its disk. Most of it
-// works on Linux only.
-package machine
+package rig
 
 import (
 	"bytes"
@@ -21,9 +18,9 @@ import (
 
 // Process is a running child. It dies with the harness.
 type Process struct {
-	cmd    *exec.Cmd
-	done   chan struct{}
-	killed atomic.Bool
+	cmd             *exec.Cmd
+	done            chan struct{}
+	killed, stopped atomic.Bool
 }
 
 // Start runs argv with its output appended to a log file. With a disk, the
@@ -72,30 +69,38 @@ func (p *Process) Running() bool {
 	}
 }
 
-// Crash says how the process ended, if it did so by itself.
+// Crash says how the process ended, if it did so by itself or failed to stop cleanly.
 func (p *Process) Crash() error {
-	if p.Running() || p.killed.Load() {
+	if p.Running() || p.killed.Load() || p.stopped.Load() && p.cmd.ProcessState.Success() {
 		return nil
 	}
 	return errors.New(p.cmd.ProcessState.String())
 }
 
-// signal fails only if the process has ended, which is then no matter.
-func (p *Process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
+// Signal does nothing if the process has ended.
+func (p *Process) Signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
 
 // Kill ends the process without warning, and does not wait.
 func (p *Process) Kill() {
 	if p.Running() {
 		p.killed.Store(true)
-		p.signal(syscall.SIGKILL)
+		p.Signal(syscall.SIGKILL)
+	}
+}
+
+// Stop asks the process to end, and does not wait.
+func (p *Process) Stop() {
+	if p.Running() {
+		p.stopped.Store(true)
+		p.Signal(syscall.SIGTERM)
 	}
 }
 
 // Freeze stops the process, and does not wait.
-func (p *Process) Freeze() { p.signal(syscall.SIGSTOP) }
+func (p *Process) Freeze() { p.Signal(syscall.SIGSTOP) }
 
 // Thaw undoes Freeze.
-func (p *Process) Thaw() { p.signal(syscall.SIGCONT) }
+func (p *Process) Thaw() { p.Signal(syscall.SIGCONT) }
 
 // AwaitFrozen returns once no thread of a frozen process can change a file.
 func (p *Process) AwaitFrozen() {

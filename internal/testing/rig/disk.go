@@ -1,4 +1,4 @@
-package machine
+package rig
 
 import (
 	"errors"
@@ -83,6 +83,17 @@ func (d *Disk) Snapshot(dir string) (*Snapshot, error) {
 		s.files[name] = info
 		return os.Link(filepath.Join(d.Dir, name), filepath.Join(dir, name))
 	})
+}
+
+// Copy replaces another disk with this one, sharing no file with it. Both
+// processes must be frozen or dead.
+func (d *Disk) Copy(to *Disk) error {
+	s := &Snapshot{Dir: d.Dir, files: map[string]fs.FileInfo{}}
+	err := walk(d.Dir, func(name string, info fs.FileInfo) error {
+		s.files[name] = info
+		return nil
+	})
+	return errors.Join(err, to.CopyFrom(s))
 }
 
 // Link makes a second copy of the snapshot under dir.

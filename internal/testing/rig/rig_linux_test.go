@@ -1,4 +1,4 @@
-package machine_test
+package rig_test
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host/disk"
-	"keelway.example/oncesig/internal/testing/harness/machine"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // With the argument "write", the test binary is a node: it writes through the
@@ -47,10 +47,10 @@ func check(t *testing.T, errs ...error) {
 }
 
 // write runs the node until it has written, and returns its time for a sync.
-func write(t *testing.T, d *machine.Disk) (*machine.Process, time.Duration) {
+func write(t *testing.T, d *rig.Disk) (*rig.Process, time.Duration) {
 	t.Helper()
 	log := filepath.Join(t.TempDir(), "log")
-	p := must(machine.Start([]string{must(os.Executable()), "write", d.Dir}, log, d))
+	p := must(rig.Start([]string{must(os.Executable()), "write", d.Dir}, log, d))
 	t.Cleanup(func() { kill(p) })
 	for ; p.Running(); time.Sleep(5 * time.Millisecond) {
 		if took, err := time.ParseDuration(strings.TrimSpace(string(must(os.ReadFile(log))))); err == nil {
@@ -61,12 +61,12 @@ func write(t *testing.T, d *machine.Disk) (*machine.Process, time.Duration) {
 	return nil, 0
 }
 
-func kill(p *machine.Process) {
+func kill(p *rig.Process) {
 	p.Kill()
 	<-p.Done()
 }
 
-func expect(t *testing.T, d *machine.Disk, want map[string]string) {
+func expect(t *testing.T, d *rig.Disk, want map[string]string) {
 	t.Helper()
 	got := map[string]string{}
 	for _, name := range []string{"log/a", "log/b", "whole"} {
@@ -80,7 +80,7 @@ func expect(t *testing.T, d *machine.Disk, want map[string]string) {
 }
 
 func TestSlowDiskDelaysARealSync(t *testing.T) {
-	d := must(machine.NewDisk(t.TempDir()))
+	d := must(rig.NewDisk(t.TempDir()))
 	d.AddSyncDelay(100 * time.Millisecond)
 	if _, took := write(t, d); took < 100*time.Millisecond {
 		t.Fatalf("the sync took %v", took)
@@ -89,7 +89,7 @@ func TestSlowDiskDelaysARealSync(t *testing.T) {
 
 func TestPowerLossSnapshotsAndClones(t *testing.T) {
 	root := t.TempDir()
-	d, clone := must(machine.NewDisk(root+"/d")), must(machine.NewDisk(root+"/clone"))
+	d, clone := must(rig.NewDisk(root+"/d")), must(rig.NewDisk(root+"/clone"))
 	once := map[string]string{"log/a": "synced+tail", "log/b": "new", "whole": "replaced"}
 	p, _ := write(t, d)
 	p.Freeze()
@@ -117,14 +117,14 @@ func TestPowerLossSnapshotsAndClones(t *testing.T) {
 }
 
 func TestCrashIsReported(t *testing.T) {
-	p := must(machine.Start([]string{"/bin/sh", "-c", "exit 3"}, filepath.Join(t.TempDir(), "log"), nil))
+	p := must(rig.Start([]string{"/bin/sh", "-c", "exit 3"}, filepath.Join(t.TempDir(), "log"), nil))
 	if <-p.Done(); p.Crash() == nil {
 		t.Fatal("no crash")
 	}
 }
 
 func TestRunsShareAMachine(t *testing.T) {
-	a, b := must(machine.NewScratch("")), must(machine.NewScratch(""))
+	a, b := must(rig.NewScratch("")), must(rig.NewScratch(""))
 	if a.Dir == b.Dir || must(a.Address()) == must(b.Address()) {
 		t.Fatal("two runs share a directory or a port")
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package machine
+package rig
 
 import (
 	"errors"
@@ -20,6 +20,10 @@ func Sleep(d time.Duration) { time.Sleep(d) }
 
 func inSync(string) bool { return false }
 
-func identify(string) (fileID, error) { return fileID{}, errNotLinux }
+func identify(path string) (fileID, error) {
+	var stat syscall.Stat_t
+	err := syscall.Stat(path, &stat)
+	return fileID{inode: stat.Ino}, err
+}
 
 func interceptSyncs(func(string) func()) error { return errNotLinux }
