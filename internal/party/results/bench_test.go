@@ -33,6 +33,9 @@ func BenchmarkStore(b *testing.B) {
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
 				if i%60_000 == 0 {
+					if table != nil {
+						table.Close()
+					}
 					table = store.Begin(stamp(i / 60_000))
 				}
 				if recs == nil {

@@ -2,12 +2,15 @@ package results
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/protocol/codec"
@@ -17,144 +20,163 @@ import (
 // Dir is the store's place in a party's data directory.
 const Dir = "results"
 
+// kind is one of a part's files.
+type kind int
+
 const (
-	logSuffix   = ".log"
-	indexSuffix = ".idx"
-
-	// A page of the log is records, each name | length (4) | wire.Result. It
-	// ends with the record that takes it to this size.
-	pageBytes    = 3 << 10
-	recordHeader = len(Name{}) + 4
-
-	// The index is a hash table of equal pages, each holding this many pairs of
-	// tag (4) | offset of a page of the log (4), then zeros. What does not fit
-	// its bucket goes to the next.
-	bucketEntries = 128
-	bucketLoad    = 104
-	entryBytes    = 8
-	bucketBytes   = bucketEntries*entryBytes + pages.Overhead
+	// A page of details has an entry for each row of one page of the log.
+	detailsKind kind = iota
+	// A large message has a page to itself, in a file that is dropped apart from the details.
+	largeKind
+	logKind
+	indexKind
+	kinds
 )
 
-// partID names a log and its index. Numbers rise with the time of creation.
+var suffixes = [kinds]string{".msg", ".big", ".log", ".idx"}
+
+const (
+	// A page of the log is a pageHead, and then up to pageRows rows, each
+	// key of the name (8) | fingerprint | signature.
+	pageRows     = 32
+	headBytes    = 12
+	rowBytes     = 8 + len(Fingerprint{}) + len(frost.Signature{})
+	maxPageBytes = headBytes + pageRows*rowBytes + pages.Overhead
+
+	// largeMessage is the length past which a message counts as large.
+	largeMessage = 2 << 10
+)
+
+// partID names a part's files. Its number is the store's age when it was begun, in milliseconds.
 type partID struct {
 	number uint64
 	stamp  ident.PanelID
+	v1     bool
 }
 
-func (id partID) path(suffix string) string {
-	return fmt.Sprintf("%s/%012x-%x%s", Dir, id.number, id.stamp[:], suffix)
+func (id partID) path(k kind) string {
+	version := ".v2"
+	if id.v1 {
+		version = ""
+	}
+	return fmt.Sprintf("%s/%012x-%x%s%s", Dir, id.number, id.stamp[:], version, suffixes[k])
 }
 
-func parsePartID(file, suffix string) (id partID, ok bool) {
-	number, stamp, _ := strings.Cut(strings.TrimSuffix(file, suffix), "-")
-	id.number, _ = strconv.ParseUint(number, 16, 47)
+func parsePartID(file string) (id partID, k kind, ok bool) {
+	k = kind(slices.IndexFunc(suffixes[:], func(suffix string) bool { return strings.HasSuffix(file, suffix) }))
+	if k < 0 {
+		return id, k, false
+	}
+	name, v2 := strings.CutSuffix(strings.TrimSuffix(file, suffixes[k]), ".v2")
+	number, stamp, _ := strings.Cut(name, "-")
+	id.number, _ = strconv.ParseUint(number, 16, numberBits)
 	raw, _ := hex.DecodeString(stamp)
 	copy(id.stamp[:], raw)
-	return id, id.path(suffix) == Dir+"/"+file
+	id.v1 = !v2
+	return id, k, id.path(k) == Dir+"/"+file
 }
 
-func logFile(box *seal.Box, id partID) pages.File {
-	return pages.File{Box: box, Kind: "results v1", Name: id.path(logSuffix)}
+// file gives access to the pages of any of the part's files but its index.
+func (id partID) file(box *seal.Box, k kind) pages.File {
+	if id.v1 {
+		return pages.File{Box: box, Kind: "results v1", Name: id.path(k)}
+	}
+	return pages.File{Box: box, Kind: "results v2", Name: id.path(k)}
 }
 
-// indexFile seals buckets under their number, so that a truncated index is
-// known as such and not taken for a smaller one.
-func indexFile(box *seal.Box, id partID, buckets int) pages.File {
-	return pages.File{Box: box, Kind: "results index v1/" + strconv.Itoa(buckets), Name: id.path(indexSuffix)}
+// extent is the place of one page. It is empty if there is none.
+type extent struct{ offset, length uint32 }
+
+// pageHead starts a page of the log.
+type pageHead struct {
+	details extent
+	undo    uint32 // a bit for each row that was put with an Undo
 }
 
-func appendRecord(page []byte, r *Record) []byte {
-	page = append(append(page, r.Name[:]...), 0, 0, 0, 0)
-	start := len(page)
-	page = codec.Append(page, r.Result.Fields)
-	binary.BigEndian.PutUint32(page[start-4:], uint32(len(page)-start))
-	return page
+func (h pageHead) put(page []byte) {
+	binary.BigEndian.PutUint32(page, h.details.offset)
+	binary.BigEndian.PutUint32(page[4:], h.details.length)
+	binary.BigEndian.PutUint32(page[8:], h.undo)
 }
 
-// records yields the name and encoded result of each record in a page.
-func records(page []byte) func(yield func(Name, []byte) bool) {
-	return func(yield func(Name, []byte) bool) {
-		for len(page) >= recordHeader {
-			body := page[recordHeader:]
-			n := int64(binary.BigEndian.Uint32(page[len(Name{}):]))
-			if n > int64(len(body)) || !yield(Name(page), body[:n]) {
+func readHead(page []byte) pageHead {
+	return pageHead{extent{binary.BigEndian.Uint32(page), binary.BigEndian.Uint32(page[4:])}, binary.BigEndian.Uint32(page[8:])}
+}
+
+func appendRow(page []byte, r *Record) []byte {
+	page = binary.BigEndian.AppendUint64(page, r.Name.key())
+	return append(append(page, r.Request[:]...), r.Result.Signature[:]...)
+}
+
+// rows yields the position and the name's key of each row of a page.
+func rows(page []byte) func(yield func(int, uint64) bool) {
+	return func(yield func(int, uint64) bool) {
+		for i := 0; headBytes+(i+1)*rowBytes <= len(page); i++ {
+			if !yield(i, binary.BigEndian.Uint64(page[headBytes+i*rowBytes:])) {
 				return
 			}
-			page = body[n:]
 		}
 	}
 }
 
-// findRecord returns a copy of the named result, or nil.
-func findRecord(page []byte, name Name) *Record {
-	for found, encoded := range records(page) {
-		if found != name {
-			continue
-		}
-		if r := (&Record{Name: name}); codec.Decode(bytes.Clone(encoded), r.Result.Fields) == nil {
-			return r
+// findRow returns the page's last record of the name, bare, and its position.
+func findRow(page []byte, name Name) (r *Record, position int) {
+	position = -1
+	for i, key := range rows(page) {
+		if key == name.key() {
+			position = i
 		}
 	}
-	return nil
+	if position < 0 {
+		return nil, position
+	}
+	row := page[headBytes+position*rowBytes+8:]
+	r = &Record{Name: name, Request: Fingerprint(row), Bare: true, UndoLost: readHead(page).undo>>position&1 == 1}
+	r.Result.Signature = frost.Signature(row[len(r.Request):])
+	return r, position
 }
 
-// entry says that the page at offset has a name with this tag.
-type entry struct{ tag, offset uint32 }
-
-func (n Name) tag() uint32 { return max(uint32(n.key()>>32), 1) }
-
-func bucketOf(tag uint32, buckets int) int { return int(uint64(tag) * uint64(buckets) >> 32) }
-
-func buildIndex(box *seal.Box, id partID, entries []entry) []byte {
-	const size = bucketEntries * entryBytes
-	buckets := len(entries)/bucketLoad + 1
-	table, filled := make([]byte, buckets*size), make([]int, buckets)
-	for _, e := range entries {
-		b := bucketOf(e.tag, buckets)
-		for filled[b] == size {
-			b = (b + 1) % buckets
-		}
-		binary.BigEndian.PutUint64(table[b*size+filled[b]:], uint64(e.tag)<<32|uint64(e.offset))
-		filled[b] += entryBytes
-	}
-	file, index := indexFile(box, id, buckets), make([]byte, 0, buckets*bucketBytes)
-	for b := range buckets {
-		index = file.Append(index, int64(len(index)), table[b*size:][:size])
-	}
-	return index
+// details is what a record has besides its row.
+type details struct {
+	key        ident.Key
+	path       string
+	undo       []byte
+	hasMessage bool
+	message    []byte
+	large      extent // in place of message
 }
 
-// searchIndex returns the offsets of the pages that may hold name.
-func searchIndex(r *pages.Reader, src pages.Source, box *seal.Box, id partID, size int64, name Name) ([]uint32, error) {
-	buckets := int(size / int64(bucketBytes))
-	if buckets == 0 {
-		return nil, pages.ErrDamaged
+func (d *details) fields(c *codec.Codec) {
+	c.Fixed(d.key[:])
+	c.String(&d.path, frost.MaxPath)
+	c.Bytes(&d.undo, MaxUndo)
+	if c.Bool(&d.hasMessage); d.hasMessage {
+		c.Bytes(&d.message, largeMessage)
+		return
 	}
-	var offsets []uint32
-	file, tag := indexFile(box, id, buckets), name.tag()
-	for i := range buckets {
-		at := (bucketOf(tag, buckets) + i) % buckets
-		bucket, err := r.Read(src, file, size, int64(at*bucketBytes), bucketBytes)
-		if err != nil {
-			return nil, err
-		}
-		for ; len(bucket) >= entryBytes; bucket = bucket[entryBytes:] {
-			switch binary.BigEndian.Uint32(bucket) {
-			case 0:
-				return offsets, nil
-			case tag:
-				offsets = append(offsets, binary.BigEndian.Uint32(bucket[4:]))
-			}
-		}
+	if codec.Uint(c, &d.large.length); d.large.length > 0 {
+		codec.Uint(c, &d.large.offset)
 	}
-	return offsets, nil
 }
 
-// image is a file's content in memory.
-type image []byte
+// pageDetails is a page of details.
+type pageDetails []details
 
-// ReadAt implements pages.Source.
-func (m image) ReadAt(_ string, b []byte, offset int64) error {
-	_, err := bytes.NewReader(m).ReadAt(b, offset)
-	return err
+func (p *pageDetails) fields(c *codec.Codec) {
+	codec.List(c, (*[]details)(p), pageRows, (*details).fields)
+}
+
+// complete fills in a bare record with copies of its details.
+func (r *Record) complete(d *details) {
+	r.Bare, r.UndoLost, r.Result.Key, r.Result.Path = false, false, d.key, d.path
+	if len(d.undo) > 0 {
+		r.Undo = bytes.Clone(d.undo)
+	}
+	if d.hasMessage {
+		r.setMessage(d.message)
+	}
+}
+
+func (r *Record) setMessage(message []byte) {
+	r.Result.HasMessage, r.Result.Message, r.Result.MessageHash = true, bytes.Clone(message), sha256.Sum256(message)
 }

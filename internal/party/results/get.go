@@ -1,11 +1,13 @@
 package results
 
 import (
+	"slices"
 	"sort"
 	"sync"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
 )
 
@@ -21,6 +23,7 @@ type Query struct {
 // get is a call of Get in progress.
 type get struct {
 	found  []*Record
+	from   []uint64 // the number of the part that each was found in
 	probes int
 	done   func([]*Record)
 }
@@ -32,9 +35,10 @@ type probe struct {
 	name  Name
 	part  *part
 
-	// Where to look: in index if there is one, else at offset.
+	// Where to look: in index or entries if there are any, else at offset.
 	size      int64
 	offset    uint32
+	entries   []entry
 	index     pages.Source
 	indexSize int64
 	last      bool // the index is fresh, so there is no better one to wait for
@@ -48,7 +52,7 @@ var readers = sync.Pool{New: func() any { return new(pages.Reader) }}
 // Get looks up results of open and closed stamps, and of earlier runs. In a
 // later step, done gets one for each query: nil where it is absent or damaged.
 func (s *Store) Get(queries []Query, done func([]*Record)) {
-	g := &get{found: make([]*Record, len(queries)), done: done}
+	g := &get{found: make([]*Record, len(queries)), from: make([]uint64, len(queries)), done: done}
 	var ready []*probe
 	for i, q := range queries {
 		if s.probes >= maxProbes {
@@ -98,7 +102,7 @@ func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 func (s *Store) candidates(stamp ident.PanelID, t *Table, ordinal uint32, known bool) []*part {
 	if known {
 		i := sort.Search(len(t.parts), func(i int) bool { return t.parts[i].first > ordinal })
-		if i == 0 || t.parts[i-1].evicted || t.parts[i-1].size == 0 {
+		if i == 0 || t.parts[i-1].good == 0 {
 			return nil
 		}
 		return t.parts[i-1 : i]
@@ -117,7 +121,7 @@ func (pr *probe) aimAt(ordinal uint32) bool {
 	marks := pr.part.marks
 	i := sort.Search(len(marks), func(i int) bool { return marks[i].ordinal > ordinal })
 	if i > 0 {
-		pr.offset, pr.size = marks[i-1].offset, pr.part.size
+		pr.offset, pr.size = marks[i-1].offset, pr.part.good
 	}
 	return i > 0
 }
@@ -125,8 +129,12 @@ func (pr *probe) aimAt(ordinal uint32) bool {
 // aimAtIndex points the probe at its part's index, or leaves it to wait for one.
 func (s *Store) aimAtIndex(pr *probe) bool {
 	p := pr.part
-	if p.indexSize > 0 || p.evicted {
-		pr.index, pr.indexSize, pr.size, pr.last = s.disk, p.indexSize, p.size, p.evicted
+	if p.entries != nil { // the indexer may be waiting for a sync
+		pr.entries, pr.size = p.entries, p.good
+		return true
+	}
+	if p.size[indexKind] > 0 || p.evicted() {
+		pr.index, pr.indexSize, pr.size, pr.last = s.disk, p.size[indexKind], p.good, p.evicted()
 		return true
 	}
 	p.waiting = append(p.waiting, pr)
@@ -161,35 +169,68 @@ func (s *Store) read(probes []*probe) {
 	})
 }
 
-// search runs in a job.
+// search runs in a job. It finds the part's newest record of the name.
 func (s *Store) search(r *pages.Reader, pr *probe) {
-	offsets := []uint32{pr.offset}
-	if pr.index != nil {
+	var offsets []uint32
+	switch {
+	case pr.index != nil:
 		offsets, pr.badIndex = searchIndex(r, pr.index, s.box, pr.part.partID, pr.indexSize, pr.name)
-	}
-	for _, offset := range offsets {
-		page, err := r.Read(s.disk, pr.part.log, pr.size, int64(offset), pageBytes*3/2)
-		if err != nil {
-			continue
+	case pr.entries != nil:
+		tag := tagOf(pr.name.key())
+		for _, e := range pr.entries {
+			if e.tag == tag {
+				offsets = append(offsets, e.offset)
+			}
 		}
-		if pr.result = findRecord(page, pr.name); pr.result != nil {
+	default:
+		offsets = append(offsets, pr.offset)
+	}
+	slices.Sort(offsets)
+	for _, offset := range slices.Backward(offsets) {
+		if pr.result = s.fetch(r, pr.part.partID, pr.size, offset, pr.name); pr.result != nil {
 			return
 		}
 	}
 }
 
+// fetch reads a record from one page of a log, with whatever is left of its details.
+func (s *Store) fetch(r *pages.Reader, id partID, size int64, offset uint32, name Name) *Record {
+	page, err := r.Read(s.disk, id.file(s.box, logKind), size, int64(offset), maxPageBytes)
+	if err != nil {
+		return nil
+	}
+	if id.v1 {
+		return findV1(page, name)
+	}
+	record, position := findRow(page, name)
+	if record == nil {
+		return nil
+	}
+	read := func(k kind, at extent) ([]byte, error) {
+		return r.Read(s.disk, id.file(s.box, k), int64(at.offset)+int64(at.length), int64(at.offset), int(at.length))
+	}
+	var all pageDetails
+	if page, err = read(detailsKind, readHead(page).details); err != nil || codec.Decode(page, all.fields) != nil || position >= len(all) {
+		return record
+	}
+	record.complete(&all[position])
+	if message, err := read(largeKind, all[position].large); err == nil {
+		record.setMessage(message)
+	}
+	return record
+}
+
 func (s *Store) distrustIndex(p *part, err error) {
-	if p.indexSize > 0 && !p.evicted {
-		s.host.Log().Warn("an index of stored results is damaged; rebuilding it", "file", p.path(indexSuffix), "error", err)
-		s.bytes -= p.indexSize
-		p.indexSize = 0
+	if p.size[indexKind] > 0 {
+		s.host.Log().Warn("an index of stored results is damaged; rebuilding it", "file", p.path(indexKind), "error", err)
+		s.resize(p, indexKind, 0)
 	}
 }
 
 func (s *Store) answer(pr *probe) {
 	g := pr.get
-	if pr.result != nil {
-		g.found[pr.query] = pr.result
+	if pr.result != nil && pr.part.number >= g.from[pr.query] {
+		g.found[pr.query], g.from[pr.query] = pr.result, pr.part.number
 	}
 	s.probes--
 	if g.probes--; g.probes == 0 {

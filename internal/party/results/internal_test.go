@@ -1,8 +1,10 @@
 package results
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -10,7 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/pages"
-	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/protocol/codec"
 )
 
 func TestNamesAgreeWithAMap(t *testing.T) {
@@ -54,7 +56,7 @@ func TestAnOverfullBucketSpills(t *testing.T) {
 	var entries []entry
 	var want []uint32
 	for i := range uint32(3 * bucketEntries) {
-		entries, want = append(entries, entry{name.tag(), i}), append(want, i)
+		entries, want = append(entries, entry{tagOf(name.key()), i}), append(want, i)
 	}
 	index := buildIndex(box, partID{}, entries)
 	got, err := searchIndex(new(pages.Reader), image(index), box, partID{}, int64(len(index)), name)
@@ -64,20 +66,25 @@ func TestAnOverfullBucketSpills(t *testing.T) {
 }
 
 func FuzzPage(f *testing.F) {
-	f.Add(appendRecord(nil, &Record{Name: Name{1}, Result: wire.Result{HasMessage: true, Message: []byte("hello")}}))
+	name := Name{1}
+	f.Add(appendRow(make([]byte, headBytes), &Record{Name: name}))
+	f.Add(codec.Append(nil, (&pageDetails{{hasMessage: true, message: []byte("hello")}, {large: extent{1, 2}}}).fields))
+	f.Add(codec.Append(append(name[:], 0, 0, 0, 130), new(Record).fieldsV1))
 	f.Fuzz(func(t *testing.T, page []byte) {
-		for name := range records(page) {
-			r := findRecord(page, name)
-			if r != nil && findRecord(appendRecord(nil, r), name) == nil {
-				t.Fatal("a record that was read cannot be stored again")
-			}
+		findV1(page, name)
+		if r, i := findRow(page, name); r != nil && !bytes.HasPrefix(page[headBytes+i*rowBytes:], appendRow(nil, r)) {
+			t.Fatal("a row that was read is stored otherwise")
+		}
+		var read, again pageDetails
+		if codec.Decode(page, read.fields) == nil && (codec.Decode(codec.Append(nil, read.fields), again.fields) != nil || !reflect.DeepEqual(read, again)) {
+			t.Fatal("details do not survive a round trip")
 		}
 	})
 }
 
 func FuzzIndex(f *testing.F) {
 	box, name := seal.NewBox(&seal.Key{}, 1, 0), Name{7}
-	f.Add(buildIndex(box, partID{}, []entry{{name.tag(), 42}}))
+	f.Add(buildIndex(box, partID{}, []entry{{tagOf(name.key()), 42}}))
 	f.Fuzz(func(t *testing.T, index []byte) {
 		got, err := searchIndex(new(pages.Reader), image(index), box, partID{}, int64(len(index)), name)
 		if err == nil && !slices.Equal(got, []uint32{42}) {
@@ -87,9 +94,9 @@ func FuzzIndex(f *testing.F) {
 }
 
 func FuzzPartID(f *testing.F) {
-	f.Add(partID{number: 9}.path(logSuffix)[len(Dir)+1:])
+	f.Add(partID{number: 9}.path(logKind)[len(Dir)+1:])
 	f.Fuzz(func(t *testing.T, file string) {
-		if id, ok := parsePartID(file, logSuffix); ok && (id.number >= 1<<47 || len(file) != 65) {
+		if id, _, ok := parsePartID(file); ok && (id.number >= 1<<numberBits || len(file) != map[bool]int{true: 65, false: 68}[id.v1]) {
 			t.Fatalf("accepted %q", file)
 		}
 	})

@@ -56,6 +56,10 @@ func (s *shard) seek(key uint64) int {
 
 func (s *shard) insert(key uint64, ordinal uint32) {
 	at := s.seek(key)
+	if at < len(s.slots) && s.slots[at].key() == key {
+		s.slots[at].ordinal = ordinal
+		return
+	}
 	end := at
 	for end < len(s.slots) && s.slots[end].key() != 0 {
 		end++

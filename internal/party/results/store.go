@@ -4,8 +4,8 @@
 // A stamp's results go to logs of small sealed pages, called parts. While the
 // stamp is open, its Table maps each name to its place. When a part is
 // finished it gets an index on disk, which serves it after the table has
-// closed or the process has restarted. Nothing is ever rewritten: quota and
-// retention delete whole parts, oldest first.
+// closed or the process has restarted. Keys and messages go to files beside
+// the log. Nothing is ever rewritten: room is made by deleting files (room.go).
 //
 // All methods are steps. Four kinds of job do the I/O: the writer (write.go),
 // the indexer and the sweeper (upkeep.go), one of each at a time, and reads
@@ -13,12 +13,11 @@
 package results
 
 import (
-	"strings"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -31,7 +30,8 @@ type Fingerprint [12]byte
 type Record struct {
 	Name    Name
 	Request Fingerprint
-	Result  wire.Result
+	// Result comes back with a MessageHash only if it has its message.
+	Result wire.Result
 	// Undo is the caller's own, of up to MaxUndo bytes.
 	Undo []byte
 
@@ -50,14 +50,14 @@ func (r *Record) Answers(digest ident.Digest, s *wire.Subject, messageHash ident
 	return r.Request == Fingerprint(digest[:])
 }
 
-// part is one log, and its index if it has one.
+// part is one log, and the files beside it.
 type part struct {
 	partID
-	log       pages.File
-	size      int64 // of the log's good pages
-	wasted    int64 // at most this much follows them, from a failed write
-	indexSize int64 // zero while there is no usable index
-	expires   time.Duration
+	size    [kinds]int64 // the index's is zero while there is no usable one
+	dropped [kinds]bool
+	good    int64         // of the log: what follows is from a failed write
+	expires time.Duration // by the store's age
+	pinned  bool          // its stamp is open
 
 	// What the writer learned, kept until the index is written.
 	first   uint32 // ordinal of the first record
@@ -65,13 +65,14 @@ type part struct {
 	entries []entry
 
 	table    *Table // set while the part is being written
-	finishAt time.Duration
-	dirty    bool // not synced, and listed in Store.dirty
-	indexing bool // queued for the indexer, or with it
-	evicted  bool
+	begun    time.Duration
+	dirty    bool     // not synced, and listed in Store.dirty
+	indexing bool     // queued for the indexer, or with it
 	jobs     int      // that may create its files, and so must end before they are removed
 	waiting  []*probe // for the index
 }
+
+func (p *part) evicted() bool { return p.dropped[logKind] }
 
 // mark says that the page at offset starts with this record of the table.
 type mark struct{ ordinal, offset uint32 }
@@ -81,16 +82,16 @@ type Store struct {
 	host      host.Host
 	disk      host.Disk
 	box       *seal.Box
-	quota     int64
 	retention time.Duration
+	ageAtZero time.Duration // of the host's clock
 
 	tables  map[ident.PanelID]*Table // open, or closed with records still to write
 	byStamp map[ident.PanelID][]*part
 	parts   []*part // oldest first
 	next    uint64
-	bytes   int64
 	probes  int // reads in progress
 
+	room
 	writer
 	upkeep
 }
@@ -99,56 +100,53 @@ type Store struct {
 // unwritten are rebuilt in the background, or at once when a Get needs them.
 func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention time.Duration) *Store {
 	s := &Store{
-		host: h, disk: d, box: box, quota: quotaBytes, retention: retention,
+		host: h, disk: d, box: box, retention: min(retention, maxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
 		tables: map[ident.PanelID]*Table{}, byStamp: map[ident.PanelID][]*part{},
 	}
 	files, err := d.List(Dir)
 	if err != nil {
 		h.Log().Error("cannot list stored results; serving none from before this start", "error", err)
 	}
-	now := d.Time()
-	for i, f := range files {
-		if id, ok := parsePartID(f.Name, logSuffix); ok {
-			p := s.addPart(id)
-			p.size = min(f.Size, maxLogBytes)
-			p.expires = h.Now() + retention - max(now.Sub(f.Written), 0)
-			// By name, an index comes just before its log.
-			if i > 0 && siblings(files[i-1], f) {
-				p.indexSize = files[i-1].Size
+	var p *part
+	for _, f := range files {
+		if number, ok := parseAge(f.Name); ok {
+			if s.noted != "" {
+				s.strays = append(s.strays, s.noted)
 			}
-			s.bytes += p.bytes()
-			s.wantIndex(p)
-		} else if id, ok := parsePartID(f.Name, indexSuffix); ok && (i+1 == len(files) || !siblings(f, files[i+1])) {
-			s.next = max(s.next, id.number+1)
-			s.doomed = append(s.doomed, &part{partID: id})
+			s.next, s.noted = max(s.next, number+1), agePath(number)
+		} else if id, k, ok := parsePartID(f.Name); ok {
+			// By name, a part's files come together.
+			if p == nil || p.partID != id {
+				p = s.addPart(id)
+				p.expires = time.Duration(id.number)*time.Millisecond + s.grain() + s.retention
+			}
+			s.resize(p, k, min(f.Size, maxLogBytes))
 		}
+	}
+	s.notedAt = time.Duration(s.next) * time.Millisecond
+	s.ageAtZero = s.notedAt - h.Now()
+	for _, p := range slices.Clone(s.parts) {
+		if p.good = p.size[logKind]; p.good == 0 {
+			s.remove(p)
+		}
+		s.wantIndex(p)
 	}
 	s.tick()
 	return s
 }
 
-func siblings(index, log host.File) bool {
-	return index.Name == strings.TrimSuffix(log.Name, logSuffix)+indexSuffix
-}
-
-func (p *part) bytes() int64 { return p.size + p.wasted + p.indexSize }
-
 func (s *Store) addPart(id partID) *part {
-	p := &part{partID: id, log: logFile(s.box, id)}
+	p := &part{partID: id}
 	s.parts = append(s.parts, p)
 	s.byStamp[id.stamp] = append(s.byStamp[id.stamp], p)
 	s.next = max(s.next, id.number+1)
 	return p
 }
 
-// Bytes is the store's size on disk.
-func (s *Store) Bytes() int64 { return s.bytes }
-
 // Table is the results of one open stamp.
 type Table struct {
 	store  *Store
 	stamp  ident.PanelID
-	begun  time.Duration
 	closed bool
 
 	names   names
@@ -165,7 +163,7 @@ type Table struct {
 type batch struct {
 	first   uint32
 	records []Record
-	bytes   int64
+	bytes   int64 // of their messages
 }
 
 // Begin returns an empty table for a stamp, closing any that it had.
@@ -173,14 +171,14 @@ func (s *Store) Begin(stamp ident.PanelID) *Table {
 	if old := s.tables[stamp]; old != nil {
 		old.Close()
 	}
-	t := &Table{store: s, stamp: stamp, begun: s.host.Now()}
+	t := &Table{store: s, stamp: stamp}
 	s.tables[stamp] = t
 	return t
 }
 
-// Put adds records whose names the table does not have, and keeps recs. They
-// can be read at once. If the disk is far behind they are dropped, though Has
-// still knows them.
+// Put adds records, and keeps recs. One whose name the table has replaces the
+// earlier. They can be read at once. If the disk is far behind, their messages are
+// dropped. So are they themselves, well after Full has said so; Has still knows them.
 func (t *Table) Put(recs []Record) {
 	if t.closed || len(recs) == 0 {
 		return
@@ -189,7 +187,6 @@ func (t *Table) Put(recs []Record) {
 	for i := range recs {
 		t.names.insert(recs[i].Name.key(), t.count)
 		t.count++
-		b.bytes += recordMemory + int64(len(recs[i].Result.Message))
 	}
 	t.store.enqueue(t, b)
 }
@@ -215,7 +212,8 @@ func (t *Table) Len() int { return int(t.count) }
 // Memory is the size of the table's index, in bytes.
 func (t *Table) Memory() int64 { return t.names.bytes }
 
-// Close frees the table's memory, as soon as its records are written. Get still serves its results.
+// Close frees the table's memory, as soon as its records are written. Get still
+// serves its results, until they expire or their room is needed.
 func (t *Table) Close() {
 	t.closed = true
 	t.retire()
@@ -225,6 +223,10 @@ func (t *Table) Close() {
 func (t *Table) retire() {
 	if !t.closed || len(t.unwritten) > 0 {
 		return
+	}
+	for _, p := range t.parts {
+		p.pinned = false
+		t.store.pinned -= p.size[logKind] + p.size[indexKind]
 	}
 	t.names, t.parts = names{}, nil
 	t.store.finish(t.live)

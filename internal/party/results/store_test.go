@@ -40,7 +40,11 @@ func newRig(t *testing.T, quota int64) *rig {
 func (r *rig) restart(seed uint64) {
 	r.epoch += r.host.Now()
 	r.host = hosttest.New(seed)
-	r.store = results.Open(r.host, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), r.quota, retention)
+	r.store = r.open(retention)
+}
+
+func (r *rig) open(retention time.Duration) *results.Store {
+	return results.Open(r.host, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), r.quota, retention)
 }
 
 func stamp(n int) ident.PanelID { return ident.PanelID{byte(n), byte(n >> 8), 1} }
@@ -48,14 +52,23 @@ func stamp(n int) ident.PanelID { return ident.PanelID{byte(n), byte(n >> 8), 1}
 // record is the i'th result of stamp s. Every stamp uses the same names.
 func record(s, i int) results.Record {
 	name, sum := sha256.Sum256(fmt.Append(nil, i)), sha256.Sum256(fmt.Append(nil, s, i))
-	r := results.Record{Name: results.Name(name[:]), Result: wire.Result{MessageHash: sum, Message: []byte{}}}
+	r := results.Record{Name: results.Name(name[:]), Request: results.Fingerprint(sum[:]), Result: wire.Result{Key: sum}}
 	copy(r.Result.Signature[:], sum[:])
-	if r.Result.HasMessage = i%7 < 4; r.Result.HasMessage {
-		r.Result.Message = bytes.Repeat(sum[:], i%16)
+	if i%3 == 0 {
+		r.Result.Path = fmt.Sprint("customer/", i)
+	}
+	if i%7 < 4 {
+		r.Undo = sum[:]
+		r = withMessage(r, bytes.Repeat(sum[:], i%16))
 	}
 	if i%1001 == 500 {
-		r.Result.HasMessage, r.Result.Message = true, bytes.Repeat(sum[:], ident.MaxMessage/len(sum))
+		r = withMessage(r, bytes.Repeat(sum[:], ident.MaxMessage/len(sum)))
 	}
+	return r
+}
+
+func withMessage(r results.Record, message []byte) results.Record {
+	r.Result.HasMessage, r.Result.Message, r.Result.MessageHash = true, message, sha256.Sum256(message)
 	return r
 }
 
@@ -67,8 +80,9 @@ func put(t *results.Table, s, from, to int) {
 	t.Put(recs)
 }
 
-// ask starts a Get that fails the test on any wrong answer, and counts the right ones.
-func (r *rig) ask(s, from, to int, done func(found int)) {
+// ask starts a Get that fails the test on any wrong answer, and counts the
+// signatures found, and those of them that are whole.
+func (r *rig) ask(s, from, to int, done func(signatures, whole int)) {
 	var queries []results.Query
 	for i := from; i < to; i++ {
 		queries = append(queries, results.Query{Stamp: stamp(s), Name: record(s, i).Name})
@@ -78,33 +92,49 @@ func (r *rig) ask(s, from, to int, done func(found int)) {
 		if !returned || len(got) != len(queries) {
 			r.Fatalf("done ran inside Get (%v) or got %d answers to %d queries", !returned, len(got), len(queries))
 		}
-		found := 0
+		var signatures, whole int
 		for i, result := range got {
 			if result == nil {
 				continue
 			}
-			if found++; !reflect.DeepEqual(result.Result, record(s, from+i).Result) {
-				r.Fatalf("stamp %d, record %d: wrong result", s, from+i)
+			want := record(s, from+i)
+			switch signatures++; {
+			case result.Bare:
+				want.Result, want.Undo, want.Bare, want.UndoLost = wire.Result{Signature: want.Result.Signature}, nil, true, want.Undo != nil
+			case want.Result.HasMessage && !result.Result.HasMessage:
+				want.Result.HasMessage, want.Result.Message, want.Result.MessageHash = false, nil, result.Result.MessageHash
+			default:
+				whole++
+			}
+			if !reflect.DeepEqual(*result, want) {
+				r.Fatalf("stamp %d, record %d: got %+v, want %+v", s, from+i, *result, want)
 			}
 		}
-		done(found)
+		done(signatures, whole)
 	})
 	returned = true
 }
 
-func (r *rig) count(s, from, to int) int {
-	found := -1
-	r.ask(s, from, to, func(n int) { found = n })
-	if r.host.Run(); found < 0 {
+func (r *rig) count(s, from, to int) (signatures, whole int) {
+	signatures = -1
+	r.ask(s, from, to, func(n, m int) { signatures, whole = n, m })
+	if r.host.Run(); signatures < 0 {
 		r.Fatal("Get never finished")
 	}
-	return found
+	return signatures, whole
 }
 
 func (r *rig) expect(when string, s, from, to, want int) {
 	r.Helper()
-	if got := r.count(s, from, to); got != want {
-		r.Fatalf("%s: found %d of stamp %d's records %d to %d, want %d\n%s", when, got, s, from, to, want, r.host.Logged())
+	if signatures, got := r.count(s, from, to); got != want {
+		r.Fatalf("%s: found %d of stamp %d's records %d to %d whole, and %d in all; want %d\n%s", when, got, s, from, to, signatures, want, r.host.Logged())
+	}
+}
+
+func (r *rig) expectSignatures(when string, s, from, to, want int) {
+	r.Helper()
+	if got, _ := r.count(s, from, to); got != want {
+		r.Fatalf("%s: found %d of stamp %d's signatures %d to %d, want %d\n%s", when, got, s, from, to, want, r.host.Logged())
 	}
 }
 
@@ -197,20 +227,22 @@ func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
 					_ = r.disk.Remove(r.files(".idx")[0])
 				}
 				r.restart(uint64(at))
-				found, index := r.count(1, 0, n), strings.HasSuffix(f.Name, ".idx")
-				if index && found != n || !index && (found == n || found < n-25) {
-					t.Fatalf("a flipped bit at %d of %s left %d results", at, f.Name, found)
+				// A bit costs one page: 32 signatures in the log, or their details beside it.
+				signatures, whole := r.count(1, 0, n)
+				index, log := strings.HasSuffix(f.Name, ".idx"), strings.HasSuffix(f.Name, ".log")
+				if index != (whole == n) || whole < n-32 || log == (signatures == n) {
+					t.Fatalf("a flipped bit at %d of %s left %d signatures, %d whole", at, f.Name, signatures, whole)
 				}
 			}
 			r.disk = clean.Snapshot()
 			r.disk.Truncate(f.Name, at)
 			r.restart(uint64(at))
-			want := int(n*at/f.Size) - 30
+			want := int(n*at/f.Size) - 33
 			if strings.HasSuffix(f.Name, ".idx") {
 				want = n
 			}
-			if found := r.count(1, 0, n); found < want {
-				t.Fatalf("cutting %s to %d left %d results", f.Name, at, found)
+			if signatures, whole := r.count(1, 0, n); whole < want || signatures < n && !strings.HasSuffix(f.Name, ".log") {
+				t.Fatalf("cutting %s to %d left %d signatures, %d whole", f.Name, at, signatures, whole)
 			}
 		}
 	}
@@ -221,14 +253,15 @@ func TestCopiedFilesAreNotBelieved(t *testing.T) {
 	r.fill(1, 100)
 	r.fill(2, 100)
 	for _, step := range []struct {
-		suffix string
-		want   int
-	}{{".idx", 100}, {".log", 0}} {
+		suffix            string
+		signatures, whole int
+	}{{".idx", 100, 100}, {".msg", 100, 0}, {".log", 0, 0}} {
 		files := r.files(step.suffix)
 		data, _ := r.disk.Read(files[0])
 		_ = r.disk.Replace(files[1], data)
 		r.restart(2)
-		r.expect("over "+step.suffix, 2, 0, 100, step.want)
+		r.expect("over "+step.suffix, 2, 0, 100, step.whole)
+		r.expectSignatures("over "+step.suffix, 2, 0, 100, step.signatures)
 	}
 }
 
@@ -267,8 +300,8 @@ func TestAStuckDiskBoundsMemoryAndKeepsNames(t *testing.T) {
 		table.Put([]results.Record{{Name: record(1, i).Name, Result: big.Result}})
 	}
 	r.host.Advance(2 * time.Second)
-	if !table.Has(record(1, 1999).Name) || r.count(1, 1999, 2000) != 0 || r.count(1, 500, 501) != 1 {
-		t.Fatal("want the last result dropped, its name known, and an early one kept")
+	if last := r.get(1, 1999); !table.Has(last.Name) || last.Result.HasMessage || !r.get(1, 500).Result.HasMessage {
+		t.Fatal("want the last message dropped, its signature and name kept, and an early message kept")
 	}
 	table.Close()
 	if r.host.Advance(2 * time.Second); table.Memory() != 0 {
@@ -279,21 +312,19 @@ func TestAStuckDiskBoundsMemoryAndKeepsNames(t *testing.T) {
 func TestQuotaDeletesTheOldestFirst(t *testing.T) {
 	const quota = 1 << 20
 	r := newRig(t, quota)
-	table := r.store.Begin(stamp(0))
 	for i := range 100 {
-		put(table, 0, i*100, i*100+100)
-		r.fill(i+1, 50)
+		r.fill(i, 150)
 		if r.disk.Used() > quota || r.store.Bytes() != r.disk.Used() {
 			t.Fatalf("round %d: %d bytes on disk, %d counted", i, r.disk.Used(), r.store.Bytes())
 		}
+		r.host.Advance(time.Second)
 	}
-	r.expect("oldest of a long stamp", 0, 0, 100, 0)
-	r.expect("newest of a long stamp", 0, 9000, 10000, 1000)
-	r.expect("oldest stamp", 1, 0, 50, 0)
-	r.expect("newest stamp", 100, 0, 50, 50)
-	if !table.Has(record(0, 0).Name) {
-		t.Fatal("the quota made an open table forget a name")
-	}
+	r.expectSignatures("oldest stamp", 0, 0, 150, 0)
+	r.expect("newest stamp", 99, 0, 150, 150)
+	signatures, _ := r.store.Retention()
+	oldest := 100 - int(signatures/time.Second) + 1
+	r.expectSignatures("just within the retention reported", oldest, 0, 150, 150)
+	r.expectSignatures("just past it", oldest-2, 0, 150, 0)
 }
 
 func TestRetentionOutlastsARestart(t *testing.T) {
@@ -303,7 +334,7 @@ func TestRetentionOutlastsARestart(t *testing.T) {
 	r.restart(2)
 	r.expect("within retention", 1, 0, 10, 10)
 	r.host.Advance(2 * time.Minute)
-	if r.expect("past retention", 1, 0, 10, 0); r.disk.Used() != 0 {
+	if r.expectSignatures("past retention", 1, 0, 10, 0); r.disk.Used() != 0 {
 		t.Fatalf("%d bytes are left", r.disk.Used())
 	}
 }
@@ -334,7 +365,7 @@ func TestRandomSchedules(t *testing.T) {
 			case op < 14:
 				from, to := max(counts[s]-30, 0), counts[s]
 				asked++
-				r.ask(s, from, to, func(found int) {
+				r.ask(s, from, to, func(_, found int) {
 					if asked--; !faulty && found != to-from {
 						t.Fatalf("seed %d: found %d of %d", seed, found, to-from)
 					}
@@ -353,6 +384,9 @@ func TestRandomSchedules(t *testing.T) {
 		r.disk.SetCapacity(memdisk.Unlimited)
 		if r.host.Run(); asked != 0 {
 			t.Fatalf("seed %d: %d calls of Get never finished", seed, asked)
+		}
+		for _, table := range tables {
+			table.Close()
 		}
 		if r.host.Advance(2 * retention); len(r.files("")) != 0 || r.store.Bytes() != 0 {
 			t.Fatalf("seed %d: %v left behind, %d bytes counted", seed, r.files(""), r.store.Bytes())

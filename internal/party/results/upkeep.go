@@ -14,6 +14,9 @@ import (
 const (
 	tickInterval = time.Second // between syncs, and between checks of age
 	indexPause   = 5 * time.Second
+	// A part is finished at this age, by when its stamp is no longer handed out. So a
+	// crash leaves few parts unindexed, and a stamp has few parts.
+	partLife = 30 * time.Second
 )
 
 // upkeep is the state of the indexer, and of the sweeper, which syncs and deletes.
@@ -24,12 +27,22 @@ type upkeep struct {
 	sweeping   bool
 	syncDue    bool
 	dirty      []*part
-	doomed     []*part
+	doomed     []partFile
 	afterSweep []func()
+
+	noted   string // the file that shows the store's age
+	notedAt time.Duration
+	noteDue bool
+	strays  []string // those that it has replaced
 
 	indexerBusy bool
 	indexAfter  time.Duration // a failed write holds up what no read waits for
 	unindexed   []*part
+}
+
+type partFile struct {
+	*part
+	kind kind
 }
 
 func (s *Store) wake() {
@@ -41,7 +54,7 @@ func (s *Store) wake() {
 
 func (s *Store) tick() {
 	for _, p := range s.live {
-		if s.host.Now() >= p.finishAt && p.jobs == 0 {
+		if s.age()-p.begun >= partLife && p.jobs == 0 {
 			s.finish(p)
 		}
 	}
@@ -51,6 +64,8 @@ func (s *Store) tick() {
 	}
 	s.ticking, s.syncDue, s.dropped = false, true, 0
 	s.evict()
+	s.noteAge()
+	s.startSweep()
 	s.startIndex()
 	if len(s.parts)+len(s.doomed) > 0 {
 		s.wake()
@@ -66,55 +81,44 @@ func (s *Store) finish(p *part) {
 	}
 }
 
-// evict gives up the oldest parts while they break the quota or the retention.
-func (s *Store) evict() {
-	for len(s.parts) > 0 && (s.bytes > s.quota || s.parts[0].expires <= s.host.Now()) {
-		p := s.parts[0]
-		s.parts[0], s.parts = nil, s.parts[1:]
-		s.remove(p)
-	}
-	s.startSweep()
-}
-
-// remove forgets p, which has left s.parts, and has its files deleted.
-func (s *Store) remove(p *part) {
-	p.evicted, p.marks, p.entries = true, nil, nil
-	s.bytes -= p.bytes()
-	s.finish(p)
-	if s.byStamp[p.stamp] = slices.DeleteFunc(s.byStamp[p.stamp], func(o *part) bool { return o == p }); len(s.byStamp[p.stamp]) == 0 {
-		delete(s.byStamp, p.stamp)
-	}
-	s.doomed = append(s.doomed, p)
-}
-
 func (s *Store) startSweep() {
 	if s.sweeping {
 		return
 	}
-	var syncs, removals []*part
-	s.doomed = slices.DeleteFunc(s.doomed, func(p *part) bool {
-		if p.jobs == 0 {
-			removals = append(removals, p)
+	var syncs []string
+	removals, after := s.strays, s.afterSweep
+	s.doomed = slices.DeleteFunc(s.doomed, func(f partFile) bool {
+		if f.jobs == 0 {
+			removals = append(removals, f.path(f.kind))
 		}
-		return p.jobs == 0
+		return f.jobs == 0
 	})
-	after := s.afterSweep
+	if s.noteDue && s.noted != "" {
+		syncs = append(syncs, s.noted)
+	}
 	if s.syncDue || len(after) > 0 {
-		syncs = slices.DeleteFunc(s.dirty, func(p *part) bool { p.dirty = false; return p.evicted })
+		for _, p := range s.dirty {
+			for k := range indexKind {
+				if p.size[k] > 0 {
+					syncs = append(syncs, p.path(k))
+				}
+			}
+			p.dirty = false
+		}
 		s.dirty, s.afterSweep, s.syncDue = nil, nil, false
 	}
-	if len(syncs)+len(removals)+len(after) == 0 {
+	if s.strays, s.noteDue = nil, false; len(syncs)+len(removals)+len(after) == 0 {
 		return
 	}
 	s.sweeping = true
 	log := s.host.Log()
 	s.host.Work(host.IO, func() {
 		var err error
-		for _, p := range removals {
-			err = errors.Join(err, s.disk.Remove(p.path(indexSuffix)), s.disk.Remove(p.path(logSuffix)))
+		for _, name := range removals {
+			err = errors.Join(err, s.disk.Remove(name))
 		}
-		for _, p := range syncs {
-			err = errors.Join(err, s.disk.Append(p.log.Name, nil, true))
+		for _, name := range syncs {
+			err = errors.Join(err, s.disk.Append(name, nil, true))
 		}
 		if err != nil {
 			log.Warn("cannot sync or delete stored results", "error", err)
@@ -129,7 +133,7 @@ func (s *Store) startSweep() {
 }
 
 func (s *Store) wantIndex(p *part) {
-	if p.indexSize == 0 && !p.indexing && p.table == nil && (!p.evicted || len(p.waiting) > 0) {
+	if p.size[indexKind] == 0 && !p.indexing && p.table == nil && (!p.evicted() || len(p.waiting) > 0) {
 		p.indexing = true
 		s.unindexed = append(s.unindexed, p)
 	}
@@ -138,7 +142,7 @@ func (s *Store) wantIndex(p *part) {
 // nextToIndex prefers a part that a read waits for, and then the newest, which
 // retries are most likely to want.
 func (s *Store) nextToIndex() *part {
-	s.unindexed = slices.DeleteFunc(s.unindexed, func(p *part) bool { return p.evicted && len(p.waiting) == 0 })
+	s.unindexed = slices.DeleteFunc(s.unindexed, func(p *part) bool { return p.evicted() && len(p.waiting) == 0 })
 	i := slices.IndexFunc(s.unindexed, func(p *part) bool { return len(p.waiting) > 0 })
 	if i < 0 && s.host.Now() >= s.indexAfter {
 		i = len(s.unindexed) - 1
@@ -161,7 +165,7 @@ func (s *Store) startIndex() {
 	}
 	s.indexerBusy = true
 	p.jobs++
-	entries, size, evicted, log := p.entries, p.size, p.evicted, s.host.Log()
+	entries, size, evicted, log := p.entries, p.good, p.evicted(), s.host.Log()
 	var index image
 	var err error
 	s.host.Work(host.IO, func() {
@@ -170,23 +174,29 @@ func (s *Store) startIndex() {
 		}
 		if entries == nil {
 			var skipped int64
-			if entries, skipped, err = s.scan(p.log, size); skipped > 0 {
-				log.Warn("stored results have a torn write or damage; the rest are served", "file", p.log.Name, "bytes", skipped)
+			if entries, skipped, err = s.scan(p.partID, size); skipped > 0 {
+				log.Warn("stored results have a torn write or damage; the rest are served", "file", p.path(logKind), "bytes", skipped)
 			}
 		}
 		// What could be read is served even if the scan was cut short.
 		if index = buildIndex(s.box, p.partID, entries); err == nil {
-			err = s.disk.Replace(p.path(indexSuffix), index)
+			err = s.disk.Replace(p.path(indexKind), index)
 		}
 	}, func() { s.endIndex(p, index, err) })
 }
 
 // scan runs in the indexer's job.
-func (s *Store) scan(log pages.File, size int64) (entries []entry, skipped int64, err error) {
+func (s *Store) scan(id partID, size int64) (entries []entry, skipped int64, err error) {
 	var reader pages.Reader
-	skipped, err = reader.Scan(s.disk, log, size, 0, func(offset int64, page []byte) error {
-		for name := range records(page) {
-			entries = append(entries, entry{tag: name.tag(), offset: uint32(offset)})
+	skipped, err = reader.Scan(s.disk, id.file(s.box, logKind), size, 0, func(offset int64, page []byte) error {
+		if id.v1 {
+			for name := range recordsV1(page) {
+				entries = append(entries, entry{tagOf(name.key()), uint32(offset)})
+			}
+			return nil
+		}
+		for _, key := range rows(page) {
+			entries = append(entries, entry{tagOf(key), uint32(offset)})
 		}
 		return nil
 	})
@@ -200,20 +210,20 @@ func (s *Store) endIndex(p *part, index image, err error) {
 	p.jobs--
 	s.indexerBusy, p.indexing = false, false
 	switch {
-	case p.evicted:
+	case p.evicted():
 	case err != nil:
 		s.host.Log().Warn("cannot index stored results; will try again", "error", err)
 		s.indexAfter = s.host.Now() + indexPause
 		// It goes last, so that one bad file holds up no other.
 		p.indexing, s.unindexed = true, slices.Insert(s.unindexed, 0, p)
 	default:
-		p.indexSize, p.marks, p.entries = int64(len(index)), nil, nil
-		s.bytes += p.indexSize
+		p.marks, p.entries = nil, nil
+		s.resize(p, indexKind, int64(len(index)))
 	}
 	waiting := p.waiting
 	p.waiting = nil
 	for _, pr := range waiting {
-		pr.index, pr.indexSize, pr.size, pr.last = index, int64(len(index)), p.size, true
+		pr.index, pr.indexSize, pr.size, pr.last = index, int64(len(index)), p.good, true
 	}
 	s.read(waiting)
 	s.evict()

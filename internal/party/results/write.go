@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/host/pages"
 )
 
 const (
@@ -15,31 +14,30 @@ const (
 	// After a failure it pauses this long, and the records wait in memory.
 	failurePause = time.Second
 
-	maxBacklogBytes = 64 << 20
-	recordMemory    = 176 // a Record without its message
-	writeChunk      = 256 << 10
+	// What may wait for a disk that hangs: half a minute of 30,000 records a
+	// second, and 20 s of their messages. Large messages are given up sooner.
+	maxBacklogRecords = 1 << 20
+	maxBacklogBytes   = 160 << 20
+	maxLargeBacklog   = 32 << 20
+	writeChunk        = 256 << 10
 
-	// A part is finished at this size, which bounds the time to rebuild its
-	// index. One more backlog's worth cannot take it near maxLogBytes.
+	// A part is finished when its files come to this size, which bounds the time to
+	// rebuild its index. One more backlog's worth cannot take it near maxLogBytes.
 	maxPartBytes = 128 << 20
 	maxLogBytes  = 1<<32 - 1
-	// It is also finished at this age, or the table's own age when it began if
-	// that is more. So a crash leaves few parts unindexed, and stragglers make
-	// few parts.
-	minPartLife = 10 * time.Second
 )
 
 // writer is the state of the one job that appends to logs.
 type writer struct {
 	queue   []*Table // those with records that no job has taken
-	backlog int64
+	backlog struct{ records, bytes int64 }
 	writing bool
 	pausing bool
 	failing bool
 	dropped int
 	flushes []func()
 
-	page, chunk []byte // the job's
+	buffers // the job's
 }
 
 // write is some batches on their way into a part.
@@ -49,18 +47,27 @@ type write struct {
 	batches []batch
 
 	// The job extends copies of the part's fields, which steps go on reading.
-	size    int64
+	size    [kinds]int64
+	skip    [kinds]bool
 	marks   []mark
 	entries []entry
 	err     error
 }
 
 func (s *Store) enqueue(t *Table, b batch) {
-	if s.backlog > maxBacklogBytes {
+	if s.backlog.records > maxBacklogRecords {
 		s.dropped += len(b.records)
 		return
 	}
-	s.backlog += b.bytes
+	for i := range b.records {
+		r := &b.records[i].Result
+		if waiting := s.backlog.bytes + b.bytes; waiting > maxBacklogBytes || waiting > maxLargeBacklog && len(r.Message) > largeMessage {
+			r.HasMessage, r.Message = false, nil
+		}
+		b.bytes += int64(len(r.Message))
+	}
+	s.backlog.records += int64(len(b.records))
+	s.backlog.bytes += b.bytes
 	t.unwritten = append(t.unwritten, b)
 	s.list(t)
 	s.startWrite()
@@ -89,14 +96,14 @@ func (s *Store) startWrite() {
 		p := s.livePart(t)
 		p.jobs++
 		t.queued = false
-		writes[i] = write{table: t, part: p, batches: t.unwritten, size: p.size, marks: p.marks, entries: p.entries}
+		writes[i] = write{table: t, part: p, batches: t.unwritten, size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
 	}
 	flushes := s.flushes
 	clear(s.queue)
 	s.queue, s.flushes, s.writing = s.queue[:0], nil, true
 	s.host.Work(host.IO, func() {
 		for i := range writes {
-			writes[i].err = s.appendPages(&writes[i])
+			writes[i].err = s.buffers.write(s, &writes[i])
 		}
 	}, func() {
 		s.endWrite(writes)
@@ -108,49 +115,24 @@ func (s *Store) startWrite() {
 
 // livePart is the part that t's next records go to.
 func (s *Store) livePart(t *Table) *part {
-	if t.live != nil && t.live.size >= min(maxPartBytes, s.quota/16) {
-		s.finish(t.live)
+	now := s.age()
+	if p := t.live; p != nil {
+		// A part whose details were dropped takes no more of them.
+		lossy := p.dropped[detailsKind] || p.dropped[largeKind]
+		if p.size[logKind]+p.size[detailsKind]+p.size[largeKind] >= min(maxPartBytes, s.limit/(2*detailsShare)) ||
+			now-p.begun >= s.grain() || lossy && now-p.begun >= tickInterval {
+			s.finish(p)
+		}
 	}
 	if t.live == nil {
-		now := s.host.Now()
-		p := s.addPart(partID{number: s.next, stamp: t.stamp})
-		p.table, p.first, p.finishAt = t, t.unwritten[0].first, now+max(minPartLife, now-t.begun)
-		p.expires = now + s.retention
+		p := s.addPart(partID{number: max(s.next, uint64(now.Milliseconds())), stamp: t.stamp})
+		p.table, p.pinned, p.first, p.begun, p.expires = t, true, t.unwritten[0].first, now, now+s.retention
 		t.live = p
 		t.parts = append(t.parts, p)
 		s.live = append(s.live, p)
 		s.wake()
 	}
 	return t.live
-}
-
-// appendPages runs in the writer's job.
-func (s *Store) appendPages(w *write) error {
-	s.page, s.chunk = s.page[:0], s.chunk[:0]
-	for bi, b := range w.batches {
-		for i := range b.records {
-			if len(s.page) == 0 {
-				w.marks = append(w.marks, mark{ordinal: b.first + uint32(i), offset: uint32(w.size)})
-			}
-			w.entries = append(w.entries, entry{tag: b.records[i].Name.tag(), offset: uint32(w.size)})
-			s.page = appendRecord(s.page, &b.records[i])
-			last := bi == len(w.batches)-1 && i == len(b.records)-1
-			if len(s.page) < pageBytes && !last {
-				continue
-			}
-			s.chunk = w.part.log.Append(s.chunk, w.size, s.page)
-			w.size += int64(len(s.page) + pages.Overhead)
-			s.page = s.page[:0]
-			if len(s.chunk) < writeChunk && !last {
-				continue
-			}
-			if err := s.disk.Append(w.part.log.Name, s.chunk, false); err != nil {
-				return err
-			}
-			s.chunk = s.chunk[:0]
-		}
-	}
-	return nil
 }
 
 func (s *Store) endWrite(writes []write) {
@@ -188,22 +170,30 @@ func (s *Store) endWrite(writes []write) {
 func (s *Store) written(w *write) {
 	t, p := w.table, w.part
 	s.forget(t, len(w.batches))
-	if !p.evicted {
-		s.bytes += w.size - p.size
-		p.size, p.marks, p.entries = w.size, w.marks, w.entries
-		p.expires = s.host.Now() + s.retention
-		if !p.dirty {
-			p.dirty = true
-			s.dirty = append(s.dirty, p)
-		}
+	s.grown(w)
+	p.good, p.marks, p.entries = w.size[logKind], w.marks, w.entries
+	p.expires = s.age() + s.retention
+	if !p.dirty {
+		p.dirty = true
+		s.dirty = append(s.dirty, p)
 	}
 	t.retire()
+}
+
+// grown counts what a write added, but not to files that were dropped meanwhile.
+func (s *Store) grown(w *write) {
+	for k := range indexKind {
+		if !w.part.dropped[k] {
+			s.resize(w.part, k, w.size[k])
+		}
+	}
 }
 
 // forget takes t's first n batches off the backlog.
 func (s *Store) forget(t *Table, n int) {
 	for _, b := range t.unwritten[:n] {
-		s.backlog -= b.bytes
+		s.backlog.records -= int64(len(b.records))
+		s.backlog.bytes -= b.bytes
 	}
 	t.unwritten = slices.Delete(t.unwritten, 0, n)
 }
@@ -220,14 +210,10 @@ func (s *Store) failed(w *write) {
 	} else {
 		s.list(t)
 	}
-	switch {
-	case p.evicted:
-	case p.size == 0:
-		s.parts = slices.DeleteFunc(s.parts, func(o *part) bool { return o == p })
+	if p.good == 0 {
 		s.remove(p)
-	default:
-		p.wasted = w.size - p.size
-		s.bytes += p.wasted
-		s.finish(p)
+		return
 	}
+	s.grown(w)
+	s.finish(p)
 }

@@ -1,0 +1,87 @@
+package results
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strconv"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host/pages"
+)
+
+// The index is a hash table of equal pages, each holding bucketEntries pairs of
+// tag (4) | offset of a page of the log (4), then zeros. What does not fit its
+// bucket goes to the next.
+const (
+	bucketEntries = 128
+	bucketLoad    = 104
+	entryBytes    = 8
+	bucketBytes   = bucketEntries*entryBytes + pages.Overhead
+)
+
+// indexFile seals buckets under their number, so that a truncated index is
+// known as such and not taken for a smaller one.
+func indexFile(box *seal.Box, id partID, buckets int) pages.File {
+	return pages.File{Box: box, Kind: "results index v1/" + strconv.Itoa(buckets), Name: id.path(indexKind)}
+}
+
+// entry says that the page at offset has a name with this tag.
+type entry struct{ tag, offset uint32 }
+
+func tagOf(key uint64) uint32 { return max(uint32(key>>32), 1) }
+
+func bucketOf(tag uint32, buckets int) int { return int(uint64(tag) * uint64(buckets) >> 32) }
+
+func buildIndex(box *seal.Box, id partID, entries []entry) []byte {
+	const size = bucketEntries * entryBytes
+	buckets := len(entries)/bucketLoad + 1
+	table, filled := make([]byte, buckets*size), make([]int, buckets)
+	for _, e := range entries {
+		b := bucketOf(e.tag, buckets)
+		for filled[b] == size {
+			b = (b + 1) % buckets
+		}
+		binary.BigEndian.PutUint64(table[b*size+filled[b]:], uint64(e.tag)<<32|uint64(e.offset))
+		filled[b] += entryBytes
+	}
+	file, index := indexFile(box, id, buckets), make([]byte, 0, buckets*bucketBytes)
+	for b := range buckets {
+		index = file.Append(index, int64(len(index)), table[b*size:][:size])
+	}
+	return index
+}
+
+// searchIndex returns the offsets of the pages that may hold name.
+func searchIndex(r *pages.Reader, src pages.Source, box *seal.Box, id partID, size int64, name Name) ([]uint32, error) {
+	buckets := int(size / int64(bucketBytes))
+	if buckets == 0 {
+		return nil, pages.ErrDamaged
+	}
+	var offsets []uint32
+	file, tag := indexFile(box, id, buckets), tagOf(name.key())
+	for i := range buckets {
+		at := (bucketOf(tag, buckets) + i) % buckets
+		bucket, err := r.Read(src, file, size, int64(at*bucketBytes), bucketBytes)
+		if err != nil {
+			return nil, err
+		}
+		for ; len(bucket) >= entryBytes; bucket = bucket[entryBytes:] {
+			switch binary.BigEndian.Uint32(bucket) {
+			case 0:
+				return offsets, nil
+			case tag:
+				offsets = append(offsets, binary.BigEndian.Uint32(bucket[4:]))
+			}
+		}
+	}
+	return offsets, nil
+}
+
+// image is a file's content in memory.
+type image []byte
+
+// ReadAt implements pages.Source.
+func (m image) ReadAt(_ string, b []byte, offset int64) error {
+	_, err := bytes.NewReader(m).ReadAt(b, offset)
+	return err
+}

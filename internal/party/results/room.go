@@ -1,0 +1,145 @@
+package results
+
+import (
+	"slices"
+	"time"
+)
+
+// Details may keep this part of the limit while signatures of closed stamps go,
+// so that a full store still serves lookups of what was just signed.
+const detailsShare = 16
+
+// room is what the store knows of its size.
+type room struct {
+	quota, limit int64
+	bytes        [kinds]int64
+	pinned       int64 // of the logs and indexes of open stamps
+
+	// detailed lists the parts that have had each kind of details, oldest first.
+	detailed [logKind][]*part
+	// When the newest signature, and details, that went before their time would have expired.
+	signaturesCut, detailsCut time.Duration
+}
+
+// Bytes is the store's size on disk.
+func (s *Store) Bytes() int64 { return s.detailBytes() + s.bytes[logKind] + s.bytes[indexKind] }
+
+func (s *Store) detailBytes() int64 { return s.bytes[detailsKind] + s.bytes[largeKind] }
+
+// SetRoom says how much the disk has for the store, which keeps within that and its quota.
+func (s *Store) SetRoom(bytes int64) {
+	s.limit = min(s.quota, bytes)
+	s.evict()
+}
+
+// Limit is the size that the store keeps within.
+func (s *Store) Limit() int64 { return s.limit }
+
+// Full says why the party should take no new work, or nothing if it may: more
+// would cost signatures of open stamps. It leaves a margin for work under way.
+func (s *Store) Full() string {
+	switch {
+	case s.pinned > s.limit-s.limit/8:
+		return "the signatures of open stamps fill its room for results"
+	case s.backlog.records > maxBacklogRecords-maxBacklogRecords/8:
+		return "too many results wait for its disk"
+	}
+	return ""
+}
+
+// Retention is how far back the store has every signature, and every message
+// but large ones. Each is the configured time unless room ran short.
+func (s *Store) Retention() (signatures, messages time.Duration) {
+	now := s.age()
+	signatures = s.retention - max(s.signaturesCut-now, 0)
+	return max(signatures, 0), max(min(signatures, s.retention-max(s.detailsCut-now, 0)), 0)
+}
+
+// resize notes the size of one of p's files.
+func (s *Store) resize(p *part, k kind, size int64) {
+	grown := size - p.size[k]
+	if k < logKind && p.size[k] == 0 && size > 0 {
+		s.detailed[k] = append(s.detailed[k], p)
+	}
+	if k >= logKind && p.pinned {
+		s.pinned += grown
+	}
+	p.size[k], s.bytes[k] = size, s.bytes[k]+grown
+}
+
+// evict gives up what has expired, and then what does not fit: details first,
+// and never a signature of an open stamp.
+func (s *Store) evict() {
+	for p := s.oldestClosed(); p != nil && p.expires <= s.age(); p = s.oldestClosed() {
+		s.remove(p)
+	}
+	for s.Bytes() > s.limit {
+		if p := s.oldestClosed(); p != nil && s.detailBytes() <= s.limit/detailsShare {
+			s.signaturesCut = max(s.signaturesCut, p.expires)
+			s.remove(p)
+		} else if !s.dropOldestDetails() {
+			break
+		}
+	}
+	s.startSweep()
+}
+
+func (s *Store) oldestClosed() *part {
+	if i := slices.IndexFunc(s.parts, func(p *part) bool { return !p.pinned }); i >= 0 {
+		return s.parts[i]
+	}
+	return nil
+}
+
+// dropOldestDetails takes from whichever kind has more, so that large messages
+// leave the rest half of the room.
+func (s *Store) dropOldestDetails() bool {
+	k := detailsKind
+	if s.bytes[largeKind] > s.bytes[k] {
+		k = largeKind
+	}
+	if s.bytes[k] == 0 {
+		return false
+	}
+	p := s.detailed[k][0]
+	if k == detailsKind {
+		s.detailsCut = max(s.detailsCut, p.expires)
+		s.drop(p, largeKind) // only the details say where they are
+	}
+	s.drop(p, k)
+	return true
+}
+
+// drop has one of p's files deleted.
+func (s *Store) drop(p *part, k kind) {
+	if p.dropped[k] {
+		return
+	}
+	if k < logKind && p.size[k] > 0 {
+		s.detailed[k] = without(s.detailed[k], p)
+	}
+	s.resize(p, k, 0)
+	p.dropped[k] = true
+	s.doomed = append(s.doomed, partFile{p, k})
+}
+
+// remove forgets p, and has all its files deleted.
+func (s *Store) remove(p *part) {
+	for k := range kinds {
+		s.drop(p, k)
+	}
+	p.marks, p.entries = nil, nil
+	s.finish(p)
+	s.parts = without(s.parts, p)
+	if s.byStamp[p.stamp] = without(s.byStamp[p.stamp], p); len(s.byStamp[p.stamp]) == 0 {
+		delete(s.byStamp, p.stamp)
+	}
+}
+
+// without removes p from list, which is quick when it is near the front.
+func without(list []*part, p *part) []*part {
+	i := slices.Index(list, p)
+	copy(list[1:], list[:i])
+	list[0] = nil
+	return list[1:]
+}
