@@ -14,13 +14,13 @@ import (
 	"slices"
 	"sync"
 
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // line is one record of the seats file: the incarnation, a seat that joined a
@@ -62,7 +62,10 @@ func seatsOnDisk(dir string) (daemon.Hooks, error) {
 		rand.Read(d.past[0].Incarnation[:])
 		d.write(d.past[0])
 	}
-	return daemon.Hooks{Seed: d.past[0].Incarnation, Machine: func(m host.Machine) host.Machine {
+	start := func(cfg safety.Config) *safety.Incarnation {
+		return safety.Clone(cfg, (*seal.Key)(d.past[0].Incarnation))
+	}
+	return daemon.Hooks{Start: start, Machine: func(m host.Machine) host.Machine {
 		d.Machine = m
 		return d
 	}}, nil
@@ -76,7 +79,7 @@ func (d *durable) write(l line) {
 
 // LinkUp is the first step that could touch a seat.
 func (d *durable) LinkUp(peer ident.Peer) {
-	d.revived.Do(func() { d.revive(d.Machine.(*party.Party).UnprotectedSeats()) })
+	d.revived.Do(func() { d.revive(d.Machine.(*party.Party).UnprotectedIncarnation()) })
 	d.Machine.LinkUp(peer)
 }
 
@@ -93,22 +96,22 @@ func (d *durable) Receive(from ident.Peer, message wire.Message) {
 	d.Machine.Receive(from, message)
 }
 
-func (d *durable) revive(seats *witness.Seats) {
-	self := witness.NewRun(*d.past[0].Incarnation).Incarnation()
+func (d *durable) revive(in *safety.Incarnation) {
+	self, seats := in.Self().Incarnation, in.Seats()
 	number := func(l line) uint64 {
 		return l.Joined.Seats[slices.IndexFunc(l.Joined.Seats, func(s ident.Seat) bool { return s.Incarnation == self })].Number
 	}
 	joins := slices.DeleteFunc(slices.Clone(d.past), func(l line) bool { return l.Joined == nil })
 	slices.SortFunc(joins, func(a, b line) int { return cmp.Compare(number(a), number(b)) })
 	for _, l := range joins {
-		for s := seats.Open(l.From, ident.KindReserve); s.Number < number(l); s = seats.Open(l.From, ident.KindReserve) {
+		for s := seats.Open(l.From, ident.KindReserve); s.Number() < number(l); s = seats.Open(l.From, ident.KindReserve) {
 			seats.Drop(s)
 		}
 		seats.Join(l.From, *l.Joined)
 	}
 	for _, l := range d.past {
 		if l.Claimed != nil {
-			reserve.Witness(seats, l.From, l.Claimed)
+			in.Witness(l.From, l.Claimed)
 		}
 	}
 }

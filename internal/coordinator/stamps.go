@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/panels"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
 )
 
 const (
@@ -38,7 +38,7 @@ type stamps struct {
 	list   []*stamp
 	tidyAt time.Duration
 
-	opener   witness.Opener
+	opener   panels.Opener
 	current  *stamp
 	openedAt time.Duration
 	tried    ident.Panel // the candidates of the last opening

@@ -18,7 +18,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -36,12 +36,16 @@ const (
 // Config is what a party is built from. The caller has checked the manifest
 // against the secret.
 type Config struct {
-	Manifest *manifest.Manifest
-	Secret   *secret.Party
-	Cell     ident.Cell
-	Run      *witness.Run
-	Policy   *policy.Signed
-	Tuning   Tuning
+	Manifest    *manifest.Manifest
+	Secret      *secret.Party
+	Incarnation *safety.Incarnation
+	Policy      *policy.Signed
+	Tuning      Tuning
+}
+
+// Identity describes a party to package safety.
+func Identity(m *manifest.Manifest, own *secret.Party, cell ident.Cell) safety.Config {
+	return safety.Config{Cluster: m.Cluster(), Binding: m.Binding, Cell: cell, Party: own.Number, Secret: own.Nonces()}
 }
 
 // Party is one incarnation of a signer.
@@ -57,7 +61,7 @@ type Party struct {
 	policies policies
 	refill   refill
 
-	seats   *witness.Seats
+	seats   *safety.Seats
 	book    *requests.Book
 	lanes   *lane.Lanes
 	reserve *reserve.Reserve
@@ -73,28 +77,27 @@ type Party struct {
 func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p := &Party{
 		cfg: cfg, cluster: cfg.Manifest.Cluster(),
-		self:   ident.Peer{Cell: cfg.Cell, Party: cfg.Secret.Number, Incarnation: cfg.Run.Incarnation()},
+		self: cfg.Incarnation.Self(), seats: cfg.Incarnation.Seats(),
 		alarms: presence.NewAlarms(h), inquiries: map[uint16]int{},
 	}
 	p.links = presence.NewLinks(h, p.composeBeat)
 	h = p.links.Host()
 	p.host = h
-	t, box := cfg.Tuning, seal.NewBox(cfg.Secret.Sealing(), p.self.Party, cfg.Cell)
-	p.refill = refill{startedAt: h.Now(), plan: t.plan(p.cluster), mint: lane.Mint{Secret: cfg.Secret.Nonces(), Cell: cfg.Cell}}
+	t, box := cfg.Tuning, seal.NewBox(cfg.Secret.Sealing(), p.self.Party, p.self.Cell)
+	p.refill = refill{startedAt: h.Now(), plan: t.plan(p.cluster)}
 	p.loadPolicies(d, box)
 	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
 	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate})
 	p.watch = watch{journalStart: unread, runs: map[ident.Peer]*run{}}
-	p.seats = witness.NewSeats(p.self, p.cluster)
 	p.book = requests.NewBook(h, p.seats, p.results, cfg.Secret.Sealing().Derive("name fingerprint"),
 		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})
 	p.lanes = lane.New(lane.Config{
-		Host: h, Self: p.self, Cluster: p.cluster, Binding: cfg.Manifest.Binding, Run: cfg.Run,
-		Seats: p.seats, Book: p.book, Journal: p.journal, Warden: warden{p}, BlockSize: t.BlockSize,
+		Host: h, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,
+		Book: p.book, Journal: p.journal, Authorizer: warden{p}, BlockSize: t.BlockSize,
 	})
 	p.reserve = reserve.Open(reserve.Config{
-		Host: h, Disk: d, Box: box, Mint: p.refill.mint, Self: p.self, Cluster: p.cluster, Links: p.links,
+		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
 		BlockSize: t.BlockSize, ChunkBlocks: p.refill.plan.chunkBlocks,
 	})
 	host.Every(h, presence.Period, p.tick)
@@ -165,12 +168,10 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 		p.takePolicy(from, m)
 	case *wire.Withdrawal:
 		if !p.quarantined(from) {
-			receipt := reserve.Witness(p.seats, from, m)
-			p.cfg.Run.Issue(p.self, from, receipt)
-			p.host.Send(from, receipt)
+			p.host.Send(from, p.cfg.Incarnation.Witness(from, m))
 		}
 	case *wire.Survey:
-		p.host.Send(from, reserve.Report(p.seats, from, m))
+		p.host.Send(from, p.cfg.Incarnation.Survey(from, m))
 	case *wire.Surveyed:
 		p.reserve.Surveyed(from, m)
 	case *wire.SeatOpened:
@@ -206,21 +207,20 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 }
 
 func (p *Party) takeReceipt(from ident.Peer, m *wire.Receipt) {
-	if !p.cfg.Run.Authentic(from, p.self, m) {
-		return
+	switch verified := p.cfg.Incarnation.Verify(from, m); {
+	case verified == nil:
+	case m.Kind == wire.ClaimSpend:
+		p.noteLength(from, m.JournalLength)
+		p.lanes.Receipt(from, m, verified)
+	default:
+		p.reserve.Receipt(m.Ticket, verified)
 	}
-	if m.Kind != wire.ClaimSpend {
-		p.reserve.Receipt(from, m)
-		return
-	}
-	p.noteLength(from, m.JournalLength)
-	p.lanes.Receipt(from, m)
 }
 
 // openSeat serves stamps to coordinators and reserves to parties.
 func (p *Party) openSeat(from ident.Peer, m *wire.OpenSeat) {
 	if m.Kind == ident.KindStamp && !from.IsParty() || m.Kind == ident.KindReserve && from.IsParty() && !p.quarantined(from) {
-		p.host.Send(from, &wire.SeatOpened{Ticket: m.Ticket, Number: p.seats.Open(from, m.Kind).Number})
+		p.host.Send(from, &wire.SeatOpened{Ticket: m.Ticket, Number: p.seats.Open(from, m.Kind).Number()})
 	}
 }
 

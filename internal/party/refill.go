@@ -25,7 +25,6 @@ const (
 // disk; the reserve serves the large gaps that restarts and bursts leave.
 type refill struct {
 	plan plan
-	mint lane.Mint
 
 	urgent, background int // jobs under way
 	coming             int // pairs on their way to lanes
@@ -168,16 +167,13 @@ func (p *Party) draw(l *lane.Lane, pairs int) {
 }
 
 func (p *Party) generate(l *lane.Lane, class host.Class, jobs *int, spare bool) {
-	size, mint, id := l.BlockSize(), p.refill.mint, p.lanes.NextBlock(l)
+	size, nonces := l.BlockSize(), p.lanes.Mint(l)
 	deliver := p.expect(l, size)
-	var fresh lane.Fresh
-	p.host.Random(fresh[:])
 	var block *lane.Block
 	begun := p.host.Now()
 	*jobs++
 	p.host.Work(class, func() {
-		block = mint.Block(id, &fresh, mint.Commit(id, &fresh, size))
-		clear(fresh[:])
+		block = lane.NewBlock(nonces, nonces.Commit())
 	}, func() {
 		*jobs--
 		p.refill.crowding.observe(begun, p.host.Now(), size)

@@ -2,7 +2,7 @@
 
 package party
 
-import "keelway.example/oncesig/internal/safety/witness"
+import "keelway.example/oncesig/internal/safety"
 
-// UnprotectedSeats lets the control experiment load seats from a disk, against rule 1.
-func (p *Party) UnprotectedSeats() *witness.Seats { return p.seats }
+// UnprotectedIncarnation lets the control experiment load seats from a disk, against rule 1.
+func (p *Party) UnprotectedIncarnation() *safety.Incarnation { return p.cfg.Incarnation }

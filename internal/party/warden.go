@@ -50,19 +50,17 @@ func (w warden) judge(client ident.Client, key ident.Key, share *keys.Share) (wi
 	return wire.Unsure, false
 }
 
-func (w warden) Vet(s *wire.Subject, signer ident.Key, digest ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
-	share := w.p.keys.Find(s.Key)
+func (w warden) Vet(s *wire.Subject, share *keys.Share, signer ident.Key, digest ident.Digest, tag ident.Tag) (wire.Verdict, bool) {
 	if !w.Approved(s.Client, digest, tag) {
-		return share, wire.Denied, false
+		return wire.Denied, false
 	}
-	verdict, ok := w.judge(s.Client, s.Key, share)
-	switch {
-	case !ok || s.Path == "":
-		return share, verdict, ok
-	case signer == ident.Key{}: // the parent has only just come
-		return share, wire.Unsure, false
+	if share == nil && w.p.keys.Find(s.Key) != nil { // it has only just come
+		return wire.Unsure, false
 	}
-	return share, wire.Denied, !w.p.policies.gate.Load().Disables(signer)
+	if verdict, ok := w.judge(s.Client, s.Key, share); !ok || s.Path == "" {
+		return verdict, ok
+	}
+	return wire.Denied, !w.p.policies.gate.Load().Disables(signer)
 }
 
 // Serving withholds this party's receipt from a member whose policy is older

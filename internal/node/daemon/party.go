@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"net"
 	"sync"
@@ -18,9 +17,8 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/metrics"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/status"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -35,7 +33,7 @@ const (
 // Hooks let a program that embeds a party stand between it and the world, as a
 // hostile host would. Each may be nil, and `oncesig party` sets none.
 type Hooks struct {
-	Seed    *[32]byte // of the incarnation
+	Start   func(safety.Config) *safety.Incarnation
 	Host    func(host.Host) host.Host
 	Disk    func(host.Disk) host.Disk
 	Machine func(host.Machine) host.Machine
@@ -55,7 +53,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	}
 	log := newLogger(&cfg.Node)
 	tuneRuntime(ctx, &cfg.Node, partyRole)
-	setup, err := loadParty(cfg, hooks.Seed)
+	setup, err := loadParty(cfg, hooks.Start)
 	if err != nil {
 		return err
 	}
@@ -68,7 +66,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 	defer dir.Close()
-	m, self := setup.Manifest, ident.Peer{Cell: cfg.Cell, Party: setup.Secret.Number, Incarnation: setup.Run.Incarnation()}
+	m, self := setup.Manifest, setup.Incarnation.Self()
 	listener, err := listen(cmp.Or(cfg.Listen, m.Cell(self.Cell).Addresses[self.Party-1]))
 	if err != nil {
 		return err
@@ -115,7 +113,7 @@ func listen(address string) (*net.TCPListener, error) {
 	}
 }
 
-func loadParty(cfg *config.Party, seed *[32]byte) (setup party.Config, err error) {
+func loadParty(cfg *config.Party, start func(safety.Config) *safety.Incarnation) (setup party.Config, err error) {
 	if setup.Manifest, err = manifest.Load(cfg.Manifest); err != nil {
 		return setup, err
 	}
@@ -131,12 +129,10 @@ func loadParty(cfg *config.Party, seed *[32]byte) (setup party.Config, err error
 	if setup.Policy, err = policy.Load(setup.Manifest, setup.Secret.Number, cfg.Policy); err != nil {
 		return setup, err
 	}
-	if seed == nil {
-		seed = new([32]byte)
-		rand.Read(seed[:])
-		*seed = setup.Secret.Nonces().Derive("incarnation", seed[:]) // rule 4
+	if start == nil {
+		start = safety.Start
 	}
-	setup.Cell, setup.Run, setup.Tuning = cfg.Cell, witness.NewRun(*seed), Tuning(cfg)
+	setup.Incarnation, setup.Tuning = start(party.Identity(setup.Manifest, setup.Secret, cfg.Cell)), Tuning(cfg)
 	return setup, nil
 }
 

@@ -3,7 +3,7 @@ package lane
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // activeFor is how long after a spend a lane counts as carrying traffic.
@@ -87,11 +87,8 @@ func (ls *Lanes) Resting() bool {
 	return false
 }
 
-// NextBlock names a block that will be born in the lane.
-func (ls *Lanes) NextBlock(l *Lane) ident.Block {
-	l.nextIndex++
-	return ident.Block{Party: ls.Self.Party, Birth: l.ID(), Index: l.nextIndex - 1}
-}
+// Mint returns the nonces of a block that is born in the lane.
+func (ls *Lanes) Mint(l *Lane) *safety.Block { return ls.Incarnation.NewBlock(l.seat, l.BlockSize()) }
 
 // Expect notes that pairs are on their way to the lane. The returned function
 // takes the blocks that arrive, or none, and must be called once.

@@ -7,7 +7,7 @@ import (
 
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 const (
@@ -34,7 +34,7 @@ type circle struct {
 	members    ident.Panel // seat numbers are zero until offered
 	generation uint32
 	blockSize  int // the largest that a member has asked for
-	seat       *witness.Seat
+	seat       *safety.Seat
 	lane       *Lane // once every member has offered
 	startedAt  time.Duration
 	stockAt    time.Duration
@@ -54,14 +54,14 @@ func (ls *Lanes) SetMembers(members []Member) {
 	ls.circles = slices.DeleteFunc(ls.circles, func(c *circle) bool {
 		for i := range c.members.Seats {
 			peer := c.members.Peer(i)
-			if peer != ls.Self && !slices.ContainsFunc(members, func(m Member) bool { return m.Peer == peer }) {
+			if peer != ls.self && !slices.ContainsFunc(members, func(m Member) bool { return m.Peer == peer }) {
 				ls.end(c)
 				return true
 			}
 		}
 		return false
 	})
-	ls.complete([]Member{{Peer: ls.Self}}, members)
+	ls.complete([]Member{{Peer: ls.self}}, members)
 	// One order on every party, so that at a cold start all four members of a
 	// lane stock it at the same time.
 	slices.SortStableFunc(ls.circles, func(a, b *circle) int { return cmp.Compare(a.members.Parties(), b.members.Parties()) })
@@ -69,7 +69,7 @@ func (ls *Lanes) SetMembers(members []Member) {
 
 // complete makes sure of a circle for each way to fill chosen up from rest.
 func (ls *Lanes) complete(chosen, rest []Member) {
-	if len(chosen) == ls.Cluster.Threshold {
+	if len(chosen) == ls.Threshold {
 		ls.ensure(chosen)
 		return
 	}
@@ -81,7 +81,7 @@ func (ls *Lanes) complete(chosen, rest []Member) {
 }
 
 func (ls *Lanes) ensure(members []Member) {
-	c := &circle{members: ident.Panel{Kind: ident.KindLane, Cell: ls.Self.Cell}}
+	c := &circle{members: ident.Panel{Kind: ident.KindLane, Cell: ls.self.Cell}}
 	for _, m := range members {
 		c.members.Seats = append(c.members.Seats, ident.Seat{Party: m.Peer.Party, Incarnation: m.Peer.Incarnation})
 		c.stockAt, c.dormant = max(c.stockAt, m.StockAt), c.dormant || m.Absent
@@ -106,12 +106,12 @@ func (ls *Lanes) circleOf(members *ident.Panel) *circle {
 
 // sit opens this party's seat for the circle's present generation.
 func (ls *Lanes) sit(c *circle) {
-	c.seat = ls.Seats.Open(ls.Self, ident.KindLane)
+	c.seat = ls.Incarnation.Seats().Open(ls.self, ident.KindLane)
 	c.members.Seats = slices.Clone(c.members.Seats)
 	for i := range c.members.Seats {
 		c.members.Seats[i].Number = 0
 	}
-	c.members.Seats[c.members.Index(ls.Self)].Number = c.seat.Number
+	c.members.Seats[c.members.Index(ls.self)].Number = c.seat.Number()
 }
 
 func (ls *Lanes) restart(c *circle, generation uint32) {
@@ -155,13 +155,13 @@ func (ls *Lanes) Offered(from ident.Peer, m *wire.Offers) (changed, behind bool)
 			ls.restart(c, generation)
 			changed = true
 		}
-		behind = behind || offer.Generation < c.generation || offer.Members.Seats[c.members.Index(ls.Self)].Number == 0
+		behind = behind || offer.Generation < c.generation || offer.Members.Seats[c.members.Index(ls.self)].Number == 0
 		if generation != c.generation || offer.Generation != generation || c.lane != nil {
 			continue
 		}
 		c.members.Seats[i].Number, c.blockSize = number, max(c.blockSize, m.BlockSize, ls.BlockSize)
 		unheard := slices.ContainsFunc(c.members.Seats, func(s ident.Seat) bool { return s.Number == 0 })
-		if !unheard && ls.Seats.Join(ls.Self, c.members) != nil {
+		if !unheard && ls.Incarnation.Seats().Join(ls.self, c.members) != nil {
 			ls.begin(c)
 		}
 	}

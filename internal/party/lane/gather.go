@@ -1,12 +1,13 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // Coordinators send in step. Under load a batch therefore waits for the others,
@@ -26,6 +27,7 @@ const (
 // vetted is a spend that has yet to be recorded and prepared.
 type vetted struct {
 	spend *spend
+	claim *safety.Spend // which the spend lets go of if it ends meanwhile
 	entry *journal.Entry
 	size  int // of its admitted requests
 }
@@ -33,9 +35,8 @@ type vetted struct {
 // gathering is the spends that wait for company.
 type gathering struct {
 	spends []vetted
-	reqs   []frost.Request // of all the spends, in order
-	number uint64          // of gatherings that have ended
-	pace   time.Duration   // of the curve work, for each request
+	number uint64        // of gatherings that have ended
+	pace   time.Duration // of the curve work, for each request
 }
 
 func (ls *Lanes) gather(v vetted) {
@@ -67,12 +68,11 @@ func (ls *Lanes) expectsMore() bool {
 // proceed ends the gathering: the disk and the cores start on it together.
 func (ls *Lanes) proceed() {
 	g := &ls.gathering
-	spends, reqs := g.spends, g.reqs
-	g.spends, g.reqs, g.number = make([]vetted, 0, len(spends)), make([]frost.Request, 0, len(reqs)*5/4), g.number+1
+	spends := g.spends
+	g.spends, g.number = make([]vetted, 0, len(spends)), g.number+1
 	ls.Journal.Together(func() {
 		for _, v := range spends {
-			s := v.spend
-			ls.Journal.Append(v.entry, func(length uint64, err error) { ls.record(s, length, err) })
+			ls.record(v.spend, v.entry)
 		}
 	})
 	for len(spends) > 0 {
@@ -80,36 +80,37 @@ func (ls *Lanes) proceed() {
 		for n < len(spends) && spends[n].spend.lane == spends[0].spend.lane && time.Duration(size+spends[n].size)*g.pace <= jobTime {
 			n, size = n+1, size+spends[n].size
 		}
-		ls.prepare(spends[:n], reqs[:size])
-		spends, reqs = spends[n:], reqs[size:]
+		ls.prepare(spends[:n])
+		spends = spends[n:]
 	}
 }
 
 // prepare does the public curve work of some spends of one lane, while the disk
 // and the peers are busy.
-func (ls *Lanes) prepare(spends []vetted, reqs []frost.Request) {
-	binding, signers, begun := ls.Binding, spends[0].spend.lane.signers, ls.Host.Now()
-	var round *frost.Round
-	var err error
-	ls.Host.Work(host.Sign, func() { round, err = binding.Prepare(signers, reqs) }, func() {
+func (ls *Lanes) prepare(spends []vetted) {
+	claims, size, begun := make([]*safety.Spend, len(spends)), 0, ls.Host.Now()
+	for i, v := range spends {
+		claims[i], size = v.claim, size+v.size
+	}
+	job, done := safety.Prepare(claims...)
+	ls.Host.Work(host.Sign, job, func() {
+		err := done()
 		if err != nil && len(spends) > 1 {
-			for i, v := range spends { // one bad batch must not fail the rest
-				ls.prepare(spends[i:i+1], reqs[:v.size])
-				reqs = reqs[v.size:]
+			for alone := range slices.Chunk(spends, 1) { // one bad batch must not fail the rest
+				ls.prepare(alone)
 			}
 			return
 		}
-		now, first := ls.Host.Now(), 0
-		ls.gathering.pace += ((now-begun)/time.Duration(max(len(reqs), 1)) - ls.gathering.pace) / 8
+		now := ls.Host.Now()
+		ls.gathering.pace += ((now-begun)/time.Duration(max(size, 1)) - ls.gathering.pace) / 8
 		for _, v := range spends {
 			s := v.spend
 			ls.workDelay.Toward(now, float64(now-s.startedAt))
 			ls.accountOf(s.coordinator).preparing -= v.size
 			if err != nil {
 				ls.abort(s, wire.FaultInvalid)
-				continue
 			}
-			s.round, s.first, first = round, first, first+v.size
+			s.prepared = true
 			ls.release(s)
 		}
 	})

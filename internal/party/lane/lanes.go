@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
@@ -16,32 +15,30 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
-// Warden is the rest of the party, as a spend needs it.
-type Warden interface {
+// Authorizer is the rest of the party, as a spend needs it.
+type Authorizer interface {
 	requests.Stater
 	// Serving reports whether this party may witness a spend on the lane now.
 	Serving(lane *ident.Panel) bool
 	// Share is this party's share of a key, or nil.
 	Share(key ident.Key) *keys.Share
-	// Vet checks one request, which signer is to sign, against approval, policy and keys
-	// (rule 16). The share is set whenever the key is known; without ok, the verdict says why not.
-	Vet(s *wire.Subject, signer ident.Key, digest ident.Digest, tag ident.Tag) (share *keys.Share, verdict wire.Verdict, ok bool)
+	// Vet checks one request, which signer is to sign, against approval and policy
+	// (rule 16). The share is what Share gave. Without ok, the verdict says why not.
+	Vet(s *wire.Subject, share *keys.Share, signer ident.Key, digest ident.Digest, tag ident.Tag) (verdict wire.Verdict, ok bool)
 }
 
 // Config is what lanes are built from.
 type Config struct {
-	Host    host.Host
-	Self    ident.Peer
-	Cluster ident.Cluster
-	Binding frost.Binding
-	Run     *witness.Run
-	Seats   *witness.Seats
-	Book    *requests.Book
-	Journal *journal.Journal
-	Warden  Warden
+	Host        host.Host
+	Incarnation *safety.Incarnation
+	Threshold   int
+	Binding     frost.Binding
+	Book        *requests.Book
+	Journal     *journal.Journal
+	Authorizer  Authorizer
 	// BlockSize is the least size of a block in this party's lanes.
 	BlockSize int
 }
@@ -54,47 +51,46 @@ type Lanes struct {
 	Config
 	Totals Totals
 
+	self        ident.Peer
 	circles     []*circle // by rising set of parties
 	byID        map[ident.PanelID]*Lane
 	version     uint64
 	accounts    map[uint16]*account
 	flying      []*spend // oldest first
 	gathering   gathering
+	syncing     []*spend // whose receipts wait for the disk, oldest first
 	unpublished unpublished
 	stock       int
 
 	diskDelay presence.Fading
 	workDelay presence.Fading
 	claimed   presence.Fading
-
-	digester curve.Digester
-	scratch  []byte
-	pairs    []frost.Nonce // wiped between uses
 }
 
 // Lane is one panel of signers, with this party's stock for it.
 type Lane struct {
-	seat    *witness.Seat
+	seat    *safety.Seat
+	panel   ident.Panel
 	self    int // index in the panel
 	parties ident.PartySet
-	signers []uint8
 	circle  *circle
 
-	shelf     []*Block // not leased, oldest first
-	leases    []*lease
-	stock     int // unclaimed pairs, leased or not
-	coming    int // pairs being generated or drawn
-	nextIndex uint32
-	usedAt    time.Duration
+	shelf  []*Block // not leased, oldest first
+	leases []*lease
+	stock  int // unclaimed pairs, leased or not
+	coming int // pairs being generated or drawn
+	usedAt time.Duration
 
 	spends  map[wire.Ticket]*spend
 	orphans int // spends known only from receipts
+	// straggling is finished spends for which a second receipt may yet come.
+	straggling map[wire.Ticket]struct{}
 }
 
 // New returns an incarnation's lanes, of which there are none yet.
 func New(cfg Config) *Lanes {
 	return &Lanes{
-		Config: cfg, byID: map[ident.PanelID]*Lane{}, accounts: map[uint16]*account{}, version: 1,
+		Config: cfg, self: cfg.Incarnation.Self(), byID: map[ident.PanelID]*Lane{}, accounts: map[uint16]*account{}, version: 1,
 		unpublished: unpublished{byID: map[batchID]*halfSigned{}},
 		// A slow disk is remembered for long, since only traffic can test it.
 		diskDelay: presence.Fading{HalfLife: 15 * time.Second},
@@ -104,7 +100,7 @@ func New(cfg Config) *Lanes {
 }
 
 // ID is the lane's panel ID.
-func (l *Lane) ID() ident.PanelID { return l.seat.ID }
+func (l *Lane) ID() ident.PanelID { return l.seat.ID() }
 
 // BlockSize is the size of the blocks that the lane must be given.
 func (l *Lane) BlockSize() int { return l.circle.blockSize }
@@ -128,7 +124,7 @@ func (ls *Lanes) Version() uint64 { return ls.version }
 func (ls *Lanes) List() *wire.Lanes {
 	list := &wire.Lanes{Version: ls.version}
 	for l := range ls.all {
-		list.Panels = append(list.Panels, l.seat.Panel)
+		list.Panels = append(list.Panels, l.panel)
 	}
 	return list
 }
@@ -145,7 +141,7 @@ func (ls *Lanes) all(yield func(*Lane) bool) {
 func (ls *Lanes) Delay() time.Duration {
 	now := ls.Host.Now()
 	delay := time.Duration(max(ls.diskDelay.Value(now), ls.workDelay.Value(now)))
-	return max(delay, ls.waiting(func(s *spend) bool { return !s.recorded || unprepared(s) }))
+	return max(delay, ls.waiting(func(s *spend) bool { return !s.receipted || unprepared(s) }))
 }
 
 // waiting is the age of the oldest spend that is stuck in some stage.
@@ -185,10 +181,10 @@ func (ls *Lanes) Tick() {
 }
 
 func (ls *Lanes) begin(c *circle) {
-	panel := &c.seat.Panel
-	l := &Lane{seat: c.seat, self: panel.Index(ls.Self), parties: panel.Parties(), circle: c, spends: map[wire.Ticket]*spend{}}
-	for p := range l.parties.All() {
-		l.signers = append(l.signers, uint8(p))
+	panel := c.seat.Panel()
+	l := &Lane{
+		seat: c.seat, panel: panel, self: panel.Index(ls.self), parties: panel.Parties(), circle: c,
+		spends: map[wire.Ticket]*spend{}, straggling: map[wire.Ticket]struct{}{},
 	}
 	c.lane, ls.byID[l.ID()] = l, l
 	ls.version++
@@ -196,7 +192,7 @@ func (ls *Lanes) begin(c *circle) {
 
 // end drops a circle's seat and burns its lane's stock (rule 7).
 func (ls *Lanes) end(c *circle) {
-	ls.Seats.Drop(c.seat)
+	ls.Incarnation.Seats().Drop(c.seat)
 	l := c.lane
 	if l == nil {
 		return

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
 )
 
 // A coordinator's quotas (rule 15). Each approved request earns it one new pair,
@@ -148,7 +148,7 @@ func (ls *Lanes) serve(l *Lane) {
 		b.number, poorest.blocks = poorest.sent, append(poorest.blocks, b)
 		poorest.sent, poorest.servedAt = poorest.sent+1, ls.Host.Now()
 		ls.Host.Send(poorest.holder, &wire.Leased{
-			Lane: l.ID(), Number: b.number, Block: b.id, LeaseTags: ls.leaseTags(l, b.id, poorest.holder), Commitments: b.commitments,
+			Lane: l.ID(), Number: b.number, Block: b.nonces.ID(), LeaseTags: ls.leaseTags(l, b.nonces.ID(), poorest.holder), Commitments: b.commitments,
 		})
 		if ls.Binding == frost.FROST3 {
 			b.commitments = nil // a signer sees only sums, so it has no list to find them in
@@ -156,11 +156,21 @@ func (ls *Lanes) serve(l *Lane) {
 	}
 }
 
+// leaseFields says that one block of a lane is in the hands of one coordinator.
+func leaseFields(lane ident.PanelID, block ident.Block, holder ident.Peer) func(*codec.Codec) {
+	return func(c *codec.Codec) {
+		c.Fixed(lane[:])
+		wire.BlockFields(&block, c)
+		codec.Uint(c, &holder.Coordinator)
+		c.Fixed(holder.Incarnation[:])
+	}
+}
+
 func (ls *Lanes) leaseTags(l *Lane, block ident.Block, holder ident.Peer) []ident.Tag {
-	tags := make([]ident.Tag, len(l.signers))
+	tags := make([]ident.Tag, len(l.panel.Seats))
 	for i := range tags {
 		if i != l.self {
-			tags[i] = ls.Run.Entitle(ls.Self, l.seat.Panel.Peer(i), witness.Lease{Lane: l.ID(), Block: block, Holder: holder})
+			tags[i] = ls.Incarnation.Tag(l.panel.Peer(i), leaseFields(l.ID(), block, holder))
 		}
 	}
 	return tags
@@ -174,8 +184,8 @@ func (ls *Lanes) entitled(l *Lane, held *lease, m *wire.Spend) bool {
 		return true
 	}
 	for i, block := range m.Blocks {
-		lease := witness.Lease{Lane: l.ID(), Block: block, Holder: held.holder}
-		if i != l.self && !ls.Run.Entitled(l.seat.Panel.Peer(i), ls.Self, lease, m.LeaseTags[i]) {
+		lease := leaseFields(l.ID(), block, held.holder)
+		if i != l.self && !ls.Incarnation.Tagged(l.panel.Peer(i), lease, m.LeaseTags[i]) {
 			return false
 		}
 	}

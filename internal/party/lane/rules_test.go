@@ -2,7 +2,6 @@ package lane
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +9,7 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys"
@@ -18,15 +18,28 @@ import (
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/trust/approval"
 )
 
 const testBlockSize = 8
 
-func peerOf(p ident.Party) ident.Peer {
-	return ident.Peer{Party: p, Incarnation: witness.NewRun([32]byte{1: byte(p)}).Incarnation()}
+var fourOfSeven = ident.Cluster{Threshold: 4, Parties: 7}
+
+func seedOf(p ident.Party) *seal.Key { return &seal.Key{1: byte(p)} }
+
+func incarnationOf(p ident.Party) *safety.Incarnation {
+	return safety.Clone(safety.Config{Cluster: fourOfSeven, Binding: frost.FROST3, Party: p, Secret: &seal.Key{}}, seedOf(p))
 }
+
+var peers = func() (peers [8]ident.Peer) {
+	for p := range fourOfSeven.Everyone().All() {
+		peers[p] = incarnationOf(p).Self()
+	}
+	return peers
+}()
+
+func peerOf(p ident.Party) ident.Peer { return peers[p] }
 
 // member is party 1, with one leased block in the lane of parties 1 to 4. The
 // test plays the coordinator and the other members.
@@ -41,31 +54,56 @@ type member struct {
 	leased      *wire.Leased
 	key         keys.Share
 	busy        bool
+	slow        slowDisk
+}
+
+// slowDisk is the journal's host, which can hold its jobs back.
+type slowDisk struct {
+	*hosttest.Host
+	hung bool
+	held []func()
+}
+
+func (d *slowDisk) Work(class host.Class, job, done func()) {
+	if start := func() { d.Host.Work(class, job, done) }; d.hung {
+		d.held = append(d.held, start)
+	} else {
+		start()
+	}
+}
+
+func (d *slowDisk) resume() {
+	for _, start := range d.held {
+		start()
+	}
+	d.hung, d.held = false, nil
+	d.Run()
 }
 
 func (m *member) Serving(*ident.Panel) bool { return !m.busy }
 
 func (m *member) Statement(dst []byte, s *wire.Subject, hash ident.Digest) []byte {
-	return approval.AppendSign(dst, m.Cluster.ID, ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}, s.Key, s.Path, hash)
+	return approval.AppendSign(dst, fourOfSeven.ID, ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}, s.Key, s.Path, hash)
 }
 
 func (m *member) Share(ident.Key) *keys.Share { return &m.key }
 
-func (m *member) Vet(_ *wire.Subject, _ ident.Key, _ ident.Digest, tag ident.Tag) (*keys.Share, wire.Verdict, bool) {
-	return &m.key, wire.Denied, tag == ident.Tag{}
+func (m *member) Vet(_ *wire.Subject, _ *keys.Share, _ ident.Key, _ ident.Digest, tag ident.Tag) (wire.Verdict, bool) {
+	return wire.Denied, tag == ident.Tag{}
 }
 
 func newMember(t *testing.T) *member {
-	h, self, cluster := hosttest.New(1), peerOf(1), ident.Cluster{Threshold: 4, Parties: 7}
+	h, self, in := hosttest.New(1), peerOf(1), incarnationOf(1)
 	m := &member{t: t, h: h, disk: memdisk.New(h.Time), coordinator: ident.Peer{Coordinator: 1}}
-	seats, box := witness.NewSeats(self, cluster), seal.NewBox(&seal.Key{}, 1, 0)
+	m.slow.Host = h
+	seats, box := in.Seats(), seal.NewBox(&seal.Key{}, 1, 0)
 	book := requests.NewBook(h, seats, results.Open(h, m.disk, box, 1<<30, time.Hour), seal.Key{}, requests.Limits{})
 	m.Lanes = New(Config{
-		Host: h, Self: self, Cluster: cluster, Binding: frost.FROST3, Run: witness.NewRun([32]byte{1: 1}), Seats: seats, Book: book,
-		Journal: journal.Open(h, m.disk, box, self, 1<<30), Warden: m, BlockSize: testBlockSize,
+		Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, Book: book,
+		Journal: journal.Open(&m.slow, m.disk, box, self, 1<<30), Authorizer: m, BlockSize: testBlockSize,
 	})
-	stamp, number := ident.Panel{Kind: ident.KindStamp}, seats.Open(m.coordinator, ident.KindStamp).Number
-	for p := range cluster.Everyone().All() {
+	stamp, number := ident.Panel{Kind: ident.KindStamp}, seats.Open(m.coordinator, ident.KindStamp).Number()
+	for p := range fourOfSeven.Everyone().All() {
 		stamp.Seats = append(stamp.Seats, ident.Seat{Party: p, Incarnation: peerOf(p).Incarnation, Number: number})
 	}
 	book.Begin(seats.Join(m.coordinator, stamp))
@@ -92,8 +130,8 @@ func (m *member) offer(generation uint32) {
 }
 
 func (m *member) stockUp(l *Lane) {
-	mint, id := Mint{Secret: &seal.Key{}}, m.NextBlock(l)
-	m.Expect(l, testBlockSize)([]*Block{mint.Block(id, &Fresh{}, mint.Commit(id, &Fresh{}, testBlockSize))})
+	nonces := m.Mint(l)
+	m.Expect(l, testBlockSize)([]*Block{NewBlock(nonces, nonces.Commit())})
 }
 
 func (m *member) leaseFrom(l *Lane, want uint64) []*wire.Leased {
@@ -128,8 +166,7 @@ func (m *member) batch(ticket wire.Ticket) *wire.Spend {
 func leasedTo(holder ident.Peer, s *wire.Spend) *wire.Spend {
 	s.LeaseTags = nil
 	for _, block := range s.Blocks {
-		owner, lease := witness.NewRun([32]byte{1: byte(block.Party)}), witness.Lease{Lane: s.Lane, Block: block, Holder: holder}
-		s.LeaseTags = append(s.LeaseTags, owner.Entitle(peerOf(block.Party), peerOf(1), lease))
+		s.LeaseTags = append(s.LeaseTags, incarnationOf(block.Party).Tag(peerOf(1), leaseFields(s.Lane, block, holder)))
 	}
 	return s
 }
@@ -149,8 +186,15 @@ func (m *member) spend(s *wire.Spend) *wire.Receipt {
 
 func (m *member) vouch(r *wire.Receipt, parties ...ident.Party) {
 	for _, p := range parties {
-		m.Receipt(peerOf(p), r)
+		m.vouchAs(p, seedOf(p), *r)
 	}
+}
+
+func (m *member) vouchAs(p ident.Party, seed *seal.Key, r wire.Receipt) {
+	keys := safety.NewChannels(seed)
+	from := ident.Peer{Party: p, Incarnation: keys.Incarnation()}
+	keys.Issue(from, peerOf(1), &r)
+	m.Receipt(from, &r, m.Incarnation.Verify(from, &r))
 }
 
 func (m *member) wantShares(want int, when string) {
@@ -161,22 +205,6 @@ func (m *member) wantShares(want int, when string) {
 	}
 	if got != want {
 		m.t.Errorf("%s: %d shares, want %d", when, got, want)
-	}
-}
-
-func TestANonceDependsOnItsSecretSerialAndRandomBytes(t *testing.T) {
-	seen := map[frost.Commitment]bool{}
-	for i, c := range []struct {
-		secret, fresh seal.Key
-		cell          ident.Cell
-		id            ident.Block
-	}{
-		{}, {secret: seal.Key{1}}, {fresh: seal.Key{1}}, {cell: 1},
-		{id: ident.Block{Party: 1}}, {id: ident.Block{Birth: ident.PanelID{1}}}, {id: ident.Block{Index: 1}},
-	} {
-		if seen[Mint{Secret: &c.secret, Cell: c.cell}.Commit(c.id, &c.fresh, 1)[0]] = true; len(seen) != i+1 {
-			t.Fatalf("case %d repeats a nonce", i)
-		}
 	}
 }
 
@@ -210,7 +238,7 @@ func TestSharesWaitForEveryMembersReceipt(t *testing.T) {
 		m := newMember(t)
 		receipt := m.spend(m.batch(1))
 		m.vouch(receipt, slices.DeleteFunc([]ident.Party{1, 2, 2, 3, 3, 4, 4, 5}, func(p ident.Party) bool { return p == last })...)
-		m.Receipt(ident.Peer{Party: last, Incarnation: ident.Incarnation{1}}, receipt)
+		m.vouchAs(last, seedOf(9), *receipt)
 		m.wantShares(0, "with one member silent")
 		m.vouch(receipt, last)
 		m.wantShares(2, "with all receipts")
@@ -242,6 +270,9 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 		"nothing":             func(*member, *wire.Spend) {},
 		"key":                 func(_ *member, s *wire.Spend) { s.Items[1].Key[0]++ },
 		"verification shares": func(m *member, _ *wire.Spend) { m.key.Public = sha256.Sum256(nil) },
+		"path":                func(_ *member, s *wire.Spend) { s.Items[1].Path = "child" },
+		"stamp":               func(_ *member, s *wire.Spend) { s.Items[1].Stamp[0]++ },
+		"client":              func(_ *member, s *wire.Spend) { s.Items[1].Client[0]++ },
 		"name":                func(_ *member, s *wire.Spend) { s.Items[1].Name += "!" },
 		"message":             func(_ *member, s *wire.Spend) { s.Items[1].Message = nil },
 		"hiding commitment":   func(_ *member, s *wire.Spend) { s.Commitments[1].D = s.Commitments[0].D },
@@ -255,6 +286,7 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 	} {
 		m := newMember(t)
 		s := m.batch(1)
+		m.key.Point = s.Commitments[0].D
 		change(m, s)
 		claim := m.spend(s).Claim
 		if twin, known := claims[claim]; known {
@@ -310,31 +342,6 @@ func TestEachRequestGetsAPairOfItsOwn(t *testing.T) {
 	if len(shares) != 4 {
 		t.Errorf("four requests that differ only in their nonce gave %d different shares", len(shares))
 	}
-}
-
-func TestNothingLeavesBeforeTheClaimIsOnDisk(t *testing.T) {
-	twin := newMember(t)
-	receipt := twin.spend(twin.batch(1))
-	if receipt.JournalLength != 1 {
-		t.Errorf("the receipt gives a journal length of %d", receipt.JournalLength)
-	}
-	m := newMember(t)
-	m.disk.FailSyncs(errors.New("the disk is gone"))
-	m.vouch(receipt, 2, 3, 4)
-	m.Spend(m.coordinator, leasedTo(m.coordinator, m.batch(1)))
-	m.h.Run()
-	if m.wantShares(0, "with a failing disk"); sent[*wire.Receipt](m) != nil {
-		t.Error("a receipt left")
-	}
-
-	// Without the journal's answer, the curve work alone must not release.
-	m = newMember(t)
-	m.vouch(receipt, 2, 3, 4)
-	s, _ := m.claim(m.lane, m.coordinator, leasedTo(m.coordinator, m.batch(1)))
-	v := m.vet(s)
-	m.prepare([]vetted{v}, m.gathering.reqs)
-	m.h.Run()
-	m.wantShares(0, "with a slow disk")
 }
 
 func TestAShareNeedsEveryMembersAdmission(t *testing.T) {

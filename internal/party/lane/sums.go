@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // sumsLife is how long a member can be told a batch's signatures by reference.
@@ -30,21 +31,21 @@ type unpublished struct {
 	order []*halfSigned // oldest first
 }
 
-// expectSums is told which shares of a spend have been released.
-func (ls *Lanes) expectSums(s *spend, released wire.Bits) {
+// expectSums begins the record of a spend's shares.
+func (ls *Lanes) expectSums(s *spend) *halfSigned {
 	h := &halfSigned{
 		id: batchID{s.coordinator.Incarnation, s.ticket}, at: ls.Host.Now(),
-		released: released, outcomes: make([]wire.Outcome, 0, len(s.admitted)),
-	}
-	for j := range s.admitted {
-		if a := &s.admitted[j]; released.Has(a.index) {
-			r, _ := s.round.GroupCommitment(s.first + j)
-			h.outcomes = append(h.outcomes, wire.Outcome{Subject: s.batch.Items[a.index].Subject, MessageHash: a.hash, Tag: s.batch.Tags[a.index]})
-			copy(h.outcomes[len(h.outcomes)-1].Signature[:], r[:])
-		}
+		released: wire.NewBits(len(s.verdicts)), outcomes: make([]wire.Outcome, 0, len(s.admitted)),
 	}
 	u := &ls.unpublished
 	u.byID[h.id], u.order = h, append(u.order, h)
+	return h
+}
+
+func (h *halfSigned) add(s *spend, a *admitted, signed *safety.Signed) {
+	h.released.Set(a.index)
+	h.outcomes = append(h.outcomes, wire.Outcome{Subject: s.batch.Items[a.index].Subject, MessageHash: s.claim.MessageHash(a.index), Tag: s.batch.Tags[a.index]})
+	copy(h.outcomes[len(h.outcomes)-1].Signature[:], signed.R[:])
 }
 
 // Complete returns the outcomes that a coordinator's sums stand for.

@@ -6,7 +6,7 @@ import (
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // Bid is a ballot's attempt at a name. The caller has checked its approval.
@@ -52,7 +52,7 @@ func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
 
 // Admit applies rule 11 to a spend on the given lane. It changes no holder.
 // Without ok, the verdict says why not.
-func (b *Book) Admit(bid *Bid, lane *witness.Seat) (a Admission, verdict wire.Verdict, ok bool) {
+func (b *Book) Admit(bid *Bid, lane *safety.Seat) (a Admission, verdict wire.Verdict, ok bool) {
 	s, e, verdict := b.bind(bid)
 	switch {
 	case e == nil:
@@ -84,16 +84,17 @@ func (a Admission) Keep(kept wire.Kept, message []byte) {
 }
 
 // seats reports whether every member of the lane sits in the stamp's panel.
-func (s *stamp) seats(lane *witness.Seat) bool {
-	if s.lane == lane.ID {
+func (s *stamp) seats(lane *safety.Seat) bool {
+	if s.lane == lane.ID() {
 		return true
 	}
-	for i := range lane.Panel.Seats {
-		if s.seat.Panel.Index(lane.Panel.Peer(i)) < 0 {
+	members, panel := lane.Panel(), s.seat.Panel()
+	for i := range members.Seats {
+		if panel.Index(members.Peer(i)) < 0 {
 			return false
 		}
 	}
-	s.lane = lane.ID
+	s.lane = lane.ID()
 	return true
 }
 

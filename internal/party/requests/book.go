@@ -12,7 +12,7 @@ import (
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // entryBytes is roughly what an unsettled name costs besides its message.
@@ -27,7 +27,7 @@ type Limits struct {
 // Book holds the names of every stamp that this incarnation sits in.
 type Book struct {
 	host   host.Host
-	seats  *witness.Seats
+	seats  *safety.Seats
 	store  *results.Store
 	key    seal.Key
 	limits Limits
@@ -43,7 +43,7 @@ type Book struct {
 }
 
 type stamp struct {
-	seat     *witness.Seat
+	seat     *safety.Seat
 	openedAt time.Duration
 	pending  map[results.Name]*entry
 	tallies  []*tally
@@ -65,7 +65,7 @@ type entry struct {
 
 // NewBook returns an empty book. The key must outlive restarts: it keys the
 // fingerprints under which results are stored.
-func NewBook(h host.Host, seats *witness.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
+func NewBook(h host.Host, seats *safety.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
 	return &Book{
 		host: h, seats: seats, store: store, key: key, limits: limits,
 		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[results.Query]bool{},
@@ -73,11 +73,11 @@ func NewBook(h host.Host, seats *witness.Seats, store *results.Store, key seal.K
 }
 
 // Begin starts keeping names for a seat that has just joined a stamp.
-func (b *Book) Begin(seat *witness.Seat) {
+func (b *Book) Begin(seat *safety.Seat) {
 	s := &stamp{seat: seat, openedAt: b.host.Now(), pending: map[results.Name]*entry{}}
-	b.stamps[seat.ID], b.order = s, append(b.order, s)
+	b.stamps[seat.ID()], b.order = s, append(b.order, s)
 	seat.OnDrop = func() {
-		delete(b.stamps, seat.ID)
+		delete(b.stamps, seat.ID())
 		b.last = nil
 		b.order = slices.DeleteFunc(b.order, func(o *stamp) bool { return o == s })
 		if s.settled != nil {
@@ -88,7 +88,7 @@ func (b *Book) Begin(seat *witness.Seat) {
 
 // open returns the stamp, or nil if this incarnation has no seat in it.
 func (b *Book) open(id ident.PanelID) *stamp {
-	if b.last == nil || b.last.seat.ID != id {
+	if b.last == nil || b.last.seat.ID() != id {
 		b.last = b.stamps[id]
 	}
 	return b.last
@@ -97,7 +97,7 @@ func (b *Book) open(id ident.PanelID) *stamp {
 // Panel is the panel of an open stamp, or an empty one.
 func (b *Book) Panel(id ident.PanelID) ident.Panel {
 	if s := b.open(id); s != nil {
-		return s.seat.Panel
+		return s.seat.Panel()
 	}
 	return ident.Panel{}
 }

@@ -15,7 +15,7 @@ import (
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 var (
@@ -42,28 +42,28 @@ type clerk struct {
 	*requests.Book
 	host  *hosttest.Host
 	disk  *memdisk.Disk
-	seats *witness.Seats
+	seats *safety.Seats
 	stamp ident.PanelID
-	lane  *witness.Seat
+	lane  *safety.Seat
 	names int
 }
 
 func newClerk(t *testing.T, disk *memdisk.Disk) *clerk {
 	c := &clerk{T: t, host: hosttest.New(1), disk: disk}
-	c.seats = witness.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
+	c.seats = safety.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
 	store := results.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0), 1<<30, time.Hour)
 	c.Book = requests.NewBook(c.host, c.seats, store, seal.Key{2}, requests.Limits{Life: time.Minute, Memory: 1 << 20})
 	c.stamp, c.lane = c.newStamp(), c.sit(ident.KindLane, 1, 2, 3, 4)
 	return c
 }
 
-func (c *clerk) sit(kind ident.Kind, parties ...ident.Party) *witness.Seat {
+func (c *clerk) sit(kind ident.Kind, parties ...ident.Party) *safety.Seat {
 	return c.sitFor(1, kind, parties...)
 }
 
-func (c *clerk) sitFor(coordinator uint16, kind ident.Kind, parties ...ident.Party) *witness.Seat {
+func (c *clerk) sitFor(coordinator uint16, kind ident.Kind, parties ...ident.Party) *safety.Seat {
 	requester, panel := ident.Peer{Coordinator: coordinator}, ident.Panel{Kind: kind}
-	number := c.seats.Open(requester, kind).Number
+	number := c.seats.Open(requester, kind).Number()
 	for _, p := range parties {
 		panel.Seats = append(panel.Seats, ident.Seat{Party: p, Number: number})
 	}
@@ -75,7 +75,7 @@ func (c *clerk) newStamp() ident.PanelID { return c.stampOf(1) }
 func (c *clerk) stampOf(coordinator uint16) ident.PanelID {
 	seat := c.sitFor(coordinator, ident.KindStamp, 1, 2, 3, 4, 5)
 	c.Begin(seat)
-	return seat.ID
+	return seat.ID()
 }
 
 func (c *clerk) subject() wire.Subject { return wire.Subject{Stamp: c.stamp, Name: "job"} }
@@ -181,8 +181,10 @@ func TestEveryMemberMustSitInTheStamp(t *testing.T) {
 	c.expect("a lane inside", c.release(c.bid(0, 1), nil), wire.Released)
 	c.lane = c.sit(ident.KindLane, 1, 2, 3, 6)
 	c.expect("a party outside", c.release(c.bid(0, 2), nil), wire.Withheld)
-	c.lane = c.sit(ident.KindLane, 1, 2, 3, 5)
-	c.lane.Panel.Seats[3].Incarnation[0]++
+	restarted := c.sit(ident.KindLane, 1, 2, 3, 5).Panel()
+	restarted.Seats[0].Number = c.seats.Open(ident.Peer{}, ident.KindLane).Number()
+	restarted.Seats[3].Incarnation[0]++
+	c.lane = c.seats.Join(ident.Peer{}, restarted)
 	c.expect("another incarnation", c.release(c.bid(0, 2), nil), wire.Withheld)
 }
 

@@ -11,7 +11,7 @@ import (
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // seated is party 1's book, with a seat in one stamp of parties 1 to 5.
@@ -20,7 +20,7 @@ type seated struct {
 	t     *testing.T
 	clock *hosttest.Host
 	stamp ident.PanelID
-	lane  *witness.Seat
+	lane  *safety.Seat
 }
 
 func panelOf(kind ident.Kind, parties ...ident.Party) ident.Panel {
@@ -31,20 +31,23 @@ func panelOf(kind ident.Kind, parties ...ident.Party) ident.Panel {
 	return panel
 }
 
-func laneOf(parties ...ident.Party) *witness.Seat {
-	panel := panelOf(ident.KindLane, parties...)
-	return &witness.Seat{Panel: panel, ID: panel.ID()}
+func laneOf(parties ...ident.Party) *safety.Seat { return seatIn(panelOf(ident.KindLane, parties...)) }
+
+func seatIn(lane ident.Panel) *safety.Seat {
+	seats := safety.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
+	seats.Open(ident.Peer{}, ident.KindLane)
+	return seats.Join(ident.Peer{}, lane)
 }
 
 func sit(t *testing.T) *seated {
 	h, opener := hosttest.New(1), ident.Peer{Coordinator: 1}
-	seats := witness.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
+	seats := safety.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
 	store := results.Open(h, memdisk.New(h.Time), seal.NewBox(&seal.Key{}, 1, 0), 1<<30, time.Hour)
 	book := NewBook(h, seats, store, seal.Key{}, Limits{Life: time.Minute, Memory: 1 << 30})
 	seats.Open(opener, ident.KindStamp)
 	seat := seats.Join(opener, panelOf(ident.KindStamp, 1, 2, 3, 4, 5))
 	book.Begin(seat)
-	return &seated{Book: book, t: t, clock: h, stamp: seat.ID, lane: laneOf(1, 2, 3, 4)}
+	return &seated{Book: book, t: t, clock: h, stamp: seat.ID(), lane: laneOf(1, 2, 3, 4)}
 }
 
 func (s *seated) bid(round, attempt uint32) *Bid {
@@ -125,12 +128,11 @@ func TestAReleaseShutsOutOtherBallotsAndOlderAttempts(t *testing.T) {
 func TestALaneMustSitWhollyInTheStamp(t *testing.T) {
 	s := sit(t)
 	s.release(s.bid(0, 1))
-	restarted := laneOf(1, 2, 3, 4)
-	restarted.Panel.Seats[3].Incarnation[0]++
-	restarted.ID = restarted.Panel.ID()
-	for _, s.lane = range []*witness.Seat{laneOf(1, 2, 3, 6), restarted} {
+	restarted := panelOf(ident.KindLane, 1, 2, 3, 4)
+	restarted.Seats[3].Incarnation[0]++
+	for _, s.lane = range []*safety.Seat{laneOf(1, 2, 3, 6), seatIn(restarted)} {
 		if s.admits(s.bid(0, 2)) {
-			t.Errorf("admitted on %v", s.lane.Panel.Seats)
+			t.Errorf("admitted on %v", s.lane.Panel().Seats)
 		}
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Warden judges requests by the party's own policy and keys (rule 16).
-type Warden interface {
+// Authorizer judges requests by the party's own policy and keys (rule 16).
+type Authorizer interface {
 	Stater
 	// Approved checks the client's tag on that digest.
 	Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool
@@ -20,7 +20,7 @@ type Warden interface {
 
 // Settle stores the signatures that a coordinator publishes. A name's first
 // result stands, and ends all bidding for it (rule 14).
-func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
+func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Authorizer) {
 	var touched []*stamp
 	seen := b.seen
 	defer clear(seen)
@@ -54,7 +54,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
 	}
 	for _, s := range touched {
 		if s.settled == nil {
-			s.settled = b.store.Begin(s.seat.ID)
+			s.settled = b.store.Begin(s.seat.ID())
 		}
 		s.settled.Put(s.unstored)
 		s.tallyOf(sender).settled += int64(len(s.unstored))
@@ -62,7 +62,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Warden) {
 	}
 }
 
-func entitled(w Warden, s *wire.Subject, digest ident.Digest, tag ident.Tag) bool {
+func entitled(w Authorizer, s *wire.Subject, digest ident.Digest, tag ident.Tag) bool {
 	if !w.Approved(s.Client, digest, tag) {
 		return false
 	}
@@ -72,7 +72,7 @@ func entitled(w Warden, s *wire.Subject, digest ident.Digest, tag ident.Tag) boo
 
 // Answer serves an inquiry from a coordinator. It calls done once,
 // perhaps after reading the disk.
-func (b *Book) Answer(asker ident.Peer, questions []wire.Question, w Warden, done func([]wire.Finding)) {
+func (b *Book) Answer(asker ident.Peer, questions []wire.Question, w Authorizer, done func([]wire.Finding)) {
 	findings := make([]wire.Finding, len(questions))
 	var queries []results.Query
 	var positions []int
@@ -100,7 +100,7 @@ func (b *Book) Answer(asker ident.Peer, questions []wire.Question, w Warden, don
 	})
 }
 
-func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, digest ident.Digest, w Warden) wire.Finding {
+func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, digest ident.Digest, w Authorizer) wire.Finding {
 	if q.Purpose == wire.Lookup {
 		if !w.ApprovedLookup(&q.Subject, q.Tag) {
 			return wire.Finding{Verdict: wire.Denied}
@@ -120,7 +120,7 @@ func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, diges
 }
 
 // disclose decides what of a stored result the asker may see.
-func disclose(q *wire.Question, digest ident.Digest, stored *results.Record, w Warden) wire.Finding {
+func disclose(q *wire.Question, digest ident.Digest, stored *results.Record, w Authorizer) wire.Finding {
 	result := stored.Result
 	if q.Purpose == wire.Lookup {
 		if stored.Bare { // nothing says any more whose key it was

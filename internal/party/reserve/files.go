@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // The deed names the panel and holds each chunk's secret. A chunk's file holds
@@ -20,14 +21,16 @@ const (
 	dir       = "reserve"
 	deedName  = "deed"
 	deedFile  = dir + "/" + deedName
-	deedKind  = "reserve deed v1"
+	deedKind  = "reserve deed v2"
 	chunkKind = "reserve chunk v1"
+	// Chunks in a deed of this kind have no custody. Its panel is seats that have all ended.
+	oldDeedKind = "reserve deed v1"
 
 	commitmentBytes = 128
-	maxChunkBlocks  = 1024
 )
 
 type deed struct {
+	old       bool
 	panel     ident.Panel
 	nextIndex uint64
 	chunks    []*chunk
@@ -41,17 +44,19 @@ func (d *deed) fields(c *codec.Codec) {
 			*p = new(chunk)
 		}
 		ch := *p
-		wire.BlockFields(&ch.first, c)
-		codec.Uint(c, &ch.blocks)
-		codec.Uint(c, &ch.blockSize)
-		c.Require(ch.blocks <= maxChunkBlocks && ch.blockSize <= ident.MaxBlockSize)
-		c.Fixed(ch.fresh[:])
+		wire.BlockFields(&ch.First, c)
+		codec.Uint(c, &ch.Blocks)
+		codec.Uint(c, &ch.BlockSize)
+		c.Require(ch.Blocks <= safety.MaxChunkBlocks && ch.BlockSize <= ident.MaxBlockSize)
+		if c.Fixed(ch.Fresh[:]); !d.old {
+			c.Fixed(ch.Custody[:])
+		}
 	})
 }
 
 // tag ties a chunk's file to both its serials and its secret.
 func (c *chunk) tag() []byte {
-	tag := c.fresh.Derive("chunk file", c.first.Append(nil))
+	tag := c.Fresh.Derive("chunk file", c.First.Append(nil))
 	return tag[:16]
 }
 
@@ -59,15 +64,19 @@ func (c *chunk) name() string { return hex.EncodeToString(c.tag()) }
 
 func (c *chunk) file() string { return dir + "/" + c.name() }
 
-func (c *chunk) identity() []byte { return c.first.Append(c.tag()) }
+func (c *chunk) identity() []byte { return c.First.Append(c.tag()) }
 
 // load reads the deed, and deletes the files that it does not list or whose
 // blocks are not of the size now configured.
 func (r *Reserve) load() {
 	var d deed
-	plain, err := r.Disk.Read(deedFile)
+	var plain []byte
+	sealed, err := r.Disk.Read(deedFile)
 	if err == nil {
-		plain, err = r.Box.Open(nil, deedKind, nil, plain)
+		if plain, err = r.Box.Open(nil, deedKind, nil, sealed); err != nil {
+			d.old = true
+			plain, err = r.Box.Open(nil, oldDeedKind, nil, sealed)
+		}
 	}
 	if err == nil {
 		err = codec.Decode(plain, d.fields)
@@ -83,7 +92,7 @@ func (r *Reserve) load() {
 	if err != nil {
 		r.Host.Log().Warn("the reserve cannot be listed", "error", err)
 	}
-	d.chunks = slices.DeleteFunc(d.chunks, func(c *chunk) bool { return int(c.blockSize) != r.BlockSize })
+	d.chunks = slices.DeleteFunc(d.chunks, func(c *chunk) bool { return int(c.BlockSize) != r.BlockSize })
 	stray := map[string]bool{}
 	for _, f := range files {
 		stray[f.Name] = f.Name != deedName
@@ -130,7 +139,7 @@ func (r *Reserve) write(m *making) {
 	c, disk, box := m.chunk, r.Disk, r.Box
 	var err error
 	r.Host.Work(host.IO, func() {
-		plain := codec.Append(make([]byte, 0, (c.pairs()+int(c.blocks))*commitmentBytes), commitmentFields(&m.commitments))
+		plain := codec.Append(make([]byte, 0, (c.pairs()+int(c.Blocks))*commitmentBytes), commitmentFields(&m.commitments))
 		err = disk.Replace(c.file(), box.Seal(nil, chunkKind, c.identity(), plain))
 	}, func() {
 		r.writing -= c.pairs()
@@ -138,7 +147,7 @@ func (r *Reserve) write(m *making) {
 		case err != nil:
 			r.Host.Log().Warn("a chunk of the reserve cannot be written", "error", err)
 			r.makeAt = r.Host.Now() + writePause
-		case c.first.Birth != r.id:
+		case c.First.Birth != r.id:
 			r.remove([]*chunk{c})
 		default:
 			r.chunks, r.dirty = append(r.chunks, c), true
@@ -146,28 +155,30 @@ func (r *Reserve) write(m *making) {
 	})
 }
 
-// read unseals a chunk that has been granted to a lane, and deletes its file.
-func (r *Reserve) read(c *chunk, done func([]*lane.Block)) {
-	disk, box, mint := r.Disk, r.Box, r.Mint
-	var blocks []*lane.Block
+// read gives a drawn chunk's nonces their commitments, and deletes its file.
+func (r *Reserve) read(c *chunk, nonces []*safety.Block, done func([]*lane.Block)) {
+	disk, box := r.Disk, r.Box
+	var commitments [][]frost.Commitment
 	var err error
 	r.Host.Work(host.IO, func() {
 		var plain []byte
-		var commitments [][]frost.Commitment
 		if plain, err = disk.Read(c.file()); err == nil {
 			plain, err = box.Open(nil, chunkKind, c.identity(), plain)
 		}
 		if err == nil {
 			err = codec.Decode(plain, commitmentFields(&commitments))
 		}
-		if err == nil && len(commitments) == int(c.blocks) {
-			for i := range c.blocks {
-				blocks = append(blocks, mint.Block(c.block(i), &c.fresh, commitments[i]))
-			}
-		}
 	}, func() {
 		if err != nil {
 			r.Host.Log().Warn("a chunk of the reserve is damaged, so its nonces are burned", "error", err)
+		}
+		var blocks []*lane.Block
+		for i, b := range nonces {
+			if err == nil && len(commitments) == len(nonces) {
+				blocks = append(blocks, lane.NewBlock(b, commitments[i]))
+			} else {
+				b.Erase()
+			}
 		}
 		r.remove([]*chunk{c})
 		done(blocks)
@@ -176,7 +187,7 @@ func (r *Reserve) read(c *chunk, done func([]*lane.Block)) {
 
 func commitmentFields(blocks *[][]frost.Commitment) func(*codec.Codec) {
 	return func(c *codec.Codec) {
-		codec.List(c, blocks, maxChunkBlocks, func(block *[]frost.Commitment, c *codec.Codec) {
+		codec.List(c, blocks, safety.MaxChunkBlocks, func(block *[]frost.Commitment, c *codec.Codec) {
 			codec.List(c, block, ident.MaxBlockSize, wire.CommitmentFields)
 		})
 	}
@@ -187,7 +198,7 @@ func (r *Reserve) remove(chunks []*chunk) {
 	var names []string
 	for _, c := range chunks {
 		names = append(names, c.file())
-		clear(c.fresh[:])
+		clear(c.Fresh[:])
 	}
 	r.removeFiles(names)
 }

@@ -31,21 +31,24 @@ func (r *Reserve) Unfinished() bool { return r.making != nil }
 // Make generates one more block in the background, and then calls done.
 func (r *Reserve) Make(done func()) {
 	if r.making == nil {
-		c := &chunk{blocks: uint32(r.ChunkBlocks), blockSize: uint32(r.BlockSize), confirmed: true}
-		c.first.Party, c.first.Birth, c.first.Index = r.Self.Party, r.id, uint32(r.nextIndex)
-		r.nextIndex += uint64(c.blocks)
-		r.Host.Random(c.fresh[:])
-		r.making = &making{chunk: c, commitments: make([][]frost.Commitment, c.blocks)}
+		c := &chunk{confirmed: true}
+		if !r.Incarnation.NewChunk(&c.Chunk, r.id, r.nextIndex, uint32(r.ChunkBlocks), uint32(r.BlockSize)) {
+			r.makeAt = r.Host.Now() + writePause // a move is due, which brings new serials
+			r.Host.After(0, done)
+			return
+		}
+		r.nextIndex += uint64(c.Blocks)
+		r.making = &making{chunk: c, commitments: make([][]frost.Commitment, c.Blocks)}
 	}
-	m, i, mint := r.making, r.making.started, r.Mint
-	if m.started++; m.started == m.chunk.blocks {
+	m, i, in := r.making, r.making.started, r.Incarnation
+	if m.started++; m.started == m.chunk.Blocks {
 		r.making = nil
 		r.writing += m.chunk.pairs()
 	}
 	r.Host.Work(host.Background, func() {
-		m.commitments[i] = mint.Commit(m.chunk.block(i), &m.chunk.fresh, int(m.chunk.blockSize))
+		m.commitments[i] = in.CommitChunk(&m.chunk.Chunk, i)
 	}, func() {
-		if m.finished++; m.finished == m.chunk.blocks {
+		if m.finished++; m.finished == m.chunk.Blocks {
 			r.write(m)
 		}
 		done()

@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety"
 )
 
 const (
@@ -76,8 +77,8 @@ func (r *Reserve) Surveyed(from ident.Peer, m *wire.Surveyed) {
 
 // candidates is a panel of every other party that is up.
 func (r *Reserve) candidates() ident.Panel {
-	panel := ident.Panel{Kind: ident.KindReserve, Cell: r.Self.Cell, Owner: r.Self.Party}
-	for peer := range r.Links.Live(r.Cluster.Everyone().Without(r.Self.Party)) {
+	panel := ident.Panel{Kind: ident.KindReserve, Cell: r.self.Cell, Owner: r.self.Party}
+	for peer := range r.Links.Live(r.Cluster.Everyone().Without(r.self.Party)) {
 		panel.Seats = append(panel.Seats, ident.Seat{Party: peer.Party, Incarnation: peer.Incarnation})
 	}
 	return panel
@@ -133,7 +134,17 @@ func (r *Reserve) considerMove() {
 func (r *Reserve) move(panel ident.Panel) {
 	chunks := r.chunks
 	r.chunks, r.inMove = nil, pairsOf(chunks)
-	r.withdraw(wire.ClaimMove, panel.ID(), chunks, func(granted, refused []*chunk) { r.adopt(panel, granted, refused) })
+	r.withdraw(wire.ClaimMove, panel.ID(), chunks, func(w *safety.Withdrawal) {
+		var granted, refused []*chunk
+		for i, c := range chunks {
+			if custody, ok := w.Moved(i); ok {
+				c.Custody, granted = custody, append(granted, c)
+			} else {
+				refused = append(refused, c)
+			}
+		}
+		r.adopt(panel, granted, refused)
+	})
 }
 
 // adopt makes panel the reserve's, with the chunks that were granted to it.

@@ -9,52 +9,38 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/panels"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // Config is what a reserve is built from.
 type Config struct {
-	Host    host.Host
-	Disk    host.Disk
-	Box     *seal.Box
-	Mint    lane.Mint
-	Self    ident.Peer
-	Cluster ident.Cluster
-	Links   *presence.Links
+	Host        host.Host
+	Disk        host.Disk
+	Box         *seal.Box
+	Incarnation *safety.Incarnation
+	Cluster     ident.Cluster
+	Links       *presence.Links
 	// BlockSize and ChunkBlocks give the shape of new chunks.
 	BlockSize, ChunkBlocks int
 }
 
 // chunk is consecutive blocks that are stored, moved and drawn together.
 type chunk struct {
-	first     ident.Block
-	blocks    uint32
-	blockSize uint32
-	fresh     lane.Fresh
+	safety.Chunk
 	confirmed bool // enough seats have said that it is unclaimed
 }
 
-func (c *chunk) pairs() int { return int(c.blocks * c.blockSize) }
-
-func (c *chunk) span() ident.Span {
-	return ident.Span{Block: c.first, Count: c.blocks * ident.MaxBlockSize}
-}
-
-func (c *chunk) block(i uint32) ident.Block {
-	id := c.first
-	id.Index += i
-	return id
-}
+func (c *chunk) pairs() int { return int(c.Blocks * c.BlockSize) }
 
 func spansOf(chunks []*chunk) []ident.Span {
 	spans := make([]ident.Span, len(chunks))
 	for i, c := range chunks {
-		spans[i] = c.span()
+		spans[i] = c.Span()
 	}
 	return spans
 }
@@ -63,8 +49,9 @@ func spansOf(chunks []*chunk) []ident.Span {
 type Reserve struct {
 	Config
 	// Opener opens the reserve's panels. The party hands it their replies.
-	Opener witness.Opener
+	Opener panels.Opener
 
+	self      ident.Peer
 	panel     ident.Panel // empty until the first is opened
 	id        ident.PanelID
 	chunks    []*chunk // oldest first
@@ -89,7 +76,7 @@ type Reserve struct {
 
 // Open reads the reserve from the disk. It blocks. Whatever cannot be read is burned.
 func Open(cfg Config) *Reserve {
-	r := &Reserve{Config: cfg, Opener: witness.Opener{Host: cfg.Host}, claims: map[wire.Ticket]*claim{}}
+	r := &Reserve{Config: cfg, self: cfg.Incarnation.Self(), Opener: panels.Opener{Host: cfg.Host}, claims: map[wire.Ticket]*claim{}}
 	r.load()
 	// A restored or cloned disk would name new blocks as another run already has,
 	// and the seats would grant only one of each. A jump makes that rare.

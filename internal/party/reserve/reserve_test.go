@@ -12,7 +12,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 const (
@@ -25,9 +25,10 @@ var fourOfSeven = ident.Cluster{Threshold: 4, Parties: 7}
 // bench is parties 2 to 7, as witnesses of party 1's reserve.
 type bench struct {
 	*testing.T
-	runs  byte
-	peers [8]ident.Peer
-	seats [8]*witness.Seats
+	starts byte
+	peers  [8]ident.Peer
+	seats  [8]*safety.Incarnation
+	keys   [8]*safety.Channels
 	// down parties do not beat. Mute ones beat and do not answer. Deniers say that all is taken.
 	down, mute, deniers ident.PartySet
 }
@@ -40,17 +41,17 @@ func newBench(t *testing.T) *bench {
 	return b
 }
 
-func (b *bench) newRun(p ident.Party) ident.Peer {
-	b.runs++
-	return ident.Peer{Party: p, Incarnation: ident.Incarnation{b.runs}}
+func (b *bench) incarnate(p ident.Party) *safety.Incarnation {
+	b.starts++
+	return safety.Clone(safety.Config{Cluster: fourOfSeven, Party: p, Secret: &seal.Key{2}}, &seal.Key{1: b.starts})
 }
 
 func (b *bench) restart(p ident.Party) {
-	b.peers[p] = b.newRun(p)
-	b.seats[p] = witness.NewSeats(b.peers[p], fourOfSeven)
+	b.seats[p] = b.incarnate(p)
+	b.peers[p], b.keys[p] = b.seats[p].Self(), safety.NewChannels(&seal.Key{1: b.starts})
 }
 
-// keeper is one run of party 1.
+// keeper is one incarnation of party 1.
 type keeper struct {
 	*reserve.Reserve
 	bench *bench
@@ -59,10 +60,10 @@ type keeper struct {
 }
 
 func (b *bench) start(disk *memdisk.Disk) *keeper {
-	self := b.newRun(1)
-	k := &keeper{bench: b, host: hosttest.New(uint64(b.runs)), disk: disk}
+	self := b.incarnate(1)
+	k := &keeper{bench: b, host: hosttest.New(uint64(b.starts)), disk: disk}
 	k.Reserve = reserve.Open(reserve.Config{
-		Host: k.host, Disk: disk, Box: seal.NewBox(&seal.Key{1}, 1, 0), Mint: lane.Mint{Secret: &seal.Key{2}}, Self: self, Cluster: fourOfSeven,
+		Host: k.host, Disk: disk, Box: seal.NewBox(&seal.Key{1}, 1, 0), Incarnation: self, Cluster: fourOfSeven,
 		Links: presence.NewLinks(k.host, func(*presence.Link) wire.Beat { return wire.Beat{} }), BlockSize: 2, ChunkBlocks: 2,
 	})
 	return k
@@ -97,7 +98,7 @@ func (k *keeper) pass(d time.Duration) {
 }
 
 func (k *keeper) answer(from ident.Peer, message wire.Message) {
-	b, p := k.bench, from.Party
+	b, p, self := k.bench, from.Party, k.Incarnation.Self()
 	if from != b.peers[p] || b.down.Has(p) || b.mute.Has(p) && message.Type() != wire.TypeBeat {
 		return
 	}
@@ -105,19 +106,20 @@ func (k *keeper) answer(from ident.Peer, message wire.Message) {
 	case *wire.Beat:
 		k.Links.Take(k.Links.Find(from), &wire.Beat{Sent: k.host.Now(), Echo: m.Sent, Next: m.Next})
 	case *wire.OpenSeat:
-		k.Opener.Opened(from, &wire.SeatOpened{Ticket: m.Ticket, Number: b.seats[p].Open(k.Self, m.Kind).Number})
+		k.Opener.Opened(from, &wire.SeatOpened{Ticket: m.Ticket, Number: b.seats[p].Seats().Open(self, m.Kind).Number()})
 	case *wire.Join:
-		b.seats[p].Join(k.Self, m.Panel)
+		b.seats[p].Seats().Join(self, m.Panel)
 		k.Opener.Joined(from, &wire.Joined{Ticket: m.Ticket})
 	case *wire.Withdrawal:
-		receipt := reserve.Witness(b.seats[p], k.Self, m)
+		receipt := b.seats[p].Witness(self, m)
 		if b.deniers.Has(p) {
 			receipt.Granted = nil
+			b.keys[p].Issue(from, self, receipt)
 		}
-		k.Receipt(from, receipt)
-		k.Receipt(from, receipt) // a second copy must count for nothing
+		k.Receipt(m.Ticket, k.Incarnation.Verify(from, receipt))
+		k.Receipt(m.Ticket, k.Incarnation.Verify(from, receipt)) // a second copy must count for nothing
 	case *wire.Survey:
-		report := reserve.Report(b.seats[p], k.Self, m)
+		report := b.seats[p].Survey(self, m)
 		if b.deniers.Has(p) {
 			report.Free = nil
 		}
@@ -287,16 +289,17 @@ func TestDamageBurnsNoncesAndNothingElse(t *testing.T) {
 }
 
 func TestAWitnessGrantsOnlyTheOwnersOwnSerials(t *testing.T) {
-	seats, owner := witness.NewSeats(ident.Peer{Party: 2}, fourOfSeven), ident.Peer{Party: 1}
+	in, owner := new(bench).incarnate(2), ident.Peer{Party: 1}
+	seats := in.Seats()
 	panel := ident.Panel{Kind: ident.KindReserve, Owner: 1}
-	number := seats.Open(owner, ident.KindReserve).Number
+	number := seats.Open(owner, ident.KindReserve).Number()
 	for p := range fourOfSeven.Everyone().Without(1).All() {
-		panel.Seats = append(panel.Seats, ident.Seat{Party: p, Number: number})
+		panel.Seats = append(panel.Seats, ident.Seat{Party: p, Incarnation: in.Self().Incarnation, Number: number})
 	}
 	seats.Join(owner, panel)
 	granted := func(from ident.Party, kind wire.ClaimKind, of ident.Party) bool {
 		m := &wire.Withdrawal{Kind: kind, Panel: panel.ID(), Spans: []ident.Span{{Block: ident.Block{Party: of}, Count: 1}}}
-		return reserve.Witness(seats, ident.Peer{Party: from}, m).Granted.Has(0)
+		return in.Witness(ident.Peer{Party: from}, m).Granted.Has(0)
 	}
 	if granted(3, wire.ClaimDraw, 1) || granted(3, wire.ClaimDraw, 3) || granted(1, wire.ClaimDraw, 3) || granted(1, wire.ClaimSpend, 1) {
 		t.Error("a claim was granted that is not the owner's withdrawal")

@@ -12,7 +12,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 const testChunks = 3
@@ -22,18 +22,25 @@ var fourOfSeven = ident.Cluster{Threshold: 4, Parties: 7}
 // witnesses is parties 2 to 7.
 type witnesses struct {
 	peers [8]ident.Peer
-	seats [8]*witness.Seats
+	seats [8]*safety.Incarnation
+	lives [8]byte
+}
+
+func seedOf(p ident.Party, life byte) *seal.Key { return &seal.Key{1: byte(p), 2: life} }
+
+func incarnate(p ident.Party, life byte) *safety.Incarnation {
+	return safety.Clone(safety.Config{Cluster: fourOfSeven, Party: p, Secret: &seal.Key{}}, seedOf(p, life))
 }
 
 func (ws *witnesses) restart(parties ...ident.Party) {
 	for _, p := range parties {
-		ws.peers[p].Party = p
-		ws.peers[p].Incarnation[0]++
-		ws.seats[p] = witness.NewSeats(ws.peers[p], fourOfSeven)
+		ws.lives[p]++
+		ws.seats[p] = incarnate(p, ws.lives[p])
+		ws.peers[p] = ws.seats[p].Self()
 	}
 }
 
-// owner is one run of party 1.
+// owner is one incarnation of party 1.
 type owner struct {
 	*Reserve
 	*witnesses
@@ -48,8 +55,8 @@ type owner struct {
 func startOwner(ws *witnesses, life byte, disk *memdisk.Disk) *owner {
 	o := &owner{witnesses: ws, h: hosttest.New(uint64(life)), disk: disk}
 	o.Reserve = Open(Config{
-		Host: o.h, Disk: disk, Box: seal.NewBox(&seal.Key{}, 1, 0), Mint: lane.Mint{Secret: &seal.Key{}},
-		Self: ident.Peer{Party: 1, Incarnation: ident.Incarnation{life}}, Cluster: fourOfSeven,
+		Host: o.h, Disk: disk, Box: seal.NewBox(&seal.Key{}, 1, 0),
+		Incarnation: incarnate(1, life), Cluster: fourOfSeven,
 		Links: presence.NewLinks(o.h, func(*presence.Link) wire.Beat { return wire.Beat{} }), BlockSize: 1, ChunkBlocks: 1,
 	})
 	o.run(time.Second)
@@ -106,24 +113,32 @@ func (o *owner) answer(peer ident.Peer, message wire.Message) {
 	case *wire.Beat:
 		o.Links.Take(o.Links.Find(peer), &wire.Beat{Sent: m.Sent, Echo: m.Sent, Next: time.Second})
 	case *wire.OpenSeat:
-		o.Opener.Opened(peer, &wire.SeatOpened{Ticket: m.Ticket, Number: seats.Open(o.Self, m.Kind).Number})
+		o.Opener.Opened(peer, &wire.SeatOpened{Ticket: m.Ticket, Number: seats.Seats().Open(o.self, m.Kind).Number()})
 	case *wire.Join:
-		if seats.Join(o.Self, m.Panel) != nil {
+		if seats.Seats().Join(o.self, m.Panel) != nil {
 			o.Opener.Joined(peer, &wire.Joined{Ticket: m.Ticket})
 		}
 	case *wire.Survey:
-		report := Report(seats, o.Self, m)
+		report := seats.Survey(o.self, m)
 		if peer.Party == o.slanderer {
 			report.Free = nil
 		}
 		o.Surveyed(peer, report)
 	case *wire.Withdrawal:
 		if o.tamper != nil {
-			o.tamper(peer, Witness(seats, o.Self, m))
+			o.tamper(peer, seats.Witness(o.self, m))
 		} else {
-			o.Receipt(peer, Witness(seats, o.Self, m))
+			o.hear(peer, seats.Witness(o.self, m))
 		}
 	}
+}
+
+// hear has the latest life of a party authenticate a receipt, whatever it says.
+func (o *owner) hear(from ident.Peer, r *wire.Receipt) {
+	keys := safety.NewChannels(seedOf(from.Party, o.lives[from.Party]))
+	from.Incarnation = keys.Incarnation()
+	keys.Issue(from, o.self, r)
+	o.Receipt(r.Ticket, o.Incarnation.Verify(from, r))
 }
 
 // draws reports whether the oldest chunk came out.
@@ -135,19 +150,19 @@ func (o *owner) draws() (out bool) {
 
 func TestADrawNeedsFiveSeats(t *testing.T) {
 	for instead, fifth := range map[string]func(*owner, ident.Peer, *wire.Receipt){
-		"":           func(o *owner, from ident.Peer, r *wire.Receipt) { o.Receipt(from, r) },
+		"":           func(o *owner, from ident.Peer, r *wire.Receipt) { o.hear(from, r) },
 		"silence":    func(*owner, ident.Peer, *wire.Receipt) {},
-		"a repeat":   func(o *owner, _ ident.Peer, r *wire.Receipt) { o.Receipt(o.peers[2], r) },
-		"a refusal":  func(o *owner, from ident.Peer, r *wire.Receipt) { r.Granted = nil; o.Receipt(from, r) },
-		"a mismatch": func(o *owner, from ident.Peer, r *wire.Receipt) { r.Claim[0]++; o.Receipt(from, r) },
-		"a stranger": func(o *owner, from ident.Peer, r *wire.Receipt) { from.Incarnation[0]++; o.Receipt(from, r) },
+		"a repeat":   func(o *owner, _ ident.Peer, r *wire.Receipt) { o.hear(o.peers[2], r) },
+		"a refusal":  func(o *owner, from ident.Peer, r *wire.Receipt) { r.Granted = nil; o.hear(from, r) },
+		"a mismatch": func(o *owner, from ident.Peer, r *wire.Receipt) { r.Claim[0]++; o.hear(from, r) },
+		"a stranger": func(o *owner, from ident.Peer, r *wire.Receipt) { o.lives[from.Party]++; o.hear(from, r) },
 	} {
 		o := stocked(t)
 		o.tamper = func(from ident.Peer, r *wire.Receipt) {
 			if from.Party == 6 {
 				fifth(o, from, r)
 			} else if from.Party < 6 {
-				o.Receipt(from, r)
+				o.hear(from, r)
 			}
 		}
 		if got := o.draws(); got != (instead == "") {
@@ -173,7 +188,7 @@ func TestAWithdrawalNamesItsDrawerAndTarget(t *testing.T) {
 		{}, {by: ident.Incarnation{1}}, {Withdrawal: wire.Withdrawal{Target: ident.PanelID{1}}},
 		{Withdrawal: wire.Withdrawal{Kind: wire.ClaimMove}}, {Withdrawal: wire.Withdrawal{Spans: make([]ident.Span, 1)}},
 	} {
-		receipt := Witness(witness.NewSeats(ident.Peer{}, fourOfSeven), ident.Peer{Incarnation: c.by}, &c.Withdrawal)
+		receipt := incarnate(2, 1).Witness(ident.Peer{Incarnation: c.by}, &c.Withdrawal)
 		if claims[receipt.Claim] = true; len(claims) != i+1 {
 			t.Fatalf("case %d repeats a claim", i)
 		}
@@ -201,7 +216,7 @@ func TestAMovedChunkIsGoneFromTheOldPanel(t *testing.T) {
 	if o.Status().Nonces != testChunks || o.id == old {
 		t.Fatalf("the reserve is %+v", o.Status())
 	}
-	if Witness(o.seats[2], o.Self, &wire.Withdrawal{Kind: wire.ClaimDraw, Panel: old, Spans: spans}).Granted.Has(0) {
+	if o.seats[2].Witness(o.self, &wire.Withdrawal{Kind: wire.ClaimDraw, Panel: old, Spans: spans}).Granted.Has(0) {
 		t.Error("the old panel would still grant it")
 	}
 }

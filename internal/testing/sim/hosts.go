@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator"
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
 )
 
@@ -80,8 +81,8 @@ func (w *world) boot(coordinators uint16) {
 }
 
 func (w *world) startParty(number ident.Party, d *disk) *process {
-	p, f, runSeed := w.newProcess(w.newSeed()), w.fixture, w.newSeed()
-	p.disk, p.peer = d, ident.Peer{Party: number, Incarnation: witness.NewRun(runSeed).Incarnation()}
+	p, f, runSeed := w.newProcess(w.newSeed()), w.fixture, seal.Key(w.newSeed())
+	p.disk, p.peer = d, ident.Peer{Party: number, Incarnation: safety.NewChannels(&runSeed).Incarnation()}
 	w.say("start %v", p)
 	if w.attackers.cloneable.Has(number) {
 		p.firstDisk = d.twin()
@@ -89,14 +90,14 @@ func (w *world) startParty(number ident.Party, d *disk) *process {
 	cfg := party.Config{Manifest: f.Manifest, Secret: f.Parties[number-1], Policy: f.Policies[number-1], Tuning: w.tuning}
 	lies, lying := w.attackers.lies, w.attackers.liars.Has(number)
 	p.step(func(p *process) {
-		cfg.Run = witness.NewRun(runSeed)
+		cfg.Incarnation = safety.Clone(party.Identity(f.Manifest, cfg.Secret, 0), &runSeed)
 		if !lying {
 			p.party = party.New(p, p.disk, cfg)
 			p.machine = p.party
 			return
 		}
 		w.referee.Threat.Broken = w.referee.Threat.Broken.With(number)
-		lies.Self, lies.Run, lies.Member = p.peer, cfg.Run, keys.NewMember(f.Manifest, cfg.Secret)
+		lies.Self, lies.Channels, lies.Member = p.peer, safety.NewChannels(&runSeed), keys.NewMember(f.Manifest, cfg.Secret)
 		p.liar = hostile.NewLiar(p, lies)
 		p.party = party.New(p.liar, p.disk, cfg)
 		p.machine = p.liar.Wrap(p.party)

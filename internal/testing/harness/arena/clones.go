@@ -52,7 +52,7 @@ type clone struct {
 func (a *Arena) Clone(p *Party, copies int) (c *Clones, err error) {
 	p.Kill()
 	seed := rand.Uint64()
-	c = &Clones{record: a.Record, self: ident.Peer{Party: p.Number(), Incarnation: hosted.RunOf(seed).Incarnation()}}
+	c = &Clones{record: a.Record, self: ident.Peer{Party: p.Number(), Incarnation: hosted.IncarnationOf(seed)}}
 	for i := range copies {
 		c.copies = append(c.copies, &clone{name: capture.Process{Peer: c.self, Copy: i}, wake: make(chan struct{}, 1)})
 	}

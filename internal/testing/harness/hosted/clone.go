@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/node/config"
@@ -15,7 +16,7 @@ import (
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -39,11 +40,15 @@ type Event struct {
 	Message []byte
 }
 
-// RunOf is the incarnation of the clones with this seed.
-func RunOf(seed uint64) *witness.Run {
-	var random [32]byte
-	hosttest.New(^seed).Random(random[:])
-	return witness.NewRun(random)
+// IncarnationOf is the incarnation of the clones with this seed.
+func IncarnationOf(seed uint64) ident.Incarnation {
+	return safety.NewChannels(keyOf(seed)).Incarnation()
+}
+
+func keyOf(seed uint64) *seal.Key {
+	key := new(seal.Key)
+	hosttest.New(^seed).Random(key[:])
+	return key
 }
 
 // CloneCommand runs a party whose every step follows from a seed and from the
@@ -62,7 +67,8 @@ func CloneCommand() *cobra.Command {
 		}
 		h := hosttest.New(seed)
 		p := party.New(h, memdisk.New(h.Time), party.Config{
-			Manifest: m, Secret: own, Cell: cfg.Cell, Run: RunOf(seed), Policy: signed, Tuning: daemon.Tuning(cfg),
+			Manifest: m, Secret: own, Policy: signed, Tuning: daemon.Tuning(cfg),
+			Incarnation: safety.Clone(party.Identity(m, own, cfg.Cell), keyOf(seed)),
 		})
 		if err := follow(h, p, gob.NewDecoder(cmd.InOrStdin()), gob.NewEncoder(cmd.OutOrStdout())); !errors.Is(err, io.EOF) {
 			return err

@@ -8,12 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -64,13 +65,13 @@ func LiarCommand() *cobra.Command {
 		if lying.Lies, err = hostile.ParseLies(lies); err != nil {
 			return err
 		}
-		var seed [32]byte
+		var seed seal.Key
 		rand.Read(seed[:])
-		lying.Run, lying.Member = witness.NewRun(seed), keys.NewMember(m, own)
-		lying.Self = ident.Peer{Cell: cfg.Cell, Party: own.Number, Incarnation: lying.Run.Incarnation()}
+		lying.Channels, lying.Member = safety.NewChannels(&seed), keys.NewMember(m, own)
+		lying.Self = ident.Peer{Cell: cfg.Cell, Party: own.Number, Incarnation: lying.Channels.Incarnation()}
 		var liar *hostile.Liar
 		return daemon.RunParty(cmd.Context(), cfg, daemon.Hooks{
-			Seed: &seed,
+			Start: func(cfg safety.Config) *safety.Incarnation { return safety.Clone(cfg, &seed) },
 			Host: func(h host.Host) host.Host {
 				liar = hostile.NewLiar(h, lying)
 				return liar

@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // The simulator's scenarios run every lie and trick against real machines.
@@ -54,16 +55,16 @@ func TestALiarVouchesForAnyClaimAndTwoDoNotFloodEachOther(t *testing.T) {
 	var liars [2]*Liar
 	var hosts [2]*hosttest.Host
 	for i := range liars {
-		run := witness.NewRun([32]byte{1: byte(i)})
+		run := safety.NewChannels(&seal.Key{1: byte(i)})
 		self := ident.Peer{Party: ident.Party(i + 1), Incarnation: run.Incarnation()}
 		hosts[i] = hosttest.New(uint64(i))
-		liars[i] = NewLiar(hosts[i], LiarConfig{Lies: GrantAll, Rate: 1, Self: self, Run: run})
+		liars[i] = NewLiar(hosts[i], LiarConfig{Lies: GrantAll, Rate: 1, Self: self, Channels: run})
 	}
 	a, b := liars[0], liars[1]
 	a.Send(b.Self, &wire.Receipt{Kind: wire.ClaimSpend, Claim: ident.Digest{7}, Granted: wire.NewBits(1), JournalLength: 1})
 	b.hear(a.Self, hosts[0].Outbox[0].Message)
 	echo := hosts[1].Outbox[0].Message.(*wire.Receipt)
-	if !a.Run.Authentic(b.Self, a.Self, echo) || echo.Claim != (ident.Digest{7}) || !echo.Granted.Has(0) {
+	if !a.Channels.Authentic(b.Self, a.Self, echo) || echo.Claim != (ident.Digest{7}) || !echo.Granted.Has(0) {
 		t.Errorf("the echo is %+v", echo)
 	}
 	a.Lies = AllLies

@@ -9,7 +9,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety/witness"
+	"keelway.example/oncesig/internal/safety"
 )
 
 // Lies is a set of ways in which a party lies.
@@ -57,9 +57,9 @@ type LiarConfig struct {
 	Lies Lies
 	// Rate is the share of its chances to lie that it takes, from 0 to 1.
 	Rate float64
-	// Self and Run are those of the party inside.
-	Self ident.Peer
-	Run  *witness.Run
+	// Self and Channels are those of the party inside.
+	Self     ident.Peer
+	Channels *safety.Channels
 	// Member, from keys.NewMember, signs bad dealings.
 	Member *dkg.Member
 }
@@ -115,10 +115,13 @@ func (l *Liar) hear(from ident.Peer, m wire.Message) {
 	}
 }
 
+// echoLength is the journal length in a receipt that is made up, which thus passes for synced.
+const echoLength = 1 << 62
+
 func (l *Liar) hearReceipt(from ident.Peer, m *wire.Receipt) {
-	// Echoes have no journal length and reflections no valid MAC. Answering
+	// Echoes have a length of their own and reflections no valid MAC. Answering
 	// them would have two liars flood each other.
-	if m.Kind != wire.ClaimSpend || m.JournalLength == 0 || !l.Run.Authentic(from, l.Self, m) {
+	if m.Kind != wire.ClaimSpend || m.JournalLength == echoLength || !l.Channels.Authentic(from, l.Self, m) {
 		return
 	}
 	if slices.ContainsFunc(l.heard, func(old *wire.Receipt) bool { return old.MAC == m.MAC }) {
@@ -130,7 +133,7 @@ func (l *Liar) hearReceipt(from ident.Peer, m *wire.Receipt) {
 	// The peer's own receipt says which claim it wants to hear of.
 	if !slices.Contains(l.vouched, voucher{from, m.Ticket, m.Claim}) && l.tells(GrantAll) {
 		echo := *m
-		echo.JournalLength = 0
+		echo.JournalLength = echoLength
 		l.sendReceipt(from, &echo)
 	}
 }
@@ -157,10 +160,10 @@ func (l *Liar) sendReceipt(to ident.Peer, m *wire.Receipt) {
 		case 1:
 			m.Granted = nil
 		default:
-			m.JournalLength <<= 20
+			m.JournalLength = max(m.JournalLength, m.JournalLength<<20)
 		}
 	}
-	l.Run.Issue(l.Self, to, m)
+	l.Channels.Issue(l.Self, to, m)
 	l.Host.Send(to, m)
 }
 

@@ -9,10 +9,10 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -24,22 +24,16 @@ import (
 
 var errDerivation = errors.New("the party no longer derives nonces as the harness does")
 
-// chunk is some blocks of a reserve.
-type chunk struct {
-	first        ident.Block
-	blocks, size uint32
-	fresh        lane.Fresh
-}
-
-func deedFields(chunks *[]chunk) func(*codec.Codec) {
+func deedFields(chunks *[]safety.Chunk) func(*codec.Codec) {
 	return func(c *codec.Codec) {
 		wire.PanelFields(new(ident.Panel), c)
 		codec.Uint(c, new(uint64))
-		codec.List(c, chunks, wire.MaxSpans, func(ch *chunk, c *codec.Codec) {
-			wire.BlockFields(&ch.first, c)
-			codec.Uint(c, &ch.blocks)
-			codec.Uint(c, &ch.size)
-			c.Fixed(ch.fresh[:])
+		codec.List(c, chunks, wire.MaxSpans, func(ch *safety.Chunk, c *codec.Codec) {
+			wire.BlockFields(&ch.First, c)
+			codec.Uint(c, &ch.Blocks)
+			codec.Uint(c, &ch.BlockSize)
+			c.Fixed(ch.Fresh[:])
+			c.Fixed(ch.Custody[:])
 		})
 	}
 }
@@ -59,21 +53,21 @@ func Nonces(self *secret.Party, cell ident.Cell, dir string) (secrets []leaks.Se
 		return secrets, nil
 	}
 	if err == nil {
-		deed, err = seal.NewBox(self.Sealing(), self.Number, cell).Open(nil, "reserve deed v1", nil, deed)
+		deed, err = seal.NewBox(self.Sealing(), self.Number, cell).Open(nil, "reserve deed v2", nil, deed)
 	}
-	var chunks []chunk
+	var chunks []safety.Chunk
 	if err == nil {
 		err = codec.Decode(deed, deedFields(&chunks))
 	}
 	if err != nil {
 		return secrets, err
 	}
-	mint := lane.Mint{Secret: self.Nonces(), Cell: cell}
+	mint := safety.Start(safety.Config{Secret: self.Nonces(), Cell: cell})
 	for _, ch := range chunks {
-		add(ch.fresh)
-		for id := ch.first; id.Index < ch.first.Index+ch.blocks; id.Index++ {
-			seed, key, d, e := firstPair(mint, id, &ch.fresh)
-			if add(seed, key, [32]byte(d.Bytes()), [32]byte(e.Bytes())); id == ch.first && !solver.Opens(d, mint.Commit(id, &ch.fresh, 1)[0].D) {
+		add(ch.Fresh)
+		for id := ch.First; id.Index < ch.First.Index+ch.Blocks; id.Index++ {
+			seed, key, d, e := firstPair(self.Nonces(), cell, id, &ch.Fresh)
+			if add(seed, key, [32]byte(d.Bytes()), [32]byte(e.Bytes())); id == ch.First && !solver.Opens(d, mint.CommitChunk(&safety.Chunk{First: id, BlockSize: 1, Fresh: ch.Fresh}, 0)[0].D) {
 				return secrets, errDerivation
 			}
 		}
@@ -81,9 +75,9 @@ func Nonces(self *secret.Party, cell ident.Cell, dir string) (secrets []leaks.Se
 	return secrets, nil
 }
 
-func firstPair(mint lane.Mint, id ident.Block, fresh *lane.Fresh) (seed, key [32]byte, d, e curve.Scalar) {
-	serial := id.Append(binary.BigEndian.AppendUint16(nil, uint16(mint.Cell)))
-	seed = mint.Secret.Derive("nonce block", serial, fresh[:])
+func firstPair(nonces *seal.Key, cell ident.Cell, id ident.Block, fresh *seal.Key) (seed, key [32]byte, d, e curve.Scalar) {
+	serial := id.Append(binary.BigEndian.AppendUint16(nil, uint16(cell)))
+	seed = nonces.Derive("nonce block", serial, fresh[:])
 	serialHash := sha256.Sum256(serial)
 	key = sha256.Sum256(slices.Concat([]byte("oncesig nonces v1"), seed[:], serialHash[:]))
 	scalar := func(which byte) curve.Scalar {

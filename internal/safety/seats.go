@@ -1,6 +1,4 @@
-// Package witness holds the one primitive that safety rests on: seats, which
-// live only in RAM and grant each nonce to at most one claim (rules 1 to 3).
-package witness
+package safety
 
 import (
 	"slices"
@@ -16,18 +14,35 @@ const (
 	maxStamps   = 512
 )
 
-// Seat is a piece of RAM that belongs to at most one panel, for good.
+// Seat is a piece of RAM that belongs to at most one panel, for good (rule 1).
 type Seat struct {
-	Number uint64
-	Panel  ident.Panel   // empty until joined
-	ID     ident.PanelID // of Panel
 	// OnDrop, if set, is called when the seat is dropped.
 	OnDrop func()
 
+	_       noCopy
+	number  uint64
+	panel   ident.Panel // empty until joined
+	id      ident.PanelID
+	born    uint32 // blocks, in a lane
 	account account
 	joined  bool
 	dropped bool
 	grants  grants
+}
+
+// Number is the seat's within its incarnation.
+func (s *Seat) Number() uint64 { return s.number }
+
+// ID is its panel's.
+func (s *Seat) ID() ident.PanelID { return s.id }
+
+// Panel returns a copy of its panel, which is empty until it has joined one.
+func (s *Seat) Panel() ident.Panel { return clonePanel(&s.panel) }
+
+func clonePanel(p *ident.Panel) ident.Panel {
+	twin := *p
+	twin.Seats = slices.Clone(p.Seats)
+	return twin
 }
 
 // Dropped reports whether the seat has been given up, and so refuses for ever.
@@ -36,9 +51,9 @@ func (s *Seat) Dropped() bool { return s.dropped }
 // Requester is who asked for the seat, without its incarnation.
 func (s *Seat) Requester() ident.Peer { return s.account.requester }
 
-// Grant records a claim on all the spans, and reports whether it overlaps none
+// grant records a claim on all the spans, and reports whether it overlaps none
 // granted before (rule 2). A refused claim burns its spans just the same.
-func (s *Seat) Grant(spans ...ident.Span) bool {
+func (s *Seat) grant(spans ...ident.Span) bool {
 	granted := s.joined && !s.dropped
 	if !granted {
 		return false
@@ -49,8 +64,8 @@ func (s *Seat) Grant(spans ...ident.Span) bool {
 	return granted
 }
 
-// Free reports whether Grant would succeed.
-func (s *Seat) Free(span ident.Span) bool { return s.joined && !s.dropped && s.grants.free(span) }
+// free reports whether grant would succeed.
+func (s *Seat) free(span ident.Span) bool { return s.joined && !s.dropped && s.grants.free(span) }
 
 // Full reports whether the seat can take no claim on a new panel of birth.
 func (s *Seat) Full() bool { return len(s.grants) >= maxLines }
@@ -76,6 +91,7 @@ func (a account) quota() int {
 
 // Seats is every seat of one incarnation.
 type Seats struct {
+	_        noCopy
 	self     ident.Peer
 	cluster  ident.Cluster
 	last     uint64
@@ -84,7 +100,7 @@ type Seats struct {
 	accounts map[account][]*Seat // least recently used first
 }
 
-// NewSeats returns the seats of a new incarnation: none.
+// NewSeats returns no seats. Only those of an [Incarnation] can grant anything.
 func NewSeats(self ident.Peer, cluster ident.Cluster) *Seats {
 	return &Seats{
 		self: self, cluster: cluster,
@@ -95,8 +111,8 @@ func NewSeats(self ident.Peer, cluster ident.Cluster) *Seats {
 // Open returns a seat whose number this incarnation has never used.
 func (ss *Seats) Open(requester ident.Peer, kind ident.Kind) *Seat {
 	ss.last++
-	s := &Seat{Number: ss.last, grants: grants{}}
-	ss.unjoined[s.Number] = s
+	s := &Seat{number: ss.last, grants: grants{}}
+	ss.unjoined[s.number] = s
 	ss.charge(s, account{requester: requester.Identity(), kind: kind})
 	return s
 }
@@ -112,17 +128,17 @@ func (ss *Seats) Join(requester ident.Peer, panel ident.Panel) *Seat {
 	if s == nil || s.account != (account{requester: requester.Identity(), kind: panel.Kind}) {
 		return nil
 	}
-	delete(ss.unjoined, s.Number)
-	s.Panel, s.ID, s.joined = panel, panel.ID(), true
-	ss.byPanel[s.ID] = s
+	delete(ss.unjoined, s.number)
+	s.panel, s.id, s.joined = clonePanel(&panel), panel.ID(), true
+	ss.byPanel[s.id] = s
 	ss.charge(s, account{requester: requester.Identity(), kind: panel.Kind, joined: true})
 	return s
 }
 
-// Reserve returns this incarnation's seat in one of owner's reserves, or nil.
-func (ss *Seats) Reserve(id ident.PanelID, owner ident.Party) *Seat {
+// reserve returns this incarnation's seat in one of owner's reserves, or nil.
+func (ss *Seats) reserve(id ident.PanelID, owner ident.Party) *Seat {
 	s := ss.byPanel[id]
-	if s == nil || s.Panel.Kind != ident.KindReserve || s.Panel.Owner != owner {
+	if s == nil || s.panel.Kind != ident.KindReserve || s.panel.Owner != owner {
 		return nil
 	}
 	ss.charge(s, s.account)
@@ -135,8 +151,8 @@ func (ss *Seats) Drop(s *Seat) {
 		return
 	}
 	s.dropped, s.grants = true, nil
-	delete(ss.unjoined, s.Number)
-	delete(ss.byPanel, s.ID)
+	delete(ss.unjoined, s.number)
+	delete(ss.byPanel, s.id)
 	ss.uncharge(s)
 	if s.OnDrop != nil {
 		s.OnDrop()

@@ -1,4 +1,5 @@
-package witness
+// Package panels opens panels on other processes' seats.
+package panels
 
 import (
 	"time"

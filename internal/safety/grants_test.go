@@ -1,4 +1,4 @@
-package witness
+package safety
 
 import (
 	"math/rand/v2"

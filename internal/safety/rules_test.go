@@ -1,17 +1,18 @@
-package witness
+package safety
 
 import (
 	"math/rand/v2"
 	"testing"
 
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 var fourOfSeven = ident.Cluster{Threshold: 4, Parties: 7}
 
-func runOf(p ident.Party, life byte) (*Run, ident.Peer) {
-	run := NewRun([32]byte{1: byte(p), 2: life})
+func runOf(p ident.Party, life byte) (*Channels, ident.Peer) {
+	run := NewChannels(&seal.Key{1: byte(p), 2: life})
 	return run, ident.Peer{Party: p, Incarnation: run.Incarnation()}
 }
 
@@ -29,7 +30,7 @@ func reserveWith(seat *Seat, otherNumbers uint64) ident.Panel {
 		_, peer := runOf(p, 0)
 		panel.Seats = append(panel.Seats, ident.Seat{Party: p, Incarnation: peer.Incarnation, Number: otherNumbers})
 	}
-	panel.Seats[0].Number = seat.Number
+	panel.Seats[0].Number = seat.number
 	return panel
 }
 
@@ -61,11 +62,11 @@ func TestADroppedSeatRefusesForEver(t *testing.T) {
 	seats, owner := witnessing()
 	seat := joined(t, seats, owner)
 	seats.Drop(seat)
-	if seat.Grant(spanAt(0, 0, 1)) || seat.Free(spanAt(0, 0, 1)) || seats.Reserve(seat.ID, 1) != nil {
+	if seat.grant(spanAt(0, 0, 1)) || seat.free(spanAt(0, 0, 1)) || seats.reserve(seat.id, 1) != nil {
 		t.Error("the dropped seat still serves")
 	}
 	seats.Open(owner, ident.KindReserve)
-	if seats.Join(owner, seat.Panel) != nil {
+	if seats.Join(owner, seat.panel) != nil {
 		t.Error("a new seat took the dropped one's place")
 	}
 }
@@ -76,7 +77,7 @@ func TestASeatIsNotHandedOnToTheNextIncarnation(t *testing.T) {
 	_, successor := runOf(2, 1)
 	seats = NewSeats(successor, fourOfSeven)
 	seats.Open(owner, ident.KindReserve)
-	if seats.Join(owner, old.Panel) != nil {
+	if seats.Join(owner, old.panel) != nil {
 		t.Error("a restarted party sat down in its old seat")
 	}
 }
@@ -97,7 +98,7 @@ func TestASeatGrantsExactlyTheClaimsThatOverlapNone(t *testing.T) {
 					claimed[[2]uint32{birth, serial}] = true
 				}
 			}
-			if got := seat.Grant(spans...); got != want {
+			if got := seat.grant(spans...); got != want {
 				t.Fatalf("Grant(%v) = %t", spans, got)
 			}
 		}
@@ -113,7 +114,7 @@ func TestAFullSeatForgetsNoGrant(t *testing.T) {
 		seat := joined(t, seats, owner)
 		var granted []ident.Span
 		for i := range 2 * max(maxIntervals, maxLines) {
-			if seat.Grant(nth(i)) {
+			if seat.grant(nth(i)) {
 				granted = append(granted, nth(i))
 			}
 		}
@@ -121,7 +122,7 @@ func TestAFullSeatForgetsNoGrant(t *testing.T) {
 			t.Fatalf("%s: only %d grants", name, len(granted))
 		}
 		for _, span := range granted {
-			if seat.Grant(span) {
+			if seat.grant(span) {
 				t.Fatalf("%s: %v was granted twice", name, span)
 			}
 		}

@@ -1,11 +1,11 @@
-package witness
+package safety
 
 import (
 	"fmt"
 	"strings"
 	"testing"
 
-	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -28,30 +28,30 @@ func reserveAt(number uint64) ident.Panel {
 }
 
 func seatedReserve(ss *Seats) *Seat {
-	return ss.Join(seatOwner, reserveAt(ss.Open(seatOwner, ident.KindReserve).Number))
+	return ss.Join(seatOwner, reserveAt(ss.Open(seatOwner, ident.KindReserve).number))
 }
 
 func TestASeatGrantsOnlyBetweenJoinAndDrop(t *testing.T) {
 	ss := noSeats()
 	seat, drops := ss.Open(seatOwner, ident.KindReserve), 0
 	seat.OnDrop = func() { drops++ }
-	if seat.Free(firstPair) || seat.Grant(firstPair) {
+	if seat.free(firstPair) || seat.grant(firstPair) {
 		t.Error("it granted before it joined")
 	}
-	if ss.Join(seatOwner, reserveAt(seat.Number)) != seat || !seat.Grant(firstPair) || seat.Grant(firstPair) {
+	if ss.Join(seatOwner, reserveAt(seat.number)) != seat || !seat.grant(firstPair) || seat.grant(firstPair) {
 		t.Error("it did not grant exactly once")
 	}
-	other := reserveAt(seat.Number)
+	other := reserveAt(seat.number)
 	other.Seats[1].Number++
-	if ss.Join(seatOwner, other) != nil || ss.Join(seatOwner, seat.Panel) != nil {
+	if ss.Join(seatOwner, other) != nil || ss.Join(seatOwner, seat.panel) != nil {
 		t.Error("it joined twice")
 	}
 	ss.Drop(seat)
 	ss.Drop(seat)
-	if seat.Grant(ident.Span{Offset: 1, Count: 1}) || ss.Reserve(seat.ID, seatOwner.Party) != nil || ss.Join(seatOwner, seat.Panel) != nil || drops != 1 {
+	if seat.grant(ident.Span{Offset: 1, Count: 1}) || ss.reserve(seat.id, seatOwner.Party) != nil || ss.Join(seatOwner, seat.panel) != nil || drops != 1 {
 		t.Errorf("it came back after %d drops", drops)
 	}
-	if ss.Open(seatOwner, ident.KindReserve).Number == seat.Number {
+	if ss.Open(seatOwner, ident.KindReserve).number == seat.number {
 		t.Error("its number was used again")
 	}
 }
@@ -59,7 +59,7 @@ func TestASeatGrantsOnlyBetweenJoinAndDrop(t *testing.T) {
 func TestARefusedClaimBurnsAllItsSpans(t *testing.T) {
 	seat := seatedReserve(noSeats())
 	before, after := ident.Span{Offset: 5, Count: 1}, ident.Span{Offset: 9, Count: 1}
-	if !seat.Grant(firstPair) || seat.Grant(before, firstPair, after) || seat.Free(before) || seat.Free(after) {
+	if !seat.grant(firstPair) || seat.grant(before, firstPair, after) || seat.free(before) || seat.free(after) {
 		t.Error("part of a refused claim is still free")
 	}
 }
@@ -75,12 +75,12 @@ func TestOnlyWhoeverOpenedASeatMayJoinIt(t *testing.T) {
 		"too few seats":       func(_ *ident.Peer, p *ident.Panel) { p.Seats = p.Seats[:4] },
 	} {
 		ss := noSeats()
-		requester, panel := seatOwner, reserveAt(ss.Open(seatOwner, ident.KindReserve).Number)
+		requester, panel := seatOwner, reserveAt(ss.Open(seatOwner, ident.KindReserve).number)
 		if change(&requester, &panel); ss.Join(requester, panel) != nil {
 			t.Errorf("joined with %s", name)
 		}
 	}
-	if ss := noSeats(); ss.Reserve(seatedReserve(ss).ID, 6) != nil {
+	if ss := noSeats(); ss.reserve(seatedReserve(ss).id, 6) != nil {
 		t.Error("a party found the seat of another's reserve")
 	}
 }
@@ -90,7 +90,7 @@ func TestAGreedyRequesterLosesOnlyItsOwnIdleSeats(t *testing.T) {
 	used, idle, others := seatedReserve(ss), seatedReserve(ss), ss.Open(ident.Peer{Party: 2}, ident.KindReserve)
 	var unjoined []*Seat
 	for i := range byte(100) {
-		ss.Reserve(used.ID, seatOwner.Party)
+		ss.reserve(used.id, seatOwner.Party)
 		seatedReserve(ss)
 		unjoined = append(unjoined, ss.Open(ident.Peer{Party: 3, Incarnation: ident.Incarnation{i}}, ident.KindReserve))
 	}
@@ -99,8 +99,8 @@ func TestAGreedyRequesterLosesOnlyItsOwnIdleSeats(t *testing.T) {
 	}
 }
 
-func runAs(party ident.Party, random byte) (*Run, ident.Peer) {
-	run := NewRun([32]byte{1: random})
+func runAs(party ident.Party, random byte) (*Channels, ident.Peer) {
+	run := NewChannels(&seal.Key{1: random})
 	return run, ident.Peer{Party: party, Incarnation: run.Incarnation()}
 }
 
@@ -141,37 +141,10 @@ func TestAReceiptHoldsForOneClaimOnOnePath(t *testing.T) {
 	}
 }
 
-func TestARunPrintsOnlyItsName(t *testing.T) {
-	run, peer := runAs(1, 1)
-	name := peer.Incarnation.String()
-	if got := fmt.Sprintf("%v %+v %#v %x %v", run, run, run, run, run.LogValue()); got != strings.Repeat(name+" ", 4)+name {
+func TestAnIncarnationPrintsOnlyItsName(t *testing.T) {
+	in := Start(Config{Secret: &seal.Key{1}})
+	name := in.Self().Incarnation.String()
+	if got := fmt.Sprintf("%v %+v %#v %x %v", in, in, in, in, in.LogValue()); got != strings.Repeat(name+" ", 4)+name {
 		t.Errorf("printed as %s", got)
-	}
-}
-
-func TestAnOpeningLeavesOutStragglers(t *testing.T) {
-	for _, c := range []struct{ opened, joined, want int }{{5, 5, 5}, {4, 4, 4}, {5, 4, 5}, {3, 3, 0}, {5, 3, 0}} {
-		h, asked := hosttest.New(1), reserveAt(0)
-		o := Opener{Host: h}
-		var sizes []int
-		o.Open(asked, 4, func(p *ident.Panel) {
-			if sizes = append(sizes, 0); p != nil {
-				sizes[0] = len(p.Seats)
-			}
-		})
-		ticket := h.Outbox[0].Message.(*wire.OpenSeat).Ticket
-		o.Opened(asked.Peer(4), &wire.SeatOpened{Ticket: ticket + 1, Number: 9})
-		for i := range c.opened {
-			o.Opened(asked.Peer(i), &wire.SeatOpened{Ticket: ticket, Number: 9})
-		}
-		if c.opened < len(asked.Seats) {
-			h.Advance(patience)
-		}
-		for i := range 2 * c.joined {
-			o.Joined(asked.Peer(i/2), &wire.Joined{Ticket: ticket})
-		}
-		if h.Advance(2 * patience); len(sizes) != 1 || sizes[0] != c.want || o.Busy() {
-			t.Errorf("%+v gave panels of %v", c, sizes)
-		}
 	}
 }

@@ -1,0 +1,206 @@
+package safety
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Key is a party's part in one key. What it points to never changes. It is zero
+// for a key that the party does not have.
+type Key struct {
+	Secret *frost.KeyShare
+	Point  *curve.Eighth // the group key
+	Public *ident.Digest // covers all verification shares
+}
+
+// Spend is a batch whose serials this member's seat has granted (rule 8). It goes
+// from Claim through Derive, Admit and Prepare to Release.
+type Spend struct {
+	_      noCopy
+	in     *Incarnation
+	lane   *Seat
+	block  *Block
+	batch  wire.Spend
+	inputs []input
+	digest ident.Digest
+
+	children []frost.Child // by item, if any has a path
+	admitted []int         // items, in order; nil before Admit
+	round    *frost.Round  // covers them,
+	first    int           // from this position
+	released bool
+}
+
+// input is what a share takes from outside its batch.
+type input struct {
+	key         Key
+	messageHash ident.Digest
+}
+
+// Spans returns every member's serials in a batch, or nil if it does not fit the lane.
+func (in *Incarnation) Spans(lane *Seat, m *wire.Spend) []ident.Span {
+	n, members := len(m.Items), len(lane.panel.Seats)
+	if n == 0 || len(m.Commitments) != n*in.binding.Width(members) || len(m.Blocks) != members || uint64(m.Offset)+uint64(n) > ident.MaxBlockSize {
+		return nil
+	}
+	spans := make([]ident.Span, members)
+	for i, block := range m.Blocks {
+		if block.Party != lane.panel.Seats[i].Party {
+			return nil
+		}
+		spans[i] = ident.Span{Block: block, Offset: m.Offset, Count: uint32(n)}
+	}
+	return spans
+}
+
+// Burn has the lane's seat grant the serials of all the members' nonces in a
+// batch, and reports whether it could. Either way they are gone for good (rule 9).
+func (in *Incarnation) Burn(lane *Seat, block *Block, m *wire.Spend) bool {
+	if !in.sitsIn(lane) || block.lane != lane.id {
+		return false
+	}
+	spans := in.Spans(lane, m)
+	return spans != nil && m.Blocks[lane.panel.Index(in.self)] == block.id && int(m.Offset)+len(m.Items) <= block.size &&
+		lane.grant(spans...)
+}
+
+// Claim is Burn for a batch that is to be signed. It returns nil unless the seat
+// grants it. The batch's lists must not change afterwards.
+func (in *Incarnation) Claim(lane *Seat, block *Block, coordinator ident.Peer, m *wire.Spend, key func(item int) Key) *Spend {
+	if !in.Burn(lane, block, m) {
+		return nil
+	}
+	s := &Spend{in: in, lane: lane, block: block, batch: *m, inputs: make([]input, len(m.Items))}
+	for i := range s.inputs {
+		s.inputs[i].key = key(i)
+	}
+	for i := range s.inputs {
+		in.digester.Add((*[sha256.Size]byte)(&s.inputs[i].messageHash), s.batch.Items[i].Message)
+	}
+	in.digester.Flush()
+	in.text = s.appendClaim(in.text[:0], coordinator)
+	s.digest = sha256.Sum256(in.text)
+	return s
+}
+
+// appendClaim covers every input of every share. The lane's ID covers the signers.
+func (s *Spend) appendClaim(text []byte, coordinator ident.Peer) []byte {
+	m := &s.batch
+	text = append(append(text, "oncesig spend v2"...), s.in.cluster.ID[:]...)
+	text = append(append(text, byte(s.in.binding)), s.lane.id[:]...)
+	text = append(text, coordinator.Incarnation[:]...)
+	for _, block := range m.Blocks {
+		text = block.Append(text)
+	}
+	text = binary.BigEndian.AppendUint32(text, m.Offset)
+	for i := range m.Items {
+		it, public := &m.Items[i], ident.Digest{}
+		if key := &s.inputs[i].key; key.Secret != nil {
+			public = *key.Public
+		}
+		if i > 0 && it.Client == m.Items[i-1].Client && it.Stamp == m.Items[i-1].Stamp {
+			text = append(text, 0)
+		} else {
+			text = append(append(append(text, 1), it.Client[:]...), it.Stamp[:]...)
+		}
+		text = appendText(appendText(text, it.Name), it.Path)
+		text = append(append(text, it.Key[:]...), public[:]...)
+		text = append(text, s.inputs[i].messageHash[:]...)
+		text = binary.AppendUvarint(text, uint64(it.Turn.Round))
+		text = binary.AppendUvarint(text, it.Turn.Serial)
+		text = binary.AppendUvarint(text, uint64(it.Attempt))
+		commitments := s.commitments(i)
+		for k := range commitments {
+			text = append(append(text, commitments[k].D[:]...), commitments[k].E[:]...)
+		}
+	}
+	return text
+}
+
+func appendText(dst []byte, text string) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
+}
+
+func (s *Spend) commitments(item int) []frost.Commitment {
+	width := len(s.batch.Commitments) / len(s.inputs)
+	return s.batch.Commitments[item*width:][:width]
+}
+
+// Digest is the claim's.
+func (s *Spend) Digest() ident.Digest { return s.digest }
+
+// MessageHash is the SHA-256 of an item's message.
+func (s *Spend) MessageHash(item int) ident.Digest { return s.inputs[item].messageHash }
+
+// Derive returns the job that works out the batch's derived keys (rule 25), or nil
+// if it has none. Until that has run, no such item can be admitted.
+func (s *Spend) Derive() (job func() error) {
+	var from []frost.Lineage
+	var items []int
+	for i := range s.inputs {
+		if it, parent := &s.batch.Items[i], &s.inputs[i].key; it.Path != "" && parent.Secret != nil {
+			from, items = append(from, frost.Lineage{Parent: curve.Encoded(it.Key), Point: *parent.Point, Path: it.Path}), append(items, i)
+		}
+	}
+	if from == nil {
+		return nil
+	}
+	return func() error {
+		children, err := frost.Derive(from)
+		if err != nil {
+			return err
+		}
+		byItem := make([]frost.Child, len(s.inputs))
+		for j, i := range items {
+			byItem[i] = children[j]
+		}
+		s.children = byItem
+		return nil
+	}
+}
+
+// Signer is the key that an item's signature verifies under. It is zero for a
+// child that has not been derived.
+func (s *Spend) Signer(item int) frost.Child {
+	switch it := &s.batch.Items[item]; {
+	case it.Path == "":
+		return frost.Child{Key: curve.Encoded(it.Key)}
+	case s.children == nil:
+		return frost.Child{}
+	}
+	return s.children[item]
+}
+
+// Admit says, once, which items this member is willing to sign (rules 11 and 16).
+// It reports false, and admits none, if it lacks the key for one.
+func (s *Spend) Admit(items []int) bool {
+	keyless := func(i int) bool { return s.inputs[i].key.Secret == nil || s.Signer(i).Key == curve.Encoded{} }
+	if s.admitted != nil || slices.ContainsFunc(items, keyless) {
+		return false
+	}
+	s.admitted = append(make([]int, 0, len(items)), items...)
+	return true
+}
+
+// Receipts hands send this member's receipt for each other member, valid until
+// send returns. The journal's length rides along, and bears on no nonce.
+func (s *Spend) Receipts(journalLength uint64, send func(ident.Peer, *wire.Receipt)) {
+	granted := wire.NewBits(len(s.inputs))
+	for _, item := range s.admitted {
+		granted.Set(item)
+	}
+	receipt := new(wire.Receipt)
+	for i := range s.lane.panel.Seats {
+		if member := s.lane.panel.Peer(i); member != s.in.self {
+			*receipt = wire.Receipt{Ticket: s.batch.Ticket, Kind: wire.ClaimSpend, Panel: s.lane.id, Claim: s.digest, Granted: granted, JournalLength: journalLength}
+			s.in.channels.Issue(s.in.self, member, receipt)
+			send(member, receipt)
+		}
+	}
+}
