@@ -2,6 +2,7 @@ package leaks_test
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -63,8 +64,20 @@ func TestTrafficAtEveryOffset(t *testing.T) {
 	}
 }
 
+func TestPiecesInAStream(t *testing.T) {
+	secret := noise(32)
+	s := scanner(t, secret)
+	for offset := range 25 {
+		s.Stream(slices.Concat(noise(1<<16+offset), secret[offset:offset+8], noise(offset)), somewhere)
+		if found := s.Result().Found; found != offset+1 {
+			t.Fatalf("%d found after the piece at %d", found, offset)
+		}
+	}
+}
+
 func TestDisksAndLogs(t *testing.T) {
 	secret := noise(32)
+	secret[31] = 0 // as a scalar's top digits may be
 	reversed := slices.Clone(secret)
 	slices.Reverse(reversed)
 	for name, c := range map[string]struct {
@@ -72,13 +85,18 @@ func TestDisksAndLogs(t *testing.T) {
 		log  bool
 		leak bool
 	}{
-		"clean disk":        {noise(1 << 20), false, false},
-		"across two pieces": {slices.Concat(noise(256<<10-9), secret, noise(5)), false, true},
-		"big-endian":        {slices.Concat(noise(3), reversed), false, true},
-		"clean log":         {fmt.Appendf(nil, "%x %v", noise(64), noise(64)), true, false},
-		"hex":               {fmt.Appendf(nil, "share=a%X", secret), true, true},
-		"base64":            {[]byte(`"x` + base64.URLEncoding.EncodeToString(append(noise(1), secret...))), true, true},
-		"decimal":           {fmt.Append(nil, secret), true, true},
+		"clean disk":         {noise(1 << 20), false, false},
+		"across two pieces":  {slices.Concat(noise(256<<10-9), secret, noise(5)), false, true},
+		"big-endian":         {slices.Concat(noise(3), reversed), false, true},
+		"clean log":          {fmt.Appendf(nil, "%x %v", noise(64), noise(64)), true, false},
+		"hex":                {fmt.Appendf(nil, "share=a%X", secret), true, true},
+		"base64":             {[]byte(`"x` + base64.URLEncoding.EncodeToString(append(noise(1), secret...))), true, true},
+		"a traceback's word": {fmt.Appendf(nil, "f({%#x?, 0x0})", binary.LittleEndian.Uint64(secret[24:])), true, true},
+		"a signed number":    {fmt.Append(nil, "n=", int64(binary.LittleEndian.Uint64(secret[3:]))), true, true},
+		"a piece in hex":     {fmt.Appendf(nil, "%x", secret[9:17]), true, true},
+		"a piece in base64":  {[]byte(base64.StdEncoding.EncodeToString(secret[:8])), true, true},
+		"less than a piece":  {fmt.Appendf(nil, "%x", secret[:7]), true, false},
+		"decimal":            {fmt.Append(nil, secret), true, true},
 	} {
 		s, dir := scanner(t, secret), t.TempDir()
 		check(t, os.WriteFile(dir+"/file", c.text, 0o600))
@@ -103,8 +121,12 @@ func BenchmarkTraffic(b *testing.B) {
 		b.Fatal(err)
 	}
 	traffic := noise(64 << 20)
-	b.SetBytes(int64(len(traffic)))
-	for b.Loop() {
-		s.Traffic(traffic, somewhere)
+	for name, search := range map[string]func([]byte, func() string){"whole": s.Traffic, "pieces": s.Stream} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(traffic)))
+			for b.Loop() {
+				search(traffic, somewhere)
+			}
+		})
 	}
 }

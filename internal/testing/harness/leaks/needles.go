@@ -44,13 +44,14 @@ type needles struct {
 func wordAt(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }
 
 func newNeedles(secrets []Secret) *needles {
-	size := bits.Len(uint(len(secrets)*stride/4) | 1)
+	size := bits.Len(uint(len(secrets)*piecesPerSecret/2) | 1)
 	n := &needles{secrets: slices.Clone(secrets), filter: make([]uint64, 1<<size), shift: uint(64 - size)}
 	sort.Slice(n.secrets, func(i, j int) bool { return wordAt(n.secrets[i].Bytes[:]) < wordAt(n.secrets[j].Bytes[:]) })
 	for i := range secrets {
-		for offset := range stride {
-			at, mask := n.probe(wordAt(secrets[i].Bytes[offset:]))
-			n.filter[at] |= mask
+		for offset := range piecesPerSecret {
+			piece := wordAt(secrets[i].Bytes[offset:])
+			n.add(piece)
+			n.add(scramble(piece))
 		}
 	}
 	return n
@@ -59,6 +60,11 @@ func newNeedles(secrets []Secret) *needles {
 func (n *needles) probe(w uint64) (at, mask uint64) {
 	w *= 0x9e3779b97f4a7c15
 	return w >> (n.shift & 63), 1<<(w&63) | 1<<(w>>6&63) | 1<<(w>>12&63) | 1<<(w>>18&63) | 1<<(w>>24&63) | 1<<(w>>30&63)
+}
+
+func (n *needles) add(w uint64) {
+	at, mask := n.probe(w)
+	n.filter[at] |= mask
 }
 
 func (n *needles) mayHold(w uint64) bool {

@@ -41,12 +41,14 @@ type Scanner struct {
 	writer  *bufio.Writer
 	spooled map[uint64]bool
 	seed    maphash.Seed
+	// suspects may be pieces of secrets. Each has the place where it was seen.
+	suspects map[uint64]string
 }
 
 // New returns a scanner whose early traffic goes to a new file at path.
 func New(path string) (*Scanner, error) {
 	f, err := os.Create(path)
-	return &Scanner{spool: f, writer: bufio.NewWriterSize(f, 1<<20), spooled: map[uint64]bool{}, seed: maphash.MakeSeed()}, err
+	return &Scanner{spool: f, writer: bufio.NewWriterSize(f, 1<<20), spooled: map[uint64]bool{}, suspects: map[uint64]string{}, seed: maphash.MakeSeed()}, err
 }
 
 // Learn is called once. It searches the traffic so far, and removes its file.
@@ -67,7 +69,7 @@ func (s *Scanner) Traffic(message []byte, where func() string) {
 	if s.needles.Load() == nil && s.setAside(message) {
 		return
 	}
-	s.needles.Load().find(message, func(kind Kind) { s.note(kind, where()) })
+	s.needles.Load().find(message, func(kind Kind) { s.note(kind.String(), where()) })
 }
 
 func (s *Scanner) setAside(message []byte) bool {
@@ -81,17 +83,17 @@ func (s *Scanner) setAside(message []byte) bool {
 	return s.spooled != nil
 }
 
-func (s *Scanner) note(kind Kind, where string) {
+func (s *Scanner) note(what, where string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.result.Found++; len(s.result.Examples) < 10 {
-		s.result.Examples = append(s.result.Examples, fmt.Sprintf("%v is in %s", kind, where))
+		s.result.Examples = append(s.result.Examples, fmt.Sprintf("%s is in %s", what, where))
 	}
 }
 
 // bothWays searches for little-endian and big-endian secrets. It reverses b.
 func (s *Scanner) bothWays(b []byte, where string) {
-	found := func(kind Kind) { s.note(kind, where) }
+	found := func(kind Kind) { s.note(kind.String(), where) }
 	s.needles.Load().find(b, found)
 	slices.Reverse(b)
 	s.needles.Load().find(b, found)
@@ -133,43 +135,61 @@ func (s *Scanner) file(path, where string) (size int64, err error) {
 }
 
 var (
-	hexRun     = regexp.MustCompile(`[0-9a-fA-F]{64,}`)
-	base64Run  = regexp.MustCompile(`[0-9a-zA-Z+/_-]{43,}`)
-	decimalRun = regexp.MustCompile(`(?:\d{1,3}[ ,]+){31,}\d{1,3}`)
+	hexRun    = regexp.MustCompile(`[0-9a-fA-F]{12,}`)
+	base64Run = regexp.MustCompile(`[0-9a-zA-Z+/_-]{11,}`)
+	bytesRun  = regexp.MustCompile(`(?:\d{1,3}[ ,]+){7,}\d{1,3}`)
+	numberRun = regexp.MustCompile(`-?\d{14,}`)
 )
 
-// Log searches a text file, after Learn, for secrets as bytes and in hex,
-// base64 or decimal.
+// Log is Text for a file.
 func (s *Scanner) Log(path string) error {
 	text, err := os.ReadFile(path)
+	s.Text(text, path)
+	return err
+}
+
+// Text searches a log or a page, after Learn, for pieces of secrets: as bytes, as
+// numbers, and in hex, base64 or lists of bytes. It reverses text.
+func (s *Scanner) Text(text []byte, where string) {
 	s.logs.Add(int64(len(text)))
 	for _, run := range hexRun.FindAll(text, -1) {
 		for skip := range 2 {
 			raw, _ := hex.AppendDecode(nil, run[skip:]) // an odd digit at the end is no matter
-			s.bothWays(raw, path)
+			s.piecesBothWays(raw, where)
+		}
+		if w, err := strconv.ParseUint(string(run), 16, 64); err == nil { // it may have lost leading zeros
+			s.number(w, where)
 		}
 	}
 	for _, run := range base64Run.FindAll(text, -1) {
 		run = bytes.ReplaceAll(bytes.ReplaceAll(run, []byte("-"), []byte("+")), []byte("_"), []byte("/"))
 		for skip := range 4 {
 			raw, _ := base64.RawStdEncoding.AppendDecode(nil, run[skip:]) // likewise
-			s.bothWays(raw, path)
+			s.piecesBothWays(raw, where)
 		}
 	}
-	for _, run := range decimalRun.FindAll(text, -1) {
+	for _, run := range bytesRun.FindAll(text, -1) {
 		var raw []byte
 		for field := range bytes.FieldsFuncSeq(run, func(r rune) bool { return r == ' ' || r == ',' }) {
 			n, _ := strconv.Atoi(string(field)) // the pattern allows only digits
 			raw = append(raw, byte(n))
 		}
-		s.bothWays(raw, path)
+		s.piecesBothWays(raw, where)
 	}
-	s.bothWays(text, path)
-	return err
+	for _, run := range numberRun.FindAll(text, -1) {
+		digits, negative := bytes.CutPrefix(run, []byte("-"))
+		if w, err := strconv.ParseUint(string(digits), 10, 64); err == nil {
+			if s.number(w, where); negative {
+				s.number(-w, where)
+			}
+		}
+	}
+	s.piecesBothWays(text, where)
 }
 
 // Result returns the findings so far.
 func (s *Scanner) Result() Result {
+	s.settle()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.result
