@@ -17,9 +17,11 @@ import (
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/relay"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // sweepPeriod is how often requests under way are checked against their timers.
@@ -45,6 +47,7 @@ type Coordinator struct {
 	links  *presence.Links
 	alarms *presence.Alarms
 	desk   *keys.Desk
+	relay  *relay.Relay
 
 	door      door
 	lanes     lanes
@@ -76,7 +79,7 @@ func New(h host.Host, cfg Config) *Coordinator {
 	}
 	c.door = newDoor(admit.Roll{})
 	c.links = presence.NewLinks(h, func(l *presence.Link) wire.Beat { return wire.Beat{Lanes: c.lanes.versions[l.Peer]} })
-	c.host = c.links.Host()
+	c.host, c.relay = c.links.Host(), relay.New(h, cfg.Manifest, func(*policy.Signed) {})
 	c.stamps.byID, c.stamps.opener.Host = map[ident.PanelID]*stamp{}, h
 	host.Every(h, presence.Period, c.tick)
 	return c
@@ -127,6 +130,7 @@ func (c *Coordinator) alive() ident.PartySet {
 func (c *Coordinator) LinkUp(peer ident.Peer) {
 	if peer.IsParty() && peer.Cell == c.self.Cell {
 		c.desk.LinkUp(peer)
+		c.relay.LinkUp(peer)
 		c.links.Up(peer)
 	}
 }
@@ -134,6 +138,7 @@ func (c *Coordinator) LinkUp(peer ident.Peer) {
 // LinkDown implements host.Machine.
 func (c *Coordinator) LinkDown(peer ident.Peer) {
 	c.desk.LinkDown(peer)
+	c.relay.LinkDown(peer)
 	c.noteAbsence(c.links.Find(peer))
 	c.links.Down(peer)
 	c.forgetMember(peer)
@@ -145,7 +150,7 @@ func (c *Coordinator) LinkDown(peer ident.Peer) {
 // Receive implements host.Machine.
 func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 	link := c.links.Find(from)
-	if link == nil {
+	if link == nil || c.relay.Receive(from, m) {
 		return
 	}
 	switch m := m.(type) {

@@ -120,6 +120,7 @@ func (p *Party) tick() {
 // LinkUp implements host.Machine.
 func (p *Party) LinkUp(peer ident.Peer) {
 	p.keys.LinkUp(peer)
+	p.policies.LinkUp(peer)
 	if peer.Cell == p.self.Cell && peer.Party != p.self.Party {
 		p.links.Up(peer)
 	}
@@ -128,6 +129,7 @@ func (p *Party) LinkUp(peer ident.Peer) {
 // LinkDown implements host.Machine.
 func (p *Party) LinkDown(peer ident.Peer) {
 	p.keys.LinkDown(peer)
+	p.policies.LinkDown(peer)
 	p.links.Down(peer)
 	p.lanes.Forget(peer)
 }
@@ -139,7 +141,7 @@ func (p *Party) Receive(from ident.Peer, m wire.Message) {
 		p.keys.Receive(from, m)
 		return
 	}
-	if link == nil {
+	if p.policies.Receive(from, m) || link == nil {
 		return
 	}
 	switch m := m.(type) {
@@ -164,8 +166,6 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 		p.takeReceipt(from, m)
 	case *wire.Offers:
 		p.takeOffers(from, m)
-	case *wire.PolicyCopy:
-		p.takePolicy(from, m)
 	case *wire.Withdrawal:
 		if !p.quarantined(from) {
 			p.host.Send(from, p.cfg.Incarnation.Witness(from, m))

@@ -9,61 +9,53 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/protocol/relay"
 	"keelway.example/oncesig/internal/protocol/status"
-	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
-const (
-	policyKind = "policy copy v1"
-	// copyPause is the least time between two copies of a policy to one peer.
-	copyPause = 500 * time.Millisecond
-)
+const policyKind = "policy copy v1"
 
 // policies is the newest signed policy seen for every party. Keeping the
 // others' is what lets a party that was handed an old one be caught and healed.
 type policies struct {
+	*relay.Relay
 	disk   host.Disk
 	box    *seal.Box
-	newest [ident.MaxParties + 1]*policy.Signed
 	saving ident.PartySet
 	gate   atomic.Pointer[policy.Gate]
 	// vouched is the peers that have been heard and remembered no newer policy of ours.
 	vouched ident.PartySet
+
+	synced       policy.Holding
+	acknowledged []byte // synced, once it has been signed
 }
 
 func policyFile(p ident.Party) string { return fmt.Sprintf("policies/%d", p) }
 
-func (ps *policies) version(p ident.Party) uint64 {
-	if ps.newest[p] == nil {
-		return 0
-	}
-	return ps.newest[p].Version()
-}
-
+// loadPolicies writes each copy again, since the last run may have died before it synced.
 func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 	ps := &p.policies
-	ps.disk, ps.box = d, box
+	ps.Relay, ps.disk, ps.box = relay.New(p.host, p.cfg.Manifest, p.adoptPolicy), d, box
 	for party := range p.cluster.Everyone().All() {
 		// A copy that is missing or damaged comes back from a peer.
 		if sealed, err := d.Read(policyFile(party)); err == nil {
 			if text, err := box.Open(nil, policyKind, []byte{byte(party)}, sealed); err == nil {
-				ps.newest[party], _ = policy.Parse(p.cfg.Manifest, party, text)
+				if signed, err := policy.Parse(p.cfg.Manifest, party, text); err == nil {
+					ps.Adopt(signed)
+				}
 			}
 		}
-	}
-	if own := ps.newest[p.self.Party]; own != nil {
-		ps.gate.Store(policy.NewGate(own, p.cfg.Secret))
 	}
 	p.SetPolicy(p.cfg.Policy)
 }
 
 // SetPolicy adopts the party's own signed policy, unless it knows a newer one.
 func (p *Party) SetPolicy(signed *policy.Signed) {
-	if known := p.policies.version(p.self.Party); signed.Version() < known {
-		p.raiseStale(p.self.Party, signed.Version(), known)
+	if known := p.policies.Newest(p.self.Party); known != nil && signed.Version() <= known.Version() && signed.Edition() != known.Edition() {
+		p.raiseStale(p.self.Party, signed.Version(), known.Version())
 	}
-	p.adoptPolicy(signed)
+	p.policies.Adopt(signed)
 }
 
 func (p *Party) raiseStale(party ident.Party, has, known uint64) {
@@ -71,16 +63,14 @@ func (p *Party) raiseStale(party ident.Party, has, known uint64) {
 }
 
 func (p *Party) adoptPolicy(signed *policy.Signed) {
-	ps, party := &p.policies, signed.Party()
-	if ps.newest[party] != nil && signed.Version() <= ps.version(party) {
-		return
-	}
-	ps.newest[party] = signed
-	if party == p.self.Party {
-		ps.gate.Store(policy.NewGate(signed, p.cfg.Secret))
+	if signed.Party() == p.self.Party {
+		p.policies.gate.Store(policy.NewGate(signed, p.cfg.Secret))
 		p.host.Log().Info("policy in force", "version", signed.Version())
+		if p.lanes != nil {
+			p.lanes.Abandon()
+		}
 	}
-	p.savePolicy(party)
+	p.savePolicy(signed.Party())
 }
 
 func (p *Party) savePolicy(party ident.Party) {
@@ -89,7 +79,7 @@ func (p *Party) savePolicy(party ident.Party) {
 		return
 	}
 	ps.saving = ps.saving.With(party)
-	signed, disk, box := ps.newest[party], ps.disk, ps.box
+	signed, disk, box := ps.Newest(party), ps.disk, ps.box
 	var err error
 	p.host.Work(host.IO, func() {
 		err = disk.Replace(policyFile(party), box.Seal(nil, policyKind, []byte{byte(party)}, signed.Bytes()))
@@ -98,41 +88,32 @@ func (p *Party) savePolicy(party ident.Party) {
 		if err != nil {
 			p.host.Log().Warn("a copy of a policy cannot be written", "of_party", int(party), "error", err)
 			p.host.After(5*time.Second, func() { p.savePolicy(party) })
-		} else if ps.newest[party] != signed {
+			return
+		}
+		if ps.synced[party], ps.acknowledged = signed.Edition(), nil; ps.Newest(party) != signed {
 			p.savePolicy(party)
 		}
 	})
 }
 
-func (p *Party) takePolicy(from ident.Peer, m *wire.PolicyCopy) {
-	if m.Party != from.Party && m.Party != p.self.Party {
-		return
+// acknowledgePolicies is the party's word for the policies that outlast its restart.
+func (p *Party) acknowledgePolicies() []byte {
+	ps := &p.policies
+	if ps.acknowledged == nil {
+		ps.acknowledged = ps.synced.Acknowledge(p.cfg.Secret, p.self.Cell)
 	}
-	if signed, err := policy.Parse(p.cfg.Manifest, m.Party, m.Signed); err == nil {
-		p.adoptPolicy(signed)
-	}
+	return ps.acknowledged
 }
 
-// comparePolicies sends a peer whichever policy, its own or ours, it is behind on.
+// comparePolicies takes from a beat which policy the peer obeys, and which of ours it knows.
 func (p *Party) comparePolicies(link *presence.Link, r *run, first bool) {
 	ps, peer := &p.policies, link.Peer
 	r.policy = link.Beat.Policy
-	if link.Beat.YourPolicy <= ps.version(p.self.Party) {
+	if link.Beat.YourPolicy <= ps.Version(p.self.Party) {
 		ps.vouched = ps.vouched.With(peer.Party)
 	}
 	if first && p.stale(peer) {
-		p.raiseStale(peer.Party, r.policy, ps.version(peer.Party))
-	}
-	if now := p.host.Now(); now >= r.copyAt {
-		for _, behind := range []struct {
-			party ident.Party
-			has   uint64
-		}{{peer.Party, r.policy}, {p.self.Party, link.Beat.YourPolicy}} {
-			if behind.has < ps.version(behind.party) {
-				p.host.Send(peer, &wire.PolicyCopy{Party: behind.party, Signed: ps.newest[behind.party].Bytes()})
-				r.copyAt = now + copyPause
-			}
-		}
+		p.raiseStale(peer.Party, r.policy, ps.Version(peer.Party))
 	}
 }
 
@@ -148,11 +129,11 @@ func (p *Party) trustedGate() *policy.Gate {
 
 func (p *Party) stale(peer ident.Peer) bool {
 	r := p.watch.runs[peer]
-	return r == nil || r.policy < p.policies.version(peer.Party)
+	return r == nil || r.policy < p.policies.Version(peer.Party)
 }
 
 // quarantined reports whether the incarnation's own operator has disowned it.
 func (p *Party) quarantined(peer ident.Peer) bool {
-	signed := p.policies.newest[peer.Party]
+	signed := p.policies.Newest(peer.Party)
 	return signed != nil && signed.Quarantines(peer.Incarnation)
 }

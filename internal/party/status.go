@@ -22,7 +22,7 @@ func (p *Party) Status() status.Party {
 	s := status.Party{
 		Party: int(p.self.Party), Cell: int(p.self.Cell), Incarnation: p.self.Incarnation.String(),
 		Version: status.Version, UptimeSeconds: p.host.Now().Seconds(), Reason: p.unready(), Draining: p.draining,
-		Keys: p.keys.Count(), PolicyVersion: p.policies.version(p.self.Party), Links: p.links.Status(),
+		Keys: p.keys.Count(), PolicyVersion: p.policies.Version(p.self.Party), Links: p.links.Status(),
 
 		Lanes: p.lanes.Len(), LaneNonces: p.lanes.Stock(), Reserve: p.reserve.Status(),
 		PoolTarget: p.cfg.Tuning.Pool, PoolFull: p.full(), NoncesPerSecond: p.lanes.Rate(),
@@ -34,6 +34,7 @@ func (p *Party) Status() status.Party {
 		GeneratedTotal: p.refill.generated, DrawnTotal: p.refill.drawn, Alarms: p.alarms.Status(),
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
+	s.PoliciesHeld = p.acknowledgePolicies()
 	s.Stamps, s.Names = p.book.Size()
 	return s
 }

@@ -43,7 +43,6 @@ type run struct {
 	aliveAt time.Duration
 	stockAt time.Duration
 	policy  uint64
-	copyAt  time.Duration
 	offerAt time.Duration
 	// before is its party's history when it was met. Until it is judged against
 	// that, it does not count, or a run that dies at once would erase the history.
@@ -74,7 +73,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.unready() == "", Leaving: p.draining, Delay: p.lanes.Delay(),
 		JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
-		Policy: p.policies.version(p.self.Party), YourPolicy: p.policies.version(to.Peer.Party),
+		Policy: p.policies.Version(p.self.Party), YourPolicy: p.policies.Version(to.Peer.Party),
 	}
 	if to.Peer.IsParty() {
 		return b

@@ -55,6 +55,7 @@ type Party struct {
 	Draining      bool    `json:"draining"`
 	Keys          int     `json:"keys"`
 	PolicyVersion uint64  `json:"policy_version"`
+	PoliciesHeld  []byte  `json:"policies_held"` // a signed policy.Holding
 	Links         []Link  `json:"links"`
 
 	Lanes           int     `json:"lanes"`

@@ -61,7 +61,22 @@ func (m *Beat) Fields(c *codec.Codec) {
 	})
 }
 
-// PolicyCopy hands a party's signed policy to a peer that has an older one.
+// Policies says which version of each party's policy the sender has, and asks for copies.
+type Policies struct {
+	Versions []uint64 // from party 1 up
+	Wanted   ident.PartySet
+}
+
+// Type implements Message.
+func (*Policies) Type() Type { return TypePolicies }
+
+// Fields implements Message.
+func (m *Policies) Fields(c *codec.Codec) {
+	codec.List(c, &m.Versions, ident.MaxParties, func(v *uint64, c *codec.Codec) { codec.Uint(c, v) })
+	codec.Uint(c, &m.Wanted)
+}
+
+// PolicyCopy hands a party's signed policy to a peer that asked for it.
 type PolicyCopy struct {
 	Party  ident.Party
 	Signed []byte

@@ -48,6 +48,7 @@ const (
 	TypePublish
 	TypeStatusQuery
 	TypeStatusReply
+	TypePolicies
 )
 
 type kind struct {
@@ -69,6 +70,7 @@ func register[T any, P interface {
 func init() {
 	register[Beat](false)
 	register[PolicyCopy](true)
+	register[Policies](false)
 	register[Offers](false)
 	register[Lanes](false)
 	register[Lease](false)

@@ -3,6 +3,7 @@ package policy
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
@@ -22,7 +23,8 @@ type Signed struct {
 	party   ident.Party
 	version uint64
 	rules   Rules
-	encoded []byte // the canonical encoding, then the signature
+	encoded []byte       // the canonical encoding, then the signature
+	digest  ident.Digest // of encoded
 }
 
 // Sign makes the given version, from 1 up, of the policy of admin's party.
@@ -50,7 +52,7 @@ func Parse(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, err
 	if card == nil || end < 0 || !ed25519.Verify(card.Admin, signed[:end], signed[end:]) {
 		return nil, ErrSignature
 	}
-	s := &Signed{encoded: bytes.Clone(signed)}
+	s := &Signed{encoded: bytes.Clone(signed), digest: sha256.Sum256(signed)}
 	fields, ours := bytes.CutPrefix(signed[:end], []byte(domain))
 	if !ours || codec.Decode(fields, s.fields) != nil {
 		return nil, fmt.Errorf("%w: it is not in a format that this release reads", ErrInvalid)
@@ -88,6 +90,9 @@ func (s *Signed) check() error {
 // Version rises with each change.
 func (s *Signed) Version() uint64 { return s.version }
 
+// Edition names the policy in an acknowledgement.
+func (s *Signed) Edition() Edition { return Edition{s.version, s.digest} }
+
 // Party is the party whose policy this is.
 func (s *Signed) Party() ident.Party { return s.party }
 
@@ -97,6 +102,12 @@ func (s *Signed) Rules() Rules { return s.rules.canonical() }
 // Bytes is the form in which peers pass the policy on, which [Parse] reads.
 // The caller must not change it.
 func (s *Signed) Bytes() []byte { return s.encoded }
+
+// Disables reports whether the operator has disabled a key.
+func (s *Signed) Disables(key ident.Key) bool {
+	_, found := slices.BinarySearchFunc(s.rules.Disabled, key, func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) })
+	return found
+}
 
 // Quarantines reports whether the operator has shut out that incarnation.
 func (s *Signed) Quarantines(i ident.Incarnation) bool {
