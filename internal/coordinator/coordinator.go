@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
@@ -77,7 +76,7 @@ func New(h host.Host, cfg Config) *Coordinator {
 		inquiries: inquiries{sent: map[wire.Ticket]*sentInquiry{}},
 		totals:    status.Coordinator{RefusedTotal: map[string]uint64{}},
 	}
-	c.door = newDoor(admit.Roll{})
+	c.door = newDoor(c.desk.Clients)
 	c.links = presence.NewLinks(h, func(l *presence.Link) wire.Beat { return wire.Beat{Lanes: c.lanes.versions[l.Peer]} })
 	c.host, c.relay = c.links.Host(), relay.New(h, cfg.Manifest, func(*policy.Signed) {})
 	c.stamps.byID, c.stamps.opener.Host = map[ident.PanelID]*stamp{}, h

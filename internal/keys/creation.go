@@ -38,6 +38,7 @@ const (
 type order struct {
 	request  service.CreateKeys
 	approval service.Approval
+	share    ident.Client
 	done     func([]service.KeyInfo, *service.Refusal) // nil once called
 	alone    bool                                      // it shares no run, since one that it shared was denied
 }
@@ -50,7 +51,7 @@ func (o *order) answer(keys []service.KeyInfo, refusal *service.Refusal) {
 }
 
 func (o *order) akin(to *order) bool {
-	return o.approval.Client == to.approval.Client && o.request.Group == to.request.Group
+	return o.approval.Client == to.approval.Client && o.share == to.share && o.request.Group == to.request.Group
 }
 
 // creation serves orders of one client and group. It starts runs until all n
@@ -72,23 +73,28 @@ type creation struct {
 
 // Create returns a key for each label, making those that do not exist.
 func (d *Desk) Create(r service.CreateKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
-	refusal := r.Check()
-	if refusal == nil && (len(d.queued) >= maxQueued || d.queuedLabels+len(r.Labels) > maxQueuedLabels) {
+	refusal, share, weight := r.Check(), d.share(a), max(len(r.Labels), maxQueuedLabels/maxQueued)
+	if refusal == nil && !d.ordering.Take(share, weight) {
 		refusal = refuse(service.Retry, "too many calls are waiting to make keys")
 	}
 	if refusal != nil {
 		done(nil, refusal)
 		return
 	}
-	d.enqueue(&order{request: r, approval: a, done: done})
+	d.enqueue(&order{request: r, approval: a, share: share, done: func(keys []service.KeyInfo, refusal *service.Refusal) {
+		if d.ordering.Give(share, weight); refusal == nil {
+			d.Clients.Accept(a.Client)
+		}
+		done(keys, refusal)
+	}})
 	d.dispatch()
 }
 
 func (d *Desk) enqueue(o *order) {
-	d.queued, d.queuedLabels = append(d.queued, o), d.queuedLabels+len(o.request.Labels)
+	d.queued = append(d.queued, o)
 	d.host.After(queueTimeout, func() {
 		if i := slices.Index(d.queued, o); i >= 0 {
-			d.queued, d.queuedLabels = slices.Delete(d.queued, i, i+1), d.queuedLabels-len(o.request.Labels)
+			d.queued = slices.Delete(d.queued, i, i+1)
 			o.answer(nil, refuse(service.Retry, "too many calls are waiting to make keys"))
 		}
 	})
@@ -113,10 +119,25 @@ func (d *Desk) crowded(o *order) bool {
 	return kin >= smallRunsAtOnce && len(o.request.Labels) < smallOrder
 }
 
+// due is the index of the next order to start, or -1: the oldest of whoever has the fewest runs.
+func (d *Desk) due() int {
+	runs := map[ident.Client]int{}
+	for _, c := range d.running {
+		runs[c.orders[0].share]++
+	}
+	best := -1
+	for i, o := range d.queued {
+		if (best < 0 || runs[o.share] < runs[d.queued[best].share]) && !d.crowded(o) {
+			best = i
+		}
+	}
+	return best
+}
+
 func (d *Desk) dispatch() {
 	keysAtOnce := bytesAtOnce / (d.cluster.Parties * dkg.BytesPerKey(d.cluster))
 	for len(d.running) < runsAtOnce {
-		first, room := slices.IndexFunc(d.queued, func(o *order) bool { return !d.crowded(o) }), keysAtOnce-d.keysInFlight()
+		first, room := d.due(), keysAtOnce-d.keysInFlight()
 		if first < 0 || len(d.queued[first].request.Labels) > room {
 			return
 		}
@@ -148,7 +169,6 @@ func (d *Desk) gather(first *order, room int) *creation {
 		}
 		return joins || o == first
 	})
-	d.queuedLabels -= len(c.request.Labels)
 	return c
 }
 

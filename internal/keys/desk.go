@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -15,21 +16,36 @@ import (
 // host.Machine, its methods are steps, and it keeps nothing that matters.
 // Callbacks run exactly once, perhaps before the method returns.
 type Desk struct {
+	// Clients are those with a share of their own, here and in signing.
+	Clients admit.Roll
+
 	host     host.Host
 	manifest *manifest.Manifest // for the parties' cards, which no revision changes
 	cluster  ident.Cluster
 	cell     ident.Cell
 	links    []ident.Peer // oldest first
 
-	queued       []*order
-	queuedLabels int
-	running      []*creation
-	polls        map[wire.Ticket]*poll
+	queued  []*order
+	running []*creation
+	polls   map[wire.Ticket]*poll
+
+	ordering, asking admit.Pool // of labels and of questions under way
 }
 
 // NewDesk returns the desk for one cell.
 func NewDesk(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
-	return &Desk{host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{}}
+	return &Desk{
+		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{},
+		Clients: admit.Roll{}, ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
+	}
+}
+
+// share is whose share a call takes.
+func (d *Desk) share(a service.Approval) ident.Client {
+	if a.Unproven {
+		return admit.Strangers
+	}
+	return d.Clients.Share(a.Client)
 }
 
 // LinkUp implements host.Machine.

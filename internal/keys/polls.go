@@ -18,6 +18,9 @@ const (
 	listTimeout = 5 * time.Second // a party's first listing sorts all its keys
 )
 
+// ownShare is that of the coordinator's own questions.
+var ownShare = ident.Client{1}
+
 // poll is one question put to every party. Nothing is believed on the word of
 // fewer than t, since a false key for a label would send money to a thief.
 type poll struct {
@@ -40,12 +43,21 @@ type offered struct {
 
 // ask returns the poll, to which no answer can come before the step ends.
 func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done func([]*wire.KeyAnswer, bool, *service.Refusal)) *poll {
-	p := &poll{waiting: d.linked(), done: done}
+	share := d.share(a)
+	if kind == wire.QueryShares {
+		share = ownShare
+	}
+	p := &poll{waiting: d.linked(), done: func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		if d.asking.Give(share, 1); refusal == nil {
+			d.Clients.Accept(a.Client)
+		}
+		done(answers, same, refusal)
+	}}
 	switch {
 	case p.waiting.Len() < d.cluster.Threshold:
 		done(nil, false, refuse(service.Retry, "fewer than %d parties can be reached", d.cluster.Threshold))
 		return p
-	case len(d.polls) >= maxPolls:
+	case !d.asking.Take(share, 1):
 		done(nil, false, refuse(service.Retry, "too many questions about keys are in flight"))
 		return p
 	}

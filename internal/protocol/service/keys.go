@@ -37,8 +37,9 @@ type KeyPage struct {
 
 // Approval is a client's consent to a request: its tags over the request's Digest.
 type Approval struct {
-	Client ident.Client
-	Tags   ident.Tags
+	Client   ident.Client
+	Tags     ident.Tags
+	Unproven bool // as in Call
 }
 
 // Keys makes and finds keys. It is safe for concurrent use. Methods check their

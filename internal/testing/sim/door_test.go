@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -67,5 +68,36 @@ func TestAClientThatIsAlwaysDeniedStopsBurningNonces(t *testing.T) {
 		flood()
 		w.require(len(*spends) == 0, "%d spends were sent", len(*spends))
 		w.mustSign(c1, w.fresh(c1))
+	})
+}
+
+func TestStrangersCannotCrowdOutKeyCalls(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustSign(c1, w.fresh(c1))
+		get, create := service.GetKey{ID: w.confirmed[0]}, service.CreateKeys{Group: service.DefaultGroup, Labels: []string{"new"}}
+		toGet, toCreate := service.Approval{Client: w.approver.Client()}, service.Approval{Client: w.approver.Client()}
+		w.approver.Tags(get.Digest(w.cluster.ID), &toGet.Tags)
+		w.approver.Tags(create.Digest(w.cluster.ID), &toCreate.Tags)
+		served := 0
+		count := func(refusal *service.Refusal) {
+			w.require(refusal == nil, "an accepted client got %v", refusal)
+			served++
+		}
+		c1.step(func(p *process) {
+			desk := p.coordinator.Desk()
+			for i := range 5000 {
+				stranger := service.Approval{Client: ident.Client{9, byte(i), byte(i >> 8)}}
+				if i%2 == 0 {
+					stranger = service.Approval{Client: w.approver.Client(), Unproven: true}
+				}
+				desk.Get(get, stranger, func(service.KeyInfo, *service.Refusal) {})
+				desk.Create(create, stranger, func([]service.KeyInfo, *service.Refusal) {})
+			}
+			desk.Get(get, toGet, func(_ service.KeyInfo, r *service.Refusal) { count(r) })
+			desk.Create(create, toCreate, func(_ []service.KeyInfo, r *service.Refusal) { count(r) })
+		})
+		w.run(1000 * ms)
+		w.require(served == 2, "%d of an accepted client's 2 calls were answered within a second", served)
 	})
 }
