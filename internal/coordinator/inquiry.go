@@ -22,6 +22,7 @@ type inquiry struct {
 	request  *request
 	purpose  wire.Purpose
 	turn     wire.Turn
+	disputes bool
 	waiting  ident.PartySet
 	answered ident.PartySet
 	findings [ident.MaxParties + 1]*wire.Finding
@@ -57,7 +58,7 @@ func (is *inquiries) unsent() bool { return len(is.outgoing) > 0 }
 // ask starts an inquiry. Questions to one party travel together.
 func (c *Coordinator) ask(r *request, purpose wire.Purpose, peers []ident.Peer, judge func(*inquiry, bool) bool) {
 	is, now := &c.inquiries, c.host.Now()
-	q := &inquiry{request: r, purpose: purpose, turn: r.turn, until: now, judge: judge}
+	q := &inquiry{request: r, purpose: purpose, turn: r.turn, disputes: r.disputes && purpose == wire.Takeover, until: now, judge: judge}
 	for _, peer := range peers {
 		link := c.links.Find(peer)
 		if !link.Alive(now) {
@@ -89,6 +90,9 @@ func (c *Coordinator) sendInquiries() {
 				m.Questions[i] = wire.Question{
 					Subject: q.request.subject(), Purpose: q.purpose, MessageHash: call.MessageHash,
 					Turn: q.turn, Tag: call.Tags[out.peer.Party-1],
+				}
+				if q.disputes {
+					m.Questions[i].Disputes, m.Questions[i].Message = true, call.Message
 				}
 			}
 			is.sent[m.Ticket] = &sentInquiry{peer: out.peer, inquiries: group}

@@ -51,6 +51,7 @@ func (c *Coordinator) tryResults(q *inquiry) bool {
 		}
 		q.findings[p].Result = nil
 		c.verify(q, r.call.Key, r.call.Path, r.call.Message, result.Signature, func(valid bool) {
+			r.disputes = r.disputes || !valid
 			if valid {
 				c.totals.RecalledTotal++
 				c.door.learn(r, true)

@@ -65,6 +65,7 @@ type request struct {
 	takeoverAt time.Duration // zero until another ballot is met
 	takeovers  int
 	highRound  uint32
+	disputes   bool // a party has stored an invalid result for it
 }
 
 // weight is the work that a request makes, in short requests.

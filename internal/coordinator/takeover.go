@@ -58,6 +58,8 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	// Seats that answer with a result which they have lost will never say more.
 	hopeful := viable &^ seized &^ q.with(wire.Settled) &^ r.objectors
 	switch {
+	case r.disputes && !q.disputes:
+		c.takeOver(r) // with the message, so that the seats can see their results to be invalid
 	case hopeful&reachable != 0:
 		c.sleep(r, pollPause, (*Coordinator).recall)
 	case hopeful != 0:

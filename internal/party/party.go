@@ -190,7 +190,7 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 		p.keys.Expect(len(m.Outcomes), func(i int) *ident.Key { return &m.Outcomes[i].Key })
 		p.book.Settle(from.Coordinator, m.Outcomes, warden{p})
 		for i := range m.Sums {
-			p.book.Settle(from.Coordinator, p.lanes.Complete(from, &m.Sums[i]), warden{p})
+			p.book.Record(from.Coordinator, p.lanes.Complete(from, &m.Sums[i]))
 		}
 	case *wire.Lease:
 		p.lanes.Lease(from, m)

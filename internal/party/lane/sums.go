@@ -3,6 +3,7 @@ package lane
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
@@ -22,7 +23,7 @@ type halfSigned struct {
 	id       batchID
 	at       time.Duration
 	released wire.Bits
-	outcomes []wire.Outcome // one for each share released
+	outcomes []requests.Published // one for each share released
 }
 
 // unpublished is the batches whose sums may yet come.
@@ -35,7 +36,7 @@ type unpublished struct {
 func (ls *Lanes) expectSums(s *spend) *halfSigned {
 	h := &halfSigned{
 		id: batchID{s.coordinator.Incarnation, s.ticket}, at: ls.Host.Now(),
-		released: wire.NewBits(len(s.verdicts)), outcomes: make([]wire.Outcome, 0, len(s.admitted)),
+		released: wire.NewBits(len(s.verdicts)), outcomes: make([]requests.Published, 0, len(s.admitted)),
 	}
 	u := &ls.unpublished
 	u.byID[h.id], u.order = h, append(u.order, h)
@@ -44,12 +45,15 @@ func (ls *Lanes) expectSums(s *spend) *halfSigned {
 
 func (h *halfSigned) add(s *spend, a *admitted, signed *safety.Signed) {
 	h.released.Set(a.index)
-	h.outcomes = append(h.outcomes, wire.Outcome{Subject: s.batch.Items[a.index].Subject, MessageHash: s.claim.MessageHash(a.index), Tag: s.batch.Tags[a.index]})
+	it := &s.batch.Items[a.index]
+	h.outcomes = append(h.outcomes, requests.Published{
+		Stamp: it.Stamp, Name: a.bid.Name, Digest: a.bid.Digest, Key: it.Key, Path: it.Path, MessageHash: s.claim.MessageHash(a.index),
+	})
 	copy(h.outcomes[len(h.outcomes)-1].Signature[:], signed.R[:])
 }
 
 // Complete returns the outcomes that a coordinator's sums stand for.
-func (ls *Lanes) Complete(from ident.Peer, m *wire.Sums) []wire.Outcome {
+func (ls *Lanes) Complete(from ident.Peer, m *wire.Sums) []requests.Published {
 	id := batchID{from.Incarnation, m.Ticket}
 	h := ls.unpublished.byID[id]
 	if h == nil {

@@ -36,7 +36,7 @@ func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
 	}
 	e := s.pending[bid.Name]
 	switch {
-	case e == nil && s.isSettled(bid.Name):
+	case s.hasResult(bid.Name, e):
 		return s, nil, wire.Settled
 	case b.barred[bid.Sender]:
 		return s, nil, wire.Withheld
@@ -121,7 +121,7 @@ func (b *Book) Peek(id ident.PanelID, name results.Name, digest *ident.Digest) w
 		return wire.Finding{Verdict: wire.Closed}
 	}
 	switch e := s.pending[name]; {
-	case e == nil && s.isSettled(name):
+	case s.hasResult(name, e):
 		return wire.Finding{Verdict: wire.Settled}
 	case e != nil && digest != nil && e.digest != *digest:
 		return e.conflict()

@@ -32,14 +32,16 @@ type Book struct {
 	key    seal.Key
 	limits Limits
 	stamps map[ident.PanelID]*stamp
-	last   *stamp                 // found most recently, since a batch's requests mostly share one
-	order  []*stamp               // oldest first
-	barred map[uint16]bool        // coordinators that may add nothing until there is room
-	seen   map[results.Query]bool // within one call of Settle
+	last   *stamp          // found most recently, since a batch's requests mostly share one
+	order  []*stamp        // oldest first
+	barred map[uint16]bool // coordinators that may add nothing until there is room
+	seen   map[uint64]bool // within one call of Record
+	rivals map[uint16]int  // results being checked, by the coordinator that published them
 
-	digester curve.Digester
-	text     []byte
-	prints   []Print
+	digester  curve.Digester
+	text      []byte
+	prints    []Print
+	published []Published
 }
 
 type stamp struct {
@@ -50,9 +52,10 @@ type stamp struct {
 	settled  *results.Table // nil until the first result
 	lane     ident.PanelID  // the last lane found to sit wholly in the panel
 	unstored []results.Record
+	owners   owners
 }
 
-// entry is a name without a result.
+// entry is a name without a result, or one that has had an invalid result.
 type entry struct {
 	digest   ident.Digest // of the first request seen, for good
 	payer    *tally
@@ -61,6 +64,8 @@ type entry struct {
 	holder   ident.Ballot
 	kept     wire.Kept
 	message  []byte // once a share was released, so that the result can be looked up
+	// wary is set once a result has proved invalid. The next is verified first, and sets settled.
+	wary, settled bool
 }
 
 // NewBook returns an empty book. The key must outlive restarts: it keys the
@@ -68,7 +73,7 @@ type entry struct {
 func NewBook(h host.Host, seats *safety.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
 	return &Book{
 		host: h, seats: seats, store: store, key: key, limits: limits,
-		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[results.Query]bool{},
+		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[uint64]bool{}, rivals: map[uint16]int{},
 	}
 }
 
@@ -122,4 +127,10 @@ func (b *Book) Size() (stamps, names int) {
 	return len(b.order), names
 }
 
-func (s *stamp) isSettled(name results.Name) bool { return s.settled != nil && s.settled.Has(name) }
+// hasResult reports whether a name, whose entry is e if it has one, has a result that stands.
+func (s *stamp) hasResult(name results.Name, e *entry) bool {
+	if e != nil {
+		return e.settled
+	}
+	return s.settled != nil && s.settled.Has(name)
+}

@@ -1,6 +1,7 @@
 package requests_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -78,7 +79,9 @@ func (c *clerk) stampOf(coordinator uint16) ident.PanelID {
 	return seat.ID()
 }
 
-func (c *clerk) subject() wire.Subject { return wire.Subject{Stamp: c.stamp, Name: "job"} }
+func (c *clerk) subject() wire.Subject {
+	return wire.Subject{Stamp: c.stamp, Name: "job", Key: ident.Key(signingKey[ed25519.SeedSize:])}
+}
 
 func (c *clerk) bid(round, attempt uint32) *requests.Bid {
 	p := c.PrintOf(doorman{}, c.subject(), messageHash)
@@ -203,10 +206,10 @@ func TestWhatIsNotApprovedTouchesNoName(t *testing.T) {
 func TestTheFirstResultStandsAndEndsAllBidding(t *testing.T) {
 	c := newClerk(t, memdisk.New(nil))
 	c.release(c.bid(0, 1), []byte("pay"))
-	c.publish(1, goodTag)
+	c.Settle(1, []wire.Outcome{{Subject: c.subject(), MessageHash: messageHash, Signature: valid, Tag: goodTag}}, doorman{})
 	c.publish(2, goodTag)
 	c.expect("a spend", c.release(c.bid(0, 2), nil), wire.Settled)
-	if f := c.ask(wire.Takeover, nil); f.Verdict != wire.Settled || f.Kept != (wire.Kept{}) || f.Result.Signature[0] != 1 || f.Result.HasMessage {
+	if f := c.ask(wire.Takeover, nil); f.Verdict != wire.Settled || f.Kept != (wire.Kept{}) || f.Result.Signature != valid || f.Result.HasMessage {
 		t.Errorf("a takeover got %+v with %+v", f, f.Result)
 	}
 	if f := c.ask(wire.Lookup, nil); f.Result == nil || string(f.Result.Message) != "pay" {

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"time"
 
@@ -155,13 +156,20 @@ func TestATakeoverFencesLowerBallots(t *testing.T) {
 func TestAResultEndsAllBidding(t *testing.T) {
 	s := sit(t)
 	s.release(s.bid(0, 1))
-	s.publish(1, ident.Tag{})
-	s.publish(2, ident.Tag{})
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	first := wire.Outcome{Subject: s.subject(), Signature: frost.Signature(ed25519.Sign(key, []byte("message")))}
+	first.Key = ident.Key(key[ed25519.SeedSize:])
+	second := first
+	second.Signature = frost.Signature{2}
+	for _, o := range []wire.Outcome{first, second} {
+		s.Settle(1, []wire.Outcome{o}, doorman{})
+		s.clock.Advance(time.Second)
+	}
 	if s.admits(s.bid(0, 2)) || s.admits(s.bid(1, 1)) {
 		t.Error("a settled name was admitted")
 	}
 	f := s.ask(wire.Question{Subject: s.subject(), Purpose: wire.Takeover, Turn: wire.Turn{Round: 9}})
-	if f.Verdict != wire.Settled || f.Kept != (wire.Kept{}) || f.Result == nil || f.Result.Signature[0] != 1 {
+	if f.Verdict != wire.Settled || f.Kept != (wire.Kept{}) || f.Result == nil || f.Result.Signature != first.Signature {
 		t.Errorf("a takeover found %+v", f)
 	}
 }

@@ -1,6 +1,9 @@
 package requests
 
 import (
+	"encoding/binary"
+
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -18,48 +21,94 @@ type Authorizer interface {
 	MayUse(client ident.Client, key ident.Key, path string) (wire.Verdict, bool)
 }
 
-// Settle stores the signatures that a coordinator publishes. A name's first
-// result stands, and ends all bidding for it (rule 14).
+// Published is a signature that a coordinator says a request has yielded.
+type Published struct {
+	Stamp       ident.PanelID
+	Name        results.Name
+	Digest      ident.Digest // covers the next three
+	Key         ident.Key
+	Path        string
+	MessageHash ident.Digest
+	Signature   frost.Signature
+}
+
+// Settle records those of a coordinator's outcomes that a client approved.
 func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Authorizer) {
-	var touched []*stamp
-	seen := b.seen
-	defer clear(seen)
 	prints := b.Prints(w, len(outcomes), func(i int) (*wire.Subject, *ident.Digest) { return &outcomes[i].Subject, &outcomes[i].MessageHash })
+	approved := b.published[:0]
 	for i := range outcomes {
-		o := &outcomes[i]
-		s := b.open(o.Stamp)
+		o, name, digest := &outcomes[i], prints[i].Name(), prints[i].Digest
+		if s := b.open(o.Stamp); s != nil && (entitled(w, &o.Subject, digest, o.Tag) || s.pending[name].signed(digest)) {
+			approved = append(approved, Published{o.Stamp, name, digest, o.Key, o.Path, o.MessageHash, o.Signature})
+		}
+	}
+	b.Record(sender, approved)
+	b.published = approved
+}
+
+// signed reports whether the seat has released a share for a request.
+func (e *entry) signed(digest ident.Digest) bool {
+	return e != nil && e.digest == digest && e.kept.Members != 0
+}
+
+// Record stores results of approved requests. A name's first result ends all
+// bidding for it, and stands unless it proves invalid (rule 14).
+func (b *Book) Record(sender uint16, published []Published) {
+	var touched []*stamp
+	var undo []byte
+	defer clear(b.seen)
+	for i := range published {
+		p := &published[i]
+		s := b.open(p.Stamp)
 		if s == nil {
 			continue
 		}
-		name, digest := prints[i].Name(), prints[i].Digest
-		e := s.pending[name]
-		signed := e != nil && e.digest == digest && e.kept.Members != 0
-		if !signed && !entitled(w, &o.Subject, digest, o.Tag) || e == nil && (b.barred[sender] || s.isSettled(name) || seen[results.Query{Stamp: o.Stamp, Name: name}]) {
-			continue
+		e, id := s.pending[p.Name], binary.LittleEndian.Uint64(p.Name[:])^binary.LittleEndian.Uint64(p.Stamp[:])
+		switch {
+		case e == nil && b.seen[id], e != nil && (e.settled || e.digest != p.Digest):
+		case s.hasResult(p.Name, e):
+			b.weighRival(sender, s, *p)
+		case e == nil && b.barred[sender]:
+		case e != nil && e.wary:
+			b.verifyFirst(sender, s, e, *p)
+		default:
+			record := p.record()
+			if e != nil {
+				if cap(undo)-len(undo) < results.MaxUndo {
+					undo = make([]byte, 0, results.MaxUndo+(len(published)-i)*usualUndo)
+				}
+				start := len(undo)
+				undo = s.appendUndo(undo, e, &p.Signature)
+				record.Undo = undo[start:len(undo):len(undo)]
+				record.Result.HasMessage, record.Result.Message = e.kept.Members != 0, e.message
+				e.payer.unsettled -= entryBytes + int64(len(e.message))
+				delete(s.pending, p.Name)
+			}
+			if b.seen[id] = true; s.unstored == nil {
+				touched, s.unstored = append(touched, s), make([]results.Record, 0, min(len(published)-i, 320))
+			}
+			s.unstored = append(s.unstored, record)
 		}
-		seen[results.Query{Stamp: o.Stamp, Name: name}] = true
-		result := wire.Result{Key: o.Key, Path: o.Path, MessageHash: o.MessageHash, Signature: o.Signature}
-		if signed {
-			result.HasMessage, result.Message = true, e.message
-		}
-		if e != nil {
-			e.payer.unsettled -= entryBytes + int64(len(e.message))
-			delete(s.pending, name)
-		}
-		if s.unstored == nil {
-			touched = append(touched, s)
-			s.unstored = make([]results.Record, 0, min(len(outcomes)-i, 320))
-		}
-		s.unstored = append(s.unstored, results.Record{Name: name, Request: results.Fingerprint(digest[:]), Result: result})
 	}
 	for _, s := range touched {
-		if s.settled == nil {
-			s.settled = b.store.Begin(s.seat.ID())
-		}
-		s.settled.Put(s.unstored)
-		s.tallyOf(sender).settled += int64(len(s.unstored))
+		b.put(sender, s, s.unstored)
 		s.unstored = nil
 	}
+}
+
+func (p *Published) record() results.Record {
+	return results.Record{
+		Name: p.Name, Request: results.Fingerprint(p.Digest[:]),
+		Result: wire.Result{Key: p.Key, Path: p.Path, MessageHash: p.MessageHash, Signature: p.Signature},
+	}
+}
+
+func (b *Book) put(sender uint16, s *stamp, records []results.Record) {
+	if s.settled == nil {
+		s.settled = b.store.Begin(s.seat.ID())
+	}
+	s.settled.Put(records)
+	s.tallyOf(sender).settled += int64(len(records))
 }
 
 func entitled(w Authorizer, s *wire.Subject, digest ident.Digest, tag ident.Tag) bool {
@@ -73,6 +122,10 @@ func entitled(w Authorizer, s *wire.Subject, digest ident.Digest, tag ident.Tag)
 // Answer serves an inquiry from a coordinator. It calls done once,
 // perhaps after reading the disk.
 func (b *Book) Answer(asker ident.Peer, questions []wire.Question, w Authorizer, done func([]wire.Finding)) {
+	b.hearDisputes(asker.Coordinator, questions, w, func() { b.answer(asker, questions, w, done) })
+}
+
+func (b *Book) answer(asker ident.Peer, questions []wire.Question, w Authorizer, done func([]wire.Finding)) {
 	findings := make([]wire.Finding, len(questions))
 	var queries []results.Query
 	var positions []int

@@ -50,9 +50,12 @@ type Question struct {
 	MessageHash ident.Digest
 	Turn        Turn
 	Tag         ident.Tag
+	// Disputes says that a stored result is invalid. The party checks that against Message.
+	Disputes bool
+	Message  []byte
 }
 
-// MaxQuestions keeps the findings of one inquiry, messages and all, within MaxMessage.
+// MaxQuestions keeps one inquiry, and its findings, messages and all, within MaxMessage.
 const MaxQuestions = 96
 
 // Inquiry asks a party about some names without spending a nonce.
@@ -73,6 +76,9 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		c.Fixed(q.MessageHash[:])
 		q.Turn.Fields(c)
 		c.Fixed(q.Tag[:])
+		if c.Bool(&q.Disputes); q.Disputes {
+			c.Bytes(&q.Message, ident.MaxMessage)
+		}
 	})
 }
 

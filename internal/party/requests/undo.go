@@ -1,0 +1,100 @@
+package requests
+
+import (
+	"encoding/binary"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// An undo is a name's holder and kept share, stored beside its result. It is read
+// only by the seat that wrote it, and leaves out what the result repeats.
+const (
+	hasHolder   = 1 << iota
+	hasShare    // whose ballot is the holder, and whose R the result's, unless:
+	otherBallot // the share's follows
+	otherR
+
+	usualUndo = 42 // bytes
+)
+
+// owners numbers the coordinators' incarnations that a stamp's undos name.
+type owners struct {
+	numbers map[ident.Incarnation]uint64
+	list    []ident.Incarnation
+	last    uint64
+}
+
+func (o *owners) number(owner *ident.Incarnation) uint64 {
+	if o.numbers == nil {
+		o.numbers = map[ident.Incarnation]uint64{}
+	} else if o.list[o.last] == *owner {
+		return o.last
+	}
+	var known bool
+	if o.last, known = o.numbers[*owner]; !known {
+		o.last = uint64(len(o.list))
+		o.numbers[*owner], o.list = o.last, append(o.list, *owner)
+	}
+	return o.last
+}
+
+func (s *stamp) appendBallot(dst []byte, b *ident.Ballot) []byte {
+	dst = binary.AppendUvarint(dst, s.owners.number(&b.Owner))
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Round)), b.Serial)
+}
+
+// appendUndo is on the path of every signature, so it does without a codec.
+func (s *stamp) appendUndo(dst []byte, e *entry, result *frost.Signature) []byte {
+	if e.holder == (ident.Ballot{}) && e.kept.Members == 0 {
+		return dst
+	}
+	flags := len(dst)
+	dst = s.appendBallot(append(dst, hasHolder), &e.holder)
+	if e.kept.Members == 0 {
+		return dst
+	}
+	dst[flags] |= hasShare
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.kept.Number)), uint64(e.kept.Members))
+	dst = append(dst, e.kept.Share[:]...)
+	if e.kept.Ballot != e.holder {
+		dst[flags] |= otherBallot
+		dst = s.appendBallot(dst, &e.kept.Ballot)
+	}
+	if e.kept.R != curve.Encoded(result[:]) {
+		dst[flags] |= otherR
+		dst = append(dst, e.kept.R[:]...)
+	}
+	return dst
+}
+
+// restore fills in the holder and the share that appendUndo wrote.
+func (s *stamp) restore(e *entry, undo []byte, result *frost.Signature) bool {
+	ballot := func(b *ident.Ballot, c *codec.Codec) {
+		var owner uint64
+		codec.Uint(c, &owner)
+		codec.Uint(c, &b.Round)
+		codec.Uint(c, &b.Serial)
+		if c.Require(owner < uint64(len(s.owners.list))); owner < uint64(len(s.owners.list)) {
+			b.Owner = s.owners.list[owner]
+		}
+	}
+	return len(undo) == 0 || codec.Decode(undo, func(c *codec.Codec) {
+		var flags uint8
+		codec.Uint(c, &flags)
+		if ballot(&e.holder, c); flags&hasShare == 0 {
+			return
+		}
+		e.kept.Ballot, e.kept.R = e.holder, curve.Encoded(result[:])
+		codec.Uint(c, &e.kept.Number)
+		codec.Uint(c, &e.kept.Members)
+		if c.Fixed(e.kept.Share[:]); flags&otherBallot != 0 {
+			ballot(&e.kept.Ballot, c)
+		}
+		if flags&otherR != 0 {
+			c.Fixed(e.kept.R[:])
+		}
+	}) == nil
+}
