@@ -30,6 +30,12 @@ const (
 	IO                      // waits for the disk, and counts against no core
 )
 
+// Path is what a host knows of the way to a peer. It explains delay, and no safety rule reads it.
+type Path struct {
+	Datagram int     // the size of its datagrams in bytes; zero if messages go over TCP
+	Loss     float64 // the share of datagrams lost in the last seconds, in the worse direction
+}
+
 // Host runs a machine. Its methods may be called only from within a step.
 type Host interface {
 	// Now is the time since about when the process started. No safety rule reads
@@ -39,6 +45,8 @@ type Host interface {
 	Random(b []byte)
 	// Send encodes m before it returns. The message may be lost.
 	Send(to ident.Peer, m wire.Message)
+	// Path is zero if there is no link to peer.
+	Path(to ident.Peer) Path
 	// After runs f as a step once d has passed.
 	After(d time.Duration, f func())
 	// Work runs job outside any step, perhaps in parallel with steps and other

@@ -31,6 +31,8 @@ type timer struct {
 type Host struct {
 	// Outbox collects what the machine sends. The test may empty it.
 	Outbox []Sent
+	// Paths is what Path reports.
+	Paths map[ident.Peer]host.Path
 
 	now    time.Duration
 	stream *rand.ChaCha8
@@ -60,6 +62,9 @@ func (h *Host) Time() time.Time { return time.Unix(1_800_000_000, 0).Add(h.now) 
 
 // Random implements host.Host.
 func (h *Host) Random(b []byte) { _, _ = h.stream.Read(b) }
+
+// Path implements host.Host.
+func (h *Host) Path(to ident.Peer) host.Path { return h.Paths[to] }
 
 // Send implements host.Host. It panics on a message that would not decode.
 func (h *Host) Send(to ident.Peer, m wire.Message) {

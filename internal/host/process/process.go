@@ -83,5 +83,8 @@ func (*Process) Random(b []byte) { rand.Read(b) }
 // Send implements host.Host.
 func (p *Process) Send(to ident.Peer, m wire.Message) { p.net.Send(to, m) }
 
+// Path implements host.Host.
+func (p *Process) Path(to ident.Peer) host.Path { return p.net.Path(to) }
+
 // Log implements host.Host.
 func (p *Process) Log() *slog.Logger { return p.log }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"keelway.example/oncesig/internal/host/datagram"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -25,9 +26,12 @@ type conn struct {
 	tls    *tls.Conn
 	link   *link // set in the step that attaches it
 
-	silent    atomic.Int32 // ticks spent waiting for bytes; notWaiting while the reader is busy
-	quiet     int          // ticks since something was sent; used in steps
-	warmTicks int          // used in steps
+	silent atomic.Int32 // ticks spent waiting for bytes; notWaiting while the reader is busy
+	quiet  int          // ticks since something was sent; used in steps
+
+	datagrams *datagrams
+	// deliver hands messages to the machine, and returns the slice emptied. It is set before reading starts.
+	deliver func([]wire.Message) []wire.Message
 
 	failOnce sync.Once
 	failed   chan struct{}
@@ -55,7 +59,6 @@ func (c *conn) fail(cause error) {
 
 // queue adds a frame, and reports whether the caller must see to a flush.
 func (c *conn) queue(m wire.Message) (mustFlush bool, err error) {
-	c.quiet = 0
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.backlog) > maxBacklog-wire.MaxMessage {
@@ -68,27 +71,46 @@ func (c *conn) queue(m wire.Message) (mustFlush bool, err error) {
 	return mustFlush, nil
 }
 
-// take returns the backlog. If there is none, the flush is over.
-func (c *conn) take() []byte {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.backlog) == 0 {
-		c.flushing = false
-		return nil
+// prod causes a flush, which carries the session's control frames.
+func (c *conn) prod() {
+	if mustFlush, _ := c.queue(nil); mustFlush { // with a full backlog a flush is under way
+		c.flush()
 	}
-	frames := c.backlog
+}
+
+// heard notes a sign of life that did not come over TCP.
+func (c *conn) heard() {
+	if ticks := c.silent.Load(); ticks > 0 {
+		c.silent.CompareAndSwap(ticks, 0)
+	}
+}
+
+// take empties the backlog, and returns what of it is for TLS. If there was no backlog, the flush is over.
+func (c *conn) take() (frames []byte, more bool) {
+	c.mu.Lock()
+	frames = c.backlog
+	if c.flushing = len(frames) > 0; !c.flushing {
+		c.mu.Unlock()
+		return nil, false
+	}
 	c.backlog, c.spare = c.spare, reusable(frames, maxKeptBacklog[c.class])
-	return frames
+	c.mu.Unlock()
+	return c.datagrams.route(frames), true
 }
 
 // flush writes on the caller's goroutine, which saves waking another. Anything
 // that might keep the caller long goes to a goroutine after all.
 func (c *conn) flush() {
-	frames := c.take()
-	for round := 0; frames != nil; round++ {
-		if round == 2 || len(frames) > maxInline {
-			go c.flushSlowly(frames)
+	for round := 0; ; round++ {
+		frames, more := c.take()
+		switch {
+		case !more:
 			return
+		case round == 2 || len(frames) > maxInline:
+			go c.flushSlowly(frames, true)
+			return
+		case len(frames) == 0:
+			continue
 		}
 		sent, err := c.write(frames)
 		if err != nil {
@@ -96,16 +118,15 @@ func (c *conn) flush() {
 			return
 		}
 		if !sent {
-			go c.flushSlowly(nil)
+			go c.flushSlowly(nil, false)
 			return
 		}
-		frames = c.take()
 	}
 }
 
 // flushSlowly sends what the socket still holds, then frames, then the backlog.
-func (c *conn) flushSlowly(frames []byte) {
-	for sent := frames != nil; ; {
+func (c *conn) flushSlowly(frames []byte, sent bool) {
+	for more := true; more; {
 		var err error
 		if !sent {
 			sent, err = true, c.socket.finishSend()
@@ -114,8 +135,8 @@ func (c *conn) flushSlowly(frames []byte) {
 			piece := frames[:min(len(frames), maxInline)]
 			frames = frames[len(piece):]
 			sent, err = c.write(piece)
-		} else if frames = c.take(); frames == nil {
-			return
+		} else {
+			frames, more = c.take()
 		}
 		if err != nil {
 			c.fail(err)
@@ -133,15 +154,11 @@ func (c *conn) write(frames []byte) (sent bool, err error) {
 
 // read decodes messages until the connection fails. All that arrived together
 // are handed over together, just before it goes back to the kernel for more.
-func (c *conn) read(deliver func([]wire.Message)) error {
+func (c *conn) read() error {
 	var batch []wire.Message
 	c.socket.afterRead = func() { c.silent.Store(notWaiting) }
 	c.socket.beforeRead = func() {
-		if len(batch) > 0 {
-			deliver(batch)
-			clear(batch)
-			batch = batch[:0]
-		}
+		batch = c.deliver(batch)
 		c.silent.Store(0)
 	}
 	defer c.socket.beforeRead()
@@ -152,6 +169,11 @@ func (c *conn) read(deliver func([]wire.Message)) error {
 			return err
 		}
 		if len(payload) == 0 {
+			continue
+		}
+		if datagram.IsControl(payload) {
+			batch = c.deliver(batch)
+			c.datagrams.control(payload)
 			continue
 		}
 		m, err := wire.Decode(payload)

@@ -97,7 +97,9 @@ func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 }
 
 // Serve accepts connections in the background until the network is closed.
+// It hears datagrams on the same address and port number.
 func (n *Network) Serve(l *net.TCPListener) {
+	n.serveDatagrams(addrPort(l.Addr()))
 	n.running.Go(func() {
 		<-n.ctx.Done()
 		l.Close()
@@ -166,6 +168,7 @@ func (n *Network) handshake(ctx context.Context, tcp *net.TCPConn, shake func(*s
 	if session.Hello.Bulk {
 		c.class = bulk
 	}
+	c.datagrams = newDatagrams(n, c)
 	return c, nil
 }
 

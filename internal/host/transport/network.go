@@ -4,7 +4,8 @@
 // A dial is two connections, one for urgent messages and one for bulk, and both
 // ends send on them. A link is all the connections to one incarnation of a peer.
 // It sends each class on its oldest connection, so order is kept within a class;
-// when a connection breaks, what was in it is lost.
+// when a connection breaks, what was in it is lost. Wherever UDP passes, a
+// connection's frames go by datagram instead: see package datagram.
 package transport
 
 import (
@@ -49,6 +50,8 @@ type Network struct {
 	log         *slog.Logger
 	manifest    atomic.Pointer[manifest.Manifest]
 	complained  atomic.Int64 // when a refused handshake was last logged
+
+	sessions sync.Map // datagram.ID to *datagrams, for accepted connections
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -132,6 +135,7 @@ func (n *Network) Send(to ident.Peer, m wire.Message) {
 }
 
 func (n *Network) sendOn(c *conn, m wire.Message) {
+	c.quiet = 0
 	switch mustFlush, err := c.queue(m); {
 	case mustFlush:
 		n.outbox.add(c)
@@ -140,6 +144,16 @@ func (n *Network) sendOn(c *conn, m wire.Message) {
 	case err != nil:
 		c.fail(err)
 	}
+}
+
+// Path describes how urgent messages reach a peer. It is for steps.
+func (n *Network) Path(to ident.Peer) host.Path {
+	l := n.links[to]
+	if l == nil || !l.up {
+		return host.Path{}
+	}
+	stats := l.conns[urgent][0].datagrams.stats()
+	return host.Path{Datagram: stats.Size, Loss: stats.Loss}
 }
 
 // TakeOutbox returns what the current step has sent.
@@ -160,11 +174,6 @@ func (n *Network) eachConn(f func(*conn)) {
 }
 
 func (n *Network) sweep() {
-	for _, l := range n.links {
-		if l.up {
-			n.warm(l.conns[urgent][0])
-		}
-	}
 	n.eachConn(func(c *conn) {
 		if c.silent.Add(1) >= silentTicks {
 			c.fail(errSilent)
@@ -177,6 +186,7 @@ func (n *Network) sweep() {
 // run serves a connection until it fails or ctx ends, and returns the cause.
 func (n *Network) run(ctx context.Context, c *conn) error {
 	defer context.AfterFunc(ctx, func() { c.fail(context.Cause(ctx)) })()
+	defer c.datagrams.close()
 	n.step(func() { n.attach(c) })
 	if c.link == nil {
 		c.fail(errTooMany)
@@ -185,22 +195,36 @@ func (n *Network) run(ctx context.Context, c *conn) error {
 	// Nothing is read before LinkUp. If the other connection never comes, sweep ends the wait.
 	select {
 	case <-c.link.ready:
-		var arrived []wire.Message
-		receive := func() {
-			for _, m := range arrived {
-				if c.link.up {
-					n.machine.Receive(c.peer, m)
-				}
-			}
-		}
-		c.fail(c.read(func(batch []wire.Message) {
-			arrived = batch
-			n.step(receive)
-		}))
+		c.deliver = n.deliverer(c)
+		c.prod()
+		c.fail(c.read())
 	case <-c.failed:
 	}
 	n.step(func() { n.detach(c) })
 	return c.cause
+}
+
+// deliverer makes a connection's deliver, which allocates nothing.
+func (n *Network) deliverer(c *conn) func([]wire.Message) []wire.Message {
+	var mu sync.Mutex
+	var arrived []wire.Message
+	receive := func() {
+		for _, m := range arrived {
+			if c.link.up {
+				n.machine.Receive(c.peer, m)
+			}
+		}
+	}
+	return func(batch []wire.Message) []wire.Message {
+		if len(batch) > 0 {
+			mu.Lock()
+			defer mu.Unlock()
+			arrived = batch
+			n.step(receive)
+			clear(batch)
+		}
+		return batch[:0]
+	}
 }
 
 func (n *Network) attach(c *conn) {

@@ -27,9 +27,7 @@ func newSocket(tcp *net.TCPConn) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: conn, beforeRead: func() {}, afterRead: func() {}}
-	s.makeRoom(2 * coordinatorWindow)
-	return s, nil
+	return &socket{Conn: conn, beforeRead: func() {}, afterRead: func() {}}, nil
 }
 
 func (s *socket) Read(b []byte) (int, error) {

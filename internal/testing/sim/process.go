@@ -158,6 +158,8 @@ func (p *process) Now() time.Duration { return p.now }
 // Random implements host.Host.
 func (p *process) Random(b []byte) { _, _ = p.stream.Read(b) }
 
+func (*process) Path(ident.Peer) host.Path { return host.Path{} }
+
 // Log implements host.Host.
 func (p *process) Log() *slog.Logger { return p.log }
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,7 +113,7 @@ func TestOneWayCutIsSilentAndStillObserved(t *testing.T) {
 	cut := occurrence(workload.Fault{Do: workload.Partition, Sides: []workload.Nodes{nodes(`["p1"]`), nodes(`["c1"]`)}, OneWay: true})
 	w.net.Impose(cut)
 	w.send(party, "held")
-	large := string(make([]byte, 1<<20))
+	large := strings.Repeat("x", 1<<20)
 	w.send(coordinator, large)
 	w.receive(party, large)
 	w.silence(coordinator)

@@ -56,14 +56,6 @@ func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
 	})
 	var both sync.WaitGroup
 	both.Go(func() { p.out.run(near, far) })
-	outer, inner := far, near
-	if n.cfg.Packets != nil {
-		outer, inner = near, far
-	}
-	if tcp, ok := outer.Conn.(*net.TCPConn); ok && n.cfg.Direct && !near.session.Hello.Bulk {
-		// The process beside the harness warms only its own connection, which ends here.
-		both.Go(func() { transport.Warm(p.severed, tcp, inner.session.Hello.Peer, outer.send) })
-	}
 	p.back.run(far, near)
 	both.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"keelway.example/oncesig/internal/host/datagram"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -93,7 +94,7 @@ func eachMessage(b []byte, from, to ident.Peer, visit func(from, to ident.Peer, 
 		if end > len(b) {
 			break
 		}
-		if end > whole+frameHeader {
+		if end > whole+frameHeader && !datagram.IsControl(b[whole+frameHeader:end]) {
 			visit(from, to, b[whole+frameHeader:end])
 		}
 		whole = end

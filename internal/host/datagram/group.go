@@ -1,0 +1,85 @@
+package datagram
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+)
+
+// group is a piece of the stream with its parity. It is delivered whole.
+type group struct {
+	shape
+	buffer *[]byte // the shards, end to end
+	have   uint64  // a bit for each shard that the receiver holds
+}
+
+// buffers are pooled by the logarithm of their size.
+var buffers [20]sync.Pool
+
+func newGroup(s shape) group {
+	class := bits.Len(uint(s.shards()*s.size - 1))
+	buffer, _ := buffers[class].Get().(*[]byte)
+	if buffer == nil {
+		buffer = new(make([]byte, 1<<class))
+	}
+	return group{shape: s, buffer: buffer}
+}
+
+func (g *group) release() {
+	buffers[bits.Len(uint(len(*g.buffer)-1))].Put(g.buffer)
+	g.buffer = nil
+}
+
+func (g *group) shard(i int) []byte { return (*g.buffer)[i*g.size:][:g.size:g.size] }
+func (g *group) content() []byte    { return (*g.buffer)[:g.length()] }
+func (g *group) holds(i int) bool   { return g.have>>i&1 == 1 }
+
+// lacks is how many more shards would complete the group.
+func (g *group) lacks() int { return max(0, g.data-bits.OnesCount64(g.have)) }
+
+var codes [maxData + 1][maxParity + 1]struct {
+	sync.Once
+	reedsolomon.Encoder
+}
+
+func (s shape) code() reedsolomon.Encoder {
+	c := &codes[s.data][s.parity]
+	c.Do(func() {
+		matrix := reedsolomon.WithCauchyMatrix()
+		if s.parity == 1 {
+			matrix = reedsolomon.WithFastOneParityMatrix()
+		}
+		c.Encoder = must(reedsolomon.New(s.data, s.parity, matrix, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
+	})
+	return c.Encoder
+}
+
+// coder is the scratch space for parity.
+type coder [maxData + maxParity][]byte
+
+// encode fills g from the start of stream.
+func (c *coder) encode(g *group, stream []byte) error {
+	copy(g.content(), stream)
+	clear((*g.buffer)[g.length() : g.data*g.size])
+	if g.parity == 0 {
+		return nil
+	}
+	for i := range g.shards() {
+		c[i] = g.shard(i)
+	}
+	return g.code().Encode(c[:g.shards()])
+}
+
+// restore computes the data shards that a complete group did not receive.
+func (c *coder) restore(g *group) error {
+	if bits.TrailingZeros64(^g.have) >= g.data {
+		return nil
+	}
+	for i := range g.shards() {
+		if c[i] = g.shard(i); !g.holds(i) {
+			c[i] = c[i][:0] // the library fills it in place
+		}
+	}
+	return g.code().ReconstructData(c[:g.shards()])
+}

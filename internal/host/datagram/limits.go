@@ -1,0 +1,45 @@
+package datagram
+
+import "time"
+
+// Sizes of a datagram's payload, in bytes. Each leaves room for IPv6 and UDP in
+// a common MTU: the least that IPv6 allows, a tunnel, Ethernet, jumbo frames, and
+// a virtual network or loopback.
+var probeSizes = [...]int{1232, 1372, 1452, 8848, 59900}
+
+const (
+	// MaxBurst is the most that one call of a Sink is given, and so the largest datagram.
+	MaxBurst = 65000
+
+	groupBytes = 48 << 10 // of the stream in one group, unless datagrams are larger
+	maxData    = 48       // shards in a group
+	maxParity  = 8
+	maxGroup   = 512 << 10 // bytes of all its shards
+	maxSpan    = 4096      // groups between the oldest that is incomplete and the newest
+	maxHeld    = 2 * maxWindow
+	maxGaps    = 100 // in one report
+	maxPongs   = 2 * len(probeSizes)
+)
+
+// Timing.
+const (
+	// ackDelay is just over the time between beats, which carry acknowledgements for free.
+	ackDelay = 55 * time.Millisecond
+	// gapDelay is how long a gap may wait for parity or a late packet before it is reported.
+	gapDelay = 3 * time.Millisecond
+	// maxNudgePause bounds the backoff while nothing is acknowledged.
+	maxNudgePause = 250 * time.Millisecond
+
+	minPingPause = 50 * time.Millisecond
+	maxPingPause = 2 * time.Second
+	probeRounds  = 3
+
+	// minStall is the least time without progress that casts doubt on datagrams.
+	minStall = 250 * time.Millisecond
+	// After a fallback datagrams rest, twice as long each time, unless they had worked for maxRest.
+	minRest = 500 * time.Millisecond
+	maxRest = time.Minute
+
+	// Never is the deadline of a session that waits for nothing.
+	Never = time.Duration(1<<63 - 1)
+)

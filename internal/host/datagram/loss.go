@@ -1,0 +1,62 @@
+package datagram
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	longMemory  = 1 << 14 // packets
+	shortMemory = 5 * time.Second
+	// doubt is the loss that a link is charged with in advance, so that one which
+	// has carried little starts with parity.
+	doubt = 0.1
+
+	// A resend costs a round trip. At referenceTrip, one group in 3,000 may need
+	// one. Shorter paths may resend much more often, and longer ones less.
+	referenceTrip = 70 * time.Millisecond
+	referenceMiss = 1.0 / 3000
+	// maxCovered keeps parity from feeding a path that loses because it is full.
+	maxCovered = 0.05
+)
+
+// tally is a fading count. A late packet takes back the loss that it was counted as.
+type tally struct{ packets, lost float64 }
+
+func (t *tally) add(keep float64, packets, lost int) {
+	t.packets, t.lost = t.packets*keep+float64(packets), t.lost*keep+float64(lost)
+}
+
+// lossMeter measures one direction's loss, before any repair.
+type lossMeter struct {
+	long, short tally
+	at          time.Duration
+}
+
+func (m *lossMeter) add(now time.Duration, packets, lost int) {
+	m.long.add(max(0, 1-float64(packets)/longMemory), packets, lost)
+	m.short.add(max(0, 1-float64(now-m.at)/float64(shortMemory)), packets, lost)
+	m.at = now
+}
+
+// recent is the share of packets lost in the last few seconds.
+func (m *lossMeter) recent() float64 { return min(1, max(0, m.short.lost)/max(m.short.packets, 100)) }
+
+// expected rises as soon as loss begins, and falls slowly.
+func (m *lossMeter) expected() float64 {
+	return max((max(0, m.long.lost)+doubt)/(m.long.packets+10), (m.short.lost-1)/(m.short.packets+10))
+}
+
+// parityFor is the fewest parity shards that make a resend rare enough.
+func parityFor(data int, loss float64, roundTrip time.Duration) int {
+	shortness := float64(referenceTrip) / float64(max(roundTrip, time.Microsecond))
+	allowed, loss := referenceMiss*shortness*shortness, min(loss, maxCovered)
+	// The group is complete after exactly data+parity shards with a negative binomial chance.
+	chance := math.Pow(1-loss, float64(data))
+	parity := 0
+	for miss := 1 - chance; miss > allowed && parity < maxParity; miss -= chance {
+		chance *= loss * float64(data+parity) / float64(parity+1)
+		parity++
+	}
+	return parity
+}

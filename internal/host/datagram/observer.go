@@ -1,0 +1,71 @@
+package datagram
+
+import (
+	"sync"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+)
+
+// Observer reads both directions of a session without taking part. It is for a
+// test harness that ends TLS in the middle, and so sees both offers. It is safe
+// for concurrent use.
+type Observer struct {
+	sides [2]struct {
+		sync.Mutex
+		in *receiver
+	}
+
+	mu      sync.Mutex
+	offers  offers
+	offered [2]bool
+}
+
+// NewObserver returns an observer for one TLS connection.
+func NewObserver() *Observer { return new(Observer) }
+
+// Session is known once both offers have passed.
+func (o *Observer) Session() (ID, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.offers.id(), o.offered == [2]bool{true, true}
+}
+
+// Frame reads a control frame, and emits the messages that it completes.
+func (o *Observer) Frame(from Side, frame []byte, emit func(message []byte)) {
+	switch c, ok := parseControl(frame); {
+	case ok && c.verb == verbOffer:
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.offers[from], o.offered[from] = seal.Key(c.body), true
+	case ok && c.verb == verbSpill:
+		o.read(from, emit, func(in *receiver) { in.spill(c.number, c.body) })
+	}
+}
+
+// Datagram reads a datagram, and emits the messages that it completes. It reports
+// whether the datagram was authentic and new.
+func (o *Observer) Datagram(from Side, datagram []byte, emit func(message []byte)) (ok bool) {
+	o.read(from, emit, func(in *receiver) {
+		p := in.open(datagram)
+		if ok = p != nil; ok && (p.kind == kindShard || p.kind == kindEagerShard) {
+			in.shard(p.group, p.shape, p.index, p.bytes)
+		}
+	})
+	return ok
+}
+
+func (o *Observer) read(from Side, emit func(message []byte), feed func(*receiver)) {
+	side := &o.sides[from]
+	side.Lock()
+	defer side.Unlock()
+	if side.in == nil {
+		if _, known := o.Session(); !known {
+			return
+		}
+		o.mu.Lock()
+		side.in = newReceiver(newBox(&o.offers, from))
+		o.mu.Unlock()
+	}
+	feed(side.in)
+	side.in.take(emit)
+}

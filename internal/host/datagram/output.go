@@ -1,0 +1,88 @@
+package datagram
+
+import (
+	"slices"
+	"time"
+)
+
+// Sink sends datagrams that lie end to end, each of size bytes. It may lose them,
+// and must not keep the slice.
+type Sink func(datagrams []byte, size int)
+
+// maxDepartures bounds the times of sending that are remembered.
+const maxDepartures = 1 << 12
+
+// departure is when the packets up to last were sent.
+type departure struct {
+	last uint64
+	at   time.Duration
+}
+
+// output numbers and seals packets, and learns about the path from their fate.
+type output struct {
+	box    *box
+	sink   Sink
+	ack    ack // for the packets of this poll
+	number uint64
+
+	burst []byte
+	size  int // of each datagram in it
+
+	departures []departure
+	forgotten  uint64 // the newest packet that they no longer cover
+	probed     uint64 // the newest packet that may have been too large
+	answered   ack
+	trip       trip
+	loss       lossMeter
+}
+
+func (o *output) send(now time.Duration, p *packet) {
+	o.number++
+	p.number, p.ack = o.number, o.ack
+	if p.kind != kindShard && p.kind != kindEagerShard || overhead+len(p.bytes) != o.size || len(o.burst)+o.size > MaxBurst {
+		o.flush()
+	}
+	start := len(o.burst)
+	o.burst = slices.Grow(p.appendTo(append(o.burst, make([]byte, sealSize)...)), tagSize)
+	o.box.seal(o.burst[start:])
+	o.size = len(o.burst) - start
+
+	if n := len(o.departures); n > 0 && o.departures[n-1].at == now {
+		o.departures[n-1].last = o.number
+		return
+	} else if n == maxDepartures {
+		o.forgotten, o.departures = o.departures[0].last, o.departures[1:]
+	}
+	o.departures = append(o.departures, departure{o.number, now})
+}
+
+func (o *output) flush() {
+	if len(o.burst) > 0 {
+		o.sink(o.burst, o.size)
+		o.burst = o.burst[:0]
+	}
+}
+
+// measure returns the round trip that an acknowledgement shows, and how many
+// packets it is the first to account for. It shows nothing unless it has news.
+func (o *output) measure(now time.Duration, a ack) (sample time.Duration, packets, lost int, ok bool) {
+	before := o.answered
+	if a.newest <= before.newest {
+		return 0, 0, 0, false
+	}
+	o.answered = a
+	if before.newest >= o.probed {
+		packets = int(a.newest - before.newest)
+		lost = max(packets-int(a.received-before.received), -replayWindow)
+		o.loss.add(now, packets, lost)
+	}
+	for o.departures[0].last < a.newest {
+		o.forgotten, o.departures = o.departures[0].last, o.departures[1:]
+	}
+	if a.newest <= o.forgotten || a.held == maxHeldTime {
+		return 0, 0, 0, false
+	}
+	sample = max(now-o.departures[0].at-a.held, 10*time.Microsecond)
+	o.trip.add(now, sample)
+	return sample, packets, lost, true
+}

@@ -1,0 +1,149 @@
+package datagram
+
+import (
+	"encoding/binary"
+
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// receiver turns one direction's datagrams back into messages, in order.
+type receiver struct {
+	box     *box
+	seen    seen
+	scratch []byte
+	packet  packet
+	coder   coder
+
+	next, end uint64 // the oldest incomplete group, and one past the newest seen
+	groups    map[uint64]group
+	held      int // bytes
+
+	header   []byte // of the frame in progress
+	message  []byte // its capacity is the frame's length
+	messages [][]byte
+	err      error
+}
+
+func newReceiver(b *box) *receiver { return &receiver{box: b, groups: map[uint64]group{}} }
+
+// open returns a packet, valid until the next call, if it is authentic and new.
+func (r *receiver) open(datagram []byte) *packet {
+	var ok bool
+	r.scratch, ok = r.box.open(r.scratch, datagram)
+	if !ok || !r.packet.parse(r.scratch) || !r.seen.admit(r.packet.number) {
+		return nil
+	}
+	return &r.packet
+}
+
+// shard takes in one shard of a group.
+func (r *receiver) shard(number uint64, s shape, index int, bytes []byte) {
+	if number < r.next || number >= r.next+maxSpan {
+		return
+	}
+	r.end = max(r.end, number+1)
+	g, known := r.groups[number]
+	switch {
+	case known && g.shape != s:
+		r.err = ErrProtocol
+		return
+	case known && (g.lacks() == 0 || g.holds(index)):
+		return
+	case !known && number == r.next && s.data == 1 && index == 0:
+		r.deliver(bytes[:s.length()])
+		return
+	case !known && number != r.next && r.held > maxHeld:
+		return
+	case !known:
+		g = newGroup(s)
+		r.held += len(*g.buffer)
+	}
+	copy(g.shard(index), bytes)
+	g.have |= 1 << index
+	if r.groups[number] = g; g.lacks() > 0 {
+		return
+	}
+	if r.coder.restore(&g) != nil {
+		r.err = ErrProtocol
+	} else if number == r.next {
+		r.deliver(g.content())
+	}
+}
+
+// spill takes in a whole group. The sender gives all that it has not seen acknowledged, in order.
+func (r *receiver) spill(number uint64, content []byte) {
+	if number > r.next {
+		r.err = ErrProtocol
+	} else if number == r.next {
+		r.deliver(content)
+	}
+}
+
+// deliver reads the content of the next group, and of the complete ones after it.
+func (r *receiver) deliver(content []byte) {
+	for {
+		r.split(content)
+		if g, known := r.groups[r.next]; known {
+			r.held -= len(*g.buffer)
+			g.release()
+			delete(r.groups, r.next)
+		}
+		r.next++
+		r.end = max(r.end, r.next)
+		g, known := r.groups[r.next]
+		if !known || g.lacks() > 0 {
+			return
+		}
+		content = g.content()
+	}
+}
+
+// split cuts the stream into frames, and drops the empty ones.
+func (r *receiver) split(stream []byte) {
+	fill := func(b []byte, size int) []byte {
+		n := min(size-len(b), len(stream))
+		b, stream = append(b, stream[:n]...), stream[n:]
+		return b
+	}
+	for len(stream) > 0 && r.err == nil {
+		if r.header = fill(r.header, frameHeader); len(r.header) < frameHeader {
+			return
+		}
+		size := binary.BigEndian.Uint32(r.header)
+		if size > wire.MaxMessage {
+			r.err = ErrProtocol
+			return
+		}
+		if r.message == nil {
+			r.message = make([]byte, 0, size)
+		}
+		if r.message = fill(r.message, int(size)); len(r.message) < int(size) {
+			return
+		}
+		if size > 0 {
+			r.messages = append(r.messages, r.message)
+		}
+		r.header, r.message = r.header[:0], nil
+	}
+}
+
+// take hands over the messages that are whole.
+func (r *receiver) take(emit func(message []byte)) {
+	for _, m := range r.messages {
+		emit(m)
+	}
+	clear(r.messages)
+	r.messages = r.messages[:0]
+}
+
+func (r *receiver) hasGaps() bool { return r.end > r.next }
+
+// report lists the incomplete groups below end.
+func (r *receiver) report(gaps []gap) (_ []gap, end uint64) {
+	for end = r.next; end < r.end && len(gaps) < maxGaps; end++ {
+		if g, known := r.groups[end]; !known || g.lacks() > 0 {
+			gaps = append(gaps, gap{end, g.have})
+		}
+	}
+	return gaps, end
+}

@@ -1,0 +1,209 @@
+package datagram
+
+import (
+	"bytes"
+	"time"
+)
+
+// flight is a group that has been sent.
+type flight struct {
+	group              // without a buffer once the receiver has it
+	first, last uint64 // the packets that last carried it
+	resendAt    time.Duration
+}
+
+func (f *flight) cost() int { return f.shards() * (f.size + overhead) }
+
+// sender cuts a stream into groups, and sees that each arrives.
+type sender struct {
+	out    *output
+	window window
+	coder  coder
+	unsent bytes.Buffer
+
+	flights  []flight
+	base     uint64 // the number of flights[0]
+	inFlight int    // bytes
+	unasked  int    // bytes since the receiver was asked to acknowledge at once
+
+	resendAt   time.Duration // the earliest of the flights'
+	sentAt     time.Duration
+	nudges     int           // since the last acknowledgement
+	progressAt time.Duration // when flights[0] became the oldest
+}
+
+// maxKeptUnsent is the largest buffer that is kept while it is empty.
+const maxKeptUnsent = 2 << 20
+
+// acknowledge takes in what the receiver says that it has.
+func (s *sender) acknowledge(now time.Duration, p *packet) error {
+	end := s.base + uint64(len(s.flights))
+	if p.next > end || p.kind == kindReport && p.group > end {
+		return ErrProtocol
+	}
+	for ; s.base < p.next; s.base++ {
+		s.land(&s.flights[0])
+		s.flights, s.progressAt, s.nudges = s.flights[1:], now, 0
+	}
+	if p.kind == kindReport {
+		s.review(now, p)
+	}
+	return nil
+}
+
+func (s *sender) land(f *flight) {
+	if f.buffer != nil {
+		s.inFlight -= f.cost()
+		s.window.round.delivered += f.cost()
+		f.release()
+	}
+}
+
+// review plans a resend for each gap that later packets have passed.
+func (s *sender) review(now time.Duration, report *packet) {
+	gaps, trip := report.gaps, s.out.trip.smooth
+	s.nudges = 0
+	for number := max(s.base, report.next); number < report.group; number++ {
+		f := &s.flights[number-s.base]
+		for len(gaps) > 0 && gaps[0].group < number {
+			gaps = gaps[1:]
+		}
+		if len(gaps) == 0 || gaps[0].group != number {
+			s.land(f)
+			continue
+		}
+		f.have = gaps[0].have
+		if report.newest >= f.last {
+			f.resendAt = min(f.resendAt, now+trip/16) // a little longer, for reordering
+		} else if report.newest >= f.first {
+			f.resendAt = now + trip/4 + 2*gapDelay // the rest may be on its way
+		}
+		s.resendAt = min(s.resendAt, f.resendAt)
+	}
+}
+
+// nudgeAt is when silence suggests that the last packets were lost.
+func (s *sender) nudgeAt() time.Duration {
+	if s.inFlight == 0 {
+		return Never
+	}
+	wait := s.out.trip.late() + ackDelay
+	return s.sentAt + max(wait, min(wait<<min(s.nudges, 4), maxNudgePause))
+}
+
+func (s *sender) mayCut() bool {
+	return s.unsent.Len() > 0 && s.inFlight < s.window.size && len(s.flights) < maxSpan
+}
+
+func (s *sender) deadline() time.Duration {
+	at := s.resendAt
+	if s.mayCut() {
+		at = 0
+	}
+	return min(max(at, s.window.freeAt), s.nudgeAt())
+}
+
+// poll sends what is due, in datagrams of at most size bytes.
+func (s *sender) poll(now time.Duration, size int) error {
+	if now >= s.resendAt {
+		s.resendAt = Never
+		for i := range s.flights {
+			if f := &s.flights[i]; f.buffer != nil {
+				if now >= max(f.resendAt, s.window.freeAt) {
+					s.resend(now, i, max(1, f.lacks()))
+				}
+				s.resendAt = min(s.resendAt, f.resendAt)
+			}
+		}
+	}
+	for s.mayCut() && now >= s.window.freeAt {
+		if err := s.cut(now, size); err != nil {
+			return err
+		}
+	}
+	r := &s.window.round
+	r.peak, r.limited = max(r.peak, s.inFlight), r.limited || s.inFlight >= s.window.size
+	if now >= s.nudgeAt() {
+		s.nudge(now)
+	}
+	return nil
+}
+
+// nudge resends a little of the newest group, which makes the receiver report every gap before it.
+func (s *sender) nudge(now time.Duration) {
+	s.nudges++
+	for i := len(s.flights) - 1; i >= 0; i-- {
+		if s.flights[i].buffer != nil {
+			s.resend(now, i, 1)
+			return
+		}
+	}
+}
+
+// cut sends the next group.
+func (s *sender) cut(now time.Duration, size int) error {
+	room := size - overhead
+	length := min(s.unsent.Len(), max(room, min(max(groupBytes, 2*room), s.window.burst())/room*room))
+	sh := shape{data: (length + room - 1) / room}
+	sh.size = (length + sh.data - 1) / sh.data
+	sh.padding = sh.data*sh.size - length
+	if s.window.class.parity {
+		sh.parity = min(parityFor(sh.data, s.out.loss.expected(), s.out.trip.least()), maxGroup/sh.size-sh.data)
+	}
+	if len(s.flights) == 0 {
+		s.progressAt = now
+	}
+	s.flights = append(s.flights, flight{group: newGroup(sh)})
+	i := len(s.flights) - 1
+	f := &s.flights[i]
+	if err := s.coder.encode(&f.group, s.unsent.Next(length)); err != nil {
+		return err
+	}
+	if s.unsent.Len() == 0 && s.unsent.Cap() > maxKeptUnsent {
+		s.unsent = bytes.Buffer{}
+	}
+	s.inFlight += f.cost()
+	s.unasked += f.cost()
+	s.send(now, i, f.shards(), s.unasked >= s.window.size/4 || s.inFlight >= s.window.size)
+	return nil
+}
+
+// resend sends one shard more than is needed, where a second loss would be costly.
+func (s *sender) resend(now time.Duration, i, count int) {
+	s.send(now, i, count+min(s.flights[i].parity, 1), true)
+}
+
+// send sends count of the shards that the receiver lacks.
+func (s *sender) send(now time.Duration, i, count int, eager bool) {
+	f := &s.flights[i]
+	f.first, f.resendAt, s.sentAt = s.out.number+1, Never, now
+	s.window.spend(now, &s.out.trip, count*(f.size+overhead))
+	p := packet{kind: kindShard, group: s.base + uint64(i), shape: f.shape}
+	for ; count > 0 && p.index < f.shards(); p.index++ {
+		if f.holds(p.index) {
+			continue
+		}
+		if count--; count == 0 && eager {
+			p.kind, s.unasked = kindEagerShard, 0
+		}
+		p.bytes = f.shard(p.index)
+		s.out.send(now, &p)
+	}
+	f.last = s.out.number
+}
+
+// spill appends, as control frames, all of the stream that is not known to have arrived.
+func (s *sender) spill(dst []byte) []byte {
+	for i := range s.flights {
+		if f := &s.flights[i]; f.buffer != nil {
+			dst = control{verbSpill, s.base, f.content()}.appendFrame(dst)
+			s.land(f)
+		}
+		s.base++
+	}
+	for ; s.unsent.Len() > 0; s.base++ {
+		dst = control{verbSpill, s.base, s.unsent.Next(maxGroup)}.appendFrame(dst)
+	}
+	s.flights, s.unsent, s.resendAt = nil, bytes.Buffer{}, Never
+	return dst
+}

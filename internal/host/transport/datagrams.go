@@ -1,0 +1,204 @@
+package transport
+
+import (
+	"crypto/rand"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/datagram"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+var datagramClasses = [classes]datagram.Class{urgent: datagram.Urgent, bulk: datagram.Bulk}
+
+// datagrams gives a connection's datagram.Session its socket, clock and locks.
+type datagrams struct {
+	network *Network
+	conn    *conn
+	start   time.Time
+
+	mu      sync.Mutex // never held while waiting for a step
+	session *datagram.Session
+	socket  *udpSocket // nil until there is an address
+	remote  netip.AddrPort
+	timer   *time.Timer
+	alarm   time.Duration
+	closed  bool
+
+	// delivering keeps messages in order between the readers of TCP and UDP.
+	delivering sync.Mutex
+	payloads   [][]byte
+	batch      []wire.Message
+}
+
+func newDatagrams(n *Network, c *conn) *datagrams {
+	d := &datagrams{network: n, conn: c, start: time.Now(), alarm: datagram.Never}
+	side := datagram.Listener
+	if c.dialed {
+		side = datagram.Dialer
+	}
+	var secret seal.Key
+	rand.Read(secret[:])
+	d.session = datagram.New(side, datagramClasses[c.class], secret, func(datagrams []byte, size int) {
+		if d.socket != nil {
+			d.socket.send(datagrams, size)
+		}
+	})
+	d.timer = time.AfterFunc(datagram.Never, func() { d.use(func(time.Duration) { d.alarm = datagram.Never }) })
+	return d
+}
+
+// use runs f under the lock, and then does whatever the session has left to do.
+func (d *datagrams) use(f func(now time.Duration)) {
+	defer console.EndOnPanic()
+	d.mu.Lock()
+	if d.closed {
+		d.mu.Unlock()
+		return
+	}
+	now := time.Since(d.start)
+	f(now)
+	if at := d.session.Poll(now); at != d.alarm {
+		d.alarm = at
+		d.timer.Reset(at - now)
+	}
+	err, control := d.session.Err(), d.session.HasControl()
+	if d.session.Backlog() > maxBacklog {
+		err = errBacklog
+	}
+	d.mu.Unlock()
+	if err != nil {
+		d.conn.fail(err)
+	} else if control {
+		d.conn.prod()
+	}
+}
+
+// route takes frames from the connection's flusher, and returns what is for TLS.
+func (d *datagrams) route(frames []byte) (tls []byte) {
+	d.use(func(time.Duration) { tls = d.session.Write(frames) })
+	return tls
+}
+
+// control takes a control frame from the connection's reader.
+func (d *datagrams) control(frame []byte) {
+	d.use(func(now time.Duration) {
+		_, known := d.session.ID()
+		d.session.Control(now, frame)
+		switch id, ok := d.session.ID(); {
+		case known || !ok:
+		case d.conn.dialed:
+			d.aim(now, netip.AddrPort{}, addrPort(d.conn.socket.RemoteAddr()))
+		default:
+			d.network.sessions.Store(id, d)
+		}
+	})
+	d.deliver()
+}
+
+// aim points the session at an address. Without a socket, frames stay on TCP.
+func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
+	socket, err := dialUDP(from, to)
+	if err != nil {
+		return
+	}
+	if old := d.socket; old != nil {
+		d.network.running.Go(func() { old.Close() })
+	}
+	d.socket, d.remote = socket, to
+	d.session.Aim(now)
+	d.network.running.Go(func() { socket.read(d.receive, d.deliver) })
+}
+
+func (d *datagrams) receive(datagrams [][]byte) {
+	d.use(func(now time.Duration) {
+		for _, b := range datagrams {
+			if d.session.Receive(now, b) {
+				d.conn.heard()
+			}
+		}
+	})
+}
+
+// receiveFrom takes a datagram that came to the listener from an address with no socket of its own.
+func (d *datagrams) receiveFrom(from netip.AddrPort, b []byte) {
+	d.use(func(now time.Duration) {
+		if d.session.Receive(now, b) && !d.session.Carrying() && from != d.remote {
+			d.aim(now, addrPort(d.conn.socket.LocalAddr()), from)
+		}
+	})
+	d.deliver()
+}
+
+// deliver hands the machine the messages that have become whole.
+func (d *datagrams) deliver() {
+	d.delivering.Lock()
+	defer d.delivering.Unlock()
+	d.mu.Lock()
+	d.session.Take(func(payload []byte) { d.payloads = append(d.payloads, payload) })
+	d.mu.Unlock()
+	for _, payload := range d.payloads {
+		m, err := wire.Decode(payload)
+		if err != nil {
+			d.conn.fail(err)
+			break
+		}
+		d.batch = append(d.batch, m)
+	}
+	clear(d.payloads)
+	d.payloads, d.batch = d.payloads[:0], d.conn.deliver(d.batch)
+}
+
+func (d *datagrams) stats() datagram.Stats {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.session.Stats()
+}
+
+// close returns once the socket's reader has delivered its last. It is not for steps.
+func (d *datagrams) close() {
+	d.mu.Lock()
+	d.closed = true
+	d.timer.Stop()
+	if id, ok := d.session.ID(); ok {
+		d.network.sessions.CompareAndDelete(id, d)
+	}
+	d.mu.Unlock()
+	if d.socket != nil {
+		d.socket.Close()
+	}
+}
+
+// serveDatagrams finds the sessions of datagrams from new addresses. It answers no stranger.
+func (n *Network) serveDatagrams(at netip.AddrPort) {
+	udp, err := listenUDP(at)
+	if err != nil {
+		n.log.Warn("cannot listen for datagrams: links to this party stay on TCP", "cause", err)
+		return
+	}
+	n.running.Go(func() {
+		<-n.ctx.Done()
+		udp.Close()
+	})
+	n.running.Go(func() {
+		for b := make([]byte, datagram.MaxBurst); ; {
+			size, from, err := udp.ReadFromUDPAddrPort(b)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			id, ok := datagram.IDOf(b[:max(size, 0)])
+			if d, known := n.sessions.Load(id); ok && known {
+				d.(*datagrams).receiveFrom(unmapped(from), b[:size])
+			}
+		}
+	})
+}
+
+func addrPort(tcp net.Addr) netip.AddrPort { return unmapped(tcp.(*net.TCPAddr).AddrPort()) }
+
+func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
