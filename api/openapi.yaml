@@ -268,6 +268,9 @@ components:
     Key:
       description: A confirmed key.
       properties:
+        disabled:
+          description: The operators have disabled the key, so hand its address to nobody.
+          type: boolean
         group:
           type: string
         id:
@@ -279,6 +282,7 @@ components:
         - id
         - label
         - group
+        - disabled
       type: object
     ListKeysResponse:
       description: A page of keys.

@@ -25,10 +25,11 @@ const createsAtOnce = 16
 
 // CreateKeys returns a key for each label, in order, making those that do not
 // exist yet. After any failure, call it again: a label never gets a second key.
+// A label whose key is disabled gets ErrDenied.
 // It needs every party. progress, if not nil, is told each time some more are done.
 func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, progress func(more int)) ([]Key, error) {
 	group, labels = pb.Group(group), pb.Labels(labels)
-	if err := checkLabels(group, labels); err != nil {
+	if err := CheckLabels(group, labels); err != nil {
 		return nil, err
 	}
 	keys := make([]Key, len(labels))
@@ -54,8 +55,8 @@ func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, 
 	return keys, nil
 }
 
-// checkLabels refuses a whole list before any of its keys is made.
-func checkLabels(group string, labels []string) error {
+// CheckLabels returns ErrInvalid if CreateKeys would, which checks the whole list first.
+func CheckLabels(group string, labels []string) error {
 	seen := make(map[string]bool, len(labels))
 	for _, label := range labels {
 		if err := CheckLabel(group, label); err != nil {
@@ -86,7 +87,7 @@ func (c *Client) create(ctx context.Context, r service.CreateKeys) ([]Key, error
 	if err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(reply.Keys, r.Labels, func(k *pb.Key, label string) bool { return k.Label == label }) {
+	if !slices.EqualFunc(reply.Keys, r.Labels, func(k *pb.Key, label string) bool { return k.Label == label && !k.Disabled }) {
 		return nil, errOtherKeys
 	}
 	return keysOf(reply.Keys...)
@@ -170,12 +171,27 @@ func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
 		if err != nil {
 			return nil, err
 		}
-		return reply, c.cfg.Identity.confirm(ctx, api, "", &pb.Key{Id: request.Id, Group: reply.Group, Label: reply.Label})
+		return reply, c.cfg.Identity.confirm(ctx, api, "", &pb.Key{Id: request.Id, Group: reply.Group, Label: reply.Label, Disabled: reply.Disabled})
 	})
 	if err != nil {
 		return Key{}, err
 	}
-	return Key{ID: id, Label: reply.Label, Group: reply.Group}, nil
+	return Key{ID: id, Label: reply.Label, Group: reply.Group, Disabled: reply.Disabled}, nil
+}
+
+// GetDerivedKey is GetKey for the child at a path, which is disabled if its parent is.
+func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (Key, error) {
+	key, err := c.GetKey(ctx, parent)
+	if err != nil {
+		return Key{}, err
+	}
+	if key.ID, err = parent.Derive(path); err != nil {
+		return Key{}, err
+	}
+	request := &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: c.cfg.Identity.tags(service.GetKey{ID: ident.Key(parent)}.Digest)}
+	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) { return api.GetKey(ctx, request) })
+	key.Disabled = key.Disabled || reply.GetDisabled()
+	return key, err
 }
 
 func keysOf(in ...*pb.Key) ([]Key, error) {
@@ -185,7 +201,7 @@ func keysOf(in ...*pb.Key) ([]Key, error) {
 		if err != nil {
 			return nil, errOtherKeys
 		}
-		keys[i] = Key{ID: id, Label: key.Label, Group: key.Group}
+		keys[i] = Key{ID: id, Label: key.Label, Group: key.Group, Disabled: key.Disabled}
 	}
 	return keys, nil
 }

@@ -49,6 +49,8 @@ type Key struct {
 	ID    KeyID  `json:"id"`
 	Label string `json:"label"`
 	Group string `json:"group"`
+	// Disabled means that the operators have stopped the key. Hand its address to nobody.
+	Disabled bool `json:"disabled,omitempty"`
 }
 
 // Stamp names the parties that will remember a request ID. It is good for new

@@ -30,7 +30,7 @@ func (id *Identity) confirm(ctx context.Context, api pb.SignerClient, group stri
 			if group != "" && key.Group != group {
 				return errOtherKeys
 			}
-			r.Keys = append(r.Keys, service.KeyInfo{ID: ident.Key(key.ID), Group: key.Group, Label: key.Label})
+			r.Keys = append(r.Keys, service.KeyInfo{ID: ident.Key(key.ID), Group: key.Group, Label: key.Label, Disabled: key.Disabled})
 		}
 		reply, err := api.VouchKeys(ctx, &pb.VouchKeysRequest{Keys: some, Tags: id.tags(r.Digest)})
 		if err != nil {

@@ -224,7 +224,10 @@ func (d *Desk) recall(o *order, otherwise func()) {
 		}
 		keys := make([]service.KeyInfo, len(answers[0].Keys))
 		for i, key := range answers[0].Keys {
-			keys[i] = service.KeyInfo(key)
+			if keys[i] = service.KeyInfo(key); key.Disabled {
+				o.answer(nil, refuse(service.Denied, "%v", errDisabled(key.Label)))
+				return
+			}
 		}
 		o.answer(keys, nil)
 	})

@@ -148,6 +148,11 @@ func (k *Holder) approvesAll(gate *policy.Gate, m *wire.Deal, request *service.C
 	return len(rest) == 0
 }
 
+// errDisabled refuses to "create" a key whose address must go to nobody.
+func errDisabled(label string) error {
+	return fmt.Errorf("the key labelled %s is disabled; leave that label out, or use a new one", label)
+}
+
 // deal reports the keys that exist, and deals for the other labels.
 func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 	var request service.CreateKeys
@@ -168,6 +173,10 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 		if share == nil {
 			run.Labels = append(run.Labels, label)
 			continue
+		}
+		if k.gate().Stopped(share.id) {
+			reply.refuse(wire.KeyDenied, errDisabled(label))
+			return
 		}
 		if verdict, err := k.durable(k.runs[share.run]); err != nil {
 			reply.refuse(verdict, err)

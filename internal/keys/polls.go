@@ -154,7 +154,7 @@ func (d *Desk) Find(r service.FindKey, a service.Approval, done func(service.Key
 
 // Get looks up the key with an ID.
 func (d *Desk) Get(r service.GetKey, a service.Approval, done func(service.KeyInfo, *service.Refusal)) {
-	d.lookUp(wire.QueryGet, r.ID[:], a, refuse(service.UnknownKey, "there is no key %v", r.ID), done)
+	d.lookUp(wire.QueryGet, codec.Append(nil, r.Fields), a, refuse(service.UnknownKey, "there is no key %v", r.ID), done)
 }
 
 func (d *Desk) lookUp(kind wire.QueryKind, request []byte, a service.Approval, unknown *service.Refusal,
@@ -200,7 +200,7 @@ func (d *Desk) Vouch(r service.VouchKeys, a service.Approval, done func([]servic
 		case refusal != nil:
 			done(nil, refusal)
 		case same:
-			done(nil, refuse(service.UnknownKey, "one of the keys does not exist, or has another group or label"))
+			done(nil, refuse(service.UnknownKey, "one of the keys does not exist, or has another group, label or state"))
 		default:
 			done(nil, refuse(service.Retry, "the parties do not agree on those keys yet"))
 		}
@@ -236,7 +236,13 @@ func (d *Desk) List(r service.ListKeys, a service.Approval, done func(service.Ke
 func mergePages(pages []*wire.KeyAnswer, quorum, limit int) (merged service.KeyPage) {
 	var all []wire.KeyEntry
 	var end *wire.KeyEntry
+	disabled := map[ident.Key]bool{} // on any page, so that a change under way hides no key
 	for _, page := range pages {
+		for i := range page.Keys {
+			if key := &page.Keys[i]; key.Disabled {
+				disabled[key.ID], key.Disabled = true, false
+			}
+		}
 		slices.SortFunc(page.Keys, compareEntries)
 		keys := slices.Compact(page.Keys) // one vote each
 		all = append(all, keys...)
@@ -253,7 +259,9 @@ func mergePages(pages []*wire.KeyAnswer, quorum, limit int) (merged service.KeyP
 			end = (*wire.KeyEntry)(&merged.Keys[limit-1])
 			break
 		}
-		merged.Keys = append(merged.Keys, service.KeyInfo(all[i]))
+		key := service.KeyInfo(all[i])
+		key.Disabled = disabled[key.ID]
+		merged.Keys = append(merged.Keys, key)
 	}
 	if end != nil {
 		merged.Next = formatCursor(*end)

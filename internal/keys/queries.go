@@ -61,14 +61,13 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	var get service.GetKey
 	var vouch service.VouchKeys
 	var create service.CreateKeys
-	isID := codec.Decode(m.Request, func(c *codec.Codec) { c.Fixed(get.ID[:]) }) == nil
 	switch {
-	case m.Kind == wire.QueryShares && isID:
-		k.verificationShares(get.ID, answer)
+	case m.Kind == wire.QueryShares && len(m.Request) == len(ident.Key{}):
+		k.verificationShares(ident.Key(m.Request), answer)
 	case gate == nil:
 		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
-	case m.Kind == wire.QueryGet && isID && approved(get.Digest(cluster)):
-		answer(k.describe(gate, m.Client, k.Find(get.ID)))
+	case m.Kind == wire.QueryGet && codec.Decode(m.Request, get.Fields) == nil && approved(get.Digest(cluster)):
+		answer(k.get(gate, m.Client, get))
 	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&
 		gate.MaySee(m.Client, find.Group):
 		answer(k.describe(gate, m.Client, k.table.named(find.Group, find.Label)))
@@ -100,6 +99,22 @@ func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKe
 	return a
 }
 
+func (k *Holder) get(gate *policy.Gate, client ident.Client, r service.GetKey) wire.KeyAnswer {
+	a := k.describe(gate, client, k.Find(r.ID))
+	if len(a.Keys) > 0 && r.Path != "" {
+		child, err := service.SigningKey(r.ID, r.Path)
+		a.Keys[0].Disabled = a.Keys[0].Disabled || err == nil && gate.Stopped(child)
+	}
+	return a
+}
+
+func markDisabled(gate *policy.Gate, a wire.KeyAnswer) wire.KeyAnswer {
+	for i := range a.Keys {
+		a.Keys[i].Disabled = gate.Stopped(a.Keys[i].ID)
+	}
+	return a
+}
+
 func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share) wire.KeyAnswer {
 	switch {
 	case s == nil && k.Certain():
@@ -110,7 +125,7 @@ func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share) wire
 	case !gate.MaySee(client, k.Group(s)):
 		return wire.KeyAnswer{Verdict: wire.KeyDenied}
 	}
-	return wire.KeyAnswer{Keys: []wire.KeyEntry{k.table.entry(s)}}
+	return markDisabled(gate, wire.KeyAnswer{Keys: []wire.KeyEntry{k.table.entry(s)}})
 }
 
 func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKeys) wire.KeyAnswer {
@@ -159,7 +174,7 @@ func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys
 		var a wire.KeyAnswer
 		k.host.Work(host.Refill, func() {
 			k.order = k.table.extendOrder(k.order, count)
-			a = k.table.page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) })
+			a = markDisabled(gate, k.table.page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) }))
 		}, func() {
 			answer(a)
 			if k.waiting = slices.Delete(k.waiting, 0, 1); len(k.waiting) > 0 {

@@ -22,6 +22,7 @@ type policies struct {
 	*relay.Relay
 	disk   host.Disk
 	box    *seal.Box
+	given  uint64 // the version of its own that the host last gave
 	saving ident.PartySet
 	gate   atomic.Pointer[policy.Gate]
 	// vouched is the peers that have been heard and remembered no newer policy of ours.
@@ -55,6 +56,7 @@ func (p *Party) SetPolicy(signed *policy.Signed) {
 	if known := p.policies.Newest(p.self.Party); known != nil && signed.Version() <= known.Version() && signed.Edition() != known.Edition() {
 		p.raiseStale(p.self.Party, signed.Version(), known.Version())
 	}
+	p.policies.given = signed.Version()
 	p.policies.Adopt(signed)
 }
 
@@ -63,12 +65,17 @@ func (p *Party) raiseStale(party ident.Party, has, known uint64) {
 }
 
 func (p *Party) adoptPolicy(signed *policy.Signed) {
+	ps := &p.policies
+	gate := ps.gate.Load()
 	if signed.Party() == p.self.Party {
-		p.policies.gate.Store(policy.NewGate(signed, p.cfg.Secret))
+		gate = policy.NewGate(signed, p.cfg.Secret)
 		p.host.Log().Info("policy in force", "version", signed.Version())
 		if p.lanes != nil {
 			p.lanes.Abandon()
 		}
+	}
+	if gate != nil {
+		ps.gate.Store(gate.Among(p.cfg.Manifest, ps.All()))
 	}
 	p.savePolicy(signed.Party())
 }
@@ -112,8 +119,8 @@ func (p *Party) comparePolicies(link *presence.Link, r *run, first bool) {
 	if link.Beat.YourPolicy <= ps.Version(p.self.Party) {
 		ps.vouched = ps.vouched.With(peer.Party)
 	}
-	if first && p.stale(peer) {
-		p.raiseStale(peer.Party, r.policy, ps.Version(peer.Party))
+	if given := link.Beat.GivenPolicy; first && given < ps.Version(peer.Party) {
+		p.raiseStale(peer.Party, given, ps.Version(peer.Party))
 	}
 }
 

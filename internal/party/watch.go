@@ -73,7 +73,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.unready() == "", Leaving: p.draining, Delay: p.lanes.Delay(),
 		JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
-		Policy: p.policies.Version(p.self.Party), YourPolicy: p.policies.Version(to.Peer.Party),
+		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given, YourPolicy: p.policies.Version(to.Peer.Party),
 	}
 	if to.Peer.IsParty() {
 		return b

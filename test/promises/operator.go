@@ -131,7 +131,7 @@ func (h *host) oldPolicy(order []node) {
 	policy := func(n node) string { return h.process(n).settings().Policy }
 	edit := func(verb string) {
 		each(order, func(n node) {
-			h.operate("policy", verb, signed.Key, "--manifest", h.Manifest, "--policy", policy(n),
+			h.operate("policy", verb, signed.Key, "--offline", "--manifest", h.Manifest, "--policy", policy(n),
 				"--admin-key", strings.TrimSuffix(policy(n), ".policy")+".admin")
 		})
 	}

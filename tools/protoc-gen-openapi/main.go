@@ -140,6 +140,8 @@ func (used schemas) field(field *protogen.Field) object {
 		schema = object{"type": "string"}
 	case protoreflect.BytesKind:
 		schema = object{"type": "string", "format": "byte"}
+	case protoreflect.BoolKind:
+		schema = object{"type": "boolean"}
 	case protoreflect.Int32Kind, protoreflect.Uint32Kind:
 		schema = object{"type": "integer"}
 	default:

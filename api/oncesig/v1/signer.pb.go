@@ -820,9 +820,11 @@ func (x *GetStampResponse) GetStamp() string {
 type Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The public key as 64 hex digits.
-	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Label         string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
-	Group         string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	Id    string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Label string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	Group string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	// The operators have disabled the key, so hand its address to nobody.
+	Disabled      bool `protobuf:"varint,4,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +878,13 @@ func (x *Key) GetGroup() string {
 		return x.Group
 	}
 	return ""
+}
+
+func (x *Key) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
 }
 
 // A request for keys.
@@ -1541,11 +1550,12 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"due_micros\x18\x05 \x01(\x04R\tdueMicros\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"A\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\tR\x05group\"U\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x12\x1a\n" +
+	"\bdisabled\x18\x04 \x01(\bR\bdisabled\"U\n" +
 	"\x11CreateKeysRequest\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +

@@ -67,7 +67,7 @@ func (a *api) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 	if no != nil {
 		return nil, no
 	}
-	key, err := askKeys(ctx, a, service.GetKey{ID: id}, r.Tags, a.keys.Get)
+	key, err := askKeys(ctx, a, service.GetKey{ID: id, Path: path}, r.Tags, a.keys.Get)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (a *api) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchK
 		if err != nil {
 			return nil, invalid("keys", "key %d: %v", i, err)
 		}
-		request.Keys = append(request.Keys, service.KeyInfo{ID: id, Group: key.Group, Label: key.Label})
+		request.Keys = append(request.Keys, service.KeyInfo{ID: id, Group: key.Group, Label: key.Label, Disabled: key.Disabled})
 	}
 	vouchers, err := askKeys(ctx, a, request, r.Tags, a.keys.Vouch)
 	reply := new(pb.VouchKeysResponse)
@@ -95,7 +95,7 @@ func (a *api) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchK
 func keysOf(infos ...service.KeyInfo) []*pb.Key {
 	keys := make([]*pb.Key, len(infos))
 	for i, info := range infos {
-		keys[i] = &pb.Key{Id: info.ID.String(), Label: info.Label, Group: info.Group}
+		keys[i] = &pb.Key{Id: info.ID.String(), Label: info.Label, Group: info.Group, Disabled: info.Disabled}
 	}
 	return keys
 }

@@ -31,22 +31,29 @@ type connectFlags struct {
 	public bool
 }
 
-func addConnectFlags(cmd *cobra.Command) *connectFlags {
-	c := &connectFlags{}
-	flags := cmd.Flags()
+// addRouteFlags is for a command that knows who is asking.
+func addRouteFlags(cmd *cobra.Command) *connectFlags {
+	c, flags := &connectFlags{}, cmd.Flags()
 	flags.StringSliceVar(&c.urls, "url", nil, "coordinator `URL`s, in order of preference ($ONCESIG_URL)")
 	flags.StringVar(&c.dev, "dev", "", "take URLs and token from the `DIR` of a running 'oncesig dev' ($ONCESIG_DEV)")
+	flags.StringVar(&c.roots, "ca", "", "PEM `FILE` of the certificates to trust for https ($ONCESIG_CA)")
+	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long to keep trying")
+	return c
+}
+
+func addConnectFlags(cmd *cobra.Command) *connectFlags {
+	c, flags := addRouteFlags(cmd), cmd.Flags()
 	flags.StringVar(&c.tokenFile, "token-file", "", "`FILE` with a gateway's token (or the token itself in $ONCESIG_TOKEN)")
 	flags.StringVar(&c.secret, "client", "", "`FILE` with a client's secret, in place of a token ($ONCESIG_CLIENT)")
 	flags.StringVar(&c.manifest, "manifest", "", "the cluster's manifest `FILE`, if there is no token ($ONCESIG_MANIFEST)")
-	flags.StringVar(&c.roots, "ca", "", "PEM `FILE` of the certificates to trust for https ($ONCESIG_CA)")
-	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long to keep trying")
 	cmd.MarkFlagsMutuallyExclusive("token-file", "client")
 	return c
 }
 
 // open returns a client, which the caller closes.
-func (c *connectFlags) open() (*client.Client, error) {
+func (c *connectFlags) open() (*client.Client, error) { return c.openAs(c.access) }
+
+func (c *connectFlags) openAs(who func(devToken string) (client.Access, error)) (*client.Client, error) {
 	if c.timeout <= 0 {
 		return nil, errors.New("--timeout must be above zero")
 	}
@@ -54,7 +61,7 @@ func (c *connectFlags) open() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	access, err := c.access(devToken)
+	access, err := who(devToken)
 	if err != nil {
 		return nil, err
 	}

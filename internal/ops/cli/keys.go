@@ -13,6 +13,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 )
 
@@ -41,10 +42,13 @@ func (p *keyPrinter) print(w io.Writer, keys ...client.Key) error {
 	out := bufio.NewWriter(w) // it keeps the first error for Flush
 	for _, key := range keys {
 		switch {
+		case p.pem && key.Disabled: // PEM has no way to say so
 		case p.pem:
 			_, _ = out.Write(key.ID.PEM())
 		case p.json:
 			_ = json.NewEncoder(out).Encode(key)
+		case key.Disabled:
+			fmt.Fprintf(out, "%s\t%s\t%s\tDISABLED\n", key.ID, key.Group, key.Label)
 		default:
 			fmt.Fprintf(out, "%s\t%s\t%s\n", key.ID, key.Group, key.Label)
 		}
@@ -55,6 +59,7 @@ func (p *keyPrinter) print(w io.Writer, keys ...client.Key) error {
 func newKeysCreateCmd() *cobra.Command {
 	var group, file, prefix string
 	var count int
+	var dryRun bool
 	cmd := &cobra.Command{
 		Use:   "create [LABEL...]",
 		Short: "Make a key for each label that has none yet",
@@ -71,6 +76,8 @@ command again. Every party must be up.`,
 	cmd.Flags().StringVar(&file, "labels", "", "`FILE` with one label a line, or - for standard input")
 	cmd.Flags().IntVar(&count, "count", 0, "use the labels PREFIX1 to PREFIX`N`")
 	cmd.Flags().StringVar(&prefix, "prefix", "key-", "start of the labels of --count")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "make nothing; print each label's key, or 'new'")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "json", "pem")
 	cmd.MarkFlagsMutuallyExclusive("labels", "count")
 	cmd.MarkFlagsMutuallyExclusive("labels", "prefix")
 	cmd.RunE = func(cmd *cobra.Command, labels []string) (err error) {
@@ -81,11 +88,21 @@ command again. Every party must be up.`,
 			labels, err = readLabelsFile(cmd, file)
 		case counted:
 			labels, err = countLabels(prefix, count)
+		default:
+			err = checkTypedLabels(labels, cmd.ArgsLenAtDash())
 		}
 		if err != nil {
 			return err
 		}
-		keys, err := createKeys(cmd, conn, group, labels)
+		c, err := conn.open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if dryRun {
+			return previewKeys(cmd, c, group, labels)
+		}
+		keys, err := createKeysWithBar(cmd.Context(), c, cmd.ErrOrStderr(), group, labels)
 		if err != nil {
 			return err
 		}
@@ -105,13 +122,32 @@ func countLabels(prefix string, count int) ([]string, error) {
 	return labels, nil
 }
 
-func createKeys(cmd *cobra.Command, conn *connectFlags, group string, labels []string) ([]client.Key, error) {
-	c, err := conn.open()
-	if err != nil {
-		return nil, err
+// previewKeys prints what `keys create` would, with "new" for each key that it would make.
+func previewKeys(cmd *cobra.Command, c *client.Client, group string, labels []string) error {
+	labels, existing := pb.Labels(labels), map[string]client.Key{}
+	if err := client.CheckLabels(group, labels); err != nil {
+		return err
 	}
-	defer c.Close()
-	return createKeysWithBar(cmd.Context(), c, cmd.ErrOrStderr(), group, labels)
+	for key, err := range c.AllKeys(cmd.Context(), pb.Group(group)) {
+		if err != nil {
+			return err
+		}
+		existing[key.Label] = key
+	}
+	out, fresh := bufio.NewWriter(cmd.OutOrStdout()), 0
+	for _, label := range labels {
+		switch key, exists := existing[label]; {
+		case key.Disabled:
+			return fmt.Errorf("the key labelled %q is disabled; leave that label out, or use a new one", label)
+		case exists:
+			fmt.Fprintf(out, "%s\t%s\t%s\n", key.ID, key.Group, label)
+		default:
+			fresh++
+			fmt.Fprintf(out, "new\t%s\t%s\n", pb.Group(group), label)
+		}
+	}
+	defer fmt.Fprintf(cmd.ErrOrStderr(), "Dry run: %d of these %d keys would be made.\n", fresh, len(labels))
+	return out.Flush()
 }
 
 func createKeysWithBar(ctx context.Context, c *client.Client, out io.Writer, group string, labels []string) ([]client.Key, error) {
@@ -181,19 +217,17 @@ func newKeysShowCmd() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		var key client.Key
-		if id, notID := client.ParseKeyID(args[0]); notID == nil {
-			key, err = c.GetKey(cmd.Context(), id)
-		} else {
-			key, err = c.FindKey(cmd.Context(), group, args[0])
+		key, err := findKey(cmd.Context(), c, group, args[0])
+		if err == nil && *path != "" {
+			key, err = c.GetDerivedKey(cmd.Context(), key.ID, path.String())
 		}
 		if err != nil {
 			return err
 		}
-		if key.ID, err = path.of(key.ID); err != nil {
+		if err := printer.print(cmd.OutOrStdout(), key); err != nil || !key.Disabled {
 			return err
 		}
-		return printer.print(cmd.OutOrStdout(), key)
+		return errors.New("that key is disabled; hand its address to nobody")
 	}
 	return cmd
 }

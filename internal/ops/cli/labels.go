@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -18,6 +19,30 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 )
+
+var (
+	// decoration is what tools print around values: rules and brackets, bars,
+	// counts of rows, bullets, empty values, and a number that a spreadsheet has rounded.
+	decoration = regexp.MustCompile(`(?i)^(?:[-=+|:*_~.<>{}\[\]\s\x{2500}-\x{257f}]+|[|\x{2502}].*|.* [|\x{2502}](?: .*)?|-\[ RECORD .*|\(\d+ \pL+(?: \pL+)?\)` +
+		`|\d+ rows? .*|[-*\x{2022}] .*|null|\\N|\d\.\d+E\+\d+)$`)
+	heading = regexp.MustCompile(`(?i)^(?:(?:key|customer)?[ _]?(?:labels?|names?|ids?)|sep=.):?$`)
+	// notALabel is a file's name, a list, or a flag whose dashes a word processor has changed.
+	notALabel = regexp.MustCompile(`(?i)^(?:-|help|(?:\.{0,2}|~)/.*|.*\.(?:txt|csv|tsv|json|xlsx?|lst|list)|\S*[,;]\S*|[\x{2010}-\x{2015}].*)$`)
+)
+
+// checkTypedLabels refuses arguments that were more likely meant as something
+// else, unless they come after "--", whose position is dashAt or -1.
+func checkTypedLabels(labels []string, dashAt int) error {
+	if dashAt >= 0 {
+		labels = labels[:dashAt]
+	}
+	for _, label := range labels {
+		if info, err := os.Stat(label); notALabel.MatchString(label) || err == nil && info.Mode().IsRegular() {
+			return fmt.Errorf("%.60q looks like a file, a list or a flag, and a key is for ever. Read a file with --labels FILE; if it is a label, put -- before it", label)
+		}
+	}
+	return nil
+}
 
 // openInput opens a file, or standard input for "-".
 func openInput(cmd *cobra.Command, path string) (io.ReadCloser, error) {
@@ -49,11 +74,14 @@ func readLabels(r io.Reader) ([]string, error) {
 	lines.Split(scanAnyLines)
 	n := 1
 	for ; lines.Scan(); n++ {
-		cell, alone := onlyCell(strings.TrimSpace(lines.Text()))
+		line := strings.TrimSpace(lines.Text())
+		cell, alone := onlyCell(line)
 		label := pb.Label(strings.TrimSpace(cell))
 		switch err := client.CheckLabel("", label); {
 		case label == "":
 			continue
+		case decoration.MatchString(line) || len(labels) == 0 && heading.MatchString(line):
+			return nil, fmt.Errorf("line %d: %.60q looks like part of a query's or a list's layout; export the bare labels, as `psql -At` does (or put such a label in double quotes)", n, label)
 		case !alone:
 			return nil, fmt.Errorf("line %d: %.60q looks like a table's row or a comment; the file takes one label a line (put such a label in double quotes)", n, label)
 		case strings.ContainsAny(label, "\u00a0\u200b\ufeff"):

@@ -13,7 +13,6 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/host/disk"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -23,7 +22,7 @@ func init() {
 	register("", func() *cobra.Command { return commandGroup("policy", "Say which clients may use this party's shares") })
 	for _, build := range []func() *cobra.Command{
 		newPolicyInitCmd, newPolicyShowCmd, newAddClientCmd, newAddClientsCmd, newRevokeClientCmd,
-		newAllowGroupCmd, newDenyGroupCmd, newDisableKeyCmd, newEnableKeyCmd, newQuarantineCmd,
+		newAllowGroupCmd, newDenyGroupCmd,
 	} {
 		register("policy", build)
 	}
@@ -60,14 +59,14 @@ func asOperator(cmd *cobra.Command, run func(m *manifest.Manifest, admin *secret
 }
 
 // amending makes a command that signs the next version into the policy's file.
-func amending(cmd *cobra.Command, edit func(rules *policy.Rules, args []string) error) *cobra.Command {
+func amending(cmd *cobra.Command, edit func(rules *policy.Rules, current *policy.Signed, args []string) error) *cobra.Command {
 	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, args []string) error {
 		current, err := policy.Load(m, admin.Party, path)
 		if err != nil {
 			return err
 		}
 		rules := current.Rules()
-		if err := edit(&rules, args); err != nil {
+		if err := edit(&rules, current, args); err != nil {
 			return err
 		}
 		next, err := policy.Sign(m, admin, current.Version()+1, rules)
@@ -84,7 +83,7 @@ func amending(cmd *cobra.Command, edit func(rules *policy.Rules, args []string) 
 
 func announcePolicy(cmd *cobra.Command, path string, s *policy.Signed, err error) error {
 	if err == nil {
-		fmt.Fprintf(cmd.OutOrStdout(), "signed version %d of party %d's policy into %s\n", s.Version(), s.Party(), path)
+		fmt.Fprintf(cmd.OutOrStdout(), "signed version %d of party %d's policy into %s; it takes effect once installed\n", s.Version(), s.Party(), path)
 	}
 	return err
 }
@@ -176,13 +175,15 @@ func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
 func newAddClientCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "add-client NAME CARD", Short: "List a client, by its card", Args: positional(2)}
 	rights := addClientFlags(cmd)
-	return amending(cmd, func(rules *policy.Rules, args []string) error { return rights.add(rules, args[0], args[1]) })
+	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
+		return rights.add(rules, args[0], args[1])
+	})
 }
 
 func newAddClientsCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "add-clients CARD...", Short: "List many clients at once, each named as its file without .card", Args: positional(1)}
 	rights := addClientFlags(cmd)
-	return amending(cmd, func(rules *policy.Rules, cards []string) error {
+	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, cards []string) error {
 		for _, card := range cards {
 			if err := rights.add(rules, strings.TrimSuffix(filepath.Base(card), ".card"), card); err != nil {
 				return err
@@ -194,13 +195,13 @@ func newAddClientsCmd() *cobra.Command {
 
 func newRevokeClientCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke-client CLIENT", Short: "Remove a client, by name or ID", Args: positional(1)}
-	return amending(cmd, func(rules *policy.Rules, args []string) error { return rules.Revoke(args[0]) })
+	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error { return rules.Revoke(args[0]) })
 }
 
 func newAllowGroupCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "allow-group CLIENT GROUP...", Short: "Let a client use the keys of groups, or of all with '*'", Args: positional(2)}
 	create := cmd.Flags().Bool("create", false, "also let it make keys in those groups")
-	return amending(cmd, func(rules *policy.Rules, args []string) error {
+	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
 		client, err := rules.Find(args[0])
 		if err == nil {
 			client.Allow(pb.Labels(args[1:]), *create)
@@ -212,7 +213,7 @@ func newAllowGroupCmd() *cobra.Command {
 func newDenyGroupCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "deny-group CLIENT GROUP...", Short: "Stop a client using and making the keys of groups", Args: positional(2)}
 	createOnly := cmd.Flags().Bool("create-only", false, "stop only its making of keys")
-	return amending(cmd, func(rules *policy.Rules, args []string) error {
+	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
 		client, err := rules.Find(args[0])
 		if err != nil {
 			return err
@@ -225,50 +226,4 @@ func newDenyGroupCmd() *cobra.Command {
 		}
 		return client.Deny(groups, *createOnly)
 	})
-}
-
-func newDisableKeyCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "disable-key KEY...", Short: "Stop every client using keys", Args: positional(1)}
-	return amending(cmd, func(rules *policy.Rules, args []string) error {
-		return setListed(&rules.Disabled, args, ident.ParseKey, true)
-	})
-}
-
-func newEnableKeyCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "enable-key KEY...", Short: "Undo disable-key", Args: positional(1)}
-	return amending(cmd, func(rules *policy.Rules, args []string) error {
-		return setListed(&rules.Disabled, args, ident.ParseKey, false)
-	})
-}
-
-func newQuarantineCmd() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "quarantine INCARNATION...", Short: "Disown one run of this party, such as one side of a fork", Args: positional(1),
-	}
-	lift := cmd.Flags().Bool("lift", false, "end the quarantine")
-	return amending(cmd, func(rules *policy.Rules, args []string) error {
-		return setListed(&rules.Quarantined, args, policy.ParseRun, !*lift)
-	})
-}
-
-// setListed puts what args name on the list, or takes it off.
-func setListed[T comparable](list *[]T, args []string, parse func(string) (T, error), listed bool) error {
-	members := map[T]bool{}
-	for _, item := range *list {
-		members[item] = true
-	}
-	for _, arg := range args {
-		item, err := parse(arg)
-		if err != nil {
-			return fmt.Errorf("%.80q: %w", arg, err)
-		}
-		members[item] = listed
-	}
-	*list = nil // signing sorts it again
-	for item, member := range members {
-		if member {
-			*list = append(*list, item)
-		}
-	}
-	return nil
 }

@@ -105,19 +105,35 @@ func flagsOnly(_ *cobra.Command, args []string) error {
 	return nil
 }
 
-// resolveKey takes a key's ID, or else finds its label.
-func resolveKey(ctx context.Context, c *client.Client, group, key string) (client.KeyID, error) {
-	if id, err := client.ParseKeyID(key); err == nil {
+// findKey takes a key's ID, or else its label, which may be 64 hex digits too.
+func findKey(ctx context.Context, c *client.Client, group, arg string) (client.Key, error) {
+	if strings.TrimSpace(arg) == "" {
+		return client.Key{}, errors.New("the key is empty; give its ID or label")
+	}
+	id, notID := client.ParseKeyID(arg)
+	if notID != nil {
+		key, err := c.FindKey(ctx, group, arg)
+		if errors.Is(err, client.ErrUnknownKey) {
+			err = fmt.Errorf("%w, and that is not a key ID of 64 hex digits", err)
+		}
+		return key, err
+	}
+	key, err := c.GetKey(ctx, id)
+	if errors.Is(err, client.ErrUnknownKey) {
+		if labelled, err := c.FindKey(ctx, group, strings.TrimSpace(arg)); !errors.Is(err, client.ErrUnknownKey) && !errors.Is(err, client.ErrDenied) {
+			return labelled, err
+		}
+	}
+	return key, err
+}
+
+// resolveKey is findKey, but takes an ID as it is if the cluster cannot say: signing may still work.
+func resolveKey(ctx context.Context, c *client.Client, group, arg string) (client.KeyID, error) {
+	key, err := findKey(ctx, c, group, arg)
+	if id, notID := client.ParseKeyID(arg); err != nil && notID == nil && possibleKey(id) {
 		return id, nil
 	}
-	if strings.TrimSpace(key) == "" {
-		return client.KeyID{}, errors.New("the key is empty; give its ID or label")
-	}
-	found, err := c.FindKey(ctx, group, key)
-	if errors.Is(err, client.ErrUnknownKey) {
-		err = fmt.Errorf("%w, and that is not a key ID of 64 hex digits", err)
-	}
-	return found.ID, err
+	return key.ID, err
 }
 
 // signaturePrinter writes a signature as base64, JSON or a raw file.

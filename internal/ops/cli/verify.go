@@ -44,13 +44,16 @@ func newVerifyCmd() *cobra.Command {
 		if result.Signature, err = readSignature(signature); err != nil {
 			return fmt.Errorf("--signature: %w", err)
 		}
-		if result.Key, err = readPublicKey(cmd, conn, group, key); err != nil {
+		validFor := func(parent client.KeyID) bool {
+			child, err := path.of(parent)
+			result.Key = child
+			return err == nil && result.Valid()
+		}
+		parent, err := readPublicKey(cmd, conn, group, key)
+		if err != nil {
 			return fmt.Errorf("--key: %w", err)
 		}
-		if result.Key, err = path.of(result.Key); err != nil {
-			return err
-		}
-		if !result.Valid() {
+		if !validFor(parent) && !validFor(keyOfHexLabel(cmd, conn, group, key, parent)) {
 			return fmt.Errorf("the signature is NOT valid for key %s and this message of %d bytes", result.Key, len(result.Message))
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), "valid")
@@ -112,6 +115,22 @@ func readPublicKey(cmd *cobra.Command, conn *connectFlags, group, arg string) (c
 	}
 	defer c.Close()
 	return resolveKey(cmd.Context(), c, group, arg)
+}
+
+// keyOfHexLabel is the key whose label was taken for an ID, if there is a cluster to ask. Otherwise it is taken.
+func keyOfHexLabel(cmd *cobra.Command, conn *connectFlags, group, arg string, taken client.KeyID) client.KeyID {
+	if _, err := client.ParseKeyID(arg); err != nil {
+		return taken
+	}
+	c, err := conn.open()
+	if err != nil {
+		return taken
+	}
+	defer c.Close()
+	if key, err := findKey(cmd.Context(), c, group, arg); err == nil {
+		return key.ID
+	}
+	return taken
 }
 
 func parsePublicKey(text []byte) (client.KeyID, error) {

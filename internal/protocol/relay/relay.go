@@ -67,6 +67,16 @@ func (r *Relay) Newest(p ident.Party) *policy.Signed {
 	return r.topics[p-1].newest
 }
 
+// All is the latest policy of every operator that has been heard of.
+func (r *Relay) All() (held []*policy.Signed) {
+	for _, t := range r.topics {
+		if t.newest != nil {
+			held = append(held, t.newest)
+		}
+	}
+	return held
+}
+
 // Version is that of Newest, or zero.
 func (r *Relay) Version(p ident.Party) uint64 {
 	if s := r.Newest(p); s != nil {

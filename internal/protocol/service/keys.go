@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -27,6 +28,8 @@ type KeyInfo struct {
 	ID    ident.Key
 	Group string
 	Label string
+	// Disabled is set once enough operators have disabled the key that it cannot sign.
+	Disabled bool
 }
 
 // KeyPage is part of a listing, in byte order of group and then label.
@@ -147,8 +150,17 @@ func (r FindKey) Check() *Refusal {
 	return checkGroup(r.Group)
 }
 
-// GetKey asks for the key with an ID.
-type GetKey struct{ ID ident.Key }
+// GetKey asks for the key with an ID. With a Path, the key is also Disabled if that child is.
+type GetKey struct {
+	ID   ident.Key
+	Path string
+}
+
+// Fields codes the request.
+func (r *GetKey) Fields(c *codec.Codec) {
+	c.Fixed(r.ID[:])
+	c.String(&r.Path, frost.MaxPath)
+}
 
 // Digest is what the client tags.
 func (r GetKey) Digest(cluster ident.ClusterID) ident.Digest {

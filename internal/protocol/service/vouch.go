@@ -20,18 +20,31 @@ type Voucher struct {
 	Signature [ed25519.SignatureSize]byte
 }
 
+func (k *KeyInfo) naming(c *codec.Codec) {
+	c.Fixed(k.ID[:])
+	c.String(&k.Group, MaxGroup)
+	c.String(&k.Label, ident.MaxName)
+}
+
 // Fields codes the request.
 func (r *VouchKeys) Fields(c *codec.Codec) {
 	codec.List(c, &r.Keys, MaxLabels, func(k *KeyInfo, c *codec.Codec) {
-		c.Fixed(k.ID[:])
-		c.String(&k.Group, MaxGroup)
-		c.String(&k.Label, ident.MaxName)
+		k.naming(c)
+		c.Bool(&k.Disabled)
 	})
 }
 
-// Digest is what the client tags, and what the parties vouch for.
+// Digest is what the client tags, and what the parties vouch for: the keys, and
+// then the position of each that is disabled.
 func (r VouchKeys) Digest(cluster ident.ClusterID) ident.Digest {
-	return approval.Other(cluster, "vouch for keys", codec.Append(nil, r.Fields))
+	return approval.Other(cluster, "vouch for keys", codec.Append(nil, func(c *codec.Codec) {
+		codec.List(c, &r.Keys, MaxLabels, (*KeyInfo).naming)
+		for i := range r.Keys {
+			if r.Keys[i].Disabled {
+				codec.Uint(c, &i)
+			}
+		}
+	}))
 }
 
 // Check refuses a request that is past a limit.

@@ -66,7 +66,7 @@ type QueryKind uint8
 const (
 	QueryList   QueryKind = iota + 1 // service.ListKeys
 	QueryFind                        // service.FindKey
-	QueryGet                         // a key ID
+	QueryGet                         // service.GetKey
 	QueryShares                      // a key ID; needs no client's approval
 	QueryVouch                       // service.VouchKeys
 	QueryMade                        // service.CreateKeys; the answer has a key for every label, or none
@@ -95,12 +95,13 @@ func (m *KeyQuery) Fields(c *codec.Codec) {
 
 // KeyEntry describes a key.
 type KeyEntry struct {
-	ID    ident.Key
-	Group string
-	Label string
+	ID       ident.Key
+	Group    string
+	Label    string
+	Disabled bool
 }
 
-// Fields codes the entry.
+// Fields codes what never changes about the key.
 func (e *KeyEntry) Fields(c *codec.Codec) {
 	c.Fixed(e.ID[:])
 	c.String(&e.Group, ident.MaxName)
@@ -124,7 +125,10 @@ func (*KeyAnswer) Type() Type { return TypeKeyAnswer }
 func (m *KeyAnswer) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.Verdict)
-	codec.List(c, &m.Keys, MaxKeyPage, (*KeyEntry).Fields)
+	codec.List(c, &m.Keys, MaxKeyPage, func(e *KeyEntry, c *codec.Codec) {
+		e.Fields(c)
+		c.Bool(&e.Disabled)
+	})
 	c.Bool(&m.More)
 	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
 	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))

@@ -23,6 +23,7 @@ type Beat struct {
 	JournalStart  uint64
 	JournalLength uint64
 	Policy        uint64        // version of its own policy
+	GivenPolicy   uint64        // version that its host last gave it, which a peer's copy may have replaced
 	YourPolicy    uint64        // newest version of the recipient's that it remembers
 	Delay         time.Duration // its recent time from spend to receipt
 	Reach         []Reach
@@ -51,6 +52,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.Policy)
+	codec.Uint(c, &m.GivenPolicy)
 	codec.Uint(c, &m.YourPolicy)
 	codec.Uint(c, &m.Delay)
 	codec.List(c, &m.Reach, 4*ident.MaxParties, func(r *Reach, c *codec.Codec) {

@@ -141,6 +141,7 @@ func TestABatchThatWasVettedBeforeARevocationYieldsNoShareAfterIt(t *testing.T) 
 		w.run(100 * ms)
 		release()
 		w.await(calls...)
+		w.run(100 * ms)
 		w.require(!slices.ContainsFunc(*replies, func(s sighting[*wire.Shares]) bool {
 			return s.from.peer.Party == 1 && len(s.m.Shares) > 0
 		}), "party 1 released a share that its policy forbids")

@@ -38,6 +38,11 @@ func (r *Rules) Revoke(nameOrID string) error {
 	return nil
 }
 
+// Has reports whether the client may use or make keys of a group.
+func (c *Client) Has(group string) bool {
+	return slices.ContainsFunc(slices.Concat(c.Use, c.Create), func(g string) bool { return g == group || g == AnyGroup })
+}
+
 // Allow lets the client use the groups' keys and, with create, make keys there.
 func (c *Client) Allow(groups []string, create bool) {
 	for _, group := range groups {

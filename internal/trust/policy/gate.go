@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -14,6 +15,11 @@ import (
 type Gate struct {
 	clients  map[ident.Client]*grant
 	disabled map[ident.Key]bool
+
+	self      *secret.Party
+	observers map[ident.Client]*grant
+	held      []*Signed
+	revokers  int
 }
 
 type grant struct {
@@ -44,12 +50,9 @@ func NewGate(s *Signed, self *secret.Party) *Gate {
 	if s.party != self.Number || s.cluster != self.Cluster() {
 		return &Gate{}
 	}
-	g := &Gate{clients: map[ident.Client]*grant{}, disabled: map[ident.Key]bool{}}
+	g := &Gate{clients: map[ident.Client]*grant{}, disabled: map[ident.Key]bool{}, self: self}
 	for _, c := range s.rules.Clients {
-		g.clients[c.Key.ID()] = &grant{
-			key: sync.OnceValues(func() (*approval.Key, error) { return approval.Accept(s.cluster, self.Approval(), c.Key) }),
-			use: newGroups(c.Use), create: newGroups(c.Create),
-		}
+		g.clients[c.Key.ID()] = g.newGrant(c)
 	}
 	for _, key := range s.rules.Disabled {
 		g.disabled[key] = true
@@ -57,11 +60,47 @@ func NewGate(s *Signed, self *secret.Party) *Gate {
 	return g
 }
 
+func (g *Gate) newGrant(c Client) *grant {
+	cluster, own := g.self.Cluster(), g.self.Approval
+	return &grant{
+		key: sync.OnceValues(func() (*approval.Key, error) { return approval.Accept(cluster, own(), c.Key) }),
+		use: newGroups(c.Use), create: newGroups(c.Create),
+	}
+}
+
+// Among returns the gate with what its party knows of the others: their operators,
+// who may look keys up, and the policies that it holds, its own included.
+func (g Gate) Among(m *manifest.Manifest, held []*Signed) *Gate {
+	g.observers, g.held, g.revokers = map[ident.Client]*grant{}, held, Revokers(m.Cluster())
+	for p := range m.Cluster().Everyone().All() {
+		if key, err := secret.ObserverKey(m.Party(p).Admin); err == nil && g.self != nil {
+			g.observers[key.ID()] = g.newGrant(Client{Key: key})
+		}
+	}
+	return &g
+}
+
+// Revokers is how many operators it takes to leave no lane that signs.
+func Revokers(c ident.Cluster) int { return c.Parties - c.Threshold + 1 }
+
+// Stopped reports whether enough operators have disabled a key that nobody can sign with it.
+func (g *Gate) Stopped(key ident.Key) bool {
+	against := 0
+	for _, s := range g.held {
+		if s.Disables(key) {
+			against++
+		}
+	}
+	return against > 0 && against >= g.revokers
+}
+
 // Approved reports whether the policy lists the client and tag is its tag of d.
 func (g *Gate) Approved(client ident.Client, d ident.Digest, tag ident.Tag) bool {
 	c := g.clients[client]
 	if c == nil {
-		return false
+		if c = g.observers[client]; c == nil {
+			return false
+		}
 	}
 	key, err := c.key()
 	return err == nil && key.Verify(d, tag)
@@ -89,5 +128,5 @@ func (g *Gate) MayCreate(client ident.Client, group string) bool {
 // MaySee reports whether the client may list the group's keys, disabled or not.
 func (g *Gate) MaySee(client ident.Client, group string) bool {
 	c := g.clients[client]
-	return c != nil && (c.use.has(group) || c.create.has(group))
+	return c != nil && (c.use.has(group) || c.create.has(group)) || g.observers[client] != nil
 }

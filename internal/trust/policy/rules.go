@@ -46,10 +46,14 @@ type Client struct {
 // Run is the start of an incarnation, as status shows it.
 type Run [8]byte
 
-// ParseRun reads the 16 hex digits of an incarnation, alone or as in "p3/...".
-func ParseRun(text string) (Run, error) {
+// ParseRun reads the 16 hex digits of a party's incarnation, alone or as in "p3/...".
+func ParseRun(text string, of ident.Party) (Run, error) {
 	var r Run
-	text = text[strings.IndexByte(text, '/')+1:]
+	if name, digits, named := strings.Cut(strings.TrimSpace(text), "/"); named {
+		if text = digits; !strings.EqualFold(name, fmt.Sprint("p", of)) {
+			return r, fmt.Errorf("an operator can quarantine only its own party, and this is party %d's policy", of)
+		}
+	}
 	if textfile.Hex(text).Into(r[:], "") != nil {
 		return r, errors.New("an incarnation is the 16 hex digits that `oncesig status` shows")
 	}

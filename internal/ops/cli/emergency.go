@@ -1,0 +1,289 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// These commands are typed in a hurry. Each checks with the cluster that what it
+// names exists, since a slip would otherwise succeed and stop nothing.
+
+func init() {
+	for _, build := range []func() *cobra.Command{newDisableKeyCmd, newEnableKeyCmd, newQuarantineCmd, newAwaitCmd} {
+		register("policy", build)
+	}
+}
+
+// operatorLink asks the cluster as the operator, whose --manifest and --admin-key the command has.
+type operatorLink struct {
+	cmd     *cobra.Command
+	route   *connectFlags
+	offline bool
+	client  *client.Client
+}
+
+func addOperatorLink(cmd *cobra.Command) *operatorLink {
+	l := &operatorLink{cmd: cmd, route: addRouteFlags(cmd)}
+	cmd.Flags().BoolVar(&l.offline, "offline", false, "do not check with the cluster; a slip may then go unnoticed")
+	return l
+}
+
+func (l *operatorLink) open() (_ *client.Client, err error) {
+	if l.client == nil {
+		flag := func(name string) string { return l.cmd.Flag(name).Value.String() }
+		l.client, err = l.route.openAs(func(string) (client.Access, error) {
+			identity, err := client.LoadOperator(flag("manifest"), flag("admin-key"))
+			return client.Access{Identity: identity}, err
+		})
+	}
+	return l.client, err
+}
+
+func (l *operatorLink) close() {
+	if l.client != nil {
+		l.client.Close()
+	}
+}
+
+// unchecked adds the way round to an error that left the question open.
+func unchecked(err error) error {
+	if err == nil || errors.Is(err, client.ErrUnknownKey) || errors.Is(err, client.ErrInvalid) {
+		return err
+	}
+	return fmt.Errorf("it could not be checked with the cluster: %w\nIf the cluster is out of reach, give the ID and add --offline", err)
+}
+
+// keyFlags name keys for an operator: by ID or label, and perhaps their children.
+type keyFlags struct {
+	*operatorLink
+	group string
+	path  *pathFlag
+}
+
+func addKeyFlags(cmd *cobra.Command) *keyFlags {
+	f := &keyFlags{operatorLink: addOperatorLink(cmd), path: addPathFlag(cmd)}
+	cmd.Flags().StringVar(&f.group, "group", client.DefaultGroup, "where to look for a label")
+	return f
+}
+
+// resolve needs no cluster for an ID that is listed.
+func (f *keyFlags) resolve(arg string, listed func(ident.Key) bool) (ident.Key, error) {
+	id, notID := client.ParseKeyID(arg)
+	switch child, err := f.path.of(id); {
+	case notID == nil && err == nil && listed(ident.Key(child)):
+		return ident.Key(child), nil
+	case f.offline && notID != nil:
+		return ident.Key{}, fmt.Errorf("%w, and --offline finds no label", notID)
+	case f.offline && !possibleKey(id):
+		return ident.Key{}, errors.New("no key can have that ID; check its digits")
+	case f.offline:
+		return ident.Key(child), err
+	}
+	c, err := f.open()
+	if err != nil {
+		return ident.Key{}, unchecked(err)
+	}
+	key, err := findKey(f.cmd.Context(), c, f.group, arg)
+	if err != nil {
+		return ident.Key{}, unchecked(err)
+	}
+	child, err := f.path.of(key.ID)
+	return ident.Key(child), err
+}
+
+// possibleKey is false for fifteen in sixteen IDs with a wrong digit.
+func possibleKey(id client.KeyID) bool {
+	_, err := curve.Decode(curve.Encoded(id))
+	return err == nil
+}
+
+func newDisableKeyCmd() *cobra.Command {
+	return newKeySwitch(&cobra.Command{Use: "disable-key KEY...", Short: "Stop every client using keys, given by ID or label"}, true)
+}
+
+func newEnableKeyCmd() *cobra.Command {
+	return newKeySwitch(&cobra.Command{Use: "enable-key KEY...", Short: "Undo disable-key"}, false)
+}
+
+func newKeySwitch(cmd *cobra.Command, disable bool) *cobra.Command {
+	cmd.Args = positional(1)
+	keys := addKeyFlags(cmd)
+	return amending(cmd, func(rules *policy.Rules, current *policy.Signed, args []string) error {
+		defer keys.close()
+		return setListed(&rules.Disabled, args, disable, func(arg string) (ident.Key, error) { return keys.resolve(arg, current.Disables) })
+	})
+}
+
+func newQuarantineCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "quarantine INCARNATION...", Short: "Disown one run of this party, such as one side of a fork", Args: positional(1),
+	}
+	lift, link := cmd.Flags().Bool("lift", false, "end the quarantine"), addOperatorLink(cmd)
+	return amending(cmd, func(rules *policy.Rules, current *policy.Signed, args []string) error {
+		defer link.close()
+		return setListed(&rules.Quarantined, args, !*lift, func(arg string) (policy.Run, error) {
+			run, err := policy.ParseRun(arg, current.Party())
+			if err != nil || *lift || link.offline {
+				return run, err
+			}
+			return run, checkOwnRun(link, current.Party(), run)
+		})
+	})
+}
+
+func checkOwnRun(link *operatorLink, own ident.Party, run policy.Run) error {
+	c, err := link.open()
+	if err != nil {
+		return unchecked(err)
+	}
+	cluster, err := oncall.Fetch(link.cmd.Context(), c)
+	if err != nil {
+		return unchecked(err)
+	}
+	switch owners := oncall.Owners(cluster, run.String()); {
+	case slices.Contains(owners, int(own)):
+		return nil
+	case len(owners) > 0:
+		return fmt.Errorf("it is a run of party %d, and only that party's operator can quarantine it; this is party %d's policy", owners[0], own)
+	}
+	return fmt.Errorf("no node has seen that run of party %d; check its digits against `oncesig status`, or add --offline", own)
+}
+
+// setListed puts what args name on the list, or takes it off.
+func setListed[T comparable](list *[]T, args []string, listed bool, parse func(string) (T, error)) error {
+	members := map[T]bool{}
+	for _, item := range *list {
+		members[item] = true
+	}
+	for _, arg := range args {
+		item, err := parse(arg)
+		if _, known := members[item]; err == nil && !listed && !known {
+			err = errors.New("the policy does not list it; see `oncesig policy show`")
+		}
+		if err != nil {
+			return fmt.Errorf("%.80q: %w", arg, err)
+		}
+		members[item] = listed
+	}
+	*list = nil // signing sorts it again
+	for item, member := range members {
+		if member {
+			*list = append(*list, item)
+		}
+	}
+	return nil
+}
+
+// awaitFlags say what was revoked, and what is good enough.
+type awaitFlags struct {
+	*keyFlags
+	card, key string
+	hosts     int
+	wait      time.Duration
+}
+
+func newAwaitCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "await (--card FILE | --key KEY) POLICY...",
+		Short: "Wait until a revocation is on the parties' disks, and say how many hostile hosts it withstands",
+		Long: `Check that each of the operators' policy files stops a client or a key. Then wait for every
+party of every cell to acknowledge them, and say how many hostile hosts could not undo that.`,
+		Example: `  oncesig policy await --card payments.card policy[1-4].toml
+  oncesig policy await --card payments.card --group retail policy[1-4].toml
+  oncesig policy await --key treasury policy[1-4].toml`,
+		Args: positional(1),
+	}
+	f, manifestPath := awaitFlags{keyFlags: addKeyFlags(cmd)}, manifestFileFlag(cmd)
+	adminKeyFlag(cmd)
+	cmd.Flags().StringVar(&f.card, "card", "", "the revoked client's card `FILE`; with --group, it was denied only that")
+	cmd.Flags().StringVar(&f.key, "key", "", "the disabled key's ID or label")
+	cmd.Flags().IntVar(&f.hosts, "hosts", 1, "fail unless it withstands this many hostile hosts")
+	cmd.Flags().DurationVar(&f.wait, "wait", 10*time.Second, "how long to wait for the last acknowledgement")
+	cobra.CheckErr(cmd.Flags().MarkHidden("offline"))
+	cmd.MarkFlagsOneRequired("card", "key")
+	cmd.MarkFlagsMutuallyExclusive("card", "key")
+	cmd.MarkFlagsMutuallyExclusive("card", "path")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		defer f.close()
+		m, err := manifest.Load(*manifestPath)
+		if err != nil {
+			return err
+		}
+		if f.hosts < 0 || f.hosts >= m.Threshold {
+			return fmt.Errorf("--hosts is 0 to %d, since %d hostile hosts can undo any revocation", m.Threshold-1, m.Threshold)
+		}
+		revocation, err := f.load(m, paths)
+		if err != nil {
+			return err
+		}
+		if err := f.gather(cmd.Context(), revocation, m.Threshold-1); err != nil {
+			return err
+		}
+		if fmt.Fprintln(cmd.OutOrStdout(), revocation); revocation.Withstands() < f.hosts {
+			return fmt.Errorf("it does not withstand %d yet; install the policies, bring the parties above back, and run this again", f.hosts)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func (f *awaitFlags) load(m *manifest.Manifest, paths []string) (*oncall.Revocation, error) {
+	stops, err := f.stops()
+	if err != nil {
+		return nil, err
+	}
+	policies := make([]*policy.Signed, len(paths))
+	for i, path := range paths {
+		if policies[i], err = policy.LoadAny(m, path); err != nil {
+			return nil, err
+		}
+		if !stops(policies[i]) {
+			return nil, fmt.Errorf("%s: version %d of party %d's policy still allows it", path, policies[i].Version(), policies[i].Party())
+		}
+	}
+	return oncall.NewRevocation(m, policies)
+}
+
+// stops tells whether a policy forbids what the flags name.
+func (f *awaitFlags) stops() (func(*policy.Signed) bool, error) {
+	if f.card == "" {
+		key, err := f.resolve(f.key, func(ident.Key) bool { return false })
+		return func(s *policy.Signed) bool { return s.Disables(key) }, err
+	}
+	key, err := secret.LoadClientCard(f.card)
+	return func(s *policy.Signed) bool {
+		return !slices.ContainsFunc(s.Rules().Clients, func(c policy.Client) bool {
+			return c.Key == key && (!f.cmd.Flags().Changed("group") || c.Has(strings.TrimSpace(f.group)))
+		})
+	}, err
+}
+
+func (f *awaitFlags) gather(ctx context.Context, r *oncall.Revocation, best int) error {
+	c, err := f.open()
+	if err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(f.wait); ; time.Sleep(200 * time.Millisecond) {
+		cluster, err := oncall.Fetch(ctx, c)
+		if err == nil {
+			err = r.Take(cluster)
+		}
+		if err != nil || r.Withstands() == best || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
