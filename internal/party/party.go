@@ -94,7 +94,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})
 	p.lanes = lane.New(lane.Config{
 		Host: h, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,
-		Book: p.book, Journal: p.journal, Authorizer: warden{p}, BlockSize: t.BlockSize,
+		Book: p.book, Journal: p.journal, Authorizer: authorizer{p}, BlockSize: t.BlockSize,
 	})
 	p.reserve = reserve.Open(reserve.Config{
 		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
@@ -188,7 +188,7 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 		p.lanes.Spend(from, m)
 	case *wire.Publish:
 		p.keys.Expect(len(m.Outcomes), func(i int) *ident.Key { return &m.Outcomes[i].Key })
-		p.book.Settle(from.Coordinator, m.Outcomes, warden{p})
+		p.book.Settle(from.Coordinator, m.Outcomes, authorizer{p})
 		for i := range m.Sums {
 			p.book.Record(from.Coordinator, p.lanes.Complete(from, &m.Sums[i]))
 		}
@@ -242,7 +242,7 @@ func (p *Party) answer(from ident.Peer, m *wire.Inquiry) {
 		return
 	}
 	p.inquiries[from.Coordinator]++
-	p.book.Answer(from, m.Questions, warden{p}, func(findings []wire.Finding) {
+	p.book.Answer(from, m.Questions, authorizer{p}, func(findings []wire.Finding) {
 		p.inquiries[from.Coordinator]--
 		reply(findings)
 	})

@@ -1,0 +1,76 @@
+package party
+
+import (
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/approval"
+)
+
+// authorizer applies the party's own policy to requests (rule 16).
+type authorizer struct{ p *Party }
+
+func (a authorizer) id(s *wire.Subject) ident.RequestID {
+	return ident.RequestID{Stamp: ident.Stamp{Cell: a.p.self.Cell, Panel: s.Stamp}, Name: s.Name}
+}
+
+func (a authorizer) Statement(dst []byte, s *wire.Subject, messageHash ident.Digest) []byte {
+	return approval.AppendSign(dst, a.p.cluster.ID, a.id(s), s.Key, s.Path, messageHash)
+}
+
+func (a authorizer) Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool {
+	return a.p.policies.gate.Load().Approved(client, digest, tag)
+}
+
+func (a authorizer) ApprovedLookup(s *wire.Subject, tag ident.Tag) bool {
+	return a.Approved(s.Client, approval.Lookup(a.p.cluster.ID, a.id(s)), tag)
+}
+
+func (a authorizer) MayUse(client ident.Client, key ident.Key, path string) (wire.Verdict, bool) {
+	verdict, ok := a.judge(client, key, a.p.keys.Find(key))
+	if gate := a.p.policies.gate.Load(); ok && path != "" && gate.DisablesAny() {
+		child, err := service.SigningKey(key, path)
+		return wire.Denied, err == nil && !gate.Disables(child)
+	}
+	return verdict, ok
+}
+
+func (a authorizer) Share(key ident.Key) *keys.Share { return a.p.keys.Find(key) }
+
+func (a authorizer) judge(client ident.Client, key ident.Key, share *keys.Share) (wire.Verdict, bool) {
+	if share != nil {
+		return wire.Denied, a.p.policies.gate.Load().MayUse(client, key, a.p.keys.Group(share))
+	}
+	certain := a.p.keys.Certain()
+	a.p.keys.Missed()
+	if certain {
+		return wire.UnknownKey, false
+	}
+	return wire.Unsure, false
+}
+
+func (a authorizer) Vet(s *wire.Subject, share *keys.Share, signer ident.Key, digest ident.Digest, tag ident.Tag) (wire.Verdict, bool) {
+	if !a.Approved(s.Client, digest, tag) {
+		return wire.Denied, false
+	}
+	if share == nil && a.p.keys.Find(s.Key) != nil { // it has only just come
+		return wire.Unsure, false
+	}
+	if verdict, ok := a.judge(s.Client, s.Key, share); !ok || s.Path == "" {
+		return verdict, ok
+	}
+	return wire.Denied, !a.p.policies.gate.Load().Disables(signer)
+}
+
+// Serving withholds this party's receipt from a member whose policy is older
+// than one it has shown before, so that an old policy signs nothing.
+func (a authorizer) Serving(lane *ident.Panel) bool {
+	for i := range lane.Seats {
+		peer := lane.Peer(i)
+		if peer != a.p.self && (a.p.stale(peer) || a.p.quarantined(peer)) {
+			return false
+		}
+	}
+	return a.p.unready() == ""
+}
