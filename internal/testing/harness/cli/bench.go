@@ -41,12 +41,12 @@ var benchRows = []benchRow{
 }
 
 type bench struct {
-	dir, reports     string
-	rows             []string
-	seconds          int
-	factor           scale
-	bound            binding
-	binary, portable product
+	dir, reports         string
+	rows                 []string
+	seconds, connections int
+	factor               scale
+	bound                binding
+	binary, portable     product
 }
 
 func newBenchCmd() *cobra.Command {
@@ -68,6 +68,7 @@ func newBenchCmd() *cobra.Command {
 	b.binary.attach(cmd)
 	cmd.Flags().StringVar((*string)(&b.portable), "portable", "", "`path` of a build without vector code, for the row of that name")
 	cmd.Flags().StringSliceVar(&b.rows, "rows", b.rows, "the rows to run")
+	attachConnections(cmd, &b.connections)
 	cmd.Flags().IntVar(&b.seconds, "seconds", 30, "cut each load short after this long")
 	cmd.Flags().StringVar(&b.reports, "reports", "", "keep each row's report and page in this `directory`")
 	return cmd
@@ -84,7 +85,7 @@ func (b *bench) run(cmd *cobra.Command) error {
 			rows = append(rows, benchRows[at])
 		}
 	}
-	if err := within("seconds", b.seconds, 1, 1<<20); err != nil {
+	if err := errors.Join(within("seconds", b.seconds, 1, 1<<20), within("connections", b.connections, 0, maxShared)); err != nil {
 		return err
 	}
 	const layout = "%-11s %6v %9v %7v %7v %7v %7v %6v %6v %9v %9v %9v %8v\n"
@@ -107,7 +108,7 @@ func (b *bench) run(cmd *cobra.Command) error {
 }
 
 func (b *bench) one(cmd *cobra.Command, row benchRow) (*report.Report, error) {
-	o := trial.Options{Scale: float64(b.factor), Cells: 1, API: row.api, Connections: 1, Progress: io.Discard}
+	o := trial.Options{Scale: float64(b.factor), Cells: 1, API: row.api, Connections: b.connections, Progress: io.Discard}
 	binary := b.binary
 	if row.name == portableRow {
 		binary = b.portable

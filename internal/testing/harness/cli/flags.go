@@ -87,13 +87,19 @@ type clients struct {
 
 func (c *clients) attach(cmd *cobra.Command) {
 	cmd.Flags().StringVar((*string)(&c.api), "api", string(load.Stream), "stream, or one call for each signature: grpc or json")
-	cmd.Flags().IntVar(&c.connections, "connections", 1, "connections to each coordinator, which the sessions share")
+	attachConnections(cmd, &c.connections)
+}
+
+const maxShared = 10_000
+
+func attachConnections(cmd *cobra.Command, n *int) {
+	cmd.Flags().IntVar(n, "connections", 0, "make sessions share this many connections to each coordinator (default: each session is a connection)")
 }
 
 func (c *clients) check() error {
 	c.api = load.API(strings.ToLower(string(c.api)))
 	_, err := new(load.Client).Dialer(c.api)
-	return errors.Join(err, within("connections", c.connections, 1, 1000))
+	return errors.Join(err, within("connections", c.connections, 0, maxShared))
 }
 
 func within(flag string, value, low, high int) error {

@@ -81,7 +81,7 @@ func (f *Fleet) Drive(ctx context.Context, d Drive) (*load.Record, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	deposit := &Deposit{d.Workload.Name, d.Part, d.Scale, d.API, d.Connections, record}
+	deposit := &Deposit{d.Workload.Name, d.Part, d.Scale, d.API, record}
 	return record, f.call(ctx, f.capturing()[0], "Deposit", deposit, &None{})
 }
 

@@ -74,7 +74,7 @@ func (f *Fleet) records(ctx context.Context, w *workload.Workload) (*report.Evid
 	record, err := load.Merge(w, records)
 	m := f.cluster.Manifest
 	return &report.Evidence{Workload: w, Record: record, Setup: report.Setup{
-		Scale: first.Scale, Binding: m.Binding.String(), Cells: len(m.Cells), API: first.API, Connections: first.Connections * len(deposits),
+		Scale: first.Scale, Binding: m.Binding.String(), Cells: len(m.Cells), API: first.API,
 	}}, errors.Join(err, w.Scale(first.Scale))
 }
 

@@ -236,12 +236,11 @@ func (t *Tap) Learnt(points bool, out *keyring.Commitments) error {
 
 // Deposit is one driver's record.
 type Deposit struct {
-	Workload    string
-	Part        load.Part
-	Scale       float64
-	API         load.API
-	Connections int
-	Record      *load.Record
+	Workload string
+	Part     load.Part
+	Scale    float64
+	API      load.API
+	Record   *load.Record
 }
 
 // Deposit keeps a record until a later run's arrives.

@@ -1,14 +1,20 @@
 package load
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"time"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/credential"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -18,7 +24,7 @@ type API string
 
 // The APIs.
 const (
-	Stream API = "stream" // batches on the SDK's gRPC stream
+	Stream API = "stream" // batches on a gRPC stream, which is the SDK's if sessions share it
 	GRPC   API = "grpc"   // one gRPC call for each signature
 	JSON   API = "json"   // one HTTP call for each signature
 )
@@ -28,6 +34,7 @@ type Client struct {
 	Access   client.Access
 	manifest *manifest.Manifest
 	approver *approval.Approver
+	headers  map[uint16]string // by coordinator
 }
 
 // LoadClient reads the client's files. trust is for https URLs.
@@ -38,7 +45,11 @@ func LoadClient(manifestPath, secretPath string, trust *tls.Config) (*Client, er
 	if err := errors.Join(identityErr, manifestErr, secretErr); err != nil {
 		return nil, err
 	}
-	return &Client{client.Access{Identity: identity, TLS: trust}, m, approval.NewApprover(own, m)}, nil
+	c := &Client{client.Access{Identity: identity, TLS: trust}, m, approval.NewApprover(own, m), map[uint16]string{}}
+	for i := range m.Coordinators {
+		c.headers[m.Coordinators[i].Number] = credential.Scheme + " " + credential.Make(m.Cluster().ID, c.approver, &m.Coordinators[i])
+	}
+	return c, nil
 }
 
 // Keys makes n keys through one of the coordinators, or finds them if they exist.
@@ -69,12 +80,38 @@ func (c *Client) Dialer(api API) (Dialer, error) {
 	switch api {
 	case Stream:
 		return func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
+			if to.Session {
+				return c.dialSession(ctx, to, answers)
+			}
 			return client.OpenStream(ctx, to.URL, client.StreamConfig{Access: c.Access, OnAnswers: answers})
 		}, nil
 	case GRPC:
-		return c.unaryDialer(c.dialGRPC), nil
+		return unaryDialer(c.dialGRPC), nil
 	case JSON:
-		return c.unaryDialer(c.dialJSON), nil
+		return unaryDialer(c.dialJSON), nil
 	}
 	return nil, fmt.Errorf("the API is %s, %s or %s, not %q", Stream, GRPC, JSON, api)
+}
+
+func (c *Client) authorization(to Coordinator) string { return c.headers[to.Number] }
+
+func (c *Client) tags(r *client.Request) []byte {
+	id, _ := ident.ParseRequestID(string(r.ID)) // the coordinator refuses a bad one
+	var tags ident.Tags
+	c.approver.Tags(approval.Sign(c.manifest.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)), &tags)
+	joined := make([]byte, 0, len(tags)*len(tags[0]))
+	for i := range c.manifest.Parties {
+		joined = append(joined, tags[i][:]...)
+	}
+	return joined
+}
+
+// connect opens a connection for an application protocol.
+func (c *Client) connect(ctx context.Context, address *url.URL, protocol string) (net.Conn, error) {
+	if address.Scheme != "https" {
+		return new(net.Dialer).DialContext(ctx, "tcp", address.Host)
+	}
+	trust := cmp.Or(c.Access.TLS, &tls.Config{}).Clone()
+	trust.NextProtos = []string{protocol}
+	return (&tls.Dialer{Config: trust}).DialContext(ctx, "tcp", address.Host)
 }

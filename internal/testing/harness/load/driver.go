@@ -7,10 +7,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"keelway.example/oncesig/client"
@@ -37,10 +39,17 @@ type Coordinator struct {
 	Number uint16 // in the manifest
 	URL    string
 	Far    bool // from this machine, so that it gets retries and no sessions
+	// Session marks a link that is one session's own. Another link to the same
+	// coordinator is then watching it.
+	Session bool
 }
 
 // Part is one machine's share of the load.
 type Part struct{ Index, Of int }
+
+func (p Part) sessions(of *workload.Stream) int {
+	return max(1, (int(of.Sessions)+p.Of-1-p.Index)/p.Of)
+}
 
 // Config describes one machine's load.
 type Config struct {
@@ -48,8 +57,11 @@ type Config struct {
 	Part         Part
 	Keys         []client.KeyID
 	Coordinators []Coordinator
-	Connections  int      // to each coordinator, from each client
-	Clients      []Dialer // one for each of the workload's
+	// Connections, unless zero, makes sessions share this many from each client to
+	// each coordinator. Otherwise each session is a connection, if the limit on open
+	// files allows; the record says which it was.
+	Connections int
+	Clients     []Dialer // one for each of the workload's
 	// Down reports whether a coordinator was killed or paused at some time in a span.
 	Down func(coordinator workload.Node, from, to time.Duration) bool
 	// Outside says that faults are not of the harness's making, so that a
@@ -74,6 +86,7 @@ type Driver struct {
 
 	mu      sync.Mutex
 	targets []*target // by client, then by coordinator
+	lines   []*line
 	streams []*stream
 	random  *rand.Rand
 	stamp   client.Stamp // the last that any coordinator gave
@@ -88,11 +101,14 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 		cfg: cfg, replies: make(chan []reply, 1<<16), record: newRecord(cfg.Workload),
 		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
 	}
+	if err := d.fit(); err != nil {
+		return nil, err
+	}
 	d.stopped, d.stop = context.WithCancel(context.Background())
 	for _, dial := range cfg.Clients {
 		for _, c := range cfg.Coordinators {
 			t := &target{Coordinator: c, dial: dial}
-			for range cfg.Connections {
+			for range max(d.cfg.Connections, 1) {
 				t.lines = append(t.lines, &line{target: t})
 			}
 			d.targets = append(d.targets, t)
@@ -107,9 +123,20 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	}
 	for _, t := range d.targets {
 		for _, l := range t.lines {
+			d.lines = append(d.lines, l)
 			d.keepers.Go(func() { d.keep(l) })
 		}
 	}
+	opening := make(chan struct{}, openingAtOnce)
+	for _, s := range d.streams {
+		for _, l := range s.homes {
+			if d.cfg.Connections == 0 {
+				d.lines = append(d.lines, l)
+				d.keepers.Go(func() { d.keepSession(s, l, opening) })
+			}
+		}
+	}
+	d.record.Connections, d.record.Shared = len(d.lines), d.cfg.Connections > 0
 	for lacking := d.lacking(); lacking != nil; lacking = d.lacking() {
 		select {
 		case <-time.After(10 * time.Millisecond):
@@ -121,19 +148,35 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	return d, nil
 }
 
+// fit makes sessions share connections if this process may not open one for each.
+func (d *Driver) fit() error {
+	const otherFiles = 3000
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	sessions, room := 0, int(min(limit.Cur, math.MaxInt32))
+	room -= min(otherFiles, room/2)
+	for i := range d.cfg.Workload.Streams {
+		sessions += d.cfg.Part.sessions(&d.cfg.Workload.Streams[i])
+	}
+	if d.cfg.Connections == 0 && sessions > room {
+		d.cfg.Connections = max(room/len(d.cfg.Clients)/len(d.cfg.Coordinators), 1)
+	}
+	return nil
+}
+
 func (d *Driver) lacking() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, t := range d.targets {
-		for _, l := range t.lines {
-			if l.link == nil {
-				return errors.Join(fmt.Errorf("no connection to %s", t.URL), l.err)
-			}
-			if l.link.Stamp() == "" {
-				return fmt.Errorf("%s has no stamp", t.URL)
-			}
-			d.stamp = l.link.Stamp()
+	for _, l := range d.lines {
+		if l.link == nil {
+			return errors.Join(fmt.Errorf("no connection to %s", l.target.URL), l.err)
 		}
+		if l.link.Stamp() == "" {
+			return fmt.Errorf("%s has no stamp", l.target.URL)
+		}
+		d.stamp = l.link.Stamp()
 	}
 	return nil
 }
@@ -174,6 +217,11 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 	d.checkers.Wait()
 	for _, s := range d.streams {
 		for _, a := range s.parked {
+			d.finish(a.request)
+		}
+	}
+	for _, l := range d.lines {
+		for _, a := range l.parked {
 			d.finish(a.request)
 		}
 	}

@@ -21,9 +21,11 @@ type fakeCluster struct {
 	// answer may spoil the right answer; if it returns false, none is sent.
 	answer func(l *fakeLink, r client.Request, a *client.Answer) bool
 	down   bool
+	shared int // connections
 
 	mu     sync.Mutex
 	stamps int
+	dials  int
 	dead   map[int]bool
 	sentTo map[client.RequestID][]int
 }
@@ -45,6 +47,7 @@ func (c *fakeCluster) dial(from int, to Coordinator, answers func([]client.Answe
 	if c.dead[to.Name.Number] {
 		return nil, errors.New("refused")
 	}
+	c.dials++
 	l := &fakeLink{fakeCluster: c, client: from, number: to.Name.Number, answers: answers, calls: make(chan client.Request, 10_000), done: make(chan struct{})}
 	l.closed, l.close = context.WithCancel(context.Background())
 	go l.serve()
@@ -89,7 +92,7 @@ func (c *fakeCluster) run(t *testing.T, stream, pass string) *Record {
 	t.Parallel()
 	c.dead, c.sentTo = map[int]bool{}, map[client.RequestID][]int{}
 	cfg := Config{
-		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: 2,
+		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: c.shared,
 		Down: func(workload.Node, time.Duration, time.Duration) bool { return c.down },
 	}
 	for i := range cfg.Workload.Clients() {
@@ -199,8 +202,30 @@ func TestSilenceIsLateUnlessTheCoordinatorWasDown(t *testing.T) {
 	}
 }
 
+func TestEachSessionIsAConnectionUnlessToldToShare(t *testing.T) {
+	for _, shared := range []int{0, 3} {
+		t.Run(fmt.Sprint(shared), func(t *testing.T) {
+			c := &fakeCluster{shared: shared}
+			r := c.run(t, steady, patient)
+			want := 7 * shared
+			if shared == 0 {
+				want = 7 + int(parse(t, 1, steady, patient).Streams[0].Sessions)
+			}
+			if c.dials != want || r.Connections != want || r.Shared != (shared > 0) || r.NewSignatures() != r.Requests {
+				t.Fatalf("%d connections, not %d, for %+v", c.dials, want, r)
+			}
+		})
+	}
+}
+
 func TestSessionsMoveAndResend(t *testing.T) {
-	c := &fakeCluster{down: true, answer: func(l *fakeLink, _ client.Request, _ *client.Answer) bool {
+	for _, shared := range []int{0, 2} {
+		t.Run(fmt.Sprint(shared), func(t *testing.T) { moveAndResend(t, shared) })
+	}
+}
+
+func moveAndResend(t *testing.T, shared int) {
+	c := &fakeCluster{shared: shared, down: true, answer: func(l *fakeLink, _ client.Request, _ *client.Answer) bool {
 		if l.number == 1 {
 			l.dead[1] = true
 			l.close()

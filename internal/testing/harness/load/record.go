@@ -14,8 +14,10 @@ import (
 // Record is what one machine's clients saw. Its size depends on the length of
 // the run and not on the rate, and records of several machines add up.
 type Record struct {
-	Start  time.Time
-	Within time.Duration // the limit for being served
+	Start       time.Time
+	Within      time.Duration // the limit for being served
+	Connections int
+	Shared      bool // by the sessions, which are then not connections of their own
 
 	Requests       int64
 	Attempts       int64
@@ -177,6 +179,7 @@ func Merge(w *workload.Workload, records []*Record) (*Record, error) {
 
 func (r *Record) merge(o *Record) {
 	r.Start, r.Requests, r.Attempts, r.Retries = o.Start, r.Requests+o.Requests, r.Attempts+o.Attempts, r.Retries+o.Retries
+	r.Connections, r.Shared = r.Connections+o.Connections, r.Shared || o.Shared
 	r.Resent, r.Unreachable, r.Breaks = r.Resent+o.Resent, r.Unreachable+o.Unreachable, r.Breaks+o.Breaks
 	r.Verified, r.OutcomeUnknown = r.Verified+o.Verified, r.OutcomeUnknown+o.OutcomeUnknown
 	for code, n := range o.Refusals {

@@ -133,7 +133,7 @@ func newSchedule(w *workload.Workload, index int, part Part) *schedule {
 	}
 	s := &schedule{
 		spec: spec, end: w.Duration.Duration(), keys: int(w.Cluster.Keys), epoch: -1,
-		sessions: max(1, (int(spec.Sessions)+part.Of-1-part.Index)/part.Of),
+		sessions: part.sessions(spec),
 		rankSeed: [2]uint64{uint64(w.Seed), uint64(index) << 32},
 		bytes:    rand.NewChaCha8(seed),
 		arrivals: arrivals{points: spec.Rate, scale: 1 / float64(spec.Clump) / float64(part.Of)},

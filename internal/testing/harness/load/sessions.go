@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -22,12 +23,18 @@ type target struct {
 	lines []*line
 }
 
-// line is a place for one connection, which many sessions share.
+// line is a place for one connection. A target's lines are shared, by sessions or
+// only by the retries that sessions send away from home. Other lines are one session's.
 type line struct {
 	target  *target
-	link    Link // nil while it is broken
+	link    Link          // nil while it is broken
+	opened  time.Duration // zero if before the load
 	err     error
 	pending map[uint64]*attempt
+
+	// A session's own line has these.
+	parked []*attempt // wait for it to get a connection
+	wanted chan struct{}
 }
 
 // live is one of the target's open lines, or nil.
@@ -46,7 +53,7 @@ type stream struct {
 	all    []*target // of its client
 	via    []*target
 	homes  []*line    // of each session; broken if there was nowhere to move to
-	parked []*attempt // wait for their session to get a connection
+	parked []*attempt // wait for a shared line
 }
 
 type request struct {
@@ -90,34 +97,121 @@ func (d *Driver) newStream(index int) (*stream, error) {
 	}
 	for i := range s.sessions {
 		at := d.cfg.Part.Index*s.sessions + i
-		s.homes = append(s.homes, s.via[at%len(s.via)].lines[at/len(s.via)%d.cfg.Connections])
+		if t := s.via[at%len(s.via)]; d.cfg.Connections > 0 {
+			s.homes = append(s.homes, t.lines[at/len(s.via)%d.cfg.Connections])
+		} else {
+			s.homes = append(s.homes, &line{target: t, wanted: make(chan struct{}, 1)})
+		}
 	}
 	return s, nil
 }
 
-// keep holds a line open until the driver closes.
+// keep holds a shared line open until the driver closes.
 func (d *Driver) keep(l *line) {
 	for d.stopped.Err() == nil {
-		ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
-		link, err := l.target.dial(ctx, l.target.Coordinator, func(answers []client.Answer) { d.receive(l, answers) })
-		cancel()
+		if link := d.dial(l); link != nil {
+			d.hold(l, link)
+		} else {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+}
+
+const (
+	// openingAtOnce paces the sessions' first connections.
+	openingAtOnce = 64
+	// A session whose connection broke makes a new one as soon as it has something
+	// to send, and otherwise at a random moment within idleReturn.
+	idleReturn = 5 * time.Second
+)
+
+// keepSession holds a session's own line open, moving it whenever it breaks.
+func (d *Driver) keepSession(s *stream, l *line, opening chan struct{}) {
+	var link Link
+	opening <- struct{}{}
+	for ; d.stopped.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if link = d.dial(l); link != nil {
+			break
+		}
+	}
+	<-opening
+	for failures := 0; ; link = d.dial(l) {
+		if failures++; link != nil {
+			d.hold(l, link)
+			failures = 0
+			select {
+			case <-l.wanted:
+			case <-time.After(rand.N(idleReturn)):
+			case <-d.stopped.Done():
+			}
+		} else {
+			time.Sleep(time.Millisecond << min(failures, 8))
+		}
+		if d.stopped.Err() != nil {
+			return
+		}
 		d.mu.Lock()
-		if l.err = err; err == nil {
-			l.link, l.pending = link, map[uint64]*attempt{}
-			d.rehome()
+		if others := s.reachable(l.target); len(others) > 0 {
+			l.target = others[d.random.IntN(len(others))]
 		}
 		d.mu.Unlock()
-		if err != nil {
-			time.Sleep(50 * time.Millisecond)
-			continue
-		}
-		select {
-		case <-link.Done():
-		case <-d.stopped.Done():
-			link.Close()
-			<-link.Done()
-		}
-		d.broke(l)
+	}
+}
+
+// dial takes the lock. It returns nil if it fails.
+func (d *Driver) dial(l *line) Link {
+	ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
+	defer cancel()
+	to := l.target.Coordinator
+	to.Session = l.wanted != nil
+	link, err := l.target.dial(ctx, to, func(answers []client.Answer) { d.receive(l, answers) })
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if l.err = err; err != nil {
+		return nil
+	}
+	if l.link, l.pending = link, map[uint64]*attempt{}; !d.start.IsZero() {
+		l.opened = d.now()
+	}
+	select {
+	case <-l.wanted:
+	default:
+	}
+	for _, a := range l.parked {
+		d.send(l, a, d.now())
+	}
+	l.parked = nil
+	d.rehome()
+	return link
+}
+
+// hold returns once the link has ended.
+func (d *Driver) hold(l *line, link Link) {
+	select {
+	case <-link.Done():
+	case <-d.stopped.Done():
+		link.Close()
+		<-link.Done()
+	}
+	d.broke(l)
+}
+
+// reachable lists the stream's coordinators that are up, but for one.
+func (s *stream) reachable(but *target) []*target {
+	return slices.DeleteFunc(slices.Clone(s.via), func(t *target) bool { return t == but || t.live(0) == nil })
+}
+
+// park keeps an attempt until its session has a connection.
+func (s *stream) park(a *attempt) {
+	l := s.homes[a.request.session]
+	if l.wanted == nil {
+		s.parked = append(s.parked, a)
+		return
+	}
+	l.parked = append(l.parked, a)
+	select {
+	case l.wanted <- struct{}{}:
+	default:
 	}
 }
 
@@ -129,12 +223,14 @@ func (d *Driver) broke(l *line) {
 	over := d.stopped.Err() != nil
 	for _, ref := range slices.Sorted(maps.Keys(l.pending)) {
 		a := l.pending[ref]
-		if over || !d.cfg.Outside {
+		// An idle connection may not learn that its coordinator died until it is next used.
+		stale := d.now()-a.sent <= d.cfg.Workload.Pass.Answer.Duration() && d.cfg.Down(l.target.Name, l.opened, d.now())
+		if over || !d.cfg.Outside && !stale {
 			d.timeAnswer(a, never)
 		}
 		if s := a.request.stream; a.follows && !over {
 			d.record.Resent++
-			s.parked = append(s.parked, a)
+			s.park(a)
 		} else {
 			d.finish(a.request)
 		}
@@ -147,11 +243,11 @@ func (d *Driver) broke(l *line) {
 
 // rehome gives each session whose line is broken a random reachable coordinator.
 func (d *Driver) rehome() {
-	if d.start.IsZero() || d.stopped.Err() != nil {
+	if d.cfg.Connections == 0 || d.start.IsZero() || d.stopped.Err() != nil {
 		return
 	}
 	for _, s := range d.streams {
-		reachable := slices.DeleteFunc(slices.Clone(s.via), func(t *target) bool { return t.live(0) == nil })
+		reachable := s.reachable(nil)
 		if len(reachable) == 0 {
 			continue
 		}
@@ -185,7 +281,7 @@ func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
 	case l != nil:
 		d.send(l, a, now)
 	case a.follows:
-		s.parked = append(s.parked, a)
+		s.park(a)
 	default:
 		d.record.Unreachable++
 		d.finish(r)
@@ -226,7 +322,7 @@ func (d *Driver) send(l *line, a *attempt, now time.Duration) {
 	case errors.Is(err, client.ErrInvalid):
 		d.record.Refusals[string(client.ErrInvalid)]++
 		d.finish(r)
-	case err != nil && len(l.pending) > backlog:
+	case errors.Is(err, errBacklog) || err != nil && len(l.pending) > backlog:
 		d.timeAnswer(a, never)
 		d.finish(r)
 	default: // after any other error the line is about to break

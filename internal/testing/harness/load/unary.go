@@ -1,35 +1,19 @@
 package load
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-
-	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/trust/approval"
-	"keelway.example/oncesig/internal/trust/credential"
 )
 
 // caller makes single calls. A refusal comes back as an answer, not an error.
 type caller interface {
-	sign(ctx context.Context, r *client.Request, tags []byte) (answer, error)
+	sign(ctx context.Context, r *client.Request) (answer, error)
 	stamp(ctx context.Context) (answer, error)
 	close()
 }
@@ -42,64 +26,88 @@ type answer struct {
 	Message   string `json:"message"`
 }
 
+func (a answer) to(ref uint64) client.Answer {
+	out := client.Answer{Ref: ref, Result: client.Result{Signature: a.Signature}}
+	if a.Code != "" {
+		out.Refusal = &client.Refusal{Code: client.Code(a.Code), Message: a.Message}
+	}
+	return out
+}
+
 // unary is a link on which each request is a call of its own.
 type unary struct {
-	client  *Client
+	*desk
 	caller  caller
 	answers func([]client.Answer)
-	latest  atomic.Pointer[string]
 	ctx     context.Context
 	end     context.CancelFunc
 	done    chan struct{}
-
-	queue   chan client.Request
-	workers sync.WaitGroup
+	calls   sync.WaitGroup
+	ended   bool // under the desk's lock
 }
 
-// callsAtOnce bounds a link's open calls. Without a bound, one stall leaves so
-// many goroutines that the harness never catches up. Time in the queue counts
-// as latency.
-const callsAtOnce = 512
+// desk is what a client's links to one coordinator share.
+type desk struct {
+	latest atomic.Pointer[string] // stamp
+
+	mu      sync.Mutex
+	workers int
+	queue   []func()
+}
+
+// callsAtOnce bounds a desk's open calls. Without a bound, one stall leaves so
+// many goroutines and sockets that the harness never catches up. Time in the
+// queue counts as latency.
+const callsAtOnce = 1024
 
 var errBacklog = errors.New("too many requests are waiting to be sent")
 
-func (c *Client) unaryDialer(dial func(address *url.URL, header string) (caller, error)) Dialer {
+func unaryDialer(dial func(context.Context, Coordinator, *url.URL) (caller, error)) Dialer {
+	var desks sync.Map // by URL
 	return func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
 		address, err := url.Parse(to.URL)
 		if err != nil {
 			return nil, err
 		}
-		header := credential.Scheme + " " + credential.Make(c.manifest.Cluster().ID, c.approver, c.manifest.Coordinator(to.Number))
-		u := &unary{client: c, answers: answers, done: make(chan struct{}), queue: make(chan client.Request, backlog+1)}
-		if u.caller, err = dial(address, header); err != nil {
+		found, _ := desks.LoadOrStore(to.URL, &desk{})
+		u := &unary{answers: answers, done: make(chan struct{})}
+		u.desk, _ = found.(*desk)
+		if u.caller, err = dial(ctx, to, address); err != nil {
 			return nil, err
 		}
-		first, err := u.caller.stamp(ctx)
-		if err != nil {
+		if err := u.refresh(ctx); err != nil {
 			u.caller.close()
 			return nil, err
 		}
-		u.latest.Store(&first.Stamp)
 		u.ctx, u.end = context.WithCancel(context.Background())
-		for range callsAtOnce {
-			u.workers.Go(u.work)
+		if context.AfterFunc(u.ctx, u.wrapUp); !to.Session {
+			go u.watch()
 		}
-		go u.watch()
 		return u, nil
 	}
 }
 
+func (u *unary) refresh(ctx context.Context) error {
+	a, err := u.caller.stamp(ctx)
+	if err == nil && (a.Stamp != "" || u.latest.Load() == nil) {
+		u.latest.Store(&a.Stamp)
+	}
+	return err
+}
+
 // watch keeps the stamp fresh, and notices a coordinator that dies while idle.
 func (u *unary) watch() {
-	for u.ctx.Err() == nil {
+	defer u.end()
+	for err := error(nil); err == nil; err = u.refresh(u.ctx) {
 		time.Sleep(100 * time.Millisecond)
-		if a, err := u.caller.stamp(u.ctx); err != nil {
-			u.end()
-		} else {
-			u.latest.Store(&a.Stamp)
-		}
 	}
-	u.workers.Wait()
+}
+
+func (u *unary) wrapUp() {
+	u.mu.Lock()
+	u.ended = true
+	u.mu.Unlock()
+	u.calls.Wait()
 	u.caller.close()
 	close(u.done)
 }
@@ -109,139 +117,44 @@ func (u *unary) Done() <-chan struct{} { return u.done }
 func (u *unary) Close()                { u.end() }
 
 func (u *unary) Send(r client.Request) error {
-	select {
-	case u.queue <- r:
-		return nil
-	default:
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.ended {
+		return u.ctx.Err()
+	}
+	if len(u.queue) > backlog {
 		return errBacklog
 	}
+	u.calls.Add(1)
+	u.queue = append(u.queue, func() {
+		defer u.calls.Done()
+		u.call(&r)
+	})
+	if u.workers < callsAtOnce {
+		u.workers++
+		go u.work()
+	}
+	return nil
 }
 
-func (u *unary) work() {
-	for {
-		select {
-		case r := <-u.queue:
-			u.call(&r)
-		case <-u.ctx.Done():
-			return
-		}
+func (d *desk) work() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for len(d.queue) > 0 {
+		call := d.queue[0]
+		d.queue[0], d.queue = nil, d.queue[1:]
+		d.mu.Unlock()
+		call()
+		d.mu.Lock()
 	}
+	d.workers--
 }
 
 func (u *unary) call(r *client.Request) {
-	a, err := u.caller.sign(u.ctx, r, u.client.tags(r))
+	a, err := u.caller.sign(u.ctx, r)
 	if err != nil {
 		u.end()
 		return
 	}
-	out := client.Answer{Ref: r.Ref, Result: client.Result{Signature: a.Signature}}
-	if a.Code != "" {
-		out.Refusal = &client.Refusal{Code: client.Code(a.Code), Message: a.Message}
-	}
-	u.answers([]client.Answer{out})
-}
-
-func (c *Client) tags(r *client.Request) []byte {
-	id, _ := ident.ParseRequestID(string(r.ID)) // the coordinator refuses a bad one
-	var tags ident.Tags
-	c.approver.Tags(approval.Sign(c.manifest.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)), &tags)
-	joined := make([]byte, 0, len(tags)*len(tags[0]))
-	for i := range c.manifest.Parties {
-		joined = append(joined, tags[i][:]...)
-	}
-	return joined
-}
-
-type grpcCaller struct {
-	conn   *grpc.ClientConn
-	api    pb.SignerClient
-	header string
-}
-
-func (c *Client) dialGRPC(address *url.URL, header string) (caller, error) {
-	security := insecure.NewCredentials()
-	if address.Scheme == "https" {
-		security = credentials.NewTLS(c.Access.TLS)
-	}
-	conn, err := grpc.NewClient("passthrough:///"+address.Host, grpc.WithTransportCredentials(security),
-		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(4<<20), grpc.WithDisableRetry())
-	return &grpcCaller{conn, pb.NewSignerClient(conn), header}, err
-}
-
-func (g *grpcCaller) authorize(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, "authorization", g.header)
-}
-
-func (g *grpcCaller) sign(ctx context.Context, r *client.Request, tags []byte) (answer, error) {
-	reply, err := g.api.Sign(g.authorize(ctx), &pb.SignRequest{Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: tags})
-	return refusalIn(answer{Signature: reply.GetSignature()}, err)
-}
-
-func (g *grpcCaller) stamp(ctx context.Context) (answer, error) {
-	reply, err := g.api.GetStamp(g.authorize(ctx), &pb.GetStampRequest{})
-	return refusalIn(answer{Stamp: reply.GetStamp()}, err)
-}
-
-func (g *grpcCaller) close() { g.conn.Close() }
-
-func refusalIn(a answer, err error) (answer, error) {
-	for _, detail := range status.Convert(err).Details() {
-		if r, ok := detail.(*pb.Refusal); ok {
-			return answer{Code: r.Code, Message: r.Message}, nil
-		}
-	}
-	return a, err
-}
-
-type jsonCaller struct {
-	transport *http.Transport
-	base      string
-	header    http.Header
-}
-
-func (c *Client) dialJSON(address *url.URL, header string) (caller, error) {
-	return &jsonCaller{
-		&http.Transport{TLSClientConfig: c.Access.TLS, MaxConnsPerHost: callsAtOnce + 1, MaxIdleConnsPerHost: callsAtOnce + 1, DisableCompression: true},
-		address.String(), http.Header{"Authorization": {header}, "Content-Type": {"application/json"}},
-	}, nil
-}
-
-func (j *jsonCaller) sign(ctx context.Context, r *client.Request, tags []byte) (answer, error) {
-	body, err := json.Marshal(struct {
-		Key     string           `json:"key"`
-		ID      client.RequestID `json:"request_id"`
-		Message []byte           `json:"message"`
-		Tags    []byte           `json:"tags"`
-	}{r.Key.String(), r.ID, r.Message, tags})
-	if err != nil {
-		return answer{}, err
-	}
-	return j.do(ctx, http.MethodPost, "/v1/sign", body)
-}
-
-func (j *jsonCaller) stamp(ctx context.Context) (answer, error) {
-	return j.do(ctx, http.MethodGet, "/v1/stamp", nil)
-}
-
-func (j *jsonCaller) close() { j.transport.CloseIdleConnections() }
-
-func (j *jsonCaller) do(ctx context.Context, method, path string, body []byte) (a answer, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, j.base+path, bytes.NewReader(body))
-	if err != nil {
-		return a, err
-	}
-	request.Header = j.header
-	response, err := j.transport.RoundTrip(request)
-	if err != nil {
-		return a, err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	if err == nil {
-		err = json.Unmarshal(text, &a)
-	}
-	if err == nil && (response.StatusCode == http.StatusOK) != (a.Code == "") {
-		err = fmt.Errorf("%s: status %s with the body %q", path, response.Status, text)
-	}
-	return a, err
+	u.answers([]client.Answer{a.to(r.Ref)})
 }

@@ -25,15 +25,14 @@ const Missed = 1e6
 
 // Setup is how a run was made, beyond what its workload says.
 type Setup struct {
-	Scale       float64  `json:"scale"`
-	Binding     string   `json:"binding"`
-	Cells       int      `json:"cells"`
-	API         load.API `json:"api"`
-	Connections int      `json:"connections_per_coordinator"`
-	Cores       int      `json:"cores,omitempty"`
-	KeygenS     float64  `json:"keygen_s,omitempty"`
-	KeygenCPU   float64  `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted
-	StockS      float64  `json:"pool_fill_s,omitempty"`
+	Scale     float64  `json:"scale"`
+	Binding   string   `json:"binding"`
+	Cells     int      `json:"cells"`
+	API       load.API `json:"api"`
+	Cores     int      `json:"cores,omitempty"`
+	KeygenS   float64  `json:"keygen_s,omitempty"`
+	KeygenCPU float64  `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted
+	StockS    float64  `json:"pool_fill_s,omitempty"`
 	meter.Weather
 }
 
@@ -61,7 +60,9 @@ type Report struct {
 	Workload string   `json:"workload"`
 	Duration float64  `json:"duration_s"`
 	Setup
-	Network *workload.Network `json:"network,omitempty"`
+	Connections  int               `json:"connections"`
+	RealSessions bool              `json:"each_session_is_a_connection"`
+	Network      *workload.Network `json:"network,omitempty"`
 
 	Service
 	P999        float64 `json:"p999_ms"`
@@ -141,7 +142,7 @@ func New(e *Evidence) *Report {
 	r := &Report{
 		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...), Notes: e.Notes,
 		Attempts: rec.Attempts, Retries: rec.Retries, Resent: rec.Resent, Unreachable: rec.Unreachable, Verified: rec.Verified,
-		WorstWindow: 1, Late: rec.Late.Count, Network: e.Workload.Cluster.Network,
+		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Network: e.Workload.Cluster.Network,
 		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
 		Capture:      e.Capture, Waits: e.Waits, Leaks: e.Leaks, Faults: append([]stage.Done{}, e.Faults...),

@@ -30,7 +30,11 @@ func (r *Report) headline() string {
 }
 
 func (r *Report) conditions() string {
-	text := fmt.Sprintf("scale %v, %s, %d cell(s), %s API on %d connection(s) to each coordinator", r.Scale, r.Binding, r.Cells, r.API, r.Connections)
+	sessions := "which the sessions share"
+	if r.RealSessions {
+		sessions = "each session with its own"
+	}
+	text := fmt.Sprintf("scale %v, %s, %d cell(s), %s API on %d connections, %s", r.Scale, r.Binding, r.Cells, r.API, r.Connections, sessions)
 	if n := r.Network; n != nil {
 		text += fmt.Sprintf("; %d-byte packets, %.4g%% loss, %s", n.MTU, 100*n.Loss, n.Congestion)
 	}

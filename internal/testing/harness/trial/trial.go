@@ -66,7 +66,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	}
 	m, watch := t.stage.Layout.Cluster.Manifest, t.stage.Watch
 	t.evidence = report.Evidence{Workload: o.Workload, Setup: report.Setup{
-		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Connections: o.Connections, Cores: runtime.NumCPU(),
+		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Cores: runtime.NumCPU(),
 	}}
 	watch.Waits = waits.New(m.Cluster())
 	if slices.Contains(o.Workload.Pass.Always, workload.NoWholeKey) {
@@ -122,7 +122,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	if err := t.learnKeys(); err != nil {
 		return nil, fmt.Errorf("reading the keys off a disk: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	return load.Connect(ctx, load.Config{
 		Workload: w, Part: load.Part{Of: 1}, Keys: keys, Coordinators: t.stage.Coordinators(),

@@ -1,0 +1,206 @@
+package load
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/client"
+)
+
+func (c *Client) dialH2(ctx context.Context, address *url.URL) (*h2, error) {
+	conn, err := c.connect(ctx, address, "h2")
+	if err != nil {
+		return nil, err
+	}
+	return newH2(conn, address.Scheme, address.Host), nil
+}
+
+// refusalIn reads a call's trailers. A failure that is no refusal is an error.
+func refusalIn(trailers []hpack.HeaderField) (*pb.Refusal, error) {
+	for _, field := range trailers {
+		if field.Name == "grpc-status" && field.Value == "0" {
+			return nil, nil
+		}
+		if field.Name != "grpc-status-details-bin" {
+			continue
+		}
+		var s status.Status
+		raw, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(field.Value, "="))
+		if err := errors.Join(err, proto.Unmarshal(raw, &s)); err != nil {
+			return nil, err
+		}
+		for _, detail := range s.Details {
+			if refusal := new(pb.Refusal); detail.UnmarshalTo(refusal) == nil {
+				return refusal, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("the call ended with %v", trailers)
+}
+
+type grpcCaller struct {
+	client *Client
+	to     Coordinator
+	*h2
+}
+
+func (c *Client) dialGRPC(ctx context.Context, to Coordinator, address *url.URL) (caller, error) {
+	conn, err := c.dialH2(ctx, address)
+	return &grpcCaller{c, to, conn}, err
+}
+
+func (g *grpcCaller) invoke(ctx context.Context, method, authorization string, in, out proto.Message) (*pb.Refusal, error) {
+	request, err := proto.Marshal(in)
+	if err != nil {
+		return nil, err
+	}
+	reply, trailers, err := g.call(ctx, method, authorization, request)
+	if err != nil {
+		return nil, err
+	}
+	refusal, err := refusalIn(trailers)
+	return refusal, errors.Join(err, proto.Unmarshal(reply, out))
+}
+
+func (g *grpcCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
+	var reply pb.SignResponse
+	request := &pb.SignRequest{Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: g.client.tags(r)}
+	no, err := g.invoke(ctx, pb.Signer_Sign_FullMethodName, g.client.authorization(g.to), request, &reply)
+	return answer{Signature: reply.Signature, Code: no.GetCode(), Message: no.GetMessage()}, err
+}
+
+func (g *grpcCaller) stamp(ctx context.Context) (answer, error) {
+	var reply pb.GetStampResponse
+	no, err := g.invoke(ctx, pb.Signer_GetStamp_FullMethodName, g.client.authorization(g.to), &pb.GetStampRequest{}, &reply)
+	return answer{Stamp: reply.Stamp, Code: no.GetCode(), Message: no.GetMessage()}, err
+}
+
+// session is one caller's own stream. It sends each request at once, with any
+// that came while the last were being sent.
+type session struct {
+	client  *Client
+	conn    *h2
+	call    rpc
+	answers func([]client.Answer)
+	latest  atomic.Pointer[string]
+	greeted chan error // gets the outcome of opening
+
+	mu      sync.Mutex
+	queue   []client.Request
+	sending bool
+}
+
+func (c *Client) dialSession(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
+	address, err := url.Parse(to.URL)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{client: c, answers: answers, greeted: make(chan error, 2)}
+	s.call = rpc{method: pb.Signer_SignStream_FullMethodName, authorization: c.authorization(to), message: s.receive, ended: s.end}
+	if s.conn, err = c.dialH2(ctx, address); err != nil {
+		return nil, err
+	}
+	if !s.conn.send(&s.call, nil) { // an empty batch
+		return nil, s.conn.cause()
+	}
+	select {
+	case err = <-s.greeted:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *session) receive(message []byte) {
+	var batch pb.AnswerBatch
+	if proto.Unmarshal(message, &batch) != nil {
+		s.Close()
+		return
+	}
+	if last := s.latest.Load(); last == nil || *last != batch.Stamp {
+		if s.latest.Store(new(batch.Stamp)); last == nil {
+			s.greeted <- nil
+		}
+	}
+	answers := make([]client.Answer, len(batch.Answers))
+	for i, a := range batch.Answers {
+		answers[i] = answer{Signature: a.Signature, Code: a.Refusal.GetCode(), Message: a.Refusal.GetMessage()}.to(a.Ref)
+	}
+	s.answers(answers)
+}
+
+func (s *session) end(trailers []hpack.HeaderField) {
+	refusal, err := refusalIn(trailers)
+	s.greeted <- errors.Join(fmt.Errorf("the stream ended: %s", refusal.GetMessage()), err)
+	s.Close()
+}
+
+func (s *session) Stamp() client.Stamp   { return client.Stamp(*s.latest.Load()) }
+func (s *session) Done() <-chan struct{} { return s.conn.done }
+func (s *session) Close()                { s.conn.close() }
+
+// maxUnsent is how many bytes may wait for a coordinator that has stopped reading.
+const maxUnsent = 8 << 20
+
+func (s *session) Send(r client.Request) error {
+	if len(r.Message) > client.MaxMessage {
+		return client.ErrInvalid
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) > backlog || s.conn.backlog(&s.call) > maxUnsent {
+		return errBacklog
+	}
+	if s.queue = append(s.queue, r); !s.sending {
+		s.sending = true
+		go s.write()
+	}
+	return nil
+}
+
+func (s *session) write() {
+	for batch := s.take(); batch != nil; batch = s.take() {
+		calls := make([]*pb.Call, len(batch))
+		for i := range batch {
+			r := &batch[i]
+			calls[i] = &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: s.client.tags(r)}
+		}
+		if message, err := proto.Marshal(&pb.CallBatch{Calls: calls}); err != nil || !s.conn.send(&s.call, message) {
+			s.Close()
+		}
+	}
+}
+
+// take returns as many requests as one batch holds, or ends the sending.
+func (s *session) take() (batch []client.Request) {
+	const overhead = 512 // more than a call takes besides its message
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := 0
+	for size := 0; n < min(len(s.queue), pb.MaxBatchCalls); n++ {
+		if size += overhead + len(s.queue[n].Message); size > pb.MaxRequestBytes {
+			break
+		}
+	}
+	if s.sending = n > 0; s.sending {
+		batch, s.queue = s.queue[:n:n], s.queue[n:]
+	} else {
+		s.queue = nil
+	}
+	return batch
+}

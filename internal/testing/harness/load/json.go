@@ -1,0 +1,107 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+
+	"keelway.example/oncesig/client"
+)
+
+// jsonCaller speaks HTTP/1.1, so calls that overlap take further connections.
+// Unlike net/http's client, it has no goroutines for those that are idle.
+type jsonCaller struct {
+	client  *Client
+	to      Coordinator
+	address *url.URL
+	idle    chan net.Conn
+}
+
+var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
+func (c *Client) dialJSON(_ context.Context, to Coordinator, address *url.URL) (caller, error) {
+	kept := callsAtOnce
+	if to.Session {
+		kept = 1
+	}
+	return &jsonCaller{c, to, address, make(chan net.Conn, kept)}, nil
+}
+
+func (j *jsonCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
+	body, err := json.Marshal(struct {
+		Key     string           `json:"key"`
+		ID      client.RequestID `json:"request_id"`
+		Message []byte           `json:"message"`
+		Tags    []byte           `json:"tags"`
+	}{r.Key.String(), r.ID, r.Message, j.client.tags(r)})
+	if err != nil {
+		return answer{}, err
+	}
+	return j.do(ctx, "POST /v1/sign", body)
+}
+
+func (j *jsonCaller) stamp(ctx context.Context) (answer, error) {
+	return j.do(ctx, "GET /v1/stamp", nil)
+}
+
+func (j *jsonCaller) close() {
+	for len(j.idle) > 0 {
+		(<-j.idle).Close()
+	}
+}
+
+// do tries a connection that was idle, and if that has been closed meanwhile, a new one.
+func (j *jsonCaller) do(ctx context.Context, route string, body []byte) (answer, error) {
+	select {
+	case conn := <-j.idle:
+		if a, err := j.exchange(ctx, conn, route, body); err == nil {
+			return a, nil
+		}
+	default:
+	}
+	conn, err := j.client.connect(ctx, j.address, "http/1.1")
+	if err != nil {
+		return answer{}, err
+	}
+	return j.exchange(ctx, conn, route, body)
+}
+
+// exchange makes one call, and then keeps or closes the connection.
+func (j *jsonCaller) exchange(ctx context.Context, conn net.Conn, route string, body []byte) (a answer, err error) {
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	in, _ := readers.Get().(*bufio.Reader)
+	in.Reset(conn)
+	var response *http.Response
+	defer func() {
+		if readers.Put(in); stop() && err == nil && !response.Close {
+			select {
+			case j.idle <- conn:
+				return
+			default:
+			}
+		}
+		conn.Close()
+	}()
+	if _, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+		route, j.address.Host, j.client.authorization(j.to), len(body), body); err != nil {
+		return a, err
+	}
+	if response, err = http.ReadResponse(in, nil); err != nil {
+		return a, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err == nil {
+		err = json.Unmarshal(text, &a)
+	}
+	if err == nil && (response.StatusCode == http.StatusOK) != (a.Code == "") {
+		err = fmt.Errorf("%s: status %s with the body %q", route, response.Status, text)
+	}
+	return a, err
+}
