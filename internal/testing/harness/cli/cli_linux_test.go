@@ -71,7 +71,7 @@ func TestRunThroughEveryFaultInPackets(t *testing.T) {
 	}
 	r := runThroughEveryFault(t, `"sites": {"a": ["m1", "m2", "m3"], "b": ["m4", "m5", "m6", "m7"]}, "rtt_ms": {"a-b": 20},
 		"network": {"mtu": 1280, "loss": 0.001, "congestion": "cubic"},`)
-	if r.P50 < 20 || r.PacketBytes < r.NodeBytes || r.BetweenSites == 0 || r.BetweenSites >= r.PacketBytes {
+	if r.P50 < 20 || r.PacketBytes < r.NodeBytes || r.UDPBytes < r.PacketBytes/2 || r.BetweenSites == 0 || r.BetweenSites >= r.PacketBytes {
 		t.Errorf("got a median of %v ms, and %+v", r.P50, r.Volume)
 	}
 }

@@ -204,11 +204,11 @@ func TestLossCostsTimeInProportion(t *testing.T) {
 	}
 }
 
-func FuzzEachMessage(f *testing.F) {
+func FuzzEachFrame(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x01a\x00\x00\x00\x00\x00\x00\x00\x09b"))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		whole := eachMessage(b, ident.Peer{}, ident.Peer{}, func(_, _ ident.Peer, message []byte) { _ = message[0] })
-		if eachMessage(b[whole:], ident.Peer{}, ident.Peer{}, nil) != 0 {
+		whole := eachFrame(b, func(message []byte) { _ = message[0] })
+		if eachFrame(b[whole:], nil) != 0 {
 			t.Fatal("a whole frame was left over")
 		}
 	})

@@ -1,10 +1,11 @@
 // Package links is the network between nodes. It holds every secret, so it ends
-// TLS on each link, shows every frame to an observer, and then delays, holds or
-// reroutes it as the workload's sites and faults say.
+// TLS on each link, shows every message to an observer, whether it travels in a
+// frame or in datagrams, and then delays, holds, drops or reroutes it as the workload's sites and faults say.
 package links
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/packets"
+	"keelway.example/oncesig/internal/testing/rig"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -52,7 +54,7 @@ type End struct {
 	Fork     *workload.Occurrence
 
 	clones    []*End // live ones, oldest first
-	listeners []net.Listener
+	listeners []io.Closer
 }
 
 // Net is safe for concurrent use.
@@ -60,6 +62,7 @@ type Net struct {
 	cfg         Config
 	manifest    *manifest.Manifest
 	credentials map[ident.Peer]*transport.Credentials // by party or coordinator number alone
+	relays      sync.Map                              // by datagram.ID
 
 	mu      sync.Mutex
 	parties map[ident.Peer]*End
@@ -120,15 +123,19 @@ func (n *Net) Listen(e *End, route config.Route) (config.Route, error) {
 	if n.cfg.Packets != nil {
 		route.Address = netip.AddrPortFrom(packets.FarHost, 0).String()
 	}
-	l, err := net.Listen("tcp", route.Address)
+	l, front, err := rig.ListenBoth(route.Address)
 	if err != nil {
 		return route, err
 	}
+	if err := tune(front); err != nil {
+		return route, errors.Join(err, l.Close(), front.Close())
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if e.listeners = append(e.listeners, l); len(e.listeners) == 1 {
+	if e.listeners = append(e.listeners, l, front); len(e.listeners) == 2 {
 		n.ends = append(n.ends, e)
 	}
+	n.running.Go(func() { n.serveDatagrams(front) })
 	n.running.Go(func() {
 		for {
 			conn, err := l.Accept()

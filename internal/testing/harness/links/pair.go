@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"keelway.example/oncesig/internal/host/datagram"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/protocol/ident"
 )
@@ -54,10 +55,21 @@ func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
 		near.hangUp()
 		far.hangUp()
 	})
-	var both sync.WaitGroup
+	relay, err := n.newRelay(p, onward.RemoteAddr())
+	if err != nil {
+		return
+	}
+	p.watch(near.session.Hello.Peer, far.session.Hello.Peer, func(id datagram.ID) { n.relays.Store(id, relay) })
+	var listening, both sync.WaitGroup
+	listening.Go(relay.listen)
 	both.Go(func() { p.out.run(near, far) })
 	p.back.run(far, near)
 	both.Wait()
+	if id, known := p.out.sent.session.Session(); known {
+		n.relays.Delete(id)
+	}
+	relay.close()
+	listening.Wait()
 }
 
 // open finds the process that the dialer reaches, if any.

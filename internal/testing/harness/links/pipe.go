@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"keelway.example/oncesig/internal/host/datagram"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -28,9 +26,10 @@ const (
 
 // pipe is one direction of a pair.
 type pipe struct {
-	cfg        *Config
-	severed    context.Context
-	wake, room chan struct{} // for the writer, and for the reader
+	cfg             *Config
+	severed         context.Context
+	wake, room      chan struct{} // for the writer, and for the reader
+	sent, delivered *view         // set before anything passes; a direct pipe has only the first
 
 	mu     sync.Mutex
 	path   path
@@ -86,16 +85,16 @@ func (p *pipe) transit(size int) (wait time.Duration, open bool) {
 	return p.path.delay + worst, true
 }
 
-// eachMessage visits the messages of the whole frames at the start of b, and
+// eachFrame visits the payloads of the whole frames at the start of b, and
 // returns their length.
-func eachMessage(b []byte, from, to ident.Peer, visit func(from, to ident.Peer, message []byte)) (whole int) {
+func eachFrame(b []byte, visit func(payload []byte)) (whole int) {
 	for len(b)-whole >= frameHeader {
 		end := whole + frameHeader + int(binary.BigEndian.Uint32(b[whole:]))
 		if end > len(b) {
 			break
 		}
-		if end > whole+frameHeader && !datagram.IsControl(b[whole+frameHeader:end]) {
-			visit(from, to, b[whole+frameHeader:end])
+		if end > whole+frameHeader {
+			visit(b[whole+frameHeader : end])
 		}
 		whole = end
 	}
@@ -104,25 +103,23 @@ func eachMessage(b []byte, from, to ident.Peer, visit func(from, to ident.Peer, 
 
 // run carries frames until the source has gone.
 func (p *pipe) run(source, sink *socket) {
-	from, to := source.session.Hello.Peer, sink.session.Hello.Peer
 	deliver := func(frames []byte) {
-		eachMessage(frames, from, to, p.cfg.Observer.Delivered)
+		eachFrame(frames, p.delivered.frame)
 		sink.send(frames)
 	}
 	var writer sync.WaitGroup
-	forward := deliver
+	forward := sink.send
 	if !p.cfg.Direct {
 		writer.Go(func() { p.drain(deliver) })
 		forward = p.enqueue
 	}
-	observe := p.cfg.Observer.Sent
 	for buffer := make([]byte, 0, 4096); len(buffer) <= wire.MaxMessage+readRoom; {
 		if len(buffer) == cap(buffer) {
 			buffer = slices.Grow(buffer, len(buffer))
 		}
 		n, err := source.session.Conn.Read(buffer[len(buffer):cap(buffer)])
 		buffer = buffer[:len(buffer)+n]
-		if whole := eachMessage(buffer, from, to, observe); whole > 0 {
+		if whole := eachFrame(buffer, p.sent.frame); whole > 0 {
 			forward(buffer[:whole])
 			buffer = buffer[:copy(buffer, buffer[whole:])]
 		}

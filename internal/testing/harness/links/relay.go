@@ -1,0 +1,176 @@
+package links
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/host/datagram"
+)
+
+// lastWords is how long a relay listens for what a party sent before its connection ended.
+const lastWords = 100 * time.Millisecond
+
+// run is datagrams of one size, of which the last may be shorter. The kernel
+// passes a run in one system call.
+type run struct {
+	bytes []byte
+	size  int
+}
+
+// relay carries a pair's datagrams as a router would. It reads them with the
+// secrets that passed over TLS, and never acknowledges, repeats or changes one.
+type relay struct {
+	onward    *net.UDPConn // to the party
+	dialer    atomic.Pointer[origin]
+	out, back chute
+	closing   atomic.Bool
+}
+
+// origin is where the dialer's datagrams come from, and where they come to.
+type origin struct {
+	address netip.AddrPort
+	front   *net.UDPConn
+}
+
+func (n *Net) newRelay(p *pair, party net.Addr) (*relay, error) {
+	onward, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(party.String())))
+	if err != nil {
+		return nil, err
+	}
+	r := &relay{onward: onward}
+	r.out = chute{pipe: p.out, running: &n.running, send: func(d run) { writeRun(onward, d, netip.AddrPort{}) }}
+	r.back = chute{pipe: p.back, running: &n.running, send: func(d run) {
+		if to := r.dialer.Load(); to != nil {
+			writeRun(to.front, d, to.address)
+		}
+	}}
+	return r, tune(onward)
+}
+
+// serveDatagrams passes on what dialers send to one route. A datagram of no known
+// session could not be read, and so goes no further.
+func (n *Net) serveDatagrams(front *net.UDPConn) {
+	for room := newRoom(); ; {
+		d, from, err := room.read(front)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		id, _ := datagram.IDOf(d.bytes)
+		found, _ := n.relays.Load(id)
+		if r, known := found.(*relay); known {
+			if now, last := (origin{from, front}), r.dialer.Load(); last == nil || *last != now {
+				r.dialer.Store(new(now))
+			}
+			r.out.pass(d)
+		}
+	}
+}
+
+// listen passes on what the party sends, until it has been silent since close.
+func (r *relay) listen() {
+	defer r.onward.Close()
+	for room := newRoom(); ; {
+		if r.closing.Load() {
+			r.close()
+		}
+		switch d, _, err := room.read(r.onward); {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return
+		case err == nil: // other errors are news of a datagram that found no party
+			r.back.pass(d)
+		}
+	}
+}
+
+func (r *relay) close() {
+	r.closing.Store(true)
+	_ = r.onward.SetReadDeadline(time.Now().Add(lastWords)) // fails only if listen has returned
+}
+
+// chute is one direction of a relay. It has the path and the observers of the pipe beside it.
+type chute struct {
+	*pipe
+	running *sync.WaitGroup
+	send    func(run)
+
+	lock    sync.Mutex
+	flights []flight // the first is being waited for
+}
+
+type flight struct {
+	run
+	due time.Time
+}
+
+// pass is called by one goroutine at a time, and may change the run.
+func (c *chute) pass(d run) {
+	if c.sent.datagrams(d); c.severed.Err() != nil {
+		return
+	}
+	if c.cfg.Direct {
+		c.send(d)
+		return
+	}
+	delay, d := c.thin(d)
+	if len(d.bytes) == 0 {
+		return
+	}
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	if delay == 0 && len(c.flights) == 0 {
+		c.arrive(d)
+		return
+	}
+	d.bytes = slices.Clone(d.bytes)
+	if c.flights = append(c.flights, flight{d, time.Now().Add(delay)}); len(c.flights) == 1 {
+		first := c.flights[0]
+		c.running.Go(func() { c.land(first) })
+	}
+}
+
+// thin takes out the datagrams that the path loses.
+func (p *pipe) thin(d run) (delay time.Duration, _ run) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.path.loss > 0 {
+		kept := d.bytes[:0]
+		for one := range slices.Chunk(d.bytes, d.size) {
+			if p.random.Float64() >= p.path.loss {
+				kept = append(kept, one...)
+			}
+		}
+		d.bytes = kept
+	}
+	return p.path.delay, d
+}
+
+func (c *chute) arrive(d run) {
+	c.delivered.datagrams(d)
+	c.send(d)
+}
+
+// land delivers flights in order, until there are none.
+func (c *chute) land(next flight) {
+	for more := true; more; {
+		if wait := time.Until(next.due); wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-c.severed.Done():
+				return
+			}
+		}
+		c.arrive(next.run)
+		c.lock.Lock()
+		c.flights[0], c.flights = flight{}, c.flights[1:]
+		if more = len(c.flights) > 0; more {
+			next = c.flights[0]
+		}
+		c.lock.Unlock()
+	}
+}
