@@ -37,6 +37,27 @@ groups:
           summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} cannot write its journal"
           runbook: docs/runbook.md#disk_failing
 
+      - alert: OncesigStorageFull
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="storage_full"}) < 60
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has no room for more signatures"
+          runbook: docs/runbook.md#storage_full
+
+      - alert: OncesigShortRetention
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="short_retention"}) < 60
+        labels: {severity: ticket}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} deletes signatures before their time"
+          runbook: docs/runbook.md#short_retention
+
+      - alert: OncesigExportOverdue
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="export_overdue"}) < 60
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} will delete audit records that were never exported"
+          runbook: docs/runbook.md#export_overdue
+
       - alert: OncesigCannotSign
         expr: oncesig_coordinator_ready == 0
         for: 10s

@@ -73,6 +73,12 @@ type File struct {
 	Written time.Time
 }
 
+// Volume is a file system. Sizes are in bytes.
+type Volume struct {
+	ID         uint64
+	Size, Free int64
+}
+
 // Disk is a party's data directory. Nothing read from it is believed (rule 3).
 //
 // Calls block, so they belong in jobs or before the machine starts; they are
@@ -93,6 +99,8 @@ type Disk interface {
 	Remove(name string) error
 	// List returns a directory's files by name; a missing directory has none.
 	List(dir string) ([]File, error)
+	// Volume describes the file system that holds a directory, which need not exist.
+	Volume(dir string) (Volume, error)
 	// Time is the clock that File.Written is read from.
 	Time() time.Time
 }

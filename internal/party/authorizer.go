@@ -72,5 +72,5 @@ func (a authorizer) Serving(lane *ident.Panel) bool {
 			return false
 		}
 	}
-	return a.p.unready() == ""
+	return a.p.notSigning() == ""
 }

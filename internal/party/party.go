@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -67,6 +68,7 @@ type Party struct {
 	reserve *reserve.Reserve
 	journal *journal.Journal
 	results *results.Store
+	space   *space.Keeper
 	keys    *keys.Holder
 
 	inquiries map[uint16]int // by coordinator
@@ -88,6 +90,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.loadPolicies(d, box)
 	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
+	p.keepSpace(d)
 	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate})
 	p.watch = watch{journalStart: unread, runs: map[ident.Peer]*run{}}
 	p.book = requests.NewBook(h, p.seats, p.results, cfg.Secret.Sealing().Derive("name fingerprint"),

@@ -21,14 +21,14 @@ func (p *Party) unready() string {
 func (p *Party) Status() status.Party {
 	s := status.Party{
 		Party: int(p.self.Party), Cell: int(p.self.Cell), Incarnation: p.self.Incarnation.String(),
-		Version: status.Version, UptimeSeconds: p.host.Now().Seconds(), Reason: p.unready(), Draining: p.draining,
+		Version: status.Version, UptimeSeconds: p.host.Now().Seconds(), Reason: p.notSigning(), Draining: p.draining,
 		Keys: p.keys.Count(), PolicyVersion: p.policies.Version(p.self.Party), Links: p.links.Status(),
 
 		Lanes: p.lanes.Len(), LaneNonces: p.lanes.Stock(), Reserve: p.reserve.Status(),
 		PoolTarget: p.cfg.Tuning.Pool, PoolFull: p.full(), NoncesPerSecond: p.lanes.Rate(),
 
-		JournalLength: p.journal.Length(),
-		DiskBytes:     p.journal.Bytes() + p.results.Bytes() + p.keys.Bytes() + p.reserve.Bytes(),
+		JournalLength: p.journal.Length(), Storage: p.space.Status(),
+		DiskBytes: p.journal.Bytes() + p.results.Bytes() + p.keys.Bytes() + p.reserve.Bytes(),
 
 		SpendsTotal: p.lanes.Totals.Spends, SharesTotal: p.lanes.Totals.Shares, BurnedTotal: p.lanes.Totals.Burned,
 		GeneratedTotal: p.refill.generated, DrawnTotal: p.refill.drawn, Alarms: p.alarms.Status(),

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/ident"
 )
 
@@ -33,8 +34,8 @@ func DefaultTuning(pool int) Tuning {
 		Pool:         pool,
 		BlockSize:    min(max(1<<bits.Len(uint(pool/2048)), 32), ident.MaxBlockSize),
 		Cores:        runtime.GOMAXPROCS(0),
-		JournalQuota: 1 << 30,
-		ResultsQuota: 4 << 30,
+		JournalQuota: space.NoQuota,
+		ResultsQuota: space.NoQuota,
 		NamesMemory:  400 << 20,
 		Retention:    24 * time.Hour,
 		StampLife:    10 * time.Minute,

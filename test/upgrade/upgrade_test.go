@@ -200,7 +200,7 @@ func TestAnAuditCarriesOn(t *testing.T) {
 			if r.Must(err); strings.Count(out, "\n") != 1 {
 				r.t.Errorf("%s does not carry on from its export: %s", n.Name, out)
 			}
-			r.prints("", "audit", "export", "--config", n.Config, "--out", whole[i])
+			r.prints("", "audit", "export", "--config", n.Config, "--out", whole[i], "--compress")
 		}
 		r.prints("", slices.Concat(verify, old, following)...)
 		r.prints("", slices.Concat(verify, whole)...)

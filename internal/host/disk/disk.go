@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -18,8 +19,9 @@ import (
 var ErrLocked = errors.New("another process is using this data directory")
 
 const (
-	// tempDir holds replacements until they are whole.
-	tempDir = ".tmp"
+	// tempPrefix names a replacement until it is whole. It lies beside its target,
+	// since any subdirectory may be a volume of its own.
+	tempPrefix = ".partial-"
 	// lockWait lets a process that was just killed finish dying.
 	lockWait = 2 * time.Second
 )
@@ -42,7 +44,10 @@ func Open(root string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(root, 0o700); err != nil {
+	if err := CheckLinks(root); err != nil {
+		return nil, err
+	}
+	if err := makeRoot(root); err != nil {
 		return nil, err
 	}
 	lock, err := Lock(root)
@@ -51,11 +56,33 @@ func Open(root string) (*Dir, error) {
 	}
 	// Leftovers only waste space. On a disk that has turned read-only, the party
 	// should still start, so that it can say what is wrong.
-	_ = os.RemoveAll(filepath.Join(root, tempDir))
+	for _, dir := range Directories(root) {
+		entries, _ := os.ReadDir(dir)
+		for _, e := range entries {
+			if strings.HasPrefix(e.Name(), tempPrefix) {
+				_ = os.Remove(filepath.Join(dir, e.Name()))
+			}
+		}
+	}
 	return &Dir{root: root, lock: lock, durable: map[string]bool{root: true}}, nil
 }
 
-// Lock holds a directory until the file is closed or the process ends. The lock
+// makeRoot makes the directory and those above it, and syncs the entry of each that it made.
+func makeRoot(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(dir)
+	if err := makeRoot(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(parent)
+}
+
+// Lock holds a directory or file until the file is closed or the process ends. The lock
 // is the kernel's, on the directory itself, so a copy does not inherit it.
 func Lock(dir string) (*os.File, error) {
 	f, err := os.Open(dir)
@@ -115,20 +142,18 @@ func (d *Dir) Append(name string, data []byte, sync bool) error {
 // Replace implements host.Disk.
 func (d *Dir) Replace(name string, data []byte) error {
 	return d.with(name, func(f *file) error {
-		var temp string
-		temps, dir := filepath.Join(d.root, tempDir), filepath.Dir(f.path)
-		err := d.inDir(temps, func() (err error) {
-			temp, err = writeTemp(temps, data)
+		dir := filepath.Dir(f.path)
+		err := d.inDir(dir, func() error {
+			temp, err := writeTemp(dir, data)
+			if err != nil {
+				return err
+			}
+			if err = f.relink(func() error { return os.Rename(temp, f.path) }); err != nil {
+				os.Remove(temp)
+			}
 			return err
 		})
 		if err != nil {
-			return err
-		}
-		err = d.inDir(dir, func() error {
-			return f.relink(func() error { return os.Rename(temp, f.path) })
-		})
-		if err != nil {
-			os.Remove(temp)
 			return err
 		}
 		return syncDir(dir)
@@ -164,7 +189,7 @@ func (d *Dir) List(dir string) ([]host.File, error) {
 		case errors.Is(err, fs.ErrNotExist): // removed meanwhile
 		case err != nil:
 			return nil, err
-		case info.Mode().IsRegular():
+		case info.Mode().IsRegular() && !strings.HasPrefix(e.Name(), tempPrefix):
 			files = append(files, host.File{Name: e.Name(), Size: info.Size(), Written: info.ModTime()})
 		}
 	}
@@ -233,7 +258,7 @@ func WriteFile(path string, data []byte) error {
 }
 
 func writeTemp(dir string, data []byte) (string, error) {
-	f, err := os.CreateTemp(dir, ".partial-")
+	f, err := os.CreateTemp(dir, tempPrefix)
 	if err != nil {
 		return "", err
 	}
@@ -247,7 +272,11 @@ func writeTemp(dir string, data []byte) (string, error) {
 	return f.Name(), nil
 }
 
-func syncDir(path string) error {
+// SyncDir makes a directory's entries durable.
+func SyncDir(path string) error { return syncDir(path) }
+
+// syncDir is a variable so that a test can see what is synced.
+var syncDir = func(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

@@ -82,15 +82,15 @@ func TestListShowsOnlyFilesInOrder(t *testing.T) {
 func TestLockStaysWithTheOriginal(t *testing.T) {
 	root, clone := t.TempDir(), t.TempDir()
 	d := open(t, root)
-	must(t, d.Replace("file", []byte("data")))
-	must(t, os.WriteFile(filepath.Join(root, tempDir, "torn"), nil, 0o600))
+	must(t, d.Replace("sub/file", []byte("data")))
+	must(t, os.WriteFile(filepath.Join(root, "sub", tempPrefix+"torn"), nil, 0o600))
 	if _, err := Open(root); !errors.Is(err, ErrLocked) {
 		t.Fatalf("second open: %v", err)
 	}
 	must(t, os.CopyFS(clone, os.DirFS(root)))
 	copied := open(t, clone)
-	holds(t, copied, "file", "data")
-	if files, _ := copied.List(tempDir); len(files) != 0 {
+	holds(t, copied, "sub/file", "data")
+	if files, _ := os.ReadDir(filepath.Join(clone, "sub")); len(files) != 1 {
 		t.Errorf("leftovers survive a start: %v", files)
 	}
 	must(t, d.Close())

@@ -144,6 +144,11 @@ func (d *Disk) List(dir string) ([]host.File, error) {
 	return list, nil
 }
 
+// Volume implements host.Disk. It does not show the capacity, which thus comes as a surprise.
+func (d *Disk) Volume(string) (host.Volume, error) {
+	return host.Volume{Size: Unlimited, Free: Unlimited - d.Used()}, nil
+}
+
 // Time implements host.Disk.
 func (d *Disk) Time() time.Time { return d.clock() }
 

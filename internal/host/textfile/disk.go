@@ -50,7 +50,8 @@ func checkPrivate(path string) error {
 	if err != nil {
 		return err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+	// An orchestrator mounts a secret read-only and owned by root, for the process to read through its group.
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != 0o440 {
 		return fmt.Errorf("%w, and this has mode %04o; run chmod 600 on it", ErrExposed, mode)
 	}
 	return nil

@@ -86,6 +86,12 @@ func TestASecretIsPrivateAndNeverOverwritten(t *testing.T) {
 	if left, _ := os.ReadDir(dir); len(left) != 1 {
 		t.Errorf("left behind: %v", left)
 	}
+	if err := os.Chmod(path, 0o440); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := textfile.Load(private, path, parse(private)); err != nil {
+		t.Errorf("mode 0440, as an orchestrator mounts it: %v", err)
+	}
 	if err := os.Chmod(path, 0o640); err != nil {
 		t.Fatal(err)
 	}

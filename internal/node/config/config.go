@@ -110,7 +110,7 @@ func (n *Node) check() error {
 }
 
 func (p *Party) check() error {
-	errs := []error{p.Node.check(), required("policy", p.Policy), required("data_dir", p.DataDir), address("listen", p.Listen)}
+	errs := []error{p.Node.check(), required("policy", p.Policy), required("data_dir", p.DataDir), address("listen", p.Listen), p.checkLimits()}
 	if min(p.Pool, p.PoolStart, p.BlockSize) < 0 || min(p.JournalQuota, p.ResultsQuota, p.NamesMemory) < 0 {
 		errs = append(errs, errors.New("pool, pool_start, block_size, names_memory and the quotas cannot be negative"))
 	}
@@ -142,7 +142,11 @@ func required(field, value string) error {
 }
 
 func address(field, value string) error {
-	if _, _, err := net.SplitHostPort(value); value != "" && err != nil {
+	_, port, err := net.SplitHostPort(value)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if value != "" && err != nil {
 		return fmt.Errorf("%s must be host:port, not %q", field, value)
 	}
 	return nil

@@ -57,6 +57,20 @@ func TestMistakesAreNamed(t *testing.T) {
 		{&Party{}, party + "[[route]]\npool = 3", "above the first table"},
 		{&Party{}, "\xff\xfep\x00", "UTF-16"},
 		{&Party{}, party + "memory = -1", "negative"},
+		{&Party{}, party + "memory = '1 MiB'", "memory is at least 64 MiB"},
+		{&Party{}, party + "memory = '128 MiB'", "this pool and names_memory need"},
+		{&Party{}, party + "names_memory = '2 GiB'", "this pool and names_memory need"},
+		{&Party{}, party + "names_memory = '1 KB'", "names_memory is at least"},
+		{&Party{}, party + "results_quota = '1 B'", "results_quota is at least"},
+		{&Party{}, party + "journal_quota = '1 KB'", "journal_quota is at least"},
+		{&Party{}, party + "stamp_life = '2s'", "stamp_life is at least 30s"},
+		{&Party{}, party + "retention = '200000d'", "under 290 years"},
+		{&Party{}, party + "block_size = 1", "pool is at most"},
+		{&Party{}, party + "pool = 9223372036854775807", "pool is at most"},
+		{&Party{}, party + "cores = 1000000", "cores is at most"},
+		{&Party{}, party + "listen = ':0'", "other than 0"},
+		{&Party{}, party + "listen = ':70000'", "listen must be host:port"},
+		{&Party{}, party + strings.Repeat("[[route]]\nparty = 2\naddress = 'a:1'\n", 2), "two routes"},
 		{&Party{}, party + "listen = '7000'", "host:port"},
 		{&Party{}, party + "admin = ':7000'", "loopback"},
 		{&Party{}, common, "data_dir is missing"},
@@ -67,6 +81,15 @@ func TestMistakesAreNamed(t *testing.T) {
 	} {
 		if err := parse([]byte(c.text), "/", c.into); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q: got %v, want %q", c.text, err, c.want)
+		}
+	}
+}
+
+func TestDays(t *testing.T) {
+	for text, want := range map[string]time.Duration{"7d": 168 * time.Hour, "1D 12h": 36 * time.Hour, "0.5d": 12 * time.Hour, "1d1s": 24*time.Hour + time.Second} {
+		var got Duration
+		if err := got.UnmarshalText([]byte(text)); err != nil || got.Duration != want {
+			t.Errorf("%q: %v, %v", text, got, err)
 		}
 	}
 }

@@ -51,15 +51,22 @@ func checkUnits(data []byte) error {
 	return nil
 }
 
-// Duration is a length of time, written as "90s" or "24h". It is a struct so
+// Duration is a length of time, written as "90s", "24h" or "7d". It is a struct so
 // that a bare number, whose unit would be a guess, is refused.
 type Duration struct{ time.Duration }
 
+// days finds the one unit that package time lacks.
+var days = regexp.MustCompile(`\d*\.?\d+d`)
+
 // UnmarshalText reads a duration.
 func (d *Duration) UnmarshalText(text []byte) error {
-	v, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(string(text), " ", "")))
+	inHours := days.ReplaceAllStringFunc(strings.ToLower(strings.ReplaceAll(string(text), " ", "")), func(count string) string {
+		n, _ := strconv.ParseFloat(strings.TrimSuffix(count, "d"), 64)
+		return strconv.FormatFloat(24*n, 'f', -1, 64) + "h"
+	})
+	v, err := time.ParseDuration(inHours)
 	if err != nil || v < 0 {
-		return fmt.Errorf(`%q is not a duration such as "10m" or "24h"`, text)
+		return fmt.Errorf(`%q is not a duration such as "10m", "24h" or "7d", of under 290 years`, text)
 	}
 	d.Duration = v
 	return nil

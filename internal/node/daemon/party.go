@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	partyMemory = 1536 << 20
+	partyMemory = config.PartyMemory
 	// stopWait bounds the drain at shutdown. Cutting it short is no worse than a crash.
 	stopWait = 3 * time.Second
 )
@@ -59,6 +59,9 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	}
 	credentials, err := transport.NewCredentials(setup.Secret)
 	if err != nil {
+		return err
+	}
+	if err := CheckReserveFits(cfg); err != nil {
 		return err
 	}
 	dir, err := disk.Open(cfg.DataDir)
@@ -144,7 +147,7 @@ func Tuning(cfg *config.Party) party.Tuning {
 	t.BlockSize = cmp.Or(cfg.BlockSize, t.BlockSize)
 	t.JournalQuota = cmp.Or(int64(cfg.JournalQuota), t.JournalQuota)
 	t.ResultsQuota = cmp.Or(int64(cfg.ResultsQuota), t.ResultsQuota)
-	t.NamesMemory = cmp.Or(int64(cfg.NamesMemory), t.NamesMemory)
+	t.NamesMemory = int64(cfg.Names())
 	t.Retention = cmp.Or(cfg.Retention.Duration, t.Retention)
 	t.StampLife = cmp.Or(cfg.StampLife.Duration, t.StampLife)
 	return t

@@ -2,7 +2,9 @@ package audit_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,9 +42,10 @@ type party struct {
 
 type world struct {
 	testing.TB
-	parties map[ident.Party]*party
-	runs    byte
-	claims  uint32
+	parties  map[ident.Party]*party
+	runs     byte
+	claims   uint32
+	compress bool
 }
 
 func newWorld(t testing.TB) *world {
@@ -75,13 +78,14 @@ func (w *world) snapshot(p ident.Party) string {
 }
 
 type spend struct {
-	signers []ident.Party // 1 to 4 unless set
-	names   []string      // three new ones unless set
-	message byte
-	block   uint32 // a new one unless set
-	offset  uint32
-	crash   bool // the signers die before they record the release
-	edit    func(p ident.Party, e *journal.Entry)
+	signers  []ident.Party // 1 to 4 unless set
+	names    []string      // three new ones unless set
+	message  byte
+	block    uint32 // a new one unless set
+	offset   uint32
+	crash    bool        // the signers die before they record the release
+	unsynced ident.Party // this signer's receipt has no length
+	edit     func(p ident.Party, e *journal.Entry)
 }
 
 func (w *world) sign(s spend) {
@@ -100,7 +104,7 @@ func (w *world) sign(s spend) {
 	for _, p := range s.signers {
 		e := &journal.Entry{Claim: digest, Nonces: ident.Span{Block: ident.Block{Party: p, Index: s.block}, Offset: s.offset, Count: uint32(len(s.names))}}
 		for _, q := range s.signers {
-			e.Signers = e.Signers.With(q)
+			e.Signers, e.Blocks = e.Signers.With(q), append(e.Blocks, ident.Block{Party: q, Index: s.block})
 		}
 		for i, name := range s.names {
 			e.Items = append(e.Items, journal.Item{Subject: wire.Subject{Name: name}, MessageHash: ident.Digest{s.message}, Admitted: true})
@@ -110,7 +114,9 @@ func (w *world) sign(s spend) {
 			s.edit(p, e)
 		}
 		w.parties[p].journal.Append(e, func(length uint64, err error) { lengths = append(lengths, must(length, err)) })
-		w.parties[p].host.Run()
+		if w.parties[p].host.Run(); p == s.unsynced {
+			lengths[len(lengths)-1] = 0
+		}
 	}
 	for _, p := range s.signers {
 		if s.crash {
@@ -128,7 +134,7 @@ func (w *world) export(p ident.Party, after string) string {
 		cursor = must(audit.ReadCursor(bytes.NewReader(must(os.ReadFile(after))), cluster.Manifest))
 	}
 	var out bytes.Buffer
-	must(audit.Export(w.Context(), &out, audit.Source{Secret: cluster.Parties[p-1], DataDir: w.parties[p].dir}, cursor))
+	must(audit.Export(w.Context(), &out, audit.Source{Secret: cluster.Parties[p-1], DataDir: w.parties[p].dir}, audit.Options{After: cursor, Compress: w.compress}))
 	return w.file(out.Bytes())
 }
 
@@ -342,9 +348,12 @@ func FuzzRead(f *testing.F) {
 	w.sign(spend{names: []string{"pay", "\xff"}})
 	good := must(os.ReadFile(w.export(1, "")))
 	f.Add(good)
+	w.compress = true
+	f.Add(must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile(w.export(1, "")))))))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// Each fuzzing process makes an export of its own, so only the body is known.
-		if _, err := audit.ReadCursor(bytes.NewReader(data), cluster.Manifest); err == nil && !bytes.Contains(data, []byte(`.pay","key"`)) {
+		var lines bytes.Buffer
+		if audit.Print(&lines, bytes.NewReader(data), cluster.Manifest) == nil && !bytes.Contains(lines.Bytes(), []byte(`.pay","key"`)) {
 			t.Fatal("accepted a forgery")
 		}
 	})
@@ -354,6 +363,7 @@ func FuzzRead(f *testing.F) {
 func BenchmarkAudit(b *testing.B) {
 	const signatures = 100_000
 	w := newWorld(b)
+	w.compress = true
 	for i := 0; i < signatures; i += 50 {
 		var names []string
 		for k := range 50 {

@@ -40,19 +40,36 @@ func (v *verifier) checkOrder(h *history) {
 				later.path, later.end.Groups, later.header.After)
 			continue
 		}
-		i := slices.IndexFunc(h.exports, func(earlier *export) bool {
-			return earlier.end.Finished.Before(later.header.Started) && earlier.end.Groups > later.end.Groups
-		})
-		if i >= 0 {
-			v.findings.addf(RolledBack, h.member, "%s ends at %d groups, but by the exporter's clock was made after %s, which has %d",
-				later.path, later.end.Groups, h.exports[i].path, h.exports[i].end.Groups)
+		for _, earlier := range h.exports {
+			if earlier.end.Groups > later.end.Groups && earlier.end.Finished.Before(later.header.Started) && v.checkShorter(h, later, earlier) {
+				break
+			}
 		}
 	}
 }
 
+// checkShorter judges an export that the clock puts after a longer one, and reports
+// whether it made a note. A clock may have been wrong, so only their numbers accuse.
+func (v *verifier) checkShorter(h *history, short, long *export) bool {
+	first, last := short.header.Number, long.header.Number
+	numbered := first != 0 && last != 0
+	reused := slices.ContainsFunc(h.exports, func(x *export) bool { return x.header.Number == first && x.digest != short.digest })
+	switch {
+	case numbered && (first >= last || reused):
+		v.findings.addf(RolledBack, h.member, "%s ends at %d groups, but was made after %s, which has %d",
+			short.path, short.end.Groups, long.path, long.end.Groups)
+	case numbered, long.header.After >= short.end.Groups && long.header.After > 0:
+		return false // the clock stepped back between them
+	default:
+		v.unproven.addf(ShorterExport, h.member, "%s ends at %d groups, but by the exporter's clock was made after %s, which has %d",
+			short.path, short.end.Groups, long.path, long.end.Groups)
+	}
+	return true
+}
+
 // checkReceipts holds each party to its receipts. A share is released only on
-// receipts from all signers, each of which says where in its journal the claim
-// is durable (rules 8 and 10).
+// receipts from all signers, and a synced one says where in its journal the claim
+// is durable (rules 8 and 10). An unsynced one binds the party to nothing.
 func (v *verifier) checkReceipts() {
 	type absence struct {
 		who   member
@@ -71,14 +88,14 @@ func (v *verifier) checkReceipts() {
 				theirs := other.byDigest[c.digest]
 				switch {
 				case theirs != nil && theirs.batch != c.batch && h.party < party:
-					v.findings.addf(RecordsDiffer, other.member, "its record of a claim (%s line %d) differs from party %d's (%s line %d)",
-						theirs.from.path, theirs.line, h.party, c.from.path, c.line)
-				case theirs != nil || !c.provesReceipts():
+					v.findings.addf(RecordsDiffer, other.member, "its record of a claim (%s) differs from party %d's (%s)",
+						theirs.place(0), h.party, c.place(0))
+				case theirs != nil || !c.provesReceipts() || position >= len(c.release.Lengths) || c.release.Lengths[position] == 0:
 					continue
-				case position < len(c.release.Lengths) && other.byPlace[c.release.Lengths[position]] != nil:
+				case other.byPlace[c.release.Lengths[position]] != nil:
 					v.findings.addf(DisownedClaim, other.member,
-						"party %d has its receipt for a claim (%s line %d) as number %d of its journal, which shows another there, so it was rolled back or forked",
-						h.party, c.from.path, c.line, c.release.Lengths[position])
+						"party %d has its receipt for a claim (%s) as number %d of its journal, which shows another there, so it was rolled back or forked",
+						h.party, c.place(0), c.release.Lengths[position])
 				default:
 					unseen[other.member]++
 				}

@@ -1,8 +1,8 @@
 package audit
 
 import (
-	"bufio"
 	"bytes"
+	"compress/gzip"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -21,39 +21,63 @@ import (
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/secret"
 )
-
-// lookahead is how many items an export reads past a claim to find its release:
-// some seconds' worth at peak load.
-const lookahead = 256 << 10
 
 // Source is one party's journal.
 type Source struct {
 	Secret  *secret.Party // pinned
 	Cell    ident.Cell
 	DataDir string
+	// Copy means that DataDir is a snapshot or the like, in which nothing is to be written.
+	Copy bool
 }
 
 // Exported sums up an export.
 type Exported struct {
-	Groups, Claims, Released, Unrecorded int
+	Counts
 	// SkippedBytes were torn by a crash, damaged, or still being written.
 	SkippedBytes int64
 	// Restarted means that the journal no longer holds the cursor's group, so
 	// all that it does hold was exported.
 	Restarted bool
+
+	reached journal.Mark
 }
 
-// Export writes a signed record of the journal to w: all of it, or from the
-// last group of an earlier export on. It only reads the data directory and takes
-// no lock, so the party may be running, and never waits for it.
-func Export(ctx context.Context, w io.Writer, src Source, after *Cursor) (Exported, error) {
-	x := &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell), releases: map[ident.Digest]wire.Bits{}}
-	head := &header{Format: formatName, Cluster: hex32(src.Secret.Cluster()), Cell: src.Cell, Party: src.Secret.Number, Started: time.Now().UTC()}
+// Options say what an export holds, and in which form.
+type Options struct {
+	// After is an earlier export, from whose last group on this one is made.
+	After *Cursor
+	// Compress packs the groups, and gzips the whole.
+	Compress bool
+}
+
+// Export writes a signed record of the journal to w. The party may be running,
+// and never waits for it.
+func Export(ctx context.Context, w io.Writer, src Source, o Options) (Exported, error) {
+	if !o.Compress {
+		return exportTo(ctx, w, src, o)
+	}
+	zipped := gzip.NewWriter(w)
+	sum, err := exportTo(ctx, zipped, src, o)
+	if err != nil {
+		return sum, err
+	}
+	return sum, zipped.Close()
+}
+
+func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported, error) {
+	hash := sha256.New()
+	x := &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell), out: newWriter(io.MultiWriter(w, hash))}
+	number, release := src.takeNumber()
+	defer release()
+	head := header{
+		Format: formatName, Cluster: hex32(src.Secret.Cluster()), Cell: src.Cell, Party: src.Secret.Number,
+		Started: time.Now().UTC(), Number: number, Packed: o.Compress,
+	}
 	var from end
-	if after != nil {
+	if after := o.After; after != nil {
 		if after.header.Cell != head.Cell || after.header.Party != head.Party {
 			return Exported{}, fmt.Errorf("the earlier export is of party %d in cell %d", after.header.Party, after.header.Cell)
 		}
@@ -66,10 +90,7 @@ func Export(ctx context.Context, w io.Writer, src Source, after *Cursor) (Export
 	if err != nil {
 		return Exported{}, err
 	}
-	hash := sha256.New()
-	out := bufio.NewWriterSize(io.MultiWriter(w, hash), 1<<20)
-	x.out = json.NewEncoder(out)
-	x.write(line{Export: head})
+	x.out.begin(head)
 	for _, s := range segments {
 		if s.Number < from.Segment {
 			continue
@@ -81,14 +102,13 @@ func Export(ctx context.Context, w io.Writer, src Source, after *Cursor) (Export
 			return Exported{}, err
 		}
 	}
-	x.drain(0)
 	x.end.Finished = time.Now().UTC()
-	x.write(line{End: &x.end})
-	if err := out.Flush(); err != nil {
+	if err := x.out.finish(&x.end); err != nil {
 		return Exported{}, err
 	}
+	x.Counts, x.reached = x.out.Counts, journal.Mark{Segment: x.end.Segment, Offset: x.end.Offset}
 	signature := ed25519.Sign(src.Secret.Identity(), hash.Sum([]byte(signingContext)))
-	return x.Exported, errors.Join(x.err, json.NewEncoder(w).Encode(line{Signature: signature}))
+	return x.Exported, json.NewEncoder(w).Encode(line{Signature: signature})
 }
 
 type exporter struct {
@@ -96,19 +116,8 @@ type exporter struct {
 	Exported
 	box    *seal.Box
 	reader pages.Reader
-	out    *json.Encoder
-	err    error // the first from out
+	out    *writer
 	end    end
-
-	window   []*journal.Group // read but not yet written
-	weight   int
-	releases map[ident.Digest]wire.Bits // those in window
-}
-
-func (x *exporter) write(l line) {
-	if x.err == nil {
-		x.err = x.out.Encode(l)
-	}
 }
 
 func (x *exporter) list() ([]journal.Segment, error) {
@@ -185,65 +194,11 @@ func (x *exporter) readSegment(ctx context.Context, s journal.Segment, offset in
 		// After a failed write, the journal holds the same group twice.
 		head := hex32(journal.Hash(page))
 		if head != x.end.Head {
-			x.add(g)
+			x.out.add(g)
 		}
 		x.end = end{Groups: g.Number + 1, Head: head, Segment: s.Number, Offset: offset}
-		return errors.Join(x.err, ctx.Err())
+		return errors.Join(x.out.err, ctx.Err())
 	})
 	x.SkippedBytes += skipped
 	return err
-}
-
-func weigh(g *journal.Group) int {
-	weight := 1
-	for _, e := range g.Entries {
-		weight += 1 + len(e.Items)
-	}
-	return weight
-}
-
-func (x *exporter) add(g *journal.Group) {
-	for _, r := range g.Releases {
-		x.releases[r.Claim] = r.Items
-	}
-	x.window = append(x.window, g)
-	x.weight += weigh(g)
-	x.drain(lookahead)
-}
-
-// drain writes groups until the window weighs no more than keep.
-func (x *exporter) drain(keep int) {
-	for x.weight > keep {
-		g := x.window[0]
-		x.window[0], x.window = nil, x.window[1:]
-		x.weight -= weigh(g)
-		x.Groups++
-		x.write(line{Group: &groupLine{Number: g.Number, Start: g.Start, Previous: hex32(g.Previous), Run: hex32(g.Run), UnixMS: g.UnixMS}})
-		for _, e := range g.Entries {
-			x.writeClaim(e)
-		}
-		for _, r := range g.Releases {
-			delete(x.releases, r.Claim)
-			x.write(line{Release: &releaseLine{Claim: hex32(r.Claim), Items: hexBytes(r.Items), Lengths: r.Lengths}})
-		}
-	}
-}
-
-func (x *exporter) writeClaim(e *journal.Entry) {
-	x.Claims++
-	x.write(line{Claim: newClaimLine(e)})
-	released, recorded := x.releases[e.Claim]
-	for i := range e.Items {
-		share := shareWithheld
-		switch {
-		case released.Has(i):
-			share = shareReleased
-			x.Released++
-		case !recorded && e.Items[i].Admitted:
-			share = shareUnrecorded
-			x.Unrecorded++
-		}
-		r := newRequestLine(x.Cell, e, i, share)
-		x.write(line{Request: &r})
-	}
 }

@@ -1,7 +1,7 @@
 // Package audit turns a party's journal into a signed export, and checks any
 // number of exports against each other, offline.
 //
-// An export is JSON Lines. It holds every field of the journal's groups, so a
+// An export is JSON Lines, or the same with its groups packed. It holds every field of the journal's groups, so a
 // verifier rebuilds each group and recomputes the hash chain itself.
 package audit
 
@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	formatName = "oncesig audit v1"
+	formatName = "oncesig audit v2"
+	formatV1   = "oncesig audit v1"
 	// signingContext keeps these signatures apart from all others by the same key.
-	signingContext = formatName + " export\x00"
+	signingContext = formatV1 + " export\x00"
 )
 
 // What an export says of a request's share.
@@ -50,6 +51,10 @@ type header struct {
 	Started time.Time   `json:"started"`
 	// After is how many groups an earlier export showed, if the exporter was given one.
 	After uint64 `json:"after_groups"`
+	// Number counts the exports of the data directory, if the exporter could.
+	Number uint64 `json:"number,omitempty"`
+	// Packed means that frames take the place of all lines before the end.
+	Packed bool `json:"packed,omitempty"`
 }
 
 // end says where the chain stood, and where the next export resumes.
@@ -67,6 +72,23 @@ type groupLine struct {
 	Previous hex32  `json:"previous"`
 	Run      hex32  `json:"incarnation"`
 	UnixMS   int64  `json:"unix_ms"`
+	Format   int    `json:"format,omitempty"` // absent for 1
+}
+
+const groupFormat = 2
+
+func newGroupLine(g *journal.Group) *groupLine {
+	l := &groupLine{Number: g.Number, Start: g.Start, Previous: hex32(g.Previous), Run: hex32(g.Run), UnixMS: g.UnixMS}
+	if !g.V1 {
+		l.Format = groupFormat
+	}
+	return l
+}
+
+func (l *groupLine) group() *journal.Group {
+	return &journal.Group{
+		V1: l.Format != groupFormat, Number: l.Number, Start: l.Start, Previous: ident.Digest(l.Previous), Run: ident.Incarnation(l.Run), UnixMS: l.UnixMS,
+	}
 }
 
 type claimLine struct {
@@ -79,6 +101,13 @@ type claimLine struct {
 	Block       uint32         `json:"block"`
 	Offset      uint32         `json:"offset"`
 	Count       uint32         `json:"count"`
+	Blocks      []blockField   `json:"signers_blocks,omitempty"`
+}
+
+type blockField struct {
+	Party ident.Party `json:"party"`
+	Birth hex24       `json:"birth"`
+	Block uint32      `json:"block"`
 }
 
 type requestLine struct {
@@ -101,19 +130,27 @@ type releaseLine struct {
 }
 
 func newClaimLine(e *journal.Entry) *claimLine {
-	return &claimLine{
+	c := &claimLine{
 		Digest: hex32(e.Claim), Coordinator: e.Coordinator.Coordinator, Run: hex32(e.Coordinator.Incarnation),
 		Lane: hex24(e.Lane), Signers: e.Signers,
 		Birth: hex24(e.Nonces.Block.Birth), Block: e.Nonces.Block.Index, Offset: e.Nonces.Offset, Count: e.Nonces.Count,
 	}
+	for _, b := range e.Blocks {
+		c.Blocks = append(c.Blocks, blockField{b.Party, hex24(b.Birth), b.Index})
+	}
+	return c
 }
 
 func (c *claimLine) entry(party ident.Party) *journal.Entry {
-	return &journal.Entry{
+	e := &journal.Entry{
 		Claim: ident.Digest(c.Digest), Coordinator: ident.Peer{Coordinator: c.Coordinator, Incarnation: ident.Incarnation(c.Run)},
 		Lane: ident.PanelID(c.Lane), Signers: c.Signers,
 		Nonces: ident.Span{Block: ident.Block{Party: party, Birth: ident.PanelID(c.Birth), Index: c.Block}, Offset: c.Offset, Count: c.Count},
 	}
+	for _, b := range c.Blocks {
+		e.Blocks = append(e.Blocks, ident.Block{Party: b.Party, Birth: ident.PanelID(b.Birth), Index: b.Block})
+	}
+	return e
 }
 
 // serial spells the i'th nonce of a span as party/birth/block/offset.

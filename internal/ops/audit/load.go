@@ -4,10 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"keelway.example/oncesig/internal/party/journal"
@@ -18,7 +18,7 @@ import (
 
 // export is what Verify keeps of one file.
 type export struct {
-	*Cursor
+	Cursor
 	path   string
 	groups []*group
 }
@@ -36,7 +36,11 @@ type group struct {
 type claim struct {
 	*batch
 	from     *export
-	line     int
+	line     int // zero if it is packed
+	group    uint64
+	entry    int
+	blocks   []ident.Block // of every signer
+	hearsay  bool          // it stands for the record of the signer whose nonces it has, but is a co-signer's
 	nonces   ident.Span
 	admitted wire.Bits
 	release  *journal.Release // nil if none is recorded
@@ -103,41 +107,78 @@ func load(ctx context.Context, path string, m *manifest.Manifest, shared *batche
 	}
 	defer file.Close()
 	x := &export{path: path}
-	x.Cursor, err = read(cancellable{file, ctx.Err}, m, func(g *journal.Group, hash ident.Digest, line int) {
+	p := &parser{manifest: m, visit: func(g *journal.Group, hash ident.Digest, line int) error {
 		kept := &group{from: x, number: g.Number, start: g.Start, hash: hash, previous: g.Previous, run: g.Run, releases: g.Releases}
-		for _, e := range g.Entries {
-			c := &claim{batch: shared.intern(e), from: x, line: line + 1, nonces: e.Nonces, admitted: wire.NewBits(len(e.Items))}
+		for i := range kept.releases {
+			kept.releases[i].Items = slices.Clone(kept.releases[i].Items) // or it would keep its whole frame
+		}
+		for n, e := range g.Entries {
+			c := &claim{batch: shared.intern(e), from: x, group: g.Number, entry: n, nonces: e.Nonces, blocks: e.Blocks, admitted: wire.NewBits(len(e.Items))}
 			for i := range e.Items {
 				if e.Items[i].Admitted {
 					c.admitted.Set(i)
 				}
 			}
-			kept.claims = append(kept.claims, c)
-			line += 1 + len(e.Items)
+			if kept.claims = append(kept.claims, c); line != 0 {
+				c.line, line = line+1, line+1+len(e.Items)
+			}
 		}
 		x.groups = append(x.groups, kept)
-	})
+		return nil
+	}}
+	err = p.read(cancellable{file, ctx.Err})
+	x.Cursor = p.Cursor
 	return x, err
 }
 
+// place says where the line that many after the claim's is, or else the claim's group.
+func (c *claim) place(lines int) string {
+	if c.line == 0 {
+		return fmt.Sprintf("%s group %d", c.from.path, c.group)
+	}
+	return fmt.Sprintf("%s line %d", c.from.path, c.line+lines)
+}
+
 // describe names a claim's i'th request, for which it goes back to the file.
-func (c *claim) describe(i int) string {
-	want := c.line + 1 + i
-	place := fmt.Sprintf("%s line %d", c.from.path, want)
+func (c *claim) describe(m *manifest.Manifest, i int) string {
 	file, err := os.Open(c.from.path)
 	if err != nil {
-		return place
+		return c.place(1 + i)
 	}
 	defer file.Close()
-	var l line
-	_ = scanLines(file, func(number int, text []byte) error {
-		if number < want {
+	var r *requestLine
+	if c.line == 0 {
+		r = c.findPacked(file, m, i)
+	} else {
+		r = findLine(file, c.line+1+i)
+	}
+	if r == nil {
+		return c.place(1 + i)
+	}
+	return fmt.Sprintf("%q with key %x and message hash %x (%s)", r.RequestID, r.Key[:8], r.MessageHash[:8], c.place(1+i))
+}
+
+func (c *claim) findPacked(file io.Reader, m *manifest.Manifest, i int) (r *requestLine) {
+	p := &parser{manifest: m, visit: func(g *journal.Group, _ ident.Digest, _ int) error {
+		if g.Number != c.group || c.entry >= len(g.Entries) || g.Entries[c.entry].Claim != c.digest || i >= len(g.Entries[c.entry].Items) {
 			return nil
 		}
-		return errors.Join(io.EOF, json.Unmarshal(text, &l))
-	})
-	if l.Request == nil {
-		return place
+		r = new(newRequestLine(c.from.header.Cell, g.Entries[c.entry], i, ""))
+		return io.EOF
+	}}
+	_ = p.read(file) // it ends early, or r stays nil
+	return r
+}
+
+func findLine(file io.Reader, number int) *requestLine {
+	in, err := openInput(file)
+	var text []byte
+	for err == nil && in.lines < number {
+		text, err = in.line()
 	}
-	return fmt.Sprintf("%q with key %x and message hash %x (%s)", l.Request.RequestID, l.Request.Key[:8], l.Request.MessageHash[:8], place)
+	var l line
+	if err != nil || json.Unmarshal(text, &l) != nil {
+		return nil
+	}
+	return l.Request
 }

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -9,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -16,31 +16,41 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-const maxLine = 4 << 10
-
 // ErrBadExport means that a file is not a whole export signed by a party of the cluster.
 var ErrBadExport = errors.New("not a valid export")
+
+var (
+	errCutShort = fmt.Errorf("%w: it stops before its signature, so it was cut short", ErrBadExport)
+	errPacking  = fmt.Errorf("%w: its packed groups are malformed", ErrBadExport)
+)
 
 // Cursor is where an export ended.
 type Cursor struct {
 	header header
 	end    end
+	digest ident.Digest // of all that is signed
 }
 
 // ReadCursor checks an export's signature and returns where it ended. It leaves
 // the chain to Verify.
 func ReadCursor(r io.Reader, m *manifest.Manifest) (*Cursor, error) {
-	return read(r, m, nil)
+	p := &parser{manifest: m}
+	if err := p.read(r); err != nil {
+		return nil, err
+	}
+	return &p.Cursor, nil
 }
 
-// visitor is given each group of an export with its hash and line number.
+// visitor is given each group of an export with its hash and line number, which
+// is zero if it is packed.
 // Nothing it is given is authentic until read has returned without error.
-type visitor func(g *journal.Group, hash ident.Digest, line int)
+type visitor func(g *journal.Group, hash ident.Digest, line int) error
 
 type parser struct {
 	Cursor
 	manifest *manifest.Manifest
-	visit    visitor // nil to pass over the groups
+	visit    visitor      // nil to pass over the groups
+	started  func(header) // may be nil
 	hash     hash.Hash
 	lines    int
 
@@ -50,44 +60,37 @@ type parser struct {
 	groupLine int
 	reached   end // by the groups so far
 	encoded   []byte
+	stopped   error // by the visitor
 }
 
-// scanLines yields an export's lines whatever a transfer did to their ends.
-func scanLines(r io.Reader, visit func(number int, text []byte) error) error {
-	scanner := bufio.NewScanner(bufio.NewReaderSize(r, 1<<20))
-	scanner.Buffer(make([]byte, maxLine), maxLine)
-	number := 1
-	for ; scanner.Scan(); number++ {
-		text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
-		if len(text) == 0 {
-			continue
-		}
-		if err := visit(number, text); err != nil {
-			return fmt.Errorf("%w: line %d: %w", ErrBadExport, number, err)
-		}
+func (p *parser) read(r io.Reader) error {
+	in, err := openInput(r)
+	if err != nil {
+		return err
 	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("%w: line %d is longer than %d bytes", ErrBadExport, number, maxLine)
-	}
-	return scanner.Err()
-}
-
-func read(r io.Reader, m *manifest.Manifest, visit visitor) (*Cursor, error) {
-	p := &parser{manifest: m, visit: visit, hash: sha256.New()}
-	err := scanLines(r, func(number int, text []byte) error {
-		p.lines = number
-		err := p.decode(text)
+	for p.hash = sha256.New(); ; {
+		text, err := in.line()
+		switch {
+		case err != nil, len(text) == 0 && p.signed:
+			return err
+		case len(text) == 0:
+			return errCutShort
+		}
+		first := !p.begun
+		p.lines = in.lines
+		if err := p.decode(text); p.stopped != nil {
+			return p.stopped
+		} else if err != nil {
+			return fmt.Errorf("%w: line %d: %w", ErrBadExport, p.lines, err)
+		}
 		p.hash.Write(text)
 		p.hash.Write([]byte{'\n'})
-		return err
-	})
-	if err == nil && !p.signed {
-		err = fmt.Errorf("%w: it stops before its signature, so it was cut short", ErrBadExport)
+		if first && p.header.Packed {
+			if err := p.readFrames(in); err != nil {
+				return err
+			}
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return &p.Cursor, nil
 }
 
 func (p *parser) decode(text []byte) error {
@@ -108,6 +111,7 @@ func (p *parser) take(l *line) error {
 	case !p.begun:
 		return p.begin(l.Export)
 	case p.ended:
+		p.hash.Sum(p.digest[:0])
 		p.signed = ed25519.Verify(p.manifest.Party(p.header.Party).Identity, p.hash.Sum([]byte(signingContext)), l.Signature)
 		if !p.signed || l.hasContent() {
 			return fmt.Errorf("party %d did not sign these lines; the file was changed", p.header.Party)
@@ -119,9 +123,7 @@ func (p *parser) take(l *line) error {
 		}
 	case l.Group != nil:
 		p.closeGroup()
-		g := l.Group
-		p.group = &journal.Group{Number: g.Number, Start: g.Start, Previous: ident.Digest(g.Previous), Run: ident.Incarnation(g.Run), UnixMS: g.UnixMS}
-		p.groupLine = p.lines
+		p.group, p.groupLine = l.Group.group(), p.lines
 	default:
 		return p.extendGroup(l)
 	}
@@ -136,12 +138,14 @@ func (p *parser) begin(h *header) error {
 	switch {
 	case h == nil:
 		return errors.New("it does not start as an export does")
-	case h.Format != formatName:
-		return fmt.Errorf("its format is %q, and this release reads %q", h.Format, formatName)
+	case h.Format != formatName && h.Format != formatV1:
+		return fmt.Errorf("its format is %q, and this release reads up to %q", h.Format, formatName)
 	case ident.ClusterID(h.Cluster) != p.manifest.Cluster().ID || p.manifest.Party(h.Party) == nil:
 		return errors.New("it is from another cluster than the manifest's")
 	}
-	p.header, p.begun = *h, true
+	if p.header, p.begun = *h, true; p.started != nil {
+		p.started(*h)
+	}
 	return nil
 }
 
@@ -168,7 +172,16 @@ func (p *parser) closeGroup() {
 		return
 	}
 	p.encoded = p.group.Append(p.encoded[:0])
-	hash := journal.Hash(p.encoded)
-	p.reached = end{Groups: p.group.Number + 1, Head: hex32(hash)}
-	p.visit(p.group, hash, p.groupLine)
+	p.stopped = p.takeGroup(p.group, journal.Hash(p.encoded), p.groupLine)
+}
+
+func (p *parser) takeGroup(g *journal.Group, hash ident.Digest, line int) error {
+	// What people read must be what the chain covers.
+	if g.V1 && slices.ContainsFunc(g.Entries, func(e *journal.Entry) bool {
+		return len(e.Blocks) > 0 || slices.ContainsFunc(e.Items, func(it journal.Item) bool { return it.Path != "" })
+	}) {
+		return fmt.Errorf("%w: group %d has fields that its format lacks", ErrBadExport, g.Number)
+	}
+	p.reached = end{Groups: g.Number + 1, Head: hex32(hash)}
+	return p.visit(g, hash, line)
 }

@@ -24,10 +24,12 @@ const (
 
 // The kinds of thing that the exports leave unproven.
 const (
-	NoExport     Kind = "no-export"     // a party supplied nothing
-	Gap          Kind = "gap"           // part of a chain is in no export
-	UnseenClaim  Kind = "unseen-claim"  // co-signers know of claims that a party's exports do not reach
-	ClaimedTwice Kind = "claimed-twice" // two claims on a nonce, and a release is not recorded
+	NoExport      Kind = "no-export"       // a party supplied nothing
+	Gap           Kind = "gap"             // part of a chain is in no export
+	UnseenClaim   Kind = "unseen-claim"    // co-signers know of claims that a party's exports do not reach
+	ClaimedTwice  Kind = "claimed-twice"   // two claims on a nonce, and a release is not recorded
+	CoSignedTwice Kind = "co-signed-twice" // two claims on a nonce, and only co-signers show one of them
+	ShorterExport Kind = "shorter-export"  // only a clock says that the shorter of two exports is the later
 )
 
 // notesOfAKind is how many notes of one kind about one party are spelled out.

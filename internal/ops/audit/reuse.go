@@ -33,7 +33,8 @@ func compareLines(a, b *claim) int {
 
 // checkNonces looks for two claims on one serial, across branches and cells.
 func (v *verifier) checkNonces() {
-	var all, open []*claim
+	var open []*claim
+	all := v.hearsay()
 	for _, h := range v.histories {
 		all = append(all, h.claims...)
 	}
@@ -55,22 +56,52 @@ func (v *verifier) checkNonces() {
 	}
 }
 
+// hearsay stands in for the records that signers lack, of claims for which a co-signer
+// had their receipts. Power may have failed before they synced, or the co-signer may lie.
+func (v *verifier) hearsay() (claims []*claim) {
+	type record struct {
+		digest ident.Digest
+		block  ident.Block
+	}
+	seen := map[record]bool{}
+	for _, h := range v.histories {
+		for _, c := range h.claims {
+			for _, b := range c.blocks {
+				signer := v.byMember[member{h.cell, b.Party}]
+				if !c.provesReceipts() || signer != nil && signer.byDigest[c.digest] != nil || seen[record{c.digest, b}] {
+					continue
+				}
+				seen[record{c.digest, b}] = true
+				theirs := *c
+				theirs.nonces.Block, theirs.hearsay = b, true
+				claims = append(claims, &theirs)
+			}
+		}
+	}
+	return claims
+}
+
+func (c *claim) mayHaveReleased(i int) bool { return c.released(i) || c.unrecorded(i) }
+
 // checkOverlap judges the serials that b shares with a, which starts no later.
 func (v *verifier) checkOverlap(a, b *claim) {
-	if a.batch == b.batch && a.nonces == b.nonces {
+	if (a.batch == b.batch || a.digest == b.digest && (a.hearsay || b.hearsay)) && a.nonces == b.nonces {
 		return // clones that took one claim computed the same shares
 	}
 	first, _ := a.bounds()
 	second, _ := b.bounds()
-	who := member{b.from.header.Cell, b.from.header.Party}
+	who := member{b.from.header.Cell, b.nonces.Block.Party}
 	for i, j := int(second-first), 0; i < len(a.requests) && j < len(b.requests); i, j = i+1, j+1 {
 		detail := func() string {
-			return fmt.Sprintf("nonce %s went to %s and to %s", serial(b.nonces, j), a.describe(i), b.describe(j))
+			return fmt.Sprintf("nonce %s went to %s and to %s", serial(b.nonces, j), a.describe(v.manifest, i), b.describe(v.manifest, j))
 		}
 		switch {
+		case !a.mayHaveReleased(i) || !b.mayHaveReleased(j):
+		case a.hearsay || b.hearsay:
+			v.unproven.add(CoSignedTwice, who, detail)
 		case a.released(i) && b.released(j):
 			v.findings.add(RepeatedNonce, who, detail)
-		case (a.released(i) || a.unrecorded(i)) && (b.released(j) || b.unrecorded(j)):
+		default:
 			v.unproven.add(ClaimedTwice, who, detail)
 		}
 	}
@@ -142,7 +173,7 @@ func (v *verifier) checkRequests() {
 		first, second := consents[a.consent].example, consents[b.consent].example
 		v.findings.add(TwoMessages, member{cell: first.from.header.Cell}, func() string {
 			return fmt.Sprintf("signers %s took %s, and signers %s took %s",
-				first.signers, first.describe(int(a.index)), second.signers, second.describe(int(b.index)))
+				first.signers, first.describe(v.manifest, int(a.index)), second.signers, second.describe(v.manifest, int(b.index)))
 		})
 	}
 }

@@ -36,6 +36,7 @@ type history struct {
 }
 
 type verifier struct {
+	manifest           *manifest.Manifest
 	histories          []*history // in order of member
 	byMember           map[member]*history
 	findings, unproven notes
@@ -44,7 +45,7 @@ type verifier struct {
 // Verify checks exports of any parties, from any times and in any order. A file
 // that is no valid export is a finding; one that cannot be read is an error.
 func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*Report, error) {
-	v := &verifier{byMember: map[member]*history{}}
+	v := &verifier{manifest: m, byMember: map[member]*history{}}
 	v.findings = notes{list: []Note{}, seen: map[Note][]int{}}
 	v.unproven = notes{list: []Note{}, seen: map[Note][]int{}}
 	if err := v.loadAll(ctx, m, paths); err != nil {
@@ -62,7 +63,7 @@ func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*Report,
 	v.checkReceipts()
 	v.checkNonces()
 	v.checkRequests()
-	v.checkPresence(m)
+	v.checkPresence()
 	report.Findings, report.Unproven = v.findings.list, v.unproven.list
 	return report, nil
 }
@@ -149,7 +150,8 @@ func (h *history) coverage() Coverage {
 	return total
 }
 
-func (v *verifier) checkPresence(m *manifest.Manifest) {
+func (v *verifier) checkPresence() {
+	m := v.manifest
 	for _, cell := range m.Cells {
 		for party := range m.Cluster().Everyone().All() {
 			if who := (member{cell.Number, party}); v.byMember[who] == nil {

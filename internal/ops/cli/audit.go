@@ -27,10 +27,12 @@ func init() {
 	})
 	register("audit", newAuditExportCmd)
 	register("audit", newAuditVerifyCmd)
+	register("audit", newAuditPrintCmd)
 }
 
 func newAuditExportCmd() *cobra.Command {
 	var configPath, dataDir, afterPath, outPath, seriesDir string
+	var compress bool
 	cmd := &cobra.Command{
 		Use:   "export --config FILE (--dir DIR | --out FILE)",
 		Short: "Write a signed record of a party's journal, while it runs or not",
@@ -41,10 +43,10 @@ func newAuditExportCmd() *cobra.Command {
 				return err
 			}
 			if dataDir != "" {
-				src.DataDir = dataDir
+				src.DataDir, src.Copy = dataDir, true
 			}
 			if seriesDir != "" {
-				if afterPath, outPath, err = nextInSeries(seriesDir, src, time.Now()); err != nil {
+				if afterPath, outPath, err = nextInSeries(seriesDir, src, time.Now(), compress); err != nil {
 					return err
 				}
 			}
@@ -52,11 +54,14 @@ func newAuditExportCmd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			sum, err := auditExportTo(cmd.Context(), outPath, cmd.OutOrStdout(), src, after)
+			sum, err := auditExportTo(cmd.Context(), outPath, cmd.OutOrStdout(), src, audit.Options{After: after, Compress: compress})
 			if err != nil {
 				return err
 			}
 			describeExport(cmd.ErrOrStderr(), sum)
+			if err := src.Acknowledge(sum); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "the export is whole, but the party cannot be told, and may raise export_overdue: %v\n", err)
+			}
 			if seriesDir != "" {
 				fmt.Fprintln(cmd.OutOrStdout(), outPath)
 			}
@@ -68,6 +73,7 @@ func newAuditExportCmd() *cobra.Command {
 	cmd.Flags().StringVar(&afterPath, "after", "", "the party's last export (a `file`); only what follows it is written")
 	cmd.Flags().StringVar(&dataDir, "data-dir", "", "read this `directory`, such as a copy, in place of the configured one")
 	cmd.Flags().StringVar(&seriesDir, "dir", "", "add a file to this `directory` with what follows the party's last export there, and print its path")
+	cmd.Flags().BoolVar(&compress, "compress", false, "write the compact form, which audit verify and audit print read")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	cmd.MarkFlagsOneRequired("out", "dir")
 	cmd.MarkFlagsMutuallyExclusive("dir", "out")
@@ -91,20 +97,40 @@ func auditSource(configPath string) (audit.Source, *manifest.Manifest, error) {
 	return audit.Source{Secret: s, Cell: cfg.Cell, DataDir: cfg.DataDir}, m, s.Check(m)
 }
 
+const (
+	linesSuffix  = ".jsonl"
+	packedSuffix = ".audit.gz"
+	seriesTime   = "20060102T150405.000Z"
+)
+
+func isExport(name string) bool {
+	return strings.HasSuffix(strings.TrimSuffix(name, ".gz"), linesSuffix) || strings.HasSuffix(name, packedSuffix)
+}
+
 // nextInSeries finds the party's last export in dir, if any, and names the next.
-// Names hold the time, so none comes round again when files are moved away.
-func nextInSeries(dir string, src audit.Source, now time.Time) (last, next string, err error) {
+// Names hold the time, so none comes round again when files are moved away, but
+// they rise whatever the clock does.
+func nextInSeries(dir string, src audit.Source, now time.Time, compress bool) (last, next string, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", "", err
 	}
 	entries, err := os.ReadDir(dir)
 	prefix := fmt.Sprintf("cell%d-party%d-", src.Cell, src.Secret.Number)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) && strings.HasSuffix(entry.Name(), ".jsonl") {
-			last = filepath.Join(dir, entry.Name())
+		rest, ours := strings.CutPrefix(entry.Name(), prefix)
+		if !ours || !isExport(rest) {
+			continue
+		}
+		last = filepath.Join(dir, entry.Name())
+		if at, err := time.Parse(seriesTime, rest[:min(len(rest), len(seriesTime))]); err == nil && now.Sub(at) < time.Millisecond {
+			now = at.Add(time.Millisecond)
 		}
 	}
-	return last, filepath.Join(dir, prefix+now.UTC().Format("20060102T150405.000Z")+".jsonl"), err
+	suffix := linesSuffix
+	if compress {
+		suffix = packedSuffix
+	}
+	return last, filepath.Join(dir, prefix+now.UTC().Format(seriesTime)+suffix), err
 }
 
 func auditCursor(path string, m *manifest.Manifest) (after *audit.Cursor, err error) {
@@ -124,13 +150,13 @@ func auditCursor(path string, m *manifest.Manifest) (after *audit.Cursor, err er
 
 // auditExportTo never replaces a file: an earlier export may be the only
 // evidence of a rollback. It leaves none half written, which would be a finding.
-func auditExportTo(ctx context.Context, path string, stdout io.Writer, src audit.Source, after *audit.Cursor) (audit.Exported, error) {
+func auditExportTo(ctx context.Context, path string, stdout io.Writer, src audit.Source, o audit.Options) (audit.Exported, error) {
 	if path == "-" {
-		return audit.Export(ctx, stdout, src, after)
+		return audit.Export(ctx, stdout, src, o)
 	}
 	var sum audit.Exported
 	err := textfile.CreateWith(path, 0o600, func(w io.Writer) (err error) {
-		sum, err = audit.Export(ctx, w, src, after)
+		sum, err = audit.Export(ctx, w, src, o)
 		return err
 	})
 	return sum, err
@@ -186,7 +212,42 @@ func newAuditVerifyCmd() *cobra.Command {
 	return cmd
 }
 
-// exportsAt replaces each directory with the .jsonl files under it.
+func newAuditPrintCmd() *cobra.Command {
+	var manifestPath string
+	cmd := &cobra.Command{
+		Use:   "print --manifest FILE (EXPORT | DIR)...",
+		Short: "Write exports, compressed or not, as JSON Lines",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			m, err := manifest.Load(manifestPath)
+			if err != nil {
+				return err
+			}
+			paths, err = exportsAt(paths)
+			for i := 0; err == nil && i < len(paths); i++ {
+				err = printExport(cmd.OutOrStdout(), paths[i], m)
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&manifestPath, "manifest", "", "the cluster's manifest `file`")
+	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
+	return cmd
+}
+
+func printExport(w io.Writer, path string, m *manifest.Manifest) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := audit.Print(w, file, m); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// exportsAt replaces each directory with the exports under it.
 func exportsAt(paths []string) (files []string, err error) {
 	for _, path := range paths {
 		if info, err := os.Stat(path); err != nil || !info.IsDir() {
@@ -195,7 +256,7 @@ func exportsAt(paths []string) (files []string, err error) {
 		}
 		before := len(files)
 		err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && strings.HasSuffix(name, ".jsonl") {
+			if err == nil && !entry.IsDir() && isExport(name) {
 				files = append(files, filepath.Join(path, name))
 			}
 			return err
@@ -204,7 +265,7 @@ func exportsAt(paths []string) (files []string, err error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		if len(files) == before {
-			return nil, fmt.Errorf("%s holds no .jsonl file", path)
+			return nil, fmt.Errorf("%s holds no .jsonl or .audit.gz file", path)
 		}
 	}
 	return files, nil

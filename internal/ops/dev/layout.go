@@ -162,6 +162,7 @@ func (l *Layout) configure(n *Node) config.File {
 	common := config.Node{Manifest: l.ManifestPath(), Secret: l.SecretPath(n.Peer), Admin: n.Admin}
 	if n.Peer.IsParty() {
 		cfg := &config.Party{Node: common, Cell: n.Peer.Cell, Policy: l.PolicyPath(n.Peer.Party), DataDir: n.DataDir}
+		cfg.JournalQuota, cfg.ResultsQuota = 1<<30, 4<<30 // a trial must not take over the disk
 		if l.plan.Party != nil {
 			l.plan.Party(n, cfg)
 		}

@@ -29,16 +29,16 @@ func tipAfter(g *Group, encoded []byte) tip {
 
 // files is the journal on disk. Its methods block, and one job at a time owns it.
 type files struct {
-	disk  host.Disk
-	box   *seal.Box
-	log   *slog.Logger
-	quota int64
+	disk host.Disk
+	box  *seal.Box
+	log  *slog.Logger
 
-	listed  bool      // older and tip reflect the disk
-	older   []Segment // oldest first
-	current Segment
-	bytes   int64
-	tip     tip // counts the unsaved group
+	listed     bool      // older and tip reflect the disk
+	older      []Segment // oldest first
+	current    Segment
+	bytes      int64
+	tip        tip    // counts the unsaved group
+	tipSegment uint64 // holds the last group that is surely durable
 
 	// A group whose write failed may be on the disk or not. It stays here and is
 	// written again as it is, so that the chain does not branch either way.
@@ -89,19 +89,20 @@ func (f *files) loadTip(s Segment) (found bool, err error) {
 	if undecodable != nil {
 		return false, nil //nolint:nilerr // damage is no failure of the disk
 	}
-	f.tip = tipAfter(g, last)
+	f.tip, f.tipSegment = tipAfter(g, last), s.Number
 	// The last run may have died between its write and its sync, and a length
 	// must be durable before peers hear of it.
 	return true, f.disk.Append(s.Name(), nil, true)
 }
 
 // add links g to the chain and makes it durable, with one write and one sync.
-func (f *files) add(g *Group) error {
+// It first starts a new segment if the current one is a fair part of room.
+func (f *files) add(g *Group, room int64) error {
 	g.Number, g.Start, g.Previous = f.tip.groups, f.tip.claims, f.tip.hash
 	g.UnixMS = max(f.disk.Time().UnixMilli(), 0)
 	f.unsaved = g.Append(f.unsaved[:0])
 	f.tip = tipAfter(g, f.unsaved)
-	if f.current.Size >= min(maxSegmentBytes, max(f.quota/8, 1)) {
+	if f.current.Size >= min(maxSegmentBytes, max(room/8, 1)) {
 		f.rotate()
 	}
 	f.page = f.current.File(f.box).Append(f.page[:0], f.current.Size, f.unsaved)
@@ -111,7 +112,7 @@ func (f *files) add(g *Group) error {
 		f.rotate()
 		return err
 	}
-	f.unsaved = f.unsaved[:0]
+	f.unsaved, f.tipSegment = f.unsaved[:0], f.current.Number
 	return nil
 }
 
@@ -126,7 +127,7 @@ func (f *files) repair() error {
 		return err
 	}
 	f.wrote()
-	f.unsaved = f.unsaved[:0]
+	f.unsaved, f.tipSegment = f.unsaved[:0], f.current.Number
 	return nil
 }
 
@@ -138,16 +139,4 @@ func (f *files) wrote() {
 func (f *files) rotate() {
 	f.older = append(f.older, f.current)
 	f.current = Segment{Number: f.current.Number + 1}
-}
-
-// excess gives up the oldest segments until the rest fit the quota. It follows
-// a good write, so the end of the chain is in the current segment, which stays.
-func (f *files) excess() []Segment {
-	n := 0
-	for ; n < len(f.older) && f.bytes > f.quota; n++ {
-		f.bytes -= f.older[n].Size
-	}
-	excess := f.older[:n:n]
-	f.older = f.older[n:]
-	return excess
 }

@@ -1,21 +1,14 @@
 package journal
 
 import (
-	"crypto/sha256"
-
-	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
-
-// format is the first byte of an encoded group.
-const format = 1
 
 // These limits keep the largest group within one page.
 const (
 	maxGroupItems    = 32 << 10
 	maxGroupReleases = 8 << 10
-	maxWeight        = wire.MaxBatch // of one entry
 )
 
 // Item is one request of a claim.
@@ -48,6 +41,7 @@ type Release struct {
 
 // Group is what one write adds to the journal, and one link of its hash chain.
 type Group struct {
+	V1       bool         // it was written in format 1, which has no paths and no Blocks
 	Number   uint64       // how many groups came before
 	Start    uint64       // how many claims came before
 	Previous ident.Digest // hash of the group before; zero for the first
@@ -57,59 +51,5 @@ type Group struct {
 	Releases []Release
 }
 
-// Append encodes the group after dst.
-func (g *Group) Append(dst []byte) []byte { return codec.Append(append(dst, format), g.fields) }
-
-// Hash is the digest that the next group names as Previous.
-func Hash(encoded []byte) ident.Digest { return sha256.Sum256(encoded) }
-
-// DecodeGroup parses a group, which keeps references into encoded.
-func DecodeGroup(encoded []byte) (*Group, error) {
-	if len(encoded) == 0 || encoded[0] != format {
-		return nil, codec.ErrMalformed
-	}
-	g := new(Group)
-	if err := codec.Decode(encoded[1:], g.fields); err != nil {
-		return nil, err
-	}
-	return g, nil
-}
-
-func (g *Group) fields(c *codec.Codec) {
-	codec.Uint(c, &g.Number)
-	codec.Uint(c, &g.Start)
-	c.Fixed(g.Previous[:])
-	c.Fixed(g.Run[:])
-	codec.Uint(c, &g.UnixMS)
-	codec.List(c, &g.Entries, maxGroupItems, func(e **Entry, c *codec.Codec) {
-		if c.Reading() {
-			*e = new(Entry)
-		}
-		(*e).fields(c)
-	})
-	codec.List(c, &g.Releases, maxGroupReleases, func(r *Release, c *codec.Codec) {
-		c.Fixed(r.Claim[:])
-		c.Bytes((*[]byte)(&r.Items), wire.MaxBatch/8)
-		codec.List(c, &r.Lengths, ident.MaxParties, func(n *uint64, c *codec.Codec) { codec.Uint(c, n) })
-	})
-}
-
-func (e *Entry) fields(c *codec.Codec) {
-	codec.Uint(c, &e.Coordinator.Coordinator)
-	c.Fixed(e.Coordinator.Incarnation[:])
-	c.Fixed(e.Lane[:])
-	codec.Uint(c, &e.Signers)
-	wire.SpanFields(&e.Nonces, c)
-	c.Fixed(e.Claim[:])
-	codec.List(c, &e.Items, wire.MaxBatch, func(it *Item, c *codec.Codec) {
-		c.Fixed(it.Client[:])
-		c.Fixed(it.Stamp[:])
-		c.String(&it.Name, ident.MaxName)
-		c.Fixed(it.Key[:])
-		c.Fixed(it.MessageHash[:])
-		wire.FlagAndPath(&it.Admitted, &it.Path, c)
-	})
-}
-
 // weight is what the entry counts for against limits on items.
-func (e *Entry) weight() int { return max(len(e.Items), 1) }
+func (e *Entry) weight() int { return 1 + len(e.Items) }

@@ -30,7 +30,7 @@ var ErrBacklog = errors.New("the journal's disk is too far behind")
 
 type waiter struct {
 	entry *Entry
-	done  func(length uint64, err error)
+	done  func(length uint64, err error) // nil once it has been told of a failure
 }
 
 // Journal is the writer. Its methods are steps.
@@ -40,10 +40,14 @@ type Journal struct {
 	files *files
 
 	length uint64
-	bytes  int64
 	err    error
 
-	writing     bool
+	quota                   int64
+	room                    Room
+	roomChanged             bool
+	bytes, unexported, lost int64
+
+	writing     bool // a job has the files
 	gathering   bool
 	groups      uint64 // begun by this run
 	queue       []waiter
@@ -56,7 +60,8 @@ type Journal struct {
 // Open reads the end of the journal, and blocks while it does. Damage is logged
 // and never fatal; if the disk itself fails, Err says so until it works again.
 func Open(h host.Host, d host.Disk, box *seal.Box, self ident.Peer, quotaBytes int64) *Journal {
-	j := &Journal{host: h, run: self.Incarnation, files: &files{disk: d, box: box, log: h.Log(), quota: quotaBytes}}
+	j := &Journal{host: h, run: self.Incarnation, files: &files{disk: d, box: box, log: h.Log()}, quota: quotaBytes}
+	j.room = Room{Spare: quotaBytes, Most: quotaBytes}
 	j.settle(j.files.load())
 	return j
 }
@@ -64,14 +69,12 @@ func Open(h host.Host, d host.Disk, box *seal.Box, self ident.Peer, quotaBytes i
 // Length is the number of claims that the party has ever made durable.
 func (j *Journal) Length() uint64 { return j.length }
 
-// Bytes is the journal's size on disk.
-func (j *Journal) Bytes() int64 { return j.bytes }
-
 // Err is not nil while the disk fails. It clears by itself.
 func (j *Journal) Err() error { return j.err }
 
-// Full reports whether so much waits for the disk that Append may refuse a claim.
-func (j *Journal) Full() bool { return j.queuedItems+maxWeight > maxQueuedItems }
+// Full reports whether so much waits for the disk that no claim should be added.
+// It leaves a margin for those on their way.
+func (j *Journal) Full() bool { return j.queuedItems > maxQueuedItems-maxQueuedItems/16 }
 
 // Append records a claim, which must not change afterwards. In a later step,
 // once the claim is durable, done gets the journal's length up to and including
@@ -128,22 +131,28 @@ func (j *Journal) write() {
 	}
 	g, taken, flushes := j.take()
 	var err error
+	room := j.room.Most
 	j.writing = true
 	j.groups++
-	j.host.Work(host.IO, func() { err = j.files.add(g) }, func() {
+	j.host.Work(host.IO, func() { err = j.files.add(g, room) }, func() {
 		j.writing = false
 		if j.settle(err); err == nil {
 			j.trim()
 		} else {
+			// Shares may have left for the claims that wait, so those stay to be written.
 			taken = append(taken, j.queue...)
-			j.queue, j.queuedItems = nil, 0
+			for i := range j.queue {
+				j.queue[i].done = nil
+			}
 		}
 		// The disk starts on the next group before this one's receipts go out.
 		j.write()
 		for i, a := range taken {
-			if j.err != nil {
+			switch {
+			case a.done == nil:
+			case j.err != nil:
 				a.done(0, j.err)
-			} else {
+			default:
 				a.done(g.Start+uint64(i)+1, nil)
 			}
 		}
@@ -200,29 +209,15 @@ func (j *Journal) settle(err error) {
 	}
 	j.err = fmt.Errorf("journal: %w", err)
 	j.host.After(repairInterval, func() {
+		j.writing = true
 		j.host.Work(host.IO, func() { err = j.files.repair() }, func() {
+			j.writing = false
 			j.settle(err)
+			j.trim()
 			j.releasesDue = true
 			j.write()
 		})
 	})
-}
-
-// trim deletes what exceeds the quota, in a job of its own so that no claim waits for it.
-func (j *Journal) trim() {
-	excess := j.files.excess()
-	if len(excess) == 0 {
-		return
-	}
-	j.bytes = j.files.bytes
-	disk, log := j.files.disk, j.files.log
-	j.host.Work(host.IO, func() {
-		for _, s := range excess {
-			if err := disk.Remove(s.Name()); err != nil {
-				log.Warn("cannot delete an old journal file", "error", err)
-			}
-		}
-	}, func() {})
 }
 
 // Together puts all that appends adds into one group, as far as it fits.

@@ -14,8 +14,8 @@ const (
 	ageSuffix = ".age"
 	// numberBits keeps a count of milliseconds within a time.Duration.
 	numberBits = 42
-	// maxRetention is as good as for ever, and leaves room to add an age.
-	maxRetention = 100 * 365 * 24 * time.Hour
+	// MaxRetention is as good as for ever, and leaves room to add an age.
+	MaxRetention = 100 * 365 * 24 * time.Hour
 )
 
 // age is how long the store has been open, over all runs.

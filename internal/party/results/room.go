@@ -13,6 +13,7 @@ const detailsShare = 16
 type room struct {
 	quota, limit int64
 	bytes        [kinds]int64
+	cramped      bool
 	pinned       int64 // of the logs and indexes of open stamps
 
 	// detailed lists the parts that have had each kind of details, oldest first.
@@ -30,6 +31,15 @@ func (s *Store) detailBytes() int64 { return s.bytes[detailsKind] + s.bytes[larg
 func (s *Store) SetRoom(bytes int64) {
 	s.limit = min(s.quota, bytes)
 	s.evict()
+}
+
+// SetCramped says whether the disk is all but full, whatever the store's own size.
+func (s *Store) SetCramped(cramped bool) { s.cramped = cramped }
+
+// spares reports whether the store does without records that others signed. Those
+// keep coming when a party has stopped for want of room, and their signers have them.
+func (s *Store) spares(recs []Record) bool {
+	return (s.cramped || s.pinned > s.limit) && !slices.ContainsFunc(recs, func(r Record) bool { return r.Result.HasMessage || len(r.Undo) > 0 })
 }
 
 // Limit is the size that the store keeps within.

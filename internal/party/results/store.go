@@ -100,7 +100,7 @@ type Store struct {
 // unwritten are rebuilt in the background, or at once when a Get needs them.
 func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention time.Duration) *Store {
 	s := &Store{
-		host: h, disk: d, box: box, retention: min(retention, maxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
+		host: h, disk: d, box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
 		tables: map[ident.PanelID]*Table{}, byStamp: map[ident.PanelID][]*part{},
 	}
 	files, err := d.List(Dir)

@@ -60,7 +60,7 @@ func (s *Store) tick() {
 	}
 	s.live = slices.DeleteFunc(s.live, func(p *part) bool { return p.table == nil })
 	if s.dropped > 0 {
-		s.host.Log().Warn("results were not stored because the disk is behind", "count", s.dropped)
+		s.host.Log().Warn("results were not stored because the disk is behind or full", "count", s.dropped)
 	}
 	s.ticking, s.syncDue, s.dropped = false, true, 0
 	s.evict()

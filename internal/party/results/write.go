@@ -55,7 +55,7 @@ type write struct {
 }
 
 func (s *Store) enqueue(t *Table, b batch) {
-	if s.backlog.records > maxBacklogRecords {
+	if s.backlog.records > maxBacklogRecords || s.spares(b.records) {
 		s.dropped += len(b.records)
 		return
 	}

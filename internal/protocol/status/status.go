@@ -66,10 +66,11 @@ type Party struct {
 	PoolFull        bool    `json:"pool_full"` // refill has nothing left to do
 	NoncesPerSecond float64 `json:"nonces_per_second"`
 
-	Stamps        int    `json:"stamps"`
-	Names         int    `json:"names"`
-	JournalLength uint64 `json:"journal_length"`
-	DiskBytes     int64  `json:"disk_bytes"`
+	Stamps        int     `json:"stamps"`
+	Names         int     `json:"names"`
+	JournalLength uint64  `json:"journal_length"`
+	DiskBytes     int64   `json:"disk_bytes"`
+	Storage       Storage `json:"storage"`
 
 	SpendsTotal    uint64  `json:"spends_total"`
 	SharesTotal    uint64  `json:"shares_total"`

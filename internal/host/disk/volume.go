@@ -1,0 +1,53 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"keelway.example/oncesig/internal/host"
+)
+
+// Volume implements host.Disk.
+func (d *Dir) Volume(dir string) (host.Volume, error) {
+	path, err := d.path(dir)
+	if err != nil {
+		return host.Volume{}, err
+	}
+	return VolumeOf(path)
+}
+
+// VolumeOf describes the file system that holds a directory, or would if it were made.
+func VolumeOf(dir string) (host.Volume, error) {
+	var file unix.Stat_t
+	var space unix.Statfs_t
+	err := uninterrupted(func() error { return unix.Stat(dir, &file) })
+	if parent := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && parent != dir {
+		return VolumeOf(parent)
+	}
+	if err == nil {
+		err = uninterrupted(func() error { return unix.Statfs(dir, &space) })
+	}
+	if err != nil {
+		return host.Volume{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	// A file system with no limit, such as ramfs, reports no blocks.
+	const most = math.MaxInt64 / 4
+	v := host.Volume{ID: uint64(file.Dev), Size: most, Free: most} //nolint:unconvert // not so on every system
+	if block := uint64(space.Bsize); space.Blocks > 0 && block > 0 {
+		v.Size, v.Free = int64(min(space.Blocks, most/block)*block), int64(min(space.Bavail, most/block)*block)
+	}
+	return v, nil
+}
+
+// uninterrupted repeats a system call that a signal cut short, as package os does for its own.
+func uninterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// lookahead is how many items a writer reads past a claim to find its release:
+// some seconds' worth at peak load.
+const lookahead = 256 << 10
+
+// Counts sum up the groups of an export.
+type Counts struct{ Groups, Claims, Released, Unrecorded int }
+
+// writer writes groups as lines, or packed. Its buffer keeps the first error.
+type writer struct {
+	Counts
+	cell   ident.Cell
+	out    *bufio.Writer
+	lines  *json.Encoder
+	err    error
+	packer *journal.Packer // nil for lines
+	frame  []byte
+
+	window   []*journal.Group // read but not yet written
+	weight   int
+	releases map[ident.Digest]wire.Bits // those in window
+}
+
+func newWriter(w io.Writer) *writer {
+	out := bufio.NewWriterSize(w, 1<<20)
+	return &writer{out: out, lines: json.NewEncoder(out), releases: map[ident.Digest]wire.Bits{}}
+}
+
+func (w *writer) begin(h header) {
+	w.write(line{Export: &h})
+	if w.cell = h.Cell; h.Packed {
+		w.packer = new(journal.Packer)
+	}
+}
+
+func (w *writer) write(l line) {
+	if w.err == nil && w.packer == nil {
+		w.err = w.lines.Encode(l)
+	}
+}
+
+func (w *writer) writeFrame(frame []byte) {
+	if _, err := w.out.Write(append(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(len(frame))), frame...)); err != nil {
+		w.err = err
+	}
+}
+
+func (w *writer) finish(e *end) error {
+	if w.drain(0); w.packer != nil {
+		w.writeFrame(nil)
+		w.packer = nil
+	}
+	if w.write(line{End: e}); w.err != nil {
+		return w.err
+	}
+	return w.out.Flush()
+}
+
+func weigh(g *journal.Group) int {
+	weight := 1
+	for _, e := range g.Entries {
+		weight += 1 + len(e.Items)
+	}
+	return weight
+}
+
+func (w *writer) add(g *journal.Group) {
+	for _, r := range g.Releases {
+		w.releases[r.Claim] = r.Items
+	}
+	w.window = append(w.window, g)
+	w.weight += weigh(g)
+	w.drain(lookahead)
+}
+
+// drain writes groups until the window weighs no more than keep.
+func (w *writer) drain(keep int) {
+	for w.weight > keep {
+		g := w.window[0]
+		w.window[0], w.window = nil, w.window[1:]
+		w.weight -= weigh(g)
+		w.Groups++
+		if w.packer != nil {
+			w.frame = codec.Append(w.frame[:0], func(c *codec.Codec) { w.packer.Code(g, c) })
+			w.writeFrame(w.frame)
+		}
+		w.write(line{Group: newGroupLine(g)})
+		for _, e := range g.Entries {
+			w.writeClaim(e)
+		}
+		for _, r := range g.Releases {
+			delete(w.releases, r.Claim)
+			w.write(line{Release: &releaseLine{Claim: hex32(r.Claim), Items: hexBytes(r.Items), Lengths: r.Lengths}})
+		}
+	}
+}
+
+func (w *writer) writeClaim(e *journal.Entry) {
+	w.Claims++
+	w.write(line{Claim: newClaimLine(e)})
+	released, recorded := w.releases[e.Claim]
+	for i := range e.Items {
+		share := shareWithheld
+		switch {
+		case released.Has(i):
+			share = shareReleased
+			w.Released++
+		case !recorded && e.Items[i].Admitted:
+			share = shareUnrecorded
+			w.Unrecorded++
+		}
+		if w.packer == nil {
+			r := newRequestLine(w.cell, e, i, share)
+			w.write(line{Request: &r})
+		}
+	}
+}
+
+// Print writes any export as lines, without a signature. It does so as it reads,
+// so they are to be believed only if it returns no error.
+func Print(out io.Writer, export io.Reader, m *manifest.Manifest) error {
+	w := newWriter(out)
+	p := &parser{manifest: m, visit: func(g *journal.Group, _ ident.Digest, _ int) error {
+		w.add(g)
+		return w.err
+	}}
+	p.started = func(h header) {
+		h.Packed = false
+		w.begin(h)
+	}
+	if err := p.read(export); err != nil {
+		return err
+	}
+	return w.finish(&p.end)
+}

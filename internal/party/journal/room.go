@@ -1,0 +1,110 @@
+package journal
+
+import (
+	"fmt"
+
+	"keelway.example/oncesig/internal/host"
+)
+
+// MarkName is the file in which an export leaves its Mark.
+const MarkName = Dir + "/exported"
+
+// Mark is the place in the journal of the last group that was exported. It is
+// not sealed: whoever can change it can as well delete the journal.
+type Mark struct {
+	Segment uint64
+	Offset  int64
+}
+
+const markFormat = "oncesig exported v1 %d %d\n"
+
+// Text is the content of the mark's file.
+func (m Mark) Text() []byte { return fmt.Appendf(nil, markFormat, m.Segment, m.Offset) }
+
+// ParseMark reads Text. Anything else means that nothing was exported.
+func ParseMark(text []byte) (m Mark) {
+	if _, err := fmt.Sscanf(string(text), markFormat, &m.Segment, &m.Offset); err != nil || m.Offset < 0 {
+		return Mark{}
+	}
+	return m
+}
+
+// Unexported is how much of the segments, oldest first, lies from the mark on.
+func (m Mark) Unexported(segments []Segment) (bytes int64) {
+	m = m.within(segments)
+	for i := len(segments) - 1; i >= 0 && segments[i].Number >= m.Segment; i-- {
+		bytes += m.unexported(segments[i])
+	}
+	return bytes
+}
+
+// within disowns a mark past the end, which an earlier journal left.
+func (m Mark) within(segments []Segment) Mark {
+	if len(segments) == 0 || m.Segment > segments[len(segments)-1].Number {
+		return Mark{}
+	}
+	return m
+}
+
+func (m Mark) unexported(s Segment) int64 {
+	switch {
+	case s.Number < m.Segment:
+		return 0
+	case s.Number == m.Segment:
+		return max(s.Size-m.Offset, 0)
+	}
+	return s.Size
+}
+
+// Room is what the disk has for the journal.
+type Room struct {
+	// Records that were exported go once the journal is past Spare, and any past Most.
+	Spare, Most int64
+	Exported    Mark
+}
+
+// SetRoom has the journal keep within r, as well as its quota.
+func (j *Journal) SetRoom(r Room) {
+	j.room, j.roomChanged = Room{min(r.Spare, j.quota), min(r.Most, j.quota), r.Exported}, true
+	j.trim()
+}
+
+// Bytes is the journal's size on disk.
+func (j *Journal) Bytes() int64 { return j.bytes }
+
+// Unexported is the size of what no export has, as of about the last SetRoom, and
+// of what this run has deleted although no export had it.
+func (j *Journal) Unexported() (kept, lost int64) { return j.unexported, j.lost }
+
+// trim gives up the oldest segments until the rest fit, but never the end of the
+// chain. They are deleted in a job of their own, so that no claim waits for it.
+func (j *Journal) trim() {
+	if j.writing {
+		return
+	}
+	f, n := j.files, 0
+	mark := j.room.Exported.within([]Segment{f.current})
+	for ; n < len(f.older) && f.older[n].Number < f.tipSegment; n++ {
+		s := f.older[n]
+		if f.bytes <= j.room.Most && (f.bytes <= j.room.Spare || s.Number >= mark.Segment) {
+			break
+		}
+		f.bytes -= s.Size
+		j.lost += mark.unexported(s)
+	}
+	excess := f.older[:n:n]
+	f.older, j.bytes = f.older[n:], f.bytes
+	if j.roomChanged {
+		j.unexported, j.roomChanged = mark.Unexported(append(f.older, f.current)), false
+	}
+	if n == 0 {
+		return
+	}
+	j.host.Work(host.IO, func() {
+		for _, s := range excess {
+			if err := f.disk.Remove(s.Name()); err != nil {
+				f.log.Warn("cannot delete an old journal file", "error", err)
+			}
+		}
+	}, func() {})
+}

@@ -1,0 +1,211 @@
+package space_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/space"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// volume is shared by some parties and a stranger.
+type volume struct {
+	*testing.T
+	host           *hosttest.Host
+	size, stranger int64
+	parties        []*party
+}
+
+func (v *volume) free() int64 {
+	free := v.size - v.stranger
+	for _, p := range v.parties {
+		free -= p.Used()
+	}
+	return free
+}
+
+type party struct {
+	*memdisk.Disk
+	*space.Keeper
+	volume *volume
+	alarms map[status.AlarmKind]string
+	signed []results.Query // one of each second
+}
+
+func (p *party) Volume(string) (host.Volume, error) {
+	return host.Volume{Size: p.volume.size, Free: max(p.volume.free(), 0)}, nil
+}
+
+func (v *volume) start(retention time.Duration) *party {
+	p, box := &party{Disk: memdisk.New(v.host.Time), volume: v, alarms: map[status.AlarmKind]string{}}, seal.NewBox(&seal.Key{}, 1, 0)
+	v.parties = append(v.parties, p)
+	p.Keeper = space.Keep(space.Config{
+		Host: v.host, Disk: p, JournalQuota: space.NoQuota, Retention: retention,
+		Journal: journal.Open(v.host, p.Disk, box, ident.Peer{Party: 1}, space.NoQuota),
+		Results: results.Open(v.host, p.Disk, box, space.NoQuota, retention),
+		Raise:   func(kind status.AlarmKind, detail string) { p.alarms[kind] = detail },
+	})
+	return p
+}
+
+const perSecond = 200
+
+// sign stores a second's work under a stamp of its own, which closes.
+func (p *party) sign() {
+	var stamp ident.PanelID
+	p.volume.host.Random(stamp[:])
+	e, records := new(journal.Entry), make([]results.Record, perSecond)
+	for i := range records {
+		p.volume.host.Random(records[i].Name[:])
+		records[i].Result = wire.Result{HasMessage: true, Message: make([]byte, 250)}
+		e.Items = append(e.Items, journal.Item{Subject: wire.Subject{Name: strings.Repeat("n", 26)}})
+	}
+	p.Journal.Append(e, func(uint64, error) {})
+	table := p.Results.Begin(stamp)
+	table.Put(records)
+	table.Close()
+	p.signed = append(p.signed, results.Query{Stamp: stamp, Name: records[0].Name})
+}
+
+func (p *party) export() {
+	files, _ := p.List(journal.Dir)
+	segments := journal.Segments(files)
+	last := segments[len(segments)-1]
+	_ = p.Replace(journal.MarkName, journal.Mark{Segment: last.Number, Offset: last.Size}.Text())
+}
+
+// kept counts the last seconds whose signatures are all there.
+func (p *party) kept() (seconds int) {
+	p.Results.Get(p.signed, func(found []*results.Record) {
+		for seconds < len(found) && found[len(found)-1-seconds] != nil {
+			seconds++
+		}
+	})
+	p.volume.host.Run()
+	return seconds
+}
+
+func (v *volume) run(seconds int, exporting bool) {
+	v.Helper()
+	for i := range seconds {
+		for _, p := range v.parties {
+			if p.Full() != "" {
+				v.Fatalf("after %d s: %s", i, p.Full())
+			}
+			p.sign()
+		}
+		if v.host.Advance(time.Second); v.free() <= 0 {
+			v.Fatalf("after %d s the volume is full", i)
+		}
+		for _, p := range v.parties {
+			if exporting && i%10 == 9 {
+				p.export()
+			}
+		}
+	}
+}
+
+func newVolume(t *testing.T, size int64) *volume {
+	return &volume{T: t, host: hosttest.New(1), size: size}
+}
+
+func TestADiskThatCanHoldTheRetentionDoes(t *testing.T) {
+	const retention = 300
+	v := newVolume(t, retention*perSecond*150) // a signature takes 100 bytes, and its message 290
+	p := v.start(retention * time.Second)
+	v.run(2*retention, true)
+	s := p.Status()
+	if p.kept() < retention-1 || len(p.alarms) > 0 || s.RetentionSeconds != retention || s.UnexportedLostBytes > 0 {
+		t.Fatalf("%d s are kept, with alarms %v and %+v", p.kept(), p.alarms, s)
+	}
+	if s.MessageRetentionSeconds > retention/4 {
+		t.Errorf("messages are said to last %v s", s.MessageRetentionSeconds)
+	}
+}
+
+func TestAShortRetentionIsShown(t *testing.T) {
+	v := newVolume(t, 4<<20)
+	p := v.start(24 * time.Hour)
+	v.run(400, true)
+	if kept, said := p.kept(), int(p.Status().RetentionSeconds); kept < 120 || said < kept-2 || said > kept+2 || p.alarms[status.ShortRetention] == "" {
+		t.Fatalf("%d s are kept and %d s reported, with alarms %v", kept, said, p.alarms)
+	}
+}
+
+func TestTheAlarmComesWellBeforeUnexportedRecordsGo(t *testing.T) {
+	v := newVolume(t, 8<<20)
+	p := v.start(time.Hour)
+	seconds := 0
+	for ; p.alarms[status.ExportOverdue] == ""; seconds++ {
+		v.run(1, false)
+	}
+	if v.run(seconds*9/10, false); p.Status().UnexportedLostBytes > 0 {
+		t.Fatalf("the alarm came after %d s, and records went in less time again", seconds)
+	}
+	if v.run(seconds, false); p.Status().UnexportedLostBytes == 0 {
+		t.Fatal("no loss is reported")
+	}
+	p.export()
+	v.host.Advance(time.Second)
+	clear(p.alarms)
+	if v.host.Advance(time.Second); p.alarms[status.ExportOverdue] != "" {
+		t.Fatal("the alarm outlasts an export")
+	}
+}
+
+func TestPartiesShareAVolumeEvenly(t *testing.T) {
+	v := newVolume(t, 24<<20)
+	first := v.start(time.Hour)
+	if v.run(300, false); first.Used() < v.size*8/10 {
+		t.Fatalf("alone, it uses %d bytes of %d", first.Used(), v.size)
+	}
+	for range 6 {
+		v.start(time.Hour)
+	}
+	v.run(150, false)
+	for i, p := range v.parties {
+		if p.Used() < v.size/9 || p.Used() > v.size/6 {
+			t.Errorf("party %d uses %d bytes of %d", i+1, p.Used(), v.size)
+		}
+	}
+}
+
+func TestAStrangerWhoFillsTheDiskStopsWorkAndDeletesNoLastRecords(t *testing.T) {
+	v := newVolume(t, 64<<20)
+	p := v.start(time.Hour)
+	v.run(50, false)
+	v.stranger = v.size
+	if v.host.Advance(time.Minute); p.kept() != 50 || p.Status().UnexportedLostBytes > 0 || p.alarms[status.DiskFailing] == "" || p.Full() == "" {
+		t.Fatalf("%d s are kept, with alarms %v", p.kept(), p.alarms)
+	}
+	// What others sign meanwhile is theirs to keep.
+	used := p.Used()
+	p.Results.Begin(ident.PanelID{1}).Put(make([]results.Record, 1))
+	if v.host.Advance(time.Second); p.Used() != used {
+		t.Error("it still writes")
+	}
+	v.stranger = 0
+	v.host.Advance(time.Second)
+	v.run(1, false)
+}
+
+func TestAMarkFromAnotherJournalMeansNothing(t *testing.T) {
+	segments := []journal.Segment{{Number: 3, Size: 100}, {Number: 4, Size: 50}}
+	for text, want := range map[string]int64{
+		"": 150, "garbage": 150, string(journal.Mark{Segment: 9}.Text()): 150, string(journal.Mark{Segment: 4, Offset: -5}.Text()): 150,
+		string(journal.Mark{Segment: 3, Offset: 90}.Text()): 60, string(journal.Mark{Segment: 4, Offset: 90}.Text()): 0,
+	} {
+		if got := journal.ParseMark([]byte(text)).Unexported(segments); got != want {
+			t.Errorf("%q: %d bytes, want %d", text, got, want)
+		}
+	}
+}

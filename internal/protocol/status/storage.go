@@ -1,0 +1,24 @@
+package status
+
+// The alarms about a party's own storage.
+const (
+	ShortRetention AlarmKind = "short_retention" // signatures go before the configured time
+	ExportOverdue  AlarmKind = "export_overdue"  // records that no audit export has fill half their room
+	StorageFull    AlarmKind = "storage_full"    // a party has no room for more, and stands aside
+)
+
+// Storage is the state of a party's journal and results. Room is what the disk and the quotas allow.
+type Storage struct {
+	// RetentionSeconds is how far back every signature is kept: the target, unless room ran short.
+	RetentionSeconds        float64 `json:"retention_seconds"`
+	RetentionTargetSeconds  float64 `json:"retention_target_seconds"`
+	MessageRetentionSeconds float64 `json:"message_retention_seconds"` // the same for lookups, of all but large messages
+
+	FreeBytes           int64 `json:"free_bytes"`
+	ResultsBytes        int64 `json:"results_bytes"`
+	ResultsRoomBytes    int64 `json:"results_room_bytes"`
+	JournalBytes        int64 `json:"journal_bytes"`
+	JournalRoomBytes    int64 `json:"journal_room_bytes"` // for records that were not exported
+	UnexportedBytes     int64 `json:"unexported_bytes"`
+	UnexportedLostBytes int64 `json:"unexported_lost_bytes"` // deleted since the party started
+}
