@@ -132,7 +132,7 @@ func TestTheNumbersOfExportsAreOnlyTakenWhereTheyCanBeKept(t *testing.T) {
 	var out bytes.Buffer
 	src := audit.Source{Secret: cluster.Parties[0], DataDir: old, Copy: true}
 	must(0, src.Acknowledge(must(audit.Export(t.Context(), &out, src, audit.Options{}))))
-	if left, _ := filepath.Glob(filepath.Join(old, journal.Dir, "export*")); len(left) > 0 {
+	if left, _ := filepath.Glob(filepath.Join(old, "*", "exported")); len(left) > 0 || len(must(os.ReadDir(old))) > 1 {
 		t.Errorf("an export of a copy left %v", left)
 	}
 	w.expect("?shorter-export:1", append(paths, w.file(out.Bytes()))...)

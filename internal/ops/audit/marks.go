@@ -2,37 +2,40 @@ package audit
 
 import (
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/party/journal"
 )
 
-// CountName is the file that counts the exports of a data directory.
-const CountName = journal.Dir + "/exports"
-
-const countFormat = "oncesig exports v1 %d\n"
+// CountName is the file that has a byte for each export of a data directory.
+const CountName = "export-count"
 
 // takeNumber gives an export the next number of its data directory, which orders
 // exports without a clock. No other takes one until release is called. It is zero
 // where that cannot be promised, as on a read-only disk.
 func (src Source) takeNumber() (number uint64, release func()) {
+	path, none := filepath.Join(src.DataDir, CountName), func() {}
 	if src.Copy {
-		return 0, func() {}
+		return 0, none
 	}
-	lock, err := disk.Lock(filepath.Join(src.DataDir, journal.Dir))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
-		return 0, func() {}
+		return 0, none
 	}
-	text, err := os.ReadFile(filepath.Join(src.DataDir, CountName))
-	if err == nil {
-		_, err = fmt.Sscanf(string(text), countFormat, &number)
+	defer file.Close()
+	src.give(path)
+	lock, err := disk.Lock(path)
+	if err != nil {
+		return 0, none
 	}
-	if number++; err != nil && !errors.Is(err, fs.ErrNotExist) || src.note(CountName, fmt.Appendf(nil, countFormat, number)) != nil {
-		number = 0
+	if _, err = file.WriteString("."); err == nil {
+		err = errors.Join(file.Sync(), disk.SyncDir(src.DataDir))
+	}
+	if info, statErr := file.Stat(); err == nil && statErr == nil {
+		number = uint64(info.Size())
 	}
 	return number, func() { lock.Close() }
 }
@@ -43,14 +46,16 @@ func (src Source) Acknowledge(x Exported) error {
 	if src.Copy || x.Groups == 0 {
 		return nil
 	}
-	return src.note(journal.MarkName, x.reached.Text())
+	path := filepath.Join(src.DataDir, journal.MarkName)
+	defer src.give(path)
+	return disk.WriteFile(path, x.reached.Text())
 }
 
-// note writes a file that the party can read even if another user exports.
-func (src Source) note(name string, text []byte) error {
-	path := filepath.Join(src.DataDir, name)
-	if err := disk.WriteFile(path, text); err != nil {
-		return err
+// give hands a file to the data directory's owner, in case root is exporting.
+func (src Source) give(path string) {
+	if info, err := os.Stat(src.DataDir); err == nil {
+		if owner, ok := info.Sys().(*syscall.Stat_t); ok {
+			_ = os.Lchown(path, int(owner.Uid), -1) // anyone else owns it already, or may not
+		}
 	}
-	return os.Chmod(path, 0o644) //nolint:gosec // it holds two numbers, in a private directory
 }
