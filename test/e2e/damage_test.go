@@ -20,6 +20,7 @@ import (
 const (
 	journalFiles  = "journal/*.log"
 	resultLogs    = "results/*.log"
+	resultDetails = "results/*.msg"
 	resultIndexes = "results/*.idx"
 	transcripts   = "keys/transcripts/*"
 	shareLogs     = "keys/shares/*"
@@ -28,7 +29,7 @@ const (
 	policyCopies  = "policies/*"
 )
 
-var storedKinds = []string{journalFiles, resultLogs, resultIndexes, transcripts, shareLogs, reserveDeed, reserveChunks, policyCopies}
+var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, transcripts, shareLogs, reserveDeed, reserveChunks, policyCopies}
 
 var damages = map[string]func(data []byte) []byte{
 	"first bit flipped":  func(data []byte) []byte { data[0] ^= 0x80; return data },
@@ -80,7 +81,7 @@ func (c *cluster) fillDisks() []reply {
 	c.Await(func() error { return c.everyoneHas(storedKinds...) })
 	c.Must(fs.WalkDir(os.DirFS(c.Party(1).DataDir), ".", func(path string, d fs.DirEntry, err error) error {
 		known := func(kind string) bool { ok, _ := filepath.Match(kind, path); return ok }
-		if err == nil && !d.IsDir() && !strings.HasPrefix(path, ".tmp/") && !slices.ContainsFunc(storedKinds, known) {
+		if err == nil && !d.IsDir() && !strings.HasPrefix(d.Name(), ".partial-") && !slices.ContainsFunc(storedKinds, known) {
 			return fmt.Errorf("%s is of a kind that this test does not damage", path)
 		}
 		return err

@@ -89,7 +89,7 @@ func (c *Coordinator) paths() []*string {
 }
 
 func (n *Node) check() error {
-	errs := []error{required("manifest", n.Manifest), required("secret", n.Secret), address("admin", n.Admin), address("monitor", n.Monitor)}
+	errs := []error{n.checkLimits(), required("manifest", n.Manifest), required("secret", n.Secret), address("admin", n.Admin), address("monitor", n.Monitor)}
 	if n.Admin != "" && !Loopback(n.Admin) {
 		errs = append(errs, errors.New("admin must be a loopback address: it has no authentication; monitor serves probes and metrics to other machines"))
 	}

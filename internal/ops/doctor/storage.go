@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,7 +15,6 @@ import (
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
-	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
@@ -127,8 +125,7 @@ func bytesIn(dir string) (total int64, denied error) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
-		// The party does not write what an export leaves.
-		if entry.Name() == "lost+found" || strings.HasSuffix(path, journal.MarkName) || strings.HasSuffix(path, audit.CountName) {
+		if entry.Name() == "lost+found" {
 			continue
 		}
 		if errors.Is(unix.Access(path, unix.R_OK|unix.W_OK), fs.ErrPermission) {

@@ -66,16 +66,17 @@ func TestPrint(t *testing.T) {
 	cell.Parties[0].Alarms = []status.Alarm{{Kind: status.Forked, Party: 3, Detail: "old", AgeSeconds: 70}}
 	cell.Parties[1].Alarms = []status.Alarm{{Kind: status.Forked, Party: 3, Detail: "\x1b[2J\nNo alarms.", AgeSeconds: 5}}
 	cell.Parties[0].Version, cell.Parties[1].Version, cell.Coordinator.Version = "v1", "v2", "v3"
+	cell.Parties[0].Storage.RetentionSeconds = 3600
 	var out strings.Builder
 	if err := oncall.Print(&out, cluster); err != nil {
 		t.Fatal(err)
 	}
 	const want = `Cell 0 can sign: 2 of 3 parties ready (2 needed), 3 lanes usable; coordinator version v3
 
-PARTY  INCARNATION  UP  KEYS  LANES  POOL   LASTS  RESERVE  DISK  POLICY  VERSION  STATE
-1      run1         0s  0     0      9,000  1m30s  0        0 B   7       v1       ready
-2      run2         0s  0     0      9,000  idle   0        0 B   0       v2       ready
-3      -            -   -     -      -      -      -        -     -       -        NO ANSWER
+PARTY  INCARNATION  UP  KEYS  LANES  POOL   LASTS  RESERVE  DISK  KEEPS   POLICY  VERSION  STATE
+1      run1         0s  0     0      9,000  1m30s  0        0 B   1h0m0s  7       v1       ready
+2      run2         0s  0     0      9,000  idle   0        0 B   0s      0       v2       ready
+3      -            -   -     -      -      -      -        -     -       -       -        NO ANSWER
 
 ALARM forked: party 3, 5s ago: "\x1b[2J\nNo alarms." (seen by p1, p2)
 `

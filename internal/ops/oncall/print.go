@@ -57,16 +57,16 @@ func incarnations(cell status.Cell, party int) (found []status.Party) {
 
 func printParties(out *strings.Builder, cell status.Cell, parties int) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PARTY\tINCARNATION\tUP\tKEYS\tLANES\tPOOL\tLASTS\tRESERVE\tDISK\tPOLICY\tVERSION\tSTATE")
+	fmt.Fprintln(table, "PARTY\tINCARNATION\tUP\tKEYS\tLANES\tPOOL\tLASTS\tRESERVE\tDISK\tKEEPS\tPOLICY\tVERSION\tSTATE")
 	for number := 1; number <= parties; number++ {
 		answers := incarnations(cell, number)
 		if len(answers) == 0 {
-			fmt.Fprintf(table, "%d\t%sNO ANSWER\n", number, strings.Repeat("-\t", 10))
+			fmt.Fprintf(table, "%d\t%sNO ANSWER\n", number, strings.Repeat("-\t", 11))
 		}
 		for _, p := range answers {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n", number, plain(p.Incarnation), seconds(p.UptimeSeconds),
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n", number, plain(p.Incarnation), seconds(p.UptimeSeconds),
 				p.Keys, p.Lanes, humanize.Comma(int64(p.Pool)), lasts(p), reserve(p.Reserve, parties), humanize.IBytes(uint64(p.DiskBytes)),
-				p.PolicyVersion, plain(p.Version), state(p))
+				seconds(p.Storage.RetentionSeconds), p.PolicyVersion, plain(p.Version), state(p))
 		}
 	}
 	table.Flush()
