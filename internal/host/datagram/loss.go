@@ -20,7 +20,33 @@ const (
 	maxCovered = 0.05
 )
 
-// tally is a fading count. A late packet takes back the loss that it was counted as.
+// reorderTime is how long a missing packet may be merely late.
+const reorderTime = 20 * time.Millisecond
+
+// census counts the packets that never came.
+type census struct {
+	lost          uint32
+	counted, mark uint64 // packets up to mark are counted next
+	markedAt      time.Duration
+}
+
+// update returns what it has newly counted.
+func (c *census) update(now time.Duration, s *seen) (packets, lost int) {
+	if now-c.markedAt < reorderTime && s.newest-c.counted < replayWindow/2 {
+		return 0, 0
+	}
+	packets = int(c.mark - c.counted)
+	lost = packets
+	for number := c.mark; number > c.counted && number+replayWindow > s.newest; number-- {
+		if s.has(number) {
+			lost--
+		}
+	}
+	*c = census{c.lost + uint32(lost), c.mark, s.newest, now}
+	return packets, lost
+}
+
+// tally is a fading count.
 type tally struct{ packets, lost float64 }
 
 func (t *tally) add(keep float64, packets, lost int) {
@@ -40,11 +66,11 @@ func (m *lossMeter) add(now time.Duration, packets, lost int) {
 }
 
 // recent is the share of packets lost in the last few seconds.
-func (m *lossMeter) recent() float64 { return min(1, max(0, m.short.lost)/max(m.short.packets, 100)) }
+func (m *lossMeter) recent() float64 { return min(1, m.short.lost/max(m.short.packets, 100)) }
 
 // expected rises as soon as loss begins, and falls slowly.
 func (m *lossMeter) expected() float64 {
-	return max((max(0, m.long.lost)+doubt)/(m.long.packets+10), (m.short.lost-1)/(m.short.packets+10))
+	return max((m.long.lost+doubt)/(m.long.packets+10), (m.short.lost-1)/(m.short.packets+10))
 }
 
 // parityFor is the fewest parity shards that make a resend rare enough.

@@ -20,25 +20,28 @@ type departure struct {
 
 // output numbers and seals packets, and learns about the path from their fate.
 type output struct {
-	box    *box
-	sink   Sink
-	ack    ack // for the packets of this poll
-	number uint64
+	box           *box
+	sink          Sink
+	ack           ack // for the packets of this poll
+	number, pings uint64
 
 	burst []byte
 	size  int // of each datagram in it
 
 	departures []departure
 	forgotten  uint64 // the newest packet that they no longer cover
-	probed     uint64 // the newest packet that may have been too large
 	answered   ack
 	trip       trip
 	loss       lossMeter
 }
 
 func (o *output) send(now time.Duration, p *packet) {
-	o.number++
-	p.number, p.ack = o.number, o.ack
+	numbers := &o.number
+	if p.kind == kindPing {
+		numbers = &o.pings
+	}
+	*numbers++
+	p.number, p.ack = *numbers, o.ack
 	if p.kind != kindShard && p.kind != kindEagerShard || overhead+len(p.bytes) != o.size || len(o.burst)+o.size > MaxBurst {
 		o.flush()
 	}
@@ -47,6 +50,9 @@ func (o *output) send(now time.Duration, p *packet) {
 	o.box.seal(o.burst[start:])
 	o.size = len(o.burst) - start
 
+	if p.kind == kindPing {
+		return
+	}
 	if n := len(o.departures); n > 0 && o.departures[n-1].at == now {
 		o.departures[n-1].last = o.number
 		return
@@ -71,11 +77,8 @@ func (o *output) measure(now time.Duration, a ack) (sample time.Duration, packet
 		return 0, 0, 0, false
 	}
 	o.answered = a
-	if before.newest >= o.probed {
-		packets = int(a.newest - before.newest)
-		lost = max(packets-int(a.received-before.received), -replayWindow)
-		o.loss.add(now, packets, lost)
-	}
+	packets, lost = int(a.newest-before.newest), int(a.lost-before.lost)
+	o.loss.add(now, packets, lost)
 	for o.departures[0].last < a.newest {
 		o.forgotten, o.departures = o.departures[0].last, o.departures[1:]
 	}

@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-// A packet is a header and a body. Numbers are big-endian.
+// A packet is a header and a body. Numbers are big-endian. Pings, of which the
+// large ones are meant to be lost, are numbered apart from the rest.
 //
-//	header  kind 1, number 5, newest 5, received 4, held 3, next 5
+//	header  kind 1, number 5, newest 5, lost 4, held 3, next 5
 //	shard   group 5, data 1, parity 1, padding 1, index 1, bytes
 //	report  end 5, then for each gap: group less next 2, shards held 8
-//	ping    token 8, zeros
-//	pong    token 8, size of the ping's datagram 2
+//	ping    token 8, time 8, zeros
+//	pong    token 8, the ping's time 8, and the size of its datagram 2
 const (
 	headerSize = 23
 	shardSize  = 9
@@ -37,10 +38,10 @@ const (
 
 // ack is in every packet.
 type ack struct {
-	newest   uint64        // packet received; they count from 1
-	received uint32        // packets in all
-	held     time.Duration // since the newest came
-	next     uint64        // the oldest group that is incomplete
+	newest uint64        // packet received; they count from 1
+	lost   uint32        // packets in all that are known not to have come
+	held   time.Duration // since the newest came
+	next   uint64        // the oldest group that is incomplete
 }
 
 // shape is how a group is cut. Any data of its data+parity shards restore it.
@@ -75,6 +76,7 @@ type packet struct {
 	gaps  []gap
 
 	token token
+	time  time.Duration
 	size  int // of a ping's datagram
 }
 
@@ -106,7 +108,7 @@ func (p *packet) appendTo(dst []byte) []byte {
 	start := len(dst)
 	dst = appendUint(append(dst, byte(p.kind)), p.number, counterSize)
 	dst = appendUint(dst, p.newest, counterSize)
-	dst = appendUint(dst, uint64(p.received), 4)
+	dst = appendUint(dst, uint64(p.lost), 4)
 	dst = appendUint(dst, uint64(min(p.held, maxHeldTime)/time.Microsecond), 3)
 	dst = appendUint(dst, p.next, counterSize)
 	switch p.kind {
@@ -120,10 +122,11 @@ func (p *packet) appendTo(dst []byte) []byte {
 			dst = appendUint(appendUint(dst, g.group-p.next, 2), g.have, 8)
 		}
 	case kindPing:
-		dst = append(dst, p.token[:]...)
+		dst = appendUint(append(dst, p.token[:]...), uint64(p.time), 8)
 		dst = append(dst, make([]byte, max(0, p.size-sealSize-(len(dst)-start)))...)
 	case kindPong:
-		dst = appendUint(append(dst, p.token[:]...), uint64(p.size), 2)
+		dst = appendUint(append(dst, p.token[:]...), uint64(p.time), 8)
+		dst = appendUint(dst, uint64(p.size), 2)
 	}
 	return dst
 }
@@ -150,10 +153,10 @@ func (p *packet) parse(b []byte) bool {
 		ok = len(r.rest) == 0
 	case kindPing:
 		binary.BigEndian.PutUint64(p.token[:], r.uint(tokenSize))
-		p.size, ok = sealSize+len(b), true
+		p.time, p.size, ok = time.Duration(r.uint(8)), sealSize+len(b), true
 	case kindPong:
 		binary.BigEndian.PutUint64(p.token[:], r.uint(tokenSize))
-		p.size = int(r.uint(2))
+		p.time, p.size = time.Duration(r.uint(8)), int(r.uint(2))
 		ok = len(r.rest) == 0
 	}
 	return ok && !r.short && p.number > 0

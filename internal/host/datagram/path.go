@@ -16,13 +16,15 @@ type path struct {
 	pingAt time.Duration
 }
 
-func (p *path) pong(now time.Duration, t token, size int) {
-	switch {
-	case t != p.token:
-	case !p.proven:
+func (p *path) pong(now time.Duration, pong *packet, t *trip) {
+	if pong.token != p.token || pong.time < 0 || pong.time > now {
+		return
+	}
+	t.add(now, now-pong.time)
+	if !p.proven {
 		p.proven, p.tries, p.pingAt = true, 0, now
-	case slices.Contains(probeSizes[:], size):
-		p.size = max(p.size, size)
+	} else if slices.Contains(probeSizes[:], pong.size) {
+		p.size = max(p.size, pong.size)
 	}
 }
 
@@ -37,14 +39,13 @@ func (p *path) poll(now time.Duration, out *output) {
 		return
 	}
 	if !p.proven {
-		out.send(now, &packet{kind: kindPing, token: p.token})
+		out.send(now, &packet{kind: kindPing, token: p.token, time: now})
 	}
 	for _, size := range probeSizes {
 		if p.proven && size > p.size {
-			out.send(now, &packet{kind: kindPing, token: p.token, size: size})
+			out.send(now, &packet{kind: kindPing, token: p.token, time: now, size: size})
 		}
 	}
-	out.probed = out.number + 1
 	p.pingAt = now + min(max(minPingPause<<min(p.tries, 6), 2*out.trip.smooth), maxPingPause)
 	p.tries++
 }

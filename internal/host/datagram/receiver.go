@@ -8,11 +8,11 @@ import (
 
 // receiver turns one direction's datagrams back into messages, in order.
 type receiver struct {
-	box     *box
-	seen    seen
-	scratch []byte
-	packet  packet
-	coder   coder
+	box         *box
+	seen, pings seen
+	scratch     []byte
+	packet      packet
+	coder       coder
 
 	next, end uint64 // the oldest incomplete group, and one past the newest seen
 	groups    map[uint64]group
@@ -30,7 +30,14 @@ func newReceiver(b *box) *receiver { return &receiver{box: b, groups: map[uint64
 func (r *receiver) open(datagram []byte) *packet {
 	var ok bool
 	r.scratch, ok = r.box.open(r.scratch, datagram)
-	if !ok || !r.packet.parse(r.scratch) || !r.seen.admit(r.packet.number) {
+	if !ok || !r.packet.parse(r.scratch) {
+		return nil
+	}
+	numbers := &r.seen
+	if r.packet.kind == kindPing {
+		numbers = &r.pings
+	}
+	if !numbers.admit(r.packet.number) {
 		return nil
 	}
 	return &r.packet

@@ -9,6 +9,10 @@ type seen struct {
 	words  [replayWindow/64 + 1]uint64 // a ring
 }
 
+func (s *seen) has(number uint64) bool {
+	return s.words[number/64%uint64(len(s.words))]>>(number%64)&1 == 1
+}
+
 func (s *seen) admit(number uint64) bool {
 	const words = uint64(len(s.words))
 	if number+replayWindow <= s.newest {

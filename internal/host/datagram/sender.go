@@ -10,6 +10,7 @@ type flight struct {
 	group              // without a buffer once the receiver has it
 	first, last uint64 // the packets that last carried it
 	resendAt    time.Duration
+	owed, index int // shards that are still to be sent this time, and where to go on
 }
 
 func (f *flight) cost() int { return f.shards() * (f.size + overhead) }
@@ -73,9 +74,11 @@ func (s *sender) review(now time.Duration, report *packet) {
 			continue
 		}
 		f.have = gaps[0].have
-		if report.newest >= f.last {
+		switch {
+		case f.owed > 0:
+		case report.newest >= f.last:
 			f.resendAt = min(f.resendAt, now+trip/16) // a little longer, for reordering
-		} else if report.newest >= f.first {
+		case report.newest >= f.first:
 			f.resendAt = now + trip/4 + 2*gapDelay // the rest may be on its way
 		}
 		s.resendAt = min(s.resendAt, f.resendAt)
@@ -109,7 +112,7 @@ func (s *sender) poll(now time.Duration, size int) error {
 		s.resendAt = Never
 		for i := range s.flights {
 			if f := &s.flights[i]; f.buffer != nil {
-				if now >= max(f.resendAt, s.window.freeAt) {
+				for now >= max(f.resendAt, s.window.freeAt) {
 					s.resend(now, i, max(1, f.lacks()))
 				}
 				s.resendAt = min(s.resendAt, f.resendAt)
@@ -122,7 +125,7 @@ func (s *sender) poll(now time.Duration, size int) error {
 		}
 	}
 	r := &s.window.round
-	r.peak, r.limited = max(r.peak, s.inFlight), r.limited || s.inFlight >= s.window.size
+	r.peak, r.limited = max(r.peak, s.inFlight), r.limited || s.inFlight >= s.window.size || s.unsent.Len() > s.window.size/4
 	if now >= s.nudgeAt() {
 		s.nudge(now)
 	}
@@ -134,6 +137,7 @@ func (s *sender) nudge(now time.Duration) {
 	s.nudges++
 	for i := len(s.flights) - 1; i >= 0; i-- {
 		if s.flights[i].buffer != nil {
+			s.flights[i].owed = 0
 			s.resend(now, i, 1)
 			return
 		}
@@ -147,7 +151,7 @@ func (s *sender) cut(now time.Duration, size int) error {
 	sh := shape{data: (length + room - 1) / room}
 	sh.size = (length + sh.data - 1) / sh.data
 	sh.padding = sh.data*sh.size - length
-	if s.window.class.parity {
+	if s.window.class.parity && !s.window.crowded() { // where messages wait for room, parity only takes it
 		sh.parity = min(parityFor(sh.data, s.out.loss.expected(), s.out.trip.least()), maxGroup/sh.size-sh.data)
 	}
 	if len(s.flights) == 0 {
@@ -164,21 +168,31 @@ func (s *sender) cut(now time.Duration, size int) error {
 	}
 	s.inFlight += f.cost()
 	s.unasked += f.cost()
-	s.send(now, i, f.shards(), s.unasked >= s.window.size/4 || s.inFlight >= s.window.size)
+	f.first, f.owed = s.out.number+1, f.shards()
+	s.send(now, i, f.owed, s.unasked >= s.window.size/4 || s.inFlight >= s.window.size)
 	return nil
 }
 
 // resend sends one shard more than is needed, where a second loss would be costly.
-func (s *sender) resend(now time.Duration, i, count int) {
-	s.send(now, i, count+min(s.flights[i].parity, 1), true)
+// It takes several calls if the window has shrunk since the group was cut.
+func (s *sender) resend(now time.Duration, i, needed int) {
+	f := &s.flights[i]
+	if f.owed == 0 {
+		f.first, f.owed, f.index = s.out.number+1, needed+min(f.parity, 1), 0
+	}
+	count := min(f.owed, s.window.burst()/f.size+1)
+	s.send(now, i, count, count == f.owed)
 }
 
 // send sends count of the shards that the receiver lacks.
 func (s *sender) send(now time.Duration, i, count int, eager bool) {
 	f := &s.flights[i]
-	f.first, f.resendAt, s.sentAt = s.out.number+1, Never, now
+	f.owed, f.resendAt, s.sentAt = f.owed-count, Never, now
+	if f.owed > 0 {
+		f.resendAt, s.resendAt = now, min(s.resendAt, now)
+	}
 	s.window.spend(now, &s.out.trip, count*(f.size+overhead))
-	p := packet{kind: kindShard, group: s.base + uint64(i), shape: f.shape}
+	p := packet{kind: kindShard, group: s.base + uint64(i), shape: f.shape, index: f.index}
 	for ; count > 0 && p.index < f.shards(); p.index++ {
 		if f.holds(p.index) {
 			continue
@@ -189,7 +203,7 @@ func (s *sender) send(now time.Duration, i, count int, eager bool) {
 		p.bytes = f.shard(p.index)
 		s.out.send(now, &p)
 	}
-	f.last = s.out.number
+	f.last, f.index = s.out.number, p.index
 }
 
 // spill appends, as control frames, all of the stream that is not known to have arrived.

@@ -45,10 +45,9 @@ type Session struct {
 	asking     bool
 	giveUpAt   time.Duration
 
-	received uint32
+	census   census
 	newestAt time.Duration
 	inLoss   lossMeter
-	probedAt time.Duration
 	ackAt    time.Duration // by which any packet must acknowledge what came
 	reportAt time.Duration // by which a report must
 	eager    bool          // the report was asked for
@@ -139,22 +138,20 @@ func (s *Session) Receive(now time.Duration, datagram []byte) bool {
 	if p == nil {
 		return false
 	}
-	s.received++
-	if p.number > before {
+	if s.in.seen.newest > before {
 		s.newestAt = now
 		s.acknowledge(now, p)
 	}
-	s.count(now, p, before)
 	switch p.kind {
 	case kindShard, kindEagerShard:
 		s.in.shard(p.group, p.shape, p.index, p.bytes)
 		s.owe(now, p.kind == kindEagerShard)
 	case kindPing:
 		if len(s.pongs) < maxPongs {
-			s.pongs = append(s.pongs, packet{kind: kindPong, token: p.token, size: p.size})
+			s.pongs = append(s.pongs, packet{kind: kindPong, token: p.token, time: p.time, size: p.size})
 		}
 	case kindPong:
-		s.path.pong(now, p.token, p.size)
+		s.path.pong(now, p, &s.out.trip)
 	}
 	return true
 }
@@ -173,16 +170,6 @@ func (s *Session) acknowledge(now time.Duration, p *packet) {
 	}
 	if s.sender.base > oldest {
 		s.asking, s.giveUpAt = false, Never
-	}
-}
-
-// count measures the loss on the way in. It waits out the peer's probes, of which the large ones are meant to be lost.
-func (s *Session) count(now time.Duration, p *packet, before uint64) {
-	packets := int(max(p.number, before) - before)
-	if p.kind == kindPing {
-		s.probedAt = now
-	} else if now-s.probedAt > maxPingPause {
-		s.inLoss.add(now, packets, packets-1)
 	}
 }
 
@@ -222,7 +209,9 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	if s.in == nil || s.Err() != nil {
 		return Never
 	}
-	s.out.ack = ack{s.in.seen.newest, s.received, now - s.newestAt, s.in.next}
+	packets, lost := s.census.update(now, &s.in.seen)
+	s.inLoss.add(now, packets, lost)
+	s.out.ack = ack{s.in.seen.newest, s.census.lost, now - s.newestAt, s.in.next}
 	before := s.out.number
 	for i := range s.pongs {
 		s.out.send(now, &s.pongs[i])

@@ -38,3 +38,101 @@ func TestMessagesArriveOnTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIdleLinkNeedsNoSlowStart(t *testing.T) {
+	a, b := newWorld(t, 2).connect(Urgent, road{delay: 35 * ms, loss: 0.01})
+	a.every(50*ms, time.Minute, func() { a.send(60); b.send(60) })
+	a.run(time.Minute)
+	a.send(500_000)
+	a.run(time.Second)
+	if took := b.delays[len(b.delays)-1]; b.gotBytes < 500_000 || took > 50*ms {
+		t.Errorf("%d bytes arrived, the last after %v", b.gotBytes, took)
+	}
+}
+
+func TestALostLastMessageIsResent(t *testing.T) {
+	a, b := newWorld(t, 3).connect(Bulk, road{delay: 35 * ms})
+	a.run(2 * time.Second)
+	a.road.dropping = 1
+	a.send(100)
+	a.run(time.Second)
+	if len(b.delays) != 1 || b.delays[0] > 250*ms || !a.Carrying() {
+		t.Errorf("it took %v", b.delays)
+	}
+}
+
+func TestWithoutDatagramsFramesStayOnTLS(t *testing.T) {
+	for name, block := range map[string]func(a, b *end){
+		"none pass":       func(a, b *end) { a.road.mtu, b.road.mtu = 0, 0 },
+		"none return":     func(_, b *end) { b.road.mtu = 0 },
+		"only small ones": func(a, b *end) { a.road.mtu, b.road.mtu = 1231, 1231 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newWorld(t, 4).connect(Urgent, road{delay: 35 * ms})
+			block(a, b)
+			converse(a, b, 5*time.Second)
+			if a.Carrying() || b.Carrying() || quantile(b.delays, 1) != 35*ms {
+				t.Errorf("the slowest took %v with %+v", quantile(b.delays, 1), a.Stats())
+			}
+		})
+	}
+}
+
+func TestDatagramsStopAndComeBack(t *testing.T) {
+	for name, block := range map[string]func(a, b *end){
+		"both ways": func(a, b *end) { a.road.mtu, b.road.mtu = 0, 0 },
+		"outwards":  func(a, _ *end) { a.road.mtu = 0 },
+		"homewards": func(_, b *end) { b.road.mtu = 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newWorld(t, 5).connect(Urgent, road{delay: 35 * ms, loss: 0.01})
+			a.after(2*time.Second, func() { block(a, b) })
+			a.after(4*time.Second, func() {
+				if a.Carrying() || b.Carrying() {
+					t.Error("an end did not fall back")
+				}
+				a.road.mtu, b.road.mtu = 1472, 1472
+			})
+			converse(a, b, 8*time.Second)
+			if slowest := max(quantile(a.delays, 1), quantile(b.delays, 1)); !a.Carrying() || !b.Carrying() || slowest > time.Second {
+				t.Errorf("the slowest took %v, with %+v and %+v", slowest, a.Stats(), b.Stats())
+			}
+		})
+	}
+}
+
+func TestAShrunkenMTUIsFound(t *testing.T) {
+	a, b := newWorld(t, 6).connect(Urgent, road{delay: 35 * ms, mtu: 8972})
+	a.after(2*time.Second, func() { a.road.mtu = 1252 })
+	converse(a, b, 5*time.Second)
+	if a.Stats().Size != 1232 || b.Stats().Size != 8848 {
+		t.Errorf("got %+v and %+v", a.Stats(), b.Stats())
+	}
+}
+
+func TestAPausedPeerCausesNoFallback(t *testing.T) {
+	a, b := newWorld(t, 7).connect(Urgent, road{delay: 35 * ms, loss: 0.01})
+	a.run(time.Second)
+	a.after(time.Second, func() { b.freeze(time.Second) })
+	converse(a, b, 4*time.Second)
+	if last := b.delays[len(b.delays)*3/4:]; a.tlsBytes+b.tlsBytes > 1000 || quantile(last, 1) > 36*ms {
+		t.Errorf("TLS carried %d bytes, and late messages took %v", a.tlsBytes+b.tlsBytes, quantile(last, 1))
+	}
+}
+
+// Whatever the path does, converse sees each message once and in order.
+func TestAnyWeather(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed)
+		a, b := w.connect([]Class{Urgent, Bulk}[seed%2], road{delay: time.Duration(1+w.rand.IntN(100)) * ms})
+		w.every(300*ms, 3*time.Second, func() {
+			e := []*end{a, b}[w.rand.IntN(2)]
+			r := e.road
+			r.loss, r.burst, r.reorder, r.duplicates = w.rand.Float64()*0.3, w.rand.IntN(3), w.rand.Float64()/2, w.rand.Float64()/2
+			r.jitter, r.mtu = time.Duration(w.rand.IntN(30))*ms, []int{0, 600, 1232, 1472, 1472, 9000, 60000}[w.rand.IntN(7)]
+			e.send(1 + w.rand.IntN(600_000))
+		})
+		w.after(3*time.Second, func() { a.road.loss, b.road.loss = 0, 0 })
+		converse(a, b, 3*time.Second)
+	}
+}

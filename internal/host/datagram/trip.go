@@ -13,6 +13,7 @@ type trip struct {
 }
 
 func (t *trip) add(now, sample time.Duration) {
+	sample = min(max(sample, 10*time.Microsecond), maxHeldTime)
 	if t.smooth == 0 {
 		*t = trip{sample, sample / 4, [2]time.Duration{sample, sample}, now}
 	}

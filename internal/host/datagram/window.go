@@ -8,12 +8,22 @@ import (
 const (
 	minWindow = 16 << 10
 	maxWindow = 16 << 20
-	minRound  = 10 * time.Millisecond
+	minRound  = 2 * reorderTime
 
 	// heavyLoss, for two rounds, is congestion even without a queue: a policer, or a very short buffer.
 	heavyLoss = 0.08
-	// longQueue is congestion even without loss.
-	longQueue = 100 * time.Millisecond
+	// crowdedLoss is enough on a path that was lately full.
+	crowdedLoss = 0.015
+	// A queue of less than shortQueue is noise, and one of longQueue is congestion even without loss.
+	shortQueue = 2500 * time.Microsecond
+	longQueue  = 100 * time.Millisecond
+
+	// A session may keep some bytes in a queue before a loss counts against it:
+	// few if it would take the whole path, and more if it only sends what comes.
+	greedyShare = 4 << 10
+	modestShare = 32 << 10
+	// longShare is what it keeps in a long queue, which TCP would otherwise take from it whole.
+	longShare = 320 << 10
 )
 
 // Class is the kind of traffic that a session carries.
@@ -21,14 +31,12 @@ type Class struct {
 	parity bool
 	// warmRate, in bytes a second, needs no slow start on a path that is not known to be full.
 	warmRate int
-	// share is the bytes that it may keep in a bottleneck's queue before a loss counts against it.
-	share int
 }
 
-// The classes. Bulk waits for resends, and yields first.
+// The classes. Bulk can wait for a resend.
 var (
-	Urgent = Class{parity: true, warmRate: 16 << 20, share: 32 << 10}
-	Bulk   = Class{warmRate: 4 << 20, share: 16 << 10}
+	Urgent = Class{parity: true, warmRate: 16 << 20}
+	Bulk   = Class{warmRate: 4 << 20}
 )
 
 // window is the congestion controller, after TCP Veno and YeAH. It judges once a
@@ -37,8 +45,10 @@ var (
 // TCP; while there is none it grows fast. Idleness never shrinks it.
 type window struct {
 	class Class
-	size  int // bytes that may be unacknowledged
-	cut   bool
+	size  int  // bytes that may be unacknowledged
+	full  bool // it was cut, and has not grown warm again
+
+	calm int // rounds without a queue since then
 
 	round, last round
 	freeAt      time.Duration // when the pacer lets more leave
@@ -68,7 +78,7 @@ func (w *window) warm(t *trip) int {
 
 // open readies the window for a path whose round trip has just been measured.
 func (w *window) open(now time.Duration, t *trip) {
-	if !w.cut {
+	if !w.full {
 		w.size = max(w.size, w.warm(t))
 	}
 	w.round, w.last = round{start: now, low: Never}, round{}
@@ -88,35 +98,55 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 	r := &w.round
 	// Only a delay that every packet of two rounds met is a queue, and not jitter or a busy peer.
 	queue, queued := min(r.low, w.last.low)-t.least(), 0
-	if queue > max(3*time.Millisecond, t.least()/16) {
+	if queue > shortQueue {
 		queued = int(float64(r.delivered) * float64(queue) / float64(now-r.start))
+	}
+	share := modestShare
+	if r.limited {
+		share = greedyShare
 	}
 	switch {
 	case r.recovering:
-	case r.lost > 0 && queued > w.class.share,
-		r.loses(heavyLoss) && w.last.loses(heavyLoss),
-		queue > longQueue && queued > 8*w.class.share:
-		w.size, w.cut = max(min(w.size, r.peak)*7/10, minWindow), true
+	case r.loses(heavyLoss) && w.last.loses(heavyLoss):
+		w.size = min(w.size, r.peak) * max(r.packets-r.lost, 0) / max(r.packets, 1) // what got through
+		fallthrough
+	case r.lost > 0 && queued > share, w.crowded() && r.loses(crowdedLoss), queue > longQueue && queued > longShare:
+		w.size, w.full, w.calm = max(w.size*3/4, minWindow), true, 0
 		return true
-	case queued > w.class.share/2 || r.loses(heavyLoss/2):
-		if r.limited {
+	case queued > share/2:
+		if w.calm = 0; r.limited {
 			w.size += probeSizes[0]
 		}
-	case r.limited && !w.cut:
+	case r.limited && !w.full:
 		w.size *= 2
 	case r.limited || w.size < w.warm(t):
-		w.size += w.size / 4
+		w.calm++
+		w.size += max(probeSizes[0], w.size*min(w.calm*w.calm, 128)/512)
+		w.full = w.full && (r.limited || w.size < w.warm(t))
 	}
 	w.size = min(w.size, maxWindow)
 	return false
 }
 
-// burst is the most that leaves at once.
-func (w *window) burst() int { return w.size / 8 }
+// crowded reports whether the path, and not the traffic, sets the rate.
+func (w *window) crowded() bool { return w.full && w.last.limited }
 
-// pace is the time for which some bytes hold up the next ones. It spreads a window over half a round trip.
+// burst is the most that leaves at once.
+func (w *window) burst() int {
+	if w.full {
+		return w.size / 32
+	}
+	return w.size / 8
+}
+
+// pace is the time for which some bytes hold up the next ones. It spreads a
+// window over half a round trip, or over nearly all of it if the path was full.
 func (w *window) pace(t *trip, bytes int) time.Duration {
-	return time.Duration(float64(t.smooth) / 2 * float64(bytes) / float64(w.size))
+	part := 0.5
+	if w.full {
+		part = 0.9
+	}
+	return time.Duration(part * float64(t.smooth) * float64(bytes) / float64(w.size))
 }
 
 // spend charges bytes to the pacer.

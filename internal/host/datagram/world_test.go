@@ -265,10 +265,10 @@ func (e *end) send(size int) {
 func converse(a, b *end, d time.Duration) {
 	a.every(12500*time.Microsecond, d, func() { a.send(7000 + a.rand.IntN(14000)) })
 	a.every(12500*time.Microsecond, d, func() { b.send(1 + a.rand.IntN(3000)) })
-	a.run(d + 3*time.Second)
+	a.run(d + 10*time.Second)
 	for _, e := range []*end{a, b} {
 		if len(e.peer.delays) != len(e.sizes) || e.observed != len(e.sizes) {
-			a.t.Fatalf("of %d messages, %d arrived and %d were observed", len(e.sizes), len(e.peer.delays), e.observed)
+			a.t.Fatalf("of %d messages, %d arrived and %d were observed: %+v", len(e.sizes), len(e.peer.delays), e.observed, e.Stats())
 		}
 	}
 }

@@ -1,0 +1,123 @@
+package datagram
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+)
+
+// flood keeps e's backlog from running dry.
+func (e *end) flood(d time.Duration) {
+	e.every(ms, d, func() {
+		if e.Backlog() < 64<<10 {
+			e.send(32 << 10)
+		}
+	})
+}
+
+// cubic is a bulk TCP flow after RFC 9438, which learns of each loss a round trip later.
+type cubic struct {
+	*road
+	window, before float64 // packets
+	cutAt          time.Duration
+	inFlight, got  int
+}
+
+func (c *cubic) pump() {
+	for ; float64(c.inFlight) < c.window; c.inFlight++ {
+		sentAt, dropped := c.now, c.dropped
+		c.carry(1472, func() {
+			c.got += 1448
+			c.after(c.delay, func() { c.inFlight--; c.grow(); c.pump() })
+		})
+		if c.dropped > dropped {
+			c.after(max(c.freeAt-c.now, 0)+2*c.delay, func() {
+				if c.inFlight--; sentAt > c.cutAt {
+					c.before, c.window, c.cutAt = c.window, max(c.window*0.7, 2), c.now
+				}
+				c.pump()
+			})
+		}
+	}
+}
+
+func (c *cubic) grow() {
+	if c.before == 0 {
+		c.window++
+		return
+	}
+	since := c.now - c.cutAt
+	target := 0.4*math.Pow(since.Seconds()-math.Cbrt(c.before*0.3/0.4), 3) + c.before
+	target = max(target, 0.7*c.before+0.53*float64(since)/float64(2*c.delay))
+	c.window += min(max(target-c.window, 0)/c.window, 0.5)
+}
+
+const capped = 2_500_000 // bytes a second
+
+func TestAFullPathIsNotFlooded(t *testing.T) {
+	for _, buffer := range []int{15_000, 175_000, 5_000_000} {
+		for name, class := range map[string]Class{"urgent": Urgent, "bulk": Bulk} {
+			t.Run(fmt.Sprint(name, buffer), func(t *testing.T) {
+				a, b := newWorld(t, 1).connect(class, road{delay: 35 * ms, rate: capped, buffer: buffer})
+				a.run(time.Second)
+				a.flood(20 * time.Second)
+				a.run(5 * time.Second)
+				got, sent, dropped := b.gotBytes, a.road.bytes, a.road.dropped
+				a.run(15 * time.Second)
+				used, lost := float64(b.gotBytes-got)/15/capped, float64(a.road.dropped-dropped)/float64(a.road.bytes-sent)
+				t.Logf("used %.2f, lost %.3f, %+v", used, lost, a.Stats())
+				if used < 0.6 || lost > 0.06 || a.Stats().RoundTrip > 300*ms || a.tlsBytes > 1000 {
+					t.Error("want 0.6 or more of the path, little loss and a short queue")
+				}
+			})
+		}
+	}
+}
+
+func TestNeitherTCPNorDatagramsStarve(t *testing.T) {
+	// A buffer of ten packets shows next to no queue, so its loss is hard to tell from chance.
+	for buffer, least := range map[int]float64{15_000: 0.1, 45_000: 0.15, 175_000: 0.15, 1_000_000: 0.15} {
+		for name, class := range map[string]Class{"urgent": Urgent, "bulk": Bulk} {
+			t.Run(fmt.Sprint(name, buffer), func(t *testing.T) {
+				a, b := newWorld(t, 1).connect(class, road{delay: 35 * ms, rate: capped, buffer: buffer})
+				tcp := &cubic{road: a.road, window: 10}
+				a.run(time.Second)
+				tcp.pump()
+				a.flood(40 * time.Second)
+				a.run(10 * time.Second)
+				ours, theirs := b.gotBytes, tcp.got
+				a.run(30 * time.Second)
+				ourShare, theirShare := float64(b.gotBytes-ours)/30/capped, float64(tcp.got-theirs)/30/capped
+				t.Logf("datagrams %.2f, TCP %.2f", ourShare, theirShare)
+				if min(ourShare, theirShare) < least {
+					t.Error("one of them starves")
+				}
+			})
+		}
+	}
+}
+
+func TestRandomLossDoesNotSlowBulk(t *testing.T) {
+	a, b := newWorld(t, 1).connect(Bulk, road{delay: 35 * ms, loss: 0.01, rate: 4 * capped, buffer: 700_000})
+	a.run(time.Second)
+	a.flood(10 * time.Second)
+	a.run(10 * time.Second)
+	if used := float64(b.gotBytes) / 10 / (4 * capped); used < 0.7 {
+		t.Errorf("it used %.2f of the path", used)
+	}
+}
+
+func TestTheWindowReopensOnceThePathClears(t *testing.T) {
+	a, b := newWorld(t, 1).connect(Urgent, road{delay: 35 * ms, rate: capped / 5, buffer: 100_000})
+	a.after(4*time.Second, func() {
+		if a.Stats().Window > 200_000 {
+			t.Errorf("on a full path: %+v", a.Stats())
+		}
+		a.road.rate = 0
+	})
+	converse(a, b, 8*time.Second)
+	if slowest := quantile(b.delays[len(b.delays)*3/4:], 1); slowest > 36*ms {
+		t.Errorf("two seconds later a message took %v", slowest)
+	}
+}
