@@ -72,6 +72,9 @@ func open(t *testing.T, source string) *recording {
 		},
 	})}
 	r.Keys = readLines[client.Key](r, "keys.jsonl")
+	for i := range r.Keys {
+		r.Keys[i].Disabled = r.Keys[i].Label == disabledLabel // which listings did not yet say
+	}
 	return r
 }
 

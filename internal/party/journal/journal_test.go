@@ -208,6 +208,38 @@ func TestAFullDiskFailsClaimsUntilSpaceReturns(t *testing.T) {
 	r.chain()
 }
 
+// Their shares may have left on unsynced receipts.
+func TestClaimsThatWaitOutliveAFailedWrite(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.disk.SetCapacity(0)
+	for range 10 {
+		r.append(1)
+	}
+	r.host.Advance(time.Second)
+	r.disk.SetCapacity(memdisk.Unlimited)
+	if r.host.Advance(time.Second); r.failed != 10 || r.journal.Length() != 10 {
+		t.Fatalf("%d were told of the failure, and the length is %d", r.failed, r.journal.Length())
+	}
+	r.chain()
+}
+
+func TestTheBacklogOutlastsAHangOfTwentySeconds(t *testing.T) {
+	r, e := newRig(t, 1<<40), entry(1, 10)
+	for range 20 * 30_000 / len(e.Items) {
+		r.journal.Append(e, func(_ uint64, err error) {
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	if r.journal.Full() {
+		t.Fatal("the backlog is full")
+	}
+	if r.host.Run(); r.journal.Length() != 60_000 {
+		t.Fatalf("length %d", r.journal.Length())
+	}
+}
+
 func TestAStalledDiskRefusesAtABoundAndThenCatchesUp(t *testing.T) {
 	r, e := newRig(t, 1<<30), entry(1, wire.MaxBatch)
 	var stored, refused int
@@ -269,6 +301,7 @@ func TestQuotaKeepsTheLength(t *testing.T) {
 
 func FuzzDecodeGroup(f *testing.F) {
 	f.Add((&journal.Group{Entries: []*journal.Entry{entry(1, 2)}, Releases: []journal.Release{{Items: wire.Bits{1}}}}).Append(nil))
+	f.Add((&journal.Group{V1: true, Entries: []*journal.Entry{entry(1, 2)}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		g, err := journal.DecodeGroup(data)
 		if err != nil {
