@@ -60,7 +60,7 @@ type Party struct {
 	alarms   *presence.Alarms
 	watch    watch
 	policies policies
-	refill   refill
+	stocking stocking
 
 	seats   *safety.Seats
 	book    *requests.Book
@@ -86,7 +86,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	h = p.links.Host()
 	p.host = h
 	t, box := cfg.Tuning, seal.NewBox(cfg.Secret.Sealing(), p.self.Party, p.self.Cell)
-	p.refill = refill{startedAt: h.Now(), plan: t.plan(p.cluster)}
+	p.stocking = newStocking(h.Now(), &t, t.plan(p.cluster))
 	p.loadPolicies(d, box)
 	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
@@ -101,7 +101,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	})
 	p.reserve = reserve.Open(reserve.Config{
 		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
-		BlockSize: t.BlockSize, ChunkBlocks: p.refill.plan.chunkBlocks,
+		BlockSize: t.BlockSize, ChunkBlocks: p.stocking.plan.chunkBlocks,
 	})
 	host.Every(h, presence.Period, p.tick)
 	host.Every(h, 500*time.Millisecond, p.book.Expire)

@@ -31,7 +31,7 @@ func (p *Party) Status() status.Party {
 		DiskBytes: p.journal.Bytes() + p.results.Bytes() + p.keys.Bytes() + p.reserve.Bytes(),
 
 		SpendsTotal: p.lanes.Totals.Spends, SharesTotal: p.lanes.Totals.Shares, BurnedTotal: p.lanes.Totals.Burned,
-		GeneratedTotal: p.refill.generated, DrawnTotal: p.refill.drawn, Alarms: p.alarms.Status(),
+		GeneratedTotal: p.stocking.generated, DrawnTotal: p.stocking.drawn, Alarms: p.alarms.Status(),
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.PoliciesHeld = p.acknowledgePolicies()

@@ -1,81 +1,46 @@
 package lane
 
 import (
-	"time"
+	"iter"
 
+	"keelway.example/oncesig/internal/party/refill"
 	"keelway.example/oncesig/internal/safety"
 )
 
-// activeFor is how long after a spend a lane counts as carrying traffic.
-const activeFor = 2 * time.Second
-
-// Urgency ranks a lane's need for nonces.
-type Urgency uint8
-
-// The urgencies, in rising order.
-const (
-	Stocked  Urgency = iota
-	Low              // idle, and under its target or what coordinators ask for
-	Ebbing           // carrying traffic, and under its target
-	Wanted           // idle, and a coordinator has no block of it
-	Draining         // carrying traffic, with little left to lease
-	Starving         // carrying traffic, and a coordinator waits for a lease
-)
-
-// Need is a lane's shortfall.
-type Need struct {
-	Lane    *Lane
-	Urgency Urgency
-	Pairs   int
-	Active  bool // it carries traffic
-	Resting bool // it is idle, and a member keeps failing
-	First   bool // it is the lane that is stocked before all others
-}
-
-// Needs yields the lanes that are short of a target number of pairs, counting
-// those on their way.
-func (ls *Lanes) Needs(target int) func(yield func(Need) bool) {
-	return func(yield func(Need) bool) {
-		now := ls.Host.Now()
+// Stocks yields the lanes that are short of a target number of pairs, or of what
+// their leases want. Those with an absent member are left as they are.
+func (ls *Lanes) Stocks(target int) iter.Seq2[*Lane, refill.Lane] {
+	return func(yield func(*Lane, refill.Lane) bool) {
 		for l := range ls.all {
-			if need := ls.need(l, target, now); need.Urgency != Stocked && !l.circle.dormant && !yield(need) {
+			if stock := ls.stockOf(l, target); stock.Short > 0 && !l.circle.dormant && !yield(l, stock) {
 				return
 			}
 		}
 	}
 }
 
-func (ls *Lanes) need(l *Lane, target int, now time.Duration) Need {
-	shelved := len(l.shelf)*l.BlockSize() + l.coming
-	// Leases may take most of the target, but some stock always stays at hand.
-	short := max(target-l.stock-l.coming, target/4-shelved)
-	waiting, bare := -shelved, -shelved // pairs owed to all leases, and as first blocks
+func (ls *Lanes) stockOf(l *Lane, target int) refill.Lane {
+	now, size := ls.Host.Now(), l.BlockSize()
+	shelved := len(l.shelf)*size + l.coming
+	wanted, firsts := 0, 0 // blocks owed to all leases, and to those that have none
 	for _, held := range l.leases {
 		owed := ls.owed(l, held)
-		if waiting += owed * l.BlockSize(); len(held.blocks) == 0 {
-			bare += min(owed, 1) * l.BlockSize()
+		if wanted += owed; len(held.blocks) == 0 {
+			firsts += min(owed, 1)
 		}
 	}
-	active := l.usedAt != 0 && now-l.usedAt < activeFor
-	resting := !active && now < l.circle.stockAt
-	if resting {
-		short = 0
+	stock := refill.Lane{Hand: shelved - wanted*size, Rate: l.claimed.PerSecond(now), Bare: firsts*size > shelved}
+	stock.Short = -stock.Hand
+	// While a member keeps failing, an idle lane gets only what its leases want (rule 15).
+	if stock.Busy() || now >= l.circle.stockAt {
+		// Leases may take most of the target, but some stock always stays at hand.
+		stock.Short, stock.Drawable = max(stock.Short, target-l.stock-l.coming, target/4-shelved), size == ls.BlockSize
 	}
-	need := Need{Lane: l, Active: active, Resting: resting, First: l.circle == ls.circles[0], Pairs: max(short, waiting)}
-	switch {
-	case waiting > 0 && active:
-		need.Urgency = Starving
-	case active && shelved < max(target/8, 1):
-		need.Urgency = Draining
-	case bare > 0:
-		need.Urgency = Wanted
-	case short > 0 && active:
-		need.Urgency = Ebbing
-	case need.Pairs > 0:
-		need.Urgency = Low
-	}
-	return need
+	return stock
 }
+
+// First reports whether the lane is the one that every party stocks before all others.
+func (ls *Lanes) First(l *Lane) bool { return l.circle == ls.circles[0] }
 
 // Resting reports whether some lane is left understocked because a member keeps failing.
 func (ls *Lanes) Resting() bool {

@@ -75,11 +75,12 @@ type Lane struct {
 	parties ident.PartySet
 	circle  *circle
 
-	shelf  []*Block // not leased, oldest first
-	leases []*lease
-	stock  int // unclaimed pairs, leased or not
-	coming int // pairs being generated or drawn
-	usedAt time.Duration
+	shelf   []*Block // not leased, oldest first
+	leases  []*lease
+	stock   int // unclaimed pairs, leased or not
+	coming  int // pairs being generated or drawn
+	claimed presence.Fading
+	usedAt  time.Duration
 
 	spends  map[wire.Ticket]*spend
 	orphans int // spends known only from receipts
@@ -185,6 +186,7 @@ func (ls *Lanes) begin(c *circle) {
 	l := &Lane{
 		seat: c.seat, panel: panel, self: panel.Index(ls.self), parties: panel.Parties(), circle: c,
 		spends: map[wire.Ticket]*spend{}, straggling: map[wire.Ticket]struct{}{},
+		claimed: presence.Fading{HalfLife: 500 * time.Millisecond},
 	}
 	c.lane, ls.byID[l.ID()] = l, l
 	ls.version++

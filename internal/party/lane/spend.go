@@ -135,6 +135,7 @@ func (ls *Lanes) claim(l *Lane, from ident.Peer, m *wire.Spend) (*spend, wire.Fa
 	s := ls.spendOf(l, m.Ticket)
 	l.orphans--
 	l.usedAt = ls.Host.Now()
+	l.claimed.Add(l.usedAt, float64(len(m.Items)))
 	s.batch, s.coordinator, s.block, s.claim, s.keys, s.startedAt = m, from, block, claim, shares, l.usedAt
 	return s, wire.NoFault
 }

@@ -1,0 +1,168 @@
+// Package refill decides where a party's next nonces go. It serves the lane that
+// would run dry first, and pays for all other work from one budget. It has no
+// clock and does no work, and none of it bears on safety.
+package refill
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A short lane is due if what it has at hand would last less than cover. That is long,
+	// so that replacing what traffic spends takes little of the budget for spare work.
+	cover = 8 * time.Second
+	// A due lane gets a second core when it would last less than hurry, a third at half that, and so on.
+	hurry = 250 * time.Millisecond
+	// While clients are served, spare work rests for restFactor times as long as it
+	// took. Where cores are short it takes longer, and so rests longer.
+	restFactor = 2
+	maxRest    = time.Second
+	// drawCost is what a draw counts for: it reads megabytes, but mostly waits.
+	drawCost = 10 * time.Millisecond
+)
+
+// Lane is one lane's stock, in pairs. Those on their way count as there.
+type Lane struct {
+	// Hand is what is not leased, less what leases wait for. It may be negative.
+	Hand int
+	// Short is what the lane lacks of its target, or for its leases.
+	Short int
+	// Rate is how many it has lately spent in a second.
+	Rate float64
+	// Bare means that some coordinator has no block of it, and so cannot use it.
+	Bare bool
+	// Drawable means that it may be filled from the reserve.
+	Drawable bool
+}
+
+// Busy reports whether the lane carries traffic.
+func (l *Lane) Busy() bool { return l.Rate >= 1 }
+
+// lasts is how long until the lane has nothing to lease.
+func (l *Lane) lasts() float64 {
+	if !l.Busy() {
+		return math.Inf(1)
+	}
+	return float64(max(l.Hand, 0)) / l.Rate
+}
+
+// State is all that a decision needs.
+type State struct {
+	// Lanes are in the same order at every party, so that a lane's members stock it together.
+	Lanes []Lane
+	// Chunk is the number of pairs that a draw would bring, or 0 if there can be none now.
+	Chunk int
+	// ReserveShort means that the reserve can take another block.
+	ReserveShort bool
+	// Serving means that clients may be waiting for this party's cores.
+	Serving bool
+}
+
+// Work is a way to get nonces.
+type Work uint8
+
+// The kinds of work.
+const (
+	Generate    Work = iota + 1 // one block for a lane
+	Draw                        // one chunk of the reserve for a lane
+	MakeReserve                 // one block for the reserve
+)
+
+// Order is work to be started.
+type Order struct {
+	Work Work
+	Lane int // in State.Lanes
+	// Urgent work is waited for by a coordinator, or soon will be.
+	Urgent bool
+
+	spare bool
+	begun time.Duration
+}
+
+// Due reports whether the work replaces what traffic spends, and so is outside the budget.
+func (o Order) Due() bool { return !o.spare }
+
+// Pacer orders refill work.
+type Pacer struct {
+	Cores int
+	// Target is the number of pairs that a lane should hold.
+	Target int
+
+	due, spare int // jobs under way
+	restUntil  time.Duration
+}
+
+// Next returns work to start now, if there is any. Once it has ended, the caller calls Done.
+func (p *Pacer) Next(now time.Duration, s *State) (Order, bool) {
+	if i := driest(s.Lanes); i >= 0 {
+		lane := &s.Lanes[i]
+		// Steady load is served by generating, and so never touches the disk.
+		if lane.Drawable && s.Chunk > 0 && lane.Short >= max(s.Chunk, p.Target/2) {
+			return Order{Work: Draw, Lane: i, Urgent: true}, true
+		}
+		if p.due < max(1, p.Cores/2) && lane.lasts()*float64(p.due) < hurry.Seconds() {
+			p.due++
+			return Order{Work: Generate, Lane: i, Urgent: true}, true
+		}
+	}
+	if s.Serving && (p.spare > 0 || now < p.restUntil) || p.spare >= max(1, p.Cores/4) {
+		return Order{}, false
+	}
+	o := Order{Work: MakeReserve, spare: true, begun: now}
+	if o.Lane = emptiest(s.Lanes); o.Lane >= 0 {
+		lane := &s.Lanes[o.Lane]
+		o.Work, o.Urgent = Generate, lane.Bare
+		if lane.Drawable && s.Chunk > 0 && lane.Short >= s.Chunk {
+			p.restUntil = now + (1+restFactor)*drawCost
+			return Order{Work: Draw, Lane: o.Lane, spare: true}, true
+		}
+	} else if !s.ReserveShort {
+		return Order{}, false
+	}
+	p.spare++
+	return o, true
+}
+
+// Done takes note that work has ended, and returns how long Next will hold spare work back.
+func (p *Pacer) Done(now time.Duration, o Order) (rest time.Duration) {
+	switch {
+	case o.Work == Draw:
+	case o.spare:
+		p.spare--
+		p.restUntil = now + min(restFactor*(now-o.begun), maxRest)
+	default:
+		p.due--
+	}
+	return max(p.restUntil-now, 0)
+}
+
+// Busy reports whether any block is being generated.
+func (p *Pacer) Busy() bool { return p.due+p.spare > 0 }
+
+// driest is the short lane whose traffic would empty it first, if that is within cover, or -1.
+func driest(lanes []Lane) int {
+	first, soonest := -1, cover.Seconds()
+	for i := range lanes {
+		if l := &lanes[i]; l.Short > 0 && l.lasts() < soonest {
+			first, soonest = i, l.lasts()
+		}
+	}
+	return first
+}
+
+// emptiest is the first bare lane, or else the short lane with least at hand, or -1.
+// A lane that is due is left out, since it is served anyway.
+func emptiest(lanes []Lane) int {
+	least := -1
+	for i := range lanes {
+		switch l := &lanes[i]; {
+		case l.Short <= 0 || l.lasts() < cover.Seconds():
+		case l.Bare:
+			return i
+		case least < 0 || l.Hand < lanes[least].Hand:
+			least = i
+		}
+	}
+	return least
+}
