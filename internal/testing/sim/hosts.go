@@ -92,7 +92,7 @@ func (w *world) startParty(number ident.Party, d *disk) *process {
 	p.step(func(p *process) {
 		cfg.Incarnation = safety.Clone(party.Identity(f.Manifest, cfg.Secret, 0), &runSeed)
 		if !lying {
-			p.party = party.New(p, p.disk, cfg)
+			p.party = party.New(w.hostOf(p), p.disk, cfg)
 			p.machine = p.party
 			return
 		}

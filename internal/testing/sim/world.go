@@ -74,6 +74,7 @@ type world struct {
 	// disks holds, for each party, the disk that a restart uses.
 	disks     [ident.MaxParties + 1]*disk
 	snapshots [ident.MaxParties + 1][]*disk
+	machines  [ident.MaxParties + 1]*machine // nil where jobs take a random time
 
 	network
 	clients
