@@ -23,7 +23,7 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       security: []
-      summary: Returns what a client needs to make its credential for this coordinator.
+      summary: Returns the cluster that this coordinator serves, and its number there.
   /v1/keys:
     get:
       operationId: ListKeys
@@ -156,6 +156,25 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Signs a message. The same request ID gives the same signature or a refusal.
+  /v1/sign/batch:
+    post:
+      operationId: SignBatch
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/SignBatchRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/SignBatchResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Signs up to 1,024 messages. Each is signed or refused by itself.
   /v1/stamp:
     get:
       operationId: GetStamp
@@ -329,7 +348,7 @@ components:
       description: An explicit no.
       properties:
         code:
-          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid or not_found. Required.'
+          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found or message_dropped. Required.'
           type: string
         field:
           description: With code invalid, the field at fault.
@@ -350,15 +369,49 @@ components:
         - code
         - message
       type: object
+    SignBatchRequest:
+      description: Requests for signatures.
+      properties:
+        requests:
+          description: 1 to 1,024 requests. Required.
+          items:
+            $ref: '#/components/schemas/SignRequest'
+          type: array
+      required:
+        - requests
+      type: object
+    SignBatchResponse:
+      description: The outcome of each request, in the same order.
+      properties:
+        results:
+          items:
+            $ref: '#/components/schemas/SignResult'
+          type: array
+        stamp:
+          description: The stamp for new request IDs, or empty while none is open.
+          type: string
+      required:
+        - results
+        - stamp
+      type: object
     SignRequest:
       description: A request for one signature.
       properties:
+        group:
+          description: The label's group; "default" if absent.
+          type: string
         key:
-          description: 'The key''s ID: its public key as 64 hex digits. Required.'
+          description: 'The key''s ID: its public key as 64 hex digits. Give this or label.'
+          type: string
+        label:
+          description: The key's label, for the bearer of a gateway's token.
           type: string
         message:
-          description: 'What to sign: 0 to 65,536 bytes. Required, even when empty.'
+          description: 'What to sign: 0 to 65,536 bytes. Give this, even when empty, or message_hex.'
           format: byte
+          type: string
+        message_hex:
+          description: The message in hex, with or without 0x.
           type: string
         path:
           description: 'Sign with the key''s child at this path: 1 to 128 bytes of text, as a label is.'
@@ -370,13 +423,13 @@ components:
           description: The client's 16-byte approval for each party. Omit it with a bearer token.
           format: byte
           type: string
-      required:
-        - key
-        - message
       type: object
     SignResponse:
       description: A signature.
       properties:
+        key:
+          description: The ID of the key that the request named.
+          type: string
         request_id:
           type: string
         signature:
@@ -390,6 +443,26 @@ components:
         - request_id
         - signature
         - stamp
+        - key
+      type: object
+    SignResult:
+      description: A signature, or else a refusal.
+      properties:
+        key:
+          description: The ID of the key that the request named, if it signed.
+          type: string
+        refusal:
+          $ref: '#/components/schemas/Refusal'
+          description: Present only if there is no signature.
+        request_id:
+          type: string
+        signature:
+          format: byte
+          type: string
+      required:
+        - request_id
+        - signature
+        - key
       type: object
     VouchKeysRequest:
       description: A request for the parties' word on some keys.

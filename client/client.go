@@ -40,7 +40,7 @@ const minHold, maxHold = 25 * time.Millisecond, 250 * time.Millisecond
 // Config is what New needs.
 type Config struct {
 	// Coordinators are URLs, in order of preference: the first healthy one gets
-	// all the traffic. To spread many clients, give each a different order.
+	// all the traffic, and the next few stand by. To spread many clients, give each a different order.
 	Coordinators []string
 	Access
 	// Timeout is how long a call keeps trying if its context has no deadline.
@@ -59,6 +59,7 @@ type Client struct {
 	closed  context.Context
 	close   context.CancelFunc
 	keepers sync.WaitGroup
+	calls   atomic.Int64                  // since tend last looked
 	change  atomic.Pointer[chan struct{}] // closed when a link's health may have changed
 
 	fresh     backlog // of calls on their first try
@@ -91,9 +92,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c.closed, c.close = context.WithCancel(context.Background())
-	for _, l := range c.links {
-		c.keepers.Go(func() { l.keep(c.closed, StreamConfig{Access: cfg.Access, Linger: cfg.Linger}) })
-	}
+	c.keepers.Go(c.tend)
 	return c, nil
 }
 
@@ -101,6 +100,9 @@ func New(cfg Config) (*Client, error) {
 func (c *Client) Close() {
 	c.close()
 	c.keepers.Wait()
+	for _, l := range c.links {
+		l.down(ErrClosed)
+	}
 }
 
 func (c *Client) changed() { close(*c.change.Swap(new(make(chan struct{})))) }

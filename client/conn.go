@@ -19,12 +19,14 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/trust/credential"
 )
 
 const (
 	// A fixed window turns off gRPC's probing, which costs a ping for each batch.
 	flowWindow  = 1 << 20
 	dialTimeout = 3 * time.Second
+	readBuffer  = 4 << 10
 )
 
 // Access is how a caller proves itself. Set Token or Identity.
@@ -62,7 +64,6 @@ type conn struct {
 	access Access
 	grpc   *grpc.ClientConn
 	api    pb.SignerClient
-	header string // Authorization
 }
 
 // dial starts no I/O.
@@ -83,6 +84,8 @@ func dial(address string, access Access) (*conn, error) {
 		grpc.WithStaticStreamWindowSize(flowWindow),
 		grpc.WithStaticConnWindowSize(4*flowWindow),
 		grpc.WithDisableRetry(),
+		grpc.WithUnaryInterceptor(access.intercept),
+		grpc.WithReadBufferSize(readBuffer),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: dialTimeout}),
 	)
 	if err != nil {
@@ -104,23 +107,40 @@ func parseURL(address string) (target string, secure bool, err error) {
 	return net.JoinHostPort(u.Hostname(), port), u.Scheme == "https", nil
 }
 
-// introduce works out the Authorization header.
-func (c *conn) introduce(ctx context.Context) error {
-	if c.access.Identity == nil {
-		c.header = "Bearer " + strings.TrimSpace(c.access.Token)
-		return nil
-	}
-	coordinator, err := c.api.GetCoordinator(ctx, &pb.GetCoordinatorRequest{})
-	if err != nil {
-		return explain(c.url, err)
-	}
-	if c.header, err = c.access.Identity.credential(coordinator); err != nil {
-		return &Refusal{Code: ErrDenied, Message: c.url + ": " + err.Error()}
-	}
-	return nil
+// covering tells authorize which call a credential is for.
+type covering struct {
+	grpc.EmptyCallOption
+	subject credential.Subject
 }
 
 // authorize adds the Authorization header to a call's context.
-func (c *conn) authorize(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, "authorization", c.header)
+func (a Access) authorize(ctx context.Context, subject credential.Subject) context.Context {
+	if a.Identity == nil {
+		return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+strings.TrimSpace(a.Token))
+	}
+	return metadata.AppendToOutgoingContext(ctx, "authorization", a.Identity.maker.Header(subject, time.Now()))
+}
+
+// intercept gives each try of a unary call a credential of its own.
+func (a Access) intercept(ctx context.Context, method string, request, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	for _, option := range options {
+		if c, ok := option.(covering); ok {
+			ctx = a.authorize(ctx, c.subject)
+		}
+	}
+	return invoke(ctx, method, request, reply, cc, options...)
+}
+
+// explainOpening is explain for a stream that was not accepted. It asks a
+// coordinator that denies an identity whether their manifests differ.
+func (c *conn) explainOpening(ctx context.Context, err error) error {
+	if err = explain(c.url, err); c.access.Identity == nil || !errors.Is(err, ErrDenied) {
+		return err
+	}
+	if coordinator, failed := c.api.GetCoordinator(ctx, &pb.GetCoordinatorRequest{}); failed == nil {
+		if why := c.access.Identity.mismatch(coordinator); why != nil {
+			return &Refusal{Code: ErrDenied, Message: c.url + ": " + why.Error()}
+		}
+	}
+	return err
 }

@@ -18,6 +18,12 @@ import (
 type Identity struct {
 	manifest *manifest.Manifest
 	approver *approval.Approver
+	maker    *credential.Maker
+}
+
+func newIdentity(m *manifest.Manifest, client *secret.Client) *Identity {
+	approver := approval.NewApprover(client, m)
+	return &Identity{m, approver, credential.NewMaker(m, approver)}
 }
 
 // LoadIdentity reads a cluster's manifest and a client's secret from their files.
@@ -30,7 +36,7 @@ func LoadIdentity(manifestPath, secretPath string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{m, approval.NewApprover(client, m)}, nil
+	return newIdentity(m, client), nil
 }
 
 // ParseIdentity is LoadIdentity for the text of the two files.
@@ -43,31 +49,32 @@ func ParseIdentity(manifestText, secretText []byte) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client secret: %w", err)
 	}
-	return &Identity{m, approval.NewApprover(client, m)}, nil
+	return newIdentity(m, client), nil
 }
 
 // String is the ID by which policies and audit records name the client.
 func (id *Identity) String() string { return id.approver.Client().String() }
 
-// credential is the Authorization header for a coordinator.
-func (id *Identity) credential(c *pb.Coordinator) (string, error) {
-	cluster := id.manifest.Cluster().ID
-	if c.Cluster != hex.EncodeToString(cluster[:]) {
-		return "", fmt.Errorf("it serves cluster %.16s, and the manifest is of cluster %x", c.Cluster, cluster[:8])
+// mismatch says why a coordinator does not know this identity, or returns nil.
+func (id *Identity) mismatch(c *pb.Coordinator) error {
+	if cluster := id.manifest.Cluster().ID; c.Cluster != hex.EncodeToString(cluster[:]) {
+		return fmt.Errorf("it serves cluster %.16s, and the manifest is of cluster %x", c.Cluster, cluster[:8])
 	}
-	card := id.manifest.Coordinator(uint16(c.Number))
-	if card == nil {
-		return "", fmt.Errorf("coordinator %d is not in revision %d of the manifest; get the latest", c.Number, id.manifest.Revision)
+	if id.manifest.Coordinator(uint16(c.Number)) == nil {
+		return fmt.Errorf("coordinator %d is not in revision %d of the manifest; get the latest", c.Number, id.manifest.Revision)
 	}
-	return credential.Scheme + " " + credential.Make(cluster, id.approver, card), nil
+	return nil
 }
 
-// tags approves a request. A nil identity leaves that to the gateway.
-func (id *Identity) tags(digest func(ident.ClusterID) ident.Digest) []byte {
+// approve returns the tags for a call about keys, and the option that makes its
+// credential. A nil identity leaves both to the gateway.
+func (id *Identity) approve(digest func(ident.ClusterID) ident.Digest) ([]byte, covering) {
 	if id == nil {
-		return nil
+		return nil, covering{}
 	}
-	return id.appendTags(nil, digest(id.manifest.Cluster().ID))
+	d := digest(id.manifest.Cluster().ID)
+	tags := id.appendTags(nil, d)
+	return tags, covering{subject: credential.KeyCall(d, tags)}
 }
 
 // appendRequestTags adds nothing for a malformed ID, which the coordinator will explain.

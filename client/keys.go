@@ -76,9 +76,10 @@ func CheckLabel(group, label string) error {
 }
 
 func (c *Client) create(ctx context.Context, r service.CreateKeys) ([]Key, error) {
-	request := &pb.CreateKeysRequest{Group: r.Group, Labels: r.Labels, Tags: c.cfg.Identity.tags(r.Digest)}
+	tags, cover := c.cfg.Identity.approve(r.Digest)
+	request := &pb.CreateKeysRequest{Group: r.Group, Labels: r.Labels, Tags: tags}
 	reply, err := unary(ctx, c, createTry, func(ctx context.Context, api pb.SignerClient) (*pb.CreateKeysResponse, error) {
-		reply, err := api.CreateKeys(ctx, request)
+		reply, err := api.CreateKeys(ctx, request, cover)
 		if err != nil {
 			return nil, err
 		}
@@ -106,12 +107,14 @@ func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) 
 	if err := local(r.Check()); err != nil {
 		return Page{}, err
 	}
-	return c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Cursor: cursor, Limit: int32(limit), Tags: c.cfg.Identity.tags(r.Digest)})
+	return c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Cursor: cursor, Limit: int32(limit)}, r.Digest)
 }
 
-func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest) (Page, error) {
+func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest func(ident.ClusterID) ident.Digest) (Page, error) {
+	var cover covering
+	request.Tags, cover = c.cfg.Identity.approve(digest)
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.ListKeysResponse, error) {
-		reply, err := api.ListKeys(ctx, request)
+		reply, err := api.ListKeys(ctx, request, cover)
 		if err != nil {
 			return nil, err
 		}
@@ -151,7 +154,7 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 	if err := local(r.Check()); err != nil {
 		return Key{}, err
 	}
-	page, err := c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Label: &r.Label, Tags: c.cfg.Identity.tags(r.Digest)})
+	page, err := c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Label: &r.Label}, r.Digest)
 	switch {
 	case err != nil:
 		return Key{}, err
@@ -165,9 +168,10 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 
 // GetKey returns the label and group of a key, or ErrUnknownKey.
 func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
-	request := &pb.GetKeyRequest{Id: id.String(), Tags: c.cfg.Identity.tags(service.GetKey{ID: ident.Key(id)}.Digest)}
+	tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(id)}.Digest)
+	request := &pb.GetKeyRequest{Id: id.String(), Tags: tags}
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
-		reply, err := api.GetKey(ctx, request)
+		reply, err := api.GetKey(ctx, request, cover)
 		if err != nil {
 			return nil, err
 		}
@@ -188,8 +192,9 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 	if key.ID, err = parent.Derive(path); err != nil {
 		return Key{}, err
 	}
-	request := &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: c.cfg.Identity.tags(service.GetKey{ID: ident.Key(parent)}.Digest)}
-	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) { return api.GetKey(ctx, request) })
+	tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(parent)}.Digest)
+	request := &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: tags}
+	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) { return api.GetKey(ctx, request, cover) })
 	key.Disabled = key.Disabled || reply.GetDisabled()
 	return key, err
 }

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +13,8 @@ import (
 const (
 	minRedial = 20 * time.Millisecond
 	maxRedial = 500 * time.Millisecond
+	// maxSpareRedial holds while another coordinator serves.
+	maxSpareRedial = 4 * time.Second
 	// deadAfter is the silence after which a connection is replaced, because one
 	// that was cut off may take minutes to fail or to recover.
 	deadAfter = 1500 * time.Millisecond
@@ -49,10 +53,20 @@ type link struct {
 	shunned moment                    // when it last was
 	usual   atomic.Int64              // moving average of the time to an answer
 
+	refused  moment // when a call last had to look elsewhere
+	pingedAt moment
+	trip     atomic.Int64 // moving average of the time to answer a ping
+	pinged   atomic.Bool  // changed under mu
+	calls    atomic.Int32 // unary ones under way
+	lonely   atomic.Bool  // no coordinator serves
+
+	// These are tend's.
+	stop                                   func() // nil while the link is not wanted
+	wantedAt, openedAt, hopedAt, restUntil time.Time
+
 	mu      sync.Mutex
 	pending map[uint64]attempt
 	lastRef uint64
-	pinged  bool
 }
 
 // linkState never changes.
@@ -81,25 +95,75 @@ func newLink(url string, failover time.Duration, changed func()) *link {
 	return l
 }
 
+// want has the link kept open. Only tend may call it, or release.
+func (l *link) want(c *Client, now time.Time) {
+	if l.wantedAt = now; l.stop != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(c.closed)
+	done := make(chan struct{})
+	l.stop, l.openedAt = func() { cancel(); <-done }, now
+	c.keepers.Go(func() {
+		defer close(done)
+		l.keep(ctx, StreamConfig{Access: c.cfg.Access, Linger: c.cfg.Linger})
+	})
+}
+
+// release closes the link, unless a call is using it.
+func (l *link) release() {
+	l.mu.Lock()
+	busy := len(l.pending) > 0 && l.heard.age() < deadAfter && l.restUntil.IsZero() || l.calls.Load() > 0
+	l.mu.Unlock()
+	if l.stop != nil && !busy {
+		l.stop()
+		l.stop = nil
+		l.down(nil)
+	}
+}
+
+// hopeful reports whether the coordinator serves, or has had too little time to show it.
+func (l *link) hopeful(now time.Time) bool {
+	h, _ := l.health()
+	if h == opening {
+		return now.Sub(l.openedAt) < 4*l.failover
+	}
+	return h > suspected && l.refused.age() > min(shunFor, l.signed.age())
+}
+
+// refuse notes that a call has had to look elsewhere.
+func (l *link) refuse() {
+	already := l.refused.age() < shunFor
+	if l.refused.set(time.Now()); !already {
+		l.changed()
+	}
+}
+
 // keep reopens the stream until ctx ends.
 func (l *link) keep(ctx context.Context, cfg StreamConfig) {
 	cfg.OnAnswers, cfg.Heartbeat = l.receive, true
-	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
+	for pause := minRedial; ; pause = min(2*pause, maxSpareRedial) {
 		opening, cancel := context.WithTimeout(ctx, dialTimeout)
 		stream, err := OpenStream(opening, l.url, cfg)
 		cancel()
-		if err == nil {
-			pause = minRedial
-			err = l.serve(ctx, stream)
+		if opened := time.Now(); err == nil {
+			// A coordinator that is full accepts a stream and then ends it.
+			if err = l.serve(ctx, stream); time.Since(opened) > maxRedial {
+				pause = minRedial
+			}
 		}
 		if ctx.Err() != nil {
-			l.down(ErrClosed)
 			return
 		}
 		l.down(err)
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		// Jitter keeps a coordinator's clients from returning together.
+		for left := pause/2 + rand.N(pause/2); left > 0 && ctx.Err() == nil; left -= maxRedial {
+			select {
+			case <-time.After(min(left, maxRedial)):
+			case <-ctx.Done():
+			}
+			if l.lonely.Load() {
+				break
+			}
 		}
 	}
 }
@@ -108,20 +172,21 @@ func (l *link) serve(ctx context.Context, stream *Stream) error {
 	defer context.AfterFunc(ctx, stream.Close)()
 	l.mu.Lock()
 	l.state.Store(&linkState{stream: stream, news: *stream.news.Load()})
+	l.heard.set(time.Now())
 	l.mu.Unlock()
 	l.changed()
-	ticker := time.NewTicker(deadAfter / 3)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-stream.Done():
-			return stream.Err()
-		case due := <-ticker.C:
-			// An idle link is probed too, or its stamp could grow old unnoticed.
-			if !stalled(due, l.failover) && l.probe() > deadAfter {
-				stream.end(retry(l.url, errSilent))
-			}
-		}
+	<-stream.Done()
+	return stream.Err()
+}
+
+// check replaces a dead connection, and pings one that has been idle for a period,
+// or its stamp could grow old unnoticed.
+func (l *link) check(period time.Duration) {
+	l.mu.Lock()
+	stream, due := l.state.Load().stream, l.owes() || l.heard.age() >= period-minPing
+	l.mu.Unlock()
+	if stream != nil && due && l.probe() > deadAfter {
+		stream.end(retry(l.url, errSilent))
 	}
 }
 
@@ -130,7 +195,7 @@ func (l *link) serve(ctx context.Context, stream *Stream) error {
 func stalled(due time.Time, failover time.Duration) bool { return time.Since(due) > failover/2 }
 
 // owes reports whether the coordinator should be sending something.
-func (l *link) owes() bool { return l.pinged || len(l.pending) > 0 }
+func (l *link) owes() bool { return l.pinged.Load() || len(l.pending) > 0 }
 
 // probe returns how long the coordinator has owed a batch and sent none. If it
 // owes none, probe asks for one.
@@ -139,32 +204,36 @@ func (l *link) probe() time.Duration {
 	defer l.mu.Unlock()
 	if l.owes() {
 		silence := l.heard.age()
-		if state := *l.state.Load(); silence >= l.failover {
+		if state := *l.state.Load(); silence >= l.failover && !state.silent {
 			state.silent = true
 			l.state.Store(&state)
+			l.changed()
 		}
 		return silence
 	}
 	if stream := l.state.Load().stream; stream != nil {
-		l.pinged = true
+		l.pinged.Store(true)
+		l.pingedAt.set(time.Now())
 		l.heard.set(time.Now())
 		stream.ping()
 	}
 	return 0
 }
 
-// down fails every attempt under way.
+// down fails every attempt under way. With no error, the link is as if never opened.
 func (l *link) down(err error) {
 	l.mu.Lock()
 	for _, a := range l.pending {
-		a.to <- outcome{link: l, err: err, down: true}
+		a.to <- outcome{link: l, err: cmp.Or(err, l.unwanted()), down: true}
 	}
 	clear(l.pending)
 	l.state.Store(&linkState{err: err})
-	l.pinged = false
+	l.pinged.Store(false)
 	l.mu.Unlock()
 	l.changed()
 }
+
+func (l *link) unwanted() error { return retry(l.url, errors.New("its connection was given up")) }
 
 // send starts an attempt. Its outcome goes to a channel that must have room.
 func (l *link) send(r Request, to chan<- outcome) {
@@ -172,7 +241,9 @@ func (l *link) send(r Request, to chan<- outcome) {
 	defer l.mu.Unlock()
 	state := l.state.Load()
 	err := state.err
-	if state.stream != nil {
+	if state.stream == nil && err == nil {
+		err = l.unwanted()
+	} else if state.stream != nil {
 		l.lastRef++
 		r.Ref = l.lastRef
 		err = state.stream.Send(r)
@@ -192,7 +263,10 @@ func (l *link) receive(answers []Answer) {
 	now := time.Now()
 	l.heard.set(now)
 	l.mu.Lock()
-	l.pinged = false
+	if l.pinged.Swap(false) {
+		trip := time.Duration(l.trip.Load())
+		l.trip.Store(int64(cmp.Or(trip, l.pingedAt.age())*3+l.pingedAt.age()) / 4)
+	}
 	state, changed := l.state.Load(), false
 	if state.stream != nil {
 		news := *state.stream.news.Load()
@@ -207,6 +281,9 @@ func (l *link) receive(answers []Answer) {
 		}
 		delete(l.pending, answer.Ref)
 		if answer.Refusal != nil {
+			if answer.Refusal.Code == ErrRetry {
+				l.refuse()
+			}
 			a.to <- outcome{link: l, err: answer.Refusal}
 			continue
 		}
@@ -229,6 +306,7 @@ const (
 	silent                  // it owes answers and sends nothing
 	unready                 // it says that it cannot sign
 	suspected               // it has lately failed a request that another served
+	late                    // its answer to a ping is overdue, though not yet by Failover
 	healthy
 )
 
@@ -245,6 +323,8 @@ func (l *link) health() (health, Stamp) {
 		h = unready
 	case l.shunned.age() < shunFor:
 		h = suspected
+	case l.pinged.Load() && l.pingedAt.age() > time.Duration(l.trip.Load())*5/4+l.failover/4:
+		h = late
 	}
 	return h, state.news.stamp
 }
@@ -279,7 +359,7 @@ func (l *link) patience(sent time.Time) time.Duration {
 func (l *link) conn() (*conn, error) {
 	state := l.state.Load()
 	if state.stream == nil {
-		return nil, state.err
+		return nil, cmp.Or(state.err, l.unwanted())
 	}
 	return state.stream.conn, nil
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -17,5 +16,5 @@ func LoadOperator(manifestPath, adminKeyPath string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{m, approval.NewApprover(admin.Observer(), m)}, admin.Check(m)
+	return newIdentity(m, admin.Observer()), admin.Check(m)
 }

@@ -75,6 +75,7 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 	if ctx.Err() != nil {
 		return Result{}, gaveUp(ctx, ctx.Err())
 	}
+	c.calls.Add(1)
 	e := errand{Client: c, request: r, outcomes: make(chan outcome, len(c.links)), backoff: minBackoff}
 	e.deadline, _ = ctx.Deadline()
 	e.turn = c.fresh.join(e.deadline)
@@ -118,6 +119,7 @@ func (e *errand) advance() pause {
 		if wait := e.waiting[n-1].patience(e.sent); wait > 0 {
 			return pause{time: min(wait, e.cfg.Failover/2)}
 		}
+		e.waiting[n-1].refuse()
 	}
 	next, health := e.best(e.spent)
 	if next != nil && (e.sent.IsZero() || e.escapes(health)) {

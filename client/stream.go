@@ -12,6 +12,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/credential"
 )
 
 // DefaultLinger is the least time between batches while requests are unanswered.
@@ -23,7 +24,7 @@ const (
 	// The rest is more than the link carries, and is refused rather than sent late.
 	maxDraining = 100 * time.Millisecond
 	// callOverhead is more than a call takes on the wire besides its ID and message.
-	callOverhead = 256
+	callOverhead = 288
 	maxIDBytes   = 1024
 	// ampleBytes make a batch that gains little by waiting for more.
 	ampleBytes = 64 << 10
@@ -67,15 +68,16 @@ type StreamConfig struct {
 // Stream sends batches to one coordinator. It neither retries nor verifies: it
 // is for load generators and for building clients. It is safe for concurrent use.
 type Stream struct {
-	conn *conn
-	cfg  StreamConfig
-	wire pb.Signer_SignStreamClient
-	ctx  context.Context
-	end  context.CancelCauseFunc
-	done chan struct{}
-	wake chan struct{}
-	full chan struct{} // the queue has reached ampleBytes
-	pace *pacer        // nil if the linger is fixed
+	conn   *conn
+	cfg    StreamConfig
+	wire   pb.Signer_SignStreamClient
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	done   chan struct{}
+	wake   chan struct{}
+	full   chan struct{}      // the queue has reached ampleBytes
+	proofs *credential.Stream // nil with a token
+	pace   *pacer             // nil if the linger is fixed
 
 	news       atomic.Pointer[news]
 	unanswered atomic.Int64
@@ -130,16 +132,16 @@ func (s *Stream) run() {
 }
 
 func (s *Stream) open() error {
-	err := s.conn.introduce(s.ctx)
-	if err != nil {
-		return err
-	}
-	if s.wire, err = s.conn.api.SignStream(s.conn.authorize(s.ctx)); err != nil {
+	var err error
+	if s.wire, err = s.conn.api.SignStream(s.cfg.authorize(s.ctx, credential.SignStream)); err != nil {
 		return explain(s.conn.url, err)
 	}
 	first, err := s.wire.Recv()
 	if err != nil {
-		return explain(s.conn.url, err)
+		return s.conn.explainOpening(s.ctx, err)
+	}
+	if id := s.cfg.Identity; id != nil {
+		s.proofs = id.maker.Stream(uint16(first.Coordinator), first.Challenge)
 	}
 	s.news.Store(&news{Stamp(first.Stamp), first.Ready})
 	return nil
@@ -228,7 +230,7 @@ func (s *Stream) write() {
 		case <-s.ctx.Done():
 			return
 		}
-		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{}) != nil {
+		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{Proof: s.proofs.Prove(nil)}) != nil {
 			return // the reader learns why
 		}
 		meant := s.pace.micros(s.linger(sent))
@@ -243,7 +245,7 @@ func (s *Stream) write() {
 		s.unanswered.Add(int64(len(requests)))
 		for rest := requests; len(rest) > 0; {
 			calls := b.fill(rest, s.cfg.Identity)
-			if s.wire.Send(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat, SentMicros: meant}) != nil {
+			if s.wire.Send(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat, SentMicros: meant, Proof: s.proofs.Prove(calls)}) != nil {
 				return
 			}
 			if rest = rest[len(calls):]; len(rest) > 0 && time.Since(sent) > maxDraining {

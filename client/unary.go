@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/trust/credential"
 )
 
 // How long one coordinator gets for a unary call.
@@ -34,6 +35,7 @@ func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 			if !errors.Is(err, ErrRetry) {
 				return err
 			}
+			l.refuse()
 			if last == nil || !expired(ctx) {
 				last = err
 			}
@@ -65,11 +67,13 @@ func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 
 // try makes one call, and abandons it if the coordinator falls silent while another answers.
 func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call func(context.Context, pb.SignerClient) error) error {
+	l.calls.Add(1)
+	defer l.calls.Add(-1)
 	conn, err := l.conn()
 	if err != nil {
 		return retry(l.url, err)
 	}
-	ctx, cancel := context.WithTimeout(conn.authorize(ctx), timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	go func() {
 		ticker := time.NewTicker(c.cfg.Failover / 4)
@@ -93,7 +97,7 @@ func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call f
 // Status returns one coordinator's account of the cluster, as JSON.
 func (c *Client) Status(ctx context.Context) (json.RawMessage, error) {
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*structpb.Struct, error) {
-		return api.GetStatus(ctx, &pb.GetStatusRequest{})
+		return api.GetStatus(ctx, &pb.GetStatusRequest{}, covering{subject: credential.GetStatus})
 	})
 	if err != nil {
 		return nil, err

@@ -32,7 +32,8 @@ func (id *Identity) confirm(ctx context.Context, api pb.SignerClient, group stri
 			}
 			r.Keys = append(r.Keys, service.KeyInfo{ID: ident.Key(key.ID), Group: key.Group, Label: key.Label, Disabled: key.Disabled})
 		}
-		reply, err := api.VouchKeys(ctx, &pb.VouchKeysRequest{Keys: some, Tags: id.tags(r.Digest)})
+		tags, cover := id.approve(r.Digest)
+		reply, err := api.VouchKeys(ctx, &pb.VouchKeysRequest{Keys: some, Tags: tags}, cover)
 		if err != nil {
 			return fmt.Errorf("%w: %s", errUnvouched, err.Error())
 		}

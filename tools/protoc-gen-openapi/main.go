@@ -120,7 +120,7 @@ func (used schemas) refer(message *protogen.Message) object {
 	for _, field := range message.Fields {
 		properties[string(field.Desc.Name())] = used.field(field)
 		// A reply has all its fields. Elsewhere the comment says so.
-		if !strings.HasSuffix(name, "Request") && name != "Refusal" || strings.Contains(text(field.Comments), "Required") {
+		if !strings.HasSuffix(name, "Request") && name != "Refusal" && field.Desc.Name() != "refusal" || strings.Contains(text(field.Comments), "Required") {
 			required = append(required, field.Desc.Name())
 		}
 	}

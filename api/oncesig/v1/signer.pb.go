@@ -27,7 +27,7 @@ const (
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to do: retry, id_conflict, outcome_unknown, denied, unknown_key,
-	// invalid or not_found. Required.
+	// invalid, not_found or message_dropped. Required.
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// The cause, for people. Required.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
@@ -118,17 +118,23 @@ func (x *Refusal) GetStamp() string {
 // A request for one signature.
 type SignRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The key's ID: its public key as 64 hex digits. Required.
+	// The key's ID: its public key as 64 hex digits. Give this or label.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and
 	// a lost reply cannot be asked for again.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// What to sign: 0 to 65,536 bytes. Required, even when empty.
+	// What to sign: 0 to 65,536 bytes. Give this, even when empty, or message_hex.
 	Message []byte `protobuf:"bytes,3,opt,name=message,proto3,oneof" json:"message,omitempty"`
 	// The client's 16-byte approval for each party. Omit it with a bearer token.
 	Tags []byte `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
 	// Sign with the key's child at this path: 1 to 128 bytes of text, as a label is.
-	Path          *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	Path *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	// The message in hex, with or without 0x.
+	MessageHex *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
+	// The key's label, for the bearer of a gateway's token.
+	Label string `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
+	// The label's group; "default" if absent.
+	Group         string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +204,27 @@ func (x *SignRequest) GetPath() string {
 	return ""
 }
 
+func (x *SignRequest) GetMessageHex() string {
+	if x != nil && x.MessageHex != nil {
+		return *x.MessageHex
+	}
+	return ""
+}
+
+func (x *SignRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *SignRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 // A signature.
 type SignResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -205,7 +232,9 @@ type SignResponse struct {
 	// 64 bytes of plain Ed25519 (RFC 8032).
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The stamp for new request IDs, or empty while none is open.
-	Stamp         string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The ID of the key that the request named.
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +290,184 @@ func (x *SignResponse) GetStamp() string {
 	return ""
 }
 
+func (x *SignResponse) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+// Requests for signatures.
+type SignBatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 1,024 requests. Required.
+	Requests      []*SignRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignBatchRequest) Reset() {
+	*x = SignBatchRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignBatchRequest) ProtoMessage() {}
+
+func (x *SignBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignBatchRequest.ProtoReflect.Descriptor instead.
+func (*SignBatchRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SignBatchRequest) GetRequests() []*SignRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// The outcome of each request, in the same order.
+type SignBatchResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*SignResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The stamp for new request IDs, or empty while none is open.
+	Stamp         string `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignBatchResponse) Reset() {
+	*x = SignBatchResponse{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignBatchResponse) ProtoMessage() {}
+
+func (x *SignBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignBatchResponse.ProtoReflect.Descriptor instead.
+func (*SignBatchResponse) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SignBatchResponse) GetResults() []*SignResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *SignBatchResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+// A signature, or else a refusal.
+type SignResult struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The ID of the key that the request named, if it signed.
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Present only if there is no signature.
+	Refusal       *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignResult) Reset() {
+	*x = SignResult{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignResult) ProtoMessage() {}
+
+func (x *SignResult) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignResult.ProtoReflect.Descriptor instead.
+func (*SignResult) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SignResult) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SignResult) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignResult) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SignResult) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 // A request for a stored signature.
 type LookupRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -273,7 +480,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[3]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +492,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[3]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +505,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{3}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookupRequest) GetRequestId() string {
@@ -332,7 +539,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[4]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +551,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[4]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +564,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{4}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookupResponse) GetRequestId() string {
@@ -421,7 +628,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[5]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +640,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[5]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +653,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{5}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Call) GetRef() uint64 {
@@ -507,14 +714,17 @@ type CallBatch struct {
 	Heartbeat bool `protobuf:"varint,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// When this was sent, in microseconds on any clock of the client's. If it is
 	// not zero, batches of answers say when best to send.
-	SentMicros    uint64 `protobuf:"varint,3,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
+	SentMicros uint64 `protobuf:"varint,3,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
+	// With a client credential, the proof that the client sent this batch on this
+	// stream. Without one, the calls wait in the queue of strangers.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[6]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +736,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[6]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +749,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{6}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -563,6 +773,13 @@ func (x *CallBatch) GetSentMicros() uint64 {
 	return 0
 }
 
+func (x *CallBatch) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 // The outcome of one call: a signature or a refusal.
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -581,7 +798,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[7]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +810,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[7]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +823,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{7}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Answer) GetRef() uint64 {
@@ -664,14 +881,18 @@ type AnswerBatch struct {
 	PeriodMicros uint32 `protobuf:"varint,4,opt,name=period_micros,json=periodMicros,proto3" json:"period_micros,omitempty"`
 	// When, on the clock of sent_micros, the latest batch would have had to be
 	// sent to be passed on with no wait. Such a moment comes once in each period.
-	DueMicros     uint64 `protobuf:"varint,5,opt,name=due_micros,json=dueMicros,proto3" json:"due_micros,omitempty"`
+	DueMicros uint64 `protobuf:"varint,5,opt,name=due_micros,json=dueMicros,proto3" json:"due_micros,omitempty"`
+	// In the first batch: the number of the coordinator that holds the stream.
+	Coordinator uint32 `protobuf:"varint,6,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	// In the first batch: random bytes for the proofs to cover.
+	Challenge     []byte `protobuf:"bytes,7,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnswerBatch) Reset() {
 	*x = AnswerBatch{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[8]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +904,7 @@ func (x *AnswerBatch) String() string {
 func (*AnswerBatch) ProtoMessage() {}
 
 func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[8]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +917,7 @@ func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerBatch.ProtoReflect.Descriptor instead.
 func (*AnswerBatch) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{8}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AnswerBatch) GetAnswers() []*Answer {
@@ -734,6 +955,20 @@ func (x *AnswerBatch) GetDueMicros() uint64 {
 	return 0
 }
 
+func (x *AnswerBatch) GetCoordinator() uint32 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *AnswerBatch) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
 // A request for the stamp.
 type GetStampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -743,7 +978,7 @@ type GetStampRequest struct {
 
 func (x *GetStampRequest) Reset() {
 	*x = GetStampRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[9]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +990,7 @@ func (x *GetStampRequest) String() string {
 func (*GetStampRequest) ProtoMessage() {}
 
 func (x *GetStampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[9]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +1003,7 @@ func (x *GetStampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStampRequest.ProtoReflect.Descriptor instead.
 func (*GetStampRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{9}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{12}
 }
 
 // The stamp for new request IDs.
@@ -781,7 +1016,7 @@ type GetStampResponse struct {
 
 func (x *GetStampResponse) Reset() {
 	*x = GetStampResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[10]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +1028,7 @@ func (x *GetStampResponse) String() string {
 func (*GetStampResponse) ProtoMessage() {}
 
 func (x *GetStampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[10]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +1041,7 @@ func (x *GetStampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStampResponse.ProtoReflect.Descriptor instead.
 func (*GetStampResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{10}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStampResponse) GetStamp() string {
@@ -831,7 +1066,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1078,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1091,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{11}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Key) GetId() string {
@@ -903,7 +1138,7 @@ type CreateKeysRequest struct {
 
 func (x *CreateKeysRequest) Reset() {
 	*x = CreateKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1150,7 @@ func (x *CreateKeysRequest) String() string {
 func (*CreateKeysRequest) ProtoMessage() {}
 
 func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1163,7 @@ func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{12}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateKeysRequest) GetLabels() []string {
@@ -962,7 +1197,7 @@ type CreateKeysResponse struct {
 
 func (x *CreateKeysResponse) Reset() {
 	*x = CreateKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1209,7 @@ func (x *CreateKeysResponse) String() string {
 func (*CreateKeysResponse) ProtoMessage() {}
 
 func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1222,7 @@ func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{13}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateKeysResponse) GetKeys() []*Key {
@@ -1016,7 +1251,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1263,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1276,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{14}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListKeysRequest) GetLimit() int32 {
@@ -1091,7 +1326,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1338,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1351,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{15}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1147,7 +1382,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1394,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1407,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{16}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -1209,7 +1444,7 @@ type VouchKeysRequest struct {
 
 func (x *VouchKeysRequest) Reset() {
 	*x = VouchKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1456,7 @@ func (x *VouchKeysRequest) String() string {
 func (*VouchKeysRequest) ProtoMessage() {}
 
 func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1469,7 @@ func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysRequest.ProtoReflect.Descriptor instead.
 func (*VouchKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchKeysRequest) GetKeys() []*Key {
@@ -1261,7 +1496,7 @@ type VouchKeysResponse struct {
 
 func (x *VouchKeysResponse) Reset() {
 	*x = VouchKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1508,7 @@ func (x *VouchKeysResponse) String() string {
 func (*VouchKeysResponse) ProtoMessage() {}
 
 func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1521,7 @@ func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysResponse.ProtoReflect.Descriptor instead.
 func (*VouchKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VouchKeysResponse) GetVouchers() []*Voucher {
@@ -1307,7 +1542,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1554,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1567,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Voucher) GetParty() uint32 {
@@ -1358,7 +1593,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1605,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1618,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
 }
 
 // A request for the coordinator's public identity.
@@ -1395,7 +1630,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1642,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1655,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
 }
 
 // A coordinator's public identity.
@@ -1436,7 +1671,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1683,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1696,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -1491,22 +1726,40 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x120\n" +
 	"\x14suggested_request_id\x18\x05 \x01(\tR\x12suggestedRequestId\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\tR\x05stamp\"\x9f\x01\n" +
+	"\x05stamp\x18\x06 \x01(\tR\x05stamp\"\x81\x02\n" +
 	"\vSignRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1d\n" +
 	"\amessage\x18\x03 \x01(\fH\x00R\amessage\x88\x01\x01\x12\x12\n" +
 	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x17\n" +
-	"\x04path\x18\x05 \x01(\tH\x01R\x04path\x88\x01\x01B\n" +
+	"\x04path\x18\x05 \x01(\tH\x01R\x04path\x88\x01\x01\x12$\n" +
+	"\vmessage_hex\x18\x06 \x01(\tH\x02R\n" +
+	"messageHex\x88\x01\x01\x12\x14\n" +
+	"\x05label\x18\a \x01(\tR\x05label\x12\x14\n" +
+	"\x05group\x18\b \x01(\tR\x05groupB\n" +
 	"\n" +
 	"\b_messageB\a\n" +
-	"\x05_path\"a\n" +
+	"\x05_pathB\x0e\n" +
+	"\f_message_hex\"s\n" +
 	"\fSignResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\tR\x05stamp\"B\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"G\n" +
+	"\x10SignBatchRequest\x123\n" +
+	"\brequests\x18\x01 \x03(\v2\x17.oncesig.v1.SignRequestR\brequests\"[\n" +
+	"\x11SignBatchResponse\x120\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.oncesig.v1.SignResultR\aresults\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\tR\x05stamp\"\x8a\x01\n" +
+	"\n" +
+	"SignResult\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12-\n" +
+	"\arefusal\x18\x04 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\"B\n" +
 	"\rLookupRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1528,26 +1781,29 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x01(\fR\x04tags\x12\x16\n" +
 	"\x06lookup\x18\x06 \x01(\bR\x06lookup\x12\x17\n" +
 	"\x04path\x18\a \x01(\tH\x00R\x04path\x88\x01\x01B\a\n" +
-	"\x05_path\"r\n" +
+	"\x05_path\"\x88\x01\n" +
 	"\tCallBatch\x12&\n" +
 	"\x05calls\x18\x01 \x03(\v2\x10.oncesig.v1.CallR\x05calls\x12\x1c\n" +
 	"\theartbeat\x18\x02 \x01(\bR\theartbeat\x12\x1f\n" +
 	"\vsent_micros\x18\x03 \x01(\x04R\n" +
-	"sentMicros\"\xa7\x01\n" +
+	"sentMicros\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xa7\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
 	"\arefusal\x18\x03 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\tR\x04path\"\xab\x01\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\"\xeb\x01\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12#\n" +
 	"\rperiod_micros\x18\x04 \x01(\rR\fperiodMicros\x12\x1d\n" +
 	"\n" +
-	"due_micros\x18\x05 \x01(\x04R\tdueMicros\"\x11\n" +
+	"due_micros\x18\x05 \x01(\x04R\tdueMicros\x12 \n" +
+	"\vcoordinator\x18\x06 \x01(\rR\vcoordinator\x12\x1c\n" +
+	"\tchallenge\x18\a \x01(\fR\tchallenge\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +
@@ -1589,9 +1845,10 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x15GetCoordinatorRequest\"?\n" +
 	"\vCoordinator\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number2\x82\a\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number2\xe7\a\n" +
 	"\x06Signer\x12N\n" +
-	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12@\n" +
+	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12c\n" +
+	"\tSignBatch\x12\x1c.oncesig.v1.SignBatchRequest\x1a\x1d.oncesig.v1.SignBatchResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/sign/batch\x12@\n" +
 	"\n" +
 	"SignStream\x12\x15.oncesig.v1.CallBatch\x1a\x17.oncesig.v1.AnswerBatch(\x010\x01\x12b\n" +
 	"\x06Lookup\x12\x19.oncesig.v1.LookupRequest\x1a\x1a.oncesig.v1.LookupResponse\"!\x82\xd3\xe4\x93\x02\x1b\x12\x19/v1/requests/{request_id}\x12X\n" +
@@ -1618,66 +1875,74 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
 	(*SignResponse)(nil),          // 2: oncesig.v1.SignResponse
-	(*LookupRequest)(nil),         // 3: oncesig.v1.LookupRequest
-	(*LookupResponse)(nil),        // 4: oncesig.v1.LookupResponse
-	(*Call)(nil),                  // 5: oncesig.v1.Call
-	(*CallBatch)(nil),             // 6: oncesig.v1.CallBatch
-	(*Answer)(nil),                // 7: oncesig.v1.Answer
-	(*AnswerBatch)(nil),           // 8: oncesig.v1.AnswerBatch
-	(*GetStampRequest)(nil),       // 9: oncesig.v1.GetStampRequest
-	(*GetStampResponse)(nil),      // 10: oncesig.v1.GetStampResponse
-	(*Key)(nil),                   // 11: oncesig.v1.Key
-	(*CreateKeysRequest)(nil),     // 12: oncesig.v1.CreateKeysRequest
-	(*CreateKeysResponse)(nil),    // 13: oncesig.v1.CreateKeysResponse
-	(*ListKeysRequest)(nil),       // 14: oncesig.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),      // 15: oncesig.v1.ListKeysResponse
-	(*GetKeyRequest)(nil),         // 16: oncesig.v1.GetKeyRequest
-	(*VouchKeysRequest)(nil),      // 17: oncesig.v1.VouchKeysRequest
-	(*VouchKeysResponse)(nil),     // 18: oncesig.v1.VouchKeysResponse
-	(*Voucher)(nil),               // 19: oncesig.v1.Voucher
-	(*GetStatusRequest)(nil),      // 20: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 21: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 22: oncesig.v1.Coordinator
-	(*structpb.Struct)(nil),       // 23: google.protobuf.Struct
+	(*SignBatchRequest)(nil),      // 3: oncesig.v1.SignBatchRequest
+	(*SignBatchResponse)(nil),     // 4: oncesig.v1.SignBatchResponse
+	(*SignResult)(nil),            // 5: oncesig.v1.SignResult
+	(*LookupRequest)(nil),         // 6: oncesig.v1.LookupRequest
+	(*LookupResponse)(nil),        // 7: oncesig.v1.LookupResponse
+	(*Call)(nil),                  // 8: oncesig.v1.Call
+	(*CallBatch)(nil),             // 9: oncesig.v1.CallBatch
+	(*Answer)(nil),                // 10: oncesig.v1.Answer
+	(*AnswerBatch)(nil),           // 11: oncesig.v1.AnswerBatch
+	(*GetStampRequest)(nil),       // 12: oncesig.v1.GetStampRequest
+	(*GetStampResponse)(nil),      // 13: oncesig.v1.GetStampResponse
+	(*Key)(nil),                   // 14: oncesig.v1.Key
+	(*CreateKeysRequest)(nil),     // 15: oncesig.v1.CreateKeysRequest
+	(*CreateKeysResponse)(nil),    // 16: oncesig.v1.CreateKeysResponse
+	(*ListKeysRequest)(nil),       // 17: oncesig.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),      // 18: oncesig.v1.ListKeysResponse
+	(*GetKeyRequest)(nil),         // 19: oncesig.v1.GetKeyRequest
+	(*VouchKeysRequest)(nil),      // 20: oncesig.v1.VouchKeysRequest
+	(*VouchKeysResponse)(nil),     // 21: oncesig.v1.VouchKeysResponse
+	(*Voucher)(nil),               // 22: oncesig.v1.Voucher
+	(*GetStatusRequest)(nil),      // 23: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 24: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 25: oncesig.v1.Coordinator
+	(*structpb.Struct)(nil),       // 26: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
-	5,  // 0: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
-	0,  // 1: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
-	7,  // 2: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
-	11, // 3: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
-	11, // 4: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
-	11, // 5: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
-	19, // 6: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	1,  // 7: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	6,  // 8: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	3,  // 9: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	9,  // 10: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	12, // 11: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	14, // 12: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	16, // 13: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	17, // 14: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	20, // 15: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	21, // 16: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	2,  // 17: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	8,  // 18: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	4,  // 19: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	10, // 20: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	13, // 21: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	15, // 22: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	11, // 23: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	18, // 24: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	23, // 25: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	22, // 26: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	17, // [17:27] is the sub-list for method output_type
-	7,  // [7:17] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
+	5,  // 1: oncesig.v1.SignBatchResponse.results:type_name -> oncesig.v1.SignResult
+	0,  // 2: oncesig.v1.SignResult.refusal:type_name -> oncesig.v1.Refusal
+	8,  // 3: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
+	0,  // 4: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
+	10, // 5: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
+	14, // 6: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
+	14, // 7: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
+	14, // 8: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
+	22, // 9: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	1,  // 10: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 11: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	9,  // 12: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 13: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	12, // 14: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	15, // 15: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	17, // 16: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	19, // 17: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	20, // 18: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	23, // 19: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	24, // 20: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	2,  // 21: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 22: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	11, // 23: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 24: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	13, // 25: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	16, // 26: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	18, // 27: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	14, // 28: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	21, // 29: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	26, // 30: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	25, // 31: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	21, // [21:32] is the sub-list for method output_type
+	10, // [10:21] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -1686,16 +1951,16 @@ func file_oncesig_v1_signer_proto_init() {
 		return
 	}
 	file_oncesig_v1_signer_proto_msgTypes[1].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[5].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[14].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[16].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[8].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[17].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Signer_Sign_FullMethodName           = "/oncesig.v1.Signer/Sign"
+	Signer_SignBatch_FullMethodName      = "/oncesig.v1.Signer/SignBatch"
 	Signer_SignStream_FullMethodName     = "/oncesig.v1.Signer/SignStream"
 	Signer_Lookup_FullMethodName         = "/oncesig.v1.Signer/Lookup"
 	Signer_GetStamp_FullMethodName       = "/oncesig.v1.Signer/GetStamp"
@@ -44,6 +45,8 @@ const (
 type SignerClient interface {
 	// Signs a message. The same request ID gives the same signature or a refusal.
 	Sign(ctx context.Context, in *SignRequest, opts ...grpc.CallOption) (*SignResponse, error)
+	// Signs up to 1,024 messages. Each is signed or refused by itself.
+	SignBatch(ctx context.Context, in *SignBatchRequest, opts ...grpc.CallOption) (*SignBatchResponse, error)
 	// Signs and looks up in batches. Answers come in any order.
 	SignStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, AnswerBatch], error)
 	// Returns what was signed under a request ID, and never signs.
@@ -62,7 +65,7 @@ type SignerClient interface {
 	VouchKeys(ctx context.Context, in *VouchKeysRequest, opts ...grpc.CallOption) (*VouchKeysResponse, error)
 	// Returns the state of every party that answers, and of the coordinator.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*structpb.Struct, error)
-	// Returns what a client needs to make its credential for this coordinator.
+	// Returns the cluster that this coordinator serves, and its number there.
 	GetCoordinator(ctx context.Context, in *GetCoordinatorRequest, opts ...grpc.CallOption) (*Coordinator, error)
 }
 
@@ -78,6 +81,16 @@ func (c *signerClient) Sign(ctx context.Context, in *SignRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SignResponse)
 	err := c.cc.Invoke(ctx, Signer_Sign_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *signerClient) SignBatch(ctx context.Context, in *SignBatchRequest, opts ...grpc.CallOption) (*SignBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignBatchResponse)
+	err := c.cc.Invoke(ctx, Signer_SignBatch_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -189,6 +202,8 @@ func (c *signerClient) GetCoordinator(ctx context.Context, in *GetCoordinatorReq
 type SignerServer interface {
 	// Signs a message. The same request ID gives the same signature or a refusal.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
+	// Signs up to 1,024 messages. Each is signed or refused by itself.
+	SignBatch(context.Context, *SignBatchRequest) (*SignBatchResponse, error)
 	// Signs and looks up in batches. Answers come in any order.
 	SignStream(grpc.BidiStreamingServer[CallBatch, AnswerBatch]) error
 	// Returns what was signed under a request ID, and never signs.
@@ -207,7 +222,7 @@ type SignerServer interface {
 	VouchKeys(context.Context, *VouchKeysRequest) (*VouchKeysResponse, error)
 	// Returns the state of every party that answers, and of the coordinator.
 	GetStatus(context.Context, *GetStatusRequest) (*structpb.Struct, error)
-	// Returns what a client needs to make its credential for this coordinator.
+	// Returns the cluster that this coordinator serves, and its number there.
 	GetCoordinator(context.Context, *GetCoordinatorRequest) (*Coordinator, error)
 	mustEmbedUnimplementedSignerServer()
 }
@@ -221,6 +236,9 @@ type UnimplementedSignerServer struct{}
 
 func (UnimplementedSignerServer) Sign(context.Context, *SignRequest) (*SignResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Sign not implemented")
+}
+func (UnimplementedSignerServer) SignBatch(context.Context, *SignBatchRequest) (*SignBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SignBatch not implemented")
 }
 func (UnimplementedSignerServer) SignStream(grpc.BidiStreamingServer[CallBatch, AnswerBatch]) error {
 	return status.Error(codes.Unimplemented, "method SignStream not implemented")
@@ -284,6 +302,24 @@ func _Signer_Sign_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SignerServer).Sign(ctx, req.(*SignRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Signer_SignBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SignBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).SignBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_SignBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).SignBatch(ctx, req.(*SignBatchRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -449,6 +485,10 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Sign",
 			Handler:    _Signer_Sign_Handler,
+		},
+		{
+			MethodName: "SignBatch",
+			Handler:    _Signer_SignBatch_Handler,
 		},
 		{
 			MethodName: "Lookup",

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -11,17 +12,19 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
 )
 
 const noStampOpen = "no stamp is open, because too few parties are up; try again shortly"
 
-// api implements the schema's service, for gRPC and HTTP alike.
+// api implements the schema's service, for gRPC and HTTP alike. Each method finds its
+// caller's pass in its context.
 type api struct {
 	pb.UnimplementedSignerServer
 	cluster   ident.Cluster
 	signer    service.Signer
 	keys      service.Keys
-	door      *door
+	closing   context.Context // ends when the server begins to stop
 	streams   *streams
 	identity  *pb.Coordinator
 	lastStamp atomic.Pointer[spelledStamp]
@@ -32,8 +35,8 @@ type spelledStamp struct {
 	text  string
 }
 
-func newAPI(cfg Config) *api {
-	a := &api{cluster: cfg.Manifest.Cluster(), signer: cfg.Signer, keys: cfg.Keys, door: newDoor(cfg)}
+func newAPI(closing context.Context, cfg Config) *api {
+	a := &api{cluster: cfg.Manifest.Cluster(), signer: cfg.Signer, keys: cfg.Keys, closing: closing}
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.cluster.ID[:]),
 		Number:  uint32(cfg.Secret.Number),
@@ -59,7 +62,7 @@ func (a *api) stamp() string {
 func (a *api) news() news { return news{stamp: a.stamp(), ready: a.signer.Ready()} }
 
 func (a *api) GetStamp(ctx context.Context, _ *pb.GetStampRequest) (*pb.GetStampResponse, error) {
-	if _, no := a.door.admit(ctx); no != nil {
+	if no := passOf(ctx).covers(func() credential.Subject { return credential.GetStamp }); no != nil {
 		return nil, no
 	}
 	stamp := a.stamp()
@@ -70,7 +73,8 @@ func (a *api) GetStamp(ctx context.Context, _ *pb.GetStampRequest) (*pb.GetStamp
 }
 
 func (a *api) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.Struct, error) {
-	if _, no := a.door.admit(ctx); no != nil {
+	p := passOf(ctx)
+	if no := cmp.Or(p.covers(func() credential.Subject { return credential.GetStatus }), p.work(statusCost)); no != nil {
 		return nil, no
 	}
 	cluster, err := a.signer.Status(ctx)

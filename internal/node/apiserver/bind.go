@@ -3,132 +3,298 @@ package apiserver
 import (
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
-	"errors"
-	"io"
+	"fmt"
 	"maps"
-	"net/http"
+	"math/bits"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/encoding/protojson"
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-
-	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
-// bind fills a request from the body of a POST, or the path and query of a GET.
-func (e *endpoint) bind(request proto.Message, w http.ResponseWriter, r *http.Request) *refusal {
-	if e.method == http.MethodGet {
-		return e.bindURL(request, r.URL)
-	}
-	if r.URL.RawQuery != "" {
-		return invalid("query", "a POST takes its fields in a JSON body")
-	}
-	if r.ContentLength > pb.MaxRequestBytes {
-		return tooLarge()
-	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, pb.MaxRequestBytes))
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return tooLarge()
-	}
-	if err != nil {
-		return invalid("body", "cut short: %v", err)
-	}
-	return bindJSON(request, bytes.TrimPrefix(body, []byte("\ufeff")))
-}
-
-func tooLarge() *refusal {
-	return invalid("body", "the limit is %d bytes, and that for a message is %d", pb.MaxRequestBytes, ident.MaxMessage).
-		withHTTP(http.StatusRequestEntityTooLarge)
-}
-
-func (e *endpoint) bindURL(request proto.Message, u *url.URL) *refusal {
-	query, err := url.ParseQuery(u.RawQuery)
+// bindURL fills a request from a query, and its field of that name from the end of the path.
+func bindURL(request proto.Message, rawQuery, name, rest string) *refusal {
+	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
 		return invalid("query", "%v", err)
 	}
-	if e.field != "" {
-		query.Add(e.field, strings.TrimPrefix(u.Path, e.path))
+	if name != "" {
+		query.Add(name, rest)
 	}
-	// Protobuf's JSON takes every scalar that a GET has as a string.
-	fields := map[string]string{}
-	for name, values := range query {
-		switch {
-		case !utf8.ValidString(values[0]):
-			return invalid(clip(name), "must be UTF-8 text")
-		case len(values) > 1:
-			return invalid(clip(name), "given more than once")
+	m := request.ProtoReflect()
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		field, no := fieldOf(m, name)
+		if no != nil {
+			return no
 		}
-		fields[name] = values[0]
+		if len(query[name]) > 1 || m.Has(field) {
+			return invalid(name, "given more than once")
+		}
+		value, no := valueOf(field, []byte(query[name][0]))
+		if no != nil {
+			return no
+		}
+		m.Set(field, value)
 	}
-	text, err := json.Marshal(fields)
-	if err != nil {
-		return invalid("query", "%v", err)
-	}
-	return bindJSON(request, text)
+	return nil
 }
 
-// bindJSON refuses unknown fields: a misspelt request_id must not sign under a new ID.
+// binder reads one JSON body. It is stricter than protojson wherever leniency
+// could sign the wrong thing, and it counts a list's items before it makes them.
+type binder struct {
+	*jsontext.Decoder
+	text   bytes.Buffer
+	quoted []byte
+}
+
+var binders = sync.Pool{New: func() any { return &binder{Decoder: new(jsontext.Decoder)} }}
+
 func bindJSON(request proto.Message, text []byte) *refusal {
-	err := protojson.Unmarshal(text, request)
-	if err == nil {
-		return nil
-	}
-	// protojson's errors do not give the field, so try each one alone.
-	var fields map[string]json.RawMessage
-	if json.Unmarshal(text, &fields) != nil || fields == nil {
-		return invalid("body", "not a JSON object in UTF-8: %s", reason(err))
-	}
-	known := request.ProtoReflect().Descriptor().Fields()
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		field := known.ByName(protoreflect.Name(name))
-		if field == nil {
-			field = known.ByJSONName(name)
+	b := binders.Get().(*binder)
+	defer binders.Put(b)
+	text = escapeLineBreaks(bytes.TrimPrefix(text, []byte("\ufeff")))
+	b.text = *bytes.NewBuffer(text)
+	// Values are checked one by one, so that a refusal can name the field.
+	b.Reset(&b.text, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+	if no := b.object(request.ProtoReflect()); no != nil {
+		if no.body.Field != "body" && !json.Valid(text) {
+			return notJSON(nil)
 		}
-		if field == nil {
-			return invalid(clip(name), "no such field; this call takes %s", names(known))
-		}
-		if protojson.Unmarshal([]byte(`{"`+name+`":`+string(fields[name])+`}`), request) != nil {
-			return invalid(string(field.Name()), "must be %s", form(field))
-		}
+		return no
 	}
-	return invalid("body", "%s", reason(err))
+	if len(bytes.TrimSpace(b.UnreadBuffer())) > 0 {
+		return invalid("body", "there is more after the JSON object")
+	}
+	return nil
 }
 
-// reason is protojson's error without its prefix.
-func reason(err error) string {
-	return clip(strings.TrimSpace(strings.TrimPrefix(err.Error(), "proto:")))
+// escapeLineBreaks mends strings into which a shell has pasted the output of base64(1).
+// No other field may hold a line break, escaped or not.
+func escapeLineBreaks(text []byte) []byte {
+	if !bytes.Contains(bytes.TrimSpace(text), []byte("\n")) {
+		return text
+	}
+	out, quoted, escaped := make([]byte, 0, len(text)+len(text)/16), false, false
+	for _, c := range text {
+		switch {
+		case quoted && c == '\n':
+			out = append(out, `\n`...)
+		case quoted && c == '\r':
+			out = append(out, `\r`...)
+		default:
+			out = append(out, c)
+		}
+		quoted, escaped = quoted != (c == '"' && !escaped), c == '\\' && !escaped
+	}
+	return out
+}
+
+func notJSON(err error) *refusal {
+	if err == nil {
+		return invalid("body", "not a JSON object")
+	}
+	return invalid("body", "not a JSON object: %s", clip(strings.TrimPrefix(err.Error(), "jsontext: ")))
+}
+
+func (b *binder) object(m protoreflect.Message) *refusal {
+	if open, err := b.ReadToken(); err != nil || open.Kind() != '{' {
+		return notJSON(err)
+	}
+	for seen := uint64(0); b.PeekKind() != '}'; {
+		name, err := b.ReadToken()
+		if err != nil {
+			return notJSON(err)
+		}
+		field, no := fieldOf(m, name.String())
+		if no != nil {
+			return no
+		}
+		if seen&(1<<field.Index()) != 0 {
+			return invalid("body", "%s is given more than once", field.Name())
+		}
+		seen |= 1 << field.Index()
+		if no := b.field(m, field); no != nil {
+			return no
+		}
+	}
+	_, _ = b.ReadToken() // it has been peeked
+	return nil
+}
+
+// fieldOf refuses unknown fields: a misspelt request_id must not sign under a new ID.
+func fieldOf(m protoreflect.Message, name string) (protoreflect.FieldDescriptor, *refusal) {
+	known := m.Descriptor().Fields()
+	if field := known.ByName(protoreflect.Name(name)); field != nil {
+		return field, nil
+	}
+	if field := known.ByJSONName(name); field != nil {
+		return field, nil
+	}
+	names := make([]string, known.Len())
+	for i := range names {
+		names[i] = string(known.Get(i).Name())
+	}
+	return nil, invalid(clip(name), "no such field; this call takes %s", cmp.Or(strings.Join(names, ", "), "none"))
+}
+
+// ifUnset says what leaving a field out would do, where an unset variable must not do it by accident.
+var ifUnset = map[protoreflect.Name]string{
+	"request_id": "sign under a new ID, which no retry could repeat",
+	"path":       "use the parent key",
+}
+
+func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescriptor) *refusal {
+	if b.PeekKind() == 'n' {
+		if _, err := b.ReadToken(); err != nil {
+			return notJSON(err)
+		}
+		return unset(field, "null")
+	}
+	if field.IsList() {
+		return b.list(m.Mutable(field).List(), field)
+	}
+	value, no := b.scalar(field)
+	if no != nil {
+		return no
+	}
+	if m.Set(field, value); field.Kind() == protoreflect.StringKind && value.String() == "" {
+		return unset(field, "empty")
+	}
+	return nil
+}
+
+func unset(field protoreflect.FieldDescriptor, how string) *refusal {
+	if effect := ifUnset[field.Name()]; effect != "" {
+		return invalid(string(field.Name()), "is %s; give one, or leave the field out to %s", how, effect)
+	}
+	return nil
+}
+
+func (b *binder) list(list protoreflect.List, field protoreflect.FieldDescriptor) *refusal {
+	name := string(field.Name())
+	if open, err := b.ReadToken(); err != nil {
+		return notJSON(err)
+	} else if open.Kind() != '[' {
+		return invalid(name, "must be a list")
+	}
+	for b.PeekKind() != ']' {
+		if list.Len() == maxItems {
+			return tooMany(name)
+		}
+		if field.Message() == nil {
+			value, no := b.scalar(field)
+			if no != nil {
+				return no
+			}
+			list.Append(value)
+		} else if no := b.object(list.AppendMutable().Message()); no != nil {
+			return no.within(fmt.Sprintf("%s[%d].", name, list.Len()-1))
+		}
+	}
+	_, _ = b.ReadToken() // it has been peeked
+	return nil
+}
+
+func (b *binder) scalar(field protoreflect.FieldDescriptor) (protoreflect.Value, *refusal) {
+	raw, err := b.ReadValue()
+	switch {
+	case err != nil:
+		return protoreflect.Value{}, notJSON(err)
+	case raw.Kind() == '"':
+		if b.quoted, err = jsontext.AppendUnquote(b.quoted[:0], raw); err == nil {
+			return valueOf(field, b.quoted)
+		}
+	case field.Kind() == protoreflect.Int32Kind || field.Kind() == protoreflect.BoolKind:
+		return valueOf(field, raw)
+	}
+	return protoreflect.Value{}, wrongForm(field)
+}
+
+// valueOf reads a field's text. It does not keep it.
+func valueOf(field protoreflect.FieldDescriptor, text []byte) (protoreflect.Value, *refusal) {
+	switch field.Kind() {
+	case protoreflect.StringKind:
+		if utf8.Valid(text) {
+			return protoreflect.ValueOfString(string(text)), nil
+		}
+	case protoreflect.BytesKind:
+		if field.Name() == "message" && looksLikeHex(text) {
+			return protoreflect.Value{}, invalid("message", "this looks like hex, and as base64 it would be other bytes; send hex in message_hex")
+		}
+		if raw, err := decodeBase64(text); err == nil {
+			return protoreflect.ValueOfBytes(raw), nil
+		}
+	case protoreflect.BoolKind:
+		if yes, err := strconv.ParseBool(string(text)); err == nil {
+			return protoreflect.ValueOfBool(yes), nil
+		}
+	default:
+		if n, err := strconv.ParseInt(string(text), 10, 32); err == nil {
+			return protoreflect.ValueOfInt32(int32(n)), nil
+		}
+	}
+	return protoreflect.Value{}, wrongForm(field)
+}
+
+func wrongForm(field protoreflect.FieldDescriptor) *refusal {
+	forms := map[protoreflect.Kind]string{
+		protoreflect.StringKind: "a UTF-8 string", protoreflect.BytesKind: "a string in base64", protoreflect.BoolKind: "true or false",
+	}
+	return invalid(string(field.Name()), "must be %s", cmp.Or(forms[field.Kind()], "a whole number"))
+}
+
+// decodeBase64 takes either alphabet, with or without padding and line breaks.
+func decodeBase64(text []byte) ([]byte, error) {
+	encoding := base64.StdEncoding
+	if bytes.IndexByte(text, '-') >= 0 || bytes.IndexByte(text, '_') >= 0 {
+		encoding = base64.URLEncoding
+	}
+	if bytes.IndexByte(text, '=') < 0 {
+		encoding = unpadded[encoding]
+	}
+	return encoding.AppendDecode([]byte{}, text)
+}
+
+var unpadded = map[*base64.Encoding]*base64.Encoding{base64.StdEncoding: base64.RawStdEncoding, base64.URLEncoding: base64.RawURLEncoding}
+
+// looksLikeHex reports whether text that may be valid base64 was more likely
+// meant as hex. Without 0x that takes 16 characters, of one case and some
+// variety, a quarter of them digits: base64 of zeros is "AAAA", and of "www" "d3d3".
+func looksLikeHex(text []byte) bool {
+	prefixed := len(text) >= 2 && text[0] == '0' && text[1]|0x20 == 'x'
+	if prefixed {
+		text = text[2:]
+	}
+	var digits, length int
+	var lower, upper bool
+	var kinds uint64
+	for _, c := range text {
+		switch {
+		case c == '\n' || c == '\r':
+			continue
+		case '0' <= c && c <= '9':
+			digits++
+		case 'a' <= c && c <= 'f':
+			lower = true
+		case 'A' <= c && c <= 'F':
+			upper = true
+		default:
+			return false
+		}
+		length, kinds = length+1, kinds|1<<(c-'0')
+	}
+	return prefixed || length >= 16 && length%2 == 0 && !(lower && upper) && 4*digits >= length && (bits.OnesCount64(kinds) > 4 || digits > length*3/4)
 }
 
 // clip shortens text that a caller chose.
 func clip(text string) string {
 	return cmp.Or(strings.ToValidUTF8(text[:min(len(text), 120)], ""), `""`)
-}
-
-func names(fields protoreflect.FieldDescriptors) string {
-	if fields.Len() == 0 {
-		return "none"
-	}
-	list := make([]string, fields.Len())
-	for i := range list {
-		list[i] = string(fields.Get(i).Name())
-	}
-	return strings.Join(list, ", ")
-}
-
-func form(field protoreflect.FieldDescriptor) string {
-	switch {
-	case field.IsList():
-		return "a list of UTF-8 strings"
-	case field.Kind() == protoreflect.BytesKind:
-		return "a string in base64"
-	case field.Kind() == protoreflect.StringKind:
-		return "a UTF-8 string"
-	}
-	return "a whole number"
 }

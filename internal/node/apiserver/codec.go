@@ -1,45 +1,73 @@
 package apiserver
 
 import (
-	"fmt"
-
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 )
 
-// codec is protobuf with a count of a batch's fields before they are decoded:
-// an empty call takes 2 bytes on the wire and 140 in memory.
+// maxItems bounds every list in a request before it is decoded: an empty item
+// takes 2 bytes on the wire and 140 in memory.
+const maxItems = pb.MaxBatchCalls
+
+// codec is protobuf that hands its findings to decode. An error of its own would
+// reach the caller as INTERNAL, with no Refusal.
 type codec struct{ encoding.CodecV2 }
 
 func newCodec() codec { return codec{encoding.GetCodecV2(grpcproto.Name)} }
 
-func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
-	if _, ok := message.(*pb.CallBatch); ok && data.Len() > 2*pb.MaxBatchCalls {
-		whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
-		defer whole.Free()
-		if countCalls(whole.ReadOnlyData()) > pb.MaxBatchCalls {
-			return fmt.Errorf("calls: a batch has at most %d", pb.MaxBatchCalls)
-		}
-		data = mem.BufferSlice{whole}
-	}
-	return c.CodecV2.Unmarshal(data, message)
+type decoding struct {
+	into proto.Message
+	size int
+	no   *refusal
 }
 
-func countCalls(batch []byte) (calls int) {
-	const callsField = 1
-	for len(batch) > 0 {
-		field, _, n := protowire.ConsumeField(batch)
-		if n < 0 {
-			break // the decoder will say what is wrong
-		}
-		if field == callsField {
-			calls++
-		}
-		batch = batch[n:]
+// decode reads the next message, and returns its size.
+func decode(receive func(any) error, into proto.Message) (int, error) {
+	d := decoding{into: into}
+	if err := receive(&d); err != nil {
+		return 0, err
 	}
-	return calls
+	if d.no != nil {
+		return 0, d.no
+	}
+	return d.size, nil
 }
+
+func (codec) Unmarshal(data mem.BufferSlice, target any) error {
+	d := target.(*decoding)
+	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer whole.Free()
+	if d.size = whole.Len(); d.size > 2*maxItems {
+		if d.no = checkLists(whole.ReadOnlyData(), d.into); d.no != nil {
+			return nil
+		}
+	}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(whole.ReadOnlyData(), d.into); err != nil {
+		d.no = invalid("body", "not the protobuf message that this call takes, or its text is not UTF-8")
+	}
+	return nil
+}
+
+// checkLists relies on the schema's having lists only as the first field of a request.
+func checkLists(raw []byte, message proto.Message) *refusal {
+	list := message.ProtoReflect().Descriptor().Fields().ByNumber(1)
+	for items := 0; list != nil && list.IsList() && len(raw) > 0; {
+		number, _, n := protowire.ConsumeField(raw)
+		if n < 0 {
+			break // the decoder will refuse it
+		}
+		if raw = raw[n:]; number == 1 {
+			if items++; items > maxItems {
+				return tooMany(string(list.Name()))
+			}
+		}
+	}
+	return nil
+}
+
+func tooMany(list string) *refusal { return invalid(list, "too many; a list has at most %d", maxItems) }

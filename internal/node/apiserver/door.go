@@ -1,107 +1,155 @@
 package apiserver
 
 import (
-	"context"
-	"crypto/ecdh"
-	"crypto/sha256"
-	"crypto/subtle"
-	"strings"
+	"container/list"
+	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"google.golang.org/grpc/metadata"
-
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/trust/approval"
-	"keelway.example/oncesig/internal/trust/credential"
 )
 
-// maxKnown bounds the cache of checked credentials, since anyone can make one.
-const maxKnown = 1 << 14
-
-// caller is who a call comes from.
-type caller struct {
-	client   ident.Client
-	approver *approval.Approver // for the bearer of a gateway's token
-	observer bool               // the bearer of a shared coordinator's token
-}
-
-// admitted is the context key of a caller that the HTTP router has checked.
-type admitted struct{}
-
-// door checks Authorization headers. It keeps and compares only hashes, so its
-// timing says nothing of a token or a credential.
+// door is what every connection and call passes, in any protocol. It knows who
+// calls, and keeps all that they hold within the Limits.
+//
+// A connection starts in the lobby, and gets a seat with its first call from a
+// caller that has a share. When there is no room for a new connection, the one
+// that has been longest in the lobby is closed. Seats never fill the room.
 type door struct {
-	cluster ident.ClusterID
-	own     *ecdh.PrivateKey
-	token   ident.Digest
-	bearer  *caller // nil if there is no token
+	*callers
 
-	mu    sync.RWMutex
-	known map[ident.Digest]*caller
+	mu      sync.Mutex
+	room    int // for connections, in bytes
+	least   int // that one costs, so that descriptors last as long as bytes
+	conns   map[*conn]struct{}
+	lobby   list.List // of *conn, in the order in which they may be closed
+	seats   admit.Pool
+	reading admit.Pool // input that has not been decoded
+	working admit.Pool // calls under way, and answers not yet sent
 }
 
-func newDoor(cfg Config) *door {
-	token := strings.TrimSpace(cfg.Token)
-	d := &door{
-		cluster: cfg.Manifest.Cluster().ID, own: cfg.Secret.Approval(),
-		token: sha256.Sum256([]byte(token)), known: map[ident.Digest]*caller{},
-	}
-	switch {
-	case token == "":
-	case cfg.Client == nil:
-		d.bearer = &caller{observer: true}
-	default:
-		d.bearer = &caller{client: cfg.Client.ID(), approver: approval.NewApprover(cfg.Client, cfg.Manifest)}
-	}
+// conn is the door's account of one connection.
+type conn struct {
+	socket  net.Conn
+	calls   atomic.Int32
+	streams atomic.Int32
+	seated  atomic.Bool
+	used    atomic.Bool // by a proven call, since the last sweep
+
+	// The door's mutex guards the rest.
+	cost      int // zero once it has left
+	share     ident.Client
+	place     *list.Element // in the lobby
+	safeUntil time.Time
+}
+
+func newDoor(cfg Config, limits Limits) *door {
+	d := &door{callers: newCallers(cfg), room: int(limits.Memory / 2), conns: map[*conn]struct{}{}}
+	d.least = d.room / max(limits.Connections, 1)
+	d.seats.Size = d.room
+	d.reading.Size, d.working.Size = int(min(limits.Memory/8, maxReading)), int(min(limits.Memory/8, maxWorking))
 	return d
 }
 
-// admit returns the caller of a call in either protocol.
-func (d *door) admit(ctx context.Context) (*caller, *refusal) {
-	if who, ok := ctx.Value(admitted{}).(*caller); ok {
-		return who, nil
-	}
-	var header string
-	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
-		header = values[0]
-	}
-	return d.check(header)
-}
-
-func (d *door) check(header string) (*caller, *refusal) {
-	scheme, proof, _ := strings.Cut(strings.TrimSpace(header), " ")
-	proof = strings.TrimSpace(proof)
-	sum := ident.Digest(sha256.Sum256([]byte(proof)))
-	switch {
-	case strings.EqualFold(scheme, credential.Scheme):
-		return d.client(proof, sum)
-	case d.bearer == nil:
-		return nil, unauthenticated("this coordinator takes no token; use a client key, or a gateway that holds one")
-	case !strings.EqualFold(scheme, "Bearer"):
-		return nil, unauthenticated("send the header Authorization: Bearer <token>")
-	case subtle.ConstantTimeCompare(sum[:], d.token[:]) != 1:
-		return nil, unauthenticated("the bearer token is wrong")
-	}
-	return d.bearer, nil
-}
-
-func (d *door) client(proof string, sum ident.Digest) (*caller, *refusal) {
-	d.mu.RLock()
-	who := d.known[sum]
-	d.mu.RUnlock()
-	if who != nil {
-		return who, nil
-	}
-	client, err := credential.Check(d.cluster, d.own, proof)
-	if err != nil {
-		return nil, unauthenticated(err.Error())
-	}
-	who = &caller{client: client}
+// enter returns nil if there is no room.
+func (d *door) enter(socket net.Conn) *conn {
+	now := time.Now()
+	c := &conn{socket: socket, cost: max(http2Cost, d.least), safeUntil: now.Add(grace)}
+	var evicted []*conn
+	defer func() {
+		for _, old := range evicted {
+			_ = old.socket.Close()
+		}
+	}()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.known) == maxKnown {
-		clear(d.known)
+	for d.room < c.cost {
+		first := d.lobby.Front()
+		if first == nil || now.Before(first.Value.(*conn).safeUntil) {
+			return nil
+		}
+		evicted = append(evicted, first.Value.(*conn))
+		d.forget(first.Value.(*conn))
 	}
-	d.known[sum] = who
-	return who, nil
+	d.room -= c.cost
+	d.conns[c], c.place = struct{}{}, d.lobby.PushBack(c)
+	return c
+}
+
+// discount lowers the cost of a new connection that has turned out to be HTTP/1.
+func (d *door) discount(c *conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if cost := max(http1Cost, d.least); cost < c.cost {
+		d.room, c.cost = d.room+c.cost-cost, cost
+	}
+}
+
+// leave closes a connection. It may be called more than once.
+func (d *door) leave(c *conn) {
+	_ = c.socket.Close()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.forget(c)
+}
+
+func (d *door) forget(c *conn) {
+	if c.seated.Swap(false) {
+		d.seats.Give(c.share, c.cost)
+	} else if c.place != nil {
+		d.lobby.Remove(c.place)
+	}
+	d.room, c.cost, c.place = d.room+c.cost, 0, nil
+	delete(d.conns, c)
+}
+
+// seat reports whether a caller may use a connection.
+func (d *door) seat(c *conn, share ident.Client) bool {
+	if share == admit.Strangers {
+		return true
+	}
+	if c.used.Store(true); c.seated.Load() {
+		return true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case c.place == nil: // it has been seated meanwhile, or closed
+	case d.seats.Take(share, c.cost):
+		d.lobby.Remove(c.place)
+		c.share, c.place = share, nil
+		c.seated.Store(true)
+	default:
+		// Only once, or a client that kept calling would hold the head of the lobby.
+		if soon := time.Now().Add(refusedGrace); soon.Before(c.safeUntil) {
+			c.safeUntil = soon
+			d.lobby.MoveToFront(c.place)
+		}
+		return false
+	}
+	return true
+}
+
+// sweep sends the connections that nobody has used since the last sweep back to the lobby.
+func (d *door) sweep() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for c := range d.conns {
+		if !c.used.Swap(false) && c.calls.Load() == c.streams.Load() && c.seated.Swap(false) {
+			d.seats.Give(c.share, c.cost)
+			c.place = d.lobby.PushBack(c)
+		}
+	}
+}
+
+// sockets lists those of all connections.
+func (d *door) sockets() (all []net.Conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for c := range d.conns {
+		all = append(all, c.socket)
+	}
+	return all
 }

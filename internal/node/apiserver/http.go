@@ -1,114 +1,193 @@
 package apiserver
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"io"
+	"net"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// endpoint is one unary method of the schema, at the place that its annotation gives.
-type endpoint struct {
-	method  string
-	path    string // without the variable
-	field   string // that the rest of the path fills, if any
-	public  bool
-	handler grpc.MethodHandler
+// route is one thing that HTTP callers can ask for.
+type route struct {
+	method string
+	path   string
+	prefix bool // it takes every path that begins so
+	public bool // it needs no caller
+	dialect
+	// serve is called once the caller is admitted and the body read. It passes ctx
+	// to the api's methods, and writes a reply unless it returns a refusal.
+	serve func(ctx context.Context, w http.ResponseWriter, r *http.Request, body []byte) *refusal
 }
 
-// router serves the schema's unary methods as JSON. It matches paths itself,
-// because http.ServeMux rewrites those with "//" or "..", which a name may hold.
+// dialect is how a family of routes is told who calls, and how it says no.
+type dialect struct {
+	authorization func(http.Header) string
+	refuse        func(http.ResponseWriter, *refusal)
+}
+
+var native = dialect{func(h http.Header) string { return h.Get("Authorization") }, writeRefusal}
+
+// router takes each HTTP request through the door to its route. It matches paths
+// itself, because http.ServeMux rewrites those with "//" or "..", which a name may hold.
 type router struct {
-	api       *api
-	endpoints []endpoint
+	api    *api
+	door   *door
+	routes []route // the first that matches serves
 }
 
-func newRouter(a *api) *router {
-	r := &router{api: a}
+func newRouter(a *api, d *door) *router {
+	return &router{api: a, door: d, routes: append(schemaRoutes(a), probeRoutes(a)...)}
+}
+
+// schemaRoutes serves each unary method as JSON, at the place that its annotation gives.
+func schemaRoutes(a *api) (routes []route) {
 	methods := pb.File_oncesig_v1_signer_proto.Services().Get(0).Methods()
 	for _, m := range pb.Signer_ServiceDesc.Methods {
 		options := methods.ByName(protoreflect.Name(m.MethodName)).Options()
 		rule := proto.GetExtension(options, annotations.E_Http).(*annotations.HttpRule)
-		e := endpoint{method: http.MethodGet, path: rule.GetGet(), handler: m.Handler}
+		r := route{method: http.MethodGet, path: rule.GetGet(), dialect: native}
 		if rule.GetPost() != "" {
-			e.method, e.path = http.MethodPost, rule.GetPost()
+			r.method, r.path = http.MethodPost, rule.GetPost()
 		}
-		e.path, e.field, _ = strings.Cut(strings.TrimSuffix(e.path, "}"), "{")
-		e.public = strings.HasSuffix(pb.Signer_GetCoordinator_FullMethodName, "/"+m.MethodName)
-		r.endpoints = append(r.endpoints, e)
+		var field string // that the rest of the path fills
+		r.path, field, r.prefix = strings.Cut(strings.TrimSuffix(r.path, "}"), "{")
+		r.public = public("/" + pb.Signer_ServiceDesc.ServiceName + "/" + m.MethodName)
+		r.serve = asJSON(a, m.Handler, r.path, field)
+		routes = append(routes, r)
 	}
-	return r
+	return routes
 }
 
-func (rt *router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch r.URL.Path {
-	case "/healthz":
-		_, _ = io.WriteString(w, "ok\n")
-	case "/readyz":
-		if !rt.api.signer.Ready() {
-			rt.refuse(w, refuse(service.Retry, "a signature would not succeed now; /v1/status says why"))
-			return
+func asJSON(a *api, method grpc.MethodHandler, path, field string) func(context.Context, http.ResponseWriter, *http.Request, []byte) *refusal {
+	return func(ctx context.Context, w http.ResponseWriter, r *http.Request, body []byte) *refusal {
+		reply, err := method(a, ctx, func(request any) error {
+			var no *refusal
+			switch {
+			case r.Method == http.MethodGet:
+				no = bindURL(request.(proto.Message), r.URL.RawQuery, field, strings.TrimPrefix(r.URL.Path, path))
+			case r.URL.RawQuery != "":
+				no = invalid("query", "a POST takes its fields in a JSON body")
+			default:
+				no = bindJSON(request.(proto.Message), body)
+			}
+			if no != nil {
+				return a.stamped(no)
+			}
+			return nil
+		}, nil)
+		if err != nil {
+			return refusalOf(err)
 		}
-		_, _ = io.WriteString(w, "ok\n")
-	default:
-		reply, no := rt.call(w, r)
-		if no != nil {
-			rt.refuse(w, no)
-			return
-		}
-		writeJSON(w, http.StatusOK, protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}, reply)
+		writeJSON(w, http.StatusOK, reply.(proto.Message))
+		return nil
 	}
 }
 
-func (rt *router) call(w http.ResponseWriter, r *http.Request) (proto.Message, *refusal) {
-	e, no := rt.find(w, r)
+// probeRoutes answer any method, since balancers probe with HEAD and OPTIONS too.
+func probeRoutes(a *api) []route {
+	probe := func(path string, well func() bool) route {
+		return route{path: path, public: true, dialect: native, serve: func(_ context.Context, w http.ResponseWriter, _ *http.Request, _ []byte) *refusal {
+			if !well() {
+				return refuse(service.Retry, "a signature would not succeed now; /v1/status says why")
+			}
+			w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+			_, _ = io.WriteString(w, "ok\n")
+			return nil
+		}}
+	}
+	return []route{probe("/healthz", func() bool { return true }), probe("/readyz", a.signer.Ready)}
+}
+
+func (rt *router) serve(c *conn, w http.ResponseWriter, r *http.Request) {
+	to, no := rt.find(w, r)
 	if no != nil {
-		return nil, no
-	}
-	ctx := r.Context()
-	if !e.public {
-		// Before the body, so that a stranger's is never parsed.
-		who, no := rt.api.door.check(r.Header.Get("Authorization"))
-		if no != nil {
-			return nil, no
+		writeRefusal(w, no)
+	} else if no = rt.call(c, to, w, r); no != nil {
+		if no.closes {
+			w.Header().Set("Connection", "close")
 		}
-		ctx = context.WithValue(ctx, admitted{}, who)
+		to.refuse(w, no)
 	}
-	reply, err := e.handler(rt.api, ctx, func(request any) error {
-		if no := e.bind(request.(proto.Message), w, r); no != nil {
+}
+
+func (rt *router) call(c *conn, to *route, w http.ResponseWriter, r *http.Request) *refusal {
+	p, no := rt.door.admit(c, to.authorization(r.Header), to.public)
+	if no != nil {
+		return no
+	}
+	defer p.close()
+	p.idempotencyKey = cmp.Or(r.Header.Get("Idempotency-Key"), r.Header.Get("X-Idempotency-Key"))
+	var body []byte
+	if !to.public {
+		if body, no = readBody(p, r); no != nil {
 			return rt.api.stamped(no)
 		}
-		return nil
-	}, nil)
-	if err != nil {
-		return nil, refusalOf(err)
 	}
-	return reply.(proto.Message), nil
+	return to.serve(p.into(r.Context()), w, r, body)
 }
 
-func (rt *router) find(w http.ResponseWriter, r *http.Request) (*endpoint, *refusal) {
+// readBody takes room for the whole body before it reads any.
+func readBody(p *pass, r *http.Request) ([]byte, *refusal) {
+	if r.ContentLength > pb.MaxRequestBytes {
+		return nil, tooLarge()
+	}
+	// One of unknown length gets room as it grows.
+	body, size := []byte(nil), cmp.Or(int(r.ContentLength)+1, freeBytes)
+	for ; len(body) <= pb.MaxRequestBytes; size = min(2*size, pb.MaxRequestBytes+1) {
+		if no := p.read(size - len(body)); no != nil {
+			return nil, no
+		}
+		for body = append(make([]byte, 0, size), body...); len(body) < size; {
+			n, err := r.Body.Read(body[len(body):size])
+			switch body = body[:len(body)+n]; {
+			case err == io.EOF && len(body) <= pb.MaxRequestBytes:
+				return body, nil
+			case err != nil && err != io.EOF:
+				return nil, errCutShort()
+			}
+		}
+	}
+	return nil, tooLarge()
+}
+
+func tooLarge() *refusal {
+	return invalid("body", "the limit is %d bytes, and that for a message is %d", pb.MaxRequestBytes, ident.MaxMessage).
+		withHTTP(http.StatusRequestEntityTooLarge)
+}
+
+// errCutShort is not invalid: the network may be why, and the same request may yet be signed.
+func errCutShort() *refusal {
+	return refuse(service.Retry, "the request was cut short, or took over "+readTimeout.String()+" to arrive")
+}
+
+func cutShort(err error) bool {
+	_, network := errors.AsType[*net.OpError](err)
+	return network || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+}
+
+func (rt *router) find(w http.ResponseWriter, r *http.Request) (*route, *refusal) {
 	var allowed []string
-	for i := range rt.endpoints {
-		e := &rt.endpoints[i]
-		if rest, found := strings.CutPrefix(r.URL.Path, e.path); !found || (e.field == "" && rest != "") {
+	for i := range rt.routes {
+		to := &rt.routes[i]
+		if rest, found := strings.CutPrefix(r.URL.Path, to.path); !found || (!to.prefix && rest != "") {
 			continue
 		}
-		if e.method == r.Method {
-			return e, nil
+		if to.method == r.Method || to.method == "" {
+			return to, nil
 		}
-		allowed = append(allowed, e.method)
+		allowed = append(allowed, to.method)
 	}
 	if allowed == nil {
 		return nil, invalid("path", "there is nothing at %.200q", r.URL.Path).withHTTP(http.StatusNotFound)
@@ -117,33 +196,21 @@ func (rt *router) find(w http.ResponseWriter, r *http.Request) (*endpoint, *refu
 	return nil, invalid("method", "this path takes %s", strings.Join(allowed, " or ")).withHTTP(http.StatusMethodNotAllowed)
 }
 
-func (rt *router) refuse(w http.ResponseWriter, no *refusal) {
+func writeRefusal(w http.ResponseWriter, no *refusal) {
 	switch no.http {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writeJSON(w, no.http, protojson.MarshalOptions{UseProtoNames: true}, no.body)
+	writeJSON(w, no.http, no.body)
 }
 
-func writeJSON(w http.ResponseWriter, status int, options protojson.MarshalOptions, reply proto.Message) {
-	// protojson varies its spacing from build to build, which would break scripts.
-	var body bytes.Buffer
-	text, err := options.Marshal(reply)
-	if err == nil {
-		body.Grow(len(text) + 1)
-		err = json.Compact(&body, text)
-	}
-	if err != nil {
-		status = http.StatusInternalServerError
-		body.WriteString(`{"code":"retry","message":"the reply could not be encoded"}`)
-	}
-	body.WriteByte('\n')
+var jsonType, noStore = []string{"application/json"}, []string{"no-store"}
+
+func writeJSON(w http.ResponseWriter, status int, reply proto.Message) {
 	header := w.Header()
-	header["Content-Type"] = []string{"application/json"}
-	header["Content-Length"] = []string{strconv.Itoa(body.Len())}
-	header["Cache-Control"] = []string{"no-store"}
+	header["Content-Type"], header["Cache-Control"] = jsonType, noStore
 	w.WriteHeader(status)
-	_, _ = w.Write(body.Bytes()) // the client has gone, and will ask again
+	_, _ = w.Write(append(appendJSON(make([]byte, 0, 384), reply), '\n')) // the client has gone, and will ask again
 }

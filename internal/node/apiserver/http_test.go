@@ -180,7 +180,20 @@ func TestBadInputNamesItsFieldAndSignsNothing(t *testing.T) {
 		{"key", `{"message":""}`},
 		{"key", `{"key":"abc","message":""}`},
 		{"key", `{"key":7,"message":""}`},
-		{"message", with(`"request_id":""`)},
+		{"message", `{"key":"` + r.key.String() + `"}`},
+		{"request_id", with(`"message":"","request_id":""`)},
+		{"request_id", with(`"message":"","request_id":null`)},
+		{"path", with(`"message":"","path":null`)},
+		{"path", with(`"message":"","path":""`)},
+		{"message", with(`"message":"0x` + r.key.String() + `"`)},
+		{"message", with(`"message":"0X` + strings.Repeat("0", 64) + `"`)},
+		{"message", with(`"message":"` + r.key.String() + `"`)},
+		{"message", with(`"message":"` + strings.Repeat("0", 63) + `1"`)},
+		{"message_hex", with(`"message_hex":"0x123"`)},
+		{"message_hex", with(`"message":"","message_hex":"00"`)},
+		{"label", with(`"message":"","label":"first"`)},
+		{"label", `{"message":"","label":"two` + "\n" + `lines"}`},
+		{"group", with(`"message":"","group":"g"`)},
 		{"message", with(`"message":null`)},
 		{"message", with(`"message":"not base64!"`)},
 		{"message", r.signBody(r.id("big"), make([]byte, ident.MaxMessage+1))},
@@ -252,7 +265,7 @@ func TestHealthAndStatus(t *testing.T) {
 	}
 	r.Unready.Store(true)
 	r.wantRefusal(r.get("/v1/stamp"), 503, service.Retry, "")
-	r.wantRefusal(r.sign("", nil), 503, service.Retry, "")
+	r.wantRefusal(r.do("POST", "/v1/sign", fmt.Sprintf(`{"key":"%s","message":""}`, r.key)), 503, service.Retry, "")
 	r.auth = ""
 	if healthy, ready := r.get("/healthz").status, r.get("/readyz").status; healthy != 200 || ready != 503 {
 		t.Errorf("not ready: healthz %d, readyz %d", healthy, ready)

@@ -7,6 +7,7 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
 )
 
 // keyRequest is a request about keys, which a client approves.
@@ -14,28 +15,32 @@ type keyRequest interface {
 	Digest(ident.ClusterID) ident.Digest
 }
 
-// askKeys authenticates the caller, approves the request and makes the call.
+// askKeys approves the request and makes the call.
 func askKeys[Request keyRequest, Reply any](ctx context.Context, a *api, r Request, tags []byte,
 	call func(context.Context, Request, service.Approval) (Reply, error),
 ) (Reply, error) {
 	var none Reply
-	who, no := a.door.admit(ctx)
-	if no != nil {
+	p := passOf(ctx)
+	if no := p.covers(func() credential.Subject { return credential.KeyCall(r.Digest(a.cluster.ID), tags) }); no != nil {
 		return none, no
 	}
-	consent := service.Approval{Client: who.client}
-	if no := a.approve(&consent.Tags, who, tags, r.Digest); no != nil {
+	consent := service.Approval{Client: p.client, Unproven: !p.proven}
+	if no := a.approve(&consent.Tags, p.caller, tags, r.Digest); no != nil {
 		return none, no
 	}
 	reply, err := call(ctx, r, consent)
 	if err != nil {
 		return none, refusalOf(err)
 	}
+	p.served()
 	return reply, nil
 }
 
 func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.CreateKeysResponse, error) {
 	request := service.CreateKeys{Group: pb.Group(r.Group), Labels: pb.Labels(r.Labels)}
+	if no := passOf(ctx).work(len(r.Labels) * itemCost); no != nil {
+		return nil, no
+	}
 	keys, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
 	return &pb.CreateKeysResponse{Keys: keysOf(keys...)}, err
 }
@@ -45,6 +50,9 @@ func (a *api) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 		return a.findKey(ctx, r)
 	}
 	request := service.ListKeys{Group: pb.Label(r.Group), Cursor: r.Cursor, Limit: int(r.Limit)}
+	if no := passOf(ctx).work(min(max(request.Limit, service.DefaultPage), service.MaxPage) * itemCost); no != nil {
+		return nil, no
+	}
 	page, err := askKeys(ctx, a, request, r.Tags, a.keys.List)
 	return &pb.ListKeysResponse{Keys: keysOf(page.Keys...), Next: page.Next}, err
 }
@@ -76,6 +84,9 @@ func (a *api) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 }
 
 func (a *api) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchKeysResponse, error) {
+	if no := passOf(ctx).work(len(r.Keys) * itemCost); no != nil {
+		return nil, no
+	}
 	var request service.VouchKeys
 	for i, key := range r.Keys {
 		id, err := ident.ParseKey(key.Id)

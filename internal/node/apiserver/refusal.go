@@ -34,6 +34,7 @@ var verdicts = map[service.Code]verdict{
 type refusal struct {
 	body *pb.Refusal
 	verdict
+	closes bool // the connection is not to be used again
 }
 
 func (r *refusal) Error() string { return r.body.Code + ": " + r.body.Message }
@@ -53,10 +54,21 @@ func (r *refusal) withHTTP(status int) *refusal {
 	return r
 }
 
+func (r *refusal) andClose() *refusal {
+	r.closes = true
+	return r
+}
+
+// within names the item of a list that an invalid field belongs to.
+func (r *refusal) within(item string) *refusal {
+	r.body.Field, r.body.Message = item+r.body.Field, item+r.body.Message
+	return r
+}
+
 func refuse(code service.Code, message string) *refusal {
 	// Protobuf cannot carry other text, and messages quote what callers sent.
 	message = strings.ToValidUTF8(message, "\ufffd")
-	return &refusal{&pb.Refusal{Code: string(code), Message: message}, verdicts[code]}
+	return &refusal{body: &pb.Refusal{Code: string(code), Message: message}, verdict: verdicts[code]}
 }
 
 func invalid(field, format string, args ...any) *refusal {

@@ -1,11 +1,18 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"slices"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"keelway.example/oncesig/internal/trust/credential"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -15,35 +22,27 @@ import (
 
 const whyStamps = "The stamp names the parties that remember the ID, so that a rolled-back or forked cluster cannot sign it twice."
 
+// findsAtOnce bounds the questions to the parties for the labels of one batch.
+const findsAtOnce = 64
+
 func (a *api) Sign(ctx context.Context, r *pb.SignRequest) (*pb.SignResponse, error) {
-	who, no := a.door.admit(ctx)
-	if no != nil {
-		return nil, no
-	}
-	if r.Message == nil {
-		return nil, a.stamped(invalid("message", `missing; to sign the empty message, send ""`))
-	}
-	id := r.RequestId
-	if id == "" && who.approver != nil {
-		stamp := a.stamp()
-		if stamp == "" {
-			return nil, refuse(service.Retry, noStampOpen)
-		}
-		id = stamp + "." + strings.ToLower(rand.Text())
-	}
-	call, no := a.await(ctx, who, &pb.Call{Key: r.Key, Path: r.Path, RequestId: id, Message: r.Message, Tags: r.Tags})
+	p := passOf(ctx)
+	in, no := a.callOf(ctx, r, p.idempotencyKey)
 	if no != nil {
 		return nil, a.stamped(no)
 	}
-	return &pb.SignResponse{RequestId: id, Signature: call.Signature[:], Stamp: a.stamp()}, nil
+	call, no := a.serveOne(ctx, in)
+	if no != nil {
+		return nil, a.stamped(no)
+	}
+	return &pb.SignResponse{RequestId: in.RequestId, Signature: call.Signature[:], Stamp: a.stamp(), Key: call.Key.String()}, nil
 }
 
 func (a *api) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupResponse, error) {
-	who, no := a.door.admit(ctx)
-	if no != nil {
+	if no := passOf(ctx).work(lookupWeight); no != nil {
 		return nil, no
 	}
-	call, no := a.await(ctx, who, &pb.Call{RequestId: r.RequestId, Tags: r.Tags, Lookup: true})
+	call, no := a.serveOne(ctx, &pb.Call{RequestId: r.RequestId, Tags: r.Tags, Lookup: true})
 	if no != nil {
 		return nil, a.stamped(no)
 	}
@@ -53,36 +52,149 @@ func (a *api) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupRespon
 	}, nil
 }
 
+func (a *api) SignBatch(ctx context.Context, r *pb.SignBatchRequest) (*pb.SignBatchResponse, error) {
+	p, n := passOf(ctx), len(r.Requests)
+	if n == 0 {
+		return nil, a.stamped(invalid("requests", "one call takes 1 to %d", maxItems))
+	}
+	if p.idempotencyKey != "" && slices.ContainsFunc(r.Requests, func(r *pb.SignRequest) bool { return r.RequestId == "" }) {
+		return nil, a.stamped(invalid("requests", "Idempotency-Key cannot stand for a batch; give each request its own request_id"))
+	}
+	if no := p.work(n * itemCost); no != nil {
+		return nil, a.stamped(no)
+	}
+	ins, refusals := make([]*pb.Call, n), make([]*refusal, n)
+	var finding errgroup.Group
+	finding.SetLimit(findsAtOnce)
+	for i, request := range r.Requests {
+		read := func() error {
+			ins[i], refusals[i] = a.callOf(ctx, request, "")
+			return nil
+		}
+		if request.Label != "" && !p.labels.has(request) {
+			finding.Go(read)
+		} else {
+			_ = read()
+		}
+	}
+	_ = finding.Wait() // each has its own refusal
+	calls, no := a.serve(ctx, ins, refusals)
+	if no != nil {
+		return nil, a.stamped(no)
+	}
+	reply := &pb.SignBatchResponse{Results: make([]*pb.SignResult, n), Stamp: a.stamp()}
+	for i := range n {
+		reply.Results[i] = &pb.SignResult{RequestId: ins[i].RequestId}
+		if refusals[i] != nil {
+			reply.Results[i].Refusal = refusals[i].body
+		} else {
+			reply.Results[i].Signature, reply.Results[i].Key = calls[i].Signature[:], calls[i].Key.String()
+		}
+	}
+	return reply, nil
+}
+
+// callOf puts a request in the form that a stream takes. It returns a call even
+// with a refusal, since a credential covers all the calls of a batch.
+func (a *api) callOf(ctx context.Context, r *pb.SignRequest, idempotencyKey string) (*pb.Call, *refusal) {
+	in := &pb.Call{Key: r.Key, Path: r.Path, RequestId: cmp.Or(r.RequestId, strings.Trim(idempotencyKey, `"`)), Message: r.Message, Tags: r.Tags}
+	switch {
+	case r.Message != nil && r.MessageHex != nil:
+		return in, invalid("message_hex", "give this or message, not both")
+	case r.MessageHex != nil:
+		var err error
+		if in.Message, err = hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.Join(strings.Fields(*r.MessageHex), "")), "0x")); err != nil {
+			return in, invalid("message_hex", "must be pairs of hex digits, with or without 0x")
+		}
+	case r.Message == nil:
+		return in, invalid("message", `missing; to sign the empty message, send ""`)
+	}
+	switch {
+	case r.Label != "" && r.Key != "":
+		return in, invalid("label", "give this or key, not both")
+	case r.Label != "":
+		key, no := a.labelled(ctx, r.Group, r.Label)
+		if no != nil {
+			return in, no
+		}
+		in.Key = key.String()
+	case r.Group != "":
+		return in, invalid("group", "goes only with label")
+	}
+	if in.RequestId == "" && passOf(ctx).approver != nil {
+		stamp := a.stamp()
+		if stamp == "" {
+			return in, refuse(service.Retry, noStampOpen)
+		}
+		in.RequestId = stamp + "." + strings.ToLower(rand.Text())
+	}
+	return in, nil
+}
+
 func (a *api) stamped(r *refusal) *refusal {
 	r.body.Stamp = a.stamp()
 	return r
 }
 
-// waiter is the caller of a single call.
-type waiter chan struct{}
+// waiter is the caller of some calls that are answered together.
+type waiter struct {
+	left atomic.Int32
+	done chan struct{}
+}
 
-func (w waiter) Answer(*service.Call) { close(w) }
+func (w *waiter) Answer(*service.Call) {
+	if w.left.Add(-1) == 0 {
+		close(w.done)
+	}
+}
 
-// await submits one call and waits for its answer.
-func (a *api) await(ctx context.Context, who *caller, in *pb.Call) (*service.Call, *refusal) {
-	answered := make(waiter)
-	call := &service.Call{Caller: answered}
-	if no := a.prepare(call, who, in); no != nil {
+func (a *api) serveOne(ctx context.Context, in *pb.Call) (*service.Call, *refusal) {
+	var refusals [1]*refusal
+	calls, no := a.serve(ctx, []*pb.Call{in}, refusals[:])
+	if no = cmp.Or(no, refusals[0]); no != nil {
 		return nil, no
 	}
-	a.signer.Submit([]*service.Call{call})
-	var no *refusal
-	select {
-	case <-answered:
-		if call.Refusal == nil {
-			return call, nil
-		}
-		no = refusalOf(call.Refusal)
-	case <-ctx.Done():
-		no = refusalOf(ctx.Err())
+	return &calls[0], nil
+}
+
+// serve submits the calls that have no refusal yet, and waits. Each then has a
+// signature or a refusal, unless all are refused at once.
+func (a *api) serve(ctx context.Context, ins []*pb.Call, refusals []*refusal) ([]service.Call, *refusal) {
+	p := passOf(ctx)
+	if no := p.covers(func() credential.Subject { return credential.Calls(ins...) }); no != nil {
+		return nil, no
 	}
-	no.body.RequestId = in.RequestId
-	return nil, no
+	w := &waiter{done: make(chan struct{})}
+	calls, taken := make([]service.Call, len(ins)), make([]*service.Call, 0, len(ins))
+	for i, in := range ins {
+		if refusals[i] == nil {
+			refusals[i] = a.prepare(&calls[i], p.caller, in)
+		}
+		if refusals[i] == nil {
+			calls[i].Caller, calls[i].Unproven, taken = w, !p.proven, append(taken, &calls[i])
+		}
+	}
+	if len(taken) == 0 {
+		return calls, nil
+	}
+	w.left.Store(int32(len(taken)))
+	a.signer.Submit(taken)
+	select {
+	case <-w.done:
+	case <-ctx.Done():
+		return nil, refusalOf(ctx.Err())
+	}
+	for i := range calls {
+		switch {
+		case refusals[i] != nil:
+		case calls[i].Refusal == nil:
+			p.served()
+		default:
+			refusals[i] = refusalOf(calls[i].Refusal)
+			refusals[i].body.RequestId = ins[i].RequestId
+		}
+	}
+	return calls, nil
 }
 
 // prepare checks a request and fills in its call.
@@ -152,7 +264,7 @@ func (a *api) refuseID(in *pb.Call, err error) *refusal {
 func (a *api) approve(tags *ident.Tags, who *caller, sent []byte, digest func(ident.ClusterID) ident.Digest) *refusal {
 	const size = len(ident.Tag{})
 	switch {
-	case who.observer:
+	case who.approver == nil && who.key == nil:
 		return refuse(service.Denied, "this coordinator holds no client key, so its token opens only stamp and status; use your own client key, or a gateway")
 	case who.approver != nil && len(sent) != 0:
 		return invalid("tags", "omit them with a bearer token")

@@ -2,15 +2,15 @@ package apiserver
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/peer"
-
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
 )
 
 // Bounds on one stream.
@@ -20,6 +20,8 @@ const (
 	// burstTicks is how long a full stream holds its client back. A longer crowd is
 	// an overload, whose calls would wait unseen and unbounded on the client's side.
 	burstTicks = int(100 * time.Millisecond / tick)
+	// refusedCost is what a call that found no room holds until it has been told so.
+	refusedCost = 128
 	// maxStuckTicks is how long a client may leave answers unread.
 	maxStuckTicks = int(readTimeout / tick)
 )
@@ -31,12 +33,13 @@ var errCrowded = refuse(service.Retry, "too many calls on this stream are unansw
 // stream is one SignStream. Its reader submits calls, the coordinator's step
 // queues their answers, and its writer sends whatever has gathered.
 type stream struct {
-	api  *api
-	who  *caller
-	wire pb.Signer_SignStreamServer
-	end  context.CancelCauseFunc
-	wake chan struct{} // for the writer
-	room chan struct{} // for the reader
+	api    *api
+	pass   *pass
+	proofs *credential.Stream // nil for the bearer of a token
+	wire   pb.Signer_SignStreamServer
+	end    context.CancelCauseFunc
+	wake   chan struct{} // for the writer
+	room   chan struct{} // for the reader
 
 	mu        sync.Mutex
 	answered  []*service.Call
@@ -49,29 +52,34 @@ type stream struct {
 	sending   bool
 	quiet     int   // ticks since the writer last took a batch
 	crowded   int   // ticks for which it has been at least half full
+	starved   int   // ticks since a batch was read, if part of one has come
 	last      error // why the stream ends once nothing is owed
 }
 
 func (a *api) SignStream(wire pb.Signer_SignStreamServer) error {
-	who, no := a.door.admit(wire.Context())
-	if no != nil {
+	p := passOf(wire.Context())
+	if no := p.covers(func() credential.Subject { return credential.SignStream }); no != nil {
 		return no
 	}
-	ctx, end := context.WithCancelCause(wire.Context())
-	defer end(nil)
-	s := &stream{api: a, who: who, wire: wire, end: end, wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
-	from, _ := peer.FromContext(ctx)
-	conn := from.Addr.String()
-	if no := a.streams.add(s, conn); no != nil {
+	s := &stream{api: a, pass: p, wire: wire, end: p.end, wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	if no := a.streams.add(s); no != nil {
 		return no
 	}
-	defer a.streams.remove(s, conn)
-	// Only returning from here unblocks a Recv or a Send, so neither runs here.
-	signal(s.wake)
-	go func() { s.finish(s.read(ctx)) }()
-	go func() { end(s.write(ctx)) }()
-	<-ctx.Done()
-	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+	defer a.streams.remove(s)
+	now := a.news()
+	greeting := &pb.AnswerBatch{Stamp: now.stamp, Ready: now.ready, Coordinator: a.identity.Number}
+	if p.key != nil {
+		greeting.Challenge = []byte(rand.Text())
+		s.proofs = credential.NewStream(a.cluster.ID, p.key, greeting.Challenge)
+	}
+	s.mu.Lock()
+	s.told = now
+	s.mu.Unlock()
+	if err := wire.Send(greeting); err != nil {
+		return err
+	}
+	go func() { s.finish(s.read(wire.Context())) }()
+	if err := s.write(wire.Context()); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
@@ -91,14 +99,21 @@ func (s *stream) read(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		proven, no := s.vouch(batch)
+		if no != nil {
+			return no
+		}
 		room, err := s.awaitRoom(ctx)
 		if err != nil {
 			return err
 		}
 		var rejected []*pb.Answer
 		size, taken := 0, batch.Calls
-		if !room {
+		if !room || s.pass.work(batchCost(batch.Calls)) != nil {
 			taken = nil
+			if no := s.pass.read(len(batch.Calls) * refusedCost); no != nil {
+				return no
+			}
 			for _, in := range batch.Calls {
 				rejected = append(rejected, &pb.Answer{Ref: in.Ref, Refusal: errCrowded.body})
 			}
@@ -106,11 +121,12 @@ func (s *stream) read(ctx context.Context) error {
 		slab := make([]service.Call, len(taken))
 		for i, in := range taken {
 			call := &slab[i]
-			if no := s.api.prepare(call, s.who, in); no != nil {
+			if no := s.api.prepare(call, s.pass.caller, in); no != nil {
+				s.pass.work(-weightOf(in.Lookup, in.Message))
 				rejected = append(rejected, &pb.Answer{Ref: in.Ref, Refusal: no.body})
 				continue
 			}
-			call.Caller = s
+			call.Caller, call.Unproven = s, !proven
 			size += weight(call)
 			calls = append(calls, call)
 		}
@@ -125,6 +141,22 @@ func (s *stream) read(ctx context.Context) error {
 		calls = calls[:0]
 	}
 }
+
+// vouch reports whether a batch is known to come from the stream's caller.
+func (s *stream) vouch(batch *pb.CallBatch) (proven bool, _ *refusal) {
+	switch {
+	case s.pass.revoked.Load():
+		return false, errRevoked()
+	case s.proofs == nil:
+	case len(batch.Proof) == 0:
+		return false, nil
+	case !s.proofs.Check(batch.Calls, batch.Proof):
+		return false, unauthenticated("the batch's proof is wrong")
+	}
+	return true, s.pass.promote()
+}
+
+func errRevoked() *refusal { return unauthenticated("the bearer token has been replaced") }
 
 // pace is when a client does best to send, in microseconds on its own clock.
 type pace struct {
@@ -166,11 +198,21 @@ func (s *stream) awaitRoom(ctx context.Context) (bool, error) {
 const lookupWeight = 16 << 10
 
 // weight is what a call counts against maxOwedBytes.
-func weight(call *service.Call) int {
-	if call.Lookup {
+func weight(call *service.Call) int { return weightOf(call.Lookup, call.Message) }
+
+func weightOf(lookup bool, message []byte) int {
+	if lookup {
 		return lookupWeight
 	}
-	return len(call.Message)
+	return len(message)
+}
+
+// batchCost is what calls hold until their answers are sent.
+func batchCost(calls []*pb.Call) (cost int) {
+	for _, in := range calls {
+		cost += itemCost + weightOf(in.Lookup, in.Message)
+	}
+	return cost
 }
 
 // owe records a batch as taken up, unless the stream is ending.
@@ -183,6 +225,7 @@ func (s *stream) owe(batch *pb.CallBatch, size int, rejected []*pb.Answer) error
 	if s.owedCalls == 0 && !s.sending {
 		s.quiet = 0
 	}
+	s.starved = 0
 	s.owedCalls += len(batch.Calls)
 	s.owedBytes += size
 	s.heartbeat = s.heartbeat || batch.Heartbeat
@@ -228,7 +271,16 @@ func (s *stream) tick(now news) {
 	} else if s.crowded > burstTicks {
 		signal(s.room)
 	}
+	// A batch is seldom on its way at a tick, so this is asked once a second.
+	if s.starved++; s.starved%int(time.Second/tick) == 0 && (s.owedCalls > 0 || s.pass.unread() == 0) {
+		s.starved = 0
+	}
 	switch {
+	case s.starved > maxStuckTicks:
+		s.end(errCutShort())
+	case s.last == nil && s.pass.revoked.Load():
+		s.last = errRevoked()
+		signal(s.wake)
 	case s.sending && s.quiet > maxStuckTicks:
 		s.end(refuse(service.Retry, "this stream's answers were left unread for too long"))
 	case s.told != now, s.heartbeat && s.owedCalls > 0 && s.quiet > 1:
@@ -246,6 +298,10 @@ func (s *stream) write(ctx context.Context) error {
 		}
 		now := s.api.news()
 		s.mu.Lock()
+		if last := s.last; last != nil && s.owedCalls == 0 {
+			s.mu.Unlock()
+			return last
+		}
 		answered, s.answered = s.answered, answered[:0]
 		rejected, pace := s.rejected, s.pace
 		s.rejected, s.told, s.sending, s.quiet = nil, now, true, 0
@@ -254,7 +310,7 @@ func (s *stream) write(ctx context.Context) error {
 		if err := s.send(now, pace, rejected, answered); err != nil {
 			return err
 		}
-		if err := s.settle(len(rejected), answered); err != nil {
+		if err := s.settle(rejected, answered); err != nil {
 			return err
 		}
 		clear(answered)
@@ -297,15 +353,24 @@ func fillAnswer(answer *pb.Answer, call *service.Call) {
 }
 
 // settle records answers as sent, and returns the stream's end if they were the last.
-func (s *stream) settle(rejected int, answered []*service.Call) error {
-	size := 0
+func (s *stream) settle(rejected []*pb.Answer, answered []*service.Call) error {
+	size, crowded := 0, 0
 	for _, call := range answered {
-		size += weight(call)
+		if size += weight(call); call.Refusal == nil {
+			s.pass.served()
+		}
 	}
+	for _, answer := range rejected {
+		if answer.Refusal == errCrowded.body {
+			crowded++
+		}
+	}
+	s.pass.read(-crowded * refusedCost)
+	s.pass.work(-size - (len(answered)+len(rejected)-crowded)*itemCost)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sending = false
-	s.owedCalls -= rejected + len(answered)
+	s.owedCalls -= len(rejected) + len(answered)
 	s.owedBytes -= size
 	signal(s.room)
 	if s.owedCalls == 0 {

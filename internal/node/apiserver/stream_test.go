@@ -5,7 +5,7 @@ import "testing"
 func TestOnlyAStreamThatIsNotReadIsEnded(t *testing.T) {
 	for _, stuck := range []bool{false, true} {
 		ended := 0
-		s := &stream{sending: stuck, end: func(error) { ended++ }}
+		s := &stream{pass: &pass{identity: identity{caller: nobody}}, sending: stuck, end: func(error) { ended++ }}
 		for range maxStuckTicks + 1 {
 			s.tick(news{})
 		}

@@ -9,10 +9,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-const (
-	tick              = pb.Heartbeat / 2
-	maxStreamsPerConn = 16
-)
+const tick = pb.Heartbeat / 2
 
 // news is what a stream tells its client unasked.
 type news struct {
@@ -27,35 +24,27 @@ type streams struct {
 
 	mu       sync.Mutex
 	open     map[*stream]struct{}
-	perConn  map[string]int
 	draining bool
 }
 
 func newStreams(news func() news) *streams {
-	return &streams{news: news, open: map[*stream]struct{}{}, perConn: map[string]int{}}
+	return &streams{news: news, open: map[*stream]struct{}{}}
 }
 
-func (set *streams) add(s *stream, conn string) *refusal {
+func (set *streams) add(s *stream) *refusal {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	switch {
-	case set.draining:
+	if set.draining {
 		return refuse(service.Retry, stopping)
-	case set.perConn[conn] == maxStreamsPerConn:
-		return invalid("stream", "a connection carries at most %d at once", maxStreamsPerConn)
 	}
 	set.open[s] = struct{}{}
-	set.perConn[conn]++
 	return nil
 }
 
-func (set *streams) remove(s *stream, conn string) {
+func (set *streams) remove(s *stream) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	delete(set.open, s)
-	if set.perConn[conn]--; set.perConn[conn] == 0 {
-		delete(set.perConn, conn)
-	}
 }
 
 // watch ticks every stream until ctx ends.

@@ -72,6 +72,22 @@ type Coordinator struct {
 	// requests for callers that present the token in TokenFile.
 	Client    string `toml:"client,omitempty"`
 	TokenFile string `toml:"token_file,omitempty"`
+	// Gateways are further such pairs.
+	Gateways []Gateway `toml:"gateway,omitempty"`
+}
+
+// Gateway is a client's secret file, and the file of the tokens that may use it.
+type Gateway struct {
+	Client    string `toml:"client"`
+	TokenFile string `toml:"token_file"`
+}
+
+// AllGateways includes the coordinator's own pair, whose Client may be empty.
+func (c *Coordinator) AllGateways() []Gateway {
+	if c.TokenFile == "" {
+		return c.Gateways
+	}
+	return append([]Gateway{{c.Client, c.TokenFile}}, c.Gateways...)
 }
 
 // File is the configuration of either kind of node.
@@ -85,7 +101,11 @@ func (n *Node) paths() []*string { return []*string{&n.Manifest, &n.Secret} }
 func (p *Party) paths() []*string { return append(p.Node.paths(), &p.Policy, &p.DataDir) }
 
 func (c *Coordinator) paths() []*string {
-	return append(c.Node.paths(), &c.TLSCert, &c.TLSKey, &c.Client, &c.TokenFile)
+	paths := append(c.Node.paths(), &c.TLSCert, &c.TLSKey, &c.Client, &c.TokenFile)
+	for i := range c.Gateways {
+		paths = append(paths, &c.Gateways[i].Client, &c.Gateways[i].TokenFile)
+	}
+	return paths
 }
 
 func (n *Node) check() error {
@@ -130,6 +150,9 @@ func (c *Coordinator) check() error {
 	}
 	if c.Client != "" && c.TokenFile == "" {
 		errs = append(errs, errors.New("client needs token_file, or anyone who can connect could sign"))
+	}
+	for _, g := range c.Gateways {
+		errs = append(errs, required("gateway.client", g.Client), required("gateway.token_file", g.TokenFile))
 	}
 	return errors.Join(errs...)
 }

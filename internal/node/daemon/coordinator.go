@@ -2,13 +2,8 @@ package daemon
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
-	"log/slog"
-	"os"
-	"strings"
 	"sync"
-	"sync/atomic"
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/host/console"
@@ -22,27 +17,36 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-const (
-	coordinatorMemory = 512 << 20
-	minToken          = 16
-)
-
 // RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way.
 func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	if err := console.ShowTracebacks(); err != nil {
 		return err
 	}
-	tuneRuntime(ctx, &cfg.Node, coordinatorRole)
+	limits, err := coordinatorLimits(&cfg.Node)
+	if err != nil {
+		return err
+	}
+	role := coordinatorRole
+	role.memory = config.Size(limits.Memory)
+	tuneRuntime(ctx, &cfg.Node, role)
+	go boundGarbage(ctx, role.gcPercent)
 	log := newLogger(&cfg.Node)
 	api, err := loadCoordinator(cfg)
 	if err != nil {
 		return err
 	}
-	var watchers []*watcher
+	api.Limits = limits
+	gateways, err := loadGateways(cfg, log)
+	if err != nil {
+		return err
+	}
+	watchers := gateways.watchers()
 	if cfg.TLSCert != "" {
-		if api.TLS, watchers, err = loadCertificate(cfg, log); err != nil {
+		certificate, err := loadCertificate(cfg, log)
+		if err != nil {
 			return err
 		}
+		api.TLS, watchers = certificate.config(), append(watchers, certificate.files...)
 	}
 	credentials, err := transport.NewCredentials(api.Secret)
 	if err != nil {
@@ -68,6 +72,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 
 	api.Signer, api.Keys, api.Log = timedSigner{r, latency}, r.Keys(), log
 	server := apiserver.New(api)
+	gateways.serve(server.SetBearers)
 	ctx, cancel := context.WithCancel(ctx)
 	var serveErr error
 	var running sync.WaitGroup
@@ -77,7 +82,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	})
 	running.Go(func() { r.Tend(ctx) })
 	log.Info("coordinator started", "version", status.Version, "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,
-		"holds_client_key", api.Client != nil, "manifest_revision", api.Manifest.Revision)
+		"holds_client_key", gateways.holdClient(), "memory", limits.Memory, "max_connections", limits.Connections, "manifest_revision", api.Manifest.Revision)
 
 	watch(ctx, log, watchers...)
 	r.Drain()
@@ -101,51 +106,5 @@ func loadCoordinator(cfg *config.Coordinator) (api apiserver.Config, err error) 
 	if err := api.Secret.Check(api.Manifest); err != nil {
 		return api, fmt.Errorf("%s: %w", cfg.Secret, err)
 	}
-	if cfg.Client != "" {
-		if api.Client, err = secret.LoadClient(cfg.Client); err != nil {
-			return api, err
-		}
-	}
-	if cfg.TokenFile != "" {
-		api.Token, err = LoadToken(cfg.TokenFile)
-	}
-	return api, err
-}
-
-// LoadToken reads the bearer token of the public API.
-func LoadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	token := strings.TrimSpace(strings.TrimPrefix(string(text), "\uFEFF"))
-	if len(token) < minToken || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return "", fmt.Errorf("%s: a token is one word of %d or more ASCII characters; try `openssl rand -hex 32`", path, minToken)
-	}
-	return token, nil
-}
-
-// loadCertificate also returns watchers that take up a renewed certificate.
-func loadCertificate(cfg *config.Coordinator, log *slog.Logger) (*tls.Config, []*watcher, error) {
-	var current atomic.Pointer[tls.Certificate]
-	files := []*watcher{{path: cfg.TLSCert}, {path: cfg.TLSKey}}
-	load := func([]byte) error {
-		pair, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
-		if err != nil {
-			return fmt.Errorf("tls_cert and tls_key: %w", err)
-		}
-		if old := current.Swap(&pair); old != nil && !old.Leaf.Equal(pair.Leaf) {
-			log.Info("reloaded the certificate", "expires", pair.Leaf.NotAfter)
-		}
-		// The two files change one after the other, and only the second makes a pair.
-		for _, w := range files {
-			w.refused.Store(false)
-		}
-		return nil
-	}
-	files[0].apply, files[1].apply = load, load
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil },
-	}, files, load(nil)
+	return api, nil
 }

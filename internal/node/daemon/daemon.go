@@ -46,7 +46,7 @@ var (
 	// No timer of its own is urgent, and it keeps threads beside its curve work for the disk and the network.
 	partyRole = role{memory: partyMemory, gcPercent: 100, timerSlack: time.Millisecond, threads: 3}
 	// A coordinator's timer starts each batch, and its API makes much garbage.
-	coordinatorRole = role{memory: coordinatorMemory, gcPercent: 400, timerSlack: 300 * time.Microsecond, threads: 1}
+	coordinatorRole = role{gcPercent: 400, timerSlack: 300 * time.Microsecond, threads: 1}
 )
 
 // defaultCores is more than one cell can use. Each further one only gives the

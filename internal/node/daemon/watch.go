@@ -19,6 +19,7 @@ const watchInterval = 250 * time.Millisecond
 type watcher struct {
 	path  string
 	apply func(text []byte) error
+	gone  func() // if set, it is told when the file cannot be read
 
 	seen    os.FileInfo
 	text    []byte
@@ -38,7 +39,7 @@ func watch(ctx context.Context, log *slog.Logger, watchers ...*watcher) {
 			if changed, err := w.check(); changed {
 				w.refused.Store(err != nil)
 				if err != nil {
-					log.Error("cannot reload; the previous version stays in force", "file", w.path, "cause", err)
+					log.Error("cannot reload; the previous version stays in force, unless it is a token", "file", w.path, "cause", err)
 				}
 			}
 		}
@@ -55,7 +56,9 @@ func (w *watcher) check() (changed bool, err error) {
 	text, err := os.ReadFile(w.path)
 	if err != nil {
 		changed = w.text != nil || !w.refused.Load()
-		w.seen, w.text = nil, nil
+		if w.seen, w.text = nil, nil; changed && w.gone != nil {
+			w.gone()
+		}
 		return changed, err
 	}
 	if w.seen = info; w.text != nil && bytes.Equal(text, w.text) {

@@ -18,7 +18,9 @@ const expiryNotice = 14 * 24 * time.Hour
 
 func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	m := e.manifest(cfg.Manifest)
-	e.gateway(cfg)
+	for _, g := range cfg.AllGateways() {
+		e.gateway(g)
+	}
 	if cfg.TLSCert != "" {
 		e.certificate(cfg)
 	}
@@ -53,7 +55,7 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	e.links(ctx, m, self, cfg.Routes, selves...)
 }
 
-func (e *exam) gateway(cfg *config.Coordinator) {
+func (e *exam) gateway(cfg config.Gateway) {
 	if cfg.Client != "" {
 		if client, err := secret.LoadClient(cfg.Client); err != nil {
 			e.fail("client", err)
@@ -61,10 +63,7 @@ func (e *exam) gateway(cfg *config.Coordinator) {
 			e.add(OK, "client", fmt.Sprintf("it approves requests as client %v", client.ID()), "")
 		}
 	}
-	if cfg.TokenFile == "" {
-		return
-	}
-	if _, err := daemon.LoadToken(cfg.TokenFile); !e.check("token", err, "well formed") {
+	if _, err := daemon.LoadTokens(cfg.TokenFile); !e.check("token", err, "well formed") {
 		return
 	}
 	if info, err := os.Stat(cfg.TokenFile); err == nil && info.Mode().Perm()&0o007 != 0 {

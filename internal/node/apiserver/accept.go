@@ -1,0 +1,162 @@
+package apiserver
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/host/console"
+)
+
+// http2Start is how the HTTP/2 preface begins. No HTTP/1 method does.
+const http2Start = "PRI "
+
+const (
+	acceptPause = 50 * time.Millisecond
+	// readBuffer holds a usual request. Longer ones are read past it.
+	readBuffer = 2 << 10
+)
+
+func (s *Server) accept(l net.Listener) error {
+	for {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			if c := s.door.enter(socket); c != nil {
+				s.serving.Go(func() { s.route(c) })
+			} else {
+				_ = socket.Close() // even a refusal would need room
+			}
+		case s.closing.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// The machine's running out of descriptors passes; it must not end the server.
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+// route hands a connection to the server for its protocol.
+func (s *Server) route(c *conn) {
+	defer console.EndOnPanic()
+	dropWhenSilent(c.socket)
+	w := &wire{Conn: c.socket, door: s.door, conn: c}
+	mixed := false
+	if s.tls != nil {
+		// gRPC clients offer h2 alone. Whoever offers HTTP/1.1 too may send JSON over either.
+		w.Conn = tls.Server(c.socket, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) { //nolint:gosec // s.tls has the settings
+			mixed = slices.Contains(hello.SupportedProtos, "http/1.1")
+			return s.tls, nil
+		}})
+	}
+	w.limit = io.LimitedReader{R: w.Conn, N: unlimited}
+	w.in = bufio.NewReaderSize(&w.limit, readBuffer)
+	start, err := s.await(w, len(http2Start), readTimeout)
+	switch {
+	case err != nil:
+		s.door.leave(c)
+	case string(start) != http2Start:
+		s.door.discount(c)
+		s.serveHTTP1(w)
+	case mixed:
+		s.toMixed.give(w)
+	default:
+		s.toGRPC.give(newMeter(w, c))
+	}
+}
+
+// await waits for a connection's next bytes, unless the server is stopping.
+func (s *Server) await(w *wire, n int, patience time.Duration) ([]byte, error) {
+	s.idle.add(w)
+	defer s.idle.remove(w)
+	_ = w.SetDeadline(time.Now().Add(patience))
+	if err := s.closing.Err(); err != nil {
+		return nil, err
+	}
+	return w.in.Peek(n)
+}
+
+const unlimited = 1<<63 - 1
+
+// wire is a connection after TLS, with a small buffer.
+type wire struct {
+	net.Conn
+	door  *door
+	conn  *conn
+	limit io.LimitedReader
+	in    *bufio.Reader
+}
+
+func (w *wire) Read(p []byte) (int, error) { return w.in.Read(p) }
+
+func (w *wire) Close() error {
+	defer w.door.leave(w.conn)
+	return w.Conn.Close()
+}
+
+// idlers are the connections that wait for a request, which a shutdown must wake.
+type idlers struct {
+	mu  sync.Mutex
+	set map[*wire]struct{}
+}
+
+func (i *idlers) add(w *wire) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.set[w] = struct{}{}
+}
+
+func (i *idlers) remove(w *wire) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	delete(i.set, w)
+}
+
+func (i *idlers) wake() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for w := range i.set {
+		_ = w.SetDeadline(time.Now())
+	}
+}
+
+// handoff is a net.Listener fed by route.
+type handoff struct {
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func newHandoff() *handoff { return &handoff{conns: make(chan net.Conn), closed: make(chan struct{})} }
+
+func (h *handoff) give(c net.Conn) {
+	_ = c.SetDeadline(time.Time{})
+	select {
+	case h.conns <- c:
+	case <-h.closed:
+		_ = c.Close()
+	}
+}
+
+func (h *handoff) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handoff) Close() error {
+	h.once.Do(func() { close(h.closed) })
+	return nil
+}
+
+func (*handoff) Addr() net.Addr { return &net.TCPAddr{} }

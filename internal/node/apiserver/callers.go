@@ -1,0 +1,160 @@
+package apiserver
+
+import (
+	"crypto/ecdh"
+	"crypto/sha256"
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/credential"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// maxStrangers bounds the cache of clients that the parties have not accepted.
+const maxStrangers = 1 << 14
+
+// Bearer is a token, and whose it is.
+type Bearer struct {
+	Token string
+	// Client makes this coordinator a gateway, which approves in that client's name
+	// whatever the bearer asks. Without it the token opens only stamp and status.
+	Client *secret.Client
+}
+
+// caller is who a call comes from: the bearer of a token, or the holder of a client key.
+type caller struct {
+	client   ident.Client
+	key      *approval.Key      // shared with the holder of a client key
+	approver *approval.Approver // for the bearer of a gateway's token
+	labels   labels
+
+	// accepted means that it has a share of its own. For a client key, that takes a
+	// call which the parties have served.
+	accepted atomic.Bool
+	revoked  atomic.Bool // its token has been replaced
+}
+
+// nobody makes the calls that need no Authorization header.
+var nobody = new(caller)
+
+func (c *caller) share(proven bool) ident.Client {
+	if proven && c.accepted.Load() {
+		return c.client
+	}
+	return admit.Strangers
+}
+
+// identity is what an Authorization header shows.
+type identity struct {
+	*caller
+	subject *credential.Subject // the one call that it is good for, or nil for any
+	proven  bool                // it is not a replay
+}
+
+// callers checks Authorization headers. It looks tokens up by their hashes, so
+// its timing says nothing of one.
+type callers struct {
+	manifest *manifest.Manifest
+	cluster  ident.ClusterID
+	number   uint16
+	own      *ecdh.PrivateKey
+	ledger   credential.Ledger
+
+	mu        sync.RWMutex
+	bearers   map[ident.Digest]*caller
+	clients   map[secret.ClientKey]*caller
+	newcomers int // since strangers were last forgotten
+}
+
+func newCallers(cfg Config) *callers {
+	return &callers{
+		manifest: cfg.Manifest, cluster: cfg.Manifest.Cluster().ID, number: cfg.Secret.Number, own: cfg.Secret.Approval(),
+		clients: map[secret.ClientKey]*caller{},
+	}
+}
+
+func (cs *callers) setBearers(bearers []Bearer) {
+	next := map[ident.Digest]*caller{}
+	for _, b := range bearers {
+		who := new(caller)
+		if b.Client != nil {
+			who.client, who.approver = b.Client.ID(), approval.NewApprover(b.Client, cs.manifest)
+			who.accepted.Store(true)
+		}
+		if token := strings.TrimSpace(b.Token); token != "" {
+			next[sha256.Sum256([]byte(token))] = who
+		}
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for sum, old := range cs.bearers {
+		if now := next[sum]; now != nil && now.client == old.client {
+			next[sum] = old
+		} else {
+			old.revoked.Store(true)
+		}
+	}
+	cs.bearers = next
+}
+
+func (cs *callers) identify(header string) (identity, *refusal) {
+	scheme, proof, _ := strings.Cut(strings.TrimSpace(header), " ")
+	if proof = strings.TrimSpace(proof); strings.EqualFold(scheme, credential.Scheme) {
+		return cs.client(proof)
+	}
+	sum := ident.Digest(sha256.Sum256([]byte(proof)))
+	cs.mu.RLock()
+	who, tokens := cs.bearers[sum], len(cs.bearers)
+	cs.mu.RUnlock()
+	switch {
+	case tokens == 0:
+		return identity{}, unauthenticated("this coordinator takes no token; use a client key, or a gateway that holds one")
+	case !strings.EqualFold(scheme, "Bearer"):
+		return identity{}, unauthenticated("send the header Authorization: Bearer <token>")
+	case who == nil:
+		return identity{}, unauthenticated("the bearer token is wrong")
+	}
+	return identity{caller: who, proven: true}, nil
+}
+
+func (cs *callers) client(text string) (identity, *refusal) {
+	claim, err := credential.Parse(cs.cluster, cs.number, text)
+	if err != nil {
+		return identity{}, unauthenticated(err.Error())
+	}
+	cs.mu.RLock()
+	who, known := cs.clients[claim.Client]
+	cs.mu.RUnlock()
+	if !known {
+		who = &caller{client: claim.Client.ID()}
+		who.key, err = approval.Accept(cs.cluster, cs.own, claim.Client)
+	}
+	if err != nil || !claim.Valid(who.key) {
+		return identity{}, unauthenticated(credential.ErrWrong.Error())
+	}
+	if !known {
+		who = cs.remember(claim.Client, who)
+	}
+	return identity{who, claim.Subject, cs.ledger.First(&claim, !who.accepted.Load(), time.Now())}, nil
+}
+
+func (cs *callers) remember(key secret.ClientKey, who *caller) *caller {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if first := cs.clients[key]; first != nil {
+		return first
+	}
+	if cs.newcomers++; cs.newcomers == maxStrangers {
+		cs.newcomers = 0
+		maps.DeleteFunc(cs.clients, func(_ secret.ClientKey, c *caller) bool { return !c.accepted.Load() })
+	}
+	cs.clients[key] = who
+	return who
+}

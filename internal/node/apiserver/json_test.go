@@ -1,0 +1,109 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// withHeader adds a header to each request.
+type withHeader struct{ name, value string }
+
+func (h withHeader) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Set(h.name, h.value)
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestAnIdempotencyKeyIsTheRequestID(t *testing.T) {
+	r := newRig(t)
+	body := fmt.Sprintf(`{"key":"%s","message":"aGk="}`, r.key)
+	for _, name := range []string{"Idempotency-Key", "X-Idempotency-Key"} {
+		r.http.Transport = withHeader{name, "payout-1042"}
+		bare := r.do("POST", "/v1/sign", body)
+		r.wantRefusal(bare, 400, service.Invalid, "request_id")
+		r.wantRefusal(r.do("POST", "/v1/sign/batch", `{"requests":[`+body+`]}`), 400, service.Invalid, "requests")
+		r.http.Transport = withHeader{name, `"` + bare.Suggested + `"`}
+		if got := r.do("POST", "/v1/sign", body); got.RequestID != r.id("payout-1042") {
+			t.Errorf("%s: got %s", name, got.body)
+		}
+	}
+	if _, signed := r.cluster.Counts(); signed != 1 {
+		t.Errorf("%d IDs were signed", signed)
+	}
+}
+
+func TestAMessageInHex(t *testing.T) {
+	r := newRig(t)
+	for text, message := range map[string][]byte{"0xC0fe": {0xc0, 0xfe}, `c0\nfe\n`: {0xc0, 0xfe}, "0x": {}, "": {}} {
+		r.wantSignature(r.do("POST", "/v1/sign", fmt.Sprintf(`{"key":"%s","message_hex":"%s"}`, r.key, text)), message)
+	}
+}
+
+// Line breaks come escaped from a JSON library, and raw from a shell.
+func TestBase64OfEveryLengthAndForm(t *testing.T) {
+	r, random, line := newRig(t), rand.NewChaCha8([32]byte{}), regexp.MustCompile(`.{76}`)
+	for size := range 256 {
+		message := make([]byte, size)
+		_, _ = random.Read(message)
+		for i, message := range [][]byte{message, bytes.Repeat([]byte{byte(size)}, 48)} {
+			encoding := []*base64.Encoding{base64.StdEncoding, base64.RawURLEncoding}[i]
+			for _, end := range []string{`\n`, "\n", "\r\n"} {
+				text := line.ReplaceAllString(encoding.EncodeToString(message), "${0}"+end) + end
+				r.wantSignature(r.do("POST", "/v1/sign", fmt.Sprintf(`{"key":"%s","message":"%s"}`, r.key, text)), message)
+			}
+		}
+	}
+}
+
+func TestSignByLabel(t *testing.T) {
+	r := newRig(t)
+	r.wantRefusal(r.do("POST", "/v1/sign", `{"label":"Zoë","group":"g","message":""}`), 404, service.UnknownKey, "")
+	r.key = r.cluster.Key("g", "Zoë").ID
+	for range 2 {
+		got := r.do("POST", "/v1/sign", `{"label":"Zoe\u0308","group":"g","message":"aGk="}`)
+		if r.wantSignature(got, []byte("hi")); got.Key != r.key.String() {
+			t.Errorf("got %s", got.body)
+		}
+	}
+	r.wantRefusal(r.do("POST", "/v1/sign", `{"label":"Zoë","message":""}`), 404, service.UnknownKey, "")
+}
+
+func TestABatchAnswersEachRequestInOrder(t *testing.T) {
+	r := newRig(t)
+	requests := make([]string, 1024)
+	for i := range requests {
+		requests[i] = r.signBody(r.id(fmt.Sprint(i)), []byte{byte(i)})
+	}
+	requests[1], requests[2] = `{"label":"first","message_hex":"01"}`, `{"label":"none","message":""}`
+	requests[3], requests[4] = r.signBody("bare", nil), r.signBody(r.id("0"), []byte("other"))
+	batch := func() reply { return r.do("POST", "/v1/sign/batch", `{"requests":[`+strings.Join(requests, ",")+`]}`) }
+	var got struct {
+		Results []struct {
+			Signature []byte
+			Refusal   struct{ Code service.Code }
+		}
+	}
+	if err := json.Unmarshal(batch().body, &got); err != nil || len(got.Results) != len(requests) || r.Batches.Load() != 1 {
+		t.Fatalf("%d results in %d batches, %v", len(got.Results), r.Batches.Load(), err)
+	}
+	for i, result := range got.Results {
+		want := map[int]service.Code{2: service.UnknownKey, 3: service.Invalid, 4: service.Conflict}[i]
+		if result.Refusal.Code != want || ed25519.Verify(r.key[:], []byte{byte(i)}, result.Signature) != (want == "") {
+			t.Errorf("result %d: %+v", i, result)
+		}
+	}
+	requests[7] = `{"request_id":null}`
+	r.wantRefusal(batch(), 400, service.Invalid, "requests[7].request_id")
+	requests[7] = `{}`
+	requests = append(requests, `{}`)
+	r.wantRefusal(batch(), 400, service.Invalid, "requests")
+}

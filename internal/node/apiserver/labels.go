@@ -1,0 +1,65 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+const maxLabels = 1 << 18
+
+// labels are the keys that a gateway has found for one caller. A label keeps its
+// key for ever, and the parties still check the policy for each signature.
+type labels struct {
+	mu   sync.RWMutex
+	keys map[service.FindKey]ident.Key
+}
+
+func (l *labels) find(name service.FindKey) (ident.Key, bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	key, ok := l.keys[name]
+	return key, ok
+}
+
+func (l *labels) has(r *pb.SignRequest) bool {
+	_, ok := l.find(service.FindKey{Group: pb.Group(r.Group), Label: pb.Label(r.Label)})
+	return ok
+}
+
+func (l *labels) add(keys ...service.KeyInfo) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.keys == nil {
+		l.keys = map[service.FindKey]ident.Key{}
+	}
+	for _, key := range keys {
+		for some := range l.keys {
+			if len(l.keys) < maxLabels {
+				break
+			}
+			delete(l.keys, some)
+		}
+		l.keys[service.FindKey{Group: key.Group, Label: key.Label}] = key.ID
+	}
+}
+
+// labelled returns the key with a label, for the bearer of a gateway's token.
+func (a *api) labelled(ctx context.Context, group, label string) (ident.Key, *refusal) {
+	p, name := passOf(ctx), service.FindKey{Group: pb.Group(group), Label: pb.Label(label)}
+	if p.key != nil {
+		return ident.Key{}, invalid("label", "a client's tags cover the key's ID, so give key; GET /v1/keys?label= finds it")
+	}
+	if key, ok := p.labels.find(name); ok {
+		return key, nil
+	}
+	info, err := askKeys(ctx, a, name, nil, a.keys.Find)
+	if err != nil {
+		return ident.Key{}, refusalOf(err)
+	}
+	p.labels.add(info)
+	return info.ID, nil
+}

@@ -1,0 +1,58 @@
+package apiserver
+
+import "time"
+
+// Deadlines.
+const (
+	// readTimeout is for a handshake, for a request once it has begun, and for
+	// a reply to be taken or acknowledged.
+	readTimeout = 10 * time.Second
+	idleTimeout = 2 * time.Minute
+	// grace is how long a new connection has to show a caller before it may be
+	// closed to make room, and refusedGrace how long a refused one has to hear so.
+	grace        = time.Second
+	refusedGrace = 100 * time.Millisecond
+	// A connection that carries no proven call for a whole lapse may be closed to make room.
+	lapse = 15 * time.Second
+)
+
+// Bounds on one connection.
+const (
+	maxHeaderBytes    = 16 << 10
+	maxCallsPerConn   = 512 // at once; a stream counts as one
+	maxStreamsPerConn = 16
+	// A fixed window turns off gRPC's probing, which costs a ping for each batch.
+	flowWindow = 4 << 20
+)
+
+// What things cost in memory, as measured under TLS and rounded up.
+const (
+	// A connection's cost includes one call at a time.
+	http1Cost = 32 << 10
+	http2Cost = 80 << 10
+	callCost  = 16 << 10
+	// A call's cost includes this much input and output.
+	freeBytes = 4 << 10
+	// itemCost is for one request of a batch, or one key of a reply.
+	itemCost = 768
+	// statusCost is more than its memory: it keeps a flood of these from taking the cores.
+	statusCost = 2 << 20
+)
+
+// Limits are the resources that a Server shares out among its callers.
+type Limits struct {
+	// Memory is the size of the whole process. Connections get half, input that is
+	// not yet decoded an eighth, and calls under way an eighth.
+	Memory int64
+	// Connections is how many descriptors the API may use.
+	Connections int
+}
+
+// DefaultLimits are for a Config that has none.
+var DefaultLimits = Limits{Memory: 2 << 30, Connections: 1 << 14}
+
+// More than these would serve nobody sooner: the parties take less than that at once.
+const (
+	maxReading = 128 << 20
+	maxWorking = 256 << 20
+)

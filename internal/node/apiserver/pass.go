@@ -1,0 +1,155 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
+)
+
+const (
+	tooManyConns = "this caller holds too many connections to this coordinator; use fewer, or another coordinator"
+	tooManyCalls = "this caller has too much under way at this coordinator"
+)
+
+// pass is one call's leave to be served, and the account of what it holds. It is
+// made from the call's headers, before any of its body is read.
+type pass struct {
+	identity
+	door *door
+	conn *conn
+	// idempotencyKey is the header of that name.
+	idempotencyKey string
+	// end stops a gRPC call at once, even if it is blocked.
+	end context.CancelCauseFunc
+
+	mu               sync.Mutex
+	owner            ident.Client // whose share it takes
+	reading, working holding
+	closed           bool
+}
+
+// holding is what a call needs of one pool.
+type holding struct{ need, taken int }
+
+type passKey struct{}
+
+func (p *pass) into(ctx context.Context) context.Context { return context.WithValue(ctx, passKey{}, p) }
+
+// passOf never fails, since no method is reached but through the door.
+func passOf(ctx context.Context) *pass { return ctx.Value(passKey{}).(*pass) }
+
+// admit lets a call in. The pass must be closed.
+func (d *door) admit(c *conn, authorization string, public bool) (*pass, *refusal) {
+	id := identity{caller: nobody}
+	if !public {
+		var no *refusal
+		if id, no = d.identify(authorization); no != nil {
+			return nil, no
+		}
+	}
+	p := &pass{identity: id, door: d, conn: c, owner: id.share(id.proven)}
+	if !d.seat(c, p.owner) {
+		return nil, refuse(service.Retry, tooManyConns).andClose()
+	}
+	if c.calls.Add(1) > 1 {
+		if no := p.work(callCost); no != nil {
+			p.close()
+			return nil, no
+		}
+	}
+	return p, nil
+}
+
+// read changes how much undecoded input the call holds.
+func (p *pass) read(n int) *refusal { return p.change(&p.reading, &p.door.reading, n) }
+
+// work changes how much else it holds.
+func (p *pass) work(n int) *refusal { return p.change(&p.working, &p.door.working, n) }
+
+func (p *pass) change(h *holding, pool *admit.Pool, n int) *refusal {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if more := max(h.need+n-freeBytes, 0) - h.taken; more != 0 && !p.closed {
+		p.door.mu.Lock()
+		defer p.door.mu.Unlock()
+		if more < 0 {
+			pool.Give(p.owner, -more)
+		} else if !pool.Take(p.owner, more) {
+			return refuse(service.Retry, tooManyCalls)
+		}
+		h.taken += more
+	}
+	h.need += n
+	return nil
+}
+
+func (p *pass) unread() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.reading.need
+}
+
+// promote moves a stream to its caller's own share, once there is one and it has room.
+func (p *pass) promote() *refusal {
+	share, d := p.share(true), p.door
+	if !d.seat(p.conn, share) {
+		return refuse(service.Retry, tooManyConns)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if share == p.owner || p.closed {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.reading.Take(share, p.reading.taken) {
+		return nil
+	}
+	if !d.working.Take(share, p.working.taken) {
+		d.reading.Give(share, p.reading.taken)
+		return nil
+	}
+	p.giveBack()
+	p.owner = share
+	return nil
+}
+
+func (p *pass) giveBack() {
+	p.door.reading.Give(p.owner, p.reading.taken)
+	p.door.working.Give(p.owner, p.working.taken)
+}
+
+// close may be called more than once.
+func (p *pass) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return
+	}
+	p.closed = true
+	p.conn.calls.Add(-1)
+	if p.reading.taken+p.working.taken > 0 {
+		p.door.mu.Lock()
+		defer p.door.mu.Unlock()
+		p.giveBack()
+	}
+}
+
+// covers refuses a call other than the one that the credential was made for.
+func (p *pass) covers(subject func() credential.Subject) *refusal {
+	if p.subject != nil && *p.subject != subject() {
+		return unauthenticated("the client credential was made for another call")
+	}
+	return nil
+}
+
+// served notes that the parties have served the caller.
+func (c *caller) served() {
+	if !c.accepted.Load() {
+		c.accepted.Store(true)
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package apiserver
+
+import "net"
+
+func dropWhenSilent(net.Conn) {}

@@ -1,0 +1,64 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/node/config"
+)
+
+const (
+	// keptDescriptors are for links to parties, files and the admin listener.
+	keptDescriptors = 1024
+	// maxGarbage is how far the heap may grow between collections, unless half of it is more.
+	maxGarbage = 256 << 20
+)
+
+// coordinatorLimits gives a coordinator, unless its memory is configured, its
+// cgroup's limit or half of the machine, whichever is less.
+func coordinatorLimits(cfg *config.Node) (limits apiserver.Limits, err error) {
+	if limits.Memory = int64(cfg.Memory); limits.Memory == 0 {
+		machine, err := memlimit.FromSystem()
+		if err != nil {
+			return limits, fmt.Errorf("set memory, since the machine's is unknown: %w", err)
+		}
+		limits.Memory = int64(machine / 2)
+		if group, err := memlimit.FromCgroup(); err == nil {
+			limits.Memory = min(limits.Memory, int64(group))
+		}
+	}
+	var files syscall.Rlimit // the runtime has raised it as far as it goes
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return limits, err
+	}
+	most := int(min(files.Cur, 1<<30))
+	limits.Connections = most - min(most/2, keptDescriptors)
+	return limits, nil
+}
+
+// boundGarbage lowers the collector's percentage as the heap grows. The high one
+// that suits a small heap would make gigabytes of ten thousand connections.
+func boundGarbage(ctx context.Context, percent int) {
+	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	for ticks, last := time.Tick(100*time.Millisecond), percent; ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		metrics.Read(sizes)
+		live := int(sizes[0].Value.Uint64()+sizes[1].Value.Uint64()) + 1
+		// Setting it stops the world, so it moves in steps.
+		if next := min(max(100*maxGarbage/live/25*25, 50), percent); next != last {
+			debug.SetGCPercent(next)
+			last = next
+		}
+	}
+}
