@@ -3,6 +3,8 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -50,4 +53,37 @@ func TestCreatingSurvivesCrashesWithNoOrphanOrDuplicate(t *testing.T) {
 	if _, err := c.api.FindKey(t.Context(), "", "never made"); !errors.Is(err, client.ErrUnknownKey) {
 		t.Errorf("a label with no key: got %v", err)
 	}
+}
+
+// go test ./test/e2e -run OneAtATime -v -keys 60000 -peak 30000
+func TestKeysMadeOneAtATime(t *testing.T) {
+	c := startLarge(t, dev.Plan{}, 1000)
+	api := c.sdk(c.ManifestPath())
+	stop := c.peak(c.sdk(c.ManifestPath()), c.Keys)
+	time.Sleep(2 * time.Second)
+	var callers errgroup.Group
+	callers.SetLimit(64)
+	began := time.Now()
+	for i := range *drillKeys {
+		callers.Go(func() error {
+			_, err := api.CreateKeys(t.Context(), "", []string{fmt.Sprint("customer-", i)}, nil)
+			return err
+		})
+	}
+	c.Must(callers.Wait())
+	t.Logf("%.0f keys a second", float64(*drillKeys)/time.Since(began).Seconds())
+
+	c.Wipe(c.Party(1))
+	began = time.Now()
+	c.Start(c.Party(1))
+	c.Await(func() error {
+		if got := c.Status(c.Party(1)).Keys; got != len(c.Keys)+*drillKeys {
+			return fmt.Errorf("the wiped party has %d keys", got)
+		}
+		return nil
+	})
+	files, err := os.ReadDir(filepath.Join(c.Party(2).DataDir, "keys", "transcripts"))
+	c.Must(err)
+	t.Logf("a wiped party recovered %d transcripts in %v", len(files), time.Since(began).Round(time.Millisecond))
+	stop()
 }
