@@ -308,7 +308,7 @@ func (k *Holder) fetched(from ident.Peer, m *wire.Fetched) {
 
 // assess sets usable and certain.
 func (k *Holder) assess() {
-	certain := !k.imminence()[0]
+	certain, fetched := !k.imminence()[0], true
 	for _, s := range k.sources {
 		if !s.heard {
 			continue
@@ -320,7 +320,7 @@ func (k *Holder) assess() {
 				settled, complete = settled && w.refused, false
 			}
 		}
-		certain = certain && complete
+		certain, fetched = certain && complete, fetched && settled
 		met := k.met[s.peer.Identity()]
 		met.settled, met.complete = met.settled || settled, complete
 		k.met[s.peer.Identity()] = met
@@ -346,8 +346,9 @@ func (k *Holder) assess() {
 	// more if all these have lost some, which is taken to be so when they have none.
 	unheard := slices.ContainsFunc(k.sources, func(s *source) bool { return !s.heard })
 	certain = certain && (everyone || inStep >= k.member.Cluster.Threshold-1 && !unheard && k.Count() > 0 && len(k.locks) == 0)
-	k.usable.Store(!k.awaitsCells() && peers >= k.member.Cluster.Threshold-1 && !k.imminence()[0])
-	k.certain.Store(certain)
+	k.ended = k.ended || k.closing != nil && (k.Count() >= k.estate || fetched && peers > 0)
+	k.usable.Store(!k.Awaiting() && !k.awaitsCells() && peers >= k.member.Cluster.Threshold-1 && !k.imminence()[0])
+	k.certain.Store(certain && !k.Awaiting())
 }
 
 // cellsWait is how long a party with no keys waits to hear from another cell.

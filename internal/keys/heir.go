@@ -26,10 +26,7 @@ func (k *Holder) noteListed(s *source, id ident.Digest) {
 }
 
 // secured reports whether a run is on the party's disk, and has been seen in the heir.
-func (k *Holder) secured(r *run) bool {
-	_, err := k.durable(r)
-	return err == nil && (len(k.cells) == 1 || r.copied)
-}
+func (k *Holder) secured(r *run) bool { return k.onDisk(r) && (len(k.cells) == 1 || r.copied) }
 
 // inStep reports whether the twin has the runs, and neither has nor expects a
 // label that this party lacks.

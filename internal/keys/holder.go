@@ -1,10 +1,12 @@
-// Package keys makes, holds, copies and finds keys (rules 19 and 20).
+// Package keys makes, holds, copies and finds keys (rules 19 and 20), and hands
+// them from one epoch to the next (rules 21 to 24).
 //
 // A [Holder] is a party's side and a [Desk] a coordinator's; both are state
 // machines. docs/keys.md describes the protocol and why a label has one key.
 package keys
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +48,8 @@ type Holder struct {
 	catchUp
 	maker
 	listing
+	bequest
+	inheritance
 }
 
 // Open loads a party's keys from d. It blocks. Damage is never fatal: whatever
@@ -60,7 +64,14 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 		maker: maker{
 			dealing: map[name]*session{}, locked: map[name]*lock{}, locks: map[ident.Digest]*lock{},
 		},
+		bequest:     bequest{carrying: map[ident.Peer]int{}},
+		inheritance: inheritance{inherited: map[ident.Digest]*run{}},
 	}
+	if old := cfg.Manifest.Predecessor; old != nil {
+		k.predecessor = NewRoster(old)
+	}
+	k.table.prefer = func(a, b uint32) bool { return bytes.Compare(k.runs[a].ID[:], k.runs[b].ID[:]) < 0 }
+	k.loadClosed()
 	k.loadShares()
 	k.loadTranscripts()
 	k.loadLocks()
@@ -129,6 +140,16 @@ func (k *Holder) Receive(from ident.Peer, m wire.Message) {
 		k.endSessions(func(s *session) bool { return s.coordinator == from && s.ticket == m.Ticket })
 	case *wire.KeyQuery:
 		k.query(from, m)
+	case *wire.Will:
+		k.carry(from, m.Ticket, func(c carrier) { k.will(m, c) })
+	case *wire.Bequeath:
+		k.carry(from, m.Ticket, func(c carrier) { k.bequeath(m, c) })
+	case *wire.HeldQuery:
+		k.carry(from, m.Ticket, func(c carrier) { k.held(m, c) })
+	case *wire.Inherit:
+		k.carry(from, m.Ticket, func(c carrier) { k.inherit(m, c) })
+	case *wire.Close:
+		k.carry(from, m.Ticket, func(c carrier) { k.close(m, c.run()) })
 	}
 }
 

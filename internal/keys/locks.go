@@ -35,7 +35,7 @@ func (k *Holder) loadLocks() {
 		switch {
 		case err != nil:
 			k.host.Log().Warn("an unfinished key transcript is unreadable; peers have it if it counts", "err", err)
-		case k.taken(t):
+		case t.Makes() && k.taken(t) || !t.Makes() && k.superfluous(t):
 			k.host.After(0, func() { k.removePending(id) })
 		default:
 			k.addLock(&lock{transcript: t, checked: rec.Endorsements, onDisk: true})
@@ -52,6 +52,10 @@ func (k *Holder) taken(t *dkg.Transcript) bool {
 
 func (k *Holder) addLock(l *lock) {
 	k.locks[l.transcript.ID] = l
+	if !l.transcript.Makes() {
+		k.offers = append(k.offers, l)
+		return
+	}
 	for _, label := range l.transcript.Labels {
 		k.locked[name{l.transcript.Group, label}] = l
 	}
@@ -128,11 +132,14 @@ func (k *Holder) adopt(m *wire.Store, reply responder) {
 	})
 }
 
-// commit is the only place that takes a lock. A party endorses one transcript
+// commit is the only place that locks a label. A party endorses one transcript
 // as stored for each label, ever, and a certificate needs every party.
 func (k *Holder) commit(l *lock, reply responder) {
 	t := l.transcript
 	switch {
+	case k.closed:
+		reply.refuse(wire.KeyClosed, errClosed)
+		return
 	case k.byID[t.ID] != nil:
 		reply(wire.RunReply{ID: t.ID, Endorsement: k.member.Endorse(dkg.Stored, t.ID)})
 		return

@@ -120,6 +120,10 @@ func (k *Holder) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVer
 		return wire.KeyDenied, errors.New("no client in its policy approved the request")
 	case !gate.MayCreate(m.Client, request.Group):
 		return wire.KeyDenied, fmt.Errorf("its policy does not let this client create keys in group %q", request.Group)
+	case k.closed:
+		return wire.KeyClosed, errClosed
+	case k.Awaiting():
+		return wire.KeyClosed, errAwaiting
 	case k.self.Cell != k.cells[0]:
 		return wire.KeyFailed, fmt.Errorf("by its manifest, keys are made in cell %d only; install the same revision everywhere", k.cells[0])
 	case !k.current():

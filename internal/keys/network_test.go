@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -37,6 +39,8 @@ type node struct {
 	machine host.Machine
 	disk    *memdisk.Disk
 	desk    *Desk
+	courier *handover.Courier
+	cells   []ident.Cell // that a courier links to
 }
 
 type packet struct {
@@ -50,6 +54,7 @@ type network struct {
 	t        testing.TB
 	rng      *rand.Rand
 	approver *approval.Approver
+	later    map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
 	nodes    []*node
 	flying   []packet
 	now      time.Duration
@@ -60,6 +65,7 @@ type network struct {
 func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
 	n := &network{
 		Cluster: must(fixture.New(rand.NewChaCha8([32]byte{}), threshold, parties, 2, frost.FROST3)),
+		later:   map[ident.Cell]*fixture.Cluster{},
 		t:       tb, rng: rand.New(rand.NewPCG(seed, 1)),
 	}
 	n.approver = approval.NewApprover(n.Client, n.Manifest)
@@ -70,8 +76,10 @@ func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
 	return n
 }
 
+func (n *network) epochOf(cell ident.Cell) *fixture.Cluster { return cmp.Or(n.later[cell], n.Cluster) }
+
 func (n *network) startCell(cell ident.Cell) {
-	for p := range n.Manifest.Cluster().Everyone().All() {
+	for p := range n.epochOf(cell).Manifest.Cluster().Everyone().All() {
 		n.startParty(cell, p, memdisk.New(nil))
 	}
 }
@@ -97,11 +105,12 @@ func (n *network) newNode(peer ident.Peer) *node {
 
 func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *node {
 	x := n.newNode(ident.Peer{Cell: cell, Party: p})
+	e := n.epochOf(cell)
 	var gate *policy.Gate
 	var applied *policy.Signed
-	x.disk, x.Holder = d, Open(x.Host, d, Config{Manifest: n.Manifest, Secret: n.Parties[p-1], Self: x.peer, Gate: func() *policy.Gate {
-		if applied != n.Policies[p-1] {
-			applied, gate = n.Policies[p-1], n.Gate(p)
+	x.disk, x.Holder = d, Open(x.Host, d, Config{Manifest: e.Manifest, Secret: e.Parties[p-1], Self: x.peer, Gate: func() *policy.Gate {
+		if applied != e.Policies[p-1] {
+			applied, gate = e.Policies[p-1], e.Gate(p)
 		}
 		return gate
 	}})
@@ -111,18 +120,29 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 
 func (n *network) startDesk(cell ident.Cell, number uint16) *node {
 	x := n.newNode(ident.Peer{Cell: cell, Coordinator: number})
-	x.desk = NewDesk(x.Host, n.Manifest, cell)
+	x.desk = NewDesk(x.Host, n.epochOf(cell).Manifest, cell)
 	x.machine = x.desk
 	return n.join(x)
 }
 
-func adjacent(a, b ident.Peer) bool {
-	return (a.Cell == b.Cell) == (a.Party != b.Party) && a.Party+b.Party > 0
+func (n *network) startCourier(successor *manifest.Manifest) *node {
+	x := n.newNode(ident.Peer{Cell: successor.Cells[0].Number, Coordinator: 9})
+	x.courier, x.cells = handover.New(x.Host, successor), []ident.Cell{successor.Predecessor.Cells[0].Number, x.peer.Cell}
+	x.machine = x.courier
+	return n.join(x)
+}
+
+func (n *network) adjacent(x, o *node) bool {
+	a, b := x.peer, o.peer
+	if x.courier != nil || o.courier != nil {
+		return b.IsParty() && slices.Contains(x.cells, b.Cell) || a.IsParty() && slices.Contains(o.cells, a.Cell)
+	}
+	return n.epochOf(a.Cell) == n.epochOf(b.Cell) && (a.Cell == b.Cell) == (a.Party != b.Party) && a.Party+b.Party > 0
 }
 
 func (n *network) join(x *node) *node {
 	for _, o := range n.nodes {
-		if adjacent(x.peer, o.peer) {
+		if n.adjacent(x, o) {
 			x.machine.LinkUp(o.peer)
 			o.machine.LinkUp(x.peer)
 		}
@@ -138,13 +158,17 @@ func (n *network) kill(x *node) {
 		x.disk.LoseUnsynced(func(unsynced int) int { return n.rng.IntN(unsynced + 1) })
 	}
 	for _, o := range n.nodes {
-		if adjacent(x.peer, o.peer) {
+		if n.adjacent(x, o) {
 			o.machine.LinkDown(x.peer)
 		}
 	}
 }
 
 func (n *network) restart(x *node) *node {
+	if x.courier != nil {
+		n.kill(x)
+		return n.startCourier(n.epochOf(x.peer.Cell).Manifest)
+	}
 	if x.desk != nil {
 		n.kill(x)
 		return n.startDesk(x.peer.Cell, x.peer.Coordinator)
@@ -331,7 +355,7 @@ func (n *network) checkSettled(keys []service.KeyInfo) {
 	n.t.Helper()
 	for _, x := range n.parties() {
 		n.checkHeld(x, keys)
-		alone := &network{Cluster: n.Cluster, t: n.t, rng: n.rng}
+		alone := &network{Cluster: n.Cluster, later: n.later, t: n.t, rng: n.rng}
 		d := x.disk.Snapshot()
 		d.LoseUnsynced(nil)
 		reborn := alone.startParty(x.peer.Cell, x.peer.Party, d)

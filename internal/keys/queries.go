@@ -170,7 +170,7 @@ func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys
 		return
 	}
 	k.waiting = append(k.waiting, func() {
-		count := k.table.count
+		count := k.table.size
 		var a wire.KeyAnswer
 		k.host.Work(host.Refill, func() {
 			k.order = k.table.extendOrder(k.order, count)
@@ -215,7 +215,7 @@ func (t *table) page(order []uint32, r service.ListKeys, after wire.KeyEntry, sh
 		switch {
 		case r.Group != "" && t.group(s) != r.Group:
 			return a
-		case !show(s):
+		case !show(s) || t.find(&s.id) != s:
 		case len(a.Keys) == pageSize(r):
 			a.More = true
 			return a

@@ -24,6 +24,7 @@ const (
 type run struct {
 	wire.CatalogEntry
 	position int           // in the catalog
+	first    uint32        // position of its first share in the table
 	lost     bool          // its file is missing or damaged
 	copied   bool          // its twin in the heir has listed it
 	unsaved  *files        // kept in RAM until the disk takes it
@@ -87,12 +88,13 @@ func (k *Holder) hold(s *shareSet) *run {
 	if r := k.byID[s.id]; r != nil {
 		return r
 	}
-	if clashes := k.table.add(len(k.runs), s.group, s.labels, s.keys); clashes > 0 {
+	r := &run{CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, position: len(k.runs), first: k.table.size}
+	k.runs, k.byID[s.id] = append(k.runs, r), r
+	if clashes := k.table.add(r.position, s.group, s.labels, s.keys); clashes > 0 {
 		k.host.Log().Error("some labels have two keys, so every party once lost them; both keys sign",
 			"group", s.group, "labels", clashes, "transcript", short(s.id))
 	}
-	r := &run{CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, position: len(k.runs)}
-	k.runs, k.byID[s.id] = append(k.runs, r), r
+	k.noteHandover(r, s)
 	return r
 }
 
@@ -104,6 +106,7 @@ func (k *Holder) install(got *Recovered) *run {
 	case r == nil:
 		r = k.hold(&got.shares)
 		k.release(got.shares.id, got.shares.group, got.shares.labels)
+		k.pruneOffers()
 	case !r.lost:
 		return r
 	default:

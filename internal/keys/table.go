@@ -109,7 +109,9 @@ type table struct {
 	byLabel index
 
 	// For steps only.
-	count       uint32
+	count       uint32                      // of keys
+	size        uint32                      // in shares, of which a key may have several
+	prefer      func(run, over uint32) bool // which of two sharings of a key to use; nil means the first
 	textUsed    uint32
 	touched     byte // keeps the compiler from dropping Expect's loads
 	groupNumber map[string]uint32
@@ -137,8 +139,12 @@ func (t *table) labelHash(group uint32, label []byte) uint64 {
 	return maphash.Bytes(t.seed, label) + uint64(group)*0x9e3779b97f4a7c15
 }
 
+func (t *table) probeID(id *ident.Key) (*atomic.Uint32, uint32) {
+	return t.byID.probe(t.idHash(id), func(p uint32) bool { return t.at(p).id == *id })
+}
+
 func (t *table) find(id *ident.Key) *Share {
-	_, v := t.byID.probe(t.idHash(id), func(p uint32) bool { return t.at(p).id == *id })
+	_, v := t.probeID(id)
 	if v == 0 {
 		return nil
 	}
@@ -162,7 +168,7 @@ func (t *table) named(group, label string) *Share {
 	return nil
 }
 
-// add holds the keys of one run, never overwriting a share (rule 20). It
+// add holds the keys of one run side by side, never overwriting a share (rules 20 and 23). It
 // returns how many of their labels were already taken, which only a rollback of
 // every party can cause. All parties then give the label to the lowest key ID.
 func (t *table) add(run int, group string, labels []string, keys []dkg.Key) (clashes int) {
@@ -174,18 +180,22 @@ func (t *table) add(run int, group string, labels []string, keys []dkg.Key) (cla
 	}
 	for i := range keys {
 		key := &keys[i]
-		if t.find(&key.ID) != nil {
-			continue
-		}
-		if t.count%sharesPerChunk == 0 {
+		if t.size%sharesPerChunk == 0 {
 			t.chunks.add(new([sharesPerChunk]Share))
 		}
-		position, s := t.count, t.at(t.count)
-		t.count++
+		position, s := t.size, t.at(t.size)
+		t.size++
 		*s = Share{
 			Secret: key.Secret, Point: key.Point, Public: key.Public, id: key.ID, run: uint32(run), group: number,
 			labelAt: t.addText(labels[i]), column: uint16(i), labelSize: uint8(len(labels[i])),
 		}
+		if slot, other := t.probeID(&s.id); other != 0 {
+			if t.prefer != nil && t.prefer(s.run, t.at(other-1).run) {
+				slot.Store(position + 1)
+			}
+			continue
+		}
+		t.count++
 		t.byID.insert(position, func(p uint32) uint64 { return t.idHash(&t.at(p).id) })
 		slot, rival := t.probeLabel(number, t.label(s))
 		if rival == 0 {

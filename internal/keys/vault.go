@@ -23,9 +23,10 @@ const (
 	pendingDir    = "keys/pending"     // transcripts that the party has endorsed as stored
 	shareDir      = "keys/shares"      // a log of decrypted shares, which only makes a start fast
 
-	sharesVersion = 1
-	segmentBytes  = 16 << 20
-	frameHeader   = 4 + len(ident.Digest{})
+	sharesVersion         = 1
+	handoverSharesVersion = 2 // adds sources and estate
+	segmentBytes          = 16 << 20
+	frameHeader           = 4 + len(ident.Digest{})
 )
 
 // Vault is a party's keys on disk. Its methods block.
@@ -107,12 +108,23 @@ type shareSet struct {
 	group  string
 	labels []string
 	keys   []dkg.Key
+
+	// In a handover.
+	sources []ident.Digest
+	estate  int
 }
 
 func (s *shareSet) fields(c *codec.Codec) {
 	version := sharesVersion
+	if len(s.sources) > 0 || len(s.keys) == 0 {
+		version = handoverSharesVersion
+	}
 	codec.Uint(c, &version)
-	c.Require(version == sharesVersion)
+	c.Require(version == sharesVersion || version == handoverSharesVersion)
+	if version == handoverSharesVersion {
+		codec.List(c, &s.sources, dkg.MaxSources, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
+		codec.Uint(c, &s.estate)
+	}
 	c.String(&s.group, ident.MaxName)
 	codec.List(c, &s.labels, dkg.MaxKeys, func(label *string, c *codec.Codec) { c.String(label, ident.MaxName) })
 	codec.List(c, &s.keys, dkg.MaxKeys, keyFields)
@@ -168,8 +180,8 @@ func (v *Vault) Recover(rec *dkg.Record) (*Recovered, error) {
 }
 
 func (v *Vault) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Key) *Recovered {
-	r := &Recovered{shares: shareSet{id: t.ID, group: t.Group, labels: t.Labels, keys: keys}}
-	plain := codec.Append(make([]byte, 0, (len(keys)+1)*(162+ident.MaxName)), r.shares.fields)
+	r := &Recovered{shares: shareSet{id: t.ID, group: t.Group, labels: t.Labels, keys: keys, sources: t.Sources, estate: t.Estate.Keys}}
+	plain := codec.Append(make([]byte, 0, (len(keys)+1)*(162+ident.MaxName)+32*len(t.Sources)), r.shares.fields)
 	frame := binary.BigEndian.AppendUint32(nil, uint32(len(plain)+seal.Overhead))
 	r.files = files{
 		id:         t.ID,

@@ -29,18 +29,26 @@ func (d *Dealing) fields(c *codec.Codec) {
 // as well as on fresh, so a memory clone with the same random bytes deals the
 // same thing or something unrelated (rule 4).
 func (m *Member) Deal(run *Run, fresh [32]byte) (*Dealing, error) {
-	context, keys := m.context(run), len(run.Labels)
+	return m.deal(m.Roster, run, nil, fresh)
+}
+
+// deal shares the constants among a roster's parties, or else random ones with proofs.
+func (m *Member) deal(to *Roster, run *Run, constants []curve.Scalar, fresh [32]byte) (*Dealing, error) {
+	context, keys := to.context(run), len(run.Labels)
 	seed := m.prf.Derive("dkg dealing", context[:], fresh[:])
 	defer clear(seed[:])
-	secrets := expand(seed.Derive("polynomials"), (m.Cluster.Threshold+1)*keys)
+	secrets := expand(seed.Derive("polynomials"), (to.Cluster.Threshold+1)*keys)
 	defer clear(secrets)
 	nonces, flat := secrets[:keys], secrets[keys:]
 	coefficients := slices.Collect(slices.Chunk(flat, keys))
+	copy(coefficients[0], constants)
 
 	points := make([]curve.Eighth, len(flat))
 	curve.BaseMult(points, flat)
 	d := &Dealing{Sharing: Sharing{Commitments: slices.Collect(slices.Chunk(points, keys))}}
-	d.Proofs = prove(context[:], m.party, coefficients[0], d.Commitments[0], nonces)
+	if constants == nil {
+		d.Proofs = prove(context[:], m.party, coefficients[0], d.Commitments[0], nonces)
+	}
 
 	private := seed.Derive("ephemeral")
 	ephemeral, err := ecdh.X25519().NewPrivateKey(private[:])
@@ -48,8 +56,8 @@ func (m *Member) Deal(run *Run, fresh [32]byte) (*Dealing, error) {
 		return nil, fmt.Errorf("share encryption: %w", err)
 	}
 	d.Ephemeral = [32]byte(ephemeral.PublicKey().Bytes())
-	for recipient := range m.Cluster.Everyone().All() {
-		pad, err := pads(ephemeral, m.Encryption[recipient-1], context, m.party, recipient, d.Ephemeral, keys)
+	for recipient := range to.Cluster.Everyone().All() {
+		pad, err := pads(ephemeral, to.Encryption[recipient-1], context, m.party, recipient, d.Ephemeral, keys)
 		if err != nil {
 			return nil, err
 		}
@@ -64,9 +72,12 @@ func (m *Member) Deal(run *Run, fresh [32]byte) (*Dealing, error) {
 }
 
 // Publish encodes a dealing and signs it, for this run and dealer alone.
-func (m *Member) Publish(run *Run, d *Dealing) []byte {
-	body := codec.Append(make([]byte, 0, m.size(len(run.Labels))), d.fields)
-	digest := m.dealingDigest(m.context(run), m.party, body)
+func (m *Member) Publish(run *Run, d *Dealing) []byte { return m.PublishTo(m.Roster, run, d) }
+
+// PublishTo is [Member.Publish] for the parties of any roster.
+func (m *Member) PublishTo(to *Roster, run *Run, d *Dealing) []byte {
+	body := codec.Append(make([]byte, 0, to.size(len(run.Labels))), d.fields)
+	digest := to.dealingDigest(to.context(run), m.party, body)
 	return append(body, ed25519.Sign(m.identity, digest[:])...)
 }
 
@@ -83,43 +94,52 @@ func (r *Roster) dealingDigest(context ident.Digest, dealer ident.Party, body []
 	return r.hash("dealing", context[:], []byte{byte(dealer)}, body)
 }
 
-// readDealing checks all that can be checked without a secret.
-func (m *Member) readDealing(context ident.Digest, dealer ident.Party, keys int, signed []byte) (*Dealing, ident.Digest, error) {
+// readDealing checks the signature and shape of a dealing by one of from's parties.
+func (m *Member) readDealing(from *Roster, context ident.Digest, dealer ident.Party, keys int, signed []byte) (*Dealing, ident.Digest, error) {
 	cut := max(0, len(signed)-ed25519.SignatureSize)
 	digest := m.dealingDigest(context, dealer, signed[:cut])
-	if !ed25519.Verify(m.Identities[dealer-1], digest[:], signed[cut:]) {
+	if !ed25519.Verify(from.Identities[dealer-1], digest[:], signed[cut:]) {
 		return nil, digest, ErrSignature
 	}
 	d := new(Dealing)
 	if err := codec.Decode(signed[:cut], d.fields); err != nil {
 		return nil, digest, err
 	}
-	if err := d.checkShape(m.Cluster, keys); err != nil {
-		return nil, digest, err
-	}
-	if dealer == m.party {
-		return d, digest, nil // it signed this, so it made the proofs
-	}
-	return d, digest, verifyProofs(context[:], dealer, d.Commitments[0], d.Proofs, m.prf.Derive("dkg proof weights", digest[:]))
+	return d, digest, d.checkShape(m.Cluster, keys)
 }
 
 // Check verifies the published dealings of all n parties, in order, and returns
 // their transcript and the member's shares. A fault in one is a [*DealerError].
 func (m *Member) Check(run *Run, published [][]byte) (*Transcript, []Key, error) {
-	if len(published) != m.Cluster.Parties {
+	context := m.context(run)
+	return m.combine(m.Roster, run, published, func(dealer ident.Party, d *Dealing, digest ident.Digest) error {
+		if dealer == m.party {
+			return nil // it signed this, so it made the proofs
+		}
+		return verifyProofs(context[:], dealer, d.Commitments[0], d.Proofs, m.prf.Derive("dkg proof weights", digest[:]))
+	})
+}
+
+// combine sums the dealings of from's parties, once vet has passed the constant terms of each.
+func (m *Member) combine(from *Roster, run *Run, published [][]byte, vet func(ident.Party, *Dealing, ident.Digest) error) (*Transcript, []Key, error) {
+	dealers := m.dealersOf(run)
+	if len(published) != len(dealers) {
 		return nil, nil, fmt.Errorf("%d dealings: %w", len(published), ErrShape)
 	}
 	context := m.context(run)
 	t := &Transcript{Run: *run, dealers: make([]dealer, len(published))}
 	dealings := make([]*Dealing, len(published))
-	for i := range published {
-		d, digest, err := m.readDealing(context, ident.Party(i+1), len(run.Labels), published[i])
+	for i, p := range dealers {
+		d, digest, err := m.readDealing(from, context, p, len(run.Labels), published[i])
+		if err == nil {
+			err = vet(p, d, digest)
+		}
 		if err != nil {
-			return nil, nil, &DealerError{Dealer: ident.Party(i + 1), Err: err}
+			return nil, nil, &DealerError{Dealer: p, Err: err}
 		}
 		dealings[i], t.dealers[i] = d, dealer{digest: digest, ephemeral: d.Ephemeral}
 	}
-	if err := t.sum(dealings); err != nil {
+	if err := t.sum(dealers, dealings); err != nil {
 		return nil, nil, err
 	}
 	if err := t.checkShape(m.Cluster, len(run.Labels)); err != nil {
@@ -137,7 +157,7 @@ func (m *Member) Check(run *Run, published [][]byte) (*Transcript, []Key, error)
 }
 
 // sum adds up the dealings, whose shapes have been checked.
-func (s *Sharing) sum(dealings []*Dealing) error {
+func (s *Sharing) sum(dealers []ident.Party, dealings []*Dealing) error {
 	keys := len(dealings[0].Commitments[0])
 	terms := make([][]curve.Eighth, len(dealings))
 	for k := range dealings[0].Commitments {
@@ -147,17 +167,17 @@ func (s *Sharing) sum(dealings []*Dealing) error {
 		row := make([]curve.Eighth, keys)
 		if err := curve.Sum(row, terms); err != nil {
 			if bad, ok := errors.AsType[*curve.PointError](err); ok {
-				return &DealerError{Dealer: ident.Party(bad.Row + 1), Err: curve.ErrInvalidPoint}
+				return &DealerError{Dealer: dealers[bad.Row], Err: curve.ErrInvalidPoint}
 			}
 			return err
 		}
 		s.Commitments = append(s.Commitments, row)
 	}
-	for recipient := range dealings {
+	for recipient := range dealings[0].Shares {
 		sums := make([]curve.Scalar, keys)
 		for i, d := range dealings {
 			if err := addTo(sums, d.Shares[recipient]); err != nil {
-				return &DealerError{Dealer: ident.Party(i + 1), Err: err}
+				return &DealerError{Dealer: dealers[i], Err: err}
 			}
 		}
 		s.Shares = append(s.Shares, ciphertexts(sums))
@@ -168,16 +188,16 @@ func (s *Sharing) sum(dealings []*Dealing) error {
 // blame names the first dealer whose shares for the member are wrong, or else
 // returns cause.
 func (m *Member) blame(t *Transcript, dealings []*Dealing, cause error) error {
-	context := m.context(&t.Run)
+	context, dealers := m.context(&t.Run), m.dealersOf(&t.Run)
 	shares := make([]curve.Scalar, len(t.Labels))
 	for i, d := range dealings {
-		err := errors.Join(addTo(shares, d.Shares[m.party-1]), m.unpad(shares, context, ident.Party(i+1), d.Ephemeral))
+		err := errors.Join(addTo(shares, d.Shares[m.party-1]), m.unpad(shares, context, dealers[i], d.Ephemeral))
 		if err == nil {
 			err = m.checkShares(shares, d.Commitments, t.dealers[i].digest)
 		}
 		clear(shares)
 		if err != nil {
-			return &DealerError{Dealer: ident.Party(i + 1), Err: err}
+			return &DealerError{Dealer: dealers[i], Err: err}
 		}
 	}
 	return cause

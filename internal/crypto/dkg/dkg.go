@@ -6,11 +6,15 @@
 // all that a party needs, beside its own secret, to get its shares with
 // [Member.Open].
 //
+// A handover to the next epoch is such a run too, in which t old parties call
+// [Member.Bequeath] and each new one [Member.Inherit] (rule 22).
+//
 // The package does no I/O and reads no randomness. Its functions are safe for
 // concurrent use.
 package dkg
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ecdh"
@@ -18,6 +22,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -80,6 +85,7 @@ type Run struct {
 	Client ident.Client
 	Group  string
 	Labels []string
+	Handover
 }
 
 func (r *Run) fields(c *codec.Codec) {
@@ -91,7 +97,17 @@ func (r *Run) fields(c *codec.Codec) {
 }
 
 // context is what everything in a run is bound to.
-func (r *Roster) context(run *Run) ident.Digest { return r.hash("run", codec.Append(nil, run.fields)) }
+func (r *Roster) context(run *Run) ident.Digest {
+	if run.Dealers != 0 {
+		return r.hash("handover", codec.Append(codec.Append(nil, run.fields), run.Handover.fields))
+	}
+	return r.hash("run", codec.Append(nil, run.fields))
+}
+
+// dealersOf lists the parties that deal in a run.
+func (r *Roster) dealersOf(run *Run) []ident.Party {
+	return slices.Collect(cmp.Or(run.Dealers, r.Cluster.Everyone()).All())
+}
 
 // hash is domain-separated by cluster and purpose. Only the last part may vary
 // in length.

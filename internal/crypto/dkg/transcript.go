@@ -11,7 +11,12 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 )
 
-const transcriptVersion = 1
+// The forms of a transcript, which are its first byte.
+const (
+	formMade = iota + 1
+	formInherited
+	formClosing
+)
 
 // MaxTranscript bounds an encoded transcript, and an encoded dealing.
 const MaxTranscript = 1 << 20
@@ -24,6 +29,7 @@ type Transcript struct {
 	Run
 	Sharing
 	dealers []dealer
+	Estate  Estate // of a closing, which has nothing else
 }
 
 type dealer struct {
@@ -32,10 +38,22 @@ type dealer struct {
 }
 
 func (t *Transcript) fields(c *codec.Codec) {
-	version := transcriptVersion
-	codec.Uint(c, &version)
-	c.Require(version == transcriptVersion)
+	form := formMade
+	if t.Closes() {
+		form = formClosing
+	} else if !t.Makes() {
+		form = formInherited
+	}
+	codec.Uint(c, &form)
+	c.Require(form >= formMade && form <= formClosing)
+	if form == formClosing {
+		t.Estate.Fields(c)
+		return
+	}
 	t.Run.fields(c)
+	if form == formInherited {
+		t.Handover.fields(c)
+	}
 	codec.List(c, &t.dealers, ident.MaxParties, func(d *dealer, c *codec.Codec) {
 		c.Fixed(d.digest[:])
 		c.Fixed(d.ephemeral[:])
@@ -52,7 +70,10 @@ func (r *Roster) Parse(b []byte) (*Transcript, error) {
 	if err := codec.Decode(b, t.fields); err != nil {
 		return nil, fmt.Errorf("transcript: %w", err)
 	}
-	if len(t.dealers) != r.Cluster.Parties {
+	if t.Closes() {
+		return t, nil
+	}
+	if len(t.dealers) != len(r.dealersOf(&t.Run)) {
 		return nil, ErrShape
 	}
 	if err := t.checkShape(r.Cluster, len(t.Labels)); err != nil {
@@ -72,14 +93,17 @@ type Key struct {
 // Open decrypts the member's shares, one for each label, and checks them
 // against the commitments.
 func (m *Member) Open(t *Transcript) ([]Key, error) {
+	if t.Closes() {
+		return nil, nil
+	}
 	context := m.context(&t.Run)
 	shares := make([]curve.Scalar, len(t.Labels))
 	defer clear(shares)
 	if err := addTo(shares, t.Shares[m.party-1]); err != nil {
 		return nil, err
 	}
-	for i, d := range t.dealers {
-		if err := m.unpad(shares, context, ident.Party(i+1), d.ephemeral); err != nil {
+	for i, p := range m.dealersOf(&t.Run) {
+		if err := m.unpad(shares, context, p, t.dealers[i].ephemeral); err != nil {
 			return nil, err
 		}
 	}
@@ -131,8 +155,11 @@ const (
 	// Checked means that the party's shares in the transcript are right.
 	Checked Statement = "checked"
 	// Stored means that the party has the transcript on disk, and will say so of
-	// no other with one of its labels.
+	// no other that makes a key for one of its labels.
 	Stored Statement = "stored"
+	// Left is said of a successor's closing by an old party that makes no more
+	// keys, and holds just those of its estate.
+	Left Statement = "left"
 )
 
 // Endorsement is a party's signature on a statement.

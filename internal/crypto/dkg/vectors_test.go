@@ -79,7 +79,7 @@ func TestZcashFoundationVector(t *testing.T) {
 		dealings = append(dealings, d)
 	}
 	var sum Transcript
-	if err := sum.sum(dealings); err != nil {
+	if err := sum.sum(nil, dealings); err != nil {
 		t.Fatal(err)
 	}
 	if got := pointHex(sum.Commitments[0][0]); got != file.Inputs.Key {

@@ -63,3 +63,12 @@ func lagrange(signers []identifier, self identifier) curve.Scalar {
 	}
 	return lambda
 }
+
+// Lagrange returns the coefficient of one share in the secret that the holders, who differ, have together.
+func Lagrange(holders []uint8, self uint8) curve.Scalar {
+	ids := make([]identifier, len(holders))
+	for i, holder := range holders {
+		ids[i] = identifier(holder)
+	}
+	return lagrange(ids, identifier(self))
+}

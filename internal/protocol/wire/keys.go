@@ -149,6 +149,12 @@ type CatalogEntry struct {
 	Keys int
 }
 
+func (e *CatalogEntry) fields(c *codec.Codec) {
+	c.Fixed(e.ID[:])
+	codec.Uint(c, &e.Keys)
+	c.Require(e.Keys <= dkg.MaxKeys)
+}
+
 // Catalog is part of the list of transcripts that one incarnation holds. The
 // list only grows, so a peer need only remember how far it has read.
 type Catalog struct {
@@ -165,11 +171,7 @@ func (*Catalog) Type() Type { return TypeCatalog }
 func (m *Catalog) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Total)
 	codec.Uint(c, &m.From)
-	codec.List(c, &m.Entries, MaxCatalogPage, func(e *CatalogEntry, c *codec.Codec) {
-		c.Fixed(e.ID[:])
-		codec.Uint(c, &e.Keys)
-		c.Require(e.Keys <= dkg.MaxKeys)
-	})
+	codec.List(c, &m.Entries, MaxCatalogPage, (*CatalogEntry).fields)
 	c.Bool(&m.Imminent)
 }
 

@@ -36,7 +36,10 @@ func (c *Contents) check() error {
 	if err := c.checkCards(); err != nil {
 		return err
 	}
-	return c.checkCells()
+	if err := c.checkCells(); err != nil {
+		return err
+	}
+	return c.checkSuccession()
 }
 
 func (c *Contents) checkCards() error {
@@ -66,6 +69,13 @@ func (c *Contents) checkCards() error {
 
 func (c *Contents) checkCells() error {
 	taken := map[string]bool{}
+	if c.Predecessor != nil && !c.Retired {
+		for _, cell := range c.Predecessor.Cells {
+			for _, address := range cell.Addresses {
+				taken[strings.ToLower(address)] = true
+			}
+		}
+	}
 	for i, cell := range c.Cells {
 		if i > 0 && cell.Number == c.Cells[i-1].Number {
 			return fmt.Errorf("cell %d is listed twice", cell.Number)

@@ -1,8 +1,10 @@
 package manifest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/textfile"
@@ -16,12 +18,25 @@ var format = textfile.Format{
 
 type manifestFile struct {
 	textfile.Header
+	epochText
+	Earlier []epochText `toml:"earlier,omitempty"` // newest first
+}
+
+type epochText struct {
 	Revision     uint64      `toml:"revision"`
 	Threshold    int         `toml:"threshold"`
 	Binding      string      `toml:"binding"`
+	FirstCell    ident.Cell  `toml:"first_cell,omitempty"`
+	Retired      bool        `toml:"earlier_retired,omitempty"`
 	Cells        []cellText  `toml:"cell"`
 	Coordinators []cardText  `toml:"coordinator,omitempty"`
 	Parties      []partyText `toml:"party"`
+	Givers       []giverText `toml:"old_operator,omitempty"`
+}
+
+type giverText struct {
+	Number    int          `toml:"number"`
+	Signature textfile.Hex `toml:"signature"`
 }
 
 type cellText struct {
@@ -31,12 +46,21 @@ type cellText struct {
 
 type partyText struct {
 	cardText
-	Signature textfile.Hex `toml:"signature,omitempty"`
+	Signature  textfile.Hex `toml:"signature,omitempty"`
+	Succession textfile.Hex `toml:"epoch_signature,omitempty"`
 }
 
 // Bytes is the manifest's file.
 func (m *Manifest) Bytes() []byte {
-	file := manifestFile{Revision: m.Revision, Threshold: m.Threshold, Binding: m.Binding.String()}
+	file := manifestFile{epochText: m.text()}
+	for earlier := range m.Predecessor.Epochs() {
+		file.Earlier = append(file.Earlier, earlier.text())
+	}
+	return format.Encode(&file)
+}
+
+func (m *Manifest) text() epochText {
+	file := epochText{Revision: m.Revision, Threshold: m.Threshold, Binding: m.Binding.String(), FirstCell: m.FirstCell, Retired: m.Retired}
 	for _, cell := range m.Cells {
 		file.Cells = append(file.Cells, cellText(cell))
 	}
@@ -44,9 +68,12 @@ func (m *Manifest) Bytes() []byte {
 		file.Coordinators = append(file.Coordinators, m.Coordinators[i].text())
 	}
 	for i := range m.Parties {
-		file.Parties = append(file.Parties, partyText{m.Parties[i].text(), textfile.ToHex(m.signatures[i])})
+		file.Parties = append(file.Parties, partyText{m.Parties[i].text(), textfile.ToHex(m.signatures[i]), textfile.ToHex(m.takers[i])})
 	}
-	return format.Encode(&file)
+	for p := range m.Givers().All() {
+		file.Givers = append(file.Givers, giverText{int(p), textfile.ToHex(m.givers[p-1])})
+	}
+	return file
 }
 
 // Save writes the manifest to path, replacing any file there in one step.
@@ -55,7 +82,7 @@ func (m *Manifest) Save(path string) error { return format.Replace(path, m.Bytes
 // Create writes the manifest to a new file.
 func (m *Manifest) Create(path string) error { return format.Create(path, m.Bytes()) }
 
-// Load reads a manifest that every operator has signed. Anyone can make one,
+// Load reads a manifest that has the signatures it needs. Anyone can make one,
 // so a party must also check it against its secret.
 func Load(path string) (*Manifest, error) { return textfile.Load(format, path, Parse) }
 
@@ -80,33 +107,64 @@ func ParseDraft(text []byte) (*Manifest, error) {
 	if err := format.Decode(text, &file); err != nil {
 		return nil, err
 	}
-	contents, err := file.contents()
-	if err != nil {
-		return nil, err
-	}
-	m, err := New(contents)
-	if err != nil {
-		return nil, err
-	}
-	signed := m.signedBytes()
-	for _, party := range file.Parties {
-		if party.Signature == "" {
-			continue
+	var m *Manifest
+	for i, text := range slices.Backward(append([]epochText{file.epochText}, file.Earlier...)) {
+		var err error
+		if m, err = text.manifest(m); err != nil && i > 0 {
+			return nil, fmt.Errorf("an earlier epoch: %w", err)
+		} else if err != nil {
+			return nil, err
 		}
-		i, signature := party.Number-1, make([]byte, ed25519.SignatureSize)
-		if err := party.Signature.Into(signature, "signature"); err != nil {
-			return nil, fmt.Errorf("party %d: %w", party.Number, err)
-		}
-		if !ed25519.Verify(m.Parties[i].Admin, signed, signature) {
-			return nil, fmt.Errorf("%w: the signature of party %d does not fit; get a fresh copy, or make changes with `oncesig manifest revise`",
-				ErrSignature, party.Number)
-		}
-		m.signatures[i] = signature
 	}
 	return m, nil
 }
 
-func (f *manifestFile) contents() (Contents, error) {
+func (f *epochText) manifest(predecessor *Manifest) (*Manifest, error) {
+	contents, err := f.contents()
+	if err != nil {
+		return nil, err
+	}
+	contents.Succession = Succession{Predecessor: predecessor, FirstCell: f.FirstCell, Retired: f.Retired}
+	m, err := New(contents)
+	if err != nil {
+		return nil, err
+	}
+	var old, next []Card
+	if predecessor != nil {
+		old, next = predecessor.Parties, m.Parties
+	}
+	signed := m.signedBytes()
+	for _, party := range f.Parties {
+		err = cmp.Or(err, m.signatures.read(m.Parties, party.Number, party.Signature, signed),
+			m.takers.read(next, party.Number, party.Succession, m.epochBytes()))
+	}
+	for _, giver := range f.Givers {
+		err = cmp.Or(err, m.givers.read(old, giver.Number, giver.Signature, m.epochBytes()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// read takes a signature, if there is one, by the operator of one of the parties.
+func (s *signatures) read(parties []Card, number int, text textfile.Hex, signed []byte) error {
+	if text == "" {
+		return nil
+	}
+	signature := make([]byte, ed25519.SignatureSize)
+	if err := text.Into(signature, "signature"); err != nil {
+		return fmt.Errorf("party %d: %w", number, err)
+	}
+	if number < 1 || number > len(parties) || !ed25519.Verify(parties[number-1].Admin, signed, signature) {
+		return fmt.Errorf("%w: the signature of party %d does not fit; get a fresh copy, or make changes with `oncesig manifest revise`",
+			ErrSignature, number)
+	}
+	s[number-1] = signature
+	return nil
+}
+
+func (f *epochText) contents() (Contents, error) {
 	if len(f.Parties) > ident.MaxParties || len(f.Coordinators) > MaxCoordinators {
 		return Contents{}, fmt.Errorf("%w: a cluster has at most %d parties and %d coordinators", ErrInvalid, ident.MaxParties, MaxCoordinators)
 	}

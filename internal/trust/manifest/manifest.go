@@ -1,14 +1,16 @@
 // Package manifest says who is in a cluster and where they listen.
 //
-// A manifest counts only when every operator has signed it. The cluster ID
-// covers the threshold, the binding and the parties' cards, so a later
-// revision of the same cluster can change only its cells and coordinators.
+// The cluster ID covers the threshold, the binding and the parties' cards, so a
+// revision can change only cells and coordinators. Every operator signs the first
+// revision, and t of them each later one. Other parties make another epoch, with
+// an ID of its own, whose manifest holds the signed chain of those before it.
 package manifest
 
 import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,7 +32,7 @@ const (
 // Reasons why a manifest is refused.
 var (
 	ErrInvalid   = errors.New("invalid manifest")
-	ErrUnsigned  = errors.New("the manifest is not signed by every operator")
+	ErrUnsigned  = errors.New("the manifest is not signed by enough operators")
 	ErrSignature = errors.New("the manifest was changed after it was signed")
 	ErrStranger  = errors.New("the admin key is not in the manifest")
 )
@@ -50,14 +52,16 @@ type Contents struct {
 	Parties      []Card // party p at index p-1
 	Coordinators []Card
 	Cells        []Cell
+	Succession
 }
 
 // Manifest is valid contents and the signatures gathered so far. Only Sign and
 // Merge change it; to change its contents, call [Manifest.Revise].
 type Manifest struct {
 	Contents
-	cluster    ident.Cluster
-	signatures [ident.MaxParties][]byte
+	cluster        ident.Cluster
+	signatures     signatures // on this revision
+	givers, takers signatures // on a successor's ID, by old and new operators
 }
 
 // New checks the contents and returns a manifest that nobody has signed.
@@ -70,7 +74,11 @@ func New(c Contents) (*Manifest, error) {
 	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	id := sha256.Sum256(codec.Append([]byte("oncesig cluster v1"), func(out *codec.Codec) {
+	prefix := []byte("oncesig cluster v1")
+	if old := c.Predecessor; old != nil {
+		prefix = binary.BigEndian.AppendUint16(append([]byte("oncesig epoch v1"), old.cluster.ID[:]...), uint16(c.FirstCell))
+	}
+	id := sha256.Sum256(codec.Append(prefix, func(out *codec.Codec) {
 		codec.Uint(out, &c.Threshold)
 		codec.Uint(out, &c.Binding)
 		codec.List(out, &c.Parties, ident.MaxParties, (*Card).appendTo)
@@ -92,10 +100,14 @@ func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
 	c.Revision++
 	edit(&c)
 	next, err := New(c)
-	if err == nil && next.cluster != m.cluster {
-		return nil, fmt.Errorf("%w: a revision cannot change the parties, the threshold or the binding", ErrInvalid)
+	if err != nil {
+		return nil, err
 	}
-	return next, err
+	if next.cluster != m.cluster {
+		return nil, fmt.Errorf("%w: a revision cannot change the parties, the threshold or the binding; a successor can", ErrInvalid)
+	}
+	next.givers, next.takers = m.givers, m.takers
+	return next, nil
 }
 
 // Cluster is the cluster's ID and shape. It costs a copy.
@@ -135,6 +147,11 @@ func (m *Manifest) Digest() ident.Digest {
 			codec.Uint(out, &c.Number)
 			codec.List(out, &c.Addresses, ident.MaxParties, func(a *string, out *codec.Codec) { out.String(a, maxAddress) })
 		})
+		if m.Predecessor != nil {
+			earlier := m.Predecessor.Digest()
+			out.Fixed(earlier[:])
+			out.Bool(&m.Retired)
+		}
 	}))
 }
 
@@ -143,13 +160,16 @@ func (m *Manifest) signedBytes() []byte {
 	return append([]byte("oncesig manifest v1\x00"), digest[:]...)
 }
 
-// Sign adds the signature of the operator whose admin key this is.
+// Sign adds the signature of the operator whose admin key this is. With a key of
+// the predecessor's, that hands every signing key to this epoch, for good.
 func (m *Manifest) Sign(admin ed25519.PrivateKey) error {
-	i := slices.IndexFunc(m.Parties, func(c Card) bool { return c.Admin.Equal(admin.Public()) })
-	if i < 0 {
+	signed := m.signatures.add(m.Parties, admin, m.signedBytes())
+	if old := m.Predecessor; old != nil {
+		signed = m.takers.add(m.Parties, admin, m.epochBytes()) || m.givers.add(old.Parties, admin, m.epochBytes())
+	}
+	if !signed {
 		return ErrStranger
 	}
-	m.signatures[i] = ed25519.Sign(admin, m.signedBytes())
 	return nil
 }
 
@@ -158,29 +178,35 @@ func (m *Manifest) Merge(other *Manifest) error {
 	if m.Digest() != other.Digest() {
 		return fmt.Errorf("%w: the copies differ in more than their signatures", ErrInvalid)
 	}
-	for i, signature := range other.signatures {
-		if signature != nil {
-			m.signatures[i] = signature
+	m.signatures.merge(&other.signatures)
+	m.givers.merge(&other.givers)
+	m.takers.merge(&other.takers)
+	return nil
+}
+
+// Signers is the set of parties whose operators have signed this revision.
+func (m *Manifest) Signers() ident.PartySet { return m.signatures.signers() }
+
+// Complete returns [ErrUnsigned] unless the manifest has the signatures that it needs.
+func (m *Manifest) Complete() error {
+	if m.Predecessor != nil {
+		if err := m.succeeds(); err != nil {
+			return err
 		}
+	}
+	absent := m.cluster.Everyone() &^ m.Signers()
+	if m.Revision == 1 {
+		return missing(absent)
+	}
+	if short := m.Threshold - m.Signers().Len(); short > 0 {
+		return fmt.Errorf("%w: %d more of those of parties %v must run `oncesig manifest sign`", ErrUnsigned, short, absent)
 	}
 	return nil
 }
 
-// Signers is the set of parties whose operators have signed.
-func (m *Manifest) Signers() ident.PartySet {
-	var set ident.PartySet
-	for p := range m.cluster.Everyone().All() {
-		if m.signatures[p-1] != nil {
-			set = set.With(p)
-		}
-	}
-	return set
-}
-
-// Complete returns [ErrUnsigned] unless every operator has signed.
-func (m *Manifest) Complete() error {
-	if missing := m.cluster.Everyone() &^ m.Signers(); missing != 0 {
-		return fmt.Errorf("%w: those of parties %v must still run `oncesig manifest sign`", ErrUnsigned, missing)
+func missing(parties ident.PartySet) error {
+	if parties != 0 {
+		return fmt.Errorf("%w: those of parties %v must still run `oncesig manifest sign`", ErrUnsigned, parties)
 	}
 	return nil
 }

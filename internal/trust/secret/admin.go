@@ -30,9 +30,9 @@ func (a *Admin) Check(m *manifest.Manifest) error {
 	return holds(m.Party(a.Party), a.card, "party", int(a.Party))
 }
 
-// Sign adds the operator's signature to m if it passes [Admin.Check].
+// Sign adds the operator's signature to m if it, or its predecessor, passes [Admin.Check].
 func (a *Admin) Sign(m *manifest.Manifest) error {
-	if err := a.Check(m); err != nil {
+	if err := a.Check(m); err != nil && (m.Predecessor == nil || a.Check(m.Predecessor) != nil) {
 		return err
 	}
 	return m.Sign(a.Key())

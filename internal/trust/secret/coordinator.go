@@ -55,7 +55,7 @@ func (c *Coordinator) Card() *manifest.Card {
 	}
 }
 
-// Check returns nil if m holds this coordinator's card and is signed by every operator.
+// Check returns nil if m holds this coordinator's card and has its signatures.
 func (c *Coordinator) Check(m *manifest.Manifest) error {
 	if err := holds(m.Coordinator(c.Number), c.Card().Fingerprint(), "coordinator", int(c.Number)); err != nil {
 		return err

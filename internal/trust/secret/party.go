@@ -106,7 +106,7 @@ func (p *Party) Pin(m *manifest.Manifest) (*Party, error) {
 }
 
 // Check returns nil if the party may run under m: m is of the pinned cluster,
-// holds this party's card, and is signed by every operator.
+// holds this party's card, and has its signatures.
 func (p *Party) Check(m *manifest.Manifest) error {
 	if !p.Pinned() {
 		return ErrUnpinned

@@ -1,0 +1,225 @@
+// Package handover carries the messages that hand an epoch's keys to its
+// successor (rules 22 to 24). A [Courier] is not trusted and keeps nothing: each
+// pass asks the parties what is left to do, so any number of them may be started,
+// killed and started again. docs/keys.md describes the protocol.
+package handover
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+const (
+	pause       = 250 * time.Millisecond // after a pass that failed
+	bytesAtOnce = 20 << 20               // on one link
+	runsAtOnce  = 16
+)
+
+// Progress is how far a handover has come.
+type Progress struct {
+	Keys    int    // that the old epoch leaves
+	Handed  int    // that every new party has on disk
+	Trouble string // what held up the last pass
+	Ended   bool
+}
+
+// Courier is a host.Machine with links to the first cell of both epochs, which
+// their cell numbers tell apart.
+type Courier struct {
+	calls
+	text      []byte // of the successor's manifest
+	old, next epoch
+	progress  Progress
+	faults    [ident.MaxParties + 1]int // of each old party
+}
+
+type epoch struct {
+	ident.Cluster
+	cell ident.Cell
+}
+
+// New starts a handover to a successor.
+func New(h host.Host, successor *manifest.Manifest) *Courier {
+	old := successor.Predecessor
+	c := &Courier{
+		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(),
+		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number},
+	}
+	h.After(pause, c.begin)
+	return c
+}
+
+// Progress is for steps.
+func (c *Courier) Progress() Progress { return c.progress }
+
+// reach returns one incarnation of each linked party. Passes try a fork's in turn.
+func (c *Courier) reach(e epoch) (peers []ident.Peer, absent ident.PartySet) {
+	for p := range e.Everyone().All() {
+		runs := slices.DeleteFunc(slices.Clone(c.links), func(peer ident.Peer) bool { return peer.Cell != e.cell || peer.Party != p })
+		if len(runs) == 0 {
+			absent = absent.With(p)
+			continue
+		}
+		peers = append(peers, runs[host.Uint64(c.host)%uint64(len(runs))])
+	}
+	return peers, absent
+}
+
+// pass is one attempt to do all that is left.
+type pass struct {
+	*Courier
+	heirs   []ident.Peer
+	dealers []ident.Peer // in rising order
+	lister  ident.Peer   // the dealer that supplies the list and the transcripts
+	closing wire.Close
+
+	listed  int
+	batches []*batch          // to be handed over
+	filling map[string]*batch // by group
+	lagging bool              // some new parties have yet to copy from the others
+	ended   int               // new parties that say so
+
+	running int
+	trouble string
+}
+
+func (c *Courier) again(trouble string) {
+	c.progress.Trouble = trouble
+	c.host.After(pause, c.begin)
+}
+
+func (c *Courier) begin() {
+	heirs, absent := c.reach(c.next)
+	old, gone := c.reach(c.old)
+	switch {
+	case absent != 0:
+		c.again(fmt.Sprintf("every new party is needed, and %v cannot be reached", absent))
+	case len(old) < c.old.Threshold:
+		c.again(fmt.Sprintf("%d old parties are needed, and %v cannot be reached", c.old.Threshold, gone))
+	default:
+		(&pass{Courier: c, heirs: heirs, filling: map[string]*batch{}}).survey(old)
+	}
+}
+
+// survey finds t old parties that leave the same keys, the least faulty first.
+func (p *pass) survey(old []ident.Peer) {
+	for i := range old {
+		j := int(host.Uint64(p.host) % uint64(i+1))
+		old[i], old[j] = old[j], old[i]
+	}
+	slices.SortStableFunc(old, func(a, b ident.Peer) int { return cmp.Compare(p.faults[a.Party], p.faults[b.Party]) })
+	p.ask(old, func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.Will{Ticket: t, Successor: p.text} }, func(replies []*wire.HandoverReply) {
+		var reasons []string
+		for i, r := range replies {
+			if why := refusal("old", old[i], r); why != "" {
+				reasons = append(reasons, why)
+			} else if p.choose(old, replies, r.Estate) {
+				p.progress.Keys = r.Estate.Keys
+				p.list(0)
+				return
+			}
+		}
+		p.again(fmt.Sprintf("%d old parties must agree on their keys: %s", p.old.Threshold, cmp.Or(strings.Join(reasons, "; "), "they differ")))
+	})
+}
+
+func (p *pass) choose(old []ident.Peer, replies []*wire.HandoverReply, estate dkg.Estate) bool {
+	p.dealers, p.closing = nil, wire.Close{Estate: estate, Left: make([]dkg.Endorsement, p.old.Parties)}
+	for i, r := range replies {
+		if r != nil && r.Verdict == wire.KeyDone && r.Estate == estate {
+			p.dealers, p.closing.Left[old[i].Party-1] = append(p.dealers, old[i]), r.Endorsement
+		}
+	}
+	if len(p.dealers) < p.old.Threshold {
+		return false
+	}
+	p.lister, p.dealers = p.dealers[0], p.dealers[:p.old.Threshold]
+	slices.SortFunc(p.dealers, ident.Peer.Compare)
+	return true
+}
+
+// list takes the old catalog a page at a time, and sorts what no new party has into batches.
+func (p *pass) list(from int) {
+	will := func(t wire.Ticket, _ ident.Peer) wire.Message {
+		return &wire.Will{Ticket: t, Successor: p.text, List: true, From: from}
+	}
+	p.askAll([]ident.Peer{p.lister}, will, p.again, func(replies []*wire.HandoverReply) {
+		page := replies[0]
+		lots := slices.DeleteFunc(slices.Clone(page.Lots), func(l wire.Lot) bool { return l.Keys == 0 })
+		var ids []ident.Digest
+		for _, lot := range lots {
+			ids = append(ids, lot.ID)
+		}
+		query := func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.HeldQuery{Ticket: t, Sources: ids} }
+		p.askAll(p.heirs, query, p.again, func(replies []*wire.HandoverReply) {
+			for i, lot := range lots {
+				p.sort(lot, count(replies, func(r *wire.HandoverReply) bool { return i < len(r.Held) && r.Held[i] }))
+			}
+			p.ended = count(replies, func(r *wire.HandoverReply) bool { return r.Ended })
+			switch {
+			case !page.More:
+				p.work()
+			case from > p.closing.Estate.Keys*2: // even with repeated runs, no honest list is so long
+				p.faults[p.lister.Party]++
+				p.again(fmt.Sprintf("old party %d lists more than it holds", p.lister.Party))
+			default:
+				p.list(from + wire.MaxCatalogPage)
+			}
+		})
+	})
+}
+
+func count(replies []*wire.HandoverReply, match func(*wire.HandoverReply) bool) (n int) {
+	for _, r := range replies {
+		if match(r) {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *pass) sort(lot wire.Lot, holders int) {
+	switch {
+	case holders == len(p.heirs):
+		p.listed += lot.Keys
+	case holders > 0:
+		p.lagging = true
+	default:
+		b := p.filling[lot.Group]
+		if b == nil || b.keys+lot.Keys > dkg.MaxKeys || len(b.sources) == dkg.MaxSources {
+			b = new(batch)
+			p.filling[lot.Group], p.batches = b, append(p.batches, b)
+		}
+		b.keys, b.sources = b.keys+lot.Keys, append(b.sources, lot.ID)
+	}
+}
+
+func (p *pass) work() {
+	p.progress.Handed = min(p.listed, p.progress.Keys)
+	switch {
+	case len(p.batches) > 0:
+		p.pump()
+	case p.lagging || p.ended > 0 && p.ended < len(p.heirs):
+		p.again("some new parties are copying keys from the others")
+	case p.listed < p.progress.Keys:
+		p.faults[p.lister.Party]++
+		p.again(fmt.Sprintf("old party %d lists less than it holds", p.lister.Party))
+	case p.ended == 0:
+		p.confirm(func(t wire.Ticket) wire.Message {
+			m := p.closing
+			m.Ticket = t
+			return &m
+		}, p.again, p.begin)
+	default:
+		p.progress.Trouble, p.progress.Ended = "", true
+	}
+}

@@ -1,0 +1,102 @@
+package handover
+
+import (
+	"cmp"
+	"slices"
+
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// batch is old transcripts of one group, which become one new transcript.
+type batch struct {
+	keys    int
+	sources []ident.Digest
+}
+
+// pump keeps runs going until all are done or one has failed, and then starts the next pass.
+func (p *pass) pump() {
+	perRun := dkg.MaxKeys * (p.old.Threshold*dkg.BytesPerKey(p.next.Cluster) + dkg.BytesPerKey(p.old.Cluster))
+	for p.trouble == "" && len(p.batches) > 0 && p.running < min(runsAtOnce, bytesAtOnce/perRun) {
+		b := p.batches[0]
+		p.batches, p.running = p.batches[1:], p.running+1
+		p.hand(b, func(trouble string) {
+			p.running, p.trouble = p.running-1, cmp.Or(p.trouble, trouble)
+			if trouble == "" {
+				p.progress.Handed, p.progress.Trouble = min(p.progress.Handed+b.keys, p.progress.Keys), ""
+			}
+			p.pump()
+		})
+	}
+	switch {
+	case p.running > 0:
+	case p.trouble != "":
+		p.again(p.trouble)
+	default:
+		p.begin()
+	}
+}
+
+// hand takes one batch from the dealers to the heirs' disks.
+func (p *pass) hand(b *batch, done func(trouble string)) {
+	serial := host.Uint64(p.host)
+	var dealers ident.PartySet
+	for _, peer := range p.dealers {
+		dealers = dealers.With(peer.Party)
+	}
+	p.askAll(p.dealers, func(t wire.Ticket, to ident.Peer) wire.Message {
+		return &wire.Bequeath{Ticket: t, Successor: p.text, Serial: serial, Dealers: dealers, Sources: b.sources, Enclose: to == p.lister}
+	}, done, func(replies []*wire.HandoverReply) {
+		m := wire.Inherit{Serial: serial, Dealers: dealers, Sources: replies[slices.Index(p.dealers, p.lister)].Sources}
+		for _, r := range replies {
+			m.Dealings = append(m.Dealings, r.Dealing)
+		}
+		p.confirm(func(t wire.Ticket) wire.Message {
+			m.Ticket = t
+			return &m
+		}, done, func() { done("") })
+	})
+}
+
+// confirm has every heir store a transcript, and then its certificate.
+func (p *pass) confirm(store func(wire.Ticket) wire.Message, fail func(string), done func()) {
+	p.askAll(p.heirs, func(t wire.Ticket, _ ident.Peer) wire.Message { return store(t) }, fail, func(replies []*wire.HandoverReply) {
+		m := wire.Certify{ID: replies[0].ID}
+		for _, r := range replies {
+			m.Stored = append(m.Stored, r.Endorsement)
+		}
+		p.askAll(p.heirs, func(t wire.Ticket, _ ident.Peer) wire.Message {
+			m.Ticket = t
+			return &m
+		}, fail, func([]*wire.HandoverReply) { done() })
+	})
+}
+
+// askAll needs every peer to do as asked. An old party that does not, or whom a
+// new one blames, goes to the back of the line.
+func (p *pass) askAll(peers []ident.Peer, compose composer, fail func(string), done func([]*wire.HandoverReply)) {
+	p.ask(peers, compose, func(replies []*wire.HandoverReply) {
+		age, trouble := "new", ""
+		if peers[0].Cell == p.old.cell {
+			age = "old"
+		}
+		for i, r := range replies {
+			why := refusal(age, peers[i], r)
+			switch trouble = cmp.Or(trouble, why); {
+			case why != "" && age == "old":
+				p.faults[peers[i].Party]++
+			case why != "" && r != nil && p.old.Everyone().Has(r.Blame):
+				p.faults[r.Blame]++
+			}
+		}
+		if trouble == "" {
+			done(replies)
+			return
+		}
+		// The list or the transcripts may be what was wrong.
+		p.faults[p.lister.Party]++
+		fail(trouble)
+	})
+}

@@ -1,0 +1,166 @@
+package wire
+
+import (
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// The types that hand keys to the next epoch. A handover's runs end with a Certify.
+const (
+	TypeWill Type = iota + 96
+	TypeBequeath
+	TypeHeldQuery
+	TypeInherit
+	TypeClose
+	TypeHandoverReply
+)
+
+func init() {
+	register[Will](true)
+	register[Bequeath](true)
+	register[HeldQuery](true)
+	register[Inherit](true)
+	register[Close](true)
+	register[HandoverReply](true)
+}
+
+const maxManifest = 2 << 20
+
+func digestFields(d *ident.Digest, c *codec.Codec) { c.Fixed(d[:]) }
+
+// Will shows an old party its successor, which ends its making of keys, and asks what it leaves.
+type Will struct {
+	Ticket    Ticket
+	Successor []byte // the text of a manifest
+	List      bool   // whether to send a page of the catalog
+	From      int
+}
+
+// Type implements Message.
+func (*Will) Type() Type { return TypeWill }
+
+// Fields implements Message.
+func (m *Will) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	c.Bytes(&m.Successor, maxManifest)
+	c.Bool(&m.List)
+	codec.Uint(c, &m.From)
+}
+
+// Bequeath asks an old party to deal the keys of some transcripts to its successor.
+type Bequeath struct {
+	Ticket    Ticket
+	Successor []byte
+	Serial    uint64
+	Dealers   ident.PartySet
+	Sources   []ident.Digest
+	Enclose   bool // whether to send the transcripts too
+}
+
+// Type implements Message.
+func (*Bequeath) Type() Type { return TypeBequeath }
+
+// Fields implements Message.
+func (m *Bequeath) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	c.Bytes(&m.Successor, maxManifest)
+	codec.Uint(c, &m.Serial)
+	codec.Uint(c, &m.Dealers)
+	codec.List(c, &m.Sources, dkg.MaxSources, digestFields)
+	c.Bool(&m.Enclose)
+}
+
+// HeldQuery asks a new party which old transcripts' keys it has on disk.
+type HeldQuery struct {
+	Ticket  Ticket
+	Sources []ident.Digest
+}
+
+// Type implements Message.
+func (*HeldQuery) Type() Type { return TypeHeldQuery }
+
+// Fields implements Message.
+func (m *HeldQuery) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.List(c, &m.Sources, MaxCatalogPage, digestFields)
+}
+
+// Inherit asks a new party to check the old parties' dealings, and to store their sum.
+type Inherit struct {
+	Ticket   Ticket
+	Serial   uint64
+	Dealers  ident.PartySet
+	Sources  []dkg.Record
+	Dealings [][]byte
+}
+
+// Type implements Message.
+func (*Inherit) Type() Type { return TypeInherit }
+
+// Fields implements Message.
+func (m *Inherit) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Serial)
+	codec.Uint(c, &m.Dealers)
+	codec.List(c, &m.Sources, dkg.MaxSources, (*dkg.Record).Fields)
+	codec.List(c, &m.Dealings, ident.MaxParties, func(d *[]byte, c *codec.Codec) { c.Bytes(d, dkg.MaxTranscript) })
+}
+
+// Close asks a new party to store that it has all that the old parties left.
+type Close struct {
+	Ticket Ticket
+	Estate dkg.Estate
+	Left   []dkg.Endorsement // by old party; zero for some
+}
+
+// Type implements Message.
+func (*Close) Type() Type { return TypeClose }
+
+// Fields implements Message.
+func (m *Close) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	m.Estate.Fields(c)
+	codec.List(c, &m.Left, ident.MaxParties, (*dkg.Endorsement).Fields)
+}
+
+// Lot is an old transcript, as much as is needed to put it in a run.
+type Lot struct {
+	CatalogEntry
+	Group string
+}
+
+// HandoverReply answers any of the messages above.
+type HandoverReply struct {
+	RunReply
+	Blame ident.Party // a dealer, after an Inherit that failed
+
+	// After a Will, with the Endorsement.
+	Estate dkg.Estate
+	Lots   []Lot
+	More   bool
+
+	Sources []dkg.Record // after a Bequeath, with the Dealing
+
+	// After a HeldQuery.
+	Held  []bool
+	Ended bool
+}
+
+// Type implements Message.
+func (*HandoverReply) Type() Type { return TypeHandoverReply }
+
+// Fields implements Message.
+func (m *HandoverReply) Fields(c *codec.Codec) {
+	m.RunReply.Fields(c)
+	codec.Uint(c, &m.Blame)
+	m.Estate.Fields(c)
+	codec.List(c, &m.Lots, MaxCatalogPage, func(l *Lot, c *codec.Codec) {
+		l.fields(c)
+		c.String(&l.Group, ident.MaxName)
+	})
+	c.Bool(&m.More)
+	codec.List(c, &m.Sources, dkg.MaxSources, (*dkg.Record).Fields)
+	codec.List(c, &m.Held, MaxCatalogPage, func(b *bool, c *codec.Codec) { c.Bool(b) })
+	c.Bool(&m.Ended)
+}
