@@ -92,7 +92,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
 	p.keepSpace(d)
 	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate})
-	p.watch = watch{journalStart: unread, runs: map[ident.Peer]*run{}}
+	p.watch = watch{journalStart: unread, known: map[ident.Peer]*incarnation{}}
 	p.book = requests.NewBook(h, p.seats, p.results, cfg.Secret.Sealing().Derive("name fingerprint"),
 		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})
 	p.lanes = lane.New(lane.Config{

@@ -34,7 +34,7 @@ type policies struct {
 
 func policyFile(p ident.Party) string { return fmt.Sprintf("policies/%d", p) }
 
-// loadPolicies writes each copy again, since the last run may have died before it synced.
+// loadPolicies writes each copy again, since the last incarnation may have died before it synced.
 func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 	ps := &p.policies
 	ps.Relay, ps.disk, ps.box = relay.New(p.host, p.cfg.Manifest, p.adoptPolicy), d, box
@@ -113,7 +113,7 @@ func (p *Party) acknowledgePolicies() []byte {
 }
 
 // comparePolicies takes from a beat which policy the peer obeys, and which of ours it knows.
-func (p *Party) comparePolicies(link *presence.Link, r *run, first bool) {
+func (p *Party) comparePolicies(link *presence.Link, r *incarnation, first bool) {
 	ps, peer := &p.policies, link.Peer
 	r.policy = link.Beat.Policy
 	if link.Beat.YourPolicy <= ps.Version(p.self.Party) {
@@ -135,7 +135,7 @@ func (p *Party) trustedGate() *policy.Gate {
 }
 
 func (p *Party) stale(peer ident.Peer) bool {
-	r := p.watch.runs[peer]
+	r := p.watch.known[peer]
 	return r == nil || r.policy < p.policies.Version(peer.Party)
 }
 

@@ -30,14 +30,14 @@ const (
 type watch struct {
 	journalStart uint64
 	busyAt       time.Duration // when some party's journal was last seen to grow
-	runs         map[ident.Peer]*run
-	order        []*run // oldest first
+	known        map[ident.Peer]*incarnation
+	order        []*incarnation // oldest first
 	members      []lane.Member
 	parties      [ident.MaxParties + 1]history
 }
 
-// run is one incarnation of a peer.
-type run struct {
+// incarnation is what is known of one life of a peer.
+type incarnation struct {
 	peer    ident.Peer
 	since   time.Duration
 	aliveAt time.Duration
@@ -45,7 +45,7 @@ type run struct {
 	policy  uint64
 	offerAt time.Duration
 	// before is its party's history when it was met. Until it is judged against
-	// that, it does not count, or a run that dies at once would erase the history.
+	// that, it does not count, or one that dies at once would erase the history.
 	before history
 	judged bool
 	// proven is set once it has answered a beat sent after it was met. A beat left
@@ -103,7 +103,7 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 		return
 	}
 	if link.Peer.IsParty() {
-		r, known := p.watch.runs[link.Peer]
+		r, known := p.watch.known[link.Peer]
 		if !known {
 			r = p.meet(link)
 		}
@@ -119,7 +119,7 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 }
 
 // meet takes note of a new incarnation.
-func (p *Party) meet(link *presence.Link) *run {
+func (p *Party) meet(link *presence.Link) *incarnation {
 	now, h := p.host.Now(), &p.watch.parties[link.Peer.Party]
 	if h.arrivedAt != 0 && now-h.arrivedAt < steadyAfter+h.rest {
 		h.rest = min(2*h.rest+time.Second, maxRest)
@@ -127,14 +127,14 @@ func (p *Party) meet(link *presence.Link) *run {
 		h.rest = 0
 	}
 	h.arrivedAt = now + 1
-	r := &run{peer: link.Peer, since: now, aliveAt: now, stockAt: now + h.rest, before: *h}
-	p.watch.runs[link.Peer], p.watch.order = r, append(p.watch.order, r)
+	r := &incarnation{peer: link.Peer, since: now, aliveAt: now, stockAt: now + h.rest, before: *h}
+	p.watch.known[link.Peer], p.watch.order = r, append(p.watch.order, r)
 	return r
 }
 
 func (p *Party) noteLength(peer ident.Peer, length uint64) {
 	h := &p.watch.parties[peer.Party]
-	if r := p.watch.runs[peer]; r == nil || !r.judged {
+	if r := p.watch.known[peer]; r == nil || !r.judged {
 		return
 	}
 	if h.speaker != peer.Incarnation {
@@ -148,7 +148,7 @@ func (p *Party) noteLength(peer ident.Peer, length uint64) {
 
 // checkRollback compares an incarnation's journal, once, with what the last one
 // showed (rule 10).
-func (p *Party) checkRollback(link *presence.Link, r *run) {
+func (p *Party) checkRollback(link *presence.Link, r *incarnation) {
 	start, h := link.Beat.JournalStart, &r.before
 	if r.judged || !r.proven || start == unread {
 		return
@@ -165,7 +165,7 @@ func (p *Party) checkRollback(link *presence.Link, r *run) {
 // checkFork raises the alarm if r has answered a beat that was sent after a
 // newer incarnation appeared. Messages left over from a crash cannot do that.
 // The newer must be alive now, since the beat may have waited out a pause.
-func (p *Party) checkFork(link *presence.Link, r *run) {
+func (p *Party) checkFork(link *presence.Link, r *incarnation) {
 	for _, newer := range p.watch.order[slices.Index(p.watch.order, r)+1:] {
 		if newer.proven && newer.peer.Party == r.peer.Party && link.Beat.Echo > newer.since+1 && p.host.Now()-newer.aliveAt <= time.Second {
 			p.alarms.Raise(status.Forked, r.peer.Party,
@@ -180,13 +180,13 @@ func (p *Party) reviewMembers() {
 	now, w := p.host.Now(), &p.watch
 	var members []lane.Member
 	var clones [ident.MaxParties + 1]int
-	w.order = slices.DeleteFunc(w.order, func(r *run) bool {
+	w.order = slices.DeleteFunc(w.order, func(r *incarnation) bool {
 		link := p.links.Find(r.peer)
 		if link.Alive(now) {
 			r.aliveAt = now
 		}
 		if link == nil && now-r.aliveAt > absenceGrace {
-			delete(w.runs, r.peer)
+			delete(w.known, r.peer)
 			return true
 		}
 		wanted := link.Alive(now) || now-r.aliveAt <= absenceGrace && !p.links.Replaced(r.peer) && w.isMember(r.peer)
@@ -223,7 +223,7 @@ func (p *Party) takeOffers(from ident.Peer, m *wire.Offers) {
 	changed, behind := p.lanes.Offered(from, m)
 	if changed {
 		p.watch.offerSoon()
-	} else if r := p.watch.runs[from]; behind && r != nil {
+	} else if r := p.watch.known[from]; behind && r != nil {
 		r.offerAt = 0
 	}
 }

@@ -11,15 +11,15 @@ import (
 
 var fourOfSeven = ident.Cluster{Threshold: 4, Parties: 7}
 
-func runOf(p ident.Party, life byte) (*Channels, ident.Peer) {
-	run := NewChannels(&seal.Key{1: byte(p), 2: life})
-	return run, ident.Peer{Party: p, Incarnation: run.Incarnation()}
+func keysOf(p ident.Party, life byte) (*Channels, ident.Peer) {
+	keys := NewChannels(&seal.Key{1: byte(p), 2: life})
+	return keys, ident.Peer{Party: p, Incarnation: keys.Incarnation()}
 }
 
 // witnessing is party 2, and the owner of the reserves that it is asked to sit in.
 func witnessing() (seats *Seats, owner ident.Peer) {
-	_, self := runOf(2, 0)
-	_, owner = runOf(1, 0)
+	_, self := keysOf(2, 0)
+	_, owner = keysOf(1, 0)
 	return NewSeats(self, fourOfSeven), owner
 }
 
@@ -27,7 +27,7 @@ func witnessing() (seats *Seats, owner ident.Peer) {
 func reserveWith(seat *Seat, otherNumbers uint64) ident.Panel {
 	panel := ident.Panel{Kind: ident.KindReserve, Owner: 1}
 	for p := range fourOfSeven.Everyone().Without(1).All() {
-		_, peer := runOf(p, 0)
+		_, peer := keysOf(p, 0)
 		panel.Seats = append(panel.Seats, ident.Seat{Party: p, Incarnation: peer.Incarnation, Number: otherNumbers})
 	}
 	panel.Seats[0].Number = seat.number
@@ -74,7 +74,7 @@ func TestADroppedSeatRefusesForEver(t *testing.T) {
 func TestASeatIsNotHandedOnToTheNextIncarnation(t *testing.T) {
 	seats, owner := witnessing()
 	old := joined(t, seats, owner)
-	_, successor := runOf(2, 1)
+	_, successor := keysOf(2, 1)
 	seats = NewSeats(successor, fourOfSeven)
 	seats.Open(owner, ident.KindReserve)
 	if seats.Join(owner, old.panel) != nil {
@@ -130,11 +130,11 @@ func TestAFullSeatForgetsNoGrant(t *testing.T) {
 }
 
 func TestAReceiptHoldsOnlyAsIssued(t *testing.T) {
-	issuerRun, issuer := runOf(2, 0)
-	recipientRun, recipient := runOf(1, 0)
+	issuerKeys, issuer := keysOf(2, 0)
+	recipientKeys, recipient := keysOf(1, 0)
 	receipt := wire.Receipt{Ticket: 1, Kind: wire.ClaimSpend, Granted: wire.NewBits(3), JournalLength: 5}
-	issuerRun.Issue(issuer, recipient, &receipt)
-	if !recipientRun.Authentic(issuer, recipient, &receipt) {
+	issuerKeys.Issue(issuer, recipient, &receipt)
+	if !recipientKeys.Authentic(issuer, recipient, &receipt) {
 		t.Fatal("a true receipt was refused")
 	}
 	for field, change := range map[string]func(*wire.Receipt){
@@ -146,14 +146,14 @@ func TestAReceiptHoldsOnlyAsIssued(t *testing.T) {
 		"length":  func(r *wire.Receipt) { r.JournalLength++ },
 	} {
 		changed := receipt
-		if change(&changed); recipientRun.Authentic(issuer, recipient, &changed) {
+		if change(&changed); recipientKeys.Authentic(issuer, recipient, &changed) {
 			t.Errorf("it held with another %s", field)
 		}
 	}
-	if issuerRun.Authentic(recipient, issuer, &receipt) {
+	if issuerKeys.Authentic(recipient, issuer, &receipt) {
 		t.Error("it held when reflected at its issuer")
 	}
-	if laterRun, later := runOf(1, 1); laterRun.Authentic(issuer, later, &receipt) {
+	if laterKeys, later := keysOf(1, 1); laterKeys.Authentic(issuer, later, &receipt) {
 		t.Error("it held for the recipient's next incarnation")
 	}
 }
@@ -163,7 +163,7 @@ func TestARequesterCrowdsOutOnlyItsOwnSeats(t *testing.T) {
 	kept := joined(t, seats, owner)
 	var opened []*Seat
 	for life := range byte(4 * maxUnjoined) {
-		_, greedy := runOf(3, life)
+		_, greedy := keysOf(3, life)
 		opened = append(opened, seats.Open(greedy, ident.KindReserve))
 	}
 	if kept.Dropped() || !opened[len(opened)-maxUnjoined-1].Dropped() {

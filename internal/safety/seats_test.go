@@ -99,15 +99,15 @@ func TestAGreedyRequesterLosesOnlyItsOwnIdleSeats(t *testing.T) {
 	}
 }
 
-func runAs(party ident.Party, random byte) (*Channels, ident.Peer) {
-	run := NewChannels(&seal.Key{1: random})
-	return run, ident.Peer{Party: party, Incarnation: run.Incarnation()}
+func keysAs(party ident.Party, random byte) (*Channels, ident.Peer) {
+	keys := NewChannels(&seal.Key{1: random})
+	return keys, ident.Peer{Party: party, Incarnation: keys.Incarnation()}
 }
 
 func TestAReceiptHoldsForOneClaimOnOnePath(t *testing.T) {
-	a, peerA := runAs(1, 1)
-	b, peerB := runAs(2, 2)
-	heir, peerHeir := runAs(2, 3)
+	a, peerA := keysAs(1, 1)
+	b, peerB := keysAs(2, 2)
+	heir, peerHeir := keysAs(2, 3)
 	issue := func() *wire.Receipt {
 		r := &wire.Receipt{Ticket: 1, Kind: wire.ClaimDraw, Granted: wire.Bits{1}, JournalLength: 5}
 		a.Issue(peerA, peerB, r)
@@ -119,12 +119,12 @@ func TestAReceiptHoldsForOneClaimOnOnePath(t *testing.T) {
 	renamed, abroad := peerA, peerA
 	renamed.Party, abroad.Cell = 3, 1
 	for name, accepted := range map[string]bool{
-		"by its issuer":           a.Authentic(peerB, peerA, issue()),
-		"by the recipient's heir": heir.Authentic(peerA, peerHeir, issue()),
-		"from another run":        b.Authentic(peerHeir, peerB, issue()),
-		"from another party":      b.Authentic(renamed, peerB, issue()),
-		"from another cell":       b.Authentic(abroad, peerB, issue()),
-		"from a weak key":         b.Authentic(ident.Peer{Party: 1}, peerB, &wire.Receipt{}),
+		"by its issuer":            a.Authentic(peerB, peerA, issue()),
+		"by the recipient's heir":  heir.Authentic(peerA, peerHeir, issue()),
+		"from another incarnation": b.Authentic(peerHeir, peerB, issue()),
+		"from another party":       b.Authentic(renamed, peerB, issue()),
+		"from another cell":        b.Authentic(abroad, peerB, issue()),
+		"from a weak key":          b.Authentic(ident.Peer{Party: 1}, peerB, &wire.Receipt{}),
 	} {
 		if accepted {
 			t.Errorf("accepted %s", name)

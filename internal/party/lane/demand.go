@@ -12,7 +12,7 @@ import (
 func (ls *Lanes) Stocks(target int) iter.Seq2[*Lane, refill.Lane] {
 	return func(yield func(*Lane, refill.Lane) bool) {
 		for l := range ls.all {
-			if stock := ls.stockOf(l, target); stock.Short > 0 && !l.circle.dormant && !yield(l, stock) {
+			if stock := ls.stockOf(l, target); stock.Short > 0 && !l.pending.dormant && !yield(l, stock) {
 				return
 			}
 		}
@@ -32,7 +32,7 @@ func (ls *Lanes) stockOf(l *Lane, target int) refill.Lane {
 	stock := refill.Lane{Hand: shelved - wanted*size, Rate: l.claimed.PerSecond(now), Bare: firsts*size > shelved}
 	stock.Short = -stock.Hand
 	// While a member keeps failing, an idle lane gets only what its leases want (rule 15).
-	if stock.Busy() || now >= l.circle.stockAt {
+	if stock.Busy() || now >= l.pending.stockAt {
 		// Leases may take most of the target, but some stock always stays at hand.
 		stock.Short, stock.Drawable = max(stock.Short, target-l.stock-l.coming, target/4-shelved), size == ls.BlockSize
 	}
@@ -40,12 +40,12 @@ func (ls *Lanes) stockOf(l *Lane, target int) refill.Lane {
 }
 
 // First reports whether the lane is the one that every party stocks before all others.
-func (ls *Lanes) First(l *Lane) bool { return l.circle == ls.circles[0] }
+func (ls *Lanes) First(l *Lane) bool { return l.pending == ls.pending[0] }
 
 // Resting reports whether some lane is left understocked because a member keeps failing.
 func (ls *Lanes) Resting() bool {
 	for l := range ls.all {
-		if ls.Host.Now() < l.circle.stockAt {
+		if ls.Host.Now() < l.pending.stockAt {
 			return true
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// restartPause is the least time between two generations of one circle.
+	// restartPause is the least time between two generations of one pending lane.
 	restartPause = 200 * time.Millisecond
 	// maxRest is the longest that a troubled lane waits to be fully stocked.
 	maxRest = time.Minute
@@ -28,9 +28,9 @@ type Member struct {
 	Absent bool
 }
 
-// circle is t incarnations that want a lane. Nobody leads: each offers a seat,
+// pendingLane is t incarnations that want a lane, and that want the next when it ends. Nobody leads: each offers a seat,
 // and the offers of one generation make the panel.
-type circle struct {
+type pendingLane struct {
 	members    ident.Panel // seat numbers are zero until offered
 	generation uint32
 	blockSize  int // the largest that a member has asked for
@@ -51,7 +51,7 @@ func sameMembers(a, b *ident.Panel) bool {
 // SetMembers ends the lanes of incarnations that are not listed, and offers a
 // seat for every lane that those listed could form with this party.
 func (ls *Lanes) SetMembers(members []Member) {
-	ls.circles = slices.DeleteFunc(ls.circles, func(c *circle) bool {
+	ls.pending = slices.DeleteFunc(ls.pending, func(c *pendingLane) bool {
 		for i := range c.members.Seats {
 			peer := c.members.Peer(i)
 			if peer != ls.self && !slices.ContainsFunc(members, func(m Member) bool { return m.Peer == peer }) {
@@ -64,10 +64,10 @@ func (ls *Lanes) SetMembers(members []Member) {
 	ls.complete([]Member{{Peer: ls.self}}, members)
 	// One order on every party, so that at a cold start all four members of a
 	// lane stock it at the same time.
-	slices.SortStableFunc(ls.circles, func(a, b *circle) int { return cmp.Compare(a.members.Parties(), b.members.Parties()) })
+	slices.SortStableFunc(ls.pending, func(a, b *pendingLane) int { return cmp.Compare(a.members.Parties(), b.members.Parties()) })
 }
 
-// complete makes sure of a circle for each way to fill chosen up from rest.
+// complete makes sure of a pending lane for each way to fill chosen up from rest.
 func (ls *Lanes) complete(chosen, rest []Member) {
 	if len(chosen) == ls.Threshold {
 		ls.ensure(chosen)
@@ -81,22 +81,22 @@ func (ls *Lanes) complete(chosen, rest []Member) {
 }
 
 func (ls *Lanes) ensure(members []Member) {
-	c := &circle{members: ident.Panel{Kind: ident.KindLane, Cell: ls.self.Cell}}
+	c := &pendingLane{members: ident.Panel{Kind: ident.KindLane, Cell: ls.self.Cell}}
 	for _, m := range members {
 		c.members.Seats = append(c.members.Seats, ident.Seat{Party: m.Peer.Party, Incarnation: m.Peer.Incarnation})
 		c.stockAt, c.dormant = max(c.stockAt, m.StockAt), c.dormant || m.Absent
 	}
 	slices.SortFunc(c.members.Seats, func(a, b ident.Seat) int { return cmp.Compare(a.Party, b.Party) })
-	if known := ls.circleOf(&c.members); known != nil {
+	if known := ls.pendingOf(&c.members); known != nil {
 		known.dormant = c.dormant
-	} else if len(ls.circles) < wire.MaxLanes {
-		ls.circles = append(ls.circles, c)
+	} else if len(ls.pending) < wire.MaxLanes {
+		ls.pending = append(ls.pending, c)
 		ls.sit(c)
 	}
 }
 
-func (ls *Lanes) circleOf(members *ident.Panel) *circle {
-	for _, c := range ls.circles {
+func (ls *Lanes) pendingOf(members *ident.Panel) *pendingLane {
+	for _, c := range ls.pending {
 		if sameMembers(&c.members, members) {
 			return c
 		}
@@ -104,8 +104,8 @@ func (ls *Lanes) circleOf(members *ident.Panel) *circle {
 	return nil
 }
 
-// sit opens this party's seat for the circle's present generation.
-func (ls *Lanes) sit(c *circle) {
+// sit opens this party's seat for the pending lane's present generation.
+func (ls *Lanes) sit(c *pendingLane) {
 	c.seat = ls.Incarnation.Seats().Open(ls.self, ident.KindLane)
 	c.members.Seats = slices.Clone(c.members.Seats)
 	for i := range c.members.Seats {
@@ -114,7 +114,7 @@ func (ls *Lanes) sit(c *circle) {
 	c.members.Seats[c.members.Index(ls.self)].Number = c.seat.Number()
 }
 
-func (ls *Lanes) restart(c *circle, generation uint32) {
+func (ls *Lanes) restart(c *pendingLane, generation uint32) {
 	now := ls.Host.Now()
 	if now-c.startedAt > 2*maxRest {
 		c.rest = 0
@@ -129,7 +129,7 @@ func (ls *Lanes) restart(c *circle, generation uint32) {
 // Offers returns this party's offers for the lanes it would share with peer.
 func (ls *Lanes) Offers(peer ident.Peer) *wire.Offers {
 	m := &wire.Offers{BlockSize: ls.BlockSize}
-	for _, c := range ls.circles {
+	for _, c := range ls.pending {
 		if c.members.Index(peer) >= 0 {
 			m.Offers = append(m.Offers, wire.Offer{Members: c.members, Generation: c.generation})
 		}
@@ -141,7 +141,7 @@ func (ls *Lanes) Offers(peer ident.Peer) *wire.Offers {
 // seats, which its peers should hear of, and whether the sender lacks any.
 func (ls *Lanes) Offered(from ident.Peer, m *wire.Offers) (changed, behind bool) {
 	for _, offer := range m.Offers {
-		c := ls.circleOf(&offer.Members)
+		c := ls.pendingOf(&offer.Members)
 		if c == nil || c.members.Index(from) < 0 {
 			continue
 		}

@@ -52,7 +52,7 @@ type Lanes struct {
 	Totals Totals
 
 	self        ident.Peer
-	circles     []*circle // by rising set of parties
+	pending     []*pendingLane // by rising set of parties
 	byID        map[ident.PanelID]*Lane
 	version     uint64
 	accounts    map[uint16]*account
@@ -73,7 +73,7 @@ type Lane struct {
 	panel   ident.Panel
 	self    int // index in the panel
 	parties ident.PartySet
-	circle  *circle
+	pending *pendingLane
 
 	shelf   []*Block // not leased, oldest first
 	leases  []*lease
@@ -104,7 +104,7 @@ func New(cfg Config) *Lanes {
 func (l *Lane) ID() ident.PanelID { return l.seat.ID() }
 
 // BlockSize is the size of the blocks that the lane must be given.
-func (l *Lane) BlockSize() int { return l.circle.blockSize }
+func (l *Lane) BlockSize() int { return l.pending.blockSize }
 
 // Ended reports whether the lane is gone for good.
 func (l *Lane) Ended() bool { return l.seat.Dropped() }
@@ -131,7 +131,7 @@ func (ls *Lanes) List() *wire.Lanes {
 }
 
 func (ls *Lanes) all(yield func(*Lane) bool) {
-	for _, c := range ls.circles {
+	for _, c := range ls.pending {
 		if c.lane != nil && !yield(c.lane) {
 			return
 		}
@@ -172,7 +172,7 @@ func (ls *Lanes) Tick() {
 		ls.abort(ls.flying[0], wire.FaultReceipts)
 		ls.flying[0], ls.flying = nil, ls.flying[1:]
 	}
-	for _, c := range ls.circles {
+	for _, c := range ls.pending {
 		if c.lane != nil && c.seat.Full() {
 			ls.restart(c, c.generation+1)
 		} else if c.lane != nil {
@@ -181,10 +181,10 @@ func (ls *Lanes) Tick() {
 	}
 }
 
-func (ls *Lanes) begin(c *circle) {
+func (ls *Lanes) begin(c *pendingLane) {
 	panel := c.seat.Panel()
 	l := &Lane{
-		seat: c.seat, panel: panel, self: panel.Index(ls.self), parties: panel.Parties(), circle: c,
+		seat: c.seat, panel: panel, self: panel.Index(ls.self), parties: panel.Parties(), pending: c,
 		spends: map[wire.Ticket]*spend{}, straggling: map[wire.Ticket]struct{}{},
 		claimed: presence.Fading{HalfLife: 500 * time.Millisecond},
 	}
@@ -192,8 +192,8 @@ func (ls *Lanes) begin(c *circle) {
 	ls.version++
 }
 
-// end drops a circle's seat and burns its lane's stock (rule 7).
-func (ls *Lanes) end(c *circle) {
+// end drops a pending lane's seat and burns its lane's stock (rule 7).
+func (ls *Lanes) end(c *pendingLane) {
 	ls.Incarnation.Seats().Drop(c.seat)
 	l := c.lane
 	if l == nil {

@@ -127,7 +127,7 @@ func (ls *Lanes) owed(l *Lane, held *lease) int {
 
 // serve hands out shelved blocks, each to the lease that holds the fewest.
 func (ls *Lanes) serve(l *Lane) {
-	for len(l.shelf) > 0 && !l.circle.dormant {
+	for len(l.shelf) > 0 && !l.pending.dormant {
 		var poorest *lease
 		for _, held := range l.leases {
 			if ls.owed(l, held) > 0 && (poorest == nil || len(held.blocks) < len(poorest.blocks)) {
@@ -176,10 +176,10 @@ func (ls *Lanes) leaseTags(l *Lane, block ident.Block, holder ident.Peer) []iden
 	return tags
 }
 
-// entitled reports whether the other members' blocks in a spend are leased to
+// tagsHold reports whether the other members' blocks in a spend are leased to
 // its sender too. A seat records their serials for good, so without this check a
 // coordinator could burn what is leased to others.
-func (ls *Lanes) entitled(l *Lane, held *lease, m *wire.Spend) bool {
+func (ls *Lanes) tagsHold(l *Lane, held *lease, m *wire.Spend) bool {
 	if slices.Equal(held.checked, m.Blocks) {
 		return true
 	}

@@ -110,7 +110,7 @@ func newMember(t *testing.T) *member {
 	m.stamp = stamp.ID()
 	m.SetMembers([]Member{{Peer: peerOf(2)}, {Peer: peerOf(3)}, {Peer: peerOf(4)}, {Peer: peerOf(5)}})
 	m.offer(0)
-	m.lane = m.circles[0].lane
+	m.lane = m.pending[0].lane
 	m.stockUp(m.lane)
 	m.leased = m.leaseFrom(m.lane, 1)[0]
 	return m
@@ -210,7 +210,7 @@ func (m *member) wantShares(want int, when string) {
 
 func TestABlockBelongsToOneLane(t *testing.T) {
 	m := newMember(t)
-	other := m.circles[1].lane
+	other := m.pending[1].lane
 	m.stockUp(other)
 	if m.leaseFrom(other, 1)[0].Block == m.leased.Block {
 		t.Error("two lanes gave one name to their blocks")
@@ -227,7 +227,7 @@ func TestStockIsBurnedWithItsLane(t *testing.T) {
 	m.stockUp(m.lane)
 	m.offer(1)
 	m.stockUp(m.lane) // it was on its way
-	next := m.circles[0].lane
+	next := m.pending[0].lane
 	if next == m.lane || m.Stock() != 0 || m.leaseFrom(next, 4) != nil || m.spend(m.batch(1)) != nil {
 		t.Errorf("%d nonces outlived their lane", m.Stock())
 	}
@@ -397,7 +397,7 @@ func TestLeasingAndDroppingCannotDrainThePool(t *testing.T) {
 func TestACoordinatorCannotBurnBlocksLeasedToOthers(t *testing.T) {
 	for name, forge := range map[string]func(*member, *wire.Spend){
 		"another's lease tag": func(_ *member, s *wire.Spend) { leasedTo(ident.Peer{Coordinator: 2}, s) },
-		"an earlier run's lease tag": func(_ *member, s *wire.Spend) {
+		"an earlier incarnation's lease tag": func(_ *member, s *wire.Spend) {
 			leasedTo(ident.Peer{Coordinator: 1, Incarnation: ident.Incarnation{1}}, s)
 		},
 		"another block's lease tag": func(m *member, s *wire.Spend) {

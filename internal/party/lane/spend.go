@@ -102,7 +102,7 @@ func (ls *Lanes) claim(l *Lane, from ident.Peer, m *wire.Spend) (*spend, wire.Fa
 	if held == nil {
 		return nil, wire.FaultNonces
 	}
-	if !ls.entitled(l, held, m) {
+	if !ls.tagsHold(l, held, m) {
 		return nil, wire.FaultInvalid
 	}
 	i := slices.IndexFunc(held.blocks, func(b *Block) bool { return b.nonces.ID() == m.Blocks[l.self] })

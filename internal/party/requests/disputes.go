@@ -72,7 +72,7 @@ func (b *Book) hearDisputes(asker uint16, questions []wire.Question, w Authorize
 		}
 		known := b.Prints(w, 1, func(int) (*wire.Subject, *ident.Digest) { return &q.Subject, &q.MessageHash })[0]
 		p := Published{Stamp: q.Stamp, Name: known.Name(), Digest: known.Digest, Key: q.Key, Path: q.Path}
-		if s.pending[p.Name] != nil || !s.hasResult(p.Name, nil) || !entitled(w, &q.Subject, p.Digest, q.Tag) {
+		if s.pending[p.Name] != nil || !s.hasResult(p.Name, nil) || !authorized(w, &q.Subject, p.Digest, q.Tag) {
 			continue
 		}
 		waiting++

@@ -38,7 +38,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Authorizer) {
 	approved := b.published[:0]
 	for i := range outcomes {
 		o, name, digest := &outcomes[i], prints[i].Name(), prints[i].Digest
-		if s := b.open(o.Stamp); s != nil && (entitled(w, &o.Subject, digest, o.Tag) || s.pending[name].signed(digest)) {
+		if s := b.open(o.Stamp); s != nil && (authorized(w, &o.Subject, digest, o.Tag) || s.pending[name].signed(digest)) {
 			approved = append(approved, Published{o.Stamp, name, digest, o.Key, o.Path, o.MessageHash, o.Signature})
 		}
 	}
@@ -111,7 +111,7 @@ func (b *Book) put(sender uint16, s *stamp, records []results.Record) {
 	s.tallyOf(sender).settled += int64(len(records))
 }
 
-func entitled(w Authorizer, s *wire.Subject, digest ident.Digest, tag ident.Tag) bool {
+func authorized(w Authorizer, s *wire.Subject, digest ident.Digest, tag ident.Tag) bool {
 	if !w.Approved(s.Client, digest, tag) {
 		return false
 	}

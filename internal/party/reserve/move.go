@@ -72,7 +72,7 @@ func (r *Reserve) Surveyed(from ident.Peer, m *wire.Surveyed) {
 		c.confirmed = c.confirmed || s.free[i] >= quorum
 		lost[c] = s.taken[i] >= 2 && s.taken[i] > r.seated().Len()-quorum
 	}
-	r.discard(func(c *chunk) bool { return lost[c] }, "another run of this party has claimed them")
+	r.discard(func(c *chunk) bool { return lost[c] }, "another incarnation of this party has claimed them")
 }
 
 // candidates is a panel of every other party that is up.

@@ -78,7 +78,7 @@ type Reserve struct {
 func Open(cfg Config) *Reserve {
 	r := &Reserve{Config: cfg, self: cfg.Incarnation.Self(), Opener: panels.Opener{Host: cfg.Host}, claims: map[wire.Ticket]*claim{}}
 	r.load()
-	// A restored or cloned disk would name new blocks as another run already has,
+	// A restored or cloned disk would name new blocks as another incarnation already has,
 	// and the seats would grant only one of each. A jump makes that rare.
 	r.nextIndex += host.Uint64(cfg.Host) % (1 << 22)
 	return r

@@ -171,11 +171,11 @@ func TestADrawNeedsFiveSeats(t *testing.T) {
 	}
 }
 
-func TestTwoRunsOfOneDiskCannotDrawOneChunk(t *testing.T) {
+func TestTwoIncarnationsOfOneDiskCannotDrawOneChunk(t *testing.T) {
 	o := stocked(t)
 	twin := o.fork(2)
 	if twin.NextDraw() != 1 || !o.draws() || twin.draws() {
-		t.Error("the chunk did not go to the first run alone")
+		t.Error("the chunk did not go to the first incarnation alone")
 	}
 }
 
