@@ -57,6 +57,7 @@ func cpuTime() time.Duration {
 func BenchmarkLink(b *testing.B) {
 	bounce(b, func(b *testing.B, again func() bool) func(wire.Message) {
 		near, far := startPair(b)
+		awaitDatagrams(b, near, far, 59900)
 		far.Step(func() { far.receive = far.Send })
 		near.Step(func() {
 			near.receive = func(from ident.Peer, m wire.Message) {

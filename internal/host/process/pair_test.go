@@ -56,12 +56,16 @@ func listen() *net.TCPListener {
 }
 
 func startNode(t testing.TB, c *fixture.Cluster, self ident.Peer) *node {
+	return startNodeOn(t, c, self, listen())
+}
+
+func startNodeOn(t testing.TB, c *fixture.Cluster, self ident.Peer, l *net.TCPListener) *node {
 	var secret transport.Secret = c.Coordinators[0]
 	if self.IsParty() {
 		secret = c.Parties[self.Party-1]
 	}
 	rand.Read(self.Incarnation[:])
-	log, l := slog.New(slog.DiscardHandler), listen()
+	log := slog.New(slog.DiscardHandler)
 	n := &node{
 		self: self, cluster: c, address: l.Addr().String(),
 		net: transport.New(self, must(transport.NewCredentials(secret)), c.Manifest, log),

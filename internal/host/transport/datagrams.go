@@ -61,17 +61,20 @@ func (d *datagrams) use(f func(now time.Duration)) {
 		d.mu.Unlock()
 		return
 	}
-	now := time.Since(d.start)
+	now, carried := time.Since(d.start), d.session.Carrying()
 	f(now)
 	if at := d.session.Poll(now); at != d.alarm {
 		d.alarm = at
 		d.timer.Reset(at - now)
 	}
-	err, control := d.session.Err(), d.session.HasControl()
+	err, control, fellBack := d.session.Err(), d.session.HasControl(), carried && !d.session.Carrying()
 	if d.session.Backlog() > maxBacklog {
 		err = errBacklog
 	}
 	d.mu.Unlock()
+	if fellBack {
+		d.network.log.Warn("datagrams no longer pass: the link falls back to TCP", "peer", d.conn.peer.String(), "peer_cell", d.conn.peer.Cell)
+	}
 	if err != nil {
 		d.conn.fail(err)
 	} else if control {

@@ -76,20 +76,23 @@ func flag(on bool) float64 {
 // peers reports by party and not by incarnation, so that restarts add no series.
 func (s scrape) peers(c ident.Cluster, self int, links []status.Link, alarms []status.Alarm) {
 	s.prefix = ""
-	roundTrips := map[int]float64{}
+	slowest := map[int]status.Link{}
 	for _, l := range links {
-		if l.Alive {
-			roundTrips[l.Party] = max(roundTrips[l.Party], l.RoundTripMS/1000)
+		if l.Alive && l.RoundTripMS >= slowest[l.Party].RoundTripMS {
+			slowest[l.Party] = l
 		}
 	}
-	present := len(roundTrips)
+	present := len(slowest)
 	if self != 0 {
 		present++
 	}
 	s.gauge("parties_missing", "Parties of the cell that this node does not hear from.", float64(c.Parties-present))
 	s.gauge("parties_spare", "Parties present beyond the threshold.", float64(present-c.Threshold))
-	for party, seconds := range roundTrips {
-		s.with("peer", strconv.Itoa(party)).gauge("round_trip_seconds", "Round trip to a party.", seconds)
+	for party, l := range slowest {
+		peer := s.with("peer", strconv.Itoa(party))
+		peer.gauge("round_trip_seconds", "Round trip to a party.", l.RoundTripMS/1000)
+		peer.gauge("datagram_bytes", "Size of the datagrams to a party, or 0 if the link is on TCP.", float64(l.DatagramBytes))
+		peer.gauge("packet_loss_ratio", "Share of the datagrams to or from a party that were lately lost.", l.Loss)
 	}
 
 	type subject struct {

@@ -130,9 +130,11 @@ func (ls *Links) Status() []status.Link {
 	var out []status.Link
 	for _, l := range ls.list {
 		if l.Peer.IsParty() {
+			path := ls.host.Path(l.Peer)
 			out = append(out, status.Link{
 				Party: int(l.Peer.Party), Incarnation: l.Peer.Incarnation.String(),
 				Alive: l.Alive(ls.host.Now()), RoundTripMS: l.RoundTrip.Seconds() * 1000,
+				DatagramBytes: path.Datagram, Loss: path.Loss,
 			})
 		}
 	}

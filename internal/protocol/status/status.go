@@ -27,10 +27,12 @@ type Alarm struct {
 
 // Link is a process's view of one incarnation of a party.
 type Link struct {
-	Party       int     `json:"party"`
-	Incarnation string  `json:"incarnation"`
-	Alive       bool    `json:"alive"`
-	RoundTripMS float64 `json:"round_trip_ms"`
+	Party         int     `json:"party"`
+	Incarnation   string  `json:"incarnation"`
+	Alive         bool    `json:"alive"`
+	RoundTripMS   float64 `json:"round_trip_ms"`
+	DatagramBytes int     `json:"datagram_bytes"` // zero while messages go over TCP
+	Loss          float64 `json:"loss"`           // the share of datagrams lately lost, before repair
 }
 
 // Reserve is the state of a party's sealed nonces.
