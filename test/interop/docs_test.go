@@ -20,6 +20,7 @@ func TestTheDocsWorkAsPasted(t *testing.T) {
 	}{
 		"api.md":          {[]string{"curl", "jq", "grpcurl"}, `"signature": `},
 		"derived-keys.md": {nil, "valid\n"},
+		"vault.md":        {[]string{"vault"}, "valid    true"},
 		"cli.md":          {[]string{"openssl"}, "valid\nSignature Verified Successfully"},
 	} {
 		t.Run(page, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 
 	"google.golang.org/genproto/googleapis/api/annotations"
@@ -48,7 +49,7 @@ type router struct {
 }
 
 func newRouter(a *api, d *door) *router {
-	return &router{api: a, door: d, routes: append(schemaRoutes(a), probeRoutes(a)...)}
+	return &router{api: a, door: d, routes: slices.Concat(schemaRoutes(a), probeRoutes(a), transitRoutes(a))}
 }
 
 // schemaRoutes serves each unary method as JSON, at the place that its annotation gives.

@@ -1,0 +1,67 @@
+package transit
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// envelope is what Vault wraps every reply in.
+type envelope[Data any] struct {
+	RequestID     string    `json:"request_id"`
+	LeaseID       string    `json:"lease_id"`
+	Renewable     bool      `json:"renewable"`
+	LeaseDuration int       `json:"lease_duration"`
+	Data          Data      `json:"data"`
+	WrapInfo      *struct{} `json:"wrap_info"`
+	Warnings      []string  `json:"warnings"`
+	Auth          *struct{} `json:"auth"`
+	MountType     string    `json:"mount_type"`
+}
+
+func succeed[Data any](requestID string, data Data) (Reply, error) {
+	return Reply{http.StatusOK, encode(envelope[Data]{RequestID: requestID, Data: data, MountType: "transit"})}, nil
+}
+
+func encode[T any](value T) []byte {
+	text, _ := json.Marshal(value) // no type here can fail
+	return append(text, '\n')
+}
+
+// option is a parameter that is taken only with certain values. The vault command
+// sends every value as a string, so 1 and "1" are the same.
+type option string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (o *option) UnmarshalJSON(text []byte) error {
+	if string(text) != "null" {
+		*o = option(strings.Trim(string(text), `"`))
+	}
+	return nil
+}
+
+// only refuses the option unless it is absent or one of the values.
+func (o option) only(name string, values ...option) error {
+	if o == "" || slices.Contains(values, o) {
+		return nil
+	}
+	return badRequest("%s=%.64s is not supported", name, o)
+}
+
+// decode refuses the parameters that it does not know. Vault only warns of them.
+func decode[Parameters any](body []byte, into *Parameters) error {
+	if len(bytes.TrimSpace(body)) == 0 {
+		return nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return badRequest("unsupported parameter or malformed JSON: %.200v", err)
+	}
+	if decoder.More() {
+		return badRequest("malformed JSON: more follows the object")
+	}
+	return nil
+}

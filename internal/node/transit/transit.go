@@ -1,0 +1,149 @@
+// Package transit serves the part of Vault Transit's HTTP API that concerns
+// Ed25519 keys. Replies and errors have Vault's shapes. What Vault would do and
+// oncesig cannot is refused by name.
+package transit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// Cluster is the cluster as one authenticated client may use it. A key's name is
+// its label in the default group. Refusals are, or wrap, a *service.Refusal.
+type Cluster interface {
+	Create(ctx context.Context, name string) (ident.Key, error)
+	// Read asks the parties, and refuses a disabled key. Find may answer from memory.
+	Read(ctx context.Context, name string) (ident.Key, error)
+	Find(ctx context.Context, name string) (ident.Key, error)
+	// List returns a page of names, and the cursor of the next.
+	List(ctx context.Context, cursor string) (names []string, next string, _ error)
+	// Sign signs each of one or more messages under a new request ID.
+	Sign(ctx context.Context, key ident.Key, messages [][]byte) ([]Signed, error)
+}
+
+// Signed is the outcome of one message.
+type Signed struct {
+	RequestID string
+	Signature []byte
+	Err       error
+}
+
+// Request is an HTTP request whose caller has been authenticated.
+type Request struct {
+	Method string
+	URL    *url.URL
+	Header http.Header
+	Body   []byte
+}
+
+// Reply is an HTTP status and a JSON body.
+type Reply struct {
+	Status int
+	Body   []byte
+}
+
+const mount = "/v1/transit/"
+
+// TokenHeader carries a Vault client's token.
+const TokenHeader = "X-Vault-Token"
+
+// Prefixes begin the paths that are Vault's. Only those under the mount are served.
+var Prefixes = []string{mount, "/v1/sys/", "/v1/auth/"}
+
+// Serve answers a request for a path under one of the [Prefixes].
+func Serve(ctx context.Context, c Cluster, r *Request) Reply {
+	reply, err := route(ctx, c, r)
+	if err != nil {
+		return Refuse(err)
+	}
+	return reply
+}
+
+func route(ctx context.Context, c Cluster, r *Request) (Reply, error) {
+	for _, name := range []string{"X-Vault-Namespace", "X-Vault-Wrap-TTL", "Idempotency-Key", "X-Idempotency-Key"} {
+		if r.Header.Get(name) != "" {
+			return Reply{}, badRequest("the header %s is not supported", name)
+		}
+	}
+	query, method := r.URL.Query(), r.Method
+	if list := query.Get("list"); method == http.MethodGet && (list == "true" || list == "1") {
+		method = "LIST"
+		query.Del("list")
+	}
+	for name := range query {
+		return Reply{}, badRequest("the query parameter %.64q is not supported", name)
+	}
+	// A slash in a name is escaped, so the path is split before it is unescaped.
+	parts := strings.Split(strings.TrimSuffix(strings.TrimPrefix(r.URL.EscapedPath(), mount), "/"), "/")
+	for i := range parts {
+		parts[i], _ = url.PathUnescape(parts[i]) // EscapedPath is well-formed
+	}
+	switch what, write := parts[0], method == http.MethodPost || method == http.MethodPut; {
+	case what == "keys" && len(parts) == 1:
+		if method == "LIST" {
+			return list(ctx, c)
+		}
+	case what == "keys" && len(parts) == 2 && write:
+		return create(ctx, c, parts[1], r.Body)
+	case what == "keys" && len(parts) == 2:
+		if method == http.MethodGet {
+			return read(ctx, c, parts[1])
+		}
+	case what == "sign" && (len(parts) == 2 || len(parts) == 3):
+		if write {
+			return sign(ctx, c, parts[1], parts[2:], r.Body)
+		}
+	case what == "verify" && (len(parts) == 2 || len(parts) == 3):
+		if write {
+			return verify(ctx, c, parts[1], parts[2:], r.Body)
+		}
+	default:
+		return Reply{}, &failure{http.StatusNotFound, fmt.Sprintf("unsupported path %.200q: oncesig serves transit/keys, transit/sign and transit/verify", r.URL.Path)}
+	}
+	return Reply{}, &failure{http.StatusMethodNotAllowed, fmt.Sprintf("unsupported operation %.16q on %.200q", method, r.URL.Path)}
+}
+
+// failure is an error with its HTTP status. With no text, its list of errors is empty.
+type failure struct {
+	status int
+	text   string
+}
+
+func (f *failure) Error() string { return f.text }
+
+var errNothingThere = &failure{status: http.StatusNotFound}
+
+func badRequest(format string, args ...any) error {
+	return &failure{http.StatusBadRequest, fmt.Sprintf(format, args...)}
+}
+
+func refusedAs(err error, code service.Code) bool {
+	no, ok := errors.AsType[*service.Refusal](err)
+	return ok && no.Code == code
+}
+
+// Refuse gives an error in Vault's shape. Vault's clients retry a 503.
+func Refuse(err error) Reply {
+	f, ok := errors.AsType[*failure](err)
+	switch {
+	case ok:
+	case refusedAs(err, service.Denied):
+		f = &failure{http.StatusForbidden, "permission " + err.Error()}
+	case refusedAs(err, service.Invalid), refusedAs(err, service.UnknownKey):
+		f = &failure{http.StatusBadRequest, err.Error()}
+	default:
+		f = &failure{http.StatusServiceUnavailable, err.Error()}
+	}
+	texts := []string{}
+	if f.text != "" {
+		texts = append(texts, f.text)
+	}
+	return Reply{f.status, encode(map[string][]string{"errors": texts})}
+}
