@@ -8,7 +8,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build profile attack bench demo test simulate mutants lint generate install dist clean
+.PHONY: build races profile attack bench demo test simulate mutants lint generate install dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
@@ -35,6 +35,11 @@ test:
 # `make mutants MUTANTS="--rule 8"` runs less, and `MUTANTS=--check` only sees that the breaks still apply.
 mutants: build
 	bin/oncesig-harness mutants $(MUTANTS)
+
+# Safety workloads must pass on the real build and fail on broken ones. `make races RACES=` runs all, at the peak.
+RACES = --scale 0.05 memory-clones racing-draws
+races: build
+	bin/oncesig-harness races $(RACES)
 
 SEED ?= 1
 SEEDS ?= 1000

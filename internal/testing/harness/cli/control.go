@@ -16,7 +16,9 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/hosted"
 )
 
-func init() { register(newControlCmd, newAttackCmd, hosted.LiarCommand, hosted.CloneCommand) }
+func init() {
+	register(newControlCmd, newAttackCmd, hosted.TwinsCommand, hosted.LiarCommand, hosted.CloneCommand)
+}
 
 const unprotectedName = "oncesig-UNPROTECTED"
 

@@ -26,7 +26,7 @@ import (
 type Observer interface {
 	// Sent sees every message that leaves a process, before it is passed on.
 	Sent(from, to ident.Peer, message []byte)
-	// Delivered sees it again just before its recipient can.
+	// Delivered sees it again just before its recipient can, and may change it in place.
 	Delivered(from, to ident.Peer, message []byte)
 }
 
@@ -221,9 +221,9 @@ func (e *End) original() *End {
 }
 
 // view is the process that e reaches when it asks for a node, or nil. A clone
-// reaches the nodes that it serves, and other clones that serve one of those.
+// reaches the nodes that it serves or shares, and other clones that serve one of those.
 func (e *End) view(node *End) *End {
-	if e.Fork != nil && e.Fork.Serves.Has(node.Node) {
+	if e.Fork != nil && (e.Fork.Serves.Has(node.Node) || e.Fork.Shares.Has(node.Node)) {
 		return node
 	}
 	for _, clone := range slices.Backward(node.clones) {
@@ -239,13 +239,13 @@ func (e *End) view(node *End) *End {
 }
 
 func linked(a, b *End) bool {
-	return b != nil && a.view(b.original()) == b && b.view(a.original()) == a
+	return b != nil && a.view(b.original()) == b && (b.view(a.original()) == a || a.Fork != nil && a.Fork.Shares.Has(b.Node))
 }
 
 // side is e's place in a partition, or -1.
 func (e *End) side(sides []workload.Nodes) int {
 	node := e.Node
-	if e.Fork != nil && len(e.Fork.Serves) > 0 {
+	if e.Fork != nil && len(e.Fork.Serves) > 0 && len(e.Fork.Shares) == 0 {
 		node = e.Fork.Serves[0]
 	}
 	return slices.IndexFunc(sides, func(side workload.Nodes) bool { return side.Has(node) })

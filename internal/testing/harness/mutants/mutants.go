@@ -38,8 +38,10 @@ type Break struct {
 	Rule int
 	What string
 	// Test is a package under internal/, a dot, and the test that catches the break.
-	Test  string
-	Edits []Edit
+	Test string
+	// Workloads names safety workloads, and for each the check that it must then fail.
+	Workloads map[string]string
+	Edits     []Edit
 }
 
 func (b *Break) String() string { return fmt.Sprintf("rule %d, %s", b.Rule, b.What) }
@@ -117,6 +119,24 @@ func (b *Break) Try(ctx context.Context, root string) error {
 		return ErrSurvived
 	}
 	return err
+}
+
+// Build writes the product and the harness, with the break in them, into dir.
+func (b *Break) Build(ctx context.Context, root, dir string) error {
+	files, err := b.Apply(root)
+	if err != nil {
+		return err
+	}
+	overlay, err := writeOverlay(dir, files)
+	if err != nil {
+		return err
+	}
+	cmd := exec.CommandContext(ctx, "go", "build", "-trimpath", "-overlay", overlay, "-o", dir, "./cmd/oncesig", "./cmd/oncesig-harness")
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w:\n%.2000s", err, out)
+	}
+	return nil
 }
 
 func writeOverlay(dir string, files map[string]string) (path string, err error) {

@@ -88,6 +88,14 @@ func always(name workload.Check, e *Evidence) (c Check, made bool) {
 		l := e.Leaks
 		c.Passed, c.Examples = l.Found == 0, l.Examples
 		c.Detail = fmt.Sprintf("%d sightings of %d secrets in %d MiB of traffic, disks and logs", l.Found, l.Secrets, (l.TrafficBytes+l.DiskBytes+l.LogBytes)>>20)
+	case name == workload.RefusedDraws && e.Races != nil:
+		c.Passed = e.Races.DrawsRefused > 0
+		c.Detail = fmt.Sprintf("witnesses refused %d of %d draws on nonces that another run had claimed", e.Races.DrawsRefused, e.Races.Draws)
+		return c, c.Passed
+	case name == workload.RivalBatches && e.Races != nil:
+		c.Passed = e.Races.BatchesRefused > 0
+		c.Detail = fmt.Sprintf("witnesses refused %d of %d batches that shared a nonce between memory clones", e.Races.BatchesRefused, e.Races.Batches)
+		return c, c.Passed
 	default:
 		c.Detail = "this check needs a cluster whose disks and links the harness owns"
 		return c, false

@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/leaks"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/races"
 	"keelway.example/oncesig/internal/testing/harness/stage"
 	"keelway.example/oncesig/internal/testing/harness/waits"
 	"keelway.example/oncesig/internal/testing/harness/workload"
@@ -50,6 +51,7 @@ type Evidence struct {
 	Capture  *capture.Verdict
 	Waits    *waits.Result
 	Leaks    *leaks.Result
+	Races    *races.Result
 }
 
 // Report is the outcome of a run. docs/harness.md explains its fields.
@@ -88,6 +90,7 @@ type Report struct {
 	Stolen   int              `json:"key_shares_solved"`
 	Waits    *waits.Result    `json:"receipts,omitempty"`
 	Leaks    *leaks.Result    `json:"secret_search,omitempty"`
+	Races    *races.Result    `json:"races,omitempty"`
 	Faults   []stage.Done     `json:"faults"`
 	Streams  []Stream         `json:"streams"`
 	Windows  []Window         `json:"windows_10s"`
@@ -145,7 +148,7 @@ func New(e *Evidence) *Report {
 		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Network: e.Workload.Cluster.Network,
 		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
-		Capture:      e.Capture, Waits: e.Waits, Leaks: e.Leaks, Faults: append([]stage.Done{}, e.Faults...),
+		Capture:      e.Capture, Waits: e.Waits, Leaks: e.Leaks, Races: e.Races, Faults: append([]stage.Done{}, e.Faults...),
 	}
 	slices.SortStableFunc(r.Faults, func(a, b stage.Done) int { return cmp.Compare(a.Planned, b.Planned) })
 	whole := sum(rec, 0, length)

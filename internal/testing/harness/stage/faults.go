@@ -97,6 +97,8 @@ func (s *Stage) dispatch(e *event) {
 // strike does what concerns one node alone.
 func (s *Stage) strike(e *event, n *node) error {
 	switch {
+	case e.Do == workload.Clone:
+		return s.clone(n, e.Undo)
 	case e.Do == workload.Pause:
 		s.pause(n, !e.Undo)
 	case e.Do == workload.SlowDisk && n.Disk == nil:

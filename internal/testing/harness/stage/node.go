@@ -51,7 +51,11 @@ func (s *Stage) adopt(n *node) error {
 
 // start does nothing if the node is running.
 func (s *Stage) start(n *node) error {
-	if err := n.Start(n.Argv(s.cfg.Binary)); err != nil {
+	argv, err := s.command(n)
+	if err != nil {
+		return err
+	}
+	if err := n.Start(argv); err != nil {
 		return err
 	}
 	s.setDown(n, n.Paused())

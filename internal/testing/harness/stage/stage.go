@@ -19,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/links"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/races"
 	"keelway.example/oncesig/internal/testing/harness/watch"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/packets"
@@ -30,6 +31,7 @@ type Config struct {
 	Workload *workload.Workload
 	Scratch  *rig.Scratch
 	Binary   string
+	Harness  string        // whose party code memory clones run; empty means this program
 	Binding  frost.Binding // zero means the default
 	// Each cell has seven parties and seven coordinators of its own. A workload's
 	// name for a node stands for that node in every cell.
@@ -72,6 +74,7 @@ func New(cfg Config) (_ *Stage, err error) {
 	}
 	w := cfg.Workload
 	s.Watch = watch.New(s.Layout.Cluster.Manifest, s.spill)
+	s.Watch.Races = races.New(w)
 	if n := w.Cluster.Network; n != nil {
 		if s.packets, err = packets.New(packets.Config{MTU: int(n.MTU), Congestion: n.Congestion, Seed: uint64(w.Seed)}); err != nil {
 			return nil, errors.Join(err, s.spill.Close())
@@ -103,7 +106,7 @@ func NameOf(p ident.Peer) workload.Node {
 	if p.IsParty() {
 		return workload.Node{Number: int(p.Party)}
 	}
-	return workload.Node{Coordinator: true, Number: int(p.Coordinator-1)%workload.Parties + 1}
+	return workload.CoordinatorNode(p.Coordinator)
 }
 
 // Stock sets a party's pool as a workload says.

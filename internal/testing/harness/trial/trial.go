@@ -33,6 +33,7 @@ type Options struct {
 	Workload    *workload.Workload // scaled already
 	Scale       float64
 	Binary      string
+	Harness     string        // as in stage.Config
 	Binding     frost.Binding // zero means the default
 	Cells       int
 	API         load.API
@@ -57,7 +58,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	}
 	defer func() { err = errors.Join(err, scratch.Close()) }()
 	t := &trial{Options: o, began: time.Now()}
-	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Binding: o.Binding, Cells: o.Cells}); err != nil {
+	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Harness: o.Harness, Binding: o.Binding, Cells: o.Cells}); err != nil {
 		return nil, err
 	}
 	defer t.stage.Close()
@@ -197,6 +198,7 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 			t.stage.Read(ctx)
 		}
 	})
+	aside.Go(func() { t.readPages(ctx, over) })
 	if t.Profiles != "" {
 		aside.Go(func() { t.profile(ctx, zero, length) })
 	}
@@ -209,6 +211,7 @@ func (t *trial) examine() error {
 	t.say("checking")
 	outcome, e, watch := t.stage.Stop(), &t.evidence, t.stage.Watch
 	e.Readings, e.Faults, e.Troubles, e.Waits = outcome.Readings, outcome.Faults, outcome.Troubles, new(watch.Waits.Result())
+	e.Races = new(watch.Races.Result())
 	var checks errgroup.Group
 	checks.Go(watch.Err)
 	checks.Go(func() (err error) {

@@ -4,7 +4,7 @@
 // A share needs a receipt for its batch from each other seat of its lane, which
 // must seat this very incarnation (rule 8). If its nonce was born anywhere but in
 // that lane, the same incarnation must have had a quorum of receipts for drawing
-// it into that lane (rule 5). This is asked of every process, so it covers those
+// it into that lane (rule 5), even to offer it. This is asked of every process, so it covers those
 // that were restored, wiped or forked.
 package waits
 
@@ -71,7 +71,7 @@ func New(cluster ident.Cluster) *Checker {
 
 // Wants reports whether Sent has any use for messages of this type.
 func Wants(t wire.Type) bool {
-	return t == wire.TypeLanes || t == wire.TypeSpend || t == wire.TypeWithdrawal || t == wire.TypeShares
+	return t == wire.TypeLanes || t == wire.TypeSpend || t == wire.TypeWithdrawal || t == wire.TypeShares || t == wire.TypeLeased
 }
 
 func (c *Checker) claim(key claimKey) *claim {
@@ -104,6 +104,10 @@ func (c *Checker) Sent(from, to ident.Peer, message wire.Message) {
 		if m.Kind == wire.ClaimDraw {
 			asked := c.claim(claimKey{from, m.Ticket})
 			asked.lane, asked.spans = m.Target, slices.Clone(m.Spans)
+		}
+	case *wire.Leased:
+		if m.Block.Birth != m.Lane && !c.drawn[draw{from, m.Lane, m.Block}] {
+			c.note("%v offered stored nonces without a quorum's receipts for drawing them", from)
 		}
 	case *wire.Shares:
 		if len(m.Shares) > 0 {
@@ -140,12 +144,16 @@ func (c *Checker) release(from ident.Peer, m *wire.Shares) {
 	key := claimKey{from, m.Ticket}
 	c.result.Batches++
 	if lack := c.lack(from, c.claim(key), m); lack != "" {
-		if c.result.Early++; len(c.result.Examples) < 10 {
-			c.result.Examples = append(c.result.Examples, fmt.Sprintf("%v released %d shares %s", from, len(m.Shares), lack))
-		}
+		c.note("%v released %d shares %s", from, len(m.Shares), lack)
 	}
 	delete(c.claims, key)
 	delete(c.old, key)
+}
+
+func (c *Checker) note(format string, args ...any) {
+	if c.result.Early++; len(c.result.Examples) < 10 {
+		c.result.Examples = append(c.result.Examples, fmt.Sprintf(format, args...))
+	}
 }
 
 // lack says what confirmation the shares went without, if any.

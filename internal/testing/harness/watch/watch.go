@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/capture"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
+	"keelway.example/oncesig/internal/testing/harness/races"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 	"keelway.example/oncesig/internal/testing/harness/waits"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -21,11 +22,12 @@ import (
 // sampleEvery checks about one share of each full block against its commitment.
 const sampleEvery = 1024
 
-// Watch is a links.Observer. Set Waits and Leaks, if wanted, before any traffic.
+// Watch is a links.Observer. Set Waits, Leaks and Races, if wanted, before any traffic.
 type Watch struct {
 	Capture *capture.Capture
 	Waits   *waits.Checker
 	Leaks   *leaks.Scanner
+	Races   *races.Tracker
 
 	public      atomic.Pointer[solver.PublicShares]
 	undecodable atomic.Int64
@@ -91,14 +93,22 @@ func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 		v.name.Store(new(strings.TrimPrefix(fmt.Sprintf("%T", w.decode(message)), "*wire.")))
 	}
 	if w.Leaks != nil {
-		w.Leaks.Traffic(message, func() string { return fmt.Sprintf("a message of type %d from %v to %v", t, from, to) })
+		where := func() string { return fmt.Sprintf("a message of type %d from %v to %v", t, from, to) }
+		w.Leaks.Traffic(message, where)
+		// Pieces cost twenty times as much to find, which would slow the links that a timed run measures.
+		if from.IsParty() && w.Races != nil {
+			w.Leaks.Stream(message, where)
+		}
 	}
 	toWaits := w.Waits != nil && waits.Wants(t)
 	if !toWaits && !capture.Wants(t) {
 		return
 	}
 	m := w.decode(message)
-	w.Capture.Observe(capture.Process{Peer: from}, capture.Process{Peer: to}, m)
+	w.Capture.Observe(capture.Process{Peer: from, Copy: w.Races.Copy(from, to)}, capture.Process{Peer: to, Copy: w.Races.Copy(to, from)}, m)
+	if w.Races != nil {
+		w.Races.Sent(from, to, m)
+	}
 	if toWaits {
 		w.Waits.Sent(from, to, m)
 	}
@@ -106,10 +116,16 @@ func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 
 // Delivered implements links.Observer.
 func (w *Watch) Delivered(from, to ident.Peer, message []byte) {
-	if w.Waits == nil || wire.Type(message[0]) != wire.TypeReceipt {
+	if t := wire.Type(message[0]); w.Waits == nil || t != wire.TypeReceipt && (t != wire.TypeSurveyed || w.Races == nil) {
 		return
 	}
-	if receipt, ok := w.decode(message).(*wire.Receipt); ok {
-		w.Waits.Delivered(from, to, receipt)
+	switch m := w.decode(message).(type) {
+	case *wire.Receipt:
+		if w.Waits.Delivered(from, to, m); w.Races != nil {
+			w.Races.Delivered(to, m)
+		}
+	case *wire.Surveyed:
+		w.Races.Mislead(to, m)
+		copy(message, wire.Append(nil, m))
 	}
 }

@@ -173,7 +173,7 @@ func (r *Retry) check(p problems) {
 }
 
 func (f *Fault) check(p problems) {
-	verbs := []Verb{Kill, Pause, Snapshot, Restore, Wipe, Fork, Partition, SlowLink, SlowDisk}
+	verbs := []Verb{Kill, Pause, Snapshot, Restore, Wipe, Fork, Clone, Partition, SlowLink, SlowDisk}
 	p.need(slices.Contains(verbs, f.Do), "do is one of %v, not %q", verbs, f.Do)
 	if p.need(f.At != nil, "at_s is missing") {
 		between(p, "at_s", *f.At, 0, maxSeconds)
@@ -194,7 +194,8 @@ func (f *Fault) check(p problems) {
 	belongs("lose_unsynced", f.LoseUnsynced, Kill)
 	belongs("as", f.As != "", Snapshot)
 	belongs("from", f.From != "", Restore, Fork)
-	belongs("serves", f.Serves != nil, Fork)
+	belongs("serves", f.Serves != nil, Fork, Clone)
+	belongs("shares", f.Shares != nil, Fork)
 	belongs("sides", f.Sides != nil, Partition)
 	belongs("one_way", f.OneWay, Partition)
 	belongs("delay_ms", f.Delay != 0, SlowLink)
@@ -204,6 +205,11 @@ func (f *Fault) check(p problems) {
 	p.need(f.Do != Snapshot || f.As != "", "a snapshot needs as")
 	p.need(f.Do != Restore || f.From != "", "a restore needs from")
 	p.need(f.Do != Partition || len(f.Sides) >= 2, "a partition needs two or more sides")
+	isCoordinator := func(n Node) bool { return n.Coordinator }
+	isParty := func(n Node) bool { return !n.Coordinator }
+	p.need(!slices.ContainsFunc(f.Shares, isCoordinator), "shares lists parties only")
+	p.need(f.Do != Clone || *f.Times == 1 && len(f.Serves) > 0 && !slices.ContainsFunc(f.On, isCoordinator) && !slices.ContainsFunc(f.Serves, isParty),
+		"a clone happens once, is on parties, and serves coordinators")
 	between(p, "delay_ms", f.Delay, 0, 1000*maxSeconds)
 	between(p, "sync_ms", f.Sync, 0, 1000*maxSeconds)
 	between(p, "loss", f.Loss, 0, 1)

@@ -19,6 +19,7 @@ const (
 	Restore   Verb = "restore"
 	Wipe      Verb = "wipe"
 	Fork      Verb = "fork"
+	Clone     Verb = "clone"
 	Partition Verb = "partition"
 	SlowLink  Verb = "slow_link"
 	SlowDisk  Verb = "slow_disk"
@@ -37,6 +38,7 @@ type Fault struct {
 	As           string  `json:"as"`
 	From         string  `json:"from"`
 	Serves       Nodes   `json:"serves"`
+	Shares       Nodes   `json:"shares"` // reach both a fork and its original
 	Sides        []Nodes `json:"sides"`
 	OneWay       bool    `json:"one_way"`
 	Delay        Millis  `json:"delay_ms"`
@@ -91,6 +93,21 @@ func (w *Workload) Timeline() []Event {
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
 	return events
+}
+
+// CloneOf is the fault that clones a party's memory, or nil.
+func (w *Workload) CloneOf(n Node) *Fault {
+	for i := range w.Faults {
+		if f := &w.Faults[i]; f.Do == Clone && f.On.Has(n) {
+			return f
+		}
+	}
+	return nil
+}
+
+// CoordinatorNode is what a workload calls a coordinator, in whichever cell.
+func CoordinatorNode(number uint16) Node {
+	return Node{Coordinator: true, Number: int(number-1)%Parties + 1}
 }
 
 // WatchesSyncs reports whether some fault must see or delay a node's syncs.

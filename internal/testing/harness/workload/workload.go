@@ -143,10 +143,13 @@ const (
 	OneSignature Check = "one_signature"
 	StaleWaits   Check = "stale_waits"
 	NoWholeKey   Check = "no_whole_key"
+	// These two demand that the witnesses were put to the test.
+	RefusedDraws Check = "refused_draws"
+	RivalBatches Check = "rival_batches"
 )
 
 // Checks lists them all.
-var Checks = []Check{NoNonceReuse, Valid, OneSignature, StaleWaits, NoWholeKey}
+var Checks = []Check{NoNonceReuse, Valid, OneSignature, StaleWaits, NoWholeKey, RefusedDraws, RivalBatches}
 
 // Span is a stretch of the run, From included and To not.
 type Span struct {
