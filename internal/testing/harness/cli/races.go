@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/mutants"
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/harness/trial"
@@ -24,10 +23,11 @@ const safetyWorkloads = "workloads/safety"
 
 // races runs safety workloads on the real build and on broken ones.
 type races struct {
-	cmd    *cobra.Command
-	factor scale
-	binary product
-	breaks []mutants.Break
+	cmd     *cobra.Command
+	factor  scale
+	binary  product
+	senders clients
+	breaks  []mutants.Break
 }
 
 func newRacesCmd() *cobra.Command {
@@ -39,7 +39,11 @@ planted break that names them. Only the checks of "always" count here; "run" als
 	}}
 	r.factor.attach(r.cmd)
 	r.binary.attach(r.cmd)
+	r.senders.attach(r.cmd)
 	r.cmd.RunE = func(_ *cobra.Command, names []string) (err error) {
+		if err := r.senders.check(); err != nil {
+			return err
+		}
 		if r.breaks, err = mutants.Load("test/mutants"); err != nil {
 			return err
 		}
@@ -114,7 +118,7 @@ func (r *races) run(name string, o trial.Options) (_ *report.Report, err error) 
 	}
 	keys := &o.Workload.Cluster.Keys
 	*keys = workload.Count(math.Ceil(float64(*keys) * min(float64(r.factor), 1)))
-	o.Scale, o.Cells, o.API, o.Connections, o.Progress = float64(r.factor), 1, load.Stream, 1, r.cmd.ErrOrStderr()
+	o.Scale, o.Cells, o.API, o.Connections, o.Progress = float64(r.factor), 1, r.senders.api, r.senders.connections, r.cmd.ErrOrStderr()
 	return trial.Run(r.cmd.Context(), o)
 }
 
