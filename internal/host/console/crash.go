@@ -13,7 +13,7 @@ import (
 // crashStatus is the runtime's own exit status after a panic.
 const crashStatus = 2
 
-// EndOnPanic, when deferred, logs where a panic happened and ends the process.
+// EndOnPanic is to be deferred. It logs where a panic happened and ends the process.
 // No caller gets to recover and carry on with a lock held or a step half done.
 func EndOnPanic() {
 	value := recover()

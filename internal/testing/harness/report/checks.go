@@ -83,7 +83,7 @@ func always(name workload.Check, e *Evidence) (c Check, made bool) {
 		}
 	case name == workload.StaleWaits && e.Waits != nil:
 		c.Passed, c.Examples = e.Waits.Early == 0, e.Waits.Examples
-		c.Detail = fmt.Sprintf("%d of %d releases came before the peers' receipts", e.Waits.Early, e.Waits.Batches)
+		c.Detail = fmt.Sprintf("%d releases or leases came without the peers' receipts, among %d batches", e.Waits.Early, e.Waits.Batches)
 	case name == workload.NoWholeKey && e.Leaks != nil:
 		l := e.Leaks
 		c.Passed, c.Examples = l.Found == 0, l.Examples

@@ -33,6 +33,7 @@ type Checker struct {
 	lanes       map[ident.PanelID]*ident.Panel
 	claims, old map[claimKey]*claim
 	drawn       map[draw]bool
+	offered     map[ident.Block]ident.PanelID // the lane of each stored block that was leased
 }
 
 type claimKey struct {
@@ -66,7 +67,7 @@ const maxClaims = 200_000
 
 // New returns a checker that has seen nothing.
 func New(cluster ident.Cluster) *Checker {
-	return &Checker{cluster: cluster, lanes: map[ident.PanelID]*ident.Panel{}, claims: map[claimKey]*claim{}, drawn: map[draw]bool{}}
+	return &Checker{cluster: cluster, lanes: map[ident.PanelID]*ident.Panel{}, claims: map[claimKey]*claim{}, drawn: map[draw]bool{}, offered: map[ident.Block]ident.PanelID{}}
 }
 
 // Wants reports whether Sent has any use for messages of this type.
@@ -106,8 +107,8 @@ func (c *Checker) Sent(from, to ident.Peer, message wire.Message) {
 			asked.lane, asked.spans = m.Target, slices.Clone(m.Spans)
 		}
 	case *wire.Leased:
-		if m.Block.Birth != m.Lane && !c.drawn[draw{from, m.Lane, m.Block}] {
-			c.note("%v offered stored nonces without a quorum's receipts for drawing them", from)
+		if m.Block.Birth != m.Lane {
+			c.offer(from, m)
 		}
 	case *wire.Shares:
 		if len(m.Shares) > 0 {
@@ -148,6 +149,17 @@ func (c *Checker) release(from ident.Peer, m *wire.Shares) {
 	}
 	delete(c.claims, key)
 	delete(c.old, key)
+}
+
+// offer checks a stored block as soon as it is leased, whether or not it is ever spent.
+func (c *Checker) offer(from ident.Peer, m *wire.Leased) {
+	switch lane, offered := c.offered[m.Block]; {
+	case !c.drawn[draw{from, m.Lane, m.Block}]:
+		c.note("%v offered stored nonces without a quorum's receipts for drawing them", from)
+	case offered && lane != m.Lane:
+		c.note("%v offered stored nonces that had gone to another lane", from)
+	}
+	c.offered[m.Block] = m.Lane
 }
 
 func (c *Checker) note(format string, args ...any) {

@@ -77,3 +77,20 @@ func TestEachMissingConfirmationIsCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredNoncesAreOfferedOnlyOnceAndOnlyIfGranted(t *testing.T) {
+	c, stored := waits.New(ident.Cluster{Threshold: 4, Parties: 7}), ident.Block{Party: 1, Birth: ident.PanelID{7}}
+	offer := func(lane byte, grants ident.Party) waits.Result {
+		ticket := wire.Ticket(lane)
+		c.Sent(party(1), party(2), &wire.Withdrawal{Ticket: ticket, Kind: wire.ClaimDraw, Target: ident.PanelID{lane}, Spans: []ident.Span{{Block: stored, Count: 1}}})
+		for p := range grants {
+			c.Delivered(party(p+2), party(1), &wire.Receipt{Ticket: ticket, Kind: wire.ClaimDraw, Granted: wire.Bits{1}})
+		}
+		c.Sent(party(1), ident.Peer{Coordinator: 1}, &wire.Leased{Lane: ident.PanelID{lane}, Block: stored})
+		return c.Result()
+	}
+	sound, again, refused := offer(1, 5), offer(2, 5), offer(3, 4)
+	if sound.Early != 0 || again.Early != 1 || refused.Early != 2 || !strings.Contains(refused.Examples[0], "another lane") {
+		t.Errorf("%+v, then %+v, then %+v", sound, again, refused)
+	}
+}
