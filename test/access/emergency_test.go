@@ -141,6 +141,7 @@ func TestAwaitCountsTheWeakestCell(t *testing.T) {
 	c.Must(guest.Save(card))
 	c.amend(c.Parties[:7], func(r *policy.Rules) { r.Clients = append(r.Clients, policy.Client{Name: "guest", Key: guest}) })
 	c.says(false, "still allows it")(c.await(4, "--card", card))
+	c.says(false, "check its spelling")(c.await(4, "--card", card, "--group", "Default"))
 	c.Kill(c.Parties[11:]...) // 5, 6 and 7 of the second cell
 	c.fourOperators("revoke-client", "guest")
 	c.says(false, "it takes the policies of 4 operators")(c.await(3, "--card", card))

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -185,6 +186,7 @@ func (n *Network) sweep() {
 
 // run serves a connection until it fails or ctx ends, and returns the cause.
 func (n *Network) run(ctx context.Context, c *conn) error {
+	defer console.EndOnPanic()
 	defer context.AfterFunc(ctx, func() { c.fail(context.Cause(ctx)) })()
 	defer c.datagrams.close()
 	n.step(func() { n.attach(c) })

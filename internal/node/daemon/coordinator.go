@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -28,6 +29,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	}
 	role := coordinatorRole
 	role.memory = config.Size(limits.Memory)
+	defer endSoonAfter(ctx, os.Exit)()
 	tuneRuntime(ctx, &cfg.Node, role)
 	go boundGarbage(ctx, role.gcPercent)
 	log := newLogger(&cfg.Node)

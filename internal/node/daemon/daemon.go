@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/process"
 	"keelway.example/oncesig/internal/host/transport"
@@ -81,7 +82,13 @@ func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest
 	net := transport.New(self, credentials, m, log)
 	p := process.New(net, log)
 	p.SetCores(cores(cfg))
-	return &station{Process: p, self: self, net: net, stopPulse: startPulse(p.Step), routes: cfg.Routes}
+	return &station{Process: p, self: self, net: net, stopPulse: func() {}, routes: cfg.Routes}
+}
+
+// start lets events reach the machine. Its first step, which may be long, is over.
+func (s *station) start(m host.Machine) {
+	s.net.Start(s.Step, m)
+	s.stopPulse = startPulse(s.Step)
 }
 
 // follow dials and accepts as m says.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -52,6 +53,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 	log := newLogger(&cfg.Node)
+	defer endSoonAfter(ctx, os.Exit)()
 	tuneRuntime(ctx, &cfg.Node, partyRole)
 	setup, err := loadParty(cfg, hooks.Start)
 	if err != nil {
@@ -80,7 +82,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	p.Step(func() {
 		p.party = party.New(hook[host.Host](hooks.Host, p.Process), hook[host.Disk](hooks.Disk, dir), setup)
 	})
-	p.net.Start(p.Step, hook[host.Machine](hooks.Machine, p.party))
+	p.start(hook[host.Machine](hooks.Machine, p.party))
 	p.net.Serve(listener)
 	p.follow(m)
 

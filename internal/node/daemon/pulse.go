@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -46,4 +47,21 @@ func takePulse(step func(func())) {
 	if !late.Stop() {
 		stuckMachines.Add(-1)
 	}
+}
+
+// endSoonAfter exits if the node has not stopped in twice stopWait after ctx ends.
+// Stopping takes steps and waits for the disk, and either may hang.
+func endSoonAfter(ctx context.Context, exit func(status int)) (stopped func()) {
+	done := make(chan struct{})
+	disarm := context.AfterFunc(ctx, func() {
+		select {
+		case <-done:
+		case <-time.After(2 * stopWait):
+			slog.Error("gave up waiting for an orderly stop")
+			console.LogGoroutines()
+			console.Flush()
+			exit(1)
+		}
+	})
+	return func() { disarm(); close(done) }
 }

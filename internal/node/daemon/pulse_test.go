@@ -1,10 +1,12 @@
 package daemon
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,4 +42,21 @@ func TestANodeWhoseStepsStopIsUnreadyAndStillAnswers(t *testing.T) {
 			t.Errorf("after the step: %d %s", w.Code, w.Body)
 		}
 	})
+}
+
+func TestANodeThatHangsWhileStoppingEndsAnyway(t *testing.T) {
+	for takes, want := range map[time.Duration]int{stopWait: 0, time.Hour: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, terminate := context.WithCancel(t.Context())
+			var status atomic.Int32
+			stopped := endSoonAfter(ctx, func(s int) { status.Store(int32(s)) })
+			time.Sleep(time.Hour)
+			terminate()
+			time.Sleep(takes)
+			stopped()
+			if time.Sleep(time.Hour); int(status.Load()) != want {
+				t.Errorf("a stop of %v: status %d", takes, status.Load())
+			}
+		})
+	}
 }

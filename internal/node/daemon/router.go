@@ -23,7 +23,7 @@ func newRouter(cfg *config.Coordinator, number uint16, credentials *transport.Cr
 // cellStation implements router.Station.
 type cellStation struct{ *station }
 
-func (s cellStation) Start(m host.Machine)        { s.net.Start(s.Step, m) }
+func (s cellStation) Start(m host.Machine)        { s.start(m) }
 func (s cellStation) Follow(m *manifest.Manifest) { s.follow(m) }
 func (s cellStation) Disconnect()                 { s.net.Close() }
 

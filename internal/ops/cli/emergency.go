@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/ops/oncall"
@@ -265,11 +266,28 @@ func (f *awaitFlags) stops() (func(*policy.Signed) bool, error) {
 		return func(s *policy.Signed) bool { return s.Disables(key) }, err
 	}
 	key, err := secret.LoadClientCard(f.card)
+	group, onlyGroup := pb.Group(strings.TrimSpace(f.group)), f.cmd.Flags().Changed("group")
+	if err == nil && onlyGroup {
+		err = f.checkGroup(group)
+	}
 	return func(s *policy.Signed) bool {
 		return !slices.ContainsFunc(s.Rules().Clients, func(c policy.Client) bool {
-			return c.Key == key && (!f.cmd.Flags().Changed("group") || c.Has(strings.TrimSpace(f.group)))
+			return c.Key == key && (!onlyGroup || c.Has(group))
 		})
 	}, err
+}
+
+// checkGroup refuses a misspelt group, which every policy would deny.
+func (f *awaitFlags) checkGroup(group string) error {
+	c, err := f.open()
+	if err != nil {
+		return err
+	}
+	page, err := c.ListKeys(f.cmd.Context(), group, "", 1)
+	if err == nil && len(page.Keys) == 0 {
+		err = fmt.Errorf("no key is in group %q; check its spelling", group)
+	}
+	return err
 }
 
 func (f *awaitFlags) gather(ctx context.Context, r *oncall.Revocation, best int) error {
