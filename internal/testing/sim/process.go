@@ -40,6 +40,8 @@ type process struct {
 	tasks    map[int]*task // timers, jobs and their callbacks
 	lastTask int
 	slowness [host.IO + 1]time.Duration // added to the most that a job of each class takes
+	// busyUntil is when its cores are free for the next signing job, by the world's clock.
+	busyUntil time.Duration
 
 	ends    []*end // open, oldest first
 	side    int    // of a partition; zero reaches every side
@@ -182,7 +184,11 @@ func (p *process) After(d time.Duration, f func()) {
 // later one, so a crash may fall between them.
 func (p *process) Work(class host.Class, job, done func()) {
 	limit := [...]time.Duration{host.Sign: ms, host.Refill: ms, host.Background: 2 * ms, host.IO: 2 * ms}[class] + p.slowness[class]
-	p.plan(p.w.upTo(limit/2), func() {
+	var queued time.Duration
+	if class == host.Sign {
+		queued = max(0, p.busyUntil-p.w.now)
+	}
+	p.plan(queued+p.w.upTo(limit/2), func() {
 		job()
 		p.plan(p.w.upTo(limit/2), done)
 	})

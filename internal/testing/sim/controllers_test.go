@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"testing"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/approval"
+)
+
+// These runs load a coordinator's controllers at real rates, from three sites,
+// against parties of limited speed. All times are simulated.
+
+const (
+	promise = 250 * ms
+	// usualRate is one coordinator's share of the peak.
+	usualRate = 4300
+	// pairTime lets a party sign 20,000 requests a second, and so a cell 35,000.
+	pairTime = 50 * time.Microsecond
+	// cellRate and lastFourRate are those capacities, for each coordinator.
+	cellRate, lastFourRate = 35000 / maxCoordinators, 20000 / maxCoordinators
+	// strikeAt is when a run's fault comes, and from when it is judged.
+	strikeAt = time.Second
+)
+
+var farTrips = [3][3]time.Duration{{ms / 2, 80 * ms, 200 * ms}, {80 * ms, ms / 2, 150 * ms}, {200 * ms, 150 * ms, ms / 2}}
+
+// loaded is a world under open-loop load.
+type loaded struct {
+	*world
+	trips [3][3]time.Duration
+	// By party: its cores' time for a request, its inbound link's, and its links' extra delay.
+	pairTime, linkTime, lag [ident.MaxParties + 1]time.Duration
+	linkFreeAt              [ident.MaxParties + 1]time.Duration
+	jitter                  time.Duration // the longest that any process may stall, twice a second
+	lossy                   float64       // the share of spends that never arrive
+	rate                    func(since time.Duration) float64
+
+	start                  time.Duration
+	offered, inTime, spent int
+	signedIn               [16]int // by second since the strike
+	slowest                time.Duration
+	refusals               map[string]int
+}
+
+type loadCase struct {
+	name    string
+	seconds int // after the strike
+	prepare func(*loaded)
+	strike  func(*loaded)
+	// The least share of requests in time, and of capacity in each second from settled on.
+	inTime            float64
+	capacity, settled int
+	cause             string // that most refusals must name
+}
+
+func steadily(rate float64) func(time.Duration) float64 {
+	return func(time.Duration) float64 { return rate }
+}
+
+func (l *loaded) each(parties ident.PartySet, f func(*process)) {
+	for p := range parties.All() {
+		f(l.first(p))
+	}
+}
+
+func oneSite(l *loaded)  { l.trips = [3][3]time.Duration{} }
+func lastFour(l *loaded) { l.each(set(1, 4, 6), l.kill); l.settle() }
+func idle(l *loaded)     { l.rate = steadily(20) }
+
+// A share in time of 97.5% over four seconds is 99% over ten.
+var loadCases = []loadCase{
+	{name: "steady", seconds: 2, inTime: 1},
+	{name: "far", seconds: 3, inTime: 1, prepare: func(l *loaded) { l.trips = farTrips }},
+	{name: "jitter", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.jitter = 90 * ms }},
+	{name: "lost-spends", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.lossy = 0.002 }},
+	{name: "three-lose-power", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.each(set(1, 4, 6), l.cutPower) }},
+	{name: "three-freeze", seconds: 4, inTime: 0.99, strike: func(l *loaded) {
+		l.each(set(2, 5, 7), (*process).pause)
+		l.after(2*time.Second, func() { l.each(set(2, 5, 7), (*process).resume) })
+	}},
+	{name: "three-cut-off", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.leaveOneLane(1, 4, 6) }},
+	{name: "one-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.pairTime[4] *= 20 }},
+	{name: "one-link-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.lag[4] = 150 * ms }},
+	{name: "step-to-80%", seconds: 1, inTime: 0.99, prepare: idle, strike: func(l *loaded) { l.rate = steadily(0.8 * cellRate) }},
+	{name: "rising", seconds: 5, capacity: 35000, settled: 1, cause: "overloaded", strike: func(l *loaded) {
+		l.rate = func(since time.Duration) float64 { return min(3, 0.4+0.8*since.Seconds()) * cellRate }
+	}},
+	{name: "flood", seconds: 3, capacity: 35000, cause: "overloaded", prepare: oneSite, strike: func(l *loaded) { l.rate = steadily(3 * cellRate) }},
+	{name: "full-links", seconds: 4, capacity: 20000, prepare: lastFour, strike: func(l *loaded) {
+		l.rate = steadily(2 * lastFourRate)
+		for p := range l.linkTime {
+			l.linkTime[p], l.pairTime[p] = pairTime, 0
+		}
+	}},
+	{name: "last-four-slow-party", seconds: 6, capacity: 2000, settled: 2, cause: "party 5", prepare: lastFour, strike: func(l *loaded) { l.pairTime[5] *= 10 }},
+	{name: "last-four-slow-link", seconds: 6, capacity: usualRate * maxCoordinators, settled: 3, prepare: lastFour, strike: func(l *loaded) { l.lag[5] = 140 * ms }},
+}
+
+func (l *loaded) carry(pc parcel) bool {
+	from, to := pc.from(), pc.to.owner
+	p, items := to.peer.Party, time.Duration(0)
+	if pc.kind == wire.TypeSpend {
+		m, _ := wire.Decode(pc.encoded)
+		items = time.Duration(len(m.(*wire.Spend).Items))
+		if l.start != 0 && l.now >= l.start {
+			l.spent += int(items)
+		}
+		if l.chance(l.lossy) {
+			return false
+		}
+	}
+	l.after(l.trips[from.site()][to.site()]/2+l.lag[from.peer.Party]+l.lag[p], func() {
+		l.linkFreeAt[p] = max(l.linkFreeAt[p], l.now) + items*l.linkTime[p]
+		l.after(l.linkFreeAt[p]-l.now, func() {
+			to.busyUntil = max(to.busyUntil, l.now) + items*l.pairTime[p]
+			pc.deliver()
+		})
+	})
+	return false
+}
+
+// Answer implements service.Caller. Ref is when the call was made.
+func (l *loaded) Answer(c *service.Call) {
+	sent := time.Duration(c.Ref)
+	if l.slowest = max(l.slowest, l.now-sent); c.Refusal != nil {
+		l.refusals[c.Refusal.Message]++
+		return
+	}
+	if l.now >= l.start {
+		l.signedIn[(l.now-l.start)/time.Second]++
+	}
+	if sent >= l.start && l.now-sent <= promise {
+		l.inTime++
+	}
+}
+
+// offer gives a coordinator n new requests.
+func (l *loaded) offer(via *process, n int) {
+	var calls []*service.Call
+	for range n {
+		r, ok := l.newRequest(via, l.confirmed[0])
+		l.require(ok, "%v has no stamp", via)
+		c := &service.Call{Client: l.approver.Client(), ID: r.id, Key: r.key, Message: []byte(r.message), Caller: l, Ref: uint64(l.now)}
+		c.MessageHash = sha256.Sum256(c.Message)
+		l.approver.Tags(approval.Sign(l.cluster.ID, r.id, r.key, "", c.MessageHash), &c.Tags)
+		l.referee.Approve(c)
+		calls = append(calls, c)
+	}
+	if l.now >= l.start {
+		l.offered += n
+	}
+	via.step(func(p *process) { p.coordinator.Submit(calls) })
+}
+
+func (c *loadCase) run(seed uint64) (*loaded, error) {
+	l := &loaded{trips: roundTrips, rate: steadily(usualRate), refusals: map[string]int{}}
+	for p := range l.pairTime {
+		l.pairTime[p] = pairTime
+	}
+	return l, play(seed, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
+		l.world = w
+		w.appoint(1024)
+		w.size(ident.MaxBlockSize, 0)
+		w.filter = l.carry
+		w.boot(maxCoordinators)
+		if c.prepare != nil {
+			c.prepare(l)
+		}
+		w.run(2*time.Second + w.upTo(100*ms))
+		l.start = w.now + strikeAt
+		if c.strike != nil {
+			w.after(strikeAt, func() { c.strike(l) })
+		}
+		const step = 2 * ms
+		for owed := 0.0; w.now < l.start+time.Duration(c.seconds)*time.Second && !w.failed(); w.run(step) {
+			owed += l.rate(w.now-l.start) * step.Seconds()
+			for _, via := range w.coordinators() {
+				l.offer(via, int(owed))
+			}
+			owed -= float64(int(owed))
+			for _, p := range w.processes {
+				if l.jitter > 0 && !p.paused && w.chance(2*step.Seconds()) {
+					p.pause()
+					w.after(w.upTo(l.jitter), p.resume)
+				}
+			}
+		}
+		w.run(1200 * ms)
+	}).Err
+}
+
+func (l *loaded) shareInTime() float64 { return float64(l.inTime) / float64(l.offered) }
+
+func (l *loaded) worstSecond(c *loadCase) int { return slices.Min(l.signedIn[c.settled:c.seconds]) }
+
+func (l *loaded) commonestRefusal() (text string) {
+	for other, n := range l.refusals {
+		if n > l.refusals[text] || n == l.refusals[text] && other < text {
+			text = other
+		}
+	}
+	return text
+}
+
+// BenchmarkControllers reports each case. Each iteration is the next seed.
+func BenchmarkControllers(b *testing.B) {
+	for _, c := range loadCases {
+		b.Run(c.name, func(b *testing.B) {
+			inTime, worst, spent, signed, slowest := 1.0, 1<<30, 0, 0, time.Duration(0)
+			for seed := uint64(1); b.Loop(); seed++ {
+				l, err := c.run(seed)
+				if err != nil {
+					b.Fatalf("seed %d: %v", seed, err)
+				}
+				inTime, worst, slowest = min(inTime, l.shareInTime()), min(worst, l.worstSecond(&c)), max(slowest, l.slowest)
+				for _, n := range l.signedIn {
+					signed += n
+				}
+				spent += l.spent
+				b.Log(fmt.Sprint(l.signedIn[:c.seconds], l.refusals))
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(100*inTime, "%-in-time")
+			b.ReportMetric(float64(worst), "worst-second")
+			b.ReportMetric(float64(spent)/4/float64(signed), "spends/signature")
+			b.ReportMetric(float64(slowest/ms), "slowest-ms")
+		})
+	}
+}
