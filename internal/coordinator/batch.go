@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/coordinator/window"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
@@ -11,22 +14,15 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// doubtPrice is held against a party that refused a request which others then signed.
-const doubtPrice = 2 * time.Millisecond
-
 // batch is one spend.
 type batch struct {
+	window.Batch
 	ticket   wire.Ticket
 	lane     *lane
 	requests []*request
 	nonces   nonces
 	combined []frost.Commitment
 	attempts uint32 // the highest among its requests
-
-	sentAt  time.Duration
-	cost    time.Duration // of the lane when it was sent
-	weight  int           // of its requests
-	company int           // the weight with the parties when it was sent
 
 	replies []*wire.Shares // by member
 	replied int
@@ -96,16 +92,21 @@ func (c *Coordinator) faulted(b *batch, i int) {
 			m.drop()
 		}
 	}
-	if b.replies[i].Fault == wire.FaultBusy {
-		c.flights.window.shrink(b, minShrink, c.host.Now())
+	busy := b.replies[i].Fault == wire.FaultBusy
+	if busy {
+		c.flights.window.Refused(b.Batch, c.host.Now())
 	}
 	c.fail(b.lane)
-	c.begrudge(ident.PartySet(0).With(m.peer.Party), 10*time.Millisecond)
+	c.picker.Suspect(ident.PartySet(0).With(m.peer.Party), c.host.Now())
 	c.flights.remove(b)
-	c.flights.load -= b.weight
+	c.flights.window.End(b.Batch)
 	for _, r := range b.requests {
+		if busy && r.attempt > 1 && c.level(c.host.Now()) != admit.Calm {
+			c.refuse(r, c.hindrance(errOverloaded)) // a further try would take the room of a new request
+			continue
+		}
 		// The pause keeps a party that refuses at once from burning nonces as fast.
-		c.sleep(r, time.Duration(r.attempt-1)*sweepPeriod, (*Coordinator).again)
+		c.sleep(r, time.Duration(r.attempt-1)*timing.Spacing, (*Coordinator).again)
 	}
 }
 
@@ -155,13 +156,14 @@ func (c *Coordinator) collect(b *batch) {
 
 // conclude answers and publishes the verified signatures (rule 12).
 func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.Signature, valid []bool) {
-	c.flights.load -= b.weight
-	c.flights.observe(b, c.host.Now(), c.level(c.host.Now()))
+	c.flights.window.End(b.Batch)
+	c.flights.observe(b, c.host.Now())
 	if bad := slices.Index(valid, false); bad >= 0 {
 		c.blame(b, signings[bad])
 	} else if len(signings) > 0 {
-		b.lane.failures = 0
+		b.lane.Worked()
 	}
+	var doubted ident.PartySet // refused a request that others have now signed
 	signed := newParcel(b, len(signings))
 	for i, s := range signings {
 		r := b.requests[s.index]
@@ -171,11 +173,12 @@ func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.
 		}
 		c.totals.SignedTotal++
 		c.door.learn(r, false)
-		c.begrudge(r.doubted&^b.lane.parties, doubtPrice)
+		doubted |= r.doubted
 		signed.put(s.index, r, signatures[i])
 		c.succeed(r, signatures[i])
 	}
 	c.outbox.add(signed)
+	c.picker.Suspect(doubted&^b.lane.Parties, c.host.Now())
 }
 
 // unsigned moves on a request that some member gave no share for.
@@ -211,7 +214,7 @@ func (c *Coordinator) unsigned(b *batch, i int) {
 		c.again(r)
 	default:
 		c.fail(b.lane)
-		c.sleep(r, time.Duration(r.attempt-1)*sweepPeriod, (*Coordinator).again)
+		c.sleep(r, time.Duration(r.attempt-1)*timing.Spacing, (*Coordinator).again)
 	}
 }
 

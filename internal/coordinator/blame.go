@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"time"
-
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
@@ -10,13 +8,9 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-// convictionPrice keeps a party that sent a wrong value out of use for about a
-// minute, unless no lane is left without it.
-const convictionPrice = time.Hour
-
 func (c *Coordinator) convict(p ident.Party, detail string) {
 	c.alarms.Raise(status.BadShare, p, detail)
-	c.begrudge(ident.PartySet(0).With(p), convictionPrice)
+	c.picker.Convict(p, c.host.Now())
 }
 
 // blame finds out who spoiled a signature, by checking each share against the

@@ -11,6 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/pick"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
@@ -22,9 +25,6 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 )
-
-// sweepPeriod is how often requests under way are checked against their timers.
-const sweepPeriod = maxSpacing
 
 // Config is what a coordinator is built from.
 type Config struct {
@@ -50,6 +50,7 @@ type Coordinator struct {
 
 	door      door
 	lanes     lanes
+	picker    pick.Picker
 	stamps    stamps
 	flights   flights
 	inquiries inquiries
@@ -61,7 +62,9 @@ type Coordinator struct {
 	blaming bool
 	wakeAt  time.Duration // of the earliest timer set, or zero
 	sweepAt time.Duration
-	totals  status.Coordinator
+	// stalledUntil follows a timer that ran late.
+	stalledUntil time.Duration
+	totals       status.Coordinator
 
 	ready  atomic.Bool
 	strain atomic.Uint32
@@ -72,7 +75,7 @@ func New(h host.Host, cfg Config) *Coordinator {
 	c := &Coordinator{
 		self: cfg.Self, cluster: cfg.Manifest.Cluster(), binding: cfg.Manifest.Binding, standby: cfg.Standby,
 		alarms: presence.NewAlarms(h), desk: keys.NewDesk(h, cfg.Manifest, cfg.Self.Cell),
-		lanes: newLanes(), flights: newFlights(),
+		lanes: newLanes(), picker: pick.New(), flights: newFlights(),
 		inquiries: inquiries{sent: map[wire.Ticket]*sentInquiry{}},
 		totals:    status.Coordinator{RefusedTotal: map[string]uint64{}},
 	}
@@ -184,8 +187,14 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 // that moves a request ends with it.
 func (c *Coordinator) advance() {
 	now := c.host.Now()
+	if c.wakeAt != 0 && now >= c.wakeAt {
+		if now-c.wakeAt > timing.Slack {
+			c.stalledUntil = now + timing.Slack
+		}
+		c.wakeAt = 0
+	}
 	if now >= c.sweepAt {
-		c.sweepAt = host.Next(now, sweepPeriod)
+		c.sweepAt = host.Next(now, timing.Spacing)
 		c.sweep(now)
 	}
 	if now >= c.flights.nextAt || c.door.queue.Len() >= fullBatch {
@@ -203,7 +212,8 @@ func (c *Coordinator) advance() {
 
 func (c *Coordinator) sweep(now time.Duration) {
 	c.expireRequests(now)
-	c.hedge(now)
+	c.picker.Load(now, c.door.rate.PerSecond(now), c.level(now) >= admit.Crowded)
+	c.hedge(now, now < c.stalledUntil)
 	c.expireInquiries(now)
 	c.wakeSleepers(now)
 }
@@ -215,7 +225,7 @@ func (c *Coordinator) wake(at time.Duration) {
 	c.wakeAt = at
 	c.host.After(at-c.host.Now(), func() {
 		if c.wakeAt == at {
-			c.wakeAt = 0
+			c.wakeAt = min(at, c.host.Now()) // a clock may have been set back
 			c.advance()
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -12,11 +13,10 @@ import (
 
 const (
 	// Batches are spaced in proportion to the load: not at all when idle, and by
-	// maxSpacing from 2,500 requests a second. A full batch never waits.
+	// timing.Spacing from 2,500 requests a second. A full batch never waits.
 	spacingPerRate = 5 * time.Microsecond
-	minSpacing     = maxSpacing / 8
-	maxSpacing     = host.Phase / 4
-	fullBatch      = 256
+	minSpacing     = timing.Spacing / 8
+	fullBatch      = maxBatch
 	maxBatch       = 512
 	maxBatchBytes  = 1 << 20
 )
@@ -42,6 +42,7 @@ type choice struct {
 type router struct {
 	choices []choice
 	routes  []*route
+	weight  int
 }
 
 func (c *Coordinator) choose(rt *router, r *request) choice {
@@ -77,35 +78,43 @@ func (c *Coordinator) again(r *request) {
 }
 
 // dispatch sends as many requests as the window has room for, old ones first.
+// It picks a lane for each part of the window, so that a backlog is shared out evenly.
 func (c *Coordinator) dispatch(now time.Duration) {
 	d, f := &c.door, &c.flights
 	if d.queue.Len() == 0 && len(d.again) == 0 {
 		return
 	}
-	room := int(f.window.size) - f.load - len(d.sleepers)/2 - c.inquiries.open
 	var rt router
 	again := d.again
 	d.again = nil
 	for _, r := range again {
-		room -= c.place(&rt, r)
+		c.place(&rt, r)
 	}
 	// A nearly full window waits for room, or batches would shrink to nothing.
-	if room >= min(d.queue.Len(), int(f.window.size)/8, fullBatch) {
-		for room > 0 && d.queue.Len() > 0 {
+	for part := min(f.window.Size()/4, maxBatch); ; rt = (router{}) {
+		room := min(part, f.window.Room()-rt.weight-len(d.sleepers)/2-c.inquiries.open)
+		enough := room >= min(d.queue.Len(), part/2)
+		for enough && room > 0 && d.queue.Len() > 0 {
 			room -= max(1, c.place(&rt, d.queue.Next()))
 		}
+		if c.launch(&rt, now); !enough || d.queue.Len() == 0 {
+			break
+		}
 	}
-	f.window.limited = d.queue.Len() > 0
 	c.shed(now)
-	busiest := 0
+}
+
+func (c *Coordinator) launch(rt *router, now time.Duration) {
+	f, busiest := &c.flights, 0
 	for _, route := range rt.routes {
 		if len(route.requests) > busiest {
 			busiest, f.lastLane = len(route.requests), route.lane
+			c.picker.Use(&route.lane.Lane)
 		}
 		c.fly(route.lane, route.requests, now)
 	}
 	if len(rt.routes) > 0 {
-		f.spacing, f.nextAt = spacing(d.rate.PerSecond(now)), now
+		f.spacing, f.nextAt = spacing(c.door.rate.PerSecond(now)), now
 		if f.spacing > 0 {
 			f.nextAt = host.Next(now, f.spacing)
 		}
@@ -114,7 +123,7 @@ func (c *Coordinator) dispatch(now time.Duration) {
 
 // spacing divides host.Phase, so that all coordinators' batches reach a party together.
 func spacing(rate float64) time.Duration {
-	for s := maxSpacing; s >= minSpacing; s /= 2 {
+	for s := timing.Spacing; s >= minSpacing; s /= 2 {
 		if s <= time.Duration(rate)*spacingPerRate {
 			return s
 		}
@@ -142,7 +151,12 @@ func (c *Coordinator) place(rt *router, r *request) int {
 		c.stranded(r, &ch)
 		return 0
 	}
+	if c.host.Now()-r.arrivedAt > max(r.deadline()-ch.route.lane.Latency, timing.OverloadWait) {
+		c.refuse(r, c.hindrance(errDeadline)) // its nonces and the parties' time would be wasted
+		return 0
+	}
 	ch.route.requests = append(ch.route.requests, r)
+	rt.weight += r.weight()
 	return r.weight()
 }
 
@@ -206,16 +220,17 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 		}
 		return
 	}
-	b := &batch{ticket: host.NewTicket(c.host), lane: l, requests: requests, nonces: taken, combined: commitments, sentAt: now}
+	b := &batch{ticket: host.NewTicket(c.host), lane: l, requests: requests, nonces: taken, combined: commitments}
 	b.replies = make([]*wire.Shares, len(l.members))
 	m := &wire.Spend{
 		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Offset: uint32(taken.offset), Commitments: commitments,
 		Items: make([]wire.Item, len(requests)), Tags: make([]ident.Tag, len(requests)), LeaseTags: make([]ident.Tag, len(l.members)),
 	}
+	weight := 0
 	for i, r := range requests {
 		// A new attempt abandons the ballot's earlier ones (rule 12).
 		r.attempt++
-		b.attempts, b.weight = max(b.attempts, r.attempt), b.weight+r.weight()
+		b.attempts, weight = max(b.attempts, r.attempt), weight+r.weight()
 		m.Items[i] = wire.Item{Subject: r.subject(), Turn: r.turn, Attempt: r.attempt, Message: r.call.Message}
 	}
 	for seat, member := range l.members {
@@ -227,7 +242,8 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 		}
 		c.host.Send(member.peer, m)
 	}
-	b.company, b.cost = c.flights.load+b.weight, c.cost(l, now)
-	c.flights.add(b, now)
+	c.flights.add(b, weight, now)
+	c.picker.Sent(&l.Lane, len(requests), now)
+	l.rate.Add(now, float64(len(requests)))
 	c.totals.BatchesTotal++
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
@@ -170,7 +171,7 @@ func (c *Coordinator) vet(r *request) bool {
 // shed refuses the requests that have waited too long for room, before any
 // nonce is claimed for them.
 func (c *Coordinator) shed(now time.Duration) {
-	c.door.queue.Shed(now, func(r *request) { c.refuse(r, errOverloaded) })
+	c.door.queue.Shed(now, timing.Deadline-c.flights.window.Longest(), func(r *request) { c.refuse(r, c.hindrance(errOverloaded)) })
 }
 
 // level is how overloaded the cell is, as this coordinator sees it.

@@ -4,51 +4,31 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/pick"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/coordinator/window"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
-)
-
-const (
-	// A batch is hedged as soon as its lane looks hedgeGap worse than another.
-	hedgeGap = 70 * time.Millisecond
-	// Otherwise it gets patienceFloor more than batches have lately needed.
-	patienceFloor = 80 * time.Millisecond
-	maxPatience   = 600 * time.Millisecond
-	// maxHedged is the weight that one sweep hedges. Sending much more again would
-	// take so long that the other batches looked overdue too.
-	maxHedged = 2048
 )
 
 // flights is the batches that are with the parties.
 type flights struct {
 	byTicket map[wire.Ticket]*batch
 	list     []*batch // oldest first
-	load     int      // the weight in list, or being verified
 	lastLane *lane
 	spacing  time.Duration
 	nextAt   time.Duration
 	rate     presence.Fading
-
-	window window
-
-	latency, deviation time.Duration
-	// hedged counts recent hedges. Past the window they stop, since overload
-	// would otherwise abandon every attempt.
-	hedged presence.Fading
+	window   window.Window // also counts the batches that are being verified
 }
 
 func newFlights() flights {
-	return flights{
-		byTicket: map[wire.Ticket]*batch{}, window: newWindow(),
-		rate: presence.Fading{HalfLife: 300 * time.Millisecond}, hedged: presence.Fading{HalfLife: time.Second},
-	}
+	return flights{byTicket: map[wire.Ticket]*batch{}, window: window.New(), rate: presence.Fading{HalfLife: timing.Promise}}
 }
 
-func (f *flights) add(b *batch, now time.Duration) {
+func (f *flights) add(b *batch, weight int, now time.Duration) {
 	f.byTicket[b.ticket], f.list = b, append(f.list, b)
-	f.load += b.weight
-	f.window.open(b)
+	b.Batch = f.window.Send(now, b.lane.network, weight)
 	f.rate.Add(now, float64(len(b.requests)))
 }
 
@@ -58,53 +38,60 @@ func (f *flights) remove(b *batch) {
 	f.list = slices.DeleteFunc(f.list, func(o *batch) bool { return o == b })
 }
 
-// observe adjusts the window and the patience to the time that a batch took.
-func (f *flights) observe(b *batch, now time.Duration, level admit.Level) {
-	took := now - b.sentAt
-	f.deviation += (max(took-f.latency, f.latency-took) - f.deviation) / 4
-	f.latency += (took - f.latency) / 8
-	f.window.observe(b, took, now, level)
+func (f *flights) observe(b *batch, now time.Duration) {
+	f.window.Observe(b.Batch, now, slices.ContainsFunc(b.lane.members, func(m *member) bool {
+		return m.link != nil && m.link.Beat.Delay-m.link.Beat.DiskDelay > timing.QueueTarget
+	}))
 }
 
-// hedge abandons the batches that another lane would finish sooner (rule 12).
-func (c *Coordinator) hedge(now time.Duration) {
-	f, futile := &c.flights, c.punctual(now) < c.cluster.Threshold
-	hedged := 0
+// hedge abandons the batches that another attempt would finish sooner (rule 12).
+// After a stall of this process, every link looks late until it has been read.
+func (c *Coordinator) hedge(now time.Duration, stalled bool) {
+	f := &c.flights
 	for _, b := range slices.Clone(f.list) {
-		age := now - b.sentAt
-		patience := min((max(b.lane.expected*3/2, f.latency+4*f.deviation)+patienceFloor)<<min(b.attempts-1, 2), maxPatience)
-		switch {
+		switch age := now - b.SentAt; {
 		case b.orphaned(now):
-		case age >= deadline:
-			f.observe(b, now, c.level(now))
-			c.fail(b.lane)
-		case futile || hedged >= maxHedged || f.hedged.Value(now) > 2*f.window.size || age < b.lane.network:
+		case age >= timing.ContestedDeadline:
+			c.overdue(b, now)
+		case stalled:
 			continue
-		case age > patience:
-			f.observe(b, now, c.level(now))
-			c.fail(b.lane)
-			if b.replied > 0 && b.lane.unheard <= damningLag {
-				c.begrudge(b.missing(), hedgeGap)
+		case c.picker.Silent(b.lag(now)):
+			if other := c.otherLane(b); other == nil || c.rank(other, now).Tier != pick.Sound {
+				continue
 			}
-		case c.level(now) >= admit.Crowded || !c.outrun(b, now):
+		case age > timing.Grace && c.outlasted(b, age):
+			c.overdue(b, now)
+		default:
 			continue
 		}
-		hedged += b.weight
-		f.hedged.Add(now, float64(b.weight))
 		c.totals.HedgesTotal += uint64(len(b.requests))
 		c.abandon(b)
 	}
 }
 
-// punctual counts the links whose beats are on time. With fewer than a lane's
-// worth, the delay is most likely here, and the shares are already on their way.
-func (c *Coordinator) punctual(now time.Duration) (n int) {
-	for _, l := range c.links.All() {
-		if l.Alive(now) && l.Lag(now) < hedgeGap/2 {
-			n++
-		}
+// otherLane is where a batch's requests would go now, or nil.
+func (c *Coordinator) otherLane(b *batch) *lane {
+	r := b.requests[0]
+	return c.bestLane(r.stamp, r.allowed&^r.objectors)
+}
+
+// outlasted reports whether a batch has taken much longer than a new attempt
+// would. Patience doubles with each attempt, and one that could not end in time is not made.
+func (c *Coordinator) outlasted(b *batch, age time.Duration) bool {
+	patience := func(usual time.Duration) time.Duration { return (usual + timing.Grace) << min(b.attempts-1, 2) }
+	if age <= patience(c.flights.window.Longest()) && b.lane.Latency < b.lane.network+timing.Grace {
+		return false
 	}
-	return n
+	other := c.otherLane(b)
+	return other != nil && age > patience(other.Latency*3/2) && age+other.Latency < timing.Deadline
+}
+
+func (c *Coordinator) overdue(b *batch, now time.Duration) {
+	c.flights.observe(b, now)
+	c.fail(b.lane)
+	if b.replied > 0 && !c.picker.Silent(b.lane.Lag) {
+		c.picker.Suspect(b.missing(), now)
+	}
 }
 
 // orphaned reports whether a member that has yet to reply is gone.
@@ -117,23 +104,21 @@ func (b *batch) orphaned(now time.Duration) bool {
 	return false
 }
 
-// outrun reports whether the batch's lane has come to look much worse than another.
-func (c *Coordinator) outrun(b *batch, now time.Duration) bool {
-	if !b.lane.formed(now) {
-		return false // the member that left has replied, so the rest may yet
+// lag is the longest silence that may be holding the batch up. A member that
+// has replied is needed no more.
+func (b *batch) lag(now time.Duration) (lag time.Duration) {
+	for i, m := range b.lane.members {
+		if b.replies[i] == nil {
+			lag = max(lag, m.link.Lag(now), m.unheard)
+		}
 	}
-	cost, r := c.cost(b.lane, now), b.requests[0]
-	if cost < b.cost+hedgeGap/2 {
-		return false
-	}
-	best := c.bestLane(r.stamp, r.allowed&^r.objectors)
-	return best != nil && cost > c.cost(best, now)*3/2+hedgeGap
+	return lag
 }
 
 // abandon gives a batch up, and tries its requests again.
 func (c *Coordinator) abandon(b *batch) {
 	c.flights.remove(b)
-	c.flights.load -= b.weight
+	c.flights.window.End(b.Batch)
 	for _, r := range b.requests {
 		c.again(r)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -146,7 +147,7 @@ func (c *Coordinator) expireInquiries(now time.Duration) {
 			is.list = append(is.list, q)
 		}
 	}
-	for len(is.tickets) > 0 && now-is.tickets[0].at > deadline {
+	for len(is.tickets) > 0 && now-is.tickets[0].at > timing.ContestedDeadline {
 		delete(is.sent, is.tickets[0].ticket)
 		is.tickets = is.tickets[1:]
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/pick"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
@@ -13,10 +15,9 @@ import (
 // How much to lease. An idle lane holds enough to carry the whole load until
 // more can arrive, so that failing over never waits for commitments.
 const (
-	idleCover, activeCover = 0.3, 0.4 // seconds of load
-	minIdle, minActive     = 2, 3     // blocks
-	maxIdlePairs           = 7 * ident.MaxBlockSize
-	maxBlocks              = 64
+	minIdle, minActive = 2, 3 // blocks
+	maxIdlePairs       = 7 * ident.MaxBlockSize
+	maxBlocks          = 64
 
 	activeFor = time.Second
 	// standbyRate is the load above which a standby coordinator leases like any other.
@@ -89,18 +90,18 @@ func (c *Coordinator) tendLeases() {
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
 // Commitments for all lanes of all cells would not fit in its memory.
 func (c *Coordinator) spareLane(now time.Duration) (spare *lane) {
-	var lowest time.Duration
+	var lowest pick.Rank
 	for _, l := range c.lanes.list {
 		if s := c.stamps.current; s == nil || !l.serving(now) || !s.holds(l) {
 			continue
 		}
 		// A stocked lane is kept unless it has been failing.
-		cost := c.cost(l, now)
+		rank := c.rank(l, now)
 		if !l.usable(now) {
-			cost += restockPrice
+			rank.Cost += restockPrice
 		}
-		if spare == nil || cost+sameCost < lowest {
-			spare, lowest = l, cost
+		if spare == nil || rank.Compare(lowest) < 0 {
+			spare, lowest = l, pick.Rank{Tier: rank.Tier, Cost: rank.Cost - timing.SameCost}
 		}
 	}
 	return spare
@@ -113,7 +114,7 @@ func (c *Coordinator) stockFor(r *request) {
 		return
 	}
 	for _, l := range c.lanes.list {
-		if (r.allowed &^ r.objectors).Covers(l.parties) && l.serving(now) && !l.active(now) && r.stamp.holds(l) {
+		if (r.allowed &^ r.objectors).Covers(l.Parties) && l.serving(now) && !l.active(now) && r.stamp.holds(l) {
 			l.usedAt, c.lanes.stockAt = now+1, now+stockPause
 			c.lease(l, now, 0)
 			return
@@ -142,9 +143,9 @@ func (c *Coordinator) lease(l *lane, now time.Duration, rate float64) {
 	for _, m := range l.members {
 		target := minIdle
 		if m.size > 0 && l.active(now) {
-			target = minActive + int(rate*activeCover)/m.size
+			target = minActive + int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size
 		} else if m.size > 0 {
-			target = max(minIdle, 1+int(min(rate*idleCover, maxIdlePairs))/m.size)
+			target = max(minIdle, 1+int(min(rate*timing.IdleCover.Seconds(), maxIdlePairs))/m.size)
 			// A lane that once carried the load would otherwise keep its share of memory.
 			m.blocks = slices.Delete(m.blocks, 0, max(0, len(m.blocks)-max(minIdle, 1+maxIdlePairs/m.size)))
 		}

@@ -78,7 +78,7 @@ func (c *Coordinator) recallFrom(r *request, peer ident.Peer) {
 func (c *Coordinator) blocked(r *request) time.Duration {
 	if r.takeoverAt == 0 {
 		jitter := time.Duration(host.Uint64(c.host) % uint64(takeoverSpread<<min(r.takeovers, 2)))
-		r.takeoverAt = c.host.Now() + min(takeoverFloor+c.flights.latency, maxTakeover) + jitter
+		r.takeoverAt = c.host.Now() + min(takeoverFloor+c.flights.window.Latency(), maxTakeover) + jitter
 	}
 	return r.takeoverAt
 }

@@ -3,20 +3,11 @@ package coordinator
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-)
-
-const (
-	// deadline leaves a refusal time to reach its caller within a second.
-	deadline = 750 * time.Millisecond
-	// Only a takeover needs that long. Other requests leave more, for a starved machine.
-	plainDeadline = 600 * time.Millisecond
-	// Under overload a call also waits, unseen, in the buffers on its way here.
-	overloadDeadline = 500 * time.Millisecond
 )
 
 func refusal(code service.Code, message string) *service.Refusal {
@@ -70,6 +61,13 @@ type request struct {
 
 // weight is the work that a request makes, in short requests.
 func (r *request) weight() int { return 1 + len(r.call.Message)/1024 }
+
+func (r *request) deadline() time.Duration {
+	if r.takeoverAt != 0 || r.takeovers > 0 {
+		return timing.ContestedDeadline
+	}
+	return timing.Deadline
+}
 
 func (r *request) subject() wire.Subject {
 	return wire.Subject{Client: r.call.Client, Stamp: r.call.ID.Stamp.Panel, Name: r.call.ID.Name, Key: r.call.Key, Path: r.call.Path}
@@ -143,19 +141,16 @@ func (c *Coordinator) reply(call *service.Call, signature frost.Signature, why *
 
 // expireRequests refuses whatever has run out of time (rule 15).
 func (c *Coordinator) expireRequests(now time.Duration) {
-	d, least, most := &c.door, plainDeadline, deadline
-	if c.level(now) == admit.Shedding {
-		least, most = overloadDeadline, overloadDeadline
-	}
+	d := &c.door
 	for _, r := range d.arrivals {
 		if r == nil {
 			continue
 		}
-		if now-r.arrivedAt < least {
+		if now-r.arrivedAt < timing.Deadline {
 			break
 		}
-		if contested := r.takeoverAt != 0 || r.takeovers > 0; !contested || now-r.arrivedAt >= most {
-			c.refuse(r, errDeadline)
+		if now-r.arrivedAt >= r.deadline() {
+			c.refuse(r, c.hindrance(errDeadline))
 		}
 	}
 	for len(d.arrivals) > 0 && d.arrivals[0] == nil {

@@ -182,5 +182,5 @@ func (s *stamp) holds(l *lane) bool {
 		return false
 	}
 	l.heldBy = s
-	return l.parties&s.closed == 0
+	return l.Parties&s.closed == 0
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/ident"
 )
 
@@ -68,17 +69,17 @@ func TestOnlyAFloodIsShed(t *testing.T) {
 				longest = max(longest, now-c.at)
 			}
 		}
-		q.Shed(now, func(c call) {
+		q.Shed(now, time.Second, func(c call) {
 			if !c.flood {
 				t.Fatal("the modest client was shed")
 			}
 		})
 		levels[now] = q.Level(now)
 	}
-	if levels[10*ms] != Calm || levels[100*ms] != Crowded || levels[600*ms] != Shedding || longest > overloadWait+ms {
+	if levels[10*ms] != Calm || levels[100*ms] != Crowded || levels[600*ms] != Shedding || longest > timing.OverloadWait+ms {
 		t.Errorf("levels %v, %v and %v; the flood's served calls waited up to %v", levels[10*ms], levels[100*ms], levels[600*ms], longest)
 	}
-	q.Shed(now+time.Second, func(call) {})
+	q.Shed(now+time.Second, time.Second, func(call) {})
 	now += 2 * time.Second
 	if q.Tidy(now); q.Len() != 0 || q.Level(now) != Calm || len(q.clients) != 0 {
 		t.Errorf("afterwards: %d calls of %d clients, at level %v", q.Len(), len(q.clients), q.Level(now))

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/ident"
 )
 
@@ -19,13 +20,6 @@ import (
 var Strangers ident.Client
 
 const (
-	// A line that has not been empty for standingAfter is not a burst but an
-	// overload, and its calls wait only briefly before they are shed.
-	standingAfter = 500 * time.Millisecond
-	burstWait     = 500 * time.Millisecond
-	overloadWait  = 50 * time.Millisecond
-	// crowdedAfter is longer than a full window takes to let a clump of calls by.
-	crowdedAfter = 50 * time.Millisecond
 	// newPerRepeat is how many new calls of a client go first while its repeats wait too.
 	newPerRepeat = 7
 )
@@ -141,22 +135,23 @@ func (q *Queue[T]) pop(l *line[T]) Entry[T] {
 	return e
 }
 
-// Shed hands refuse the calls that have waited too long. Call it each time that
-// as many have been taken as there is room for. refuse must not use the queue.
-func (q *Queue[T]) Shed(now time.Duration, refuse func(T)) {
+// Shed hands refuse the calls that have waited too long: for longest in a burst,
+// and only briefly in a line that has not been empty for long. Call it each time
+// that as many have been taken as there is room for. refuse must not use the queue.
+func (q *Queue[T]) Shed(now, longest time.Duration, refuse func(T)) {
 	if !q.held {
 		q.heldAt = now
 	}
 	q.held = q.waiting > 0
 	for _, c := range q.turns {
 		for _, l := range [...]*line[T]{&c.fresh, &c.repeats} {
-			wait := burstWait
-			if now-l.emptyAt > standingAfter || now < l.shedUntil {
-				wait = overloadWait
+			wait := max(min(longest, timing.Burst), timing.OverloadWait)
+			if now-l.emptyAt > timing.Burst || now < l.shedUntil {
+				wait = timing.OverloadWait
 			}
 			for len(l.entries) > 0 && now-l.entries[0].At > wait {
 				refuse(q.pop(l).Call)
-				l.shedUntil, q.shedUntil = now+standingAfter, now+standingAfter
+				l.shedUntil, q.shedUntil = now+timing.Burst, now+timing.Burst
 			}
 		}
 	}
@@ -168,7 +163,7 @@ func (q *Queue[T]) Level(now time.Duration) Level {
 	switch {
 	case now < q.shedUntil:
 		return Shedding
-	case q.held && q.waiting > 0 && now-q.heldAt > crowdedAfter:
+	case q.held && q.waiting > 0 && now-q.heldAt > timing.OverloadWait:
 		return Crowded
 	}
 	return Calm

@@ -26,6 +26,7 @@ type Beat struct {
 	GivenPolicy   uint64        // version that its host last gave it, which a peer's copy may have replaced
 	YourPolicy    uint64        // newest version of the recipient's that it remembers
 	Delay         time.Duration // its recent time from spend to receipt
+	DiskDelay     time.Duration // how much of that it waits for its disk
 	Reach         []Reach
 }
 
@@ -55,6 +56,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.GivenPolicy)
 	codec.Uint(c, &m.YourPolicy)
 	codec.Uint(c, &m.Delay)
+	codec.Uint(c, &m.DiskDelay)
 	codec.List(c, &m.Reach, 4*ident.MaxParties, func(r *Reach, c *codec.Codec) {
 		codec.Uint(c, &r.Party)
 		codec.Uint(c, &r.Run)

@@ -44,6 +44,7 @@ type loaded struct {
 	rate                    func(since time.Duration) float64
 
 	start                  time.Duration
+	refused                bool
 	offered, inTime, spent int
 	signedIn               [16]int // by second since the strike
 	slowest                time.Duration
@@ -107,6 +108,7 @@ var loadCases = []loadCase{
 func (l *loaded) carry(pc parcel) bool {
 	from, to := pc.from(), pc.to.owner
 	p, items := to.peer.Party, time.Duration(0)
+	l.refused = l.refused || pc.kind == wire.TypeShares // while a spend is being delivered
 	if pc.kind == wire.TypeSpend {
 		m, _ := wire.Decode(pc.encoded)
 		items = time.Duration(len(m.(*wire.Spend).Items))
@@ -120,8 +122,10 @@ func (l *loaded) carry(pc parcel) bool {
 	l.after(l.trips[from.site()][to.site()]/2+l.lag[from.peer.Party]+l.lag[p], func() {
 		l.linkFreeAt[p] = max(l.linkFreeAt[p], l.now) + items*l.linkTime[p]
 		l.after(l.linkFreeAt[p]-l.now, func() {
-			to.busyUntil = max(to.busyUntil, l.now) + items*l.pairTime[p]
-			pc.deliver()
+			to.busyUntil, l.refused = max(to.busyUntil, l.now)+items*l.pairTime[p], false
+			if pc.deliver(); l.refused {
+				to.busyUntil -= items * l.pairTime[p] * 9 / 10
+			}
 		})
 	})
 	return false

@@ -1,0 +1,210 @@
+// Package pick ranks lanes by tier, and within a tier by the time that a batch
+// should take. Failures add fading penalties to that time.
+//
+// Under a light load all coordinators pick the same lane, so that their batches
+// share the parties' fixed costs. Under a heavy one each shares its batches out
+// over all parties.
+package pick
+
+import (
+	"cmp"
+	"time"
+
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
+)
+
+const (
+	// lastResort is added to the cost of a lane that works, but is best left alone.
+	lastResort = 4 * timing.Promise
+	// maxDoublings bounds the penalty of a lane that keeps failing.
+	maxDoublings = 8
+	// heavyRate is the requests a second from which batches are large enough to share out.
+	heavyRate = 8000
+)
+
+// Tier is a fact about a lane that outweighs any cost. A penalty is only an old suspicion.
+type Tier uint8
+
+// The tiers, best first.
+const (
+	Sound     Tier = iota
+	Silent         // a member is not being heard, here or by another member
+	Convicted      // a member has lately sent a wrong value
+)
+
+// Rank orders lanes.
+type Rank struct {
+	Tier Tier
+	Cost time.Duration
+}
+
+// Compare is negative if r is the better.
+func (r Rank) Compare(o Rank) int {
+	return cmp.Or(cmp.Compare(r.Tier, o.Tier), cmp.Compare(r.Cost, o.Cost))
+}
+
+// Lane is what is known of a lane. The caller keeps the exported fields current.
+type Lane struct {
+	Parties ident.PartySet
+	Latency time.Duration // of a batch's three trips, with the members' own delays
+	Lag     time.Duration // how overdue the most overdue member is
+	Shunned bool          // using it would waste nonces, or hold up a member that is leaving
+
+	penalty  presence.Fading
+	failures int // in a row
+	failedAt time.Duration
+}
+
+// Worked notes that a batch was signed on the lane.
+func (l *Lane) Worked() { l.failures = 0 }
+
+type party struct {
+	penalty  presence.Fading
+	freeAt   time.Duration // after a conviction
+	delay    time.Duration
+	received presence.Fading // requests from this coordinator
+}
+
+// Picker is one coordinator's choice in one cell.
+type Picker struct {
+	parties [ident.MaxParties + 1]party
+	inUse   *Lane
+	// crowded says that this coordinator's own load may be what delays its lane.
+	crowded     bool
+	spreadUntil time.Duration
+	spreading   bool
+}
+
+// New returns a picker that holds nothing against anyone.
+func New() Picker {
+	var p Picker
+	for i := range p.parties {
+		p.parties[i].penalty.HalfLife, p.parties[i].received.HalfLife = timing.Forgiveness, timing.Promise
+	}
+	return p
+}
+
+// Report takes a party's word on how long a batch waits there.
+func (p *Picker) Report(who ident.Party, delay time.Duration) { p.parties[who].delay = delay }
+
+// Load takes the requests that arrive in a second, and whether they wait for room.
+func (p *Picker) Load(now time.Duration, rate float64, crowded bool) {
+	p.crowded = crowded
+	if crowded || rate > heavyRate && p.busy() || p.spreading && rate > heavyRate*3/4 {
+		p.spreadUntil = now + timing.Calm
+	}
+	p.spreading = now < p.spreadUntil
+}
+
+func (p *Picker) busy() bool {
+	if p.inUse != nil {
+		for who := range p.inUse.Parties.All() {
+			if p.parties[who].delay > timing.Busy {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Silent reports whether a lag is more than load explains.
+func (p *Picker) Silent(lag time.Duration) bool {
+	return lag > timing.Silence+p.ownDoing()
+}
+
+// ownDoing is the delay that this coordinator's load may be causing.
+func (p *Picker) ownDoing() time.Duration {
+	if p.crowded {
+		return timing.QueueTarget
+	}
+	return 0
+}
+
+// Rank judges a lane. Lateness counts at once, so traffic leaves a dead party
+// long before it is declared gone.
+func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
+	r := Rank{Cost: l.Latency + 2*max(0, l.Lag-timing.Slack) + time.Duration(l.penalty.Value(now))}
+	if l.Shunned {
+		r.Cost += lastResort
+	}
+	if p.Silent(l.Lag) {
+		r.Tier = Silent
+	}
+	for who := range l.Parties.All() {
+		if r.Cost += time.Duration(p.parties[who].penalty.Value(now)); now < p.parties[who].freeAt {
+			r.Tier = Convicted
+		}
+	}
+	return r
+}
+
+// Best returns the position of the lane to use, or -1 if there is none. All
+// coordinators must list lanes in the same order.
+func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
+	ranks, lowest := make([]Rank, 0, 64), Rank{Tier: Convicted + 1}
+	for _, l := range lanes {
+		r := p.Rank(l, now)
+		if l == p.inUse && !p.spreading {
+			r.Cost -= r.Cost/10 + timing.SameCost/2
+		}
+		if ranks = append(ranks, r); r.Compare(lowest) < 0 {
+			lowest = r
+		}
+	}
+	var burdens [ident.MaxParties + 1]float64
+	if lowest.Cost += timing.SameCost; p.spreading {
+		// Delays are known late. Shunning a lane for one would send all coordinators to and fro together.
+		lowest.Cost += timing.Detour + p.ownDoing()
+		for i := range p.parties {
+			party := &p.parties[i]
+			burdens[i] = party.received.Value(now) * (timing.QueueTarget + party.delay).Seconds()
+		}
+	}
+	best, lightest := -1, 0.0
+	for i, l := range lanes {
+		burden := 0.0
+		for who := range l.Parties.All() {
+			burden += burdens[who]
+		}
+		if ranks[i].Compare(lowest) <= 0 && (best < 0 || burden < lightest) {
+			best, lightest = i, burden
+		}
+	}
+	return best
+}
+
+// Sent notes a batch of n requests.
+func (p *Picker) Sent(l *Lane, n int, now time.Duration) {
+	for who := range l.Parties.All() {
+		p.parties[who].received.Add(now, float64(n))
+	}
+}
+
+// Use notes the lane that took most of a dispatch.
+func (p *Picker) Use(l *Lane) { p.inUse = l }
+
+// Failed counts against a lane, and a little against its members: the one at
+// fault is in every lane that fails. Silence needs no penalty, and may be nobody's fault.
+func (p *Picker) Failed(l *Lane, now time.Duration) {
+	if now-l.failedAt < timing.Heartbeat || p.Silent(l.Lag) {
+		return
+	}
+	l.penalty.HalfLife = timing.Forgiveness
+	l.penalty.Add(now, float64(timing.LanePenalty<<l.failures))
+	l.failures, l.failedAt = min(l.failures+1, maxDoublings), now
+	p.Suspect(l.Parties, now)
+}
+
+// Suspect counts against every lane of the parties.
+func (p *Picker) Suspect(parties ident.PartySet, now time.Duration) {
+	for who := range parties.All() {
+		p.parties[who].penalty.Add(now, float64(timing.PartyPenalty))
+	}
+}
+
+// Convict makes a party a last resort for a while.
+func (p *Picker) Convict(who ident.Party, now time.Duration) {
+	p.parties[who].freeAt = now + timing.Sentence
+}

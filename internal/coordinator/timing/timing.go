@@ -1,0 +1,96 @@
+// Package timing holds the times by which a coordinator steers. Each follows
+// from the promise to clients or from the heartbeat, and no safety rule reads one.
+package timing
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/presence"
+)
+
+// The two from which the rest follow.
+const (
+	Promise   = 250 * time.Millisecond
+	Heartbeat = presence.Period
+)
+
+// How long a request may take.
+const (
+	// Deadline leaves a refusal time to reach its caller within a second, from a starved machine too.
+	Deadline = Promise * 12 / 5
+	// ContestedDeadline is for a request that has met another ballot, and must wait for it.
+	ContestedDeadline = 3 * Promise
+	// Hopeless is a batch's time from which its requests begin to miss their deadline.
+	Hopeless = Deadline * 3 / 4
+)
+
+// Queues.
+const (
+	// QueueTarget is how long a batch may queue at the parties. Under overload the
+	// promise is divided among this, the network and the door.
+	QueueTarget = Promise / 3
+	// Burst is how long a queue at the door may stand before it counts as an overload.
+	Burst = 2 * Promise
+	// OverloadWait is how long a request then waits there before it is shed.
+	OverloadWait = Heartbeat
+	// Calm is how long after a sign of overload it counts as past.
+	Calm = 20 * Promise
+)
+
+// Batches.
+const (
+	// Spacing is the longest time between batches. It divides host.Phase, so that all
+	// coordinators' batches reach a party together.
+	Spacing = Heartbeat / 4
+	// Grace is how much longer than expected a batch is awaited.
+	Grace = Promise / 3
+)
+
+// Choosing a lane.
+const (
+	// Slack is the lateness of a beat that is put down to scheduling.
+	Slack = Heartbeat * 3 / 10
+	// Silence is the lateness from which a party is avoided. A beat is promised within
+	// 1.6 heartbeats, so a lost batch can be sent again with half the promise left.
+	Silence = Heartbeat * 7 / 5
+	// SameCost is the difference between two lanes that no caller would notice.
+	SameCost = Promise / 30
+	// Detour is how much slower a lane may be, and still take a share of a heavy load.
+	Detour = Promise / 4
+	// Busy is the delay at a party from which a heavy load is shared out.
+	Busy = Heartbeat / 4
+	// LanePenalty is added to a lane's cost when a batch fails on it, and doubles for each in a row.
+	LanePenalty = 2 * Heartbeat
+	// PartyPenalty is added to every lane of a party that may have been the cause.
+	PartyPenalty = LanePenalty / 5
+	// Forgiveness is the half-life of penalties.
+	Forgiveness = 16 * Promise
+	// Sentence is how long a party that sent a wrong value is a last resort.
+	Sentence = 240 * Promise
+)
+
+// Leases.
+const (
+	// IdleCover is the load that an idle lane can carry until more commitments arrive.
+	IdleCover = Promise * 6 / 5
+	// ActiveCover is the same for a lane in use.
+	ActiveCover = Promise * 8 / 5
+)
+
+// Asking the parties about a request.
+const (
+	// Poll is the pause before the same question is asked again.
+	Poll = Heartbeat / 2
+	// Straggler is how much longer than a round trip an answer is awaited. It is also
+	// longer than a hedge takes to begin, and than a result takes to be published.
+	Straggler = Promise * 12 / 25
+	// LongestTrip is the longest round trip that is allowed for. One host could
+	// otherwise hold every takeover up past its deadline (rule 15).
+	LongestTrip = Promise * 4 / 5
+	// LongestHold is the most that a blocked request waits for another ballot's result,
+	// besides a random part of HoldSpread.
+	LongestHold = Promise * 6 / 5
+	HoldSpread  = Silence
+	// LookupPatience is how long a lookup waits for a request that is under way.
+	LookupPatience = Deadline * 2 / 3
+)

@@ -1,0 +1,118 @@
+// Package window decides how much may be with the parties at once, so that an
+// overload waits at the door, where it can be shed, and no work is done too late.
+//
+// By Little's law, a batch that took some time with some weight in flight shows
+// what weight would have been on time. The window moves to that.
+package window
+
+import (
+	"math"
+	"time"
+
+	"keelway.example/oncesig/internal/coordinator/timing"
+)
+
+// Sizes, in weight: one for each request, and one more for each KiB.
+const (
+	least, first, most = 32, 512, 32768
+	// restingRate is the requests a second that a calm window lets cross the network
+	// on top of first, so that a far coordinator takes up load as fast as a near one.
+	restingRate = 40000
+	// bonus times the root of its size is what a window keeps on top of its fit.
+	bonus = 2
+)
+
+// Batch is the window's record of one batch.
+type Batch struct {
+	SentAt  time.Duration
+	Weight  int
+	network time.Duration
+	company int // the weight in flight, its own included
+}
+
+// Window is one coordinator's allowance in one cell.
+type Window struct {
+	size      float64
+	load      int
+	shrunkAt  time.Duration
+	lateSince time.Duration // when the first of the batches in a row that were late came back
+	// floor is the time that batches take however few there are, where the network does not explain it.
+	floor              time.Duration
+	latency, deviation time.Duration
+}
+
+// New returns a window with nothing in flight.
+func New() Window { return Window{size: first, shrunkAt: -timing.Calm} }
+
+// Size is the weight that may be in flight.
+func (w *Window) Size() int { return int(w.size) }
+
+// Room is the weight that may still be sent. It is negative after the window has shrunk.
+func (w *Window) Room() int { return int(w.size) - w.load }
+
+// Latency is the time that batches have lately taken.
+func (w *Window) Latency() time.Duration { return w.latency }
+
+// Longest is a time that few of them have exceeded.
+func (w *Window) Longest() time.Duration { return w.latency + 4*w.deviation }
+
+// Send counts a batch on a lane whose trips take the given time. End must follow.
+func (w *Window) Send(now, network time.Duration, weight int) Batch {
+	if now-w.shrunkAt >= timing.Calm {
+		w.size = max(w.size, first+restingRate*min(network, timing.LongestTrip).Seconds())
+	}
+	w.load += weight
+	return Batch{SentAt: now, Weight: weight, network: network, company: w.load}
+}
+
+// End frees a batch's room.
+func (w *Window) End(b Batch) { w.load -= b.Weight }
+
+// Observe learns from a batch that has been answered, or has been awaited in vain
+// until now. With queued, a member says that it has more work than it can do.
+func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
+	took := max(now-b.SentAt, 1)
+	w.deviation += ((took - w.latency).Abs() - w.deviation) / 4
+	w.latency += (took - w.latency) / 8
+	if w.floor = min(w.floor, took); w.size == least && b.company <= least {
+		w.floor = took
+	}
+	allowed := min(max(b.network, w.floor)+timing.QueueTarget, timing.Hopeless)
+	fit, full := float64(b.company)*float64(allowed)/float64(took), float64(b.company) > w.size/2
+	calm := now-w.shrunkAt >= timing.Calm
+	if w.lateSince == 0 {
+		w.lateSince = now
+	}
+	switch {
+	case took > allowed:
+		// After a stall, the late batches come back together and the next are on time.
+		if (full || queued || took >= timing.Hopeless) && (!calm || now-w.lateSince > timing.Heartbeat) {
+			w.shrink(b, fit, now)
+		}
+		return
+	case calm:
+		w.size = max(w.size, min(fit, w.size+2*float64(b.Weight), most))
+	case fit > w.size:
+		w.approach(b, min(fit, 2*w.size))
+	}
+	w.lateSince = 0
+}
+
+// Refused learns from a batch that a party had no room for.
+func (w *Window) Refused(b Batch, now time.Duration) { w.shrink(b, float64(b.company)/2, now) }
+
+func (w *Window) shrink(b Batch, fit float64, now time.Duration) {
+	if now-w.shrunkAt >= timing.Calm {
+		w.size = min(w.size, float64(max(w.load, b.company)))
+	}
+	w.shrunkAt = now
+	w.approach(b, min(fit, w.size))
+}
+
+// approach moves by one batch's part of a round, since single batches say very
+// different things. The bonus is worth more to a small window, so that the
+// coordinators' shares even out.
+func (w *Window) approach(b Batch, fit float64) {
+	w.size += (fit + bonus*(math.Sqrt(w.size)-math.Sqrt(least)) - w.size) * float64(b.Weight) / float64(b.company)
+	w.size = min(max(w.size, least), most)
+}
