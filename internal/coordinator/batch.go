@@ -101,12 +101,12 @@ func (c *Coordinator) faulted(b *batch, i int) {
 	c.flights.remove(b)
 	c.flights.window.End(b.Batch)
 	for _, r := range b.requests {
-		if busy && r.attempt > 1 && c.level(c.host.Now()) != admit.Calm {
+		if busy && r.ballot.Attempt > 1 && c.level(c.host.Now()) != admit.Calm {
 			c.refuse(r, c.hindrance(errOverloaded)) // a further try would take the room of a new request
 			continue
 		}
 		// The pause keeps a party that refuses at once from burning nonces as fast.
-		c.sleep(r, time.Duration(r.attempt-1)*timing.Spacing, (*Coordinator).again)
+		c.sleep(r, time.Duration(r.ballot.Attempt-1)*timing.Spacing, (*Coordinator).again)
 	}
 }
 
@@ -214,7 +214,7 @@ func (c *Coordinator) unsigned(b *batch, i int) {
 		c.again(r)
 	default:
 		c.fail(b.lane)
-		c.sleep(r, time.Duration(r.attempt-1)*timing.Spacing, (*Coordinator).again)
+		c.sleep(r, time.Duration(r.ballot.Attempt-1)*timing.Spacing, (*Coordinator).again)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -58,7 +59,8 @@ type Coordinator struct {
 	poll      poll
 	absences  [ident.MaxParties + 1]absence
 
-	ballots uint64
+	ballots ballot.Issuer
+	cause   cause
 	blaming bool
 	wakeAt  time.Duration // of the earliest timer set, or zero
 	sweepAt time.Duration

@@ -229,9 +229,9 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 	weight := 0
 	for i, r := range requests {
 		// A new attempt abandons the ballot's earlier ones (rule 12).
-		r.attempt++
-		b.attempts, weight = max(b.attempts, r.attempt), weight+r.weight()
-		m.Items[i] = wire.Item{Subject: r.subject(), Turn: r.turn, Attempt: r.attempt, Message: r.call.Message}
+		r.ballot.Attempt++
+		b.attempts, weight = max(b.attempts, r.ballot.Attempt), weight+r.weight()
+		m.Items[i] = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Message: r.call.Message}
 	}
 	for seat, member := range l.members {
 		for owner, tags := range taken.leaseTags {

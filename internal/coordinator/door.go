@@ -101,7 +101,7 @@ func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refu
 		return nil
 	}
 	r := &request{call: call, client: cl, arrivedAt: now, arrival: d.expired + len(d.arrivals), allowed: c.cluster.Everyone()}
-	c.newBallot(r, 0)
+	r.ballot = c.ballots.First()
 	if first == nil && !call.Lookup {
 		d.byID[call.ID] = r
 	}
@@ -159,7 +159,7 @@ func (c *Coordinator) vet(r *request) bool {
 		case c.objection(r, nil) != nil || last && q.with(wire.Denied) != 0:
 			c.refuse(r, c.objection(r, errDivided))
 		case last:
-			c.sleep(r, pollPause, (*Coordinator).again)
+			c.sleep(r, timing.Poll, (*Coordinator).again)
 		default:
 			return false
 		}

@@ -40,7 +40,7 @@ func (f *flights) remove(b *batch) {
 
 func (f *flights) observe(b *batch, now time.Duration) {
 	f.window.Observe(b.Batch, now, slices.ContainsFunc(b.lane.members, func(m *member) bool {
-		return m.link != nil && m.link.Beat.Delay-m.link.Beat.DiskDelay > timing.QueueTarget
+		return m.link != nil && m.link.Beat.Delay > timing.QueueTarget
 	}))
 }
 

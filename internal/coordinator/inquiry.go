@@ -4,18 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-)
-
-const (
-	// inquiryPatience is how much longer than a round trip an inquiry waits.
-	inquiryPatience = 120 * time.Millisecond
-	// maxAwaited is the longest round trip that it allows for. One host could
-	// otherwise hold every takeover up past its deadline (rule 15).
-	maxAwaited = 200 * time.Millisecond
 )
 
 // inquiry is one question about one request, put to some parties.
@@ -26,7 +19,7 @@ type inquiry struct {
 	disputes bool
 	waiting  ident.PartySet
 	answered ident.PartySet
-	findings [ident.MaxParties + 1]*wire.Finding
+	findings ballot.Findings
 	until    time.Duration
 	checking bool // a signature is being verified
 	over     bool
@@ -59,13 +52,13 @@ func (is *inquiries) unsent() bool { return len(is.outgoing) > 0 }
 // ask starts an inquiry. Questions to one party travel together.
 func (c *Coordinator) ask(r *request, purpose wire.Purpose, peers []ident.Peer, judge func(*inquiry, bool) bool) {
 	is, now := &c.inquiries, c.host.Now()
-	q := &inquiry{request: r, purpose: purpose, turn: r.turn, disputes: r.disputes && purpose == wire.Takeover, until: now, judge: judge}
+	q := &inquiry{request: r, purpose: purpose, turn: r.ballot.Turn, disputes: r.disputes && purpose == wire.Takeover, until: now, judge: judge}
 	for _, peer := range peers {
 		link := c.links.Find(peer)
 		if !link.Alive(now) {
 			continue
 		}
-		q.waiting, q.until = q.waiting.With(peer.Party), max(q.until, now+min(link.RoundTrip, maxAwaited)+inquiryPatience)
+		q.waiting, q.until = q.waiting.With(peer.Party), max(q.until, now+min(link.RoundTrip, timing.LongestTrip)+timing.Straggler)
 		i := slices.IndexFunc(is.outgoing, func(s *sentInquiry) bool { return s.peer == peer })
 		if i < 0 {
 			i, is.outgoing = len(is.outgoing), append(is.outgoing, &sentInquiry{peer: peer})
@@ -154,12 +147,4 @@ func (c *Coordinator) expireInquiries(now time.Duration) {
 }
 
 // with is the parties whose finding has the verdict.
-func (q *inquiry) with(verdict wire.Verdict) ident.PartySet {
-	var set ident.PartySet
-	for p := range q.answered.All() {
-		if q.findings[p].Verdict == verdict {
-			set = set.With(p)
-		}
-	}
-	return set
-}
+func (q *inquiry) with(verdict wire.Verdict) ident.PartySet { return q.findings.With(verdict) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/hindrance"
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -159,6 +160,7 @@ func (c *Coordinator) rateLanes() {
 				network, l.Latency = max(network, trips), max(l.Latency, trips+min(from.link.Beat.Delay, far))
 			}
 		}
+		l.Latency += min(l.diskWait(), far)
 		// Load and silence lengthen round trips too, so this follows them up only slowly.
 		switch {
 		case l.network == 0:
@@ -170,6 +172,15 @@ func (c *Coordinator) rateLanes() {
 		l.network = network
 	}
 	c.rateSilences()
+}
+
+// diskWait is how much longer than their delays say a batch waits for the members' disks.
+func (l *lane) diskWait() time.Duration {
+	disks := make([]time.Duration, 0, ident.MaxParties)
+	for _, m := range l.members {
+		disks = append(disks, m.link.Beat.DiskDelay)
+	}
+	return max(0, hindrance.DiskWait(disks)-timing.Slack)
 }
 
 // rateSilences takes the members' word on which of them cannot hear one another.

@@ -5,24 +5,12 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-)
-
-const (
-	pollPause = 25 * time.Millisecond
-	// A lookup waits publishPatience for a result to reach enough parties, or
-	// lookupPatience while some seat says that the request is under way.
-	publishPatience = 120 * time.Millisecond
-	lookupPatience  = 400 * time.Millisecond
-	// A blocked request waits takeoverFloor and up to takeoverSpread more, on top
-	// of a batch's time: longer than the holder's hedge takes (rule 13).
-	takeoverFloor  = 120 * time.Millisecond
-	takeoverSpread = 40 * time.Millisecond
-	maxTakeover    = 300 * time.Millisecond
 )
 
 // verify checks a signature outside the step, holding the inquiry meanwhile.
@@ -77,8 +65,8 @@ func (c *Coordinator) recallFrom(r *request, peer ident.Peer) {
 // blocked returns when a request that has met another ballot may take over.
 func (c *Coordinator) blocked(r *request) time.Duration {
 	if r.takeoverAt == 0 {
-		jitter := time.Duration(host.Uint64(c.host) % uint64(takeoverSpread<<min(r.takeovers, 2)))
-		r.takeoverAt = c.host.Now() + min(takeoverFloor+c.flights.window.Latency(), maxTakeover) + jitter
+		jitter := time.Duration(host.Uint64(c.host) % uint64(timing.HoldSpread<<min(r.takeovers, 2)))
+		r.takeoverAt = c.host.Now() + min(timing.Straggler+c.flights.window.Latency(), timing.LongestHold) + jitter
 	}
 	return r.takeoverAt
 }
@@ -92,7 +80,7 @@ func (c *Coordinator) recall(r *request) {
 		if c.tryResults(q) {
 			return false
 		}
-		r.noteRounds(q)
+		r.ballot.Meet(&q.findings)
 		switch now := c.host.Now(); {
 		case c.objection(r, nil) != nil:
 			c.refuse(r, c.objection(r, nil))
@@ -100,11 +88,11 @@ func (c *Coordinator) recall(r *request) {
 			return false
 		case now >= r.takeoverAt || q.with(wire.Held) == 0 && q.with(wire.Settled) != 0:
 			c.takeOver(r)
-		case r.takeoverAt-now < pollPause+now-askedAt:
+		case r.takeoverAt-now < timing.Poll+now-askedAt:
 			// Another poll would end after the takeover is due, and that finds a result too.
 			c.sleep(r, r.takeoverAt-now, (*Coordinator).takeOver)
 		default:
-			c.sleep(r, pollPause, (*Coordinator).recall)
+			c.sleep(r, timing.Poll, (*Coordinator).recall)
 		}
 		return true
 	})
@@ -163,9 +151,9 @@ func (c *Coordinator) lookup(r *request) {
 			return false
 		}
 		underWay := q.with(wire.Held)|q.with(wire.Settled) != 0
-		patience := publishPatience
+		patience := timing.Straggler
 		if q.with(wire.Held) != 0 {
-			patience = lookupPatience
+			patience = timing.LookupPatience
 		}
 		switch {
 		case c.objection(r, nil) != nil:
@@ -174,10 +162,12 @@ func (c *Coordinator) lookup(r *request) {
 			return false
 		case q.with(wire.Vacant).Len() >= t:
 			c.refuse(r, errNotFound)
+		case q.with(wire.Held) == 0 && result == nil && q.with(wire.Settled).Len() >= t && q.answered == c.cluster.Everyone():
+			c.refuse(r, errDropped) // a party that did not answer might be the one with the message
 		case underWay && c.host.Now()-r.arrivedAt > patience:
 			c.refuse(r, errUnvouched)
 		case underWay || q.incomplete(t):
-			c.sleep(r, pollPause, (*Coordinator).lookup)
+			c.sleep(r, timing.Poll, (*Coordinator).lookup)
 		case (c.cluster.Everyone() &^ q.with(wire.Closed)).Len() >= t:
 			c.refuse(r, errStampApart)
 		default:

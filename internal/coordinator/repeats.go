@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -17,7 +18,7 @@ const (
 	maxEvidence = 16
 	// newPerRepeat is how many new requests go first while both kinds wait.
 	newPerRepeat = 7
-	probePause   = 2 * pollPause
+	probePause   = 2 * timing.Poll
 )
 
 // recent remembers roughly the last few seconds of IDs that were signed here.

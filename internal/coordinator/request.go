@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -23,6 +24,7 @@ var (
 	errCatchingUp = refusal(service.Retry, "a party is catching up on keys")
 	errDivided    = refusal(service.Retry, "some parties refuse this request or are catching up, and too few others can be reached")
 	errUnvouched  = refusal(service.Retry, "too few parties have a result for this ID; send the whole request again to get it")
+	errDropped    = refusal(service.MessageDropped, "this ID has a signature, but its message is no longer kept; send the whole request again to get it")
 	errConflict   = refusal(service.Conflict, "this request ID is bound to another key or message")
 	errClosed     = refusal(service.OutcomeUnknown, "this ID's stamp has closed and no result is stored; send the same message under a new ID")
 	errInDoubt    = refusal(service.OutcomeUnknown, "a signature may have been made and can no longer be found; send the same message under a new ID")
@@ -45,8 +47,7 @@ type request struct {
 	foreign   bool // another coordinator opened its stamp
 	repeat    bool // it has likely been signed, and no party has been asked yet
 
-	turn    wire.Turn
-	attempt uint32
+	ballot ballot.Ballot
 
 	allowed   ident.PartySet // all, or after a takeover the seats held
 	objectors ident.PartySet // parties that refused it for good
@@ -55,7 +56,6 @@ type request struct {
 
 	takeoverAt time.Duration // zero until another ballot is met
 	takeovers  int
-	highRound  uint32
 	disputes   bool // a party has stored an invalid result for it
 }
 
@@ -71,12 +71,6 @@ func (r *request) deadline() time.Duration {
 
 func (r *request) subject() wire.Subject {
 	return wire.Subject{Client: r.call.Client, Stamp: r.call.ID.Stamp.Panel, Name: r.call.ID.Name, Key: r.call.Key, Path: r.call.Path}
-}
-
-// newBallot gives the request a ballot that has never been used.
-func (c *Coordinator) newBallot(r *request, round uint32) {
-	c.ballots++
-	r.turn, r.attempt = wire.Turn{Round: round, Serial: c.ballots}, 0
 }
 
 // objections are the verdicts that rule a party out for a request.

@@ -1,19 +1,12 @@
 package coordinator
 
 import (
+	"keelway.example/oncesig/internal/coordinator/ballot"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
-
-// maxRoundStep keeps one lying party from using up the rounds.
-const maxRoundStep = 1 << 16
-
-func (r *request) noteRounds(q *inquiry) {
-	for p := range q.with(wire.Held).All() {
-		r.highRound = max(r.highRound, min(q.findings[p].Round, r.turn.Round+maxRoundStep))
-	}
-}
 
 // takeOver sends every seat a new, higher ballot, and decides once on the
 // replies to it (rule 13).
@@ -22,7 +15,7 @@ func (c *Coordinator) takeOver(r *request) {
 		c.again(r) // which finds out who the seats are
 		return
 	}
-	c.newBallot(r, max(r.highRound, r.turn.Round)+1)
+	r.ballot = c.ballots.Above(r.ballot)
 	r.allowed, r.takeoverAt = 0, 0
 	r.takeovers++
 	c.totals.TakeoversTotal++
@@ -37,34 +30,30 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 	if c.tryResults(q) {
 		return false
 	}
-	r, seized := q.request, q.with(wire.Seized)
-	if seized.Len() >= c.cluster.Threshold {
-		complete, open := q.attempts(seized, c.cluster.Threshold)
-		switch {
-		case complete != nil:
-			c.revive(q, complete)
-			return false
-		case !open && (last || c.bestLane(r.stamp, seized&^r.objectors) != nil):
-			r.allowed = seized
-			c.again(r)
-			return true
-		}
+	r := q.request
+	switch d := ballot.Decide(&q.findings, c.cluster.Threshold); {
+	case d.Complete != nil:
+		c.revive(q, d.Complete)
+		return false
+	case d.Afresh != 0 && (last || c.bestLane(r.stamp, d.Afresh&^r.objectors) != nil):
+		r.allowed = d.Afresh
+		c.again(r)
+		return true
 	}
 	if !last {
 		return false
 	}
-	r.noteRounds(q)
-	viable, reachable := c.seatsOf(r.stamp)
-	// Seats that answer with a result which they have lost will never say more.
-	hopeful := viable &^ seized &^ q.with(wire.Settled) &^ r.objectors
-	switch {
+	r.ballot.Meet(&q.findings)
+	seats := ballot.Seats{Objectors: r.objectors, Rivals: r.rivals()}
+	seats.Viable, seats.Reachable = c.seatsOf(r.stamp)
+	switch impasse := ballot.Stuck(&q.findings, seats); {
 	case r.disputes && !q.disputes:
 		c.takeOver(r) // with the message, so that the seats can see their results to be invalid
-	case hopeful&reachable != 0:
-		c.sleep(r, pollPause, (*Coordinator).recall)
-	case hopeful != 0:
+	case impasse == ballot.Contested:
+		c.sleep(r, timing.Poll, (*Coordinator).recall)
+	case impasse == ballot.SeatAway:
 		c.refuse(r, errSeatAway)
-	case r.objectors&^(r.rivals()&^q.admitters(seized)) != 0:
+	case impasse == ballot.Divided:
 		c.refuse(r, c.objection(r, errDivided))
 	case q.answered.Covers(c.alive()):
 		c.giveUp(q, errInDoubt)
@@ -72,38 +61,6 @@ func (c *Coordinator) judgeTakeover(q *inquiry, last bool) bool {
 		c.salvage(r, errInDoubt)
 	}
 	return true
-}
-
-// admitters is the members of the attempts whose shares are kept. They admitted
-// this very message, so one that now says it knows another is lying.
-func (q *inquiry) admitters(seized ident.PartySet) (members ident.PartySet) {
-	for p := range seized.All() {
-		members |= q.findings[p].Kept.Members
-	}
-	return members
-}
-
-// attempts examines the shares that the seized seats keep. It returns an
-// attempt of which they hold every share, and whether any other is not dead.
-func (q *inquiry) attempts(seized ident.PartySet, threshold int) (complete *wire.Attempt, open bool) {
-	for p := range seized.All() {
-		attempt := &q.findings[p].Kept.Attempt
-		if !attempt.Members.Has(p) || attempt.Members.Len() != threshold {
-			continue // it keeps none
-		}
-		dead := false
-		for member := range (attempt.Members & seized).All() {
-			dead = dead || q.findings[member].Kept.Attempt != *attempt
-		}
-		switch {
-		case dead:
-		case seized.Covers(attempt.Members):
-			complete = attempt
-		default:
-			open = true
-		}
-	}
-	return complete, open
 }
 
 // revive rebuilds the signature of a complete attempt. Its coordinator may have

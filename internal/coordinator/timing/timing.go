@@ -50,8 +50,8 @@ const (
 const (
 	// Slack is the lateness of a beat that is put down to scheduling.
 	Slack = Heartbeat * 3 / 10
-	// Silence is the lateness from which a party is avoided. A beat is promised within
-	// 1.6 heartbeats, so a lost batch can be sent again with half the promise left.
+	// Silence is the lateness from which a party is avoided, and its batches sent
+	// elsewhere. With less, brief stalls make more requests late than deaths do.
 	Silence = Heartbeat * 7 / 5
 	// SameCost is the difference between two lanes that no caller would notice.
 	SameCost = Promise / 30
@@ -90,7 +90,7 @@ const (
 	// LongestHold is the most that a blocked request waits for another ballot's result,
 	// besides a random part of HoldSpread.
 	LongestHold = Promise * 6 / 5
-	HoldSpread  = Silence
+	HoldSpread  = Heartbeat * 4 / 5
 	// LookupPatience is how long a lookup waits for a request that is under way.
 	LookupPatience = Deadline * 2 / 3
 )

@@ -18,8 +18,8 @@ const (
 	// restingRate is the requests a second that a calm window lets cross the network
 	// on top of first, so that a far coordinator takes up load as fast as a near one.
 	restingRate = 40000
-	// bonus times the root of its size is what a window keeps on top of its fit.
-	bonus = 2
+	// bonus is the share that a window keeps on top of its fit, for each time that it could double.
+	bonus = 0.03
 )
 
 // Batch is the window's record of one batch.
@@ -34,7 +34,7 @@ type Batch struct {
 type Window struct {
 	size      float64
 	load      int
-	shrunkAt  time.Duration
+	pressedAt time.Duration // when an overload last showed
 	lateSince time.Duration // when the first of the batches in a row that were late came back
 	// floor is the time that batches take however few there are, where the network does not explain it.
 	floor              time.Duration
@@ -42,7 +42,7 @@ type Window struct {
 }
 
 // New returns a window with nothing in flight.
-func New() Window { return Window{size: first, shrunkAt: -timing.Calm} }
+func New() Window { return Window{size: first, pressedAt: -timing.Calm} }
 
 // Size is the weight that may be in flight.
 func (w *Window) Size() int { return int(w.size) }
@@ -58,10 +58,11 @@ func (w *Window) Longest() time.Duration { return w.latency + 4*w.deviation }
 
 // Send counts a batch on a lane whose trips take the given time. End must follow.
 func (w *Window) Send(now, network time.Duration, weight int) Batch {
-	if now-w.shrunkAt >= timing.Calm {
+	if w.load += weight; now-w.pressedAt >= timing.Calm {
 		w.size = max(w.size, first+restingRate*min(network, timing.LongestTrip).Seconds())
+	} else if w.Room() < w.Size()/8 {
+		w.pressedAt = now // the overload is not over
 	}
-	w.load += weight
 	return Batch{SentAt: now, Weight: weight, network: network, company: w.load}
 }
 
@@ -74,12 +75,13 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 	took := max(now-b.SentAt, 1)
 	w.deviation += ((took - w.latency).Abs() - w.deviation) / 4
 	w.latency += (took - w.latency) / 8
-	if w.floor = min(w.floor, took); w.size == least && b.company <= least {
+	if w.floor = min(w.floor, took); w.size == least && b.company <= least && !queued {
 		w.floor = took
 	}
-	allowed := min(max(b.network, w.floor)+timing.QueueTarget, timing.Hopeless)
+	base := max(b.network, w.floor)
+	allowed := min(base+timing.QueueTarget, timing.Hopeless)
 	fit, full := float64(b.company)*float64(allowed)/float64(took), float64(b.company) > w.size/2
-	calm := now-w.shrunkAt >= timing.Calm
+	calm := now-w.pressedAt >= timing.Calm
 	if w.lateSince == 0 {
 		w.lateSince = now
 	}
@@ -90,9 +92,11 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 			w.shrink(b, fit, now)
 		}
 		return
+	case full && took < base+timing.QueueTarget/4: // with no queue, the fit is far too modest
+		w.size = min(w.size+float64(b.Weight), most)
 	case calm:
 		w.size = max(w.size, min(fit, w.size+2*float64(b.Weight), most))
-	case fit > w.size:
+	case full || fit > w.size:
 		w.approach(b, min(fit, 2*w.size))
 	}
 	w.lateSince = 0
@@ -102,10 +106,10 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 func (w *Window) Refused(b Batch, now time.Duration) { w.shrink(b, float64(b.company)/2, now) }
 
 func (w *Window) shrink(b Batch, fit float64, now time.Duration) {
-	if now-w.shrunkAt >= timing.Calm {
+	if now-w.pressedAt >= timing.Calm {
 		w.size = min(w.size, float64(max(w.load, b.company)))
 	}
-	w.shrunkAt = now
+	w.pressedAt = now
 	w.approach(b, min(fit, w.size))
 }
 
@@ -113,6 +117,6 @@ func (w *Window) shrink(b Batch, fit float64, now time.Duration) {
 // different things. The bonus is worth more to a small window, so that the
 // coordinators' shares even out.
 func (w *Window) approach(b Batch, fit float64) {
-	w.size += (fit + bonus*(math.Sqrt(w.size)-math.Sqrt(least)) - w.size) * float64(b.Weight) / float64(b.company)
+	w.size += (fit*(1+bonus*math.Log2(most/w.size)) - w.size) * float64(b.Weight) / float64(b.company)
 	w.size = min(max(w.size, least), most)
 }

@@ -26,16 +26,17 @@ type Beat struct {
 	GivenPolicy   uint64        // version that its host last gave it, which a peer's copy may have replaced
 	YourPolicy    uint64        // newest version of the recipient's that it remembers
 	Delay         time.Duration // its recent time from spend to receipt
-	DiskDelay     time.Duration // how much of that it waits for its disk
+	DiskDelay     time.Duration // its recent time for one sync of the journal
 	Reach         []Reach
 }
 
 // Reach is a party's round trip to a peer that it hears from.
 type Reach struct {
-	Party     ident.Party
-	Run       uint32 // the start of the peer's incarnation, to tell clones apart
-	RoundTrip time.Duration
-	Lag       time.Duration // how overdue the peer is
+	Party        ident.Party
+	Run          uint32 // the start of the peer's incarnation, to tell clones apart
+	RoundTrip    time.Duration
+	Lag          time.Duration // how overdue the peer is
+	LossPermille uint16
 }
 
 // Type implements Message.
@@ -62,6 +63,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 		codec.Uint(c, &r.Run)
 		codec.Uint(c, &r.RoundTrip)
 		codec.Uint(c, &r.Lag)
+		codec.Uint(c, &r.LossPermille)
 	})
 }
 

@@ -2,11 +2,10 @@ package sim
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
-	"time"
-
+	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -56,7 +55,7 @@ type loadCase struct {
 	seconds int // after the strike
 	prepare func(*loaded)
 	strike  func(*loaded)
-	// The least share of requests in time, and of capacity in each second from settled on.
+	// The least share of requests in time, and the capacity of which each second from settled on must reach 80%.
 	inTime            float64
 	capacity, settled int
 	cause             string // that most refusals must name
@@ -214,6 +213,24 @@ func (l *loaded) commonestRefusal() (text string) {
 	return text
 }
 
+func TestControllersKeepTheirBars(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case signs for several seconds at a real rate")
+	}
+	for _, c := range loadCases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			l, err := c.run(1)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if l.shareInTime() < c.inTime || l.worstSecond(&c) < c.capacity*8/10 || l.slowest > 3*promise || !strings.Contains(l.commonestRefusal(), c.cause) {
+				t.Errorf("%.2f%% in time, %v signed in each second, slowest answer %v, refusals %v", 100*l.shareInTime(), l.signedIn[:c.seconds], l.slowest, l.refusals)
+			}
+		})
+	}
+}
+
 // BenchmarkControllers reports each case. Each iteration is the next seed.
 func BenchmarkControllers(b *testing.B) {
 	for _, c := range loadCases {
@@ -229,7 +246,7 @@ func BenchmarkControllers(b *testing.B) {
 					signed += n
 				}
 				spent += l.spent
-				b.Log(fmt.Sprint(l.signedIn[:c.seconds], l.refusals))
+				b.Log(l.signedIn[:c.seconds], l.refusals)
 			}
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(100*inTime, "%-in-time")

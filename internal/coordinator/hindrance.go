@@ -1,5 +1,0 @@
-package coordinator
-
-import "keelway.example/oncesig/internal/protocol/service"
-
-func (c *Coordinator) hindrance(otherwise *service.Refusal) *service.Refusal { return otherwise }

@@ -1,0 +1,112 @@
+package pick
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+const (
+	ms  = time.Millisecond
+	now = time.Minute
+)
+
+func lane(latency time.Duration, parties ...ident.Party) *Lane {
+	l := &Lane{Latency: latency}
+	for _, p := range parties {
+		l.Parties = l.Parties.With(p)
+	}
+	return l
+}
+
+func failOften(p *Picker, l *Lane) {
+	for i := range 10 {
+		p.Failed(l, now-time.Duration(10-i)*timing.Heartbeat)
+	}
+}
+
+func TestBest(t *testing.T) {
+	const first, twin, distant = 0, 1, 2
+	for _, c := range []struct {
+		what   string
+		change func(p *Picker, ls []*Lane)
+		want   int
+	}{
+		{"the first of those that are about as quick", func(*Picker, []*Lane) {}, first},
+		{"the one in use stays", func(p *Picker, ls []*Lane) { ls[first].Latency = 26 * ms; p.Use(ls[twin]) }, twin},
+		{"but not if it is much slower", func(p *Picker, ls []*Lane) { p.Use(ls[distant]) }, first},
+		{"a beat that is a little late", func(_ *Picker, ls []*Lane) { ls[first].Lag = timing.Slack }, first},
+		{"a later one", func(_ *Picker, ls []*Lane) { ls[first].Lag = 2 * timing.Slack }, twin},
+		{"a failure", func(p *Picker, ls []*Lane) { p.Failed(ls[first], now) }, twin},
+		{"a failure long ago", func(p *Picker, ls []*Lane) { p.Failed(ls[first], time.Second) }, first},
+		{"a failure that silence explains", func(p *Picker, ls []*Lane) {
+			ls[first].Lag = time.Second
+			p.Failed(ls[first], now)
+			ls[first].Lag = 0
+		}, first},
+		{"a member that is leaving", func(_ *Picker, ls []*Lane) { ls[first].Shunned, ls[twin].Shunned = true, true }, distant},
+		{"silence outweighs any penalty", func(p *Picker, ls []*Lane) {
+			failOften(p, ls[distant])
+			ls[first].Lag, ls[twin].Lag = timing.Silence+1, timing.Silence+1
+		}, distant},
+		{"a conviction outweighs silence", func(p *Picker, ls []*Lane) { p.Convict(1, now); ls[distant].Lag = time.Second }, distant},
+		{"a sentence ends", func(p *Picker, _ []*Lane) { p.Convict(1, now-timing.Sentence) }, first},
+		{"a convict is used if all lanes have it", func(p *Picker, _ []*Lane) { p.Convict(2, now) }, first},
+	} {
+		p, ls := New(), []*Lane{lane(22*ms, 1, 2, 3, 4), lane(20*ms, 1, 2, 3, 5), lane(70*ms, 2, 5, 6, 7)}
+		if c.change(&p, ls); p.Best(ls, now) != c.want {
+			t.Errorf("%s: got lane %d", c.what, p.Best(ls, now))
+		}
+	}
+	if p := New(); p.Best(nil, now) != -1 {
+		t.Error("it found a lane among none")
+	}
+}
+
+func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
+	for _, c := range []struct {
+		what    string
+		rate    float64
+		delay   time.Duration
+		crowded bool
+		far     time.Duration // the latency of lanes with party 6 or 7
+		want    int           // parties that get an even share
+	}{
+		{"a light load on busy parties", heavyRate / 2, 30 * ms, false, 70 * ms, 4},
+		{"a heavy load on parties with room", 2 * heavyRate, 3 * ms, false, 70 * ms, 4},
+		{"a heavy load on busy parties", 2 * heavyRate, 30 * ms, false, 70 * ms, 7},
+		{"requests wait for room", heavyRate / 2, 0, true, 70 * ms, 7},
+		{"two parties are very far", 2 * heavyRate, 30 * ms, false, 200 * ms, 5},
+	} {
+		p := New()
+		var ls []*Lane
+		for set := range ident.PartySet(256) {
+			if l := (&Lane{Parties: set, Latency: 20 * ms}); set.Len() == 4 && !set.Has(0) {
+				if ls = append(ls, l); set.Has(6) || set.Has(7) {
+					l.Latency = c.far
+				}
+			}
+		}
+		const batches = 700
+		var got [8]int
+		for i := range batches {
+			at := now + time.Duration(i)*5*ms
+			for who := range got {
+				p.Report(ident.Party(who), c.delay)
+			}
+			p.Load(at, c.rate, c.crowded)
+			l := ls[p.Best(ls, at)]
+			p.Use(l)
+			p.Sent(l, 100, at)
+			for who := range l.Parties.All() {
+				got[who]++
+			}
+		}
+		if even := slices.DeleteFunc(slices.Clone(got[:]), func(n int) bool { return n < 4*batches/c.want*97/100 }); len(even) != c.want {
+			t.Errorf("%s: the parties got %v", c.what, got[1:])
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package window
+
+import (
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/coordinator/timing"
+)
+
+const ms = time.Millisecond
+
+// cell serves batches in turn, and answers after a further delay.
+type cell struct {
+	rate           int // of requests a second
+	network, extra time.Duration
+	stallAt, stall time.Duration
+}
+
+type flight struct {
+	Batch
+	owner int
+	due   time.Duration
+}
+
+// run offers each window so many requests a second for 20 s. It returns what
+// each had signed in a second of the last ten, and their longest time then.
+func (c cell) run(offered int, windows int) (signed []int, longest time.Duration) {
+	const tick, length = 10 * ms, 20 * time.Second
+	ws, waiting := make([]Window, windows), make([]int, windows)
+	signed = make([]int, windows)
+	var flights []flight
+	var freeAt time.Duration
+	for i := range ws {
+		ws[i] = New()
+	}
+	for now := tick; now < length; now += tick {
+		for ; len(flights) > 0 && flights[0].due <= now; flights = flights[1:] {
+			f := flights[0]
+			ws[f.owner].End(f.Batch)
+			ws[f.owner].Observe(f.Batch, now, f.due-f.SentAt-c.network-c.extra > timing.QueueTarget)
+			if now >= length/2 {
+				signed[f.owner], longest = signed[f.owner]+f.Weight, max(longest, now-f.SentAt)
+			}
+		}
+		if now == c.stallAt {
+			freeAt = now + c.stall
+		}
+		for i := range ws {
+			if now < time.Duration(i)*time.Second {
+				continue // latecomers
+			}
+			waiting[i] = min(waiting[i]+offered/100, offered/20)
+			for waiting[i] > 0 && ws[i].Room() > 0 {
+				n := min(waiting[i], ws[i].Room(), 512)
+				waiting[i], freeAt = waiting[i]-n, max(freeAt, now)+time.Duration(n)*time.Second/time.Duration(c.rate)
+				flights = append(flights, flight{ws[i].Send(now, c.network, n), i, freeAt + c.network + c.extra})
+			}
+		}
+	}
+	for i := range signed {
+		signed[i] /= 10
+	}
+	return signed, longest
+}
+
+func TestEachWindowGetsItsShareInTime(t *testing.T) {
+	for _, c := range []struct {
+		what             string
+		cell             cell
+		offered, windows int
+		each             int // the least that each must sign in a second
+		longest          time.Duration
+	}{
+		{"the peak", cell{rate: 200000, network: 70 * ms}, 4300, 7, 4290, 90 * ms},
+		{"a stall", cell{rate: 200000, network: 20 * ms, stallAt: 9500 * ms, stall: 300 * ms}, 4300, 7, 4290, 40 * ms},
+		{"one near flood", cell{rate: 200000, network: ms}, 600000, 1, 190000, 130 * ms},
+		{"seven far floods", cell{rate: 200000, network: 70 * ms}, 90000, 7, 22000, 200 * ms},
+		{"slow parties", cell{rate: 3000, network: 70 * ms}, 4300, 7, 300, 250 * ms},
+		{"a delay that no queue causes", cell{rate: 200000, network: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
+	} {
+		signed, longest := c.cell.run(c.offered, c.windows)
+		for _, n := range signed {
+			if n < c.each || longest > c.longest {
+				t.Errorf("%s: signed %v a second, within %v", c.what, signed, longest)
+				break
+			}
+		}
+	}
+}
