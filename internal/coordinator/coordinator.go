@@ -130,6 +130,16 @@ func (c *Coordinator) alive() ident.PartySet {
 	return set
 }
 
+// readyParties is those that also say that they will sign.
+func (c *Coordinator) readyParties() (set ident.PartySet) {
+	for p := range c.cluster.Everyone().All() {
+		if l := c.links.Best(p); l != nil && l.Beat.Ready {
+			set = set.With(p)
+		}
+	}
+	return set
+}
+
 // LinkUp implements host.Machine.
 func (c *Coordinator) LinkUp(peer ident.Peer) {
 	if peer.IsParty() && peer.Cell == c.self.Cell {

@@ -35,7 +35,7 @@ type choice struct {
 
 	// Why there is none. Thousands may wait for one, and if each worked this out on
 	// every sweep, no time would be left to read the messages that bring it.
-	alive, viable, reachable ident.PartySet
+	alive, ready, viable, reachable ident.PartySet
 }
 
 // router sorts the requests of one dispatch by lane.
@@ -64,7 +64,7 @@ func (c *Coordinator) choose(rt *router, r *request) choice {
 			rt.routes = append(rt.routes, ch.route)
 		}
 	} else {
-		ch.alive = c.alive()
+		ch.alive, ch.ready = c.alive(), c.readyParties()
 		ch.viable, ch.reachable = c.seatsOf(r.stamp)
 		c.stockFor(r)
 	}
@@ -177,6 +177,8 @@ func (c *Coordinator) stranded(r *request, ch *choice) {
 		c.salvage(r, errDivided)
 	case (reachable &^ r.objectors).Len() < t:
 		c.refuse(r, c.objection(r, errDivided))
+	case (reachable&ch.ready).Len() < t && c.host.Now()-r.arrivedAt > timing.Heartbeat:
+		c.salvage(r, errUnready) // a party that cannot sign still has its results
 	case (reachable & r.allowed &^ r.objectors).Len() < t:
 		c.takeOver(r)
 	default:

@@ -162,8 +162,8 @@ func (c *Coordinator) lookup(r *request) {
 			return false
 		case q.with(wire.Vacant).Len() >= t:
 			c.refuse(r, errNotFound)
-		case q.with(wire.Held) == 0 && result == nil && q.with(wire.Settled).Len() >= t && q.answered == c.cluster.Everyone():
-			c.refuse(r, errDropped) // a party that did not answer might be the one with the message
+		case q.with(wire.Held) == 0 && q.with(wire.Settled).Len() >= t && c.host.Now()-r.arrivedAt > patience:
+			c.refuse(r, errDropped)
 		case underWay && c.host.Now()-r.arrivedAt > patience:
 			c.refuse(r, errUnvouched)
 		case underWay || q.incomplete(t):

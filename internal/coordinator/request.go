@@ -18,6 +18,7 @@ func refusal(code service.Code, message string) *service.Refusal {
 var (
 	errTooFew     = refusal(service.Retry, "too few parties are reachable")
 	errStampApart = refusal(service.Retry, "too few of the parties that know this ID's stamp are reachable")
+	errUnready    = refusal(service.Retry, "too few parties are ready to sign; `oncesig status` gives their reasons")
 	errSeatAway   = refusal(service.Retry, "an earlier try of this ID is unfinished, and a party that knows how it ended is unreachable")
 	errOverloaded = refusal(service.Retry, "the cluster is overloaded")
 	errDeadline   = refusal(service.Retry, "no answer could be had in time")

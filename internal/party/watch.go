@@ -71,7 +71,7 @@ func (p *Party) journalStart() uint64 {
 
 func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
-		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.lanes.Delay(),
+		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.lanes.Delay(), DiskDelay: p.lanes.DiskDelay(),
 		JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
 		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given, YourPolicy: p.policies.Version(to.Peer.Party),
 	}
@@ -82,7 +82,10 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b.Reach = make([]wire.Reach, 0, len(p.watch.members))
 	for _, m := range p.watch.members {
 		if l := p.links.Find(m.Peer); l.Alive(now) {
-			b.Reach = append(b.Reach, wire.Reach{Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation), RoundTrip: l.RoundTrip, Lag: l.Lag(now)})
+			b.Reach = append(b.Reach, wire.Reach{
+				Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation),
+				RoundTrip: l.RoundTrip, Lag: l.Lag(now), LossPermille: uint16(1000 * p.host.Path(m.Peer).Loss),
+			})
 		}
 	}
 	return b

@@ -18,8 +18,9 @@ const (
 	// restingRate is the requests a second that a calm window lets cross the network
 	// on top of first, so that a far coordinator takes up load as fast as a near one.
 	restingRate = 40000
-	// bonus is the share that a window keeps on top of its fit, for each time that it could double.
-	bonus = 0.03
+	// bonus is the share that a window keeps on top of its fit, for each time that
+	// it could double before it reached the usual size.
+	bonus, usual = 0.1, 4096
 )
 
 // Batch is the window's record of one batch.
@@ -117,6 +118,6 @@ func (w *Window) shrink(b Batch, fit float64, now time.Duration) {
 // different things. The bonus is worth more to a small window, so that the
 // coordinators' shares even out.
 func (w *Window) approach(b Batch, fit float64) {
-	w.size += (fit*(1+bonus*math.Log2(most/w.size)) - w.size) * float64(b.Weight) / float64(b.company)
+	w.size += (fit*(1+bonus*math.Log2(usual/w.size)) - w.size) * float64(b.Weight) / float64(b.company)
 	w.size = min(max(w.size, least), most)
 }

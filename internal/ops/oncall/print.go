@@ -28,6 +28,9 @@ func Print(w io.Writer, c *status.Cluster) error {
 		}
 		fmt.Fprintf(&out, "Cell %d %s: %d of %d parties ready (%d needed), %d lanes usable; coordinator version %s\n\n",
 			cell.Coordinator.Cell, verdict, len(readyParties(cell)), c.Parties, c.Threshold, cell.Coordinator.Lanes, plain(cell.Coordinator.Version))
+		if why := cell.Coordinator.Hindrance; why != "" {
+			fmt.Fprintf(&out, "Requests are being refused: %s.\n\n", plain(why))
+		}
 		printParties(&out, cell, c.Parties)
 		printAlarms(&out, cell)
 	}

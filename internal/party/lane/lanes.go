@@ -62,7 +62,8 @@ type Lanes struct {
 	unpublished unpublished
 	stock       int
 
-	diskDelay presence.Fading
+	diskDelay presence.Fading // until its receipts leave
+	syncDelay presence.Fading
 	workDelay presence.Fading
 	claimed   presence.Fading
 }
@@ -95,6 +96,7 @@ func New(cfg Config) *Lanes {
 		unpublished: unpublished{byID: map[batchID]*halfSigned{}},
 		// A slow disk is remembered for long, since only traffic can test it.
 		diskDelay: presence.Fading{HalfLife: 15 * time.Second},
+		syncDelay: presence.Fading{HalfLife: 15 * time.Second},
 		workDelay: presence.Fading{HalfLife: 300 * time.Millisecond},
 		claimed:   presence.Fading{HalfLife: 2 * time.Second},
 	}
@@ -143,6 +145,12 @@ func (ls *Lanes) Delay() time.Duration {
 	now := ls.Host.Now()
 	delay := time.Duration(max(ls.diskDelay.Value(now), ls.workDelay.Value(now)))
 	return max(delay, ls.waiting(func(s *spend) bool { return !s.receipted || unprepared(s) }))
+}
+
+// DiskDelay is how long a claim should take to be synced.
+func (ls *Lanes) DiskDelay() time.Duration {
+	unsynced := ls.waiting(func(s *spend) bool { return s.receipted && s.lengths[s.lane.self] == 0 })
+	return max(time.Duration(ls.syncDelay.Value(ls.Host.Now())), unsynced)
 }
 
 // waiting is the age of the oldest spend that is stuck in some stage.

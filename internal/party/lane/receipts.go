@@ -35,6 +35,7 @@ func (ls *Lanes) record(s *spend, entry *journal.Entry) {
 			ls.abort(s, wire.FaultJournal)
 		}
 		s.lengths[s.lane.self] = length
+		ls.syncDelay.Toward(ls.Host.Now(), float64(ls.Host.Now()-s.recordedAt))
 		ls.sendReceipts(s)
 	})
 	if ls.syncing = append(ls.syncing, s); len(ls.syncing) == 1 {

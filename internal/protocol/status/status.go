@@ -90,6 +90,8 @@ type Coordinator struct {
 	Lanes    int    `json:"lanes"` // that it could sign on now
 	Links    []Link `json:"links"`
 	InFlight int    `json:"in_flight"`
+	// Hindrance is why requests have lately been refused for want of time or room, if they have.
+	Hindrance string `json:"hindrance,omitempty"`
 
 	SignedTotal    uint64            `json:"signed_total"`
 	RecalledTotal  uint64            `json:"recalled_total"`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -71,9 +72,10 @@ func (l *loaded) each(parties ident.PartySet, f func(*process)) {
 	}
 }
 
-func oneSite(l *loaded)  { l.trips = [3][3]time.Duration{} }
-func lastFour(l *loaded) { l.each(set(1, 4, 6), l.kill); l.settle() }
-func idle(l *loaded)     { l.rate = steadily(20) }
+func slowDisk(p *process) { p.slowness[host.IO] = 600 * ms }
+func oneSite(l *loaded)   { l.trips = [3][3]time.Duration{} }
+func lastFour(l *loaded)  { l.each(set(1, 4, 6), l.kill); l.settle() }
+func idle(l *loaded)      { l.rate = steadily(20) }
 
 // A share in time of 97.5% over four seconds is 99% over ten.
 var loadCases = []loadCase{
@@ -101,6 +103,10 @@ var loadCases = []loadCase{
 		}
 	}},
 	{name: "last-four-slow-party", seconds: 6, capacity: 2000, settled: 2, cause: "party 5", prepare: lastFour, strike: func(l *loaded) { l.pairTime[5] *= 10 }},
+	{name: "three-slow-disks", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.each(set(1, 2, 3), slowDisk) }},
+	{name: "last-four-slow-disks", seconds: 2, cause: "the disk is slow at parties 2, 3 and 5", prepare: lastFour, strike: func(l *loaded) {
+		l.each(set(2, 3, 5), func(p *process) { p.slowness[host.IO] = 4 * time.Second })
+	}},
 	{name: "last-four-slow-link", seconds: 6, capacity: usualRate * maxCoordinators, settled: 3, prepare: lastFour, strike: func(l *loaded) { l.lag[5] = 140 * ms }},
 }
 
