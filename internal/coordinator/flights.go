@@ -79,7 +79,7 @@ func (c *Coordinator) otherLane(b *batch) *lane {
 // would. Patience doubles with each attempt, and one that could not end in time is not made.
 func (c *Coordinator) outlasted(b *batch, age time.Duration) bool {
 	patience := func(usual time.Duration) time.Duration { return (usual + timing.Grace) << min(b.attempts-1, 2) }
-	if age <= patience(c.flights.window.Longest()) && b.lane.Latency < b.lane.network+timing.Grace {
+	if age <= patience(c.flights.window.Longest()) && !c.picker.Slow(b.lane.Latency-b.lane.network) {
 		return false
 	}
 	other := c.otherLane(b)

@@ -114,6 +114,9 @@ func (p *Picker) Silent(lag time.Duration) bool {
 	return lag > timing.Silence+p.ownDoing()
 }
 
+// Slow reports whether a delay at a lane's members is more than load explains.
+func (p *Picker) Slow(delay time.Duration) bool { return delay > timing.Grace+2*p.ownDoing() }
+
 // ownDoing is the delay that this coordinator's load may be causing.
 func (p *Picker) ownDoing() time.Duration {
 	if p.crowded {

@@ -20,7 +20,7 @@ const (
 	restingRate = 40000
 	// bonus is the share that a window keeps on top of its fit, for each time that
 	// it could double before it reached the usual size.
-	bonus, usual = 0.1, 4096
+	bonus, usual = 0.07, 4096
 )
 
 // Batch is the window's record of one batch.

@@ -74,7 +74,7 @@ func TestEachWindowGetsItsShareInTime(t *testing.T) {
 		{"the peak", cell{rate: 200000, network: 70 * ms}, 4300, 7, 4290, 90 * ms},
 		{"a stall", cell{rate: 200000, network: 20 * ms, stallAt: 9500 * ms, stall: 300 * ms}, 4300, 7, 4290, 40 * ms},
 		{"one near flood", cell{rate: 200000, network: ms}, 600000, 1, 190000, 130 * ms},
-		{"seven far floods", cell{rate: 200000, network: 70 * ms}, 90000, 7, 22000, 200 * ms},
+		{"seven far floods", cell{rate: 200000, network: 70 * ms}, 90000, 7, 200000 / 7 * 2 / 3, 200 * ms},
 		{"slow parties", cell{rate: 3000, network: 70 * ms}, 4300, 7, 300, 250 * ms},
 		{"a delay that no queue causes", cell{rate: 200000, network: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
 	} {
