@@ -18,7 +18,7 @@ const (
 	// keptDescriptors are for links to parties, files and the admin listener.
 	keptDescriptors = 1024
 	// maxGarbage is how far the heap may grow between collections, unless half of it is more.
-	maxGarbage = 256 << 20
+	maxGarbage = 512 << 20
 )
 
 // coordinatorLimits gives a coordinator, unless its memory is configured, its
