@@ -194,7 +194,9 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 	}
 	tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(parent)}.Digest)
 	request := &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: tags}
-	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) { return api.GetKey(ctx, request, cover) })
+	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
+		return api.GetKey(ctx, request, cover)
+	})
 	key.Disabled = key.Disabled || reply.GetDisabled()
 	return key, err
 }

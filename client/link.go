@@ -127,7 +127,10 @@ func (l *link) hopeful(now time.Time) bool {
 	if h == opening {
 		return now.Sub(l.openedAt) < 4*l.failover
 	}
-	return h > suspected && l.refused.age() > min(shunFor, l.signed.age())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	failing := l.refused.age() < l.signed.age() && (l.refused.age() < shunFor || len(l.pending) > 0)
+	return h > suspected && !failing
 }
 
 // refuse notes that a call has had to look elsewhere.

@@ -29,6 +29,8 @@ type Coordinator struct {
 	Period atomic.Int64
 	// Calls and Batches count what has reached the signer.
 	Calls, Batches atomic.Int64
+	// Connections counts those that it has accepted.
+	Connections atomic.Int64
 
 	cluster *Cluster
 	handler atomic.Pointer[func(*service.Call)]
@@ -63,7 +65,7 @@ func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...fun
 	}
 	co.Server = apiserver.New(cfg)
 	served := make(chan error)
-	go func() { served <- co.Server.Serve(freezableListener{listener, &co.frozen}) }()
+	go func() { served <- co.Server.Serve(freezableListener{listener, co}) }()
 	t.Cleanup(func() {
 		co.Kill()
 		if err := <-served; err != nil {
@@ -129,12 +131,13 @@ func (co *Coordinator) Status(context.Context) (*status.Cluster, error) {
 
 type freezableListener struct {
 	net.Listener
-	frozen *sync.RWMutex
+	co *Coordinator
 }
 
 func (l freezableListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return freezableConn{conn, l.frozen}, err
+	l.co.Connections.Add(1)
+	return freezableConn{conn, &l.co.frozen}, err
 }
 
 type freezableConn struct {
