@@ -179,6 +179,19 @@ func BusyTime() (busy time.Duration) {
 	return busy
 }
 
+// SentBytes is what the busiest network device but loopback has sent.
+func SentBytes() (most int64) {
+	const sent = 8
+	table, _ := os.ReadFile("/proc/net/dev")
+	for row := range bytes.Lines(table) {
+		name, counts, _ := bytes.Cut(bytes.TrimSpace(row), []byte(":"))
+		if fields := bytes.Fields(counts); len(fields) > sent && string(name) != "lo" {
+			most = max(most, number(fields[sent]))
+		}
+	}
+	return most
+}
+
 func number(text []byte) int64 {
 	n, _ := strconv.ParseInt(string(text), 10, 64) // zero if it is not a number
 	return n

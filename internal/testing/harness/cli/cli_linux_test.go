@@ -16,7 +16,6 @@ import (
 
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/packets"
-	"keelway.example/oncesig/internal/testing/rig"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -121,42 +120,66 @@ func TestNodeThatCannotStartEndsTheRun(t *testing.T) {
 	}
 }
 
+// loopbackFleet is seven parties on one host, and a coordinator on each of two more.
+type loopbackFleet struct {
+	t             *testing.T
+	dir, workload string
+	unplug        map[string]func()
+}
+
+var fleetHosts = []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
+
+func startFleet(t *testing.T, flags ...string) *loopbackFleet {
+	binary, dir := testcluster.Binary(t), filepath.Join(t.TempDir(), "prepared")
+	f := &loopbackFleet{t, dir + "-copy", small(t, "", "", `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`), map[string]func(){}}
+	err := execute(t.Context(), append([]string{"prepare", dir, f.workload, "--port", fmt.Sprint(testcluster.Ports(t)),
+		"--parties", strings.Repeat(fleetHosts[0]+",", 6) + fleetHosts[0], "--coordinators", strings.Join(fleetHosts[1:], ",")}, flags...)...)
+	if err := errors.Join(err, os.Rename(dir, f.dir)); err != nil {
+		t.Fatal(err)
+	}
+	for _, host := range fleetHosts {
+		ctx, cancel := context.WithCancel(t.Context())
+		var tap sync.WaitGroup
+		tap.Go(func() { f.do(ctx, "tap", f.dir, "--host", host, "--start-nodes", "--oncesig", binary) })
+		f.unplug[host] = func() { cancel(); tap.Wait() }
+		t.Cleanup(f.unplug[host])
+	}
+	f.do(t.Context(), "ready", f.dir, f.workload)
+	return f
+}
+
+func (f *loopbackFleet) do(ctx context.Context, args ...string) {
+	if err := execute(ctx, args...); err != nil {
+		f.t.Errorf("%s: %v", args[0], err)
+	}
+}
+
 func TestFleetOnLoopback(t *testing.T) {
-	binary, workload, dir := testcluster.Binary(t), small(t, "", "", `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`), filepath.Join(t.TempDir(), "prepared")
-	hosts := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
-	if err := execute(t.Context(), "prepare", dir, workload, "--port", fmt.Sprint(testcluster.Ports(t)),
-		"--parties", strings.Repeat(hosts[0]+",", 6)+hosts[0], "--coordinators", hosts[1]+","+hosts[2]); err != nil {
-		t.Fatal(err)
-	}
-	moved := dir + "-copy"
-	if err := os.Rename(dir, moved); err != nil {
-		t.Fatal(err)
-	}
-	var taps, drivers sync.WaitGroup
-	t.Cleanup(taps.Wait)
-	do := func(args ...string) {
-		if err := execute(t.Context(), args...); err != nil {
-			t.Errorf("%s: %v", args[0], err)
-		}
-	}
-	for _, host := range hosts {
-		taps.Go(func() { do("tap", moved, "--host", host) })
-		for _, config := range must(filepath.Glob(filepath.Join(moved, host, "*.toml"))) {
-			role := map[byte]string{'p': "party", 'c': "coordinator"}[filepath.Base(config)[0]]
-			p := must(rig.Start([]string{binary, role, "--config", config}, config+".log", nil))
-			t.Cleanup(func() { p.Kill(); <-p.Done() })
-		}
-	}
-	do("ready", moved, workload)
+	f := startFleet(t)
 	start := fmt.Sprint(time.Now().Unix() + 4)
-	for part, near := range hosts[1:] {
+	var drivers sync.WaitGroup
+	for part, near := range fleetHosts[1:] {
 		drivers.Go(func() {
-			do("drive", moved, workload, "--part", fmt.Sprint(part+1), "--of", "2", "--start", start, "--near", near)
+			f.do(t.Context(), "drive", f.dir, f.workload, "--part", fmt.Sprint(part+1), "--of", "2", "--start", start, "--near", near)
 		})
 	}
 	drivers.Wait()
-	r := reportOf(t, nil, "merge", moved, workload)
-	if r.Requests < 30 || r.Capture.Shares < 4*r.Signatures || r.PoolEnd == 0 || r.PartyRSS == 0 || r.CoordinatorRSS == 0 || len(r.Notes) != 2 {
+	r := reportOf(t, nil, "merge", f.dir, f.workload)
+	if r.Requests < 30 || r.Capture.Shares < 4*r.Signatures || r.PoolEnd == 0 || r.PartyRSS == 0 || r.CoordinatorRSS == 0 || len(r.Notes) != 2 ||
+		len(r.LostCaptures) > 0 || len(r.Hosts) != 5 || !r.RealSessions {
+		t.Errorf("got %+v", r)
+	}
+	f.unplug[fleetHosts[1]]()
+	if less := reportOf(t, nil, "merge", f.dir, f.workload); !slices.Equal(less.LostCaptures, fleetHosts[1:2]) || less.Capture.Shares >= r.Capture.Shares {
+		t.Errorf("without a machine: %+v", less)
+	}
+}
+
+func TestFleetWithoutCaptureSaysSo(t *testing.T) {
+	f := startFleet(t, "--no-capture")
+	f.do(t.Context(), "drive", f.dir, f.workload, "--seconds", "2", "--api", "sdk")
+	r := reportOf(t, nil, "merge", f.dir, f.workload)
+	if r.Signatures == 0 || r.Duration != 2 || r.Capture != nil || !strings.HasPrefix(r.Notes[0], "no_nonce_reuse was not checked") {
 		t.Errorf("got %+v", r)
 	}
 }

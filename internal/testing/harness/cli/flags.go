@@ -40,17 +40,26 @@ type variation struct {
 }
 
 func (v *variation) attach(cmd *cobra.Command) {
-	cmd.Flags().IntVar(&v.seconds, "seconds", 0, "cut the load short after this long")
+	attachSeconds(cmd, &v.seconds)
 	cmd.Flags().Float64Var(&v.loss, "loss", 0, "replace the `fraction` of packets that the workload's network loses")
 	cmd.Flags().StringVar(&v.congestion, "congestion", "", "replace the TCP `algorithm` of the workload's network: cubic or bbr")
 }
 
+func attachSeconds(cmd *cobra.Command, seconds *int) {
+	cmd.Flags().IntVar(seconds, "seconds", 0, "cut the load short after this long")
+}
+
+func shorten(cmd *cobra.Command, w *workload.Workload, seconds int) error {
+	if !cmd.Flags().Changed("seconds") {
+		return nil
+	}
+	w.Shorten(workload.Seconds(seconds))
+	return within("seconds", seconds, 1, 1<<20)
+}
+
 func (v *variation) apply(cmd *cobra.Command, w *workload.Workload) error {
-	if cmd.Flags().Changed("seconds") {
-		if err := within("seconds", v.seconds, 1, 1<<20); err != nil {
-			return err
-		}
-		w.Shorten(workload.Seconds(v.seconds))
+	if err := shorten(cmd, w, v.seconds); err != nil {
+		return err
 	}
 	network, lossGiven := w.Cluster.Network, cmd.Flags().Changed("loss")
 	if !lossGiven && v.congestion == "" {
@@ -86,7 +95,7 @@ type clients struct {
 }
 
 func (c *clients) attach(cmd *cobra.Command) {
-	cmd.Flags().StringVar((*string)(&c.api), "api", string(load.Stream), "stream, or one call for each signature: grpc or json")
+	cmd.Flags().StringVar((*string)(&c.api), "api", string(load.Stream), "stream; sdk, which also retries and fails over; or one call for each signature: grpc or json")
 	attachConnections(cmd, &c.connections)
 }
 

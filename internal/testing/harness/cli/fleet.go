@@ -21,7 +21,7 @@ func newPrepareCmd() *cobra.Command {
 		bound  binding
 	)
 	cmd := &cobra.Command{
-		Use:   "prepare DIR WORKLOAD.json --parties HOST,... --coordinators HOST,...",
+		Use:   "prepare DIR WORKLOAD.json --parties HOST,...",
 		Short: "Many machines, step 1: write the secrets and configuration that each gets a copy of",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -43,7 +43,8 @@ func newPrepareCmd() *cobra.Command {
 	factor.attach(cmd)
 	bound.attach(cmd)
 	cmd.Flags().StringSliceVar(&plan.Parties, "parties", nil, "the host of each party: seven for each cell")
-	cmd.Flags().StringSliceVar(&plan.Coordinators, "coordinators", nil, "the host of each coordinator")
+	cmd.Flags().StringSliceVar(&plan.Coordinators, "coordinators", nil, "the host of each coordinator (default: one beside each party)")
+	cmd.Flags().BoolVar(&plan.NoCapture, "no-capture", false, "keep the taps out of the path, and so leave nonce reuse unchecked")
 	cmd.Flags().IntVar(&plan.Port, "port", 9000, "the first port to use")
 	cmd.Flags().StringVar(&plan.Data, "data", "", "absolute `directory` for the parties' data (default: their host's folder)")
 	return cmd
@@ -51,6 +52,8 @@ func newPrepareCmd() *cobra.Command {
 
 func newTapCmd() *cobra.Command {
 	name, _ := os.Hostname() // without one, the flag is needed
+	var start bool
+	var binary product
 	cmd := &cobra.Command{
 		Use:   "tap DIR",
 		Short: "Many machines, step 2: measure this host's nodes, and capture its coordinators' links",
@@ -60,10 +63,18 @@ func newTapCmd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return f.RunTap(cmd.Context(), name)
+			var path string
+			if start {
+				if path, err = binary.find(); err != nil {
+					return err
+				}
+			}
+			return f.RunTap(cmd.Context(), name, path, cmd.ErrOrStderr())
 		},
 	}
 	cmd.Flags().StringVar(&name, "host", name, "this host, as prepare was told it")
+	cmd.Flags().BoolVar(&start, "start-nodes", false, "also run this host's nodes, with their logs beside their configuration")
+	binary.attach(cmd)
 	return cmd
 }
 
@@ -92,11 +103,11 @@ func newReadyCmd() *cobra.Command {
 
 func newDriveCmd() *cobra.Command {
 	var (
-		d       fleet.Drive
-		factor  scale
-		senders clients
-		part    int
-		start   int64
+		d             fleet.Drive
+		factor        scale
+		senders       clients
+		part, seconds int
+		start         int64
 	)
 	cmd := &cobra.Command{
 		Use:   "drive DIR WORKLOAD.json --start UNIX_SECONDS",
@@ -106,24 +117,28 @@ func newDriveCmd() *cobra.Command {
 			if err := errors.Join(w.Scale(float64(factor)), senders.check(), within("of", d.Part.Of, 1, 1000), within("part", part, 1, d.Part.Of)); err != nil {
 				return err
 			}
-			if d.Start = time.Unix(start, 0); start == 0 && d.Part.Of > 1 {
+			if err := shorten(cmd, w, seconds); err != nil {
+				return err
+			}
+			if start != 0 {
+				d.Start = time.Unix(start, 0)
+			} else if d.Part.Of > 1 {
 				return errors.New("give every part the same --start, such as $(($(date +%s) + 20)) worked out once")
-			} else if start == 0 {
-				d.Start = time.Unix(time.Now().Unix()+3, 0)
 			}
 			d.Workload, d.Scale, d.Part.Index, d.API, d.Connections = w, float64(factor), part-1, senders.api, senders.connections
-			record, err := f.Drive(cmd.Context(), d)
+			r, err := f.Drive(cmd.Context(), d)
 			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "Part %d of %d: %d of %d requests were signed.\n", part, d.Part.Of, record.NewSignatures(), record.Requests)
+				fmt.Fprintf(cmd.OutOrStdout(), "Part %d of %d: %s\n", part, d.Part.Of, r.Brief())
 			}
 			return err
 		}),
 	}
 	factor.attach(cmd)
 	senders.attach(cmd)
+	attachSeconds(cmd, &seconds)
 	cmd.Flags().IntVar(&part, "part", 1, "which part this is, from 1")
 	cmd.Flags().IntVar(&d.Part.Of, "of", 1, "the number of equal parts")
-	cmd.Flags().Int64Var(&start, "start", 0, "time zero, in seconds since 1970 (default for a single part: in 3 s)")
+	cmd.Flags().Int64Var(&start, "start", 0, "time zero, in seconds since 1970 (default for a single part: once it has connected)")
 	cmd.Flags().StringSliceVar(&d.Near, "near", nil, "keep this part's sessions on these hosts' coordinators")
 	return cmd
 }

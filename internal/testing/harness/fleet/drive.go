@@ -1,20 +1,24 @@
 package fleet
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/harness/keyring"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 )
 
@@ -39,15 +43,28 @@ func (f *Fleet) Ready(ctx context.Context, w *workload.Workload, progress io.Wri
 			return err
 		}
 	}
+	return f.teach(ctx)
+}
+
+// teach has each tap read the keys off a party's disk, and sends them to those that have none.
+func (f *Fleet) teach(ctx context.Context) error {
+	var hosting, lacking []*Host
+	for _, h := range f.Hosts {
+		if len(h.parties()) > 0 {
+			hosting = append(hosting, h)
+		} else if h.captures() {
+			lacking = append(lacking, h)
+		}
+	}
+	if _, errs := callEach[None](ctx, f, hosting, "Study", None{}); errors.Join(errs...) != nil || len(lacking) == 0 {
+		return errors.Join(errs...)
+	}
 	var commitments keyring.Commitments
-	if err := f.call(ctx, f.Hosts[0], "OnDisk", None{}, &commitments); err != nil {
+	if err := f.call(ctx, hosting[0], "Learnt", true, &commitments); err != nil {
 		return err
 	}
-	var telling errgroup.Group
-	for _, h := range f.capturing() {
-		telling.Go(func() error { return f.call(ctx, h, "Learn", &commitments, &None{}) })
-	}
-	return telling.Wait()
+	_, errs := callEach[None](ctx, f, lacking, "Learn", &commitments)
+	return errors.Join(errs...)
 }
 
 // Drive describes one machine's part of a load.
@@ -55,46 +72,64 @@ type Drive struct {
 	Workload    *workload.Workload // scaled already
 	Scale       float64
 	Part        load.Part
-	Start       time.Time
-	Near        []string // hosts whose coordinators get this part's sessions; none means all
+	Start       time.Time // zero means once the sessions have connected
+	Near        []string  // hosts whose coordinators get this part's sessions; none means all
 	API         load.API
 	Connections int
 }
 
-// Drive sends the load, and leaves its record with the first capturing tap.
-func (f *Fleet) Drive(ctx context.Context, d Drive) (*load.Record, error) {
+// Drive sends the load, and leaves its record with every tap that it can reach.
+// It returns a report of this part alone.
+func (f *Fleet) Drive(ctx context.Context, d Drive) (*report.Report, error) {
 	for _, name := range d.Near {
 		if _, err := f.host(name); err != nil {
 			return nil, err
 		}
 	}
-	if late := time.Since(d.Start); late >= 0 {
+	deadline := cmp.Or(d.Start, time.Now().Add(time.Minute))
+	if late := time.Since(deadline); late >= 0 {
 		return nil, fmt.Errorf("the start was %v ago", late.Round(time.Second))
 	}
-	beforeStart, cancel := context.WithDeadline(ctx, d.Start)
+	beforeStart, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	driver, err := f.connect(beforeStart, &d)
 	if err != nil {
 		return nil, fmt.Errorf("before the start: %w", err)
 	}
-	record := driver.Run(ctx, d.Start)
-	if ctx.Err() != nil {
+	runtime.GC() // of the garbage from connecting, so that it does not fall into the first second
+	start := cmp.Or(d.Start, time.Unix(time.Now().Unix()+2, 0))
+	var readings [2]meter.Host
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		select {
+		case <-time.After(time.Until(start)):
+			readings[0] = meter.ReadHost("")
+		case <-ctx.Done():
+		}
+	})
+	record := driver.Run(ctx, start)
+	if reading.Wait(); ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	deposit := &Deposit{d.Workload.Name, d.Part, d.Scale, d.API, record}
-	return record, f.call(ctx, f.capturing()[0], "Deposit", deposit, &None{})
+	readings[1] = meter.ReadHost(fmt.Sprint("load-", d.Part.Index+1))
+	deposit := &Deposit{d.Workload.Name, d.Part, d.Workload.Duration, d.Scale, d.API, record, meter.StrainOf(readings[:])}
+	if _, errs := callEach[None](ctx, f, f.Hosts, "Deposit", deposit); !slices.Contains(errs, nil) {
+		return nil, errors.Join(errs...)
+	}
+	return report.New(&report.Evidence{Workload: d.Workload, Record: record, Hosts: []meter.Strain{deposit.Strain}}), nil
 }
 
 func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
 	var known keyring.Commitments
 	clients, err := load.Dialers(f.layout(), d.Workload.Clients(), d.API, f.tls)
-	if err := errors.Join(err, f.call(ctx, f.capturing()[0], "Learnt", false, &known)); err != nil {
+	if err := errors.Join(err, f.callAny(ctx, "Learnt", false, &known)); err != nil {
 		return nil, err
 	}
 	keys := make([]client.KeyID, d.Workload.Cluster.Keys)
 	if len(known.Keys) < len(keys) {
 		return nil, fmt.Errorf("the cluster has %d of the %d keys; run `oncesig-harness ready` with this workload", len(known.Keys), len(keys))
 	}
+	slices.SortFunc(known.Keys, func(a, b curve.Encoded) int { return bytes.Compare(a[:], b[:]) }) // alike for all parts
 	for i := range keys {
 		keys[i] = client.KeyID(known.Keys[i])
 	}

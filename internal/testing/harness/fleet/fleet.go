@@ -2,7 +2,7 @@
 // did not start, and whose faults come from outside.
 //
 // [Prepare] writes a directory that every machine gets a copy of. A [Tap] on each
-// machine measures its nodes, and carries its coordinators' links, which is where
+// machine measures its nodes, and may carry its coordinators' links, which is where
 // every share passes. [Fleet.Ready] makes the keys, [Fleet.Drive] sends one part
 // of the load, and [Fleet.Merge] judges everything together. Taps serve and
 // accept records; nothing that they are sent makes them run anything.
@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	fleetFile     = "fleet.json"
 	certFile      = "cluster/tls.crt"
 	keyFile       = "cluster/tls.key"
@@ -59,6 +59,10 @@ type Host struct {
 
 func (h *Host) captures() bool { return len(h.Routes) > 0 }
 
+func (h *Host) parties() []Node {
+	return slices.DeleteFunc(slices.Clone(h.Nodes), func(n Node) bool { return n.Party == 0 })
+}
+
 // Fleet is a prepared directory.
 type Fleet struct {
 	Version int     `json:"version"`
@@ -82,7 +86,7 @@ func Open(dir string) (*Fleet, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; `oncesig-harness prepare` writes it", err)
 	}
-	if err := json.Unmarshal(text, f); err != nil || f.Version != formatVersion || slices.Contains(f.Hosts, nil) || len(f.capturing()) == 0 {
+	if err := json.Unmarshal(text, f); err != nil || f.Version != formatVersion || slices.Contains(f.Hosts, nil) || len(f.Hosts) == 0 {
 		return nil, errors.Join(fmt.Errorf("%s is not a fleet of version %d", fleetFile, formatVersion), err)
 	}
 	if f.cluster.Manifest, err = manifest.Load(f.layout().ManifestPath()); err != nil {

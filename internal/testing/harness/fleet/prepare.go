@@ -21,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/harness/links"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/stage"
@@ -30,7 +31,8 @@ import (
 // Plan says which host runs what. A host may be named any number of times.
 type Plan struct {
 	Parties      []string // seven for each cell, in order
-	Coordinators []string
+	Coordinators []string // none means one beside each party
+	NoCapture    bool     // coordinators reach the parties with no tap in the path
 	Pools        *workload.Cluster
 	Binding      frost.Binding
 	Port         int    // the first of those used; no two hosts use the same
@@ -40,8 +42,11 @@ type Plan struct {
 var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
 
 func (p *Plan) check() error {
-	if len(p.Parties) == 0 || len(p.Parties)%workload.Parties != 0 || len(p.Coordinators) == 0 {
-		return fmt.Errorf("name %d party hosts for each cell and one or more coordinator hosts, not %d and %d", workload.Parties, len(p.Parties), len(p.Coordinators))
+	if len(p.Coordinators) == 0 {
+		p.Coordinators = p.Parties
+	}
+	if len(p.Parties) == 0 || len(p.Parties)%workload.Parties != 0 {
+		return fmt.Errorf("name %d party hosts for each cell, not %d in all", workload.Parties, len(p.Parties))
 	}
 	if p.Data != "" && !filepath.IsAbs(p.Data) {
 		return fmt.Errorf("the data directory %q must be an absolute path", p.Data)
@@ -139,14 +144,18 @@ func (p *preparer) place(layout *dev.Layout, n *dev.Node) error {
 		stage.Stock(cfg, p.Pools)
 		return config.Save(p.configPath(h, &node), cfg)
 	}
-	if !h.captures() {
+	if !h.captures() && !p.NoCapture {
 		for _, t := range links.Targets(layout.Cluster.Manifest, n.Peer) {
 			h.Routes = append(h.Routes, config.Route{Cell: t.Cell, Party: t.Party, Address: p.address("127.0.0.1")})
 		}
 	}
 	common.Routes = h.Routes
+	var home *ident.Cell
+	if parties := h.parties(); len(parties) == 1 {
+		home = &parties[0].Cell
+	}
 	return config.Save(p.configPath(h, &node), &config.Coordinator{
-		Node: common, Listen: listenOn(n.Address), TLSCert: filepath.Join("..", certFile), TLSKey: filepath.Join("..", keyFile),
+		Node: common, Cell: home, Listen: listenOn(n.Address), TLSCert: filepath.Join("..", certFile), TLSKey: filepath.Join("..", keyFile),
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/rpc"
+	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/testing/harness/capture"
@@ -29,26 +30,42 @@ func (f *Fleet) call(ctx context.Context, h *Host, method string, argument, repl
 	return nil
 }
 
+// callAny tries the taps in turn, since any machine may be down.
+func (f *Fleet) callAny(ctx context.Context, method string, argument, reply any) error {
+	var errs []error
+	for _, h := range f.Hosts {
+		err := f.call(ctx, h, method, argument, reply)
+		if errs = append(errs, err); err == nil {
+			return nil
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// callEach makes the same call to several taps at once.
+func callEach[Reply any](ctx context.Context, f *Fleet, hosts []*Host, method string, argument any) ([]Reply, []error) {
+	replies, errs := make([]Reply, len(hosts)), make([]error, len(hosts))
+	var calls sync.WaitGroup
+	for i, h := range hosts {
+		calls.Go(func() { errs[i] = f.call(ctx, h, method, argument, &replies[i]) })
+	}
+	calls.Wait()
+	return replies, errs
+}
+
 // source is a tap's capture, as seen from another machine.
 type source struct {
 	ctx   context.Context
 	fleet *Fleet
 	host  *Host
-	start time.Time // of the load that it must cover
+	Finished
 }
 
 func (s *source) call(method string, argument, reply any) error {
 	return s.fleet.call(s.ctx, s.host, method, argument, reply)
 }
 
-func (s *source) Finish() (capture.Tally, []capture.Kept, error) {
-	var out Finished
-	err := s.call("Finish", None{}, &out)
-	if err == nil && out.Since.After(s.start) {
-		err = fmt.Errorf("the tap on %s was started after the load, so its capture is not whole", s.host.Name)
-	}
-	return out.Tally, out.Kept, err
-}
+func (s *source) Finish() (capture.Tally, []capture.Kept, error) { return s.Tally, s.Kept, nil }
 
 func (s *source) Attribute(kept []capture.Kept) error { return s.call("Attribute", kept, &None{}) }
 

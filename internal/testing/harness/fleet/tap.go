@@ -7,14 +7,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/rpc"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/harness/capture"
 	"keelway.example/oncesig/internal/testing/harness/keyring"
@@ -31,11 +34,12 @@ import (
 // Tap is the harness's presence on one host. Its exported methods are what it
 // serves, in the form that net/rpc asks for.
 type Tap struct {
-	fleet   *Fleet
-	host    *Host
-	since   time.Time
-	watch   *watch.Watch
-	parties map[string]*config.Party
+	fleet     *Fleet
+	host      *Host
+	since     time.Time
+	restarted bool // an earlier tap ran here, and its capture is gone
+	watch     *watch.Watch
+	parties   map[string]*config.Party
 
 	mu          sync.Mutex
 	commitments *keyring.Commitments
@@ -46,8 +50,8 @@ type Tap struct {
 type None struct{}
 
 // RunTap serves a host until ctx ends. Its readings outlast a restart, and its
-// capture does not.
-func (f *Fleet) RunTap(ctx context.Context, name string) error {
+// capture does not. Given a binary, it also runs the host's nodes until then.
+func (f *Fleet) RunTap(ctx context.Context, name, binary string, log io.Writer) error {
 	h, err := f.host(name)
 	if err != nil {
 		return err
@@ -63,6 +67,8 @@ func (f *Fleet) RunTap(ctx context.Context, name string) error {
 	}
 	defer spill.Close()
 	t := &Tap{fleet: f, host: h, since: time.Now(), watch: watch.New(f.cluster.Manifest, spill), parties: map[string]*config.Party{}}
+	_, err = os.Stat(t.readingsPath())
+	t.restarted = err == nil
 	server := rpc.NewServer()
 	if err := errors.Join(os.Remove(spill.Name()), t.loadParties(), server.Register(t)); err != nil {
 		return err
@@ -73,7 +79,30 @@ func (f *Fleet) RunTap(ctx context.Context, name string) error {
 	}
 	defer network.Close()
 	go serve(server, listener)
+	if binary == "" {
+		return t.measure(ctx)
+	}
+	nodes, err := t.startNodes(binary, log)
+	defer rig.Kill(nodes...)
+	if err != nil {
+		return err
+	}
 	return t.measure(ctx)
+}
+
+// startNodes does not restart a node that ends.
+func (t *Tap) startNodes(binary string, log io.Writer) (nodes []*rig.Node, err error) {
+	for _, n := range t.host.Nodes {
+		path := t.fleet.configPath(t.host, &n)
+		node := &rig.Node{Node: &dev.Node{Name: n.Name, Peer: n.peer(), Config: path, Log: strings.TrimSuffix(path, "toml") + "log"}}
+		node.Ended = func(_ *rig.Process, crash error) {
+			if crash != nil {
+				fmt.Fprintln(log, crash)
+			}
+		}
+		nodes, err = append(nodes, node), errors.Join(err, node.Start(node.Argv(binary)))
+	}
+	return nodes, err
 }
 
 func serve(server *rpc.Server, listener net.Listener) {
@@ -133,12 +162,9 @@ func (t *Tap) measure(ctx context.Context) error {
 			return nil
 		case <-time.After(time.Until(time.Now().Truncate(meter.Interval).Add(meter.Interval))):
 		}
-		var lines []byte
-		for _, r := range t.read(ctx) {
-			line, _ := json.Marshal(r)                   // it has only plain fields
-			lines = append(append(lines, '\n'), line...) // a torn line then spoils no other
-		}
-		if _, err := file.Write(lines); err != nil {
+		line, _ := json.Marshal(Moment{meter.ReadHost(t.host.Name), t.read(ctx)}) // it has only plain fields
+		// After a torn line, the next starts afresh.
+		if _, err := file.Write(append([]byte("\n"), line...)); err != nil {
 			return err
 		}
 	}
@@ -163,16 +189,22 @@ func (t *Tap) read(ctx context.Context) (readings []*meter.Reading) {
 	return readings
 }
 
+// Moment is the readings of one second.
+type Moment struct {
+	Host  meter.Host
+	Nodes []*meter.Reading
+}
+
 // Span is a stretch of wall-clock time.
 type Span struct{ From, To time.Time }
 
 // Readings returns those taken in a span.
-func (t *Tap) Readings(span Span, out *[]meter.Reading) error {
+func (t *Tap) Readings(span Span, out *[]Moment) error {
 	text, err := os.ReadFile(t.readingsPath())
 	for line := range bytes.Lines(text) {
-		var r meter.Reading
-		if json.Unmarshal(line, &r) == nil && !r.At.Before(span.From) && !r.At.After(span.To) {
-			*out = append(*out, r)
+		var m Moment
+		if json.Unmarshal(line, &m) == nil && !m.Host.At.Before(span.From) && !m.Host.At.After(span.To) {
+			*out = append(*out, m)
 		}
 	}
 	return err
@@ -195,21 +227,21 @@ func (t *Tap) Parties(_ None, out *[]status.Party) error {
 	return nil
 }
 
-// OnDisk returns the public side of the keys that the host's first party holds.
-func (t *Tap) OnDisk(_ None, out *keyring.Commitments) error {
-	n := t.host.Nodes[0]
-	if n.Party == 0 {
-		return fmt.Errorf("%s has no party", t.host.Name)
+// Study has the tap learn the keys that the host's first party holds.
+func (t *Tap) Study(_ None, _ *None) error {
+	parties := t.host.parties()
+	if len(parties) == 0 {
+		return errors.New("it has no party to learn the keys from")
 	}
-	transcripts, err := keyring.Transcripts(t.fleet.cluster, n.peer(), t.parties[n.Name].DataDir)
+	transcripts, err := keyring.Transcripts(t.fleet.cluster, parties[0].peer(), t.parties[parties[0].Name].DataDir)
 	if err != nil {
 		return err
 	}
 	commitments, err := keyring.CommitmentsOf(transcripts)
-	if err == nil {
-		*out = *commitments
+	if err != nil {
+		return err
 	}
-	return err
+	return t.Learn(commitments, nil)
 }
 
 // Learn tells the capture the public side of the keys.
@@ -221,7 +253,7 @@ func (t *Tap) Learn(c *keyring.Commitments, _ *None) error {
 	return nil
 }
 
-// Learnt returns what Learn was told, with or without the points.
+// Learnt returns the keys that the tap has learnt, with or without the points.
 func (t *Tap) Learnt(points bool, out *keyring.Commitments) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -238,9 +270,11 @@ func (t *Tap) Learnt(points bool, out *keyring.Commitments) error {
 type Deposit struct {
 	Workload string
 	Part     load.Part
+	Duration workload.Seconds
 	Scale    float64
 	API      load.API
 	Record   *load.Record
+	Strain   meter.Strain
 }
 
 // Deposit keeps a record until a later run's arrives.
@@ -267,14 +301,15 @@ func (t *Tap) Deposits(_ None, out *[]Deposit) error {
 
 // Finished is the reply to Finish.
 type Finished struct {
-	Since time.Time
-	Tally capture.Tally
-	Kept  []capture.Kept
+	Since     time.Time
+	Restarted bool
+	Tally     capture.Tally
+	Kept      []capture.Kept
 }
 
 // Finish serves [capture.Source].
 func (t *Tap) Finish(_ None, out *Finished) (err error) {
-	out.Since = t.since
+	out.Since, out.Restarted = t.since, t.restarted
 	out.Tally, out.Kept, err = t.watch.Capture.Finish()
 	return errors.Join(err, t.watch.Err())
 }

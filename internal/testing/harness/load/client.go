@@ -26,6 +26,7 @@ type API string
 const (
 	Stream API = "stream" // batches on a gRPC stream, which is the SDK's if sessions share it
 	GRPC   API = "grpc"   // one gRPC call for each signature
+	SDK    API = "sdk"    // the whole SDK, with its retries and failover
 	JSON   API = "json"   // one HTTP call for each signature
 )
 
@@ -85,12 +86,14 @@ func (c *Client) Dialer(api API) (Dialer, error) {
 			}
 			return client.OpenStream(ctx, to.URL, client.StreamConfig{Access: c.Access, OnAnswers: answers})
 		}, nil
+	case SDK:
+		return c.sdkDialer(), nil
 	case GRPC:
 		return unaryDialer(c.dialGRPC), nil
 	case JSON:
 		return unaryDialer(c.dialJSON), nil
 	}
-	return nil, fmt.Errorf("the API is %s, %s or %s, not %q", Stream, GRPC, JSON, api)
+	return nil, fmt.Errorf("the API is %s, %s, %s or %s, not %q", Stream, SDK, GRPC, JSON, api)
 }
 
 func (c *Client) authorization(to Coordinator) string { return c.headers[to.Number] }

@@ -42,6 +42,7 @@ type Coordinator struct {
 	// Session marks a link that is one session's own. Another link to the same
 	// coordinator is then watching it.
 	Session bool
+	Others  []string // the URLs that an SDK may fail over to
 }
 
 // Part is one machine's share of the load.
@@ -76,6 +77,7 @@ const tick = 500 * time.Microsecond
 // Driver runs the load once.
 type Driver struct {
 	cfg      Config
+	crowd    int // sessions to a line, where they are meant to have their own
 	start    time.Time
 	prefix   string // of names, unique to the run and the part
 	replies  chan []reply
@@ -108,6 +110,11 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	for _, dial := range cfg.Clients {
 		for _, c := range cfg.Coordinators {
 			t := &target{Coordinator: c, dial: dial}
+			for _, other := range cfg.Coordinators {
+				if other.URL != c.URL && other.Far == c.Far {
+					t.Others = append(t.Others, other.URL)
+				}
+			}
 			for range max(d.cfg.Connections, 1) {
 				t.lines = append(t.lines, &line{target: t})
 			}
@@ -129,14 +136,14 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	}
 	opening := make(chan struct{}, openingAtOnce)
 	for _, s := range d.streams {
-		for _, l := range s.homes {
-			if d.cfg.Connections == 0 {
+		for i, l := range s.homes {
+			if d.cfg.Connections == 0 && i%d.crowd == 0 {
 				d.lines = append(d.lines, l)
 				d.keepers.Go(func() { d.keepSession(s, l, opening) })
 			}
 		}
 	}
-	d.record.Connections, d.record.Shared = len(d.lines), d.cfg.Connections > 0
+	d.record.Connections, d.record.Shared = len(d.lines), d.cfg.Connections > 0 || d.crowd > 1
 	for lacking := d.lacking(); lacking != nil; lacking = d.lacking() {
 		select {
 		case <-time.After(10 * time.Millisecond):
@@ -160,9 +167,7 @@ func (d *Driver) fit() error {
 	for i := range d.cfg.Workload.Streams {
 		sessions += d.cfg.Part.sessions(&d.cfg.Workload.Streams[i])
 	}
-	if d.cfg.Connections == 0 && sessions > room {
-		d.cfg.Connections = max(room/len(d.cfg.Clients)/len(d.cfg.Coordinators), 1)
-	}
+	d.crowd = (sessions + room - 1) / room
 	return nil
 }
 

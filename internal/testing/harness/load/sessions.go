@@ -97,10 +97,13 @@ func (d *Driver) newStream(index int) (*stream, error) {
 	}
 	for i := range s.sessions {
 		at := d.cfg.Part.Index*s.sessions + i
-		if t := s.via[at%len(s.via)]; d.cfg.Connections > 0 {
-			s.homes = append(s.homes, t.lines[at/len(s.via)%d.cfg.Connections])
-		} else {
-			s.homes = append(s.homes, &line{target: t, wanted: make(chan struct{}, 1)})
+		switch {
+		case d.cfg.Connections > 0:
+			s.homes = append(s.homes, s.via[at%len(s.via)].lines[at/len(s.via)%d.cfg.Connections])
+		case i%d.crowd == 0:
+			s.homes = append(s.homes, &line{target: s.via[at/d.crowd%len(s.via)], wanted: make(chan struct{}, 1)})
+		default:
+			s.homes = append(s.homes, s.homes[i-1])
 		}
 	}
 	return s, nil
@@ -190,6 +193,9 @@ func (d *Driver) hold(l *line, link Link) {
 	select {
 	case <-link.Done():
 	case <-d.stopped.Done():
+		d.mu.Lock()
+		l.link = nil
+		d.mu.Unlock()
 		link.Close()
 		<-link.Done()
 	}

@@ -49,9 +49,12 @@ type Evidence struct {
 	Troubles []string
 	Notes    []string
 	Capture  *capture.Verdict
-	Waits    *waits.Result
-	Leaks    *leaks.Result
-	Races    *races.Result
+	// LostCaptures names the machines that lost all or part of their capture.
+	LostCaptures []string
+	Hosts        []meter.Strain // of a run on many machines
+	Waits        *waits.Result
+	Leaks        *leaks.Result
+	Races        *races.Result
 }
 
 // Report is the outcome of a run. docs/harness.md explains its fields.
@@ -85,16 +88,18 @@ type Report struct {
 	Reasons        map[string]*load.Reason `json:"refusal_reasons"`
 	SendDelayP99   float64                 `json:"send_delay_p99_ms"`
 
-	Checks   []Check          `json:"checks"`
-	Capture  *capture.Verdict `json:"capture,omitempty"`
-	Stolen   int              `json:"key_shares_solved"`
-	Waits    *waits.Result    `json:"receipts,omitempty"`
-	Leaks    *leaks.Result    `json:"secret_search,omitempty"`
-	Races    *races.Result    `json:"races,omitempty"`
-	Faults   []stage.Done     `json:"faults"`
-	Streams  []Stream         `json:"streams"`
-	Windows  []Window         `json:"windows_10s"`
-	Timeline []Moment         `json:"timeline"`
+	Checks       []Check          `json:"checks"`
+	Capture      *capture.Verdict `json:"capture,omitempty"`
+	LostCaptures []string         `json:"lost_captures,omitempty"`
+	Hosts        []meter.Strain   `json:"machines,omitempty"`
+	Stolen       int              `json:"key_shares_solved"`
+	Waits        *waits.Result    `json:"receipts,omitempty"`
+	Leaks        *leaks.Result    `json:"secret_search,omitempty"`
+	Races        *races.Result    `json:"races,omitempty"`
+	Faults       []stage.Done     `json:"faults"`
+	Streams      []Stream         `json:"streams"`
+	Windows      []Window         `json:"windows_10s"`
+	Timeline     []Moment         `json:"timeline"`
 }
 
 // Service is what clients got in some span.
@@ -148,7 +153,8 @@ func New(e *Evidence) *Report {
 		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Network: e.Workload.Cluster.Network,
 		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
-		Capture:      e.Capture, Waits: e.Waits, Leaks: e.Leaks, Races: e.Races, Faults: append([]stage.Done{}, e.Faults...),
+		LostCaptures: e.LostCaptures, Hosts: e.Hosts,
+		Capture: e.Capture, Waits: e.Waits, Leaks: e.Leaks, Races: e.Races, Faults: append([]stage.Done{}, e.Faults...),
 	}
 	slices.SortStableFunc(r.Faults, func(a, b stage.Done) int { return cmp.Compare(a.Planned, b.Planned) })
 	whole := sum(rec, 0, length)

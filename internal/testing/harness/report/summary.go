@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"keelway.example/oncesig/internal/testing/harness/meter"
 )
 
 // Verdict is PASS or FAIL.
@@ -25,8 +27,21 @@ func millis(ms float64) string {
 }
 
 func (r *Report) headline() string {
-	return fmt.Sprintf("%.0f signatures/s, p50 %s, p99 %s, longest gap %.0f ms, cost %.2f V",
-		r.Rate, millis(r.P50), millis(r.P99), r.LongestGap, r.V)
+	return fmt.Sprintf("%s, cost %.2f V", r.service(), r.V)
+}
+
+func (r *Report) service() string {
+	return fmt.Sprintf("%.0f signatures/s, p50 %s, p99 %s, worst 10 s %.2f%% in time, %d late answers, longest gap %.0f ms",
+		r.Rate, millis(r.P50), millis(r.P99), 100*r.WorstWindow, r.Late, r.LongestGap)
+}
+
+// Brief is one line on what clients got, and on the machine that sent their load.
+func (r *Report) Brief() string {
+	return fmt.Sprintf("%s; sent 99%% within %s; %s", r.service(), millis(r.SendDelayP99), strain(r.Hosts[0]))
+}
+
+func strain(s meter.Strain) string {
+	return fmt.Sprintf("%s used %.1f of %d cores (harness %.1f) and sent %.0f Mbit/s", s.Name, s.BusyCores, s.Cores, s.HarnessCores, s.SentMbit)
 }
 
 func (r *Report) conditions() string {
@@ -90,6 +105,12 @@ func (r *Report) Summarize(w io.Writer) {
 	if r.Cores > 0 {
 		line("machine", "%.1f of %d cores busy, %.1f with the harness; its slowest test sync took %.0f ms, at %.1f s",
 			r.BusyCores, r.Cores, r.HarnessCores, r.SlowestSync, r.SlowestSyncAt)
+	}
+	busiest := slices.SortedFunc(slices.Values(r.Hosts), func(a, b meter.Strain) int {
+		return cmp.Compare(b.BusyCores*float64(a.Cores), a.BusyCores*float64(b.Cores))
+	})
+	for _, host := range busiest[:min(len(busiest), 4)] {
+		line("busiest", "%s", strain(host))
 	}
 	line("held", "pool %d to %d, %.2f nonces made a share; peak RSS party %.0f MiB, coordinator %.0f MiB; disk %.0f MiB",
 		r.PoolStart, r.PoolEnd, r.Refill, r.PartyRSS, r.CoordinatorRSS, r.PeakDisk)
