@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"time"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -35,7 +36,7 @@ type Client struct {
 	Access   client.Access
 	manifest *manifest.Manifest
 	approver *approval.Approver
-	headers  map[uint16]string // by coordinator
+	maker    *credential.Maker
 }
 
 // LoadClient reads the client's files. trust is for https URLs.
@@ -46,11 +47,8 @@ func LoadClient(manifestPath, secretPath string, trust *tls.Config) (*Client, er
 	if err := errors.Join(identityErr, manifestErr, secretErr); err != nil {
 		return nil, err
 	}
-	c := &Client{client.Access{Identity: identity, TLS: trust}, m, approval.NewApprover(own, m), map[uint16]string{}}
-	for i := range m.Coordinators {
-		c.headers[m.Coordinators[i].Number] = credential.Scheme + " " + credential.Make(m.Cluster().ID, c.approver, &m.Coordinators[i])
-	}
-	return c, nil
+	approver := approval.NewApprover(own, m)
+	return &Client{client.Access{Identity: identity, TLS: trust}, m, approver, credential.NewMaker(m, approver)}, nil
 }
 
 // Keys makes n keys through one of the coordinators, or finds them if they exist.
@@ -96,7 +94,11 @@ func (c *Client) Dialer(api API) (Dialer, error) {
 	return nil, fmt.Errorf("the API is %s, %s, %s or %s, not %q", Stream, SDK, GRPC, JSON, api)
 }
 
-func (c *Client) authorization(to Coordinator) string { return c.headers[to.Number] }
+func (c *Client) authorization(of credential.Subject) string { return c.maker.Header(of, time.Now()) }
+
+func (c *Client) call(r *client.Request) *pb.Call {
+	return &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: c.tags(r)}
+}
 
 func (c *Client) tags(r *client.Request) []byte {
 	id, _ := ident.ParseRequestID(string(r.ID)) // the coordinator refuses a bad one

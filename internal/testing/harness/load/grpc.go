@@ -16,6 +16,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/trust/credential"
 )
 
 func (c *Client) dialH2(ctx context.Context, address *url.URL) (*h2, error) {
@@ -51,21 +52,20 @@ func refusalIn(trailers []hpack.HeaderField) (*pb.Refusal, error) {
 
 type grpcCaller struct {
 	client *Client
-	to     Coordinator
 	*h2
 }
 
-func (c *Client) dialGRPC(ctx context.Context, to Coordinator, address *url.URL) (caller, error) {
+func (c *Client) dialGRPC(ctx context.Context, _ Coordinator, address *url.URL) (caller, error) {
 	conn, err := c.dialH2(ctx, address)
-	return &grpcCaller{c, to, conn}, err
+	return &grpcCaller{c, conn}, err
 }
 
-func (g *grpcCaller) invoke(ctx context.Context, method, authorization string, in, out proto.Message) (*pb.Refusal, error) {
+func (g *grpcCaller) invoke(ctx context.Context, method string, subject credential.Subject, in, out proto.Message) (*pb.Refusal, error) {
 	request, err := proto.Marshal(in)
 	if err != nil {
 		return nil, err
 	}
-	reply, trailers, err := g.call(ctx, method, authorization, request)
+	reply, trailers, err := g.call(ctx, method, g.client.authorization(subject), request)
 	if err != nil {
 		return nil, err
 	}
@@ -75,14 +75,15 @@ func (g *grpcCaller) invoke(ctx context.Context, method, authorization string, i
 
 func (g *grpcCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
 	var reply pb.SignResponse
-	request := &pb.SignRequest{Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: g.client.tags(r)}
-	no, err := g.invoke(ctx, pb.Signer_Sign_FullMethodName, g.client.authorization(g.to), request, &reply)
+	call := g.client.call(r)
+	request := &pb.SignRequest{Key: call.Key, RequestId: call.RequestId, Message: call.Message, Tags: call.Tags}
+	no, err := g.invoke(ctx, pb.Signer_Sign_FullMethodName, credential.Calls(call), request, &reply)
 	return answer{Signature: reply.Signature, Code: no.GetCode(), Message: no.GetMessage()}, err
 }
 
 func (g *grpcCaller) stamp(ctx context.Context) (answer, error) {
 	var reply pb.GetStampResponse
-	no, err := g.invoke(ctx, pb.Signer_GetStamp_FullMethodName, g.client.authorization(g.to), &pb.GetStampRequest{}, &reply)
+	no, err := g.invoke(ctx, pb.Signer_GetStamp_FullMethodName, credential.GetStamp, &pb.GetStampRequest{}, &reply)
 	return answer{Stamp: reply.Stamp, Code: no.GetCode(), Message: no.GetMessage()}, err
 }
 
@@ -92,6 +93,7 @@ type session struct {
 	client  *Client
 	conn    *h2
 	call    rpc
+	proofs  *credential.Stream
 	answers func([]client.Answer)
 	latest  atomic.Pointer[string]
 	greeted chan error // gets the outcome of opening
@@ -107,15 +109,15 @@ func (c *Client) dialSession(ctx context.Context, to Coordinator, answers func([
 		return nil, err
 	}
 	s := &session{client: c, answers: answers, greeted: make(chan error, 2)}
-	s.call = rpc{method: pb.Signer_SignStream_FullMethodName, authorization: c.authorization(to), message: s.receive, ended: s.end}
+	s.call = rpc{method: pb.Signer_SignStream_FullMethodName, authorization: c.authorization(credential.SignStream), message: s.receive, ended: s.end}
 	if s.conn, err = c.dialH2(ctx, address); err != nil {
 		return nil, err
 	}
-	if !s.conn.send(&s.call, nil) { // an empty batch
-		return nil, s.conn.cause()
-	}
+	s.conn.begin(&s.call)
 	select {
 	case err = <-s.greeted:
+	case <-s.conn.done:
+		err = s.conn.cause()
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
@@ -134,6 +136,7 @@ func (s *session) receive(message []byte) {
 	}
 	if last := s.latest.Load(); last == nil || *last != batch.Stamp {
 		if s.latest.Store(new(batch.Stamp)); last == nil {
+			s.proofs = s.client.maker.Stream(uint16(batch.Coordinator), batch.Challenge)
 			s.greeted <- nil
 		}
 	}
@@ -177,10 +180,9 @@ func (s *session) write() {
 	for batch := s.take(); batch != nil; batch = s.take() {
 		calls := make([]*pb.Call, len(batch))
 		for i := range batch {
-			r := &batch[i]
-			calls[i] = &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: s.client.tags(r)}
+			calls[i] = s.client.call(&batch[i])
 		}
-		if message, err := proto.Marshal(&pb.CallBatch{Calls: calls}); err != nil || !s.conn.send(&s.call, message) {
+		if message, err := proto.Marshal(&pb.CallBatch{Calls: calls, Proof: s.proofs.Prove(calls)}); err != nil || !s.conn.send(&s.call, message) {
 			s.Close()
 		}
 	}

@@ -101,6 +101,16 @@ func (c *h2) send(r *rpc, message []byte) bool {
 	return true
 }
 
+// begin starts the connection's first call, without a message.
+func (c *h2) begin(r *rpc) {
+	c.mu.Lock()
+	if c.err == nil {
+		c.start(r)
+	}
+	c.mu.Unlock()
+	c.flush()
+}
+
 // backlog is the bytes that a call has yet to send.
 func (c *h2) backlog(r *rpc) int {
 	c.mu.Lock()
@@ -136,7 +146,7 @@ func (c *h2) start(r *rpc) {
 		{":method", "POST"}, {":scheme", c.scheme}, {":path", r.method}, {":authority", c.authority},
 		{"content-type", "application/grpc"}, {"te", "trailers"}, {"authorization", r.authorization},
 	} {
-		_ = c.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: field[0] == "authorization"})
 	}
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: r.id, BlockFragment: c.headers.Bytes(), EndHeaders: true})
 }

@@ -12,13 +12,13 @@ import (
 	"sync"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/trust/credential"
 )
 
 // jsonCaller speaks HTTP/1.1, so calls that overlap take further connections.
 // Unlike net/http's client, it has no goroutines for those that are idle.
 type jsonCaller struct {
 	client  *Client
-	to      Coordinator
 	address *url.URL
 	idle    chan net.Conn
 }
@@ -30,24 +30,25 @@ func (c *Client) dialJSON(_ context.Context, to Coordinator, address *url.URL) (
 	if to.Session {
 		kept = 1
 	}
-	return &jsonCaller{c, to, address, make(chan net.Conn, kept)}, nil
+	return &jsonCaller{c, address, make(chan net.Conn, kept)}, nil
 }
 
 func (j *jsonCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
+	call := j.client.call(r)
 	body, err := json.Marshal(struct {
-		Key     string           `json:"key"`
-		ID      client.RequestID `json:"request_id"`
-		Message []byte           `json:"message"`
-		Tags    []byte           `json:"tags"`
-	}{r.Key.String(), r.ID, r.Message, j.client.tags(r)})
+		Key     string `json:"key"`
+		ID      string `json:"request_id"`
+		Message []byte `json:"message"`
+		Tags    []byte `json:"tags"`
+	}{call.Key, call.RequestId, call.Message, call.Tags})
 	if err != nil {
 		return answer{}, err
 	}
-	return j.do(ctx, "POST /v1/sign", body)
+	return j.do(ctx, "POST /v1/sign", credential.Calls(call), body)
 }
 
 func (j *jsonCaller) stamp(ctx context.Context) (answer, error) {
-	return j.do(ctx, "GET /v1/stamp", nil)
+	return j.do(ctx, "GET /v1/stamp", credential.GetStamp, nil)
 }
 
 func (j *jsonCaller) close() {
@@ -57,10 +58,10 @@ func (j *jsonCaller) close() {
 }
 
 // do tries a connection that was idle, and if that has been closed meanwhile, a new one.
-func (j *jsonCaller) do(ctx context.Context, route string, body []byte) (answer, error) {
+func (j *jsonCaller) do(ctx context.Context, route string, subject credential.Subject, body []byte) (answer, error) {
 	select {
 	case conn := <-j.idle:
-		if a, err := j.exchange(ctx, conn, route, body); err == nil {
+		if a, err := j.exchange(ctx, conn, route, subject, body); err == nil {
 			return a, nil
 		}
 	default:
@@ -69,11 +70,11 @@ func (j *jsonCaller) do(ctx context.Context, route string, body []byte) (answer,
 	if err != nil {
 		return answer{}, err
 	}
-	return j.exchange(ctx, conn, route, body)
+	return j.exchange(ctx, conn, route, subject, body)
 }
 
 // exchange makes one call, and then keeps or closes the connection.
-func (j *jsonCaller) exchange(ctx context.Context, conn net.Conn, route string, body []byte) (a answer, err error) {
+func (j *jsonCaller) exchange(ctx context.Context, conn net.Conn, route string, subject credential.Subject, body []byte) (a answer, err error) {
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	in, _ := readers.Get().(*bufio.Reader)
 	in.Reset(conn)
@@ -89,7 +90,7 @@ func (j *jsonCaller) exchange(ctx context.Context, conn net.Conn, route string, 
 		conn.Close()
 	}()
 	if _, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
-		route, j.address.Host, j.client.authorization(j.to), len(body), body); err != nil {
+		route, j.address.Host, j.client.authorization(subject), len(body), body); err != nil {
 		return a, err
 	}
 	if response, err = http.ReadResponse(in, nil); err != nil {
