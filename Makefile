@@ -8,7 +8,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build races profile attack bench demo test simulate mutants lint generate install dist clean
+.PHONY: build succession races profile attack bench demo test simulate mutants lint generate install dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
@@ -28,6 +28,10 @@ bench: build
 
 attack: build
 	bin/oncesig-harness attack
+
+# It follows docs/setup.md, docs/access.md and docs/succession.md under separate users, so it needs root.
+succession: build
+	SUCCESSION=1 test/guide.sh $(PORT)
 
 test:
 	go test ./...

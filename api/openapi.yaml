@@ -112,6 +112,19 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Returns the key with an ID.
+  /v1/manifest:
+    get:
+      operationId: GetManifest
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Manifest'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns the coordinator's manifest, from which a client learns of a successor.
   /v1/requests/{request_id}:
     get:
       operationId: Lookup
@@ -344,6 +357,15 @@ components:
         - message
         - path
       type: object
+    Manifest:
+      description: A signed manifest. Check that it follows from your own before you use it.
+      properties:
+        text:
+          description: The text of its file.
+          type: string
+      required:
+        - text
+      type: object
     Refusal:
       description: An explicit no.
       properties:
@@ -351,7 +373,7 @@ components:
           description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found or message_dropped. Required.'
           type: string
         field:
-          description: With code invalid, the field at fault.
+          description: With code invalid, the field at fault. With retry, tags if they are for another epoch.
           type: string
         message:
           description: The cause, for people. Required.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -64,6 +65,9 @@ type conn struct {
 	access Access
 	grpc   *grpc.ClientConn
 	api    pb.SignerClient
+
+	following sync.Mutex
+	followed  time.Time // when it was last asked for the manifest
 }
 
 // dial starts no I/O.
@@ -118,7 +122,7 @@ func (a Access) authorize(ctx context.Context, subject credential.Subject) conte
 	if a.Identity == nil {
 		return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+strings.TrimSpace(a.Token))
 	}
-	return metadata.AppendToOutgoingContext(ctx, "authorization", a.Identity.maker.Header(subject, time.Now()))
+	return metadata.AppendToOutgoingContext(ctx, "authorization", a.Identity.chain.Load().maker.Header(subject, time.Now()))
 }
 
 // intercept gives each try of a unary call a credential of its own.

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -15,18 +17,23 @@ import (
 
 // Identity is a client's secret key, bound to a cluster. With it the SDK approves
 // each request for each party, so that no coordinator can sign in its name.
+// It follows the cluster to each signed successor by itself.
 type Identity struct {
-	manifest *manifest.Manifest
-	approver *approval.Approver
-	maker    *credential.Maker
+	pinned    *manifest.Manifest
+	approver  *approval.Approver
+	chain     atomic.Pointer[chain]
+	following sync.Mutex // held to make a new chain
+	path      string     // of the manifest, if it came from a file
 }
 
 func newIdentity(m *manifest.Manifest, client *secret.Client) *Identity {
-	approver := approval.NewApprover(client, m)
-	return &Identity{m, approver, credential.NewMaker(m, approver)}
+	id := &Identity{pinned: m, approver: approval.NewApprover(client, m)}
+	id.chain.Store(&chain{Manifest: m, maker: credential.NewMaker(m, id.approver)})
+	return id
 }
 
 // LoadIdentity reads a cluster's manifest and a client's secret from their files.
+// It keeps a successor's manifest beside the first, with ".newest" added to the name.
 func LoadIdentity(manifestPath, secretPath string) (*Identity, error) {
 	m, err := manifest.Load(manifestPath)
 	if err != nil {
@@ -36,7 +43,11 @@ func LoadIdentity(manifestPath, secretPath string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newIdentity(m, client), nil
+	id := newIdentity(m, client)
+	if err := id.recall(manifestPath); err != nil {
+		return nil, err
+	}
+	return id, nil
 }
 
 // ParseIdentity is LoadIdentity for the text of the two files.
@@ -57,11 +68,12 @@ func (id *Identity) String() string { return id.approver.Client().String() }
 
 // mismatch says why a coordinator does not know this identity, or returns nil.
 func (id *Identity) mismatch(c *pb.Coordinator) error {
-	if cluster := id.manifest.Cluster().ID; c.Cluster != hex.EncodeToString(cluster[:]) {
+	m := id.chain.Load()
+	if cluster := m.Origin().Cluster().ID; c.Cluster != hex.EncodeToString(cluster[:]) {
 		return fmt.Errorf("it serves cluster %.16s, and the manifest is of cluster %x", c.Cluster, cluster[:8])
 	}
-	if id.manifest.Coordinator(uint16(c.Number)) == nil {
-		return fmt.Errorf("coordinator %d is not in revision %d of the manifest; get the latest", c.Number, id.manifest.Revision)
+	if m.Coordinator(uint16(c.Number)) == nil {
+		return fmt.Errorf("coordinator %d is not in revision %d of the manifest; get the latest", c.Number, m.Revision)
 	}
 	return nil
 }
@@ -72,9 +84,9 @@ func (id *Identity) approve(digest func(ident.ClusterID) ident.Digest) ([]byte, 
 	if id == nil {
 		return nil, covering{}
 	}
-	d := digest(id.manifest.Cluster().ID)
-	tags := id.appendTags(nil, d)
-	return tags, covering{subject: credential.KeyCall(d, tags)}
+	m := id.chain.Load().Manifest
+	tags := id.approver.AppendTags(nil, m, digest(m.Cluster().ID))
+	return tags, covering{subject: credential.KeyCall(digest(m.Origin().Cluster().ID), tags)}
 }
 
 // appendRequestTags adds nothing for a malformed ID, which the coordinator will explain.
@@ -86,18 +98,10 @@ func (id *Identity) appendRequestTags(dst []byte, r *Request) []byte {
 	if err != nil {
 		return dst
 	}
-	cluster := id.manifest.Cluster().ID
+	epoch := id.chain.Load().EpochOf(request.Stamp.Cell)
+	cluster := epoch.Cluster().ID
 	if r.Lookup {
-		return id.appendTags(dst, approval.Lookup(cluster, request))
+		return id.approver.AppendTags(dst, epoch, approval.Lookup(cluster, request))
 	}
-	return id.appendTags(dst, approval.Sign(cluster, request, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)))
-}
-
-func (id *Identity) appendTags(dst []byte, digest ident.Digest) []byte {
-	var tags ident.Tags
-	id.approver.Tags(digest, &tags)
-	for p := range id.manifest.Parties {
-		dst = append(dst, tags[p][:]...)
-	}
-	return dst
+	return id.approver.AppendTags(dst, epoch, approval.Sign(cluster, request, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)))
 }

@@ -76,10 +76,9 @@ func CheckLabel(group, label string) error {
 }
 
 func (c *Client) create(ctx context.Context, r service.CreateKeys) ([]Key, error) {
-	tags, cover := c.cfg.Identity.approve(r.Digest)
-	request := &pb.CreateKeysRequest{Group: r.Group, Labels: r.Labels, Tags: tags}
 	reply, err := unary(ctx, c, createTry, func(ctx context.Context, api pb.SignerClient) (*pb.CreateKeysResponse, error) {
-		reply, err := api.CreateKeys(ctx, request, cover)
+		tags, cover := c.cfg.Identity.approve(r.Digest)
+		reply, err := api.CreateKeys(ctx, &pb.CreateKeysRequest{Group: r.Group, Labels: r.Labels, Tags: tags}, cover)
 		if err != nil {
 			return nil, err
 		}
@@ -111,9 +110,9 @@ func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) 
 }
 
 func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest func(ident.ClusterID) ident.Digest) (Page, error) {
-	var cover covering
-	request.Tags, cover = c.cfg.Identity.approve(digest)
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.ListKeysResponse, error) {
+		var cover covering
+		request.Tags, cover = c.cfg.Identity.approve(digest)
 		reply, err := api.ListKeys(ctx, request, cover)
 		if err != nil {
 			return nil, err
@@ -168,9 +167,9 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 
 // GetKey returns the label and group of a key, or ErrUnknownKey.
 func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
-	tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(id)}.Digest)
-	request := &pb.GetKeyRequest{Id: id.String(), Tags: tags}
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
+		tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(id)}.Digest)
+		request := &pb.GetKeyRequest{Id: id.String(), Tags: tags}
 		reply, err := api.GetKey(ctx, request, cover)
 		if err != nil {
 			return nil, err
@@ -192,10 +191,9 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 	if key.ID, err = parent.Derive(path); err != nil {
 		return Key{}, err
 	}
-	tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(parent)}.Digest)
-	request := &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: tags}
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
-		return api.GetKey(ctx, request, cover)
+		tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(parent)}.Digest)
+		return api.GetKey(ctx, &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: tags}, cover)
 	})
 	key.Disabled = key.Disabled || reply.GetDisabled()
 	return key, err

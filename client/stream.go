@@ -141,10 +141,9 @@ func (s *Stream) open() error {
 		return s.conn.explainOpening(s.ctx, err)
 	}
 	if id := s.cfg.Identity; id != nil {
-		s.proofs = id.maker.Stream(uint16(first.Coordinator), first.Challenge)
+		s.proofs = id.chain.Load().maker.Stream(uint16(first.Coordinator), first.Challenge)
 	}
-	s.news.Store(&news{Stamp(first.Stamp), first.Ready})
-	return nil
+	return cmp.Or(s.learn(news{Stamp(first.Stamp), first.Ready}), s.cfg.Identity.stopped())
 }
 
 // Stamp is the coordinator's stamp for new IDs, or empty while it has none.
@@ -167,6 +166,9 @@ func (s *Stream) Close() { s.end(ErrClosed) }
 func (s *Stream) Send(r Request) error {
 	if no := r.check(); no != nil {
 		return no
+	}
+	if err := s.cfg.Identity.stopped(); err != nil {
+		s.end(err)
 	}
 	select {
 	case <-s.ctx.Done():
@@ -329,15 +331,18 @@ func (s *Stream) read() {
 			s.end(explain(s.conn.url, err))
 			return
 		}
-		if now := (news{Stamp(batch.Stamp), batch.Ready}); now != *s.news.Load() {
-			s.news.Store(new(now))
-		}
+		err = s.learn(news{Stamp(batch.Stamp), batch.Ready})
 		s.pace.learn(batch.DueMicros, batch.PeriodMicros)
 		answers = answers[:0]
 		for _, in := range batch.Answers {
 			answers = append(answers, answerOf(in))
 		}
-		s.deliver(answers)
+		if anyOutdated(answers) {
+			err = s.conn.follow(s.ctx)
+		}
+		if s.deliver(answers); err != nil {
+			s.end(err)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,6 +68,9 @@ func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 
 // try makes one call, and abandons it if the coordinator falls silent while another answers.
 func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call func(context.Context, pb.SignerClient) error) error {
+	if err := c.cfg.Identity.stopped(); err != nil {
+		return err
+	}
 	l.calls.Add(1)
 	defer l.calls.Add(-1)
 	conn, err := l.conn()
@@ -91,7 +95,11 @@ func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call f
 			}
 		}
 	}()
-	return explain(l.url, call(ctx, conn.api))
+	err = explain(l.url, call(ctx, conn.api))
+	if refusal, _ := errors.AsType[*Refusal](err); outdated(refusal) {
+		return cmp.Or(conn.follow(ctx), err)
+	}
+	return err
 }
 
 // Status returns one coordinator's account of the cluster, as JSON.

@@ -42,7 +42,7 @@ func (id *Identity) confirm(ctx context.Context, api pb.SignerClient, group stri
 			vouchers[i].Party = ident.Party(v.Party)
 			copy(vouchers[i].Signature[:], v.Signature)
 		}
-		if !r.Vouched(id.manifest, vouchers) {
+		if !r.Vouched(id.chain.Load().Manifest, vouchers) {
 			return errUnvouched
 		}
 	}

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Follows docs/setup.md and then docs/access.md word for word, with an OS user for
 # each operator, the assembler, the coordinator's owner and the client.
-# Usage: test/guide.sh [FIRST_PORT], after make build. It uses 20 loopback ports.
+# Usage: test/guide.sh [FIRST_PORT], after make build. It uses 40 loopback ports.
+# With SUCCESSION=1 it goes on to docs/succession.md.
 # With SYSTEMD=1, which is for test/systemd/vm.sh, it goes on to install the units.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -13,20 +14,22 @@ fi
 port=${1:-21100}
 top=$(mktemp -d /tmp/oncesig-guide.XXXXXX)
 users=()
+guests=(assembler coordinator client)
 operators=(1 2 3 4 5 6 7)
 
 user() { echo "oncesig-$$-$1"; }
 etc() { echo "$top/$1/etc"; }
 data() { echo "$top/$1/data"; }
 [ -z "${SYSTEMD:-}" ] || . test/systemd/checks.sh
+[ -z "${SUCCESSION:-}" ] || . test/succession.sh
 
 finish() {
 	local status=$? pids=() file name pid
 	set +e
-	for file in "$top"/*/home/node.pid; do
+	for file in "$top"/*/home/{,next/}node.pid; do
 		[ -f "$file" ] && pids+=("$(cat "$file")")
 	done
-	[ "$status" = 0 ] || tail -n 15 "$top"/*/home/node.log
+	[ "$status" = 0 ] || find "$top" -name node.log -exec tail -n 15 {} +
 	[ ${#pids[@]} = 0 ] || kill "${pids[@]}"
 	for pid in "${pids[@]}"; do
 		timeout 10 tail --pid "$pid" -s 0.1 -f /dev/null || kill -KILL "$pid"
@@ -41,7 +44,7 @@ trap 'exit 1' INT TERM
 chmod 755 "$top"
 install -d -m 1777 "$top/share"
 install -D bin/oncesig "$top/bin/oncesig"
-for who in "${operators[@]}" assembler coordinator client; do
+for who in "${operators[@]}" "${guests[@]}"; do
 	if ! id "$(user "$who")" &>/dev/null; then
 		useradd --system --no-create-home --shell /usr/sbin/nologin "$(user "$who")"
 		users+=("$(user "$who")")
@@ -52,14 +55,16 @@ addresses=$(for n in "${operators[@]}"; do echo "127.0.0.1:$((port + n))"; done 
 
 # as WHO COMMANDS runs them in a fresh shell with the variables of the guide's first step.
 as() {
-	local who=$1 n=0 cluster=
+	local who=$1 n=0 cluster= more=()
 	[[ $who = [1-7] ]] && n=$who
+	[ "$who" != newcomer ] || n=7
+	[ -z "${SUCCESSION:-}" ] || read -ra more < <(succession_names "$who" "$n")
 	# This stands in for the call on which the operators compare the ID.
 	[ -f "$top/share/manifest.toml" ] && cluster=$(bin/oncesig manifest verify --manifest "$top/share/manifest.toml")
 	setpriv --reuid "$(user "$who")" --regid "$(id -g "$(user "$who")")" --clear-groups \
 		env -i -C "$top/$who/home" PATH="$top/bin:/usr/local/bin:/usr/bin:/bin" \
 		N="$n" ADDRESSES="$addresses" SHARE="$top/share" ETC="$(etc "$who")" DATA="$(data "$who")" POOL=20000 \
-		ADMIN="127.0.0.1:$((port + 10 + n))" API_HOST=localhost API_PORT="$port" CLUSTER="$cluster" \
+		ADMIN="127.0.0.1:$((port + 10 + n))" API_HOST=localhost API_PORT="$port" CLUSTER="$cluster" "${more[@]}" \
 		sh -eu -c "umask 022; $2" </dev/null
 }
 
@@ -70,7 +75,7 @@ run_block() {
 	"# The assembler") people=(assembler) ;;
 	"# The coordinator's owner") people=(coordinator) ;;
 	"# The client") people=(client) ;;
-	*) echo "a block does not say who runs it: $role" && return 1 ;;
+	*) succession_people "$role" || { echo "a block does not say who runs it: $role" && return 1; } ;;
 	esac
 	for who in "${people[@]}"; do
 		as "$who" "$1" >"$top/output" 2>&1 && continue
@@ -99,3 +104,4 @@ if grep -rlE 'SECRET|PRIVATE KEY' "$top/share" || grep -rl 'admin key' "$top"/*/
 fi
 [ -z "${SYSTEMD:-}" ] || check_units
 echo "the guide works"
+[ -z "${SUCCESSION:-}" ] || follow_succession

@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -164,6 +165,15 @@ type Recovered struct {
 
 // Len is the number of keys.
 func (r *Recovered) Len() int { return len(r.shares.keys) }
+
+// Keys describes them.
+func (r *Recovered) Keys() []service.KeyInfo {
+	keys := make([]service.KeyInfo, r.Len())
+	for i, label := range r.shares.labels {
+		keys[i] = service.KeyInfo{ID: r.shares.keys[i].ID, Group: r.shares.group, Label: label}
+	}
+	return keys
+}
 
 // Recover checks a record's n signatures and the party's shares in it (rule 20).
 // It does not touch the disk, and is safe for concurrent use.

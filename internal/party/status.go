@@ -11,6 +11,8 @@ func (p *Party) unready() string {
 		return "its journal cannot be written: " + p.journal.Err().Error()
 	case !p.vouchedFor():
 		return "too few peers have confirmed its policy"
+	case p.keys.Awaiting():
+		return "it awaits the keys of the last epoch"
 	case !p.keys.Usable():
 		return "it is catching up on keys"
 	}

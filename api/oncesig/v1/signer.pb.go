@@ -31,7 +31,7 @@ type Refusal struct {
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// The cause, for people. Required.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// With code invalid, the field at fault.
+	// With code invalid, the field at fault. With retry, tags if they are for another epoch.
 	Field string `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
 	// The ID of the refused request, which the coordinator may have made.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1713,6 +1713,89 @@ func (x *Coordinator) GetNumber() uint32 {
 	return 0
 }
 
+// A request for the manifest.
+type GetManifestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManifestRequest) Reset() {
+	*x = GetManifestRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManifestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManifestRequest) ProtoMessage() {}
+
+func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
+func (*GetManifestRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
+}
+
+// A signed manifest. Check that it follows from your own before you use it.
+type Manifest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The text of its file.
+	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Manifest) Reset() {
+	*x = Manifest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Manifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Manifest) ProtoMessage() {}
+
+func (x *Manifest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
+func (*Manifest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Manifest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 var File_oncesig_v1_signer_proto protoreflect.FileDescriptor
 
 const file_oncesig_v1_signer_proto_rawDesc = "" +
@@ -1845,7 +1928,10 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x15GetCoordinatorRequest\"?\n" +
 	"\vCoordinator\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number2\xe7\a\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\x14\n" +
+	"\x12GetManifestRequest\"\x1e\n" +
+	"\bManifest\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text2\xc2\b\n" +
 	"\x06Signer\x12N\n" +
 	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12c\n" +
 	"\tSignBatch\x12\x1c.oncesig.v1.SignBatchRequest\x1a\x1d.oncesig.v1.SignBatchResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/sign/batch\x12@\n" +
@@ -1861,7 +1947,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\tVouchKeys\x12\x1c.oncesig.v1.VouchKeysRequest\x1a\x1d.oncesig.v1.VouchKeysResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/vouchers\x12V\n" +
 	"\tGetStatus\x12\x1c.oncesig.v1.GetStatusRequest\x1a\x17.google.protobuf.Struct\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12e\n" +
-	"\x0eGetCoordinator\x12!.oncesig.v1.GetCoordinatorRequest\x1a\x17.oncesig.v1.Coordinator\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/coordinatorB2Z0keelway.example/oncesig/api/oncesig/v1;oncesigv1b\x06proto3"
+	"\x0eGetCoordinator\x12!.oncesig.v1.GetCoordinatorRequest\x1a\x17.oncesig.v1.Coordinator\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/coordinator\x12Y\n" +
+	"\vGetManifest\x12\x1e.oncesig.v1.GetManifestRequest\x1a\x14.oncesig.v1.Manifest\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/manifestB2Z0keelway.example/oncesig/api/oncesig/v1;oncesigv1b\x06proto3"
 
 var (
 	file_oncesig_v1_signer_proto_rawDescOnce sync.Once
@@ -1875,7 +1962,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -1903,7 +1990,9 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 23: oncesig.v1.GetStatusRequest
 	(*GetCoordinatorRequest)(nil), // 24: oncesig.v1.GetCoordinatorRequest
 	(*Coordinator)(nil),           // 25: oncesig.v1.Coordinator
-	(*structpb.Struct)(nil),       // 26: google.protobuf.Struct
+	(*GetManifestRequest)(nil),    // 26: oncesig.v1.GetManifestRequest
+	(*Manifest)(nil),              // 27: oncesig.v1.Manifest
+	(*structpb.Struct)(nil),       // 28: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
@@ -1927,19 +2016,21 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	20, // 18: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
 	23, // 19: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
 	24, // 20: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	2,  // 21: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 22: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	11, // 23: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 24: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	13, // 25: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	16, // 26: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	18, // 27: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	14, // 28: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	21, // 29: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	26, // 30: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	25, // 31: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
+	26, // 21: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	2,  // 22: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 23: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	11, // 24: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 25: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	13, // 26: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	16, // 27: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	18, // 28: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	14, // 29: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	21, // 30: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	28, // 31: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	25, // 32: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	27, // 33: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	22, // [22:34] is the sub-list for method output_type
+	10, // [10:22] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1960,7 +2051,7 @@ func file_oncesig_v1_signer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

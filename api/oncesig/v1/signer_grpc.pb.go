@@ -31,6 +31,7 @@ const (
 	Signer_VouchKeys_FullMethodName      = "/oncesig.v1.Signer/VouchKeys"
 	Signer_GetStatus_FullMethodName      = "/oncesig.v1.Signer/GetStatus"
 	Signer_GetCoordinator_FullMethodName = "/oncesig.v1.Signer/GetCoordinator"
+	Signer_GetManifest_FullMethodName    = "/oncesig.v1.Signer/GetManifest"
 )
 
 // SignerClient is the client API for Signer service.
@@ -67,6 +68,8 @@ type SignerClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*structpb.Struct, error)
 	// Returns the cluster that this coordinator serves, and its number there.
 	GetCoordinator(ctx context.Context, in *GetCoordinatorRequest, opts ...grpc.CallOption) (*Coordinator, error)
+	// Returns the coordinator's manifest, from which a client learns of a successor.
+	GetManifest(ctx context.Context, in *GetManifestRequest, opts ...grpc.CallOption) (*Manifest, error)
 }
 
 type signerClient struct {
@@ -190,6 +193,16 @@ func (c *signerClient) GetCoordinator(ctx context.Context, in *GetCoordinatorReq
 	return out, nil
 }
 
+func (c *signerClient) GetManifest(ctx context.Context, in *GetManifestRequest, opts ...grpc.CallOption) (*Manifest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Manifest)
+	err := c.cc.Invoke(ctx, Signer_GetManifest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SignerServer is the server API for Signer service.
 // All implementations must embed UnimplementedSignerServer
 // for forward compatibility.
@@ -224,6 +237,8 @@ type SignerServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*structpb.Struct, error)
 	// Returns the cluster that this coordinator serves, and its number there.
 	GetCoordinator(context.Context, *GetCoordinatorRequest) (*Coordinator, error)
+	// Returns the coordinator's manifest, from which a client learns of a successor.
+	GetManifest(context.Context, *GetManifestRequest) (*Manifest, error)
 	mustEmbedUnimplementedSignerServer()
 }
 
@@ -266,6 +281,9 @@ func (UnimplementedSignerServer) GetStatus(context.Context, *GetStatusRequest) (
 }
 func (UnimplementedSignerServer) GetCoordinator(context.Context, *GetCoordinatorRequest) (*Coordinator, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCoordinator not implemented")
+}
+func (UnimplementedSignerServer) GetManifest(context.Context, *GetManifestRequest) (*Manifest, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetManifest not implemented")
 }
 func (UnimplementedSignerServer) mustEmbedUnimplementedSignerServer() {}
 func (UnimplementedSignerServer) testEmbeddedByValue()                {}
@@ -475,6 +493,24 @@ func _Signer_GetCoordinator_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Signer_GetManifest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetManifestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).GetManifest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_GetManifest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).GetManifest(ctx, req.(*GetManifestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Signer_ServiceDesc is the grpc.ServiceDesc for Signer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -521,6 +557,10 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCoordinator",
 			Handler:    _Signer_GetCoordinator_Handler,
+		},
+		{
+			MethodName: "GetManifest",
+			Handler:    _Signer_GetManifest_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

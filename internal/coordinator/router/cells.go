@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"slices"
 	"sync/atomic"
@@ -166,18 +165,6 @@ func (r *Router) publish(all []*cell, now time.Time) {
 		}
 	}
 	r.view.Store(v)
-}
-
-// Tend follows the passing of time and the cells' health until ctx ends.
-func (r *Router) Tend(ctx context.Context) {
-	for ticks := time.Tick(tendInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			r.tendOnce(time.Now())
-		}
-	}
 }
 
 func (r *Router) tendOnce(now time.Time) {

@@ -23,6 +23,7 @@ import (
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -42,11 +43,25 @@ type Operator struct {
 	Cell     ident.Cell
 }
 
+// Load reads a party's manifest and secret, and checks them against each other.
+func Load(manifestPath, secretPath string, cell ident.Cell) (o Operator, err error) {
+	if o.Manifest, err = manifest.Load(manifestPath); err != nil {
+		return o, err
+	}
+	if o.Secret, err = secret.LoadParty(secretPath); err != nil {
+		return o, err
+	}
+	o.Cell = cell
+	return o, o.Secret.Check(o.Manifest)
+}
+
 // Report says what a backup holds and what was done with it.
 type Report struct {
 	Keys        int // in sound transcripts
 	Transcripts int // that are sound
 	Written     int // transcripts that were added or mended
+	// Held describes the keys, except after an export.
+	Held []service.KeyInfo
 	// Exporter made the last export, at Exported. Both are zero without a sound index.
 	Exporter ident.Party
 	Exported time.Time
@@ -126,6 +141,17 @@ func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
 	return o.recoverAll(ctx, backup, vault, func(ident.Digest, *keys.Recovered) (bool, error) { return false, nil })
 }
 
+// Lacking counts the transcripts of a party's data directory that have no file in the backup.
+func (o Operator) Lacking(data, backup fs.FS) (n int, _ error) {
+	own, err := keys.NewArchive(data, o.Secret, o.Cell).List()
+	for _, id := range own {
+		if _, err := fs.Stat(backup, keys.FileName(transcriptDir, id)); err != nil {
+			n++
+		}
+	}
+	return n, err
+}
+
 // Restore is Verify, and also writes to the disk of a stopped party each sound
 // transcript that it lacks.
 func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Report, error) {
@@ -166,7 +192,7 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *keys.Vaul
 			return outcome{problem: fmt.Errorf("%s: %w", keys.FileName(transcriptDir, id), err)}
 		}
 		written, err := keep(id, got)
-		return outcome{keys: got.Len(), written: written, fatal: err}
+		return outcome{keys: got.Len(), held: got.Keys(), written: written, fatal: err}
 	})
 }
 
@@ -181,6 +207,7 @@ func withFiles(backup fs.FS, ids []ident.Digest) ([]ident.Digest, error) {
 // outcome is what became of one transcript.
 type outcome struct {
 	keys    int
+	held    []service.KeyInfo
 	written bool
 	problem error // with this transcript alone
 	fatal   error
@@ -208,7 +235,7 @@ func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident
 			r.Problems = append(r.Problems, o.problem)
 			continue
 		}
-		r.Keys += o.keys
+		r.Keys, r.Held = r.Keys+o.keys, append(r.Held, o.held...)
 		r.Transcripts++
 		if o.written {
 			r.Written++

@@ -21,7 +21,8 @@ const noStampOpen = "no stamp is open, because too few parties are up; try again
 // caller's pass in its context.
 type api struct {
 	pb.UnimplementedSignerServer
-	cluster   ident.Cluster
+	origin    ident.ClusterID // the first epoch's, to which credentials are bound
+	manifest  atomic.Pointer[published]
 	signer    service.Signer
 	keys      service.Keys
 	closing   context.Context // ends when the server begins to stop
@@ -36,11 +37,12 @@ type spelledStamp struct {
 }
 
 func newAPI(closing context.Context, cfg Config) *api {
-	a := &api{cluster: cfg.Manifest.Cluster(), signer: cfg.Signer, keys: cfg.Keys, closing: closing}
+	a := &api{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, closing: closing}
 	a.identity = &pb.Coordinator{
-		Cluster: hex.EncodeToString(a.cluster.ID[:]),
+		Cluster: hex.EncodeToString(a.origin[:]),
 		Number:  uint32(cfg.Secret.Number),
 	}
+	a.publish(cfg.Manifest)
 	a.streams = newStreams(a.news)
 	return a
 }

@@ -75,7 +75,7 @@ type callers struct {
 
 func newCallers(cfg Config) *callers {
 	return &callers{
-		manifest: cfg.Manifest, cluster: cfg.Manifest.Cluster().ID, number: cfg.Secret.Number, own: cfg.Secret.Approval(),
+		manifest: cfg.Manifest, cluster: cfg.Manifest.Origin().Cluster().ID, number: cfg.Secret.Number, own: cfg.Secret.Approval(),
 		clients: map[secret.ClientKey]*caller{},
 	}
 }

@@ -21,11 +21,12 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *api, r Reque
 ) (Reply, error) {
 	var none Reply
 	p := passOf(ctx)
-	if no := p.covers(func() credential.Subject { return credential.KeyCall(r.Digest(a.cluster.ID), tags) }); no != nil {
+	if no := p.covers(func() credential.Subject { return credential.KeyCall(r.Digest(a.origin), tags) }); no != nil {
 		return none, no
 	}
-	consent := service.Approval{Client: p.client, Unproven: !p.proven}
-	if no := a.approve(&consent.Tags, p.caller, tags, r.Digest); no != nil {
+	epoch := a.manifest.Load().Manifest
+	consent := service.Approval{Epoch: epoch.FirstCell, Client: p.client, Unproven: !p.proven}
+	if no := approve(&consent.Tags, epoch, p.caller, tags, r.Digest); no != nil {
 		return none, no
 	}
 	reply, err := call(ctx, r, consent)

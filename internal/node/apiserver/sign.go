@@ -18,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 const whyStamps = "The stamp names the parties that remember the ID, so that a rolled-back or forked cluster cannot sign it twice."
@@ -217,7 +218,7 @@ func (a *api) prepare(call *service.Call, who *caller, in *pb.Call) *refusal {
 	if call.ID, err = ident.ParseRequestID(in.RequestId); err != nil {
 		return a.refuseID(in, err)
 	}
-	return a.approve(&call.Tags, who, in.Tags, func(cluster ident.ClusterID) ident.Digest {
+	return approve(&call.Tags, a.manifest.Load().EpochOf(call.ID.Stamp.Cell), who, in.Tags, func(cluster ident.ClusterID) ident.Digest {
 		if in.Lookup {
 			return approval.Lookup(cluster, call.ID)
 		}
@@ -261,20 +262,21 @@ func (a *api) refuseID(in *pb.Call, err error) *refusal {
 }
 
 // approve sets a call's tags: the gateway's own, or those that the caller sent.
-func (a *api) approve(tags *ident.Tags, who *caller, sent []byte, digest func(ident.ClusterID) ident.Digest) *refusal {
-	const size = len(ident.Tag{})
+func approve(tags *ident.Tags, epoch *manifest.Manifest, who *caller, sent []byte, digest func(ident.ClusterID) ident.Digest) *refusal {
 	switch {
 	case who.approver == nil && who.key == nil:
 		return refuse(service.Denied, "this coordinator holds no client key, so its token opens only stamp and status; use your own client key, or a gateway")
 	case who.approver != nil && len(sent) != 0:
 		return invalid("tags", "omit them with a bearer token")
 	case who.approver != nil:
-		who.approver.Tags(digest(a.cluster.ID), tags)
-	case len(sent) != size*a.cluster.Parties:
-		return invalid("tags", "%d parties need %d bytes, and this has %d", a.cluster.Parties, size*a.cluster.Parties, len(sent))
+		who.approver.For(epoch).Tags(digest(epoch.Cluster().ID), tags)
 	default:
-		for p := range a.cluster.Parties {
-			tags[p] = ident.Tag(sent[p*size:])
+		if err := approval.ReadTags(tags, epoch, sent); errors.Is(err, approval.ErrEpoch) {
+			no := refuse(service.Retry, "tags: "+err.Error())
+			no.body.Field = "tags"
+			return no
+		} else if err != nil {
+			return invalid("tags", "%v", err)
 		}
 	}
 	return nil

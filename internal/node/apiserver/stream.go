@@ -70,7 +70,7 @@ func (a *api) SignStream(wire pb.Signer_SignStreamServer) error {
 	greeting := &pb.AnswerBatch{Stamp: now.stamp, Ready: now.ready, Coordinator: a.identity.Number}
 	if p.key != nil {
 		greeting.Challenge = []byte(rand.Text())
-		s.proofs = credential.NewStream(a.cluster.ID, p.key, greeting.Challenge)
+		s.proofs = credential.NewStream(a.origin, p.key, greeting.Challenge)
 	}
 	s.mu.Lock()
 	s.told = now

@@ -63,7 +63,12 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	r, latency := newRouter(cfg, api.Secret.Number, credentials, log), metrics.NewLatency()
 	r.Adopt(api.Manifest)
 	defer r.Close()
-	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, r.Adopt))
+	api.Signer, api.Keys, api.Log = timedSigner{r, latency}, r.Keys(), log
+	server := apiserver.New(api)
+	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, func(m *manifest.Manifest) {
+		r.Adopt(m)
+		server.SetManifest(m)
+	}))
 	stopAdmin, err := admin[[]status.Coordinator]{
 		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(api.Manifest.Cluster(), r.Local, r.Ready, latency, anyRefused(watchers)),
 	}.serve(&cfg.Node)
@@ -72,8 +77,6 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	}
 	defer stopAdmin()
 
-	api.Signer, api.Keys, api.Log = timedSigner{r, latency}, r.Keys(), log
-	server := apiserver.New(api)
 	gateways.serve(server.SetBearers)
 	ctx, cancel := context.WithCancel(ctx)
 	var serveErr error

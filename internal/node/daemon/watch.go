@@ -79,7 +79,7 @@ func anyRefused(watchers []*watcher) func() bool {
 	}
 }
 
-// watchManifest calls adopt with each later revision that passes check.
+// watchManifest calls adopt with each later revision or successor that passes check.
 func watchManifest(path string, current *manifest.Manifest, log *slog.Logger,
 	check func(*manifest.Manifest) error, adopt func(*manifest.Manifest),
 ) *watcher {
@@ -90,9 +90,9 @@ func watchManifest(path string, current *manifest.Manifest, log *slog.Logger,
 			return err
 		case m.Digest() == current.Digest():
 			return nil
-		case m.Cluster() != current.Cluster():
+		case !m.Descends(current):
 			return fmt.Errorf("%w: it describes another cluster", manifest.ErrInvalid)
-		case m.Revision <= current.Revision:
+		case m.Cluster() == current.Cluster() && m.Revision <= current.Revision:
 			return fmt.Errorf("%w: revision %d is not later than %d", manifest.ErrInvalid, m.Revision, current.Revision)
 		}
 		if err := check(m); err != nil {
@@ -100,7 +100,7 @@ func watchManifest(path string, current *manifest.Manifest, log *slog.Logger,
 		}
 		current = m
 		adopt(m)
-		log.Info("reloaded the manifest", "revision", m.Revision, "cells", len(m.Cells), "coordinators", len(m.Coordinators))
+		log.Info("reloaded the manifest", "epoch", m.Epoch(), "revision", m.Revision, "cells", len(m.Cells), "coordinators", len(m.Coordinators))
 		return nil
 	}}
 }

@@ -185,3 +185,6 @@ func (p *parser) takeGroup(g *journal.Group, hash ident.Digest, line int) error 
 	p.reached = end{Groups: g.Number + 1, Head: hex32(hash)}
 	return p.visit(g, hash, line)
 }
+
+// Overlap is how many of its groups an export that is made after this one repeats.
+func (c *Cursor) Overlap() int { return int(min(c.end.Groups, 1)) }

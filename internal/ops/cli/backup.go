@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"os"
@@ -12,8 +13,6 @@ import (
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/doctor"
-	"keelway.example/oncesig/internal/trust/manifest"
-	"keelway.example/oncesig/internal/trust/secret"
 )
 
 func init() { register("", newBackupCmd) }
@@ -28,6 +27,7 @@ func newBackupCmd() *cobra.Command {
 	cmd.AddCommand(
 		newBackupAction("export", "Add the party's new keys to a backup; the party may be running", exportBackup),
 		newBackupAction("verify", "Check that a backup is whole and holds the party's shares", verifyBackup),
+		newBackupAction("list", "Verify a backup, and print the ID, group and label of each key", verifyBackup),
 		newBackupAction("restore", "Give a stopped party the keys that it lacks", restoreBackup),
 	)
 	return cmd
@@ -69,14 +69,8 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := config.Load(*path, &cfg); err != nil {
 			return err
 		}
-		o := backup.Operator{Cell: cfg.Cell}
-		if o.Manifest, err = manifest.Load(cfg.Manifest); err != nil {
-			return err
-		}
-		if o.Secret, err = secret.LoadParty(cfg.Secret); err != nil {
-			return err
-		}
-		if err := o.Secret.Check(o.Manifest); err != nil {
+		o, err := backup.Load(cfg.Manifest, cfg.Secret, cfg.Cell)
+		if err != nil {
 			return err
 		}
 		report, err := act(cmd, o, cfg.DataDir, args[0])
@@ -93,11 +87,21 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 
 func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error {
 	out := cmd.OutOrStdout()
+	if verb == "list" {
+		lines := bufio.NewWriter(out) // it keeps the first error for Flush
+		for _, key := range r.Held {
+			fmt.Fprintf(lines, "%v\t%s\t%s\n", key.ID, key.Group, key.Label)
+		}
+		if err := lines.Flush(); err != nil {
+			return err
+		}
+		out = cmd.ErrOrStderr()
+	}
 	fmt.Fprintf(out, "%d keys in %d sound transcripts\n", r.Keys, r.Transcripts)
 	if r.Exporter != 0 {
 		fmt.Fprintf(out, "last exported by party %d at %s\n", r.Exporter, r.Exported.UTC().Format(time.RFC3339))
 	}
-	if verb != "verify" {
+	if verb == "export" || verb == "restore" {
 		fmt.Fprintf(out, "%d transcripts written\n", r.Written)
 	}
 	for _, problem := range r.Problems {

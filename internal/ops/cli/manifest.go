@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host/textfile"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -46,10 +47,13 @@ func parseCells(specs []string) ([]manifest.Cell, error) {
 		if err != nil {
 			return nil, fmt.Errorf("--cell %.60q must start with the cell's number, as in 0=host1:7400,host2:7400", spec)
 		}
-		addresses := strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
-		cells = append(cells, manifest.Cell{Number: ident.Cell(number), Addresses: addresses})
+		cells = append(cells, manifest.Cell{Number: ident.Cell(number), Addresses: splitAddresses(list)})
 	}
 	return cells, nil
+}
+
+func splitAddresses(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 }
 
 func loadCards(paths []string) (parties, coordinators []manifest.Card, err error) {
@@ -104,7 +108,7 @@ func newManifestReviseCmd() *cobra.Command {
 		Use:   "revise --out FILE",
 		Short: "Draft the next revision, with other cells or coordinators",
 		Long: `Draft the next revision, with other cells or coordinators. --cell adds a cell, or
-gives an existing one new addresses. Every operator must sign the draft.`,
+gives an existing one new addresses. As many operators as the threshold must sign the draft.`,
 		Args: cobra.NoArgs,
 	}
 	path, cellSpecs := manifestFileFlag(cmd), cellsFlag(cmd)
@@ -112,9 +116,11 @@ gives an existing one new addresses. Every operator must sign the draft.`,
 	cards := cmd.Flags().StringArray("add-coordinator", nil, "a coordinator's `card` file; may be repeated")
 	oldCoordinators := cmd.Flags().IntSlice("remove-coordinator", nil, "coordinators' `numbers`")
 	oldCells := cmd.Flags().IntSlice("remove-cell", nil, "cells' `numbers`")
+	retired := cmd.Flags().Bool("retire", false, "in a successor: say that earlier epochs are gone, so that coordinators forget them")
+	earlier := cmd.Flags().String("predecessor", "", "in a successor: the `file` of a later revision of the epoch before")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if *out == "" || len(*cellSpecs)+len(*cards)+len(*oldCoordinators)+len(*oldCells) == 0 {
-			return errors.New("give --out, and at least one of --cell, --remove-cell, --add-coordinator and --remove-coordinator")
+		if *out == "" || len(*cellSpecs)+len(*cards)+len(*oldCoordinators)+len(*oldCells)+len(*earlier) == 0 && !*retired {
+			return errors.New("give --out, and at least one of --cell, --remove-cell, --add-coordinator, --remove-coordinator, --retire and --predecessor")
 		}
 		m, err := manifest.Load(*path)
 		if err != nil {
@@ -133,7 +139,14 @@ gives an existing one new addresses. Every operator must sign the draft.`,
 		for _, cell := range cells {
 			keptCells = slices.DeleteFunc(keptCells, func(c manifest.Cell) bool { return c.Number == cell.Number })
 		}
+		predecessor := m.Predecessor
+		if *earlier != "" {
+			if predecessor, err = manifest.Load(*earlier); err != nil {
+				return err
+			}
+		}
 		next, err := m.Revise(func(c *manifest.Contents) {
+			c.Predecessor, c.Retired = predecessor, c.Retired || *retired
 			c.Coordinators, c.Cells = append(keptCoordinators, added...), append(keptCells, cells...)
 		})
 		if err != nil {
@@ -172,10 +185,17 @@ func onDraft(cmd *cobra.Command, change func(m *manifest.Manifest, args []string
 func newManifestSignCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign", Short: "Add an operator's signature, if its own card is there unchanged", Args: cobra.NoArgs}
 	adminPath := adminKeyFlag(cmd)
+	confirmed := cmd.Flags().String("hand-over-to", "", "with an old admin key: the successor's `ID`, which all operators confirmed")
 	return onDraft(cmd, func(m *manifest.Manifest, _ []string) error {
 		admin, err := secret.LoadAdmin(*adminPath)
 		if err != nil {
 			return err
+		}
+		var id ident.ClusterID
+		gives := m.Predecessor != nil && admin.Check(m.Predecessor) == nil
+		if (gives || *confirmed != "") && (textfile.Hex(*confirmed).Into(id[:], "") != nil || id != m.Cluster().ID) {
+			return errors.New("signing a successor with an old admin key gives it every key, and cannot be undone; " +
+				"confirm the ID that `oncesig manifest show` prints with every new operator, and give it with --hand-over-to")
 		}
 		return admin.Sign(m)
 	})
@@ -198,7 +218,7 @@ func newManifestMergeCmd() *cobra.Command {
 }
 
 func newManifestVerifyCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify", Short: "Check that every operator has signed, and print the cluster's ID", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "verify", Short: "Check that it has the signatures it needs, and print the cluster's ID", Args: cobra.NoArgs}
 	path := manifestFileFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		m, err := manifest.Load(*path)
@@ -239,9 +259,16 @@ func printManifest(w io.Writer, m *manifest.Manifest) {
 	for _, cell := range m.Cells {
 		fmt.Fprintf(w, "cell %-5d %s\n", cell.Number, strings.Join(cell.Addresses, " "))
 	}
-	if missing := cluster.Everyone() &^ m.Signers(); missing != 0 {
-		fmt.Fprintf(w, "signed     not yet by the operators of parties %v\n", missing)
-		return
+	if old := m.Predecessor; old != nil {
+		fmt.Fprintf(w, "epoch      %d, after %x (retired: %t)\nhanded by  the old operators of parties %v; it needs %d\n",
+			m.Epoch(), old.Cluster().ID, m.Retired, m.Givers(), old.Threshold)
 	}
-	fmt.Fprintln(w, "signed     by every operator")
+	switch missing := cluster.Everyone() &^ m.Signers(); {
+	case missing == 0:
+		fmt.Fprintln(w, "signed     by every operator")
+	case m.Complete() == nil:
+		fmt.Fprintf(w, "signed     by the operators of parties %v, which is enough\n", m.Signers())
+	default:
+		fmt.Fprintf(w, "signed     not yet by the operators of parties %v\n", missing)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ func init() {
 func newStatusCmd() *cobra.Command {
 	var asJSON, safe bool
 	var party int
+	var gone []int
 	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -37,11 +39,12 @@ func newStatusCmd() *cobra.Command {
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print everything as JSON")
 	cmd.Flags().BoolVar(&safe, "safe-to-restart", false, "succeed only if one party can restart with no failed request and no reserve lost")
 	cmd.Flags().IntVar(&party, "party", 0, "with --safe-to-restart: the party in question, which may be drained already")
+	cmd.Flags().IntSliceVar(&gone, "gone", nil, "with --safe-to-restart: `parties` that are gone for good; the restart then costs the reserves, which are made again")
 	cmd.Flags().DurationVar(&wait, "wait", 0, "with --safe-to-restart: how long to wait for that")
 	cmd.MarkFlagsMutuallyExclusive("json", "safe-to-restart")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if !safe && (party != 0 || wait != 0) {
-			return errors.New("--party and --wait go with --safe-to-restart")
+		if !safe && (party != 0 || wait != 0 || len(gone) > 0) {
+			return errors.New("--party, --gone and --wait go with --safe-to-restart")
 		}
 		c, err := conn.open()
 		if err != nil {
@@ -49,7 +52,7 @@ func newStatusCmd() *cobra.Command {
 		}
 		defer c.Close()
 		if safe {
-			return awaitSafeRestart(cmd.Context(), c, cmd.OutOrStdout(), party, wait)
+			return awaitSafeRestart(cmd.Context(), c, cmd.OutOrStdout(), party, slices.Compact(slices.Sorted(slices.Values(gone))), wait)
 		}
 		cluster, err := oncall.Fetch(cmd.Context(), c)
 		if err != nil {
@@ -65,7 +68,7 @@ func newStatusCmd() *cobra.Command {
 	return cmd
 }
 
-func awaitSafeRestart(ctx context.Context, c *client.Client, out io.Writer, party int, wait time.Duration) error {
+func awaitSafeRestart(ctx context.Context, c *client.Client, out io.Writer, party int, gone []int, wait time.Duration) error {
 	for deadline := time.Now().Add(wait); ; time.Sleep(200 * time.Millisecond) {
 		cluster, err := oncall.Fetch(ctx, c)
 		if err != nil {
@@ -74,7 +77,10 @@ func awaitSafeRestart(ctx context.Context, c *client.Client, out io.Writer, part
 		if party < 0 || party > cluster.Parties {
 			return fmt.Errorf("--party is 1 to %d", cluster.Parties)
 		}
-		reasons := oncall.Obstacles(cluster, party)
+		if slices.ContainsFunc(gone, func(p int) bool { return p < 1 || p > cluster.Parties || p == party }) {
+			return fmt.Errorf("--gone takes other parties, from 1 to %d", cluster.Parties)
+		}
+		reasons := oncall.Obstacles(cluster, party, gone...)
 		if len(reasons) == 0 {
 			_, err := fmt.Fprintln(out, "safe to restart one party")
 			return err

@@ -58,6 +58,21 @@ func TestObstacles(t *testing.T) {
 	}
 }
 
+func TestRestartWithAPartyGoneForGood(t *testing.T) {
+	cluster := healthy()
+	for i := range cluster.Cells[0].Parties {
+		p := &cluster.Cells[0].Parties[i]
+		p.Reserve.Whole, p.LaneNonces = false, 1
+	}
+	cluster.Parties = 4
+	if got := oncall.Obstacles(cluster, 0, 4); len(got) > 0 || len(oncall.Obstacles(cluster, 0)) == 0 {
+		t.Errorf("with one to spare: got %q", got)
+	}
+	if got := oncall.Obstacles(cluster, 0, 3, 4); len(got) != 1 || !strings.Contains(got[0], "only 1 parties would be left") {
+		t.Errorf("with none to spare: got %q", got)
+	}
+}
+
 func TestPrint(t *testing.T) {
 	cluster := healthy()
 	cell := &cluster.Cells[0]

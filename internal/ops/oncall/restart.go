@@ -12,7 +12,11 @@ import (
 //
 // A reserve needs all but one of its witnesses, so it survives one restart at a
 // time, and only once it has moved to a panel that includes the last to restart.
-func Obstacles(c *status.Cluster, party int) (reasons []string) {
+// With parties gone for good it survives none, so only requests count.
+func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
+	if left := c.Parties - len(gone) - 1; left < c.Threshold {
+		reasons = append(reasons, fmt.Sprintf("only %d parties would be left to sign, and it takes %d", left, c.Threshold))
+	}
 	for _, cell := range c.Cells {
 		note := func(format string, args ...any) {
 			reasons = append(reasons, fmt.Sprintf("cell %d: ", cell.Coordinator.Cell)+fmt.Sprintf(format, args...))
@@ -22,6 +26,7 @@ func Obstacles(c *status.Cluster, party int) (reasons []string) {
 		}
 		for number := 1; number <= c.Parties; number++ {
 			switch answers := incarnations(cell, number); {
+			case slices.Contains(gone, number):
 			case len(answers) == 0:
 				if number != party {
 					note("party %d does not answer", number)
@@ -29,7 +34,7 @@ func Obstacles(c *status.Cluster, party int) (reasons []string) {
 			case len(answers) > 1:
 				note("party %d is forked", number)
 			default:
-				if reason := obstacle(answers[0], cell, party); reason != "" {
+				if reason := obstacle(answers[0], cell, party, gone); reason != "" {
 					note("party %d %s", number, reason)
 				}
 			}
@@ -38,7 +43,7 @@ func Obstacles(c *status.Cluster, party int) (reasons []string) {
 	return reasons
 }
 
-func obstacle(p status.Party, cell status.Cell, restarting int) string {
+func obstacle(p status.Party, cell status.Cell, restarting int, gone []int) string {
 	switch {
 	case p.Party == restarting && (p.Draining || !p.Ready):
 		return "" // it has nothing more to give
@@ -48,6 +53,9 @@ func obstacle(p status.Party, cell status.Cell, restarting int) string {
 		return "is not ready: " + plain(p.Reason)
 	case restarting != 0 && len(incarnations(cell, restarting)) == 0:
 		return "" // the reserves have already lost that witness
+	case len(gone) > 0 && p.LaneNonces == 0:
+		return "has not yet stocked its lanes"
+	case len(gone) > 0:
 	case !p.Reserve.Whole:
 		return "has not yet moved its reserve to the witnesses that are up"
 	case p.Reserve.Unconfirmed > 0:
@@ -55,7 +63,7 @@ func obstacle(p status.Party, cell status.Cell, restarting int) string {
 	}
 	// A party that has not noticed a restart yet still believes its reserve whole.
 	for _, other := range cell.Parties {
-		if other.Party == p.Party {
+		if other.Party == p.Party || slices.Contains(gone, other.Party) {
 			continue
 		}
 		switch runs := heard(p, other.Party); {

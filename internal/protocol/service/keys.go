@@ -40,8 +40,10 @@ type KeyPage struct {
 
 // Approval is a client's consent to a request: its tags over the request's Digest.
 type Approval struct {
-	Client   ident.Client
-	Tags     ident.Tags
+	Client ident.Client
+	Tags   ident.Tags
+	// Epoch is the first cell of the epoch that the tags are for.
+	Epoch    ident.Cell
 	Unproven bool // as in Call
 }
 

@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -70,6 +71,7 @@ type Approver struct {
 	id      ident.Client
 	cluster ident.ClusterID
 	parties []*Key
+	later   atomic.Pointer[Approver] // for another epoch
 }
 
 // NewApprover agrees on a key with each party of the manifest.

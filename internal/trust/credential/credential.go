@@ -58,9 +58,11 @@ type Maker struct {
 	keys    map[uint16]*approval.Key
 }
 
-// NewMaker agrees on a key with each coordinator of the manifest.
+// NewMaker agrees on a key with each coordinator of the manifest. Credentials are
+// bound to the first epoch, so that a client which is behind can learn the latest.
 func NewMaker(m *manifest.Manifest, client *approval.Approver) *Maker {
-	k := &Maker{cluster: m.Cluster().ID, public: client.Public(), keys: map[uint16]*approval.Key{}}
+	client = client.For(m.Origin())
+	k := &Maker{cluster: m.Origin().Cluster().ID, public: client.Public(), keys: map[uint16]*approval.Key{}}
 	for i := range m.Coordinators {
 		card := &m.Coordinators[i]
 		k.numbers, k.keys[card.Number] = append(k.numbers, card.Number), client.KeyFor(card)

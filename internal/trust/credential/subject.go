@@ -14,9 +14,10 @@ type Subject [32]byte
 
 // The subjects of the calls that take no input.
 var (
-	GetStamp   = Subject(sha256.Sum256([]byte("GetStamp")))
-	GetStatus  = Subject(sha256.Sum256([]byte("GetStatus")))
-	SignStream = Subject(sha256.Sum256([]byte("SignStream")))
+	GetStamp    = Subject(sha256.Sum256([]byte("GetStamp")))
+	GetStatus   = Subject(sha256.Sum256([]byte("GetStatus")))
+	GetManifest = Subject(sha256.Sum256([]byte("GetManifest")))
+	SignStream  = Subject(sha256.Sum256([]byte("SignStream")))
 )
 
 // KeyCall is the subject of a call about keys: the digest that its tags are on, and those tags.

@@ -1,0 +1,208 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// Epochs implements service.Signer with a [Router] for each epoch that is not
+// retired. They share nothing (rule 23): an ID goes to the epoch of its stamp's
+// cell, and new IDs to the newest epoch that has been able to sign.
+type Epochs struct {
+	cfg   Config
+	mu    sync.Mutex // held to make a new chain
+	chain atomic.Pointer[chain]
+}
+
+type epoch struct {
+	*Router
+	id        ident.ClusterID
+	firstCell ident.Cell
+	unready   time.Time // when it last could not sign; guarded by the lock
+	known     bool      // from the start, so that it is not likely to be new
+}
+
+// chain is the epochs at one moment. It never changes.
+type chain struct {
+	epochs   []*epoch // newest first
+	stamping *epoch
+}
+
+// NewEpochs returns a service that serves once it has adopted a manifest.
+func NewEpochs(cfg Config) *Epochs {
+	e := &Epochs{cfg: cfg}
+	e.chain.Store(&chain{})
+	return e
+}
+
+// Adopt takes a later revision or a successor, which must list this coordinator.
+func (e *Epochs) Adopt(m *manifest.Manifest) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	old, next, own := e.chain.Load(), new(chain), m.Coordinator(e.cfg.Number).Fingerprint()
+	for _, living := range m.Living() {
+		i := slices.IndexFunc(old.epochs, func(x *epoch) bool { return x.id == living.Cluster().ID })
+		if card := living.Coordinator(e.cfg.Number); i < 0 && (card == nil || card.Fingerprint() != own) {
+			continue
+		}
+		x := &epoch{Router: New(e.cfg), id: living.Cluster().ID, firstCell: living.FirstCell, unready: time.Now(), known: old.stamping == nil}
+		if i >= 0 {
+			x = old.epochs[i]
+		}
+		if i < 0 || living.Revision > x.manifest.Revision {
+			x.Adopt(living)
+		}
+		next.epochs = append(next.epochs, x)
+	}
+	if next.stamping = old.stamping; !slices.Contains(next.epochs, next.stamping) {
+		next.stamping = next.epochs[len(next.epochs)-1]
+	}
+	e.chain.Store(next)
+	for _, x := range old.epochs {
+		if !slices.Contains(next.epochs, x) {
+			x.dismiss()
+		}
+	}
+}
+
+// dismiss gives each cell's machine the time to refuse what it still holds.
+func (x *epoch) dismiss() {
+	for _, c := range x.view.Load().all {
+		c.Disconnect()
+		time.AfterFunc(lastAnswers, c.Stop)
+		c.Log().Info("forgot a cell of a retired epoch")
+	}
+}
+
+// Tend follows the passing of time and the cells' health until ctx ends.
+func (e *Epochs) Tend(ctx context.Context) {
+	for ticks := time.Tick(tendInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			e.tendOnce(time.Now())
+		}
+	}
+}
+
+// tendOnce moves new IDs to a later epoch, and never back, once that has had the
+// time to stock its lanes, or at once if the present one cannot sign.
+func (e *Epochs) tendOnce(now time.Time) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	c := e.chain.Load()
+	for _, x := range c.epochs {
+		x.tendOnce(now)
+	}
+	for _, x := range c.epochs[:slices.Index(c.epochs, c.stamping)] {
+		if !x.Ready() {
+			x.unready = now
+		} else if x.known || now.Sub(x.unready) > settling || !c.stamping.Ready() {
+			e.chain.Store(&chain{epochs: c.epochs, stamping: x})
+			e.cfg.Log.Info("new request IDs now go to the successor", "first_cell", x.firstCell)
+			return
+		}
+	}
+}
+
+// of is the epoch of a cell, or else one that will refuse its IDs.
+func (c *chain) of(cell ident.Cell) *epoch {
+	for _, x := range c.epochs {
+		if cell >= x.firstCell {
+			return x
+		}
+	}
+	return c.epochs[0]
+}
+
+// Submit implements service.Signer.
+func (e *Epochs) Submit(calls []*service.Call) {
+	for c := e.chain.Load(); len(calls) > 0; {
+		x, run := c.of(calls[0].ID.Stamp.Cell), 1
+		for run < len(calls) && c.of(calls[run].ID.Stamp.Cell) == x {
+			run++
+		}
+		x.Submit(calls[:run])
+		calls = calls[run:]
+	}
+}
+
+// Pace implements service.Signer.
+func (e *Epochs) Pace() (next, period time.Duration) { return e.chain.Load().stamping.Pace() }
+
+// Stamp implements service.Signer.
+func (e *Epochs) Stamp() (ident.Stamp, bool) { return e.chain.Load().stamping.Stamp() }
+
+// Ready implements service.Signer.
+func (e *Epochs) Ready() bool { return e.chain.Load().stamping.Ready() }
+
+// Unready is [Router.Unready] for the epoch that gets new IDs.
+func (e *Epochs) Unready() string { return e.chain.Load().stamping.Unready() }
+
+// Status implements service.Signer, for the epoch that gets new IDs.
+func (e *Epochs) Status(ctx context.Context) (*status.Cluster, error) {
+	return e.chain.Load().stamping.Status(ctx)
+}
+
+// Local is [Router.Local] for every epoch, oldest first.
+func (e *Epochs) Local() (cells []status.Coordinator) {
+	for _, x := range slices.Backward(e.chain.Load().epochs) {
+		cells = append(cells, x.Local()...)
+	}
+	return cells
+}
+
+// Drain is [Router.Drain] for every epoch.
+func (e *Epochs) Drain() {
+	for _, x := range e.chain.Load().epochs {
+		x.Drain()
+	}
+}
+
+// Close is [Router.Close] for every epoch.
+func (e *Epochs) Close() {
+	for _, x := range e.chain.Load().epochs {
+		x.Close()
+	}
+}
+
+// Keys sends each call about keys to the epoch that its approval is for.
+func (e *Epochs) Keys() service.Keys { return epochKeys{e} }
+
+type epochKeys struct{ *Epochs }
+
+func (k epochKeys) of(a service.Approval) service.Keys { return k.chain.Load().of(a.Epoch).Keys() }
+
+// Create implements service.Keys.
+func (k epochKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+	return k.of(a).Create(ctx, r, a)
+}
+
+// List implements service.Keys.
+func (k epochKeys) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
+	return k.of(a).List(ctx, r, a)
+}
+
+// Find implements service.Keys.
+func (k epochKeys) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
+	return k.of(a).Find(ctx, r, a)
+}
+
+// Vouch implements service.Keys.
+func (k epochKeys) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
+	return k.of(a).Vouch(ctx, r, a)
+}
+
+// Get implements service.Keys.
+func (k epochKeys) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
+	return k.of(a).Get(ctx, r, a)
+}

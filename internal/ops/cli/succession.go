@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/keys/handover"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/ops/retire"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+func init() {
+	register("", func() *cobra.Command { return commandGroup("succession", "Hand every key to a new set of parties") })
+	for _, build := range []func() *cobra.Command{newSuccessionDraftCmd, newSuccessionPolicyCmd, newSuccessionRunCmd, newSuccessionCheckCmd} {
+		register("succession", build)
+	}
+}
+
+func newSuccessionDraftCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "draft --addresses HOST:PORT,... --out FILE CARD...",
+		Short: "Build a successor's unsigned manifest from the new parties' cards",
+		Long: `Build a successor's unsigned manifest from the new parties' cards. It keeps the
+binding and the coordinators, and numbers its cells from the next hundred.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	path := manifestFileFlag(cmd)
+	out := cmd.Flags().String("out", "", "the new `file` for the draft")
+	cells := cmd.Flags().StringArray("addresses", nil, "a cell's `HOST:PORT,...` with an address for each party in order; may be repeated")
+	threshold := cmd.Flags().Int("threshold", 0, "how many parties sign: over half, and not all (default: the least such number)")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("out"), cmd.MarkFlagRequired("addresses")))
+	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
+		old, err := manifest.Load(*path)
+		if err != nil {
+			return err
+		}
+		parties, coordinators, err := loadCards(cards)
+		if err != nil {
+			return err
+		}
+		c := manifest.Contents{
+			Threshold: *threshold, Binding: old.Binding, Parties: parties, Coordinators: slices.Concat(old.Coordinators, coordinators),
+		}
+		if !cmd.Flags().Changed("threshold") {
+			c.Threshold = len(parties)/2 + 1
+		}
+		for i, list := range *cells {
+			c.Cells = append(c.Cells, manifest.Cell{Number: old.NextCell() + ident.Cell(i), Addresses: splitAddresses(list)})
+		}
+		next, err := old.Succeed(c)
+		if err != nil {
+			return err
+		}
+		return showManifestOnce(cmd, next, next.Create(*out))
+	}
+	return cmd
+}
+
+func newSuccessionPolicyCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "policy OLD_POLICY",
+		Short: "Sign a first policy with the clients and disabled keys of one from the last epoch",
+		Args:  cobra.ExactArgs(1),
+	}
+	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, args []string) error {
+		if m.Predecessor == nil {
+			return errors.New("the manifest is not a successor's")
+		}
+		old, err := policy.LoadAny(m.Predecessor, args[0])
+		if err != nil {
+			return err
+		}
+		rules := old.Rules()
+		rules.Quarantined = nil
+		first, err := policy.Sign(m, admin, 1, rules)
+		if err != nil {
+			return err
+		}
+		printPolicy(cmd.OutOrStdout(), first)
+		return announcePolicy(cmd, path, first, first.Create(path))
+	})
+}
+
+func newSuccessionRunCmd() *cobra.Command {
+	var cfg config.Coordinator
+	cmd := &cobra.Command{
+		Use:   "run --config COORDINATOR.toml --manifest SUCCESSOR",
+		Short: "Carry every key to a signed successor, while the old parties sign",
+		Long: `Carry every key to a signed successor. This ends the making of keys by the old parties,
+for good. It needs t old parties and all new ones, and waits for them. It keeps nothing
+and sees no share: after any failure, run it again.`,
+	}
+	path := manifestFileFlag(cmd)
+	timeout := cmd.Flags().Duration("timeout", 0, "give up after this long (default: never)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		next, err := manifest.Load(*path)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), cmp.Or(*timeout, 1<<62))
+		defer cancel()
+		began := time.Now()
+		var shown, last handover.Progress
+		shownAt := began
+		err = daemon.HandOver(ctx, &cfg.Node, next, func(p handover.Progress) {
+			if last = p; p != shown && time.Since(shownAt) >= time.Second {
+				shown, shownAt = p, time.Now()
+				fmt.Fprintln(cmd.ErrOrStderr(), describeProgress(p))
+			}
+		})
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("stopped at %s; run this again to go on", describeProgress(last))
+		} else if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "all %d keys are with the successor, after %v; install its manifest on the coordinators\n",
+			last.Keys, time.Since(began).Round(100*time.Millisecond))
+		return err
+	}
+	return withConfig(&cfg, cmd)
+}
+
+func describeProgress(p handover.Progress) string {
+	text := fmt.Sprintf("%d of %d keys", p.Handed, p.Keys)
+	if p.Trouble != "" {
+		text += "; waiting, since " + p.Trouble
+	}
+	return text
+}
+
+func newSuccessionCheckCmd() *cobra.Command {
+	var x retire.Evidence
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Say whether the old epoch may be retired, and what is missing",
+		Long: `Say whether the old epoch may be retired, as far as one operator can tell. An operator
+in both epochs gives every flag. One who joins leaves out those that start with --old,
+and one who leaves gives only those. Retire once the check has passed for every operator.`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&x.Config, "config", "", "the new party's TOML `file`")
+	flags.StringVar(&x.Backup, "backup", "", "an off-host backup `directory` of the successor")
+	flags.StringArrayVar(&x.Lists, "keys", nil, "a `file` of keys as 'keys list' or 'backup list' prints them; may be repeated")
+	flags.StringVar(&x.OldConfig, "old-config", "", "the old party's TOML `file`")
+	flags.StringVar(&x.OldBackup, "old-backup", "", "an off-host backup `directory` of the old epoch")
+	flags.StringVar(&x.OldAudit, "old-audit", "", "the old party's latest audit export `file`")
+	keep := flags.Duration("old-keep", 0, "how long old request IDs must still give their results (default: the old party's retention)")
+	cmd.MarkFlagsOneRequired("config", "old-config")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if flags.Changed("old-keep") {
+			x.OldKeep = keep
+		}
+		items, err := retire.Check(cmd.Context(), x, time.Now())
+		if err != nil {
+			return err
+		}
+		missing := 0
+		for _, item := range items {
+			if item.Missing == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "ok       %s\n", item.Claim)
+				continue
+			}
+			missing++
+			fmt.Fprintf(cmd.OutOrStdout(), "MISSING  %s: %v\n", item.Claim, item.Missing)
+		}
+		if missing > 0 {
+			return fmt.Errorf("do not retire the old epoch: %d of %d conditions are not met", missing, len(items))
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), "for this operator's part, the old epoch may be retired")
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,210 @@
+// Package retire checks what rule 24 demands before an epoch is destroyed.
+package retire
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"keelway.example/oncesig/internal/keys/backup"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/audit"
+	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/party"
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// Evidence is the files of one operator, who may be in either epoch or in both.
+type Evidence struct {
+	Config, Backup string
+	Lists          []string
+
+	OldConfig, OldBackup, OldAudit string
+	OldKeep                        *time.Duration // nil for the old party's retention
+}
+
+// Item is one condition, and why it is not met.
+type Item struct {
+	Claim   string
+	Missing error
+}
+
+// side is the operator's party in one epoch.
+type side struct {
+	backup.Operator
+	cfg config.Party
+}
+
+func load(path string) (s *side, err error) {
+	if path == "" {
+		return nil, nil
+	}
+	s = new(side)
+	if err := config.Load(path, &s.cfg); err != nil {
+		return nil, err
+	}
+	s.Operator, err = backup.Load(s.cfg.Manifest, s.cfg.Secret, s.cfg.Cell)
+	return s, err
+}
+
+// Check returns an error only if a party's own files do not load.
+func Check(ctx context.Context, x Evidence, now time.Time) (items []Item, _ error) {
+	next, nextErr := load(x.Config)
+	old, oldErr := load(x.OldConfig)
+	switch err := errors.Join(nextErr, oldErr); {
+	case err != nil:
+		return nil, err
+	case next != nil && next.Manifest.Predecessor == nil:
+		return nil, fmt.Errorf("%s is not of a successor's party", x.Config)
+	case next != nil && old != nil && !next.Manifest.Predecessor.Descends(old.Manifest):
+		return nil, fmt.Errorf("%s is not of a successor to the epoch of %s", x.Config, x.OldConfig)
+	case next == nil && (x.Backup != "" || len(x.Lists) > 0):
+		return nil, errors.New("--backup and --keys go with --config")
+	case old == nil && (x.OldBackup != "" || x.OldAudit != ""):
+		return nil, errors.New("--old-backup and --old-audit go with --old-config")
+	}
+	add := func(claim string, missing error) { items = append(items, Item{claim, missing}) }
+
+	var left []service.KeyInfo
+	var leftErr error
+	if old != nil {
+		left, leftErr = old.verify(ctx, x.OldBackup, "--old-backup")
+		add("the old backup is sound, and has all that the old party has", leftErr)
+		add("the old party's audit record is exported", old.exported(ctx, x.OldAudit))
+		add("the old party's results have expired", old.quiet(x.OldKeep, now))
+	}
+	if next == nil {
+		return items, nil
+	}
+	add("the handover has ended, and the new party is ready", oncall.Admin(next.cfg.Admin).Ready(ctx))
+	inherited, err := next.verify(ctx, x.Backup, "--backup")
+	add("the new backup is sound, and has all that the new party has", err)
+	held := make(map[ident.Key]service.KeyInfo, len(inherited))
+	for _, key := range inherited {
+		held[key.ID] = key
+	}
+	if old != nil {
+		add(fmt.Sprintf("it has the %d keys of the old backup", len(left)), cmp.Or(leftErr, holds(held, left)))
+	}
+	if len(x.Lists) == 0 {
+		add("it has the keys that clients know", errors.New("give each client's list with --keys"))
+	}
+	for _, path := range x.Lists {
+		listed, err := readList(path)
+		add(fmt.Sprintf("it has the %d keys of %s", len(listed), path), cmp.Or(err, holds(held, listed)))
+	}
+	return items, nil
+}
+
+func (s *side) verify(ctx context.Context, dir, flag string) ([]service.KeyInfo, error) {
+	if dir == "" {
+		return nil, fmt.Errorf("give %s", flag)
+	}
+	report, err := s.Verify(ctx, os.DirFS(dir))
+	if err != nil {
+		return nil, err
+	}
+	lacking, err := s.Lacking(os.DirFS(s.cfg.DataDir), os.DirFS(dir))
+	if lacking > 0 {
+		err = fmt.Errorf("it lacks %d transcripts; run `oncesig backup export`", lacking)
+	}
+	return report.Held, cmp.Or(errors.Join(report.Problems...), err)
+}
+
+// holds compares a group and label only where the list gives them.
+func holds(held map[ident.Key]service.KeyInfo, listed []service.KeyInfo) error {
+	lacking := slices.DeleteFunc(slices.Clone(listed), func(key service.KeyInfo) bool {
+		got, found := held[key.ID]
+		return found && (key.Label == "" || got == key)
+	})
+	if len(lacking) > 0 {
+		return fmt.Errorf("%d are absent or named otherwise, such as %v %q; restore the old backup to an old party, "+
+			"run `oncesig succession run` again, and export", len(lacking), lacking[0].ID, lacking[0].Label)
+	}
+	return nil
+}
+
+// readList reads lines of a key's ID, alone or with its group and label after tabs.
+func readList(path string) (keys []service.KeyInfo, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for i, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
+		fields := strings.Split(strings.TrimSpace(line), "\t")
+		if fields[0] == "" {
+			continue
+		}
+		var key service.KeyInfo
+		if key.ID, err = ident.ParseKey(fields[0]); err != nil || len(fields) == 2 {
+			return nil, fmt.Errorf("line %d is not a key's ID, alone or with its group and label after tabs", i+1)
+		}
+		if len(fields) > 2 {
+			key.Group, key.Label = fields[1], fields[2]
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("it lists no key")
+	}
+	return keys, nil
+}
+
+func (s *side) exported(ctx context.Context, path string) error {
+	if path == "" {
+		return errors.New("give --old-audit")
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	cursor, err := audit.ReadCursor(file, s.Manifest)
+	if err != nil {
+		return err
+	}
+	source := audit.Source{Secret: s.Secret, Cell: s.Cell, DataDir: s.cfg.DataDir, Copy: true}
+	rest, err := audit.Export(ctx, io.Discard, source, audit.Options{After: cursor})
+	if err == nil && (rest.Restarted || rest.Groups > cursor.Overlap()) {
+		err = errors.New("its journal goes on after that export; run `oncesig audit export` again")
+	}
+	return err
+}
+
+// quiet goes by the last write to the journal or the results.
+func (s *side) quiet(keep *time.Duration, now time.Time) error {
+	if keep == nil {
+		keep = new(cmp.Or(s.cfg.Retention.Duration, party.DefaultTuning(config.DefaultPool).Retention))
+	}
+	var last time.Time
+	for _, dir := range []string{journal.Dir, results.Dir} {
+		err := filepath.WalkDir(filepath.Join(s.cfg.DataDir, dir), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() || path == filepath.Join(s.cfg.DataDir, journal.MarkName) {
+				return err
+			}
+			if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
+				last = info.ModTime()
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if until := last.Add(*keep); until.After(now) {
+		return fmt.Errorf("it last signed at %s, so wait until %s; every coordinator must have the successor's manifest",
+			last.UTC().Format(time.RFC3339), until.UTC().Format(time.RFC3339))
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package approval
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// hintSize is how much of its epoch's ID goes before a request's tags, after the
+// first epoch. A coordinator can then tell a client that is behind from a forger.
+const hintSize = 4
+
+// ErrEpoch means that tags were made for other parties than those that would check them.
+var ErrEpoch = errors.New("these are for another epoch; the client or this coordinator needs the latest manifest")
+
+// For returns the same client's approver for any epoch. Only the first call for each costs much.
+func (a *Approver) For(epoch *manifest.Manifest) *Approver {
+	for id := epoch.Cluster().ID; a.cluster != id; a = a.later.Load() {
+		if a.later.Load() == nil {
+			a.later.CompareAndSwap(nil, NewApprover(a.secret, epoch))
+		}
+	}
+	return a
+}
+
+func appendHint(dst []byte, epoch *manifest.Manifest) []byte {
+	if epoch.Predecessor == nil {
+		return dst
+	}
+	id := epoch.Cluster().ID
+	return append(dst, id[:hintSize]...)
+}
+
+// AppendTags appends the tags of d for an epoch's parties, as the API carries them.
+func (a *Approver) AppendTags(dst []byte, epoch *manifest.Manifest, d ident.Digest) []byte {
+	dst = appendHint(dst, epoch)
+	for _, key := range a.For(epoch).parties {
+		tag := key.Tag(d)
+		dst = append(dst, tag[:]...)
+	}
+	return dst
+}
+
+// ReadTags undoes [Approver.AppendTags].
+func ReadTags(out *ident.Tags, epoch *manifest.Manifest, sent []byte) error {
+	const size = len(ident.Tag{})
+	hint, parties := appendHint(make([]byte, 0, hintSize), epoch), len(epoch.Parties)
+	if given := len(sent) % size; len(sent) > size && (given == 0 || given == hintSize) && !bytes.Equal(sent[:given], hint) {
+		return ErrEpoch
+	}
+	if want := len(hint) + size*parties; len(sent) != want {
+		return fmt.Errorf("%d parties need %d bytes, and this has %d", parties, want, len(sent))
+	}
+	for p := range parties {
+		out[p] = ident.Tag(sent[len(hint)+p*size:])
+	}
+	return nil
+}
