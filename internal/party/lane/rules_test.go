@@ -45,7 +45,7 @@ func peerOf(p ident.Party) ident.Peer { return peers[p] }
 // test plays the coordinator and the other members.
 type member struct {
 	*Lanes
-	t           *testing.T
+	t           testing.TB
 	h           *hosttest.Host
 	disk        *memdisk.Disk
 	coordinator ident.Peer
@@ -92,7 +92,7 @@ func (m *member) Vet(_ *wire.Subject, _ *keys.Share, _ ident.Key, _ ident.Digest
 	return wire.Denied, tag == ident.Tag{}
 }
 
-func newMember(t *testing.T) *member {
+func newMember(t testing.TB) *member {
 	h, self, in := hosttest.New(1), peerOf(1), incarnationOf(1)
 	m := &member{t: t, h: h, disk: memdisk.New(h.Time), coordinator: ident.Peer{Coordinator: 1}}
 	m.slow.Host = h
@@ -131,7 +131,7 @@ func (m *member) offer(generation uint32) {
 
 func (m *member) stockUp(l *Lane) {
 	nonces := m.Mint(l)
-	m.Expect(l, testBlockSize)([]*Block{NewBlock(nonces, nonces.Commit())})
+	m.Expect(l, l.BlockSize())([]*Block{NewBlock(nonces, nonces.Commit())})
 }
 
 func (m *member) leaseFrom(l *Lane, want uint64) []*wire.Leased {
@@ -191,10 +191,15 @@ func (m *member) vouch(r *wire.Receipt, parties ...ident.Party) {
 }
 
 func (m *member) vouchAs(p ident.Party, seed *seal.Key, r wire.Receipt) {
+	from, verified := m.receiptFrom(p, seed, &r)
+	m.Receipt(from, &r, verified)
+}
+
+func (m *member) receiptFrom(p ident.Party, seed *seal.Key, r *wire.Receipt) (ident.Peer, *safety.Receipt) {
 	keys := safety.NewChannels(seed)
 	from := ident.Peer{Party: p, Incarnation: keys.Incarnation()}
-	keys.Issue(from, peerOf(1), &r)
-	m.Receipt(from, &r, m.Incarnation.Verify(from, &r))
+	keys.Issue(from, peerOf(1), r)
+	return from, m.Incarnation.Verify(from, r)
 }
 
 func (m *member) wantShares(want int, when string) {
