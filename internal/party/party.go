@@ -97,7 +97,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})
 	p.lanes = lane.New(lane.Config{
 		Host: h, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,
-		Book: p.book, Journal: p.journal, Authorizer: authorizer{p}, BlockSize: t.BlockSize,
+		Book: p.book, Journal: p.journal, Authorizer: authorizer{p}, BlockSize: t.BlockSize, OffloadRate: t.OffloadRate,
 	})
 	p.reserve = reserve.Open(reserve.Config{
 		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,

@@ -19,6 +19,9 @@ type Tuning struct {
 	BlockSize int
 	// Cores bounds the refill jobs under way.
 	Cores int
+	// OffloadRate is the load, in shares a second, from which a party hashes batches and
+	// computes shares outside its mutex. Below it, that is not worth waking a core for.
+	OffloadRate float64
 
 	JournalQuota int64
 	ResultsQuota int64
@@ -34,6 +37,7 @@ func DefaultTuning(pool int) Tuning {
 		Pool:         pool,
 		BlockSize:    min(max(1<<bits.Len(uint(pool/2048)), 32), ident.MaxBlockSize),
 		Cores:        runtime.GOMAXPROCS(0),
+		OffloadRate:  80_000,
 		JournalQuota: space.NoQuota,
 		ResultsQuota: space.NoQuota,
 		NamesMemory:  400 << 20,

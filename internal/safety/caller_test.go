@@ -50,6 +50,7 @@ func batchOf(own, partner ident.Block, offset uint32, message byte) *wire.Spend 
 func prepared(in *Incarnation, lane *Seat, block *Block, m *wire.Spend) *Spend {
 	s := in.Claim(lane, block, ident.Peer{}, m, func(int) Key { return someKey })
 	if s != nil {
+		_ = s.Examine() // there is no derived key
 		s.Admit([]int{0})
 		job, done := Prepare(s)
 		job()
@@ -67,7 +68,11 @@ func receiptOf(s *Spend, other *Incarnation) (r *Receipt) {
 func sharesOf(s *Spend, receipts ...*Receipt) (shares []frost.Share) {
 	var places [ident.MaxParties]*Receipt
 	copy(places[1:], receipts)
-	_ = s.Release(&places, func(int) bool { return true }, func(_ int, signed *Signed) { shares = append(shares, signed.Share) })
+	if job, err := s.Release(&places); err == nil {
+		for _, signed := range job() {
+			shares = append(shares, signed.Share)
+		}
+	}
 	return shares
 }
 
@@ -178,6 +183,28 @@ func TestReleaseTrustsItsCallerWithNothing(t *testing.T) {
 		if commit(s); (len(sharesOf(s.spend, s.receipt)) == 1) != (mistake == "") {
 			t.Errorf("with %q, the wrong number of shares came", mistake)
 		}
+	}
+}
+
+// A share under a wiped nonce would give the key share away.
+func TestErasingABlockLeavesAReleaseUnderWayAlone(t *testing.T) {
+	var shares [2][]Signed
+	for i := range shares {
+		in, partner := incarnate(1, 0), incarnate(2, 0)
+		seats := seatAll(ident.KindLane, 0, in, partner)
+		block, other := in.NewBlock(seats[0], callerBlockSize), partner.NewBlock(seats[1], callerBlockSize)
+		m := batchOf(block.id, other.id, 0, 1)
+		job, err := prepared(in, seats[0], block, m).Release(&[ident.MaxParties]*Receipt{1: receiptOf(prepared(partner, seats[1], other, m), in)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if i == 1 {
+			block.Erase()
+		}
+		shares[i] = job()
+	}
+	if len(shares[0]) != 1 || !slices.Equal(shares[0], shares[1]) {
+		t.Error("the share changed")
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"log/slog"
 
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -45,11 +44,6 @@ type Incarnation struct {
 	mint     mint
 	channels *Channels
 	seats    *Seats
-
-	// Room that spends share.
-	digester curve.Digester
-	text     []byte
-	pairs    []frost.Nonce // wiped between uses
 }
 
 // noCopy has go vet refuse a copy of the struct that holds it.

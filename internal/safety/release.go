@@ -18,8 +18,6 @@ var (
 	ErrOutOfTurn  = errors.New("the spend is not at that stage")
 )
 
-var requestLists = sync.Pool{New: func() any { return new([]frost.Request) }}
-
 // Prepare does the public curve work for the admitted items of some spends of one
 // lane. The job computes, and done, in a later step, hands the spends the result.
 func Prepare(spends ...*Spend) (job func(), done func() error) {
@@ -33,8 +31,9 @@ func Prepare(spends ...*Spend) (job func(), done func() error) {
 		for i, seat := range lane.panel.Seats {
 			signers[i] = uint8(seat.Party)
 		}
-		list, _ := requestLists.Get().(*[]frost.Request)
-		reqs := (*list)[:0]
+		work := borrow()
+		defer scratches.Put(work)
+		reqs := work.requests[:0]
 		for _, s := range spends {
 			for _, i := range s.admitted {
 				signer := s.Signer(i)
@@ -46,8 +45,7 @@ func Prepare(spends ...*Spend) (job func(), done func() error) {
 		}
 		round, err = binding.Prepare(signers, reqs)
 		clear(reqs)
-		*list = reqs
-		requestLists.Put(list)
+		work.requests = reqs
 	}
 	return job, func() error {
 		for i, first := 0, 0; i < len(spends) && err == nil; i++ {
@@ -87,37 +85,39 @@ func (s *Spend) Witnessed(receipts *[ident.MaxParties]*Receipt) error {
 
 // Signed is one share, and the group commitment of its signature in both forms.
 type Signed struct {
-	Share frost.Share
-	R     curve.Encoded
-	Point curve.Eighth
+	Admitted int // its item's place among those given to Admit
+	Share    frost.Share
+	R        curve.Encoded
+	Point    curve.Eighth
 }
 
-// Release is the only function that reaches a nonce. It needs every other member's
-// receipt (rule 8), and works once (rule 9). For the j-th admitted item, if all the
-// members admitted it, it asks may, and at once hands take the share.
-func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt, may func(j int) bool, take func(j int, signed *Signed)) error {
+// Release is the only way to a nonce. It needs every other member's receipt (rule 8).
+// The job that it returns computes the shares of the items that all the members
+// admitted. Each of the two works once (rule 9).
+func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() []Signed, err error) {
 	if s.released || s.round == nil || s.block.nonces == nil || s.lane.dropped {
-		return ErrOutOfTurn
+		return nil, ErrOutOfTurn
 	}
 	if err := s.Witnessed(receipts); err != nil {
-		return err
+		return nil, err
 	}
 	s.released = true
-	// The room is taken for the while, in case may or take releases another spend.
-	in, round, first, signed := s.in, s.round, s.first, new(Signed)
-	pairs := slices.Grow(in.pairs, len(s.inputs))[:len(s.inputs)]
-	in.pairs = nil
-	s.block.nonces.Pairs(pairs, int(s.batch.Offset))
-	for j, item := range s.admitted {
-		refused := slices.ContainsFunc(receipts[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) })
-		if refused || !may(j) {
-			continue
+	// The job has copies, since the block may be erased while it runs.
+	nonces, witnesses, round, first := new(*s.block.nonces), *receipts, s.round, s.first
+	return sync.OnceValue(func() []Signed {
+		work, shares := borrow(), make([]Signed, 0, len(s.admitted))
+		defer scratches.Put(work)
+		work.pairs = slices.Grow(work.pairs[:0], len(s.inputs))[:len(s.inputs)]
+		defer clear(work.pairs)
+		nonces.Pairs(work.pairs, int(s.batch.Offset))
+		nonces.Wipe()
+		for j, item := range s.admitted {
+			if !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
+				signed := Signed{Admitted: j, Share: round.Sign(first+j, uint8(s.in.self.Party), s.inputs[item].key.Secret, &work.pairs[item])}
+				signed.R, signed.Point = round.GroupCommitment(first + j)
+				shares = append(shares, signed)
+			}
 		}
-		signed.Share = round.Sign(first+j, uint8(in.self.Party), s.inputs[item].key.Secret, &pairs[item])
-		signed.R, signed.Point = round.GroupCommitment(first + j)
-		take(j, signed)
-	}
-	clear(pairs)
-	in.pairs = pairs[:0]
-	return nil
+		return shares
+	}), nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -20,16 +21,18 @@ type Key struct {
 }
 
 // Spend is a batch whose serials this member's seat has granted (rule 8). It goes
-// from Claim through Derive, Admit and Prepare to Release.
+// from Claim through Examine, Admit and Prepare to Release.
 type Spend struct {
-	_      noCopy
-	in     *Incarnation
-	lane   *Seat
-	block  *Block
-	batch  wire.Spend
-	inputs []input
-	digest ident.Digest
+	_           noCopy
+	in          *Incarnation
+	lane        *Seat
+	block       *Block
+	batch       wire.Spend
+	coordinator ident.Incarnation
+	inputs      []input
 
+	examined sync.Once
+	digest   ident.Digest  // zero until then
 	children []frost.Child // by item, if any has a path
 	admitted []int         // items, in order; nil before Admit
 	round    *frost.Round  // covers them,
@@ -76,25 +79,52 @@ func (in *Incarnation) Claim(lane *Seat, block *Block, coordinator ident.Peer, m
 	if !in.Burn(lane, block, m) {
 		return nil
 	}
-	s := &Spend{in: in, lane: lane, block: block, batch: *m, inputs: make([]input, len(m.Items))}
+	s := &Spend{in: in, lane: lane, block: block, batch: *m, coordinator: coordinator.Incarnation, inputs: make([]input, len(m.Items))}
 	for i := range s.inputs {
 		s.inputs[i].key = key(i)
 	}
-	for i := range s.inputs {
-		in.digester.Add((*[sha256.Size]byte)(&s.inputs[i].messageHash), s.batch.Items[i].Message)
-	}
-	in.digester.Flush()
-	in.text = s.appendClaim(in.text[:0], coordinator)
-	s.digest = sha256.Sum256(in.text)
 	return s
 }
 
+// scratch is room for a job.
+type scratch struct {
+	digester curve.Digester
+	text     []byte
+	requests []frost.Request
+	pairs    []frost.Nonce // wiped between uses
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func borrow() *scratch {
+	work, _ := scratches.Get().(*scratch)
+	return work
+}
+
+// Examine hashes the messages, works out any derived keys (rule 25), and then makes
+// the claim's digest, once. It suits a job, during which the spend is left alone.
+func (s *Spend) Examine() (err error) {
+	s.examined.Do(func() {
+		work := borrow()
+		defer scratches.Put(work)
+		for i := range s.inputs {
+			work.digester.Add((*[sha256.Size]byte)(&s.inputs[i].messageHash), s.batch.Items[i].Message)
+		}
+		work.digester.Flush()
+		if err = s.derive(); err == nil {
+			work.text = s.appendClaim(work.text[:0])
+			s.digest = sha256.Sum256(work.text)
+		}
+	})
+	return err
+}
+
 // appendClaim covers every input of every share. The lane's ID covers the signers.
-func (s *Spend) appendClaim(text []byte, coordinator ident.Peer) []byte {
+func (s *Spend) appendClaim(text []byte) []byte {
 	m := &s.batch
 	text = append(append(text, "oncesig spend v2"...), s.in.cluster.ID[:]...)
 	text = append(append(text, byte(s.in.binding)), s.lane.id[:]...)
-	text = append(text, coordinator.Incarnation[:]...)
+	text = append(text, s.coordinator[:]...)
 	for _, block := range m.Blocks {
 		text = block.Append(text)
 	}
@@ -138,9 +168,7 @@ func (s *Spend) Digest() ident.Digest { return s.digest }
 // MessageHash is the SHA-256 of an item's message.
 func (s *Spend) MessageHash(item int) ident.Digest { return s.inputs[item].messageHash }
 
-// Derive returns the job that works out the batch's derived keys (rule 25), or nil
-// if it has none. Until that has run, no such item can be admitted.
-func (s *Spend) Derive() (job func() error) {
+func (s *Spend) derive() error {
 	var from []frost.Lineage
 	var items []int
 	for i := range s.inputs {
@@ -151,22 +179,16 @@ func (s *Spend) Derive() (job func() error) {
 	if from == nil {
 		return nil
 	}
-	return func() error {
-		children, err := frost.Derive(from)
-		if err != nil {
-			return err
-		}
-		byItem := make([]frost.Child, len(s.inputs))
-		for j, i := range items {
-			byItem[i] = children[j]
-		}
-		s.children = byItem
-		return nil
+	children, err := frost.Derive(from)
+	s.children = make([]frost.Child, len(s.inputs))
+	for j := range children {
+		s.children[items[j]] = children[j]
 	}
+	return err
 }
 
 // Signer is the key that an item's signature verifies under. It is zero for a
-// child that has not been derived.
+// child whose parent is unknown.
 func (s *Spend) Signer(item int) frost.Child {
 	switch it := &s.batch.Items[item]; {
 	case it.Path == "":
@@ -178,10 +200,10 @@ func (s *Spend) Signer(item int) frost.Child {
 }
 
 // Admit says, once, which items this member is willing to sign (rules 11 and 16).
-// It reports false, and admits none, if it lacks the key for one.
+// It reports false, and admits none, before Examine or if it lacks the key for one.
 func (s *Spend) Admit(items []int) bool {
 	keyless := func(i int) bool { return s.inputs[i].key.Secret == nil || s.Signer(i).Key == curve.Encoded{} }
-	if s.admitted != nil || slices.ContainsFunc(items, keyless) {
+	if s.admitted != nil || s.digest == (ident.Digest{}) || slices.ContainsFunc(items, keyless) {
 		return false
 	}
 	s.admitted = append(make([]int, 0, len(items)), items...)

@@ -2,23 +2,46 @@ package lane
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
+// stopwatch times the steps that follow jobs, and leaves out the coding of shares.
+type stopwatch struct {
+	host.Host
+	steps *time.Duration
+}
+
+func (s stopwatch) Work(class host.Class, job, done func()) {
+	s.Host.Work(class, job, func() {
+		begun := time.Now()
+		done()
+		*s.steps += time.Since(begun)
+	})
+}
+
+func (s stopwatch) Send(to ident.Peer, m wire.Message) {
+	if m.Type() != wire.TypeShares {
+		s.Host.Send(to, m)
+	}
+}
+
 // BenchmarkSpend takes batches through one member, from the spend to the stored
 // result. Steps hold the party's mutex, so their time bounds its rate.
 func BenchmarkSpend(b *testing.B) {
-	for _, size := range []int{32, 256} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			m := newMember(b)
-			m.lane.pending.blockSize = size
-			var steps time.Duration
+	const size = 256
+	for name, offloadRate := range map[string]float64{"inline": math.Inf(1), "offloaded": 0} {
+		b.Run(name, func(b *testing.B) {
+			m, steps := newMember(b), time.Duration(0)
+			m.lane.pending.blockSize, m.OffloadRate = size, offloadRate
+			m.Host = stopwatch{m.h, &steps}
 			step := func(f func()) {
 				begun := time.Now()
 				f()

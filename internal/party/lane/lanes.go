@@ -41,6 +41,8 @@ type Config struct {
 	Authorizer  Authorizer
 	// BlockSize is the least size of a block in this party's lanes.
 	BlockSize int
+	// OffloadRate is the load, in pairs a second, from which hashing and shares are jobs too.
+	OffloadRate float64
 }
 
 // Totals count work since the start.

@@ -83,7 +83,7 @@ func (ls *Lanes) Receipt(from ident.Peer, m *wire.Receipt, verified *safety.Rece
 		return
 	}
 	// A synced receipt replaces an unsynced one, so a length counts only for the claim that it came with.
-	if s := ls.spendOf(l, m.Ticket); s.receipts[i] == nil || s.lengths[i] == 0 && m.JournalLength != 0 {
+	if s := ls.spendOf(l, m.Ticket); !s.signing && (s.receipts[i] == nil || s.lengths[i] == 0 && m.JournalLength != 0) {
 		s.receipts[i], s.lengths[i] = verified, m.JournalLength
 		ls.release(s)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/safety/unprotected"
@@ -13,7 +12,7 @@ import (
 
 // release sends a spend's shares, if all that they wait for has happened.
 func (ls *Lanes) release(s *spend) {
-	if s.over || !s.receipted || !s.prepared {
+	if s.over || s.signing || !s.receipted || !s.prepared {
 		return
 	}
 	switch err := s.claim.Witnessed(&s.receipts); {
@@ -28,8 +27,25 @@ func (ls *Lanes) release(s *spend) {
 	}
 }
 
-// sign has each name's seat admit it once more, and keep its share (rule 11).
+// sign computes the shares, of which none has yet been released.
 func (ls *Lanes) sign(s *spend) {
+	job, err := s.claim.Release(&s.receipts)
+	if err != nil {
+		ls.abort(s, wire.FaultNonces)
+		return
+	}
+	var shares []safety.Signed
+	s.signing = true
+	ls.compute(ls.crowded(), func() { shares = job() }, func() {
+		if !s.over {
+			ls.send(s, shares)
+		}
+		clear(shares)
+	})
+}
+
+// send releases each share whose name the seat still admits, and keeps it in the same step (rule 11).
+func (ls *Lanes) send(s *spend, shares []safety.Signed) {
 	l := s.lane
 	reply := &wire.Shares{
 		Ticket: s.ticket, Block: s.block.nonces.ID(), Offset: s.batch.Offset,
@@ -39,12 +55,13 @@ func (ls *Lanes) sign(s *spend) {
 		reply.Points = make([]wire.Points, 0, len(s.admitted))
 	}
 	half := ls.expectSums(s)
-	var admission requests.Admission
-	err := s.claim.Release(&s.receipts, func(j int) (ok bool) {
-		admission, s.verdicts[s.admitted[j].index], ok = ls.Book.Admit(&s.admitted[j].bid, l.seat)
-		return ok
-	}, func(j int, signed *safety.Signed) {
-		a := &s.admitted[j]
+	for i := range shares {
+		signed, a := &shares[i], &s.admitted[shares[i].Admitted]
+		admission, verdict, ok := ls.Book.Admit(&a.bid, l.seat)
+		if !ok {
+			s.verdicts[a.index] = verdict
+			continue
+		}
 		attempt := wire.Attempt{Ballot: a.bid.Ballot, Number: a.bid.Attempt, Members: l.parties, R: signed.R}
 		admission.Keep(wire.Kept{Attempt: attempt, Share: signed.Share}, s.batch.Items[a.index].Message)
 		s.verdicts[a.index], reply.Shares = wire.Released, append(reply.Shares, signed.Share)
@@ -52,10 +69,6 @@ func (ls *Lanes) sign(s *spend) {
 		if l.self == 0 {
 			reply.Points = append(reply.Points, wire.Points{R: signed.Point, Key: s.keys[a.index].Point})
 		}
-	})
-	if err != nil {
-		ls.abort(s, wire.FaultNonces)
-		return
 	}
 	ls.Host.Send(s.coordinator, reply)
 	ls.Journal.Released(s.claim.Digest(), half.released, slices.Clone(s.lengths[:len(l.panel.Seats)])...)

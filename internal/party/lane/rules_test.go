@@ -193,6 +193,7 @@ func (m *member) vouch(r *wire.Receipt, parties ...ident.Party) {
 func (m *member) vouchAs(p ident.Party, seed *seal.Key, r wire.Receipt) {
 	from, verified := m.receiptFrom(p, seed, &r)
 	m.Receipt(from, &r, verified)
+	m.h.Run()
 }
 
 func (m *member) receiptFrom(p ident.Party, seed *seal.Key, r *wire.Receipt) (ident.Peer, *safety.Receipt) {
@@ -256,6 +257,7 @@ func TestWaitingIsNoReceipt(t *testing.T) {
 	m.vouch(receipt, 2, 3)
 	m.h.Advance(time.Hour)
 	m.Tick()
+	m.h.Run()
 	m.wantShares(0, "after an hour")
 }
 
@@ -367,22 +369,38 @@ func TestAShareNeedsEveryMembersAdmission(t *testing.T) {
 	}
 }
 
+func (m *member) seize(it *wire.Item) wire.Finding {
+	p := &m.Book.Prints(m, 1, func(int) (*wire.Subject, *ident.Digest) {
+		return &it.Subject, new(ident.Digest(sha256.Sum256(it.Message)))
+	})[0]
+	return m.Book.Seize(&requests.Bid{Stamp: m.stamp, Name: p.Name(), Digest: p.Digest, Ballot: ident.Ballot{Round: 1}})
+}
+
 func TestATakeoverOvertakesASpend(t *testing.T) {
 	m := newMember(t)
 	s := m.batch(1)
 	receipt := m.spend(s)
-	seize := func(it *wire.Item) wire.Finding {
-		p := &m.Book.Prints(m, 1, func(int) (*wire.Subject, *ident.Digest) {
-			return &it.Subject, new(ident.Digest(sha256.Sum256(it.Message)))
-		})[0]
-		return m.Book.Seize(&requests.Bid{Stamp: m.stamp, Name: p.Name(), Digest: p.Digest, Ballot: ident.Ballot{Round: 1}})
-	}
-	seize(&s.Items[1])
+	m.seize(&s.Items[1])
 	m.vouch(receipt, 2, 3, 4)
 	m.wantShares(1, "with one name seized meanwhile")
-	if seize(&s.Items[0]).Kept.Share != sent[*wire.Shares](m)[0].Shares[0] {
+	if m.seize(&s.Items[0]).Kept.Share != sent[*wire.Shares](m)[0].Shares[0] {
 		t.Error("the share that was released is not kept")
 	}
+}
+
+func TestATakeoverOvertakesSharesThatAreBeingComputed(t *testing.T) {
+	m := newMember(t)
+	s := m.batch(1)
+	receipt := m.spend(s)
+	m.vouch(receipt, 2, 3)
+	last, verified := m.receiptFrom(4, seedOf(4), receipt)
+	m.Receipt(last, receipt, verified)
+	m.wantShares(0, "before the job has run")
+	if kept := m.seize(&s.Items[1]).Kept; kept.Members != 0 {
+		t.Errorf("the takeover found %+v", kept)
+	}
+	m.h.Run()
+	m.wantShares(1, "with one name seized meanwhile")
 }
 
 func TestLeasingAndDroppingCannotDrainThePool(t *testing.T) {

@@ -13,9 +13,11 @@ import (
 	"keelway.example/oncesig/internal/safety"
 )
 
-// A spend passes through these stages, each a step:
+// A spend passes through these stages:
 //
-//	Spend    claim the nonces, derive any children, vet and admit each request
+//	Spend    claim the nonces
+//	examine  hash the requests, and derive any children
+//	vet      check and admit each request
 //	gather   wait a moment for other coordinators' batches
 //	record   append the claim to the journal, and send receipts   (in parallel)
 //	prepare  group commitments and challenges are known           (in parallel)
@@ -54,6 +56,7 @@ type spend struct {
 	recordedAt  time.Duration
 	receipted   bool // this party has sent its receipts, synced or not
 	prepared    bool
+	signing     bool
 }
 
 // admitted is a request that this party's seat admitted.
@@ -73,19 +76,45 @@ func (ls *Lanes) Spend(from ident.Peer, m *wire.Spend) {
 		ls.Host.Send(from, &wire.Shares{Ticket: m.Ticket, Fault: fault})
 		return
 	}
-	derive := s.claim.Derive()
-	if derive == nil {
-		ls.gather(ls.vet(s))
+	ls.examine(s)
+}
+
+// compute runs a job and then done: at once, or with offload on another core.
+func (ls *Lanes) compute(offload bool, job, done func()) {
+	if offload {
+		ls.Host.Work(host.Sign, job, done)
 		return
 	}
-	// The policy must see derived keys before a name is touched.
+	job()
+	done()
+}
+
+// crowded reports whether steps, which take turns, should leave what they can to jobs.
+func (ls *Lanes) crowded() bool { return ls.Rate() >= ls.OffloadRate }
+
+// examine does all the work on a batch that needs nothing of the party's state.
+func (ls *Lanes) examine(s *spend) {
+	m, claim, a := s.batch, s.claim, ls.accountOf(s.coordinator)
+	entry := &journal.Entry{
+		Coordinator: s.coordinator, Lane: s.lane.ID(), Signers: s.lane.parties, Blocks: m.Blocks,
+		Nonces: ident.Span{Block: m.Blocks[s.lane.self], Offset: m.Offset, Count: uint32(len(m.Items))},
+	}
+	var prints []requests.Print
 	var err error
-	ls.Host.Work(host.Sign, func() { err = derive() }, func() {
-		if err != nil {
+	a.preparing += len(m.Items)
+	ls.compute(ls.crowded() || slices.ContainsFunc(m.Items, func(it wire.Item) bool { return it.Path != "" }), func() {
+		err = claim.Examine()
+		entry.Claim, entry.Items, prints = claim.Digest(), make([]journal.Item, len(m.Items)), make([]requests.Print, len(m.Items))
+		for i := range m.Items {
+			entry.Items[i].Subject, entry.Items[i].MessageHash = m.Items[i].Subject, claim.MessageHash(i)
+		}
+		ls.Book.Print(ls.Authorizer, prints, func(i int) (*wire.Subject, ident.Digest) { return &m.Items[i].Subject, claim.MessageHash(i) })
+	}, func() {
+		if a.preparing -= len(m.Items); err != nil {
 			ls.abort(s, wire.FaultInvalid)
 		}
 		if !s.over {
-			ls.gather(ls.vet(s))
+			ls.gather(ls.vet(s, entry, prints))
 		}
 	})
 }
@@ -171,16 +200,9 @@ func (ls *Lanes) spendOf(l *Lane, ticket wire.Ticket) *spend {
 }
 
 // vet judges each request, and has the stamp's seat admit it.
-func (ls *Lanes) vet(s *spend) vetted {
+func (ls *Lanes) vet(s *spend, entry *journal.Entry, prints []requests.Print) vetted {
 	m, l, n := s.batch, s.lane, len(s.batch.Items)
-	entry := &journal.Entry{
-		Coordinator: s.coordinator, Lane: l.ID(), Signers: l.parties, Claim: s.claim.Digest(), Items: make([]journal.Item, n),
-		Nonces: ident.Span{Block: m.Blocks[l.self], Offset: m.Offset, Count: uint32(n)}, Blocks: m.Blocks,
-	}
-	for i := range m.Items {
-		entry.Items[i].Subject, entry.Items[i].MessageHash = m.Items[i].Subject, s.claim.MessageHash(i)
-	}
-	prints := ls.Book.Prints(ls.Authorizer, n, func(i int) (*wire.Subject, *ident.Digest) { return &m.Items[i].Subject, &entry.Items[i].MessageHash })
+	ls.Book.Expect(prints, func(i int) ident.PanelID { return m.Items[i].Stamp })
 	s.verdicts, s.admitted = make([]wire.Verdict, n), make([]admitted, 0, n)
 	items, novel := make([]int, 0, n), 0
 	for i := range m.Items {

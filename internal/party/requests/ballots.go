@@ -17,6 +17,8 @@ type Bid struct {
 	Digest  ident.Digest // covers the key and the message
 	Ballot  ident.Ballot
 	Attempt uint32
+
+	admittedAs *entry // which spares the second Admit a look-up
 }
 
 // Admission is a seat's leave to release one share, valid only within the step
@@ -34,7 +36,10 @@ func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
 	if s == nil {
 		return nil, nil, wire.Closed
 	}
-	e := s.pending[bid.Name]
+	e := bid.admittedAs
+	if e == nil || e.removed {
+		e = s.pending[bid.Name]
+	}
 	switch {
 	case s.hasResult(bid.Name, e):
 		return s, nil, wire.Settled
@@ -64,7 +69,7 @@ func (b *Book) Admit(bid *Bid, lane *safety.Seat) (a Admission, verdict wire.Ver
 	case !s.seats(lane):
 		return a, wire.Withheld, false
 	}
-	a, e.admitted = Admission{First: !e.admitted, entry: e}, true
+	a, e.admitted, bid.admittedAs = Admission{First: !e.admitted, entry: e}, true, e
 	return a, wire.Withheld, true
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/results"
@@ -38,8 +37,6 @@ type Book struct {
 	seen   map[uint64]bool // within one call of Record
 	rivals map[uint16]int  // results being checked, by the coordinator that published them
 
-	digester  curve.Digester
-	text      []byte
 	prints    []Print
 	published []Published
 }
@@ -66,6 +63,7 @@ type entry struct {
 	message  []byte // once a share was released, so that the result can be looked up
 	// wary is set once a result has proved invalid. The next is verified first, and sets settled.
 	wary, settled bool
+	removed       bool // from its stamp
 }
 
 // NewBook returns an empty book. The key must outlive restarts: it keys the

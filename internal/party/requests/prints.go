@@ -2,13 +2,15 @@ package requests
 
 import (
 	"crypto/sha256"
+	"sync"
 
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Stater words requests as their clients do.
+// Stater words requests as their clients do. It is called in jobs too.
 type Stater interface {
 	// Statement appends the text whose SHA-256 a client approves when it asks for a signature.
 	Statement(dst []byte, s *wire.Subject, messageHash ident.Digest) []byte
@@ -24,31 +26,46 @@ type Print struct {
 // can make two collide.
 func (p *Print) Name() results.Name { return results.Name(p.name[:]) }
 
-// Prints hashes n requests together, and fetches what their stamps know of them
-// into the cache. The result is valid until the next call.
+// printer is room for hashing requests.
+type printer struct {
+	digester curve.Digester
+	text     []byte
+}
+
+var printers = sync.Pool{New: func() any { return new(printer) }}
+
+// Print fills in the prints of some requests, hashing them together. It suits a job.
+func (b *Book) Print(w Stater, prints []Print, request func(int) (s *wire.Subject, messageHash ident.Digest)) {
+	p, _ := printers.Get().(*printer)
+	defer printers.Put(p)
+	for i := range prints {
+		s, messageHash := request(i)
+		p.text = w.Statement(p.text[:0], s, messageHash)
+		p.digester.Add((*[sha256.Size]byte)(&prints[i].Digest), p.text)
+	}
+	// Inputs of like length share a pass best.
+	p.digester.Flush()
+	for i := range prints {
+		s, _ := request(i)
+		p.text = append(append(p.text[:0], b.key[:]...), s.Name...)
+		p.digester.Add(&prints[i].name, p.text)
+	}
+	p.digester.Flush()
+}
+
+// Prints is Print and Expect. The result is valid until the next call.
 func (b *Book) Prints(w Stater, n int, request func(int) (s *wire.Subject, messageHash *ident.Digest)) []Print {
 	if len(b.prints) < n {
 		b.prints = make([]Print, n)
 	}
 	prints := b.prints[:n]
-	for i := range prints {
-		s, messageHash := request(i)
-		b.text = w.Statement(b.text[:0], s, *messageHash)
-		b.digester.Add((*[sha256.Size]byte)(&prints[i].Digest), b.text)
-	}
-	// Inputs of like length share a pass best.
-	b.digester.Flush()
-	for i := range prints {
-		s, _ := request(i)
-		b.text = append(append(b.text[:0], b.key[:]...), s.Name...)
-		b.digester.Add(&prints[i].name, b.text)
-	}
-	b.digester.Flush()
-	b.expect(prints, func(i int) ident.PanelID { s, _ := request(i); return s.Stamp })
+	b.Print(w, prints, func(i int) (*wire.Subject, ident.Digest) { s, hash := request(i); return s, *hash })
+	b.Expect(prints, func(i int) ident.PanelID { s, _ := request(i); return s.Stamp })
 	return prints
 }
 
-func (b *Book) expect(prints []Print, stampOf func(int) ident.PanelID) {
+// Expect fetches what their stamps know of some requests into the cache.
+func (b *Book) Expect(prints []Print, stampOf func(int) ident.PanelID) {
 	for start, end := 0, 0; start < len(prints); start = end {
 		id := stampOf(start)
 		for end < len(prints) && stampOf(end) == id {

@@ -83,6 +83,7 @@ func (b *Book) Record(sender uint16, published []Published) {
 				record.Result.HasMessage, record.Result.Message = e.kept.Members != 0, e.message
 				e.payer.unsettled -= entryBytes + int64(len(e.message))
 				delete(s.pending, p.Name)
+				e.removed = true
 			}
 			if b.seen[id] = true; s.unstored == nil {
 				touched, s.unstored = append(touched, s), make([]results.Record, 0, min(len(published)-i, 320))
