@@ -28,7 +28,7 @@ type stocking struct {
 }
 
 func newStocking(now time.Duration, t *Tuning, plan plan) stocking {
-	return stocking{plan: plan, pacer: refill.Pacer{Cores: t.Cores}, startedAt: now}
+	return stocking{plan: plan, pacer: refill.Pacer{Cores: t.Cores, Target: plan.lanePairs}, startedAt: now}
 }
 
 // pump starts whatever refill work is needed and has room.

@@ -86,6 +86,8 @@ func (o Order) Due() bool { return !o.spare }
 // Pacer orders refill work.
 type Pacer struct {
 	Cores int
+	// Target is the number of pairs that a lane should hold.
+	Target int
 
 	due, spare int // jobs under way
 	restUntil  time.Duration
@@ -93,10 +95,16 @@ type Pacer struct {
 
 // Next returns work to start now, if there is any. Once it has ended, the caller calls Done.
 func (p *Pacer) Next(now time.Duration, s *State) (Order, bool) {
-	// Traffic is served by generating, and so never waits for the disk.
-	if i := driest(s.Lanes); i >= 0 && p.due < max(1, p.Cores/2) && s.Lanes[i].lasts()*float64(p.due) < hurry.Seconds() {
-		p.due++
-		return Order{Work: Generate, Lane: i, Urgent: true}, true
+	if i := driest(s.Lanes); i >= 0 {
+		lane := &s.Lanes[i]
+		// Steady load is served by generating, and a burst that outruns that by the reserve.
+		if lane.Drawable && s.Chunk > 0 && lane.Short >= max(s.Chunk, p.Target/2) {
+			return Order{Work: Draw, Lane: i, Urgent: true}, true
+		}
+		if p.due < max(1, p.Cores/2) && lane.lasts()*float64(p.due) < hurry.Seconds() {
+			p.due++
+			return Order{Work: Generate, Lane: i, Urgent: true}, true
+		}
 	}
 	if s.Serving && (p.spare > 0 || now < p.restUntil) || p.spare >= max(1, p.Cores/4) {
 		return Order{}, false

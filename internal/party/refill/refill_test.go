@@ -30,12 +30,13 @@ func TestWhatIsServedFirst(t *testing.T) {
 		"bare lanes in the common order":     {State{Lanes: []Lane{{Hand: -target, Short: target}, bare, bare}}, Generate, 1, true},
 		"the emptiest idle lane":             {State{Lanes: []Lane{idle, empty, idle}, ReserveShort: true}, Generate, 1, false},
 		"the reserve last":                   {State{Lanes: []Lane{full}, ReserveShort: true}, MakeReserve, -1, false},
-		"traffic does not draw":              {State{Lanes: []Lane{drained}, Chunk: chunk}, Generate, 0, true},
+		"steady load does not draw":          {State{Lanes: []Lane{loaded}, Chunk: block}, Generate, 0, true},
+		"a burst draws":                      {State{Lanes: []Lane{drained}, Chunk: chunk}, Draw, 0, true},
 		"a new lane draws":                   {State{Lanes: []Lane{empty}, Chunk: chunk}, Draw, 0, false},
 		"a lane that keeps failing does not": {State{Lanes: []Lane{bare}, Chunk: chunk}, Generate, 0, true},
 		"less than a chunk short does not":   {State{Lanes: []Lane{{Short: chunk - 1, Drawable: true}}, Chunk: chunk}, Generate, 0, false},
 	} {
-		p := Pacer{Cores: 4}
+		p := Pacer{Cores: 4, Target: target}
 		if o, _ := p.Next(0, &c.State); o.Work != c.work || o.Lane != c.lane || o.Urgent != c.urgent {
 			t.Errorf("%s: got %+v", name, o)
 		}
@@ -51,7 +52,7 @@ func model(cores int, rate float64, cost time.Duration, stock int, serving bool)
 		Order
 		ends time.Duration
 	}
-	p, s := Pacer{Cores: cores}, State{Lanes: make([]Lane, 20), ReserveShort: true, Serving: serving}
+	p, s := Pacer{Cores: cores, Target: target}, State{Lanes: make([]Lane, 20), ReserveShort: true, Serving: serving}
 	for i := range s.Lanes {
 		s.Lanes[i] = Lane{Hand: stock, Short: target - stock}
 	}

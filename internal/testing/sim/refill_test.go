@@ -157,3 +157,16 @@ func TestACellSignsSoonAfterAllSevenStart(t *testing.T) {
 		tl.demand(t, "from half a second after a cold start", 1)
 	})
 }
+
+// A party can make 25,000 pairs a second here. The reserve has to find the rest.
+func TestTheReserveCarriesABurstThatOutrunsTheCores(t *testing.T) {
+	underLoad(t, func(w *world) {
+		tl := w.atScale(4, false)
+		for _, m := range w.machines[1:8] {
+			m.cost[host.Refill], m.cost[host.Background] = 10*blockTime, 10*blockTime
+		}
+		w.killAll(7)
+		tl.carry(150000, 12*time.Second)
+		tl.demand(t, "with slow arithmetic", 0)
+	})
+}
