@@ -41,8 +41,8 @@ the few places where we wrote our own rather than take a library.
 ## What was built
 
 A stamp's records go to logs (parts) of sealed pages. A part gets a hash index on disk when it is finished: when the
-stamp closes, at 128 MiB, or at an age that starts at ten seconds and doubles. Open stamps map each name to its page in
-memory. Quota and retention delete whole parts.
+stamp closes, at 128 MiB, or after 30 s. Open stamps map each name to its page in
+memory. Quota and retention delete whole files.
 
 **One log for all stamps** was considered and not built. It makes fewer write calls when many stamps are active at
 once, but a stamp's names would lie in any of the segments written during its ten minutes, so a miss would cost dozens of
@@ -76,8 +76,59 @@ fifth at a time, and keeps its runs in key order so that growing is one pass.
 (`BenchmarkFirstGetAfterCrash`, on a disk in memory). A damaged index is rebuilt the same way, so only damage to a log
 loses anything, and then only that page.
 
+## Version 2: signatures apart from their details
+
+At the peak the first version kept signatures for six to ten minutes, not a day. Its quota was a fixed 4 GiB, a message
+lay in the same page as its signature, and it deleted the oldest part even while that part's stamp was open. A signer
+stored 412 bytes of results and 125 of journal for each signature; with the message left out, 286.
+
+| Option | Bytes that must last | Why not, or why |
+|---|---|---|
+| Rewrite old logs without their messages | 161 | Every record is written twice, when the disk is fullest. Not built. |
+| A result points into the journal for key and hash | about 90 | Three of seven parties have no journal record, and the journal could not go after an export. Not built. |
+| Keep the key with the signature | about 128 | With the journal that is over 220 for a UUID name. Not built. |
+| **A row of name, request fingerprint and signature; the rest in files beside it** | **95** | Dropping is deleting a file. |
+
+The row needs no key because a retry brings its own: the party compares 12 bytes of the statement's digest, and the
+coordinator verifies the signature. A lookup cannot be verified without the message, so it gets `message_dropped`. The
+two stores no longer repeat each other for long: the journal alone keeps key and hash, the store alone the signature.
+Measured on `example-peak` for 20 s: 85 bytes of log, 10 of index (computed; the stamps were still open) and 85 of
+journal, so 180. A UUID name makes it about 206.
+
+Messages over 2 KiB have a third file, and whichever kind of details is larger loses its oldest. An account for each
+client would be fairer among small messages, but needs a file for each client and stamp. A client that floods with small
+ones can still shorten others' lookups, though never their signatures' life by more than its own signatures take.
+
+Strictly "details first" would leave a full store with none, even of the last second, and a disputed result needs its
+details. So they keep a sixteenth.
+
+**Sizing.** A fixed share of the volume fails when several parties use it, and "all that is free" starves whoever starts
+last. Each party instead takes nine tenths of what it has plus what is free, as switches share packet buffers (Choudhury
+and Hahne's dynamic threshold). N parties settle on 9/(9N+1) each, with no configuration. Taken alone, that rule lets a
+runaway log file delete every record, so below 1 GiB a party stands aside instead.
+
+**Age** was read from file times at start, so one boot with a wrong clock deleted everything. Capping the step, or using
+differences between file times, fails when the clock jumps between two parts. The store now counts its own running time,
+in the names of its files. Time spent down does not count.
+
+**Memory.** A closed stamp costs 356 bytes, so a day of seven coordinators' stamps is 11 MB. Its index stays on disk.
+
+**CPU** hardly moved. `BenchmarkStore` on tmpfs, on a busy machine, user and system time for a record with the
+generator, three runs each:
+
+| Records in a put | Version 1 | Version 2 |
+|---|---|---|
+| 32 | 1.04 to 1.08 us | 0.98 to 1.17 us |
+| 1,000 | 1.15 to 1.24 us | 1.08 to 1.18 us |
+
+Those runs had the same heap limit. With the default collector version 2 measured 0 to 45% more, partly because the old
+benchmark closed no table and so collected seldom, and partly because a record in memory grew from 176 bytes to 232. The
+first draft took 1.4 to 2.2 us against 1.15 to 1.27: every retry read a 10 KB page of details that it did not need.
+
 ## Wrong guesses and misses
 
+- A party that stops for want of room was expected to stop growing. It still sits in stamps and is sent what others
+  sign, so it now leaves those results to their signers.
 - The aim was 0.6 us a record, and it is missed: about 0.85 on ext4 once the generator is taken off. In a profile on
   tmpfs, HMAC-SHA256 took 24% (it runs at 1.4 GB/s here, not the 2 that was assumed), system calls 19%, the name table
   10% and AES 8%. Going much lower needs a faster MAC, or fewer bytes: half of them are messages.

@@ -54,6 +54,24 @@ merely older than party 2's. Ordering the two by a later claim that both have fa
 claims in different orders. So a release records the journal length in each signer's receipt, which is the claim's exact
 place in that signer's journal. Another claim in that place is a finding. An export that stops short of it is unproven.
 
+An unsynced receipt has no length, and binds its party to nothing. Since a signer may then lack the record altogether,
+each record names every signer's block, and the verifier stands in a co-signer's record for a missing one. Reuse found
+that way is only unproven: one lying journal could otherwise accuse anybody.
+
+## Ordering exports without a clock
+
+The verifier called an export a rollback if it was shorter and, by the clock, later. One export made with the clock an hour
+fast then accused an honest party, and `--dir` took that file for the newest ever after.
+
+| Option | Result |
+|---|---|
+| Believe only `--after` | Two whole exports, before and after all seven are restored, no longer give a finding. |
+| Each export names the last one, from a file on the disk | A crash between the export and that file looks like a fork. |
+| **Each export first takes a number from the disk** | A restored disk repeats a number, and an honest one never does. |
+
+The count was first kept in `journal/`. A test that restores a disk from before its first claim showed that the directory
+may not exist, and an exporter run as root must not make it.
+
 ## Exports
 
 The exporter is a separate process that reads the files. A feed from the running party would need a queue, and a stalled
@@ -64,3 +82,13 @@ Exports are JSON Lines with one self-contained line for each request, because au
 437 bytes a share against the journal's 134. `BenchmarkAudit` exports 100,000 shares in 0.77 s on one core, and verifies
 100,000 signatures from four parties' exports in 0.96 s, reading the files in parallel. The verifier keeps two 16-byte
 fingerprints for each request, once for all its signers, and goes back to the file for the text of a finding.
+
+Seven such exports came to about 1,700 bytes a signature. Compressing the lines was not tried, because it cannot reach 300:
+key and message hash are 64 random bytes a share, 256 a signature, and gzip's window seldom holds a key twice. So `--compress`
+packs the groups first. A key, stamp or lane is spelled once and numbered after that, and the chain's hashes, which the verifier
+recomputes anyway, are left out. gzip then takes what repeats in names. On `example-peak` that is 166 bytes a signature, and
+259 with UUID names. Exporting 600,000 shares took 1.7 s, and verifying all seven 1.4 s.
+
+The same numbering within a group shrank the journal from 125 bytes a share to 85. Numbering keys across a whole segment
+would save some 25 more, but one damaged page would then cost the rest of its file. Lines stay the default, for the scripts
+that read them.

@@ -54,7 +54,7 @@ func BenchmarkStore(b *testing.B) {
 				table.Put(recs)
 				h.Advance(time.Duration(size) * time.Second / 30_000)
 				for range (i+size)/50 - i/50 {
-					store.Get([]results.Query{{Stamp: stamp(i / 60_000), Name: recs[rand.IntN(size)].Name}}, func(got []*results.Record) {
+					store.Get([]results.Query{{Stamp: stamp(i / 60_000), Name: recs[rand.IntN(size)].Name, Bare: true}}, func(got []*results.Record) {
 						if got[0] == nil {
 							b.Fatal("lost a result")
 						}

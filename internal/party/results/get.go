@@ -18,6 +18,8 @@ const maxProbes = 1 << 17
 type Query struct {
 	Stamp ident.PanelID
 	Name  Name
+	// Bare says that the signature will do, which spares reading the details.
+	Bare bool
 }
 
 // get is a call of Get in progress.
@@ -33,6 +35,7 @@ type probe struct {
 	get   *get
 	query int
 	name  Name
+	bare  bool
 	part  *part
 
 	// Where to look: in index or entries if there are any, else at offset.
@@ -69,7 +72,7 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 			}
 		}
 		for _, p := range s.candidates(q.Stamp, t, ordinal, known) {
-			pr := &probe{get: g, query: i, name: q.Name, part: p}
+			pr := &probe{get: g, query: i, name: q.Name, bare: q.Bare, part: p}
 			g.probes++
 			s.probes++
 			if known && pr.aimAt(ordinal) || s.aimAtIndex(pr) {
@@ -187,14 +190,15 @@ func (s *Store) search(r *pages.Reader, pr *probe) {
 	}
 	slices.Sort(offsets)
 	for _, offset := range slices.Backward(offsets) {
-		if pr.result = s.fetch(r, pr.part.partID, pr.size, offset, pr.name); pr.result != nil {
+		if pr.result = s.fetch(r, pr, offset); pr.result != nil {
 			return
 		}
 	}
 }
 
 // fetch reads a record from one page of a log, with whatever is left of its details.
-func (s *Store) fetch(r *pages.Reader, id partID, size int64, offset uint32, name Name) *Record {
+func (s *Store) fetch(r *pages.Reader, pr *probe, offset uint32) *Record {
+	id, size, name := pr.part.partID, pr.size, pr.name
 	page, err := r.Read(s.disk, id.file(s.box, logKind), size, int64(offset), maxPageBytes)
 	if err != nil {
 		return nil
@@ -203,8 +207,8 @@ func (s *Store) fetch(r *pages.Reader, id partID, size int64, offset uint32, nam
 		return findV1(page, name)
 	}
 	record, position := findRow(page, name)
-	if record == nil {
-		return nil
+	if record == nil || pr.bare {
+		return record
 	}
 	read := func(k kind, at extent) ([]byte, error) {
 		return r.Read(s.disk, id.file(s.box, k), int64(at.offset)+int64(at.length), int64(at.offset), int(at.length))

@@ -1,0 +1,168 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+func startWithQuotas(t *testing.T, journal, results config.Size) *cluster {
+	return start(t, testcluster.Options{Plan: dev.Plan{Party: func(_ *dev.Node, cfg *config.Party) {
+		cfg.JournalQuota, cfg.ResultsQuota = journal, results
+	}}})
+}
+
+// signOne signs under a new ID, and tries again for as long as it is told to.
+func (c *cluster) signOne(message []byte) (id client.RequestID, signature []byte) {
+	c.t.Helper()
+	c.Await(func() (err error) {
+		id = c.newID(c.api)
+		signature, err = c.api.Sign(c.t.Context(), id, c.Keys[0].ID, message)
+		return err
+	})
+	return id, signature
+}
+
+func TestLargeMessagesCostNoSignature(t *testing.T) {
+	c := startWithQuotas(t, 0, 2<<20)
+	small, large := c.signs(c.Keys[0]), make([]byte, ident.MaxMessage)
+	id, signature := c.signOne(large)
+	// Whichever four signed it, each then signs more than its quota holds.
+	for _, paused := range [][]*dev.Node{c.Parties[:3], c.Parties[4:]} {
+		c.Signal(syscall.SIGSTOP, paused...)
+		for range 50 {
+			c.signOne(large)
+		}
+		c.Signal(syscall.SIGCONT, paused...)
+		c.settle()
+	}
+	check := func(when string) {
+		t.Helper()
+		if again, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, large); err != nil || !bytes.Equal(again, signature) {
+			t.Errorf("%s, the first large request gives %x, %v", when, again, err)
+		}
+		if _, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, large[1:]); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("%s, another message under its ID gives %v", when, err)
+		}
+		if _, err := c.api.Lookup(t.Context(), id); !errors.Is(err, client.ErrMessageDropped) {
+			t.Errorf("%s, its lookup gives %v", when, err)
+		}
+		if c.retried([]reply{small}) != 1 {
+			t.Errorf("%s, the small request has lost its signature", when)
+		}
+	}
+	check("while its stamp is open")
+	if found, err := c.api.Lookup(t.Context(), small.RequestID); err != nil || string(found.Message) != "hello" {
+		t.Errorf("the small request's lookup gives %+v, %v", found, err)
+	}
+	c.noAlarms()
+	c.Stop(c.Parties...)
+	c.Start(c.Parties[3:]...)
+	c.AwaitReady(c.Parties[3:]...)
+	c.signs(c.Keys[0])
+	check("after a restart, with three down")
+}
+
+func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
+	c := startWithQuotas(t, 0, 64<<10)
+	c.Stop(c.Parties[4:]...)
+	signed := []reply{c.signs(c.Keys[0])}
+	for c.Status(c.Party(1)).Ready && len(signed) < 2000 {
+		if r := c.post(c.Coordinators[0], "", "hello"); r.Code == "" {
+			signed = append(signed, r)
+		} else if r.Code != client.ErrRetry {
+			t.Fatal(r.err())
+		}
+	}
+	c.awaitAlarm(status.StorageFull, 1)
+	if same := c.retried(signed); same != len(signed) {
+		t.Fatalf("%d of %d signatures are left", same, len(signed))
+	}
+
+	// Once their stamps have closed they may go, and the operator is told.
+	c.Restart(c.Parties[:4]...)
+	c.Await(func() error {
+		c.signs(c.Keys[0])
+		if s := c.Status(c.Party(1)).Storage; s.RetentionSeconds >= s.RetentionTargetSeconds {
+			return fmt.Errorf("party 1 reports %+v", s)
+		}
+		return nil
+	})
+	c.awaitAlarm(status.ShortRetention, 1)
+	c.awaitMetric(c.Party(1), `oncesig_party_retention_target_seconds{cell="0",party="1"} 86400`)
+	if out, _ := c.Run("doctor", "--config", c.Party(1).Config); !strings.Contains(out, "of the 24h0m0s configured") || !strings.Contains(out, "short_retention") {
+		t.Errorf("doctor says:\n%s", out)
+	}
+}
+
+func TestAnExportAnswersItsAlarm(t *testing.T) {
+	c, dir := startWithQuotas(t, 256<<10, 0), t.TempDir()
+	n := c.Party(1)
+	c.Stop(c.Parties[4:]...)
+	for range 3 { // more than the quota in all
+		for s := c.Status(n).Storage; s.UnexportedBytes <= s.JournalRoomBytes/2; s = c.Status(n).Storage {
+			c.signs(c.Keys[0])
+		}
+		c.awaitAlarm(status.ExportOverdue, 1)
+		_, err := c.Run("audit", "export", "--config", n.Config, "--dir", dir, "--compress")
+		c.Must(err)
+		c.Await(func() error {
+			if s := c.Status(n).Storage; s.UnexportedBytes > 4<<10 || s.UnexportedLostBytes > 0 {
+				return fmt.Errorf("after an export: %+v", s)
+			}
+			return nil
+		})
+	}
+	if out, err := c.Run("audit", "verify", "--manifest", c.ManifestPath(), dir); err != nil || strings.Contains(out, "gap") {
+		t.Errorf("%v:\n%s", err, out)
+	}
+	if out, err := c.Run("audit", "print", "--manifest", c.ManifestPath(), dir); err != nil || !strings.Contains(out, `{"request":{"share":"released"`) {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}
+
+func TestEverySubdirectoryMayBeOnAnotherVolume(t *testing.T) {
+	other, err := os.MkdirTemp("/dev/shm", "oncesig-test-") //nolint:usetesting // it must be another file system
+	if err != nil {
+		t.Skip("no second file system: ", err)
+	}
+	t.Cleanup(func() { os.RemoveAll(other) })
+	c := start(t, testcluster.Options{})
+	n := c.Party(1)
+	signed := []reply{c.signsWith(1, 2, 3, 4)}
+	c.Stop(n)
+	for _, name := range []string{"keys", "policies", "reserve", "journal", "results"} {
+		here, there := filepath.Join(n.DataDir, name), filepath.Join(other, name)
+		c.Must(os.CopyFS(there, os.DirFS(here)))
+		c.Must(os.RemoveAll(here))
+		c.Must(os.Symlink(there, here))
+	}
+	c.Start(n)
+	c.settle()
+	_, err = c.api.CreateKeys(t.Context(), "", []string{"moved"}, nil)
+	c.Must(err)
+	signed = append(signed, c.signsWith(1, 5, 6, 7))
+	if log := n.LogTail(1000); c.retried(signed) != 2 || strings.Contains(log, "cross-device") {
+		t.Errorf("a signature is lost, or a write failed:\n%s", log)
+	}
+
+	c.Stop(n)
+	c.Must(os.RemoveAll(filepath.Join(other, "results")))
+	for _, command := range []string{"party", "doctor"} {
+		if out, err := c.Run(command, "--config", n.Config); err == nil || !strings.Contains(out, "results is a link") {
+			t.Errorf("with a volume gone, %s gives %v:\n%s", command, err, out)
+		}
+	}
+}
