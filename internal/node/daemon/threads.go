@@ -2,11 +2,13 @@ package daemon
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"syscall"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/process"
 )
 
 const (
@@ -22,6 +24,9 @@ const (
 // threads to spare, each hand-off between goroutines wakes one, which on a
 // virtual machine takes longer than the work handed over.
 func fitThreads(ctx context.Context, least int) {
+	if os.Getenv("VARIANT") == "wide" {
+		return
+	}
 	full := runtime.GOMAXPROCS(0)
 	threads, looks, sum := full, 0, 0.0
 	then, used := time.Now(), cpuTime()
@@ -38,7 +43,7 @@ func fitThreads(ctx context.Context, least int) {
 		default:
 			continue
 		}
-		runtime.GOMAXPROCS(threads)
+		process.SetThreads(threads)
 		looks, sum = 0, 0
 	}
 }
