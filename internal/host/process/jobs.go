@@ -1,26 +1,11 @@
 package process
 
 import (
-	"os"
-	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/console"
 )
-
-var spare atomic.Int32
-
-func init() { spare.Store(1 << 20) }
-
-// SetThreads sets GOMAXPROCS, and keeps one thread free of jobs.
-func SetThreads(n int) {
-	runtime.GOMAXPROCS(n)
-	if os.Getenv("VARIANT") == "jobs" {
-		spare.Store(int32(max(n-1, 1)))
-	}
-}
 
 // maxIO bounds the threads that a stalled disk can tie up.
 const maxIO = 64
@@ -94,7 +79,7 @@ func (j *jobs) take() (job, bool) {
 
 func (j *jobs) mayStart(class host.Class) bool {
 	q, sign, refill := &j.queues[class], &j.queues[host.Sign], &j.queues[host.Refill]
-	free := min(j.cores, int(spare.Load())) - sign.running - refill.running - j.queues[host.Background].running
+	free := j.cores - sign.running - refill.running - j.queues[host.Background].running
 	switch {
 	case len(q.waiting) == 0 || q.running == q.limit:
 		return false

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
 	"time"
 
@@ -107,9 +106,6 @@ func (d *datagrams) control(frame []byte) {
 
 // aim points the session at an address. Without a socket, frames stay on TCP.
 func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
-	if os.Getenv("VARIANT") == "tcp" {
-		return
-	}
 	socket, err := dialUDP(from, to)
 	if err != nil {
 		return

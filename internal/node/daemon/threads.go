@@ -2,13 +2,11 @@ package daemon
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"syscall"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/host/process"
 )
 
 const (
@@ -24,9 +22,6 @@ const (
 // threads to spare, each hand-off between goroutines wakes one, which on a
 // virtual machine takes longer than the work handed over.
 func fitThreads(ctx context.Context, least int) {
-	if os.Getenv("VARIANT") == "wide" {
-		return
-	}
 	full := runtime.GOMAXPROCS(0)
 	threads, looks, sum := full, 0, 0.0
 	then, used := time.Now(), cpuTime()
@@ -43,7 +38,7 @@ func fitThreads(ctx context.Context, least int) {
 		default:
 			continue
 		}
-		process.SetThreads(threads)
+		runtime.GOMAXPROCS(threads)
 		looks, sum = 0, 0
 	}
 }
