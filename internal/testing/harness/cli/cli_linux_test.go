@@ -90,7 +90,7 @@ func runThroughEveryFault(t *testing.T, cluster string) report.Report {
 		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`)
 	t.Setenv("TMPDIR", scratch)
 	r := reportOf(t, nil, "run", workload, "--oncesig", binary)
-	if len(r.Faults) != 18 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || r.NodeBytes == 0 || slices.ContainsFunc(r.Notes, unforced) {
+	if len(r.Faults) != 18 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || r.NodeBytes == 0 || r.UDPBytes == 0 || slices.ContainsFunc(r.Notes, unforced) {
 		t.Errorf("got %+v with %+v", r, r.Leaks)
 	}
 	if left := must(filepath.Glob(scratch + "/oncesig-harness-*")); len(left) > 0 {

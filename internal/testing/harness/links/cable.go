@@ -43,10 +43,10 @@ type Carried struct {
 	packets.Errors
 }
 
-// Carried returns the totals so far, which are zero without a packet network.
+// Carried returns the totals so far. Without a packet network, it knows only the datagrams' payload.
 func (n *Net) Carried() (total Carried) {
 	if n.cfg.Packets == nil {
-		return total
+		return Carried{UDP: n.relayed.Load()}
 	}
 	total.Errors = n.cfg.Packets.Errors()
 	n.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
@@ -44,6 +45,7 @@ type wiring struct {
 	cluster *fixture.Cluster
 	seen    recorder
 	party   *End
+	udp     *net.UDPConn // of the party that last began to listen
 	route   config.Route
 }
 
@@ -61,8 +63,10 @@ func newWiring(t *testing.T, sites *workload.Cluster) (*wiring, chan *transport.
 }
 
 func (w *wiring) listen() (*End, chan *transport.Session) {
-	l, accepted := must(net.Listen("tcp", "127.0.0.1:0")), make(chan *transport.Session, 10)
-	w.t.Cleanup(func() { l.Close() })
+	l, udp, err := rig.ListenBoth("127.0.0.1:0")
+	accepted := make(chan *transport.Session, 10)
+	w.udp = must(udp, err)
+	w.t.Cleanup(func() { l.Close(); udp.Close() })
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 			credentials := must(transport.NewCredentials(w.cluster.Parties[0]))

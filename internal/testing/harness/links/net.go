@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/host/transport"
@@ -63,6 +64,7 @@ type Net struct {
 	manifest    *manifest.Manifest
 	credentials map[ident.Peer]*transport.Credentials // by party or coordinator number alone
 	relays      sync.Map                              // by datagram.ID
+	relayed     atomic.Int64                          // bytes of datagrams
 
 	mu      sync.Mutex
 	parties map[ident.Peer]*End

@@ -44,13 +44,16 @@ func (n *Net) newRelay(p *pair, party net.Addr) (*relay, error) {
 		return nil, err
 	}
 	r := &relay{onward: onward}
-	r.out = chute{pipe: p.out, running: &n.running, send: func(d run) { writeRun(onward, d, netip.AddrPort{}) }}
-	r.back = chute{pipe: p.back, running: &n.running, send: func(d run) {
+	r.out = chute{pipe: p.out, net: n, send: func(d run) { writeRun(onward, d, netip.AddrPort{}) }}
+	r.back = chute{pipe: p.back, net: n, send: func(d run) {
 		if to := r.dialer.Load(); to != nil {
 			writeRun(to.front, d, to.address)
 		}
 	}}
-	return r, tune(onward)
+	if err := tune(onward); err != nil {
+		return nil, errors.Join(err, onward.Close())
+	}
+	return r, nil
 }
 
 // serveDatagrams passes on what dialers send to one route. A datagram of no known
@@ -96,8 +99,8 @@ func (r *relay) close() {
 // chute is one direction of a relay. It has the path and the observers of the pipe beside it.
 type chute struct {
 	*pipe
-	running *sync.WaitGroup
-	send    func(run)
+	net  *Net
+	send func(run)
 
 	lock    sync.Mutex
 	flights []flight // the first is being waited for
@@ -110,6 +113,7 @@ type flight struct {
 
 // pass is called by one goroutine at a time, and may change the run.
 func (c *chute) pass(d run) {
+	c.net.relayed.Add(int64(len(d.bytes)))
 	if c.sent.datagrams(d); c.severed.Err() != nil {
 		return
 	}
@@ -130,7 +134,7 @@ func (c *chute) pass(d run) {
 	d.bytes = slices.Clone(d.bytes)
 	if c.flights = append(c.flights, flight{d, time.Now().Add(delay)}); len(c.flights) == 1 {
 		first := c.flights[0]
-		c.running.Go(func() { c.land(first) })
+		c.net.running.Go(func() { c.land(first) })
 	}
 }
 

@@ -14,10 +14,10 @@ import (
 type Volume struct {
 	NodeBytes float64            `json:"node_bytes_per_signature,omitempty"`
 	ByType    map[string]float64 `json:"node_bytes_per_signature_by_type,omitempty"`
+	UDPBytes  float64            `json:"udp_bytes_per_signature,omitempty"` // the links fall back to TCP for the rest
 	// These need a packet network, and include headers, parity and repeats.
 	PacketBytes  float64 `json:"packet_bytes_per_signature,omitempty"`
 	BetweenSites float64 `json:"packet_bytes_between_sites_per_signature,omitempty"`
-	UDPBytes     float64 `json:"udp_bytes_per_signature,omitempty"`
 	PacketRate   float64 `json:"packets_per_s,omitempty"`
 }
 
@@ -49,9 +49,9 @@ func (v *Volume) describe() string {
 	for _, name := range names[:min(len(names), 5)] {
 		largest = append(largest, fmt.Sprintf("%s %.0f", name, v.ByType[name]))
 	}
-	text := fmt.Sprintf("%.0f a signature between nodes (%s)", v.NodeBytes, strings.Join(largest, ", "))
+	text := fmt.Sprintf("%.0f a signature between nodes (%s); as UDP %.0f", v.NodeBytes, strings.Join(largest, ", "), v.UDPBytes)
 	if v.PacketBytes > 0 {
-		text += fmt.Sprintf("; in packets %.0f (UDP %.0f, between sites %.0f), %.0f packets/s", v.PacketBytes, v.UDPBytes, v.BetweenSites, v.PacketRate)
+		text += fmt.Sprintf("; in packets %.0f (between sites %.0f), %.0f packets/s", v.PacketBytes, v.BetweenSites, v.PacketRate)
 	}
 	return text
 }
