@@ -1,6 +1,6 @@
 # The independent check
 
-`test/promises` was written from the brief and the user documents, apart from the system and its harness. [docs/promises.md](../docs/promises.md) describes it and has the latest results. This page is about what it found. All runs were on a shared AMD EPYC virtual machine, with the clients on the same cores as the cluster.
+`test/promises` was written from the brief and the user documents, apart from the system and its harness. [docs/testing.md](../docs/testing.md#the-independent-checker) describes it, and [promise-runs.md](promise-runs.md) has the results. This page is about what it found. All runs were on a shared AMD EPYC virtual machine, with the clients on the same cores as the cluster.
 
 ## Seed 5
 
@@ -58,7 +58,7 @@ That points to a machine that was slower than its steal time of zero shows. Seed
 
 ## The repeat
 
-A [profile](restocking.md#resting-before-cores-are-short) showed the twelve cores four fifths full after `kill-everything`, mostly with restocking, though the failure itself could not be reproduced. `0270032` holds work for the reserve and idle lanes to a third of a core in each party while clients are served. The same 22 commands then ran once each, with the same checker, seeds, cores and order, again beside a long load. The shorthands are those of [docs/promises.md](../docs/promises.md#latest-results).
+A [profile](restocking.md#resting-before-cores-are-short) showed the twelve cores four fifths full after `kill-everything`, mostly with restocking, though the failure itself could not be reproduced. `0270032` holds work for the reserve and idle lanes to a third of a core in each party while clients are served. The same 22 commands then ran once each, with the same checker, seeds, cores and order, again beside a long load. The shorthands are those of [promise-runs.md](promise-runs.md).
 
 | Flags | Cores | IDs signed at `5b3bd8e` | Missed | Worst window | Broken | Worst window at `0270032` | Broken |
 |---|---|---|---|---|---|---|---|

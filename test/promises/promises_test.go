@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -349,13 +350,13 @@ func TestServiceIsOwedOnlyOverFourConnectedParties(t *testing.T) {
 }
 
 func TestEveryCheckIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../docs/promises.md")
+	page, err := os.ReadFile("../../docs/testing.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, p := range promises {
-		if !strings.Contains(string(page), "| `"+p.name+"` |") {
-			t.Errorf("docs/promises.md has no row for %s", p.name)
+		if !regexp.MustCompile("(?m)^\\|[^|]*`" + p.name + "`").Match(page) {
+			t.Errorf("docs/testing.md has no row for %s", p.name)
 		}
 	}
 }

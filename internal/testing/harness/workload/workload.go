@@ -1,5 +1,5 @@
 // Package workload reads the files that describe a test run: a cluster, load,
-// faults and what counts as passing. docs/workloads.md defines the format.
+// faults and what counts as passing. docs/harness.md defines the format.
 package workload
 
 import (

@@ -1,0 +1,53 @@
+# Runs of the independent checker
+
+Commit `0270032` keeps every untimed promise in 22 runs, with 602 faults, 21.5 million signed IDs and 86.2 million shares. Nineteen runs keep the timed ones too, and three do not.
+
+Each command ran once, on a 32-core AMD EPYC virtual machine with Go 1.26.8. `taskset` held cluster and clients to the cores shown. Runs on fewer than 24 cores ran side by side, and a long load ran on eight further cores. All shared one disk. "Missed" adds up the three 250 ms checks, and the worst window is that of any of them; its limit is 1%.
+
+| Shorthand | Flags |
+|---|---|
+| `PEAK` | `-sdk-rate 30000 -keys 60000 -pool 5000000`, which takes 7 minutes and 20 GB of disk |
+| `HIGH` | `-sdk-rate 10000 -keys 2000 -pool 5000000` |
+| `SHORT` | `-sdk-rate 2000 -duration 3m` |
+
+| Flags | Cores | IDs signed | Missed | Worst window | Broken |
+|---|---|---|---|---|---|
+| `PEAK` | 24 | 7,131,803 | 178 of 5,386,993 | 0.28% | none |
+| `PEAK -decks network,operator -seed 7 -duration 3m` | 24 | 5,770,043 | 2,268 of 4,981,683 | 0.33% | none |
+| `-seed 1` | 4 | 87,199 | 2 of 60,697 | 0.11% | none |
+| `-seed 2` | 4 | 89,535 | 2 of 61,517 | 0.21% | none |
+| `-seed 3` | 4 | 87,697 | 2 of 62,059 | 0.16% | none |
+| `-seed 4` | 4 | 87,827 | 2 of 59,930 | 0.03% | none |
+| `-seed 5` | 4 | 89,430 | 2 of 67,151 | 0.06% | none |
+| `-seed 6` | 4 | 87,886 | 6 of 63,063 | 0.24% | none |
+| `-seed 5` | 2 | 90,607 | 165 of 69,847 | 3.30% | **`repeats-250-ms`** |
+| `-decks network,operator -sdk-rate 2000 -seed 7` | 4 | 609,686 | 9 of 533,323 | 0.12% | none |
+| `-decks network,operator -sdk-rate 2000 -seed 8` | 4 | 589,362 | 87 of 471,230 | 0.22% | none |
+| `-decks nodes,network,operator -sdk-rate 2000 -seed 7` | 4 | 589,484 | 24 of 461,777 | 0.18% | none |
+| `-decks nodes,network,operator -sdk-rate 2000 -seed 8` | 4 | 612,936 | 63 of 451,370 | 0.38% | **`one-second`** |
+| `SHORT -decks network -faults one-lane` | 4 | 449,704 | 8 of 338,325 | 0.30% | none |
+| `SHORT -decks network -faults split-parties` | 4 | 449,721 | 2 of 338,497 | 0.01% | none |
+| `SHORT -decks network -faults isolate-3` | 4 | 441,483 | 6 of 335,504 | 0.02% | none |
+| `SHORT -decks network -faults 'blinker\|split-sites'` | 4 | 442,844 | 2 of 331,343 | 0.00% | none |
+| `SHORT -faults 'pause-3\|pause-coord\|fork-3\|swap'` | 4 | 467,953 | 87 of 417,745 | 0.13% | none |
+| `SHORT -decks network,operator -faults 'damage\|trade\|backup\|old-policy\|apart' -seed 14` | 4 | 436,402 | 69 of 381,252 | 0.21% | **`one-second`** |
+| `SHORT -faults 'fork\|pause-[47]' -seed 13` | 4 | 432,948 | 43 of 273,951 | 0.30% | none |
+| `HIGH -faults kill-coordinator-and-3 -duration 3m` | 12 | 1,944,985 | 16 of 1,498,566 | 0.02% | none |
+| `HIGH -faults 'kill-everything\|pause-4' -duration 45s -seed 3` | 12 | 466,628 | 0 of 264,244 | 0.00% | none |
+
+In the two peak runs, the p99 of SDK requests that were owed service is 40 and 42 ms.
+
+The three failures come within seconds of four or more parties starting, on two or four cores that are nearly full. Their cause is [not established](independent-check.md#the-repeat).
+
+- **`repeats-250-ms`, seed 5 on two cores:** 4 of 25 windows are over the limit. After `wipe-4`, 62 of 1,881 repeats miss, and in the run's first window 26 of 1,473. The slowest takes 577 ms. New IDs reach 0.92% after `wipe-4`, just within their limit.
+- **`one-second`, seed 14:** 3 of 574,196 calls get `retry` only after 1.05 to 1.08 s, just after `restore-backup`.
+- **`one-second`, seed 8 with all decks:** 1 of 803,741 calls gets `retry` after 1.008 s, just after `restore-7`.
+
+These stay within their limits:
+
+- When `split-sites` begins at the peak, about 2,250 SDK calls take about 0.4 s, and one gets `retry` for its whole 2 s. In the run with seed 8 and all decks, 20 calls get `retry` in the same way.
+- `kill-coordinator-and-3` at the peak leaves 122 requests at `outcome_unknown`, of 5.2 million in the run.
+
+One run of a command is one sample, and the same seed can pass once and fail the next time. A pass therefore does not show that a command always passes.
+
+No run lasts as long as a stamp. Tried with curl on an idle dev cluster, one stamp signs new IDs after 570 s and gives `outcome_unknown` after 600 s, while its signed ID still gives the same signature.
