@@ -17,14 +17,17 @@ import (
 
 var peakRate = flag.Int("peak", 0, "signatures a second beside the drills that measure; zero skips them")
 
-const promised = 250 * time.Millisecond
+const (
+	promised  = 250 * time.Millisecond
+	largePool = 1_000_000
+)
 
 // startLarge starts a cluster with pools that can bear -peak.
 func startLarge(t *testing.T, plan dev.Plan, keys int) *cluster {
 	if *peakRate == 0 {
 		t.Skip("it measures; give -peak")
 	}
-	c := start(t, testcluster.Options{Plan: plan, Keys: keys, Pool: 1_000_000})
+	c := start(t, testcluster.Options{Plan: plan, Keys: keys, Pool: largePool})
 	c.settle()
 	return c
 }

@@ -88,7 +88,7 @@ func Write(dir string, plan Plan) (*Layout, error) {
 		l.Coordinators = append(l.Coordinators, l.newNode(fmt.Sprint("c", i+1), ident.Peer{Coordinator: uint16(i + 1)}))
 	}
 	for cell := range cmp.Or(plan.Cells, len(l.Cluster.Manifest.Cells)) {
-		l.Parties = append(l.Parties, l.newCell(ident.Cell(cell))...)
+		l.Parties = append(l.Parties, l.newCell(l.Cluster.Manifest.FirstCell+ident.Cell(cell))...)
 	}
 	return l, l.publish(l.Nodes())
 }

@@ -83,22 +83,26 @@ func (l *Layout) makeSecrets() error {
 	if err := os.Mkdir(draft.file(""), 0o700); err != nil {
 		return err
 	}
-	errs := []error{
-		c.Manifest.Save(draft.ManifestPath()),
-		c.Client.Save(draft.ClientPath()),
-		disk.WriteFile(draft.TokenPath(), []byte(rand.Text()+"\n")),
-	}
-	for i, s := range c.Parties {
-		errs = append(errs, s.Save(draft.SecretPath(ident.Peer{Party: s.Number})),
-			c.Admins[i].Save(draft.AdminPath(s.Number)), c.Policies[i].Save(draft.PolicyPath(s.Number)))
-	}
-	for _, s := range c.Coordinators {
-		errs = append(errs, s.Save(draft.SecretPath(ident.Peer{Coordinator: s.Number})))
-	}
-	if err := errors.Join(errs...); err != nil {
+	if err := draft.saveSecrets(c, rand.Text()); err != nil {
 		return err
 	}
 	return os.Rename(draft.file(""), l.file(""))
+}
+
+func (l *Layout) saveSecrets(c *fixture.Cluster, token string) error {
+	errs := []error{
+		c.Manifest.Save(l.ManifestPath()),
+		c.Client.Save(l.ClientPath()),
+		disk.WriteFile(l.TokenPath(), []byte(token+"\n")),
+	}
+	for i, s := range c.Parties {
+		errs = append(errs, s.Save(l.SecretPath(ident.Peer{Party: s.Number})),
+			c.Admins[i].Save(l.AdminPath(s.Number)), c.Policies[i].Save(l.PolicyPath(s.Number)))
+	}
+	for _, s := range c.Coordinators {
+		errs = append(errs, s.Save(l.SecretPath(ident.Peer{Coordinator: s.Number})))
+	}
+	return errors.Join(errs...)
 }
 
 func (l *Layout) loadSecrets() error {

@@ -50,9 +50,7 @@ type Cluster struct {
 	hosted map[*dev.Node]*rig.Node
 }
 
-// Start returns a cluster whose nodes are all ready. It stops when the test ends.
-func Start(t testing.TB, o Options) *Cluster {
-	t.Helper()
+func (o Options) plan() dev.Plan {
 	edit := o.Party
 	o.Party = func(n *dev.Node, cfg *config.Party) {
 		if cfg.Pool = cmp.Or(o.Pool, 4000); cfg.Pool < largePool {
@@ -62,7 +60,13 @@ func Start(t testing.TB, o Options) *Cluster {
 			edit(n, cfg)
 		}
 	}
-	c := Open(t, t.TempDir(), o.Plan)
+	return o.Plan
+}
+
+// Start returns a cluster whose nodes are all ready. It stops when the test ends.
+func Start(t testing.TB, o Options) *Cluster {
+	t.Helper()
+	c := Open(t, t.TempDir(), o.plan())
 	c.Binary = o.Binary
 	c.Start(c.Nodes()...)
 	c.AwaitReady(c.Nodes()...)

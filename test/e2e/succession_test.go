@@ -1,0 +1,199 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+var (
+	drillCells = flag.Int("cells", 1, "cells in each epoch of the handover drill")
+	drillDown  = flag.Int("down", 0, "old parties that are down in the handover drill")
+)
+
+// clientManifest is a copy of the first manifest, as a client would keep it.
+func (c *cluster) clientManifest() string {
+	path := filepath.Join(c.t.TempDir(), "manifest.toml")
+	c.Must(c.Cluster.Cluster.Manifest.Save(path))
+	return path
+}
+
+// separate restarts each coordinator on a manifest file of its own, as on separate hosts.
+func (c *cluster) separate() *cluster {
+	for _, n := range c.Coordinators {
+		var cfg config.Coordinator
+		c.Must(config.Load(n.Config, &cfg))
+		cfg.Manifest = c.clientManifest()
+		c.Must(config.Save(n.Config, &cfg))
+	}
+	c.Restart(c.Coordinators...)
+	c.AwaitReady(c.Coordinators...)
+	return c
+}
+
+func (c *cluster) successor(o testcluster.Options) *cluster {
+	return &cluster{Cluster: c.Successor(o), t: c.t, api: c.api}
+}
+
+func (c *cluster) handOver(next *cluster) {
+	c.t.Helper()
+	out, err := c.HandOver(next.Cluster, "--timeout", "3m")
+	c.Must(err)
+	c.t.Log(out[strings.LastIndex(out[:len(out)-1], "\n")+1:])
+}
+
+// awaitMove returns an ID from the successor.
+func (c *cluster) awaitMove(api *client.Client) (id client.RequestID) {
+	c.t.Helper()
+	c.Await(func() error {
+		id = c.newID(api)
+		parsed, err := ident.ParseRequestID(string(id))
+		if err == nil && parsed.Stamp.Cell < c.Cluster.Cluster.Manifest.FirstCell {
+			return errors.New("new IDs still go to the old epoch")
+		}
+		return err
+	})
+	return id
+}
+
+func TestCallersMoveToASuccessorOfAnotherShape(t *testing.T) {
+	c := start(t, testcluster.Options{}).separate()
+	pinned, ctx, key := c.clientManifest(), t.Context(), c.Keys[0].ID
+	sdk, load := c.sdk(pinned), c.startLoad()
+	oldID := c.newID(sdk)
+	oldSignature, err := sdk.Sign(ctx, oldID, key, []byte("before"))
+	c.Must(err)
+
+	next := c.successor(testcluster.Options{Plan: dev.Plan{Threshold: 3, Parties: 5, Cells: 2}})
+	next.Kill(next.Party(5))
+	if _, err := c.HandOver(next.Cluster, "--timeout", "2s"); err == nil || !strings.Contains(err.Error(), "{5} cannot be reached") {
+		t.Fatalf("with a new party down: %v", err)
+	}
+	next.Start(next.Party(5))
+	c.handOver(next)
+	load.advance()
+
+	// One coordinator has the successor's manifest, and the other is behind.
+	c.MoveTo(next.Cluster, c.Coordinators[0])
+	first := c.Client(c.Coordinators[0])
+	newID := next.awaitMove(first)
+	late := c.sdk(c.clientManifest())
+	for _, api := range []*client.Client{sdk, late, first} {
+		_, err := api.Sign(ctx, newID, key, []byte("after"))
+		c.Must(err)
+		if again, err := api.Sign(ctx, oldID, key, []byte("before")); err != nil || !bytes.Equal(again, oldSignature) {
+			t.Errorf("an old ID: %v", err)
+		}
+	}
+	c.MoveTo(next.Cluster, c.Coordinators[1])
+	next.awaitMove(c.Client(c.Coordinators[1]))
+	made, err := sdk.CreateKeys(ctx, "", []string{c.Keys[0].Label, "made by the successor"}, nil)
+	if c.Must(err); made[0] != c.Keys[0] {
+		t.Errorf("a label has another key: %v", made[0])
+	}
+	load.advance()
+	load.stop()
+
+	c.Must(next.Cluster.Cluster.Revise(func(m *manifest.Contents) { m.Retired = true }))
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	c.Kill(c.Parties...)
+	if _, err := sdk.Sign(ctx, oldID, key, []byte("before")); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("an ID of the retired epoch: %v", err)
+	}
+	c.Restart(c.Coordinators...)
+	c.signWithEach(slices.Concat(c.Keys, made))
+	identity, err := client.LoadIdentity(pinned, c.ClientPath())
+	if c.Must(err); !bytes.Contains(identity.Manifest(), []byte("first_cell = 100")) {
+		t.Error("the client did not store its successor")
+	}
+}
+
+func TestAClientStopsAtRivalSuccessors(t *testing.T) {
+	small := dev.Plan{Threshold: 2, Parties: 3}
+	c := start(t, testcluster.Options{Plan: small}).separate()
+	pinned := c.clientManifest()
+	sdk := c.sdk(pinned)
+	var rivals []*cluster
+	for _, n := range c.Coordinators {
+		rivals = append(rivals, c.successor(testcluster.Options{Plan: small}))
+		c.handOver(rivals[len(rivals)-1])
+		c.MoveTo(rivals[len(rivals)-1].Cluster, n)
+		rivals[0].awaitMove(c.Client(n))
+	}
+	_, err := sdk.GetKey(t.Context(), c.Keys[0].ID)
+	c.Must(err)
+	c.Kill(c.Coordinators[0])
+	if _, err := sdk.GetKey(t.Context(), c.Keys[0].ID); !errors.Is(err, client.ErrDenied) || !strings.Contains(err.Error(), "two signed successors") {
+		t.Errorf("at the rival: %v", err)
+	}
+	if _, err := client.LoadIdentity(pinned, c.ClientPath()); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("after a restart: %v", err)
+	}
+	c.Must(rivals[1].Cluster.Cluster.Manifest.Save(pinned))
+	_, err = c.sdk(pinned).GetKey(t.Context(), c.Keys[0].ID)
+	c.Must(err)
+}
+
+// A host starts each new party on a copy of the old one's disk.
+func TestNothingOfSigningCrossesEpochs(t *testing.T) {
+	small := dev.Plan{Threshold: 2, Parties: 3}
+	c := start(t, testcluster.Options{Plan: small}).separate()
+	c.settle()
+	next := c.successor(testcluster.Options{Plan: small, Pool: 100})
+	for i, p := range next.Parties {
+		if c.Status(c.Parties[i]).Reserve.Nonces < 1000 {
+			t.Fatal("the old party has no reserve to hand on")
+		}
+		next.Restore(p, c.Snapshot(c.Parties[i]))
+	}
+	next.Start(next.Parties...)
+	for _, p := range next.Parties {
+		if s := next.Status(p); s.Keys > 0 || s.Reserve.Nonces+s.Reserve.Unconfirmed >= 1000 || s.Ready {
+			t.Errorf("%s took something from the old disk: %+v", p.Name, s)
+		}
+	}
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	next.awaitMove(c.api)
+	c.signWithEach(c.Keys)
+}
+
+// go test ./test/e2e -run HandoverAtThePeak -v -keys 60000 -peak 30000
+func TestHandoverAtThePeak(t *testing.T) {
+	c := startLarge(t, dev.Plan{Cells: *drillCells}, *drillKeys).separate()
+	next := c.successor(testcluster.Options{Plan: dev.Plan{Cells: *drillCells}, Pool: largePool})
+	c.Kill(c.Parties[:*drillDown]...)
+	for _, p := range next.Parties {
+		c.Await(func() error {
+			if s := next.Status(p); s.Pool < s.PoolTarget/2 {
+				return fmt.Errorf("%s is filling its pool", p.Name)
+			}
+			return nil
+		})
+	}
+	sdk := c.sdk(c.clientManifest())
+	c.newID(sdk)
+	stop := c.peak(sdk, c.Keys)
+	time.Sleep(3 * time.Second)
+	began := time.Now()
+	c.handOver(next)
+	next.AwaitReady(next.Parties...)
+	t.Logf("every cell was ready after %v", time.Since(began).Round(100*time.Millisecond))
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	next.awaitMove(sdk)
+	time.Sleep(6 * time.Second)
+	stop()
+}
