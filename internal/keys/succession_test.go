@@ -149,7 +149,19 @@ func TestSharesOfTwoEpochsDoNotCombine(t *testing.T) {
 	n := newNetwork(t, 4, 7, 1)
 	key := n.create("a")[0].ID
 	next := n.succeed(n.Cluster, 4, 7, partySet(1, 2, 3, 4))
+	var captured []byte
+	n.meddle = func(p *packet) bool { captured = wire.Append(captured, p.m); return true }
 	n.handOver(next)
+	for _, x := range n.parties() {
+		for _, f := range x.disk.Files() {
+			captured = append(captured, must(x.disk.Read(f.Name))...)
+		}
+	}
+	for _, x := range n.parties() {
+		if share := x.Find(key).Secret.Scalar(); bytes.Contains(captured, share.Bytes()[:8]) || !bytes.Contains(captured, x.Find(key).Point[:]) {
+			t.Fatalf("the capture has the share of %v, or lacks what is public", x.peer)
+		}
+	}
 	epochs := [2][]*node{n.partiesOf(n.Cluster), n.partiesOf(next)}
 	for choice := range 2187 { // each number is left out, or taken from one epoch
 		var holders []*node

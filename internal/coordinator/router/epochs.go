@@ -34,6 +34,7 @@ type epoch struct {
 type chain struct {
 	epochs   []*epoch // newest first
 	stamping *epoch
+	next     ident.Cell // the first of a successor to them all
 }
 
 // NewEpochs returns a service that serves once it has adopted a manifest.
@@ -47,7 +48,7 @@ func NewEpochs(cfg Config) *Epochs {
 func (e *Epochs) Adopt(m *manifest.Manifest) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	old, next, own := e.chain.Load(), new(chain), m.Coordinator(e.cfg.Number).Fingerprint()
+	old, next, own := e.chain.Load(), &chain{next: m.NextCell()}, m.Coordinator(e.cfg.Number).Fingerprint()
 	for _, living := range m.Living() {
 		i := slices.IndexFunc(old.epochs, func(x *epoch) bool { return x.id == living.Cluster().ID })
 		if card := living.Coordinator(e.cfg.Number); i < 0 && (card == nil || card.Fingerprint() != own) {
@@ -107,7 +108,7 @@ func (e *Epochs) tendOnce(now time.Time) {
 		if !x.Ready() {
 			x.unready = now
 		} else if x.known || now.Sub(x.unready) > settling || !c.stamping.Ready() {
-			e.chain.Store(&chain{epochs: c.epochs, stamping: x})
+			e.chain.Store(&chain{epochs: c.epochs, stamping: x, next: c.next})
 			e.cfg.Log.Info("new request IDs now go to the successor", "first_cell", x.firstCell)
 			return
 		}
@@ -127,12 +128,25 @@ func (c *chain) of(cell ident.Cell) *epoch {
 // Submit implements service.Signer.
 func (e *Epochs) Submit(calls []*service.Call) {
 	for c := e.chain.Load(); len(calls) > 0; {
-		x, run := c.of(calls[0].ID.Stamp.Cell), 1
-		for run < len(calls) && c.of(calls[run].ID.Stamp.Cell) == x {
+		cell, run := calls[0].ID.Stamp.Cell, 1
+		for run < len(calls) && calls[run].ID.Stamp.Cell == cell {
 			run++
 		}
-		x.Submit(calls[:run])
+		if x := c.of(cell); cell/manifest.CellsPerEpoch == c.next/manifest.CellsPerEpoch && x.view.Load().find(cell) == nil {
+			refuseAhead(calls[:run])
+		} else {
+			x.Submit(calls[:run])
+		}
 		calls = calls[run:]
+	}
+}
+
+// refuseAhead sends callers to the coordinators whose owners have installed the successor.
+func refuseAhead(calls []*service.Call) {
+	refusal := &service.Refusal{Code: service.Retry, Message: "the request ID seems to be of a successor whose manifest this coordinator lacks"}
+	for _, call := range calls {
+		call.Refusal = refusal
+		call.Caller.Answer(call)
 	}
 }
 

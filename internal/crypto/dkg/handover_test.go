@@ -122,3 +122,88 @@ func TestAPolynomialServesOneKeyOneDealerSetAndOneSuccessor(t *testing.T) {
 		ephemerals[d.Ephemeral] = true
 	}
 }
+
+// knowledge is linear equations in the unknown coefficients, in echelon form. The
+// last entry of a row is its value.
+type knowledge [][]curve.Scalar
+
+// reduce takes from a row all that the equations say of it, and returns its first unknown, or -1.
+func (k knowledge) reduce(row []curve.Scalar) int {
+	lead := func(row []curve.Scalar) int {
+		return slices.IndexFunc(row[:len(row)-1], func(s curve.Scalar) bool { return s.Equal(new(curve.Scalar)) == 0 })
+	}
+	for _, known := range k {
+		var factor curve.Scalar
+		factor.Negate(factor.Multiply(&row[lead(known)], factor.Invert(&known[lead(known)])))
+		for i := range row {
+			row[i].MultiplyAdd(&factor, &known[i], &row[i])
+		}
+	}
+	return lead(row)
+}
+
+// A thief has the secrets of some old and some new parties, and all that was sent
+// or stored. It learns the old shares, the whole of what those parties dealt, and
+// what every dealer sent those new parties. Exact algebra on that gives the key
+// only if t of the secrets are of one epoch.
+func TestAThiefNeedsTheThresholdInOneEpoch(t *testing.T) {
+	const threshold, unknowns = 4, 4 + 4*3 // the old polynomial, and each dealer's upper coefficients
+	old, next := newMembers(threshold, 7), newMembers(threshold, 7)
+	next[0].Cluster.ID[0]++
+	h := &handover{old: old, next: next, source: certified(t, old, newRun(1)), run: newRun(1)}
+	h.run.Handover = Handover{Dealers: 0b11110, Sources: []ident.Digest{{1}}}
+	powers := func(row []curve.Scalar, first curve.Scalar, x ident.Party) {
+		for i := range row {
+			row[i] = first
+			first.Multiply(&first, new(curve.ScalarOf(uint64(x))))
+		}
+	}
+	var ofOld, ofNew [8][][]curve.Scalar
+	for p := range old[0].Cluster.Everyone().All() {
+		row := make([]curve.Scalar, unknowns+1)
+		powers(row[:threshold], curve.ScalarOf(1), p)
+		row[unknowns] = h.shares(p)[0].Scalar()
+		ofOld[p] = append(ofOld[p], row)
+	}
+	for dealer := range h.run.Dealers.All() {
+		d := h.dealing(dealer, h.shares(dealer))
+		for p := range next[0].Cluster.Everyone().All() {
+			row := make([]curve.Scalar, unknowns+1)
+			powers(row[:threshold], weight(h.run.Dealers, dealer), dealer)
+			powers(row[1+3*dealer:][:3], curve.ScalarOf(uint64(p)), p)
+			value := row[unknowns:]
+			if err := errors.Join(addTo(value, d.Shares[p-1]), next[p-1].unpad(value, next[0].context(h.run), dealer, d.Ephemeral)); err != nil {
+				t.Fatal(err)
+			}
+			ofOld[dealer], ofNew[p] = append(ofOld[dealer], row), append(ofNew[p], row)
+		}
+	}
+	key := must(old[0].Open(must(old[0].Parse(h.source.Transcript))))[0].ID
+	for _, c := range []struct{ old, next ident.PartySet }{
+		{0b1110, 0b1110}, {0b1110, 0b11100000}, {0b11100000, 0b1110}, {0b10010100, 0b1011000}, {0b11110000, 0}, {0, 0b10101010}, {0b10, 0b11110},
+	} {
+		var known knowledge
+		for p := range old[0].Cluster.Everyone().All() {
+			var rows [][]curve.Scalar
+			if c.old.Has(p) {
+				rows = ofOld[p]
+			}
+			if c.next.Has(p) {
+				rows = slices.Concat(rows, ofNew[p])
+			}
+			for _, row := range rows {
+				if row = slices.Clone(row); known.reduce(row) >= 0 {
+					known = append(known, row)
+				}
+			}
+		}
+		secret := make([]curve.Scalar, unknowns+1)
+		secret[0] = curve.ScalarOf(1)
+		solved := known.reduce(secret) < 0
+		point, got := make([]curve.Eighth, 1), make([]curve.Encoded, 1)
+		curve.BaseMult(point, []curve.Scalar{*secret[unknowns].Negate(&secret[unknowns])})
+		if want := max(c.old.Len(), c.next.Len()) >= threshold; curve.Encode(got, point) != nil || solved != want || (ident.Key(got[0]) == key) != want {
+			t.Errorf("old %v and new %v: solved %t, want %t", c.old, c.next, solved, want)
+		}
+	}
+}

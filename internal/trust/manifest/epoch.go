@@ -13,6 +13,9 @@ import (
 // MaxEpochs bounds a chain of successions.
 const MaxEpochs = 200
 
+// CellsPerEpoch is the step in which epochs' first cells are numbered.
+const CellsPerEpoch = 100
+
 // Reasons why a client does not move to a manifest.
 var (
 	ErrUnrelated = errors.New("the manifest does not descend from the one that is pinned")
@@ -69,7 +72,9 @@ func (m *Manifest) Succeed(c Contents) (*Manifest, error) {
 
 // NextCell is the lowest number that a successor's cell may have. It leaves room
 // for m's epoch to gain cells meanwhile.
-func (m *Manifest) NextCell() ident.Cell { return m.Cells[len(m.Cells)-1].Number/100*100 + 100 }
+func (m *Manifest) NextCell() ident.Cell {
+	return (m.Cells[len(m.Cells)-1].Number/CellsPerEpoch + 1) * CellsPerEpoch
+}
 
 func (c *Contents) checkSuccession() error {
 	old := c.Predecessor
