@@ -59,6 +59,9 @@ func newAuditExportCmd() *cobra.Command {
 				return err
 			}
 			describeExport(cmd.ErrOrStderr(), sum)
+			if outPath == "-" && after == nil {
+				return nil // a look at the journal, which may well not be kept
+			}
 			if err := src.Acknowledge(sum); err != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "the export is whole, but the party cannot be told, and may raise export_overdue: %v\n", err)
 			}

@@ -2,7 +2,6 @@ package results
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -25,23 +24,47 @@ func (s *Store) age() time.Duration { return s.ageAtZero + s.host.Now() }
 // is written for no longer, and the age is noted as often.
 func (s *Store) grain() time.Duration { return max(s.retention/256, tickInterval) }
 
-func agePath(number uint64) string { return fmt.Sprintf("%s/%012x%s", Dir, number, ageSuffix) }
+// note is what the empty file's name says, in milliseconds of age: when it was made,
+// and when the newest signature and details that went before their time were written.
+type note struct{ at, signatures, details uint64 }
 
-func parseAge(file string) (number uint64, ok bool) {
-	number, _ = strconv.ParseUint(strings.TrimSuffix(file, ageSuffix), 16, numberBits)
-	return number, agePath(number) == Dir+"/"+file
+func (n note) path() string {
+	return fmt.Sprintf("%s/%012x-%x-%x%s", Dir, n.at, n.signatures, n.details, ageSuffix)
 }
 
-// noteAge has the sweeper replace the file that shows the age, when that is due.
+func parseNote(file string) (n note, ok bool) {
+	_, err := fmt.Sscanf(strings.TrimSuffix(file, ageSuffix), "%x-%x-%x", &n.at, &n.signatures, &n.details)
+	return n, err == nil && max(n.at, n.signatures, n.details) < 1<<numberBits && n.path() == Dir+"/"+file
+}
+
+// adopt takes in a note from an earlier run. Later ones come later.
+func (s *Store) adopt(n note) {
+	expiry := func(written uint64) time.Duration {
+		if written == 0 {
+			return 0
+		}
+		return time.Duration(written)*time.Millisecond + s.retention
+	}
+	s.replaceNote(&n)
+	s.next, s.signaturesCut, s.detailsCut = max(s.next, n.at+1), expiry(n.signatures), expiry(n.details)
+}
+
+func (s *Store) replaceNote(n *note) {
+	if s.noted != nil {
+		s.strays = append(s.strays, s.noted.path())
+	}
+	s.noted = n
+}
+
+// noteAge has the sweeper replace the note, when that is due.
 func (s *Store) noteAge() {
-	now := s.age()
-	if len(s.parts) > 0 && now-s.notedAt < s.grain() {
-		return
-	}
-	if s.noted != "" {
-		s.strays = append(s.strays, s.noted)
-	}
-	if s.noted, s.notedAt = "", now; len(s.parts) > 0 {
-		s.noted, s.noteDue = agePath(uint64(now.Milliseconds())), true
+	milliseconds := func(d time.Duration) uint64 { return uint64(max(d, 0).Milliseconds()) }
+	n, last := note{milliseconds(s.age()), milliseconds(s.signaturesCut - s.retention), milliseconds(s.detailsCut - s.retention)}, s.noted
+	switch {
+	case len(s.parts) == 0:
+		s.replaceNote(nil)
+	case last == nil || n.signatures != last.signatures || n.details != last.details || n.at >= last.at+milliseconds(s.grain()):
+		s.replaceNote(&n)
+		s.noteDue = true
 	}
 }

@@ -16,8 +16,8 @@ type buffers struct {
 	chunks [indexKind][]byte // pages that are yet to be appended to each
 }
 
-// write appends w's records to its part's files.
-func (b *buffers) write(s *Store, w *write) error {
+// appendPages appends w's records to its part's files.
+func (b *buffers) appendPages(s *Store, w *write) error {
 	for k := range indexKind {
 		b.files[k], b.chunks[k] = w.part.file(s.box, k), b.chunks[k][:0]
 	}

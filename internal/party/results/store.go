@@ -109,11 +109,8 @@ func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention t
 	}
 	var p *part
 	for _, f := range files {
-		if number, ok := parseAge(f.Name); ok {
-			if s.noted != "" {
-				s.strays = append(s.strays, s.noted)
-			}
-			s.next, s.noted = max(s.next, number+1), agePath(number)
+		if n, ok := parseNote(f.Name); ok {
+			s.adopt(n)
 		} else if id, k, ok := parsePartID(f.Name); ok {
 			// By name, a part's files come together.
 			if p == nil || p.partID != id {
@@ -123,8 +120,7 @@ func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention t
 			s.resize(p, k, min(f.Size, maxLogBytes))
 		}
 	}
-	s.notedAt = time.Duration(s.next) * time.Millisecond
-	s.ageAtZero = s.notedAt - h.Now()
+	s.ageAtZero = time.Duration(s.next)*time.Millisecond - h.Now()
 	for _, p := range slices.Clone(s.parts) {
 		if p.good = p.size[logKind]; p.good == 0 {
 			s.remove(p)

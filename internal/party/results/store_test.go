@@ -325,6 +325,10 @@ func TestQuotaDeletesTheOldestFirst(t *testing.T) {
 	oldest := 100 - int(signatures/time.Second) + 1
 	r.expectSignatures("just within the retention reported", oldest, 0, 150, 150)
 	r.expectSignatures("just past it", oldest-2, 0, 150, 0)
+	r.restart(2)
+	if again, _ := r.store.Retention(); (again - signatures).Abs() > 2*time.Second {
+		t.Errorf("the retention was %v, and is %v after a restart", signatures, again)
+	}
 }
 
 func TestRetentionOutlastsARestart(t *testing.T) {

@@ -30,8 +30,7 @@ type upkeep struct {
 	doomed     []partFile
 	afterSweep []func()
 
-	noted   string // the file that shows the store's age
-	notedAt time.Duration
+	noted   *note
 	noteDue bool
 	strays  []string // those that it has replaced
 
@@ -93,8 +92,8 @@ func (s *Store) startSweep() {
 		}
 		return f.jobs == 0
 	})
-	if s.noteDue && s.noted != "" {
-		syncs = append(syncs, s.noted)
+	if s.noteDue && s.noted != nil {
+		syncs = append(syncs, s.noted.path())
 	}
 	if s.syncDue || len(after) > 0 {
 		for _, p := range s.dirty {

@@ -37,7 +37,7 @@ type writer struct {
 	dropped int
 	flushes []func()
 
-	buffers // the job's
+	buffers buffers // the job's
 }
 
 // write is some batches on their way into a part.
@@ -103,7 +103,7 @@ func (s *Store) startWrite() {
 	s.queue, s.flushes, s.writing = s.queue[:0], nil, true
 	s.host.Work(host.IO, func() {
 		for i := range writes {
-			writes[i].err = s.buffers.write(s, &writes[i])
+			writes[i].err = s.buffers.appendPages(s, &writes[i])
 		}
 	}, func() {
 		s.endWrite(writes)
