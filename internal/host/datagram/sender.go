@@ -151,7 +151,7 @@ func (s *sender) cut(now time.Duration, size int) error {
 	sh := shape{data: (length + room - 1) / room}
 	sh.size = (length + sh.data - 1) / sh.data
 	sh.padding = sh.data*sh.size - length
-	if s.window.class.parity && !s.window.crowded() { // where messages wait for room, parity only takes it
+	if !s.window.crowded() { // where messages wait for room, parity only takes it
 		sh.parity = min(parityFor(sh.data, s.out.loss.expected(), s.out.trip.least()), maxGroup/sh.size-sh.data)
 	}
 	if len(s.flights) == 0 {

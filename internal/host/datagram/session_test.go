@@ -53,7 +53,7 @@ func TestAnIdleLinkNeedsNoSlowStart(t *testing.T) {
 func TestALostLastMessageIsResent(t *testing.T) {
 	a, b := newWorld(t, 3).connect(Bulk, road{delay: 35 * ms})
 	a.run(2 * time.Second)
-	a.road.dropping = 1
+	a.road.dropping = 3 // with its parity
 	a.send(100)
 	a.run(time.Second)
 	if len(b.delays) != 1 || b.delays[0] > 250*ms || !a.Carrying() {

@@ -25,6 +25,9 @@ func (t *trip) add(now, sample time.Duration) {
 	t.smooth += (sample - t.smooth) / 8
 }
 
+// restart forgets the round trips that were shorter than low.
+func (t *trip) restart(low time.Duration) { t.lows = [2]time.Duration{low, low} }
+
 // least is the round trip with empty queues.
 func (t *trip) least() time.Duration { return min(t.lows[0], t.lows[1]) }
 

@@ -18,37 +18,38 @@ const (
 	shortQueue = 2500 * time.Microsecond
 	longQueue  = 100 * time.Millisecond
 
-	// A session may keep some bytes in a queue before a loss counts against it:
-	// few if it would take the whole path, and more if it only sends what comes.
-	greedyShare = 4 << 10
-	modestShare = 32 << 10
-	// longShare is what it keeps in a long queue, which TCP would otherwise take from it whole.
-	longShare = 320 << 10
+	// A session may keep shortShare bytes in a queue before a loss counts against it.
+	// It keeps longShare in a long queue, which TCP would otherwise take from it whole.
+	shortShare = 4 << 10
+	longShare  = 320 << 10
+
+	stillRounds = 2
 )
 
 // Class is the kind of traffic that a session carries.
 type Class struct {
-	parity bool
 	// warmRate, in bytes a second, needs no slow start on a path that is not known to be full.
 	warmRate int
+	// keptRate is given up only to heavy loss, or BBR beside it would take nearly all.
+	keptRate int
 }
 
-// The classes. Bulk can wait for a resend.
+// The classes.
 var (
-	Urgent = Class{parity: true, warmRate: 16 << 20}
+	Urgent = Class{warmRate: 16 << 20, keptRate: 640 << 10}
 	Bulk   = Class{warmRate: 4 << 20}
 )
 
 // window is the congestion controller, after TCP Veno and YeAH. It judges once a
-// round trip. A loss means congestion only if this session has its share waiting
-// in a queue. While there is a queue it grows as TCP does, and so shares with
+// round trip. A loss means congestion only if this session fills its window and has its
+// share waiting in a queue. While there is a queue it grows as TCP does, and so shares with
 // TCP; while there is none it grows fast. Idleness never shrinks it.
 type window struct {
 	class Class
 	size  int  // bytes that may be unacknowledged
 	full  bool // it was cut, and has not grown warm again
-
-	calm int // rounds without a queue since then
+	calm  int  // rounds without a queue since then
+	still int  // rounds in which a queue has not moved
 
 	round, last round
 	freeAt      time.Duration // when the pacer lets more leave
@@ -97,32 +98,38 @@ func (w *window) acknowledged(now time.Duration, t *trip, sample time.Duration, 
 func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 	r := &w.round
 	// Only a delay that every packet of two rounds met is a queue, and not jitter or a busy peer.
-	queue, queued := min(r.low, w.last.low)-t.least(), 0
-	if queue > shortQueue {
-		queued = int(float64(r.delivered) * float64(queue) / float64(now-r.start))
+	low := min(r.low, w.last.low)
+	queue, queued := low-t.least(), 0
+	rate := float64(r.delivered) / (now - r.start).Seconds()
+	if queue > shortQueue && r.limited {
+		queued = int(rate * queue.Seconds())
 	}
-	share := modestShare
-	if r.limited {
-		share = greedyShare
+	// A queue that holds still while the window has room is not ours: most likely the route is longer.
+	if w.still++; queue <= shortQueue || r.limited || (r.low-w.last.low).Abs() > queue/8 {
+		w.still = 0
+	} else if w.still >= stillRounds {
+		t.restart(low)
 	}
 	switch {
 	case r.recovering:
 	case r.loses(heavyLoss) && w.last.loses(heavyLoss):
 		w.size = min(w.size, r.peak) * max(r.packets-r.lost, 0) / max(r.packets, 1) // what got through
 		fallthrough
-	case r.lost > 0 && queued > share, w.crowded() && r.loses(crowdedLoss), queue > longQueue && queued > longShare:
+	case rate > float64(w.class.keptRate) && (r.lost > 0 && queued > shortShare || w.crowded() && r.loses(crowdedLoss)),
+		queue > longQueue && queued > longShare:
 		w.size, w.full, w.calm = max(w.size*3/4, minWindow), true, 0
 		return true
-	case queued > share/2:
-		if w.calm = 0; r.limited {
-			w.size += probeSizes[0]
+	case queued > shortShare/2:
+		w.size, w.calm = w.size+probeSizes[0], 0
+	case !w.full:
+		if w.size = max(w.size, w.warm(t)); r.limited {
+			w.size *= 2
 		}
-	case r.limited && !w.full:
-		w.size *= 2
 	case r.limited || w.size < w.warm(t):
 		w.calm++
 		w.size += max(probeSizes[0], w.size*min(w.calm*w.calm, 128)/512)
-		w.full = w.full && (r.limited || w.size < w.warm(t))
+	default:
+		w.full = false
 	}
 	w.size = min(w.size, maxWindow)
 	return false

@@ -121,3 +121,15 @@ func TestTheWindowReopensOnceThePathClears(t *testing.T) {
 		t.Errorf("two seconds later a message took %v", slowest)
 	}
 }
+
+func TestALongerRouteIsNotAQueue(t *testing.T) {
+	for _, delay := range []time.Duration{15 * ms, 35 * ms, 100 * ms} {
+		a, b := newWorld(t, 1).connect(Urgent, road{delay: ms / 4, loss: 0.01})
+		a.after(2*time.Second, func() { a.road.delay, b.road.delay = delay, delay })
+		a.after(5*time.Second, func() { a.every(12500*time.Microsecond, 3*time.Second, func() { a.send(100_000) }) })
+		converse(a, b, 8*time.Second)
+		if p99 := quantile(b.delays[len(b.delays)/2:], 0.99); p99 > delay+10*ms {
+			t.Errorf("across %v, a later rise in load took %v", delay, p99)
+		}
+	}
+}

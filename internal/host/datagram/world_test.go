@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"bytes"
 	"container/heap"
 	"encoding/binary"
 	"math/rand/v2"
@@ -231,18 +232,18 @@ func (e *end) readTLS(frame []byte) {
 	}
 }
 
-func body(number, size int) []byte {
-	b := make([]byte, size)
-	for i := range b {
-		b[i] = byte(number + i*7 + i>>8)
-	}
-	b[0] = 1
-	return b
-}
+// noise has no zeros, since a message cannot start with one.
+var noise = func() []byte {
+	b := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	return bytes.ReplaceAll(b, []byte{0}, []byte{1})
+}()
+
+func body(number, size int) []byte { return noise[number%(1<<16):][:size:size] }
 
 // check fails the test unless a message is the given one of those that e sent.
 func (e *end) check(message []byte, number int) {
-	if number >= len(e.sizes) || !slices.Equal(message, body(number, e.sizes[number])) {
+	if number >= len(e.sizes) || !bytes.Equal(message, body(number, e.sizes[number])) {
 		e.t.Fatalf("message %d is wrong", number)
 	}
 }
