@@ -104,8 +104,11 @@ func (c *Coordinator) takeFindings(from ident.Peer, m *wire.Findings) {
 	}
 	delete(c.inquiries.sent, m.Ticket)
 	for i, q := range sent.inquiries {
-		q.waiting = q.waiting.Without(from.Party)
-		if len(m.Findings) == len(sent.inquiries) {
+		whole := len(m.Findings) == len(sent.inquiries)
+		if whole && m.Findings[i].Verdict == wire.Unread {
+			continue
+		}
+		if q.waiting = q.waiting.Without(from.Party); whole {
 			f := &m.Findings[i]
 			q.findings[from.Party], q.answered = f, q.answered.With(from.Party)
 			q.request.object(from.Party, f.Verdict)

@@ -26,8 +26,6 @@ import (
 )
 
 const (
-	// maxInquiries bounds the inquiries of one coordinator that wait for the disk.
-	maxInquiries = 256
 	// drainQuiet is how long a draining party waits after its last spend.
 	drainQuiet = 400 * time.Millisecond
 	// drainStragglers is how long it serves the few requests that no other lane can.
@@ -71,8 +69,7 @@ type Party struct {
 	space   *space.Keeper
 	keys    *keys.Holder
 
-	inquiries map[uint16]int // by coordinator
-	draining  bool
+	draining bool
 }
 
 // New opens the party's disk and starts it. It blocks, and must be the first step.
@@ -80,7 +77,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p := &Party{
 		cfg: cfg, cluster: cfg.Manifest.Cluster(),
 		self: cfg.Incarnation.Self(), seats: cfg.Incarnation.Seats(),
-		alarms: presence.NewAlarms(h), inquiries: map[uint16]int{},
+		alarms: presence.NewAlarms(h),
 	}
 	p.links = presence.NewLinks(h, p.composeBeat)
 	h = p.links.Host()
@@ -93,7 +90,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.keepSpace(d)
 	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate})
 	p.watch = watch{journalStart: unread, known: map[ident.Peer]*incarnation{}}
-	p.book = requests.NewBook(h, p.seats, p.results, cfg.Secret.Sealing().Derive("name fingerprint"),
+	p.book = requests.NewBook(h, p.seats, p.results, new(cfg.Secret.Sealing().Derive("name fingerprint")),
 		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})
 	p.lanes = lane.New(lane.Config{
 		Host: h, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,
@@ -240,15 +237,11 @@ func (p *Party) join(from ident.Peer, m *wire.Join) {
 
 func (p *Party) answer(from ident.Peer, m *wire.Inquiry) {
 	reply := func(findings []wire.Finding) { p.host.Send(from, &wire.Findings{Ticket: m.Ticket, Findings: findings}) }
-	if p.unready() != "" || p.inquiries[from.Coordinator] >= maxInquiries {
+	if p.unready() != "" {
 		reply(nil)
 		return
 	}
-	p.inquiries[from.Coordinator]++
-	p.book.Answer(from, m.Questions, authorizer{p}, func(findings []wire.Finding) {
-		p.inquiries[from.Coordinator]--
-		reply(findings)
-	})
+	p.book.Answer(from, m.Questions, authorizer{p}, reply)
 }
 
 // Drain asks coordinators to go elsewhere, and calls done once they have and

@@ -238,7 +238,8 @@ func TestASeatSharesItsPanelWithNobody(t *testing.T) {
 }
 
 func TestEveryStartIsANewIncarnation(t *testing.T) {
-	if cfg := (Config{Secret: &seal.Key{}}); Start(cfg).Self() == Start(cfg).Self() {
+	cfg := Config{Secret: &seal.Key{}}
+	if first, second := Start(cfg), Start(cfg); first.Self() == second.Self() {
 		t.Error("two starts have one name")
 	}
 }

@@ -97,7 +97,7 @@ func newMember(t testing.TB) *member {
 	m := &member{t: t, h: h, disk: memdisk.New(h.Time), coordinator: ident.Peer{Coordinator: 1}}
 	m.slow.Host = h
 	seats, box := in.Seats(), seal.NewBox(&seal.Key{}, 1, 0)
-	book := requests.NewBook(h, seats, results.Open(h, m.disk, box, 1<<30, time.Hour), seal.Key{}, requests.Limits{})
+	book := requests.NewBook(h, seats, results.Open(h, m.disk, box, 1<<30, time.Hour), &seal.Key{}, requests.Limits{})
 	m.Lanes = New(Config{
 		Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, Book: book,
 		Journal: journal.Open(&m.slow, m.disk, box, self, 1<<30), Authorizer: m, BlockSize: testBlockSize,

@@ -35,7 +35,8 @@ type Book struct {
 	order  []*stamp        // oldest first
 	barred map[uint16]bool // coordinators that may add nothing until there is room
 	seen   map[uint64]bool // within one call of Record
-	rivals map[uint16]int  // results being checked, by the coordinator that published them
+	reads  reads
+	rivals map[uint16]int // results being checked, by the coordinator that raised the doubt
 
 	prints    []Print
 	published []Published
@@ -68,10 +69,10 @@ type entry struct {
 
 // NewBook returns an empty book. The key must outlive restarts: it keys the
 // fingerprints under which results are stored.
-func NewBook(h host.Host, seats *safety.Seats, store *results.Store, key seal.Key, limits Limits) *Book {
+func NewBook(h host.Host, seats *safety.Seats, store *results.Store, key *seal.Key, limits Limits) *Book {
 	return &Book{
-		host: h, seats: seats, store: store, key: key, limits: limits,
-		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[uint64]bool{}, rivals: map[uint16]int{},
+		host: h, seats: seats, store: store, key: *key, limits: limits,
+		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[uint64]bool{}, rivals: map[uint16]int{}, reads: reads{by: map[uint16]int{}},
 	}
 }
 

@@ -53,7 +53,7 @@ func newClerk(t *testing.T, disk *memdisk.Disk) *clerk {
 	c := &clerk{T: t, host: hosttest.New(1), disk: disk}
 	c.seats = safety.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
 	store := results.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0), 1<<30, time.Hour)
-	c.Book = requests.NewBook(c.host, c.seats, store, seal.Key{2}, requests.Limits{Life: time.Minute, Memory: 1 << 20})
+	c.Book = requests.NewBook(c.host, c.seats, store, &seal.Key{2}, requests.Limits{Life: time.Minute, Memory: 1 << 20})
 	c.stamp, c.lane = c.newStamp(), c.sit(ident.KindLane, 1, 2, 3, 4)
 	return c
 }
@@ -348,5 +348,26 @@ func TestCoordinatorsThatShareStampsAreNotRefusedUnderPressure(t *testing.T) {
 	}
 	if stamps, _ := c.Size(); stamps < 30 || stamps > 33 {
 		t.Errorf("%d stamps are open, where 32 fit", stamps)
+	}
+}
+
+// The host runs no job here, as if the disk hung.
+func TestAHungDiskHoldsUpNoOtherQuestion(t *testing.T) {
+	c := newClerk(t, memdisk.New(nil))
+	c.publish(1, goodTag)
+	c.host.Advance(time.Second)
+	stored := wire.Question{Subject: c.subject(), MessageHash: messageHash, Tag: goodTag}
+	fresh := stored
+	fresh.Name, fresh.Purpose, fresh.Turn.Round = "new", wire.Takeover, 1
+	var findings []wire.Finding
+	for range 2 {
+		c.Answer(ident.Peer{Coordinator: 1}, []wire.Question{stored, fresh}, doorman{}, func(f []wire.Finding) { findings = f })
+		c.host.Skip(2 * time.Second)
+	}
+	if len(findings) != 2 || findings[0].Verdict != wire.Unread || findings[1].Verdict != wire.Seized {
+		t.Errorf("while the disk hangs: %+v", findings)
+	}
+	if c.host.Run(); c.ask(wire.Recall, nil).Result == nil {
+		t.Error("no result once the disk is back")
 	}
 }

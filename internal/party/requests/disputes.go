@@ -30,14 +30,17 @@ func (b *Book) verify(p *Published, message []byte, then func(valid bool)) {
 }
 
 // stored reads a name's result, and gives nil unless it is p's request's and can be undone.
-func (b *Book) stored(p *Published, then func(*results.Record)) {
-	b.store.Get([]results.Query{{Stamp: p.Stamp, Name: p.Name}}, func(found []*results.Record) {
+func (b *Book) stored(asker uint16, p *Published, then func(*results.Record)) {
+	reading := b.read(asker, []results.Query{{Stamp: p.Stamp, Name: p.Name}}, func(found []*results.Record) {
 		if r := found[0]; r != nil && !r.UndoLost && r.Request == results.Fingerprint(p.Digest[:]) {
 			then(r)
 		} else {
 			then(nil)
 		}
 	})
+	if !reading {
+		then(nil)
+	}
 }
 
 // review verifies a stored result of p's request, and undoes it if it is invalid.
@@ -67,7 +70,7 @@ func (b *Book) hearDisputes(asker uint16, questions []wire.Question, w Authorize
 	for i := range questions {
 		q := &questions[i]
 		s := b.open(q.Stamp)
-		if !q.Disputes || s == nil || b.barred[asker] || sha256.Sum256(q.Message) != q.MessageHash {
+		if !q.Disputes || s == nil || b.barred[asker] || b.rivals[asker] >= maxRivals || sha256.Sum256(q.Message) != q.MessageHash {
 			continue
 		}
 		known := b.Prints(w, 1, func(int) (*wire.Subject, *ident.Digest) { return &q.Subject, &q.MessageHash })[0]
@@ -76,12 +79,17 @@ func (b *Book) hearDisputes(asker uint16, questions []wire.Question, w Authorize
 			continue
 		}
 		waiting++
-		b.stored(&p, func(stored *results.Record) {
+		b.rivals[asker]++
+		reviewed := func() {
+			b.rivals[asker]--
+			heard()
+		}
+		b.stored(asker, &p, func(stored *results.Record) {
 			if stored == nil {
-				heard()
+				reviewed()
 				return
 			}
-			b.review(asker, s, p, stored, q.Message, heard)
+			b.review(asker, s, p, stored, q.Message, reviewed)
 		})
 	}
 	heard()
@@ -93,7 +101,7 @@ func (b *Book) weighRival(sender uint16, s *stamp, p Published) {
 		return
 	}
 	b.rivals[sender]++
-	b.stored(&p, func(stored *results.Record) {
+	b.stored(sender, &p, func(stored *results.Record) {
 		if stored == nil || !stored.Result.HasMessage || stored.Result.Signature == p.Signature {
 			b.rivals[sender]--
 			return

@@ -44,7 +44,7 @@ func sit(t *testing.T) *seated {
 	h, opener := hosttest.New(1), ident.Peer{Coordinator: 1}
 	seats := safety.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
 	store := results.Open(h, memdisk.New(h.Time), seal.NewBox(&seal.Key{}, 1, 0), 1<<30, time.Hour)
-	book := NewBook(h, seats, store, seal.Key{}, Limits{Life: time.Minute, Memory: 1 << 30})
+	book := NewBook(h, seats, store, &seal.Key{}, Limits{Life: time.Minute, Memory: 1 << 30})
 	seats.Open(opener, ident.KindStamp)
 	seat := seats.Join(opener, panelOf(ident.KindStamp, 1, 2, 3, 4, 5))
 	book.Begin(seat)

@@ -144,7 +144,7 @@ func (b *Book) answer(asker ident.Peer, questions []wire.Question, w Authorizer,
 		done(findings)
 		return
 	}
-	b.store.Get(queries, func(stored []*results.Record) {
+	reading := b.read(asker.Coordinator, queries, func(stored []*results.Record) {
 		for j, result := range stored {
 			if i := positions[j]; result != nil {
 				findings[i] = disclose(&questions[i], digests[j], result, w)
@@ -152,6 +152,12 @@ func (b *Book) answer(asker ident.Peer, questions []wire.Question, w Authorizer,
 		}
 		done(findings)
 	})
+	if !reading {
+		for _, i := range positions {
+			findings[i] = wire.Finding{Verdict: wire.Unread}
+		}
+		done(findings)
+	}
 }
 
 func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, digest ident.Digest, w Authorizer) wire.Finding {

@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/lane"
+	"keelway.example/oncesig/internal/protocol/codec"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -236,5 +237,16 @@ func TestOneWitnessCannotBurnAReserve(t *testing.T) {
 	o.slanderer = 3
 	if o.run(10 * time.Second); o.Pairs() != testChunks {
 		t.Errorf("%d pairs are left", o.Pairs())
+	}
+}
+
+func TestADeedWithoutCustodyOpensAndGivesNothingOut(t *testing.T) {
+	o := stocked(t)
+	plain := codec.Append(nil, (&deed{old: true, panel: o.panel, chunks: o.chunks}).fields)
+	if err := o.disk.Replace(deedFile, o.Box.Seal(nil, oldDeedKind, nil, plain)); err != nil {
+		t.Fatal(err)
+	}
+	if heir := o.fork(2); heir.Pairs() != testChunks || heir.draws() {
+		t.Errorf("the reserve is %+v", heir.Status())
 	}
 }

@@ -101,6 +101,7 @@ const (
 	Denied                    // not approved, or against policy
 	UnknownKey                // the party is up to date and has no such key
 	Unsure                    // the party is catching up
+	Unread                    // the answer is on a disk that is not responding; it counts as silence
 )
 
 // Fault is why a whole batch yielded nothing.
