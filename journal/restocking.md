@@ -81,3 +81,33 @@ So we built the fixed cap that the first table rejects, though only while client
 | With the cap, one run | 33 to 34% |
 
 At 30,000/s a burned pool of five million now takes about 30 s to come back. Since the failure was never reproduced, this removes a likely cause and proves nothing. [independent-check.md](independent-check.md) has what the repeat found.
+
+## One pacer
+
+By `1aa62fc` the fixes above had made six urgencies, a seven-arm switch, four timers and a judge of crowding. Package `refill` replaces them with two rules. A lane whose traffic would empty it within 8 s is due, and the driest goes first. Everything else shares one budget: while clients are served, one job at a time, resting twice as long as it took.
+
+Using each lane's rate in place of "active" is what removes the rest. A lane that was only touched has almost no rate, so it is not due. A job that waits for a core takes longer and so rests longer, which is what `crowding` was for.
+
+We first compared old and new on four pinned cores of a machine at a load of 65. Both failed alike and the harness sent up to 500 ms late, so that showed nothing. The table is from the simulator (`refill_test.go`), where jobs queue for a set number of cores, a block takes 8 ms, and each request stands for 128. A cell is requests late or refused, and the p99 of those signed.
+
+| Switched off | Three restart; one core for all seven, 10,000/s | Then only their lane is left | A restarted party takes 180,000/s | 180,000/s on four 4-core parties | A burst of 150,000/s on slow cores | Kept? |
+|---|---|---|---|---|---|---|
+| Nothing | 0, 127 ms | 0, 61 ms | 0, 6 ms | 0, 7 ms | 0, 7 ms | |
+| (The old code) | 0, 97 ms | 0, 44 ms | 0, 7 ms | 0, 7 ms | not run | No |
+| Due lanes are outside the budget | 0, 45 ms | 0, 38 ms | 24%, 248 ms | 72%, 599 ms | not run | Yes |
+| More cores as a lane nears dry | 0, 77 ms | 0, 89 ms | 0.6%, 158 ms | 13%, 584 ms | not run | Yes |
+| Resting | 0, 163 ms | 1.2%, 252 ms | 0, 6 ms | 0, 7 ms | not run | Yes |
+| Lanes that a coordinator cannot use go first | 0, 142 ms | 1.9%, 288 ms | 0, 7 ms | 0, 7 ms | not run | Yes |
+| All draws | 0, 127 ms | 0, 61 ms | 0, 97 ms | 0, 7 ms | 16%, 587 ms | Yes |
+| Draws for due lanes | 0, 127 ms | 0, 61 ms | 0, 7 ms | 0, 7 ms | 1.0%, 121 ms | Yes |
+| Assuming clients for 2 s after a start | 0, 127 ms | 0, 121 ms | 0, 7 ms | 0, 7 ms | not run | Yes, for `all-forked` above |
+| Pacing of draws; job classes; a quarter of the target kept unleased | no change | no change | no change | no change | not run | Yes: the model has no cost for a draw, no priorities and three coordinators |
+
+300,000/s on seven parties was in time in every row. Gone, with no request late for it: `crowding` and its two timers, the urgencies, and the guess of what one core makes. On one shared core the old code's p99 is a quarter lower.
+
+Two wrong guesses:
+
+- We first made a lane due at 2 s. A full lane lasts just over that at the peak, so replacing its spends came out of the budget, and on slow cores the reserve never refilled.
+- Draws for due lanes changed nothing in the first four columns, so we deleted them (`9f5463e`). The control experiment then failed: its unprotected build spent too few stored nonces to leak a share. The fifth column is the case that we had left out.
+
+We did not reproduce the dip at the start of overload that was seen at `0270032`, so we cannot say that this removes it. In that code a lane that had just taken load was topped up only by jobs that give way to all signing, until it was nearly empty. Now it is due at once.
