@@ -22,6 +22,7 @@ const (
 	resultLogs    = "results/*.log"
 	resultDetails = "results/*.msg"
 	resultIndexes = "results/*.idx"
+	resultAge     = "results/*.age" // empty, so only its name can be wrong
 	transcripts   = "keys/transcripts/*"
 	shareLogs     = "keys/shares/*"
 	reserveDeed   = "reserve/deed"
@@ -29,7 +30,7 @@ const (
 	policyCopies  = "policies/*"
 )
 
-var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, transcripts, shareLogs, reserveDeed, reserveChunks, policyCopies}
+var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, reserveDeed, reserveChunks, policyCopies}
 
 var damages = map[string]func(data []byte) []byte{
 	"first bit flipped":  func(data []byte) []byte { data[0] ^= 0x80; return data },
