@@ -136,7 +136,7 @@ func (b *Book) answer(asker ident.Peer, questions []wire.Question, w Authorizer,
 		q, name := &questions[i], prints[i].Name()
 		findings[i] = b.find(asker, q, name, prints[i].Digest, w)
 		if v := findings[i].Verdict; v == wire.Settled || v == wire.Closed {
-			queries, positions = append(queries, results.Query{Stamp: q.Stamp, Name: name}), append(positions, i)
+			queries, positions = append(queries, results.Query{Stamp: q.Stamp, Name: name, Bare: q.Purpose != wire.Lookup}), append(positions, i)
 			digests = append(digests, prints[i].Digest)
 		}
 	}
