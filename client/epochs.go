@@ -63,9 +63,16 @@ func (id *Identity) follow(seen *manifest.Manifest) {
 		now.Manifest, now.maker = next, credential.NewMaker(next, id.approver)
 	}
 	if id.path != "" && seen.Cluster() != id.pinned.Cluster() {
-		_ = seen.Save(id.path + ending) // in a read-only directory, the next run follows the chain again
+		store(id.path+ending, seen)
 	}
 	id.chain.Store(&now)
+}
+
+// store leaves alone a later manifest that another process has put there.
+func store(path string, m *manifest.Manifest) {
+	if there, err := manifest.Load(path); err != nil || there.Epoch() <= m.Epoch() {
+		_ = m.Save(path) // in a read-only directory, the next run follows the chain again
+	}
 }
 
 // stopped is the refusal of an identity that has seen rival successors, or nil.

@@ -43,12 +43,13 @@ func (k *Holder) noteHandover(r *run, s *shareSet) {
 	}
 }
 
-// superfluous reports whether a handover's transcript brings nothing that the party lacks.
+// superfluous reports whether a handover's transcript repeats anything that the party
+// has. A courier could otherwise fill the disks with sharings of the same keys.
 func (k *Holder) superfluous(t *dkg.Transcript) bool {
 	if t.Closes() {
 		return k.closing != nil
 	}
-	return !slices.ContainsFunc(t.Sources, func(id ident.Digest) bool { return k.inherited[id] == nil })
+	return slices.ContainsFunc(t.Sources, func(id ident.Digest) bool { return k.inherited[id] != nil && !k.inherited[id].lost })
 }
 
 // pruneOffers forgets the offers that are of no more use, and the oldest of too many.
@@ -125,9 +126,9 @@ func (k *Holder) offer(l *lock, reply responder) {
 			reply(r)
 		})
 		return
-	case !t.Closes() && !slices.ContainsFunc(t.Sources, func(id ident.Digest) bool { return !k.onDisk(k.inherited[id]) }):
+	case !t.Closes() && k.superfluous(t):
 		clear(l.keys)
-		reply.refuse(wire.KeyLater, errors.New("it has those keys already"))
+		reply.refuse(wire.KeyLater, errors.New("it has some of those keys already"))
 		return
 	case k.locks[t.ID] == nil:
 		k.pruneOffers()

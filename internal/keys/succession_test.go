@@ -479,3 +479,54 @@ func TestHandoversUnderEveryFault(t *testing.T) {
 		})
 	}
 }
+
+func TestAFrozenOldPartyHardlyDelaysAHandover(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	keys := n.create("a")
+	next := n.succeed(n.Cluster, 4, 7, n.Manifest.Cluster().Everyone())
+	n.meddle = func(p *packet) bool { return p.from.peer.Cell != 0 || p.from.peer.Party > 3 }
+	began := n.now
+	if n.handOver(next); n.now-began > 2*time.Second {
+		t.Errorf("it took %v of simulated time", n.now-began)
+	}
+	n.checkInherited(next, keys)
+}
+
+func TestKeysThatAreHeldAreNotInheritedAgain(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	var replay *wire.Inherit
+	n.meddle = func(p *packet) bool {
+		m, inherits := p.m.(*wire.Inherit)
+		if inherits && (replay == nil || m.Serial == replay.Serial) {
+			replay = m
+			return false
+		}
+		return true
+	}
+	n.handOver(next)
+	n.meddle = nil
+	for _, x := range n.partiesOf(next) {
+		n.coordinator(2).Send(x.peer, replay)
+	}
+	n.pass(0)
+	n.checkInherited(next, keys)
+}
+
+// It may have been certified as the handover began, or come back from a backup.
+func TestAKeyThatTurnsUpLateIsHandedOverToo(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.someKeys()
+	whole := n.party(3).disk.Snapshot()
+	for _, x := range n.parties() {
+		n.kill(x)
+	}
+	n.startCell(0)
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.handOver(next)
+	n.restartOn(n.party(3), whole)
+	n.pass(time.Second)
+	n.handOver(next)
+	n.checkInherited(next, keys)
+}

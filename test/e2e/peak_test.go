@@ -5,7 +5,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -101,8 +100,11 @@ func (c *cluster) peak(api *client.Client, keys []client.Key) (stop func()) {
 			}
 			worst = min(worst, 1-float64(sum.late)/float64(sum.due))
 		}
-		late := slices.MaxFunc(seconds, func(a, b second) int { return a.late - b.late }).late
-		c.t.Logf("%d/s for %d s: the worst 10 s had %.3f%% in time, the worst second %d late, and the slowest took %v",
-			*peakRate, len(seconds), 100*worst, late, slowest.Round(time.Millisecond))
+		var late []int
+		for _, s := range seconds {
+			late = append(late, s.late)
+		}
+		c.t.Logf("%d/s: the worst 10 s had %.3f%% in time, and the slowest took %v; late in each second: %v",
+			*peakRate, 100*worst, slowest.Round(time.Millisecond), late)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -194,6 +195,49 @@ func TestHandoverAtThePeak(t *testing.T) {
 	t.Logf("every cell was ready after %v", time.Since(began).Round(100*time.Millisecond))
 	c.MoveTo(next.Cluster, c.Coordinators...)
 	next.awaitMove(sdk)
+	t.Logf("new IDs moved after %v, counted from the load's fourth second", time.Since(began).Round(100*time.Millisecond))
 	time.Sleep(6 * time.Second)
 	stop()
+}
+
+func TestTheRetirementCheckNamesWhatIsMissing(t *testing.T) {
+	small := dev.Plan{Threshold: 2, Parties: 3}
+	c := start(t, testcluster.Options{Plan: small}).separate()
+	dir, next := t.TempDir(), c.successor(testcluster.Options{Plan: small})
+	file := func(name string) string { return filepath.Join(dir, name) }
+	run := func(args ...string) string {
+		t.Helper()
+		out, err := c.Run(args...)
+		c.Must(err)
+		return out
+	}
+	check := func(keep string, missing ...string) {
+		t.Helper()
+		out, err := c.Run("succession", "check", "--config", next.Party(1).Config, "--backup", file("next"), "--keys", file("keys"),
+			"--old-config", c.Party(1).Config, "--old-backup", file("old"), "--old-audit", file("audit"), "--old-keep", keep)
+		if (err == nil) != (len(missing) == 0) || strings.Count(out, "MISSING") != len(missing) ||
+			slices.ContainsFunc(missing, func(claim string) bool { return !strings.Contains(out, "MISSING  "+claim) }) {
+			t.Fatalf("want %q missing, and got:\n%s", missing, out)
+		}
+	}
+	c.backup("export", c.Party(1), file("old"), "3 keys")
+	run("audit", "export", "--config", c.Party(1).Config, "--out", file("audit"))
+	run("keys", "create", "after the backup")
+	c.Must(os.WriteFile(file("keys"), []byte(run("keys", "list")), 0o600))
+	c.Kill(c.Party(3))
+	c.signWithEach(c.Keys)
+	c.Stop(c.Party(1))
+	c.Start(c.Party(1))
+	check("1h", "the old backup", "the old party's audit", "the old party's results", "the handover", "the new backup", "it has the 3 keys", "it has the 4 keys")
+
+	c.handOver(next)
+	next.AwaitReady(next.Parties...)
+	c.backup("export", c.Party(1), file("old"), "4 keys")
+	c.backup("export", next.Party(1), file("next"), "4 keys")
+	c.Must(os.Remove(file("audit")))
+	run("audit", "export", "--config", c.Party(1).Config, "--out", file("audit"))
+	check("1h", "the old party's results")
+	check("0s")
+	c.Must(os.WriteFile(file("keys"), []byte(run("backup", "list", "--config", c.Party(1).Config, file("old"))[:65]+"\n"+ident.Key{1}.String()), 0o600))
+	check("0s", "it has the 2 keys")
 }

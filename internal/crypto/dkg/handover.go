@@ -77,7 +77,7 @@ func (m *Member) Inherit(old *Roster, serial uint64, dealers ident.PartySet, sou
 		if err != nil {
 			return nil, nil, fmt.Errorf("an old transcript: %w", err)
 		}
-		if len(t.Labels) == 0 || i > 0 && t.Group != run.Group {
+		if t.Closes() || i > 0 && t.Group != run.Group || slices.Contains(run.Sources, t.ID) {
 			return nil, nil, ErrSources
 		}
 		run.Group, run.Labels, run.Sources = t.Group, append(run.Labels, t.Labels...), append(run.Sources, t.ID)

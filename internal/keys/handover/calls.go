@@ -27,13 +27,16 @@ type call struct {
 	waiting []ident.Peer
 	replies []*wire.HandoverReply
 	done    func([]*wire.HandoverReply)
+	// Once enough is true of the replies, the rest get only the time of grace.
+	enough func([]*wire.HandoverReply) bool
+	grace  time.Duration
 }
 
 // composer makes the request to one peer.
 type composer func(wire.Ticket, ident.Peer) wire.Message
 
 // ask passes done a reply for each peer, or nil where none came. It does so in a later step.
-func (c *calls) ask(peers []ident.Peer, compose composer, done func([]*wire.HandoverReply)) {
+func (c *calls) ask(peers []ident.Peer, compose composer, done func([]*wire.HandoverReply)) *call {
 	ticket := host.NewTicket(c.host)
 	x := &call{peers: peers, replies: make([]*wire.HandoverReply, len(peers)), done: done}
 	c.open[ticket] = x
@@ -53,12 +56,14 @@ func (c *calls) ask(peers []ident.Peer, compose composer, done func([]*wire.Hand
 			c.finish(ticket)
 		}
 	})
+	return x
 }
 
 func (c *calls) finish(ticket wire.Ticket) {
-	x := c.open[ticket]
-	delete(c.open, ticket)
-	x.done(x.replies)
+	if x := c.open[ticket]; x != nil {
+		delete(c.open, ticket)
+		x.done(x.replies)
+	}
 }
 
 func (c *calls) settle(ticket wire.Ticket, from ident.Peer, reply *wire.HandoverReply) {
@@ -69,6 +74,8 @@ func (c *calls) settle(ticket wire.Ticket, from ident.Peer, reply *wire.Handover
 	x.replies[slices.Index(x.peers, from)] = reply
 	if x.waiting = slices.DeleteFunc(x.waiting, func(p ident.Peer) bool { return p == from }); len(x.waiting) == 0 {
 		c.finish(ticket)
+	} else if x.enough != nil && x.enough(x.replies) {
+		c.host.After(x.grace, func() { c.finish(ticket) })
 	}
 }
 

@@ -61,7 +61,7 @@ func New(h host.Host, successor *manifest.Manifest) *Courier {
 // Progress is for steps.
 func (c *Courier) Progress() Progress { return c.progress }
 
-// reach returns one incarnation of each linked party. Passes try a fork's in turn.
+// reach returns one incarnation of each linked party. It picks among a fork's at random.
 func (c *Courier) reach(e epoch) (peers []ident.Peer, absent ident.PartySet) {
 	for p := range e.Everyone().All() {
 		runs := slices.DeleteFunc(slices.Clone(c.links), func(peer ident.Peer) bool { return peer.Cell != e.cell || peer.Party != p })
@@ -117,34 +117,49 @@ func (p *pass) survey(old []ident.Peer) {
 		old[i], old[j] = old[j], old[i]
 	}
 	slices.SortStableFunc(old, func(a, b ident.Peer) int { return cmp.Compare(p.faults[a.Party], p.faults[b.Party]) })
-	p.ask(old, func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.Will{Ticket: t, Successor: p.text} }, func(replies []*wire.HandoverReply) {
+	will := func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.Will{Ticket: t, Successor: p.text} }
+	x := p.ask(old, will, func(replies []*wire.HandoverReply) {
+		if estate, found := p.agreed(replies); found {
+			p.choose(old, replies, estate)
+			p.list(0)
+			return
+		}
 		var reasons []string
 		for i, r := range replies {
 			if why := refusal("old", old[i], r); why != "" {
 				reasons = append(reasons, why)
-			} else if p.choose(old, replies, r.Estate) {
-				p.progress.Keys = r.Estate.Keys
-				p.list(0)
-				return
 			}
 		}
 		p.again(fmt.Sprintf("%d old parties must agree on their keys: %s", p.old.Threshold, cmp.Or(strings.Join(reasons, "; "), "they differ")))
 	})
+	// A frozen party costs little, and quick liars cannot keep a slow honest one out for long.
+	x.grace = pause * time.Duration(1+slices.Max(p.faults[:]))
+	x.enough = func(replies []*wire.HandoverReply) bool { _, found := p.agreed(replies); return found }
 }
 
-func (p *pass) choose(old []ident.Peer, replies []*wire.HandoverReply, estate dkg.Estate) bool {
-	p.dealers, p.closing = nil, wire.Close{Estate: estate, Left: make([]dkg.Endorsement, p.old.Parties)}
+func leaves(r *wire.HandoverReply, e dkg.Estate) bool {
+	return r != nil && r.Verdict == wire.KeyDone && r.Estate == e
+}
+
+// agreed returns the estate that t old parties leave, which is more than half of them.
+func (p *pass) agreed(replies []*wire.HandoverReply) (_ dkg.Estate, found bool) {
+	for _, one := range replies {
+		if one != nil && count(replies, func(r *wire.HandoverReply) bool { return leaves(r, one.Estate) }) >= p.old.Threshold {
+			return one.Estate, true
+		}
+	}
+	return dkg.Estate{}, false
+}
+
+func (p *pass) choose(old []ident.Peer, replies []*wire.HandoverReply, estate dkg.Estate) {
+	p.progress.Keys, p.closing = estate.Keys, wire.Close{Estate: estate, Left: make([]dkg.Endorsement, p.old.Parties)}
 	for i, r := range replies {
-		if r != nil && r.Verdict == wire.KeyDone && r.Estate == estate {
+		if leaves(r, estate) {
 			p.dealers, p.closing.Left[old[i].Party-1] = append(p.dealers, old[i]), r.Endorsement
 		}
 	}
-	if len(p.dealers) < p.old.Threshold {
-		return false
-	}
 	p.lister, p.dealers = p.dealers[0], p.dealers[:p.old.Threshold]
 	slices.SortFunc(p.dealers, ident.Peer.Compare)
-	return true
 }
 
 // list takes the old catalog a page at a time, and sorts what no new party has into batches.

@@ -1,0 +1,76 @@
+# Succession
+
+The job: hand 60,000 keys to new parties in 15 s, while the old ones sign 30,000 a second, with only four of them up, by
+rules 21 to 24. Without it, one operator's departure ended key creation for good, and stolen secrets added up.
+
+The options in the tables fell to reasoning unless a line gives a figure. Only the chosen design was built.
+
+## Where the successor runs
+
+| Option | Why not |
+|---|---|
+| One process holds both epochs' secrets | It breaks rule 23 by one slip, and an operator who stays would put the new secret where the old one may have been stolen. |
+| Old parties dial new ones, and deal directly | The transport would need two manifests in one handshake, and the old epoch a leader to choose the dealers. |
+| Coordinators carry the messages by themselves | Several would repeat each other's runs, so they would need a lease, and 17 MB for each 1,000 keys would pass through a process that is at its peak. |
+
+Chosen: the successor is a plain new cluster, and a command carries the messages, under a coordinator's identity. It keeps
+nothing, so "resumes after a crash" needed no code: every pass asks the parties what is left.
+
+Coordinators keep their secrets. Rule 21 renews every secret of an epoch, and an epoch is its parties; a coordinator is trusted with
+nothing and can be replaced by a revision. One process that serves both epochs is what lets an old ID keep its result.
+
+## Telling the epochs apart
+
+A stamp is a cell and a panel, and released clients store stamps, so it could not grow a field. A successor's cells are
+therefore numbered from the next hundred, and that number is in its ID. Routing by cell then finds the epoch, in the
+coordinator, in the SDK and in the courier's one host.
+
+I expected a client that is behind to need a new message on the stream. It needs two hints. A stamp from an unknown cell makes
+the SDK fetch the manifest before it hands the stamp out, so the move refuses no request. And tags for a successor start with
+four bytes of its ID, or a coordinator could only say `denied`, which is final. An epoch's number would have been one byte,
+but rivals share it, and the client would never have seen the rival.
+
+The first test with two coordinators found a hole: one that lacked the successor's manifest answered its IDs with
+`outcome_unknown`, which tells the caller to sign again. It now says `retry` for the next hundred cells.
+
+A rival counts only if it branches at or after the client's pinned epoch. A handover that is abandoned, say for a new operator's
+death, leaves a signed rival in public, and any coordinator could otherwise stop every client for ever.
+
+## Knowing that it has ended
+
+A new party must not make keys, or call one unknown, before it has them all, and must still know that after it is wiped or
+restored from a backup with the old epoch destroyed.
+
+| Option | Why not |
+|---|---|
+| A flag on disk | Lost with the disk, and no backup has it. |
+| A revision of the manifest | Another ceremony, and it takes the operators' word for the keys. |
+| A list of old transcripts, signed by four old parties | 32 MB for a million keys made one at a time, and repeated runs make lists differ. |
+
+Chosen: four old parties sign a hash of their sorted keys, and the new ones certify a transcript with no keys. Catching up,
+backups and restores carry it with no new code.
+
+Four parties can agree on too few keys, if three lie and the fourth was rolled back, and no protocol that works with four up can
+tell. Nor does a party's promise to make no more keys survive a rollback. So a handover can be run again at any time before
+retirement, and the check compares backups and clients' lists, not the parties' word.
+
+## Reusing key generation
+
+The dealing, the summing, the transcript and Certify are shared; a handover swaps the proof of possession for a check of the
+constant term. It drops the "checked" round, which exists only to keep a label from two transcripts: two sharings of one key do no
+harm (rule 23). Up to 256 old transcripts of a group become one, or keys made one at a time would each cost a run.
+
+My first version took any run with one new source in it. Reading it as a dishonest courier, that allowed a thousand copies of each
+key. A party now refuses a run that repeats any source.
+
+It also waited for every old party, with a timeout that doubled, so one frozen party would have cost 35 s. It now waits a
+quarter of a second past the fourth answer, and longer as dealers fail, so that quick liars cannot keep a slow honest party out.
+
+## What the tests show
+
+`TestAThiefNeedsTheThresholdInOneEpoch` gives a thief real shares and dealings, and solves the linear system exactly: three old and
+three new secrets leave the key free, in each overlap tried, and four of either epoch yield it.
+`TestHandoversUnderEveryFault` runs the real holders and couriers from a seed. The signing simulator has one cluster in each
+world, so that no nonce serves two epochs is shown on real processes, by `TestNothingOfSigningCrossesEpochs`.
+
+## Figures
