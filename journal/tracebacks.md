@@ -37,5 +37,6 @@ The same hang made SIGTERM useless, as a drain is a step, so stopping has a dead
 ## Finding pieces
 
 The scanner now looks for any 8 bytes of a secret. With 480,000 secrets that is 12 million pieces, so each offset costs a
-cache miss: 20 MB/s against 424 MB/s for whole secrets, on a busy machine. Logs and pages always get it. Parties' traffic
-gets it in workloads that restore, fork or clone; disks and other traffic are searched for whole secrets.
+cache miss: 20 MB/s against 424 MB/s for whole secrets, on a busy machine. Logs and pages always get it. Of parties' messages,
+one in 64 of each type does, since all of them would take several cores at the peak; a bug that leaks does so every time.
+Disks and all traffic are searched for whole secrets.

@@ -27,7 +27,7 @@ import (
 type Observer interface {
 	// Sent sees every message that leaves a process, before it is passed on.
 	Sent(from, to ident.Peer, message []byte)
-	// Delivered sees it again just before its recipient can, and may change it in place.
+	// Delivered sees it again just before its recipient can.
 	Delivered(from, to ident.Peer, message []byte)
 }
 
@@ -36,7 +36,10 @@ type Config struct {
 	Cluster  *fixture.Cluster
 	Sites    *workload.Cluster
 	Observer Observer
-	Seed     uint64
+	// Forge, if set, sees each message as Delivered does. What it returns goes back
+	// to the sender at once, as if the recipient had answered.
+	Forge func(from ident.Peer, message []byte) (answer []byte)
+	Seed  uint64
 	// Direct forwards on the reading goroutine, which is cheaper. It is for
 	// networks without sites or faults.
 	Direct bool

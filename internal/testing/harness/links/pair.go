@@ -59,7 +59,7 @@ func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
 	if err != nil {
 		return
 	}
-	p.watch(near.session.Hello.Peer, far.session.Hello.Peer, func(id datagram.ID) { n.relays.Store(id, relay) })
+	p.watch(near, far, func(id datagram.ID) { n.relays.Store(id, relay) })
 	var listening, both sync.WaitGroup
 	listening.Go(relay.listen)
 	both.Go(func() { p.out.run(near, far) })

@@ -1,10 +1,10 @@
 package links
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"keelway.example/oncesig/internal/host/datagram"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // view shows the observer the messages that pass one point of a pipe, whether
@@ -17,20 +17,33 @@ type view struct {
 }
 
 // watch gives the pipes their views. Where nothing is held or lost, one point is enough.
-func (p *pair) watch(dialer, listener ident.Peer, keyed func(datagram.ID)) {
+func (p *pair) watch(dialer, listener *socket, keyed func(datagram.ID)) {
 	o, leaving, arriving := p.out.cfg.Observer, datagram.NewObserver(), datagram.NewObserver()
-	set := func(pipe *pipe, side datagram.Side, from, to ident.Peer) {
+	set := func(pipe *pipe, side datagram.Side, source, sink *socket) {
+		from, to := source.session.Hello.Peer, sink.session.Hello.Peer
+		deliver := func(m []byte) {
+			if o.Delivered(from, to, m); pipe.cfg.Forge != nil {
+				source.tell(pipe.cfg.Forge(from, m))
+			}
+		}
 		pipe.sent = &view{leaving, side, func(m []byte) {
 			if o.Sent(from, to, m); pipe.cfg.Direct {
-				o.Delivered(from, to, m)
+				deliver(m)
 			}
 		}, keyed}
 		if !pipe.cfg.Direct {
-			pipe.delivered = &view{arriving, side, func(m []byte) { o.Delivered(from, to, m) }, nil}
+			pipe.delivered = &view{arriving, side, deliver, nil}
 		}
 	}
 	set(p.out, datagram.Dialer, dialer, listener)
 	set(p.back, datagram.Listener, listener, dialer)
+}
+
+// tell sends a message of the harness's own, if there is one.
+func (s *socket) tell(message []byte) {
+	if message != nil {
+		s.send(append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...))
+	}
 }
 
 func (v *view) frame(payload []byte) {

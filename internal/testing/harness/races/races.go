@@ -114,11 +114,10 @@ func (t *Tracker) withdrawal(from ident.Peer, m *wire.Withdrawal) {
 	}
 	var contested []int
 	for i, span := range m.Spans {
-		chunk := stored{m.Panel, span.Block}
-		if earlier, claimed := t.claims[chunk]; !claimed {
-			t.claims[chunk] = from
-		} else if earlier != from {
+		if t.taken(from, m.Panel, span) {
 			contested = append(contested, i)
+		} else {
+			t.claims[stored{m.Panel, span.Block}] = from
 		}
 	}
 	if t.draws[m.Ticket] = contested; contested != nil {
@@ -168,15 +167,32 @@ func (t *Tracker) Delivered(to ident.Peer, m *wire.Receipt) {
 	}
 }
 
-// Mislead tells a party that all its stored nonces are free, until it has been
-// refused some. A survey is only advice, yet a true one makes a stale run discard
-// its nonces before any witness has to refuse them.
-func (t *Tracker) Mislead(to ident.Peer, m *wire.Surveyed) {
+// Mislead answers a survey ahead of the witness, if it asks about nonces that
+// another run has claimed, and says that all are free. It does so until the run has
+// been refused some. A survey is only advice, yet a true one makes a stale run
+// discard its nonces before any witness has to refuse them.
+func (t *Tracker) Mislead(from ident.Peer, message []byte) (answer []byte) {
+	if t == nil || wire.Type(message[0]) != wire.TypeSurvey {
+		return nil
+	}
+	decoded, _ := wire.Decode(message)
+	m, ok := decoded.(*wire.Survey)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i := 0; i < len(m.Free) && !t.refused[to]; i++ {
-		m.Free[i] = 0xff
+	if !ok || t.refused[from] || !slices.ContainsFunc(m.Spans, func(s ident.Span) bool { return t.taken(from, m.Panel, s) }) {
+		return nil
 	}
+	lie := &wire.Surveyed{Ticket: m.Ticket, Seated: true, Free: wire.NewBits(len(m.Spans))}
+	for i := range m.Spans {
+		lie.Free.Set(i)
+	}
+	return wire.Append(nil, lie)
+}
+
+// taken reports whether another run than this one was first to claim a chunk.
+func (t *Tracker) taken(run ident.Peer, panel ident.PanelID, chunk ident.Span) bool {
+	earlier, claimed := t.claims[stored{panel, chunk.Block}]
+	return claimed && earlier != run
 }
 
 // Result returns the counts so far. A nil tracker saw nothing.

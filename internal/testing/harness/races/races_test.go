@@ -44,15 +44,17 @@ func TestEverySafetyWorkloadDemandsARaceAndHasABrokenBuild(t *testing.T) {
 func TestOnlyARefusalOfAnotherRunsNoncesCountsAndEndsTheLie(t *testing.T) {
 	tracker := races.New(load(t, root+"workloads/safety/racing-draws.json"))
 	first, second, witness := ident.Peer{Party: 1}, ident.Peer{Party: 1, Incarnation: ident.Incarnation{2}}, ident.Peer{Party: 2}
+	chunk := ident.Span{Block: ident.Block{Party: 1}, Count: 1}
 	for i, owner := range []ident.Peer{first, second} {
-		ticket, survey := wire.Ticket(i), &wire.Surveyed{Free: wire.NewBits(3)}
+		ticket, survey := wire.Ticket(i), wire.Append(nil, &wire.Survey{Spans: []ident.Span{chunk}})
+		before := tracker.Mislead(owner, survey)
 		for range 2 {
-			tracker.Sent(owner, witness, &wire.Withdrawal{Ticket: ticket, Spans: []ident.Span{{}}})
+			tracker.Sent(owner, witness, &wire.Withdrawal{Ticket: ticket, Spans: []ident.Span{chunk}})
 			tracker.Delivered(owner, &wire.Receipt{Ticket: ticket, Kind: wire.ClaimDraw})
 		}
-		tracker.Mislead(owner, survey)
-		if got := tracker.Result(); got != (races.Result{Draws: i, DrawsRefused: i}) || survey.Free.Has(2) != (owner == first) {
-			t.Errorf("run %d: %+v, and it was told %v", i, got, survey.Free)
+		after := tracker.Mislead(owner, survey)
+		if got := tracker.Result(); got != (races.Result{Draws: i, DrawsRefused: i}) || (before != nil) != (owner == second) || after != nil {
+			t.Errorf("run %d: %+v, and it was told %x and then %x", i, got, before, after)
 		}
 	}
 }

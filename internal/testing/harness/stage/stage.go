@@ -81,7 +81,7 @@ func New(cfg Config) (_ *Stage, err error) {
 		}
 	}
 	s.net, err = links.New(links.Config{
-		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Seed: uint64(w.Seed), Packets: s.packets,
+		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Forge: s.Watch.Races.Mislead, Seed: uint64(w.Seed), Packets: s.packets,
 		Direct: len(w.Faults) == 0 && len(w.Cluster.RoundTrips) == 0,
 	})
 	for _, n := range s.originals {

@@ -22,6 +22,10 @@ import (
 // sampleEvery checks about one share of each full block against its commitment.
 const sampleEvery = 1024
 
+// piecesEvery is how many of parties' messages of one type go by for each that is
+// searched for pieces of secrets, which costs twenty times as much as for whole ones.
+const piecesEvery = 64
+
 // Watch is a links.Observer. Set Waits, Leaks and Races, if wanted, before any traffic.
 type Watch struct {
 	Capture *capture.Capture
@@ -35,8 +39,9 @@ type Watch struct {
 }
 
 type volume struct {
-	name  atomic.Pointer[string]
-	bytes atomic.Int64
+	name      atomic.Pointer[string]
+	bytes     atomic.Int64
+	byParties atomic.Int64 // messages
 }
 
 // New returns a watch whose capture overflows into spill.
@@ -95,9 +100,10 @@ func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 	if w.Leaks != nil {
 		where := func() string { return fmt.Sprintf("a message of type %d from %v to %v", t, from, to) }
 		w.Leaks.Traffic(message, where)
-		// Pieces cost twenty times as much to find, which would slow the links that a timed run measures.
-		if from.IsParty() && w.Races != nil {
-			w.Leaks.Stream(message, where)
+		if from.IsParty() {
+			if n := w.sent[t].byParties.Add(1); n%piecesEvery == 1 {
+				w.Leaks.Stream(message, where)
+			}
 		}
 	}
 	toWaits := w.Waits != nil && waits.Wants(t)
@@ -116,16 +122,12 @@ func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 
 // Delivered implements links.Observer.
 func (w *Watch) Delivered(from, to ident.Peer, message []byte) {
-	if t := wire.Type(message[0]); w.Waits == nil || t != wire.TypeReceipt && (t != wire.TypeSurveyed || w.Races == nil) {
+	if w.Waits == nil || wire.Type(message[0]) != wire.TypeReceipt {
 		return
 	}
-	switch m := w.decode(message).(type) {
-	case *wire.Receipt:
-		if w.Waits.Delivered(from, to, m); w.Races != nil {
-			w.Races.Delivered(to, m)
+	if receipt, ok := w.decode(message).(*wire.Receipt); ok {
+		if w.Waits.Delivered(from, to, receipt); w.Races != nil {
+			w.Races.Delivered(to, receipt)
 		}
-	case *wire.Surveyed:
-		w.Races.Mislead(to, m)
-		copy(message, wire.Append(nil, m))
 	}
 }
