@@ -13,7 +13,7 @@ import (
 
 const (
 	// Batches are spaced in proportion to the load: not at all when idle, and by
-	// timing.Spacing from 2,500 requests a second. A full batch never waits.
+	// timing.Spacing from 3,200 requests a second. A full batch never waits.
 	spacingPerRate = 5 * time.Microsecond
 	minSpacing     = timing.Spacing / 8
 	fullBatch      = maxBatch

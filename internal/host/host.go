@@ -17,7 +17,7 @@ import (
 
 // Phase lets processes act in step. Messages that arrive together share one
 // wake-up and one fsync, which cost more than the messages do.
-const Phase = 50 * time.Millisecond
+const Phase = 48 * time.Millisecond
 
 // Class says how urgent a job is.
 type Class uint8

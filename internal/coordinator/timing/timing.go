@@ -41,7 +41,7 @@ const (
 const (
 	// Spacing is the longest time between batches. It divides host.Phase, so that all
 	// coordinators' batches reach a party together.
-	Spacing = Heartbeat / 4
+	Spacing = Heartbeat / 3
 	// Grace is how much longer than expected a batch is awaited.
 	Grace = Promise / 3
 )
