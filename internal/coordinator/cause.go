@@ -31,9 +31,11 @@ func (c *Coordinator) hindrance(fallback *service.Refusal) *service.Refusal {
 	return c.cause.given
 }
 
+// quickestLane is one without nonces only if all are.
 func (c *Coordinator) quickestLane(now time.Duration) (quickest *lane) {
+	stocked := slices.ContainsFunc(c.lanes.list, func(l *lane) bool { return l.usable(now) })
 	for _, l := range c.lanes.list {
-		if l.serving(now) && (quickest == nil || l.Latency < quickest.Latency) {
+		if l.serving(now) && l.usable(now) == stocked && (quickest == nil || l.Latency < quickest.Latency) {
 			quickest = l
 		}
 	}

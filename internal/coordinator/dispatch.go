@@ -205,7 +205,7 @@ func (c *Coordinator) fly(l *lane, requests []*request, now time.Duration) {
 		c.again(r)
 	}
 	if l.offset < maxBatch {
-		c.lease(l, now, c.flights.rate.PerSecond(now))
+		c.lease(l, now, true)
 	}
 }
 

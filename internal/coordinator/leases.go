@@ -8,7 +8,6 @@ import (
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -18,6 +17,9 @@ const (
 	minIdle, minActive = 2, 3 // blocks
 	maxIdlePairs       = 7 * ident.MaxBlockSize
 	maxBlocks          = 64
+
+	// stockingAtOnce is how many idle lanes may have blocks on their way.
+	stockingAtOnce = 4
 
 	activeFor = time.Second
 	// standbyRate is the load above which a standby coordinator leases like any other.
@@ -66,25 +68,63 @@ func (c *Coordinator) takeLeased(from ident.Peer, m *wire.Leased) {
 
 func (c *Coordinator) tendLeases() {
 	now := c.host.Now()
-	rate := c.flights.rate.PerSecond(now)
-	frugal := c.standby && rate < standbyRate
+	frugal := c.standby && c.flights.rate.PerSecond(now) < standbyRate
 	var spare *lane
 	if frugal {
 		spare = c.spareLane(now)
 	}
-	// Idle lanes grow with the load one at a time: all at once, their commitments
-	// would swamp the links just when the load has risen.
-	growing := int(now/presence.Period) % max(len(c.lanes.list), 1)
-	for i, l := range c.lanes.list {
+	var short []*lane
+	room := stockingAtOnce
+	for _, l := range c.lanes.list {
 		switch {
-		case l.active(now) || !frugal && i == growing:
-			c.lease(l, now, rate)
-		case !frugal || l == spare:
-			c.lease(l, now, 0)
+		case l.active(now) || l == spare:
+			c.lease(l, now, true)
+		case !frugal:
+			if c.lease(l, now, false); l.stocking(now) {
+				room--
+			} else if c.short(l, now) {
+				short = append(short, l)
+			}
 		case l.usedAt == 0 || now-l.usedAt > standbyKeep:
 			c.surrender(l)
 		}
 	}
+	// All at once, the idle lanes' commitments would swamp the links just when
+	// parties have come back or the load has risen.
+	slices.SortStableFunc(short, func(a, b *lane) int { return c.rank(a, now).Compare(c.rank(b, now)) })
+	for _, l := range short[:max(0, min(room, len(short)))] {
+		c.lease(l, now, true)
+	}
+}
+
+// stocking reports whether blocks that were lately asked for are on their way.
+func (l *lane) stocking(now time.Duration) bool {
+	return slices.ContainsFunc(l.members, func(m *member) bool { return m.next < m.want && now-m.movedAt < timing.Promise })
+}
+
+// short reports whether a lane should be asked for more blocks.
+func (c *Coordinator) short(l *lane, now time.Duration) bool {
+	return l.formed(now) && slices.ContainsFunc(l.members, func(m *member) bool { return m.want < m.oldest()+c.target(l, m, now) })
+}
+
+// oldest is the number of the first block that is still of use.
+func (s *supply) oldest() uint64 {
+	if len(s.blocks) > 0 {
+		return s.blocks[0].Number
+	}
+	return s.next
+}
+
+// target is how many blocks to hold from a member.
+func (c *Coordinator) target(l *lane, m *member, now time.Duration) uint64 {
+	switch {
+	case m.size == 0:
+		return minIdle
+	case l.active(now):
+		return uint64(min(minActive+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
+	}
+	pairs := min(c.flights.rate.PerSecond(now)*timing.IdleCover.Seconds(), maxIdlePairs)
+	return uint64(min(max(minIdle, 1+int(pairs)/m.size), maxBlocks))
 }
 
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
@@ -116,7 +156,7 @@ func (c *Coordinator) stockFor(r *request) {
 	for _, l := range c.lanes.list {
 		if (r.allowed &^ r.objectors).Covers(l.Parties) && l.serving(now) && !l.active(now) && r.stamp.holds(l) {
 			l.usedAt, c.lanes.stockAt = now+1, now+stockPause
-			c.lease(l, now, 0)
+			c.lease(l, now, true)
 			return
 		}
 	}
@@ -136,16 +176,13 @@ func (c *Coordinator) surrender(l *lane) {
 func (l *lane) active(now time.Duration) bool { return l.usedAt != 0 && now-l.usedAt < activeFor }
 
 // lease tells each member what this coordinator has finished with and wants.
-func (c *Coordinator) lease(l *lane, now time.Duration, rate float64) {
+// Without more, it asks for no block that it has not asked for before.
+func (c *Coordinator) lease(l *lane, now time.Duration, more bool) {
 	if !l.formed(now) {
 		return
 	}
 	for _, m := range l.members {
-		target := minIdle
-		if m.size > 0 && l.active(now) {
-			target = minActive + int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size
-		} else if m.size > 0 {
-			target = max(minIdle, 1+int(min(rate*timing.IdleCover.Seconds(), maxIdlePairs))/m.size)
+		if m.size > 0 && !l.active(now) {
 			// A lane that once carried the load would otherwise keep its share of memory.
 			m.blocks = slices.Delete(m.blocks, 0, max(0, len(m.blocks)-max(minIdle, 1+maxIdlePairs/m.size)))
 		}
@@ -155,11 +192,11 @@ func (c *Coordinator) lease(l *lane, now time.Duration, rate float64) {
 			m.drop()
 			m.movedAt = now
 		}
-		done := m.next
-		if len(m.blocks) > 0 {
-			done = m.blocks[0].Number
+		done := m.oldest()
+		want := max(m.want, done)
+		if more {
+			want = max(want, done+c.target(l, m, now))
 		}
-		want := max(m.want, done+uint64(min(target, maxBlocks)))
 		if done != m.done || want != m.want || m.next < want && now-m.askedAt > askAgainAfter {
 			m.done, m.want, m.askedAt = done, want, now
 			c.host.Send(m.peer, &wire.Lease{Lane: l.id, Done: done, Want: want})
