@@ -28,7 +28,7 @@ func newFlights() flights {
 
 func (f *flights) add(b *batch, weight int, now time.Duration) {
 	f.byTicket[b.ticket], f.list = b, append(f.list, b)
-	b.Batch = f.window.Send(now, b.lane.network, weight)
+	b.Batch = f.window.Send(now, b.lane.Network, weight)
 	f.rate.Add(now, float64(len(b.requests)))
 }
 
@@ -79,7 +79,7 @@ func (c *Coordinator) otherLane(b *batch) *lane {
 // would. Patience doubles with each attempt, and one that could not end in time is not made.
 func (c *Coordinator) outlasted(b *batch, age time.Duration) bool {
 	patience := func(usual time.Duration) time.Duration { return (usual + timing.Grace) << min(b.attempts-1, 2) }
-	if age <= patience(c.flights.window.Longest()) && !c.picker.Slow(b.lane.Latency-b.lane.network) {
+	if age <= patience(c.flights.window.Longest()) && !c.picker.Slow(b.lane.Latency-b.lane.Network) {
 		return false
 	}
 	other := c.otherLane(b)

@@ -29,8 +29,7 @@ type lane struct {
 	heldBy  *stamp // the last stamp found to seat all the members
 	offset  int    // next pair in every member's first block
 
-	network time.Duration // time for one batch, from round trips alone
-	severed bool          // one member has given up hearing another
+	severed bool // one member has given up hearing another
 	rate    presence.Fading
 	usedAt  time.Duration
 }
@@ -163,13 +162,13 @@ func (c *Coordinator) rateLanes() {
 		l.Latency += min(l.diskWait(), far)
 		// Load and silence lengthen round trips too, so this follows them up only slowly.
 		switch {
-		case l.network == 0:
+		case l.Network == 0:
 		case c.level(now) >= admit.Crowded:
-			network = min(network, l.network)
+			network = min(network, l.Network)
 		default:
-			network = min(network, l.network+l.network/256+50*time.Microsecond)
+			network = min(network, l.Network+l.Network/256+50*time.Microsecond)
 		}
-		l.network = network
+		l.Network = network
 	}
 	c.rateSilences()
 }

@@ -48,7 +48,8 @@ func (r Rank) Compare(o Rank) int {
 // Lane is what is known of a lane. The caller keeps the exported fields current.
 type Lane struct {
 	Parties ident.PartySet
-	Latency time.Duration // of a batch's three trips, with the members' own delays
+	Network time.Duration // for a batch's three trips
+	Latency time.Duration // the same with the members' own delays
 	Lag     time.Duration // how overdue the most overdue member is
 	Shunned bool          // using it would waste nonces, or hold up a member that is leaving
 
@@ -147,13 +148,14 @@ func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
 // coordinators must list lanes in the same order.
 func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 	ranks, lowest := make([]Rank, 0, 64), Rank{Tier: Convicted + 1}
+	var farthest time.Duration
 	for _, l := range lanes {
 		r := p.Rank(l, now)
 		if l == p.inUse && !p.spreading {
 			r.Cost -= r.Cost/10 + timing.SameCost/2
 		}
 		if ranks = append(ranks, r); r.Compare(lowest) < 0 {
-			lowest = r
+			lowest, farthest = r, max(l.Network+timing.SameCost, timing.Promise/2)
 		}
 	}
 	var burdens [ident.MaxParties + 1]float64
@@ -171,7 +173,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 		for who := range l.Parties.All() {
 			burden += burdens[who]
 		}
-		if ranks[i].Compare(lowest) <= 0 && (best < 0 || burden < lightest) {
+		if ranks[i].Compare(lowest) <= 0 && (!p.spreading || l.Network <= farthest) && (best < 0 || burden < lightest) {
 			best, lightest = i, burden
 		}
 	}

@@ -80,13 +80,14 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		{"a heavy load on busy parties", 2 * heavyRate, 30 * ms, false, 70 * ms, 7},
 		{"requests wait for room", heavyRate / 2, 0, true, 70 * ms, 7},
 		{"two parties are very far", 2 * heavyRate, 30 * ms, false, 200 * ms, 5},
+		{"too far to queue and keep the promise", 2 * heavyRate, 30 * ms, true, 150 * ms, 5},
 	} {
 		p := New()
 		var ls []*Lane
 		for set := range ident.PartySet(256) {
 			if l := (&Lane{Parties: set, Latency: 20 * ms}); set.Len() == 4 && !set.Has(0) {
 				if ls = append(ls, l); set.Has(6) || set.Has(7) {
-					l.Latency = c.far
+					l.Network, l.Latency = c.far, c.far
 				}
 			}
 		}
