@@ -91,9 +91,10 @@ func (c *Coordinator) dispatch(now time.Duration) {
 		c.place(&rt, r)
 	}
 	// A nearly full window waits for room, or batches would shrink to nothing.
-	for part := min(f.window.Size()/4, maxBatch); ; rt = (router{}) {
+	part, open := min(f.window.Size()/4, maxBatch), !c.backedUp(now)
+	for ; ; rt = (router{}) {
 		room := min(part, f.window.Room()-rt.weight-len(d.sleepers)/2-c.inquiries.open)
-		enough := room >= min(d.queue.Len(), part/2)
+		enough := open && room >= min(d.queue.Len(), part/2)
 		for enough && room > 0 && d.queue.Len() > 0 {
 			room -= max(1, c.place(&rt, d.queue.Next()))
 		}

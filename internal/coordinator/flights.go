@@ -39,9 +39,17 @@ func (f *flights) remove(b *batch) {
 }
 
 func (f *flights) observe(b *batch, now time.Duration) {
-	f.window.Observe(b.Batch, now, slices.ContainsFunc(b.lane.members, func(m *member) bool {
-		return m.link != nil && m.link.Beat.Delay > timing.QueueTarget
-	}))
+	f.window.Observe(b.Batch, now, b.lane.queue() > timing.QueueTarget)
+}
+
+// backedUp reports whether even the quickest lane says that it is far behind. The
+// window would learn that only once the late batches are back, a backlog later.
+func (c *Coordinator) backedUp(now time.Duration) bool {
+	if list := c.flights.list; len(list) == 0 || now-list[0].SentAt <= list[0].lane.Network+timing.QueueTarget {
+		return false
+	}
+	l := c.quickestLane(now)
+	return l != nil && l.queue() > timing.QueueTarget*3/2
 }
 
 // hedge abandons the batches that another attempt would finish sooner (rule 12).

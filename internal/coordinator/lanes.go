@@ -173,6 +173,16 @@ func (c *Coordinator) rateLanes() {
 	c.rateSilences()
 }
 
+// queue is the longest that a member says a batch waits for its cores.
+func (l *lane) queue() (delay time.Duration) {
+	for _, m := range l.members {
+		if m.link != nil {
+			delay = max(delay, m.link.Beat.Delay)
+		}
+	}
+	return delay
+}
+
 // diskWait is how much longer than their delays say a batch waits for the members' disks.
 func (l *lane) diskWait() time.Duration {
 	disks := make([]time.Duration, 0, ident.MaxParties)

@@ -104,7 +104,10 @@ var loadCases = []loadCase{
 	}},
 	{name: "last-four-slow-party", seconds: 6, capacity: 2000, settled: 2, cause: "party 5", prepare: lastFour, strike: func(l *loaded) { l.pairTime[5] *= 10 }},
 	{name: "three-slow-disks", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.each(set(1, 2, 3), slowDisk) }},
-	{name: "last-four-slow-disks", seconds: 2, cause: "the disk is slow at parties 2, 3 and 5", prepare: lastFour, strike: func(l *loaded) {
+	{name: "last-four-slow-disks", seconds: 4, capacity: usualRate * maxCoordinators, settled: 1, prepare: lastFour, strike: func(l *loaded) {
+		l.each(set(2, 3, 5), func(p *process) { p.slowness[host.IO] = 300 * ms })
+	}},
+	{name: "last-four-stuck-disks", seconds: 2, cause: "the disk is slow at parties 2, 3 and 5", prepare: lastFour, strike: func(l *loaded) {
 		l.each(set(2, 3, 5), func(p *process) { p.slowness[host.IO] = 4 * time.Second })
 	}},
 	{name: "last-four-slow-link", seconds: 6, capacity: usualRate * maxCoordinators, settled: 3, prepare: lastFour, strike: func(l *loaded) { l.lag[5] = 140 * ms }},
