@@ -28,7 +28,7 @@ func newFlights() flights {
 
 func (f *flights) add(b *batch, weight int, now time.Duration) {
 	f.byTicket[b.ticket], f.list = b, append(f.list, b)
-	b.Batch = f.window.Send(now, b.lane.Network, weight)
+	b.Batch = f.window.Send(now, b.lane.Network+b.lane.diskWait, weight)
 	f.rate.Add(now, float64(len(b.requests)))
 }
 

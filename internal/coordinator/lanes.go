@@ -29,9 +29,10 @@ type lane struct {
 	heldBy  *stamp // the last stamp found to seat all the members
 	offset  int    // next pair in every member's first block
 
-	severed bool // one member has given up hearing another
-	rate    presence.Fading
-	usedAt  time.Duration
+	diskWait time.Duration // the part of Latency that is spent on slow disks
+	severed  bool          // one member has given up hearing another
+	rate     presence.Fading
+	usedAt   time.Duration
 }
 
 // member is one seat of a lane.
@@ -149,24 +150,25 @@ func (c *Coordinator) rateLanes() {
 			continue
 		}
 		var network time.Duration
+		disks := make([]time.Duration, 0, ident.MaxParties)
 		l.Latency, l.severed = 0, false
 		for _, from := range l.members {
-			c.picker.Report(from.peer.Party, min(from.link.Beat.Delay, far))
+			delay := min(from.link.Beat.Delay, far)
+			c.picker.Report(from.peer.Party, delay)
+			disks = append(disks, min(from.link.Beat.DiskDelay, far))
 			for _, to := range l.members {
 				across, heard := between(from, to)
 				l.severed = l.severed || !heard
-				trips := (from.link.RoundTrip + across + to.link.RoundTrip) / 2
-				network, l.Latency = max(network, trips), max(l.Latency, trips+min(from.link.Beat.Delay, far))
+				network = max(network, (from.link.Distance+min(across.Distance, 2*far)+to.link.Distance)/2)
+				l.Latency = max(l.Latency, (from.link.RoundTrip+min(across.RoundTrip, 2*far)+to.link.RoundTrip)/2+delay)
 			}
 		}
-		l.Latency += min(l.diskWait(), far)
-		// Load and silence lengthen round trips too, so this follows them up only slowly.
-		switch {
-		case l.Network == 0:
-		case c.level(now) >= admit.Crowded:
-			network = min(network, l.Network)
-		default:
-			network = min(network, l.Network+l.Network/256+50*time.Microsecond)
+		// The members' delays already hold a short wait for the disk.
+		l.diskWait = max(0, hindrance.DiskWait(disks)-timing.Slack)
+		l.Latency += l.diskWait
+		// A queue that stands on a full link passes for distance, and would then be let grow.
+		if c.level(now) >= admit.Crowded {
+			network = min(network, max(l.Network, timing.Promise/2))
 		}
 		l.Network = network
 	}
@@ -181,15 +183,6 @@ func (l *lane) queue() (delay time.Duration) {
 		}
 	}
 	return delay
-}
-
-// diskWait is how much longer than their delays say a batch waits for the members' disks.
-func (l *lane) diskWait() time.Duration {
-	disks := make([]time.Duration, 0, ident.MaxParties)
-	for _, m := range l.members {
-		disks = append(disks, m.link.Beat.DiskDelay)
-	}
-	return max(0, hindrance.DiskWait(disks)-timing.Slack)
 }
 
 // rateSilences takes the members' word on which of them cannot hear one another.
@@ -215,15 +208,15 @@ func lagging(b *wire.Beat) bool {
 	return slices.ContainsFunc(b.Reach, func(r wire.Reach) bool { return r.Lag > timing.Slack })
 }
 
-// between is the round trip between two members, as the receiver sees it.
-func between(from, to *member) (_ time.Duration, heard bool) {
+// between is the link between two members, as the receiver sees it.
+func between(from, to *member) (_ wire.Reach, heard bool) {
 	if from == to {
-		return 0, true
+		return wire.Reach{}, true
 	}
 	if r := reach(to.link, from.peer); r != nil {
-		return min(r.RoundTrip, 2*far), true
+		return *r, true
 	}
-	return 2 * far, false
+	return wire.Reach{Distance: 2 * far, RoundTrip: 2 * far}, false
 }
 
 // refresh brings up to date what changes between ticks.

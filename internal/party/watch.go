@@ -84,7 +84,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		if l := p.links.Find(m.Peer); l.Alive(now) {
 			b.Reach = append(b.Reach, wire.Reach{
 				Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation),
-				RoundTrip: l.RoundTrip, Lag: l.Lag(now), LossPermille: uint16(1000 * p.host.Path(m.Peer).Loss),
+				RoundTrip: l.RoundTrip, Distance: l.Distance, Lag: l.Lag(now), LossPermille: uint16(1000 * p.host.Path(m.Peer).Loss),
 			})
 		}
 	}

@@ -82,7 +82,7 @@ type Picker struct {
 func New() Picker {
 	var p Picker
 	for i := range p.parties {
-		p.parties[i].penalty.HalfLife, p.parties[i].received.HalfLife = timing.Forgiveness, timing.Promise
+		p.parties[i].penalty.HalfLife, p.parties[i].received.HalfLife = timing.Forgiveness, 2*timing.Heartbeat
 	}
 	return p
 }
@@ -164,7 +164,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 		lowest.Cost += timing.Detour + p.ownDoing()
 		for i := range p.parties {
 			party := &p.parties[i]
-			burdens[i] = party.received.Value(now) * (timing.QueueTarget + party.delay).Seconds()
+			burdens[i] = party.received.Value(now) * (timing.Promise + party.delay).Seconds()
 		}
 	}
 	best, lightest := -1, 0.0

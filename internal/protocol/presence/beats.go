@@ -75,10 +75,16 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 		sample := max(0, now-b.Echo-min(b.Held, now))
 		if l.Beat.Echo == 0 {
 			l.RoundTrip = min(sample, silence)
+			l.shortest[0] = l.RoundTrip
 		} else {
 			// The cap keeps one pause from passing for a long distance.
 			l.RoundTrip += (min(sample, 2*l.RoundTrip+Period) - l.RoundTrip) / 4
 		}
+		if now >= l.spanEnd {
+			l.shortest, l.spanEnd = [2]time.Duration{sample, l.shortest[0]}, now+distanceSpan
+		}
+		l.shortest[0] = min(l.shortest[0], sample)
+		l.Distance = min(l.shortest[0], l.shortest[1], l.RoundTrip)
 	}
 	l.Beat, l.beatAt, l.dueAt, l.unheard = *b, now, now+min(b.Next, maxPromise), 0
 	l.unechoed = slices.DeleteFunc(l.unechoed, func(sent time.Duration) bool { return sent <= b.Echo })

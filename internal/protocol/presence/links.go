@@ -19,6 +19,8 @@ const (
 	Period = host.Phase
 	// silence is the lag at which a peer counts as gone.
 	silence = 600 * time.Millisecond
+	// distanceSpan holds enough beats for one of them to have met no queue.
+	distanceSpan = time.Second
 	// maxUnechoed bounds the beats remembered for a peer that never echoes.
 	maxUnechoed = 64
 )
@@ -28,9 +30,12 @@ type Link struct {
 	Peer      ident.Peer
 	Since     time.Duration // when it came up
 	Beat      wire.Beat     // the newest received
-	RoundTrip time.Duration
+	RoundTrip time.Duration // smoothed
+	Distance  time.Duration // the shortest round trip of the last second or two
 	Down      bool
 
+	shortest [2]time.Duration // in this span of distanceSpan, and the one before
+	spanEnd  time.Duration
 	beatAt   time.Duration
 	dueAt    time.Duration   // of the peer's next beat
 	unechoed []time.Duration // Sent of our beats, oldest first

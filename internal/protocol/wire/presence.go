@@ -35,6 +35,7 @@ type Reach struct {
 	Party        ident.Party
 	Run          uint32 // the start of the peer's incarnation, to tell clones apart
 	RoundTrip    time.Duration
+	Distance     time.Duration // the shortest of recent round trips
 	Lag          time.Duration // how overdue the peer is
 	LossPermille uint16
 }
@@ -62,6 +63,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 		codec.Uint(c, &r.Party)
 		codec.Uint(c, &r.Run)
 		codec.Uint(c, &r.RoundTrip)
+		codec.Uint(c, &r.Distance)
 		codec.Uint(c, &r.Lag)
 		codec.Uint(c, &r.LossPermille)
 	})

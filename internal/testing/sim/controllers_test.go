@@ -96,6 +96,7 @@ var loadCases = []loadCase{
 		l.rate = func(since time.Duration) float64 { return min(3, 0.4+0.8*since.Seconds()) * cellRate }
 	}},
 	{name: "flood", seconds: 3, capacity: 35000, cause: "overloaded", prepare: oneSite, strike: func(l *loaded) { l.rate = steadily(3 * cellRate) }},
+	{name: "flood-one-weak", seconds: 4, capacity: 32500, settled: 1, strike: func(l *loaded) { l.rate, l.pairTime[4] = steadily(2*cellRate), 2*pairTime }},
 	{name: "full-links", seconds: 4, capacity: 20000, prepare: lastFour, strike: func(l *loaded) {
 		l.rate = steadily(2 * lastFourRate)
 		for p := range l.linkTime {
@@ -110,6 +111,10 @@ var loadCases = []loadCase{
 	{name: "last-four-stuck-disks", seconds: 2, cause: "the disk is slow at parties 2, 3 and 5", prepare: lastFour, strike: func(l *loaded) {
 		l.each(set(2, 3, 5), func(p *process) { p.slowness[host.IO] = 4 * time.Second })
 	}},
+	{name: "last-four-longer-route", seconds: 5, capacity: 3 * usualRate * maxCoordinators, settled: 3, prepare: func(l *loaded) {
+		lastFour(l)
+		l.pairTime, l.rate = [ident.MaxParties + 1]time.Duration{}, steadily(3*usualRate)
+	}, strike: func(l *loaded) { l.lag[5], l.lag[7] = 30*ms, 30*ms }},
 	{name: "last-four-slow-link", seconds: 6, capacity: usualRate * maxCoordinators, settled: 3, prepare: lastFour, strike: func(l *loaded) { l.lag[5] = 140 * ms }},
 }
 
