@@ -98,7 +98,7 @@ func (k *Holder) inherit(m *wire.Inherit, reply carrier) {
 	var t *dkg.Transcript
 	var keys []dkg.Key
 	var err error
-	k.host.Work(host.Refill, func() {
+	k.host.Work(host.Background, func() {
 		t, keys, err = k.member.Inherit(k.predecessor, m.Serial, m.Dealers, m.Sources, m.Dealings)
 	}, func() {
 		if err == nil {
