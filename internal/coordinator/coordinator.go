@@ -17,7 +17,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/keys/desk"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/relay"
@@ -46,7 +46,7 @@ type Coordinator struct {
 
 	links  *presence.Links
 	alarms *presence.Alarms
-	desk   *keys.Desk
+	desk   *desk.Desk
 	relay  *relay.Relay
 
 	door      door
@@ -76,7 +76,7 @@ type Coordinator struct {
 func New(h host.Host, cfg Config) *Coordinator {
 	c := &Coordinator{
 		self: cfg.Self, cluster: cfg.Manifest.Cluster(), binding: cfg.Manifest.Binding, standby: cfg.Standby,
-		alarms: presence.NewAlarms(h), desk: keys.NewDesk(h, cfg.Manifest, cfg.Self.Cell),
+		alarms: presence.NewAlarms(h), desk: desk.New(h, cfg.Manifest, cfg.Self.Cell),
 		lanes: newLanes(), picker: pick.New(), flights: newFlights(),
 		inquiries: inquiries{sent: map[wire.Ticket]*sentInquiry{}},
 		totals:    status.Coordinator{RefusedTotal: map[string]uint64{}},
@@ -90,7 +90,7 @@ func New(h host.Host, cfg Config) *Coordinator {
 }
 
 // Desk is where keys are made and listed.
-func (c *Coordinator) Desk() *keys.Desk { return c.desk }
+func (c *Coordinator) Desk() *desk.Desk { return c.desk }
 
 // SetStandby changes Config.Standby.
 func (c *Coordinator) SetStandby(standby bool) { c.standby = standby }

@@ -275,7 +275,7 @@ func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
 		}
 	}
 	await("a", ask("a"))
-	if runs := len(n.party(1).runs); runs > smallRunsAtOnce+1 {
+	if runs := len(n.party(1).runs); runs > 4 {
 		t.Errorf("50 calls took %d runs", runs)
 	}
 	calls := ask("b")

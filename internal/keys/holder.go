@@ -1,8 +1,8 @@
 // Package keys makes, holds, copies and finds keys (rules 19 and 20), and hands
 // them from one epoch to the next (rules 21 to 24).
 //
-// A [Holder] is a party's side and a [Desk] a coordinator's; both are state
-// machines. docs/keys.md describes the protocol and why a label has one key.
+// A [Holder] is a party's side, as a state machine, and package desk a
+// coordinator's. docs/keys.md describes the protocol and why a label has one key.
 package keys
 
 import (

@@ -322,7 +322,7 @@ func FuzzMessages(f *testing.F) {
 	seeds.create("a")
 	seeds.wipe(seeds.party(1))
 	seeds.pass(0)
-	call(seeds, seeds.coordinator(1).desk.List, service.ListKeys{Cursor: formatCursor(wire.KeyEntry{Group: "g"})})
+	call(seeds, seeds.coordinator(1).desk.List, service.ListKeys{Cursor: wire.FormatCursor(wire.KeyEntry{Group: "g"})})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		m, err := wire.Decode(b)
 		if err != nil {

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	requestQuota = 512 // unanswered requests, for each coordinator
-	sessionQuota = 32  // for each coordinator
 	// A rival coordinator must wait this long after a run's last step. The lease
 	// only saves work: one key for each label does not rest on it.
 	leaseBase    = 3 * time.Second
@@ -62,7 +60,7 @@ func (r responder) refuse(v wire.KeyVerdict, why error) {
 }
 
 func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, step func(responder)) {
-	if !k.admit(from, requestQuota) {
+	if !k.admit(from, wire.KeyRequestQuota) {
 		k.host.Send(from, &wire.RunReply{Ticket: ticket, Step: m.Type(), Verdict: wire.KeyLater, Detail: "it is overloaded"})
 		return
 	}
@@ -152,11 +150,6 @@ func (k *Holder) approvesAll(gate *policy.Gate, m *wire.Deal, request *service.C
 	return len(rest) == 0
 }
 
-// errDisabled refuses to "create" a key whose address must go to nobody.
-func errDisabled(label string) error {
-	return fmt.Errorf("the key labelled %s is disabled; leave that label out, or use a new one", label)
-}
-
 // deal reports the keys that exist, and deals for the other labels.
 func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 	var request service.CreateKeys
@@ -179,7 +172,7 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 			continue
 		}
 		if k.gate().Stopped(share.id) {
-			reply.refuse(wire.KeyDenied, errDisabled(label))
+			reply.refuse(wire.KeyDenied, service.DisabledLabel(label))
 			return
 		}
 		if verdict, err := k.durable(k.runs[share.run]); err != nil {
@@ -221,7 +214,7 @@ func (k *Holder) begin(s *session) error {
 			open++
 		}
 	}
-	if open >= sessionQuota {
+	if open >= wire.KeyRunQuota {
 		return errors.New("this coordinator has too many runs open")
 	}
 	rivals := k.rivals(s.run.Group, s.run.Labels)

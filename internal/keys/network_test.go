@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/desk"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -38,7 +39,7 @@ type node struct {
 	peer    ident.Peer
 	machine host.Machine
 	disk    *memdisk.Disk
-	desk    *Desk
+	desk    *desk.Desk
 	courier *handover.Courier
 	cells   []ident.Cell // that a courier links to
 }
@@ -120,7 +121,7 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 
 func (n *network) startDesk(cell ident.Cell, number uint16) *node {
 	x := n.newNode(ident.Peer{Cell: cell, Coordinator: number})
-	x.desk = NewDesk(x.Host, n.epochOf(cell).Manifest, cell)
+	x.desk = desk.New(x.Host, n.epochOf(cell).Manifest, cell)
 	x.machine = x.desk
 	return n.join(x)
 }

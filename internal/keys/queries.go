@@ -1,8 +1,6 @@
 package keys
 
 import (
-	"encoding/base64"
-	"errors"
 	"slices"
 	"sort"
 
@@ -15,38 +13,16 @@ import (
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
-var errCursor = errors.New("cursor: not the value that an earlier page gave as next")
-
-// A cursor is the last entry of a page, so it means the same to every party.
-func formatCursor(last wire.KeyEntry) string {
-	return base64.RawURLEncoding.EncodeToString(codec.Append(nil, last.Fields))
-}
-
-func parseCursor(cursor string) (last wire.KeyEntry, err error) {
-	raw, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil || cursor != "" && codec.Decode(raw, last.Fields) != nil {
-		return last, errCursor
-	}
-	return last, nil
-}
-
-func pageSize(r service.ListKeys) int {
-	if r.Limit == 0 {
-		return service.DefaultPage
-	}
-	return r.Limit
-}
-
 // listing answers requests for pages, one at a time.
 type listing struct {
-	order   []uint32 // table positions in the order of compareEntries; the running job's alone
+	order   []uint32 // table positions in the order of wire.KeyEntry.Compare; the running job's alone
 	waiting []func()
 }
 
 type answerer func(wire.KeyAnswer)
 
 func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
-	if !k.admit(from, requestQuota) {
+	if !k.admit(from, wire.KeyRequestQuota) {
 		k.host.Send(from, &wire.KeyAnswer{Ticket: m.Ticket, Verdict: wire.KeyLater})
 		return
 	}
@@ -160,7 +136,7 @@ func (k *Holder) verificationShares(key ident.Key, answer answerer) {
 }
 
 func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys, answer answerer) {
-	after, err := parseCursor(r.Cursor)
+	after, err := wire.ParseCursor(r.Cursor)
 	switch {
 	case err != nil || r.Check() != nil:
 		answer(wire.KeyAnswer{Verdict: wire.KeyFailed})
@@ -208,7 +184,7 @@ func (t *table) extendOrder(order []uint32, count uint32) []uint32 {
 func (t *table) page(order []uint32, r service.ListKeys, after wire.KeyEntry, show func(*Share) bool) (a wire.KeyAnswer) {
 	start := sort.Search(len(order), func(i int) bool {
 		e := t.entry(t.at(order[i]))
-		return e.Group >= r.Group && compareEntries(e, after) > 0
+		return e.Group >= r.Group && e.Compare(after) > 0
 	})
 	for _, position := range order[start:] {
 		s := t.at(position)
@@ -216,7 +192,7 @@ func (t *table) page(order []uint32, r service.ListKeys, after wire.KeyEntry, sh
 		case r.Group != "" && t.group(s) != r.Group:
 			return a
 		case !show(s) || t.find(&s.id) != s:
-		case len(a.Keys) == pageSize(r):
+		case len(a.Keys) == r.PageSize():
 			a.More = true
 			return a
 		default:

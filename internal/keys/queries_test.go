@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/keys/desk"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -17,7 +18,7 @@ func (n *network) listAll(r service.ListKeys) (keys []service.KeyInfo) {
 	n.t.Helper()
 	for {
 		o := call(n, n.coordinator(1).desk.List, r)
-		if o.refusal != nil || len(o.value.Keys) > pageSize(r) {
+		if o.refusal != nil || len(o.value.Keys) > r.PageSize() {
 			n.t.Fatalf("list: %v", o)
 		}
 		if keys, r.Cursor = append(keys, o.value.Keys...), o.value.Next; r.Cursor == "" {
@@ -85,34 +86,16 @@ func TestClientSeesOnlyItsGroups(t *testing.T) {
 	}
 }
 
-func TestPagesThatDifferAreMergedWithoutGaps(t *testing.T) {
-	page := func(more bool, labels ...string) *wire.KeyAnswer {
-		a := &wire.KeyAnswer{More: more}
-		for _, label := range labels {
-			a.Keys = append(a.Keys, wire.KeyEntry{Label: label})
-		}
-		return a
-	}
-	got := mergePages([]*wire.KeyAnswer{page(true, "a", "b", "c"), page(true, "a", "c", "d"), page(false, "c", "d")}, 2, 3)
-	if !slices.Equal(got.Keys, []service.KeyInfo{{Label: "a"}, {Label: "c"}}) || must(parseCursor(got.Next)).Label != "c" {
-		t.Errorf("got %v", got)
-	}
-	got = mergePages([]*wire.KeyAnswer{page(false, "a", "b"), page(false, "b", "c"), page(false, "a", "c")}, 2, 2)
-	if len(got.Keys) != 2 || must(parseCursor(got.Next)).Label != "b" {
-		t.Errorf("got %v", got)
-	}
-}
-
 func TestServiceAnswersOrGivesUpWithItsCaller(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
-	desk := func() *Desk { return n.coordinator(1).desk }
-	keys, err := NewService(func(f func()) { f(); n.pass(0) }, desk).Create(t.Context(), wanting("a"), n.approve(wanting("a")))
+	find := func() *desk.Desk { return n.coordinator(1).desk }
+	keys, err := desk.NewService(func(f func()) { f(); n.pass(0) }, find).Create(t.Context(), wanting("a"), n.approve(wanting("a")))
 	if err != nil {
 		t.Fatal(err)
 	}
 	n.checkSettled(keys)
 	ctx, cancel := context.WithCancel(t.Context())
-	_, err = NewService(func(f func()) { f(); cancel() }, desk).Create(ctx, wanting("b"), n.approve(wanting("b")))
+	_, err = desk.NewService(func(f func()) { f(); cancel() }, find).Create(ctx, wanting("b"), n.approve(wanting("b")))
 	if refusal, ok := errors.AsType[*service.Refusal](err); !ok || refusal.Code != service.Retry {
 		t.Errorf("got %v", err)
 	}
@@ -120,9 +103,9 @@ func TestServiceAnswersOrGivesUpWithItsCaller(t *testing.T) {
 
 func FuzzCursor(f *testing.F) {
 	f.Add("")
-	f.Add(formatCursor(wire.KeyEntry{Group: "g", Label: "a"}))
+	f.Add(wire.FormatCursor(wire.KeyEntry{Group: "g", Label: "a"}))
 	f.Fuzz(func(t *testing.T, cursor string) {
-		if e, err := parseCursor(cursor); err == nil && must(parseCursor(formatCursor(e))) != e {
+		if e, err := wire.ParseCursor(cursor); err == nil && must(wire.ParseCursor(wire.FormatCursor(e))) != e {
 			t.Fatalf("%q does not survive a round trip", cursor)
 		}
 	})

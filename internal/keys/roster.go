@@ -21,10 +21,8 @@ func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member {
 	return NewRoster(m).Member(self.Number, self.Identity(), self.Encryption(), self.Sealing().Derive("key generation"))
 }
 
-// MakerCell is the one cell whose parties make keys: the lowest-numbered. Cells
-// share nothing, so two that both made keys could give one label two.
-func MakerCell(m *manifest.Manifest) ident.Cell { return m.Cells[0].Number }
-
+// cellsOf lists the cells. Only the first makes keys: cells share nothing, so two
+// that both did could give one label two.
 func cellsOf(m *manifest.Manifest) (cells []ident.Cell) {
 	for _, cell := range m.Cells {
 		cells = append(cells, cell.Number)

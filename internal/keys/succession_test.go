@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/desk"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -73,7 +74,7 @@ func (n *network) awaitEnd(x *node) {
 }
 
 // retire destroys all but one epoch, which the network's other methods then address.
-func (n *network) retire(keep *fixture.Cluster) *Desk {
+func (n *network) retire(keep *fixture.Cluster) *desk.Desk {
 	for _, x := range slices.Clone(n.nodes) {
 		if n.epochOf(x.peer.Cell) != keep || x.courier != nil {
 			n.kill(x)
@@ -130,7 +131,7 @@ func TestFourOldPartiesHandEveryKeyToAnotherShape(t *testing.T) {
 		n.handOver(next)
 		n.checkInherited(next, keys)
 		keys = append(keys, n.create(fmt.Sprint("made by ", shape))...)
-		slices.SortFunc(keys, func(a, b service.KeyInfo) int { return compareEntries(wire.KeyEntry(a), wire.KeyEntry(b)) })
+		slices.SortFunc(keys, func(a, b service.KeyInfo) int { return wire.KeyEntry(a).Compare(wire.KeyEntry(b)) })
 		if listed := n.listAll(service.ListKeys{}); !slices.Equal(listed, keys) || n.create("a")[0] != keys[0] {
 			t.Fatalf("%v lists %v", shape, listed)
 		}

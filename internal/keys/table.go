@@ -2,7 +2,6 @@ package keys
 
 import (
 	"bytes"
-	"cmp"
 	"hash/maphash"
 	"strings"
 	"sync/atomic"
@@ -220,7 +219,7 @@ func (t *table) addText(label string) (at uint32) {
 	return at
 }
 
-// compare orders two positions as compareEntries orders their entries.
+// compare orders two positions as wire.KeyEntry.Compare orders their entries.
 func (t *table) compare(a, b uint32) int {
 	x, y := t.at(a), t.at(b)
 	if x.group != y.group {
@@ -230,8 +229,4 @@ func (t *table) compare(a, b uint32) int {
 		return c
 	}
 	return bytes.Compare(x.id[:], y.id[:])
-}
-
-func compareEntries(a, b wire.KeyEntry) int {
-	return cmp.Or(strings.Compare(a.Group, b.Group), strings.Compare(a.Label, b.Label), bytes.Compare(a.ID[:], b.ID[:]))
 }

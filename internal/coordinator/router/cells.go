@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator"
-	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/keys/desk"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -111,7 +111,7 @@ func (r *Router) startCell(number ident.Cell, standby bool) *cell {
 	c.Step(func() {
 		c.machine = coordinator.New(c.Station, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby})
 	})
-	c.keys = keys.NewService(c.Step, c.machine.Desk)
+	c.keys = desk.NewService(c.Step, c.machine.Desk)
 	c.Start(c.machine)
 	return c
 }
@@ -140,7 +140,7 @@ func (r *Router) home() int {
 // A retired cell comes last, for when no listed one can sign yet.
 func (r *Router) publish(all []*cell, now time.Time) {
 	v := &view{cluster: r.manifest.Cluster(), all: all}
-	v.maker = v.find(keys.MakerCell(r.manifest))
+	v.maker = v.find(r.manifest.Cells[0].Number)
 	listed, home := r.manifest.Cells, r.home()
 	others := slices.Concat(listed[home+1:], listed[:home])
 	v.stamps = append(v.stamps, v.find(listed[home].Number))

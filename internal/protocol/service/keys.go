@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -98,6 +99,11 @@ func (r CreateKeys) Check() *Refusal {
 	return checkGroup(r.Group)
 }
 
+// DisabledLabel is why a key whose address must go to nobody is not "created".
+func DisabledLabel(label string) error {
+	return fmt.Errorf("the key labelled %s is disabled; leave that label out, or use a new one", label)
+}
+
 // ListKeys asks for a page of keys.
 type ListKeys struct {
 	Group  string // empty for all groups
@@ -129,6 +135,9 @@ func (r ListKeys) Check() *Refusal {
 	}
 	return checkGroup(r.Group)
 }
+
+// PageSize is the most keys that the page may have.
+func (r ListKeys) PageSize() int { return cmp.Or(r.Limit, DefaultPage) }
 
 // FindKey asks for the key with a label.
 type FindKey struct{ Group, Label string }

@@ -46,6 +46,12 @@ const (
 	MaxDetail      = 512
 )
 
+// What a party allows each coordinator.
+const (
+	KeyRequestQuota = 512 // unanswered requests
+	KeyRunQuota     = 32  // open runs
+)
+
 // KeyVerdict is a party's response to a request about keys.
 type KeyVerdict uint8
 

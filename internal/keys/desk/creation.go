@@ -1,4 +1,4 @@
-package keys
+package desk
 
 import (
 	"fmt"
@@ -16,7 +16,7 @@ import (
 const (
 	// All the dealings of all runs may wait on one link at once, and must fit.
 	bytesAtOnce     = 20 << 20
-	runsAtOnce      = sessionQuota / 2
+	runsAtOnce      = wire.KeyRunQuota / 2
 	maxQueued       = 4096
 	maxQueuedLabels = 256 * dkg.MaxKeys
 	smallOrder      = 100 // labels
@@ -225,7 +225,7 @@ func (d *Desk) recall(o *order, otherwise func()) {
 		keys := make([]service.KeyInfo, len(answers[0].Keys))
 		for i, key := range answers[0].Keys {
 			if keys[i] = service.KeyInfo(key); key.Disabled {
-				o.answer(nil, refuse(service.Denied, "%v", errDisabled(key.Label)))
+				o.answer(nil, refuse(service.Denied, "%v", service.DisabledLabel(key.Label)))
 				return
 			}
 		}

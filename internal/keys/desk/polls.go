@@ -1,4 +1,4 @@
-package keys
+package desk
 
 import (
 	"slices"
@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxPolls    = requestQuota - 2*runsAtOnce
+	maxPolls    = wire.KeyRequestQuota - 2*runsAtOnce
 	pollTimeout = 900 * time.Millisecond
 	listTimeout = 5 * time.Second // a party's first listing sorts all its keys
 )
@@ -212,7 +212,7 @@ func (d *Desk) Vouch(r service.VouchKeys, a service.Approval, done func([]servic
 // List looks up a page of keys.
 func (d *Desk) List(r service.ListKeys, a service.Approval, done func(service.KeyPage, *service.Refusal)) {
 	refusal := r.Check()
-	if _, err := parseCursor(r.Cursor); err != nil {
+	if _, err := wire.ParseCursor(r.Cursor); err != nil {
 		refusal = refuse(service.Invalid, "%v", err)
 	}
 	if refusal != nil {
@@ -224,9 +224,9 @@ func (d *Desk) List(r service.ListKeys, a service.Approval, done func(service.Ke
 		case refusal != nil:
 			done(service.KeyPage{}, refusal)
 		case same:
-			done(mergePages(answers[:1], 1, pageSize(r)), nil)
+			done(mergePages(answers[:1], 1, r.PageSize()), nil)
 		default:
-			done(mergePages(answers, d.cluster.Threshold, pageSize(r)), nil)
+			done(mergePages(answers, d.cluster.Threshold, r.PageSize()), nil)
 		}
 	})
 }
@@ -243,15 +243,15 @@ func mergePages(pages []*wire.KeyAnswer, quorum, limit int) (merged service.KeyP
 				disabled[key.ID], key.Disabled = true, false
 			}
 		}
-		slices.SortFunc(page.Keys, compareEntries)
+		slices.SortFunc(page.Keys, wire.KeyEntry.Compare)
 		keys := slices.Compact(page.Keys) // one vote each
 		all = append(all, keys...)
-		if last := len(keys) - 1; page.More && last >= 0 && (end == nil || compareEntries(keys[last], *end) < 0) {
+		if last := len(keys) - 1; page.More && last >= 0 && (end == nil || keys[last].Compare(*end) < 0) {
 			end = &keys[last]
 		}
 	}
-	slices.SortFunc(all, compareEntries)
-	for i := 0; i+quorum <= len(all) && (end == nil || compareEntries(all[i], *end) <= 0); i++ {
+	slices.SortFunc(all, wire.KeyEntry.Compare)
+	for i := 0; i+quorum <= len(all) && (end == nil || all[i].Compare(*end) <= 0); i++ {
 		if all[i] != all[i+quorum-1] || i > 0 && all[i] == all[i-1] {
 			continue
 		}
@@ -264,7 +264,7 @@ func mergePages(pages []*wire.KeyAnswer, quorum, limit int) (merged service.KeyP
 		merged.Keys = append(merged.Keys, key)
 	}
 	if end != nil {
-		merged.Next = formatCursor(*end)
+		merged.Next = wire.FormatCursor(*end)
 	}
 	return merged
 }

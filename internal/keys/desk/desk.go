@@ -1,4 +1,6 @@
-package keys
+// Package desk is a coordinator's side of making and finding keys. It carries the
+// parties' messages, and believes nothing on the word of fewer than t of them.
+package desk
 
 import (
 	"fmt"
@@ -32,8 +34,8 @@ type Desk struct {
 	ordering, asking admit.Pool // of labels and of questions under way
 }
 
-// NewDesk returns the desk for one cell.
-func NewDesk(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
+// New returns the desk for one cell.
+func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 	return &Desk{
 		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{},
 		Clients: admit.Roll{}, ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},

@@ -1,4 +1,4 @@
-package keys
+package desk
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 
 // NewService returns the blocking form of a desk. step must run a function as a
 // step of the desk's machine, and desk is called only from there. Any cell's
-// desk finds keys, but only that of the [MakerCell] creates them.
+// desk finds keys, but only that of the first cell creates them.
 func NewService(step func(func()), desk func() *Desk) service.Keys { return blocking{step, desk} }
 
 type blocking struct {
