@@ -102,7 +102,7 @@ func (k *Holder) store(from ident.Peer, m *wire.Store, reply responder) {
 		return
 	}
 	var err error
-	k.host.Work(host.Background, func() {
+	k.host.Work(classOf(&s.run), func() {
 		err = k.member.Unanimous(dkg.Checked, s.transcript.ID, m.Checked.Endorsements)
 	}, func() {
 		if k.stillOpen(s, err, reply) {
@@ -195,7 +195,7 @@ func (k *Holder) certify(m *wire.Certify, reply responder) {
 	l.keys, l.fetchAfter = nil, k.host.Now()+certifyWait
 	var got *Recovered
 	var err error
-	k.host.Work(host.Background, func() {
+	k.host.Work(classOf(&l.transcript.Run), func() {
 		if keys == nil {
 			got, err = k.vault.Recover(&dkg.Record{Endorsements: m.Stored, Transcript: l.transcript.Bytes})
 		} else if err = k.member.Unanimous(dkg.Stored, m.ID, m.Stored); err == nil {

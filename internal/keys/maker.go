@@ -23,6 +23,7 @@ const (
 	leaseBase    = 3 * time.Second
 	leasePerKey  = 20 * time.Millisecond
 	sessionGrace = time.Minute
+	smallRun     = 100 // keys
 )
 
 var errNoSession = errors.New("it has given the run up")
@@ -49,6 +50,14 @@ type maker struct {
 	dealing  map[name]*session
 	locks    map[ident.Digest]*lock
 	locked   map[name]*lock
+}
+
+// classOf keeps a small run, whose every step a caller waits for, from queueing behind bulk work.
+func classOf(run *dkg.Run) host.Class {
+	if len(run.Labels) <= smallRun {
+		return host.Refill
+	}
+	return host.Background
 }
 
 // responder answers one step of a run, and must be called exactly once.
@@ -235,7 +244,7 @@ func (k *Holder) makeDealing(s *session, answer wire.RunReply, reply responder) 
 	k.host.Random(fresh[:])
 	var published []byte
 	var err error
-	k.host.Work(host.Background, func() {
+	k.host.Work(classOf(&s.run), func() {
 		var d *dkg.Dealing
 		if d, err = k.member.Deal(&s.run, fresh); err == nil {
 			published = k.member.Publish(&s.run, d)
@@ -277,7 +286,7 @@ func (k *Holder) check(from ident.Peer, m *wire.Check, reply responder) {
 	var t *dkg.Transcript
 	var keys []dkg.Key
 	var err error
-	k.host.Work(host.Background, func() {
+	k.host.Work(classOf(&s.run), func() {
 		if len(m.Dealings) < int(k.self.Party) || !bytes.Equal(m.Dealings[k.self.Party-1], own) {
 			err = errors.New("its own dealing is not among those that the coordinator sent")
 			return
