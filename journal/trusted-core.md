@@ -55,4 +55,4 @@ A profile at the peak put a quarter of a signer's CPU in steps, which take turns
 
 Rule 11 wants a share kept in the step that releases it. So the job computes shares once all receipts are in, and the next step asks the seat again and drops those that it no longer admits. The job takes a copy of the block's key: a lane that ended meanwhile would have wiped it, and a share under a zero nonce is the key share.
 
-Our first version used jobs for every large batch. Each job queues behind other batches' curve work, and the simulator's overload and one-core scenarios failed. Jobs are now used from 80,000 shares a second, where steps would be over a quarter of the time.
+Our first version used jobs for every large batch. Each job queues behind other batches' curve work, and the simulator's overload and one-core scenarios failed. We then used jobs from 80,000 shares a second. A profile of a 4-core signer with slow cores, in a cell at 150,000 a second, showed that this was never reached although steps took 52% of the time, a quarter of it in that work. The threshold is now 40,000.

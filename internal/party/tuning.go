@@ -37,7 +37,7 @@ func DefaultTuning(pool int) Tuning {
 		Pool:         pool,
 		BlockSize:    min(max(1<<bits.Len(uint(pool/2048)), 32), ident.MaxBlockSize),
 		Cores:        runtime.GOMAXPROCS(0),
-		OffloadRate:  80_000,
+		OffloadRate:  40_000,
 		JournalQuota: space.NoQuota,
 		ResultsQuota: space.NoQuota,
 		NamesMemory:  400 << 20,

@@ -66,13 +66,17 @@ func (b *Book) Prints(w Stater, n int, request func(int) (s *wire.Subject, messa
 
 // Expect fetches what their stamps know of some requests into the cache.
 func (b *Book) Expect(prints []Print, stampOf func(int) ident.PanelID) {
-	for start, end := 0, 0; start < len(prints); start = end {
+	b.expect(len(prints), stampOf, func(i int) results.Name { return prints[i].Name() })
+}
+
+func (b *Book) expect(n int, stampOf func(int) ident.PanelID, name func(int) results.Name) {
+	for start, end := 0, 0; start < n; start = end {
 		id := stampOf(start)
-		for end < len(prints) && stampOf(end) == id {
+		for end < n && stampOf(end) == id {
 			end++
 		}
 		if s := b.open(id); s != nil && s.settled != nil {
-			s.settled.Expect(end-start, func(i int) results.Name { return prints[start+i].Name() })
+			s.settled.Expect(end-start, func(i int) results.Name { return name(start + i) })
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Authorizer) {
 			approved = append(approved, Published{o.Stamp, name, digest, o.Key, o.Path, o.MessageHash, o.Signature})
 		}
 	}
-	b.Record(sender, approved)
+	b.record(sender, approved)
 	b.published = approved
 }
 
@@ -54,6 +54,11 @@ func (e *entry) signed(digest ident.Digest) bool {
 // Record stores results of approved requests. A name's first result ends all
 // bidding for it, and stands unless it proves invalid (rule 14).
 func (b *Book) Record(sender uint16, published []Published) {
+	b.expect(len(published), func(i int) ident.PanelID { return published[i].Stamp }, func(i int) results.Name { return published[i].Name })
+	b.record(sender, published)
+}
+
+func (b *Book) record(sender uint16, published []Published) {
 	var touched []*stamp
 	var undo []byte
 	defer clear(b.seen)
