@@ -61,10 +61,9 @@ func cores(cfg *config.Node) int { return cmp.Or(cfg.Cores, defaultCores) }
 func tuneRuntime(ctx context.Context, cfg *config.Node, r role) {
 	// With a thread to spare, the network is read at once while jobs fill every core.
 	runtime.GOMAXPROCS(cores(cfg) + 1)
-	slackenTimers(r.timerSlack)
 	debug.SetGCPercent(r.gcPercent)
 	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, r.memory)) / 100 * 85)
-	go fitThreads(ctx, r.threads)
+	go fitThreads(ctx, r)
 }
 
 // station is one machine's host and links.

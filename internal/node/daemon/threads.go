@@ -16,30 +16,61 @@ const (
 	widenAbove = 0.6
 	// narrowEvery is how many looks at the load lie between two narrowings.
 	narrowEvery = 40
+
+	// From hurryAbove cores of load, timers are exact. Go naps before one thread takes
+	// a goroutine that another has woken, so slack delays every hand-off of the
+	// machine's mutex and of a job, and a busy process would leave cores idle.
+	hurryAbove = 1.25
+	exactSlack = 50 * time.Microsecond // Linux's default
 )
+
+// gear is how the runtime is set for a load.
+type gear struct {
+	threads int
+	hurry   bool
+}
+
+// gearbox shifts up at once, and down on the average of many looks.
+type gearbox struct {
+	gear
+	least, full int
+	looks       int
+	sum         float64
+}
+
+// look takes the cores that were used since the last look.
+func (g *gearbox) look(load float64) {
+	g.looks, g.sum = g.looks+1, g.sum+load
+	switch mean := g.sum / float64(g.looks); {
+	case load > widenAbove*float64(g.threads):
+		g.gear = gear{g.full, g.hurry || load > hurryAbove}
+	case g.looks == narrowEvery:
+		g.gear = gear{min(max(int(mean/idealLoad)+1, g.least), g.full), mean > hurryAbove}
+	default:
+		return
+	}
+	g.looks, g.sum = 0, 0
+}
 
 // fitThreads runs the process on no more threads than its load needs. With
 // threads to spare, each hand-off between goroutines wakes one, which on a
 // virtual machine takes longer than the work handed over.
-func fitThreads(ctx context.Context, least int) {
+func fitThreads(ctx context.Context, r role) {
 	full := runtime.GOMAXPROCS(0)
-	threads, looks, sum := full, 0, 0.0
+	box := gearbox{gear: gear{threads: full}, least: r.threads, full: full}
+	slackenTimers(r.timerSlack)
 	then, used := time.Now(), cpuTime()
 	for ctx.Err() == nil {
 		time.Sleep(host.Phase - time.Duration(time.Now().UnixNano())%host.Phase)
-		now, total := time.Now(), cpuTime()
-		load := float64(total-used) / float64(max(now.Sub(then), host.Phase))
-		then, used, looks, sum = now, total, looks+1, sum+load
-		switch {
-		case load > widenAbove*float64(threads):
-			threads = full
-		case looks == narrowEvery:
-			threads = min(max(int(sum/narrowEvery/idealLoad)+1, least), full)
-		default:
-			continue
+		now, total, before := time.Now(), cpuTime(), box.gear
+		box.look(float64(total-used) / float64(max(now.Sub(then), host.Phase)))
+		then, used = now, total
+		runtime.GOMAXPROCS(box.threads)
+		if box.hurry && !before.hurry {
+			slackenTimers(exactSlack)
+		} else if before.hurry && !box.hurry {
+			slackenTimers(r.timerSlack)
 		}
-		runtime.GOMAXPROCS(threads)
-		looks, sum = 0, 0
 	}
 }
 

@@ -1,0 +1,26 @@
+package daemon
+
+import "testing"
+
+func TestGearFollowsLoad(t *testing.T) {
+	box := gearbox{gear: gear{threads: 5}, least: 3, full: 5}
+	for _, c := range []struct {
+		load  float64
+		looks int
+		want  gear
+	}{
+		{0.5, narrowEvery - 1, gear{5, false}},
+		{0.5, 1, gear{3, false}},
+		{2, 1, gear{5, true}},
+		{0.1, narrowEvery - 1, gear{5, true}},
+		{0.1, 1, gear{3, false}},
+		{1.5, narrowEvery, gear{5, true}},
+	} {
+		for range c.looks {
+			box.look(c.load)
+		}
+		if box.gear != c.want {
+			t.Fatalf("after %d looks at %v cores: %+v, want %+v", c.looks, c.load, box.gear, c.want)
+		}
+	}
+}
