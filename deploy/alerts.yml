@@ -130,6 +130,14 @@ groups:
           summary: "Over 1% of signatures through {{ $labels.instance }} take more than 250 ms"
           runbook: docs/runbook.md#slow-or-refused
 
+      - alert: OncesigLinkOnTCP
+        expr: oncesig_datagram_bytes == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "UDP does not pass between {{ $labels.instance }} and party {{ $labels.peer }}"
+          runbook: docs/runbook.md#link-on-tcp
+
       - alert: OncesigRefusing
         expr: sum by (instance) (rate(oncesig_coordinator_refused_total{code=~"retry|outcome_unknown"}[1m])) > sum by (instance) (rate(oncesig_coordinator_request_seconds_count[1m])) / 100
         for: 2m

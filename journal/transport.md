@@ -43,6 +43,8 @@ The same contention shows in a drained restart of all seven at 30,000 a second, 
 
 ## Slow start
 
+This padding is gone. Real machines showed that the window did decay between beats, and [datagrams](links.md) replaced it.
+
 The guess was that an idle link would lose its congestion window, and the first draft of the manual told operators to set `tcp_slow_start_after_idle=0`. Measured through a TUN device that delays packets by 35 ms each way, with an MTU of 1,500, that was wrong: with a beat every 250 ms the setting changed nothing, even after 20 s. The slow link is the one that has *never* been used, which is exactly the link to a far party at a failover.
 
 | Time to send 500 KB and hear back | CUBIC | BBR |

@@ -7,11 +7,12 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 )
 
-func pair(t *testing.T) (*Conn, *Conn) {
+func pair(t testing.TB) (*Conn, *Conn) {
 	t.Helper()
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -57,5 +58,33 @@ func TestADeadlineEndsARead(t *testing.T) {
 	}
 	if n, err := near.Read(make([]byte, 1)); n != 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("got %d, %v", n, err)
+	}
+}
+
+// BenchmarkEcho is the CPU that both ends spend on an exchange, when the process has slept since the last.
+func BenchmarkEcho(b *testing.B) {
+	cpuTime := func() int64 {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	for name, use := range map[string]func(*Conn) net.Conn{
+		"raw":   func(c *Conn) net.Conn { return c },
+		"plain": func(c *Conn) net.Conn { return c.TCPConn },
+	} {
+		b.Run(name, func(b *testing.B) {
+			x, y := pair(b)
+			near, far, message := use(x), use(y), make([]byte, 200)
+			go io.Copy(struct{ io.Writer }{far}, struct{ io.Reader }{far}) //nolint:errcheck // it ends when closed
+			before := cpuTime()
+			for b.Loop() {
+				time.Sleep(time.Millisecond)
+				_, err := near.Write(message)
+				if _, readErr := io.ReadFull(near, message); errors.Join(err, readErr) != nil {
+					b.Fatal(err, readErr)
+				}
+			}
+			b.ReportMetric(float64(cpuTime()-before)/float64(b.N), "cpu-ns/op")
+		})
 	}
 }
