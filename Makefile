@@ -70,7 +70,7 @@ dist:
 	set -e; for platform in $(PLATFORMS); do \
 		name=oncesig-$(VERSION)-$$platform; \
 		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(BUILD) -o dist/$$name/ ./cmd/oncesig; \
-		cp -R LICENSE $(wildcard README.md) docs deploy api/openapi.yaml dist/$$name/; \
+		cp -R LICENSE $(wildcard README.md) docs deploy api/openapi.yaml api/approval-vectors.json dist/$$name/; \
 		api/protos.sh dist/$$name/proto; \
 		tar -C dist --owner=0 --group=0 --sort=name -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -220,10 +221,15 @@ func newManifestMergeCmd() *cobra.Command {
 func newManifestVerifyCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify", Short: "Check that it has the signatures it needs, and print the cluster's ID", Args: cobra.NoArgs}
 	path := manifestFileFlag(cmd)
+	asJSON := cmd.Flags().Bool("json", false, "print all that a client needs to approve requests")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		m, err := manifest.Load(*path)
-		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "%x\n", m.Cluster().ID)
+		switch {
+		case err != nil:
+		case *asJSON:
+			err = json.NewEncoder(cmd.OutOrStdout()).Encode(m.ForClients())
+		default:
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%x\n", m.Cluster().ID)
 		}
 		return err
 	}

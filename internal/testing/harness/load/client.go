@@ -97,7 +97,11 @@ func (c *Client) Dialer(api API) (Dialer, error) {
 func (c *Client) authorization(of credential.Subject) string { return c.maker.Header(of, time.Now()) }
 
 func (c *Client) call(r *client.Request) *pb.Call {
-	return &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: c.tags(r)}
+	call := &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: c.tags(r)}
+	if r.Path != "" {
+		call.Path = &r.Path
+	}
+	return call
 }
 
 func (c *Client) tags(r *client.Request) []byte {

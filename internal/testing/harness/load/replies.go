@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/harness/solver"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/rig"
 )
@@ -70,7 +72,8 @@ func (d *Driver) verify() {
 	for replies := range d.replies {
 		for i := range replies {
 			r := &replies[i]
-			r.valid = ed25519.Verify(d.cfg.Keys[r.attempt.request.key][:], r.attempt.message, r.signature)
+			signer := solver.Child(ident.Key(d.cfg.Keys[r.attempt.request.key]), r.attempt.request.path())
+			r.valid = ed25519.Verify(signer[:], r.attempt.message, r.signature)
 		}
 		d.mu.Lock()
 		for i := range replies {

@@ -75,6 +75,14 @@ type request struct {
 	signedAt   time.Duration // when the first valid signature arrived
 }
 
+// path is that of a derived key, or empty. The request must have its ID.
+func (r *request) path() string {
+	if !r.stream.spec.Keys.Derived {
+		return ""
+	}
+	return "customer/" + r.id.Name()
+}
+
 type attempt struct {
 	request *request
 	message []byte
@@ -323,7 +331,7 @@ func (d *Driver) send(l *line, a *attempt, now time.Duration) {
 	}
 	d.record.Attempts++
 	a.sent, a.target = now, l.target
-	err := l.link.Send(client.Request{Ref: d.serial, ID: r.id, Key: d.cfg.Keys[r.key], Message: a.message})
+	err := l.link.Send(client.Request{Ref: d.serial, ID: r.id, Key: d.cfg.Keys[r.key], Path: r.path(), Message: a.message})
 	switch {
 	case errors.Is(err, client.ErrInvalid):
 		d.record.Refusals[string(client.ErrInvalid)]++

@@ -111,6 +111,8 @@ type Keys struct {
 	Zipf      float64 `json:"zipf"`
 	Among     Count   `json:"among"`
 	Reshuffle Seconds `json:"reshuffle_s"` // zero means never
+	// Derived gives each request a path of its own, and so signs with a new child of its key.
+	Derived bool `json:"derived"`
 }
 
 // Aim says which coordinator a retry goes to.

@@ -1,0 +1,101 @@
+package credential_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/credential"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+var update = flag.Bool("update", false, "rewrite "+vectorsPath)
+
+const vectorsPath = "../../../api/approval-vectors.json"
+
+// vectors has bytes in hex.
+type vectors struct {
+	Manifest manifest.ForClients `json:"manifest"`
+	Root     string              `json:"root"`
+	Private  string              `json:"private"`
+	Public   string              `json:"public"`
+	Seconds  int64               `json:"seconds"`
+	Calls    [3]vector           `json:"calls"`
+}
+
+type vector struct {
+	Lookup    bool   `json:"lookup"`
+	RequestID string `json:"request_id"`
+	Key       string `json:"key"`
+	Path      string `json:"path"`
+	Message   string `json:"message"`
+	Digest    string `json:"digest"`
+	Tags      string `json:"tags"`
+	Subject   string `json:"subject"`
+	Random    string `json:"random"`
+	Header    string `json:"header"`
+}
+
+// Callers in other languages depend on these bytes.
+func TestThePublishedVectors(t *testing.T) {
+	cluster, err := fixture.New(rand.NewChaCha8([32]byte{}), 2, 3, 2, frost.FROST3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	root, m := bytes.Repeat([]byte{7}, 32), cluster.Manifest
+	client, _ := secret.NewClient(bytes.NewReader(root))
+	approver := approval.NewApprover(client, m)
+	id := ident.RequestID{Stamp: ident.Stamp{Panel: ident.PanelID{1, 2, 3}, Cell: 258}, Name: "payout-1042/é"}
+	key, message, epoch := ident.Key(sha256.Sum256([]byte("key"))), []byte("pay 5"), m.Cluster().ID
+	digests := []ident.Digest{
+		approval.Sign(epoch, id, key, "", sha256.Sum256(message)), approval.Sign(epoch, id, key, "Zoë", sha256.Sum256(message)), approval.Lookup(epoch, id),
+	}
+
+	var stored vectors
+	text, _ := os.ReadFile(vectorsPath)
+	_ = json.Unmarshal(text, &stored) // the comparison below fails
+	v := vectors{
+		Manifest: m.ForClients(), Root: hex.EncodeToString(root), Private: hex.EncodeToString(client.Approval().Bytes()),
+		Public: client.Public().String(), Seconds: 1_800_000_000,
+	}
+	for i, call := range []*pb.Call{{Key: key.String(), Message: message}, {Key: key.String(), Path: new("Zoë"), Message: message}, {Lookup: true}} {
+		call.RequestId, call.Tags = id.String(), approver.AppendTags(nil, m, digests[i])
+		subject, header := credential.Calls(call), stored.Calls[i].Header
+		if *update {
+			header = credential.NewMaker(m, approver).Header(subject, time.Unix(v.Seconds, 0))
+		}
+		encoded := strings.TrimPrefix(header, credential.Scheme+" ")
+		for j := range m.Coordinators {
+			card := &m.Coordinators[j]
+			if claim, err := credential.Parse(epoch, card.Number, encoded); err != nil || !claim.Valid(approver.KeyFor(card)) || *claim.Subject != subject {
+				t.Fatalf("coordinator %d refuses the credential of call %d: %v", card.Number, i, err)
+			}
+		}
+		raw, _ := base64.RawURLEncoding.DecodeString(encoded)
+		v.Calls[i] = vector{
+			call.Lookup, call.RequestId, call.Key, call.GetPath(), hex.EncodeToString(call.Message), hex.EncodeToString(digests[i][:]),
+			hex.EncodeToString(call.Tags), hex.EncodeToString(subject[:]), hex.EncodeToString(raw[72:80]), header,
+		}
+	}
+	want, _ := json.MarshalIndent(v, "", "  ")
+	if want = append(want, '\n'); *update {
+		text, err = want, os.WriteFile(vectorsPath, want, 0o644)
+	}
+	if err != nil || !bytes.Equal(text, want) {
+		t.Errorf("%s is not what this build computes: %v", vectorsPath, err)
+	}
+}
