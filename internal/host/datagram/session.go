@@ -16,15 +16,6 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 )
 
-// route is where frames go.
-type route uint8
-
-const (
-	overTLS       route = iota
-	draining            // they wait until the peer has read all that went over TLS
-	overDatagrams       // and once those stall, the peer is asked over TLS whether it is there
-)
-
 // Session is one end. Each call may leave it with something for Poll to send,
 // and with control frames for TLS.
 type Session struct {
@@ -117,14 +108,8 @@ func (s *Session) Control(now time.Duration, frame []byte) {
 		s.in.spill(c.number, c.body)
 	case c.verb == verbAsk:
 		s.control = control{verb: verbAnswer, number: c.number}.appendFrame(s.control)
-	case !s.asking || c.number != s.asked:
-	case s.route == draining:
-		s.route, s.routeSince, s.asking = overDatagrams, now, false
-		s.sender.window.open(now, &s.out.trip)
-	case s.giveUpAt == Never:
-		// The peer is there and TLS gets through. Datagrams get a last chance.
-		s.giveUpAt = now + 3*s.out.trip.late() + 2*ackDelay
-		s.sender.sentAt, s.sender.nudges = 0, 0
+	default:
+		s.answered(now, c.number)
 	}
 }
 
@@ -236,44 +221,6 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	}
 	s.out.flush()
 	return min(deadline, s.path.pingAt, s.reportAt, s.ackAt)
-}
-
-// steer chooses the route, and returns when to look again. A stall alone does not
-// end datagrams: a paused peer or a dead path would stall TLS too, and leave the
-// frames on a connection that is slow to recover.
-func (s *Session) steer(now time.Duration) time.Duration {
-	doubtAt := s.sender.progressAt + max(minStall, 2*s.out.trip.late()+ackDelay)
-	switch {
-	case s.route == overTLS && s.path.size > 0:
-		s.route = draining
-		s.ask()
-	case s.route != overDatagrams:
-	case now >= s.giveUpAt:
-		s.fallBack(now)
-	case s.asking:
-		return s.giveUpAt
-	case len(s.sender.flights) == 0:
-	case now >= doubtAt:
-		s.ask()
-	default:
-		return doubtAt
-	}
-	return Never
-}
-
-func (s *Session) ask() {
-	s.asked, s.asking = s.asked+1, true
-	s.control = control{verb: verbAsk, number: s.asked}.appendFrame(s.control)
-}
-
-func (s *Session) fallBack(now time.Duration) {
-	if now-s.routeSince > maxRest {
-		s.rest = 0
-	}
-	s.rest = min(max(2*s.rest, minRest), maxRest)
-	s.route, s.asking, s.giveUpAt = overTLS, false, Never
-	s.control = s.sender.spill(s.control)
-	s.Aim(now + s.rest)
 }
 
 // Stats describes a session's path.

@@ -49,6 +49,7 @@ type window struct {
 	size  int  // bytes that may be unacknowledged
 	full  bool // it was cut, and has not grown warm again
 	calm  int  // rounds without a queue since then
+	uncut int  // rounds with one
 	still int  // rounds in which a queue has not moved
 
 	round, last round
@@ -117,10 +118,13 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 		fallthrough
 	case rate > float64(w.class.keptRate) && (r.lost > 0 && queued > shortShare || w.crowded() && r.loses(crowdedLoss)),
 		queue > longQueue && queued > longShare:
-		w.size, w.full, w.calm = max(w.size*3/4, minWindow), true, 0
+		w.size, w.full, w.calm, w.uncut = max(w.size*3/4, minWindow), true, 0, 0
 		return true
-	case queued > shortShare/2:
-		w.size, w.calm = w.size+probeSizes[0], 0
+	case queued > shortShare/2 && !w.full:
+		w.size += w.size / 8
+	case queued > shortShare/2: // like CUBIC, this undoes a cut in about 50 rounds
+		w.calm, w.uncut = 0, w.uncut+1
+		w.size += max(probeSizes[0], w.size*min(w.uncut, 512)/4096)
 	case !w.full:
 		if w.size = max(w.size, w.warm(t)); r.limited {
 			w.size *= 2

@@ -133,3 +133,16 @@ func TestALongerRouteIsNotAQueue(t *testing.T) {
 		}
 	}
 }
+
+// A busy peer or hypervisor adds a few milliseconds to every packet.
+func TestASmallQueueDoesNotStopGrowth(t *testing.T) {
+	a, b := newWorld(t, 1).connect(Bulk, road{delay: 35 * ms, mtu: 60_000})
+	a.run(time.Second)
+	warm := a.Stats().Window
+	a.road.delay += 5 * ms
+	a.flood(2 * time.Second)
+	a.run(2 * time.Second)
+	if a.Stats().Window < 3*warm {
+		t.Errorf("the window went from %d to %d, and %d bytes arrived", warm, a.Stats().Window, b.gotBytes)
+	}
+}
