@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/paced"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // http2Start is how the HTTP/2 preface begins. No HTTP/1 method does.
@@ -21,6 +23,11 @@ const (
 	// readBuffer holds a usual request. Longer ones are read past it.
 	readBuffer = 2 << 10
 )
+
+// Pace makes a listener for Serve that reads a signer's callers when it needs their calls.
+func Pace(l *net.TCPListener, signer service.Signer) (net.Listener, error) {
+	return paced.Listen(l, paced.Config{Pace: signer.Pace, UserTimeout: readTimeout})
+}
 
 func (s *Server) accept(l net.Listener) error {
 	for {
@@ -46,7 +53,6 @@ func (s *Server) accept(l net.Listener) error {
 // route hands a connection to the server for its protocol.
 func (s *Server) route(c *conn) {
 	defer console.EndOnPanic()
-	dropWhenSilent(c.socket)
 	w := &wire{Conn: c.socket, door: s.door, conn: c}
 	mixed := false
 	if s.tls != nil {

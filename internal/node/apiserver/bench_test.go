@@ -27,7 +27,6 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/host/rawconn"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -114,7 +113,11 @@ func serve(b *testing.B, signer service.Signer) (address string) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	go func() { _ = s.Serve(rawconn.Listener{TCPListener: l}) }()
+	callers, err := apiserver.Pace(l, signer)
+	if err != nil {
+		b.Fatal(err)
+	}
+	go func() { _ = s.Serve(callers) }()
 	b.Cleanup(func() { _ = s.Shutdown(b.Context()) })
 	return l.Addr().String()
 }

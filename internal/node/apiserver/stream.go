@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/host/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
 )
@@ -20,6 +21,8 @@ const (
 	// burstTicks is how long a full stream holds its client back. A longer crowd is
 	// an overload, whose calls would wait unseen and unbounded on the client's side.
 	burstTicks = int(100 * time.Millisecond / tick)
+	// hurryAt is the size of a batch that is worth waking for.
+	hurryAt = 8
 	// refusedCost is what a call that found no room holds until it has been told so.
 	refusedCost = 128
 	// maxStuckTicks is how long a client may leave answers unread.
@@ -33,13 +36,14 @@ var errCrowded = refuse(service.Retry, "too many calls on this stream are unansw
 // stream is one SignStream. Its reader submits calls, the coordinator's step
 // queues their answers, and its writer sends whatever has gathered.
 type stream struct {
-	api    *api
-	pass   *pass
-	proofs *credential.Stream // nil for the bearer of a token
-	wire   pb.Signer_SignStreamServer
-	end    context.CancelCauseFunc
-	wake   chan struct{} // for the writer
-	room   chan struct{} // for the reader
+	api     *api
+	pass    *pass
+	proofs  *credential.Stream // nil for the bearer of a token
+	wire    pb.Signer_SignStreamServer
+	end     context.CancelCauseFunc
+	wake    chan struct{} // for the writer
+	room    chan struct{} // for the reader
+	hurried bool          // the reader's own
 
 	mu        sync.Mutex
 	answered  []*service.Call
@@ -135,7 +139,7 @@ func (s *stream) read(ctx context.Context) error {
 		}
 		if len(calls) > 0 {
 			s.api.signer.Submit(calls)
-			s.timed(batch.SentMicros)
+			s.timed(batch.SentMicros, len(calls))
 		}
 		clear(calls)
 		calls = calls[:0]
@@ -166,7 +170,14 @@ type pace struct {
 
 // timed works out the pace from a batch that has just been submitted. The time
 // that the batch took to get here is thus allowed for, with no common clock.
-func (s *stream) timed(sent uint64) {
+func (s *stream) timed(sent uint64, calls int) {
+	if socket, ok := s.pass.conn.socket.(paced.Hurrier); ok && !s.hurried {
+		if calls < hurryAt {
+			return // its batches are read at the server's pace, not at their own
+		}
+		socket.Hurry()
+		s.hurried = true
+	}
 	if sent == 0 {
 		return
 	}

@@ -8,7 +8,6 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/host/console"
-	"keelway.example/oncesig/internal/host/rawconn"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/config"
@@ -77,13 +76,17 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	}
 	defer stopAdmin()
 
+	callers, err := apiserver.Pace(listener, api.Signer)
+	if err != nil {
+		return err
+	}
 	gateways.serve(server.SetBearers)
 	ctx, cancel := context.WithCancel(ctx)
 	var serveErr error
 	var running sync.WaitGroup
 	running.Go(func() {
 		defer cancel()
-		serveErr = server.Serve(rawconn.Listener{TCPListener: listener})
+		serveErr = server.Serve(callers)
 	})
 	running.Go(func() { r.Tend(ctx) })
 	log.Info("coordinator started", "version", status.Version, "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,

@@ -53,6 +53,9 @@ func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...fun
 	}
 	co := &Coordinator{Address: listener.Addr().String(), cluster: c}
 	co.Handle(c.Serve)
+	if listener, err = apiserver.Pace(listener.(*net.TCPListener), co); err != nil {
+		t.Fatal(err)
+	}
 	cfg := apiserver.Config{
 		Manifest: c.Manifest, Signer: co, Keys: c, Secret: c.Coordinators[number-1],
 		Client: c.Client, Token: Token, Log: slog.New(slog.DiscardHandler),
@@ -160,4 +163,6 @@ func (c freezableConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func (c freezableConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+func (c freezableConn) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}

@@ -1,0 +1,168 @@
+package paced
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"keelway.example/oncesig/internal/host/console"
+)
+
+// sweepPeriod is how late a deadline may be noticed.
+const sweepPeriod = 100 * time.Millisecond
+
+const interest = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+
+// listener has two epoll sets. Go's poller watches prompt, which holds the hurried
+// connections. The rest are in slow, which rings prompt only when asked to.
+type listener struct {
+	*net.TCPListener
+	cfg          Config
+	prompt, slow int
+	file         *os.File // prompt
+	rung         chan struct{}
+	closeOnce    sync.Once
+
+	mu    sync.Mutex
+	conns map[int32]*conn
+	users int           // the listener and its connections
+	done  chan struct{} // closed after the last has gone
+}
+
+// Listen takes a listener over. Connections that it has accepted outlast it.
+func Listen(tcp *net.TCPListener, cfg Config) (net.Listener, error) {
+	l := &listener{TCPListener: tcp, cfg: cfg, conns: map[int32]*conn{}, users: 1, rung: make(chan struct{}, 1), done: make(chan struct{})}
+	var promptErr, slowErr error
+	l.prompt, promptErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	l.slow, slowErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err := errors.Join(promptErr, slowErr, unix.SetNonblock(l.prompt, true), l.ring(unix.EPOLL_CTL_ADD)); err != nil {
+		_, _ = unix.Close(l.prompt), unix.Close(l.slow)
+		return nil, err
+	}
+	l.file = os.NewFile(uintptr(l.prompt), "epoll")
+	go l.watchPrompt()
+	go l.watchSlow()
+	return l, nil
+}
+
+// ring asks to be told once when slow has something.
+func (l *listener) ring(op int) error {
+	return unix.EpollCtl(l.prompt, op, l.slow, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: int32(l.slow)})
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	tcp, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	defer tcp.Close() // which takes the socket out of Go's poller
+	c := &conn{listener: l, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
+	c.in.ready, c.out.ready = make(chan struct{}, 1), make(chan struct{}, 1)
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	if failed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); failed != nil || err != nil {
+		return nil, errors.Join(failed, err)
+	}
+	// Multipath TCP has no such option, and there the caller's deadlines must do.
+	_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(l.cfg.UserTimeout.Milliseconds()))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err = net.ErrClosed; l.users > 0 {
+		err = c.join(l.slow)
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(c.fd))
+	}
+	l.conns[int32(c.fd)], l.users = c, l.users+1
+	return c, nil
+}
+
+func (l *listener) Close() error {
+	l.closeOnce.Do(func() { l.leave(-1) })
+	return l.TCPListener.Close()
+}
+
+func (l *listener) leave(fd int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.conns, int32(fd))
+	if l.users--; l.users == 0 {
+		close(l.done)
+	}
+}
+
+func (l *listener) watchPrompt() {
+	defer console.EndOnPanic()
+	events := make([]unix.EpollEvent, 128)
+	if raw, err := l.file.SyscallConn(); err == nil {
+		_ = raw.Read(func(uintptr) bool { // until the file is closed
+			l.look(l.prompt, events)
+			return false
+		})
+	}
+}
+
+func (l *listener) watchSlow() {
+	defer console.EndOnPanic()
+	defer unix.Close(l.slow)
+	defer l.file.Close()
+	events, sweeps := make([]unix.EpollEvent, 512), time.NewTicker(sweepPeriod)
+	defer sweeps.Stop()
+	due := time.NewTimer(0)
+	for {
+		select {
+		case <-l.rung:
+		case <-due.C:
+		case <-sweeps.C:
+			l.sweep()
+			continue
+		case <-l.done:
+			return
+		}
+		found := l.look(l.slow, events)
+		if next, period := l.cfg.Pace(); found && period >= minPeriod {
+			due.Reset(untilLook(next, period))
+		} else if l.ring(unix.EPOLL_CTL_MOD) != nil {
+			due.Reset(minPeriod)
+		}
+	}
+}
+
+// look wakes whoever waits for the connections of a set that are ready, and reports whether any were.
+func (l *listener) look(set int, events []unix.EpollEvent) (found bool) {
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		if errno != 0 { // it does not wait, so nothing interrupts it
+			panic(errno)
+		}
+		l.mu.Lock()
+		for _, e := range events[:n] {
+			if c := l.conns[e.Fd]; c != nil {
+				c.notice(e.Events)
+			} else if int(e.Fd) == l.slow {
+				signal(l.rung)
+			}
+		}
+		l.mu.Unlock()
+		if found = found || n > 0; int(n) < len(events) {
+			return found
+		}
+	}
+}
+
+func (l *listener) sweep() {
+	now := clock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.conns {
+		c.in.expire(now)
+		c.out.expire(now)
+	}
+}

@@ -1,0 +1,80 @@
+package paced
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/net/nettest"
+	"golang.org/x/sys/unix"
+)
+
+func pair(period time.Duration) (accepted *conn, dialed net.Conn, err error) {
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return nil, nil, err
+	}
+	l, err := Listen(tcp, Config{Pace: func() (_, _ time.Duration) { return period / 2, period }, UserTimeout: 10 * time.Second})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer l.Close()
+	if dialed, err = net.Dial("tcp", l.Addr().String()); err != nil {
+		return nil, nil, err
+	}
+	c, err := l.Accept()
+	accepted, _ = c.(*conn)
+	return accepted, dialed, err
+}
+
+func TestItIsANetConn(t *testing.T) {
+	for mode := range 6 {
+		period, hurried, swapped := time.Duration(min(mode/2, 1))*minPeriod, mode/2 == 2, mode%2 == 1
+		t.Run(fmt.Sprint(period, hurried, swapped), func(t *testing.T) {
+			t.Parallel()
+			nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {
+				accepted, dialed, err := pair(period)
+				if err != nil {
+					return nil, nil, nil, err
+				}
+				if hurried {
+					accepted.Hurry()
+				}
+				stop := func() { _, _ = accepted.Close(), dialed.Close() }
+				if swapped {
+					return dialed, accepted, stop, nil
+				}
+				return accepted, dialed, stop, nil
+			})
+		})
+	}
+}
+
+func TestAnEndThatCameWithTheLastBytesIsSeen(t *testing.T) {
+	accepted, dialed, err := pair(minPeriod)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	fmt.Fprint(dialed, "bye")
+	dialed.Close()
+	time.Sleep(5 * minPeriod)
+	<-accepted.in.ready
+	_ = accepted.SetDeadline(time.Now().Add(20 * time.Second))
+	if got, err := io.ReadAll(accepted); string(got) != "bye" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+	if millis, err := unix.GetsockoptInt(accepted.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); millis != 10_000 {
+		t.Errorf("its user timeout is %d ms, %v", millis, err)
+	}
+}
+
+func TestALookComesJustBeforeInputIsNeeded(t *testing.T) {
+	for next, want := range map[time.Duration]time.Duration{80: 30, 51: 1, 50: 40, 20: 10, 10: 40, 1: 31} {
+		if got := untilLook(next, 80); got != want {
+			t.Errorf("needed in %d: look in %d, not %d", next, got, want)
+		}
+	}
+}

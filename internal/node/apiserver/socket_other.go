@@ -1,7 +1,0 @@
-//go:build !linux
-
-package apiserver
-
-import "net"
-
-func dropWhenSilent(net.Conn) {}
