@@ -59,6 +59,8 @@ type Client struct {
 	closed  context.Context
 	close   context.CancelFunc
 	keepers sync.WaitGroup
+	busy    atomic.Bool
+	turn    atomic.Uint32                 // of spread
 	calls   atomic.Int64                  // since tend last looked
 	change  atomic.Pointer[chan struct{}] // closed when a link's health may have changed
 
@@ -129,6 +131,25 @@ func (c *Client) best(except []*link) (best *link, top health) {
 		}
 	}
 	return best, top
+}
+
+// spread stands in for the best link when that is a distant standby of a busy
+// client: the standbys then take turns. One connection would take half a second
+// to open its window to such a load, and on a lossy path it never would.
+func (c *Client) spread(best *link, h health, except []*link) *link {
+	if best == c.links[0] || h != healthy || !c.busy.Load() || time.Duration(best.trip.Load()) < distant {
+		return best
+	}
+	peers := make([]*link, 0, busyLinks)
+	for _, l := range c.links {
+		if h, _ := l.health(); h == healthy && len(peers) < busyLinks && !slices.Contains(except, l) {
+			peers = append(peers, l)
+		}
+	}
+	if len(peers) == 0 {
+		return best
+	}
+	return peers[c.turn.Add(1)%uint32(len(peers))]
 }
 
 func (c *Client) ready() bool {

@@ -122,6 +122,7 @@ func (e *errand) advance() pause {
 		e.waiting[n-1].refuse()
 	}
 	next, health := e.best(e.spent)
+	next = e.spread(next, health, e.spent)
 	if next != nil && (e.sent.IsZero() || e.escapes(health)) {
 		return e.attempt(next, health)
 	}

@@ -10,6 +10,8 @@ const (
 	quietLinks, busyLinks = 2, 4
 	// busyRate is in calls a second. It ties the cluster's connections to its load.
 	busyRate = 20
+	// distant is the round trip from which TCP's window limits a connection.
+	distant = 10 * time.Millisecond
 	// spareLinks is how many more it may hold to coordinators that do not serve.
 	spareLinks = 2
 	// A connection that has not served for giveUpAfter makes way for an untried one, for restFor.
@@ -33,7 +35,7 @@ func (c *Client) tend() {
 		now := time.Now()
 		rate, then = (rate+float64(c.calls.Swap(0)))/(1+now.Sub(then).Seconds()), now
 		target, ping := quietLinks, maxPing
-		if rate >= busyRate {
+		if c.busy.Store(rate >= busyRate); rate >= busyRate {
 			target, ping = busyLinks, max(minPing, time.Duration(callsPerPing/rate*float64(time.Second)))
 		}
 		c.choose(target, now)
