@@ -61,6 +61,8 @@ type link struct {
 	lonely   atomic.Bool  // no coordinator serves
 
 	// These are tend's.
+	padding                                int
+	paddedAt                               time.Time
 	stop                                   func() // nil while the link is not wanted
 	wantedAt, openedAt, hopedAt, restUntil time.Time
 

@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -82,6 +84,7 @@ type Stream struct {
 	news       atomic.Pointer[news]
 	unanswered atomic.Int64
 	pinging    atomic.Bool
+	padding    atomic.Int64 // for the next ping
 
 	answering sync.Mutex // held for OnAnswers
 
@@ -199,6 +202,15 @@ func (s *Stream) ping() {
 	signal(s.wake)
 }
 
+// pingBatch carries its padding in a field that the schema does not have.
+func (s *Stream) pingBatch() *pb.CallBatch {
+	batch := &pb.CallBatch{Proof: s.proofs.Prove(nil)}
+	if n := s.padding.Swap(0); n > 0 {
+		batch.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 15, protowire.BytesType), make([]byte, n)))
+	}
+	return batch
+}
+
 func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
@@ -232,7 +244,7 @@ func (s *Stream) write() {
 		case <-s.ctx.Done():
 			return
 		}
-		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{Proof: s.proofs.Prove(nil)}) != nil {
+		if s.pinging.Swap(false) && s.wire.Send(s.pingBatch()) != nil {
 			return // the reader learns why
 		}
 		meant := s.pace.micros(s.linger(sent))

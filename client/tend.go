@@ -45,6 +45,7 @@ func (c *Client) tend() {
 		case due := <-timer.C:
 			if !stalled(due, c.cfg.Failover) {
 				for _, l := range c.links {
+					l.warm(rate, now)
 					l.check(ping)
 				}
 			}
@@ -90,4 +91,14 @@ func (c *Client) choose(target int, now time.Time) {
 			l.restUntil = time.Time{}
 		}
 	}
+}
+
+// warm pads a distant standby's pings, so that its TCP window stays open to 50 ms of the load.
+func (l *link) warm(rate float64, now time.Time) {
+	stream := l.state.Load().stream
+	if stream == nil || time.Duration(l.trip.Load()) < distant || l.signed.age() < time.Second || now.Sub(l.paddedAt) < 200*time.Millisecond {
+		return
+	}
+	l.paddedAt, l.padding = now, min(2*l.padding+8<<10, int(rate*0.05*550), 256<<10)
+	stream.padding.Store(int64(l.padding))
 }
