@@ -46,7 +46,7 @@ func main() {
 	flag.IntVar(&s.keys, "keys", 2000, "how many")
 	flag.Int64Var(&s.memory, "memory", 0, "the coordinators' memory setting, in MiB; 0 is the default")
 	flag.StringVar(&s.profile, "profile", "", "write the first coordinator's CPU profile here; needs `make profile`")
-	flag.StringVar(&j.API, "api", "json", "json, grpc, stream or sdk")
+	flag.StringVar(&j.API, "api", "json", "json, json-h2, grpc, stream or sdk")
 	flag.IntVar(&j.Conns, "conns", 10000, "connections, or SDK clients")
 	flag.Float64Var(&j.Rate, "rate", 30000, "requests a second")
 	flag.IntVar(&j.Seconds, "seconds", 15, "of load")

@@ -7,6 +7,7 @@ while read -r row; do
 	bin/crowd $row "$@" </dev/null
 done <<END
 -api json
+-api json-h2
 -api grpc
 -api stream
 -api sdk -coordinators 3 -conns 5000 -rate 2000

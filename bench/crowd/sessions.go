@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -26,6 +27,8 @@ func newSession(j *job, i int) session {
 	switch j.API {
 	case "json":
 		return &jsonSession{job: j}
+	case "json-h2":
+		return &h2Session{job: j, transport: &http.Transport{TLSClientConfig: j.Target.tls(), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}}
 	case "grpc":
 		return &grpcSession{job: j}
 	case "stream":
@@ -90,7 +93,11 @@ func (s *jsonSession) connect(ctx context.Context) error {
 }
 
 func (s *jsonSession) sign(ctx context.Context, r request) ([]byte, error) {
-	return s.call(ctx, "POST /v1/sign", `{"key":"`+r.key+`","request_id":"`+r.id+`","message":"`+base64.StdEncoding.EncodeToString(r.message)+`"}`)
+	return s.call(ctx, "POST /v1/sign", r.json())
+}
+
+func (r request) json() string {
+	return `{"key":"` + r.key + `","request_id":"` + r.id + `","message":"` + base64.StdEncoding.EncodeToString(r.message) + `"}`
 }
 
 func (s *jsonSession) call(ctx context.Context, line, body string) (_ []byte, err error) {
@@ -114,6 +121,11 @@ func (s *jsonSession) call(ctx context.Context, line, body string) (_ []byte, er
 	if err != nil {
 		return nil, err
 	}
+	keep = !response.Close
+	return signatureIn(response)
+}
+
+func signatureIn(response *http.Response) ([]byte, error) {
 	defer response.Body.Close()
 	var reply struct {
 		Signature     []byte
@@ -123,10 +135,38 @@ func (s *jsonSession) call(ctx context.Context, line, body string) (_ []byte, er
 	if err = errors.Join(err, json.Unmarshal(text, &reply)); err != nil {
 		return nil, err
 	}
-	if keep = !response.Close; reply.Code != "" {
+	if reply.Code != "" {
 		return nil, &client.Refusal{Code: client.Code(reply.Code), Message: reply.Message}
 	}
 	return reply.Signature, nil
+}
+
+// h2Session is JSON as Go's default client and curl send it.
+type h2Session struct {
+	*job
+	transport *http.Transport
+}
+
+func (s *h2Session) connect(ctx context.Context) error {
+	_, err := s.call(ctx, http.MethodGet, "/v1/stamp", "")
+	return err
+}
+
+func (s *h2Session) sign(ctx context.Context, r request) ([]byte, error) {
+	return s.call(ctx, http.MethodPost, "/v1/sign", r.json())
+}
+
+func (s *h2Session) call(ctx context.Context, method, path, body string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+s.Target.Addresses[0]+path, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+s.Target.Token)
+	response, err := s.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	return signatureIn(response)
 }
 
 type grpcSession struct {

@@ -130,18 +130,24 @@ func (d *door) leave(r *request, why *service.Refusal) {
 	if why == nil {
 		cl.denials = 0
 	} else if why == errDenied {
-		if cl.denials++; cl.denials == maxDenials {
+		if cl.denials++; cl.denials == maxDenials && cl.share != admit.Strangers {
 			cl.denials = 0
 			delete(d.roll, cl.share)
 		}
 	}
 }
 
+// trusts reports whether a call may burn a nonce before the parties have been asked.
+// An unproven one may until many strangers' calls have been denied in a row.
+func (d *door) trusts(call *service.Call) bool {
+	return d.roll.Share(call.Client) != admit.Strangers && (!call.Unproven || d.shareOf(call).denials < maxDenials)
+}
+
 // vet reports whether a request may go on to claim a nonce. If the parties have
 // not accepted its client yet, they are asked first, which costs none. It takes
 // t of them, or a liar could have a queue opened for every key that it makes up.
 func (c *Coordinator) vet(r *request) bool {
-	if r.vetted || c.door.shareOf(r.call).share != admit.Strangers {
+	if r.vetted || c.door.trusts(r.call) {
 		s := c.stampOf(r.call.ID.Stamp.Panel, c.host.Now())
 		if s == nil {
 			c.refuse(r, errOverloaded)

@@ -80,9 +80,9 @@ func (s *Server) route(c *conn) {
 
 // await waits for a connection's next bytes, unless the server is stopping.
 func (s *Server) await(w *wire, n int, patience time.Duration) ([]byte, error) {
-	s.idle.add(w)
-	defer s.idle.remove(w)
 	_ = w.SetDeadline(time.Now().Add(patience))
+	w.conn.idle.Store(true)
+	defer w.conn.idle.Store(false)
 	if err := s.closing.Err(); err != nil {
 		return nil, err
 	}
@@ -105,32 +105,6 @@ func (w *wire) Read(p []byte) (int, error) { return w.in.Read(p) }
 func (w *wire) Close() error {
 	defer w.door.leave(w.conn)
 	return w.Conn.Close()
-}
-
-// idlers are the connections that wait for a request, which a shutdown must wake.
-type idlers struct {
-	mu  sync.Mutex
-	set map[*wire]struct{}
-}
-
-func (i *idlers) add(w *wire) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	i.set[w] = struct{}{}
-}
-
-func (i *idlers) remove(w *wire) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	delete(i.set, w)
-}
-
-func (i *idlers) wake() {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	for w := range i.set {
-		_ = w.SetDeadline(time.Now())
-	}
 }
 
 // handoff is a net.Listener fed by route.

@@ -2,7 +2,9 @@ package apiserver
 
 import (
 	"container/list"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +37,7 @@ type conn struct {
 	socket  net.Conn
 	calls   atomic.Int32
 	streams atomic.Int32
+	idle    atomic.Bool // it waits for a request, and a shutdown must wake it
 	seated  atomic.Bool
 	used    atomic.Bool // by a proven call, since the last sweep
 
@@ -144,12 +147,8 @@ func (d *door) sweep() {
 	}
 }
 
-// sockets lists those of all connections.
-func (d *door) sockets() (all []net.Conn) {
+func (d *door) all() []*conn {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for c := range d.conns {
-		all = append(all, c.socket)
-	}
-	return all
+	return slices.Collect(maps.Keys(d.conns))
 }

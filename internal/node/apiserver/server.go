@@ -48,7 +48,6 @@ type Server struct {
 	mixed  *http.Server
 
 	toGRPC, toMixed *handoff
-	idle            idlers
 	accepting       sync.Mutex     // held by Serve
 	serving         sync.WaitGroup // connections that are in route
 	closing         context.Context
@@ -59,7 +58,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{
 		door:   newDoor(cfg, cmp.Or(cfg.Limits, DefaultLimits)),
-		toGRPC: newHandoff(), toMixed: newHandoff(), idle: idlers{set: map[*wire]struct{}{}},
+		toGRPC: newHandoff(), toMixed: newHandoff(),
 	}
 	s.SetBearers([]Bearer{{cfg.Token, cfg.Client}})
 	s.closing, s.close = context.WithCancel(context.Background())
@@ -109,11 +108,15 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.close()
 	s.accepting.Lock()
 	defer s.accepting.Unlock()
-	s.idle.wake()
+	for _, c := range s.door.all() {
+		if c.idle.Load() {
+			_ = c.socket.SetReadDeadline(time.Now())
+		}
+	}
 	s.api.streams.drain()
 	kill := func() {
-		for _, socket := range s.door.sockets() {
-			_ = socket.Close()
+		for _, c := range s.door.all() {
+			_ = c.socket.Close()
 		}
 		_ = s.mixed.Close()
 		s.grpc.Stop()
