@@ -73,7 +73,7 @@ func (j *job) dialTLS(ctx context.Context) (*tls.Conn, error) {
 
 func (j *job) dialGRPC() (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+j.Target.Addresses[0], grpc.WithTransportCredentials(credentials.NewTLS(j.Target.tls())),
-		grpc.WithContextDialer(j.dial), grpc.WithReadBufferSize(0), grpc.WithSharedWriteBuffer(true),
+		grpc.WithContextDialer(j.dial), grpc.WithReadBufferSize(0),
 		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(1<<20))
 }
 

@@ -291,7 +291,7 @@ func looksLikeHex(text []byte) bool {
 		}
 		length, kinds = length+1, kinds|1<<(c-'0')
 	}
-	return prefixed || length >= 16 && length%2 == 0 && !(lower && upper) && 4*digits >= length && (bits.OnesCount64(kinds) > 4 || digits > length*3/4)
+	return prefixed || length >= 16 && length%2 == 0 && (!lower || !upper) && 4*digits >= length && (bits.OnesCount64(kinds) > 4 || digits > length*3/4)
 }
 
 // clip shortens text that a caller chose.

@@ -161,7 +161,7 @@ func (r *rig) halfSent(ctx context.Context, transport *http.Transport, auth stri
 	rest, unblock := io.Pipe()
 	defer context.AfterFunc(ctx, func() { _ = unblock.Close() })()
 	defer unblock.Close()
-	request, _ := http.NewRequestWithContext(ctx, "POST", r.URL+pb.Signer_Sign_FullMethodName, struct {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, r.URL+pb.Signer_Sign_FullMethodName, struct {
 		io.Reader
 		io.Closer
 	}{io.MultiReader(bytes.NewReader(append([]byte{0, 0, 8, 0, 0}, make([]byte, size)...)), rest), rest})

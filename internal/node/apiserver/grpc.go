@@ -29,7 +29,6 @@ func newGRPC(a *api, d *door) *grpc.Server {
 	s := grpc.NewServer(
 		grpc.InTapHandle(d.tap),
 		grpc.ReadBufferSize(0), // see meter
-		grpc.SharedWriteBuffer(true),
 		grpc.ForceServerCodecV2(newCodec()),
 		grpc.NumStreamWorkers(workers),
 		grpc.MaxRecvMsgSize(pb.MaxRequestBytes),
@@ -154,7 +153,7 @@ func (g guarded) RegisterService(desc *grpc.ServiceDesc, service any) {
 }
 
 func guardUnary(handler grpc.MethodHandler) grpc.MethodHandler {
-	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) { //nolint:revive // gRPC's order
+	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		a := ctx.Value(arrivalKey{}).(*arrival)
 		defer a.leave()
 		if err := a.await(); err != nil {
@@ -203,6 +202,6 @@ func (s *guardedStream) Context() context.Context { return s.withPass }
 
 func (s *guardedStream) RecvMsg(message any) error {
 	size, err := decode(s.ServerStream.RecvMsg, message.(proto.Message))
-	s.pass.read(-size - messagePrefix)
+	s.pass.release(size+messagePrefix, 0)
 	return err
 }

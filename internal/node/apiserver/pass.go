@@ -70,6 +70,9 @@ func (p *pass) read(n int) *refusal { return p.change(&p.reading, &p.door.readin
 // work changes how much else it holds.
 func (p *pass) work(n int) *refusal { return p.change(&p.working, &p.door.working, n) }
 
+// release gives back some of each, which cannot fail.
+func (p *pass) release(read, work int) { _, _ = p.read(-read), p.work(-work) }
+
 func (p *pass) change(h *holding, pool *admit.Pool, n int) *refusal {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -126,7 +126,7 @@ func (s *stream) read(ctx context.Context) error {
 		for i, in := range taken {
 			call := &slab[i]
 			if no := s.api.prepare(call, s.pass.caller, in); no != nil {
-				s.pass.work(-weightOf(in.Lookup, in.Message))
+				s.pass.release(0, weightOf(in.Lookup, in.Message))
 				rejected = append(rejected, &pb.Answer{Ref: in.Ref, Refusal: no.body})
 				continue
 			}
@@ -376,8 +376,7 @@ func (s *stream) settle(rejected []*pb.Answer, answered []*service.Call) error {
 			crowded++
 		}
 	}
-	s.pass.read(-crowded * refusedCost)
-	s.pass.work(-size - (len(answered)+len(rejected)-crowded)*itemCost)
+	s.pass.release(crowded*refusedCost, size+(len(answered)+len(rejected)-crowded)*itemCost)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sending = false
