@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
 )
 
 const (
@@ -55,6 +57,7 @@ type link struct {
 
 	refused  moment // when a call last had to look elsewhere
 	pingedAt moment
+	awaited  atomic.Bool  // pending is not empty
 	trip     atomic.Int64 // moving average of the time to answer a ping
 	pinged   atomic.Bool  // changed under mu
 	calls    atomic.Int32 // unary ones under way
@@ -232,6 +235,7 @@ func (l *link) down(err error) {
 		a.to <- outcome{link: l, err: cmp.Or(err, l.unwanted()), down: true}
 	}
 	clear(l.pending)
+	l.awaited.Store(false)
 	l.state.Store(&linkState{err: err})
 	l.pinged.Store(false)
 	l.mu.Unlock()
@@ -262,6 +266,7 @@ func (l *link) send(r Request, to chan<- outcome) {
 		l.heard.set(now)
 	}
 	l.pending[r.Ref] = attempt{now, to}
+	l.awaited.Store(true)
 }
 
 func (l *link) receive(answers []Answer) {
@@ -296,6 +301,7 @@ func (l *link) receive(answers []Answer) {
 		l.signed.set(now)
 		l.usual.Add(int64(now.Sub(a.sent)-l.latency()) / 16)
 	}
+	l.awaited.Store(len(l.pending) > 0)
 	l.mu.Unlock()
 	if changed {
 		l.changed()
@@ -311,7 +317,7 @@ const (
 	silent                  // it owes answers and sends nothing
 	unready                 // it says that it cannot sign
 	suspected               // it has lately failed a request that another served
-	late                    // its answer to a ping is overdue, though not yet by Failover
+	late                    // it is overdue, though not yet by Failover
 	healthy
 )
 
@@ -328,10 +334,17 @@ func (l *link) health() (health, Stamp) {
 		h = unready
 	case l.shunned.age() < shunFor:
 		h = suspected
-	case l.pinged.Load() && l.pingedAt.age() > time.Duration(l.trip.Load())*5/4+l.failover/4:
+	case l.late():
 		h = late
 	}
 	return h, state.news.stamp
+}
+
+// late reports whether a pong or a heartbeat is overdue. New calls then go
+// elsewhere, which unlike sending a call twice costs nothing if the guess is wrong.
+func (l *link) late() bool {
+	trip := time.Duration(l.trip.Load()) * 5 / 4
+	return l.pinged.Load() && l.pingedAt.age() > trip+l.failover/4 || l.awaited.Load() && l.heard.age() > trip+max(pb.Heartbeat, l.failover/2)
 }
 
 func (l *link) shun() {
