@@ -50,19 +50,22 @@ type Config struct {
 	Failover time.Duration
 	// Linger is as in StreamConfig.
 	Linger time.Duration
+	// ColdStandbys saves the padding that a busy client sends to each distant
+	// standby, a quarter of its traffic. A failover to one then takes longer.
+	ColdStandbys bool
 }
 
 // Client signs through several coordinators. It is safe for concurrent use.
 type Client struct {
-	cfg     Config
-	links   []*link
-	closed  context.Context
-	close   context.CancelFunc
-	keepers sync.WaitGroup
-	busy    atomic.Bool
-	turn    atomic.Uint32                 // of spread
-	calls   atomic.Int64                  // since tend last looked
-	change  atomic.Pointer[chan struct{}] // closed when a link's health may have changed
+	cfg          Config
+	links        []*link
+	closed       context.Context
+	close        context.CancelFunc
+	keepers      sync.WaitGroup
+	busy         atomic.Bool
+	turn         atomic.Uint32                 // of spread
+	calls, bytes atomic.Int64                  // since tend last looked
+	change       atomic.Pointer[chan struct{}] // closed when a link's health may have changed
 
 	fresh     backlog // of calls on their first try
 	refused   backlog // of calls that need another try

@@ -76,6 +76,7 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 		return Result{}, gaveUp(ctx, ctx.Err())
 	}
 	c.calls.Add(1)
+	c.bytes.Add(int64(r.size()))
 	e := errand{Client: c, request: r, outcomes: make(chan outcome, len(c.links)), backoff: minBackoff}
 	e.deadline, _ = ctx.Deadline()
 	e.turn = c.fresh.join(e.deadline)

@@ -10,8 +10,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -202,15 +200,6 @@ func (s *Stream) ping() {
 	signal(s.wake)
 }
 
-// pingBatch carries its padding in a field that the schema does not have.
-func (s *Stream) pingBatch() *pb.CallBatch {
-	batch := &pb.CallBatch{Proof: s.proofs.Prove(nil)}
-	if n := s.padding.Swap(0); n > 0 {
-		batch.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 15, protowire.BytesType), make([]byte, n)))
-	}
-	return batch
-}
-
 func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
@@ -244,7 +233,7 @@ func (s *Stream) write() {
 		case <-s.ctx.Done():
 			return
 		}
-		if s.pinging.Swap(false) && s.wire.Send(s.pingBatch()) != nil {
+		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{Proof: s.proofs.Prove(nil), Padding: make([]byte, s.padding.Swap(0))}) != nil {
 			return // the reader learns why
 		}
 		meant := s.pace.micros(s.linger(sent))

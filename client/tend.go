@@ -23,17 +23,22 @@ const (
 	callsPerPing     = 30
 	minPing, maxPing = 50 * time.Millisecond, 3 * time.Second
 	maxLook          = deadAfter / 3
+
+	// A distant standby is sent warmFor of the load, as padding, in each padEvery.
+	warmFor, padEvery       = 50 * time.Millisecond, 200 * time.Millisecond
+	firstWindow, maxPadding = 12 << 10, 256 << 10
 )
 
 // tend opens, pings and closes connections until the client is closed.
 func (c *Client) tend() {
-	var rate float64 // of calls, fading over about a second
+	var rate, bytes float64 // a second, fading over about a second
 	timer, then := time.NewTimer(0), time.Now()
 	defer timer.Stop()
 	for {
 		change := *c.change.Load()
 		now := time.Now()
-		rate, then = (rate+float64(c.calls.Swap(0)))/(1+now.Sub(then).Seconds()), now
+		fading := 1 + now.Sub(then).Seconds()
+		rate, bytes, then = (rate+float64(c.calls.Swap(0)))/fading, (bytes+float64(c.bytes.Swap(0)))/fading, now
 		target, ping := quietLinks, maxPing
 		if c.busy.Store(rate >= busyRate); rate >= busyRate {
 			target, ping = busyLinks, max(minPing, time.Duration(callsPerPing/rate*float64(time.Second)))
@@ -45,7 +50,9 @@ func (c *Client) tend() {
 		case due := <-timer.C:
 			if !stalled(due, c.cfg.Failover) {
 				for _, l := range c.links {
-					l.warm(rate, now)
+					if !c.cfg.ColdStandbys {
+						l.warm(bytes, now)
+					}
 					l.check(ping)
 				}
 			}
@@ -93,12 +100,13 @@ func (c *Client) choose(target int, now time.Time) {
 	}
 }
 
-// warm pads a distant standby's pings, so that its TCP window stays open to 50 ms of the load.
-func (l *link) warm(rate float64, now time.Time) {
-	stream := l.state.Load().stream
-	if stream == nil || time.Duration(l.trip.Load()) < distant || l.signed.age() < time.Second || now.Sub(l.paddedAt) < 200*time.Millisecond {
+// warm pads a distant standby's pings. An idle connection may send only ten
+// packets at once, and Linux forgets a wider window within half a second.
+func (l *link) warm(bytesPerSecond float64, now time.Time) {
+	stream, goal := l.state.Load().stream, min(int(bytesPerSecond*warmFor.Seconds()), maxPadding)
+	if stream == nil || goal < firstWindow || time.Duration(l.trip.Load()) < distant || l.signed.age() < time.Second || now.Sub(l.paddedAt) < padEvery {
 		return
 	}
-	l.paddedAt, l.padding = now, min(2*l.padding+8<<10, int(rate*0.05*550), 256<<10)
+	l.paddedAt, l.padding = now, min(2*l.padding+firstWindow*2/3, goal)
 	stream.padding.Store(int64(l.padding))
 }
