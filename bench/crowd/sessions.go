@@ -141,7 +141,7 @@ func signatureIn(response *http.Response) ([]byte, error) {
 	return reply.Signature, nil
 }
 
-// h2Session is JSON as Go's default client and curl send it.
+// h2Session offers HTTP/2 as well, as Go's default client and curl do.
 type h2Session struct {
 	*job
 	transport *http.Transport

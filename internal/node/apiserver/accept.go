@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
+	"net/http"
 	"sync"
 	"time"
 
@@ -54,13 +54,8 @@ func (s *Server) accept(l net.Listener) error {
 func (s *Server) route(c *conn) {
 	defer console.EndOnPanic()
 	w := &wire{Conn: c.socket, door: s.door, conn: c}
-	mixed := false
 	if s.tls != nil {
-		// gRPC clients offer h2 alone. Whoever offers HTTP/1.1 too may send JSON over either.
-		w.Conn = tls.Server(c.socket, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) { //nolint:gosec // s.tls has the settings
-			mixed = slices.Contains(hello.SupportedProtos, "http/1.1")
-			return s.tls, nil
-		}})
+		w.Conn = tls.Server(c.socket, s.tls)
 	}
 	w.limit = io.LimitedReader{R: w.Conn, N: unlimited}
 	w.in = bufio.NewReaderSize(&w.limit, readBuffer)
@@ -69,10 +64,8 @@ func (s *Server) route(c *conn) {
 	case err != nil:
 		s.door.leave(c)
 	case string(start) != http2Start:
-		s.door.discount(c)
+		s.door.reprice(c, http1Cost)
 		s.serveHTTP1(w)
-	case mixed:
-		s.toMixed.give(w)
 	default:
 		s.toGRPC.give(newMeter(w, c))
 	}
@@ -98,12 +91,16 @@ type wire struct {
 	conn  *conn
 	limit io.LimitedReader
 	in    *bufio.Reader
+	pipe  *http.Transport // for gRPC over HTTP/1.1
 }
 
 func (w *wire) Read(p []byte) (int, error) { return w.in.Read(p) }
 
 func (w *wire) Close() error {
 	defer w.door.leave(w.conn)
+	if near := w.conn.near.Load(); near != nil {
+		_ = (*near).Close()
+	}
 	return w.Conn.Close()
 }
 

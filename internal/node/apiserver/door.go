@@ -35,6 +35,7 @@ type door struct {
 // conn is the door's account of one connection.
 type conn struct {
 	socket  net.Conn
+	near    atomic.Pointer[net.Conn] // its end of a pipe to the gRPC server
 	calls   atomic.Int32
 	streams atomic.Int32
 	idle    atomic.Bool // it waits for a request, and a shutdown must wake it
@@ -81,13 +82,16 @@ func (d *door) enter(socket net.Conn) *conn {
 	return c
 }
 
-// discount lowers the cost of a new connection that has turned out to be HTTP/1.
-func (d *door) discount(c *conn) {
+// reprice changes a connection's cost, and reports whether there was room.
+func (d *door) reprice(c *conn, cost int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if cost := max(http1Cost, d.least); cost < c.cost {
-		d.room, c.cost = d.room+c.cost-cost, cost
+	more := max(cost, d.least) - c.cost
+	if c.cost == 0 || more > d.room || c.seated.Load() && !d.seats.Take(c.share, more) {
+		return false
 	}
+	d.room, c.cost = d.room-more, c.cost+more
+	return true
 }
 
 // leave closes a connection. It may be called more than once.

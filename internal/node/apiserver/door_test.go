@@ -8,11 +8,13 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"strings"
 	"testing"
 	"time"
@@ -301,22 +303,43 @@ func TestACredentialIsUselessToWhoeverReceivesIt(t *testing.T) {
 	}
 }
 
-func TestJSONAndGRPCShareAConnectionFromAProxy(t *testing.T) {
-	donor := httptest.NewTLSServer(nil)
-	defer donor.Close()
-	r := newRig(t, func(cfg *apiserver.Config) { cfg.TLS = &tls.Config{Certificates: donor.TLS.Certificates} })
-	both := &tls.Config{RootCAs: trusting(donor).TLSClientConfig.RootCAs, NextProtos: []string{"h2", "http/1.1"}}
-	stream := r.open(grpc.WithTransportCredentials(credentials.NewTLS(both)))
+// The proxy is Go's, as Traefik's is, and offers the coordinator both versions of HTTP.
+func TestGRPCAndJSONThroughAProxy(t *testing.T) {
+	front := httptest.NewUnstartedServer(nil)
+	front.EnableHTTP2 = true
+	proxy := new(httputil.ReverseProxy)
+	front.Config.Handler = proxy
+	front.StartTLS()
+	t.Cleanup(front.Close)
+	r := newRig(t, func(cfg *apiserver.Config) { cfg.TLS = &tls.Config{Certificates: front.TLS.Certificates} })
+	back := r.Address
+	proxy.Transport, proxy.Rewrite = trusting(front), func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "https", back }
+	r.Address, r.URL, r.http.Transport = front.Listener.Addr().String(), front.URL, trusting(front)
+	secure := grpc.WithTransportCredentials(credentials.NewTLS(trusting(front).TLSClientConfig))
+
+	ctx, api := r.dial(secure)
+	for i := range 3 {
+		r.wantSignature(r.sign(r.id("json"), nil), nil)
+		if _, err := api.Sign(ctx, &pb.SignRequest{Key: r.key.String(), Message: make([]byte, i*30_000)}); err != nil {
+			t.Error(err)
+		}
+		if _, err := api.GetStamp(t.Context(), &pb.GetStampRequest{}); refusalIn(err).GetCode() != "denied" {
+			t.Errorf("with no token: %v", err)
+		}
+	}
+	if n := r.Connections.Load(); n > 4 {
+		t.Errorf("the proxy needed %d connections", n)
+	}
+	stream := r.open(secure)
 	for range 3 {
 		r.send(stream, r.batch(1))
 		if got := r.next(stream).Answers[0]; got.Refusal != nil {
 			t.Error(got)
 		}
 	}
-	r.auth = ""
-	ctx, api := r.dial(grpc.WithTransportCredentials(credentials.NewTLS(both)))
-	if _, err := api.GetStamp(ctx, &pb.GetStampRequest{}); refusalIn(err).GetCode() != "denied" {
-		t.Errorf("got %v", err)
+	_ = stream.CloseSend()
+	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
+		t.Errorf("the stream ended with %v", err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -46,17 +47,20 @@ func (s *Server) exchange(w *wire) bool {
 		writeRefusal(out, errCutShort())
 	case err != nil || !wellFormed(r):
 		writeRefusal(out, invalid("request", "not well-formed HTTP/1.1"))
+	case isGRPC(r):
+		return s.relay(w, r)
 	default:
-		body := &body{Reader: r.Body, done: r.ContentLength == 0}
+		body := &body{Reader: r.Body}
+		body.done.Store(r.ContentLength == 0)
 		if r.ProtoAtLeast(1, 1) && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
 			body.invite = w
 		}
 		r.Body = body
 		s.router.serve(w.conn, out, r)
-		if !body.done && r.ContentLength > 0 && r.ContentLength <= int64(w.in.Buffered()) {
+		if !body.done.Load() && r.ContentLength > 0 && r.ContentLength <= int64(w.in.Buffered()) {
 			_, _ = io.Copy(io.Discard, body) // done says whether it worked
 		}
-		unread = !body.done
+		unread = !body.done.Load()
 		keep = !unread && !r.Close && r.ProtoAtLeast(1, 1) && !out.closes() && s.closing.Err() == nil
 	}
 	_ = w.SetWriteDeadline(time.Now().Add(readTimeout))
@@ -85,7 +89,7 @@ func wellFormed(r *http.Request) bool {
 type body struct {
 	io.Reader
 	invite io.Writer // set while the client waits to be asked for it
-	done   bool
+	done   atomic.Bool
 }
 
 func (b *body) Read(p []byte) (int, error) {
@@ -94,7 +98,9 @@ func (b *body) Read(p []byte) (int, error) {
 		b.invite = nil
 	}
 	n, err := b.Reader.Read(p)
-	b.done = b.done || err == io.EOF
+	if err == io.EOF {
+		b.done.Store(true)
+	}
 	return n, err
 }
 

@@ -30,6 +30,7 @@ const (
 	// A connection's cost includes one call at a time.
 	http1Cost = 32 << 10
 	http2Cost = 80 << 10
+	relayCost = 2 * http2Cost
 	callCost  = 16 << 10
 	// A call's cost includes this much input and output.
 	freeBytes = 4 << 10

@@ -3,17 +3,15 @@
 //
 // Every connection and call passes one door (door.go, pass.go), which checks the
 // caller before a body is read and bounds what each caller holds. A connection
-// then goes to gRPC (grpc.go), to HTTP/1.1 (http1.go), or to HTTP/2 that carries
-// both (mixed.go). JSON's routes are read from the schema's annotations (http.go).
+// then goes to gRPC (grpc.go) or to HTTP/1.1 (http1.go), by its first bytes.
+// JSON's routes are read from the schema's annotations (http.go).
 package apiserver
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
@@ -35,7 +33,6 @@ type Config struct {
 	Token  string
 	Limits Limits
 	TLS    *tls.Config // nil: plain
-	Log    *slog.Logger
 }
 
 // Server serves the public API.
@@ -45,29 +42,28 @@ type Server struct {
 	api    *api
 	router *router
 	grpc   *grpc.Server
-	mixed  *http.Server
 
-	toGRPC, toMixed *handoff
-	accepting       sync.Mutex     // held by Serve
-	serving         sync.WaitGroup // connections that are in route
-	closing         context.Context
-	close           context.CancelFunc
+	toGRPC    *handoff
+	accepting sync.Mutex     // held by Serve
+	serving   sync.WaitGroup // connections that are in route
+	closing   context.Context
+	close     context.CancelFunc
 }
 
 // New returns a server that is not listening yet.
 func New(cfg Config) *Server {
 	s := &Server{
 		door:   newDoor(cfg, cmp.Or(cfg.Limits, DefaultLimits)),
-		toGRPC: newHandoff(), toMixed: newHandoff(),
+		toGRPC: newHandoff(),
 	}
 	s.SetBearers([]Bearer{{cfg.Token, cfg.Client}})
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.api = newAPI(s.closing, cfg)
 	s.router, s.grpc = newRouter(s.api, s.door), newGRPC(s.api, s.door)
-	s.mixed = s.newMixed(slog.NewLogLogger(cmp.Or(cfg.Log, slog.Default()).Handler(), slog.LevelDebug))
 	if cfg.TLS != nil {
 		s.tls = cfg.TLS.Clone()
-		s.tls.NextProtos = []string{"h2", "http/1.1"}
+		// gRPC clients offer h2 alone, so this order sends everyone else to HTTP/1.1.
+		s.tls.NextProtos = []string{"http/1.1", "h2"}
 	}
 	return s
 }
@@ -85,7 +81,6 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 	// A handoff fails only when its server has closed it.
 	go func() { _ = s.grpc.Serve(s.toGRPC) }()
-	go func() { _ = s.mixed.Serve(s.toMixed) }()
 	go s.api.streams.watch(s.closing)
 	go s.sweep()
 	return s.accept(l)
@@ -118,16 +113,12 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		for _, c := range s.door.all() {
 			_ = c.socket.Close()
 		}
-		_ = s.mixed.Close()
 		s.grpc.Stop()
 	}
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		var servers sync.WaitGroup
-		servers.Go(s.grpc.GracefulStop)
-		_ = s.mixed.Shutdown(ctx) // it fails only with ctx
-		servers.Wait()
+		s.grpc.GracefulStop()
 		s.serving.Wait()
 	}()
 	select {

@@ -62,7 +62,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	r, latency := newRouter(cfg, api.Secret.Number, credentials, log), metrics.NewLatency()
 	r.Adopt(api.Manifest)
 	defer r.Close()
-	api.Signer, api.Keys, api.Log = timedSigner{r, latency}, r.Keys(), log
+	api.Signer, api.Keys = timedSigner{r, latency}, r.Keys()
 	server := apiserver.New(api)
 	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, func(m *manifest.Manifest) {
 		r.Adopt(m)

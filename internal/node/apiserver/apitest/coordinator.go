@@ -2,7 +2,6 @@ package apitest
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -58,7 +57,7 @@ func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...fun
 	}
 	cfg := apiserver.Config{
 		Manifest: c.Manifest, Signer: co, Keys: c, Secret: c.Coordinators[number-1],
-		Client: c.Client, Token: Token, Log: slog.New(slog.DiscardHandler),
+		Client: c.Client, Token: Token,
 	}
 	for _, edit := range edits {
 		edit(&cfg)

@@ -88,7 +88,7 @@ func (a *Arena) Cheat(cfg hostile.CoordinatorConfig, reached ...*Party) (*Coordi
 	if err != nil {
 		return nil, err
 	}
-	server := apiserver.New(apiserver.Config{Manifest: m, Signer: &signer, Secret: own, Log: silent})
+	server := apiserver.New(apiserver.Config{Manifest: m, Signer: &signer, Secret: own})
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(listener) }) // the client notices a failure
 	return &Coordinator{node: node, Stop: a.onClose(func() {
