@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -75,8 +76,11 @@ func (a *api) GetStamp(ctx context.Context, _ *pb.GetStampRequest) (*pb.GetStamp
 }
 
 func (a *api) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.Struct, error) {
-	p := passOf(ctx)
-	if no := cmp.Or(p.covers(func() credential.Subject { return credential.GetStatus }), p.work(statusCost)); no != nil {
+	p, cost := passOf(ctx), statusCost
+	if p.share(p.proven) == admit.Strangers {
+		cost = min(strangersStatusCost, p.door.working.Size/8)
+	}
+	if no := cmp.Or(p.covers(func() credential.Subject { return credential.GetStatus }), p.work(cost)); no != nil {
 		return nil, no
 	}
 	cluster, err := a.signer.Status(ctx)

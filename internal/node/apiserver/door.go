@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,19 +23,22 @@ import (
 type door struct {
 	*callers
 
-	mu      sync.Mutex
-	room    int // for connections, in bytes
-	least   int // that one costs, so that descriptors last as long as bytes
-	conns   map[*conn]struct{}
-	lobby   list.List // of *conn, in the order in which they may be closed
-	seats   admit.Pool
-	reading admit.Pool // input that has not been decoded
-	working admit.Pool // calls under way, and answers not yet sent
+	mu         sync.Mutex
+	room       int // for connections, in bytes
+	least      int // that one costs, so that descriptors last as long as bytes
+	conns      map[*conn]struct{}
+	lobby      list.List // of *conn, in the order in which they may be closed
+	turnedAway map[netip.Addr]time.Time
+	returnAt   time.Time // from when the next of those may enter
+	seats      admit.Pool
+	reading    admit.Pool // input that has not been decoded
+	working    admit.Pool // calls under way, and answers not yet sent
 }
 
 // conn is the door's account of one connection.
 type conn struct {
 	socket  net.Conn
+	from    netip.Addr
 	near    atomic.Pointer[net.Conn] // its end of a pipe to the gRPC server
 	calls   atomic.Int32
 	streams atomic.Int32
@@ -50,7 +54,7 @@ type conn struct {
 }
 
 func newDoor(cfg Config, limits Limits) *door {
-	d := &door{callers: newCallers(cfg), room: int(limits.Memory / 2), conns: map[*conn]struct{}{}}
+	d := &door{callers: newCallers(cfg), room: int(limits.Memory / 2), conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
 	d.least = d.room / max(limits.Connections, 1)
 	d.seats.Size = d.room
 	d.reading.Size, d.working.Size = int(min(limits.Memory/8, maxReading)), int(min(limits.Memory/8, maxWorking))
@@ -61,6 +65,9 @@ func newDoor(cfg Config, limits Limits) *door {
 func (d *door) enter(socket net.Conn) *conn {
 	now := time.Now()
 	c := &conn{socket: socket, cost: max(http2Cost, d.least), safeUntil: now.Add(grace)}
+	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+		c.from = address.AddrPort().Addr()
+	}
 	var evicted []*conn
 	defer func() {
 		for _, old := range evicted {
@@ -69,13 +76,20 @@ func (d *door) enter(socket net.Conn) *conn {
 	}()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if now.Sub(d.turnedAway[c.from]) < spell {
+		if now.Before(d.returnAt) {
+			return nil
+		}
+		d.returnAt = now.Add(returnGap)
+	}
 	for d.room < c.cost {
 		first := d.lobby.Front()
 		if first == nil || now.Before(first.Value.(*conn).safeUntil) {
 			return nil
 		}
-		evicted = append(evicted, first.Value.(*conn))
-		d.forget(first.Value.(*conn))
+		old := first.Value.(*conn)
+		evicted, d.turnedAway[old.from] = append(evicted, old), now
+		d.forget(old)
 	}
 	d.room -= c.cost
 	d.conns[c], c.place = struct{}{}, d.lobby.PushBack(c)
@@ -129,6 +143,7 @@ func (d *door) seat(c *conn, share ident.Client) bool {
 		c.share, c.place = share, nil
 		c.seated.Store(true)
 	default:
+		d.turnedAway[c.from] = time.Now()
 		// Only once, or a client that kept calling would hold the head of the lobby.
 		if soon := time.Now().Add(refusedGrace); soon.Before(c.safeUntil) {
 			c.safeUntil = soon
@@ -143,6 +158,7 @@ func (d *door) seat(c *conn, share ident.Client) bool {
 func (d *door) sweep() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	clear(d.turnedAway)
 	for c := range d.conns {
 		if !c.used.Swap(false) && c.calls.Load() == c.streams.Load() && c.seated.Swap(false) {
 			d.seats.Give(c.share, c.cost)

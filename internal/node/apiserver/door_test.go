@@ -136,7 +136,7 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 		}
 	}
 	r.wantRefusal(r.connect().stamp(r.auth), 503, service.Retry, "")
-	if got := r.connect().stamp("Bearer other"); got.status != 200 {
+	if got := r.connect().stamp("Bearer other"); got.status != 200 { // the first of its address to return
 		t.Errorf("another client got %d %s", got.status, got.body)
 	}
 }

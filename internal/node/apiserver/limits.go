@@ -14,6 +14,9 @@ const (
 	refusedGrace = 100 * time.Millisecond
 	// A connection that carries no proven call for a whole lapse may be closed to make room.
 	lapse = 15 * time.Second
+	// Callers that find no room come straight back, and their handshakes would take the
+	// cores. So addresses that were turned away in the last spell together get one in each returnGap.
+	spell, returnGap = 2 * time.Second, 4 * time.Millisecond
 )
 
 // Bounds on one connection.
@@ -37,7 +40,7 @@ const (
 	// itemCost is for one request of a batch, or one key of a reply.
 	itemCost = 768
 	// statusCost is more than its memory: it keeps a flood of these from taking the cores.
-	statusCost = 2 << 20
+	statusCost, strangersStatusCost = 1 << 20, 8 << 20
 )
 
 // Limits are the resources that a Server shares out among its callers.
