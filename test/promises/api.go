@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -23,19 +24,31 @@ type api struct {
 }
 
 func newAPI(c *cluster) *api {
-	var urls []string
-	for _, p := range c.Coordinators {
-		urls = append(urls, p.URL)
-	}
-	// With its own identity, the SDK takes the path that a bearer token does not.
-	access := client.Access{Identity: must(client.LoadIdentity(c.Manifest, c.Client))}
-	a := &api{cluster: c, http: &http.Client{Timeout: patience, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
-	for i := range urls {
+	// An idle connection is dropped before a machine that went silent is owed service again.
+	transport := &http.Transport{MaxIdleConnsPerHost: 256, TLSClientConfig: c.tls.Clone(), IdleConnTimeout: recovery - prompt}
+	a := &api{cluster: c, http: &http.Client{Timeout: patience, Transport: transport}}
+	for i := range c.nearby() {
 		if i == 0 || c.heavy() {
-			a.sdks = append(a.sdks, must(client.New(client.Config{Coordinators: slices.Concat(urls[i:], urls[:i]), Access: access})))
+			a.sdks = append(a.sdks, c.sdk(c.Client, i))
 		}
 	}
 	return a
+}
+
+// sdk makes a client that prefers the coordinators of its site, from the given one on.
+func (c *cluster) sdk(secret string, first int) *client.Client {
+	near := c.nearby()
+	var urls []string
+	for _, n := range slices.Concat(near[first:], near[:first], c.all()) {
+		if url := c.process(n).URL; !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	// With its own identity, the SDK takes the path that a bearer token does not.
+	access := client.Access{Identity: must(client.LoadIdentity(c.Manifest, secret))}
+	config := client.Config{Coordinators: urls, Access: access, Failover: c.rec.Failover}
+	config.TLS = c.tls.Clone()
+	return must(client.New(config))
 }
 
 func (a *api) close() {
@@ -54,8 +67,14 @@ type reply struct {
 	Stamp     string
 	Signature []byte
 	Key       string
-	Keys      []key
-	Next      string
+	Path      string
+	Child     string `json:"id"`
+	Disabled  bool
+	Keys      []struct {
+		key
+		Disabled bool
+	}
+	Next string
 }
 
 // do sends c, fills in its answer and records it.
@@ -70,8 +89,7 @@ func (a *api) doWith(s *client.Client, c call) *call {
 
 func (a *api) send(s *client.Client, c call) *call {
 	rec := a.cluster.rec
-	c.Time.From = rec.now()
-	c.Due = cmp.Or(c.Due, c.Time.From)
+	a.begin(&c)
 	if c.Via == sdk {
 		viaSDK(s, &c)
 	} else if err := a.viaHTTP(&c, ""); err != nil {
@@ -81,14 +99,37 @@ func (a *api) send(s *client.Client, c call) *call {
 	return &c
 }
 
+func (a *api) begin(c *call) {
+	c.Time.From = a.cluster.rec.now()
+	c.Due = cmp.Or(c.Due, c.Time.From)
+	c.Far = c.Via != sdk && !slices.Contains(a.cluster.nearby(), c.Via)
+}
+
+type signRequest struct {
+	Key     string `json:"key,omitempty"`
+	Label   string `json:"label,omitempty"`
+	Path    string `json:"path,omitempty"`
+	ID      string `json:"request_id,omitempty"`
+	Message []byte `json:"message"`
+}
+
+func (c *call) request() signRequest {
+	r := signRequest{Key: c.Key, Path: c.Path, ID: c.ID, Message: c.Message.bytes()}
+	if c.Form == byHeader {
+		r.ID = ""
+	}
+	if c.Form == byLabel {
+		r.Key, r.Label = "", c.Label
+	}
+	return r
+}
+
 func (c *call) pathAndBody(cursor string) (string, []byte) {
 	switch c.Kind {
 	case signCall:
-		return "/v1/sign", must(json.Marshal(struct {
-			Key     string `json:"key"`
-			ID      string `json:"request_id"`
-			Message []byte `json:"message"`
-		}{c.Key, c.ID, c.Message.bytes()}))
+		return "/v1/sign", must(json.Marshal(c.request()))
+	case childCall:
+		return "/v1/keys/" + c.Key + "?path=" + url.QueryEscape(c.Path), nil
 	case lookupCall:
 		return "/v1/requests/" + url.PathEscape(c.ID), nil
 	case createCall:
@@ -104,12 +145,15 @@ func (c *call) pathAndBody(cursor string) (string, []byte) {
 
 // viaHTTP sends c. A listing starts at the cursor, and goes on to the last page.
 func (a *api) viaHTTP(c *call, cursor string) error {
-	token := a.cluster.Token
-	if c.Earns == denied && !c.Barred {
-		token += "x"
+	header := a.bearer()
+	if c.Earns == denied && c.Barred == "" {
+		header["Authorization"][0] += "x"
+	}
+	if c.Form == byHeader {
+		header.Set("Idempotency-Key", c.ID)
 	}
 	path, body := c.pathAndBody(cursor)
-	response, text, err := a.exchange(c.Via, token, path, body)
+	response, text, err := a.exchange(c.Via, header, path, body)
 	if err != nil {
 		return err
 	}
@@ -118,17 +162,32 @@ func (a *api) viaHTTP(c *call, cursor string) error {
 		return fmt.Errorf("status %d: %w", response.StatusCode, err)
 	}
 	c.Status, c.RetryAfter = response.StatusCode, response.Header.Get("Retry-After") != ""
-	c.Signature, c.GotID, c.GotKey, c.Keys = r.Signature, r.ID, r.Key, append(c.Keys, r.Keys...)
-	c.Stamped = r.Stamp != ""
+	c.take(r)
 	if r.Next != "" {
 		return a.viaHTTP(c, r.Next)
 	}
 	if c.Status != http.StatusOK {
-		c.Code, c.Text, c.Field, c.Suggested = r.Code, r.Message, r.Field, r.Suggested
+		c.takeRefusal(r)
 		return nil
 	}
 	c.Code, c.Text = served, r.Stamp
 	return json.Unmarshal([]byte(`"`+r.Message+`"`), &c.GotMessage)
+}
+
+func (c *call) take(r reply) {
+	c.Signature, c.GotID, c.GotKey, c.GotPath = r.Signature, r.ID, cmp.Or(r.Key, r.Child), r.Path
+	c.Stamped, c.Disabled = r.Stamp != "", c.Disabled || r.Disabled
+	for _, k := range r.Keys {
+		c.Keys, c.Disabled = append(c.Keys, k.key), c.Disabled || k.Disabled
+	}
+}
+
+func (c *call) takeRefusal(r reply) {
+	c.Code, c.Text, c.Field, c.Suggested = r.Code, r.Message, r.Field, r.Suggested
+}
+
+func (a *api) bearer() http.Header {
+	return http.Header{"Authorization": {"Bearer " + a.cluster.Token}}
 }
 
 // answer is the part of an HTTP response that outlives its body.
@@ -137,13 +196,13 @@ type answer struct {
 	Header     http.Header
 }
 
-func (a *api) exchange(via node, token, path string, body []byte) (answer, []byte, error) {
+func (a *api) exchange(via node, header http.Header, path string, body []byte) (answer, []byte, error) {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
 	}
 	request := must(http.NewRequest(method, a.cluster.process(via).URL+path, bytes.NewReader(body)))
-	request.Header.Set("Authorization", "Bearer "+token)
+	maps.Copy(request.Header, header)
 	response, err := a.http.Do(request)
 	if err != nil {
 		return answer{}, nil, err
@@ -156,11 +215,17 @@ func (a *api) exchange(via node, token, path string, body []byte) (answer, []byt
 var sdkErrors = map[error]code{
 	client.ErrRetry: retry, client.ErrConflict: conflict, client.ErrOutcomeUnknown: outcomeUnknown, client.ErrDenied: denied,
 	client.ErrUnknownKey: unknownKey, client.ErrInvalid: invalid, client.ErrNotFound: notFound,
+	client.ErrMessageDropped: dropped,
 }
 
 func viaSDK(s *client.Client, c *call) {
 	var err error
-	c.Signature, err = s.Sign(context.Background(), client.RequestID(c.ID), must(client.ParseKeyID(c.Key)), c.Message.bytes())
+	ctx, id, key := context.Background(), client.RequestID(c.ID), must(client.ParseKeyID(c.Key))
+	if c.Path == "" {
+		c.Signature, err = s.Sign(ctx, id, key, c.Message.bytes())
+	} else {
+		c.Signature, err = s.SignDerived(ctx, id, key, c.Path, c.Message.bytes())
+	}
 	c.Code, c.GotID = served, c.ID
 	if err == nil {
 		return

@@ -42,7 +42,7 @@ func (j *job) bulk(keys []key) {
 	c.Message = message{j.random.Uint64(), 200 + j.random.IntN(101)}
 	s, rec := j.anySDK(), j.cluster.rec
 	c.Time.From = rec.now()
-	id, err := s.NewRequestID(context.Background(), "bulk-"+strconv.Itoa(j.number))
+	id, err := s.NewRequestID(context.Background(), j.cluster.name+"bulk-"+strconv.Itoa(j.number))
 	if err != nil {
 		c.refuseAs(err)
 		c.Time.To = rec.now()

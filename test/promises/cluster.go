@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -62,6 +63,7 @@ type cluster struct {
 	Coordinators []*process `json:"coordinators"`
 
 	options
+	tls     *tls.Config // for a remote cluster
 	rec     *recorder
 	dev     *process
 	clones  []*process
@@ -106,6 +108,20 @@ func (c *cluster) close() {
 		c.network.close()
 	}
 }
+
+// all lists the coordinators.
+func (c *cluster) all() []node { return coordinatorsOf(len(c.Coordinators)) }
+
+// nearby lists the coordinators at the clients' site.
+func (c *cluster) nearby() []node {
+	if len(c.near) == 0 {
+		return c.all()
+	}
+	return c.near
+}
+
+// nth goes round a list.
+func nth(nodes []node, i int) node { return nodes[i%len(nodes)] }
 
 func (c *cluster) process(n node) *process {
 	if n.isParty() {

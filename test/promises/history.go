@@ -14,16 +14,16 @@ const (
 	recovery = 3 * time.Second
 	sdkLimit = 2 * time.Second
 	failover = 100 * time.Millisecond
-	window   = 30 * time.Second
+	window   = 10 * time.Second
 )
 
 // subject is what a request ID gets bound to.
 type subject struct {
-	key     string
-	message message
+	key, path string
+	message   message
 }
 
-func (c *call) subject() subject { return subject{c.Key, c.Message} }
+func (c *call) subject() subject { return subject{c.Key, c.Path, c.Message} }
 func (c *call) signed() bool     { return c.Code == served && (c.Kind == signCall || c.Kind == lookupCall) }
 
 // history is a record, indexed for the checks.
@@ -96,7 +96,7 @@ func (h *history) steady(n node, s span) bool {
 // and so was every link among them. The SDK is owed service if any coordinator is.
 func (h *history) owed(via node, s span) bool {
 	if via == sdk {
-		return !h.lostClones(s) && slices.ContainsFunc(allCoordinators(), func(c node) bool { return h.owed(c, s) })
+		return !h.lostClones(s) && slices.ContainsFunc(coordinatorsOf(h.Coordinators), func(c node) bool { return h.owed(c, s) })
 	}
 	s.From -= recovery
 	var broken []set // nodes and links, none of which may lie within the five
@@ -132,11 +132,11 @@ func (h *history) lostClones(s span) bool {
 // away counts the parties that can have signed nothing in s: down, unable to write, or cut off from every other node.
 func (h *history) away(s span) int {
 	var down set
-	var lost [parties + coordinators + 1]set
+	var lost [maxNodes + 1]set
 	for _, f := range h.Faults {
 		// A signal takes a moment to land.
 		switch {
-		case f.Drained, !(span{f.Time.From + prompt, f.Time.To - fast}).covers(s):
+		case f.Drained, !(span{f.Time.From + prompt + f.Blur, f.Time.To - fast - f.Blur}).covers(s):
 		case f.isOutage():
 			down |= setOf(f.Node)
 		case f.Kind == severed:
@@ -145,17 +145,19 @@ func (h *history) away(s span) int {
 		}
 	}
 	for n, peers := range lost {
-		if peers.size() == parties+coordinators-1 {
+		if peers.size() == parties+h.Coordinators-1 {
 			down |= setOf(node(n))
 		}
 	}
-	return (down &^ setOf(allCoordinators()...)).size()
+	return (down & setOf(allParties()...)).size()
 }
 
 // calm reports whether nothing at all was wrong during s or shortly before.
 func (h *history) calm(s span) bool {
 	s.From -= recovery
-	return !slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Kind != restored && f.Time.overlaps(s) })
+	return !slices.ContainsFunc(h.Faults, func(f fault) bool {
+		return f.Kind != restored && f.Kind != squeezed && f.Kind != unmended && f.Time.overlaps(s)
+	})
 }
 
 // did reports whether a fault of that kind hit the node at some time in s.
@@ -199,6 +201,7 @@ func (h *history) stored(s, later *call) bool {
 	lost := map[node]bool{}
 	for _, f := range h.Faults {
 		switch {
+		case f.Kind == squeezed || f.Kind == unmended:
 		case f.Kind == severed || f.Kind == slowed || f.Kind == outdated:
 			// The result travels from the coordinator to the parties.
 			if !f.Node.isParty() && f.Time.overlaps(around) && f.Time.From >= around.From {

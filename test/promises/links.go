@@ -61,8 +61,19 @@ func (h *host) networkDeck() []card {
 	})
 	return append(deck,
 		card{"reset-links", func([]node) { h.hindered(between(allParties(), allNodes()), never, h.network.reset) }},
-		card{"restore-3-apart", h.restoreApart},
+		card{"restore-3-apart", h.restoreApart}, card{"block-udp", h.blockUDP},
 	)
+}
+
+// blockUDP leaves the links only TCP. Service is owed again after the usual time for recovery.
+func (h *host) blockUDP([]node) {
+	h.network.tcpOnly.Store(true)
+	defer h.network.tcpOnly.Store(false)
+	from := h.rec.now()
+	for _, w := range outward(allNodes(), allParties()) {
+		h.note(fault{Kind: slowed, Node: max(w.from, w.to), Peer: min(w.from, w.to), Time: span{from, from}})
+	}
+	time.Sleep(hold)
 }
 
 // hindered runs during while the ways have a delay.

@@ -32,11 +32,11 @@ type load struct {
 
 func newLoad(c *cluster) *load {
 	l := &load{api: newAPI(c), known: map[string]bool{}, stamps: map[node]string{}}
-	if first := l.do(call{Kind: findCall, Via: coordinator(0)}); !l.learn(first) {
+	if first := l.do(call{Kind: findCall, Via: c.nearby()[0]}); !l.learn(first) {
 		check(fmt.Errorf("no keys to sign with: %v", first))
 	}
-	for i := range coordinators {
-		(&job{load: l}).stamp(coordinator(i))
+	for _, n := range c.nearby() {
+		(&job{load: l}).stamp(n)
 	}
 	return l
 }
@@ -85,11 +85,14 @@ func (l *load) run(ctx context.Context) {
 		j.due = start + time.Duration(n)*time.Second/time.Duration(o.rate)
 		time.Sleep(j.due - rec.now())
 		l.jobs.Go(j.run)
+		if n%formsEvery == 0 {
+			l.jobs.Go((&job{load: l, number: n, due: j.due, random: rand.New(rand.NewPCG(o.seed, 1<<61+uint64(n)))}).forms)
+		}
 		if n%max(o.rate/2, 1) == 0 {
 			j := &job{load: l, number: n / max(o.rate/2, 1), random: rand.New(rand.NewPCG(^o.seed, uint64(n)))}
 			l.jobs.Go(j.create)
-			l.jobs.Go(func() { l.status(coordinator(j.number)) })
-			l.jobs.Go(func() { l.askReady(coordinator(j.number)) })
+			l.jobs.Go(func() { l.status(nth(l.cluster.all(), j.number)) })
+			l.jobs.Go(func() { l.askReady(nth(l.cluster.nearby(), j.number)) })
 		}
 	}
 	l.jobs.Wait()
@@ -98,6 +101,7 @@ func (l *load) run(ctx context.Context) {
 // job is one client's errand.
 type job struct {
 	*load
+	family   string // keeps apart the names of jobs with one number
 	number   int
 	due, lag time.Duration
 	random   *rand.Rand
@@ -130,7 +134,8 @@ func (j *job) run() {
 	}
 }
 
-func (j *job) anyCoordinator() node { return coordinator(j.random.IntN(coordinators)) }
+func (j *job) pick(nodes []node) node { return nodes[j.random.IntN(len(nodes))] }
+func (j *job) anyCoordinator() node   { return j.pick(j.cluster.all()) }
 
 // stamp asks for the current stamp. If there is none it gives the last, as a client that had kept it would use.
 func (j *job) stamp(via node) string {
@@ -154,7 +159,7 @@ func (j *job) message() message {
 }
 
 func (j *job) fresh() call {
-	via, name := j.anyCoordinator(), fmt.Sprint("job-", j.number)
+	via, name := j.pick(j.cluster.nearby()), fmt.Sprint(j.cluster.name, j.family, "job-", j.number)
 	switch j.random.IntN(50) {
 	case 0:
 		name += strings.Repeat("n", maxName-len(name))
@@ -162,7 +167,7 @@ func (j *job) fresh() call {
 		name += "/ü ?#%2F.+x"
 	}
 	k, _ := recent(j.load, &j.keys, 10, j.random)
-	return call{Kind: signCall, Via: via, Due: j.due, Lag: j.lag, Fresh: true, ID: j.stamp(via) + "." + name, Key: k.ID, Message: j.message()}
+	return call{Kind: signCall, Via: via, Due: j.due, Lag: j.lag, Fresh: true, ID: j.stamp(via) + "." + name, Key: k.ID, Label: k.Label, Message: j.message()}
 }
 
 // first sends a new ID, and then does what a refusal tells it to, twice at most.
@@ -182,7 +187,7 @@ func (j *job) remember(c call) { j.keep(&j.sent, c) }
 
 // keep adds a call to a list of those that may be sent again.
 func (l *load) keep(list *[]call, c call) {
-	c.Fresh, c.Due, c.Lag = false, 0, 0
+	c.Fresh, c.Form, c.Due, c.Lag = false, plain, 0, 0
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	*list = append(*list, c)
@@ -192,8 +197,8 @@ func (l *load) keep(list *[]call, c call) {
 func (j *job) race(differ bool) {
 	var rivals []call
 	c := j.fresh()
-	for i := range coordinators {
-		c.Via, c.Fresh = coordinator(i), false
+	for _, n := range j.cluster.all() {
+		c.Via, c.Fresh = n, false
 		if differ {
 			c.Message = j.message()
 		}
@@ -216,6 +221,14 @@ func (j *job) earlier() (call, bool) {
 func (j *job) again(kind callKind) {
 	if c, ok := j.earlier(); ok {
 		c.Kind = kind
+		j.recall(c)
+	}
+}
+
+// recall sends a call, and then the request itself if a lookup says that its message is gone.
+func (j *job) recall(c call) {
+	if j.do(c).Code == dropped {
+		c.Kind = signCall
 		j.do(c)
 	}
 }
@@ -266,10 +279,11 @@ func (j *job) create() {
 		return
 	}
 	defer j.creating.RUnlock()
-	label := func(i int) string { return fmt.Sprint("made-", 2*j.number+i) }
-	via := j.random.IntN(coordinators)
+	label := func(i int) string { return fmt.Sprint(j.cluster.name, "made-", 2*j.number+i) }
+	all := j.cluster.all()
+	via := j.random.IntN(len(all))
 	each([]call{
-		{Kind: createCall, Via: coordinator(via), Labels: []string{label(-1), label(0)}},
-		{Kind: createCall, Via: coordinator(via + 1), Labels: []string{label(1), label(0)}},
+		{Kind: createCall, Via: nth(all, via), Labels: []string{label(-1), label(0)}},
+		{Kind: createCall, Via: nth(all, via+1), Labels: []string{label(1), label(0)}},
 	}, func(c call) { j.learn(j.do(c)) })
 }

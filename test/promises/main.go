@@ -1,6 +1,6 @@
-// Promises runs a dev cluster under load and faults, records what its clients
-// sent and got, and checks the record against what the documents promise. It
-// uses only what a user or an operator can. See docs/testing.md.
+// Promises runs a dev cluster under load and faults, or visits a remote one,
+// records what its clients sent and got, and checks the record against what the
+// documents promise. It uses only what a user or an operator can. See docs/testing.md.
 package main
 
 import (
@@ -30,6 +30,7 @@ type options struct {
 	decks                []string
 	faults, trace        *regexp.Regexp
 	timed, keep          bool
+	remote
 }
 
 // heavy reports whether the disks grow too fast to be copied, exported or deleted while the load runs.
@@ -61,6 +62,7 @@ func main() {
 		return err
 	})
 	flag.IntVar(&o.examples, "examples", 5, "failing cases to print for each promise")
+	o.remote.flags()
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "promises:", err)
@@ -74,9 +76,17 @@ func run(o options) (err error) {
 		return errors.New("-rate and -keys must be above zero, -sdk-rate and -examples not below, and there are no arguments")
 	}
 	var r *record
-	if o.replay != "" {
+	switch {
+	case o.exports != nil:
+		return judgeExports(os.Stdout, o.exports)
+	case o.urls != nil:
+		return visit(o)
+	case o.replay != "":
 		r = must(loadRecord(o.replay))
-	} else {
+		if o.faultLog != "" {
+			check(r.addFaults(string(must(os.ReadFile(o.faultLog)))))
+		}
+	default:
 		o.binary, o.dir = must(filepath.Abs(o.binary)), must(os.MkdirTemp("", "promises"))
 		fmt.Fprintln(os.Stderr, "record, logs and disks:", o.dir)
 		r = drive(o)
@@ -105,24 +115,16 @@ func drive(o options) *record {
 	h := &host{cluster: c, random: rand.New(rand.NewPCG(o.seed, 0))}
 	deck := h.deal()
 	c.open()
-	rec.start = time.Now()
+	rec.Start = time.Now()
 	l := newLoad(c)
 	defer l.close()
 	h.load = l
 
-	loading, stopLoad := context.WithCancel(context.Background())
-	defer stopLoad()
-	var clients sync.WaitGroup
-	clients.Go(func() { l.run(loading) })
-	clients.Go(func() { l.runBulk(loading) })
-	disk := must(os.Create(filepath.Join(o.dir, "fsync")))
-	defer disk.Close()
-	clients.Go(func() { watchWeather(loading, rec, disk) })
-	h.run(interrupted, deck)
-	time.Sleep(hold)
-	stopLoad()
-	clients.Wait()
-	l.sweep()
+	l.during(func() {
+		h.run(interrupted, deck)
+		time.Sleep(hold)
+	})
+	l.sweep(2000)
 	l.settle()
 	c.saveAdminPages()
 	c.stop(syscall.SIGTERM, allParties()...)
@@ -132,6 +134,21 @@ func drive(o options) *record {
 	c.audit(secrets)
 	fmt.Fprintf(os.Stderr, "%6.1fs verdict\n", rec.now().Seconds())
 	return rec.finish()
+}
+
+// during keeps the clients going while f runs, and waits for their last answers.
+func (l *load) during(f func()) {
+	loading, stopLoad := context.WithCancel(context.Background())
+	defer stopLoad()
+	var clients sync.WaitGroup
+	clients.Go(func() { l.run(loading) })
+	clients.Go(func() { l.runBulk(loading) })
+	disk := must(os.Create(filepath.Join(l.cluster.dir, "fsync")))
+	defer disk.Close()
+	clients.Go(func() { watchWeather(loading, l.cluster.rec, disk) })
+	f()
+	stopLoad()
+	clients.Wait()
 }
 
 // setupError is a failure of the checker's own files or processes. It unwinds to run, stopping the cluster on the way.

@@ -19,13 +19,14 @@ const (
 	never = time.Duration(1<<63 - 1)
 )
 
-// network relays every link between nodes, so that the host can cut, delay and reset them.
+// network relays every link between nodes, both its stream and its datagrams, so that the host can cut, delay and reset them.
 type network struct {
-	port   int
-	delays [parties + coordinators + 1][parties + coordinators + 1]atomic.Int64 // by sender and receiver
-	era    atomic.Pointer[era]
-	closed context.Context
-	close  context.CancelFunc
+	port    int
+	delays  [parties + coordinators + 1][parties + coordinators + 1]atomic.Int64 // by sender and receiver
+	tcpOnly atomic.Bool                                                          // every datagram is lost
+	era     atomic.Pointer[era]
+	closed  context.Context
+	close   context.CancelFunc
 }
 
 // era lasts until the connections are next reset.
@@ -48,6 +49,9 @@ func listen(c *cluster) *network {
 				l := must(net.Listen("tcp", w.address(from, to)))
 				context.AfterFunc(w.closed, func() { l.Close() })
 				go w.serve(l, from, to, manifest.Cell[0].Addresses[to-1])
+				u := must(net.ListenPacket("udp", w.address(from, to)))
+				context.AfterFunc(w.closed, func() { u.Close() })
+				go w.relay(u, from, to, manifest.Cell[0].Addresses[to-1])
 			}
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -25,6 +24,7 @@ func (h *host) operatorDeck() []card {
 	return append(deck,
 		card{"trade-disks", h.tradeDisks}, card{"restore-backup", h.restoreBackup}, card{"old-policy", h.oldPolicy},
 		card{"restart-gently", h.restartGently}, card{"drain-coordinator", h.drainCoordinator},
+		card{"revoke-client", h.revokeClient}, card{"disable-child", h.disableChild}, card{"squeeze", h.squeeze},
 	)
 }
 
@@ -115,67 +115,6 @@ func (h *host) restoreBackup(order []node) {
 	time.Sleep(hold)
 }
 
-// oldPolicy disables a key everywhere, restarts four parties in turn with the policy that allowed it, and leaves only them up.
-func (h *host) oldPolicy(order []node) {
-	j := &job{load: h.load, number: h.random.Int(), random: rand.New(rand.NewPCG(h.random.Uint64(), 0))}
-	var signed *call
-	if !await(func() bool {
-		made := j.do(call{Kind: createCall, Via: j.anyCoordinator(), Labels: []string{fmt.Sprint("barred-", j.number)}})
-		if made.Code == served {
-			signed = j.do(j.withKey(made.Keys[0].ID))
-		}
-		return signed != nil && signed.signed()
-	}) {
-		return // the cluster is stuck, which other checks report
-	}
-	policy := func(n node) string { return h.process(n).settings().Policy }
-	edit := func(verb string) {
-		each(order, func(n node) {
-			h.operate("policy", verb, signed.Key, "--offline", "--manifest", h.Manifest, "--policy", policy(n),
-				"--admin-key", strings.TrimSuffix(policy(n), ".policy")+".admin")
-		})
-	}
-	try := func() {
-		for range 100 {
-			for _, c := range []call{j.withKey(signed.Key), {Kind: signCall, Via: j.anyCoordinator(), ID: signed.ID, Key: signed.Key, Message: signed.Message}} {
-				c.Earns, c.Barred = denied, true
-				j.jobs.Go(func() { j.do(c) })
-			}
-			time.Sleep(10 * time.Millisecond)
-		}
-	}
-	for _, n := range order {
-		check(copyFile(policy(n), policy(n)+".old"))
-	}
-	edit("disable-key")
-	time.Sleep(time.Second) // a party takes a policy up within that
-	try()
-	for _, n := range order[:threshold] {
-		h.kill(n)
-		check(os.Rename(policy(n), policy(n)+".new"))
-		check(os.Rename(policy(n)+".old", policy(n)))
-		h.note(fault{Kind: outdated, Node: n, Time: span{h.rec.now(), h.rec.now()}, AlarmDue: true})
-		h.start(n)
-		try()
-	}
-	time.Sleep(recovery)
-	h.kill(order[threshold:]...)
-	try()
-	h.start(order[threshold:]...)
-	time.Sleep(prompt) // for the last tries to end
-	for _, n := range order[:threshold] {
-		check(os.Rename(policy(n)+".new", policy(n)))
-	}
-	edit("enable-key")
-	time.Sleep(time.Second)
-}
-
-func (j *job) withKey(id string) call {
-	c := j.fresh()
-	c.ID, c.Key, c.Fresh = fmt.Sprint(j.stamp(c.Via), ".policy-", j.random.Uint64()), id, false
-	return c
-}
-
 // gently runs restarts that are promised to fail no request, starting from a calm.
 func (h *host) gently(restart func()) {
 	time.Sleep(recovery)
@@ -203,4 +142,42 @@ func (h *host) drainCoordinator(order []node) {
 		h.stop(syscall.SIGTERM, n)
 		h.start(n)
 	})
+}
+
+// squeeze restarts the parties with little room for results, overfills it with large messages, and asks for those again.
+func (h *host) squeeze(order []node) {
+	if h.heavy() {
+		return // its signatures alone would not fit
+	}
+	resize := func(quota string) {
+		for _, n := range order {
+			s := h.process(n).settings()
+			s.ResultsQuota = quota
+			s.save(h.process(n).config())
+			h.stop(syscall.SIGTERM, n)
+			h.start(n)
+			time.Sleep(time.Second)
+		}
+	}
+	from, before := h.rec.now(), h.Parties[0].settings().ResultsQuota
+	resize("48 MiB")
+	time.Sleep(recovery)
+	j := h.errand()
+	var large []call
+	for range 2000 {
+		c := j.withKey(j.fresh().Key)
+		c.Message = message{j.random.Uint64(), maxMessage}
+		large = append(large, c)
+		j.jobs.Go(func() { j.do(c) })
+		time.Sleep(5 * time.Millisecond)
+	}
+	time.Sleep(recovery)
+	for i := 0; i < len(large); i += 20 {
+		large[i].Kind = lookupCall
+		j.recall(large[i])
+	}
+	resize(before)
+	for _, n := range order {
+		h.note(fault{Kind: squeezed, Node: n, Time: span{from, h.rec.now()}})
+	}
 }

@@ -72,7 +72,7 @@ func (f *fake) bad(earns code, flaw string) *call {
 
 func (f *fake) barred() *call {
 	c := f.bad(denied, "")
-	c.Barred = true
+	c.Barred = disabledKey
 	return c
 }
 
@@ -97,6 +97,7 @@ func (f *fake) lose(kind faultKind, ways ...way) time.Duration {
 func newFake() *fake {
 	f := &fake{private: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	f.Version, f.key = recordVersion, key{hex.EncodeToString(f.private[ed25519.SeedSize:]), "one"}
+	f.Coordinators, f.Failover = coordinators, failover
 	f.Faults = []fault{
 		{Kind: restored, Node: 1, Time: seconds(8, 10), AlarmDue: true},
 		{Kind: forked, Node: 2, Time: seconds(20, 25), AlarmDue: true},
@@ -131,6 +132,7 @@ func newFake() *fake {
 	f.add(call{Kind: findCall, Code: served, Keys: []key{f.key, second}}, quiet)
 	last := f.sign(f.fresh(quiet))
 	last.Key, last.Signature = second.ID, ed25519.Sign(other, last.Message.bytes())
+	f.addFeatures()
 	return f
 }
 
@@ -279,7 +281,7 @@ var forgeries = map[string][]func(*fake){
 	"repeats-250-ms": {
 		func(f *fake) {
 			at := f.lose(severed, between(allParties()[:3], allParties()[3:])...)
-			f.lookup(f.sign(f.fresh(at)), at+window).refuse(retry)
+			f.lookup(f.sign(f.fresh(at)), at+30*time.Second).refuse(retry)
 		},
 		func(f *fake) { f.lookup(f.first(), quiet).refuse(retry) },
 		func(f *fake) { f.lookup(f.sign(f.fresh(29*time.Second)), quiet).refuse(retry).Time.To += fast },
@@ -316,10 +318,11 @@ func TestAnHonestRecordKeepsEveryPromise(t *testing.T) {
 
 func TestEveryCheckCanFail(t *testing.T) {
 	for _, p := range promises {
-		if len(forgeries[p.name]) == 0 {
+		ways := slices.Concat(forgeries[p.name], featureForgeries[p.name])
+		if len(ways) == 0 {
 			t.Errorf("%s has no forgery", p.name)
 		}
-		for i, forge := range forgeries[p.name] {
+		for i, forge := range ways {
 			f := newFake()
 			forge(f)
 			if !slices.Contains(report(io.Discard, &f.record, p.timed, 0), p.name) {

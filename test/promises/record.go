@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	recordVersion = 2
+	recordVersion = 3
 	parties       = 7
 	threshold     = 4
-	coordinators  = 3
+	coordinators  = 3  // of a dev cluster
+	maxNodes      = 15 // of any cluster
 )
 
 // node names a process: parties are 1 to 7, and the coordinators follow.
@@ -20,6 +21,14 @@ type node int
 
 // sdk stands for whichever coordinator the SDK chose.
 const sdk node = 0
+
+// coordinatorsOf names so many coordinators.
+func coordinatorsOf(count int) (all []node) {
+	for i := range count {
+		all = append(all, node(parties+1+i))
+	}
+	return all
+}
 
 func coordinator(i int) node { return node(parties + 1 + i%coordinators) }
 func (n node) isParty() bool { return n >= 1 && n <= parties }
@@ -56,7 +65,23 @@ const (
 	stampCall  callKind = "stamp"
 	createCall callKind = "create"
 	findCall   callKind = "find"
+	childCall  callKind = "child"  // asks for a derived key's ID
+	verifyCall callKind = "verify" // Transit's
 )
+
+// form is the way in which a JSON call asks for a signature.
+type form string
+
+const (
+	plain        form = ""
+	byHeader     form = "header" // the ID is an Idempotency-Key
+	byLabel      form = "label"
+	inBatch      form = "batch"
+	transit      form = "transit"
+	transitBatch form = "transit-batch" // its answer has no ID, so the checker makes one up
+)
+
+func (f form) isTransit() bool { return f == transit || f == transitBatch }
 
 // code is a refusal's code, or one of the two other ways for a call to end.
 type code string
@@ -71,6 +96,7 @@ const (
 	unknownKey     code = "unknown_key"
 	invalid        code = "invalid"
 	notFound       code = "not_found"
+	dropped        code = "message_dropped"
 )
 
 // final reports whether the caller need not send the request again.
@@ -88,6 +114,14 @@ func (s span) overlaps(o span) bool  { return s.From <= o.To && o.From <= s.To }
 func (s span) covers(o span) bool    { return s.From <= o.From && o.To <= s.To }
 func (s span) length() time.Duration { return s.To - s.From }
 
+// bar is a way for policies to forbid a call.
+type bar string
+
+const (
+	disabledKey   bar = "key"
+	revokedClient bar = "client"
+)
+
 // call is one request and its answer.
 type call struct {
 	Kind callKind
@@ -99,11 +133,16 @@ type call struct {
 	ID       string
 	Fresh    bool // the only first send of a new ID
 	Key      string
+	Path     string
+	Label    string // of Key
+	Form     form
 	Message  message
 	Labels   []string
 	Earns    code   // the refusal that a request made bad on purpose deserves
 	Flaw     string // the field that such a request has wrong
-	Barred   bool   // every party's policy disables its key
+	Barred   bar    // why the parties' policies forbid it
+	Disputed bool   // only four do, so the others may admit it
+	Far      bool   // its coordinator is at another site, so its time is partly the client's network's
 	FollowUp bool   // sent to settle an ID, once all faults had healed
 	Final    bool   // the last such try
 
@@ -117,6 +156,10 @@ type call struct {
 	Signature  []byte
 	GotID      string
 	GotKey     string
+	GotPath    string
+	Disabled   bool   // the answer marked a key so
+	Valid      bool   // Transit's verdict
+	Misshapen  string // what is wrong with the shape of a batch's or Transit's answer
 	GotMessage []byte
 	Keys       []key
 
@@ -126,7 +169,7 @@ type call struct {
 }
 
 func (c *call) String() string {
-	return fmt.Sprintf("%s %s%v via %v at %.3fs took %v: %s %q", c.Kind, c.ID, c.Labels, c.Via,
+	return fmt.Sprintf("%s %s %s%v via %v at %.3fs took %v: %s %q", c.Kind, c.Form, c.ID, c.Labels, c.Via,
 		c.Time.From.Seconds(), c.Time.length().Round(time.Millisecond), c.Code, c.Text)
 }
 
@@ -139,6 +182,9 @@ const (
 	forked     faultKind = "forked"     // a clone ran beside it, or a coordinator served the clones
 	unwritable faultKind = "unwritable" // every write to its disk failed
 	outdated   faultKind = "outdated"   // it was started with an old policy
+	unmended   faultKind = "unmended"   // its host still had that policy, of which a peer that starts hears anew
+	dragged    faultKind = "dragged"    // its disk was slow, which excuses nothing
+	squeezed   faultKind = "squeezed"   // it had too little room for the messages that it signed
 	severed    faultKind = "severed"    // the link to a peer was cut, in either direction or both
 	slowed     faultKind = "slowed"     // the link to a peer was too slow to sign over in time
 )
@@ -152,6 +198,8 @@ type fault struct {
 	AlarmDue bool
 	Peer     node // the other end of a link
 	Drained  bool // it was stopped by SIGTERM, so it ran on for much of the span
+	// Blur is how much later than the span's start the fault may have struck, and how much earlier it may have ended.
+	Blur time.Duration
 }
 
 // episode is one entry of the fault deck, from its start until all was well again.
@@ -216,18 +264,23 @@ type search struct{ File, Found string }
 
 // record is everything that a run saw. The checks read nothing else.
 type record struct {
-	Version  int
-	Seed     uint64
-	Calls    []*call
-	Faults   []fault
-	Episodes []episode
-	Alarms   []alarm
-	Deaths   []string // of nodes that nobody killed
-	Findings []auditNote
-	Shares   []share
-	Probes   []probe
-	Loners   []loner
-	Commands []command
-	Searches []search
-	Weather  []weather
+	Version int
+	Seed    uint64
+	Start   time.Time
+	// Coordinators is how many there were. If Remote, they ran elsewhere, and the record holds no disk's contents.
+	Coordinators int
+	Remote       bool
+	Failover     time.Duration // the SDK's setting
+	Calls        []*call
+	Faults       []fault
+	Episodes     []episode
+	Alarms       []alarm
+	Deaths       []string // of nodes that nobody killed
+	Findings     []auditNote
+	Shares       []share
+	Probes       []probe
+	Loners       []loner
+	Commands     []command
+	Searches     []search
+	Weather      []weather
 }

@@ -17,8 +17,7 @@ import (
 // recorder gathers a record from many goroutines. It keeps the calls encoded until the
 // end, because collecting garbage among millions of them would delay the load.
 type recorder struct {
-	start time.Time
-	mu    sync.Mutex
+	mu sync.Mutex
 	record
 	calls   chan *call // a lock in its place would queue the clients whenever cores are short
 	spooled chan *spool
@@ -37,7 +36,7 @@ func (s *spool) Write(b []byte) (int, error) {
 }
 
 func newRecorder(seed uint64) *recorder {
-	r := &recorder{record: record{Version: recordVersion, Seed: seed}}
+	r := &recorder{record: record{Version: recordVersion, Seed: seed, Coordinators: coordinators, Failover: failover}}
 	r.calls, r.spooled = make(chan *call, 1<<18), make(chan *spool)
 	go func() {
 		var s spool
@@ -50,7 +49,7 @@ func newRecorder(seed uint64) *recorder {
 	return r
 }
 
-func (r *recorder) now() time.Duration { return time.Since(r.start) }
+func (r *recorder) now() time.Duration { return time.Since(r.Start) }
 
 func (r *recorder) edit(change func(*record)) {
 	r.mu.Lock()

@@ -28,18 +28,25 @@ func report(out io.Writer, r *record, timed bool, examples int) (broken []string
 	h.printLag(out)
 	fmt.Fprintf(out, "\nseed %d: %d calls, %d IDs signed, %d keys\n", r.Seed, len(r.Calls), len(h.signature), len(h.confirmed))
 	for _, p := range judged {
-		v, word := verdicts[p.name], "kept"
-		if v.failures > 0 {
-			word, broken = "BROKEN", append(broken, p.name)
-		} else if v.cases.Load() == 0 {
-			word = "no case"
-		}
-		fmt.Fprintf(out, "%-8s %-19s %d of %d cases fail\n", word, p.name, v.failures, v.cases.Load())
-		for _, example := range v.examples {
-			fmt.Fprintln(out, "          ", example)
+		if verdicts[p.name].print(out, p.name) {
+			broken = append(broken, p.name)
 		}
 	}
 	return broken
+}
+
+func (v *verdict) print(out io.Writer, name string) (broken bool) {
+	word := "kept"
+	if v.failures > 0 {
+		word = "BROKEN"
+	} else if v.cases.Load() == 0 {
+		word = "no case"
+	}
+	fmt.Fprintf(out, "%-8s %-19s %d of %d cases fail\n", word, name, v.failures, v.cases.Load())
+	for _, example := range v.examples {
+		fmt.Fprintln(out, "          ", example)
+	}
+	return v.failures > 0
 }
 
 func (h *history) printEpisodes(out io.Writer) {

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"crypto/ed25519"
-	"encoding/hex"
 	"maps"
 	"slices"
 	"time"
@@ -14,13 +13,18 @@ func validSignatures(h *history, v *verdict) {
 		if !c.signed() {
 			return
 		}
-		id, text := c.Key, c.Message.bytes()
-		if c.Kind == lookupCall {
-			id, text = c.GotKey, c.GotMessage
-		}
-		public, _ := hex.DecodeString(id) // a bad one fails on its length
-		v.require(len(public) == ed25519.PublicKeySize && ed25519.Verify(public, text, c.Signature) && c.GotID == c.ID, "%v", c)
+		v.require(c.verifies() && c.GotID == c.ID, "%v", c)
 	})
+}
+
+// verifies checks a signature against what was asked for, or against what a lookup says was signed.
+func (c *call) verifies() bool {
+	id, path, text := c.Key, c.Path, c.Message.bytes()
+	if c.Kind == lookupCall {
+		id, path, text = c.GotKey, c.GotPath, c.GotMessage
+	}
+	public := derive(id, path)
+	return public != nil && ed25519.Verify(public, text, c.Signature)
 }
 
 func oneSignature(h *history, v *verdict) {
@@ -46,7 +50,7 @@ func lookupsNeverSign(h *history, v *verdict) {
 	for _, c := range h.Calls {
 		if c.Kind == lookupCall {
 			v.require(!c.signed() || slices.ContainsFunc(h.byID[c.ID], func(s *call) bool {
-				return s.Kind == signCall && s.Time.From < c.Time.To && s.Key == c.GotKey && bytes.Equal(s.Message.bytes(), c.GotMessage)
+				return s.Kind == signCall && s.Time.From < c.Time.To && s.Key == c.GotKey && s.Path == c.GotPath && bytes.Equal(s.Message.bytes(), c.GotMessage)
 			}), "nobody asked for this: %v", c)
 		}
 	}
@@ -89,10 +93,10 @@ func staleWaits(h *history, v *verdict) {
 	}
 }
 
-func policyObeyed(h *history, v *verdict) {
+func (b bar) obeyed(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Barred {
-			v.require(c.Code == denied || !c.signed() && !h.calm(c.Time), "its key is disabled: %v", c)
+		if c.Barred == b && c.Earns == denied {
+			v.require(c.Code == denied || c.Code != served && !h.calm(c.Time), "its %s is barred: %v", b, c)
 		}
 	}
 }
@@ -166,6 +170,9 @@ func keysKept(h *history, v *verdict) {
 }
 
 func auditHolds(h *history, v *verdict) {
+	if h.Remote {
+		return
+	}
 	always := span{0, never}
 	flagged := map[node]bool{}
 	for _, f := range h.Findings {
@@ -178,20 +185,33 @@ func auditHolds(h *history, v *verdict) {
 			v.require(flagged[f.Node], "no finding on %v, whose disk went back at %v", f.Node, f.Time.To)
 		}
 	}
-	signers := map[digest]set{}
+	signers, released := map[digest]set{}, map[digest]bool{}
+	for _, c := range h.Calls {
+		if c.Disputed {
+			released[digestOf(c.ID)] = false
+		}
+	}
 	for _, s := range h.Shares {
 		signers[s.ID] |= setOf(s.Party)
+		if _, asked := released[s.ID]; asked && s.Released {
+			released[s.ID] = true
+		}
 	}
 	for _, c := range h.Calls {
+		if c.Form == transitBatch {
+			continue
+		}
 		if shown := signers[digestOf(c.ID)].size(); c.signed() {
 			v.require(shown >= threshold, "only %d exports show %v", shown, c)
-		} else if c.Earns != "" && (!c.Barred || h.signedBefore(c) == nil) {
+		} else if c.Earns != "" && c.Disputed { // a party that admits it may never learn how its batch ended
+			v.require(shown <= parties-threshold && !released[digestOf(c.ID)], "a share was released for %v", c)
+		} else if c.Earns != "" && (c.Barred == "" || h.signedBefore(c) == nil) {
 			v.require(shown == 0, "a share was released for %v", c)
 		}
 	}
 }
 
-var alarmOf = map[faultKind]string{restored: "rolled_back", forked: "forked", unwritable: "disk_failing", outdated: "stale_policy"}
+var alarmOf = map[faultKind]string{restored: "rolled_back", forked: "forked", unwritable: "disk_failing", outdated: "stale_policy", unmended: "stale_policy"}
 
 // noticed is when the fault can raise its alarm. A busy machine may be slow to start a node,
 // and a peer that is cut off from it finds out only when the link returns.

@@ -11,13 +11,14 @@ var statusOf = map[code][]int{
 	retry: {http.StatusServiceUnavailable}, conflict: {http.StatusConflict}, outcomeUnknown: {http.StatusGone},
 	denied: {http.StatusUnauthorized, http.StatusForbidden}, unknownKey: {http.StatusNotFound},
 	invalid: {http.StatusBadRequest, http.StatusRequestEntityTooLarge}, notFound: {http.StatusNotFound},
+	dropped: {http.StatusGone},
 }
 
 func (c *call) refused() bool { return c.Code != served && c.Code != unanswered }
 
 func wellFormedRefusals(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.refused() && c.Via == sdk {
+		if c.refused() && (c.Via == sdk || c.Form == inBatch || c.Form.isTransit()) { // these have no status of their own
 			v.require(statusOf[c.Code] != nil, "%v", c)
 		} else if c.refused() {
 			v.require(slices.Contains(statusOf[c.Code], c.Status) && c.Text != "" && (c.Code != retry || c.RetryAfter), "status %d: %v", c.Status, c)
@@ -27,7 +28,7 @@ func wellFormedRefusals(h *history, v *verdict) {
 
 func badRequestsRefused(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Earns == "" || c.Barred || c.Code == unanswered {
+		if c.Earns == "" || c.Barred != "" || c.Code == unanswered {
 			continue
 		}
 		// A coordinator tells malformed and unauthenticated calls by itself. The others need the parties.
@@ -51,7 +52,7 @@ func trueRefusals(h *history, v *verdict) {
 			v.require(rival && (s == nil || s.subject() != c.subject()), "the ID is not bound to another message: %v", c)
 		case outcomeUnknown:
 			v.require(!c.Fresh || !h.calm(c.Time), "nothing was wrong: %v", c)
-		case notFound:
+		case notFound, dropped:
 			v.require(c.Kind == lookupCall, "%v", c)
 		default:
 			v.require(c.Code == retry || c.Code == unknownKey, "a good request: %v", c) // keysKept judges unknownKey
@@ -81,7 +82,7 @@ func openIDsSign(h *history, v *verdict) {
 func sdkPersists(h *history, v *verdict) {
 	for _, c := range h.Calls {
 		if c.Via == sdk && c.Code == retry {
-			v.require(c.Time.length() >= sdkLimit-3*failover, "it gave up early: %v", c)
+			v.require(c.Time.length() >= sdkLimit-3*h.Failover, "it gave up early: %v", c)
 		}
 	}
 }
@@ -89,14 +90,14 @@ func sdkPersists(h *history, v *verdict) {
 func resultsKept(h *history, v *verdict) {
 	for _, c := range h.Calls {
 		s := h.signedBefore(c)
-		if s == nil || c.Barred || !c.Code.final() || !h.calm(c.Time) || !h.stored(s, c) {
+		if s == nil || c.Barred != "" || !c.Code.final() || !h.calm(c.Time) || !h.stored(s, c) {
 			continue
 		}
 		switch {
 		case c.Kind == signCall && c.subject() != s.subject():
 			v.require(c.Code == conflict, "%v, after %v", c, s)
 		case c.Kind == signCall || c.Time.From > s.Time.To+prompt: // a lookup may overtake the result on its way to the parties
-			v.require(c.signed(), "%v, after %v", c, s)
+			v.require(c.signed() || c.Code == dropped && c.Kind == lookupCall && h.wasSqueezed(s, c), "%v, after %v", c, s)
 		}
 	}
 }
@@ -116,7 +117,7 @@ func healsUnaided(h *history, v *verdict) {
 	var last time.Duration
 	for _, e := range h.Episodes {
 		v.require(e.Stuck == "", "%v after %s: %s", patience, e.Name, e.Stuck)
-		last = e.Time.To
+		last = max(last, e.Time.To)
 	}
 	signs, creates := map[string]bool{}, false
 	for _, c := range h.Calls {
@@ -133,7 +134,7 @@ func healsUnaided(h *history, v *verdict) {
 
 func stampsGiven(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Kind == signCall && c.Via != sdk && c.Code != unanswered && c.Status != http.StatusUnauthorized && h.calm(c.Time) {
+		if c.Kind == signCall && c.Via != sdk && !c.Form.isTransit() && c.Code != unanswered && c.Status != http.StatusUnauthorized && h.calm(c.Time) {
 			v.require(c.Stamped, "%v", c)
 		}
 	}

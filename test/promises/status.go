@@ -31,7 +31,7 @@ type cellStatus struct {
 func (a *api) status(via node) (cell cellStatus) {
 	rec := a.cluster.rec
 	asked := rec.now()
-	_, text, err := a.exchange(via, a.cluster.Token, "/v1/status", nil)
+	_, text, err := a.exchange(via, a.bearer(), "/v1/status", nil)
 	var s struct{ Cells []cellStatus }
 	if err != nil || json.Unmarshal(text, &s) != nil || len(s.Cells) == 0 {
 		return cell
@@ -71,10 +71,10 @@ func (a *api) journalLengths() map[node]uint64 {
 
 // unwell says why the cluster is not yet whole, with at least so many keys at each party.
 func (a *api) unwell(keys int) string {
-	for i := range coordinators {
-		cell := a.status(coordinator(i))
+	for _, n := range a.cluster.all() {
+		cell := a.status(n)
 		if !cell.Coordinator.Ready || len(cell.Parties) != parties {
-			return fmt.Sprintf("%v is ready=%v and hears %d parties", coordinator(i), cell.Coordinator.Ready, len(cell.Parties))
+			return fmt.Sprintf("%v is ready=%v and hears %d parties", n, cell.Coordinator.Ready, len(cell.Parties))
 		}
 		for _, p := range cell.Parties {
 			if !p.Ready || p.Keys < keys {
@@ -89,7 +89,7 @@ func (a *api) unwell(keys int) string {
 func (a *api) askReady(via node) {
 	rec := a.cluster.rec
 	asked := rec.now()
-	if response, _, err := a.exchange(via, "", "/readyz", nil); err == nil {
+	if response, _, err := a.exchange(via, nil, "/readyz", nil); err == nil {
 		p := probe{via, span{asked, rec.now()}, response.StatusCode == http.StatusOK}
 		rec.edit(func(r *record) { r.Probes = append(r.Probes, p) })
 	}

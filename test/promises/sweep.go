@@ -7,12 +7,10 @@ import (
 	"time"
 )
 
-// sweepShare is how many keys one client of the sweep takes.
-const sweepShare = 2000
-
 // sweep ends a run on a healed cluster: every key signs and is listed, and old IDs are asked for again.
-func (l *load) sweep() {
-	l.learn(l.do(call{Kind: findCall, Via: coordinator(0)})) // a call that failed may still have made its keys
+// Each of its clients takes sweepShare keys.
+func (l *load) sweep(sweepShare int) {
+	l.learn(l.do(call{Kind: findCall, Via: l.cluster.nearby()[0]})) // a call that failed may still have made its keys
 	var firsts []int
 	for i := 0; i < len(l.keys); i += sweepShare {
 		firsts = append(firsts, i)
@@ -24,7 +22,7 @@ func (l *load) sweep() {
 			j := &job{load: l, number: -i - 1, random: r}
 			await(func() bool {
 				c := j.fresh()
-				c.ID, c.Key = fmt.Sprint(j.stamp(c.Via), ".sweep-", r.Uint64()), l.keys[i].ID
+				c.ID, c.Key = fmt.Sprint(j.stamp(c.Via), ".", l.cluster.name, "sweep-", r.Uint64()), l.keys[i].ID
 				return l.do(c).Code != retry || time.Now().After(deadline)
 			})
 			j.again(signCall)
@@ -38,7 +36,7 @@ func (l *load) settle() {
 	each(slices.Collect(slices.Chunk(l.open, 1+len(l.open)/32)), func(open []call) {
 		for i, c := range open {
 			for try := i; ; try++ {
-				c.Via, c.FollowUp, c.Final = coordinator(try), true, time.Now().After(deadline) && try > i+coordinators
+				c.Via, c.FollowUp, c.Final = nth(l.cluster.all(), try), true, time.Now().After(deadline) && try > i+coordinators
 				answer := l.send(l.sdks[0], c)
 				answer.Final = answer.Final || answer.Code.final()
 				l.cluster.rec.add(answer)

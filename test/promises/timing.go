@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -11,7 +12,7 @@ func promptAnswers(h *history, v *verdict) {
 		if c.Via == sdk {
 			limit = sdkLimit + fast
 		}
-		if c.Kind != createCall && c.Kind != findCall && h.steady(c.Via, c.Time) {
+		if c.Kind != createCall && c.Kind != findCall && !c.Far && h.steady(c.Via, c.Time) {
 			v.require(c.Time.length() <= limit, "%v%v", c, stretch{h, c.Time})
 		}
 	}
@@ -28,7 +29,7 @@ const (
 
 func (t traffic) has(h *history, c *call) bool {
 	if t == repeats {
-		return !c.Fresh && !c.FollowUp && c.Earns == "" && (c.Kind == signCall || c.Kind == lookupCall) && h.calm(span{c.Due, c.Time.To})
+		return !c.Fresh && !c.FollowUp && !c.Far && c.Earns == "" && (c.Kind == signCall || c.Kind == lookupCall) && h.calm(span{c.Due, c.Time.To})
 	}
 	return c.owed && (c.Via == sdk) == (t == viaBulk)
 }
@@ -80,7 +81,7 @@ func (h *history) windows() (spans []span) {
 		return nil
 	}
 	end := h.Calls[len(h.Calls)-1].Time.To
-	for from := time.Duration(0); from == 0 || from+window <= end+window/3; from += window / 3 {
+	for from := time.Duration(0); from == 0 || from+window <= end+time.Second; from += time.Second {
 		spans = append(spans, span{from, from + window})
 	}
 	return spans
@@ -88,6 +89,21 @@ func (h *history) windows() (spans []span) {
 
 func (t traffic) fastWithFour(h *history, v *verdict) {
 	for _, w := range t.count(h, h.windows()) {
+		if w.owed > 0 {
+			v.require(100*w.missed <= w.owed, "%d of %d missed from %v", w.missed, w.owed, w.Time.From)
+		}
+	}
+}
+
+// slowDisksCostNothing judges the time of each slow disk by itself.
+func slowDisksCostNothing(h *history, v *verdict) {
+	var spans []span
+	for _, f := range h.Faults {
+		if f.Kind == dragged && !slices.Contains(spans, f.Time) {
+			spans = append(spans, f.Time)
+		}
+	}
+	for _, w := range append(viaJSON.count(h, spans), viaBulk.count(h, spans)...) {
 		if w.owed > 0 {
 			v.require(100*w.missed <= w.owed, "%d of %d missed from %v", w.missed, w.owed, w.Time.From)
 		}
