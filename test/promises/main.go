@@ -62,7 +62,7 @@ func main() {
 		return err
 	})
 	flag.IntVar(&o.examples, "examples", 5, "failing cases to print for each promise")
-	o.remote.flags()
+	o.flags()
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "promises:", err)
