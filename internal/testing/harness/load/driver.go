@@ -74,6 +74,9 @@ type Config struct {
 // charged the delay.
 const tick = 500 * time.Microsecond
 
+// unverified is how many lots of replies may wait. Beyond it, the wait would count as latency.
+const unverified = 1 << 19
+
 // Driver runs the load once.
 type Driver struct {
 	cfg      Config
@@ -100,7 +103,7 @@ type Driver struct {
 // Connect returns once every connection is open and has a stamp.
 func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	d := &Driver{
-		cfg: cfg, replies: make(chan []reply, 1<<16), record: newRecord(cfg.Workload),
+		cfg: cfg, replies: make(chan []reply, unverified), record: newRecord(cfg.Workload),
 		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
 	}
 	if err := d.fit(); err != nil {

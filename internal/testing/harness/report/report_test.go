@@ -13,6 +13,7 @@ import (
 
 	"keelway.example/oncesig/internal/testing/harness/capture"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
+	"keelway.example/oncesig/internal/testing/harness/links"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/report"
@@ -47,6 +48,10 @@ func evidence(t *testing.T) *report.Evidence {
 	}
 	return &report.Evidence{
 		Workload: w, Record: record, Capture: &capture.Verdict{Tally: capture.Tally{Shares: 428}}, Waits: &waits.Result{}, Leaks: &leaks.Result{},
+		Traffic: &[2]stage.Traffic{
+			{Messages: map[string]int64{"Spend": 500, "Join": 9}, Packets: links.Carried{Bytes: 1000}},
+			{Messages: map[string]int64{"Spend": 2500, "Join": 9, "Shares": 300}, Packets: links.Carried{Bytes: 4000}},
+		},
 		Faults: []stage.Done{{What: "kill p1", Planned: 1}},
 		Readings: []meter.Reading{
 			read("p1", 1, 0, 500, 9), read("p1", 1, 1, 504, 0), read("p1", 2, 1, 0, 0), read("p1", 2, 2, 3, 8), read("p1", 2, 3, 90, 1),
@@ -67,6 +72,7 @@ func TestFigures(t *testing.T) {
 	}
 	for field, want := range map[string]any{
 		"passed": true, "signatures_per_s": 50.0, "p50_ms": 3.01, "p99_ms": report.Missed, "verify_us": 50.0, "cost_v": 2.0,
+		"node_bytes_per_signature": 23.0, "packet_bytes_per_signature": 30.0, "worst_window_fraction_in_time": 0.0,
 		"cpu_us_per_signature": 100.0, "party_cpu_us_per_signature": 70.0, "pool_start": 9.0, "pool_end": 8.0, "peak_rss_mib": 3.0,
 	} {
 		if got[field] != want {

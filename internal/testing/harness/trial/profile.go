@@ -23,6 +23,8 @@ func (t *trial) profile(ctx context.Context, zero time.Time, length time.Duratio
 		return
 	}
 	seconds := max(1, min(30, int(length.Seconds()/2)))
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(seconds+10)*time.Second) // the node may be paused
+	defer cancel()
 	var all errgroup.Group
 	for name, party := range map[string]bool{"party": true, "coordinator": false} {
 		base := "http://" + t.stage.Busiest(party) + "/debug/pprof/"
@@ -61,8 +63,6 @@ func (t *trial) save(name string, write func(io.Writer) error) error {
 
 func fetch(ctx context.Context, url string) func(io.Writer) error {
 	return func(w io.Writer) error {
-		ctx, cancel := context.WithTimeout(ctx, time.Minute)
-		defer cancel()
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 		if err != nil {
 			return err

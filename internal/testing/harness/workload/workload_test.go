@@ -144,3 +144,25 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestNetworkAndSplitWindows(t *testing.T) {
+	parse := func(network string) (*workload.Workload, error) {
+		return workload.Parse([]byte(`{"format": 1, "duration_s": 30, "cluster": {"keys": 1, "pool": 1, "network": ` + network + `},
+			"streams": [{"sessions": 1, "rate": [[0, 1]], "bytes": [[1, 1, 1]]}],
+			"pass": {"fraction": 1, "within_ms": 1, "serve": [{"from_s": 5, "to_s": 30, "every_s": 10, "via": ["c2"]}]}}`))
+	}
+	w, err := parse(`{"mtu": 1280, "congestion": "BBR"}`)
+	if err != nil || *w.Cluster.Network != (workload.Network{MTU: 1280, Congestion: "bbr"}) {
+		t.Fatalf("got %+v and %v", w, err)
+	}
+	if s := w.Pass.Serve; len(s) != 3 || s[1].Span != (workload.Span{From: 15, To: 25}) || s[2].Span != (workload.Span{From: 25, To: 30}) || len(s[1].Via) != 1 {
+		t.Errorf("the windows are %+v", s)
+	}
+	for want, network := range map[string]string{
+		"mtu must be": `{"congestion": "bbr"}`, "loss must be": `{"mtu": 1500, "loss": 2, "congestion": "bbr"}`, "cubic or bbr": `{"mtu": 1500, "congestion": "reno"}`,
+	} {
+		if _, err := parse(network); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", network, err)
+		}
+	}
+}
