@@ -19,6 +19,8 @@ import (
 const http2Start = "PRI "
 
 const (
+	// acceptors are enough to turn a crowd away before the kernel's backlog overflows.
+	acceptors   = 4
 	acceptPause = 50 * time.Millisecond
 	// readBuffer holds a usual request. Longer ones are read past it.
 	readBuffer = 2 << 10

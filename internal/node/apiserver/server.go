@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"keelway.example/oncesig/internal/protocol/service"
@@ -83,7 +84,11 @@ func (s *Server) Serve(l net.Listener) error {
 	go func() { _ = s.grpc.Serve(s.toGRPC) }()
 	go s.api.streams.watch(s.closing)
 	go s.sweep()
-	return s.accept(l)
+	var accepting errgroup.Group
+	for range acceptors {
+		accepting.Go(func() error { return s.accept(l) })
+	}
+	return accepting.Wait()
 }
 
 func (s *Server) sweep() {
