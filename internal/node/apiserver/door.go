@@ -54,7 +54,7 @@ type conn struct {
 }
 
 func newDoor(cfg Config, limits Limits) *door {
-	d := &door{callers: newCallers(cfg), room: int(limits.Memory / 2), conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
+	d := &door{callers: newCallers(cfg), room: int(max(limits.Memory-ownMemory, limits.Memory/2) / 2), conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
 	d.least = d.room / max(limits.Connections, 1)
 	d.seats.Size = d.room
 	d.reading.Size, d.working.Size = int(min(limits.Memory/8, maxReading)), int(min(limits.Memory/8, maxWorking))

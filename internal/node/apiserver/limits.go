@@ -45,12 +45,15 @@ const (
 
 // Limits are the resources that a Server shares out among its callers.
 type Limits struct {
-	// Memory is the size of the whole process. Connections get half, input that is
-	// not yet decoded an eighth, and calls under way an eighth.
+	// Memory is the size of the whole process. Connections get half of what the coordinator leaves,
+	// input that is not yet decoded an eighth, and calls under way an eighth.
 	Memory int64
 	// Connections is how many descriptors the API may use.
 	Connections int
 }
+
+// ownMemory is what a busy coordinator holds besides, mostly nonce commitments.
+const ownMemory = 128 << 20
 
 // DefaultLimits are for a Config that has none.
 var DefaultLimits = Limits{Memory: 2 << 30, Connections: 1 << 14}

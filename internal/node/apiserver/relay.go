@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
@@ -40,14 +41,32 @@ func (s *Server) relay(w *wire, r *http.Request) bool {
 	_ = w.SetDeadline(time.Time{}) // the gRPC server has its own
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	in := &body{Reader: r.Body}
+	in := &body{Reader: &sharedReader{Reader: r.Body}}
 	r.URL.Scheme, r.URL.Host, r.RequestURI, r.Body = "http", "pipe", "", in
 	response, err := w.pipe.RoundTrip(r.WithContext(ctx))
 	if err != nil {
 		return false
 	}
 	defer response.Body.Close()
-	return writeChunked(w, response) == nil && in.done.Load() && !r.Close && s.closing.Err() == nil
+	if writeChunked(w, response) != nil {
+		return false
+	}
+	// A refusal may come before its request has. Closing on a proxy that still writes would lose it.
+	_ = w.SetReadDeadline(time.Now().Add(linger))
+	_, _ = io.Copy(io.Discard, in)
+	return in.done.Load() && !r.Close && s.closing.Err() == nil
+}
+
+// sharedReader may still be read by the pipe's transport when relay drains it.
+type sharedReader struct {
+	io.Reader
+	mu sync.Mutex
+}
+
+func (r *sharedReader) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.Reader.Read(p)
 }
 
 func refuseRelay(w *wire, no *refusal) bool {
