@@ -30,11 +30,12 @@ kcp-go was the library to beat, and its delay would have done. It takes three ti
 - **Keys are offered inside TLS,** not exported from it, so a harness that ends TLS can read datagrams without taking part.
 - **Sealing is GCM-SIV in its first form** (Gueron and Lindell, 2015), from the standard library's GCM. RFC 8452 needs POLYVAL, which the library lacks. Sealing and opening 1,452 bytes takes 1.8 us.
 - **A listener has a connected socket for each peer,** all on one port. Many kernels cap a socket's buffer at 416 KiB, which all peers together would fill in about 10 ms.
+- **A new connection waits for datagrams,** for 0.15 to 0.75 s. At first it used TCP meanwhile. When three frozen parties came back at 1% loss, up to 650 KB went onto cold connections, and the messages behind them waited up to a second.
 - **A stall alone does not end datagrams.** The sender first asks over TLS, and falls back only if that is answered and datagrams still are not. Otherwise a paused peer would put a megabyte on a cold, lossy TCP connection. What was in flight is sent again over TLS by its group number, so nothing is lost or repeated.
 
 ## The window, and our wrong guesses
 
-The rule is Veno's: a loss counts only if the sender has bytes waiting in a queue. Each of these was found by the seeded path, and is now a test.
+The rule is Veno's: a loss counts only if the sender has bytes waiting in a queue. Each wrong guess below is now a test.
 
 | Guess | What happened | Now |
 |---|---|---|
@@ -43,6 +44,8 @@ The rule is Veno's: a loss counts only if the sender has bytes waiting in a queu
 | Resend a group at once | After the window shrank, each resend overflowed a short buffer: 6% of the path was used | Resends are paced |
 | Loss is packets sent less packets counted | Reordering read as loss, and kept a cut window at 17 KB | The receiver counts a packet as lost after 20 ms |
 | Loss above 8% in two rounds is congestion | 5% random loss passed that by chance: p99 168 ms | It must pass by two standard deviations |
+| That is enough for a quiet link too | One packet lost of two, twice, shut a window to 16 KB, in a run of the cluster | It also takes six packets a round |
+| A small queue should slow growth to a packet a round | A busy peer's steady 5 ms held a window for many seconds | It grows by an eighth until its first cut, and then as CUBIC does |
 | The least round trip of 20 s is the empty path | After a change of route, 1% loss read as congestion, and the link fell behind | A queue that holds still while the window has room is the route |
 
 `BenchmarkBesideTCP` floods 20 Mbit/s and 70 ms with a link and the kernel's TCP. Shares of the path:

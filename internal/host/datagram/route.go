@@ -6,9 +6,10 @@ import "time"
 type route uint8
 
 const (
-	overTLS       route = iota
-	draining            // they wait until the peer has read all that went over TLS
-	overDatagrams       // and once those stall, the peer is asked over TLS whether it is there
+	waiting route = iota // for a first verdict on datagrams: a new TCP connection is slow, and they could not overtake
+	overTLS
+	draining      // they wait until the peer has read all that went over TLS
+	overDatagrams // and once those stall, the peer is asked over TLS whether it is there
 )
 
 // steer chooses the route, and returns when to look again. A stall alone does not
@@ -17,6 +18,12 @@ const (
 func (s *Session) steer(now time.Duration) time.Duration {
 	doubtAt := s.sender.progressAt + max(minStall, 2*s.out.trip.late()+ackDelay)
 	switch {
+	case s.route == waiting && s.path.size > 0:
+		s.open(now)
+	case s.route == waiting && now < s.waitUntil:
+		return s.waitUntil
+	case s.route == waiting:
+		s.route, s.control = overTLS, append(s.control, s.sender.unsent.Next(s.Backlog())...)
 	case s.route == overTLS && s.path.size > 0:
 		s.route = draining
 		s.ask()
@@ -32,6 +39,11 @@ func (s *Session) steer(now time.Duration) time.Duration {
 		return doubtAt
 	}
 	return Never
+}
+
+func (s *Session) open(now time.Duration) {
+	s.route, s.routeSince, s.asking = overDatagrams, now, false
+	s.sender.window.open(now, &s.out.trip)
 }
 
 func (s *Session) ask() {
@@ -54,8 +66,7 @@ func (s *Session) answered(now time.Duration, number uint64) {
 	switch {
 	case !s.asking || number != s.asked:
 	case s.route == draining:
-		s.route, s.routeSince, s.asking = overDatagrams, now, false
-		s.sender.window.open(now, &s.out.trip)
+		s.open(now)
 	case s.giveUpAt == Never:
 		// The peer is there and TLS gets through. Datagrams get a last chance.
 		s.giveUpAt = now + 3*s.out.trip.late() + 2*ackDelay

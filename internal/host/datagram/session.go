@@ -29,6 +29,7 @@ type Session struct {
 	tokens  uint64
 
 	route      route
+	waitUntil  time.Duration
 	routeSince time.Duration
 	rest       time.Duration
 	control    []byte
@@ -48,8 +49,9 @@ type Session struct {
 }
 
 // New returns a session with its offer ready to send. The secret is fresh and random.
-func New(side Side, class Class, secret seal.Key, sink Sink) *Session {
-	s := &Session{side: side, out: output{sink: sink}, path: path{pingAt: Never}, ackAt: Never, reportAt: Never, giveUpAt: Never}
+// If datagrams do not pass by waitUntil, frames go over TLS until they do.
+func New(side Side, class Class, secret seal.Key, waitUntil time.Duration, sink Sink) *Session {
+	s := &Session{side: side, waitUntil: waitUntil, out: output{sink: sink}, path: path{pingAt: Never}, ackAt: Never, reportAt: Never, giveUpAt: Never}
 	s.sender = sender{out: &s.out, window: window{class: class, size: minWindow}, resendAt: Never}
 	s.private, s.offers[side] = secret, secret.Derive("offer")
 	s.control = control{verb: verbOffer, body: s.offers[side][:]}.appendFrame(nil)
@@ -65,7 +67,7 @@ func (s *Session) ID() (ID, bool) {
 }
 
 // Aim reports that the sink now leads to a new address, which has yet to prove
-// itself. It is for after ID is known, while frames go over TLS.
+// itself. It is for after ID is known, while it is not Carrying.
 func (s *Session) Aim(at time.Duration) {
 	s.tokens++
 	// The peer knows both offers, but must not be able to guess a token.
@@ -74,12 +76,12 @@ func (s *Session) Aim(at time.Duration) {
 }
 
 // Carrying reports whether frames go by datagram.
-func (s *Session) Carrying() bool { return s.route != overTLS }
+func (s *Session) Carrying() bool { return s.route == draining || s.route == overDatagrams }
 
 // Write takes whole frames, and returns what must be written to TLS now: control
 // frames, and these too unless they go by datagram.
 func (s *Session) Write(frames []byte) (tls []byte) {
-	if s.Carrying() {
+	if s.route != overTLS {
 		s.sender.unsent.Write(frames)
 		frames = nil
 	}
@@ -191,8 +193,11 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	if s.out.number > maxCounter/2 {
 		s.err = ErrExhausted
 	}
-	if s.in == nil || s.Err() != nil {
+	if s.Err() != nil {
 		return Never
+	}
+	if s.in == nil {
+		return s.steer(now)
 	}
 	packets, lost := s.census.update(now, &s.in.seen)
 	s.inLoss.add(now, packets, lost)

@@ -70,8 +70,10 @@ func TestWithoutDatagramsFramesStayOnTLS(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a, b := newWorld(t, 4).connect(Urgent, road{delay: 35 * ms})
 			block(a, b)
+			a.send(100)
+			a.run(patience)
 			converse(a, b, 5*time.Second)
-			if a.Carrying() || b.Carrying() || quantile(b.delays, 1) != 35*ms {
+			if a.Carrying() || b.Carrying() || b.delays[0] != patience+35*ms || quantile(b.delays[1:], 1) != 35*ms {
 				t.Errorf("the slowest took %v with %+v", quantile(b.delays, 1), a.Stats())
 			}
 		})
@@ -134,5 +136,15 @@ func TestAnyWeather(t *testing.T) {
 		})
 		w.after(3*time.Second, func() { a.road.loss, b.road.loss = 0, 0 })
 		converse(a, b, 3*time.Second)
+	}
+}
+
+func TestANewLinkPutsNothingOnColdTLS(t *testing.T) {
+	a, b := newWorld(t, 8).connect(Urgent, road{delay: 35 * ms})
+	a.send(200_000)
+	b.send(200_000)
+	a.run(time.Second)
+	if len(a.delays) != 1 || len(b.delays) != 1 || max(a.delays[0], b.delays[0]) > 220*ms || a.tlsBytes+b.tlsBytes > 200 {
+		t.Errorf("they took %v and %v, and TLS carried %d bytes", a.delays, b.delays, a.tlsBytes+b.tlsBytes)
 	}
 }

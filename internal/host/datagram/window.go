@@ -11,7 +11,8 @@ const (
 	minRound  = 2 * reorderTime
 
 	// heavyLoss, for two rounds, is congestion even without a queue: a policer, or a very short buffer.
-	heavyLoss = 0.08
+	heavyLoss  = 0.08
+	heavyCount = 6 // packets; a quiet link can lose any share by chance
 	// crowdedLoss is enough on a path that was lately full.
 	crowdedLoss = 0.015
 	// A queue of less than shortQueue is noise, and one of longQueue is congestion even without loss.
@@ -113,7 +114,7 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 	}
 	switch {
 	case r.recovering:
-	case r.loses(heavyLoss) && w.last.loses(heavyLoss):
+	case r.loses(heavyLoss) && w.last.loses(heavyLoss) && min(r.lost, w.last.lost) >= heavyCount:
 		w.size = min(w.size, r.peak) * max(r.packets-r.lost, 0) / max(r.packets, 1) // what got through
 		fallthrough
 	case rate > float64(w.class.keptRate) && (r.lost > 0 && queued > shortShare || w.crowded() && r.loses(crowdedLoss)),

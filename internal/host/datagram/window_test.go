@@ -146,3 +146,16 @@ func TestASmallQueueDoesNotStopGrowth(t *testing.T) {
 		t.Errorf("the window went from %d to %d, and %d bytes arrived", warm, a.Stats().Window, b.gotBytes)
 	}
 }
+
+func TestChanceDoesNotShutAQuietLink(t *testing.T) {
+	a, b := newWorld(t, 1).connect(Urgent, road{delay: 10 * ms, loss: 0.02})
+	a.run(time.Second)
+	warm := a.Stats().Window
+	a.every(50*ms, 10*time.Minute, func() {
+		a.send(60)
+		if b.send(60); a.Stats().Window < warm {
+			t.Fatalf("at %v: %+v", a.now, a.Stats())
+		}
+	})
+	a.run(10 * time.Minute)
+}

@@ -12,7 +12,10 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 )
 
-const ms = time.Millisecond
+const (
+	ms       = time.Millisecond
+	patience = 700 * ms
+)
 
 // world is a seeded clock with a queue of events.
 type world struct {
@@ -148,7 +151,7 @@ func (w *world) connect(class Class, r road) (a, b *end) {
 		e.road, e.alarm = new(r), Never
 		var secret seal.Key
 		binary.BigEndian.PutUint64(secret[:], w.rand.Uint64())
-		e.Session = New(Side(side), class, secret, e.emit)
+		e.Session = New(Side(side), class, secret, w.now+patience, e.emit)
 	}
 	a.settle()
 	b.settle()

@@ -36,7 +36,8 @@ type datagrams struct {
 	batch      []wire.Message
 }
 
-func newDatagrams(n *Network, c *conn) *datagrams {
+// newDatagrams is told how long the handshake took, which is one or two round trips.
+func newDatagrams(n *Network, c *conn, handshake time.Duration) *datagrams {
 	d := &datagrams{network: n, conn: c, start: time.Now(), alarm: datagram.Never}
 	side := datagram.Listener
 	if c.dialed {
@@ -44,7 +45,7 @@ func newDatagrams(n *Network, c *conn) *datagrams {
 	}
 	var secret seal.Key
 	rand.Read(secret[:])
-	d.session = datagram.New(side, datagramClasses[c.class], secret, func(datagrams []byte, size int) {
+	d.session = datagram.New(side, datagramClasses[c.class], secret, min(4*handshake+minDatagramWait, maxDatagramWait), func(datagrams []byte, size int) {
 		if d.socket != nil {
 			d.socket.send(datagrams, size)
 		}

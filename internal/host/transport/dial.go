@@ -152,6 +152,7 @@ func (n *Network) handshake(ctx context.Context, tcp *net.TCPConn, shake func(*s
 	defer cancel()
 	disarm := context.AfterFunc(ctx, func() { tcp.Close() })
 	var session *Session
+	began := time.Now()
 	s, err := newSocket(tcp)
 	if err == nil {
 		session, err = shake(s)
@@ -168,7 +169,7 @@ func (n *Network) handshake(ctx context.Context, tcp *net.TCPConn, shake func(*s
 	if session.Hello.Bulk {
 		c.class = bulk
 	}
-	c.datagrams = newDatagrams(n, c)
+	c.datagrams = newDatagrams(n, c, time.Since(began))
 	return c, nil
 }
 

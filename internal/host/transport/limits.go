@@ -13,6 +13,10 @@ const (
 	quietTicks  = 2 // without sending, before a keep-alive
 	silentTicks = 6 // without hearing, before the connection is given up
 
+	// A new connection holds its frames back this long, to see whether datagrams pass.
+	minDatagramWait = 150 * time.Millisecond
+	maxDatagramWait = 3 * tick
+
 	redialPause      = 100 * time.Millisecond
 	connectStagger   = 200 * time.Millisecond // between SYNs; the kernel would wait a second, then two
 	connectTimeout   = time.Second
