@@ -18,11 +18,11 @@ The kernel has no netem, so a TUN device and a delay line in Go stand in for it.
 
 The addresses are picked so that turning a packet changes no checksum, which also covers fragments. Each of the device's
 queues has one goroutine and its own heap, and sleeps in `ppoll`. That took 0.8 cores at 66,000 packets a second, and
-carried 130,000. The routes name the congestion algorithm: a namespace's sysctl takes only those that the host lists as
+carried 113,000 with 0.5% of them over 5 ms late. The routes name the congestion algorithm: a namespace's sysctl takes only those that the host lists as
 allowed, and the host's settings are not the harness's to change.
 
 The harness must end TLS to see shares, so one end of each TCP connection is its own. It stands beside the party.
-Coordinators send five times what they receive, and so keep their own sockets; and every share is seen before it can be
+Coordinators send four times what they receive, and so keep their own sockets; and every share is seen before it can be
 lost. Datagrams are relayed by the same code with and without real packets, and by the tap on many machines. Reading
 them inside the device would save two system calls a packet, but would be a second way to capture.
 
@@ -30,7 +30,7 @@ them inside the device would save two system calls a packet, but would be a seco
 
 The worst 10 s window's share within 250 ms, for 20 s on a quiet machine, with 1,500-byte packets and shared
 connections. The real machines ran `1aa62fc`. `67667af` has the same links and about as many bytes, and `86a1ece` the same links
-with a third fewer bytes. `1097372` has datagrams. The three ran with 300 to 3,000 keys and pools of two million.
+with a third fewer bytes. `1097372` has datagrams. The quiet runs had 300 to 3,000 keys and pools of two million.
 
 | Conditions | Real machines | `67667af` | `86a1ece` | `1097372` |
 |---|---|---|---|---|
@@ -43,8 +43,8 @@ with a third fewer bytes. `1097372` has datagrams. The three ran with 300 to 3,0
 | Three parties freeze | 95.3 to 95.8% (whole machines) | 99.7% | | |
 
 Loss breaks TCP links here as it does there, in the same order and to about the same rate. Distance and failover come
-out kinder. The likely reason is that the harness adds no cost between a coordinator and its clients, and that 32 shared
-cores catch up faster than four; this was not tested. So one machine can show a failure, and a pass still needs real ones.
+out kinder. Perhaps 32 shared cores catch up faster than four, and only parties froze here; the cause was not
+sought. So one machine can show a failure, and a pass still needs real ones.
 
 At `67667af` loss also hit key generation, which then failed or never ended. Loss now begins once the keys exist.
 
@@ -73,7 +73,7 @@ only two seconds of single answers; it is now eight times as long. That run says
 ## Many machines
 
 A tap costs about 47 us of CPU a signature, as much as a coordinator on shared connections. Leaving batches undecoded
-would save about a third, and lose the solver, the sampling of shares and the tracing of takeovers. So it has two
+would save about a third, by its profile, and lose the solver, the sampling of shares and the tracing of takeovers. So it has two
 settings, in the path and out of it, and the report says which.
 
 `merge` used to refuse when a tap had died, so no test could cut the power of a machine with a coordinator. Syncing each
