@@ -14,7 +14,7 @@ At `1aa62fc` the proof of "no nonce twice" ran through four packages and the dae
 | Lane forming | Changing the slice of seats that a joined panel shares | A seat copies its panel |
 | Anything | Releasing twice, or on an erased block | `Release` refuses |
 
-`5b1e4c5` gathered the proof in `internal/safety`: about 1,100 lines.
+`5b1e4c5` gathered the proof in `internal/safety`: about 1,100 lines. On the peak workload, in three alternate 12 s runs on an otherwise idle machine, a signature cost 3.08 to 3.31 V before and 3.07 to 3.22 V after; the parties took 191 to 211 us and 190 to 211.
 
 ## Keeping storage outside
 
@@ -55,4 +55,4 @@ A profile at the peak put a quarter of a signer's CPU in steps, which take turns
 
 Rule 11 wants a share kept in the step that releases it. So the job computes shares once all receipts are in, and the next step asks the seat again and drops those that it no longer admits. The job takes a copy of the block's key: a lane that ended meanwhile would have wiped it, and a share under a zero nonce is the key share.
 
-Our first version used jobs for every large batch. Each job queues behind other batches' curve work, and the simulator's overload and one-core scenarios failed. We then used jobs from 80,000 shares a second. A profile of a 4-core signer with slow cores, in a cell at 150,000 a second, showed that this was never reached although steps took 52% of the time, a quarter of it in that work. The threshold is now 40,000.
+Our first version used jobs for every large batch. Each job queues behind other batches' curve work, and the simulator's overload and one-core scenarios failed. We then used jobs from 80,000 shares a second. A profile of a 4-core signer with slow cores, in a cell at 150,000 a second, showed that this was never reached although steps took 52% of the time, a quarter of it in that work. The threshold is now 40,000. Its effect on a cell's capacity has not been measured.
