@@ -110,6 +110,25 @@ func TestNothingIsLostAsUDPComesAndGoes(t *testing.T) {
 	}
 }
 
+func TestAVeryLongLinkStaysUp(t *testing.T) {
+	t.Parallel()
+	if !packets.Rerun(t) {
+		return
+	}
+	long := packets.Conditions{Delay: 250 * time.Millisecond, BlockUDP: true}
+	a, b, path := startAcross(t, packets.Config{MTU: 1500, Congestion: "cubic"}, long)
+	for _, size := range []int{0, 1452} {
+		long.BlockUDP = size == 0
+		path.Set(long)
+		awaitDatagrams(t, a, b, size)
+		a.send(b, &wire.StatusQuery{})
+		next(t, b.inbox)
+	}
+	if len(a.down)+len(b.down) > 0 {
+		t.Error("the link went down")
+	}
+}
+
 func TestLossIsReported(t *testing.T) {
 	if !packets.Rerun(t) {
 		return
