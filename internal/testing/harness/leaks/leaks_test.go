@@ -1,6 +1,7 @@
 package leaks_test
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -85,18 +86,19 @@ func TestDisksAndLogs(t *testing.T) {
 		log  bool
 		leak bool
 	}{
-		"clean disk":         {noise(1 << 20), false, false},
-		"across two pieces":  {slices.Concat(noise(256<<10-9), secret, noise(5)), false, true},
-		"big-endian":         {slices.Concat(noise(3), reversed), false, true},
-		"clean log":          {fmt.Appendf(nil, "%x %v", noise(64), noise(64)), true, false},
-		"hex":                {fmt.Appendf(nil, "share=a%X", secret), true, true},
-		"base64":             {[]byte(`"x` + base64.URLEncoding.EncodeToString(append(noise(1), secret...))), true, true},
-		"a traceback's word": {fmt.Appendf(nil, "f({%#x?, 0x0})", binary.LittleEndian.Uint64(secret[24:])), true, true},
-		"a signed number":    {fmt.Append(nil, "n=", int64(binary.LittleEndian.Uint64(secret[3:]))), true, true},
-		"a piece in hex":     {fmt.Appendf(nil, "%x", secret[9:17]), true, true},
-		"a piece in base64":  {[]byte(base64.StdEncoding.EncodeToString(secret[:8])), true, true},
-		"less than a piece":  {fmt.Appendf(nil, "%x", secret[:7]), true, false},
-		"decimal":            {fmt.Append(nil, secret), true, true},
+		"clean disk":          {noise(1 << 20), false, false},
+		"across two pieces":   {slices.Concat(noise(256<<10-9), secret, noise(5)), false, true},
+		"big-endian":          {slices.Concat(noise(3), reversed), false, true},
+		"clean log":           {fmt.Appendf(nil, "%x %v", noise(64), noise(64)), true, false},
+		"hex":                 {fmt.Appendf(nil, "share=a%X", secret), true, true},
+		"base64":              {[]byte(`"x` + base64.URLEncoding.EncodeToString(append(noise(1), secret...))), true, true},
+		"a traceback's word":  {fmt.Appendf(nil, "f({%#x?, 0x0})", binary.LittleEndian.Uint64(secret[24:])), true, true},
+		"a traceback's array": {bytes.ReplaceAll(fmt.Appendf(nil, "%#v", secret[:10]), []byte(","), []byte("?,")), true, true},
+		"a signed number":     {fmt.Append(nil, "n=", int64(binary.LittleEndian.Uint64(secret[3:]))), true, true},
+		"a piece in hex":      {fmt.Appendf(nil, "%x", secret[9:17]), true, true},
+		"a piece in base64":   {[]byte(base64.StdEncoding.EncodeToString(secret[:8])), true, true},
+		"less than a piece":   {fmt.Appendf(nil, "%x", secret[:7]), true, false},
+		"decimal":             {fmt.Append(nil, secret), true, true},
 	} {
 		s, dir := scanner(t, secret), t.TempDir()
 		check(t, os.WriteFile(dir+"/file", c.text, 0o600))

@@ -137,7 +137,7 @@ func (s *Scanner) file(path, where string) (size int64, err error) {
 var (
 	hexRun    = regexp.MustCompile(`[0-9a-fA-F]{12,}`)
 	base64Run = regexp.MustCompile(`[0-9a-zA-Z+/_-]{11,}`)
-	bytesRun  = regexp.MustCompile(`(?:\d{1,3}[ ,]+){7,}\d{1,3}`)
+	bytesRun  = regexp.MustCompile(`(?:(?:0x[0-9a-f]{1,2}|\d{1,3})[ ,?]+){7,}(?:0x[0-9a-f]{1,2}|\d{1,3})`)
 	numberRun = regexp.MustCompile(`-?\d{14,}`)
 )
 
@@ -170,8 +170,8 @@ func (s *Scanner) Text(text []byte, where string) {
 	}
 	for _, run := range bytesRun.FindAll(text, -1) {
 		var raw []byte
-		for field := range bytes.FieldsFuncSeq(run, func(r rune) bool { return r == ' ' || r == ',' }) {
-			n, _ := strconv.Atoi(string(field)) // the pattern allows only digits
+		for field := range bytes.FieldsFuncSeq(run, func(r rune) bool { return r == ' ' || r == ',' || r == '?' }) {
+			n, _ := strconv.ParseUint(string(field), 0, 8) // what is not a byte is no secret
 			raw = append(raw, byte(n))
 		}
 		s.piecesBothWays(raw, where)
