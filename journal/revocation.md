@@ -42,3 +42,8 @@ with vouchers. The price is that the command needs the cluster or `--offline`.
 A key counts as disabled when four policies say so, not one: otherwise one operator could block a label, and the parties'
 answers would not agree. Creating its label is refused and not flagged, since a program that ignores the flag would hand
 out the address.
+
+## Stored results
+
+After four operators had revoked a client, it could still read 493 of 500 earlier signatures, since any one party may serve
+one and three had revoked nothing. A party now also withholds a result that four of the policies it holds deny.

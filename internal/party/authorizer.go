@@ -28,12 +28,17 @@ func (a authorizer) ApprovedLookup(s *wire.Subject, tag ident.Tag) bool {
 }
 
 func (a authorizer) MayUse(client ident.Client, key ident.Key, path string) (wire.Verdict, bool) {
-	verdict, ok := a.judge(client, key, a.p.keys.Find(key))
-	if gate := a.p.policies.gate.Load(); ok && path != "" && gate.DisablesAny() {
-		child, err := service.SigningKey(key, path)
-		return wire.Denied, err == nil && !gate.Disables(child)
+	share, gate, child := a.p.keys.Find(key), a.p.policies.gate.Load(), key
+	if verdict, ok := a.judge(client, key, share); !ok {
+		return verdict, false
 	}
-	return verdict, ok
+	if path != "" && gate.DisablesAny() {
+		var err error
+		if child, err = service.SigningKey(key, path); err != nil || gate.Disables(child) {
+			return wire.Denied, false
+		}
+	}
+	return wire.Denied, !gate.Revoked(client, key, child, a.p.keys.Group(share))
 }
 
 func (a authorizer) Share(key ident.Key) *keys.Share { return a.p.keys.Find(key) }

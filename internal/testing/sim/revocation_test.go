@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
 )
@@ -157,5 +158,23 @@ func TestACoordinatorCarriesAPolicyBetweenPartiesThatAreCutOff(t *testing.T) {
 		w.revoke(func(r *policy.Rules) { r.Clients = nil }, set(1, 2, 3, 4))
 		w.run(3000 * ms)
 		w.require(w.hostsToUndo() == 4, "it takes only %d hosts", w.hostsToUndo())
+	})
+}
+
+// One party can serve a stored result, and three have revoked nothing.
+func TestFourOperatorsAlsoStopStoredResults(t *testing.T) {
+	revocations(t, func(w *world, edit func(*policy.Rules)) {
+		c1, c2 := w.open()
+		r := w.fresh(c1)
+		w.mustSign(c1, r)
+		w.settle()
+		w.revoke(edit, set(1, 2, 3, 4))
+		w.settle()
+		w.mustRefuse(c2, r, service.Denied)
+		for p := range set(1, 2, 3).All() {
+			w.kill(w.first(p))
+		}
+		w.settle()
+		w.mustRefuse(c2, r, service.Denied)
 	})
 }

@@ -85,9 +85,19 @@ func Revokers(c ident.Cluster) int { return c.Parties - c.Threshold + 1 }
 
 // Stopped reports whether enough operators have disabled a key that nobody can sign with it.
 func (g *Gate) Stopped(key ident.Key) bool {
+	return g.outvoted(func(s *Signed) bool { return s.Disables(key) })
+}
+
+// Revoked reports whether enough operators' policies deny a client a key, or its
+// child, that no lane signs for it. One party can serve a stored result, so it must ask this too.
+func (g *Gate) Revoked(client ident.Client, key, child ident.Key, group string) bool {
+	return g.outvoted(func(s *Signed) bool { return !s.uses[client].has(group) || s.Disables(key) || s.Disables(child) })
+}
+
+func (g *Gate) outvoted(denies func(*Signed) bool) bool {
 	against := 0
 	for _, s := range g.held {
-		if s.Disables(key) {
+		if denies(s) {
 			against++
 		}
 	}
@@ -116,8 +126,10 @@ func (g *Gate) MayUse(client ident.Client, key ident.Key, group string) bool {
 // Disables reports whether the policy disables a key, which may be a derived one.
 func (g *Gate) Disables(key ident.Key) bool { return g.disabled[key] }
 
-// DisablesAny reports whether the policy disables any key.
-func (g *Gate) DisablesAny() bool { return len(g.disabled) > 0 }
+// DisablesAny reports whether any policy that the party holds disables a key.
+func (g *Gate) DisablesAny() bool {
+	return len(g.disabled) > 0 || slices.ContainsFunc(g.held, func(s *Signed) bool { return len(s.rules.Disabled) > 0 })
+}
 
 // MayCreate reports whether the client may make keys in the group.
 func (g *Gate) MayCreate(client ident.Client, group string) bool {

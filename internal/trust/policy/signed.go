@@ -23,6 +23,7 @@ type Signed struct {
 	party   ident.Party
 	version uint64
 	rules   Rules
+	uses    map[ident.Client]groups
 	encoded []byte       // the canonical encoding, then the signature
 	digest  ident.Digest // of encoded
 }
@@ -63,6 +64,10 @@ func Parse(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, err
 	s.rules = s.rules.canonical()
 	if err := s.check(); err != nil {
 		return nil, err
+	}
+	s.uses = make(map[ident.Client]groups, len(s.rules.Clients))
+	for _, c := range s.rules.Clients {
+		s.uses[c.Key.ID()] = newGroups(c.Use)
 	}
 	return s, nil
 }
