@@ -137,3 +137,25 @@ peaked at 1.2 GB resident while making them, and one took 470 MB after its resta
 | Restore all seven from one backup, in turn | 3.4 s |
 
 Every key signed after the wipe, and again after the restore.
+
+## Keys made one at a time
+
+A run costs each party about 30 signature checks and key agreements and four syncs, however few keys it makes, so 64 callers with one
+label each got 180 keys a second, and left a transcript for each key. Now at most three small runs of one client and group are under
+way, and the calls that wait share the next. Each keeps its own approval, and a run that is denied is tried again call by call.
+Transcripts are saved by 16 jobs at once, and vouchers are checked outside the coordinator's turn.
+
+`go test ./test/e2e -run OneAtATime -v -keys 60000 -peak 30000` gave 1,363 keys a second, with no late signature, in 4,803 transcripts
+that a wiped party recovered in 1.0 s. **The goal of 2,000 was missed.** 64 callers need a call to take 32 ms, and it makes six trips to
+the parties: Deal, Check, Store, Certify, Deal again, and the vouchers. The machine's load average was 60 to 450, and shorter runs gave from
+560 to 1,298; 1,550 with the disks in RAM and no signing to speak of. One, two and six runs at once gave 217, 180 and 261, at load averages
+that make them worthless. Untried: let Certify's answer stand for the second Deal.
+
+## Answers with a party down
+
+A label that exists was refused with `retry` while any party was down, since only all seven confirmed a key. Its certificate already shows
+that all seven stored it, so four parties' word now does.
+
+`unknown_key` is a real trade-off. After a restart with one party down, "no such key" looks exactly like "the other six were rolled
+back to before it". Waiting for all seven was never wrong and could be `retry` for ever. Now a party with some keys needs every peer that it can reach, and three
+at least. The answer is untrue only if all of those lost the key; nothing is lost by it, since creating still needs all seven.

@@ -74,3 +74,20 @@ three new secrets leave the key free, in each overlap tried, and four of either 
 world, so that no nonce serves two epochs is shown on real processes, by `TestNothingOfSigningCrossesEpochs`.
 
 ## Figures
+
+`go test ./test/e2e -run HandoverAtThePeak -v -keys 60000 -peak 30000`, with both epochs and the load on one 32-core machine that
+other work kept at a load average of 70 or more. The load is one SDK client, and pools hold a million nonces. It starts cold, three
+seconds before the handover, and in four of these runs it had most of its first second late; the last column leaves out those seconds.
+
+| Run | Handover | Late, from the handover's start until 6 s after the move |
+|---|---|---|
+| Inherit as `Refill` work | 3.1 s | not split by second; the worst 10 s had 95.4% in time |
+| The same again | 4.8 s | 7,908, so 97.4% in time: a miss |
+| Inherit as `Background` work, as it is now | 2.7 s | 0 |
+| Three old parties down, load average 275 | 4.3 s | nearly all, until the move; nearly all before it too |
+| The same, load average 83 | 2.5 s | 0 |
+| Two cells in each epoch, at 1,000/s | 3.2 s, and 3.3 s until the second cell was ready | 0 |
+| 1,000,000 keys, at 1,000/s | 46 s | 0 |
+
+As `Refill` work, seven new parties could take half of their cores each, on the machine that the old ones signed on. Whether the
+change or a quieter moment ended the misses, these few runs cannot say.

@@ -175,6 +175,11 @@ func (e *Epochs) Local() (cells []status.Coordinator) {
 	return cells
 }
 
+// Cluster is the ID and shape of a cell's epoch.
+func (e *Epochs) Cluster(cell ident.Cell) ident.Cluster {
+	return e.chain.Load().of(cell).view.Load().cluster
+}
+
 // Drain is [Router.Drain] for every epoch.
 func (e *Epochs) Drain() {
 	for _, x := range e.chain.Load().epochs {

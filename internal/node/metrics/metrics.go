@@ -143,7 +143,7 @@ func Party(cluster ident.Cluster, read func() status.Party, reloadFailed func() 
 }
 
 // Coordinator serves a coordinator's metrics.
-func Coordinator(cluster ident.Cluster, read func() []status.Coordinator, ready func() bool, latency *Latency, reloadFailed func() bool) http.Handler {
+func Coordinator(clusterOf func(ident.Cell) ident.Cluster, read func() []status.Coordinator, ready func() bool, latency *Latency, reloadFailed func() bool) http.Handler {
 	return handler(reloadFailed, latency.seconds, collector(func(out chan<- prometheus.Metric) {
 		all := scrape{out: out, prefix: "coordinator_"}
 		all.gauge("ready", "Whether a signature would succeed.", flag(ready()))
@@ -160,7 +160,7 @@ func Coordinator(cluster ident.Cluster, read func() []status.Coordinator, ready 
 			for _, code := range refusalCodes {
 				s.with("code", string(code)).counter("refused", "Refusals.", c.RefusedTotal[string(code)])
 			}
-			s.peers(cluster, 0, c.Links, c.Alarms)
+			s.peers(clusterOf(ident.Cell(c.Cell)), 0, c.Links, c.Alarms)
 		}
 	}))
 }
