@@ -53,8 +53,17 @@ func (p *Process) SetCores(cores int) {
 
 // Work implements host.Host.
 func (p *Process) Work(class host.Class, run, done func()) {
-	q := &p.jobs.queues[class]
-	q.waiting = append(q.waiting, job{class, run, done})
+	p.asked = append(p.asked, job{class, run, done})
+}
+
+// queueJobs lets a step's jobs start, now that it has ended.
+func (p *Process) queueJobs() {
+	for _, j := range p.asked {
+		q := &p.jobs.queues[j.class]
+		q.waiting = append(q.waiting, j)
+	}
+	clear(p.asked)
+	p.asked = p.asked[:0]
 }
 
 // take removes the most urgent job that may start now.
@@ -113,7 +122,10 @@ func (p *Process) assignJobs() (first *worker) {
 	}
 }
 
-func (w *worker) wake() {
+// wakeWorkers starts every job that may start, and unlocks the mutex.
+func (p *Process) wakeWorkers() {
+	w := p.assignJobs()
+	p.mu.Unlock()
 	for w != nil {
 		next := w.next
 		w.signal <- struct{}{}
@@ -124,24 +136,23 @@ func (w *worker) wake() {
 func (p *Process) work(w *worker) {
 	defer console.EndOnPanic()
 	for range w.signal {
-		for current, more := w.job, true; more; {
-			current.run()
-			p.mu.Lock()
-			if p.stopped {
-				p.mu.Unlock()
-				return
-			}
-			p.jobs.queues[current.class].running--
-			if current.done != nil {
-				current.done()
-			}
-			// Taking the next job here, even one that done just asked for, saves a wake-up.
-			if current, more = p.jobs.take(); !more {
-				w.job = job{}
-				p.jobs.idle = append(p.jobs.idle, w)
-			}
-			p.finishStep()
+		w.job.run()
+		p.mu.Lock()
+		p.jobs.queues[w.job.class].running--
+		if w.job.done != nil {
+			p.waiting = append(p.waiting, step{run: w.job.done})
 		}
+		w.job = job{}
+		p.takeTurn(w)
+	}
+}
+
+// rest puts a worker first in line, so that its next job needs no wake-up.
+func (p *Process) rest(w *worker) {
+	if p.stopped {
+		close(w.signal)
+	} else {
+		p.jobs.idle = append(p.jobs.idle, w)
 	}
 }
 

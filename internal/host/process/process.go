@@ -1,9 +1,10 @@
 // Package process is the real host.Host.
 //
 // There is no event loop. Whichever goroutine has an event (a connection's
-// reader, a worker, a timer, an API handler) takes one mutex and runs the step
-// itself. Then it lets go, wakes workers for the jobs that the step asked for,
-// and writes the messages that it sent.
+// reader, a worker, a timer, an API handler) takes the machine's turn if that is
+// free, and runs every step that waits. Then it lets go, and writes the messages
+// that they sent. If the turn is taken it leaves its step behind, so no worker
+// ever stands idle for the turn, and the turn never waits for a core.
 package process
 
 import (
@@ -26,10 +27,21 @@ type Process struct {
 	net   *transport.Network
 	start time.Time
 
-	mu      sync.Mutex // the machine's turn
-	stopped bool
-	timers  timers
+	mu      sync.Mutex // never held during a step
+	taken   bool       // the machine's turn
+	waiting []step
+	stopped bool // changed only on the turn
 	jobs    jobs
+
+	// These belong to whoever has the turn.
+	timers timers
+	asked  []job // by the current step
+	spare  []step
+}
+
+type step struct {
+	run  func()
+	over chan struct{} // if somebody waits
 }
 
 var _ host.Host = (*Process)(nil)
@@ -44,31 +56,68 @@ func New(net *transport.Network, log *slog.Logger) *Process {
 	return p
 }
 
-// Step runs f on the machine's turn, on the caller's goroutine. It must not be
-// called from a step. After Stop it does nothing. A panic ends the process.
+// Step runs f on the machine's turn, perhaps on another goroutine, and waits for
+// it. It must not be called from a step. After Stop it does nothing. A panic ends
+// the process.
 func (p *Process) Step(f func()) {
-	defer console.EndOnPanic()
 	p.mu.Lock()
-	if !p.stopped {
-		f()
+	if !p.taken {
+		p.waiting = append(p.waiting, step{run: f})
+		p.takeTurn(nil)
+		return
 	}
-	p.finishStep()
+	over := make(chan struct{})
+	p.waiting = append(p.waiting, step{f, over})
+	p.mu.Unlock()
+	<-over
 }
 
-// finishStep ends the turn. System calls wait until the mutex is free.
-func (p *Process) finishStep() {
-	woken := p.assignJobs()
-	outbox := p.net.TakeOutbox()
-	p.mu.Unlock()
-	woken.wake()
+// takeTurn runs the steps that wait, if the turn is free, and unlocks the mutex.
+// If the caller is a worker, that is then the first to be given a job.
+func (p *Process) takeTurn(caller *worker) {
+	defer console.EndOnPanic()
+	var outbox transport.Outbox
+	if !p.taken && len(p.waiting) > 0 {
+		steps := p.waiting
+		p.taken, p.waiting = true, p.spare
+		for i, s := range steps {
+			if i == 0 {
+				p.mu.Unlock()
+			} else {
+				p.wakeWorkers()
+			}
+			if !p.stopped {
+				s.run()
+			}
+			if s.over != nil {
+				close(s.over)
+			}
+			p.mu.Lock()
+			p.queueJobs()
+		}
+		clear(steps)
+		p.taken, p.spare, outbox = false, steps[:0], p.net.TakeOutbox()
+		if len(p.waiting) > 0 { // the caller has work of its own to get back to
+			go func() {
+				p.mu.Lock()
+				p.takeTurn(nil)
+			}()
+		}
+	}
+	if caller != nil {
+		p.rest(caller)
+	}
+	p.wakeWorkers()
 	outbox.Flush()
 }
 
 // Stop runs no more steps, and waits for the jobs that have begun.
 func (p *Process) Stop() {
 	p.Step(func() {
-		p.stopped = true
 		close(p.timers.stop)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.stopped = true
 		p.jobs.stop()
 	})
 	p.jobs.workers.Wait()

@@ -86,3 +86,22 @@ func TestTimersFireInOrderAndNotEarly(t *testing.T) {
 		t.Errorf("fired in the order %d", got)
 	}
 }
+
+func TestJobsGoOnWhileAStepRuns(t *testing.T) {
+	p := startAlone(t, 1)
+	inStep, second, finished := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	p.Step(func() {
+		p.Work(host.Sign, func() { <-inStep }, func() { close(finished) })
+		p.Work(host.Sign, func() { close(second) }, nil)
+	})
+	p.Step(func() {
+		close(inStep)
+		<-second // the one core must not wait for this step to end
+		select {
+		case <-finished:
+			t.Error("two steps overlapped")
+		default:
+		}
+	})
+	<-finished
+}
