@@ -148,7 +148,7 @@ Transcripts are saved by 16 jobs at once, and vouchers are checked outside the c
 `go test ./test/e2e -run OneAtATime -v -keys 60000 -peak 30000` gave 1,363 keys a second, with no late signature, in 4,803 transcripts
 that a wiped party recovered in 1.0 s. **The goal of 2,000 was missed.** 64 callers need a call to take 32 ms, and it makes six trips to
 the parties: Deal, Check, Store, Certify, Deal again, and the vouchers. The machine's load average was 60 to 450, and shorter runs gave from
-560 to 1,298; 1,550 with the disks in RAM and no signing to speak of. One, two and six runs at once gave 217, 180 and 261, at load averages
+560 to 1,298; 1,550 with the disks in RAM and no signing to speak of. One, two and six runs at once gave 217 to 257, 180 and 261, at load averages
 that make them worthless. Untried: let Certify's answer stand for the second Deal.
 
 ## Answers with a party down
