@@ -46,6 +46,7 @@ The rule is Veno's: a loss counts only if the sender has bytes waiting in a queu
 | Loss above 8% in two rounds is congestion | 5% random loss passed that by chance: p99 168 ms | It must pass by two standard deviations |
 | That is enough for a quiet link too | One packet lost of two, twice, shut a window to 16 KB, in a run of the cluster | It also takes six packets a round |
 | A small queue should slow growth to a packet a round | A busy peer's steady 5 ms held a window for many seconds | It grows by an eighth until its first cut, and then as CUBIC does |
+| Any loss with a queue is congestion | On a machine with no idle core, starved processes made a queue. At 1% loss, windows fell from 1.6 MB to 40 KB and stayed there for 10 s | Only loss above what the path has while the window has room |
 | The least round trip of 20 s is the empty path | After a change of route, 1% loss read as congestion, and the link fell behind | A queue that holds still while the window has room is the route |
 
 `BenchmarkBesideTCP` floods 20 Mbit/s and 70 ms with a link and the kernel's TCP. Shares of the path:

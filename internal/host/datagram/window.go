@@ -13,6 +13,9 @@ const (
 	// heavyLoss, for two rounds, is congestion even without a queue: a policer, or a very short buffer.
 	heavyLoss  = 0.08
 	heavyCount = 6 // packets; a quiet link can lose any share by chance
+	// Loss that a path also has while the window has room says nothing, up to maxUsualLoss.
+	maxUsualLoss = 0.03
+	usualMemory  = 1 << 12 // packets
 	// crowdedLoss is enough on a path that was lately full.
 	crowdedLoss = 0.015
 	// A queue of less than shortQueue is noise, and one of longQueue is congestion even without loss.
@@ -42,9 +45,10 @@ var (
 )
 
 // window is the congestion controller, after TCP Veno and YeAH. It judges once a
-// round trip. A loss means congestion only if this session fills its window and has its
-// share waiting in a queue. While there is a queue it grows as TCP does, and so shares with
-// TCP; while there is none it grows fast. Idleness never shrinks it.
+// round trip. More loss than usual means congestion if this session fills its
+// window and has its share waiting in a queue. While there is a queue it grows as
+// TCP does, and so shares with TCP; while there is none it grows fast. Idleness
+// never shrinks it.
 type window struct {
 	class Class
 	size  int  // bytes that may be unacknowledged
@@ -53,6 +57,7 @@ type window struct {
 	uncut int  // rounds with one
 	still int  // rounds in which a queue has not moved
 
+	usual       tally // of the loss while the window has room
 	round, last round
 	freeAt      time.Duration // when the pacer lets more leave
 }
@@ -68,10 +73,10 @@ type round struct {
 	recovering    bool // its losses are from before the last cut
 }
 
-// loses reports whether more than a share was lost, by more than chance explains.
-func (r *round) loses(share float64) bool {
+// loses reports whether more than a share was lost, by more than some standard deviations of chance.
+func (r *round) loses(share, deviations float64) bool {
 	expected := share * float64(r.packets)
-	return float64(r.lost) > expected+2*math.Sqrt(expected)
+	return float64(r.lost) > expected+deviations*math.Sqrt(expected)
 }
 
 // warm is the window that carries the class's rate, with time for acknowledgements to gather.
@@ -112,12 +117,16 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 	} else if w.still >= stillRounds {
 		t.restart(low)
 	}
+	if !r.limited && !w.last.limited && !r.loses(heavyLoss, 2) {
+		w.usual.add(max(0, 1-float64(r.packets)/usualMemory), r.packets, r.lost)
+	}
+	unusual := r.loses(min(w.usual.lost/max(w.usual.packets, 1), maxUsualLoss), 3)
 	switch {
 	case r.recovering:
-	case r.loses(heavyLoss) && w.last.loses(heavyLoss) && min(r.lost, w.last.lost) >= heavyCount:
+	case r.loses(heavyLoss, 2) && w.last.loses(heavyLoss, 2) && min(r.lost, w.last.lost) >= heavyCount:
 		w.size = min(w.size, r.peak) * max(r.packets-r.lost, 0) / max(r.packets, 1) // what got through
 		fallthrough
-	case rate > float64(w.class.keptRate) && (r.lost > 0 && queued > shortShare || w.crowded() && r.loses(crowdedLoss)),
+	case rate > float64(w.class.keptRate) && unusual && (queued > shortShare || w.crowded() && r.loses(crowdedLoss, 2)),
 		queue > longQueue && queued > longShare:
 		w.size, w.full, w.calm, w.uncut = max(w.size*3/4, minWindow), true, 0, 0
 		return true

@@ -159,3 +159,20 @@ func TestChanceDoesNotShutAQuietLink(t *testing.T) {
 	})
 	a.run(10 * time.Minute)
 }
+
+// Starved processes make a queue that wanders, on a path that has room.
+func TestUsualLossIsNotCongestionOnABusyMachine(t *testing.T) {
+	for seed := range uint64(3) {
+		a, b := newWorld(t, seed).connect(Urgent, road{delay: 35 * ms, loss: 0.01})
+		a.after(3*time.Second, func() {
+			a.every(100*ms, 12*time.Second, func() { a.road.delay = time.Duration(42+a.rand.IntN(20)) * ms })
+			a.every(12500*time.Microsecond, 12*time.Second, func() { a.send(30_000) })
+			a.road.rate, a.road.buffer = capped, 1<<30
+			a.after(2*time.Second, func() { a.road.rate = 0 })
+		})
+		converse(a, b, 15*time.Second)
+		if slowest := quantile(b.delays[len(b.delays)*2/3:], 1); slowest > 200*ms {
+			t.Errorf("seed %d: long after a squeeze, a message took %v", seed, slowest)
+		}
+	}
+}
