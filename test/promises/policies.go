@@ -167,7 +167,7 @@ func (h *host) revokeClient(order []node) {
 		j.insist(s, revokedClient, func() []call {
 			c := j.withKey(signed.Key)
 			c.Via, c.Disputed = sdk, true
-			return []call{c}
+			return []call{c, {Kind: signCall, Via: sdk, ID: signed.ID, Key: signed.Key, Message: signed.Message}}
 		})
 	}
 	try()
