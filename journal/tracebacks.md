@@ -40,3 +40,7 @@ The scanner now looks for any 8 bytes of a secret. With 480,000 secrets that is 
 cache miss: 20 MB/s against 424 MB/s for whole secrets, on a busy machine. Logs and pages always get it. Of parties' messages,
 one in 64 of each type does, since all of them would take several cores at the peak; a bug that leaks does so every time.
 Disks and all traffic are searched for whole secrets.
+
+At first pages were read only under load, and a `make profile` build failed the search in 2 runs of 17, whose details were not kept. The
+nonces that the harness can know are on stacks while the pools fill. Reading pages then caught that build in both of two runs, each
+time in the goroutine profile, and found nothing in the normal build.

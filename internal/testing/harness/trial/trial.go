@@ -78,7 +78,10 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	if ctx, err = t.stage.Start(ctx); err != nil {
 		return nil, err
 	}
+	// The nonces that the harness can know are made, and so are on stacks, while the pools fill.
+	searchPages := t.readPages(ctx, 250*time.Millisecond)
 	driver, err := t.prepare(ctx)
+	searchPages()
 	if err == nil {
 		t.perform(ctx, driver)
 	}
@@ -198,7 +201,7 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 			t.stage.Read(ctx)
 		}
 	})
-	aside.Go(func() { t.readPages(ctx, over) })
+	defer t.readPages(ctx, max(time.Second, length/100))()
 	if t.Profiles != "" {
 		aside.Go(func() { t.profile(ctx, zero, length) })
 	}
