@@ -19,6 +19,7 @@ import (
 
 const (
 	dialsAtOnce = 32
+	connectFor  = 10 * time.Second
 	// patience ends a request that nobody answers.
 	patience = 3 * time.Second
 	// One signature in verifyEvery is checked; all would take the load's cores.
@@ -50,17 +51,15 @@ func work() error {
 	stamp := stamps.Stamp() // it outlasts a run
 	stamps.Close()
 	sessions := make([]session, j.Conns)
+	connecting, cancel := context.WithTimeout(context.Background(), connectFor)
+	defer cancel()
 	var dialing errgroup.Group
 	dialing.SetLimit(dialsAtOnce)
 	for i := range sessions {
 		if sessions[i] = newSession(&j, i); sessions[i] == nil {
 			return fmt.Errorf("there is no API %q", j.API)
 		}
-		dialing.Go(func() error {
-			ctx, cancel := context.WithTimeout(context.Background(), patience)
-			defer cancel()
-			return sessions[i].connect(ctx)
-		})
+		dialing.Go(func() error { return sessions[i].connect(connecting) })
 	}
 	_ = dialing.Wait() // a session that was turned away tries again with each request
 	if err := out.Encode(struct{}{}); err != nil {
