@@ -23,6 +23,8 @@ type conn struct {
 
 	mu     sync.RWMutex // read-locked while fd is in use, since a closed one is soon another's
 	fd     int
+	begun  sync.Once
+	failed error // why it could not begin
 	closed bool
 }
 
@@ -69,6 +71,17 @@ func (c *conn) join(set int) error {
 	return unix.EpollCtl(set, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: interest, Fd: int32(c.fd)})
 }
 
+// begin is called with mu read-locked.
+func (c *conn) begin() error {
+	c.begun.Do(func() {
+		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) // it fails only if the peer has gone
+		// Multipath TCP has no such option, and there the caller's deadlines must do.
+		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(c.listener.cfg.UserTimeout.Milliseconds()))
+		c.failed = c.join(c.listener.slow)
+	})
+	return c.failed
+}
+
 func (c *conn) notice(events uint32) {
 	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		c.hungUp.Store(true)
@@ -90,7 +103,7 @@ func (c *conn) transfer(s *side, op string, call uintptr, p []byte, wait bool) (
 		var errno unix.Errno
 		c.mu.RLock()
 		closed, late := c.closed, s.late(clock())
-		if !closed && !late {
+		if !closed && !late && c.begin() == nil {
 			n, _, errno = unix.RawSyscall(call, uintptr(c.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
 		}
 		c.mu.RUnlock()
@@ -100,6 +113,8 @@ func (c *conn) transfer(s *side, op string, call uintptr, p []byte, wait bool) (
 			err = net.ErrClosed
 		case late:
 			err = os.ErrDeadlineExceeded
+		case c.failed != nil:
+			err = c.failed
 		case errno == 0:
 			return int(n), nil
 		case errno == unix.EAGAIN:
@@ -143,7 +158,7 @@ func (c *conn) Hurry() {
 	}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if !c.closed && c.join(c.listener.prompt) == nil {
+	if !c.closed && c.begin() == nil && c.join(c.listener.prompt) == nil {
 		_ = unix.EpollCtl(c.listener.slow, unix.EPOLL_CTL_DEL, c.fd, nil) // being in both is harmless
 	}
 }

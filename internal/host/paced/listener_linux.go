@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -22,6 +23,8 @@ const interest = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 // connections. The rest are in slow, which rings prompt only when asked to.
 type listener struct {
 	*net.TCPListener
+	socket       *os.File // the listener again, since a net.Listener allows no raw reads
+	accepting    syscall.RawConn
 	cfg          Config
 	prompt, slow int
 	file         *os.File // prompt
@@ -37,11 +40,15 @@ type listener struct {
 // Listen takes a listener over. Connections that it has accepted outlast it.
 func Listen(tcp *net.TCPListener, cfg Config) (net.Listener, error) {
 	l := &listener{TCPListener: tcp, cfg: cfg, conns: map[int32]*conn{}, users: 1, rung: make(chan struct{}, 1), done: make(chan struct{})}
-	var promptErr, slowErr error
+	var err, promptErr, slowErr error
+	if l.socket, err = tcp.File(); err != nil {
+		return nil, err
+	}
+	l.accepting, err = l.socket.SyscallConn()
 	l.prompt, promptErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.slow, slowErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err := errors.Join(promptErr, slowErr, unix.SetNonblock(l.prompt, true), l.ring(unix.EPOLL_CTL_ADD)); err != nil {
-		_, _ = unix.Close(l.prompt), unix.Close(l.slow)
+	if err := errors.Join(err, promptErr, slowErr, unix.SetNonblock(l.prompt, true), l.ring(unix.EPOLL_CTL_ADD)); err != nil {
+		_, _, _ = l.socket.Close(), unix.Close(l.prompt), unix.Close(l.slow)
 		return nil, err
 	}
 	l.file = os.NewFile(uintptr(l.prompt), "epoll")
@@ -55,30 +62,31 @@ func (l *listener) ring(op int) error {
 	return unix.EpollCtl(l.prompt, op, l.slow, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: int32(l.slow)})
 }
 
+// Accept makes one system call, so that turning a crowd away is cheap. The rest waits for a connection's first use.
 func (l *listener) Accept() (net.Conn, error) {
-	tcp, err := l.AcceptTCP()
+	c := &conn{listener: l, local: l.Addr()}
+	var from unix.Sockaddr
+	var err error
+	if l.accepting.Read(func(fd uintptr) bool {
+		c.fd, from, err = unix.Accept4(int(fd), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		return !errors.Is(err, unix.EAGAIN)
+	}) != nil {
+		return nil, net.ErrClosed
+	}
 	if err != nil {
 		return nil, err
 	}
-	defer tcp.Close() // which takes the socket out of Go's poller
-	c := &conn{listener: l, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
+	switch from := from.(type) {
+	case *unix.SockaddrInet4:
+		c.remote = &net.TCPAddr{IP: from.Addr[:], Port: from.Port}
+	case *unix.SockaddrInet6:
+		c.remote = &net.TCPAddr{IP: from.Addr[:], Port: from.Port}
+	}
 	c.in.ready, c.out.ready = make(chan struct{}, 1), make(chan struct{}, 1)
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	if failed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); failed != nil || err != nil {
-		return nil, errors.Join(failed, err)
-	}
-	// Multipath TCP has no such option, and there the caller's deadlines must do.
-	_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(l.cfg.UserTimeout.Milliseconds()))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err = net.ErrClosed; l.users > 0 {
-		err = c.join(l.slow)
-	}
-	if err != nil {
-		return nil, errors.Join(err, unix.Close(c.fd))
+	if l.users == 0 {
+		return nil, errors.Join(net.ErrClosed, unix.Close(c.fd))
 	}
 	l.conns[int32(c.fd)], l.users = c, l.users+1
 	return c, nil
@@ -86,7 +94,7 @@ func (l *listener) Accept() (net.Conn, error) {
 
 func (l *listener) Close() error {
 	l.closeOnce.Do(func() { l.leave(-1) })
-	return l.TCPListener.Close()
+	return errors.Join(l.socket.Close(), l.TCPListener.Close())
 }
 
 func (l *listener) leave(fd int) {

@@ -58,6 +58,7 @@ func TestAnEndThatCameWithTheLastBytesIsSeen(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer accepted.Close()
+	_ = accepted.begin()
 	fmt.Fprint(dialed, "bye")
 	dialed.Close()
 	time.Sleep(5 * minPeriod)
