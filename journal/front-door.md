@@ -39,10 +39,18 @@ authenticate, but a stranger can make a valid credential.
 | An HTTP/2 server of our own | The least memory, but a parser that faces strangers. Not built. |
 | **Read frame headers as they pass** | Built: `meter.go`, 110 lines that change no byte. |
 
-Traefik offers HTTP/2 and HTTP/1.1, and sends both JSON and gRPC over whichever wins. Such a connection now goes to net/http,
-which passes gRPC calls through a pipe to the one gRPC server. gRPC's own `ServeHTTP` was the obvious choice, but it reads
-without bound, into 16 KiB buffers however small the frames. The price is that curl and Go's default client now send JSON
-over HTTP/2, which costs more.
+## Traefik
+
+It offers HTTP/2 and HTTP/1.1, and sends both JSON and gRPC over whichever wins. We built both answers. In each, gRPC calls pass
+through a pipe to the one gRPC server; its own `ServeHTTP` reads without bound, into 16 KiB buffers however small the frames.
+
+| 10,000 JSON clients that offer both, at 30,000/s, on a busy machine | Coordinator, us | In time | MiB |
+|---|---|---|---|
+| HTTP/2 wins, and net/http serves it (cc54ab7) | 326 | 51% | 1,193 |
+| **HTTP/1.1 wins, and carries gRPC in chunks** (8951a0e) | 102 | 96% | 812 |
+
+The first is the standard way, but curl and Go's default client offer both too, and would all have paid for it. A proxy that
+cannot send trailers over HTTP/1.1 must offer only HTTP/2 for gRPC.
 
 ## Memory
 
@@ -50,3 +58,54 @@ The default is now the cgroup's limit or half the machine. Alone that would brea
 suits a heap of 50 MB and not one of 500. So the percentage falls as the heap grows. With 256 MiB of garbage allowed,
 10,000 gRPC connections kept 17% in time: a third of the CPU went to collecting, most of it as assists inside calls. With 512 MiB they kept
 100%, though the machine was also quieter by then.
+
+## What a JSON call costs
+
+The aim was 3.0 V for the whole cluster, where a stream cost 2.35 and JSON 4.0. We expected parsing to matter. It did not, until
+the process stopped sleeping. At 4,300 calls a second each call woke the coordinator and ran with cold caches: binding a 600-byte body took
+about 10 us. Yet a busy coordinator passes calls on only every 12.5 ms. `host/paced` keeps API sockets out of Go's poller, and
+looks at them twice in each period. A stream that sends real batches is taken out of that, since it paces itself.
+
+| `example-peak`, 10 s, a quiet 32-core EPYC, one run each | Coordinators, us | Cluster, V | In time |
+|---|---|---|---|
+| JSON on pooled connections, read as it comes | 170 | 4.81 | 99.4% |
+| The same, paced (18680b7 and after) | 123 | 4.17 | 98.9% |
+| JSON, a connection for each of 10,000 sessions, as it comes | 260 | 6.35 | 53.3% |
+| The same, paced | 166 | 4.78 | 95.4% |
+| Streams | 47 | 3.16 | 100% |
+
+**The aim was missed.** JSON costs 1.0 V more than a stream, where it cost 1.65 more, but on that machine the stream itself is over 3.0.
+The two builds also differ by ten minutes of other work. In a paced profile the reply's `write` is 21% of the coordinator, the read 7%,
+`http.ReadRequest` 7%, binding 5%, the door 4% and rendering 4%; nothing of ours is left that is large. We did not find why the JSON runs have a
+slow tail. These sessions dial a new connection whenever two calls overlap, so a stall feeds itself; `crowd`, whose sessions do not, kept 100%.
+
+Two smaller steps came first, and were not measured alone. Connections are served by a loop around `http.ReadRequest`, since
+net/http's server starts a goroutine for each request; the parser is still the library's, which was our objection to
+earlier fast paths. And protojson gave way to a binder on `jsontext`, because it cannot see a null, count a list or take
+base64 with line breaks.
+
+## More connections than there is room for
+
+Our first answer was a `Refusal` for each. With 50,000 JSON sessions and 19,000 descriptors, the refused came straight back,
+and their handshakes took nine cores: of the third that had seats, about 60% were in time. Now addresses that were just turned away share
+250 handshakes a second, and their other connections are closed unanswered. Other addresses are not affected.
+
+## The SDK's connections
+
+A client kept a stream to every coordinator, so adding coordinators relieved none. It now keeps two, or four once it makes
+20 calls a second, which bounds a cluster's connections by its load. Four outlast any three machines.
+
+An idle standby may send only ten packets. `bench/standby` freezes the coordinator of a client that makes 4,300 calls a second, with
+standbys 70 ms away. The figure is the milliseconds of traffic that took over 250 ms; when three clients of seven are hit, the bar
+allows 233. Two runs each, on a busy machine.
+
+| Design | One frozen | Three | One, 0.1% loss | Three, 0.1% loss |
+|---|---|---|---|---|
+| Cold (f263ea0) | 1,408; 1,086 | 967; 728 | 1,831; 1,555 | 1,061; 613 |
+| Standbys take turns (37bcc3f) | 502; 733 | 496; 704 | 382; 506 | 774; 1,155 |
+| Turns, and new calls leave after 50 ms of silence | 247; 228 | 417; 478 | 295; 291 | 448 |
+| Turns, and padded pings (228bd09) | 137; 150 | 139; 141 | 145; 185 | 524; 366 |
+
+We had argued that padding could not help under loss, since it brings a connection's first loss forward. It helped all the same, so all three
+are kept. It costs a quarter of the client's traffic for each distant standby, so it can be turned off. The last column still misses: one lossy TCP
+connection cannot carry that load 70 ms. A client should list a near standby among its first four.

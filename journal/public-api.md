@@ -1,5 +1,7 @@
 # The public API: which server, and what a call costs
 
+[front-door.md](front-door.md) and [credentials.md](credentials.md) have since replaced the JSON server and the credential described here.
+
 ## The problem
 
 One port has to serve JSON, unary gRPC and a stream of batches, from one schema. Each unary form must reach 30,000 calls a
