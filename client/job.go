@@ -57,7 +57,8 @@ func (c *Client) SignJob(ctx context.Context, store JobStore, job Job) ([]byte, 
 	var signature []byte
 	digest := sha256.Sum256(slices.Concat(r.Key[:], []byte{byte(len(r.Path))}, []byte(r.Path), r.Message))
 	for backoff := minBackoff; ; {
-		next, err := JobState{Digest: digest, RequestID: state.RequestID, Signature: signature}, error(nil)
+		var err error
+		next := JobState{Digest: digest, RequestID: state.RequestID, Signature: signature}
 		if signature == nil {
 			if next.RequestID, err = c.NewRequestID(ctx, job.ID+"/"+strings.ToLower(rand.Text())); err != nil {
 				return nil, err

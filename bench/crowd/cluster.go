@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -19,6 +21,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"keelway.example/oncesig/client"
@@ -83,7 +86,7 @@ func start(s setup) (*cluster, error) {
 	}
 	for _, n := range c.layout.Nodes() {
 		argv := n.Argv(s.binary)
-		cmd := exec.Command(argv[0], argv[1:]...)
+		cmd := child(argv[0], argv[1:]...)
 		if cmd.Stderr, err = os.Create(n.Log); err != nil {
 			return c, err
 		}
@@ -97,6 +100,13 @@ func start(s setup) (*cluster, error) {
 		c.target.Addresses = append(c.target.Addresses, n.Address)
 	}
 	return c, c.makeKeys()
+}
+
+// child ends when this process does, however that happens.
+func child(program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(program, args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
 }
 
 func (c *cluster) makeKeys() error {

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command crowd loads a coordinator's front door with many real TLS connections,
 // and with callers that misbehave. It starts a cluster of its own on loopback.
 //
@@ -132,7 +134,7 @@ func hire(jobs []job) (workers []workerProcess, err error) {
 		return nil, err
 	}
 	for _, j := range jobs {
-		cmd := exec.Command(self, "-worker")
+		cmd := child(self, "-worker")
 		cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=3", "GOGC=300")
 		in, _ := cmd.StdinPipe() // these fail only after Start
 		out, _ := cmd.StdoutPipe()
