@@ -89,7 +89,7 @@ stored 412 bytes of results and 125 of journal for each signature; with the mess
 | Keep the key with the signature | about 128 | With the journal that is over 220 for a UUID name. Not built. |
 | **A row of name, request fingerprint and signature; the rest in files beside it** | **95** | Dropping is deleting a file. |
 
-The row needs no key because a retry brings its own: the party compares 12 bytes of the statement's digest, and the
+The row needs no key because a retry brings its own: the party compares 12 bytes of a keyed hash of the statement, and the
 coordinator verifies the signature. A lookup cannot be verified without the message, so it gets `message_dropped`. The
 two stores no longer repeat each other for long: the journal alone keeps key and hash, the store alone the signature.
 Measured on `example-peak` for 20 s: 85 bytes of log, 10 of index (computed; the stamps were still open) and 85 of

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
+	"keelway.example/oncesig/internal/trust/approval"
 )
 
 // entryBytes is roughly what an unsettled name costs besides its message.
@@ -29,6 +30,7 @@ type Book struct {
 	seats  *safety.Seats
 	store  *results.Store
 	key    seal.Key
+	tagger *approval.Key // makes requests' fingerprints
 	limits Limits
 	stamps map[ident.PanelID]*stamp
 	last   *stamp          // found most recently, since a batch's requests mostly share one
@@ -71,7 +73,7 @@ type entry struct {
 // fingerprints under which results are stored.
 func NewBook(h host.Host, seats *safety.Seats, store *results.Store, key *seal.Key, limits Limits) *Book {
 	return &Book{
-		host: h, seats: seats, store: store, key: *key, limits: limits,
+		host: h, seats: seats, store: store, key: *key, tagger: approval.NewKey(key.Derive("request fingerprints")), limits: limits,
 		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[uint64]bool{}, rivals: map[uint16]int{}, reads: reads{by: map[uint16]int{}},
 	}
 }

@@ -32,7 +32,7 @@ func (b *Book) verify(p *Published, message []byte, then func(valid bool)) {
 // stored reads a name's result, and gives nil unless it is p's request's and can be undone.
 func (b *Book) stored(asker uint16, p *Published, then func(*results.Record)) {
 	reading := b.read(asker, []results.Query{{Stamp: p.Stamp, Name: p.Name}}, func(found []*results.Record) {
-		if r := found[0]; r != nil && !r.UndoLost && r.Request == results.Fingerprint(p.Digest[:]) {
+		if r := found[0]; r != nil && !r.UndoLost && r.Request == b.fingerprint(p.Digest) {
 			then(r)
 		} else {
 			then(nil)
@@ -125,7 +125,7 @@ func (b *Book) verifyFirst(sender uint16, s *stamp, e *entry, p Published) {
 		if b.rivals[sender]--; !valid || e.settled || s.seat.Dropped() {
 			return
 		}
-		record := p.record()
+		record := b.recordOf(&p)
 		record.Result.HasMessage, record.Result.Message, e.settled = true, e.message, true
 		b.put(sender, s, []results.Record{record})
 	})

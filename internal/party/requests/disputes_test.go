@@ -132,3 +132,15 @@ func TestAResultForAnotherMessageDisplacesNothing(t *testing.T) {
 		t.Errorf("a takeover got %+v", f)
 	}
 }
+
+// A client could find two requests for one ID whose digests begin alike, in 2^48 hashes.
+func TestAResultIsNotUndoneByARequestWithANearDigest(t *testing.T) {
+	l, other := newLawsuit(t), []byte("pay more")
+	near := l.PrintOf(doorman{}, l.subject, sha256.Sum256(other))
+	near.Digest[len(near.Digest)-1]++
+	l.Record(1, []requests.Published{{Stamp: l.stamp, Name: near.Name(), Digest: near.Digest, Key: l.subject.Key, Signature: valid}})
+	f := l.ask(wire.Takeover, func(q *wire.Question) { q.Message, q.MessageHash = other, sha256.Sum256(other) })
+	if f.Verdict != wire.Conflict {
+		t.Errorf("a takeover for a second message got %+v", f)
+	}
+}

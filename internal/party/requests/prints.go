@@ -26,6 +26,13 @@ type Print struct {
 // can make two collide.
 func (p *Print) Name() results.Name { return results.Name(p.name[:]) }
 
+// fingerprint shortens a request's digest for the disk. It is keyed, or a client
+// could find two messages that share one, and have the second undo the first's result.
+func (b *Book) fingerprint(digest ident.Digest) results.Fingerprint {
+	tag := b.tagger.Tag(digest)
+	return results.Fingerprint(tag[:])
+}
+
 // printer is room for hashing requests.
 type printer struct {
 	digester curve.Digester

@@ -77,7 +77,7 @@ func (b *Book) record(sender uint16, published []Published) {
 		case e != nil && e.wary:
 			b.verifyFirst(sender, s, e, *p)
 		default:
-			record := p.record()
+			record := b.recordOf(p)
 			if e != nil {
 				if cap(undo)-len(undo) < results.MaxUndo {
 					undo = make([]byte, 0, results.MaxUndo+(len(published)-i)*usualUndo)
@@ -102,9 +102,9 @@ func (b *Book) record(sender uint16, published []Published) {
 	}
 }
 
-func (p *Published) record() results.Record {
+func (b *Book) recordOf(p *Published) results.Record {
 	return results.Record{
-		Name: p.Name, Request: results.Fingerprint(p.Digest[:]),
+		Name: p.Name, Request: b.fingerprint(p.Digest),
 		Result: wire.Result{Key: p.Key, Path: p.Path, MessageHash: p.MessageHash, Signature: p.Signature},
 	}
 }
@@ -152,7 +152,7 @@ func (b *Book) answer(asker ident.Peer, questions []wire.Question, w Authorizer,
 	reading := b.read(asker.Coordinator, queries, func(stored []*results.Record) {
 		for j, result := range stored {
 			if i := positions[j]; result != nil {
-				findings[i] = disclose(&questions[i], digests[j], result, w)
+				findings[i] = disclose(&questions[i], b.fingerprint(digests[j]), result, w)
 			}
 		}
 		done(findings)
@@ -185,7 +185,7 @@ func (b *Book) find(asker ident.Peer, q *wire.Question, name results.Name, diges
 }
 
 // disclose decides what of a stored result the asker may see.
-func disclose(q *wire.Question, digest ident.Digest, stored *results.Record, w Authorizer) wire.Finding {
+func disclose(q *wire.Question, request results.Fingerprint, stored *results.Record, w Authorizer) wire.Finding {
 	result := stored.Result
 	if q.Purpose == wire.Lookup {
 		if stored.Bare { // nothing says any more whose key it was
@@ -196,7 +196,7 @@ func disclose(q *wire.Question, digest ident.Digest, stored *results.Record, w A
 		}
 		return wire.Finding{Verdict: wire.Settled, Result: &result}
 	}
-	if !stored.Answers(digest, &q.Subject, q.MessageHash) {
+	if !stored.Answers(request, &q.Subject, q.MessageHash) {
 		return wire.Finding{Verdict: wire.Conflict}
 	}
 	result = wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: result.Signature}

@@ -22,7 +22,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Fingerprint is the start of the digest of a request's statement.
+// Fingerprint stands for a request's statement. It is too short to be an unkeyed hash.
 type Fingerprint [12]byte
 
 // Record is a result and the name that it is kept under. The signature and the
@@ -42,12 +42,12 @@ type Record struct {
 // MaxUndo bounds Record.Undo.
 const MaxUndo = 128
 
-// Answers reports whether the record is of this request, whose statement has the given digest.
-func (r *Record) Answers(digest ident.Digest, s *wire.Subject, messageHash ident.Digest) bool {
+// Answers reports whether the record is of this request, whose statement has the given fingerprint.
+func (r *Record) Answers(request Fingerprint, s *wire.Subject, messageHash ident.Digest) bool {
 	if r.Request == (Fingerprint{}) { // from a log of version 1
 		return r.Result.Key == s.Key && r.Result.Path == s.Path && r.Result.MessageHash == messageHash
 	}
-	return r.Request == Fingerprint(digest[:])
+	return r.Request == request
 }
 
 // part is one log, and the files beside it.

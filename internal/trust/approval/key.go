@@ -36,9 +36,16 @@ func agree(cluster ident.ClusterID, own *ecdh.PrivateKey, other *ecdh.PublicKey,
 	}
 	defer clear(shared)
 	// As in HKDF's first step, the public salt keys the HMAC over the shared point.
-	key := (*seal.Key)(&cluster).Derive("approval tag v1", shared, client[:], node.Bytes())
-	block, err := aes.NewCipher(key[:])
-	return &Key{block}, err
+	return NewKey((*seal.Key)(&cluster).Derive("approval tag v1", shared, client[:], node.Bytes())), nil
+}
+
+// NewKey returns the key that makes tags under a secret which serves nothing else.
+func NewKey(secret seal.Key) *Key {
+	block, err := aes.NewCipher(secret[:])
+	if err != nil {
+		panic(err) // any 32 bytes are a key
+	}
+	return &Key{block}
 }
 
 // scratch spares an allocation: what is passed to a cipher.Block escapes.
