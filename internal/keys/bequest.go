@@ -14,7 +14,7 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-// closedFile exists once the party has been shown a successor.
+// closedFile exists once the party has been shown a successor. It holds the IDs of the late runs.
 const closedFile = "keys/succession/closed"
 
 // carryQuota bounds one coordinator's unanswered steps of a handover, which are large.
@@ -28,9 +28,12 @@ var (
 // bequest is an old party's side of a handover (rules 21, 22 and 24).
 type bequest struct {
 	closed, closedOnDisk bool
-	shown                []byte // the text of successor
-	successor            *manifest.Manifest
-	carrying             map[ident.Peer]int // unanswered steps, for each identity
+	// late is the runs that awaited their certificates then. One may yet get it, after
+	// the estate is signed without it, so only the successor may confirm its keys.
+	late      []ident.Digest
+	shown     []byte // the text of successor
+	successor *manifest.Manifest
+	carrying  map[ident.Peer]int // unanswered steps, for each identity
 
 	summed struct {
 		successor ident.ClusterID
@@ -47,8 +50,37 @@ func (c carrier) run() responder {
 }
 
 func (k *Holder) loadClosed() {
-	_, err := k.vault.disk.Read(closedFile)
+	ids, err := k.vault.disk.Read(closedFile)
 	k.closed, k.closedOnDisk = err == nil, err == nil
+	for size := len(ident.Digest{}); len(ids) >= size; ids = ids[size:] {
+		k.late = append(k.late, ident.Digest(ids))
+	}
+}
+
+// closeEpoch ends the making of keys.
+func (k *Holder) closeEpoch() {
+	if k.closed {
+		return
+	}
+	k.closed = true
+	k.endSessions(func(*session) bool { return true })
+	for id, l := range k.locks {
+		if l.transcript.Makes() {
+			k.late = append(k.late, id)
+		}
+	}
+	slices.SortFunc(k.late, func(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// withheld returns a test for the keys that the party tells no client of. The test is safe in jobs.
+func (k *Holder) withheld() func(*Share) bool {
+	var runs []uint32
+	for _, id := range k.late {
+		if r := k.byID[id]; r != nil {
+			runs = append(runs, uint32(r.position))
+		}
+	}
+	return func(s *Share) bool { return slices.Contains(runs, s.run) }
 }
 
 func (k *Holder) carry(from ident.Peer, ticket wire.Ticket, step func(carrier)) {
@@ -76,8 +108,12 @@ func (k *Holder) forSuccessor(text []byte, reply responder, then func(*dkg.Roste
 	}
 	switch {
 	case !k.closedOnDisk:
+		var ids []byte
+		for _, id := range k.late {
+			ids = append(ids, id[:]...)
+		}
 		var err error
-		k.host.Work(host.IO, func() { err = k.vault.disk.Replace(closedFile, nil) }, func() {
+		k.host.Work(host.IO, func() { err = k.vault.disk.Replace(closedFile, ids) }, func() {
 			if err != nil {
 				reply.refuse(wire.KeyFailed, diskError(err))
 				return
@@ -109,8 +145,8 @@ func (k *Holder) readSuccessor(text []byte, reply responder, then func(*dkg.Rost
 			k.host.Log().Warn("this epoch has a signed successor, and makes no more keys",
 				"successor", short(ident.Digest(m.Cluster().ID)), "signed_by", m.Givers().String())
 		}
-		k.closed, k.shown, k.successor = true, text, m
-		k.endSessions(func(*session) bool { return true })
+		k.shown, k.successor = text, m
+		k.closeEpoch()
 		k.forSuccessor(text, reply, then)
 	})
 }

@@ -65,7 +65,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 			dealing: map[name]*session{}, locked: map[name]*lock{}, locks: map[ident.Digest]*lock{},
 		},
 		bequest:     bequest{carrying: map[ident.Peer]int{}},
-		inheritance: inheritance{inherited: map[ident.Digest]*run{}},
+		inheritance: inheritance{retired: cfg.Manifest.Retired, inherited: map[ident.Digest]*run{}},
 	}
 	if old := cfg.Manifest.Predecessor; old != nil {
 		k.predecessor = NewRoster(old)
@@ -80,9 +80,9 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	return k
 }
 
-// SetManifest takes the cells of a later revision. It is a step.
+// SetManifest takes a later revision. It is a step.
 func (k *Holder) SetManifest(m *manifest.Manifest) {
-	k.cells = cellsOf(m)
+	k.cells, k.retired = cellsOf(m), m.Retired
 	k.announce()
 	k.advance()
 }

@@ -17,12 +17,14 @@ const maxOffers = 2 * carryQuota
 
 var (
 	errFirstEpoch = errors.New("its epoch has no predecessor")
+	errRetired    = errors.New("its manifest says that the last epoch is retired")
 	errAwaiting   = errors.New("it awaits the keys of the last epoch; run `oncesig succession run`")
 )
 
 // inheritance is a new party's side of a handover (rules 22 to 24).
 type inheritance struct {
 	predecessor *dkg.Roster           // nil in the first epoch
+	retired     bool                  // whoever still has the predecessor's secrets is then a thief
 	inherited   map[ident.Digest]*run // by the old transcript's ID
 	offers      []*lock               // oldest first
 	closing     *run
@@ -91,8 +93,12 @@ func (k *Holder) held(m *wire.HeldQuery, reply carrier) {
 
 // inherit checks the old parties' dealings, and endorses their sum once that is on disk.
 func (k *Holder) inherit(m *wire.Inherit, reply carrier) {
-	if k.predecessor == nil {
+	switch {
+	case k.predecessor == nil:
 		reply.run().refuse(wire.KeyFailed, errFirstEpoch)
+		return
+	case k.retired:
+		reply.run().refuse(wire.KeyFailed, errRetired)
 		return
 	}
 	var t *dkg.Transcript

@@ -100,6 +100,8 @@ func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share) wire
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	case !gate.MaySee(client, k.Group(s)):
 		return wire.KeyAnswer{Verdict: wire.KeyDenied}
+	case k.withheld()(s):
+		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	}
 	return markDisabled(gate, wire.KeyAnswer{Keys: []wire.KeyEntry{k.table.entry(s)}})
 }
@@ -146,11 +148,11 @@ func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys
 		return
 	}
 	k.waiting = append(k.waiting, func() {
-		count := k.table.size
+		count, withheld := k.table.size, k.withheld()
 		var a wire.KeyAnswer
 		k.host.Work(host.Refill, func() {
 			k.order = k.table.extendOrder(k.order, count)
-			a = markDisabled(gate, k.table.page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) }))
+			a = markDisabled(gate, k.table.page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) && !withheld(s) }))
 		}, func() {
 			answer(a)
 			if k.waiting = slices.Delete(k.waiting, 0, 1); len(k.waiting) > 0 {
