@@ -26,7 +26,8 @@ const (
 type chain struct {
 	*manifest.Manifest
 	maker   *credential.Maker
-	stopped error
+	rival   *manifest.Manifest
+	stopped error // if there is a rival
 }
 
 // Manifest is the text of the newest manifest that the identity knows. LoadIdentity
@@ -35,43 +36,62 @@ func (id *Identity) Manifest() []byte { return id.chain.Load().Bytes() }
 
 // recall takes up what earlier runs stored beside the manifest.
 func (id *Identity) recall(manifestPath string) error {
-	for _, ending := range []string{newestFile, rivalFile} {
-		m, err := manifest.Load(manifestPath + ending)
-		if err == nil {
-			id.follow(m)
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
 	id.path = manifestPath
+	now := *id.chain.Load()
+	if _, _, err := id.takeStored(&now); err != nil {
+		return err
+	}
+	id.chain.Store(&now)
 	return id.stopped()
 }
 
-// follow moves on to a signed manifest if it is later, and stops for good if it is a rival.
+// takeStored moves c by the two files, and returns what they hold, or nil.
+func (id *Identity) takeStored(c *chain) (newest, rival *manifest.Manifest, _ error) {
+	var errs error
+	load := func(ending string) *manifest.Manifest {
+		m, err := manifest.Load(id.path + ending)
+		if err == nil {
+			id.take(c, m)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			errs = errors.Join(errs, err)
+		}
+		return m
+	}
+	newest, rival = load(newestFile), load(rivalFile)
+	return newest, rival, errs
+}
+
+// take moves c on to a signed manifest if it is later, and stops it for good if it is a rival.
+func (id *Identity) take(c *chain, seen *manifest.Manifest) {
+	switch next, err := c.Follow(id.pinned, seen); {
+	case errors.Is(err, manifest.ErrRivals):
+		c.rival, c.stopped = seen, &Refusal{Code: ErrDenied, Message: fmt.Sprintf(
+			"%v; ask the operators which is theirs, and give the client that manifest", err)}
+	case err == nil && next != c.Manifest && c.stopped == nil:
+		c.Manifest, c.maker = next, credential.NewMaker(next, id.approver)
+	}
+}
+
+// follow takes a signed manifest, and stores the outcome. It reads the files first,
+// since another process that shares them may have got further, or somewhere else.
 func (id *Identity) follow(seen *manifest.Manifest) {
 	id.following.Lock()
 	defer id.following.Unlock()
-	now, ending := *id.chain.Load(), newestFile
-	next, err := now.Follow(id.pinned, seen)
-	switch {
-	case errors.Is(err, manifest.ErrRivals):
-		ending, now.stopped = rivalFile, &Refusal{Code: ErrDenied, Message: fmt.Sprintf(
-			"%v; ask the operators which is theirs, and give the client that manifest", err)}
-	case err != nil || next == now.Manifest:
-		return
-	default:
-		now.Manifest, now.maker = next, credential.NewMaker(next, id.approver)
+	now := *id.chain.Load()
+	var newest, rival *manifest.Manifest
+	if id.path != "" {
+		newest, rival, _ = id.takeStored(&now) // a damaged file is replaced
 	}
-	if id.path != "" && seen.Cluster() != id.pinned.Cluster() {
-		store(id.path+ending, seen)
-	}
+	id.take(&now, seen)
+	id.store(rivalFile, now.rival, rival)
+	id.store(newestFile, now.Manifest, newest)
 	id.chain.Store(&now)
 }
 
-// store leaves alone a later manifest that another process has put there.
-func store(path string, m *manifest.Manifest) {
-	if there, err := manifest.Load(path); err != nil || there.Epoch() <= m.Epoch() {
-		_ = m.Save(path) // in a read-only directory, the next run follows the chain again
+// store puts m in place of what a file holds.
+func (id *Identity) store(ending string, m, there *manifest.Manifest) {
+	if id.path != "" && m != nil && m.Cluster() != id.pinned.Cluster() && (there == nil || there.Digest() != m.Digest()) {
+		_ = m.Save(id.path + ending) // in a read-only directory, the next run follows the chain again
 	}
 }
 

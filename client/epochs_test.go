@@ -1,0 +1,82 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+// home is a client's files, which several processes may share.
+type home struct {
+	*testing.T
+	manifest, secret string
+}
+
+func newHome(t *testing.T, c *fixture.Cluster) home {
+	dir := t.TempDir()
+	h := home{t, filepath.Join(dir, "manifest.toml"), filepath.Join(dir, "client.secret")}
+	h.check(errors.Join(c.Manifest.Save(h.manifest), c.Client.Save(h.secret)))
+	return h
+}
+
+func (h home) check(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func (h home) start() *Identity {
+	h.Helper()
+	id, err := LoadIdentity(h.manifest, h.secret)
+	h.check(err)
+	return id
+}
+
+func (h home) succeed(c *fixture.Cluster, seed byte) *fixture.Cluster {
+	h.Helper()
+	next, err := c.Succeed(rand.NewChaCha8([32]byte{9, seed}), 4, 7, c.Manifest.Cluster().Everyone())
+	h.check(err)
+	return next
+}
+
+func TestProcessesThatShareAManifestStopAtEachOthersRivals(t *testing.T) {
+	first := fixture.Seeded(1)
+	h := newHome(t, first)
+	one, other := h.start(), h.start()
+	one.follow(h.succeed(first, 1).Manifest)
+	other.follow(h.succeed(first, 2).Manifest)
+	if _, err := LoadIdentity(h.manifest, h.secret); !errors.Is(err, ErrDenied) || other.stopped() == nil {
+		t.Errorf("the second process says %v, and a restart %v", other.stopped(), err)
+	}
+}
+
+func TestAStoredRevisionIsNotReplacedByAnOlder(t *testing.T) {
+	first := fixture.Seeded(1)
+	h := newHome(t, first)
+	one, other, next := h.start(), h.start(), h.succeed(first, 1)
+	older := next.Manifest
+	h.check(next.Revise(func(c *manifest.Contents) { c.Retired = true }))
+	one.follow(next.Manifest)
+	other.follow(older)
+	if got := h.start().chain.Load(); got.Digest() != next.Manifest.Digest() {
+		t.Errorf("a restart went back to revision %d", got.Revision)
+	}
+}
+
+func TestAThiefsLongChainDoesNotOutlastANewPin(t *testing.T) {
+	first := fixture.Seeded(1)
+	h := newHome(t, first)
+	h.start().follow(h.succeed(h.succeed(h.succeed(first, 1), 2), 3).Manifest)
+	second := h.succeed(first, 4)
+	third := h.succeed(second, 5).Manifest
+	h.check(second.Manifest.Save(h.manifest))
+	h.start().follow(third)
+	if got := h.start().chain.Load(); got.Cluster() != third.Cluster() {
+		t.Errorf("a restart went back to epoch %d", got.Epoch())
+	}
+}
