@@ -10,7 +10,7 @@ import (
 type verb uint8
 
 const (
-	verbOffer verb = iota + 1 // the body is this side's secret
+	verbOffer verb = iota + 1 // the body is this side's secret, and the number its Room
 	verbAsk                   // for an answer with this number, once all before it is delivered
 	verbAnswer
 	verbSpill // the body is the whole group with this number

@@ -84,7 +84,7 @@ func TestAReplayIsRefused(t *testing.T) {
 		recorded = slices.AppendSeq(recorded, slices.Chunk(slices.Clone(datagrams), size))
 		a.emit(datagrams, size)
 	}
-	a.road.mtu = MaxBurst
+	a.road.mtu = MaxRun
 	converse(a, b, time.Second)
 	for _, d := range recorded {
 		if b.Receive(b.now, d) || a.Receive(a.now, d) {

@@ -8,8 +8,8 @@ import "time"
 var probeSizes = [...]int{1232, 1372, 1452, 8848, 59900}
 
 const (
-	// MaxBurst is the most that one call of a Sink is given, and so the largest datagram.
-	MaxBurst = 65000
+	// MaxRun is the most that one call of a Sink is given, and so the largest datagram.
+	MaxRun = 65000
 
 	groupBytes = 48 << 10 // of the stream in one group, unless datagrams are larger
 	maxData    = 48       // shards in a group

@@ -42,7 +42,7 @@ func (o *output) send(now time.Duration, p *packet) {
 	}
 	*numbers++
 	p.number, p.ack = *numbers, o.ack
-	if p.kind != kindShard && p.kind != kindEagerShard || overhead+len(p.bytes) != o.size || len(o.burst)+o.size > MaxBurst {
+	if p.kind != kindShard && p.kind != kindEagerShard || overhead+len(p.bytes) != o.size || len(o.burst)+o.size > MaxRun {
 		o.flush()
 	}
 	start := len(o.burst)

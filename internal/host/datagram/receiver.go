@@ -21,6 +21,7 @@ type receiver struct {
 	header   []byte // of the frame in progress
 	message  []byte // its capacity is the frame's length
 	messages [][]byte
+	ready    int // their bytes
 	err      error
 }
 
@@ -128,7 +129,7 @@ func (r *receiver) split(stream []byte) {
 			return
 		}
 		if size > 0 {
-			r.messages = append(r.messages, r.message)
+			r.messages, r.ready = append(r.messages, r.message), r.ready+len(r.message)
 		}
 		r.header, r.message = r.header[:0], nil
 	}
@@ -140,7 +141,7 @@ func (r *receiver) take(emit func(message []byte)) {
 		emit(m)
 	}
 	clear(r.messages)
-	r.messages = r.messages[:0]
+	r.messages, r.ready = r.messages[:0], 0
 }
 
 func (r *receiver) hasGaps() bool { return r.end > r.next }

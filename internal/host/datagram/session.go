@@ -48,13 +48,24 @@ type Session struct {
 	err      error
 }
 
-// New returns a session with its offer ready to send. The secret is fresh and random.
-// If datagrams do not pass by waitUntil, frames go over TLS until they do.
-func New(side Side, class Class, secret seal.Key, waitUntil time.Duration, sink Sink) *Session {
-	s := &Session{side: side, waitUntil: waitUntil, out: output{sink: sink}, path: path{pingAt: Never}, ackAt: Never, reportAt: Never, giveUpAt: Never}
-	s.sender = sender{out: &s.out, window: window{class: class, size: minWindow}, resendAt: Never}
-	s.private, s.offers[side] = secret, secret.Derive("offer")
-	s.control = control{verb: verbOffer, body: s.offers[side][:]}.appendFrame(nil)
+// Config describes one end.
+type Config struct {
+	Side   Side
+	Class  Class
+	Secret seal.Key // fresh and random
+	Sink   Sink
+	// WaitUntil is when frames go over TLS, if datagrams have not yet passed.
+	WaitUntil time.Duration
+	// Room is the bytes that this end's socket holds. Zero means plenty.
+	Room int
+}
+
+// New returns a session with its offer ready to send.
+func New(c Config) *Session {
+	s := &Session{side: c.Side, waitUntil: c.WaitUntil, out: output{sink: c.Sink}, path: path{pingAt: Never}, ackAt: Never, reportAt: Never, giveUpAt: Never}
+	s.sender = sender{out: &s.out, window: window{class: c.Class, size: minWindow}, resendAt: Never}
+	s.private, s.offers[c.Side] = c.Secret, c.Secret.Derive("offer")
+	s.control = control{verbOffer, uint64(c.Room), s.offers[c.Side][:]}.appendFrame(nil)
 	return s
 }
 
@@ -105,6 +116,9 @@ func (s *Session) Control(now time.Duration, frame []byte) {
 		s.err = ErrProtocol
 	case c.verb == verbOffer:
 		s.offers[s.side.Other()] = seal.Key(c.body)
+		if s.sender.window.room = maxWindow; c.number > 0 {
+			s.sender.window.room = int(min(max(c.number, minWindow), maxWindow))
+		}
 		s.in, s.out.box = newReceiver(newBox(&s.offers, s.side.Other())), newBox(&s.offers, s.side)
 	case c.verb == verbSpill:
 		s.in.spill(c.number, c.body)
@@ -171,6 +185,14 @@ func (s *Session) owe(now time.Duration, eager bool) {
 	case !s.eager:
 		s.reportAt = Never
 	}
+}
+
+// Ready is the bytes that Take would hand over.
+func (s *Session) Ready() int {
+	if s.in == nil {
+		return 0
+	}
+	return s.in.ready
 }
 
 // Take hands over the messages that have become whole.

@@ -8,7 +8,10 @@ import (
 const (
 	minWindow = 16 << 10
 	maxWindow = 16 << 20
-	minRound  = 2 * reorderTime
+	maxBurst  = 256 << 10 // more overflows the queues of devices
+	// readerAbsence is how long the peer may leave its socket unread without loss.
+	readerAbsence = 8 * time.Millisecond
+	minRound      = 2 * reorderTime
 
 	// heavyLoss, for two rounds, is congestion even without a queue: a policer, or a very short buffer.
 	heavyLoss  = 0.08
@@ -51,6 +54,7 @@ var (
 // never shrinks it.
 type window struct {
 	class Class
+	room  int  // in the peer's socket
 	size  int  // bytes that may be unacknowledged
 	full  bool // it was cut, and has not grown warm again
 	calm  int  // rounds without a queue since then
@@ -155,9 +159,9 @@ func (w *window) crowded() bool { return w.full && w.last.limited }
 // burst is the most that leaves at once.
 func (w *window) burst() int {
 	if w.full {
-		return w.size / 32
+		return min(w.size/32, maxBurst, w.room/4)
 	}
-	return w.size / 8
+	return min(w.size/8, maxBurst, w.room/4)
 }
 
 // pace is the time for which some bytes hold up the next ones. It spreads a
@@ -167,7 +171,7 @@ func (w *window) pace(t *trip, bytes int) time.Duration {
 	if w.full {
 		part = 0.9
 	}
-	return time.Duration(part * float64(t.smooth) * float64(bytes) / float64(w.size))
+	return time.Duration(float64(bytes) * max(part*float64(t.smooth)/float64(w.size), float64(readerAbsence)/float64(w.room)))
 }
 
 // spend charges bytes to the pacer.

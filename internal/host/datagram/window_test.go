@@ -176,3 +176,21 @@ func TestUsualLossIsNotCongestionOnABusyMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallSocketIsFilledSlowly(t *testing.T) {
+	const room = 400_000
+	a, _ := newWorld(t, 1).connect(Urgent, road{delay: 100 * ms, mtu: 60_000, room: room})
+	a.run(time.Second)
+	for range 30 {
+		a.send(900_000)
+	}
+	for range 400 {
+		before := a.road.bytes
+		if a.run(readerAbsence / 2); a.road.bytes-before > room {
+			t.Fatalf("%d bytes left at once", a.road.bytes-before)
+		}
+	}
+	if a.Backlog() > 0 {
+		t.Errorf("%d bytes still wait", a.Backlog())
+	}
+}

@@ -78,6 +78,7 @@ type road struct {
 	delay, jitter             time.Duration
 	loss, reorder, duplicates float64
 	burst                     int // packets lost together
+	room                      int // in each socket
 	mtu                       int // of a datagram
 	rate, buffer              int // of the bottleneck, in bytes a second and bytes
 
@@ -151,7 +152,7 @@ func (w *world) connect(class Class, r road) (a, b *end) {
 		e.road, e.alarm = new(r), Never
 		var secret seal.Key
 		binary.BigEndian.PutUint64(secret[:], w.rand.Uint64())
-		e.Session = New(Side(side), class, secret, w.now+patience, e.emit)
+		e.Session = New(Config{Side(side), class, secret, e.emit, w.now + patience, r.room})
 	}
 	a.settle()
 	b.settle()

@@ -29,6 +29,7 @@ type datagrams struct {
 	timer   *time.Timer
 	alarm   time.Duration
 	closed  bool
+	helped  bool // a goroutine is delivering for the reader
 
 	// delivering keeps messages in order between the readers of TCP and UDP.
 	delivering sync.Mutex
@@ -45,10 +46,14 @@ func newDatagrams(n *Network, c *conn, handshake time.Duration) *datagrams {
 	}
 	var secret seal.Key
 	rand.Read(secret[:])
-	d.session = datagram.New(side, datagramClasses[c.class], secret, min(4*handshake+minDatagramWait, maxDatagramWait), func(datagrams []byte, size int) {
-		if d.socket != nil {
-			d.socket.send(datagrams, size)
-		}
+	d.session = datagram.New(datagram.Config{
+		Side: side, Class: datagramClasses[c.class], Secret: secret, Room: socketRoom(),
+		WaitUntil: min(4*handshake+minDatagramWait, maxDatagramWait),
+		Sink: func(datagrams []byte, size int) {
+			if d.socket != nil {
+				d.socket.send(datagrams, size)
+			}
+		},
 	})
 	d.timer = time.AfterFunc(datagram.Never, func() { d.use(func(time.Duration) { d.alarm = datagram.Never }) })
 	return d
@@ -116,7 +121,7 @@ func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
 	}
 	d.socket, d.remote = socket, to
 	d.session.Aim(now)
-	d.network.running.Go(func() { socket.read(d.receive, d.deliver) })
+	d.network.running.Go(func() { socket.read(d.receive, d.deliverSoon) })
 }
 
 func (d *datagrams) receive(datagrams [][]byte) {
@@ -137,6 +142,30 @@ func (d *datagrams) receiveFrom(from netip.AddrPort, b []byte) {
 		}
 	})
 	d.deliver()
+}
+
+// deliverSoon is for the socket's reader. A socket drops what it cannot hold, so
+// under load the reader leaves the steps to a goroutine, unless that is far behind.
+func (d *datagrams) deliverSoon() {
+	d.mu.Lock()
+	ready, helped := d.session.Ready(), d.helped
+	d.helped = helped || ready >= handOverBytes
+	d.mu.Unlock()
+	switch {
+	case ready == 0 || helped && ready < maxUndelivered:
+	case helped || ready < handOverBytes:
+		d.deliver()
+	default:
+		d.network.running.Go(func() {
+			for more := true; more; {
+				d.deliver()
+				d.mu.Lock()
+				more = d.session.Ready() > 0
+				d.helped = more
+				d.mu.Unlock()
+			}
+		})
+	}
 }
 
 // deliver hands the machine the messages that have become whole.
@@ -190,7 +219,7 @@ func (n *Network) serveDatagrams(at netip.AddrPort) {
 		udp.Close()
 	})
 	n.running.Go(func() {
-		for b := make([]byte, datagram.MaxBurst); ; {
+		for b := make([]byte, datagram.MaxRun); ; {
 			size, from, err := udp.ReadFromUDPAddrPort(b)
 			if errors.Is(err, net.ErrClosed) {
 				return

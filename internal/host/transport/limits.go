@@ -26,10 +26,12 @@ const (
 
 // Sizes.
 const (
-	maxBacklog = 4 * wire.MaxMessage // bytes waiting for one connection
-	maxInline  = 256 << 10           // bytes that a step's own goroutine will encrypt
-	maxHello   = 1 << 10
-	readBuffer = 16 << 10 // one TLS record
+	maxBacklog     = 4 * wire.MaxMessage // bytes waiting for one connection
+	maxInline      = 256 << 10           // bytes that a step's own goroutine will encrypt
+	handOverBytes  = 64 << 10            // of messages at once, from which a reader of datagrams runs no step
+	maxUndelivered = wire.MaxMessage
+	maxHello       = 1 << 10
+	readBuffer     = 16 << 10 // one TLS record
 
 	maxHandshakes  = 256 // in progress; one more ends the oldest
 	maxPerIdentity = 16  // accepted connections, so eight incarnations

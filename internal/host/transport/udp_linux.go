@@ -81,6 +81,16 @@ func dialUDP(from, to netip.AddrPort) (*udpSocket, error) {
 	return s, nil
 }
 
+// socketRoom is the buffer that the kernel grants, by default 416 KiB on many. It is zero if unknown.
+var socketRoom = sync.OnceValue(func() (room int) {
+	if fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err == nil {
+		defer unix.Close(fd)
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, udpBuffer)
+		room, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	}
+	return max(room, 0)
+})
+
 // tune forbids fragments, so that probes find the true MTU. The rest only saves time.
 func (s *udpSocket) tune(ipv4 bool) (err error) {
 	_, _ = s.SetReadBuffer(udpBuffer), s.SetWriteBuffer(udpBuffer)

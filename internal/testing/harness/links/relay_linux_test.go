@@ -27,9 +27,9 @@ type speaker struct {
 func newSpeaker(t *testing.T, side datagram.Side, tls *transport.Session, udp *net.UDPConn) *speaker {
 	s := &speaker{tls: tls, udp: udp}
 	t.Cleanup(func() { s.udp.Close() })
-	s.Session = datagram.New(side, datagram.Urgent, seal.Key{byte(side) + 1}, 0, func(bytes []byte, size int) {
+	s.Session = datagram.New(datagram.Config{Side: side, Class: datagram.Urgent, Secret: seal.Key{byte(side) + 1}, Sink: func(bytes []byte, size int) {
 		writeRun(s.udp, run{bytes, size}, s.peer)
-	})
+	}})
 	must(tls.Conn.Write(s.Write(nil)))
 	return s
 }
