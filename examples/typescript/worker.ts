@@ -4,11 +4,15 @@
 //   npm ci && npm run build
 //   ONCESIG_URL=... ONCESIG_TOKEN=... node dist/worker.js [-crash] KEY JOB
 //
+// Without a gateway, set ONCESIG_CLIENT to a client's secret file in place of the token,
+// and ONCESIG_MANIFEST_JSON to a file with the output of `oncesig manifest verify --json`.
+//
 // Files beside JOB stand in for the columns of a job queue.
 import { createPublicKey, randomUUID, verify } from "node:crypto";
 import * as fs from "node:fs";
 import { basename, dirname } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Approver, type Call } from "./approval.js";
 
 class Refusal extends Error {
   constructor(
@@ -21,17 +25,28 @@ class Refusal extends Error {
 
 const urls = (process.env.ONCESIG_URL ?? "").split(",");
 const deadline = Date.now() + 30_000;
+const approver = loadApprover();
+
+function loadApprover(): Approver | undefined {
+  const { ONCESIG_CLIENT: secret, ONCESIG_MANIFEST_JSON: manifest } = process.env;
+  if (!secret) return undefined;
+  if (!manifest) throw new Error("ONCESIG_CLIENT needs ONCESIG_MANIFEST_JSON, the output of `oncesig manifest verify --json`");
+  const root = /^root *= *['"](\w+)['"]/m.exec(fs.readFileSync(secret, "utf8"))?.[1] ?? "";
+  return new Approver(root, JSON.parse(fs.readFileSync(manifest, "utf8")));
+}
 
 // Sends the very same request to one coordinator after another, until there is a
 // reply or a final refusal. A lost connection is treated like the code "retry".
-async function call<Reply>(path: string, body?: object): Promise<Reply> {
+async function call<Reply>(path: string, request?: Required<Omit<Call, "path">>): Promise<Reply> {
+  const body = request && { ...request, message: request.message.toString("base64"), tags: approver?.tags(request).toString("base64") };
   for (let tries = 1; ; tries++) {
     const url = new URL(path, urls[(tries - 1) % urls.length]);
+    const Authorization = approver?.authorization(request ? [request] : []) ?? `Bearer ${process.env.ONCESIG_TOKEN}`;
     let pause = 1;
     try {
       const response = await fetch(url, {
         method: body ? "POST" : "GET",
-        headers: { Authorization: `Bearer ${process.env.ONCESIG_TOKEN}`, "Content-Type": "application/json" },
+        headers: { Authorization, "Content-Type": "application/json" },
         body: JSON.stringify(body),
         signal: AbortSignal.timeout(2000),
       });
@@ -83,7 +98,7 @@ async function sign(key: string, job: string): Promise<string> {
       return `${stamp}.${basename(job)}/${n}`;
     });
     try {
-      const reply = await call<{ signature: string }>("/v1/sign", { key, request_id, message: message.toString("base64") });
+      const reply = await call<{ signature: string }>("/v1/sign", { key, request_id, message });
       return check(key, message, reply.signature);
     } catch (error) {
       // Only this refusal calls for a new ID, and the message stays the same.

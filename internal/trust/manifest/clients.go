@@ -5,7 +5,7 @@ import "encoding/hex"
 // ForClients is what a client in another language needs of a manifest, in hex.
 type ForClients struct {
 	ID           string        `json:"id"`
-	Successor    bool          `json:"successor"`
+	Origin       string        `json:"origin"` // the first epoch's ID, to which credentials are bound
 	Parties      []ApprovalKey `json:"parties"`
 	Coordinators []ApprovalKey `json:"coordinators"`
 }
@@ -25,5 +25,5 @@ func (m *Manifest) ForClients() ForClients {
 		}
 		return list
 	}
-	return ForClients{hex.EncodeToString(m.cluster.ID[:]), m.Predecessor != nil, keys(m.Parties), keys(m.Coordinators)}
+	return ForClients{hex.EncodeToString(m.cluster.ID[:]), hex.EncodeToString(m.Origin().cluster.ID[:]), keys(m.Parties), keys(m.Coordinators)}
 }

@@ -1,0 +1,93 @@
+// Approves requests with a client secret, as docs/approvals.md specifies, so that
+// a caller needs no gateway.
+import { createCipheriv, createHash, createHmac, createPrivateKey, createPublicKey, diffieHellman, randomBytes } from "node:crypto";
+
+// The part of `oncesig manifest verify --json` that approvals need.
+export interface Manifest {
+  id: string;
+  origin: string;
+  parties: Node[];
+  coordinators: Node[];
+}
+
+interface Node {
+  number: number;
+  approval: string;
+}
+
+// A request to sign or, with no key, a lookup.
+export interface Call {
+  request_id: string;
+  key?: string;
+  path?: string;
+  message?: Buffer;
+}
+
+type Bytes = Buffer | string; // a string stands for its UTF-8
+
+const hex = (text: string) => Buffer.from(text, "hex");
+const join = (...parts: Bytes[]) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+const sha256 = (...parts: Bytes[]) => createHash("sha256").update(join(...parts)).digest();
+const hmac = (key: Buffer, ...parts: Bytes[]) => createHmac("sha256", key).update(join(...parts)).digest();
+const uint = (bits: number, value: number) => hex(value.toString(16).padStart(bits / 4, "0"));
+const f = (x: Bytes) => join(uint(8, Buffer.byteLength(x)), x);
+const g = (x: Bytes = "") => join(uint(32, Buffer.byteLength(x)), x);
+
+// node:crypto takes a bare X25519 key only inside DER.
+const privateX25519 = (raw: Buffer) => createPrivateKey({ format: "der", type: "pkcs8", key: join(hex("302e020100300506032b656e04220420"), raw) });
+const publicX25519 = (raw: Buffer) => createPublicKey({ format: "der", type: "spki", key: join(hex("302a300506032b656e032100"), raw) });
+
+function tag(key: Buffer, digest: Buffer): Buffer {
+  return createCipheriv("aes-256-cbc", key, Buffer.alloc(16)).setAutoPadding(false).update(digest).subarray(16);
+}
+
+// Returns a request ID's stamp, as bytes, followed by its name.
+function stampAndName(id: string): Buffer {
+  const match = /^([a-z2-7]{42})\.(.+)$/s.exec(id);
+  if (!match) throw new Error(`${id} is not STAMP.NAME`);
+  const bits = [...match[1]].map((letter) => "abcdefghijklmnopqrstuvwxyz234567".indexOf(letter).toString(2).padStart(5, "0")).join("");
+  return join(Buffer.from(bits.match(/.{8}/g)!.map((byte) => parseInt(byte, 2))), match[2]);
+}
+
+export class Approver {
+  readonly publicKey: Buffer;
+  readonly #cluster: Buffer;
+  readonly #origin: Buffer;
+  readonly #parties: Buffer[];
+  readonly #coordinators: { number: number; key: Buffer }[];
+
+  // root is the client secret's, in hex.
+  constructor(root: string, manifest: Manifest) {
+    if (!/^[0-9a-f]{64}$/i.test(root)) throw new Error("the client secret has no root of 64 hex digits");
+    const privateKey = privateX25519(hmac(hex(root), f("client approval")));
+    this.publicKey = createPublicKey(privateKey).export({ format: "der", type: "spki" }).subarray(-32);
+    this.#cluster = hex(manifest.id);
+    this.#origin = hex(manifest.origin);
+    const keyFor = (id: Buffer, { approval }: Node) => {
+      const shared = diffieHellman({ privateKey, publicKey: publicX25519(hex(approval)) });
+      return hmac(id, f("approval tag v1"), f(shared), f(this.publicKey), f(hex(approval)));
+    };
+    this.#parties = [...manifest.parties].sort((a, b) => a.number - b.number).map((node) => keyFor(this.#cluster, node));
+    this.#coordinators = manifest.coordinators.map((node) => ({ number: node.number, key: keyFor(this.#origin, node) }));
+  }
+
+  // Returns the call's `tags`, which tell each party that this client asked for it.
+  tags({ request_id, key, path, message = Buffer.alloc(0) }: Call): Buffer {
+    const id = stampAndName(request_id);
+    const digest = key
+      ? sha256(path ? join("oncesig1 path", f(path.normalize("NFC"))) : "oncesig1 sign", this.#cluster, hex(key), sha256(message), id)
+      : sha256("oncesig1 look", this.#cluster, id);
+    const prefix = this.#cluster.equals(this.#origin) ? "" : this.#cluster.subarray(0, 4);
+    return join(prefix, ...this.#parties.map((party) => tag(party, digest)));
+  }
+
+  // Returns the Authorization header for one try of these calls or, given none, of GET /v1/stamp.
+  authorization(calls: Call[], seconds = Math.floor(Date.now() / 1000), random = randomBytes(8)): string {
+    const encode = (call: Call) => join(uint(8, call.key ? 0 : 1), g(call.request_id), g(call.key), g(call.path), g(this.tags(call)), g(call.message));
+    const subject = calls.length ? sha256("calls", ...calls.map(encode)) : sha256("GetStamp");
+    const claim = join(subject, uint(64, seconds), random);
+    const digest = sha256("oncesig1 misc", this.#origin, sha256(claim), "call credential");
+    const proofs = this.#coordinators.map(({ number, key }) => join(uint(16, number), tag(key, digest).subarray(0, 8)));
+    return `Client ${join(this.publicKey, claim, ...proofs).toString("base64url")}`;
+  }
+}
