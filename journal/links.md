@@ -47,6 +47,7 @@ The rule is Veno's: a loss counts only if the sender has bytes waiting in a queu
 | That is enough for a quiet link too | One packet lost of two, twice, shut a window to 16 KB, in a run of the cluster | It also takes six packets a round |
 | A small queue should slow growth to a packet a round | A busy peer's steady 5 ms held a window for many seconds | It grows by an eighth until its first cut, and then as CUBIC does |
 | Any loss with a queue is congestion | On a machine with no idle core, starved processes made a queue. At 1% loss, windows fell from 1.6 MB to 40 KB and stayed there for 10 s | Only loss above what the path has while the window has room |
+| A burst may be an eighth of the window | Making keys opened windows to 15 MB. With 416 KiB sockets half of each burst was lost, and 60,000 keys took 39 s | Bursts are 256 KB at most, the rate follows the peer's socket, and a loaded reader runs no step: 16 to 17 s |
 | The least round trip of 20 s is the empty path | After a change of route, 1% loss read as congestion, and the link fell behind | A queue that holds still while the window has room is the route |
 
 `BenchmarkBesideTCP` floods 20 Mbit/s and 70 ms with a link and the kernel's TCP. Shares of the path:
@@ -75,6 +76,10 @@ Datagrams cost 3.5 to 3.9 V there, and TCP 3.3 to 3.6: a TUN device takes them o
 
 Killing three parties at 1% loss left 99.42% and 99.58% in the worst window on the busy machine, and 99.84% on separate machines.
 
+The worse runs were all on the busy machine. With three parties frozen and then three killed, at 1% loss under BBR, the worst windows of three runs were 88.1%, 40.6% and 98.9%. The first had a disk stall of a second and the cold start described above, and the second the shrinking window. The last, after both fixes, had no cut, and its one miss was the window with a sync of 183 ms. At round trips of 80 to 200 ms, one run's first window was 98.1%; the quiet machine gave 99.66%, against 99.52% on TCP.
+
+Making 60,000 keys across three sites took 8 s, against 14 on TCP with BBR. It took 16 to 17 where a socket may hold only 416 KiB.
+
 ## Threads and system calls
 
 `threads.go` narrows `GOMAXPROCS` without narrowing the jobs, so jobs can take the thread that reads the network. Commit `c75b63b` has the alternatives. Two runs each of the peak, on 16 cores with AVX2, beside another run:
@@ -87,6 +92,8 @@ Killing three parties at 1% loss left 99.42% and 99.58% in the worst window on t
 
 So that lead was wrong, at least for a steady load, and narrowing stays as it was.
 
-On 4-core machines, signers shed load while 70% busy, with their steps holding the mutex for over half of the time. Timer slack is one cause. When a goroutine wakes another and goes on computing, an idle thread naps for 3 us before it takes the one that was woken, and the slack stretches that nap. The quickest tenth of such hand-offs took 85 us with Linux's default, 334 with 300 us of slack, and 743 with a party's 1 ms. Every job, and every waiter for the mutex, is woken that way. A process that uses over 1.25 cores now gives up its slack.
+On 4-core machines, signers shed load while 70% busy, with their steps holding the mutex for over half of the time. Timer slack is a likely part of it. When a goroutine wakes another and goes on computing, an idle thread naps for 3 us before it takes the one that was woken, and the slack stretches that nap. The quickest tenth of such hand-offs took 85 us with Linux's default, 334 with 300 us of slack, and 743 with a party's 1 ms. Every job, and every waiter for the mutex, is woken that way. A process that uses over 1.25 cores now gives up its slack. Its effect on throughput was not measured alone.
+
+A trace from those machines then showed workers blocked on the mutex for 43% of their time. Since `85c1ea9`, whoever has the turn runs the steps that others leave behind.
 
 `rawconn` stays. When a process has slept since its last exchange, `BenchmarkEcho` costs 99 to 104 us of CPU with it, and 199 to 252 without. On loopback `BenchmarkLink` costs the same as it did over TCP, 11 us for a small message, except with 16 messages of 8,000 bytes in flight: 33 to 37 us against 21 to 24.

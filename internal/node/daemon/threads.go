@@ -19,7 +19,7 @@ const (
 
 	// From hurryAbove cores of load, timers are exact. Go naps before one thread takes
 	// a goroutine that another has woken, so slack delays every hand-off of the
-	// machine's mutex and of a job, and a busy process would leave cores idle.
+	// machine's turn and of a job, and a busy process would leave cores idle.
 	hurryAbove = 1.25
 	exactSlack = 50 * time.Microsecond // Linux's default
 )
