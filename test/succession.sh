@@ -60,10 +60,14 @@ before_succession() {
 		fail "the restart check with a party gone"
 }
 
-# before_check goes where the page says to wait.
+# before_check goes before the client pins the successor, which it must first find by itself.
 before_check() {
-	local early='oncesig succession check --config "$NEXT_ETC/party.toml" --old-config "$ETC/party.toml"'
+	local patience=$((SECONDS + 30)) early='oncesig succession check --config "$NEXT_ETC/party.toml" --old-config "$ETC/party.toml"'
 	signs_with_every_key "during the move"
+	until [ -f "$top/client/home/manifest.toml.newest" ]; do
+		((SECONDS < patience)) || fail "the client did not store the successor"
+		signs_with_every_key "during the move"
+	done
 	! as 1 "$early" >"$top/output" 2>&1 && [ "$(grep -c ^MISSING "$top/output")" = 6 ] || fail "an early check: $(cat "$top/output")"
 	sleep 3
 }
@@ -71,7 +75,6 @@ before_check() {
 after_succession() {
 	local a b c who
 	! grep -rlFf "$top/old-roots" --exclude old-roots "$top" || fail "an old secret survives in the files above"
-	[ -f "$top/client/home/manifest.toml.newest" ] || fail "the client did not store the successor"
 	for a in 1 2 3 4 5; do for b in $(seq $((a + 1)) 6); do for c in $(seq $((b + 1)) 7); do
 		kill -STOP "$(next_pid "$a")" "$(next_pid "$b")" "$(next_pid "$c")"
 		signs_with_every_key "without parties $a, $b and $c"
@@ -95,7 +98,7 @@ follow_succession() {
 	local block
 	before_succession
 	while IFS= read -r -d '' block; do
-		[[ $block != "# Each operator who stays"* ]] || before_check
+		[[ $block != "# The client"* ]] || before_check
 		run_block "$block"
 	done < <(blocks sh docs/succession.md)
 	after_succession

@@ -69,20 +69,28 @@ binding and the coordinators, and numbers its cells from the next hundred.`,
 
 func newSuccessionPolicyCmd() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "policy OLD_POLICY",
+		Use:   "policy OLD_POLICY OTHERS...",
 		Short: "Sign a first policy with the clients and disabled keys of one from the last epoch",
-		Args:  cobra.ExactArgs(1),
+		Long: `Sign a first policy with the clients and disabled keys of one from the last epoch.
+Give the other old operators' policies too: it allows only what t of them all do.`,
+		Args: cobra.MinimumNArgs(1),
 	}
 	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, args []string) error {
 		if m.Predecessor == nil {
 			return errors.New("the manifest is not a successor's")
 		}
-		old, err := policy.LoadAny(m.Predecessor, args[0])
+		var old []*policy.Signed
+		for _, file := range args {
+			signed, err := policy.LoadAny(m.Predecessor, file)
+			if err != nil {
+				return err
+			}
+			old = append(old, signed)
+		}
+		rules, err := policy.Carry(m.Predecessor.Cluster(), old[0], old[1:]...)
 		if err != nil {
 			return err
 		}
-		rules := old.Rules()
-		rules.Quarantined = nil
 		first, err := policy.Sign(m, admin, 1, rules)
 		if err != nil {
 			return err
