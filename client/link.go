@@ -200,7 +200,18 @@ func (l *link) check(period time.Duration) {
 
 // stalled reports whether a timer was served so late that this process cannot have
 // kept up with its links either. Their silence then says nothing of the coordinators.
-func stalled(due time.Time, failover time.Duration) bool { return time.Since(due) > failover/2 }
+func stalled(due time.Time, failover time.Duration) bool {
+	if time.Since(due) <= failover/2 {
+		return false
+	}
+	lastStall.set(time.Now())
+	return true
+}
+
+// lastStall is the process's, since all its clients share its cores.
+var lastStall moment
+
+func stalledLately() bool { return lastStall.age() < shunFor }
 
 // owes reports whether the coordinator should be sending something.
 func (l *link) owes() bool { return l.pinged.Load() || len(l.pending) > 0 }
@@ -255,7 +266,9 @@ func (l *link) send(r Request, to chan<- outcome) {
 	} else if state.stream != nil {
 		l.lastRef++
 		r.Ref = l.lastRef
-		err = state.stream.Send(r)
+		if err = state.stream.Send(r); errors.Is(err, ErrClosed) {
+			err = l.unwanted() // the stream is closed, not the client
+		}
 	}
 	if err != nil {
 		to <- outcome{link: l, err: err, down: true}

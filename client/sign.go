@@ -92,7 +92,8 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 				return result, err
 			}
 		case due := <-timer.C:
-			if !excused && stalled(due, c.cfg.Failover) {
+			// A quiet client's own timers seldom fall in a stall, so it goes by the others' too.
+			if !excused && (stalled(due, c.cfg.Failover) || !c.busy.Load() && stalledLately()) {
 				excused = true
 				timer.Reset(c.cfg.Failover / 2)
 				continue

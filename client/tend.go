@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 )
 
@@ -64,6 +65,11 @@ func (c *Client) tend() {
 
 // choose wants links in order of preference until enough of them serve, or may yet.
 func (c *Client) choose(target int, now time.Time) {
+	// One hiccup must not make thousands of clients dial at once, which would cause the next.
+	doubt := giveUpAfter
+	if !stalledLately() && !slices.ContainsFunc(c.links, func(l *link) bool { return l.stop != nil && l.hopeful(now) }) {
+		doubt = 0
+	}
 	hopeful, held := 0, 0
 	var worst *link // of those held in vain, the one that has been so for longest
 	for _, l := range c.links {
@@ -72,11 +78,14 @@ func (c *Client) choose(target int, now time.Time) {
 		case now.Before(l.restUntil):
 		case hopeful < target && held < target+spareLinks:
 			l.want(c, now)
-			if l.hopeful(now) {
+			switch {
+			case l.hopeful(now):
 				hopeful, l.hopedAt = hopeful+1, now
-			} else if l.state.Load().stream == nil {
+			case l.state.Load().stream == nil:
 				continue
-			} else if worst == nil || l.hopedAt.Before(worst.hopedAt) {
+			case now.Sub(l.hopedAt) < doubt:
+				hopeful++
+			case worst == nil || l.hopedAt.Before(worst.hopedAt):
 				worst = l
 			}
 			held++

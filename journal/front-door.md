@@ -109,3 +109,28 @@ allows 233. Two runs each, on a busy machine.
 We had argued that padding could not help under loss, since it brings a connection's first loss forward. It helped all the same, so all three
 are kept. It costs a quarter of the client's traffic for each distant standby, so it can be turned off. The last column still misses: one lossy TCP
 connection cannot carry that load 70 ms. A client should list a near standby among its first four.
+
+## Results
+
+`bench/crowd`, TLS, 30,000 a second for 8 to 10 s, on 32 cores shared with parties and load. Only rows marked quiet had the machine to
+themselves; in the others its load average was 30 to 360. Every run is given.
+
+| Load | In time | Coordinator, MiB |
+|---|---|---|
+| 10,000 connections, JSON | 100%; 94% at load 355 | 672 |
+| gRPC; streams (quiet, and once more each) | 100%; 100% | 1,029; 1,328 |
+| 5,000 SDK clients at 2,000 a second | 100% | 414 |
+| 10,000 SDK clients, three coordinators | 100% at load 30; 0.6 to 40% in six runs at load 67 to 218 | 940 to 1,219 |
+| A disabled key; 5% unknown keys | 100%; 100% | 769 |
+| Half-sent gRPC calls, with no key or a stranger's; the same over HTTP; empty `VouchKeys` | 100%; 99.9%; 100% | 961 |
+| Strangers' key and status calls | 99.6%, then 100% with dearer status | 797 |
+| 50,000 JSON connections, a third of which fit | 35%; 95% (quiet) and 98.9% answered within a second | 964 |
+| 50,000 gRPC connections | 22%; all answered within a second | 1,333 |
+| 512 MiB: JSON; streams (quiet); gRPC; half-sent calls | 51%; 22%; 28%; 100%. All answered within a second | 439 |
+| 512 MiB: streams at load 194, before connections' room was cut | 0.2%; 85% answered within a second | 424 |
+| 512 MiB: 10,000 SDK clients | 0%, and 3% signed | 407 |
+
+**Not solved: thousands of SDK clients in a starved process.** Once such a process stalls, its clients see silence, send everything twice,
+and never catch up. At first they also dialled a further coordinator each. They now wait 2 s before that, and share what they know of stalls,
+which cut connections given up as dead from 36,000 to 120 but did not end the collapse. Under 512 MiB, clients that find no room redial every half
+second and starve the rest of their process. The next things to try are a budget for second tries and dials that a whole process shares, and no seat for a standby.

@@ -135,7 +135,7 @@ func hire(jobs []job) (workers []workerProcess, err error) {
 	}
 	for _, j := range jobs {
 		cmd := child(self, "-worker")
-		cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=3", "GOGC=300")
+		cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=6", "GOGC=300")
 		in, _ := cmd.StdinPipe() // these fail only after Start
 		out, _ := cmd.StdoutPipe()
 		if err := cmd.Start(); err != nil {
