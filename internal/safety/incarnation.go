@@ -1,6 +1,7 @@
 // Package safety is all that "no nonce twice" rests on. It has no clock, disk,
-// network or tuning, and it trusts its caller with nothing: any order of calls,
-// with any arguments, may waste nonces and cannot reuse one.
+// network or tuning. It believes its [Config], a [Key]'s secret, and which party
+// an incarnation belongs to. Short of those, any order of calls, with any
+// arguments, may waste nonces and cannot reuse one.
 //
 // Its types are the steps of the proof in docs/protocol.md:
 //

@@ -113,7 +113,7 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() []Sign
 		nonces.Wipe()
 		for j, item := range s.admitted {
 			if !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
-				signed := Signed{Admitted: j, Share: round.Sign(first+j, uint8(s.in.self.Party), s.inputs[item].key.Secret, &work.pairs[item])}
+				signed := Signed{Admitted: j, Share: round.Sign(first+j, uint8(s.in.self.Party), &s.inputs[item].secret, &work.pairs[item])}
 				signed.R, signed.Point = round.GroupCommitment(first + j)
 				shares = append(shares, signed)
 			}

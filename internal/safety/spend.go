@@ -12,8 +12,8 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Key is a party's part in one key. What it points to never changes. It is zero
-// for a key that the party does not have.
+// Key is a party's part in one key, or zero if it has none. Secret is believed to
+// be the share that Public covers.
 type Key struct {
 	Secret *frost.KeyShare
 	Point  *curve.Eighth // the group key
@@ -43,6 +43,7 @@ type Spend struct {
 // input is what a share takes from outside its batch.
 type input struct {
 	key         Key
+	secret      frost.KeyShare // as it was at the claim
 	messageHash ident.Digest
 }
 
@@ -74,16 +75,34 @@ func (in *Incarnation) Burn(lane *Seat, block *Block, m *wire.Spend) bool {
 }
 
 // Claim is Burn for a batch that is to be signed. It returns nil unless the seat
-// grants it. The batch's lists must not change afterwards.
+// grants it.
 func (in *Incarnation) Claim(lane *Seat, block *Block, coordinator ident.Peer, m *wire.Spend, key func(item int) Key) *Spend {
 	if !in.Burn(lane, block, m) {
 		return nil
 	}
-	s := &Spend{in: in, lane: lane, block: block, batch: *m, coordinator: coordinator.Incarnation, inputs: make([]input, len(m.Items))}
+	s := &Spend{in: in, lane: lane, block: block, batch: copyBatch(m), coordinator: coordinator.Incarnation, inputs: make([]input, len(m.Items))}
 	for i := range s.inputs {
-		s.inputs[i].key = key(i)
+		if s.inputs[i].key = key(i); s.inputs[i].key.Secret != nil {
+			s.inputs[i].secret = *s.inputs[i].key.Secret
+		}
 	}
 	return s
+}
+
+// copyBatch takes all that a claim or a share reads of a batch out of the caller's
+// reach, so that what is granted, what is hashed and what is signed cannot differ.
+func copyBatch(m *wire.Spend) wire.Spend {
+	size := 0
+	for i := range m.Items {
+		size += len(m.Items[i].Message)
+	}
+	items, messages := slices.Clone(m.Items), make([]byte, 0, size)
+	for i := range items {
+		start := len(messages)
+		messages = append(messages, items[i].Message...)
+		items[i].Message = messages[start:]
+	}
+	return wire.Spend{Ticket: m.Ticket, Blocks: slices.Clone(m.Blocks), Offset: m.Offset, Items: items, Commitments: slices.Clone(m.Commitments)}
 }
 
 // scratch is room for a job.
@@ -141,6 +160,10 @@ func (s *Spend) appendClaim(text []byte) []byte {
 		}
 		text = appendText(appendText(text, it.Name), it.Path)
 		text = append(append(text, it.Key[:]...), public[:]...)
+		if it.Path != "" {
+			child := s.Signer(i)
+			text = append(text, child.Key[:]...)
+		}
 		text = append(text, s.inputs[i].messageHash[:]...)
 		text = binary.AppendUvarint(text, uint64(it.Turn.Round))
 		text = binary.AppendUvarint(text, it.Turn.Serial)
