@@ -38,7 +38,7 @@ var suffixes = [kinds]string{".msg", ".big", ".log", ".idx"}
 const (
 	// A page of the log is a pageHead, and then up to pageRows rows, each
 	// key of the name (8) | fingerprint | signature.
-	pageRows     = 32
+	pageRows     = 25
 	headBytes    = 12
 	rowBytes     = 8 + len(Fingerprint{}) + len(frost.Signature{})
 	maxPageBytes = headBytes + pageRows*rowBytes + pages.Overhead

@@ -83,6 +83,9 @@ func TestAnOpenStampKeepsEverySignature(t *testing.T) {
 	r.host.Advance(2 * retention)
 	r.expectSignatures("with no room, and past retention", 2, 0, n, n)
 	r.expectSignatures("a closed stamp", 1, 0, 1000, 0)
+	if !table.Has(record(2, 0).Name) {
+		t.Fatal("the quota made an open table forget a name")
+	}
 	table.Close()
 	r.store.SetRoom(quota)
 	if r.host.Advance(2 * time.Second); r.store.Full() != "" || r.disk.Used() != 0 {

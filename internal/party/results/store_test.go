@@ -227,17 +227,17 @@ func TestDamageCostsOnlyWhatItTouches(t *testing.T) {
 					_ = r.disk.Remove(r.files(".idx")[0])
 				}
 				r.restart(uint64(at))
-				// A bit costs one page: 32 signatures in the log, or their details beside it.
+				// A bit costs one page: 25 signatures in the log, or their details beside it.
 				signatures, whole := r.count(1, 0, n)
 				index, log := strings.HasSuffix(f.Name, ".idx"), strings.HasSuffix(f.Name, ".log")
-				if index != (whole == n) || whole < n-32 || log == (signatures == n) {
+				if index != (whole == n) || whole < n-25 || log == (signatures == n) {
 					t.Fatalf("a flipped bit at %d of %s left %d signatures, %d whole", at, f.Name, signatures, whole)
 				}
 			}
 			r.disk = clean.Snapshot()
 			r.disk.Truncate(f.Name, at)
 			r.restart(uint64(at))
-			want := int(n*at/f.Size) - 33
+			want := int(n*at/f.Size) - 30
 			if strings.HasSuffix(f.Name, ".idx") {
 				want = n
 			}
