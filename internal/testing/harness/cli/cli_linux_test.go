@@ -170,7 +170,10 @@ func TestFleetOnLoopback(t *testing.T) {
 		t.Errorf("got %+v", r)
 	}
 	f.unplug[fleetHosts[1]]()
-	if less := reportOf(t, nil, "merge", f.dir, f.workload); !slices.Equal(less.LostCaptures, fleetHosts[1:2]) || less.Capture.Shares >= r.Capture.Shares {
+	if strict := reportOf(t, errFailed, "merge", f.dir, f.workload); len(strict.Failures) != 1 || !strings.Contains(strict.Failures[0], "CHECKED IN PART") {
+		t.Errorf("part of a capture was taken for the whole: %q", strict.Failures)
+	}
+	if less := reportOf(t, nil, "merge", f.dir, f.workload, "--allow-lost-captures"); !slices.Equal(less.LostCaptures, fleetHosts[1:2]) || less.Capture.Shares >= r.Capture.Shares {
 		t.Errorf("without a machine: %+v", less)
 	}
 }

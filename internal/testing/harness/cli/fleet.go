@@ -144,6 +144,7 @@ func newDriveCmd() *cobra.Command {
 }
 
 func newMergeCmd() *cobra.Command {
+	var allowLost bool
 	var out output
 	cmd := &cobra.Command{
 		Use:   "merge DIR WORKLOAD.json",
@@ -153,13 +154,14 @@ func newMergeCmd() *cobra.Command {
 			if err := out.check(); err != nil {
 				return err
 			}
-			r, err := f.Merge(cmd.Context(), w)
+			r, err := f.Merge(cmd.Context(), w, allowLost)
 			if err != nil {
 				return err
 			}
 			return out.write(cmd, r)
 		}),
 	}
+	cmd.Flags().BoolVar(&allowLost, "allow-lost-captures", false, "pass no_nonce_reuse on the captures that are left")
 	out.attach(cmd)
 	return cmd
 }

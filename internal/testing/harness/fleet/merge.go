@@ -18,11 +18,12 @@ import (
 
 // Merge judges the last run from all drivers' records and all taps' captures.
 // The captures go back to the start of each tap, so they include earlier runs.
-func (f *Fleet) Merge(ctx context.Context, w *workload.Workload) (*report.Report, error) {
+func (f *Fleet) Merge(ctx context.Context, w *workload.Workload, allowLostCaptures bool) (*report.Report, error) {
 	e, err := f.records(ctx, w)
 	if err != nil {
 		return nil, err
 	}
+	e.AllowLostCaptures = allowLostCaptures
 	f.readings(ctx, e)
 	if err := f.judgeCaptures(ctx, e); err != nil {
 		return nil, err
@@ -35,7 +36,7 @@ func (f *Fleet) Merge(ctx context.Context, w *workload.Workload) (*report.Report
 		e.Notes = append(e.Notes, "the faults are those that the workload declares; the harness neither made nor saw them")
 	}
 	w.Pass.Always = slices.DeleteFunc(w.Pass.Always, func(c workload.Check) bool {
-		if c == workload.NoNonceReuse && e.Capture == nil {
+		if c == workload.NoNonceReuse && e.Capture == nil && len(e.LostCaptures) == 0 {
 			e.Notes = append(e.Notes, "no_nonce_reuse was not checked: no tap has a capture")
 			return true
 		}

@@ -85,7 +85,7 @@ func TestPartOfACaptureIsNotTakenForTheWhole(t *testing.T) {
 		t.Errorf("one share was enough for a signature: %+v", check)
 	}
 	e, check := judged(t, f, time.Now().Add(-time.Hour), gone, host)
-	if !slices.Equal(e.LostCaptures, []string{"gone", "host1"}) || !strings.HasPrefix(check.Detail, "CHECKED IN PART, since captures were lost on gone, host1") {
+	if !slices.Equal(e.LostCaptures, []string{"gone", "host1"}) || check.Passed || !strings.HasPrefix(check.Detail, "CHECKED IN PART, since captures were lost on gone, host1") {
 		t.Errorf("got %q and %+v", e.LostCaptures, check)
 	}
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -21,7 +22,9 @@ type fakeCluster struct {
 	// answer may spoil the right answer; if it returns false, none is sent.
 	answer func(l *fakeLink, r client.Request, a *client.Answer) bool
 	down   bool
-	shared int // connections
+	// downAtFirst means that the coordinators were down at time zero only.
+	downAtFirst bool
+	shared      int // connections
 
 	mu     sync.Mutex
 	stamps int
@@ -93,7 +96,7 @@ func (c *fakeCluster) run(t *testing.T, stream, pass string) *Record {
 	c.dead, c.sentTo = map[int]bool{}, map[client.RequestID][]int{}
 	cfg := Config{
 		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: c.shared,
-		Down: func(workload.Node, time.Duration, time.Duration) bool { return c.down },
+		Down: func(_ workload.Node, from, _ time.Duration) bool { return c.down || c.downAtFirst && from <= 0 },
 	}
 	for i := range cfg.Workload.Clients() {
 		cfg.Clients = append(cfg.Clients, func(_ context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
@@ -197,6 +200,27 @@ func TestSilenceIsLateUnlessTheCoordinatorWasDown(t *testing.T) {
 			c := &fakeCluster{down: down, answer: func(*fakeLink, client.Request, *client.Answer) bool { return false }}
 			if r := c.run(t, steady, `, "answer_ms": 10`); (r.Late.Count == r.Requests) == down || (r.Late.Count == 0) != down {
 				t.Fatalf("%d of %d are late", r.Late.Count, r.Requests)
+			}
+		})
+	}
+}
+
+func TestABreakIsExcusedOnlyIfTheConnectionWasSilentSinceAnOutage(t *testing.T) {
+	for _, answers := range []int{0, 3} {
+		t.Run(fmt.Sprint(answers), func(t *testing.T) {
+			var first *fakeLink
+			calls := 0
+			c := &fakeCluster{shared: 1, downAtFirst: true, answer: func(l *fakeLink, _ client.Request, _ *client.Answer) bool {
+				if first = cmp.Or(first, l); l != first {
+					return true
+				}
+				if calls++; calls > answers {
+					l.close()
+				}
+				return calls <= answers
+			}}
+			if r := c.run(t, steady+`, "via": ["c1"]`, patient+`, "answer_ms": 60000`); (r.Late.Count == 0) != (answers == 0) {
+				t.Fatalf("%d attempts are late", r.Late.Count)
 			}
 		})
 	}

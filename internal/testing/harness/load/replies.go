@@ -31,6 +31,7 @@ func (d *Driver) receive(l *line, answers []client.Answer) {
 	replies := make([]reply, 0, len(answers))
 	d.mu.Lock()
 	at := arrived.Sub(d.start)
+	l.heard = at
 	for i := range answers {
 		answer := &answers[i]
 		a := l.pending[answer.Ref]

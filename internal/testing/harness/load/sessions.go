@@ -28,7 +28,7 @@ type target struct {
 type line struct {
 	target  *target
 	link    Link          // nil while it is broken
-	opened  time.Duration // zero if before the load
+	heard   time.Duration // when it opened or last answered; zero if before the load
 	err     error
 	pending map[uint64]*attempt
 
@@ -182,7 +182,7 @@ func (d *Driver) dial(l *line) Link {
 		return nil
 	}
 	if l.link, l.pending = link, map[uint64]*attempt{}; !d.start.IsZero() {
-		l.opened = d.now()
+		l.heard = d.now()
 	}
 	select {
 	case <-l.wanted:
@@ -238,7 +238,7 @@ func (d *Driver) broke(l *line) {
 	for _, ref := range slices.Sorted(maps.Keys(l.pending)) {
 		a := l.pending[ref]
 		// An idle connection may not learn that its coordinator died until it is next used.
-		stale := d.now()-a.sent <= d.cfg.Workload.Pass.Answer.Duration() && d.cfg.Down(l.target.Name, l.opened, d.now())
+		stale := d.now()-a.sent <= d.cfg.Workload.Pass.Answer.Duration() && d.cfg.Down(l.target.Name, l.heard, d.now())
 		if over || !d.cfg.Outside && !stale {
 			d.timeAnswer(a, never)
 		}

@@ -75,7 +75,8 @@ func always(name workload.Check, e *Evidence) (c Check, made bool) {
 		c.Passed, c.Waived, c.Examples = v.Count == 0, v.Waived, v.Examples
 		c.Detail = fmt.Sprintf("%d violations and %d waived among %d signatures", v.Count, v.Waived, e.Record.Verified)
 	case name == workload.NoNonceReuse && e.Capture != nil && len(e.LostCaptures) > 0 && e.Capture.Reused == 0 && e.Capture.Misnamed == 0:
-		c.Passed, c.Detail = true, fmt.Sprintf("CHECKED IN PART, since captures were lost on %s: no reuse among %d shares, and %d more lack their commitment; this load's signatures took %d",
+		c.Passed = e.AllowLostCaptures && e.Capture.Shares > e.Capture.Orphans
+		c.Detail = fmt.Sprintf("CHECKED IN PART, since captures were lost on %s: no reuse among %d shares, and %d more lack their commitment; this load's signatures took %d",
 			strings.Join(e.LostCaptures, ", "), e.Capture.Shares-e.Capture.Orphans, e.Capture.Orphans, threshold*e.Record.NewSignatures())
 	case name == workload.NoNonceReuse && e.Capture != nil:
 		c.Passed, c.Detail = true, fmt.Sprintf("%d shares, each under a commitment of its own", e.Capture.Shares)

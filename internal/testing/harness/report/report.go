@@ -49,6 +49,8 @@ type Evidence struct {
 	Troubles []string
 	Notes    []string
 	Capture  *capture.Verdict
+	// AllowLostCaptures lets the shares that are left stand for all.
+	AllowLostCaptures bool
 	// LostCaptures names the machines that lost all or part of their capture.
 	LostCaptures []string
 	Hosts        []meter.Strain // of a run on many machines
