@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -127,5 +128,37 @@ func TestAnOldPolicyMakesNoKey(t *testing.T) {
 		w.create(c1, "forbidden")
 		w.run(recovery)
 		w.require(len(w.labels) == 0, "a key was made for a client that party 1 no longer lets make any")
+	})
+}
+
+func TestAKeyIsUnknownOnlyWhileEveryPartyInReachHasLostIt(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		var early [5]*disk
+		for p := range set(1, 2, 3, 4).All() {
+			early[p] = w.snapshot(p)
+		}
+		known := len(w.confirmed)
+		w.create(c1, "late")
+		w.require(w.runUntil(recovery, func() bool { return len(w.confirmed) > known }), "no key was made")
+		late := func() request {
+			r := w.fresh(c1)
+			r.key = w.labels["late"]
+			return r
+		}
+		keeper := w.first(5)
+		for p := range set(5, 6, 7).All() {
+			w.kill(w.first(p))
+		}
+		for p := range set(1, 2, 3, 4).All() {
+			w.replace(p, early[p])
+		}
+		w.settle()
+		w.mustRefuse(c1, late(), service.UnknownKey)
+		w.create(c1, "late") // confirm fails the run if the label gets another key
+		w.settle()
+		w.revive(keeper)
+		w.settle()
+		w.mustSign(c1, late())
 	})
 }

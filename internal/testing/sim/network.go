@@ -61,8 +61,12 @@ func (w *world) blocked(from, to *process) bool {
 func (w *world) reconnect() {
 	for i, a := range w.processes {
 		for _, b := range w.processes[:i] {
-			if a.peer.Party == b.peer.Party || a.paused || b.paused || w.blocked(a, b) || w.blocked(b, a) ||
-				slices.ContainsFunc(a.ends, func(e *end) bool { return e.far.owner == b && !e.closing }) {
+			if a.peer.Party == b.peer.Party || slices.ContainsFunc(a.ends, func(e *end) bool { return e.far.owner == b && !e.closing }) {
+				continue
+			}
+			if a.paused || b.paused || w.blocked(a, b) || w.blocked(b, a) {
+				w.lose(a, b)
+				w.lose(b, a)
 				continue
 			}
 			near, far := connection(a, b)
@@ -73,6 +77,13 @@ func (w *world) reconnect() {
 				w.after(d, e.opens)
 			}
 		}
+	}
+}
+
+// lose tells the referee if one party cannot reach another.
+func (w *world) lose(by, lost *process) {
+	if by.peer.IsParty() && lost.peer.IsParty() {
+		w.referee.Threat.Lost = w.referee.Threat.Lost.With(lost.peer.Party)
 	}
 }
 
@@ -101,6 +112,7 @@ func (w *world) close(e *end, delay time.Duration) {
 		return
 	}
 	e.closing = true
+	w.lose(e.owner, e.far.owner)
 	w.after(max(delay, e.arrival[0]-w.now), func() {
 		p, peer := e.owner, e.far.owner.peer
 		e.open, p.ends = false, slices.DeleteFunc(p.ends, func(o *end) bool { return o == e })

@@ -106,7 +106,8 @@ func (r *Referee) refused(a *Asked) {
 	case service.NotFound:
 		untrue = !call.Lookup || a.wasSigned
 	case service.UnknownKey:
-		untrue = r.Threat.Tampered != r.cluster.Everyone()
+		// Nobody can tell a key that never was from one that every party in reach has lost.
+		untrue = r.Threat.Tampered.Len() < r.cluster.Threshold || r.Threat.Tampered|r.Threat.Lost != r.cluster.Everyone()
 	default:
 		untrue = true
 	}

@@ -35,6 +35,8 @@ type Threat struct {
 	// Tampered parties have had their disk restored, forked, wiped or damaged,
 	// or their clock set back.
 	Tampered ident.PartySet
+	// Lost parties have been out of some party's reach.
+	Lost ident.PartySet
 	// Broken parties lie, or have memory clones.
 	Broken ident.PartySet
 	// Dishonest means that some coordinator is.

@@ -57,6 +57,7 @@ func release(r *referee.Referee, message string, share byte) {
 
 func TestEveryCheckCanFail(t *testing.T) {
 	broken := referee.Threat{Broken: 1 << 2}
+	unknownKey := func(r *referee.Referee) { answer(r, refused(service.UnknownKey)) }
 	for _, c := range []struct {
 		name   string
 		threat referee.Threat
@@ -83,7 +84,10 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{name: "a false conflict", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) { answer(r, refused(service.Conflict)) }},
 		{name: "a true conflict", play: func(r *referee.Referee) { answer(r, signed("other"), refused(service.Conflict)) }},
 		{name: "a false denial", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) { answer(r, refused(service.Denied)) }},
-		{name: "a false unknown key", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) { answer(r, refused(service.UnknownKey)) }},
+		{name: "a false unknown key", want: referee.ErrFalseRefusal, play: unknownKey},
+		{name: "an unknown key that a party in reach has", threat: referee.Threat{Tampered: 0b0110}, want: referee.ErrFalseRefusal, play: unknownKey},
+		{name: "an unknown key that too few have lost", threat: referee.Threat{Tampered: 0b0010, Lost: 0b1100}, want: referee.ErrFalseRefusal, play: unknownKey},
+		{name: "an unknown key that all in reach have lost", threat: referee.Threat{Tampered: 0b0110, Lost: 0b1000}, play: unknownKey},
 		{name: "a false not found", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) {
 			answer(r, signed("pay"), refused(service.NotFound))
 		}},
