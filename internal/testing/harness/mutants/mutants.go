@@ -19,7 +19,7 @@ import (
 )
 
 // Rules is how many rules docs/protocol.md numbers.
-const Rules = 24
+const Rules = 26
 
 // The ways in which a list of breaks fails.
 var (
@@ -54,13 +54,9 @@ func Load(dir string) ([]Break, error) {
 	}
 	var breaks []Break
 	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
 		var file struct{ Break []Break }
-		if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+		if err := decode(path, &file); err != nil {
+			return nil, err
 		}
 		breaks = append(breaks, file.Break...)
 	}
@@ -71,6 +67,17 @@ func Load(dir string) ([]Break, error) {
 	}
 	slices.SortStableFunc(breaks, func(a, b Break) int { return a.Rule - b.Rule })
 	return breaks, nil
+}
+
+func decode[T any](path string, into *T) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // Apply returns the broken text of each file, by its path under the module at root.
