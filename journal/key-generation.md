@@ -60,7 +60,7 @@ This is atomic commit with a coordinator that may vanish or lie. These options f
 
 Chosen: sign twice. "Checked" binds nobody; "stored" is for good and needs seven "checked". I first expected to need ballots
 to order rival runs. They are not needed: a party's latest dealing is its promise, it lives in RAM, and losing it only kills
-the run. docs/keys.md has the argument, and `TestInterleavedRunsNeverSplitTheParties` searches for a counter-example. The
+the run. docs/key-generation.md has the argument, and `TestInterleavedRunsNeverSplitTheParties` searches for a counter-example. The
 extra round costs seven verifications for each party and run.
 
 Cells share nothing, so two cells could each certify a label. Asking every cell would make creation need them all, so one

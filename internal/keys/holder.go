@@ -2,7 +2,7 @@
 // them from one epoch to the next (rules 21 to 24).
 //
 // A [Holder] is a party's side, as a state machine, and package desk a
-// coordinator's. docs/keys.md describes the protocol and why a label has one key.
+// coordinator's. docs/key-generation.md describes the protocol and why a label has one key.
 package keys
 
 import (

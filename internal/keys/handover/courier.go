@@ -1,7 +1,7 @@
 // Package handover carries the messages that hand an epoch's keys to its
 // successor (rules 22 to 24). A [Courier] is not trusted and keeps nothing: each
 // pass asks the parties what is left to do, so any number of them may be started,
-// killed and started again. docs/keys.md describes the protocol.
+// killed and started again. docs/key-generation.md describes the protocol.
 package handover
 
 import (
