@@ -54,11 +54,11 @@ The rule is Veno's: a loss counts only if the sender has bytes waiting in a queu
 
 | Buffer | Link, CUBIC | Link, BBR |
 |---|---|---|
-| 18 ms | 57%, 22% | 21%, 69% |
-| 70 ms | 62%, 33% | 21%, 74% |
-| 280 ms | 53%, 43% | 78%, 15% |
+| 18 ms | 73%, 17% | 20%, 74% |
+| 70 ms | 76%, 19% | 21%, 74% |
+| 280 ms | 54%, 41% | 83%, 11% |
 
-Over three runs of nearly the same code, CUBIC's least was 18%.
+Earlier versions of the window left TCP more: 18 to 54% under CUBIC, and at least 15% under BBR. Neither starves, but the shares are not equal.
 
 Beside BBR, which ignores loss, the link first got 9 to 11% with the two shorter buffers. Signing now gives up its last 5 Mbit/s only to heavy loss. Against a model of CUBIC behind a buffer of ten packets, TCP gets 11%: such a buffer shows almost no queue, so its loss looks like the loss that we must ignore.
 
@@ -76,7 +76,7 @@ Datagrams cost 3.5 to 3.9 V there, and TCP 3.3 to 3.6: a TUN device takes them o
 
 Killing three parties at 1% loss left 99.42% and 99.58% in the worst window on the busy machine, and 99.84% on separate machines.
 
-The worse runs were all on the busy machine. With three parties frozen and then three killed, at 1% loss under BBR, the worst windows of three runs were 88.1%, 40.6% and 98.9%. The first had a disk stall of a second and the cold start described above, and the second the shrinking window. The last, after both fixes, had no cut, and its one miss was the window with a sync of 183 ms. At round trips of 80 to 200 ms, one run's first window was 98.1%; the quiet machine gave 99.66%, against 99.52% on TCP.
+The worse runs were all on the busy machine. With three parties frozen and then three killed, at 1% loss under BBR, the worst windows of three runs were 88.1%, 40.6% and 98.9%. The first had a disk stall of a second and the cold start described above, and the second the shrinking window. The last, after both fixes, had no cut, and its one miss was the window with a sync of 183 ms. With three whole machines losing power, twice, the two windows with a loss had 98.8% and 98.1%; the cause was not traced. At round trips of 80 to 200 ms, one run's first window was 98.1%; the quiet machine gave 99.66%, against 99.52% on TCP.
 
 Making 60,000 keys across three sites took 8 s, against 14 on TCP with BBR. It took 16 to 17 where a socket may hold only 416 KiB.
 
