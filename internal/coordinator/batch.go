@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/coordinator/window"
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -26,6 +25,7 @@ type batch struct {
 
 	replies []*wire.Shares // by member
 	replied int
+	late    bool // it has been held against its lane
 }
 
 // signing is a request for which every member released a share.
@@ -92,8 +92,7 @@ func (c *Coordinator) faulted(b *batch, i int) {
 			m.drop()
 		}
 	}
-	busy := b.replies[i].Fault == wire.FaultBusy
-	if busy {
+	if b.replies[i].Fault == wire.FaultBusy {
 		c.flights.window.Refused(b.Batch, c.host.Now())
 	}
 	c.fail(b.lane)
@@ -101,10 +100,6 @@ func (c *Coordinator) faulted(b *batch, i int) {
 	c.flights.remove(b)
 	c.flights.window.End(b.Batch)
 	for _, r := range b.requests {
-		if busy && r.ballot.Attempt > 1 && c.level(c.host.Now()) != admit.Calm {
-			c.refuse(r, c.hindrance(errOverloaded)) // a further try would take the room of a new request
-			continue
-		}
 		// The pause keeps a party that refuses at once from burning nonces as fast.
 		c.sleep(r, time.Duration(r.ballot.Attempt-1)*timing.Spacing, (*Coordinator).again)
 	}
@@ -162,6 +157,7 @@ func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.
 		c.blame(b, signings[bad])
 	} else if len(signings) > 0 {
 		b.lane.Worked()
+		c.flights.window.Signed(b.Batch, c.host.Now())
 	}
 	var doubted ident.PartySet // refused a request that others have now signed
 	signed := newParcel(b, len(signings))

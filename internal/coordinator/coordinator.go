@@ -225,6 +225,7 @@ func (c *Coordinator) advance() {
 func (c *Coordinator) sweep(now time.Duration) {
 	c.expireRequests(now)
 	c.picker.Load(now, c.door.rate.PerSecond(now), c.level(now) >= admit.Crowded)
+	c.picker.Outage(c.severalLate(now))
 	c.hedge(now, now < c.stalledUntil)
 	c.expireInquiries(now)
 	c.wakeSleepers(now)

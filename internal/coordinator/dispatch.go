@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -42,7 +43,7 @@ type choice struct {
 type router struct {
 	choices []choice
 	routes  []*route
-	weight  int
+	probed  *presence.Link // gets all of its probes, in one message
 }
 
 func (c *Coordinator) choose(rt *router, r *request) choice {
@@ -78,38 +79,33 @@ func (c *Coordinator) again(r *request) {
 }
 
 // dispatch sends as many requests as the window has room for, old ones first.
-// It picks a lane for each part of the window, so that a backlog is shared out evenly.
 func (c *Coordinator) dispatch(now time.Duration) {
 	d, f := &c.door, &c.flights
 	if d.queue.Len() == 0 && len(d.again) == 0 {
 		return
 	}
+	room := f.window.Room() - len(d.sleepers)/2 - c.inquiries.open
 	var rt router
 	again := d.again
 	d.again = nil
 	for _, r := range again {
-		c.place(&rt, r)
+		room -= c.place(&rt, r)
 	}
 	// A nearly full window waits for room, or batches would shrink to nothing.
-	part, open := min(f.window.Size()/4, maxBatch), !c.backedUp(now)
-	for ; ; rt = (router{}) {
-		room := min(part, f.window.Room()-rt.weight-len(d.sleepers)/2-c.inquiries.open)
-		enough := open && room >= min(d.queue.Len(), part/2)
-		for enough && room > 0 && d.queue.Len() > 0 {
+	if room >= min(d.queue.Len(), f.window.Size()/8, maxBatch/2) && !c.backedUp(now) {
+		for room > 0 && d.queue.Len() > 0 {
 			room -= max(1, c.place(&rt, d.queue.Next()))
-		}
-		if c.launch(&rt, now); !enough || d.queue.Len() == 0 {
-			break
 		}
 	}
 	c.shed(now)
+	c.launch(&rt, now)
 }
 
 func (c *Coordinator) launch(rt *router, now time.Duration) {
 	f, busiest := &c.flights, 0
 	for _, route := range rt.routes {
 		if len(route.requests) > busiest {
-			busiest, f.lastLane = len(route.requests), route.lane
+			busiest = len(route.requests)
 			c.picker.Use(&route.lane.Lane)
 		}
 		c.fly(route.lane, route.requests, now)
@@ -144,7 +140,7 @@ func (c *Coordinator) place(rt *router, r *request) int {
 	if r.stamp == nil && !c.vet(r) {
 		return 0
 	}
-	if r.repeat && c.probe(r, c.host.Now()) {
+	if r.repeat && c.probe(rt, r, c.host.Now()) {
 		return 1
 	}
 	ch := c.choose(rt, r)
@@ -152,12 +148,12 @@ func (c *Coordinator) place(rt *router, r *request) int {
 		c.stranded(r, &ch)
 		return 0
 	}
-	if c.host.Now()-r.arrivedAt > max(r.deadline()-ch.route.lane.Latency, timing.OverloadWait) {
+	// The freshest go whatever the lane is said to take, since only traffic can show that it has recovered.
+	if c.host.Now()-r.arrivedAt > max(r.deadline()-ch.route.lane.Latency, 2*timing.OverloadWait) {
 		c.refuse(r, c.hindrance(errDeadline)) // its nonces and the parties' time would be wasted
 		return 0
 	}
 	ch.route.requests = append(ch.route.requests, r)
-	rt.weight += r.weight()
 	return r.weight()
 }
 

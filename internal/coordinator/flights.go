@@ -15,7 +15,6 @@ import (
 type flights struct {
 	byTicket map[wire.Ticket]*batch
 	list     []*batch // oldest first
-	lastLane *lane
 	spacing  time.Duration
 	nextAt   time.Duration
 	rate     presence.Fading
@@ -61,20 +60,40 @@ func (c *Coordinator) hedge(now time.Duration, stalled bool) {
 		case b.orphaned(now):
 		case age >= timing.ContestedDeadline:
 			c.overdue(b, now)
-		case stalled:
-			continue
-		case c.picker.Silent(b.lag(now)):
-			if other := c.otherLane(b); other == nil || c.rank(other, now).Tier != pick.Sound {
-				continue
-			}
-		case age > timing.Grace && c.outlasted(b, age):
-			c.overdue(b, now)
-		default:
+		case stalled || !c.outrun(b, now) || !f.window.MayHedge(now):
 			continue
 		}
 		c.totals.HedgesTotal += uint64(len(b.requests))
+		f.window.Hedged(b.Batch, now)
 		c.abandon(b)
 	}
+}
+
+// severalLate reports whether enough parties are late for it to be no chance, and
+// enough are punctual for it not to be this process's own doing.
+func (c *Coordinator) severalLate(now time.Duration) bool {
+	late, punctual := 0, 0
+	for _, l := range c.links.All() {
+		if l.Lag(now) <= timing.Slack {
+			punctual++
+		} else if l.Alive(now) {
+			late++
+		}
+	}
+	return late >= max(2, c.cluster.Parties-c.cluster.Threshold) && punctual >= c.cluster.Threshold
+}
+
+// outrun reports whether a new attempt would end sooner than the batch.
+func (c *Coordinator) outrun(b *batch, now time.Duration) bool {
+	if c.picker.Silent(b.lag(now)) {
+		other := c.otherLane(b)
+		return other != nil && c.rank(other, now).Tier == pick.Sound
+	}
+	late := c.outlasted(b, now-b.SentAt)
+	if late {
+		c.overdue(b, now)
+	}
+	return late
 }
 
 // otherLane is where a batch's requests would go now, or nil.
@@ -94,7 +113,12 @@ func (c *Coordinator) outlasted(b *batch, age time.Duration) bool {
 	return other != nil && age > patience(other.Latency*3/2) && age+other.Latency < timing.Deadline
 }
 
+// overdue learns from a late batch, once, whether or not it is hedged.
 func (c *Coordinator) overdue(b *batch, now time.Duration) {
+	if b.late {
+		return
+	}
+	b.late = true
 	c.flights.observe(b, now)
 	c.fail(b.lane)
 	if b.replied > 0 && !c.picker.Silent(b.lane.Lag) {

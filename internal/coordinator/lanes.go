@@ -154,7 +154,6 @@ func (c *Coordinator) rateLanes() {
 		l.Latency, l.severed = 0, false
 		for _, from := range l.members {
 			delay := min(from.link.Beat.Delay, far)
-			c.picker.Report(from.peer.Party, delay)
 			disks = append(disks, min(from.link.Beat.DiskDelay, far))
 			for _, to := range l.members {
 				across, heard := between(from, to)

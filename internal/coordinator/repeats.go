@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -61,16 +64,29 @@ func (d *door) learn(r *request, wasRepeat bool) {
 	}
 }
 
-// probe asks one member of the lane in use for a likely repeat's result. It
-// reports false if there is nobody to ask.
-func (c *Coordinator) probe(r *request, now time.Duration) bool {
-	l := c.flights.lastLane
-	if r.repeat = false; l == nil || !l.formed(now) {
+// probe asks a near party for a likely repeat's result. After a failover the guess is
+// wrong, and a longer trip would make the request late. It reports false if there is nobody to ask.
+func (c *Coordinator) probe(rt *router, r *request, now time.Duration) bool {
+	if r.repeat = false; rt.probed == nil {
+		rt.probed = c.nearLink(now)
+	}
+	if rt.probed == nil {
 		return false
 	}
-	// The members take turns, so that one dispatch makes one message.
-	c.probeAt(r, l.members[c.totals.BatchesTotal%uint64(len(l.members))].peer)
+	c.probeAt(r, rt.probed.Peer)
 	return true
+}
+
+// nearLink is one of the parties that would answer soonest. They take turns.
+func (c *Coordinator) nearLink(now time.Duration) *presence.Link {
+	near := slices.DeleteFunc(slices.Clone(c.links.All()), func(l *presence.Link) bool { return !l.Alive(now) || !l.Beat.Ready })
+	if len(near) == 0 {
+		return nil
+	}
+	wait := func(l *presence.Link) time.Duration { return l.Distance + l.Lag(now) }
+	least := wait(slices.MinFunc(near, func(a, b *presence.Link) int { return cmp.Compare(wait(a), wait(b)) }))
+	near = slices.DeleteFunc(near, func(l *presence.Link) bool { return wait(l) > least+timing.SameCost })
+	return near[c.totals.BatchesTotal%uint64(len(near))]
 }
 
 func (c *Coordinator) probeAt(r *request, peer ident.Peer) {

@@ -62,6 +62,7 @@ func (c *Coordinator) stampOf(id ident.PanelID, now time.Duration) *stamp {
 			return nil
 		}
 		s = ss.add(id)
+		c.describe(s) // before it is needed, which may be in a failover
 	}
 	s.usedAt = now
 	return s

@@ -63,8 +63,7 @@ func (l *Lane) Worked() { l.failures = 0 }
 
 type party struct {
 	penalty  presence.Fading
-	freeAt   time.Duration // after a conviction
-	delay    time.Duration
+	freeAt   time.Duration   // after a conviction
 	received presence.Fading // requests from this coordinator
 }
 
@@ -74,6 +73,7 @@ type Picker struct {
 	inUse   *Lane
 	// crowded says that this coordinator's own load may be what delays its lane.
 	crowded     bool
+	outage      bool // several parties are late at once
 	spreadUntil time.Duration
 	spreading   bool
 }
@@ -87,31 +87,28 @@ func New() Picker {
 	return p
 }
 
-// Report takes a party's word on how long a batch waits there.
-func (p *Picker) Report(who ident.Party, delay time.Duration) { p.parties[who].delay = delay }
-
 // Load takes the requests that arrive in a second, and whether they wait for room.
 func (p *Picker) Load(now time.Duration, rate float64, crowded bool) {
 	p.crowded = crowded
-	if crowded || rate > heavyRate && p.busy() || p.spreading && rate > heavyRate*3/4 {
+	var queue time.Duration
+	if p.inUse != nil {
+		queue = p.inUse.Latency - p.inUse.Network
+	}
+	if queue > timing.QueueTarget/2 || rate > heavyRate && queue > timing.Busy || p.spreading && rate > heavyRate*3/4 {
 		p.spreadUntil = now + timing.Calm
 	}
 	p.spreading = now < p.spreadUntil
 }
 
-func (p *Picker) busy() bool {
-	if p.inUse != nil {
-		for who := range p.inUse.Parties.All() {
-			if p.parties[who].delay > timing.Busy {
-				return true
-			}
-		}
-	}
-	return false
-}
+// Outage says whether several parties are late at once. One has likely stalled,
+// and is worth waiting for. Several have likely died together.
+func (p *Picker) Outage(outage bool) { p.outage = outage }
 
 // Silent reports whether a lag is more than load explains.
 func (p *Picker) Silent(lag time.Duration) bool {
+	if p.outage {
+		lag *= 2
+	}
 	return lag > timing.Silence+p.ownDoing()
 }
 
@@ -163,8 +160,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 		// Delays are known late. Shunning a lane for one would send all coordinators to and fro together.
 		lowest.Cost += timing.Detour + p.ownDoing()
 		for i := range p.parties {
-			party := &p.parties[i]
-			burdens[i] = party.received.Value(now) * (timing.Promise + party.delay).Seconds()
+			burdens[i] = p.parties[i].received.Value(now)
 		}
 	}
 	best, lightest := -1, 0.0

@@ -52,6 +52,15 @@ func TestBest(t *testing.T) {
 			failOften(p, ls[distant])
 			ls[first].Lag, ls[twin].Lag = timing.Silence+1, timing.Silence+1
 		}, distant},
+		{"a stall is waited out", func(p *Picker, ls []*Lane) {
+			failOften(p, ls[distant])
+			ls[first].Lag, ls[twin].Lag = timing.Silence, timing.Silence
+		}, first},
+		{"but not when several parties are late", func(p *Picker, ls []*Lane) {
+			failOften(p, ls[distant])
+			p.Outage(true)
+			ls[first].Lag, ls[twin].Lag = timing.Silence, timing.Silence
+		}, distant},
 		{"a conviction outweighs silence", func(p *Picker, ls []*Lane) { p.Convict(1, now); ls[distant].Lag = time.Second }, distant},
 		{"a sentence ends", func(p *Picker, _ []*Lane) { p.Convict(1, now-timing.Sentence) }, first},
 		{"a convict is used if all lanes have it", func(p *Picker, _ []*Lane) { p.Convict(2, now) }, first},
@@ -78,16 +87,16 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		{"a light load on busy parties", heavyRate / 2, 30 * ms, false, 70 * ms, 4},
 		{"a heavy load on parties with room", 2 * heavyRate, 3 * ms, false, 70 * ms, 4},
 		{"a heavy load on busy parties", 2 * heavyRate, 30 * ms, false, 70 * ms, 7},
-		{"requests wait for room", heavyRate / 2, 0, true, 70 * ms, 7},
+		{"a light load on weak parties", heavyRate / 2, 60 * ms, false, 70 * ms, 7},
 		{"two parties are very far", 2 * heavyRate, 30 * ms, false, 200 * ms, 5},
 		{"too far to queue and keep the promise", 2 * heavyRate, 30 * ms, true, 150 * ms, 5},
 	} {
 		p := New()
 		var ls []*Lane
 		for set := range ident.PartySet(256) {
-			if l := (&Lane{Parties: set, Latency: 20 * ms}); set.Len() == 4 && !set.Has(0) {
+			if l := (&Lane{Parties: set, Network: 20 * ms, Latency: 20*ms + c.delay}); set.Len() == 4 && !set.Has(0) {
 				if ls = append(ls, l); set.Has(6) || set.Has(7) {
-					l.Network, l.Latency = c.far, c.far
+					l.Network, l.Latency = c.far, c.far+c.delay
 				}
 			}
 		}
@@ -95,9 +104,6 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		var got [8]int
 		for i := range batches {
 			at := now + time.Duration(i)*5*ms
-			for who := range got {
-				p.Report(ident.Party(who), c.delay)
-			}
 			p.Load(at, c.rate, c.crowded)
 			l := ls[p.Best(ls, at)]
 			p.Use(l)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/protocol/presence"
 )
 
 // Sizes, in weight: one for each request, and one more for each KiB.
@@ -36,14 +37,17 @@ type Window struct {
 	size      float64
 	load      int
 	pressedAt time.Duration // when an overload last showed
-	lateSince time.Duration // when the first of the batches in a row that were late came back
 	// floor is the time that batches take however few there are, where the network does not explain it.
 	floor              time.Duration
 	latency, deviation time.Duration
+	signed, hedged     presence.Fading
 }
 
 // New returns a window with nothing in flight.
-func New() Window { return Window{size: first, pressedAt: -timing.Calm} }
+func New() Window {
+	recent := presence.Fading{HalfLife: 2 * timing.Promise}
+	return Window{size: first, pressedAt: -timing.Calm, signed: recent, hedged: recent}
+}
 
 // Size is the weight that may be in flight.
 func (w *Window) Size() int { return int(w.size) }
@@ -70,6 +74,18 @@ func (w *Window) Send(now, network time.Duration, weight int) Batch {
 // End frees a batch's room.
 func (w *Window) End(b Batch) { w.load -= b.Weight }
 
+// Signed notes a batch that yielded signatures.
+func (w *Window) Signed(b Batch, now time.Duration) { w.signed.Add(now, float64(b.Weight)) }
+
+// Hedged notes a batch that is to be sent again.
+func (w *Window) Hedged(b Batch, now time.Duration) { w.hedged.Add(now, float64(b.Weight)) }
+
+// MayHedge allows as many hedges as a failover takes. The parties still work on an
+// abandoned batch, so where load is why it was late, more would make all batches late.
+func (w *Window) MayHedge(now time.Duration) bool {
+	return w.hedged.Value(now) < first+w.signed.Value(now)/2
+}
+
 // Observe learns from a batch that has been answered, or has been awaited in vain
 // until now. With queued, a member says that it has more work than it can do.
 func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
@@ -82,25 +98,18 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 	base := max(b.network, w.floor)
 	allowed := min(base+timing.QueueTarget, timing.Hopeless)
 	fit, full := float64(b.company)*float64(allowed)/float64(took), float64(b.company) > w.size/2
-	calm := now-w.pressedAt >= timing.Calm
-	if w.lateSince == 0 {
-		w.lateSince = now
-	}
 	switch {
 	case took > allowed:
-		// After a stall, the late batches come back together and the next are on time.
-		if (full || queued || took >= timing.Hopeless) && (!calm || now-w.lateSince > timing.Heartbeat) {
+		if full || queued || took >= timing.Hopeless { // otherwise the delay is not this window's doing
 			w.shrink(b, fit, now)
 		}
-		return
 	case full && took < base+timing.QueueTarget/4: // with no queue, the fit is far too modest
 		w.size = min(w.size+float64(b.Weight), most)
-	case calm:
+	case now-w.pressedAt >= timing.Calm:
 		w.size = max(w.size, min(fit, w.size+2*float64(b.Weight), most))
 	case full || fit > w.size:
 		w.approach(b, min(fit, 2*w.size))
 	}
-	w.lateSince = 0
 }
 
 // Refused learns from a batch that a party had no room for.

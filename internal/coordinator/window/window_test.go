@@ -87,3 +87,18 @@ func TestEachWindowGetsItsShareInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestHedgesStopAtWhatAFailoverTakes(t *testing.T) {
+	const rate, now = 10000, 5 * time.Second
+	w := New()
+	for at := 10 * ms; at <= now; at += 10 * ms {
+		w.Signed(Batch{Weight: rate / 100}, at)
+	}
+	hedged := 0
+	for ; w.MayHedge(now) && hedged < 10*rate; hedged += 10 {
+		w.Hedged(Batch{Weight: 10}, now)
+	}
+	if hedged < rate/4 || hedged > rate/2 || !w.MayHedge(now+5*time.Second) {
+		t.Errorf("it allowed %d of a second's %d", hedged, rate)
+	}
+}

@@ -64,7 +64,7 @@ func (ls *Lanes) sendReceipts(s *spend) {
 		return
 	}
 	if now := ls.Host.Now(); !s.receipted {
-		ls.diskDelay.Toward(now, float64(now-s.startedAt))
+		ls.diskDelay.Toward(now, float64(now-s.recordedAt))
 	}
 	s.receipted = true
 	s.claim.Receipts(s.lengths[s.lane.self], func(member ident.Peer, m *wire.Receipt) { ls.Host.Send(member, m) })

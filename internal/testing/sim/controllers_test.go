@@ -26,6 +26,8 @@ const (
 	pairTime = 50 * time.Microsecond
 	// cellRate and lastFourRate are those capacities, for each coordinator.
 	cellRate, lastFourRate = 35000 / maxCoordinators, 20000 / maxCoordinators
+	// failover is the silence after which the SDK goes to another coordinator.
+	failover = 100 * ms
 	// strikeAt is when a run's fault comes, and from when it is judged.
 	strikeAt = time.Second
 )
@@ -39,12 +41,16 @@ type loaded struct {
 	// By party: its cores' time for a request, its inbound link's, and its links' extra delay.
 	pairTime, linkTime, lag [ident.MaxParties + 1]time.Duration
 	linkFreeAt              [ident.MaxParties + 1]time.Duration
-	jitter                  time.Duration // the longest that any process may stall, twice a second
-	lossy                   float64       // the share of spends that never arrive
+	jitter                  time.Duration  // the longest that any process may stall, twice a second
+	lossy                   float64        // the share of spends that never arrive
+	retries                 float64        // the share of requests that are sent again, elsewhere, once signed
+	mute                    ident.PartySet // parties that beat, and answer no spend
 	rate                    func(since time.Duration) float64
 
 	start                  time.Duration
 	refused                bool
+	homes                  []*process      // of the three groups of callers
+	sent                   []*service.Call // by the first group
 	offered, inTime, spent int
 	signedIn               [16]int // by second since the strike
 	slowest                time.Duration
@@ -84,11 +90,17 @@ var loadCases = []loadCase{
 	{name: "jitter", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.jitter = 90 * ms }},
 	{name: "lost-spends", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.lossy = 0.002 }},
 	{name: "three-lose-power", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.each(set(1, 4, 6), l.cutPower) }},
+	{name: "three-machines-lose-power", seconds: 4, inTime: 0.985, prepare: func(l *loaded) { l.retries = 0.02 }, strike: func(l *loaded) {
+		l.each(set(1, 4, 6), l.cutPower)
+		l.cutPower(l.homes[0])
+		l.after(failover, l.failOver)
+	}},
 	{name: "three-freeze", seconds: 4, inTime: 0.99, strike: func(l *loaded) {
 		l.each(set(2, 5, 7), (*process).pause)
 		l.after(2*time.Second, func() { l.each(set(2, 5, 7), (*process).resume) })
 	}},
 	{name: "three-cut-off", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.leaveOneLane(1, 4, 6) }},
+	{name: "three-withhold", seconds: 6, inTime: 0.5, strike: func(l *loaded) { l.mute = set(1, 4, 6) }},
 	{name: "one-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.pairTime[4] *= 20 }},
 	{name: "one-link-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.lag[4] = 150 * ms }},
 	{name: "step-to-80%", seconds: 1, inTime: 0.99, prepare: idle, strike: func(l *loaded) { l.rate = steadily(0.8 * cellRate) }},
@@ -97,11 +109,14 @@ var loadCases = []loadCase{
 	}},
 	{name: "flood", seconds: 3, capacity: 35000, cause: "overloaded", prepare: oneSite, strike: func(l *loaded) { l.rate = steadily(3 * cellRate) }},
 	{name: "flood-one-weak", seconds: 4, capacity: 32500, settled: 1, strike: func(l *loaded) { l.rate, l.pairTime[4] = steadily(2*cellRate), 2*pairTime }},
+	{name: "weak-parties", seconds: 3, inTime: 0.99, strike: func(l *loaded) { l.each(l.cluster.Everyone(), func(p *process) { l.pairTime[p.peer.Party] *= 2 }) }},
+	{name: "flood-full-links", seconds: 3, capacity: 35000, settled: 1, strike: func(l *loaded) { l.rate, l.linkTime, l.pairTime = steadily(2*cellRate), l.pairTime, l.linkTime }},
 	{name: "full-links", seconds: 4, capacity: 20000, prepare: lastFour, strike: func(l *loaded) {
-		l.rate = steadily(2 * lastFourRate)
-		for p := range l.linkTime {
-			l.linkTime[p], l.pairTime[p] = pairTime, 0
-		}
+		l.rate, l.linkTime, l.pairTime = steadily(2*lastFourRate), l.pairTime, l.linkTime
+	}},
+	{name: "last-four-stall", seconds: 3, inTime: 0.6, prepare: lastFour, strike: func(l *loaded) {
+		l.first(5).pause()
+		l.after(400*ms, l.first(5).resume)
 	}},
 	{name: "last-four-slow-party", seconds: 6, capacity: 2000, settled: 2, cause: "party 5", prepare: lastFour, strike: func(l *loaded) { l.pairTime[5] *= 10 }},
 	{name: "three-slow-disks", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.each(set(1, 2, 3), slowDisk) }},
@@ -122,6 +137,9 @@ func (l *loaded) carry(pc parcel) bool {
 	from, to := pc.from(), pc.to.owner
 	p, items := to.peer.Party, time.Duration(0)
 	l.refused = l.refused || pc.kind == wire.TypeShares // while a spend is being delivered
+	if pc.kind == wire.TypeShares && l.mute.Has(from.peer.Party) {
+		return false
+	}
 	if pc.kind == wire.TypeSpend {
 		m, _ := wire.Decode(pc.encoded)
 		items = time.Duration(len(m.(*wire.Spend).Items))
@@ -151,6 +169,11 @@ func (l *loaded) Answer(c *service.Call) {
 		l.refusals[c.Refusal.Message]++
 		return
 	}
+	if l.chance(l.retries) {
+		again := *c
+		again.Caller = nobody{}
+		l.after(promise, func() { l.hand(pick(l.world, l.homes...), &again) })
+	}
 	if l.now >= l.start {
 		l.signedIn[(l.now-l.start)/time.Second]++
 	}
@@ -174,7 +197,25 @@ func (l *loaded) offer(via *process, n int) {
 	if l.now >= l.start {
 		l.offered += n
 	}
+	if via == l.homes[0] {
+		l.sent = append(l.sent, calls...)
+	}
+	l.hand(via, calls...)
+}
+
+func (l *loaded) hand(via *process, calls ...*service.Call) {
 	via.step(func(p *process) { p.coordinator.Submit(calls) })
+}
+
+type nobody struct{}
+
+func (nobody) Answer(*service.Call) {}
+
+// failOver moves the first group of callers, who send again what has had no answer.
+func (l *loaded) failOver() {
+	l.homes[0] = l.homes[2]
+	l.hand(l.homes[0], slices.DeleteFunc(l.sent, func(c *service.Call) bool { return c.Refusal != nil || c.Signature != [64]byte{} })...)
+	l.sent = nil
 }
 
 func (c *loadCase) run(seed uint64) (*loaded, error) {
@@ -188,6 +229,7 @@ func (c *loadCase) run(seed uint64) (*loaded, error) {
 		w.size(ident.MaxBlockSize, 0)
 		w.filter = l.carry
 		w.boot(maxCoordinators)
+		l.homes = w.coordinators()
 		if c.prepare != nil {
 			c.prepare(l)
 		}
@@ -199,7 +241,7 @@ func (c *loadCase) run(seed uint64) (*loaded, error) {
 		const step = 2 * ms
 		for owed := 0.0; w.now < l.start+time.Duration(c.seconds)*time.Second && !w.failed(); w.run(step) {
 			owed += l.rate(w.now-l.start) * step.Seconds()
-			for _, via := range w.coordinators() {
+			for _, via := range l.homes {
 				l.offer(via, int(owed))
 			}
 			owed -= float64(int(owed))
