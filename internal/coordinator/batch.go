@@ -152,7 +152,7 @@ func (c *Coordinator) collect(b *batch) {
 // conclude answers and publishes the verified signatures (rule 12).
 func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.Signature, valid []bool) {
 	c.flights.window.End(b.Batch)
-	c.flights.observe(b, c.host.Now())
+	c.observe(b, c.host.Now())
 	if bad := slices.Index(valid, false); bad >= 0 {
 		c.blame(b, signings[bad])
 	} else if len(signings) > 0 {
@@ -206,6 +206,8 @@ func (c *Coordinator) unsigned(b *batch, i int) {
 		c.recallFrom(r, settled.peer)
 	case held:
 		c.recall(r)
+	case r.barrers().Len() > 1 && !r.canvassed:
+		c.canvass(r)
 	case explained:
 		c.again(r)
 	default:

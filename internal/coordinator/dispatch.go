@@ -111,7 +111,7 @@ func (c *Coordinator) launch(rt *router, now time.Duration) {
 		c.fly(route.lane, route.requests, now)
 	}
 	if len(rt.routes) > 0 {
-		f.spacing, f.nextAt = spacing(c.door.rate.PerSecond(now)), now
+		f.spacing, f.nextAt = spacing(c.door.rate.PerSecond(now), rt.routes[0].lane.Network), now
 		if f.spacing > 0 {
 			f.nextAt = host.Next(now, f.spacing)
 		}
@@ -119,9 +119,10 @@ func (c *Coordinator) launch(rt *router, now time.Duration) {
 }
 
 // spacing divides host.Phase, so that all coordinators' batches reach a party together.
-func spacing(rate float64) time.Duration {
+// Where the trips are long, a wait is hardly noticed, and is worth it as soon as requests share it.
+func spacing(rate float64, network time.Duration) time.Duration {
 	for s := timing.Spacing; s >= minSpacing; s /= 2 {
-		if s <= time.Duration(rate)*spacingPerRate {
+		if s <= time.Duration(rate)*spacingPerRate || s <= network/2 && rate*s.Seconds() >= 1 {
 			return s
 		}
 	}
@@ -172,6 +173,8 @@ func (c *Coordinator) stranded(r *request, ch *choice) {
 		c.salvage(r, errStampApart)
 	case (viable&^r.rivals()).Len() < t && c.objection(r, nil) == nil:
 		c.salvage(r, errDivided)
+	case (reachable&^r.objectors).Len() < t && r.barrers() != 0 && !r.canvassed && c.objection(r, nil) == nil:
+		c.canvass(r)
 	case (reachable &^ r.objectors).Len() < t:
 		c.refuse(r, c.objection(r, errDivided))
 	case (reachable&ch.ready).Len() < t && c.host.Now()-r.arrivedAt > timing.Heartbeat:

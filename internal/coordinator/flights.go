@@ -37,8 +37,14 @@ func (f *flights) remove(b *batch) {
 	f.list = slices.DeleteFunc(f.list, func(o *batch) bool { return o == b })
 }
 
-func (f *flights) observe(b *batch, now time.Duration) {
-	f.window.Observe(b.Batch, now, b.lane.queue() > timing.QueueTarget)
+// observe tells the window of a batch's time. A queue that another lane avoids is no overload.
+func (c *Coordinator) observe(b *batch, now time.Duration) {
+	queued := b.lane.queue() > timing.QueueTarget
+	if queued {
+		l := c.quickestLane(now)
+		queued = l == nil || l.queue() > timing.QueueTarget
+	}
+	c.flights.window.Observe(b.Batch, now, queued)
 }
 
 // backedUp reports whether even the quickest lane says that it is far behind. The
@@ -119,7 +125,7 @@ func (c *Coordinator) overdue(b *batch, now time.Duration) {
 		return
 	}
 	b.late = true
-	c.flights.observe(b, now)
+	c.observe(b, now)
 	c.fail(b.lane)
 	if b.replied > 0 && !c.picker.Silent(b.lane.Lag) {
 		c.picker.Suspect(b.missing(), now)

@@ -98,6 +98,23 @@ func (c *Coordinator) recall(r *request) {
 	})
 }
 
+// canvass learns every party's objection at once. Trying lane after lane would burn
+// nonces in each, and would never hear the parties that have no seat in the stamp.
+func (c *Coordinator) canvass(r *request) {
+	r.canvassed = true
+	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {
+		switch why := c.objection(r, nil); {
+		case why != nil:
+			c.refuse(r, why)
+		case last || (q.answered&^r.objectors).Len() >= c.cluster.Threshold:
+			c.again(r)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
 // salvage looks for a stored result where nothing new can be signed.
 func (c *Coordinator) salvage(r *request, otherwise *service.Refusal) {
 	c.ask(r, wire.Recall, c.everyone(), func(q *inquiry, last bool) bool {

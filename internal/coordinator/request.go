@@ -45,6 +45,7 @@ type request struct {
 	arrival   int // its number among all that came
 	answered  bool
 	vetted    bool // the parties have been asked, and allow it
+	canvassed bool // all have been asked, since some do not
 	foreign   bool // another coordinator opened its stamp
 	repeat    bool // it has likely been signed, and no party has been asked yet
 
@@ -91,6 +92,9 @@ func (r *request) object(p ident.Party, verdict wire.Verdict) {
 
 // rivals is the parties that know the ID under another message, and always will.
 func (r *request) rivals() ident.PartySet { return r.votes[0] }
+
+// barrers is the parties that deny the request, or lack its key.
+func (r *request) barrers() ident.PartySet { return r.votes[1] | r.votes[2] }
 
 // objection is the refusal on which t parties agree, or else the fallback. Fewer
 // might all be lying. A denial tells the caller nothing false about the request,

@@ -71,6 +71,7 @@ type party struct {
 type Picker struct {
 	parties [ident.MaxParties + 1]party
 	inUse   *Lane
+	queue   time.Duration // on the lane that last ranked best
 	// crowded says that this coordinator's own load may be what delays its lane.
 	crowded     bool
 	outage      bool // several parties are late at once
@@ -90,11 +91,7 @@ func New() Picker {
 // Load takes the requests that arrive in a second, and whether they wait for room.
 func (p *Picker) Load(now time.Duration, rate float64, crowded bool) {
 	p.crowded = crowded
-	var queue time.Duration
-	if p.inUse != nil {
-		queue = p.inUse.Latency - p.inUse.Network
-	}
-	if queue > timing.QueueTarget/2 || rate > heavyRate && queue > timing.Busy || p.spreading && rate > heavyRate*3/4 {
+	if p.queue > timing.QueueTarget/2 || rate > heavyRate && p.queue > timing.Busy || p.spreading && rate > heavyRate*3/4 {
 		p.spreadUntil = now + timing.Calm
 	}
 	p.spreading = now < p.spreadUntil
@@ -152,6 +149,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 			r.Cost -= r.Cost/10 + timing.SameCost/2
 		}
 		if ranks = append(ranks, r); r.Compare(lowest) < 0 {
+			p.queue = l.Latency - l.Network
 			lowest, farthest = r, max(l.Network+timing.SameCost, timing.Promise/2)
 		}
 	}

@@ -54,6 +54,7 @@ type loaded struct {
 	offered, inTime, spent int
 	signedIn               [16]int // by second since the strike
 	slowest                time.Duration
+	resentAt               map[*service.Call]time.Duration
 	refusals               map[string]int
 }
 
@@ -165,7 +166,7 @@ func (l *loaded) carry(pc parcel) bool {
 // Answer implements service.Caller. Ref is when the call was made.
 func (l *loaded) Answer(c *service.Call) {
 	sent := time.Duration(c.Ref)
-	if l.slowest = max(l.slowest, l.now-sent); c.Refusal != nil {
+	if l.slowest = max(l.slowest, l.now-max(sent, l.resentAt[c])); c.Refusal != nil {
 		l.refusals[c.Refusal.Message]++
 		return
 	}
@@ -214,12 +215,16 @@ func (nobody) Answer(*service.Call) {}
 // failOver moves the first group of callers, who send again what has had no answer.
 func (l *loaded) failOver() {
 	l.homes[0] = l.homes[2]
-	l.hand(l.homes[0], slices.DeleteFunc(l.sent, func(c *service.Call) bool { return c.Refusal != nil || c.Signature != [64]byte{} })...)
+	open := slices.DeleteFunc(l.sent, func(c *service.Call) bool { return c.Refusal != nil || c.Signature != [64]byte{} })
+	for _, c := range open {
+		l.resentAt[c] = l.now
+	}
+	l.hand(l.homes[0], open...)
 	l.sent = nil
 }
 
 func (c *loadCase) run(seed uint64) (*loaded, error) {
-	l := &loaded{trips: roundTrips, rate: steadily(usualRate), refusals: map[string]int{}}
+	l := &loaded{trips: roundTrips, rate: steadily(usualRate), refusals: map[string]int{}, resentAt: map[*service.Call]time.Duration{}}
 	for p := range l.pairTime {
 		l.pairTime[p] = pairTime
 	}

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+func disabling(key ident.Key) func(*policy.Rules) {
+	return func(r *policy.Rules) { r.Disabled = []ident.Key{key} }
+}
+
+func TestADenialIsFoundWithoutTryingEveryLane(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustCarry(1, c1)
+		r := w.fresh(c1)
+		w.revoke(disabling(r.key), set(4, 5, 6, 7))
+		w.settle()
+		spends := tap[*wire.Spend](w)
+		w.mustRefuse(c1, r, service.Denied)
+		w.require(len(*spends) <= 2*4, "%d spends were sent", len(*spends))
+	})
+}
+
+func TestPartiesWithoutASeatCountTowardsADenial(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustCarry(1, c1)
+		r := w.fresh(c1)
+		for p := range set(5, 6, 7).All() {
+			w.restart(w.first(p))
+		}
+		w.settle()
+		w.revoke(disabling(r.key), set(4, 5, 6, 7))
+		w.settle()
+		w.mustRefuse(c1, r, service.Denied)
+	})
+}
