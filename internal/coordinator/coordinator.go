@@ -102,6 +102,7 @@ func (c *Coordinator) Spacing() time.Duration { return c.flights.spacing }
 func (c *Coordinator) Ready() bool { return c.ready.Load() }
 
 func (c *Coordinator) tick() {
+	c.picker.Balance(c.queues())
 	c.review()
 	c.strain.Store(uint32(c.gauge(c.host.Now())))
 	c.tendStamps()
@@ -225,7 +226,7 @@ func (c *Coordinator) advance() {
 func (c *Coordinator) sweep(now time.Duration) {
 	c.expireRequests(now)
 	c.picker.Load(now, c.door.rate.PerSecond(now), c.level(now) >= admit.Crowded)
-	c.picker.Outage(c.severalLate(now))
+	c.listen(now)
 	c.hedge(now, now < c.stalledUntil)
 	c.expireInquiries(now)
 	c.wakeSleepers(now)

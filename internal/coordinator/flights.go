@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/coordinator/window"
@@ -75,18 +76,21 @@ func (c *Coordinator) hedge(now time.Duration, stalled bool) {
 	}
 }
 
-// severalLate reports whether enough parties are late for it to be no chance, and
-// enough are punctual for it not to be this process's own doing.
-func (c *Coordinator) severalLate(now time.Duration) bool {
-	late, punctual := 0, 0
+// listen takes stock of silences. They are an outage if enough parties are late for
+// it to be no chance, and enough are punctual for it not to be this process's own doing.
+func (c *Coordinator) listen(now time.Duration) {
+	late, punctual, reported := 0, 0, false
 	for _, l := range c.links.All() {
-		if l.Lag(now) <= timing.Slack {
+		if reported = reported || lagging(&l.Beat); l.Lag(now) <= timing.Slack {
 			punctual++
 		} else if l.Alive(now) {
-			late++
+			late, c.lanes.lateAt[l.Peer.Party] = late+1, now
 		}
 	}
-	return late >= max(2, c.cluster.Parties-c.cluster.Threshold) && punctual >= c.cluster.Threshold
+	if reported {
+		c.rateSilences()
+	}
+	c.picker.Outage(late >= max(2, c.cluster.Parties-c.cluster.Threshold) && punctual >= c.cluster.Threshold)
 }
 
 // outrun reports whether a new attempt would end sooner than the batch.
@@ -95,11 +99,17 @@ func (c *Coordinator) outrun(b *batch, now time.Duration) bool {
 		other := c.otherLane(b)
 		return other != nil && c.rank(other, now).Tier == pick.Sound
 	}
-	late := c.outlasted(b, now-b.SentAt)
-	if late {
+	if c.outlasted(b, now-b.SentAt) {
 		c.overdue(b, now)
+		b.lane.stuckAt = now
+		return true
 	}
-	return late
+	// Links keep order, so what was sent after a late batch is held up too.
+	if b.lane.stuckAt != now || c.level(now) != admit.Calm {
+		return false
+	}
+	other := c.otherLane(b)
+	return other != nil && other != b.lane
 }
 
 // otherLane is where a batch's requests would go now, or nil.

@@ -33,6 +33,7 @@ type lane struct {
 	severed  bool          // one member has given up hearing another
 	rate     presence.Fading
 	usedAt   time.Duration
+	stuckAt  time.Duration // the last sweep that found one of its batches late
 }
 
 // member is one seat of a lane.
@@ -51,6 +52,8 @@ type lanes struct {
 	// firstLease is the number of the first block leased in the newest lane.
 	firstLease uint64
 	stockAt    time.Duration // when stockFor may next act
+	// lateAt is when each party's own beats were last late here.
+	lateAt [ident.MaxParties + 1]time.Duration
 }
 
 func newLanes() lanes {
@@ -174,6 +177,16 @@ func (c *Coordinator) rateLanes() {
 	c.rateSilences()
 }
 
+// queues is how long a batch waits at each party that is ready, or on the way to it.
+func (c *Coordinator) queues() (parties ident.PartySet, waits pick.Waits) {
+	parties = c.readyParties()
+	for p := range parties.All() {
+		l := c.links.Best(p)
+		waits[p] = min(l.Beat.Delay+l.RoundTrip-l.Distance, timing.Promise)
+	}
+	return parties, waits
+}
+
 // queue is the longest that a member says a batch waits for its cores.
 func (l *lane) queue() (delay time.Duration) {
 	for _, m := range l.members {
@@ -185,7 +198,10 @@ func (l *lane) queue() (delay time.Duration) {
 }
 
 // rateSilences takes the members' word on which of them cannot hear one another.
+// Unless load or a stall explains it, a silence is taken to have gone on since it was reported.
 func (c *Coordinator) rateSilences() {
+	now, lateAt := c.host.Now(), &c.lanes.lateAt
+	calm := c.level(now) == admit.Calm
 	for _, l := range c.lanes.list {
 		for _, to := range l.members {
 			to.unheard = 0
@@ -195,7 +211,9 @@ func (c *Coordinator) rateSilences() {
 				}
 				lag := far // a link that was given up is no longer reported
 				if r := reach(to.link, from.peer); r != nil {
-					lag = min(r.Lag, far)
+					if lag = min(r.Lag, far); lag > timing.Slack && calm && now-max(lateAt[to.peer.Party], lateAt[from.peer.Party]) > timing.Promise/2 {
+						lag += to.link.Age(now)
+					}
 				}
 				to.unheard = max(to.unheard, lag)
 			}

@@ -163,7 +163,7 @@ func (q *Queue[T]) Level(now time.Duration) Level {
 	switch {
 	case now < q.shedUntil:
 		return Shedding
-	case q.held && q.waiting > 0 && now-q.heldAt > timing.OverloadWait:
+	case q.held && q.waiting > 0 && now-q.heldAt > timing.Heartbeat:
 		return Crowded
 	}
 	return Calm

@@ -8,6 +8,7 @@ package pick
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/timing"
@@ -20,6 +21,8 @@ const (
 	lastResort = 4 * timing.Promise
 	// maxDoublings bounds the penalty of a lane that keeps failing.
 	maxDoublings = 8
+	// maxWeakness bounds the logarithm of how much less or more than its share a party gets.
+	maxWeakness = 1
 	// heavyRate is the requests a second from which batches are large enough to share out.
 	heavyRate = 8000
 )
@@ -65,6 +68,8 @@ type party struct {
 	penalty  presence.Fading
 	freeAt   time.Duration   // after a conviction
 	received presence.Fading // requests from this coordinator
+	// Its queue less the usual one, in promises, and the sum of that over time.
+	excess, weakness float64
 }
 
 // Picker is one coordinator's choice in one cell.
@@ -97,9 +102,32 @@ func (p *Picker) Load(now time.Duration, rate float64, crowded bool) {
 	p.spreading = now < p.spreadUntil
 }
 
+// Waits is a time for each party.
+type Waits [ident.MaxParties + 1]time.Duration
+
+// Balance is told at each heartbeat how long batches wait at the parties. A slower
+// machine is given less until its queue is like the others'. Waits are known late,
+// so this is gentle, or all coordinators would swing to and fro together.
+func (p *Picker) Balance(parties ident.PartySet, waits Waits) {
+	var mean time.Duration
+	for who := range parties.All() {
+		mean += waits[who] / time.Duration(parties.Len())
+	}
+	for i := range p.parties {
+		party := &p.parties[i]
+		if !p.spreading || !parties.Has(ident.Party(i)) {
+			party.weakness, party.excess = 0, 0
+			continue
+		}
+		party.excess = float64(waits[i]-mean) / float64(timing.Promise)
+		party.weakness += party.excess * float64(timing.Heartbeat) / float64(timing.Rebalance)
+		party.weakness = min(max(party.weakness, -maxWeakness), maxWeakness)
+	}
+}
+
 // Outage says whether several parties are late at once. One has likely stalled,
-// and is worth waiting for. Several have likely died together.
-func (p *Picker) Outage(outage bool) { p.outage = outage }
+// and is worth waiting for. Several have likely died together, unless load explains it.
+func (p *Picker) Outage(outage bool) { p.outage = outage && !p.crowded }
 
 // Silent reports whether a lag is more than load explains.
 func (p *Picker) Silent(lag time.Duration) bool {
@@ -127,7 +155,7 @@ func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
 	if l.Shunned {
 		r.Cost += lastResort
 	}
-	if p.Silent(l.Lag) {
+	if p.Silent(l.Lag) || p.outage && l.Lag > timing.Slack {
 		r.Tier = Silent
 	}
 	for who := range l.Parties.All() {
@@ -145,7 +173,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 	var farthest time.Duration
 	for _, l := range lanes {
 		r := p.Rank(l, now)
-		if l == p.inUse && !p.spreading {
+		if l == p.inUse && !p.spreading && l.Lag <= timing.Slack {
 			r.Cost -= r.Cost/10 + timing.SameCost/2
 		}
 		if ranks = append(ranks, r); r.Compare(lowest) < 0 {
@@ -158,7 +186,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 		// Delays are known late. Shunning a lane for one would send all coordinators to and fro together.
 		lowest.Cost += timing.Detour + p.ownDoing()
 		for i := range p.parties {
-			burdens[i] = p.parties[i].received.Value(now)
+			burdens[i] = p.parties[i].received.Value(now) * math.Exp(p.parties[i].weakness+p.parties[i].excess/2)
 		}
 	}
 	best, lightest := -1, 0.0

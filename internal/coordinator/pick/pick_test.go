@@ -117,3 +117,29 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowerMachineIsGivenLessUntilItsQueueIsLikeTheOthers(t *testing.T) {
+	p, ls := New(), []*Lane{lane(60*ms, 1, 2, 3, 4), lane(60*ms, 1, 2, 3, 5)}
+	const perBeat = 10
+	var waits Waits
+	var longest time.Duration
+	for i := range 400 * perBeat {
+		at := now + time.Duration(i)*timing.Heartbeat/perBeat
+		if i%perBeat == 0 {
+			p.Load(at, 2*heavyRate, true)
+			p.Balance(ls[0].Parties|ls[1].Parties, waits)
+		}
+		// Party 4 can take a third of the batches, and party 5 all.
+		waits[4] = max(0, waits[4]-timing.Heartbeat/perBeat)
+		l := ls[p.Best(ls, at)]
+		if p.Sent(l, 100, at); l == ls[0] {
+			waits[4] += 3 * timing.Heartbeat / perBeat
+		}
+		if i > 200*perBeat {
+			longest = max(longest, waits[4])
+		}
+	}
+	if longest > timing.QueueTarget/2 {
+		t.Errorf("its queue reaches %v", longest)
+	}
+}

@@ -19,7 +19,7 @@ const (
 	// Deadline leaves a refusal time to reach its caller within a second, from a starved machine too.
 	Deadline = Promise * 12 / 5
 	// ContestedDeadline is for a request that has met another ballot, and must wait for it.
-	ContestedDeadline = 3 * Promise
+	ContestedDeadline = 3*Promise - Spacing
 	// Hopeless is a batch's time from which its requests begin to miss their deadline.
 	Hopeless = Deadline * 3 / 4
 )
@@ -32,7 +32,7 @@ const (
 	// Burst is how long a queue at the door may stand before it counts as an overload.
 	Burst = 2 * Promise
 	// OverloadWait is how long a request then waits there before it is shed.
-	OverloadWait = Heartbeat
+	OverloadWait = 2 * Spacing
 	// Calm is how long after a sign of overload it counts as past.
 	Calm = 20 * Promise
 )
@@ -59,6 +59,8 @@ const (
 	Detour = Promise / 4
 	// Busy is the delay at a party from which a heavy load is shared out.
 	Busy = Heartbeat / 4
+	// Rebalance is the time over which a party's share of that load follows its queue.
+	Rebalance = 6 * Promise
 	// LanePenalty is added to a lane's cost when a batch fails on it, and doubles for each in a row.
 	LanePenalty = 2 * Heartbeat
 	// PartyPenalty is added to every lane of a party that may have been the cause.

@@ -48,6 +48,9 @@ type Link struct {
 // Heard reports whether a beat has arrived.
 func (l *Link) Heard() bool { return l.Beat.Sent != 0 }
 
+// Age is how long ago the peer sent its newest beat.
+func (l *Link) Age(now time.Duration) time.Duration { return now - l.beatAt + l.Distance/2 }
+
 // Lag is how overdue the peer is, in either direction.
 func (l *Link) Lag(now time.Duration) time.Duration {
 	return max(0, now-l.dueAt, l.unheard)

@@ -110,6 +110,9 @@ var loadCases = []loadCase{
 	}},
 	{name: "flood", seconds: 3, capacity: 35000, cause: "overloaded", prepare: oneSite, strike: func(l *loaded) { l.rate = steadily(3 * cellRate) }},
 	{name: "flood-one-weak", seconds: 4, capacity: 32500, settled: 1, strike: func(l *loaded) { l.rate, l.pairTime[4] = steadily(2*cellRate), 2*pairTime }},
+	{name: "unlike-machines", seconds: 5, capacity: 31000, settled: 1, strike: func(l *loaded) {
+		l.rate, l.pairTime[4], l.pairTime[7] = steadily(1.3*cellRate), pairTime*3/2, pairTime*3/2
+	}},
 	{name: "weak-parties", seconds: 3, inTime: 0.99, strike: func(l *loaded) { l.each(l.cluster.Everyone(), func(p *process) { l.pairTime[p.peer.Party] *= 2 }) }},
 	{name: "flood-full-links", seconds: 3, capacity: 35000, settled: 1, strike: func(l *loaded) { l.rate, l.linkTime, l.pairTime = steadily(2*cellRate), l.pairTime, l.linkTime }},
 	{name: "full-links", seconds: 4, capacity: 20000, prepare: lastFour, strike: func(l *loaded) {
@@ -307,7 +310,7 @@ func BenchmarkControllers(b *testing.B) {
 					signed += n
 				}
 				spent += l.spent
-				b.Log(l.signedIn[:c.seconds], l.refusals)
+				b.Log(l.shareInTime(), l.signedIn[:c.seconds], l.refusals)
 			}
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(100*inTime, "%-in-time")
