@@ -128,9 +128,10 @@ themselves; in the others its load average was 30 to 360. Every run is given.
 | 50,000 gRPC connections | 22%; all answered within a second | 1,333 |
 | 512 MiB: JSON; streams (quiet); gRPC; half-sent calls | 51%; 22%; 28%; 100%. All answered within a second | 439 |
 | 512 MiB: streams at load 194, before connections' room was cut | 0.2%; 85% answered within a second | 424 |
-| 512 MiB: 10,000 SDK clients | 0%, and 3% signed | 407 |
+| 512 MiB: 10,000 SDK clients | 0 to 1% in three runs; 3 to 11% signed | 407 |
 
 **Not solved: thousands of SDK clients in a starved process.** Once such a process stalls, its clients see silence, send everything twice,
 and never catch up. At first they also dialled a further coordinator each. They now wait 2 s before that, and share what they know of stalls,
-which cut connections given up as dead from 36,000 to 120 but did not end the collapse. Under 512 MiB, clients that find no room redial every half
+which cut connections given up as dead from 36,000 to 120 but did not end the collapse. Waiting 600 ms after a stall before a second try gave 2% and 30%, and was
+dropped. Under 512 MiB, clients that find no room redial every half
 second and starve the rest of their process. The next things to try are a budget for second tries and dials that a whole process shares, and no seat for a standby.
