@@ -106,3 +106,34 @@ func TestARolledBackFirstCellWaitsForTheNext(t *testing.T) {
 		t.Error("label b has another key")
 	}
 }
+
+func TestLaterCellsRecallOnlyWhatTheHeirHolds(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	keys := n.create("confirmed")
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched || p.to.peer.Cell != 1 }
+	if o := n.tryCreate("uncopied"); o.code() != service.Retry || n.cell(2)[0].Count() != 2 {
+		t.Fatalf("with an heir that copies nothing: %v", o)
+	}
+	recalls := func(cell ident.Cell, label string) []service.KeyInfo {
+		return call(n, n.startDesk(cell, 3).desk.Recall, wanting(label)).value
+	}
+	for cell := range ident.Cell(3) {
+		if got := recalls(cell, "confirmed"); !slices.Equal(got, keys) {
+			t.Errorf("cell %d recalls %v, want %v", cell, got, keys)
+		}
+		if got := recalls(cell, "uncopied"); got != nil {
+			t.Errorf("cell %d confirms a key that the heir lacks", cell)
+		}
+	}
+	if err := n.SetCells(n.Manifest.Cells[1]); err != nil {
+		t.Fatal(err)
+	}
+	for _, x := range n.parties() {
+		x.SetManifest(n.Manifest)
+	}
+	if recalls(0, "uncopied") != nil {
+		t.Error("a removed cell confirms a key that the heir lacks")
+	}
+}

@@ -287,3 +287,22 @@ func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
 	}
 	n.checkSettled(keys)
 }
+
+func TestARunTakesFourTripsAndSendsNobodyItsOwnDealing(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	var trips []wire.Type
+	n.meddle = func(p *packet) bool {
+		if p.from.desk != nil && p.to.peer.Party == 3 {
+			trips = append(trips, p.m.Type())
+			if m, ok := p.m.(*wire.Check); ok && len(m.Dealings[2]) > 0 {
+				t.Error("a party was sent its own dealing")
+			}
+		}
+		return true
+	}
+	keys := n.create("a", "b")
+	if want := []wire.Type{wire.TypeDeal, wire.TypeCheck, wire.TypeStore, wire.TypeCertify}; !slices.Equal(trips, want) {
+		t.Errorf("the trips were %v, want %v", trips, want)
+	}
+	n.checkSettled(keys)
+}

@@ -14,8 +14,11 @@ import (
 
 // noteListed records that a twin has one of this party's runs.
 func (k *Holder) noteListed(s *source, id ident.Digest) {
+	if s.peer.Cell == k.self.Cell {
+		return
+	}
 	r := k.byID[id]
-	if r == nil || s.peer.Cell == k.self.Cell {
+	if r == nil {
 		return
 	}
 	if missing := r.position + 1 - len(s.holds); missing > 0 {
@@ -25,8 +28,10 @@ func (k *Holder) noteListed(s *source, id ident.Digest) {
 	r.copied = r.copied || len(k.cells) > 1 && s.peer.Cell == k.cells[1]
 }
 
-// secured reports whether a run is on the party's disk, and has been seen in the heir.
-func (k *Holder) secured(r *run) bool { return k.onDisk(r) && (len(k.cells) == 1 || r.copied) }
+// secured reports whether a run is on the party's disk, and is or has been seen in the heir.
+func (k *Holder) secured(r *run) bool {
+	return k.onDisk(r) && slices.Contains(k.cells, k.self.Cell) && (len(k.cells) == 1 || k.self.Cell == k.cells[1] || r.copied)
+}
 
 // inStep reports whether the twin has the runs, and neither has nor expects a
 // label that this party lacks.

@@ -135,7 +135,7 @@ func (k *Holder) Receive(from ident.Peer, m wire.Message) {
 	case *wire.Store:
 		k.takeStep(from, m.Ticket, m, func(r responder) { k.store(from, m, r) })
 	case *wire.Certify:
-		k.takeStep(from, m.Ticket, m, func(r responder) { k.certify(m, r) })
+		k.takeStep(from, m.Ticket, m, func(r responder) { k.certify(m, k.thenDeal(from, m.Then, r)) })
 	case *wire.Abandon:
 		k.endSessions(func(s *session) bool { return s.coordinator == from && s.ticket == m.Ticket })
 	case *wire.KeyQuery:

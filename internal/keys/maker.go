@@ -202,6 +202,17 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 	k.makeDealing(s, k.dealReply(known, nil), reply)
 }
 
+// thenDeal answers a step that succeeds with the Deal that follows it, if any.
+func (k *Holder) thenDeal(from ident.Peer, then []wire.Deal, reply responder) responder {
+	return func(r wire.RunReply) {
+		if r.Verdict != wire.KeyDone || len(then) == 0 {
+			reply(r)
+			return
+		}
+		k.deal(from, &then[0], reply)
+	}
+}
+
 // durable returns an error unless a run's transcript is on disk.
 func (k *Holder) durable(r *run) (wire.KeyVerdict, error) {
 	switch {
@@ -287,11 +298,14 @@ func (k *Holder) check(from ident.Peer, m *wire.Check, reply responder) {
 	var keys []dkg.Key
 	var err error
 	k.host.Work(classOf(&s.run), func() {
-		if len(m.Dealings) < int(k.self.Party) || !bytes.Equal(m.Dealings[k.self.Party-1], own) {
+		i := int(k.self.Party) - 1
+		if i >= len(m.Dealings) || len(m.Dealings[i]) > 0 && !bytes.Equal(m.Dealings[i], own) {
 			err = errors.New("its own dealing is not among those that the coordinator sent")
 			return
 		}
-		t, keys, err = k.member.Check(&s.run, m.Dealings)
+		dealings := slices.Clone(m.Dealings)
+		dealings[i] = own
+		t, keys, err = k.member.Check(&s.run, dealings)
 	}, func() {
 		if !k.stillOpen(s, err, reply) {
 			clear(keys)

@@ -69,6 +69,7 @@ type creation struct {
 	peers   []ident.Peer
 	step    wire.Type
 	replies []*wire.RunReply
+	own     bool // it has dealings, and is not finishing another's transcript
 }
 
 // Create returns a key for each label, making those that do not exist.
@@ -211,6 +212,13 @@ func (d *Desk) giveUp(c *creation, refusal *service.Refusal) {
 	d.dispatch()
 }
 
+// Recall is Create for labels that all have keys. Unlike Create, it works in every cell.
+func (d *Desk) Recall(r service.CreateKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
+	d.recall(&order{request: r, approval: a, done: done}, func() {
+		done(nil, refuse(service.Retry, "%d parties do not agree that those keys were made", d.cluster.Threshold))
+	})
+}
+
 // recall answers an order whose keys were all made before, which t parties can
 // tell. A certificate shows that all n have stored them.
 func (d *Desk) recall(o *order, otherwise func()) {
@@ -278,22 +286,28 @@ func (d *Desk) start(c *creation) {
 		runs := slices.DeleteFunc(slices.Clone(d.links), func(peer ident.Peer) bool { return peer.Party != p })
 		c.peers = append(c.peers, runs[len(runs)-1-c.retries%len(runs)])
 	}
-	request := codec.Append(nil, c.request.Fields)
-	d.await(c, wire.TypeDeal)
+	c.own = false
+	d.send(c, wire.TypeDeal, func(i int) wire.Message { return c.deal(i) })
+}
+
+// deal is the Deal for the party at index i.
+func (c *creation) deal(i int) *wire.Deal {
+	m := &wire.Deal{Ticket: c.ticket, Call: c.call, Client: c.orders[0].approval.Client, Request: codec.Append(nil, c.request.Fields)}
+	for _, o := range c.orders {
+		m.Parts = append(m.Parts, wire.DealPart{Labels: len(o.request.Labels), Tag: o.approval.Tags[i]})
+	}
+	return m
+}
+
+func (d *Desk) send(c *creation, step wire.Type, to func(i int) wire.Message) {
+	d.await(c, step)
 	for i, peer := range c.peers {
-		m := &wire.Deal{Ticket: c.ticket, Call: c.call, Client: c.orders[0].approval.Client, Request: request}
-		for _, o := range c.orders {
-			m.Parts = append(m.Parts, wire.DealPart{Labels: len(o.request.Labels), Tag: o.approval.Tags[i]})
-		}
-		d.host.Send(peer, m)
+		d.host.Send(peer, to(i))
 	}
 }
 
 func (d *Desk) broadcast(c *creation, m wire.Message) {
-	d.await(c, m.Type())
-	for _, peer := range c.peers {
-		d.host.Send(peer, m)
-	}
+	d.send(c, m.Type(), func(int) wire.Message { return m })
 }
 
 func (d *Desk) await(c *creation, step wire.Type) {
@@ -348,40 +362,72 @@ func (d *Desk) proceed(c *creation) {
 	case c.step == wire.TypeCheck:
 		d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: dkg.Record{Endorsements: endorsements}})
 	case c.step == wire.TypeStore:
-		d.broadcast(c, &wire.Certify{Ticket: c.ticket, ID: first.ID, Stored: endorsements})
+		d.send(c, wire.TypeCertify, func(i int) wire.Message {
+			m := &wire.Certify{Ticket: c.ticket, ID: first.ID, Stored: endorsements}
+			if c.own { // so no label is left to deal for
+				m.Then = []wire.Deal{*c.deal(i)}
+			}
+			return m
+		})
+	case c.agreed() && c.alone() == nil && !slices.Contains(first.Keys, ident.Key{}):
+		d.confirm(c)
 	default:
 		d.start(c)
 	}
 }
 
+// agreed reports whether all parties have answered a Deal with the same key, or none, for every label.
+func (c *creation) agreed() bool {
+	ids := c.replies[0].Keys
+	return len(ids) == len(c.request.Labels) &&
+		!slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return !slices.Equal(m.Keys, ids) })
+}
+
+// alone returns the replies of parties that are not in step with the heir.
+func (c *creation) alone() (replies []*wire.RunReply) {
+	for _, m := range c.replies {
+		if m.Verdict == wire.KeyAlone {
+			replies = append(replies, m)
+		}
+	}
+	return replies
+}
+
 func (d *Desk) dealt(c *creation) {
-	check := &wire.Check{Ticket: c.ticket}
+	var dealings [][]byte
 	for i, m := range c.replies {
 		if len(m.Unfinished.Transcript) > 0 {
 			d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: m.Unfinished, Witness: ident.Party(i + 1), Stored: m.Endorsement})
 			return
 		}
-		check.Dealings = append(check.Dealings, m.Dealing)
+		dealings = append(dealings, m.Dealing)
 	}
-	ids := c.replies[0].Keys
-	alone := slices.DeleteFunc(slices.Clone(c.replies), func(m *wire.RunReply) bool { return m.Verdict != wire.KeyAlone })
+	ids, alone := c.replies[0].Keys, c.alone()
 	unbacked := d.cluster.Parties-len(alone) < d.cluster.Threshold
 	switch {
-	case len(ids) != len(c.request.Labels) ||
-		slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return !slices.Equal(m.Keys, ids) }):
+	case !c.agreed():
 		d.retry(c, "the parties disagree on which keys exist")
 	case unbacked && slices.Contains(ids, ident.Key{}) && c.retries >= heirRetries:
 		d.giveUp(c, refuse(service.Retry, "no key was made: %d parties say %q", len(alone), alone[0].Detail))
 	case unbacked:
 		d.retry(c, fmt.Sprintf("%d parties say %q", len(alone), alone[0].Detail))
 	case slices.Contains(ids, ident.Key{}):
-		d.broadcast(c, check)
+		c.own = true
+		d.send(c, wire.TypeCheck, func(i int) wire.Message {
+			m := &wire.Check{Ticket: c.ticket, Dealings: slices.Clone(dealings)}
+			m.Dealings[i] = nil
+			return m
+		})
 	default:
-		keys := make([]service.KeyInfo, len(ids))
-		for i, id := range ids {
-			keys[i] = service.KeyInfo{ID: id, Group: c.request.Group, Label: c.request.Labels[i]}
-		}
-		c.peers = nil // there is no run to abandon
-		d.finish(c, keys, nil)
+		d.confirm(c)
 	}
+}
+
+func (d *Desk) confirm(c *creation) {
+	keys := make([]service.KeyInfo, len(c.request.Labels))
+	for i, id := range c.replies[0].Keys {
+		keys[i] = service.KeyInfo{ID: id, Group: c.request.Group, Label: c.request.Labels[i]}
+	}
+	c.peers = nil // there is no run to abandon
+	d.finish(c, keys, nil)
 }

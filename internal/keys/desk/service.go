@@ -6,10 +6,17 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// NewService returns the blocking form of a desk. step must run a function as a
+// Service is the blocking form of a desk.
+type Service interface {
+	service.Keys
+	// Recall is [Desk.Recall].
+	Recall(context.Context, service.CreateKeys, service.Approval) ([]service.KeyInfo, error)
+}
+
+// NewService returns a desk's service. step must run a function as a
 // step of the desk's machine, and desk is called only from there. Any cell's
 // desk finds keys, but only that of the first cell creates them.
-func NewService(step func(func()), desk func() *Desk) service.Keys { return blocking{step, desk} }
+func NewService(step func(func()), desk func() *Desk) Service { return blocking{step, desk} }
 
 type blocking struct {
 	step func(func())
@@ -18,6 +25,10 @@ type blocking struct {
 
 func (b blocking) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
 	return wait(ctx, b, (*Desk).Create, r, a)
+}
+
+func (b blocking) Recall(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+	return wait(ctx, b, (*Desk).Recall, r, a)
 }
 
 func (b blocking) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {

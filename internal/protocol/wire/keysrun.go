@@ -36,7 +36,7 @@ func (m *Deal) Fields(c *codec.Codec) {
 	})
 }
 
-// Check hands a party the dealings of all n.
+// Check hands a party the dealings of all n. Its own may be left empty.
 type Check struct {
 	Ticket   Ticket
 	Dealings [][]byte
@@ -77,6 +77,9 @@ type Certify struct {
 	Ticket Ticket
 	ID     ident.Digest
 	Stored []dkg.Endorsement
+	// Then is at most one Deal. The party takes it up once the certificate is on
+	// disk, and its answer stands for both.
+	Then []Deal
 }
 
 // Type implements Message.
@@ -87,6 +90,7 @@ func (m *Certify) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	c.Fixed(m.ID[:])
 	codec.List(c, &m.Stored, ident.MaxParties, (*dkg.Endorsement).Fields)
+	codec.List(c, &m.Then, 1, (*Deal).Fields)
 }
 
 // Abandon lets a party forget a run that it has not stored.
