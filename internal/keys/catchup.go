@@ -240,11 +240,14 @@ func (k *Holder) startFetches(s *source, now time.Duration) {
 // endFetch leaves whatever the source did not deliver to the others for a while.
 func (k *Holder) endFetch(s *source, f *fetch) {
 	s.fetches = slices.DeleteFunc(s.fetches, func(o *fetch) bool { return o == f })
+	missing := map[ident.Digest]bool{}
 	for _, id := range f.ids {
-		delete(k.coming, id)
+		if delete(k.coming, id); k.needs(id) {
+			missing[id] = true
+		}
 	}
 	for i := range s.wanted {
-		if w := &s.wanted[i]; slices.Contains(f.ids, w.ID) {
+		if w := &s.wanted[i]; missing[w.ID] {
 			w.refused, w.notBefore = true, k.host.Now()+fetchRetry
 		}
 	}
@@ -317,7 +320,9 @@ func (k *Holder) assess() {
 		complete := settled && !s.imminent
 		for _, w := range s.wanted {
 			if k.byID[w.ID] == nil {
-				settled, complete = settled && w.refused, false
+				if settled, complete = settled && w.refused, false; !settled {
+					break
+				}
 			}
 		}
 		certain, fetched = certain && complete, fetched && settled

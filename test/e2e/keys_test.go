@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -61,20 +61,48 @@ func TestKeysMadeOneAtATime(t *testing.T) {
 	api := c.sdk(c.ManifestPath())
 	stop := c.peak(c.sdk(c.ManifestPath()), c.Keys)
 	time.Sleep(2 * time.Second)
+	c.createEach(api, func(int) string { return "" })
+	c.timeRecovery()
+	stop()
+}
+
+// A key in a group of its own shares no run, so each has a transcript, as keys made
+// one at a time by the first release do.
+//
+// go test ./test/e2e -run SmallTranscripts -v -keys 60000 -peak 1
+func TestRecoveryOfSmallTranscripts(t *testing.T) {
+	c := startLarge(t, dev.Plan{}, 1000)
+	c.createEach(c.api, func(i int) string { return fmt.Sprint("group-", i) })
+	for range 3 {
+		c.timeRecovery()
+	}
+}
+
+// createEach makes -keys keys, one to a call, from 64 callers.
+func (c *cluster) createEach(api *client.Client, group func(int) string) {
 	var callers errgroup.Group
 	callers.SetLimit(64)
 	began := time.Now()
 	for i := range *drillKeys {
 		callers.Go(func() error {
-			_, err := api.CreateKeys(t.Context(), "", []string{fmt.Sprint("customer-", i)}, nil)
+			_, err := api.CreateKeys(c.t.Context(), group(i), []string{fmt.Sprint("customer-", i)}, nil)
 			return err
 		})
 	}
 	c.Must(callers.Wait())
-	t.Logf("%.0f keys a second", float64(*drillKeys)/time.Since(began).Seconds())
+	c.t.Logf("%.0f keys a second", float64(*drillKeys)/time.Since(began).Seconds())
+}
 
+// timeRecovery wipes a party, after createEach.
+func (c *cluster) timeRecovery() {
+	transcripts := func(p *dev.Node) int {
+		ids, err := keys.ListIDs(os.DirFS(p.DataDir), "keys/transcripts")
+		c.Must(err)
+		return len(ids)
+	}
+	want := transcripts(c.Party(2))
 	c.Wipe(c.Party(1))
-	began = time.Now()
+	began := time.Now()
 	c.Start(c.Party(1))
 	c.Await(func() error {
 		if got := c.Status(c.Party(1)).Keys; got != len(c.Keys)+*drillKeys {
@@ -82,8 +110,13 @@ func TestKeysMadeOneAtATime(t *testing.T) {
 		}
 		return nil
 	})
-	files, err := os.ReadDir(filepath.Join(c.Party(2).DataDir, "keys", "transcripts"))
-	c.Must(err)
-	t.Logf("a wiped party recovered %d transcripts in %v", len(files), time.Since(began).Round(time.Millisecond))
-	stop()
+	held := time.Since(began)
+	c.Await(func() error {
+		if got := transcripts(c.Party(1)); got != want {
+			return fmt.Errorf("the wiped party has saved %d transcripts", got)
+		}
+		return nil
+	})
+	c.t.Logf("a wiped party had the keys of %d transcripts in %v, and on disk in %v",
+		want, held.Round(time.Millisecond), time.Since(began).Round(time.Millisecond))
 }
