@@ -40,7 +40,9 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	switch {
 	case m.Kind == wire.QueryShares && len(m.Request) == len(ident.Key{}):
 		k.verificationShares(ident.Key(m.Request), answer)
-	case gate == nil:
+	case m.Kind == wire.QueryLatest && !k.closed:
+		answer(wire.KeyAnswer{})
+	case gate == nil, m.Kind == wire.QueryLatest:
 		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 	case m.Kind == wire.QueryGet && codec.Decode(m.Request, get.Fields) == nil && approved(get.Digest(cluster)):
 		answer(k.get(gate, m.Client, get))

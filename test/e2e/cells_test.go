@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/ops/dev"
@@ -81,4 +84,36 @@ func TestNewRequestsLeaveADeadCell(t *testing.T) {
 	c.signsAlike(c.idIn(1, first), c.Keys[0], first)
 	c.Start(c.Parties[:7]...)
 	c.signsAlike(c.idIn(0, first), c.Keys[0], first)
+}
+
+func TestALabelThatExistsIsAnsweredWithTheFirstCellDown(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3, Cells: 2}})
+	c.Kill(c.Parties[:3]...)
+	for _, api := range []*client.Client{c.api, c.sdk(c.ManifestPath())} {
+		got, err := api.CreateKeys(t.Context(), "", []string{c.Keys[0].Label}, nil)
+		if c.Must(err); got[0] != c.Keys[0] {
+			t.Errorf("the label has %v, and had %v", got[0], c.Keys[0])
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if got, err := c.api.CreateKeys(ctx, "", []string{c.Keys[0].Label, "new"}, nil); err == nil {
+		t.Errorf("the second cell made %v", got)
+	}
+}
+
+// The first cell of a successor would have the same number.
+func TestAnIDOfARemovedCellIsRefusedForGood(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
+	added, err := c.AddCell(100)
+	c.Must(err)
+	c.Start(added...)
+	id := c.idIn(100, c.Client(c.Coordinators[1]))
+	c.Must(c.RemoveCell(100))
+	c.Stop(added...)
+	c.Restart(c.Coordinators...)
+	c.AwaitReady(c.Coordinators...)
+	if _, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, []byte("pay")); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"keelway.example/oncesig/internal/coordinator"
 	"keelway.example/oncesig/internal/keys/desk"
 	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -38,7 +37,7 @@ type cell struct {
 	Station
 	number  ident.Cell
 	machine *coordinator.Coordinator
-	keys    service.Keys
+	keys    desk.Service
 	calls   atomic.Int64 // since it was last tended
 	spacing atomic.Int64 // of its batches, when it last got a call
 

@@ -133,7 +133,7 @@ func (e *Epochs) Submit(calls []*service.Call) {
 			run++
 		}
 		if x := c.of(cell); cell/manifest.CellsPerEpoch == c.next/manifest.CellsPerEpoch && x.view.Load().find(cell) == nil {
-			refuseAhead(calls[:run])
+			x.refuseAhead(cell, slices.Clone(calls[:run]))
 		} else {
 			x.Submit(calls[:run])
 		}
@@ -142,12 +142,22 @@ func (e *Epochs) Submit(calls []*service.Call) {
 }
 
 // refuseAhead sends callers to the coordinators whose owners have installed the successor.
-func refuseAhead(calls []*service.Call) {
-	refusal := &service.Refusal{Code: service.Retry, Message: "the request ID seems to be of a successor whose manifest this coordinator lacks"}
-	for _, call := range calls {
-		call.Refusal = refusal
-		call.Caller.Answer(call)
-	}
+// A removed cell may have had the same number, and only the parties can tell.
+func (x *epoch) refuseAhead(number ident.Cell, calls []*service.Call) {
+	first := x.view.Load().maker
+	first.Step(func() {
+		first.machine.Desk().Latest(func(latest bool) {
+			if latest {
+				refuseUnlisted(number, calls)
+				return
+			}
+			refusal := &service.Refusal{Code: service.Retry, Message: "the request ID seems to be of a successor whose manifest this coordinator lacks"}
+			for _, call := range calls {
+				call.Refusal = refusal
+				call.Caller.Answer(call)
+			}
+		})
+	})
 }
 
 // Pace implements service.Signer.

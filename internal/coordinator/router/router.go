@@ -5,8 +5,10 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -169,8 +171,22 @@ func (k cellKeys) reader() service.Keys {
 }
 
 // Create implements service.Keys. Only one cell makes keys, or a label could get two.
+// When it cannot, another can still tell of those that were made before.
 func (k cellKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
-	return k.view.Load().maker.keys.Create(ctx, r, a)
+	v := k.view.Load()
+	keys, err := v.maker.keys.Create(ctx, r, a)
+	i := slices.IndexFunc(v.usual, func(c *cell) bool { return c.machine.Ready() })
+	if isRetry(err) && i >= 0 && v.usual[i] != v.maker && ctx.Err() == nil {
+		if made, again := v.usual[i].keys.Recall(ctx, r, a); !isRetry(again) {
+			return made, again
+		}
+	}
+	return keys, err
+}
+
+func isRetry(err error) bool {
+	refusal, ok := errors.AsType[*service.Refusal](err)
+	return ok && refusal.Code == service.Retry
 }
 
 // List implements service.Keys.

@@ -186,6 +186,12 @@ func (d *Desk) VerificationShares(key ident.Key, done func(byParty []curve.Eight
 	})
 }
 
+// Latest passes done whether t parties say that their epoch has no successor. If so,
+// none can sign yet: a handover needs t of them too.
+func (d *Desk) Latest(done func(bool)) {
+	d.ask(wire.QueryLatest, nil, service.Approval{Unproven: true}, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same) })
+}
+
 // Vouch gathers t parties' signatures on some keys.
 func (d *Desk) Vouch(r service.VouchKeys, a service.Approval, done func([]service.Voucher, *service.Refusal)) {
 	if refusal := r.Check(); refusal != nil {

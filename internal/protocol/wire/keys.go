@@ -42,7 +42,7 @@ func init() {
 const (
 	MaxKeyPage     = 10000
 	MaxCatalogPage = 4096
-	MaxFetch       = 64
+	MaxFetch       = 256
 	MaxDetail      = 512
 )
 
@@ -76,6 +76,7 @@ const (
 	QueryShares                      // a key ID; needs no client's approval
 	QueryVouch                       // service.VouchKeys
 	QueryMade                        // service.CreateKeys; the answer has a key for every label, or none
+	QueryLatest                      // no request or approval; KeyDone if the party has been shown no successor
 )
 
 // KeyQuery asks a party about its keys.
