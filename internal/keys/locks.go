@@ -224,4 +224,7 @@ func (k *Holder) whenSaved(r *run, reply responder) {
 		return
 	}
 	r.waiters = append(r.waiters, answer)
+	if i := slices.Index(k.unsaved, r); i > 0 { // it goes ahead of what was only fetched
+		k.unsaved[0], k.unsaved[i] = r, k.unsaved[0]
+	}
 }

@@ -284,3 +284,19 @@ func TestCatchingUpIsBoundedAndIdlingIsCheap(t *testing.T) {
 		t.Errorf("%d transcripts fetched for %d, and %d bytes sent in an idle minute", fetched, len(keys), sent)
 	}
 }
+
+func TestANewKeyIsSavedAheadOfFetchedOnes(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := slices.Concat(n.create("a"), n.create("b"))
+	x := n.wipe(n.party(1))
+	x.saving = savesAtOnce // as if its disk were slow
+	n.until("the party is usable", x.Usable)
+	o := begin(n, n.coordinator(1).desk.Create, wanting("c"))
+	n.until("the certificate", func() bool { return x.Count() == 3 })
+	if n.pass(0); o.done || x.unsaved[0] != x.runs[2] {
+		t.Errorf("answered: %v; the new key's place: %d", o.done, slices.Index(x.unsaved, x.runs[2]))
+	}
+	x.saving = 0
+	n.pass(time.Second)
+	n.checkSettled(append(keys, o.value...))
+}

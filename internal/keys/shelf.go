@@ -14,8 +14,8 @@ import (
 const (
 	rebuildsAtOnce = 4
 	saveBatch      = 16
-	savesAtOnce    = 16       // jobs, whose syncs the file system merges
-	maxUnsaved     = 32 << 20 // bytes, past which no more is fetched
+	savesAtOnce    = 16        // jobs, whose syncs the file system merges
+	maxUnsaved     = 128 << 20 // bytes, past which no more is fetched; 60,000 transcripts of one key fit
 	saveRetry      = time.Second
 	rescrubEvery   = time.Minute // for each file, after the first pass
 )

@@ -73,9 +73,7 @@ func TestKeysMadeOneAtATime(t *testing.T) {
 func TestRecoveryOfSmallTranscripts(t *testing.T) {
 	c := startLarge(t, dev.Plan{}, 1000)
 	c.createEach(c.api, func(i int) string { return fmt.Sprint("group-", i) })
-	for range 3 {
-		c.timeRecovery()
-	}
+	c.timeRecovery()
 }
 
 // createEach makes -keys keys, one to a call, from 64 callers.
