@@ -135,7 +135,10 @@ func TestABatchThatWasVettedBeforeARevocationYieldsNoShareAfterIt(t *testing.T) 
 		}
 		w.settle()
 		w.mustCarry(2, c1)
-		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypeSpend && pc.to.owner.peer.Party != 1 })
+		// A hedge gives the batch's blocks back, and the peers would then refuse it for that.
+		release := w.hold(func(pc parcel) bool {
+			return (pc.kind == wire.TypeSpend || pc.kind == wire.TypeLease) && pc.to.owner.peer.Party != 1
+		})
 		replies, calls := tap[*wire.Shares](w), w.submit(c1, w.fresh(c1))
 		w.run(20 * ms)
 		w.revoke(edit, set(1))
