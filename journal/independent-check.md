@@ -99,6 +99,14 @@ The three ran side by side, and none was run again. One sample of each commit ca
 
 A further reading of the user documents found promises that the page did not name. Its last table now says where each is tested. Quarantine had tests only of its command and its file, so its effect was tried once with curl, and held. The simulator now tests it on a clone.
 
+## Separate machines
+
+Until `d12e51a` the checker had seen only loopback. It now also records a remote cluster's clients, and takes the faults from a log. Its first such run kept every safety promise and broke the fourth in four ways ([the figures](promise-runs.md#seven-machines-in-three-sites)). None had shown on one machine.
+
+The worst came from two slow disks among the last four parties, which then fell silent for seconds. The first guess was page faults in the program's own file. A second run sampled the parties' threads: there were no such faults, and all 64 disk workers were replacing files. That does not yet explain the silence.
+
+The new checks found two wrong answers on one machine. A client that four operators had revoked could still fetch its old signatures, which `dbbc869` stops. And a disabled key got `retry` in place of `denied` once its ID's stamp had only four parties left.
+
 ## Choices
 
 | Question | Options | Choice |
@@ -106,6 +114,7 @@ A further reading of the user documents found promises that the page did not nam
 | New faults | Add them to the one deck, or make new decks | New decks. A new card changes what every seed plays, and old seeds must stay comparable. |
 | Judging the SDK's load | With the JSON jobs, or apart | Apart. At 30,000 a second it would hide a complete failure of the 300 JSON requests. |
 | Holding millions of calls | As objects, on disk, or encoded in memory | Encoded in memory. Objects load the collector, which delays sending, and a file competes with the parties' `fsync`. The other two were not measured. |
+| Judging three sites' records | Merge them, or judge each where it was made | Each alone, so that a near site cannot hide a far one's misses. No check then compares two sites' answers. Each party's exports are searched for a reused nonce on its own machine. |
 | Copying disks under load | Copy and export at once, as the light run does, or link finished files and export at the end | The second, each export following its branch point. Keeping the set-aside disks whole took 22 GB at 10,000 a second; dropping their results and reserves left 9 GB. |
 
 ## Where the checker was wrong
@@ -118,8 +127,14 @@ Each of these was in a new check or met a new fault. The system's reviewer, whic
 - It counted a new ID's `id_conflict` against a gentle restart, when its own changed retry had overtaken the first send.
 - It counted the follow-ups of `settles` as repeats, so the last windows held nothing but stuck IDs.
 
+Three later corrections each have a forgery that still fails:
+
+- It called `stale_policy` false when a restarted peer raised it anew, while the old file was still in place.
+- With only four operators against a request, it took the other parties' `unrecorded` for a released share.
+- It called 8 results lost that were signed in the last second before a power cut, because the log dated the cut up to a second early.
+
 One guess about the system was wrong too. `one-lane` collapsed after about 1.8 s, just when that lane's stock should have run out. Status showed the stock level, and the cut-off parties burning nonces.
 
 ## Not checked
 
-One cell and the default binding only. No power cuts, clock changes, distance or packet loss, and no link between a client and a coordinator fails. `SignStream` is seen only through the SDK, and unary gRPC not at all. Keys are made and found only as JSON, so no voucher is fetched under faults. Nobody lies: dishonest coordinators and parties are left to the harness and the simulator.
+One cell and the default binding only. No clock changes or succession. On separate machines, no policy changes, and no search for leaks or cross-check of the audits. `SignStream` is seen only through the SDK, and unary gRPC not at all. Keys are made and found only as JSON, so no voucher is fetched under faults. Nobody lies: dishonest coordinators and parties are left to the harness and the simulator.

@@ -1,5 +1,28 @@
 # Runs of the independent checker
 
+## Seven machines in three sites
+
+At `d12e51a`, one run keeps every safety promise and **breaks the fourth promise**.
+
+Seven 4-core virtual machines each held a party and a gateway, in sites of three, two and two. Round trips were 20, 50 and 70 ms, with 1,500-byte packets and 0.1% loss. For 295 s, an 8-core machine at each site sent 10,000 SDK calls a second over 60,000 keys, with 2% retries, and 200 JSON jobs a second, which also made keys. The faults were kills, pauses, rollbacks, wipes, forks, partitions, slow disks and power cuts, one of them silent and one of all seven.
+
+8.7 million IDs were signed. The exports of 19 disks list 52.7 million released shares, counting those that two disks have in common twice, and no nonce used twice.
+
+| When | SDK calls late or refused, at the worst-hit site |
+|---|---|
+| Two disks at 20 operations a second, and three other parties killed | 91,451, and 76% of a window |
+| The clients' site is cut off from the others | 8,256; most took about 0.9 s |
+| Its machines go silent, lose power and return | 7,194 |
+| Its machines lose power | 3,348 |
+| Three machines pause | 2,563 |
+| All seven return from a power cut | 1,560 |
+
+A window of 10 s allows 1,000. With no fault in play, 0.7% to 2.2% of repeats and races were late. The slow disks also broke `recovery`, `keys-found` and `ready-true`. `results-kept` failed 8 times through [the checker's own error](independent-check.md#where-the-checker-was-wrong).
+
+On one overloaded machine, where time cannot be judged, seeds 4, 5 and 6 at `06c48aa` broke `stamp-given`, and seed 4 `bad-input` once: a coordinator lost its parties with no fault in play. The checker itself stalled for half a second. Seed 2 with `-decks operator` broke `policy` with [a wrong refusal](independent-check.md#separate-machines).
+
+## One machine, with 30 s windows
+
 Commit `0270032` keeps every untimed promise in 22 runs, with 602 faults, 21.5 million signed IDs and 86.2 million shares. Nineteen runs keep the timed ones too, and three do not.
 
 Each command ran once, on a 32-core AMD EPYC virtual machine with Go 1.26.8. `taskset` held cluster and clients to the cores shown. Runs on fewer than 24 cores ran side by side, and a long load ran on eight further cores. All shared one disk. "Missed" adds up the three 250 ms checks, and the worst window is that of any of them; its limit is 1%.

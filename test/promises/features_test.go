@@ -103,7 +103,15 @@ var featureForgeries = map[string][]func(*fake){
 		},
 	},
 	"retention":    {func(f *fake) { f.dropped().refuse(outcomeUnknown) }},
-	"results-kept": {func(f *fake) { f.lookup(f.sign(f.fresh(46*time.Second)), quiet).refuse(dropped) }}, // there was room
+	"results-kept": {
+		func(f *fake) { f.lookup(f.sign(f.fresh(46*time.Second)), quiet).refuse(dropped) }, // there was room
+		func(f *fake) { // it was signed after the four had surely died
+			for _, p := range allParties()[:threshold] {
+				f.Faults = append(f.Faults, fault{Kind: killed, Node: p, Time: seconds(100, 110), Blur: time.Second})
+			}
+			f.again(f.sign(f.fresh(102*time.Second)), 120*time.Second).refuse(outcomeUnknown)
+		},
+	},
 	"refusal-true": {func(f *fake) { f.again(f.first(), quiet).refuse(dropped) }},
 	"revocation":   {func(f *fake) { f.sign(f.revoked()).Time = span{outage, outage} }, func(f *fake) { f.revoked().refuse(retry) }},
 	"policy": {func(f *fake) {

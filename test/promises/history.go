@@ -204,11 +204,11 @@ func (h *history) stored(s, later *call) bool {
 		case f.Kind == squeezed || f.Kind == unmended:
 		case f.Kind == severed || f.Kind == slowed || f.Kind == outdated:
 			// The result travels from the coordinator to the parties.
-			if !f.Node.isParty() && f.Time.overlaps(around) && f.Time.From >= around.From {
+			if !f.Node.isParty() && f.Time.overlaps(around) && f.Time.From+f.Blur >= around.From {
 				lost[f.Peer] = true
 			}
 		case f.Kind == restored && f.Time.overlaps(around) && f.Time.To < later.Time.To,
-			f.Kind != restored && f.Time.overlaps(around) && (f.Time.From >= around.From || f.Kind == forked):
+			f.Kind != restored && f.Time.overlaps(around) && (f.Time.From+f.Blur >= around.From || f.Kind == forked):
 			if !f.Node.isParty() {
 				return false
 			}
