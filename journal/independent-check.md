@@ -105,7 +105,7 @@ Until `d12e51a` the checker had seen only loopback. It now also records a remote
 
 The worst came from two slow disks among the last four parties, which then fell silent for seconds. The first guess was page faults in the program's own file. A second run sampled the parties' threads: there were no such faults, and all 64 disk workers were replacing files. That does not yet explain the silence.
 
-The new checks found two wrong answers on one machine. A client that four operators had revoked could still fetch its old signatures, which `dbbc869` stops. And a disabled key got `retry` in place of `denied` once its ID's stamp had only four parties left.
+The new checks found two wrong answers on one machine. A client that four operators had revoked could still fetch its old signatures, which `dbbc869` stops. And a disabled key got `retry` in place of `denied` once its ID's stamp had only four parties left, which `a466038` mends.
 
 ## Choices
 

@@ -19,7 +19,7 @@ Seven 4-core virtual machines each held a party and a gateway, in sites of three
 
 A window of 10 s allows 1,000. With no fault in play, 0.7% to 2.2% of repeats and races were late. The slow disks also broke `recovery`, `keys-found` and `ready-true`. `results-kept` failed 8 times through [the checker's own error](independent-check.md#where-the-checker-was-wrong).
 
-On one overloaded machine, where time cannot be judged, seeds 4, 5 and 6 at `06c48aa` broke `stamp-given`, and seed 4 `bad-input` once: a coordinator lost its parties with no fault in play. The checker itself stalled for half a second. Seed 2 with `-decks operator` broke `policy` with [a wrong refusal](independent-check.md#separate-machines).
+On one overloaded machine, where time cannot be judged, seeds 4, 5 and 6 at `06c48aa` broke `stamp-given`, and seed 4 `bad-input` once: a coordinator lost its parties with no fault in play. The checker itself stalled for half a second. Seed 2 with `-decks operator` broke `policy` with [a wrong refusal](independent-check.md#separate-machines), and keeps it at `21605af`, after the fix.
 
 ## One machine, with 30 s windows
 

@@ -102,7 +102,7 @@ var featureForgeries = map[string][]func(*fake){
 			c.takeVault(vaultReply{Errors: []string{"a cause"}})
 		},
 	},
-	"retention":    {func(f *fake) { f.dropped().refuse(outcomeUnknown) }},
+	"retention": {func(f *fake) { f.dropped().refuse(outcomeUnknown) }},
 	"results-kept": {
 		func(f *fake) { f.lookup(f.sign(f.fresh(46*time.Second)), quiet).refuse(dropped) }, // there was room
 		func(f *fake) { // it was signed after the four had surely died
