@@ -1,0 +1,68 @@
+// Package manual_test checks the pages that people read.
+package manual_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	fenced      = regexp.MustCompile("(?s)```.*?```")
+	localLink   = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	punctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
+)
+
+func prose(t *testing.T, page string) string {
+	text, err := os.ReadFile(page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return fenced.ReplaceAllString(string(text), "")
+}
+
+func anchors(t *testing.T, page string) (all []string) {
+	for _, h := range heading.FindAllStringSubmatch(prose(t, page), -1) {
+		all = append(all, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-"))
+	}
+	return all
+}
+
+func pages(t *testing.T, pattern string) []string {
+	found, _ := filepath.Glob(pattern)
+	if len(found) == 0 {
+		t.Fatalf("no page matches %s", pattern)
+	}
+	return found
+}
+
+func TestNoLinkIsDead(t *testing.T) {
+	t.Chdir("../..")
+	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "docs/*.md"), pages(t, "journal/*.md")) {
+		for _, link := range localLink.FindAllStringSubmatch(prose(t, page), -1) {
+			target, anchor := page, link[2]
+			if link[1] != "" {
+				target = filepath.Join(filepath.Dir(page), link[1])
+			}
+			if _, err := os.Stat(target); err != nil {
+				t.Errorf("%s: %v", page, err)
+			} else if anchor != "" && !slices.Contains(anchors(t, target), anchor) {
+				t.Errorf("%s: %s has no heading #%s", page, target, anchor)
+			}
+		}
+	}
+}
+
+func TestTheReadmeListsEveryPage(t *testing.T) {
+	t.Chdir("../..")
+	readme := prose(t, "README.md")
+	for _, page := range pages(t, "docs/*.md") {
+		if !strings.Contains(readme, "]("+page) {
+			t.Errorf("README.md has no link to %s", page)
+		}
+	}
+}
