@@ -24,6 +24,10 @@ const (
 	shunFor = time.Second
 	// overdue is longer than an honest coordinator takes to answer.
 	overdue = 1200 * time.Millisecond
+	// Each sparse that passes between two signatures gives the second more weight in the usual latency.
+	sparse = 20 * time.Millisecond
+	// redialGap is the least time between a process's redials, on average, however many clients it has.
+	redialGap = 2 * time.Millisecond
 )
 
 var errSilent = errors.New("it has stopped answering")
@@ -135,7 +139,7 @@ func (l *link) hopeful(now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	failing := l.refused.age() < l.signed.age() && (l.refused.age() < shunFor || len(l.pending) > 0)
-	return h > suspected && !failing
+	return h > suspected && !failing || h >= suspected && l.slack() > 0
 }
 
 // refuse notes that a call has had to look elsewhere.
@@ -163,15 +167,26 @@ func (l *link) keep(ctx context.Context, cfg StreamConfig) {
 			return
 		}
 		l.down(err)
-		// Jitter keeps a coordinator's clients from returning together.
-		for left := pause/2 + rand.N(pause/2); left > 0 && ctx.Err() == nil; left -= maxRedial {
-			select {
-			case <-time.After(min(left, maxRedial)):
-			case <-ctx.Done():
-			}
-			if l.lonely.Load() {
-				break
-			}
+		l.rest(ctx, pause)
+	}
+}
+
+// resting counts the process's links that wait to redial. Thousands that find no room
+// would otherwise take the cores from its clients that did.
+var resting atomic.Int64
+
+// rest waits for about a pause, or less if no other coordinator serves.
+func (l *link) rest(ctx context.Context, pause time.Duration) {
+	resting.Add(1)
+	defer resting.Add(-1)
+	// Jitter keeps a coordinator's clients from returning together.
+	for whole, waited := pause/2+rand.N(pause/2), time.Duration(0); waited < whole && ctx.Err() == nil; waited += maxRedial {
+		if waited > time.Duration(resting.Load())*redialGap && l.lonely.Load() {
+			return
+		}
+		select {
+		case <-time.After(min(whole-waited, maxRedial)):
+		case <-ctx.Done():
 		}
 	}
 }
@@ -223,7 +238,7 @@ func (l *link) probe() time.Duration {
 	defer l.mu.Unlock()
 	if l.owes() {
 		silence := l.heard.age()
-		if state := *l.state.Load(); silence >= l.failover && !state.silent {
+		if state := *l.state.Load(); silence >= l.failover+l.slack() && !state.silent {
 			state.silent = true
 			l.state.Store(&state)
 			l.changed()
@@ -311,8 +326,9 @@ func (l *link) receive(answers []Answer) {
 			continue
 		}
 		a.to <- outcome{link: l, result: answer.Result}
+		// A quiet client's few answers must each count for more, or it would never learn that all are slow.
+		l.usual.Add(int64(now.Sub(a.sent)-l.latency()) / int64(16-min(max(l.signed.age()/sparse, 0), 15)))
 		l.signed.set(now)
-		l.usual.Add(int64(now.Sub(a.sent)-l.latency()) / 16)
 	}
 	l.awaited.Store(len(l.pending) > 0)
 	l.mu.Unlock()
@@ -356,7 +372,7 @@ func (l *link) health() (health, Stamp) {
 // late reports whether a pong or a heartbeat is overdue. New calls then go
 // elsewhere, which unlike sending a call twice costs nothing if the guess is wrong.
 func (l *link) late() bool {
-	trip := time.Duration(l.trip.Load()) * 5 / 4
+	trip := time.Duration(l.trip.Load())*5/4 + l.slack()
 	return l.pinged.Load() && l.pingedAt.age() > trip+l.failover/4 || l.awaited.Load() && l.heard.age() > trip+max(pb.Heartbeat, l.failover/2)
 }
 
@@ -367,6 +383,14 @@ func (l *link) shun() {
 	}
 }
 
+// slack is how much longer than usual the coordinator has asked its crowd of clients to wait.
+func (l *link) slack() time.Duration {
+	if stream := l.state.Load().stream; stream != nil {
+		return time.Duration(stream.slack.Load())
+	}
+	return 0
+}
+
 func (l *link) latency() time.Duration { return time.Duration(l.usual.Load()) }
 
 // patience is how much longer to wait for an attempt sent at a given time before
@@ -374,7 +398,8 @@ func (l *link) latency() time.Duration { return time.Duration(l.usual.Load()) }
 // so a coordinator that is slow but still signing is left alone: under overload,
 // second attempts would only double the load.
 func (l *link) patience(sent time.Time) time.Duration {
-	state, toSilence := l.state.Load(), l.failover-l.heard.age()
+	slack := l.slack()
+	state, toSilence := l.state.Load(), l.failover+slack-l.heard.age()
 	if toSilence <= 0 && !state.silent {
 		l.probe()
 	}
@@ -382,7 +407,7 @@ func (l *link) patience(sent time.Time) time.Duration {
 		return 0
 	}
 	waited := time.Since(sent)
-	toStuck := max(l.failover*3/2, 2*l.latency()) - min(waited, l.signed.age())
+	toStuck := max(l.failover*3/2+slack, 2*l.latency()) - min(waited, l.signed.age())
 	return min(toSilence, toStuck, max(overdue, 2*l.failover)-waited)
 }
 

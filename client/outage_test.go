@@ -14,7 +14,7 @@ import (
 // The coordinator refuses each call's first try, and holds every later one. Were
 // each call to try again by itself, all would soon be held.
 func TestRefusedCallsReturnInTurnsAndNewOnesGoFirst(t *testing.T) {
-	const herd, turns = 2000, 256
+	const herd, group, turns = 2000, 500, 256
 	cluster := apitest.NewCluster(t)
 	co, key := cluster.Start(t, 1), keyOf(cluster)
 	c := connect(t, gateway, co)
@@ -38,9 +38,17 @@ func TestRefusedCallsReturnInTurnsAndNewOnesGoFirst(t *testing.T) {
 	var calls sync.WaitGroup
 	for i := range herd {
 		calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), nil) })
-	}
-	for range herd {
-		<-refused
+		// A slow stream refuses what one batch cannot hold, and the handler would never see those first tries.
+		if (i+1)%group == 0 {
+			for range group {
+				select {
+				case <-refused:
+				case <-time.After(patience):
+					calls.Wait()
+					t.Fatal("a first try never reached the coordinator")
+				}
+			}
+		}
 	}
 	first := <-held
 	// However long this takes, no more may come. It outlasts any pause between tries.

@@ -119,7 +119,7 @@ func (e *errand) advance() pause {
 	change := *e.change.Load()
 	if n := len(e.waiting); n > 0 {
 		if wait := e.waiting[n-1].patience(e.sent); wait > 0 {
-			return pause{time: min(wait, e.cfg.Failover/2)}
+			return pause{time: min(wait, e.cfg.Failover/2+e.waiting[n-1].slack()/2)}
 		}
 		e.waiting[n-1].refuse()
 	}
@@ -218,6 +218,10 @@ func (e *errand) settle(o outcome) (_ Result, done bool, _ error) {
 			e.last = o.err
 		}
 		return Result{}, false, nil
+	}
+	// The crowd that was refused with this call must not move on to the next coordinator at once.
+	if slack := o.link.slack(); slack > 0 {
+		e.resume = time.Now().Add(slack/2 + rand.N(slack/2))
 	}
 	e.last = o.err
 	return Result{}, !errors.Is(o.err, ErrRetry), o.err

@@ -61,7 +61,8 @@ type StreamConfig struct {
 	// If zero it is DefaultLinger, or follows the pace of a busy coordinator.
 	// Negative never waits.
 	Linger time.Duration
-	// Heartbeat asks for a batch at least every 50 ms while requests are unanswered.
+	// Heartbeat asks for a batch at least every 50 ms while requests are unanswered,
+	// or up to 750 ms later from a coordinator at which hundreds of streams wait.
 	Heartbeat bool
 }
 
@@ -80,6 +81,7 @@ type Stream struct {
 	pace   *pacer             // nil if the linger is fixed
 
 	news       atomic.Pointer[news]
+	slack      atomic.Int64 // the delay that the latest batch announced for heartbeats
 	unanswered atomic.Int64
 	pinging    atomic.Bool
 	padding    atomic.Int64 // for the next ping
@@ -333,6 +335,7 @@ func (s *Stream) read() {
 			return
 		}
 		err = s.learn(news{Stamp(batch.Stamp), batch.Ready})
+		s.slack.Store(int64(min(time.Duration(batch.SlackMillis)*time.Millisecond, pb.MaxSlack)))
 		s.pace.learn(batch.DueMicros, batch.PeriodMicros)
 		answers = answers[:0]
 		for _, in := range batch.Answers {

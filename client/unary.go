@@ -88,7 +88,7 @@ func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call f
 				return
 			case <-ticker.C:
 			}
-			if l.probe() >= c.cfg.Failover {
+			if l.probe() >= c.cfg.Failover+l.slack() {
 				if _, other := c.best([]*link{l}); other > silent {
 					cancel()
 				}

@@ -108,7 +108,7 @@ func conduct(s setup, j job, nuisance string) error {
 	for _, w := range workers {
 		fmt.Fprintln(w.in, "{}")
 	}
-	var total tally
+	total := newTally()
 	for _, w := range workers {
 		var t tally
 		if err := w.out.Decode(&t); err != nil {
@@ -117,7 +117,7 @@ func conduct(s setup, j job, nuisance string) error {
 		total.add(&t)
 	}
 	fmt.Printf("%s, %d connections, %.0f/s, memory %d, %s: %v; coordinators %.0f us a signature, at most %d MiB\n",
-		j.API, j.Conns, j.Rate, s.memory, nuisance, &total, float64((c.cpu()-before).Microseconds())/float64(max(total.signed(), 1)), c.peakMemory()>>20)
+		j.API, j.Conns, j.Rate, s.memory, nuisance, total, float64((c.cpu()-before).Microseconds())/float64(max(total.signed(), 1)), c.peakMemory()>>20)
 	return nil
 }
 

@@ -16,7 +16,12 @@ type tally struct {
 	Unsigned map[string]int // by cause
 	Sent     int
 	Prompt   int // answered in any way within a second
+	// Late is how many were not signed in time, by the second of the run in which they were due.
+	Late  map[int]int
+	start time.Time
 }
+
+func newTally() *tally { return &tally{Late: map[int]int{}} }
 
 func (t *tally) note(due time.Time, cause string) {
 	took := time.Since(due)
@@ -24,6 +29,9 @@ func (t *tally) note(due time.Time, cause string) {
 	defer t.mu.Unlock()
 	if took <= time.Second {
 		t.Prompt++
+	}
+	if cause != "" || took >= 250*time.Millisecond {
+		t.Late[int(due.Sub(t.start)/time.Second)]++
 	}
 	if cause == "" {
 		t.Signed[min(int(took.Milliseconds()), len(t.Signed)-1)]++
@@ -46,6 +54,9 @@ func (t *tally) add(o *tally) {
 	for cause, n := range o.Unsigned {
 		t.count(cause, n)
 	}
+	for second, n := range o.Late {
+		t.Late[second] += n
+	}
 	t.Sent, t.Prompt = t.Sent+o.Sent, t.Prompt+o.Prompt
 }
 
@@ -67,6 +78,6 @@ func (t *tally) percentile(p int) (ms int) {
 
 func (t *tally) String() string {
 	percent := func(n int) float64 { return 100 * float64(n) / float64(max(t.Sent, 1)) }
-	return fmt.Sprintf("%.2f%% in time, %.2f%% signed (p50 %d ms, p99 %d ms), %.2f%% answered within a second, %v",
-		percent(t.within(250)), percent(t.signed()), t.percentile(50), t.percentile(99), percent(t.Prompt), t.Unsigned)
+	return fmt.Sprintf("%.2f%% in time, %.2f%% signed (p50 %d ms, p99 %d ms), %.2f%% answered within a second, %v, late by second %v",
+		percent(t.within(250)), percent(t.signed()), t.percentile(50), t.percentile(99), percent(t.Prompt), t.Unsigned, t.Late)
 }

@@ -70,7 +70,7 @@ func work() error {
 	if err := in.Decode(new(struct{})); err != nil {
 		return err
 	}
-	t := new(tally)
+	t := newTally()
 	if j.Nuisance != "" {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(j.Seconds)*time.Second)
 		defer cancel()
@@ -88,12 +88,12 @@ func work() error {
 func load(j *job, stamp client.Stamp, sessions []session, t *tally) {
 	total, prefix := int(j.Rate)*j.Seconds, rand.Text()[:8]
 	t.Sent = total
-	start := time.Now()
+	t.start = time.Now()
 	var running sync.WaitGroup
 	for first, s := range sessions {
 		running.Go(func() {
 			for n := first; n < total; n += len(sessions) {
-				due := start.Add(time.Duration(float64(n) / j.Rate * float64(time.Second)))
+				due := t.start.Add(time.Duration(float64(n) / j.Rate * float64(time.Second)))
 				time.Sleep(time.Until(due))
 				r := request{string(stamp.ID(fmt.Sprint(prefix, n))), j.Target.Keys[random.IntN(len(j.Target.Keys))], make([]byte, 256)}
 				rand.Read(r.message)

@@ -13,4 +13,6 @@ const (
 	// Heartbeat is the longest that a healthy stream with unanswered calls
 	// stays quiet, if its client has asked for heartbeats.
 	Heartbeat = 50 * time.Millisecond
+	// MaxSlack is the most that a crowded coordinator may add to that.
+	MaxSlack = 750 * time.Millisecond
 )

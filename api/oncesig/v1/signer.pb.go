@@ -710,7 +710,8 @@ func (x *Call) GetPath() string {
 type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
-	// From now on, send a batch at least every 50 ms while calls are unanswered.
+	// From now on, send a batch at least every 50 ms while calls are unanswered,
+	// or later by the slack_millis of the batch before.
 	Heartbeat bool `protobuf:"varint,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// When this was sent, in microseconds on any clock of the client's. If it is
 	// not zero, batches of answers say when best to send.
@@ -894,7 +895,11 @@ type AnswerBatch struct {
 	// In the first batch: the number of the coordinator that holds the stream.
 	Coordinator uint32 `protobuf:"varint,6,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	// In the first batch: random bytes for the proofs to cover.
-	Challenge     []byte `protobuf:"bytes,7,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge []byte `protobuf:"bytes,7,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// How much later than usual the next heartbeat may come, at most 750. It is
+	// zero unless hundreds of streams are waiting. Wait that much longer before
+	// trying another coordinator, or the crowd's second tries will swamp them all.
+	SlackMillis   uint32 `protobuf:"varint,8,opt,name=slack_millis,json=slackMillis,proto3" json:"slack_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +981,13 @@ func (x *AnswerBatch) GetChallenge() []byte {
 		return x.Challenge
 	}
 	return nil
+}
+
+func (x *AnswerBatch) GetSlackMillis() uint32 {
+	if x != nil {
+		return x.SlackMillis
+	}
+	return 0
 }
 
 // A request for the stamp.
@@ -1887,7 +1899,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\tR\x04path\"\xeb\x01\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\"\x8e\x02\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
@@ -1896,7 +1908,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"due_micros\x18\x05 \x01(\x04R\tdueMicros\x12 \n" +
 	"\vcoordinator\x18\x06 \x01(\rR\vcoordinator\x12\x1c\n" +
-	"\tchallenge\x18\a \x01(\fR\tchallenge\"\x11\n" +
+	"\tchallenge\x18\a \x01(\fR\tchallenge\x12!\n" +
+	"\fslack_millis\x18\b \x01(\rR\vslackMillis\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +

@@ -54,6 +54,7 @@ type stream struct {
 	pace      pace
 	heartbeat bool
 	sending   bool
+	slack     int   // ticks, as the last batch said
 	quiet     int   // ticks since the writer last took a batch
 	crowded   int   // ticks for which it has been at least half full
 	starved   int   // ticks since a batch was read, if part of one has come
@@ -273,7 +274,8 @@ func (s *stream) Answer(call *service.Call) {
 	}
 }
 
-func (s *stream) tick(now news) {
+// tick reports whether the stream is waiting for a heartbeat.
+func (s *stream) tick(now news) (waiting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.quiet++
@@ -286,6 +288,7 @@ func (s *stream) tick(now news) {
 	if s.starved++; s.starved%int(time.Second/tick) == 0 && (s.owedCalls > 0 || s.pass.unread() == 0) {
 		s.starved = 0
 	}
+	waiting = s.heartbeat && s.owedCalls > 0
 	switch {
 	case s.starved > maxStuckTicks:
 		s.end(errCutShort())
@@ -294,9 +297,10 @@ func (s *stream) tick(now news) {
 		signal(s.wake)
 	case s.sending && s.quiet > maxStuckTicks:
 		s.end(refuse(service.Retry, "this stream's answers were left unread for too long"))
-	case s.told != now, s.heartbeat && s.owedCalls > 0 && s.quiet > 1:
+	case s.told != now, waiting && s.quiet > 1+s.slack:
 		signal(s.wake)
 	}
+	return waiting
 }
 
 func (s *stream) write(ctx context.Context) error {
@@ -316,6 +320,7 @@ func (s *stream) write(ctx context.Context) error {
 		answered, s.answered = s.answered, answered[:0]
 		rejected, pace := s.rejected, s.pace
 		s.rejected, s.told, s.sending, s.quiet = nil, now, true, 0
+		s.slack = int(s.api.streams.slack.Load())
 		s.mu.Unlock()
 
 		if err := s.send(now, pace, rejected, answered); err != nil {
@@ -342,6 +347,7 @@ func (s *stream) send(now news, pace pace, rejected []*pb.Answer, answered []*se
 			size += len(answers[n].Message)
 		}
 		batch := &pb.AnswerBatch{Answers: answers[:n], Stamp: now.stamp, Ready: now.ready, PeriodMicros: pace.period, DueMicros: pace.due}
+		batch.SlackMillis = uint32(s.slack) * uint32(tick/time.Millisecond) // only this goroutine changes it
 		if err := s.wire.Send(batch); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -10,6 +11,15 @@ import (
 )
 
 const tick = pb.Heartbeat / 2
+
+// beatsPerTick bounds the heartbeats of all streams together. Each costs as much as an
+// answer, so with thousands of streams they would make a slow coordinator slower.
+const beatsPerTick = 125
+
+// slackFor is by how many ticks heartbeats are put off, given how many streams wait for one. It falls slowly.
+func slackFor(waiting, before int) int {
+	return min(max(waiting/beatsPerTick-int(pb.Heartbeat/tick), before-1, 0), int(pb.MaxSlack/tick))
+}
 
 // news is what a stream tells its client unasked.
 type news struct {
@@ -20,7 +30,8 @@ type news struct {
 // streams is the set of open streams. One timer serves them all, so that ten
 // thousand idle ones wake nobody.
 type streams struct {
-	news func() news
+	news  func() news
+	slack atomic.Int32 // in ticks
 
 	mu       sync.Mutex
 	open     map[*stream]struct{}
@@ -59,12 +70,15 @@ func (set *streams) watch(ctx context.Context) {
 			return
 		case <-timer.C:
 		}
-		now := set.news()
+		now, waiting := set.news(), 0
 		set.mu.Lock()
 		for s := range set.open {
-			s.tick(now)
+			if s.tick(now) {
+				waiting++
+			}
 		}
 		set.mu.Unlock()
+		set.slack.Store(int32(slackFor(waiting, int(set.slack.Load()))))
 	}
 }
 
