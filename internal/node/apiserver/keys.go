@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/host/paced"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -43,6 +44,10 @@ func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.Crea
 		return nil, no
 	}
 	keys, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
+	// Its vouchers and its next call would each wait for a batch of signatures that they are no part of.
+	if socket, ok := passOf(ctx).conn.socket.(paced.Hurrier); ok && err == nil {
+		socket.Hurry()
+	}
 	return &pb.CreateKeysResponse{Keys: keysOf(keys...)}, err
 }
 
