@@ -37,7 +37,7 @@ func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 				return err
 			}
 			l.refuse()
-			if last == nil || !expired(ctx) {
+			if last == nil || !expired(ctx) && !errors.Is(err, errAbandoned) {
 				last = err
 			}
 		}
@@ -66,6 +66,9 @@ func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 	return reply, err
 }
 
+// errAbandoned says less than any refusal, so it replaces none.
+var errAbandoned = errors.New("the coordinator fell silent")
+
 // try makes one call, and abandons it if the coordinator falls silent while another answers.
 func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call func(context.Context, pb.SignerClient) error) error {
 	if err := c.cfg.Identity.stopped(); err != nil {
@@ -79,6 +82,8 @@ func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call f
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
 	go func() {
 		ticker := time.NewTicker(c.cfg.Failover / 4)
 		defer ticker.Stop()
@@ -90,12 +95,15 @@ func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call f
 			}
 			if l.probe() >= c.cfg.Failover+l.slack() {
 				if _, other := c.best([]*link{l}); other > silent {
-					cancel()
+					abandon(errAbandoned)
 				}
 			}
 		}
 	}()
 	err = explain(l.url, call(ctx, conn.api))
+	if errors.Is(err, ErrRetry) && errors.Is(context.Cause(ctx), errAbandoned) {
+		return retry(l.url, errAbandoned)
+	}
 	if refusal, _ := errors.AsType[*Refusal](err); outdated(refusal) {
 		return cmp.Or(conn.follow(ctx), err)
 	}
