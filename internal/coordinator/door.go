@@ -127,9 +127,10 @@ func (d *door) leave(r *request, why *service.Refusal) {
 	d.arrivals[r.arrival-d.expired] = nil
 	d.calls.Give(cl.share, calls)
 	d.bytes.Give(cl.share, calls*bytes)
-	if why == nil {
+	switch why {
+	case nil:
 		cl.denials = 0
-	} else if why == errDenied {
+	case errDenied:
 		if cl.denials++; cl.denials == maxDenials && cl.share != admit.Strangers {
 			cl.denials = 0
 			delete(d.roll, cl.share)
