@@ -11,7 +11,9 @@ At `1aa62fc` a signature cost about 4,270 bytes between nodes, of which 1,010 we
 | Receipts, beats, questions | 70 | 24 |
 | All | 4,270 | 2,724 |
 
-The second column is 15 s at 85,000 a second, where batches are large and the leases were still growing.
+The second column is 15 s at 85,000 a second, where batches are large and the leases were still growing. At the peak, later commits took 2,692 to 2,693 in three runs, and 2,818 in one whose machine stalled, so that more lanes were leased.
+
+The CPU did not fall. On a slow machine, three runs each in turn cost 2.94 to 3.44 V at `1aa62fc` and 3.17 to 3.58 V at `e22e368`, which also has datagram links and batches 16 ms apart. The p99 was 33 ms and 37 ms.
 
 ## Results by reference
 

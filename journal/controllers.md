@@ -2,15 +2,15 @@
 
 At `1aa62fc` about ten signals judged a lane and five judged overload, with 54 durations among them. Nobody could say which mattered, because they could only be tried on real machines, where one setting varies more from run to run than most of them change.
 
-So we first made the simulator carry real rates (`BenchmarkControllers`). Three coordinators at sites 20, 50 and 70 ms apart send 4,300 requests a second each, to parties that can sign 20,000 a second, so that a cell can sign 35,000. One thing then goes wrong. All figures here are simulated, and are the worst of one to four seeds. A share in time covers the four seconds after the fault, so 97.5% is 99% of a 10 s window.
+So we first made the simulator carry real rates (`BenchmarkControllers`). Three coordinators at sites 20, 50 and 70 ms apart send 4,300 requests a second each, to parties that can sign 20,000 a second, so that a cell can sign 35,000. One thing then goes wrong. All figures here are simulated, and are the worst of one to four seeds. A share in time covers the requests sent in the four seconds after the fault, so 97.5% is about 99% of a 10 s window. It leaves out those already in flight, which are up to 70 ms more.
 
 | Case | Old controllers | Now |
 |---|---|---|
-| Rising to three times capacity: worst second | 19,969 | RISING |
-| A step to 80% of capacity: in time | 91.6% | STEP |
-| One of the last four becomes ten times slower: signed a second, of 2,000 | 0 for good | SLOW, after one bad second |
-| Three parties lose power: in time | 99.8% | POWER |
-| Every process stalls for up to 90 ms, twice a second | 96.7% | JITTER |
+| Rising to three times capacity: worst second | 19,969 | 34,586 |
+| A step to 80% of capacity: in time | 91.6% | 100% |
+| One of the last four becomes ten times slower: signed a second, of 2,000 | 0 for good | 1,900, after one bad second |
+| Three parties lose power: in time | 99.8% | 100% |
+| Every process stalls for up to 90 ms, twice a second | 96.7% | 99.3% |
 
 ## Why a cell stopped at 180,000 a second
 
@@ -26,6 +26,8 @@ We expected a serial bottleneck, and suspected `Combine` under the coordinator's
 
 Reports of delay are a queue's length old. Coordinators that acted on them swung to and fro together, and each party was "slow" in turn. Real signers showed the same: at `c6507ff` they shed load while 70% busy. What remains serial is a party's steps, about 30% of its CPU (trusted-core.md).
 
+We deleted the weight, since no case missed it. Real machines then differed in speed, and the slowest capped the cell. So a party's share now follows the sum over time of its queue's excess, with a gentle direct term to damp it. With two parties half as slow again, the worst second rose from 27,130 to 31,172 of a possible 31,700, and the share of signatures that were in time from about 80% to 95%.
+
 ## The window
 
 By Little's law, a batch's time and the weight in flight show what weight would have been on time.
@@ -33,7 +35,7 @@ By Little's law, a batch's time and the weight in flight show what weight would 
 - **Jumping to that size** swung between 305 and 3,001 within seconds. The window now moves by each batch's part of a round.
 - **Shares did not even out.** Seven floods got from 10,900 to 52,000 a second, by their order within a beat. A bonus for small windows gives 20,000 to 45,000. A larger one helped little.
 - **A longer route looked like a queue**, and load was shed for ever. Distance is now the shortest round trip of the last second or two, and parties report their disks. A delay that remains at the least window is learned as a floor, unless a party says that it is queueing; without that exception latecomers ratcheted it to 880 ms.
-- **Refusing requests that cannot end in time** once refused all of them: the lane's estimate was stale, and only traffic could correct it. The freshest now always go.
+- **Refusing requests that cannot end in time** once refused all of them: the lane's estimate was stale, and only traffic could correct it. The freshest now always go, and nothing is refused so unless the door is shedding.
 
 ## When to give up on a party
 
@@ -55,7 +57,7 @@ Waiting out a stall is cheaper than a hedge on a farther lane. But when a coordi
 | Half when three are late and four punctual (kept) | 99.6% | 98.73% |
 | A third idle block in every lane (and two late) | | 98.30% |
 
-The stall figures move by a point with any small change, so only large differences count.
+These figures move by a point with where the fault falls between two beats, so only large differences count. The worst phases were then traced batch by batch. A coordinator clung to a lane that was already late, because the lane in use counted as cheaper, and hedged a stuck lane's batches one by one. With both mended, three machines kept 99.9%.
 
 ## Each heuristic switched off
 
@@ -78,7 +80,7 @@ At `36ffa1f`, or just after for the later cases. Two to four seeds.
 | Refusing what cannot end in time | last four, one slow: spends a signature | 1.24 | 1.31 | yes |
 | A far coordinator starts with a larger window | step, far sites | 100% | 100% | yes: see below |
 | Sharing out when requests wait | weak parties | 76% | 64% | replaced: by the queue, 100% |
-| Weighting use by reported delay | flood, one weak party | 28,920 | 30,136 | no |
+| Weighting use by reported delay | flood, one weak party | 28,920 | 30,136 | replaced: see above |
 | A new lane for each quarter of the window | flood | 32,759 | 32,736 | no |
 | Shrinking only once lateness persists | a 400 ms stall | 83.09% | 83.09% | no |
 | Refusing at once after two busy replies | last four, one slow | 1,971 | 1,969 | no |
@@ -92,4 +94,5 @@ We meant to repeat the table on real processes. The machine ran at a load of 60 
 ## Still missing
 
 - A step from a third of capacity to twice it, where links are the limit, signs 35 to 57% of capacity in its first second.
+- On one crowded machine with real packets, three machines losing power kept 99.05% and 99.09% of that window. Their return kept only 89 to 92%, with nearly all cores busy. We did not separate the machine's load from the restocking of 34 lanes.
 - Parties that beat but withhold receipts look innocent, since they alone can release. Three of them were not found in six seconds.

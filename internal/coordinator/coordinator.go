@@ -66,6 +66,7 @@ type Coordinator struct {
 	sweepAt time.Duration
 	// stalledUntil follows a timer that ran late.
 	stalledUntil time.Duration
+	cutOffAt     time.Duration // when it began to seem so, or zero
 	totals       status.Coordinator
 
 	ready  atomic.Bool
@@ -224,6 +225,7 @@ func (c *Coordinator) advance() {
 }
 
 func (c *Coordinator) sweep(now time.Duration) {
+	c.turnAway(now)
 	c.expireRequests(now)
 	c.picker.Load(now, c.door.rate.PerSecond(now), c.level(now) >= admit.Crowded)
 	c.listen(now)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
@@ -150,7 +151,7 @@ func (c *Coordinator) place(rt *router, r *request) int {
 		return 0
 	}
 	// The freshest go whatever the lane is said to take, since only traffic can show that it has recovered.
-	if c.host.Now()-r.arrivedAt > max(r.deadline()-ch.route.lane.Latency, 2*timing.OverloadWait) {
+	if now := c.host.Now(); now-r.arrivedAt > max(r.deadline()-ch.route.lane.Latency, 2*timing.OverloadWait) && c.level(now) == admit.Shedding {
 		c.refuse(r, c.hindrance(errDeadline)) // its nonces and the parties' time would be wasted
 		return 0
 	}

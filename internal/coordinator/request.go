@@ -138,6 +138,34 @@ func (c *Coordinator) reply(call *service.Call, signature frost.Signature, why *
 	call.Caller.Answer(call)
 }
 
+// turnAway refuses every request once this coordinator seems cut off from its quorum,
+// so that callers try another before the links are given up. One silent party has more
+// likely stalled, and after a stall here all seem silent until the links have been read.
+func (c *Coordinator) turnAway(now time.Duration) {
+	heard, silent := 0, 0
+	for _, l := range c.links.All() {
+		if l.Alive(now) && l.Quiet(now) > timing.CutOff {
+			silent++
+		} else if l.Alive(now) {
+			heard++
+		}
+	}
+	if heard >= c.cluster.Threshold || silent < 2 || now < c.stalledUntil {
+		c.cutOffAt = 0
+		return
+	}
+	if c.cutOffAt == 0 {
+		c.cutOffAt = now
+	}
+	if now-c.cutOffAt > timing.Slack {
+		for _, r := range c.door.arrivals {
+			if r != nil {
+				c.refuse(r, errTooFew)
+			}
+		}
+	}
+}
+
 // expireRequests refuses whatever has run out of time (rule 15).
 func (c *Coordinator) expireRequests(now time.Duration) {
 	d := &c.door

@@ -53,6 +53,8 @@ const (
 	// Silence is the lateness from which a party is avoided, and its batches sent
 	// elsewhere. With less, brief stalls make more requests late than deaths do.
 	Silence = Heartbeat * 7 / 5
+	// CutOff is the silence of several parties from which callers are better served elsewhere.
+	CutOff = 2 * Silence
 	// SameCost is the difference between two lanes that no caller would notice.
 	SameCost = Promise / 30
 	// Detour is how much slower a lane may be, and still take a share of a heavy load.

@@ -51,9 +51,12 @@ func (l *Link) Heard() bool { return l.Beat.Sent != 0 }
 // Age is how long ago the peer sent its newest beat.
 func (l *Link) Age(now time.Duration) time.Duration { return now - l.beatAt + l.Distance/2 }
 
+// Quiet is how overdue the peer's next beat is. Unlike Lag, it does not grow with a standing queue.
+func (l *Link) Quiet(now time.Duration) time.Duration { return max(0, now-l.dueAt) }
+
 // Lag is how overdue the peer is, in either direction.
 func (l *Link) Lag(now time.Duration) time.Duration {
-	return max(0, now-l.dueAt, l.unheard)
+	return max(l.Quiet(now), l.unheard)
 }
 
 // Alive reports whether messages are getting through both ways. A nil link is not.

@@ -40,3 +40,29 @@ func TestPartiesWithoutASeatCountTowardsADenial(t *testing.T) {
 		w.mustRefuse(c1, r, service.Denied)
 	})
 }
+
+func TestACoordinatorThatIsCutOffSendsItsCallersAwaySoon(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c1)
+		r := w.fresh(c1)
+		w.sever(c1, 4, 5, 6, 7)
+		w.mustRefuseWithin(300*ms, c1, r, service.Retry)
+		w.mustRefuseWithin(50*ms, c1, r, service.Retry)
+		w.mustSign(c2, r)
+	})
+}
+
+func TestAStalledCoordinatorTurnsNobodyAway(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustCarry(1, c1)
+		r := w.fresh(c1)
+		c1.pause()
+		call := w.submit(c1, r)[0]
+		w.run(400 * ms)
+		c1.resume()
+		w.await(call)
+		w.require(call.signed(), "it was refused: %v", call.Refusal)
+	})
+}
