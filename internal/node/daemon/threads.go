@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/process"
 )
 
 const (
@@ -58,7 +59,6 @@ func (g *gearbox) look(load float64) {
 func fitThreads(ctx context.Context, r role) {
 	full := runtime.GOMAXPROCS(0)
 	box := gearbox{gear: gear{threads: full}, least: r.threads, full: full}
-	slackenTimers(r.timerSlack)
 	then, used := time.Now(), cpuTime()
 	for ctx.Err() == nil {
 		time.Sleep(host.Phase - time.Duration(time.Now().UnixNano())%host.Phase)
@@ -67,9 +67,9 @@ func fitThreads(ctx context.Context, r role) {
 		then, used = now, total
 		runtime.GOMAXPROCS(box.threads)
 		if box.hurry && !before.hurry {
-			slackenTimers(exactSlack)
+			process.SetWorkerSlack(exactSlack)
 		} else if before.hurry && !box.hurry {
-			slackenTimers(r.timerSlack)
+			process.SetWorkerSlack(r.timerSlack)
 		}
 	}
 }

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package daemon
-
-import "time"
-
-func slackenTimers(time.Duration) {}
