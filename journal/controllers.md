@@ -35,7 +35,7 @@ By Little's law, a batch's time and the weight in flight show what weight would 
 - **Jumping to that size** swung between 305 and 3,001 within seconds. The window now moves by each batch's part of a round.
 - **Shares did not even out.** Seven floods got from 10,900 to 52,000 a second, by their order within a beat. A bonus for small windows gives 20,000 to 45,000. A larger one helped little.
 - **A longer route looked like a queue**, and load was shed for ever. Distance is now the shortest round trip of the last second or two, and parties report their disks. A delay that remains at the least window is learned as a floor, unless a party says that it is queueing; without that exception latecomers ratcheted it to 880 ms.
-- **Refusing requests that cannot end in time** once refused all of them: the lane's estimate was stale, and only traffic could correct it. The freshest now always go, and nothing is refused so unless the door is shedding.
+- **Refusing requests that cannot end in time** once refused all of them: the lane's estimate was stale, and only traffic could correct it. The freshest now always go, and nothing is refused so unless the door is shedding. Before that last limit, a run with real packets refused 3,224 requests as three parties died, and kept 98.33%. The one run after it kept 99.85%, on a slightly quieter machine.
 
 ## When to give up on a party
 
