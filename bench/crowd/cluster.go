@@ -34,6 +34,7 @@ import (
 type setup struct {
 	binary, profile          string
 	port, coordinators, keys int
+	connsPerWorker           int
 	memory                   int64
 }
 

@@ -21,9 +21,6 @@ import (
 	"time"
 )
 
-// connsPerWorker keeps each load process within common descriptor limits, and its collections short.
-const connsPerWorker = 2500
-
 // job is what a worker process is told.
 type job struct {
 	API      string
@@ -48,6 +45,7 @@ func main() {
 	flag.IntVar(&s.keys, "keys", 2000, "how many")
 	flag.Int64Var(&s.memory, "memory", 0, "the coordinators' memory setting, in MiB; 0 is the default")
 	flag.StringVar(&s.profile, "profile", "", "write the first coordinator's CPU profile here; needs `make profile`")
+	flag.IntVar(&s.connsPerWorker, "per-worker", 2500, "connections in one load process, all of which stall when it collects garbage")
 	flag.StringVar(&j.API, "api", "json", "json, json-h2, grpc, stream or sdk")
 	flag.IntVar(&j.Conns, "conns", 10000, "connections, or SDK clients")
 	flag.Float64Var(&j.Rate, "rate", 30000, "requests a second")
@@ -87,7 +85,7 @@ func conduct(s setup, j job, nuisance string) error {
 	if err != nil {
 		return err
 	}
-	n := (j.Conns + connsPerWorker - 1) / connsPerWorker
+	n := (j.Conns + s.connsPerWorker - 1) / s.connsPerWorker
 	for i := range n {
 		part := j
 		part.Conns, part.Rate, part.Source = j.Conns/n, j.Rate/float64(n), i+2
