@@ -139,7 +139,8 @@ func (l *link) hopeful(now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	failing := l.refused.age() < l.signed.age() && (l.refused.age() < shunFor || len(l.pending) > 0)
-	return h > suspected && !failing || h >= suspected && l.slack() > 0
+	// A crowd's refusals are no reason to dial another, unless nothing gets signed.
+	return h > suspected && (!failing || l.slack() > 0 && l.signed.age() < giveUpAfter)
 }
 
 // refuse notes that a call has had to look elsewhere.

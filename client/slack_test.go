@@ -50,3 +50,17 @@ func TestAQuietClientLearnsFromOneSlowAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestSlackDoesNotExcuseACoordinatorThatSignsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, stream := readyLink()
+		stream.slack.Store(int64(time.Second))
+		l.signed.set(time.Now())
+		for _, want := range []bool{true, false} {
+			time.Sleep(giveUpAfter * 3 / 4)
+			if l.refuse(); l.hopeful(time.Now()) != want {
+				t.Errorf("%v after its last signature, hopeful is %v", l.signed.age(), !want)
+			}
+		}
+	})
+}
