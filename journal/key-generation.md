@@ -149,12 +149,64 @@ Transcripts are saved by 16 jobs at once, and vouchers are checked outside the c
 that a wiped party recovered in 1.0 s. **The goal of 2,000 was missed.** 64 callers need a call to take 32 ms, and it makes six trips to
 the parties: Deal, Check, Store, Certify, Deal again, and the vouchers. The machine's load average was 60 to 450, and shorter runs gave from
 560 to 1,298; 1,550 with the disks in RAM and no signing to speak of. One, two and six runs at once gave 217 to 257, 180 and 261, at load averages
-that make them worthless. Untried: let Certify's answer stand for the second Deal.
+that make them worthless.
+
+### Where a call's time went
+
+Timers on every step and job gave this, with 5,000 signatures a second and a load average near 80. A job's wait for a core was
+0.3 ms, so my first guess, that runs queue behind refill, was wrong.
+
+| Part of a call, with the second Deal already gone | ms |
+|---|---|
+| Waiting for one of the three runs | 11.5 |
+| Deal; Check (of which arithmetic 0.9; 2.5) | 4.7; 7.4 |
+| Store; Certify (of which two syncs each, on average 3.9; 4.8) | 9.5; 11.1 |
+| Vouchers | 4.7 |
+| Outside the desk | 18 |
+
+The largest part was not in this package. A busy coordinator reads its connections only twice in each batch period, and a key takes two calls.
+
+| Change | Keys a second, with 5,000 signatures | With 30,000 |
+|---|---|---|
+| Before | 643, 771 | |
+| Certify carries the second Deal, and no party is sent its own dealing | 919, 866, 957 | |
+| The same with six runs at once, not three | 764, 867 | |
+| Three runs, and a connection that has made a key is read at once | 1,474 | 1,724, 1,343 |
+| The same with six runs: not kept | | 873, 567 |
+
+These are runs of 6,000 to 12,000 keys at load averages of 45 to 95. Six runs shorten the wait but nearly double the syncs. Certify carries a whole Deal, and does not
+just list its keys, so that confirming has one set of checks.
+
+Two whole runs of 60,000 at 30,000 signatures a second then gave 745 and 1,061, both below the earlier 1,363, so only the alternating runs above show a gain. In the first, which
+ran beside other test suites, signing was late for 14 s. That also happened before these changes and with six runs, and its cause was not found.
+
+**The goal is still missed.** Untried: one log for pending and certified transcripts, which would halve the syncs, and vouchers in Certify's answer.
+
+### Recovering a transcript for each key
+
+1aa62fc left those. `go test ./test/e2e -run SmallTranscripts -v -keys N -peak 1` makes them, with no signing:
+
+| Transcripts | The wiped party has the keys | They are on its disk |
+|---|---|---|
+| 10,000, before | 1.6 to 2.3 s | 7.7 to 9.4 s |
+| 20,000, after | 3.0 s | 10.0 s |
+
+Past 32 MiB unsaved, fetching used to wait for the disk. The bound is now 128 MiB, which holds 60,000, and a new key's certificate goes ahead of that backlog. A fetch
+takes 256 transcripts, not 64, since each cost 5 ms of the machine's turn in scanning what is still wanted. 60,000 were not timed. They would take about 9 s, **against a goal
+of 5**: each needs seven verifications and seven key agreements. Batching syncs does not cure the disk's part. Small files went at 1,600 a second as now,
+3,400 at best with batched syncs, and 5,100 with none, so it would take a format with many transcripts to a file.
+
+### Batches across three sites
+
+When 60,000 keys went from 12 s to over 20, sharing runs was a suspect. It is not the cause: a call of 1,000 labels fills its run, and five are under way at once,
+as in 1aa62fc. The shorter run saves a trip and a seventh of Check's bytes, which did not show: 20,000 keys in the harness's network mode took 4.4 and 6.8 s with it,
+and 5.0 and 5.2 s without.
 
 ## Answers with a party down
 
 A label that exists was refused with `retry` while any party was down, since only all seven confirmed a key. Its certificate already shows
-that all seven stored it, so four parties' word now does.
+that all seven stored it, so four parties' word now does. With the first cell down, another cell's four do, if the heir holds the key. A removed cell's word
+counts for nothing: it may hold a key that was never copied.
 
 `unknown_key` is a real trade-off. After a restart with one party down, "no such key" looks exactly like "the other six were rolled
 back to before it". Waiting for all seven was never wrong and could be `retry` for ever. Now a party with some keys needs every peer that it can reach, and three
