@@ -42,6 +42,19 @@ own work, and starts a goroutine for what has come since, so no reader is kept f
 These are single runs, on two sets of machines of one kind, with a few other commits between them. 1aa62fc on the first
 set kept 99.4% in time at 90,000/s and 98.96% at 130,000/s.
 
+## A freeze that came with the timer slack
+
+The independent check capped two disks at 20 operations a second and killed three other parties. The two slow parties
+then fell silent for 2 to 3 s at a time, and 76% of a window was late. All 64 disk workers were in syncs, which looked
+like the cause and was not. Nor was the virtual machine: under the same cap and 64 syncing threads, a plain UDP sender
+never paused for more than 12 ms.
+
+The change that made timers exact under load used `syscall.AllThreadsSyscall`. That stops the world until every thread
+has taken a signal, and a thread in `fdatasync` takes none. It ran when load crossed 1.25 cores, which is just when
+three parties die or come back. Now each thread sets its own slack as it starts a job, and the linter forbids the call
+anywhere but at start. This was found by reading, and no test reproduces it: the harness's slow disk can be
+interrupted, and a real one cannot.
+
 ## What is left
 
 Under overload the signers used from 2.6 to 3.5 of their four cores. About 0.4 of each is the machines' own tunnel. Of a

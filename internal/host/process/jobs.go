@@ -136,6 +136,7 @@ func (p *Process) wakeWorkers() {
 func (p *Process) work(w *worker) {
 	defer console.EndOnPanic()
 	for range w.signal {
+		adoptSlack()
 		w.job.run()
 		p.mu.Lock()
 		p.jobs.queues[w.job.class].running--

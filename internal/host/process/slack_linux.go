@@ -17,7 +17,7 @@ var workerSlack atomic.Int64
 // for a sync can take seconds. So it is only for before the disk is opened.
 func SlackenTimers(slack time.Duration) {
 	// Builds with cgo refuse the call, and merely keep the default.
-	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0)
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0) //nolint:forbidigo // see above
 }
 
 // SetWorkerSlack changes the slack of each thread when that next starts a job.

@@ -63,6 +63,7 @@ func tuneRuntime(ctx context.Context, cfg *config.Node, r role) {
 	runtime.GOMAXPROCS(cores(cfg) + 1)
 	debug.SetGCPercent(r.gcPercent)
 	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, r.memory)) / 100 * 85)
+	process.SlackenTimers(r.timerSlack) //nolint:forbidigo // nothing has used the disk yet
 	go fitThreads(ctx, r)
 }
 
