@@ -22,6 +22,10 @@ type sdkLink struct {
 	done    chan struct{}
 	calls   sync.WaitGroup
 	open    atomic.Int64
+
+	mu       sync.Mutex
+	ended    []client.Answer
+	draining bool
 }
 
 func (c *Client) sdkDialer() Dialer {
@@ -89,8 +93,25 @@ func (l *sdkLink) Send(r client.Request) error {
 			a.Refusal = &client.Refusal{Code: client.ErrRetry, Message: err.Error()}
 		}
 		if l.ctx.Err() == nil {
-			l.answers([]client.Answer{a})
+			l.report(a)
 		}
 	})
 	return nil
+}
+
+// report hands answers over in lots. If each call queued for the driver's lock, the
+// sender would wait behind them all, and never catch up once it was late.
+func (l *sdkLink) report(a client.Answer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ended = append(l.ended, a); l.draining {
+		return
+	}
+	for l.draining = true; len(l.ended) > 0; l.mu.Lock() {
+		lot := l.ended
+		l.ended = nil
+		l.mu.Unlock()
+		l.answers(lot)
+	}
+	l.draining = false
 }
