@@ -126,11 +126,12 @@ func (c *Client) best(except []*link) (best *link, top health) {
 		if slices.Contains(except, l) {
 			continue
 		}
-		if h, _ := l.health(); h > top {
-			best, top = l, h
+		h, _ := l.health()
+		if h == healthy && l.comeback.due() {
+			return l, h
 		}
-		if top == healthy {
-			break
+		if h > top {
+			best, top = l, h
 		}
 	}
 	return best, top
@@ -145,7 +146,7 @@ func (c *Client) spread(best *link, h health, except []*link) *link {
 	}
 	peers := make([]*link, 0, busyLinks)
 	for _, l := range c.links {
-		if h, _ := l.health(); h == healthy && len(peers) < busyLinks && !slices.Contains(except, l) {
+		if h, _ := l.health(); h == healthy && len(peers) < busyLinks && !slices.Contains(except, l) && l.comeback.due() {
 			peers = append(peers, l)
 		}
 	}
@@ -228,11 +229,12 @@ func (c *Client) awaitStamp(ctx context.Context) (Stamp, error) {
 func (c *Client) stamp() (best Stamp) {
 	top := broken
 	for _, l := range c.links {
-		if h, stamp := l.health(); h > top && stamp != "" {
-			best, top = stamp, h
+		h, stamp := l.health()
+		if h == healthy && stamp != "" && l.comeback.due() {
+			return stamp
 		}
-		if top == healthy {
-			break
+		if h > top && stamp != "" {
+			best, top = stamp, h
 		}
 	}
 	return best

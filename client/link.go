@@ -67,6 +67,8 @@ type link struct {
 	calls    atomic.Int32 // unary ones under way
 	lonely   atomic.Bool  // no coordinator serves
 
+	comeback comeback
+
 	// These are tend's.
 	padding                                int
 	paddedAt                               time.Time

@@ -45,6 +45,10 @@ func (c *Client) tend() {
 			target, ping = busyLinks, max(minPing, time.Duration(callsPerPing/rate*float64(time.Second)))
 		}
 		c.choose(target, now)
+		for _, l := range c.links {
+			h, _ := l.health()
+			l.comeback.note(h, now)
+		}
 		timer.Reset(min(ping, maxLook))
 		select {
 		case <-change:

@@ -42,6 +42,7 @@ type member struct {
 	link *presence.Link // nil unless the party lists the lane
 	// unheard is the longest lag of another member at this one.
 	unheard time.Duration
+	young   bool // it says that it has yet to stock the lane
 	supply
 }
 
@@ -74,7 +75,8 @@ func (c *Coordinator) takeLanes(link *presence.Link, m *wire.Lanes) {
 	listed := map[*lane]bool{}
 	for i := range m.Panels {
 		if panel := &m.Panels[i]; panel.Kind == ident.KindLane && panel.Valid(c.cluster) && panel.Index(link.Peer) >= 0 {
-			listed[c.laneOf(panel)] = true
+			l := c.laneOf(panel)
+			listed[l], l.members[l.member(link.Peer)].young = true, m.Young.Has(i)
 		}
 	}
 	c.relist(link.Peer, link, listed)
@@ -238,8 +240,9 @@ func between(from, to *member) (_ wire.Reach, heard bool) {
 
 // refresh brings up to date what changes between ticks.
 func (l *lane) refresh(now time.Duration) *pick.Lane {
-	l.Lag, l.Shunned = 0, l.uneven()
+	l.Lag, l.Shunned, l.Young = 0, l.uneven(), false
 	for _, m := range l.members {
+		l.Young = l.Young || m.young
 		if m.link != nil {
 			l.Lag, l.Shunned = max(l.Lag, m.unheard, m.link.Lag(now)), l.Shunned || m.link.Beat.Leaving
 		}

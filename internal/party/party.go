@@ -95,6 +95,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.lanes = lane.New(lane.Config{
 		Host: h, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,
 		Book: p.book, Journal: p.journal, Authorizer: authorizer{p}, BlockSize: t.BlockSize, OffloadRate: t.OffloadRate,
+		Stocked: p.stocking.plan.lanePairs / 2,
 	})
 	p.reserve = reserve.Open(reserve.Config{
 		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,

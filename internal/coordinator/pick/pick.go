@@ -9,6 +9,7 @@ package pick
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/timing"
@@ -35,6 +36,7 @@ const (
 	Sound     Tier = iota
 	Silent         // a member is not being heard, here or by another member
 	Convicted      // a member has lately sent a wrong value
+	excluded
 )
 
 // Rank orders lanes.
@@ -55,6 +57,7 @@ type Lane struct {
 	Latency time.Duration // the same with the members' own delays
 	Lag     time.Duration // how overdue the most overdue member is
 	Shunned bool          // using it would waste nonces, or hold up a member that is leaving
+	Young   bool          // a member has yet to stock it
 
 	penalty  presence.Fading
 	failures int // in a row
@@ -169,10 +172,14 @@ func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
 // Best returns the position of the lane to use, or -1 if there is none. All
 // coordinators must list lanes in the same order.
 func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
-	ranks, lowest := make([]Rank, 0, 64), Rank{Tier: Convicted + 1}
+	ranks, lowest := make([]Rank, 0, 64), Rank{Tier: excluded}
 	var farthest time.Duration
+	patient := p.patient(lanes, now)
 	for _, l := range lanes {
 		r := p.Rank(l, now)
+		if patient && l.Young {
+			r.Tier = excluded
+		}
 		if l == p.inUse && !p.spreading && l.Lag <= timing.Slack {
 			r.Cost -= r.Cost/10 + timing.SameCost/2
 		}
@@ -200,6 +207,25 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 		}
 	}
 	return best
+}
+
+// patient reports whether a stocked lane will do while the young ones are stocked. Load
+// would run those dry one after another, and have the parties refill them all at once.
+// A delay that all lanes have is no reason to move.
+func (p *Picker) patient(lanes []*Lane, now time.Duration) bool {
+	if !slices.ContainsFunc(lanes, func(l *Lane) bool { return l.Young }) {
+		return false
+	}
+	bar := Rank{Tier: excluded}
+	for _, l := range lanes {
+		if r := p.Rank(l, now); r.Compare(bar) < 0 {
+			bar = r
+		}
+	}
+	bar.Cost += timing.Promise
+	return slices.ContainsFunc(lanes, func(l *Lane) bool {
+		return !l.Young && l.Network <= timing.LongestTrip && p.Rank(l, now).Compare(bar) < 0
+	})
 }
 
 // Sent notes a batch of n requests.

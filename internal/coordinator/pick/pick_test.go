@@ -40,6 +40,15 @@ func TestBest(t *testing.T) {
 		{"but not if it is much slower", func(p *Picker, ls []*Lane) { p.Use(ls[distant]) }, first},
 		{"a beat that is a little late", func(_ *Picker, ls []*Lane) { ls[first].Lag = timing.Slack }, first},
 		{"a later one", func(_ *Picker, ls []*Lane) { ls[first].Lag = 2 * timing.Slack }, twin},
+		{"young lanes wait", func(_ *Picker, ls []*Lane) { ls[first].Young, ls[twin].Young = true, true }, distant},
+		{"unless all are young", func(_ *Picker, ls []*Lane) { ls[first].Young, ls[twin].Young, ls[distant].Young = true, true, true }, first},
+		{"or the stocked one is silent", func(_ *Picker, ls []*Lane) {
+			ls[first].Young, ls[twin].Young, ls[distant].Lag = true, true, 2*timing.Silence
+		}, first},
+		{"or keeps failing", func(p *Picker, ls []*Lane) { ls[first].Young, ls[twin].Young = true, true; failOften(p, ls[distant]) }, first},
+		{"or is too far to keep the promise", func(_ *Picker, ls []*Lane) {
+			ls[first].Young, ls[twin].Young, ls[distant].Network = true, true, timing.Promise
+		}, first},
 		{"a failure", func(p *Picker, ls []*Lane) { p.Failed(ls[first], now) }, twin},
 		{"a failure long ago", func(p *Picker, ls []*Lane) { p.Failed(ls[first], time.Second) }, first},
 		{"a failure that silence explains", func(p *Picker, ls []*Lane) {

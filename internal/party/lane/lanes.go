@@ -41,6 +41,8 @@ type Config struct {
 	Authorizer  Authorizer
 	// BlockSize is the least size of a block in this party's lanes.
 	BlockSize int
+	// Stocked is the pairs that a new lane must reach before it is fit to carry load.
+	Stocked int
 	// OffloadRate is the load, in pairs a second, from which hashing and shares are jobs too.
 	OffloadRate float64
 }
@@ -84,6 +86,7 @@ type Lane struct {
 	coming  int // pairs being generated or drawn
 	claimed presence.Fading
 	usedAt  time.Duration
+	young   bool // it has never held Config.Stocked
 
 	spends  map[wire.Ticket]*spend
 	orphans int // spends known only from receipts
@@ -127,8 +130,11 @@ func (ls *Lanes) Version() uint64 { return ls.version }
 
 // List describes the lanes to a coordinator.
 func (ls *Lanes) List() *wire.Lanes {
-	list := &wire.Lanes{Version: ls.version}
+	list := &wire.Lanes{Version: ls.version, Young: wire.NewBits(ls.Len())}
 	for l := range ls.all {
+		if l.young {
+			list.Young.Set(len(list.Panels))
+		}
 		list.Panels = append(list.Panels, l.panel)
 	}
 	return list
@@ -194,7 +200,7 @@ func (ls *Lanes) Tick() {
 func (ls *Lanes) begin(c *pendingLane) {
 	panel := c.seat.Panel()
 	l := &Lane{
-		seat: c.seat, panel: panel, self: panel.Index(ls.self), parties: panel.Parties(), pending: c,
+		seat: c.seat, panel: panel, self: panel.Index(ls.self), parties: panel.Parties(), pending: c, young: true,
 		spends: map[wire.Ticket]*spend{}, straggling: map[wire.Ticket]struct{}{},
 		claimed: presence.Fading{HalfLife: 500 * time.Millisecond},
 	}
@@ -240,4 +246,8 @@ func (ls *Lanes) retire(l *Lane, b *Block) {
 func (ls *Lanes) count(l *Lane, pairs int) {
 	l.stock += pairs
 	ls.stock += pairs
+	if l.young && l.stock >= ls.Stocked {
+		l.young = false
+		ls.version++
+	}
 }

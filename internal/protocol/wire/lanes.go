@@ -42,6 +42,8 @@ func (m *Offers) Fields(c *codec.Codec) {
 type Lanes struct {
 	Version uint64
 	Panels  []ident.Panel
+	// Young has the positions of the lanes that have yet to be stocked.
+	Young Bits
 }
 
 // Type implements Message.
@@ -51,6 +53,7 @@ func (*Lanes) Type() Type { return TypeLanes }
 func (m *Lanes) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Version)
 	codec.List(c, &m.Panels, MaxLanes, PanelFields)
+	m.Young.fields(c)
 }
 
 // Lease asks a lane's member for blocks. The blocks leased to one coordinator

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// made is the pairs that the parties have generated in their present lives.
+func (w *world) made() (pairs int) {
+	for _, p := range w.parties() {
+		pairs += int(p.party.Status().GeneratedTotal) * scale
+	}
+	return pairs
+}
+
+// Three parties come back, and every lane but one is new, empty, and nearer than that one.
+func TestAReturnStartsNoRushOfRefill(t *testing.T) {
+	underLoad(t, func(w *world) {
+		const rate, span = 30000, 2
+		w.filter = func(pc parcel) bool {
+			w.after(roundTrips[pc.from().site()][pc.to.owner.site()]/2, pc.deliver)
+			return false
+		}
+		tl := w.atScale(4, false)
+		revive := w.killAll(1, 4, 6)
+		tl.carry(rate, time.Second)
+		before := w.made()
+		revive()
+		tl.carry(rate, span*time.Second)
+		tl.demand(t, "as three return", 0)
+		// Four parties replace what the load spends, and each of seven has a third of a core for the rest.
+		needed := 4*rate*span + 7*int(span*time.Second/3/blockTime)*1024
+		made := w.made() - before
+		t.Logf("%d pairs made, and %d needed", made, needed)
+		w.require(made <= needed*11/10, "the parties made %d pairs, and %d would have done", made, needed)
+
+		tl.carry(rate, 20*time.Second) // 19 lanes need 32 blocks each, at 41 a second
+		tl.waits = nil
+		tl.carry(rate, time.Second)
+		quick := 0
+		for _, wait := range tl.waits {
+			if wait < roundTrips[0][2] {
+				quick++
+			}
+		}
+		w.require(2*quick > len(tl.waits), "only %d of %d requests have moved to a nearer lane", quick, len(tl.waits))
+	})
+}
