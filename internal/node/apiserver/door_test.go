@@ -135,8 +135,12 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 			t.Fatalf("connection %d: %d %s", i, got.status, got.body)
 		}
 	}
-	r.wantRefusal(r.connect().stamp(r.auth), 503, service.Retry, "")
-	if got := r.connect().stamp("Bearer other"); got.status != 200 { // the first of its address to return
+	for range 100 {
+		c := r.connect()
+		r.wantRefusal(c.stamp(r.auth), 503, service.Retry, "")
+		_, _ = c.in.ReadByte() // until it has been closed
+	}
+	if got := r.connect().stamp("Bearer other"); got.status != 200 {
 		t.Errorf("another client got %d %s", got.status, got.body)
 	}
 }
