@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,7 +30,6 @@ type door struct {
 	lobby      list.List // of *conn, in the order in which they may be closed
 	turnedAway map[netip.Addr]time.Time
 	returnAt   time.Time // from when the next of those may enter
-	returnGap  time.Duration
 	seats      admit.Pool
 	reading    admit.Pool // input that has not been decoded
 	working    admit.Pool // calls under way, and answers not yet sent
@@ -59,11 +57,6 @@ func newDoor(cfg Config, limits Limits) *door {
 	d := &door{callers: newCallers(cfg), room: int(max(limits.Memory-ownMemory, limits.Memory/2) / 2), conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
 	d.least = d.room / max(limits.Connections, 1)
 	d.seats.Size = d.room
-	refusal := plainRefusal
-	if cfg.TLS != nil {
-		refusal = tlsRefusal
-	}
-	d.returnGap = refusal * returnShare / time.Duration(runtime.GOMAXPROCS(0))
 	d.reading.Size, d.working.Size = int(min(limits.Memory/8, maxReading)), int(min(limits.Memory/8, maxWorking))
 	return d
 }
@@ -87,7 +80,7 @@ func (d *door) enter(socket net.Conn) *conn {
 		if now.Before(d.returnAt) {
 			return nil
 		}
-		d.returnAt = now.Add(d.returnGap - min(now.Sub(d.returnAt), returnBurst))
+		d.returnAt = now.Add(returnGap - min(now.Sub(d.returnAt), returnBurst*returnGap))
 	}
 	for d.room < c.cost {
 		first := d.lobby.Front()

@@ -15,12 +15,10 @@ const (
 	// A connection that carries no proven call for a whole lapse may be closed to make room.
 	lapse = 15 * time.Second
 	// Callers that find no room come straight back, and their handshakes would take the
-	// cores. So addresses that were turned away in the last spell together get one part in
-	// returnShare of them, and may save up returnBurst of that.
-	spell, returnBurst = 2 * time.Second, 250 * time.Millisecond
-	returnShare        = 8
-	// What it takes of a core to accept a connection and refuse its call.
-	plainRefusal, tlsRefusal = 50 * time.Microsecond, 400 * time.Microsecond
+	// cores. So addresses that were turned away in the last spell together get one in each returnGap,
+	// and may save up returnBurst of those.
+	spell, returnGap = 2 * time.Second, 4 * time.Millisecond
+	returnBurst      = 1000
 )
 
 // Bounds on one connection.
