@@ -79,6 +79,10 @@ The two builds also differ by ten minutes of other work. In a paced profile the 
 `http.ReadRequest` 7%, binding 5%, the door 4% and rendering 4%; nothing of ours is left that is large. We did not find why the JSON runs have a
 slow tail. These sessions dial a new connection whenever two calls overlap, so a stall feeds itself; `crowd`, whose sessions do not, kept 100%.
 
+We looked again with a connection for each session, on a machine with 29 of 32 cores busy. JSON cost coordinators 128 us, and streams 116. In the
+streams' profile the socket's `write` is 22%, gRPC's writer 8% more, its reader 6%, and the tick over all streams 5%. One call to a packet is the
+cost: shared streams make one write for dozens of answers. Ticking only the streams that owe something would save under 0.1 V, so we changed nothing.
+
 Two smaller steps came first, and were not measured alone. Connections are served by a loop around `http.ReadRequest`, since
 net/http's server starts a goroutine for each request; the parser is still the library's, which was our objection to
 earlier fast paths. And protojson gave way to a binder on `jsontext`, because it cannot see a null, count a list or take
@@ -89,6 +93,18 @@ base64 with line breaks.
 Our first answer was a `Refusal` for each. With 50,000 JSON sessions and 19,000 descriptors, the refused came straight back,
 and their handshakes took nine cores: of the third that had seats, about 60% were in time. Now addresses that were just turned away share
 250 handshakes a second, and their other connections are closed unanswered. Other addresses are not affected.
+
+A `Refusal` under TLS costs a handshake, so we then tried giving those addresses an eighth of the cores. One run of 8 s each, on a quiet box:
+
+| 50,000 connections | Excess told why | Answered within a second | p99 of the served | Coordinator, us |
+|---|---|---|---|---|
+| JSON, 250 a second (30813a5) | 1% | 100% | 162 ms | 245 |
+| JSON, an eighth of the cores (52e506d) | 23% | 95.0% | 1,233 ms | 476 |
+| gRPC, 250 a second | 6% | 99.96% | 871 ms | 345 |
+| gRPC, an eighth | 7% | 99.1% | 491 ms | 463 |
+
+The callers' side of each handshake ran on the same cores. We kept the low rate, and added a store of 1,000, so that a passing excess is told why.
+A lasting one is still mostly closed unanswered, which **misses the aim**. It needs descriptors and memory for a seat, not a cheaper refusal.
 
 ## The SDK's connections
 
@@ -130,8 +146,53 @@ themselves; in the others its load average was 30 to 360. Every run is given.
 | 512 MiB: streams at load 194, before connections' room was cut | 0.2%; 85% answered within a second | 424 |
 | 512 MiB: 10,000 SDK clients | 0 to 1% in three runs; 3 to 11% signed | 407 |
 
-**Not solved: thousands of SDK clients in a starved process.** Once such a process stalls, its clients see silence, send everything twice,
-and never catch up. At first they also dialled a further coordinator each. They now wait 2 s before that, and share what they know of stalls,
-which cut connections given up as dead from 36,000 to 120 but did not end the collapse. Waiting 600 ms after a stall before a second try gave 2% and 30%, and was
-dropped. Under 512 MiB, clients that find no room redial every half
-second and starve the rest of their process. The next things to try are a budget for second tries and dials that a whole process shares, and no seat for a standby.
+Later runs of 8 to 10 s, at load 20 to 50 unless marked. The SDK's large runs are in the next section.
+
+| Load | In time; MiB | Under 512 MiB: in time; answered within a second |
+|---|---|---|
+| 10,000 connections: JSON; gRPC; streams (quiet) | 100% each; 788, 1,004, 1,291 | 54%; 21.5%; 21.5%, which is all that have seats; 100% |
+| 5,000 SDK clients at 2,000 a second | 100%; 374 | 64%; 67% |
+| A disabled key; unknown keys; strangers | 100% each; 780 | 100%; 100%; 99.97%; 100% |
+| Half-sent gRPC calls | 100%; 778 | 45% as the load rose to 51, and 100% at load 110; 100% |
+| Half-sent HTTP bodies | 100%; 1,022 | 72% as the load rose to 126; 100% |
+| Empty `VouchKeys` | 100%; 754 | 15%; 69% as the load rose to 342 and disks stalled. 100%; 100% at load 126 |
+| 50,000 connections: JSON; gRPC (4868bb8, load 90 to 126) | 33%; 20%. 100% and 99.99% answered within a second | not run |
+
+## Thousands of SDK clients
+
+With 10,000 clients, one stall became a collapse. We first blamed the starved load process. Clients were made to wait 2 s before dialling a further
+coordinator, and to share what they know of stalls, which cut connections given up as dead from 36,000 to 120 but did not end it. Waiting 600 ms after a stall
+before a second try kept 2% and 30% in time, and was dropped.
+
+The cause was the product. Three rules that suit a few busy clients each add work when things are slow:
+
+- A stream that is owed an answer gets a heartbeat every 50 ms, which costs as much as an answer. Once every client waits, that is 200,000 writes a second for 30,000 calls.
+- A coordinator that is slow but signing is left alone. But a client with one call sees no other signatures, and its average took 16 answers to move. So past 150 ms every call was sent twice, and each second try is a takeover.
+- A client with no seat redialled three coordinators twice a second.
+
+Now a coordinator counts its waiting streams, spaces their heartbeats to about 5,000 a second, and says by how much in each batch (`slack_millis`). The SDK waits that
+much longer, and pauses as long after a refusal. A quiet client's average follows its latest answer, and a process's redials share one pace. The three
+were measured only together. The price is that a crowd leaves a frozen coordinator up to 750 ms later; below 375 waiting streams there is no slack.
+
+We did not build a budget of second tries for each process, since real clients are separate processes and only the coordinator sees the crowd. Nor did we take
+heartbeats from quiet clients, which would slow their failover when there is no crowd. Our first version let slack excuse any refusals, so two coordinators
+that signed nothing could have kept a client from a third (5a12225 ends that).
+
+Runs of 8 to 10 s, with 10,000 clients, three coordinators and 30,000 calls a second. Every run is given.
+
+| Code | Machine | In time | Signed | Coordinators, us | MiB |
+|---|---|---|---|---|---|
+| Before | load 66 | 2.5% | 14.6% | 2,765 | 1,314 |
+| After (a995457) | load 44; 63; 71; 50 and profiled | 65.8%; 87.7%; 36.6%; 8.7% | 99.8%; 100%; 99.9%; 98.2% | 172 to 217 | 1,106 |
+| After | quiet | **100%**, p99 78 ms | 100% | 142 | 954 |
+| After | quiet, but its host took 50 s of CPU from it | 62.8% | 100% | 196 | 958 |
+| After, the clients in 40 processes and not 4 | quiet | 43.9% | 99.8% | 230 | 1,114 |
+| After (4868bb8) | load 81, rising to 118 | 4.3% | 68.4% | | |
+| Before, 512 MiB | load 82 | 0.4% | 15.8% | 1,128 | 413 |
+| After, 512 MiB | load 79; quiet | 18.6%; 30.5% | 32.6%; 32.6% | 433; 1,071 | 419 |
+
+**Slowness no longer multiplies the work, but 99% in time held in only one run.** The load itself takes about 280 us a call, a quarter of it verifying, so the
+cores have little to spare and a backlog takes seconds to clear. In the one run that we traced, lateness began as the load processes collected garbage, for 300 to 500 ms each.
+In the two slow quiet runs it began in the first second, and we did not find why.
+
+Under 512 MiB a third of the clients have seats, since each holds two. The rest get `ErrRetry` only at their deadline, as the SDK promises, and **not within a second**.
