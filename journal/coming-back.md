@@ -44,6 +44,12 @@ One run each, of the command above. Figures are the percent in time in each 10 s
 | The same, `freezes.json` | 394 withheld; late before any fault | 0, 0, 13.6, 95.2 |
 | The same, `coordinator-restarts.json` | 630 withheld; late before any fault | 80.1, 10.5, 0 |
 | The rule that was kept | Shared, load up to 370; late before any fault | 2.3, 1.7, 52.3, 0, 54.2, 90.4. The load stayed on the old lane until the whole machine stalled. |
+| The same, bf42ae6 | Shared, load 50 to 60; late before any fault | 6.7, 57.6, 87.9, 30.0, 0, 0 |
+| The same, bf42ae6 | Alone, 173 withheld; late before any fault | 61.4, 80.6, 95.3, 40.1, 93.5, 99.11, 100 |
+
+**No run passed, and none had a machine with cores to spare.** In the last, the load stayed mostly on the old lane, and a party made
+50,000 to 135,000 pairs a second. That is the load and the budget, yet the party went from 1.6 cores to 2.3, and round
+trips grew again. So the rush is gone, but a return still costs more than this machine had left. The row needs separate machines.
 
 ## Wrong guesses
 
@@ -53,6 +59,7 @@ One run each, of the command above. Figures are the percent in time in each 10 s
 
 ## Still open
 
+- A return also sends the idle leases of 34 lanes to seven coordinators, about 240 MB by calculation. Young lanes could lease one block, not two.
 - The harness runs the SDK and relays every link in one process, on 9 to 11 cores. When the machine is full, a backlog of calls
   delays the links, windows shrink to a few hundred, and refused calls multiply the load up to tenfold. A run can stay there for 20 s.
 - An ID that was in flight when its coordinator and a signer died together cannot be settled until that signer is known to have ended.
