@@ -59,7 +59,7 @@ trips grew again. So the rush is gone, but a return still costs more than this m
 
 ## Still open
 
-- A return also sends the idle leases of 34 lanes to seven coordinators, about 240 MB by calculation. Young lanes could lease one block, not two.
+- A return also sends the idle leases of 34 lanes to seven coordinators, about two million commitments. Young lanes could lease one block, not two.
 - The harness runs the SDK and relays every link in one process, on 9 to 11 cores. When the machine is full, a backlog of calls
   delays the links, windows shrink to a few hundred, and refused calls multiply the load up to tenfold. A run can stay there for 20 s.
 - An ID that was in flight when its coordinator and a signer died together cannot be settled until that signer is known to have ended.
