@@ -188,6 +188,7 @@ Runs of 8 to 10 s, with 10,000 clients, three coordinators and 30,000 calls a se
 | After | quiet, but its host took 50 s of CPU from it | 62.8% | 100% | 196 | 958 |
 | After, the clients in 40 processes and not 4 | quiet | 43.9% | 99.8% | 230 | 1,114 |
 | After (4868bb8) | load 81, rising to 118 | 4.3% | 68.4% | | |
+| The same, for 15 s | load 43 | 84.2% | 100% | 241 | 1,037 |
 | Before, 512 MiB | load 82 | 0.4% | 15.8% | 1,128 | 413 |
 | After, 512 MiB | load 79; quiet | 18.6%; 30.5% | 32.6%; 32.6% | 433; 1,071 | 419 |
 
