@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -124,15 +125,19 @@ func readShares(path string) (shares []share) {
 		var line struct {
 			Export  *struct{ Party node }
 			Request *struct {
-				Share, Nonce string
-				ID           string `json:"request_id"`
+				Share, Nonce, Key, Path string
+				Message                 string `json:"message_hash"`
+				ID                      string `json:"request_id"`
 			}
 		}
 		check(lines.Decode(&line))
 		if line.Export != nil {
 			party = line.Export.Party
 		} else if q := line.Request; q != nil && q.Share != "withheld" {
-			shares = append(shares, share{party, digestOf(q.ID), digestOf(q.Nonce), q.Share == "released"})
+			if q.Key == "" || q.Message == "" || q.Nonce == "" {
+				check(errors.New(path + " shows a share without its key, message or nonce"))
+			}
+			shares = append(shares, share{party, digestOf(q.ID), digestOf(q.Key + q.Message + q.Path), digestOf(q.Nonce), q.Share == "released"})
 		}
 	}
 	return shares

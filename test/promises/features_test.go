@@ -128,7 +128,7 @@ var featureForgeries = map[string][]func(*fake){
 	},
 	"audit": {func(f *fake) {
 		c := f.revoked().refuse(denied)
-		c.Disputed, f.Shares = true, append(f.Shares, share{1, digestOf(c.ID), digestOf("a nonce"), true})
+		c.Disputed, f.Shares = true, append(f.Shares, share{1, digestOf(c.ID), digest{}, digestOf("a nonce"), true})
 	}},
 	"alarm-true": {func(f *fake) {
 		f.lose(unmended, way{from: 1})
@@ -194,15 +194,19 @@ func TestAFaultLogDecidesWhatIsOwed(t *testing.T) {
 }
 
 func TestExportsOfTwoDisksShowAReusedNonce(t *testing.T) {
-	export := func(id, nonce string) string {
+	export := func(id, message, nonce string) string {
+		const text = `{"export":{"party":1}} {"request":{"share":"released","request_id":%q,"key":"k","message_hash":%q,"nonce":%q}}`
 		path := filepath.Join(t.TempDir(), "export")
-		check(os.WriteFile(path, fmt.Appendf(nil, `{"export":{"party":1}} {"request":{"share":"released","request_id":%q,"nonce":%q}}`, id, nonce), 0o600))
+		check(os.WriteFile(path, fmt.Appendf(nil, text, id, message, nonce), 0o600))
 		return path
 	}
-	if err := judgeExports(io.Discard, []string{export("a", "1"), export("a", "1"), export("b", "2")}); err != nil {
+	if err := judgeExports(io.Discard, []string{export("a", "m", "1"), export("a", "m", "1"), export("b", "m", "2")}); err != nil {
 		t.Error(err)
 	}
-	if judgeExports(io.Discard, []string{export("a", "1"), export("b", "1")}) == nil {
-		t.Error("the reuse was missed")
+	if judgeExports(io.Discard, []string{export("a", "m", "1"), export("b", "m", "1")}) == nil {
+		t.Error("the reuse for another ID was missed")
+	}
+	if judgeExports(io.Discard, []string{export("a", "m", "1"), export("a", "n", "1")}) == nil {
+		t.Error("the reuse for another message was missed")
 	}
 }

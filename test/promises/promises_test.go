@@ -50,7 +50,7 @@ func (f *fake) again(c *call, at time.Duration) *call {
 func (f *fake) sign(c *call) *call {
 	c.Code, c.GotID, c.Signature = served, c.ID, ed25519.Sign(f.private, c.Message.bytes())
 	for _, p := range allParties()[:threshold] {
-		f.Shares = append(f.Shares, share{p, digestOf(c.ID), digestOf(fmt.Sprint(p, c.ID)), true})
+		f.Shares = append(f.Shares, share{p, digestOf(c.ID), digest{}, digestOf(fmt.Sprint(p, c.ID)), true})
 	}
 	return c
 }
@@ -153,7 +153,14 @@ var forgeries = map[string][]func(*fake){
 	}},
 	"lookup-never-signs": {func(f *fake) { f.lookup(f.sign(f.fresh(quiet)), quiet-time.Second) }},
 	"fresh-r":            {func(f *fake) { copy(f.sign(f.fresh(quiet)).Signature, f.first().Signature[:32]) }},
-	"nonce-once":         {func(f *fake) { f.Shares = append(f.Shares, share{1, digestOf("stamp.other"), f.Shares[0].Nonce, true}) }},
+	"nonce-once": {
+		func(f *fake) {
+			f.Shares = append(f.Shares, share{1, digestOf("stamp.other"), digest{}, f.Shares[0].Nonce, true})
+		},
+		func(f *fake) {
+			f.Shares = append(f.Shares, share{1, f.Shares[0].ID, digestOf("another message"), f.Shares[0].Nonce, true})
+		},
+	},
 	"needs-four": {
 		func(f *fake) { f.sign(f.fresh(outage)) },
 		func(f *fake) { f.sign(f.fresh(f.lose(severed, outward(allParties()[:4], allNodes())...))) },

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordVersion = 3
+	recordVersion = 4
 	parties       = 7
 	threshold     = 4
 	coordinators  = 3  // of a dev cluster
@@ -230,6 +230,7 @@ type auditNote struct {
 type share struct {
 	Party    node
 	ID       digest
+	Subject  digest // the key, path and message
 	Nonce    digest
 	Released bool
 }

@@ -69,12 +69,13 @@ func freshCommitments(h *history, v *verdict) {
 }
 
 func noncesUsedOnce(h *history, v *verdict) {
-	used := make(map[digest]digest, len(h.Shares))
+	used := make(map[digest][2]digest, len(h.Shares))
 	for _, s := range h.Shares {
 		if s.Released {
-			id, seen := used[s.Nonce]
-			v.require(!seen || id == s.ID, "%v used one nonce for two IDs; audit verify names it", s.Party)
-			used[s.Nonce] = s.ID
+			use := [2]digest{s.ID, s.Subject}
+			first, seen := used[s.Nonce]
+			v.require(!seen || first == use, "%v used one nonce for two requests; audit verify names it", s.Party)
+			used[s.Nonce] = use
 		}
 	}
 }
