@@ -167,6 +167,9 @@ func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.
 			c.again(r)
 			continue
 		}
+		if r.lapse != nil && !r.lapse.end() {
+			continue // a later try has abandoned this attempt
+		}
 		c.totals.SignedTotal++
 		c.door.learn(r, false)
 		doubted |= r.doubted

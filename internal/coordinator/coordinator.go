@@ -60,6 +60,7 @@ type Coordinator struct {
 	absences  [ident.MaxParties + 1]absence
 
 	ballots ballot.Issuer
+	lapses  lapses
 	cause   cause
 	blaming bool
 	wakeAt  time.Duration // of the earliest timer set, or zero
@@ -78,7 +79,7 @@ func New(h host.Host, cfg Config) *Coordinator {
 	c := &Coordinator{
 		self: cfg.Self, cluster: cfg.Manifest.Cluster(), binding: cfg.Manifest.Binding, standby: cfg.Standby,
 		alarms: presence.NewAlarms(h), desk: desk.New(h, cfg.Manifest, cfg.Self.Cell),
-		lanes: newLanes(), picker: pick.New(), flights: newFlights(),
+		lanes: newLanes(), picker: pick.New(), flights: newFlights(), lapses: newLapses(),
 		inquiries: inquiries{sent: map[wire.Ticket]*sentInquiry{}},
 		totals:    status.Coordinator{RefusedTotal: map[string]uint64{}},
 	}
@@ -227,6 +228,7 @@ func (c *Coordinator) advance() {
 func (c *Coordinator) sweep(now time.Duration) {
 	c.turnAway(now)
 	c.expireRequests(now)
+	c.lapses.trim(now)
 	c.picker.Load(now, c.door.rate.PerSecond(now), c.level(now) >= admit.Crowded)
 	c.listen(now)
 	c.hedge(now, now < c.stalledUntil)

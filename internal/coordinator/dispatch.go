@@ -233,6 +233,7 @@ func (c *Coordinator) send(l *lane, requests []*request, taken nonces, now time.
 	for i, r := range requests {
 		// A new attempt abandons the ballot's earlier ones (rule 12).
 		r.ballot.Attempt++
+		r.tried |= l.Parties
 		b.attempts, weight = max(b.attempts, r.ballot.Attempt), weight+r.weight()
 		m.Items[i] = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Message: r.call.Message}
 	}

@@ -50,6 +50,8 @@ type request struct {
 	repeat    bool // it has likely been signed, and no party has been asked yet
 
 	ballot ballot.Ballot
+	tried  ident.PartySet // the members of its attempts
+	lapse  *lapse         // the ballot as kept for a later try, once this one is refused
 
 	allowed   ident.PartySet // all, or after a takeover the seats held
 	objectors ident.PartySet // parties that refused it for good
@@ -117,6 +119,9 @@ func (c *Coordinator) succeed(r *request, signature frost.Signature) {
 
 func (c *Coordinator) refuse(r *request, why *service.Refusal) {
 	if !r.answered {
+		if why.Code == service.Retry {
+			c.lapses.keep(r, c.host.Now())
+		}
 		c.answer(r, frost.Signature{}, why)
 	}
 }

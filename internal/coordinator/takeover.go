@@ -15,8 +15,11 @@ func (c *Coordinator) takeOver(r *request) {
 		c.again(r) // which finds out who the seats are
 		return
 	}
+	if c.resume(r) {
+		return
+	}
 	r.ballot = c.ballots.Above(r.ballot)
-	r.allowed, r.takeoverAt = 0, 0
+	r.allowed, r.takeoverAt, r.tried = 0, 0, 0
 	r.takeovers++
 	c.totals.TakeoversTotal++
 	seats := make([]ident.Peer, len(r.stamp.panel.Seats))

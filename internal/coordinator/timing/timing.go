@@ -22,6 +22,8 @@ const (
 	ContestedDeadline = 3*Promise - Spacing
 	// Hopeless is a batch's time from which its requests begin to miss their deadline.
 	Hopeless = Deadline * 3 / 4
+	// Lapse is how long a refused request's ballot is kept for the next try.
+	Lapse = 120 * Promise
 )
 
 // Queues.
