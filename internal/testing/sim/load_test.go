@@ -73,8 +73,11 @@ func TestSpareRestockingLeavesTheCoresMostlyFree(t *testing.T) {
 			}
 			return s.PoolFull && s.Reserve.Whole
 		}), "the pool does not fill")
-		const blocks = 16 // the last go to the reserve
-		took := madeAt[len(madeAt)-1] - madeAt[len(madeAt)-1-blocks]
-		w.require(took > 2*blocks*ms, "%d blocks were made in %v", blocks, took)
+		// Every stretch counts, since in some of them a wait for witnesses looks like rest.
+		const blocks = 16
+		w.require(len(madeAt) > blocks, "only %d blocks were made", len(madeAt))
+		for i, at := range madeAt[blocks:] {
+			w.require(at-madeAt[i] > 2*blocks*ms, "%d blocks were made in %v", blocks, at-madeAt[i])
+		}
 	})
 }
