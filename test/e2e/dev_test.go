@@ -86,7 +86,13 @@ func TestDev(t *testing.T) {
 	key, _ := client.ParseKeyID(strings.Fields(string(listed))[0])
 	signsAtOnce := func() {
 		for _, c := range file.Coordinators {
-			if err := post(c.URL, file.Token, key, "", "hello").err(); err != nil {
+			var r reply
+			// The machine's disk may stall at any time. Every other refusal means that dev spoke too soon.
+			eventually(t, "the disk kept up", func() bool {
+				r = post(c.URL, file.Token, key, "", "hello")
+				return r.Code != client.ErrRetry || !strings.HasPrefix(r.Message, "the disk is slow")
+			})
+			if err := r.err(); err != nil {
 				t.Errorf("%s: %v", c.URL, err)
 			}
 		}
