@@ -48,6 +48,7 @@ type call struct {
 	request  request
 	via      *process
 	asked    *referee.Asked
+	madeAt   time.Duration
 	answered bool
 	then     func(*call)
 }
@@ -64,6 +65,7 @@ func (c *call) Answer(*service.Call) {
 	w.say("%v answers %q: %.8x %v", c.via, c.ID.Name, c.Signature[:4], c.Refusal)
 	w.note(c.via, c.Signature[:])
 	if c.via.honest() {
+		w.referee.Threat.Lost = w.lostSince(c.madeAt)
 		w.referee.Answer(c.asked)
 	}
 	if c.answered = true; c.Refusal == nil {
@@ -90,7 +92,7 @@ func (w *world) newRequest(via *process, key ident.Key) (request, bool) {
 }
 
 func (w *world) newCall(via *process, r request) *call {
-	c := &call{request: r, via: via, Call: service.Call{Client: w.approver.Client(), ID: r.id, Lookup: r.lookup}}
+	c := &call{request: r, via: via, madeAt: w.now, Call: service.Call{Client: w.approver.Client(), ID: r.id, Lookup: r.lookup}}
 	c.Caller = c
 	if r.lookup {
 		w.approver.Tags(approval.Lookup(w.cluster.ID, r.id), &c.Tags)

@@ -160,5 +160,7 @@ func TestAKeyIsUnknownOnlyWhileEveryPartyInReachHasLostIt(t *testing.T) {
 		w.revive(keeper)
 		w.settle()
 		w.mustSign(c1, late())
+		w.run(recovery)
+		w.require(w.lostSince(w.now) == set(6, 7), "a party that is back would still excuse unknown_key")
 	})
 }

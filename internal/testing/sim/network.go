@@ -22,6 +22,9 @@ type weather struct {
 }
 
 type network struct {
+	// excusedUntil is, for each party, when its peers must have recovered from last missing it.
+	excusedUntil [ident.MaxParties + 1]time.Duration
+
 	weather
 	latency  time.Duration // the most that a message takes in calm weather
 	cuts     []cut
@@ -59,7 +62,9 @@ func (w *world) blocked(from, to *process) bool {
 
 // reconnect opens a connection between each two processes that lack one and could have it.
 func (w *world) reconnect() {
+	down := w.cluster.Everyone()
 	for i, a := range w.processes {
+		down = down.Without(a.peer.Party)
 		for _, b := range w.processes[:i] {
 			if a.peer.Party == b.peer.Party || slices.ContainsFunc(a.ends, func(e *end) bool { return e.far.owner == b && !e.closing }) {
 				continue
@@ -78,13 +83,26 @@ func (w *world) reconnect() {
 			}
 		}
 	}
+	for p := range down.All() {
+		w.excusedUntil[p] = w.now + recovery
+	}
 }
 
-// lose tells the referee if one party cannot reach another.
+// lose notes if one party cannot reach another.
 func (w *world) lose(by, lost *process) {
 	if by.peer.IsParty() && lost.peer.IsParty() {
-		w.referee.Threat.Lost = w.referee.Threat.Lost.With(lost.peer.Party)
+		w.excusedUntil[lost.peer.Party] = w.now + recovery
 	}
+}
+
+// lostSince gives the parties that some party has missed since then, or shortly before.
+func (w *world) lostSince(then time.Duration) (lost ident.PartySet) {
+	for p := range w.cluster.Everyone().All() {
+		if w.excusedUntil[p] > then {
+			lost = lost.With(p)
+		}
+	}
+	return lost
 }
 
 func connection(a, b *process) (near, far *end) {

@@ -35,7 +35,7 @@ type Threat struct {
 	// Tampered parties have had their disk restored, forked, wiped or damaged,
 	// or their clock set back.
 	Tampered ident.PartySet
-	// Lost parties have been out of some party's reach.
+	// Lost parties were out of some party's reach during the call that is being judged, or shortly before.
 	Lost ident.PartySet
 	// Broken parties lie, or have memory clones.
 	Broken ident.PartySet
