@@ -133,8 +133,14 @@ Three later corrections each have a forgery that still fails:
 - With only four operators against a request, it took the other parties' `unrecorded` for a released share.
 - It called 8 results lost that were signed in the last second before a power cut, because the log dated the cut up to a second early.
 
+One check was too kind. `nonce-once` compared request IDs alone, so it would have passed a retry that reached its nonce with another message. It now compares key, path and message too. Runs before `79847a9` lack that; on one machine `audit` covered it.
+
 One guess about the system was wrong too. `one-lane` collapsed after about 1.8 s, just when that lane's stock should have run out. Status showed the stock level, and the cut-off parties burning nonces.
 
 ## Not checked
 
 One cell and the default binding only. No clock changes or succession. On separate machines, no policy changes, and no search for leaks or cross-check of the audits. `SignStream` is seen only through the SDK, and unary gRPC not at all. Keys are made and found only as JSON, so no voucher is fetched under faults. Nobody lies: dishonest coordinators and parties are left to the harness and the simulator.
+
+It sees no shares, so it neither solves for key shares nor shows that no machine rebuilds a key. `nonce-once` rests on the parties' own exports, compares serials and not commitments, and leaves out `unrecorded` shares. `stale-waits` is judged only on one machine, and only in runs that play its faults.
+
+It makes no memory clones and no crowd of 10,000 connections. It does not try `SignJob`, groups, quarantine, hand-made approvals, upgrades or overload, and no run lasts as long as a stamp or a result. Across machines it judges neither `gentle-restart` nor `retention`.
