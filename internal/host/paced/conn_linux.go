@@ -1,15 +1,17 @@
 package paced
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"keelway.example/oncesig/internal/host/rawconn"
 )
 
 // conn is a net.Conn on a socket that never blocks.
@@ -94,17 +96,17 @@ func (c *conn) notice(events uint32) {
 
 // transfer reads or writes once the socket allows it. The runtime is not told of the
 // call, which cannot block: telling it costs as much as the call itself.
-func (c *conn) transfer(s *side, op string, call uintptr, p []byte, wait bool) (int, error) {
+func (c *conn) transfer(s *side, op string, call func(uintptr, []byte) (int, error), p []byte, wait bool) (int, error) {
 	for ; ; wait = true {
 		if wait {
 			<-s.ready
 		}
-		var n uintptr
-		var errno unix.Errno
+		var n int
+		var errno error
 		c.mu.RLock()
 		closed, late := c.closed, s.late(clock())
 		if !closed && !late && c.begin() == nil {
-			n, _, errno = unix.RawSyscall(call, uintptr(c.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+			n, errno = call(uintptr(c.fd), p)
 		}
 		c.mu.RUnlock()
 		var err error
@@ -115,9 +117,9 @@ func (c *conn) transfer(s *side, op string, call uintptr, p []byte, wait bool) (
 			err = os.ErrDeadlineExceeded
 		case c.failed != nil:
 			err = c.failed
-		case errno == 0:
-			return int(n), nil
-		case errno == unix.EAGAIN:
+		case errno == nil:
+			return n, nil
+		case errors.Is(errno, unix.EAGAIN):
 			continue
 		default:
 			err = errno
@@ -133,7 +135,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.in.turn.Lock()
 	defer c.in.turn.Unlock()
 	// After a short read, only a new event can bring more. The peer's end may have come with the last one.
-	n, err := c.transfer(&c.in, "read", unix.SYS_READ, p, c.drained && !c.hungUp.Load())
+	n, err := c.transfer(&c.in, "read", rawconn.ReadNow, p, c.drained && !c.hungUp.Load())
 	if c.drained = 0 < n && n < len(p); n == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -145,7 +147,7 @@ func (c *conn) Write(p []byte) (written int, err error) {
 	defer c.out.turn.Unlock()
 	for written < len(p) && err == nil {
 		var n int
-		n, err = c.transfer(&c.out, "write", unix.SYS_WRITE, p[written:], false)
+		n, err = c.transfer(&c.out, "write", rawconn.WriteNow, p[written:], false)
 		written += n
 	}
 	return written, err

@@ -1,3 +1,5 @@
+//go:build !race
+
 package rawconn
 
 import (
@@ -5,9 +7,11 @@ import (
 	"unsafe"
 )
 
-func readNow(fd uintptr, b []byte) (int, error) { return transfer(syscall.SYS_READ, fd, b) }
+// ReadNow reads from a descriptor that never blocks.
+func ReadNow(fd uintptr, b []byte) (int, error) { return transfer(syscall.SYS_READ, fd, b) }
 
-func writeNow(fd uintptr, b []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, b) }
+// WriteNow writes to a descriptor that never blocks.
+func WriteNow(fd uintptr, b []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, b) }
 
 func transfer(call, fd uintptr, b []byte) (int, error) {
 	n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))

@@ -1,12 +1,16 @@
-//go:build !linux
+//go:build !linux || race
 
 package rawconn
 
 import "syscall"
 
-func readNow(fd uintptr, b []byte) (int, error) {
+// The race detector learns only from these calls that a read comes after the write that caused it.
+
+// ReadNow reads from a descriptor that never blocks.
+func ReadNow(fd uintptr, b []byte) (int, error) {
 	n, err := syscall.Read(int(fd), b)
 	return max(n, 0), err
 }
 
-func writeNow(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b) }
+// WriteNow writes to a descriptor that never blocks.
+func WriteNow(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b) }

@@ -34,13 +34,13 @@ func Wrap(tcp *net.TCPConn) (*Conn, error) {
 	raw, err := tcp.SyscallConn()
 	c := &Conn{TCPConn: tcp, Raw: raw}
 	c.read = func(fd uintptr) bool {
-		c.in.n, c.in.err = readNow(fd, c.in.b)
+		c.in.n, c.in.err = ReadNow(fd, c.in.b)
 		return !again(c.in.err)
 	}
 	c.write = func(fd uintptr) bool {
 		for c.out.err = nil; c.out.n < len(c.out.b) && c.out.err == nil; {
 			var n int
-			n, c.out.err = writeNow(fd, c.out.b[c.out.n:])
+			n, c.out.err = WriteNow(fd, c.out.b[c.out.n:])
 			c.out.n += max(n, 0)
 		}
 		return !again(c.out.err)
