@@ -30,13 +30,16 @@ import (
 // patience only keeps a broken test from hanging.
 const patience = 20 * time.Second
 
+// bulkPatience is the same for a test that needs ten seconds of a core under the race detector.
+const bulkPatience = 6 * patience
+
 func (r *rig) dial(options ...grpc.DialOption) (context.Context, pb.SignerClient) {
 	options = append([]grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}, options...)
 	conn, err := grpc.NewClient(r.Address, options...)
 	if err != nil {
 		r.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	ctx, cancel := context.WithTimeout(r.Context(), r.patience)
 	r.Cleanup(func() { cancel(); _ = conn.Close() })
 	return metadata.AppendToOutgoingContext(ctx, "authorization", r.auth), pb.NewSignerClient(conn)
 }
@@ -221,6 +224,7 @@ func TestAConnectionHasFewStreams(t *testing.T) {
 
 func TestAClientThatNeverReadsIsHeldBack(t *testing.T) {
 	r := newRig(t)
+	r.patience = bulkPatience
 	r.Handle(func(call *service.Call) { call.Caller.Answer(call) })
 	stream := r.open(grpc.WithStaticStreamWindowSize(1 << 16))
 	const batches = 200

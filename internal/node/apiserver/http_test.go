@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
@@ -51,11 +52,13 @@ type rig struct {
 	key     ident.Key
 	auth    string
 	http    *http.Client
+
+	patience time.Duration // of its gRPC calls
 }
 
 func newRig(t testing.TB, edits ...func(*apiserver.Config)) *rig {
 	cluster := apitest.NewCluster(t)
-	return &rig{t, cluster.Start(t, 1, edits...), cluster, cluster.Key("default", "first").ID, "Bearer " + apitest.Token, &http.Client{}}
+	return &rig{t, cluster.Start(t, 1, edits...), cluster, cluster.Key("default", "first").ID, "Bearer " + apitest.Token, &http.Client{}, patience}
 }
 
 func (r *rig) id(name string) string { return r.cluster.Stamp().String() + "." + name }

@@ -10,6 +10,7 @@ import (
 func TestACrowdOfWaitingStreamsGetsFewerHeartbeatsAndIsToldSo(t *testing.T) {
 	const conns, streamsEach = 100, 15
 	r := newRig(t)
+	r.patience = bulkPatience
 	r.hold()
 	batch := r.batch(1)
 	batch.Heartbeat = true
@@ -18,7 +19,7 @@ func TestACrowdOfWaitingStreamsGetsFewerHeartbeatsAndIsToldSo(t *testing.T) {
 	if got := r.next(first); got.SlackMillis != 0 {
 		t.Errorf("a lone stream was told to wait %d ms more", got.SlackMillis)
 	}
-	var last pb.Signer_SignStreamClient
+	var crowd []pb.Signer_SignStreamClient
 	for range conns {
 		ctx, api := r.dial()
 		for range streamsEach {
@@ -27,10 +28,14 @@ func TestACrowdOfWaitingStreamsGetsFewerHeartbeatsAndIsToldSo(t *testing.T) {
 				t.Fatal(err)
 			}
 			r.next(stream)
-			r.send(stream, batch)
-			last = stream
+			crowd = append(crowd, stream)
 		}
 	}
+	// Only now, or each greeting would queue behind the heartbeats of all the streams before it.
+	for _, stream := range crowd {
+		r.send(stream, batch)
+	}
+	last := crowd[len(crowd)-1]
 	const slack = 250 * time.Millisecond // 1,500 streams, at 5,000 heartbeats a second
 	for r.next(last).SlackMillis != uint32(slack.Milliseconds()) {
 		continue
