@@ -133,9 +133,12 @@ func TestAClientStopsAtRivalSuccessors(t *testing.T) {
 		c.handOver(rivals[len(rivals)-1])
 		c.MoveTo(rivals[len(rivals)-1].Cluster, n)
 		rivals[0].awaitMove(c.Client(n))
+		if len(rivals) == 1 { // later, the client may hear of the rival unasked
+			rivals[0].awaitMove(sdk)
+			_, err := sdk.GetKey(t.Context(), c.Keys[0].ID)
+			c.Must(err)
+		}
 	}
-	_, err := sdk.GetKey(t.Context(), c.Keys[0].ID)
-	c.Must(err)
 	c.Kill(c.Coordinators[0])
 	if _, err := sdk.GetKey(t.Context(), c.Keys[0].ID); !errors.Is(err, client.ErrDenied) || !strings.Contains(err.Error(), "two signed successors") {
 		t.Errorf("at the rival: %v", err)
@@ -144,7 +147,7 @@ func TestAClientStopsAtRivalSuccessors(t *testing.T) {
 		t.Errorf("after a restart: %v", err)
 	}
 	c.Must(rivals[1].Cluster.Cluster.Manifest.Save(pinned))
-	_, err = c.sdk(pinned).GetKey(t.Context(), c.Keys[0].ID)
+	_, err := c.sdk(pinned).GetKey(t.Context(), c.Keys[0].ID)
 	c.Must(err)
 }
 
