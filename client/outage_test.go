@@ -67,7 +67,7 @@ func TestRefusedCallsReturnInTurnsAndNewOnesGoFirst(t *testing.T) {
 }
 
 func TestAFloodOfCallsWaitsInTheClient(t *testing.T) {
-	const flood, turns = 9000, 8192
+	const flood, group, turns = 9000, 512, 8192
 	cluster := apitest.NewCluster(t)
 	co, key := cluster.Start(t, 1), keyOf(cluster)
 	// With so long a Failover, no call tires of its first try.
@@ -76,11 +76,15 @@ func TestAFloodOfCallsWaitsInTheClient(t *testing.T) {
 	held := make(chan *service.Call, flood)
 	co.Handle(func(call *service.Call) { held <- call })
 	var calls sync.WaitGroup
+	var first []*service.Call
 	for i := range flood {
 		calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), client.ErrDenied) })
+		// A slow stream refuses what one batch cannot hold, and second tries have turns of their own.
+		for (i+1)%group == 0 && len(first) < i+1 && i+1 < turns {
+			first = append(first, <-held)
+		}
 	}
-	var first []*service.Call
-	for range turns {
+	for len(first) < turns {
 		first = append(first, <-held)
 	}
 	if time.Sleep(100 * time.Millisecond); len(held) > 0 {
