@@ -1,5 +1,49 @@
 # Runs of the independent checker
 
+## The repeat on seven machines
+
+At `d89950f`, one run keeps every safety promise that it checks and **breaks the fourth promise, in more windows than before**. It repeats [the run at `d12e51a`](#seven-machines-in-three-sites), with the same sites, load, faults and seeds, on fresh virtual machines. It was made once.
+
+| | `d12e51a` | `d89950f` |
+|---|---|---|
+| IDs signed | 8.72 million | 8.85 million |
+| `nonce-once`, over 19 disks | kept; 52.7 million lines | kept; 54.7 million lines, with messages compared too |
+| `valid`, `fresh-r`, `one-signature`, `one-message`, `no-hang` | kept | kept |
+| `results-kept` | 8 fail, by the checker's error | kept |
+| Other untimed checks that had cases | kept | kept |
+| `recovery`, `keys-found`, `ready-true` | **broken** | kept |
+| `sdk-250-ms`: windows over 1% | **204 of 887** | **582 of 888** |
+| `250-ms`: windows over 1% | **148 of 925** | **631 of 949** |
+| `repeats-250-ms`: windows over 1% | **521 of 806** | **752 of 826** |
+| `slow-disk`: SDK calls missed, by site | **47 to 49%** | **3.7 to 7.3%** |
+| `one-second` | kept | **6 of 3.36 million fail at one site** |
+| SDK calls missed in all | 3.9% | 3.3% |
+| Repeats missed, by site | 1.6, 0.7, 2.2% | 6.4, 5.3, 8.4% |
+| Median SDK call, by site | 54, 56, 86 ms | 108, 110, 123 ms |
+
+| SDK calls late or refused, at the worst-hit site | `d12e51a` | `d89950f` |
+|---|---|---|
+| Two slow disks, and three other parties killed | 91,451 | 18,854 |
+| The clients' site is cut off | 8,256 | 14,379 |
+| Its machines go silent, lose power and return | 7,194 | 15,532 |
+| Its machines lose power | 3,348 | 12,462 |
+| Three machines pause | 2,563 | 11,706 |
+| All seven return from a power cut | 1,560 | 22,269 |
+
+The collapse on slow disks is gone, and every other row of that table is worse. The worst window, as all seven return, misses 90 to 97% of about 7,400 calls owed service. The six answers past a second took 1.02 to 1.04 s, while their client's machine stalled for 590 ms.
+
+Why it is slower is not established. The clients' machines were 32 to 35% busy, against about 20% under the same load before, so these machines may be slower. But the coordinator and the SDK changed too, and one run of each cannot tell the two apart.
+
+Three runs on one machine, at the same commit, cover what the seven cannot. Each has `-rate 100 -pool 20000 -timed=false`, and keeps every check that had cases, `audit` and `no-leak` among them.
+
+| Flags | IDs signed | Cases |
+|---|---|---|
+| `-seed 1 -duration 1m` | 7,140 | |
+| `-seed 2 -duration 62s -decks operator -faults 'old-policy\|revoke\|child\|squeeze'` | 12,600 | `policy` 1,903, `revocation` 1,000, `retention` 18 |
+| `-seed 3 -duration 30s -decks network -faults restore-3-apart` | 4,306 | `stale-waits` 9 |
+
+The first two also passed at `247363c` and `3683cd9`. No run at this commit judged `gentle-restart`, and [some promises](independent-check.md#not-checked) lie outside the checker.
+
 ## Seven machines in three sites
 
 At `d12e51a`, one run keeps every safety promise and **breaks the fourth promise**.
