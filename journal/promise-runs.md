@@ -32,7 +32,7 @@ At `d89950f`, one run keeps every safety promise that it checks and **breaks the
 
 The collapse on slow disks is gone, and every other row of that table is worse. The worst window, as all seven return, misses 90 to 97% of about 7,400 calls owed service. The six answers past a second took 1.02 to 1.04 s, while their client's machine stalled for 590 ms.
 
-Why it is slower is not established. The clients' machines were 32 to 35% busy, against about 20% under the same load before, so these machines may be slower. But the coordinator and the SDK changed too, and one run of each cannot tell the two apart.
+Why it is slower is not established. The clients' machines were 32 to 35% busy, against 20 to 26% under the same load before, so these machines may be slower. But the coordinator and the SDK changed too, and one run of each cannot tell the two apart.
 
 Three runs on one machine, at the same commit, cover what the seven cannot. Each has `-rate 100 -pool 20000 -timed=false`, and keeps every check that had cases, `audit` and `no-leak` among them.
 
