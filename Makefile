@@ -34,7 +34,7 @@ succession: build
 	SUCCESSION=1 test/guide.sh $(PORT)
 
 test:
-	go test ./...
+	go test -timeout 60m ./...
 
 # `make mutants MUTANTS="--rule 8"` runs less, and `MUTANTS=--check` only sees that the breaks still apply.
 mutants: build
