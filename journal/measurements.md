@@ -25,7 +25,19 @@ on verifying, 19% in system calls, and under 15% on anything else with a name. T
 The rows for the peak, for Vault and for single calls are of 21e4c08. Single calls were timed beside a test run. Transit's
 batch first took 167 ms against JSON's 31; timed in turns, both took 30. The rows for many connections are in
 [front-door.md](front-door.md), for keys in [key-generation.md](key-generation.md) and [succession.md](succession.md), and for
-bytes on disk in [result-store.md](result-store.md). All of those are from earlier commits. The run of derived keys had 600,000 paths.
+bytes on disk in [result-store.md](result-store.md). All of those are from earlier commits.
+
+Derived keys cost 20% more CPU than stored ones over 600,000 paths, and 14% more over 1,050,000.
+
+## One machine, under faults
+
+At 247363c, on an AVX2 machine, with the harness's packet network, the worst windows were 99.19% for the example across three
+sites, 99.91% and 99.79% for slow disks, and 99.73% (CUBIC) and 99.69% (BBR) at 1% loss with three killed. Power losses have not passed on one
+machine ([coming-back.md](coming-back.md)).
+
+Of the safety workloads at the peak, six failed their time limits there, five of them while the host withheld a seventh of its cores. No
+safety check failed, and `split-brain` passed. At 21e4c08, with AVX-512, `racing-draws`, `memory-clones` and `changed-retries` passed whole.
+`clones-race`, `all-forked`, `all-rolled-back` and `replayed-batches` were not run again.
 
 ## Three sites, at 30,000 a second
 
@@ -53,6 +65,10 @@ finished. So the same fault at 1% loss passed once and failed once.
 | 370b259 | 60,000 | 200,000; 240,000; 300,000 | 176,385; 190,935; 175,798 | 82.8%; 70.5%; 48.8% | 90 to 94 µs |
 | 85c1ea9 | 60,000 | 200,000; 270,000 | 196,062; 210,546 | 94.7%; 65.8% | 82 µs |
 | 247363c | 1,500 | 110,000; 150,000 | 104,565; 123,704 | 91.6%; 71.2% | 127 to 129 µs |
+
+The last row is far below the second, and no machines could be had to run the two in turns. On one machine at 100,000 a second, 1097372
+cost 134.5 µs and 21e4c08 137.9, which points to slower hosts. But in those 8 s runs the later code kept 96.4% in time against 99.6%, so a
+regression in timing is not ruled out.
 
 The aim of 300,000 a second is missed. [the-turn.md](the-turn.md) has the profile. Not run: five minutes with full quotas, capacity with
 three down, a rising load on real machines, and four cells, for which no machines could be had in time.
