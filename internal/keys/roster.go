@@ -1,6 +1,9 @@
 package keys
 
 import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -9,11 +12,12 @@ import (
 
 // NewRoster returns what key generation needs of a manifest.
 func NewRoster(m *manifest.Manifest) *dkg.Roster {
-	r := &dkg.Roster{Cluster: m.Cluster()}
+	var identities []ed25519.PublicKey
+	var encryption []*ecdh.PublicKey
 	for _, card := range m.Parties {
-		r.Identities, r.Encryption = append(r.Identities, card.Identity), append(r.Encryption, card.Encryption)
+		identities, encryption = append(identities, card.Identity), append(encryption, card.Encryption)
 	}
-	return r
+	return dkg.NewRoster(m.Cluster(), identities, encryption)
 }
 
 // NewMember returns a party's side of key generation.

@@ -94,18 +94,19 @@ func (r *Roster) dealingDigest(context ident.Digest, dealer ident.Party, body []
 	return r.hash("dealing", context[:], []byte{byte(dealer)}, body)
 }
 
-// readDealing checks the signature and shape of a dealing by one of from's parties.
-func (m *Member) readDealing(from *Roster, context ident.Digest, dealer ident.Party, keys int, signed []byte) (*Dealing, ident.Digest, error) {
-	cut := max(0, len(signed)-ed25519.SignatureSize)
-	digest := m.dealingDigest(context, dealer, signed[:cut])
-	if !ed25519.Verify(from.Identities[dealer-1], digest[:], signed[cut:]) {
-		return nil, digest, ErrSignature
-	}
+// splitDealing returns a published dealing's body, and the signature that it should have.
+func (r *Roster) splitDealing(context ident.Digest, dealer ident.Party, published []byte) ([]byte, signed) {
+	cut := max(0, len(published)-ed25519.SignatureSize)
+	return published[:cut], signed{dealer, r.dealingDigest(context, dealer, published[:cut]), published[cut:]}
+}
+
+// readDealing checks the shape of a dealing.
+func (r *Roster) readDealing(keys int, body []byte) (*Dealing, error) {
 	d := new(Dealing)
-	if err := codec.Decode(signed[:cut], d.fields); err != nil {
-		return nil, digest, err
+	if err := codec.Decode(body, d.fields); err != nil {
+		return nil, err
 	}
-	return d, digest, d.checkShape(m.Cluster, keys)
+	return d, d.checkShape(r.Cluster, keys)
 }
 
 // Check verifies the published dealings of all n parties, in order, and returns
@@ -129,8 +130,16 @@ func (m *Member) combine(from *Roster, run *Run, published [][]byte, vet func(id
 	context := m.context(run)
 	t := &Transcript{Run: *run, dealers: make([]dealer, len(published))}
 	dealings := make([]*Dealing, len(published))
+	bodies, signatures := make([][]byte, len(published)), make([]signed, len(published))
 	for i, p := range dealers {
-		d, digest, err := m.readDealing(from, context, p, len(run.Labels), published[i])
+		bodies[i], signatures[i] = m.splitDealing(context, p, published[i])
+	}
+	if p := from.forged(signatures); p != 0 {
+		return nil, nil, &DealerError{Dealer: p, Err: ErrSignature}
+	}
+	for i, p := range dealers {
+		digest := signatures[i].digest
+		d, err := m.readDealing(len(run.Labels), bodies[i])
 		if err == nil {
 			err = vet(p, d, digest)
 		}

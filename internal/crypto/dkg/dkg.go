@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -60,6 +61,16 @@ type Roster struct {
 	Cluster    ident.Cluster
 	Identities []ed25519.PublicKey
 	Encryption []*ecdh.PublicKey
+
+	points func() []curve.Eighth // of Identities; nil if one has none
+}
+
+// NewRoster returns the roster with these keys, which must not change afterwards.
+func NewRoster(c ident.Cluster, identities []ed25519.PublicKey, encryption []*ecdh.PublicKey) *Roster {
+	return &Roster{
+		Cluster: c, Identities: identities, Encryption: encryption,
+		points: sync.OnceValue(func() []curve.Eighth { return decodeAll(identities) }),
+	}
 }
 
 // Member is one party with its secrets.

@@ -34,6 +34,7 @@ func newMembers(t, n int) (members []*Member) {
 		r.Identities, r.Encryption = append(r.Identities, identity.Public().(ed25519.PublicKey)), append(r.Encryption, decryption.PublicKey())
 		members = append(members, r.Member(p, identity, decryption, root))
 	}
+	*r = *NewRoster(r.Cluster, r.Identities, r.Encryption)
 	return members
 }
 

@@ -185,10 +185,12 @@ func (r *Roster) Unanimous(s Statement, id ident.Digest, all []Endorsement) erro
 	if len(all) != r.Cluster.Parties {
 		return fmt.Errorf("%d of %d parties: %w", len(all), r.Cluster.Parties, ErrSignature)
 	}
-	for p := range r.Cluster.Everyone().All() {
-		if !r.Endorsed(s, id, p, all[p-1]) {
-			return fmt.Errorf("party %d: %w", p, ErrSignature)
-		}
+	digest, signatures := r.hash(string(s), id[:]), make([]signed, len(all))
+	for i := range all {
+		signatures[i] = signed{ident.Party(i + 1), digest, all[i][:]}
+	}
+	if p := r.forged(signatures); p != 0 {
+		return fmt.Errorf("party %d: %w", p, ErrSignature)
 	}
 	return nil
 }
