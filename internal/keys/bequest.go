@@ -113,7 +113,7 @@ func (k *Holder) forSuccessor(text []byte, reply responder, then func(*dkg.Roste
 			ids = append(ids, id[:]...)
 		}
 		var err error
-		k.host.Work(host.IO, func() { err = k.vault.disk.Replace(closedFile, ids) }, func() {
+		k.useDisk(func() { err = k.vault.disk.Replace(closedFile, ids) }, func() {
 			if err != nil {
 				reply.refuse(wire.KeyFailed, diskError(err))
 				return

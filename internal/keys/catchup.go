@@ -19,6 +19,7 @@ const (
 	fetchesAtOnce = 2           // for each source
 	serveQuota    = 4 * fetchesAtOnce
 	keysPerFetch  = 2 * dkg.MaxKeys
+	recordsPerJob = 32          // small transcripts cost half a millisecond each, so one answer is work for many cores
 	certifyWait   = time.Second // for a coordinator to bring a certificate, before a peer is asked
 )
 
@@ -284,15 +285,32 @@ func (k *Holder) fetched(from ident.Peer, m *wire.Fetched) {
 	if i < 0 {
 		return
 	}
-	f, log := s.fetches[i], k.host.Log()
+	f := s.fetches[i]
 	f.answered = true
+	jobs := 1
+	done := func() {
+		if jobs--; jobs == 0 {
+			k.endFetch(s, f)
+			k.advance()
+		}
+	}
+	for records := range slices.Chunk(m.Records[:min(len(m.Records), len(f.ids))], recordsPerJob) {
+		jobs++
+		k.takeIn(s, records, done)
+	}
+	done()
+}
+
+// takeIn installs those of a source's records that come before any false one.
+func (k *Holder) takeIn(s *source, records []dkg.Record, done func()) {
+	log := k.host.Log()
 	var good []*Recovered
 	// Until it has caught up the party cannot sign, so this is no background work.
 	k.host.Work(host.Refill, func() {
-		for i := range m.Records[:min(len(m.Records), len(f.ids))] {
-			got, err := k.vault.Recover(&m.Records[i])
+		for i := range records {
+			got, err := k.vault.Recover(&records[i])
 			if err != nil {
-				log.Warn("a peer sent a false key transcript", "peer", from.String(), "err", err)
+				log.Warn("a peer sent a false key transcript", "peer", s.peer.String(), "err", err)
 				return
 			}
 			good = append(good, got)
@@ -304,8 +322,7 @@ func (k *Holder) fetched(from ident.Peer, m *wire.Fetched) {
 			}
 			k.install(got)
 		}
-		k.endFetch(s, f)
-		k.advance()
+		done()
 	})
 }
 

@@ -186,6 +186,7 @@ func (k *Holder) tick() {
 	now := k.host.Now()
 	k.endSessions(func(s *session) bool { return now > s.leaseEnd+sessionGrace })
 	k.save()
+	k.sweepLocks()
 	k.scrub()
 	k.remind()
 	k.advance()

@@ -58,15 +58,11 @@ func (k *Holder) superfluous(t *dkg.Transcript) bool {
 func (k *Holder) pruneOffers() {
 	excess := len(k.offers) - maxOffers
 	k.offers = slices.DeleteFunc(k.offers, func(l *lock) bool {
-		id := l.transcript.ID
 		if excess--; excess < 0 && !k.superfluous(l.transcript) {
 			return false
 		}
 		clear(l.keys)
-		delete(k.locks, id)
-		if k.byID[id] == nil { // or else its file goes once the certificate is on disk
-			k.removePending(id)
-		}
+		delete(k.locks, l.transcript.ID)
 		return true
 	})
 }

@@ -16,31 +16,33 @@ import (
 type lock struct {
 	transcript *dkg.Transcript
 	checked    []dkg.Endorsement
-	keys       []dkg.Key // nil if they must be decrypted again
-	onDisk     bool
+	keys       []dkg.Key     // nil if they must be decrypted again
+	onDisk     bool          // this process has synced it
+	waiters    []func(error) // for the write that is under way
 	fetchAfter time.Duration
 }
 
+// loadLocks takes the newest first: the older of two that share a label had been given up.
 func (k *Holder) loadLocks() {
-	ids, _, err := k.vault.list(pendingDir)
+	found, err := k.vault.pending.load()
 	if err != nil {
 		k.host.Log().Warn("cannot list unfinished key transcripts", "err", err)
 	}
-	for _, id := range ids {
+	for _, id := range slices.Backward(found.ids) {
 		var t *dkg.Transcript
-		rec, err := k.vault.read(pendingDir, id)
+		rec, _, err := k.vault.pending.read(id)
 		if err == nil {
 			t, err = k.member.Parse(rec.Transcript)
 		}
 		switch {
 		case err != nil:
 			k.host.Log().Warn("an unfinished key transcript is unreadable; peers have it if it counts", "err", err)
-		case t.Makes() && k.taken(t) || !t.Makes() && k.superfluous(t):
-			k.host.After(0, func() { k.removePending(id) })
-		default:
-			k.addLock(&lock{transcript: t, checked: rec.Endorsements, onDisk: true})
+			k.unread = append(k.unread, id)
+		case t.Makes() && !k.taken(t) || !t.Makes() && !k.superfluous(t):
+			k.addLock(&lock{transcript: t, checked: rec.Endorsements})
 		}
 	}
+	slices.Reverse(k.offers)
 }
 
 // taken reports whether any label of t has a key or a lock.
@@ -62,7 +64,7 @@ func (k *Holder) addLock(l *lock) {
 }
 
 // release ends the sessions and locks on labels that now have certified keys.
-func (k *Holder) release(certified ident.Digest, group string, labels []string) {
+func (k *Holder) release(group string, labels []string) {
 	rivals := k.rivals(group, labels)
 	k.endSessions(func(s *session) bool { return slices.Contains(rivals, s) })
 	for _, label := range labels {
@@ -75,19 +77,62 @@ func (k *Holder) release(certified ident.Digest, group string, labels []string) 
 		for _, label := range l.transcript.Labels {
 			delete(k.locked, name{group, label})
 		}
-		if l.transcript.ID != certified { // whose file goes only once the certificate is on disk
-			k.removePending(l.transcript.ID)
-		}
 	}
 }
 
-func (k *Holder) removePending(id ident.Digest) {
-	log := k.host.Log()
+// writeLocks writes all that wait as one group, unless one is being written.
+func (k *Holder) writeLocks() {
+	if k.writing || len(k.unwritten) == 0 {
+		return
+	}
+	n := groupSize(len(k.unwritten), func(i int) int { return len(k.unwritten[i].transcript.Bytes) })
+	group := slices.Clone(k.unwritten[:n])
+	k.writing, k.unwritten = true, slices.Delete(k.unwritten, 0, n)
+	var err error
 	k.host.Work(host.IO, func() {
-		if err := k.vault.disk.Remove(FileName(pendingDir, id)); err != nil {
-			log.Warn("cannot remove a superseded key transcript", "err", err)
+		entries := make([]entry, len(group))
+		for i, l := range group {
+			entries[i] = newEntry(l.transcript.ID, &dkg.Record{Endorsements: l.checked, Transcript: l.transcript.Bytes})
 		}
-	}, func() {})
+		_, err = k.vault.pending.write(k.vault.disk, entries)
+	}, func() {
+		if k.writing = false; err != nil {
+			k.host.Log().Error("cannot write a key transcript; refusing to make keys", "err", err)
+		}
+		for _, l := range group {
+			waiters := l.waiters
+			l.onDisk, l.waiters = err == nil, nil
+			for _, waiter := range waiters {
+				waiter(err)
+			}
+		}
+		k.writeLocks()
+	})
+}
+
+// awaited reports whether a pending transcript must stay: a lock's does until its certificate is on disk.
+func (k *Holder) awaited(id ident.Digest) bool {
+	r := k.byID[id]
+	return k.locks[id] != nil || r != nil && r.unsaved != nil || slices.Contains(k.unread, id)
+}
+
+// sweepLocks removes the files of pending transcripts that are of no more use.
+func (k *Holder) sweepLocks() {
+	if k.writing {
+		return
+	}
+	idle := k.vault.pending.idle(k.awaited)
+	if len(idle) == 0 {
+		return
+	}
+	var err error
+	k.writing = true
+	k.host.Work(host.IO, func() { err = k.vault.pending.sweep(k.vault.disk, idle) }, func() {
+		if k.writing = false; err != nil {
+			k.host.Log().Warn("cannot remove a superseded key transcript", "err", err)
+		}
+		k.writeLocks()
+	})
 }
 
 // store commits to the transcript of a live session, once all n have checked it.
@@ -165,19 +210,17 @@ func (k *Holder) endorse(l *lock, reply responder, unfinished dkg.Record) {
 		reply(wire.RunReply{ID: id, Endorsement: k.member.Endorse(dkg.Stored, id), Unfinished: unfinished})
 		return
 	}
-	var err error
-	k.host.Work(host.IO, func() {
-		sealed := k.vault.seal(pendingDir, id, &dkg.Record{Endorsements: l.checked, Transcript: l.transcript.Bytes})
-		err = k.vault.disk.Replace(FileName(pendingDir, id), sealed)
-	}, func() {
+	if len(l.waiters) == 0 {
+		k.unwritten = append(k.unwritten, l)
+	}
+	l.waiters = append(l.waiters, func(err error) {
 		if err != nil {
-			k.host.Log().Error("cannot write a key transcript; refusing to make keys", "err", err)
 			reply.refuse(wire.KeyFailed, diskError(err))
 			return
 		}
-		l.onDisk = true
 		k.endorse(l, reply, unfinished)
 	})
+	k.writeLocks()
 }
 
 // certify turns a lock into keys, and answers once they are on disk.

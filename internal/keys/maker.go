@@ -50,6 +50,10 @@ type maker struct {
 	dealing  map[name]*session
 	locks    map[ident.Digest]*lock
 	locked   map[name]*lock
+
+	unwritten []*lock        // and not being written
+	writing   bool           // or sweeping
+	unread    []ident.Digest // pending, but unreadable at the start
 }
 
 // classOf keeps a small run, whose every step a caller waits for, from queueing behind bulk work.

@@ -362,7 +362,7 @@ func (n *network) checkSettled(keys []service.KeyInfo) {
 		reborn := alone.startParty(x.peer.Cell, x.peer.Party, d)
 		alone.pass(0)
 		n.checkHeld(reborn, keys)
-		if pending := must(d.List(pendingDir)); len(pending)+len(x.locks) > 0 {
+		if pending := must(d.List(pendingDir)); len(pending)+len(x.locks)+len(reborn.locks) > 0 {
 			n.t.Fatalf("%v is left with an unfinished run", x.peer)
 		}
 	}

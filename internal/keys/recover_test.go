@@ -16,6 +16,12 @@ import (
 
 func (n *network) wipe(x *node) *node { return n.restartOn(x, memdisk.New(nil)) }
 
+// corrupt flips a bit of a certified transcript on the party's disk.
+func (x *node) corrupt(id ident.Digest) {
+	at := x.vault.certified.places[id][0]
+	x.disk.Corrupt(at.file, uint64(at.offset)*8+999)
+}
+
 // untilCertain fails if a party could ever call one of the keys unknown.
 func (n *network) untilCertain(x *node, keys []service.KeyInfo) {
 	n.t.Helper()
@@ -119,7 +125,7 @@ func TestDamageWhileRunningIsFoundInTime(t *testing.T) {
 	n.create("a")
 	n.pass(time.Second)
 	x := n.party(1)
-	x.disk.Corrupt(FileName(transcriptDir, x.runs[0].ID), 999)
+	x.corrupt(x.runs[0].ID)
 	n.pass(rescrubEvery + time.Second)
 	must(x.vault.Read(x.runs[0].ID))
 }
@@ -145,7 +151,7 @@ func TestTranscriptThatNobodyCanReadDoesNotStopSigning(t *testing.T) {
 	n.create("a")
 	kept := n.create("b")
 	for _, x := range n.parties() {
-		x.disk.Corrupt(FileName(transcriptDir, x.runs[0].ID), 999)
+		x.corrupt(x.runs[0].ID)
 	}
 	x := n.wipe(n.party(1))
 	n.until("the party is usable", x.Usable)
@@ -289,14 +295,14 @@ func TestANewKeyIsSavedAheadOfFetchedOnes(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := slices.Concat(n.create("a"), n.create("b"))
 	x := n.wipe(n.party(1))
-	x.saving = savesAtOnce // as if its disk were slow
+	x.saving = true // as if its disk were slow
 	n.until("the party is usable", x.Usable)
 	o := begin(n, n.coordinator(1).desk.Create, wanting("c"))
 	n.until("the certificate", func() bool { return x.Count() == 3 })
 	if n.pass(0); o.done || x.unsaved[0] != x.runs[2] {
 		t.Errorf("answered: %v; the new key's place: %d", o.done, slices.Index(x.unsaved, x.runs[2]))
 	}
-	x.saving = 0
+	x.saving = false
 	n.pass(time.Second)
 	n.checkSettled(append(keys, o.value...))
 }

@@ -14,7 +14,9 @@ func TestAPartySignsOnlyATranscriptThatItHasSynced(t *testing.T) {
 			signed++
 			afterCrash := p.from.disk.Snapshot()
 			afterCrash.LoseUnsynced(func(int) int { return 0 })
-			if _, err := afterCrash.Read(FileName(pendingDir, m.ID)); err != nil {
+			pending := newRack(afterCrash, p.from.vault.box, pendingDir)
+			must(pending.load())
+			if _, _, err := pending.read(m.ID); err != nil {
 				t.Errorf("%v: %v", p.from.peer, err)
 			}
 		}

@@ -13,11 +13,12 @@ import (
 
 const (
 	rebuildsAtOnce = 4
-	saveBatch      = 16
-	savesAtOnce    = 16        // jobs, whose syncs the file system merges
-	maxUnsaved     = 128 << 20 // bytes, past which no more is fetched; 60,000 transcripts of one key fit
-	saveRetry      = time.Second
-	rescrubEvery   = time.Minute // for each file, after the first pass
+	// errandsAtOnce bounds the jobs that wait for the disk, beside one writer for each rack.
+	// The host has few workers for that, and signing needs them too.
+	errandsAtOnce = 8
+	maxUnsaved    = 128 << 20 // bytes, past which no more is fetched; 60,000 transcripts of one key fit
+	saveRetry     = time.Second
+	rescrubEvery  = time.Minute // for each file, after the first pass
 )
 
 // run is a certified transcript whose shares are in the table.
@@ -40,7 +41,7 @@ type shelf struct {
 
 	unsaved      []*run // and not being saved
 	unsavedBytes int
-	saving       int
+	saving       bool
 	saveErr      error
 	saveAfter    time.Duration
 
@@ -50,6 +51,29 @@ type shelf struct {
 	scrubbed   int
 	scrubbing  bool
 	scrubAfter time.Duration
+
+	errands  []errand // waiting
+	underway int
+}
+
+type errand struct{ job, done func() }
+
+// useDisk runs a job that waits for the disk, in its turn.
+func (k *Holder) useDisk(job, done func()) {
+	k.errands = append(k.errands, errand{job, done})
+	k.runErrands()
+}
+
+func (k *Holder) runErrands() {
+	for ; len(k.errands) > 0 && k.underway < errandsAtOnce; k.underway++ {
+		e := k.errands[0]
+		k.errands[0], k.errands = errand{}, k.errands[1:]
+		k.host.Work(host.IO, e.job, func() {
+			k.underway--
+			e.done()
+			k.runErrands()
+		})
+	}
 }
 
 func short(id ident.Digest) string { return hex.EncodeToString(id[:8]) }
@@ -69,17 +93,20 @@ func (k *Holder) loadShares() {
 }
 
 func (k *Holder) loadTranscripts() {
-	ids, size, err := k.vault.list(transcriptDir)
+	found, err := k.vault.certified.load()
 	if err != nil {
 		k.host.Log().Warn("cannot list key transcripts", "err", err)
 	}
-	k.diskBytes += size
-	for _, id := range ids {
+	k.diskBytes += found.bytes
+	for _, id := range found.ids {
 		if r := k.byID[id]; r != nil {
 			r.lost = false
 		} else {
 			k.toRebuild, k.coming[id] = append(k.toRebuild, id), true
 		}
+	}
+	if len(found.damaged) > 0 || slices.ContainsFunc(k.runs, func(r *run) bool { return r.lost }) {
+		k.host.Log().Warn("a key transcript is damaged, missing or half written; peers will be asked for what is lacking", "files", found.damaged)
 	}
 }
 
@@ -105,7 +132,7 @@ func (k *Holder) install(got *Recovered) *run {
 	switch {
 	case r == nil:
 		r = k.hold(&got.shares)
-		k.release(got.shares.id, got.shares.group, got.shares.labels)
+		k.release(got.shares.group, got.shares.labels)
 		k.pruneOffers()
 	case !r.lost:
 		return r
@@ -121,45 +148,47 @@ func (k *Holder) install(got *Recovered) *run {
 	return r
 }
 
+// save writes all that waits as one group, unless one is being written.
 func (k *Holder) save() {
-	for k.saving < savesAtOnce && len(k.unsaved) > 0 && k.host.Now() >= k.saveAfter && (k.saveErr == nil || k.saving == 0) {
-		k.saving++
-		runs := slices.Clone(k.unsaved[:min(saveBatch, len(k.unsaved))])
-		k.unsaved = k.unsaved[len(runs):]
-		var batch []*files
-		for _, r := range runs {
-			batch = append(batch, r.unsaved)
-		}
-		var saved int
-		var err error
-		k.host.Work(host.IO, func() {
-			for ; saved < len(batch); saved++ {
-				if err = k.vault.save(*batch[saved]); err != nil {
-					return
-				}
-			}
-		}, func() { k.saved(runs[:saved], runs[saved:], err) })
+	if k.saving || len(k.unsaved) == 0 || k.host.Now() < k.saveAfter {
+		return
 	}
+	runs := slices.Clone(k.unsaved[:groupSize(len(k.unsaved), func(i int) int { return k.unsaved[i].unsaved.size() })])
+	k.saving, k.unsaved = true, k.unsaved[len(runs):]
+	group := make([]*files, len(runs))
+	for i, r := range runs {
+		group[i] = r.unsaved
+	}
+	var w written
+	var err error
+	k.host.Work(host.IO, func() { w, err = k.vault.save(group) }, func() { k.saved(runs, w, err) })
 }
 
-func (k *Holder) saved(done, failed []*run, err error) {
-	for _, r := range done {
-		k.diskBytes += int64(r.unsaved.size())
-		k.unsavedBytes -= r.unsaved.size()
-		r.unsaved = nil
-		r.wake(nil)
+func (k *Holder) saved(runs []*run, w written, err error) {
+	if err != nil && k.saveErr == nil {
+		k.host.Log().Error("cannot write keys to disk; keeping them in memory and trying again", "err", err)
+	}
+	k.saving, k.saveErr, k.diskBytes = false, err, k.diskBytes+int64(w.bytes)
+	for _, r := range runs {
+		if w.transcripts { // a log never gives room back, so no retry may repeat them
+			k.unsavedBytes -= len(r.unsaved.transcript)
+			r.unsaved.transcript = nil
+		}
+		if err == nil {
+			k.unsavedBytes -= r.unsaved.size()
+			r.unsaved = nil
+			r.wake(nil)
+		}
 	}
 	if err != nil {
-		if k.saveErr == nil {
-			k.host.Log().Error("cannot write keys to disk; keeping them in memory and trying again", "err", err)
-		}
-		k.unsaved, k.saveAfter = append(failed, k.unsaved...), k.host.Now()+saveRetry
+		k.unsaved, k.saveAfter = append(runs, k.unsaved...), k.host.Now()+saveRetry
 		for _, r := range k.unsaved {
 			r.wake(err)
 		}
 	}
-	k.saving, k.saveErr = k.saving-1, err
-	k.save()
+	if k.save(); len(k.sessions) == 0 { // or else their log is about to be needed
+		k.sweepLocks()
+	}
 }
 
 func (r *run) wake(err error) {
@@ -176,10 +205,11 @@ func (k *Holder) rebuild() {
 		k.toRebuild = k.toRebuild[1:]
 		k.rebuilding++
 		var got *Recovered
+		var file string
 		var err error
 		k.host.Work(host.Refill, func() {
 			var rec *dkg.Record
-			if rec, err = k.vault.Read(id); err == nil {
+			if rec, file, err = k.vault.certified.read(id); err == nil {
 				got, err = k.vault.Recover(rec)
 			}
 		}, func() {
@@ -188,7 +218,7 @@ func (k *Holder) rebuild() {
 			if err != nil {
 				k.host.Log().Warn("a key transcript is damaged; peers will be asked for it", "err", err)
 			} else {
-				got.files.transcript = nil
+				got.files.transcript, got.files.found = nil, file
 				k.install(got)
 			}
 			k.advance()
@@ -198,16 +228,16 @@ func (k *Holder) rebuild() {
 
 // readRuns passes done the record of each run, or nil where the disk has lost it.
 func (k *Holder) readRuns(runs []*run, done func([]*dkg.Record)) {
-	records, errs, inRAM := make([]*dkg.Record, len(runs)), make([]error, len(runs)), make([][]byte, len(runs))
+	records, errs, inRAM := make([]*dkg.Record, len(runs)), make([]error, len(runs)), make([]entry, len(runs))
 	for i, r := range runs {
 		if r.unsaved != nil {
 			inRAM[i] = r.unsaved.transcript
 		}
 	}
-	k.host.Work(host.IO, func() {
+	k.useDisk(func() {
 		for i, r := range runs {
 			if inRAM[i] != nil {
-				records[i], errs[i] = openRecord(k.vault.box, transcriptDir, r.ID, inRAM[i])
+				records[i], errs[i] = inRAM[i].record()
 			} else {
 				records[i], errs[i] = k.vault.Read(r.ID)
 			}
@@ -239,5 +269,10 @@ func (k *Holder) scrub() {
 		k.scrubAfter = k.host.Now() + rescrubEvery
 	}
 	k.scrubbing = true
-	k.readRuns(batch, func([]*dkg.Record) { k.scrubbing = false })
+	read := func() { k.readRuns(batch, func([]*dkg.Record) { k.scrubbing = false }) }
+	if k.scrubAfter > 0 {
+		k.useDisk(k.vault.certified.notice, read)
+	} else {
+		read()
+	}
 }

@@ -125,11 +125,13 @@ func BenchmarkOpen(b *testing.B) {
 			c, d := fixture.Seeded(1), must(disk.Open(b.TempDir()))
 			defer d.Close()
 			v := NewVault(d, c.Manifest, c.Parties[0], 0)
+			var group []*Recovered
 			for run := range shape[0] {
 				f := fakeFiles(v, fakeRun(run, shape[1]))
-				if d.Append(FileName(transcriptDir, f.id), f.transcript, false) != nil || v.appendShares(f.frame) != nil {
-					b.Fatal("cannot write")
-				}
+				group = append(group, &Recovered{files: f})
+			}
+			if err := v.Save(group...); err != nil {
+				b.Fatal(err)
 			}
 			before := heap()
 			var k *Holder

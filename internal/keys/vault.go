@@ -4,8 +4,9 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
-	"sync"
+	"strings"
 
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -20,7 +21,7 @@ import (
 
 // Directories of the data directory. Each name is also its records' sealed kind.
 const (
-	transcriptDir = "keys/transcripts" // certified transcripts, a file each: the truth
+	transcriptDir = "keys/transcripts" // certified transcripts: the truth
 	pendingDir    = "keys/pending"     // transcripts that the party has endorsed as stored
 	shareDir      = "keys/shares"      // a log of decrypted shares, which only makes a start fast
 
@@ -36,16 +37,21 @@ type Vault struct {
 	box    *seal.Box
 	member *dkg.Member
 
+	certified, pending *rack
+
 	// The share log's open segment, which only save touches. Every start and
 	// every failed write begins a new one, so nothing follows a torn record.
-	logging     sync.Mutex
 	segment     uint64
 	segmentSize int
 }
 
 // NewVault returns the keys that a party keeps on d for one cell.
 func NewVault(d host.Disk, m *manifest.Manifest, self *secret.Party, cell ident.Cell) *Vault {
-	return &Vault{disk: d, box: seal.NewBox(self.Sealing(), self.Number, cell), member: NewMember(m, self)}
+	box := seal.NewBox(self.Sealing(), self.Number, cell)
+	return &Vault{
+		disk: d, box: box, member: NewMember(m, self),
+		certified: newRack(d, box, transcriptDir), pending: newRack(d, box, pendingDir),
+	}
 }
 
 // FileName is the name of the file in dir that holds a transcript.
@@ -59,48 +65,16 @@ func parseName(name string) (ident.Digest, bool) {
 	return ident.Digest(id), true
 }
 
-// list returns the IDs that the files of dir are named after, and their total size.
-func (v *Vault) list(dir string) (ids []ident.Digest, size int64, err error) {
-	files, err := v.disk.List(dir)
-	for _, f := range files {
-		if id, ok := parseName(f.Name); ok {
-			ids, size = append(ids, id), size+f.Size
-		}
-	}
-	return ids, size, err
-}
-
-// List returns the IDs of the certified transcripts.
+// List returns the IDs of the certified transcripts. It comes before any Read.
 func (v *Vault) List() ([]ident.Digest, error) {
-	ids, _, err := v.list(transcriptDir)
-	return ids, err
+	found, err := v.certified.load()
+	return found.ids, err
 }
 
 // Read returns a certified transcript.
-func (v *Vault) Read(id ident.Digest) (*dkg.Record, error) { return v.read(transcriptDir, id) }
-
-func (v *Vault) read(dir string, id ident.Digest) (*dkg.Record, error) {
-	sealed, err := v.disk.Read(FileName(dir, id))
-	if err != nil {
-		return nil, err
-	}
-	return openRecord(v.box, dir, id, sealed)
-}
-
-func openRecord(box *seal.Box, dir string, id ident.Digest, sealed []byte) (*dkg.Record, error) {
-	rec := new(dkg.Record)
-	plain, err := box.Open(nil, dir, id[:], sealed)
-	if err == nil {
-		err = codec.Decode(plain, rec.Fields)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", FileName(dir, id), err)
-	}
-	return rec, nil
-}
-
-func (v *Vault) seal(dir string, id ident.Digest, rec *dkg.Record) []byte {
-	return v.box.Seal(nil, dir, id[:], codec.Append(nil, rec.Fields))
+func (v *Vault) Read(id ident.Digest) (*dkg.Record, error) {
+	rec, _, err := v.certified.read(id)
+	return rec, err
 }
 
 // shareSet is a party's shares of the keys of one run.
@@ -148,11 +122,11 @@ func keyFields(k *dkg.Key, c *codec.Codec) {
 	c.Fixed(k.Public[:])
 }
 
-// files is what saving one run writes, already sealed. Either part may be nil.
+// files is what saving one run writes. Any part may be missing.
 type files struct {
-	id         ident.Digest
-	transcript []byte
-	frame      []byte // for the share log
+	transcript entry
+	found      string // where the transcript was found instead; its writer may have died before it synced
+	frame      []byte // for the share log, sealed
 }
 
 func (f *files) size() int { return len(f.transcript) + len(f.frame) }
@@ -194,35 +168,66 @@ func (v *Vault) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Key
 	plain := codec.Append(make([]byte, 0, (len(keys)+1)*(162+ident.MaxName)+32*len(t.Sources)), r.shares.fields)
 	frame := binary.BigEndian.AppendUint32(nil, uint32(len(plain)+seal.Overhead))
 	r.files = files{
-		id:         t.ID,
-		transcript: v.seal(transcriptDir, t.ID, &dkg.Record{Endorsements: stored, Transcript: t.Bytes}),
+		transcript: newEntry(t.ID, &dkg.Record{Endorsements: stored, Transcript: t.Bytes}),
 		frame:      v.box.Seal(append(frame, t.ID[:]...), shareDir, t.ID[:], plain),
 	}
 	clear(plain)
 	return r
 }
 
-// Save writes a run durably.
-func (v *Vault) Save(r *Recovered) error { return v.save(r.files) }
+// Save writes runs durably, with one sync for many. Calls must take turns.
+func (v *Vault) Save(runs ...*Recovered) error {
+	for len(runs) > 0 {
+		group := make([]*files, groupSize(len(runs), func(i int) int { return runs[i].files.size() }))
+		for i := range group {
+			group[i] = &runs[i].files
+		}
+		if _, err := v.save(group); err != nil {
+			return err
+		}
+		runs = runs[len(group):]
+	}
+	return nil
+}
 
-func (v *Vault) save(f files) error {
-	if f.transcript != nil {
-		if err := v.disk.Replace(FileName(transcriptDir, f.id), f.transcript); err != nil {
-			return err
+// written is how far a save came.
+type written struct {
+	bytes       int
+	transcripts bool
+}
+
+// save writes shares last, so that one in their log shows that its transcript was synced.
+func (v *Vault) save(group []*files) (written, error) {
+	var entries []entry
+	var frames []byte
+	var synced []string
+	for _, f := range group {
+		if f.transcript != nil {
+			entries = append(entries, f.transcript)
 		}
-	}
-	if f.frame != nil {
-		if err := v.appendShares(f.frame); err != nil {
-			return err
+		if strings.HasSuffix(f.found, logSuffix) && !slices.Contains(synced, f.found) {
+			if err := v.disk.Append(f.found, nil, true); err != nil {
+				return written{}, err
+			}
+			synced = append(synced, f.found)
 		}
+		frames = append(frames, f.frame...)
 	}
-	return v.disk.Remove(FileName(pendingDir, f.id))
+	size, err := v.certified.write(v.disk, entries)
+	if err != nil {
+		return written{}, err
+	}
+	if len(frames) == 0 {
+		return written{size, true}, nil
+	}
+	if err = v.appendShares(frames); err != nil {
+		return written{size, true}, err
+	}
+	return written{size + len(frames), true}, nil
 }
 
 // appendShares does not sync: what is lost is made again from the transcripts.
 func (v *Vault) appendShares(frame []byte) error {
-	v.logging.Lock()
-	defer v.logging.Unlock()
 	if v.segmentSize == 0 {
 		segments, err := v.disk.List(shareDir)
 		if err != nil {

@@ -7,13 +7,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Every kind of file in a data directory, as a pattern.
@@ -147,6 +153,30 @@ func (c *cluster) awaitMended(n *dev.Node, kind string, was map[string][]byte) {
 	})
 }
 
+// archive opens the certified transcripts of a party, which may be running.
+func (c *cluster) archive(n *dev.Node) (*keys.Archive, []ident.Digest) {
+	c.t.Helper()
+	var cfg config.Party
+	c.Must(config.Load(n.Config, &cfg))
+	self, err := secret.LoadParty(cfg.Secret)
+	c.Must(err)
+	archive, ids, err := keys.OpenArchive(os.DirFS(n.DataDir), self, n.Peer.Cell)
+	c.Must(err)
+	return archive, ids
+}
+
+// transcriptsOf is all that can be read of them.
+func (c *cluster) transcriptsOf(n *dev.Node) map[ident.Digest]*dkg.Record {
+	archive, ids := c.archive(n)
+	records := map[ident.Digest]*dkg.Record{}
+	for _, id := range ids {
+		if rec, err := archive.Read(id); err == nil {
+			records[id] = rec
+		}
+	}
+	return records
+}
+
 // Parties are damaged one at a time, so that their reserves are still wanted.
 // A file that would hide the damage to another is left for another party.
 func TestDamagedPartiesHeal(t *testing.T) {
@@ -163,10 +193,16 @@ func TestDamagedPartiesHeal(t *testing.T) {
 			} {
 				n := c.Parties[i]
 				c.Kill(n)
+				held := c.transcriptsOf(n)
 				was := c.damage(n, change, kinds...)
 				c.Start(n)
 				c.settle()
-				c.awaitMended(n, transcripts, was)
+				c.Await(func() error {
+					if now := c.transcriptsOf(n); len(held) == 0 || !reflect.DeepEqual(now, held) {
+						return fmt.Errorf("%s has %d sound transcripts, and had %d", n.Name, len(now), len(held))
+					}
+					return nil
+				})
 				c.awaitMended(n, policyCopies, was)
 			}
 			c.awaitLog(c.Party(1), "a chunk of the reserve is damaged")

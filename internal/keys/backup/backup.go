@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,8 +74,7 @@ type Report struct {
 // that it lacks or has damaged. Nothing is ever removed, so an export from a
 // party that has lost keys does no harm.
 func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.Time) (*Report, error) {
-	archive := keys.NewArchive(data, o.Secret, o.Cell)
-	own, err := archive.List()
+	archive, own, err := keys.OpenArchive(data, o.Secret, o.Cell)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
 
 // Lacking counts the transcripts of a party's data directory that have no file in the backup.
 func (o Operator) Lacking(data, backup fs.FS) (n int, _ error) {
-	own, err := keys.NewArchive(data, o.Secret, o.Cell).List()
+	_, own, err := keys.OpenArchive(data, o.Secret, o.Cell)
 	for _, id := range own {
 		if _, err := fs.Stat(backup, keys.FileName(transcriptDir, id)); err != nil {
 			n++
@@ -156,12 +156,27 @@ func (o Operator) Lacking(data, backup fs.FS) (n int, _ error) {
 // transcript that it lacks.
 func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Report, error) {
 	vault := keys.NewVault(d, o.Manifest, o.Secret, o.Cell)
-	return o.recoverAll(ctx, backup, vault, func(id ident.Digest, got *keys.Recovered) (bool, error) {
+	_, _ = vault.List() // what cannot be read is written again
+	var mu sync.Mutex
+	var group []*keys.Recovered
+	waiting := 0
+	report, err := o.recoverAll(ctx, backup, vault, func(id ident.Digest, got *keys.Recovered) (bool, error) {
 		if _, err := vault.Read(id); err == nil {
 			return false, nil
 		}
-		return true, vault.Save(got)
+		mu.Lock()
+		defer mu.Unlock()
+		if group, waiting = append(group, got), waiting+got.Len(); waiting < dkg.MaxKeys {
+			return true, nil
+		}
+		full := group
+		group, waiting = nil, 0
+		return true, vault.Save(full...)
 	})
+	if err != nil {
+		return report, err
+	}
+	return report, vault.Save(group...)
 }
 
 func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *keys.Vault,

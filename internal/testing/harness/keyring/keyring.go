@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 
@@ -14,7 +13,6 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
@@ -22,33 +20,16 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
-// liveDisk reads a data directory that a running party has locked.
-type liveDisk struct {
-	host.Disk
-	dir string
-}
-
-func (d liveDisk) Read(name string) ([]byte, error) { return os.ReadFile(filepath.Join(d.dir, name)) }
-
-func (d liveDisk) List(dir string) (files []host.File, err error) {
-	entries, err := os.ReadDir(filepath.Join(d.dir, dir))
-	for _, e := range entries {
-		files = append(files, host.File{Name: e.Name()})
-	}
-	return files, err
-}
-
 // Transcripts reads those in a party's data directory.
 func Transcripts(c *fixture.Cluster, party ident.Peer, dir string) ([]*dkg.Transcript, error) {
-	vault := keys.NewVault(liveDisk{dir: dir}, c.Manifest, c.Parties[party.Party-1], party.Cell)
 	roster := keys.NewRoster(c.Manifest)
-	ids, err := vault.List()
+	archive, ids, err := keys.OpenArchive(os.DirFS(dir), c.Parties[party.Party-1], party.Cell)
 	if err != nil {
 		return nil, err
 	}
 	transcripts := make([]*dkg.Transcript, len(ids))
 	for i, id := range ids {
-		record, err := vault.Read(id)
+		record, err := archive.Read(id)
 		if err != nil {
 			return nil, err
 		}

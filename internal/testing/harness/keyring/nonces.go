@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -48,7 +49,7 @@ func Nonces(self *secret.Party, cell ident.Cell, dir string) (secrets []leaks.Se
 		}
 	}
 	add(*self.Nonces(), *self.Sealing())
-	deed, err := liveDisk{dir: dir}.Read("reserve/deed")
+	deed, err := fs.ReadFile(os.DirFS(dir), "reserve/deed")
 	if errors.Is(err, fs.ErrNotExist) {
 		return secrets, nil
 	}

@@ -1,0 +1,357 @@
+package keys
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+)
+
+// A log is groups of pages, each written with one sync: a page of contents, then a
+// page for each transcript. The contents only spare a start from reading the rest.
+const (
+	logSuffix = ".v2.log"
+	logBytes  = 16 << 20 // past which a new log is begun
+
+	pageContents   = 1
+	pageTranscript = 2
+
+	groupBytes   = 4 << 20
+	groupEntries = 4096
+)
+
+// entry is a transcript with its endorsements, as a page holds it.
+type entry []byte
+
+func newEntry(id ident.Digest, rec *dkg.Record) entry {
+	return codec.Append(append(append(make([]byte, 0, len(rec.Transcript)+1024), pageTranscript), id[:]...), rec.Fields)
+}
+
+func (e entry) sound() bool      { return len(e) > len(ident.Digest{}) && e[0] == pageTranscript }
+func (e entry) id() ident.Digest { return ident.Digest(e[1:]) }
+
+func (e entry) record() (*dkg.Record, error) {
+	rec := new(dkg.Record)
+	return rec, codec.Decode(e[1+len(ident.Digest{}):], rec.Fields)
+}
+
+// groupSize is how many of n waiting items make the next group.
+func groupSize(n int, size func(i int) int) (count int) {
+	for bytes := 0; count < min(n, groupEntries) && bytes < groupBytes; count++ {
+		bytes += size(count)
+	}
+	return count
+}
+
+// item is a line of a page of contents.
+type item struct {
+	id   ident.Digest
+	size int // of its page
+}
+
+type contents []item
+
+func (x *contents) fields(c *codec.Codec) {
+	kind := pageContents
+	codec.Uint(c, &kind)
+	c.Require(kind == pageContents)
+	codec.List(c, (*[]item)(x), groupEntries, func(i *item, c *codec.Codec) {
+		c.Fixed(i.id[:])
+		codec.Uint(c, &i.size)
+		c.Require(i.size > pages.Overhead && i.size <= pages.MaxPage)
+	})
+}
+
+// place is where one copy of a transcript lies. With no size it is a whole file,
+// named after the transcript, which is version 1 of the format.
+type place struct {
+	file   string
+	offset int64
+	size   int
+}
+
+// readable is the part of host.Disk that reading a rack needs.
+type readable interface {
+	pages.Source
+	Read(name string) ([]byte, error)
+	List(dir string) ([]host.File, error)
+}
+
+// rack is a directory of transcripts. Its methods block, except for idle. Any may run
+// at once, but for write and sweep, which take turns.
+type rack struct {
+	from readable
+	box  *seal.Box
+	dir  string // which is also the sealed kind
+
+	mu     sync.Mutex               // never held while the disk is waited for
+	places map[ident.Digest][]place // oldest first
+	files  map[string]bool          // all that have been read or written
+	// open is the log being written, if any. Every start, failed write and failed
+	// read ends it, so that nothing follows a torn page.
+	open string
+
+	size int64 // of open
+}
+
+func newRack(from readable, box *seal.Box, dir string) *rack {
+	return &rack{from: from, box: box, dir: dir, places: map[ident.Digest][]place{}, files: map[string]bool{}}
+}
+
+func (r *rack) pages(file string) pages.File { return pages.File{Box: r.box, Kind: r.dir, Name: file} }
+
+func logNumber(name string) (uint64, bool) {
+	digits, ok := strings.CutSuffix(name, logSuffix)
+	n, err := strconv.ParseUint(digits, 10, 63)
+	return n, ok && err == nil
+}
+
+// survey is what load found.
+type survey struct {
+	ids     []ident.Digest // oldest first
+	bytes   int64
+	damaged []string // files with parts that are of no use, as after a power cut
+}
+
+// load finds the transcripts. No other call may be under way. After an error, the
+// survey has what the other files hold.
+func (r *rack) load() (s survey, err error) {
+	clear(r.places)
+	files, err := r.from.List(r.dir)
+	found := func(id ident.Digest, at place) {
+		if r.places[id] = append(r.places[id], at); len(r.places[id]) == 1 {
+			s.ids = append(s.ids, id)
+		}
+	}
+	for _, f := range files {
+		if id, ok := parseName(f.Name); ok {
+			file := r.dir + "/" + f.Name
+			found(id, place{file: file})
+			r.files[file], s.bytes = true, s.bytes+f.Size
+		}
+	}
+	for _, f := range files {
+		if _, ok := logNumber(f.Name); ok {
+			file := r.dir + "/" + f.Name
+			whole, failed := r.index(file, f.Size, found)
+			if s.bytes += f.Size; failed != nil {
+				err = errors.Join(err, failed)
+				continue
+			}
+			if r.files[file] = true; !whole {
+				s.damaged = append(s.damaged, file)
+			}
+		}
+	}
+	return s, err
+}
+
+// index goes from one page of contents to the next. Where that fails, it reads every page.
+func (r *rack) index(file string, size int64, found func(ident.Digest, place)) (whole bool, _ error) {
+	var reader pages.Reader
+	offset := int64(0)
+	for offset < size {
+		var group contents
+		page, err := reader.Read(r.from, r.pages(file), size, offset, 256)
+		if errors.Is(err, pages.ErrDamaged) || err == nil && codec.Decode(page, group.fields) != nil {
+			_, err = reader.Scan(r.from, r.pages(file), size, offset, func(offset int64, page []byte) error {
+				if entry(page).sound() {
+					found(entry(page).id(), place{file, offset, len(page) + pages.Overhead})
+				}
+				return nil
+			})
+			return false, err
+		}
+		if err != nil {
+			return false, err
+		}
+		offset += int64(len(page) + pages.Overhead)
+		for _, i := range group {
+			at := place{file, offset, i.size}
+			if offset += int64(i.size); offset <= size {
+				found(i.id, at)
+			}
+		}
+	}
+	return offset == size, nil
+}
+
+// read returns the newest sound copy of a transcript, and the file that it is in.
+func (r *rack) read(id ident.Digest) (rec *dkg.Record, file string, err error) {
+	r.mu.Lock()
+	places := r.places[id]
+	r.mu.Unlock()
+	file, err = r.dir, fs.ErrNotExist
+	for _, at := range slices.Backward(places) {
+		if rec, err = r.readAt(id, at); err == nil {
+			return rec, at.file, nil
+		}
+		file = at.file
+		r.end(file)
+	}
+	return nil, "", fmt.Errorf("%s: transcript %s: %w", file, short(id), err)
+}
+
+func (r *rack) readAt(id ident.Digest, at place) (*dkg.Record, error) {
+	if at.size == 0 {
+		sealed, err := r.from.Read(at.file)
+		if err != nil {
+			return nil, err
+		}
+		plain, err := r.box.Open(nil, r.dir, id[:], sealed)
+		if err != nil {
+			return nil, err
+		}
+		rec := new(dkg.Record)
+		return rec, codec.Decode(plain, rec.Fields)
+	}
+	page, err := new(pages.Reader).Read(r.from, r.pages(at.file), at.offset+int64(at.size), at.offset, at.size)
+	if err != nil {
+		return nil, err
+	}
+	if e := entry(page); e.sound() && e.id() == id {
+		return e.record()
+	}
+	return nil, pages.ErrDamaged
+}
+
+// end sees to it that nothing more is written to a file.
+func (r *rack) end(file string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.open == file {
+		r.open = ""
+	}
+}
+
+// write adds a group of transcripts durably, and returns the bytes that they take.
+func (r *rack) write(d host.Disk, entries []entry) (int, error) {
+	if len(entries) == 0 {
+		return 0, nil
+	}
+	file, err := r.log()
+	if err != nil {
+		return 0, err
+	}
+	group, size := make(contents, len(entries)), 0
+	for i, e := range entries {
+		group[i] = item{e.id(), len(e) + pages.Overhead}
+		size += group[i].size
+	}
+	first := r.pages(file).Append(nil, r.size, codec.Append(nil, group.fields))
+	data, places := slices.Grow(first, size), make([]place, len(entries))
+	for i, e := range entries {
+		places[i] = place{file, r.size + int64(len(data)), group[i].size}
+		data = r.pages(file).Append(data, places[i].offset, e)
+	}
+	if err = d.Append(file, data, true); err == nil {
+		// A page opens only at its own offset, so the log must have been as long as was thought.
+		landed := make([]byte, len(first))
+		if err = d.ReadAt(file, landed, r.size); err == nil && !bytes.Equal(landed, first) {
+			err = fmt.Errorf("%s: %w", file, pages.ErrDamaged)
+		}
+	}
+	if err != nil {
+		if r.end(file); r.size == 0 { // or else each retry would leave a file
+			err = errors.Join(err, d.Remove(file))
+		}
+		return 0, err
+	}
+	r.size += int64(len(data))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.files[file] = true
+	for i, at := range places {
+		r.places[group[i].id] = append(r.places[group[i].id], at)
+	}
+	return len(data), nil
+}
+
+// log returns the open log, and begins one if need be.
+func (r *rack) log() (string, error) {
+	r.mu.Lock()
+	open := r.open
+	r.mu.Unlock()
+	if open != "" && r.size <= logBytes {
+		return open, nil
+	}
+	files, err := r.from.List(r.dir)
+	if err != nil {
+		return "", err
+	}
+	var last uint64
+	for _, f := range files {
+		if n, ok := logNumber(f.Name); ok {
+			last = max(last, n)
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.open, r.size = fmt.Sprintf("%s/%010d%s", r.dir, last+1, logSuffix), 0
+	return r.open, nil
+}
+
+// idle forgets the transcripts that are not wanted, and returns the files that are
+// then left with none. It is for a step, while nothing is being written.
+func (r *rack) idle(wanted func(ident.Digest) bool) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.places, func(id ident.Digest, _ []place) bool { return !wanted(id) })
+	idle := maps.Clone(r.files)
+	for _, places := range r.places {
+		for _, at := range places {
+			delete(idle, at.file)
+		}
+	}
+	return slices.Sorted(maps.Keys(idle))
+}
+
+// sweep removes files that idle returned.
+func (r *rack) sweep(d host.Disk, files []string) (err error) {
+	for _, file := range files {
+		r.forget(file)
+		err = errors.Join(err, d.Remove(file))
+	}
+	return err
+}
+
+func (r *rack) forget(file string) {
+	r.end(file)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.files, file)
+}
+
+// notice forgets what lay in files that have gone. Reading would not show that, while they are open.
+func (r *rack) notice() {
+	r.mu.Lock()
+	gone := maps.Clone(r.files)
+	r.mu.Unlock()
+	files, err := r.from.List(r.dir)
+	for _, f := range files {
+		delete(gone, r.dir+"/"+f.Name)
+	}
+	if err != nil || len(gone) == 0 {
+		return
+	}
+	for file := range gone {
+		r.forget(file)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, places := range r.places {
+		r.places[id] = slices.DeleteFunc(slices.Clone(places), func(at place) bool { return gone[at.file] })
+	}
+}
