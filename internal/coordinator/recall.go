@@ -179,8 +179,8 @@ func (c *Coordinator) lookup(r *request) {
 			return false
 		case q.with(wire.Vacant).Len() >= t:
 			c.refuse(r, errNotFound)
-		case q.with(wire.Held) == 0 && q.with(wire.Settled).Len() >= t && c.host.Now()-r.arrivedAt > patience:
-			c.refuse(r, errDropped)
+		case q.with(wire.Settled).Len() >= t && c.host.Now()-r.arrivedAt > patience:
+			c.refuse(r, errDropped) // a member that missed the result holds the name until the stamp closes
 		case underWay && c.host.Now()-r.arrivedAt > patience:
 			c.refuse(r, errUnvouched)
 		case underWay || q.incomplete(t):
