@@ -14,6 +14,8 @@ import (
 const (
 	// renewAfter keeps nearly all of a stamp's life ahead of whoever is handed it.
 	renewAfter = 20 * time.Second
+	// renewBy is the age from which a stamp gives way even to one with fewer seats.
+	renewBy = renewAfter + 2*reopenPause
 	// reopenPause follows an opening that left out a party which is up.
 	reopenPause = 2 * time.Second
 
@@ -105,13 +107,36 @@ func (c *Coordinator) tendStamps() {
 }
 
 func (c *Coordinator) opened(panel *ident.Panel) {
-	if panel == nil {
+	ss := &c.stamps
+	if panel == nil || c.Ready() && c.host.Now()-ss.openedAt < renewBy && c.narrows(panel) {
 		return
 	}
-	ss := &c.stamps
 	ss.current, ss.openedAt = ss.add(panel.ID()), c.host.Now()
 	ss.current.panel, ss.current.own, ss.current.usedAt = *panel, true, ss.openedAt+renewAfter
 	c.review()
+}
+
+// narrows reports whether a panel gains no party on the present stamp, and loses one
+// that may only have been slow. Its IDs would outlast fewer crashes.
+func (c *Coordinator) narrows(panel *ident.Panel) bool {
+	viable, reachable := c.seatsOf(c.stamps.current)
+	return reachable.Covers(panel.Parties()) && viable != panel.Parties()
+}
+
+// unseated is the parties that are up and have no seat in the present stamp.
+func (c *Coordinator) unseated() (parties []int) {
+	for p := range (c.alive() &^ c.seated()).All() {
+		parties = append(parties, int(p))
+	}
+	return parties
+}
+
+// seated is the seats of the present stamp that can be reached.
+func (c *Coordinator) seated() (reachable ident.PartySet) {
+	if s := c.stamps.current; s != nil {
+		_, reachable = c.seatsOf(s)
+	}
+	return reachable
 }
 
 // hand offers the present stamp only while enough of its seats can be reached:
@@ -122,7 +147,7 @@ func (c *Coordinator) hand() {
 		return
 	}
 	stamp := ident.Stamp{Cell: c.self.Cell, Panel: ss.current.id}
-	if _, reachable := c.seatsOf(ss.current); reachable.Len() < c.cluster.Threshold {
+	if c.seated().Len() < c.cluster.Threshold {
 		ss.handed.Store(nil)
 	} else if old := ss.handed.Load(); old == nil || *old != stamp {
 		ss.handed.Store(&stamp)

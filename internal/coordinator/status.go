@@ -35,7 +35,7 @@ func (c *Coordinator) Local() status.Coordinator {
 	s := c.totals
 	s.Version, s.RefusedTotal = status.Version, maps.Clone(s.RefusedTotal)
 	s.Cell, s.Ready, s.InFlight = int(c.self.Cell), c.Ready(), c.door.calls.Used()
-	s.Hindrance = c.cause.lately(c.host.Now())
+	s.Hindrance, s.Unseated = c.cause.lately(c.host.Now()), c.unseated()
 	s.Links, s.Alarms = c.links.Status(), c.alarms.Status()
 	for _, l := range c.lanes.list {
 		if l.usable(c.host.Now()) {

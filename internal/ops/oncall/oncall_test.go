@@ -31,6 +31,8 @@ func TestObstacles(t *testing.T) {
 	}{
 		{0, func(*status.Cell) {}, ""},
 		{0, func(c *status.Cell) { c.Coordinator.Ready = false }, "cannot sign"},
+		{1, func(c *status.Cell) { c.Coordinator.Unseated = []int{2} }, "party 2 has no seat yet"},
+		{2, func(c *status.Cell) { c.Coordinator.Unseated = []int{2} }, ""},
 		{0, func(c *status.Cell) { c.Parties = c.Parties[:2] }, "party 3 does not answer"},
 		{1, func(c *status.Cell) { c.Parties = c.Parties[:2] }, "party 3 does not answer"},
 		{3, func(c *status.Cell) { c.Parties = c.Parties[:2] }, ""},

@@ -24,6 +24,11 @@ func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
 		if !cell.Coordinator.Ready {
 			note("the coordinator cannot sign")
 		}
+		for _, number := range cell.Coordinator.Unseated {
+			if number != party && !slices.Contains(gone, number) {
+				note("party %d has no seat yet in the coordinator's stamp", number)
+			}
+		}
 		for number := 1; number <= c.Parties; number++ {
 			switch answers := incarnations(cell, number); {
 			case slices.Contains(gone, number):

@@ -90,6 +90,8 @@ type Coordinator struct {
 	Lanes    int    `json:"lanes"` // that it could sign on now
 	Links    []Link `json:"links"`
 	InFlight int    `json:"in_flight"`
+	// Unseated is the parties that are up, and could not sign an ID with the stamp that it hands out.
+	Unseated []int `json:"unseated,omitempty"`
 	// Hindrance is why requests have lately been refused for want of time or room, if they have.
 	Hindrance string `json:"hindrance,omitempty"`
 

@@ -19,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/rig"
 )
@@ -233,6 +234,34 @@ func (c *Cluster) Fork(n *dev.Node, name, address, admin string) *dev.Node {
 func (c *Cluster) AwaitReady(nodes ...*dev.Node) {
 	c.t.Helper()
 	c.Must(dev.AwaitReady(c.t.Context(), Patience, nodes...))
+}
+
+// AwaitSeated waits until each party has a seat in the stamp of every coordinator.
+// An ID that is made sooner may not outlast the crashes that a later one would.
+func (c *Cluster) AwaitSeated(parties ...*dev.Node) {
+	c.t.Helper()
+	for _, via := range c.Coordinators {
+		api := c.Client(via)
+		c.Await(func() error {
+			s, err := oncall.Fetch(c.t.Context(), api)
+			if err != nil {
+				return err
+			}
+			for _, n := range parties {
+				if !slices.ContainsFunc(s.Cells, func(cell status.Cell) bool { return seats(cell, n.Peer) }) {
+					return fmt.Errorf("%s has no seat in the stamp of %s", n.Name, via.Name)
+				}
+			}
+			return nil
+		})
+		api.Close()
+	}
+}
+
+func seats(cell status.Cell, party ident.Peer) bool {
+	number := int(party.Party)
+	return cell.Coordinator.Cell == int(party.Cell) && !slices.Contains(cell.Coordinator.Unseated, number) &&
+		slices.ContainsFunc(cell.Parties, func(p status.Party) bool { return p.Party == number })
 }
 
 // Await calls check until it returns nil.

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// A member that is cut off as a result is published holds the name for as long as the stamp lives.
+func TestALookupEndsThoughAMemberMissedTheResult(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		r, replies := w.fresh(c1), tap[*wire.Shares](w)
+		w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner == (*replies)[0].from })
+		signature := w.mustSign(c1, r)
+		w.settle()
+		w.require(w.mustSign(c1, lookupOf(r)) == signature, "a lookup gave another signature")
+
+		w.rewrite(w.cluster.Everyone(), func(message wire.Message) { // as if all were short of room
+			if m, ok := message.(*wire.Findings); ok {
+				for i := range m.Findings {
+					m.Findings[i].Result = nil
+				}
+			}
+		})
+		w.mustRefuse(c1, lookupOf(r), service.MessageDropped)
+	})
+}
+
+// slowToSeat has some parties answer everything but a request for a seat in a stamp.
+func (w *world) slowToSeat(parties ident.PartySet) (end func()) {
+	return w.hold(func(pc parcel) bool {
+		return pc.kind == wire.TypeSeatOpened && !pc.to.owner.peer.IsParty() && parties.Has(pc.from().peer.Party)
+	})
+}
+
+func TestASlowMomentDoesNotNarrowTheStamp(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.slowToSeat(set(5, 6, 7))
+		asked := tap[*wire.Join](w)
+		w.require(w.runUntil(time.Minute, func() bool {
+			return slices.ContainsFunc(*asked, func(s sighting[*wire.Join]) bool { return s.from == c1 })
+		}), "the stamp is never renewed")
+		w.run(time.Second)
+		r := w.fresh(c1)
+		w.killAll(1, 2, 3)
+		w.settle()
+		w.mustSign(c1, r)
+	})
+}
+
+func TestAStampIsRenewedWithoutPartiesThatGiveNoSeat(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		old, end := w.fresh(c1), w.slowToSeat(set(5, 6, 7))
+		w.run(27 * time.Second) // a party may drop its seat after 30
+		unseated := c1.coordinator.Local().Unseated
+		w.require(w.fresh(c1).id.Stamp != old.id.Stamp, "the stamp is about to close, and still handed out")
+		w.require(slices.Equal(unseated, []int{5, 6, 7}), "the status says that %v have no seat", unseated)
+		end()
+		w.run(3 * time.Second)
+		w.require(c1.coordinator.Local().Unseated == nil, "the parties are still left out")
+	})
+}
