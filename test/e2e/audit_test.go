@@ -91,6 +91,7 @@ func TestAuditOfCrashesUnderLoadFindsNothing(t *testing.T) {
 		c.Start(crashed...)
 		c.AwaitReady(crashed...)
 		c.settle()
+		load.advance()
 	}
 	load.stop()
 	last := c.signs(c.Keys[0])
@@ -228,7 +229,7 @@ func TestAuditCatchesAllSevenRestored(t *testing.T) {
 func TestAuditCatchesAFork(t *testing.T) {
 	port := testcluster.Ports(t)
 	address, admin := fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
-	c := start(t, testcluster.Options{Plan: dev.Plan{Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
+	c := startUnseated(t, testcluster.Options{Plan: dev.Plan{Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
 		if n.Peer.Coordinator == 2 {
 			cfg.Routes = []config.Route{{Party: 1, Address: address}}
 		}

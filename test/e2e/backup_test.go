@@ -15,16 +15,17 @@ import (
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-// signWithEach relies on the SDK to verify every signature.
+// signWithEach relies on the SDK to verify every signature. A new client has no old stamp.
 func (c *cluster) signWithEach(keys []client.Key) {
 	c.t.Helper()
 	group, ctx := errgroup.WithContext(c.t.Context())
 	group.SetLimit(256)
+	api := c.Client()
 	for _, key := range keys {
 		group.Go(func() error {
-			id, err := c.api.NewRequestID(ctx, "")
+			id, err := api.NewRequestID(ctx, "")
 			if err == nil {
-				_, err = c.api.Sign(ctx, id, key.ID, []byte(key.Label))
+				_, err = api.Sign(ctx, id, key.ID, []byte(key.Label))
 			}
 			return err
 		})
@@ -77,6 +78,7 @@ func TestOneBackupRestoresEveryKey(t *testing.T) {
 		c.Start(c.Party(1))
 		c.signs(keys[0])
 	})
+	c.AwaitSeated(c.Parties[:4]...)
 	timed("sign with each key", func() { c.signWithEach(keys) })
 
 	for _, p := range c.Parties {
@@ -95,6 +97,7 @@ func TestOneBackupRestoresEveryKey(t *testing.T) {
 		}
 	}
 	c.signs(keys[0])
+	c.AwaitSeated(c.Parties...)
 	timed("sign with each key again", func() { c.signWithEach(keys) })
 
 	files, err := filepath.Glob(filepath.Join(dir, "transcripts", "*"))

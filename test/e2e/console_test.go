@@ -129,7 +129,8 @@ func TestTheMonitorListenerServesProbesAndNoDrain(t *testing.T) {
 			t.Errorf("%s: %.200s", call, body)
 		}
 	}
-	if out, err := c.Run("status"); err != nil || version == "" || strings.Count(out, version) < 7 || c.Status(n).Draining {
-		t.Errorf("version %q; status gave %v:\n%s", version, err, out)
+	if s := c.Status(n); version == "" || s.Draining {
+		t.Errorf("its status is %+v", s)
 	}
+	c.awaitOutput(true, version, 7, "status")
 }

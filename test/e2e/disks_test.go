@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"keelway.example/oncesig/internal/ops/dev"
@@ -73,10 +72,7 @@ func TestOldDiskIsReportedAndKeepsOnlyWhatPeersConfirm(t *testing.T) {
 	if kept := c.inherited(n); kept > 0 {
 		t.Errorf("it kept %d nonces that nobody can confirm", kept)
 	}
-	out, err := c.Run("status")
-	if err != nil || !strings.Contains(out, "ALARM rolled_back: party 1") {
-		t.Errorf("status does not show it: %v\n%s", err, out)
-	}
+	c.awaitOutput(true, "ALARM rolled_back: party 1", 1, "status")
 	c.Kill(c.Parties[4:]...)
 	c.signs(c.Keys[0])
 }

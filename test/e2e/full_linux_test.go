@@ -117,11 +117,18 @@ func TestNoKeyIsConfirmedUntilAFullDiskHasIt(t *testing.T) {
 	c.smallDisk(n)
 	c.settle()
 	free := c.fill(n)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	if keys, err := c.api.CreateKeys(ctx, "", labels, nil); err == nil || !strings.Contains(err.Error(), "no space left") {
-		t.Fatalf("want a refusal that names the cause, got %v, %v", keys, err)
-	}
+	c.Await(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		keys, err := c.api.CreateKeys(ctx, "", labels, nil)
+		if err == nil {
+			t.Fatalf("%v was confirmed", keys)
+		}
+		if !strings.Contains(err.Error(), "no space left") {
+			return fmt.Errorf("want a refusal that names the cause, got %w", err)
+		}
+		return nil
+	})
 	c.awaitLog(n, "no space left")
 
 	free()

@@ -42,6 +42,7 @@ func TestCreatingSurvivesCrashesWithNoOrphanOrDuplicate(t *testing.T) {
 			t.Fatalf("killing %s gave a label two keys", victim.Name)
 		}
 		want = append(want, got[0]...)
+		c.AwaitSeated(c.Parties...)
 		load.advance()
 	}
 	load.stop()

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,6 +29,13 @@ type cluster struct {
 }
 
 func start(t *testing.T, o testcluster.Options) *cluster {
+	c := startUnseated(t, o)
+	c.AwaitSeated(c.Parties...)
+	return c
+}
+
+// startUnseated is for a cluster in which a coordinator does not reach every party.
+func startUnseated(t *testing.T, o testcluster.Options) *cluster {
 	t.Parallel()
 	c := &cluster{Cluster: testcluster.Start(t, o), t: t}
 	c.api = c.Client()
@@ -93,6 +101,18 @@ func (c *cluster) signs(key client.Key) (r reply) {
 	return r
 }
 
+// awaitOutput runs a command until it succeeds or fails as wanted, and prints a text so
+// many times. What a command says of the parties leaves out any that answered late.
+func (c *cluster) awaitOutput(succeeds bool, text string, times int, args ...string) {
+	c.t.Helper()
+	c.Await(func() error {
+		if out, err := c.Run(args...); (err == nil) != succeeds || strings.Count(out, text) < times {
+			return fmt.Errorf("oncesig %q: want success %t and %q %d times, got %v:\n%s", args, succeeds, text, times, err, out) //nolint:errorlint // may be nil
+		}
+		return nil
+	})
+}
+
 func (c *cluster) newID(via *client.Client) client.RequestID {
 	c.t.Helper()
 	id, err := via.NewRequestID(c.t.Context(), "")
@@ -109,7 +129,7 @@ func (c *cluster) statusAt(via *client.Client) *status.Cluster {
 	return s
 }
 
-// settle waits until every pool is full and every reserve has all its witnesses.
+// settle waits until every pool is full, and every reserve and stamp has all its parties.
 func (c *cluster) settle() {
 	c.t.Helper()
 	const slowestFill = 10_000 // nonces a second
@@ -125,21 +145,22 @@ func (c *cluster) settle() {
 		}
 		return nil
 	})
+	c.AwaitSeated(c.Parties...)
 }
 
 // load signs through the SDK until stop is called, and fails the test for any
 // request that does not end in a signature.
 type load struct {
 	c      *cluster
-	signed atomic.Int64
+	signed []atomic.Int64 // by each session
 	stop   func()
 }
 
 func (c *cluster) startLoad() *load {
-	l := &load{c: c}
+	l := &load{c: c, signed: make([]atomic.Int64, 8)}
 	var stopped atomic.Bool
 	var sessions sync.WaitGroup
-	for i := range 8 {
+	for i := range l.signed {
 		api, key := c.Client(c.Coordinators[i%len(c.Coordinators)]), c.Keys[i%len(c.Keys)].ID
 		sessions.Go(func() {
 			for ; !stopped.Load(); time.Sleep(5 * time.Millisecond) {
@@ -151,7 +172,7 @@ func (c *cluster) startLoad() *load {
 					c.t.Errorf("a request failed under load: %s: %v", id, err)
 					return
 				}
-				l.signed.Add(1)
+				l.signed[i].Add(1)
 			}
 		})
 	}
@@ -161,13 +182,19 @@ func (c *cluster) startLoad() *load {
 	return l
 }
 
-// advance waits for some more signatures.
+// advance waits for some more signatures in every session. No request that was under
+// way before then meets the test's next fault as well, and no client has an older stamp.
 func (l *load) advance() {
 	l.c.t.Helper()
-	goal := l.signed.Load() + 100
+	goals := make([]int64, len(l.signed))
+	for i := range goals {
+		goals[i] = l.signed[i].Load() + int64(1+100/len(goals))
+	}
 	l.c.Await(func() error {
-		if missing := goal - l.signed.Load(); missing > 0 && !l.c.t.Failed() {
-			return fmt.Errorf("the load has stalled %d signatures short", missing)
+		for i, goal := range goals {
+			if missing := goal - l.signed[i].Load(); missing > 0 && !l.c.t.Failed() {
+				return fmt.Errorf("session %d has stalled %d signatures short", i, missing)
+			}
 		}
 		return nil
 	})

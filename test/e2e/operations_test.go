@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -49,8 +50,8 @@ func TestPolicyIsReloadedAndNeverGoesBack(t *testing.T) {
 	for _, n := range c.Parties {
 		c.awaitMetric(n, fmt.Sprintf(`oncesig_party_policy_version{cell="0",party="%d"} 2`, n.Peer.Party))
 	}
-	if r := c.post(c.Coordinators[0], "", "hello"); r.Code != client.ErrDenied {
-		t.Errorf("with a disabled key: %+v", r)
+	if _, err := c.api.Sign(t.Context(), c.newID(c.api), c.Keys[0].ID, []byte("hello")); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("with a disabled key: %v", err)
 	}
 
 	c.Must(old.Save(c.PolicyPath(1)))

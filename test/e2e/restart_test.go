@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,9 +40,16 @@ func TestDrainedRestartsFailNothingAndKeepTheReserves(t *testing.T) {
 		c.awaitSafeToRestart()
 		_, err := c.Run("party", "drain", "--config", n.Config)
 		c.Must(err)
-		if out, err := c.Run("status", "--safe-to-restart"); err == nil || !strings.Contains(out, "is draining") {
-			t.Errorf("while %s drains: %s", n.Name, out)
-		}
+		c.Await(func() error {
+			out, err := c.Run("status", "--safe-to-restart")
+			if err == nil {
+				t.Fatalf("while %s drains: %s", n.Name, out)
+			}
+			if !strings.Contains(out, "is draining") { // as when it answers late
+				return err
+			}
+			return nil
+		})
 		reserve := c.Status(n).Reserve.Nonces
 		c.Stop(n)
 		load.advance()
@@ -127,7 +135,7 @@ func (c *cluster) startSteadyLoad(rate, sessions int, deadline time.Duration) *s
 		c.newID(api) // waits for the connection
 		clients = append(clients, api)
 	}
-	l, stopped := &steadyLoad{load: load{c: c}}, make(chan struct{})
+	l, stopped := &steadyLoad{load: load{c: c, signed: make([]atomic.Int64, 1)}}, make(chan struct{})
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		var requests errgroup.Group
@@ -160,7 +168,7 @@ func (l *steadyLoad) send(api *client.Client, a *answer, due time.Time) {
 		a.signature, a.err = api.Sign(ctx, a.id, a.key.ID, []byte(a.id))
 	}
 	a.latency = time.Since(due)
-	l.signed.Add(1)
+	l.signed[0].Add(1)
 }
 
 // finish fails the test unless every request got a signature that crypto/ed25519 accepts.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -35,10 +36,33 @@ func (c *cluster) signOne(message []byte) (id client.RequestID, signature []byte
 	return id, signature
 }
 
+// lastFourHold fails unless parties 4 to 7 can answer lookups alone. One that stalls as
+// a result is published never gets it.
+func (c *cluster) lastFourHold(ids ...client.RequestID) error {
+	c.Signal(syscall.SIGSTOP, c.Parties[:3]...)
+	defer c.settle()
+	defer c.Signal(syscall.SIGCONT, c.Parties[:3]...)
+	ctx, cancel := context.WithTimeout(c.t.Context(), testcluster.Patience/6)
+	defer cancel()
+	for _, id := range ids {
+		if _, err := c.api.Lookup(ctx, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func TestLargeMessagesCostNoSignature(t *testing.T) {
 	c := startWithQuotas(t, 0, 2<<20)
-	small, large := c.signs(c.Keys[0]), make([]byte, ident.MaxMessage)
-	id, signature := c.signOne(large)
+	var small reply
+	var id client.RequestID
+	var signature []byte
+	large := make([]byte, ident.MaxMessage)
+	c.Await(func() error {
+		small = c.signs(c.Keys[0])
+		id, signature = c.signOne(large)
+		return c.lastFourHold(small.RequestID, id)
+	})
 	// Whichever four signed it, each then signs more than its quota holds.
 	for _, paused := range [][]*dev.Node{c.Parties[:3], c.Parties[4:]} {
 		c.Signal(syscall.SIGSTOP, paused...)

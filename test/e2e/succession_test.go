@@ -80,9 +80,16 @@ func TestCallersMoveToASuccessorOfAnotherShape(t *testing.T) {
 
 	next := c.successor(testcluster.Options{Plan: dev.Plan{Threshold: 3, Parties: 5, Cells: 2}})
 	next.Kill(next.Party(5))
-	if _, err := c.HandOver(next.Cluster, "--timeout", "2s"); err == nil || !strings.Contains(err.Error(), "{5} cannot be reached") {
-		t.Fatalf("with a new party down: %v", err)
-	}
+	c.Await(func() error {
+		_, err := c.HandOver(next.Cluster, "--timeout", "2s")
+		if err == nil {
+			t.Fatal("the keys were handed over with a new party down")
+		}
+		if !strings.Contains(err.Error(), "{5} cannot be reached") { // others may be slow to connect
+			return err
+		}
+		return nil
+	})
 	next.Start(next.Party(5))
 	c.handOver(next)
 	load.advance()
