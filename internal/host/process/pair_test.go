@@ -72,7 +72,7 @@ func startNodeOn(t testing.TB, c *fixture.Cluster, self ident.Peer, l *net.TCPLi
 		up:  make(chan ident.Peer, 100), down: make(chan ident.Peer, 100), inbox: make(chan wire.Message, 100),
 	}
 	n.Process = process.New(n.net, log)
-	n.net.Start(n.Step, n)
+	n.net.Start(n, n)
 	n.net.Serve(l)
 	n.close = sync.OnceFunc(func() {
 		n.net.Close()

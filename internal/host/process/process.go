@@ -21,6 +21,9 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
+// maxTurn is how long a goroutine goes on to run steps that others have left meanwhile.
+const maxTurn = 2 * time.Millisecond
+
 // Process runs one machine.
 type Process struct {
 	log   *slog.Logger
@@ -60,16 +63,24 @@ func New(net *transport.Network, log *slog.Logger) *Process {
 // it. It must not be called from a step. After Stop it does nothing. A panic ends
 // the process.
 func (p *Process) Step(f func()) {
+	if pending := p.Post(f); pending != nil {
+		<-pending
+	}
+}
+
+// Post is Step, except that if the turn is taken it returns at once, with a
+// channel that is closed when f has run.
+func (p *Process) Post(f func()) (pending <-chan struct{}) {
 	p.mu.Lock()
 	if !p.taken {
 		p.waiting = append(p.waiting, step{run: f})
 		p.takeTurn(nil)
-		return
+		return nil
 	}
 	over := make(chan struct{})
 	p.waiting = append(p.waiting, step{f, over})
 	p.mu.Unlock()
-	<-over
+	return over
 }
 
 // takeTurn runs the steps that wait, if the turn is free, and unlocks the mutex.
@@ -77,38 +88,51 @@ func (p *Process) Step(f func()) {
 func (p *Process) takeTurn(caller *worker) {
 	defer console.EndOnPanic()
 	var outbox transport.Outbox
-	if !p.taken && len(p.waiting) > 0 {
-		steps := p.waiting
-		p.taken, p.waiting = true, p.spare
-		for i, s := range steps {
-			if i == 0 {
-				p.mu.Unlock()
-			} else {
-				p.wakeWorkers()
-			}
-			if !p.stopped {
-				s.run()
-			}
-			if s.over != nil {
-				close(s.over)
-			}
-			p.mu.Lock()
-			p.queueJobs()
+	for begun := time.Now(); !p.taken && len(p.waiting) > 0; {
+		if outbox = p.runSteps(); len(p.waiting) == 0 {
+			break
 		}
-		clear(steps)
-		p.taken, p.spare, outbox = false, steps[:0], p.net.TakeOutbox()
-		if len(p.waiting) > 0 { // the caller has work of its own to get back to
+		if time.Since(begun) > maxTurn { // the caller has work of its own to get back to
 			go func() {
 				p.mu.Lock()
 				p.takeTurn(nil)
 			}()
+			break
 		}
+		p.wakeWorkers()
+		outbox.Flush()
+		outbox = transport.Outbox{}
+		p.mu.Lock()
 	}
 	if caller != nil {
 		p.rest(caller)
 	}
 	p.wakeWorkers()
 	outbox.Flush()
+}
+
+// runSteps takes the turn for the steps that wait now. It unlocks the mutex while they run.
+func (p *Process) runSteps() transport.Outbox {
+	steps := p.waiting
+	p.taken, p.waiting = true, p.spare
+	for i, s := range steps {
+		if i == 0 {
+			p.mu.Unlock()
+		} else {
+			p.wakeWorkers()
+		}
+		if !p.stopped {
+			s.run()
+		}
+		if s.over != nil {
+			close(s.over)
+		}
+		p.mu.Lock()
+		p.queueJobs()
+	}
+	clear(steps)
+	p.taken, p.spare = false, steps[:0]
+	return p.net.TakeOutbox()
 }
 
 // Stop runs no more steps, and waits for the jobs that have begun.

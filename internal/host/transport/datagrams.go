@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -21,13 +22,12 @@ type datagrams struct {
 	network *Network
 	conn    *conn
 	start   time.Time
+	due     atomic.Int64 // by the clock of the network's alarms
 
 	mu      sync.Mutex // never held while waiting for a step
 	session *datagram.Session
 	socket  *udpSocket // nil until there is an address
 	remote  netip.AddrPort
-	timer   *time.Timer
-	alarm   time.Duration
 	closed  bool
 	helped  bool // a goroutine is delivering for the reader
 
@@ -39,7 +39,8 @@ type datagrams struct {
 
 // newDatagrams is told how long the handshake took, which is one or two round trips.
 func newDatagrams(n *Network, c *conn, handshake time.Duration) *datagrams {
-	d := &datagrams{network: n, conn: c, start: time.Now(), alarm: datagram.Never}
+	d := &datagrams{network: n, conn: c, start: time.Now()}
+	d.due.Store(int64(datagram.Never))
 	side := datagram.Listener
 	if c.dialed {
 		side = datagram.Dialer
@@ -55,7 +56,6 @@ func newDatagrams(n *Network, c *conn, handshake time.Duration) *datagrams {
 			}
 		},
 	})
-	d.timer = time.AfterFunc(datagram.Never, func() { d.use(func(time.Duration) { d.alarm = datagram.Never }) })
 	return d
 }
 
@@ -69,10 +69,7 @@ func (d *datagrams) use(f func(now time.Duration)) {
 	}
 	now, carried := time.Since(d.start), d.session.Carrying()
 	f(now)
-	if at := d.session.Poll(now); at != d.alarm {
-		d.alarm = at
-		d.timer.Reset(at - now)
-	}
+	d.network.alarms.set(d, d.session.Poll(now))
 	err, control, fellBack := d.session.Err(), d.session.HasControl(), carried && !d.session.Carrying()
 	if d.session.Backlog() > maxBacklog {
 		err = errBacklog
@@ -197,7 +194,7 @@ func (d *datagrams) stats() datagram.Stats {
 func (d *datagrams) close() {
 	d.mu.Lock()
 	d.closed = true
-	d.timer.Stop()
+	d.network.alarms.remove(d)
 	if id, ok := d.session.ID(); ok {
 		d.network.sessions.CompareAndDelete(id, d)
 	}

@@ -44,6 +44,15 @@ type link struct {
 	ready chan struct{} // closed once up
 }
 
+// Turn runs a machine's steps, in the order in which they are asked for. Each
+// must end by calling TakeOutbox and flushing the result.
+type Turn interface {
+	// Step returns once f has run.
+	Step(f func())
+	// Post may return sooner, with a channel that is closed once it has.
+	Post(f func()) (pending <-chan struct{})
+}
+
 // Network is one process's links within one cell.
 type Network struct {
 	self        ident.Peer
@@ -53,12 +62,13 @@ type Network struct {
 	complained  atomic.Int64 // when a refused handshake was last logged
 
 	sessions sync.Map // datagram.ID to *datagrams, for accepted connections
+	alarms   *alarms
 
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	step    func(func())
+	turn    Turn
 	machine host.Machine
 
 	// Used only in steps.
@@ -71,7 +81,7 @@ type Network struct {
 // New returns a network that has no links until Start.
 func New(self ident.Peer, credentials *Credentials, m *manifest.Manifest, log *slog.Logger) *Network {
 	n := &Network{
-		self: self, credentials: credentials, log: log,
+		self: self, credentials: credentials, log: log, alarms: newAlarms(),
 		links: map[ident.Peer]*link{}, accepted: map[ident.Peer]int{}, dialers: map[Target]context.CancelFunc{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -79,13 +89,12 @@ func New(self ident.Peer, credentials *Credentials, m *manifest.Manifest, log *s
 	return n
 }
 
-// Start names the machine and the way to take its turn. Each step must end by
-// calling TakeOutbox and flushing the result. Start precedes Serve and Update.
-func (n *Network) Start(step func(func()), machine host.Machine) {
-	n.step, n.machine = step, machine
+// Start names the machine and the way to take its turn. It precedes Serve and Update.
+func (n *Network) Start(turn Turn, machine host.Machine) {
+	n.turn, n.machine = turn, machine
 	n.running.Go(func() {
 		for pause(n.ctx, tick) {
-			n.step(n.sweep)
+			n.turn.Step(n.sweep)
 		}
 	})
 }
@@ -93,7 +102,7 @@ func (n *Network) Start(step func(func()), machine host.Machine) {
 // Update sets whom to accept and whom to dial. Links to processes that m no
 // longer lists are cut. It is not to be called from a step.
 func (n *Network) Update(m *manifest.Manifest, targets []Target) {
-	n.step(func() {
+	n.turn.Step(func() {
 		n.manifest.Store(m)
 		for t, stop := range n.dialers {
 			if !slices.Contains(targets, t) {
@@ -188,8 +197,9 @@ func (n *Network) sweep() {
 func (n *Network) run(ctx context.Context, c *conn) error {
 	defer console.EndOnPanic()
 	defer context.AfterFunc(ctx, func() { c.fail(context.Cause(ctx)) })()
+	n.alarms.add(c.datagrams)
 	defer c.datagrams.close()
-	n.step(func() { n.attach(c) })
+	n.turn.Step(func() { n.attach(c) })
 	if c.link == nil {
 		c.fail(errTooMany)
 		return c.cause
@@ -202,28 +212,33 @@ func (n *Network) run(ctx context.Context, c *conn) error {
 		c.fail(c.read())
 	case <-c.failed:
 	}
-	n.step(func() { n.detach(c) })
+	n.turn.Step(func() { n.detach(c) })
 	return c.cause
 }
 
-// deliverer makes a connection's deliver, which allocates nothing.
+// deliverer makes a connection's deliver. That waits for the step of the batch
+// before, which has mostly ended, so no thread is woken just to let a reader go on.
 func (n *Network) deliverer(c *conn) func([]wire.Message) []wire.Message {
 	var mu sync.Mutex
 	var arrived []wire.Message
+	var pending <-chan struct{}
 	receive := func() {
 		for _, m := range arrived {
 			if c.link.up {
 				n.machine.Receive(c.peer, m)
 			}
 		}
+		clear(arrived)
 	}
 	return func(batch []wire.Message) []wire.Message {
 		if len(batch) > 0 {
 			mu.Lock()
 			defer mu.Unlock()
-			arrived = batch
-			n.step(receive)
-			clear(batch)
+			if pending != nil {
+				<-pending
+			}
+			arrived, batch = batch, arrived
+			pending = n.turn.Post(receive)
 		}
 		return batch[:0]
 	}

@@ -87,7 +87,7 @@ func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest
 
 // start lets events reach the machine. Its first step, which may be long, is over.
 func (s *station) start(m host.Machine) {
-	s.net.Start(s.Step, m)
+	s.net.Start(s, m)
 	s.stopPulse = startPulse(s.Step)
 }
 

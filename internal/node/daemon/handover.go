@@ -44,8 +44,8 @@ func HandOver(ctx context.Context, cfg *config.Node, successor *manifest.Manifes
 	defer b.close()
 	defer b.old.close()
 	b.Step(func() { b.courier = handover.New(b, successor) })
-	b.net.Start(b.Step, b.courier)
-	b.old.net.Start(b.old.Step, b)
+	b.net.Start(b, b.courier)
+	b.old.net.Start(b.old, b)
 	b.follow(successor)
 	b.old.follow(successor.Predecessor)
 	for ticks := time.Tick(100 * time.Millisecond); ; {

@@ -47,14 +47,15 @@ type Journal struct {
 	roomChanged             bool
 	bytes, unexported, lost int64
 
-	writing     bool // a job has the files
-	gathering   bool
-	groups      uint64 // begun by this run
-	queue       []waiter
-	queuedItems int
-	releases    []Release
-	releasesDue bool
-	flushes     []func()
+	writing      bool // a job has the files
+	gathering    bool
+	queue        []waiter
+	queuedItems  int
+	releases     []Release
+	releasesAt   time.Duration // when the first of them came
+	releasesDue  bool
+	awaitingRide bool // endWait is set to run
+	flushes      []func()
 }
 
 // Open reads the end of the journal, and blocks while it does. Damage is logged
@@ -98,18 +99,26 @@ func (j *Journal) Append(e *Entry, done func(length uint64, err error)) {
 // party; with them an audit can hold each signer to its word. The note rides
 // along with the next write, so a crash may lose the last second's.
 func (j *Journal) Released(claim ident.Digest, items wire.Bits, lengths ...uint64) {
+	if len(j.releases) == 0 {
+		j.releasesAt = j.host.Now()
+	}
 	j.releases = append(j.releases, Release{Claim: claim, Items: items, Lengths: lengths})
-	if len(j.releases) > 1 {
+	if j.awaitingRide {
 		return
 	}
-	groups := j.groups
-	j.host.After(releaseDelay, func() {
-		// Any group begun since has taken the note along.
-		if j.groups == groups {
-			j.releasesDue = true
-			j.write()
-		}
-	})
+	j.awaitingRide = true
+	j.host.After(releaseDelay, j.endWait)
+}
+
+// endWait writes the notes that have found no claim to ride with. One timer serves
+// them all, since one for each group would wake the party for nothing.
+func (j *Journal) endWait() {
+	if j.awaitingRide = len(j.releases) > 0 && j.host.Now()-j.releasesAt < releaseDelay; j.awaitingRide {
+		j.host.After(j.releasesAt+releaseDelay-j.host.Now(), j.endWait)
+	} else if len(j.releases) > 0 {
+		j.releasesDue = true
+		j.write()
+	}
 }
 
 // Flush calls done, in a later step, once everything so far is durable or has failed.
@@ -133,7 +142,6 @@ func (j *Journal) write() {
 	var err error
 	room := j.room.Most
 	j.writing = true
-	j.groups++
 	j.host.Work(host.IO, func() { err = j.files.add(g, room) }, func() {
 		j.writing = false
 		if j.settle(err); err == nil {

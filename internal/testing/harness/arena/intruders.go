@@ -46,7 +46,7 @@ func (a *Arena) connect(self ident.Peer, own transport.Secret, reached []*Party,
 	})
 	var machine host.Machine
 	s.Step(func() { machine = build(s) })
-	s.net.Start(s.Step, machine)
+	s.net.Start(s, machine)
 	s.net.Update(m, daemon.Targets(m.Cells, self, a.routes(reached)))
 	return s, nil
 }
