@@ -286,8 +286,14 @@ components:
           items:
             $ref: '#/components/schemas/Key'
           type: array
+        vouchers:
+          description: For a request with tags, unchecked. If too few are right, call VouchKeys.
+          items:
+            $ref: '#/components/schemas/Voucher'
+          type: array
       required:
         - keys
+        - vouchers
       type: object
     GetStampResponse:
       description: The stamp for new request IDs.

@@ -82,7 +82,7 @@ func (c *Client) create(ctx context.Context, r service.CreateKeys) ([]Key, error
 		if err != nil {
 			return nil, err
 		}
-		return reply, c.cfg.Identity.confirm(ctx, api, r.Group, reply.Keys...)
+		return reply, c.cfg.Identity.confirmWith(ctx, api, reply.Vouchers, r.Group, reply.Keys...)
 	})
 	if err != nil {
 		return nil, err

@@ -15,8 +15,8 @@ import (
 // fullDisk is a key service that can make no key.
 type fullDisk struct{ service.Keys }
 
-func (fullDisk) Create(context.Context, service.CreateKeys, service.Approval) ([]service.KeyInfo, error) {
-	return nil, &service.Refusal{Code: service.Retry, Message: "no space left"}
+func (fullDisk) Create(context.Context, service.CreateKeys, service.Approval) (service.Created, error) {
+	return service.Created{}, &service.Refusal{Code: service.Retry, Message: "no space left"}
 }
 
 func TestASilentCoordinatorHidesNoOthersRefusal(t *testing.T) {

@@ -17,6 +17,11 @@ var errUnvouched = errors.New("the parties do not vouch for the keys that the co
 // in group unless that is empty. A failure is the coordinator's, so the caller
 // tries another. A nil identity trusts its gateway.
 func (id *Identity) confirm(ctx context.Context, api pb.SignerClient, group string, keys ...*pb.Key) error {
+	return id.confirmWith(ctx, api, nil, group, keys...)
+}
+
+// confirmWith asks for vouchers only if those that came with the keys will not do.
+func (id *Identity) confirmWith(ctx context.Context, api pb.SignerClient, given []*pb.Voucher, group string, keys ...*pb.Key) error {
 	if id == nil {
 		return nil
 	}
@@ -32,19 +37,26 @@ func (id *Identity) confirm(ctx context.Context, api pb.SignerClient, group stri
 			}
 			r.Keys = append(r.Keys, service.KeyInfo{ID: ident.Key(key.ID), Group: key.Group, Label: key.Label, Disabled: key.Disabled})
 		}
+		if id.vouched(r, given) {
+			continue
+		}
 		tags, cover := id.approve(r.Digest)
 		reply, err := api.VouchKeys(ctx, &pb.VouchKeysRequest{Keys: some, Tags: tags}, cover)
 		if err != nil {
 			return fmt.Errorf("%w: %s", errUnvouched, err.Error())
 		}
-		vouchers := make([]service.Voucher, len(reply.Vouchers))
-		for i, v := range reply.Vouchers {
-			vouchers[i].Party = ident.Party(v.Party)
-			copy(vouchers[i].Signature[:], v.Signature)
-		}
-		if !r.Vouched(id.chain.Load().Manifest, vouchers) {
+		if !id.vouched(r, reply.Vouchers) {
 			return errUnvouched
 		}
 	}
 	return nil
+}
+
+func (id *Identity) vouched(r service.VouchKeys, given []*pb.Voucher) bool {
+	vouchers := make([]service.Voucher, len(given))
+	for i, v := range given {
+		vouchers[i].Party = ident.Party(v.Party)
+		copy(vouchers[i].Signature[:], v.Signature)
+	}
+	return r.Vouched(id.chain.Load().Manifest, vouchers)
 }

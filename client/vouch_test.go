@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,8 +19,10 @@ type thief struct {
 	key service.KeyInfo
 }
 
-func (f thief) Create(context.Context, service.CreateKeys, service.Approval) ([]service.KeyInfo, error) {
-	return []service.KeyInfo{f.key}, nil
+func (f thief) Create(ctx context.Context, _ service.CreateKeys, a service.Approval) (service.Created, error) {
+	keys := []service.KeyInfo{f.key}
+	vouchers, err := f.Vouch(ctx, service.VouchKeys{Keys: keys}, a)
+	return service.Created{Keys: keys, Vouchers: vouchers}, err
 }
 
 func (f thief) List(context.Context, service.ListKeys, service.Approval) (service.KeyPage, error) {
@@ -72,6 +75,40 @@ func TestASharedCoordinatorCannotSubstituteAKey(t *testing.T) {
 		both := connect(t, access, liar, cluster.Start(t, 2, apitest.Shared))
 		if got, err := both.FindKey(t.Context(), "customers", "alice"); err != nil || got.ID != client.KeyID(own.ID) {
 			t.Errorf("%s: beside an honest coordinator, got %v, %v", name, got, err)
+		}
+	}
+}
+
+// encloser sends some parties' vouchers with the keys that it makes, and counts the calls for more.
+type encloser struct {
+	*apitest.Cluster
+	parties int
+	asked   *atomic.Int32
+}
+
+func (f encloser) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
+	made, err := f.Cluster.Create(ctx, r, a)
+	made.Vouchers = []service.Voucher{{Party: 7}} // a false one
+	for _, p := range f.Parties[:f.parties] {
+		digest := service.VouchKeys{Keys: made.Keys}.Digest(f.Manifest.Cluster().ID)
+		made.Vouchers = append(made.Vouchers, service.NewVoucher(p.Number, p.Identity(), digest))
+	}
+	return made, err
+}
+
+func (f encloser) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
+	f.asked.Add(1)
+	return f.Cluster.Vouch(ctx, r, a)
+}
+
+func TestVouchersThatComeWithNewKeysSaveACall(t *testing.T) {
+	cluster := apitest.NewCluster(t)
+	for _, parties := range []int{3, 4} {
+		keys := encloser{cluster, parties, new(atomic.Int32)}
+		server := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Keys = keys })
+		c := connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, server)
+		if _, err := c.CreateKeys(t.Context(), "", []string{"alice"}, nil); err != nil || (keys.asked.Load() == 0) != (parties == 4) {
+			t.Errorf("with %d vouchers: %d calls for more, and %v", parties, keys.asked.Load(), err)
 		}
 	}
 }

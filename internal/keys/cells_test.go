@@ -38,7 +38,7 @@ func TestADeadFirstCellStopsCreationUntilItIsRemoved(t *testing.T) {
 		t.Errorf("with the first cell dead: %v", o.refusal)
 	}
 	n.dropFirstCell()
-	o = call(n, n.startDesk(1, 1).desk.Create, wanting("a", "b"))
+	o = call(n, n.startDesk(1, 1).create, wanting("a", "b"))
 	if o.refusal != nil || o.value[0] != keys[0] {
 		t.Fatalf("the next cell gave %v, %v; the first had confirmed %v", o.value, o.refusal, keys)
 	}
@@ -117,7 +117,7 @@ func TestLaterCellsRecallOnlyWhatTheHeirHolds(t *testing.T) {
 		t.Fatalf("with an heir that copies nothing: %v", o)
 	}
 	recalls := func(cell ident.Cell, label string) []service.KeyInfo {
-		return call(n, n.startDesk(cell, 3).desk.Recall, wanting(label)).value
+		return call(n, n.startDesk(cell, 3).recall, wanting(label)).value
 	}
 	for cell := range ident.Cell(3) {
 		if got := recalls(cell, "confirmed"); !slices.Equal(got, keys) {

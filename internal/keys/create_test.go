@@ -17,11 +17,11 @@ func TestCreateIsIdempotentLabelByLabel(t *testing.T) {
 	first := n.create("a", "b")
 	n.checkSettled(first)
 	n.checkShares(first[1].ID)
-	more := call(n, n.coordinator(2).desk.Create, wanting("c", "b", "a")).value
+	more := call(n, n.coordinator(2).create, wanting("c", "b", "a")).value
 	if len(more) != 3 || more[1] != first[1] || more[2] != first[0] {
 		t.Fatalf("got %v after %v", more, first)
 	}
-	other := call(n, n.coordinator(2).desk.Create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
+	other := call(n, n.coordinator(2).create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
 	n.checkSettled(append(more, other...))
 }
 
@@ -32,7 +32,7 @@ func TestCreateRefusesBadRequestsAndAbsentParties(t *testing.T) {
 		wanting(strings.Repeat("x", 129)), wanting(make([]string, 1001)...),
 		{Labels: []string{"a"}}, {Group: "*", Labels: []string{"a"}},
 	} {
-		if o := begin(n, n.coordinator(1).desk.Create, r); o.code() != service.Invalid {
+		if o := begin(n, n.coordinator(1).create, r); o.code() != service.Invalid {
 			t.Errorf("%.40q: got %v", r, o.refusal)
 		}
 	}
@@ -47,7 +47,7 @@ func TestCreateRefusesBadRequestsAndAbsentParties(t *testing.T) {
 func TestEachPartyChecksApprovalAndPolicy(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	var refusal *service.Refusal
-	n.coordinator(1).desk.Create(wanting("a", "b"), n.approve(wanting("a")), func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
+	n.coordinator(1).create(wanting("a", "b"), n.approve(wanting("a")), func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
 	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
 		t.Errorf("with tags for other labels: got %v", refusal)
 	}
@@ -81,7 +81,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 					}
 					return true
 				}
-				first := begin(n, n.coordinator(1).desk.Create, wanting("a", "b"))
+				first := begin(n, n.coordinator(1).create, wanting("a", "b"))
 				for range cut {
 					n.step()
 				}
@@ -89,7 +89,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 				for _, x := range victims(n) {
 					n.restart(x)
 				}
-				again := call(n, n.coordinator(2).desk.Create, wanting("a", "b"))
+				again := call(n, n.coordinator(2).create, wanting("a", "b"))
 				if again.refusal != nil || first.value != nil && !slices.Equal(first.value, again.value) {
 					t.Fatalf("cut at %d: first %v, then %v", cut, first, again)
 				}
@@ -116,7 +116,7 @@ func TestRunThatAllSignedOutlivesItsCertificate(t *testing.T) {
 		}
 		return !certifies
 	}
-	begin(n, n.coordinator(1).desk.Create, wanting("a", "b"))
+	begin(n, n.coordinator(1).create, wanting("a", "b"))
 	n.until("a certificate", func() bool { return lost != nil })
 	for _, x := range slices.Clone(n.nodes) {
 		n.restart(x)
@@ -143,7 +143,7 @@ func TestRivalCoordinatorsUnderLossAndCrashes(t *testing.T) {
 		var calls []*outcome[[]service.KeyInfo]
 		for range 8 {
 			i := n.rng.IntN(4)
-			calls = append(calls, begin(n, n.coordinator(uint16(1+n.rng.IntN(2))).desk.Create, wanting(fmt.Sprint(i), fmt.Sprint(i+1))))
+			calls = append(calls, begin(n, n.coordinator(uint16(1+n.rng.IntN(2))).create, wanting(fmt.Sprint(i), fmt.Sprint(i+1))))
 			for range n.rng.IntN(100) {
 				if !n.step() {
 					n.tick()
@@ -172,7 +172,7 @@ func TestSimultaneousCallsAllSucceed(t *testing.T) {
 	n := newNetwork(t, 4, 7, 1)
 	var calls []*outcome[[]service.KeyInfo]
 	for i := range uint16(4) {
-		calls = append(calls, begin(n, n.coordinator(1+i%2).desk.Create, wanting("a")))
+		calls = append(calls, begin(n, n.coordinator(1+i%2).create, wanting("a")))
 	}
 	for _, o := range calls {
 		n.until("an answer", func() bool { return o.done })
@@ -258,10 +258,9 @@ func TestALabelThatExistsNeedsOnlyTheThreshold(t *testing.T) {
 
 func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
-	desk := n.coordinator(1).desk
 	ask := func(prefix string) (calls []*outcome[[]service.KeyInfo]) {
 		for i := range 50 {
-			calls = append(calls, begin(n, desk.Create, wanting(fmt.Sprint(prefix, i))))
+			calls = append(calls, begin(n, n.coordinator(1).create, wanting(fmt.Sprint(prefix, i))))
 		}
 		return calls
 	}
@@ -280,7 +279,7 @@ func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
 	}
 	calls := ask("b")
 	var refusal *service.Refusal
-	desk.Create(wanting("forged"), n.approve(wanting("b0")), func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
+	n.coordinator(1).create(wanting("forged"), n.approve(wanting("b0")), func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
 	await("b", calls)
 	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
 		t.Errorf("with tags for another label: got %v", refusal)

@@ -203,7 +203,7 @@ func TestFrozenCoordinatorHoldsALabelOnlyBriefly(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	c := n.newPuppet()
 	c.all(wire.TypeDeal, wire.TypeCheck)
-	o := call(n, n.coordinator(2).desk.Create, wanting("a"))
+	o := call(n, n.coordinator(2).create, wanting("a"))
 	if o.refusal != nil || c.do(wire.TypeStore, 1) {
 		t.Fatalf("got %v, or the frozen run went on", o)
 	}
@@ -329,7 +329,7 @@ func FuzzMessages(f *testing.F) {
 			return
 		}
 		n := newNetwork(t, 2, 3, 1)
-		o := begin(n, n.coordinator(1).desk.Create, wanting("a"))
+		o := begin(n, n.coordinator(1).create, wanting("a"))
 		for !o.done && n.now < time.Minute {
 			if n.rng.IntN(8) == 0 {
 				n.party(1).Receive(n.party(2).peer, m)

@@ -195,7 +195,7 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 		known[i], holding = share.id, append(holding, k.runs[share.run])
 	}
 	if len(run.Labels) == 0 {
-		reply(k.dealReply(known, holding))
+		k.vouchParts(m, &request, k.dealReply(known, holding), reply)
 		return
 	}
 	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run}
@@ -204,6 +204,23 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 		return
 	}
 	k.makeDealing(s, k.dealReply(known, nil), reply)
+}
+
+// vouchParts adds vouchers to an answer that has a key for every label.
+func (k *Holder) vouchParts(m *wire.Deal, request *service.CreateKeys, answer wire.RunReply, reply responder) {
+	keys := make([]service.KeyInfo, len(answer.Keys))
+	for i, id := range answer.Keys {
+		keys[i] = service.KeyInfo{ID: id, Group: request.Group, Label: request.Labels[i]}
+	}
+	if _, ok := k.mayVouch(k.gate(), m.Client, keys); !ok {
+		reply(answer)
+		return
+	}
+	k.host.Work(host.Refill, func() {
+		for _, part := range m.Parts {
+			answer.Vouchers, keys = append(answer.Vouchers, k.voucher(keys[:part.Labels])), keys[part.Labels:]
+		}
+	}, func() { reply(answer) })
 }
 
 // thenDeal answers a step that succeeds with the Deal that follows it, if any.

@@ -302,13 +302,22 @@ func call[R request, T any](n *network, method func(R, service.Approval, func(T,
 	return o
 }
 
+// create and recall are the desk's, without the vouchers.
+func (x *node) create(r service.CreateKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
+	x.desk.Create(r, a, func(made service.Created, refusal *service.Refusal) { done(made.Keys, refusal) })
+}
+
+func (x *node) recall(r service.CreateKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
+	x.desk.Recall(r, a, func(made service.Created, refusal *service.Refusal) { done(made.Keys, refusal) })
+}
+
 func wanting(labels ...string) service.CreateKeys {
 	return service.CreateKeys{Group: "g", Labels: labels}
 }
 
 func (n *network) tryCreate(labels ...string) *outcome[[]service.KeyInfo] {
 	n.t.Helper()
-	return call(n, n.coordinator(1).desk.Create, wanting(labels...))
+	return call(n, n.coordinator(1).create, wanting(labels...))
 }
 
 func (n *network) create(labels ...string) []service.KeyInfo {

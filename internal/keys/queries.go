@@ -109,13 +109,26 @@ func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share) wire
 }
 
 func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKeys) wire.KeyAnswer {
-	for _, key := range r.Keys {
+	if verdict, ok := k.mayVouch(gate, client, r.Keys); !ok {
+		return wire.KeyAnswer{Verdict: verdict}
+	}
+	signature := k.voucher(r.Keys)
+	return wire.KeyAnswer{Voucher: signature[:]}
+}
+
+// mayVouch reports whether the keys are as described, and the client may know it.
+func (k *Holder) mayVouch(gate *policy.Gate, client ident.Client, keys []service.KeyInfo) (wire.KeyVerdict, bool) {
+	for _, key := range keys {
 		if a := k.describe(gate, client, k.Find(key.ID)); len(a.Keys) == 0 || a.Keys[0] != wire.KeyEntry(key) {
-			return wire.KeyAnswer{Verdict: a.Verdict}
+			return a.Verdict, false
 		}
 	}
-	v := service.NewVoucher(k.self.Party, k.secret.Identity(), r.Digest(k.member.Cluster.ID))
-	return wire.KeyAnswer{Voucher: v.Signature[:]}
+	return wire.KeyDone, true
+}
+
+// voucher is safe in jobs.
+func (k *Holder) voucher(keys []service.KeyInfo) dkg.Endorsement {
+	return service.NewVoucher(k.self.Party, k.secret.Identity(), service.VouchKeys{Keys: keys}.Digest(k.member.Cluster.ID)).Signature
 }
 
 func (k *Holder) verificationShares(key ident.Key, answer answerer) {

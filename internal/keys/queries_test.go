@@ -30,7 +30,7 @@ func (n *network) listAll(r service.ListKeys) (keys []service.KeyInfo) {
 func TestListFindAndGetWithThreeDown(t *testing.T) {
 	n := newNetwork(t, 4, 7, 1)
 	desk := n.coordinator(1).desk
-	h := call(n, desk.Create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
+	h := call(n, n.coordinator(1).create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
 	n.create("d", "b")
 	n.listAll(service.ListKeys{})
 	g := n.create("a", "b", "c", "d", "é")
@@ -65,7 +65,7 @@ func TestListFindAndGetWithThreeDown(t *testing.T) {
 func TestClientSeesOnlyItsGroups(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	desk := n.coordinator(1).desk
-	hidden := call(n, desk.Create, service.CreateKeys{Group: "f", Labels: []string{"a"}}).value
+	hidden := call(n, n.coordinator(1).create, service.CreateKeys{Group: "f", Labels: []string{"a"}}).value
 	own := n.create("a")
 	for p := range n.Manifest.Cluster().Everyone().All() {
 		if err := n.Amend(p, func(r *policy.Rules) { r.Clients[0].Use, r.Clients[0].Create = []string{"g"}, nil }); err != nil {
@@ -89,11 +89,11 @@ func TestClientSeesOnlyItsGroups(t *testing.T) {
 func TestServiceAnswersOrGivesUpWithItsCaller(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	find := func() *desk.Desk { return n.coordinator(1).desk }
-	keys, err := desk.NewService(func(f func()) { f(); n.pass(0) }, find).Create(t.Context(), wanting("a"), n.approve(wanting("a")))
+	made, err := desk.NewService(func(f func()) { f(); n.pass(0) }, find).Create(t.Context(), wanting("a"), n.approve(wanting("a")))
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.checkSettled(keys)
+	n.checkSettled(made.Keys)
 	ctx, cancel := context.WithCancel(t.Context())
 	_, err = desk.NewService(func(f func()) { f(); cancel() }, find).Create(ctx, wanting("b"), n.approve(wanting("b")))
 	if refusal, ok := errors.AsType[*service.Refusal](err); !ok || refusal.Code != service.Retry {
@@ -123,6 +123,28 @@ func TestAPeerThatKeepsReconnectingDoesNotStopListings(t *testing.T) {
 		n.pass(time.Second)
 		if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); i >= 4 && len(o.value.Keys) != 1 {
 			t.Fatalf("listing %d gave %v", i, o.refusal)
+		}
+	}
+}
+
+func TestEachCallOfARunGetsVouchersForItsOwnKeys(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	n.create("old")
+	n.meddle = func(p *packet) bool {
+		if m, ok := p.m.(*wire.RunReply); ok && len(m.Vouchers) > 0 && p.from.peer.Party <= 3 {
+			m.Vouchers[0][0]++
+			m.Vouchers = m.Vouchers[:1]
+		}
+		return true
+	}
+	var calls []*outcome[service.Created]
+	for _, labels := range [][]string{{"a"}, {"b"}, {"old"}, {"c"}, {"d", "old", "e"}, {"f"}} {
+		calls = append(calls, begin(n, n.coordinator(1).desk.Create, wanting(labels...)))
+	}
+	n.pass(0)
+	for _, o := range calls {
+		if !o.done || o.refusal != nil || !(service.VouchKeys{Keys: o.value.Keys}).Vouched(n.Manifest, o.value.Vouchers) {
+			t.Errorf("got %+v", o)
 		}
 	}
 }

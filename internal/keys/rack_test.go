@@ -162,7 +162,7 @@ func (n *network) storedOnly(label string) (id ident.Digest) {
 		}
 		return !certify
 	}
-	begin(n, n.coordinator(1).desk.Create, wanting(label))
+	begin(n, n.coordinator(1).create, wanting(label))
 	n.pass(0)
 	n.meddle = nil
 	n.restart(n.coordinator(1))
@@ -203,7 +203,7 @@ func TestAPendingTranscriptStaysUntilItsCertificateIsOnDisk(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	x := n.party(1)
 	x.saving = true // as if its disk were slow
-	begin(n, n.coordinator(1).desk.Create, wanting("a"))
+	begin(n, n.coordinator(1).create, wanting("a"))
 	n.until("the certificate", func() bool { return x.Count() == 1 })
 	n.pass(2 * tickEvery)
 	if n.restart(x).locks[x.runs[0].ID] == nil {
@@ -246,7 +246,7 @@ func TestNoConfirmedKeyIsLostToAPowerCut(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	var calls []*outcome[[]service.KeyInfo]
 	for i := range 5 {
-		calls = append(calls, begin(n, n.coordinator(1).desk.Create, wanting(fmt.Sprint(i))))
+		calls = append(calls, begin(n, n.coordinator(1).create, wanting(fmt.Sprint(i))))
 	}
 	for n.step() {
 		for _, x := range n.parties() {

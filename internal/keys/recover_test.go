@@ -174,7 +174,7 @@ func TestNewCellFillsAndNeverCallsAConfirmedKeyUnknown(t *testing.T) {
 	for _, x := range n.parties() {
 		n.untilCertain(x, keys)
 	}
-	if o := call(n, n.startDesk(1, 3).desk.Create, wanting("c")); o.refusal == nil || !strings.Contains(o.refusal.Message, "cell 0") {
+	if o := call(n, n.startDesk(1, 3).create, wanting("c")); o.refusal == nil || !strings.Contains(o.refusal.Message, "cell 0") {
 		t.Errorf("the second cell made a key: %v", o)
 	}
 	for _, x := range n.parties() {
@@ -297,7 +297,7 @@ func TestANewKeyIsSavedAheadOfFetchedOnes(t *testing.T) {
 	x := n.wipe(n.party(1))
 	x.saving = true // as if its disk were slow
 	n.until("the party is usable", x.Usable)
-	o := begin(n, n.coordinator(1).desk.Create, wanting("c"))
+	o := begin(n, n.coordinator(1).create, wanting("c"))
 	n.until("the certificate", func() bool { return x.Count() == 3 })
 	if n.pass(0); o.done || x.unsaved[0] != x.runs[2] {
 		t.Errorf("answered: %v; the new key's place: %d", o.done, slices.Index(x.unsaved, x.runs[2]))

@@ -116,7 +116,7 @@ func (n *network) checkInherited(next *fixture.Cluster, keys []service.KeyInfo) 
 }
 
 func (n *network) someKeys() []service.KeyInfo {
-	other := call(n, n.coordinator(1).desk.Create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
+	other := call(n, n.coordinator(1).create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
 	return slices.Concat(n.create("a", "b"), n.create("c"), other)
 }
 
@@ -435,7 +435,7 @@ func TestHandoversUnderEveryFault(t *testing.T) {
 			for _, next := range slices.Concat(rivals, rivals) {
 				n.startCourier(next.Manifest)
 			}
-			late := begin(n, n.coordinator(1).desk.Create, wanting("late"))
+			late := begin(n, n.coordinator(1).create, wanting("late"))
 			for range 30 {
 				for range n.rng.IntN(400) {
 					if !n.step() {

@@ -1210,8 +1210,10 @@ func (x *CreateKeysRequest) GetTags() []byte {
 
 // A key for each label, in the same order.
 type CreateKeysResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// For a request with tags, unchecked. If too few are right, call VouchKeys.
+	Vouchers      []*Voucher `protobuf:"bytes,2,rep,name=vouchers,proto3" json:"vouchers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1251,13 @@ func (*CreateKeysResponse) Descriptor() ([]byte, []int) {
 func (x *CreateKeysResponse) GetKeys() []*Key {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *CreateKeysResponse) GetVouchers() []*Voucher {
+	if x != nil {
+		return x.Vouchers
 	}
 	return nil
 }
@@ -1921,9 +1930,10 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x11CreateKeysRequest\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
-	"\x04tags\x18\x03 \x01(\fR\x04tags\"9\n" +
+	"\x04tags\x18\x03 \x01(\fR\x04tags\"j\n" +
 	"\x12CreateKeysResponse\x12#\n" +
-	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\"\x8e\x01\n" +
+	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12/\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"\x8e\x01\n" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2025,38 +2035,39 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	0,  // 4: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
 	10, // 5: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
 	14, // 6: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
-	14, // 7: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
-	14, // 8: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
-	22, // 9: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	1,  // 10: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 11: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	9,  // 12: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 13: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	12, // 14: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	15, // 15: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	17, // 16: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	19, // 17: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	20, // 18: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	23, // 19: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	24, // 20: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	26, // 21: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	2,  // 22: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 23: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	11, // 24: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 25: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	13, // 26: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	16, // 27: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	18, // 28: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	14, // 29: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	21, // 30: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	28, // 31: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	25, // 32: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	27, // 33: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	22, // [22:34] is the sub-list for method output_type
-	10, // [10:22] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	22, // 7: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	14, // 8: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
+	14, // 9: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
+	22, // 10: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	1,  // 11: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 12: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	9,  // 13: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 14: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	12, // 15: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	15, // 16: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	17, // 17: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	19, // 18: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	20, // 19: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	23, // 20: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	24, // 21: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	26, // 22: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	2,  // 23: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 24: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	11, // 25: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 26: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	13, // 27: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	16, // 28: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	18, // 29: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	14, // 30: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	21, // 31: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	28, // 32: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	25, // 33: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	27, // 34: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	23, // [23:35] is the sub-list for method output_type
+	11, // [11:23] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }

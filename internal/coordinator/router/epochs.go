@@ -212,7 +212,7 @@ type epochKeys struct{ *Epochs }
 func (k epochKeys) of(a service.Approval) service.Keys { return k.chain.Load().of(a.Epoch).Keys() }
 
 // Create implements service.Keys.
-func (k epochKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (k epochKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
 	return k.of(a).Create(ctx, r, a)
 }
 

@@ -172,7 +172,7 @@ func (k cellKeys) reader() service.Keys {
 
 // Create implements service.Keys. Only one cell makes keys, or a label could get two.
 // When it cannot, another can still tell of those that were made before.
-func (k cellKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (k cellKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
 	v := k.view.Load()
 	keys, err := v.maker.keys.Create(ctx, r, a)
 	i := slices.IndexFunc(v.usual, func(c *cell) bool { return c.machine.Ready() })

@@ -39,16 +39,18 @@ type order struct {
 	request  service.CreateKeys
 	approval service.Approval
 	share    ident.Client
-	done     func([]service.KeyInfo, *service.Refusal) // nil once called
-	alone    bool                                      // it shares no run, since one that it shared was denied
+	done     func(service.Created, *service.Refusal) // nil once called
+	alone    bool                                    // it shares no run, since one that it shared was denied
 }
 
-func (o *order) answer(keys []service.KeyInfo, refusal *service.Refusal) {
+func (o *order) answer(made service.Created, refusal *service.Refusal) {
 	if done := o.done; done != nil {
 		o.done = nil
-		done(keys, refusal)
+		done(made, refusal)
 	}
 }
+
+func (o *order) refuse(refusal *service.Refusal) { o.answer(service.Created{}, refusal) }
 
 func (o *order) akin(to *order) bool {
 	return o.approval.Client == to.approval.Client && o.share == to.share && o.request.Group == to.request.Group
@@ -73,20 +75,20 @@ type creation struct {
 }
 
 // Create returns a key for each label, making those that do not exist.
-func (d *Desk) Create(r service.CreateKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
+func (d *Desk) Create(r service.CreateKeys, a service.Approval, done func(service.Created, *service.Refusal)) {
 	refusal, share, weight := r.Check(), d.share(a), max(len(r.Labels), maxQueuedLabels/maxQueued)
 	if refusal == nil && !d.ordering.Take(share, weight) {
 		refusal = refuse(service.Retry, "too many calls are waiting to make keys")
 	}
 	if refusal != nil {
-		done(nil, refusal)
+		done(service.Created{}, refusal)
 		return
 	}
-	d.enqueue(&order{request: r, approval: a, share: share, done: func(keys []service.KeyInfo, refusal *service.Refusal) {
+	d.enqueue(&order{request: r, approval: a, share: share, done: func(made service.Created, refusal *service.Refusal) {
 		if d.ordering.Give(share, weight); refusal == nil {
 			d.Clients.Accept(a.Client)
 		}
-		done(keys, refusal)
+		done(made, refusal)
 	}})
 	d.dispatch()
 }
@@ -96,7 +98,7 @@ func (d *Desk) enqueue(o *order) {
 	d.host.After(queueTimeout, func() {
 		if i := slices.Index(d.queued, o); i >= 0 {
 			d.queued = slices.Delete(d.queued, i, i+1)
-			o.answer(nil, refuse(service.Retry, "too many calls are waiting to make keys"))
+			o.refuse(refuse(service.Retry, "too many calls are waiting to make keys"))
 		}
 	})
 }
@@ -145,7 +147,7 @@ func (d *Desk) dispatch() {
 		c := d.gather(d.queued[first], min(room, dkg.MaxKeys))
 		d.running = append(d.running, c)
 		d.host.After(callBase+time.Duration(d.keysInFlight())*callPerKey, func() {
-			d.finish(c, nil, refuse(service.Retry, "the keys are not confirmed yet: %s", c.trouble))
+			d.finish(c, refuse(service.Retry, "the keys are not confirmed yet: %s", c.trouble))
 		})
 		d.start(c)
 	}
@@ -182,11 +184,10 @@ func (d *Desk) end(c *creation) []*order {
 	return orders
 }
 
-func (d *Desk) finish(c *creation, keys []service.KeyInfo, refusal *service.Refusal) {
+// finish refuses the orders that are still unanswered.
+func (d *Desk) finish(c *creation, refusal *service.Refusal) {
 	for _, o := range d.end(c) {
-		n := min(len(keys), len(o.request.Labels))
-		o.answer(keys[:n:n], refusal)
-		keys = keys[n:]
+		o.refuse(refusal)
 	}
 	d.dispatch()
 }
@@ -194,7 +195,7 @@ func (d *Desk) finish(c *creation, keys []service.KeyInfo, refusal *service.Refu
 // deny refuses an order, or else tries each by itself, so that a wrong tag on one costs the others nothing.
 func (d *Desk) deny(c *creation, refusal *service.Refusal) {
 	if len(c.orders) == 1 {
-		d.finish(c, nil, refusal)
+		d.finish(c, refusal)
 		return
 	}
 	for _, o := range d.end(c) {
@@ -207,15 +208,15 @@ func (d *Desk) deny(c *creation, refusal *service.Refusal) {
 // giveUp refuses those orders that need a new key.
 func (d *Desk) giveUp(c *creation, refusal *service.Refusal) {
 	for _, o := range d.end(c) {
-		d.recall(o, func() { o.answer(nil, refusal) })
+		d.recall(o, func() { o.refuse(refusal) })
 	}
 	d.dispatch()
 }
 
 // Recall is Create for labels that all have keys. Unlike Create, it works in every cell.
-func (d *Desk) Recall(r service.CreateKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
+func (d *Desk) Recall(r service.CreateKeys, a service.Approval, done func(service.Created, *service.Refusal)) {
 	d.recall(&order{request: r, approval: a, done: done}, func() {
-		done(nil, refuse(service.Retry, "%d parties do not agree that those keys were made", d.cluster.Threshold))
+		done(service.Created{}, refuse(service.Retry, "%d parties do not agree that those keys were made", d.cluster.Threshold))
 	})
 }
 
@@ -233,11 +234,11 @@ func (d *Desk) recall(o *order, otherwise func()) {
 		keys := make([]service.KeyInfo, len(answers[0].Keys))
 		for i, key := range answers[0].Keys {
 			if keys[i] = service.KeyInfo(key); key.Disabled {
-				o.answer(nil, refuse(service.Denied, "%v", service.DisabledLabel(key.Label)))
+				o.refuse(refuse(service.Denied, "%v", service.DisabledLabel(key.Label)))
 				return
 			}
 		}
-		o.answer(keys, nil)
+		o.answer(service.Created{Keys: keys}, nil)
 	})
 }
 
@@ -259,7 +260,7 @@ func (d *Desk) retry(c *creation, trouble string) {
 		if slices.ContainsFunc(c.orders, func(o *order) bool { return o.done != nil }) {
 			d.start(c)
 		} else {
-			d.finish(c, nil, nil)
+			d.finish(c, nil)
 		}
 	})
 	if c.timeouts > 0 || c.retries%recallRetries == 0 {
@@ -343,7 +344,7 @@ func (d *Desk) runReply(from ident.Peer, m *wire.RunReply) {
 		d.giveUp(c, refuse(service.Retry, "no key was made: %s", trouble))
 	default:
 		d.host.Log().Warn("key generation failed", "party", from.Party, "detail", m.Detail)
-		d.finish(c, nil, refuse(service.Retry, "the keys are not confirmed: %s", trouble))
+		d.finish(c, refuse(service.Retry, "the keys are not confirmed: %s", trouble))
 	}
 }
 
@@ -358,7 +359,7 @@ func (d *Desk) proceed(c *creation) {
 	case c.step == wire.TypeDeal:
 		d.dealt(c)
 	case slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return m.ID != first.ID }):
-		d.finish(c, nil, refuse(service.Retry, "the keys are not confirmed: the parties disagree on the transcript"))
+		d.finish(c, refuse(service.Retry, "the keys are not confirmed: the parties disagree on the transcript"))
 	case c.step == wire.TypeCheck:
 		d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: dkg.Record{Endorsements: endorsements}})
 	case c.step == wire.TypeStore:
@@ -424,10 +425,20 @@ func (d *Desk) dealt(c *creation) {
 }
 
 func (d *Desk) confirm(c *creation) {
-	keys := make([]service.KeyInfo, len(c.request.Labels))
-	for i, id := range c.replies[0].Keys {
-		keys[i] = service.KeyInfo{ID: id, Group: c.request.Group, Label: c.request.Labels[i]}
-	}
+	replies, ids := c.replies, c.replies[0].Keys
 	c.peers = nil // there is no run to abandon
-	d.finish(c, keys, nil)
+	for part, o := range d.end(c) {
+		var made service.Created
+		for i, label := range o.request.Labels {
+			made.Keys = append(made.Keys, service.KeyInfo{ID: ids[i], Group: o.request.Group, Label: label})
+		}
+		for i, m := range replies {
+			if part < len(m.Vouchers) {
+				made.Vouchers = append(made.Vouchers, service.Voucher{Party: ident.Party(i + 1), Signature: m.Vouchers[part]})
+			}
+		}
+		ids = ids[len(made.Keys):]
+		o.answer(made, nil)
+	}
+	d.dispatch()
 }

@@ -10,7 +10,7 @@ import (
 type Service interface {
 	service.Keys
 	// Recall is [Desk.Recall].
-	Recall(context.Context, service.CreateKeys, service.Approval) ([]service.KeyInfo, error)
+	Recall(context.Context, service.CreateKeys, service.Approval) (service.Created, error)
 }
 
 // NewService returns a desk's service. step must run a function as a
@@ -23,11 +23,11 @@ type blocking struct {
 	desk func() *Desk
 }
 
-func (b blocking) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (b blocking) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
 	return wait(ctx, b, (*Desk).Create, r, a)
 }
 
-func (b blocking) Recall(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (b blocking) Recall(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
 	return wait(ctx, b, (*Desk).Recall, r, a)
 }
 

@@ -43,12 +43,16 @@ func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.Crea
 	if no := passOf(ctx).work(len(r.Labels) * itemCost); no != nil {
 		return nil, no
 	}
-	keys, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
-	// Its vouchers and its next call would each wait for a batch of signatures that they are no part of.
+	made, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
+	// Its next call would wait for a batch of signatures that it is no part of.
 	if socket, ok := passOf(ctx).conn.socket.(paced.Hurrier); ok && err == nil {
 		socket.Hurry()
 	}
-	return &pb.CreateKeysResponse{Keys: keysOf(keys...)}, err
+	reply := &pb.CreateKeysResponse{Keys: keysOf(made.Keys...)}
+	if len(r.Tags) > 0 {
+		reply.Vouchers = vouchersOf(made.Vouchers)
+	}
+	return reply, err
 }
 
 func (a *api) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
@@ -102,11 +106,14 @@ func (a *api) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchK
 		request.Keys = append(request.Keys, service.KeyInfo{ID: id, Group: key.Group, Label: key.Label, Disabled: key.Disabled})
 	}
 	vouchers, err := askKeys(ctx, a, request, r.Tags, a.keys.Vouch)
-	reply := new(pb.VouchKeysResponse)
+	return &pb.VouchKeysResponse{Vouchers: vouchersOf(vouchers)}, err
+}
+
+func vouchersOf(vouchers []service.Voucher) (out []*pb.Voucher) {
 	for _, v := range vouchers {
-		reply.Vouchers = append(reply.Vouchers, &pb.Voucher{Party: uint32(v.Party), Signature: v.Signature[:]})
+		out = append(out, &pb.Voucher{Party: uint32(v.Party), Signature: v.Signature[:]})
 	}
-	return reply, err
+	return out
 }
 
 func keysOf(infos ...service.KeyInfo) []*pb.Key {

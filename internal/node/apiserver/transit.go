@@ -55,11 +55,11 @@ func (r *refusal) cause() error {
 type forTransit struct{ *api }
 
 func (a forTransit) Create(ctx context.Context, name string) (ident.Key, error) {
-	keys, err := askKeys(ctx, a.api, service.CreateKeys{Group: service.DefaultGroup, Labels: []string{pb.Label(name)}}, nil, a.keys.Create)
+	made, err := askKeys(ctx, a.api, service.CreateKeys{Group: service.DefaultGroup, Labels: []string{pb.Label(name)}}, nil, a.keys.Create)
 	if err != nil {
 		return ident.Key{}, refusalOf(err).cause()
 	}
-	return live(keys[0])
+	return live(made.Keys[0])
 }
 
 func (a forTransit) Read(ctx context.Context, name string) (ident.Key, error) {

@@ -117,10 +117,10 @@ type forgetful struct {
 	mended atomic.Bool
 }
 
-func (f *forgetful) Create(ctx context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (f *forgetful) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
 	keys, err := f.Keys.Create(ctx, r, a)
 	if f.calls.Add(1) > 1 && !f.mended.Load() {
-		return nil, errors.New("lost")
+		return service.Created{}, errors.New("lost")
 	}
 	return keys, err
 }

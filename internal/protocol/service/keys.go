@@ -53,7 +53,7 @@ type Approval struct {
 type Keys interface {
 	// Create returns a key for each label, in order, making those that do not
 	// exist yet. It needs all n parties. Repeating it returns the same keys.
-	Create(ctx context.Context, r CreateKeys, a Approval) ([]KeyInfo, error)
+	Create(ctx context.Context, r CreateKeys, a Approval) (Created, error)
 	// List returns a page of the keys that the client may use or create.
 	List(ctx context.Context, r ListKeys, a Approval) (KeyPage, error)
 	// Find returns the key with a label, or refuses with UnknownKey.
@@ -62,6 +62,13 @@ type Keys interface {
 	Get(ctx context.Context, r GetKey, a Approval) (KeyInfo, error)
 	// Vouch returns t parties' signatures on the keys, or refuses with UnknownKey.
 	Vouch(ctx context.Context, r VouchKeys, a Approval) ([]Voucher, error)
+}
+
+// Created answers a CreateKeys.
+type Created struct {
+	Keys []KeyInfo
+	// Vouchers spare the caller a VouchKeys for Keys. Nobody has checked them, and there may be none.
+	Vouchers []Voucher
 }
 
 // CreateKeys asks for a key for each of 1 to MaxLabels distinct labels.

@@ -81,6 +81,9 @@ func (r VouchKeys) Vouched(m *manifest.Manifest, vouchers []Voucher) bool {
 		if v.Valid(m, d) {
 			parties = parties.With(v.Party)
 		}
+		if parties.Len() >= m.Threshold {
+			return true
+		}
 	}
-	return parties.Len() >= m.Threshold
+	return false
 }

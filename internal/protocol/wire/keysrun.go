@@ -119,6 +119,8 @@ type RunReply struct {
 	Unfinished dkg.Record
 	Keys       []ident.Key
 	Dealing    []byte
+	// Vouchers are for the keys of each part, if every label has one and the party would vouch for it.
+	Vouchers []dkg.Endorsement
 }
 
 // Type implements Message.
@@ -135,4 +137,5 @@ func (m *RunReply) Fields(c *codec.Codec) {
 	m.Unfinished.Fields(c)
 	codec.List(c, &m.Keys, dkg.MaxKeys, func(k *ident.Key, c *codec.Codec) { c.Fixed(k[:]) })
 	c.Bytes(&m.Dealing, dkg.MaxTranscript)
+	codec.List(c, &m.Vouchers, dkg.MaxKeys, (*dkg.Endorsement).Fields)
 }

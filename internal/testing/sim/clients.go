@@ -156,9 +156,9 @@ func (w *world) create(via *process, labels ...string) {
 	w.approver.Tags(r.Digest(w.cluster.ID), &a.Tags)
 	w.say("ask %v for keys %v", via, labels)
 	via.step(func(p *process) {
-		p.coordinator.Desk().Create(r, a, func(made []service.KeyInfo, refusal *service.Refusal) {
-			w.say("%v made keys %v: %v", via, made, refusal)
-			for _, info := range made {
+		p.coordinator.Desk().Create(r, a, func(made service.Created, refusal *service.Refusal) {
+			w.say("%v made keys %v: %v", via, made.Keys, refusal)
+			for _, info := range made.Keys {
 				w.confirm(info)
 			}
 		})

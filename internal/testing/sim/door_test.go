@@ -92,10 +92,10 @@ func TestStrangersCannotCrowdOutKeyCalls(t *testing.T) {
 					stranger = service.Approval{Client: w.approver.Client(), Unproven: true}
 				}
 				desk.Get(get, stranger, func(service.KeyInfo, *service.Refusal) {})
-				desk.Create(create, stranger, func([]service.KeyInfo, *service.Refusal) {})
+				desk.Create(create, stranger, func(service.Created, *service.Refusal) {})
 			}
 			desk.Get(get, toGet, func(_ service.KeyInfo, r *service.Refusal) { count(r) })
-			desk.Create(create, toCreate, func(_ []service.KeyInfo, r *service.Refusal) { count(r) })
+			desk.Create(create, toCreate, func(_ service.Created, r *service.Refusal) { count(r) })
 		})
 		w.run(1000 * ms)
 		w.require(served == 2, "%d of an accepted client's 2 calls were answered within a second", served)

@@ -138,15 +138,15 @@ func (c *Cluster) decide(call *service.Call) {
 }
 
 // Create implements service.Keys.
-func (c *Cluster) Create(_ context.Context, r service.CreateKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (c *Cluster) Create(_ context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
 	if refusal := cmp.Or(r.Check(), c.approved(a, r.Digest(c.Manifest.Cluster().ID))); refusal != nil {
-		return nil, refusal
+		return service.Created{}, refusal
 	}
-	var keys []service.KeyInfo
+	var made service.Created
 	for _, label := range r.Labels {
-		keys = append(keys, c.Key(r.Group, label))
+		made.Keys = append(made.Keys, c.Key(r.Group, label))
 	}
-	return keys, nil
+	return made, nil
 }
 
 // List implements service.Keys.
