@@ -40,6 +40,7 @@ type Path struct {
 type Host interface {
 	// Now is the time since about when the process started. No safety rule reads
 	// it. Where wall clocks agree, multiples of Phase fall together on all hosts.
+	// It stands still during a step, so a peer that a step found alive stays so.
 	Now() time.Duration
 	// Random fills b. A memory clone gets the same bytes (rule 4).
 	Random(b []byte)

@@ -37,6 +37,7 @@ type Process struct {
 	jobs    jobs
 
 	// These belong to whoever has the turn.
+	now    time.Duration // when the current step began
 	timers timers
 	asked  []job // by the current step
 	spare  []step
@@ -122,6 +123,7 @@ func (p *Process) runSteps() transport.Outbox {
 			p.wakeWorkers()
 		}
 		if !p.stopped {
+			p.now = time.Since(p.start)
 			s.run()
 		}
 		if s.over != nil {
@@ -148,7 +150,7 @@ func (p *Process) Stop() {
 }
 
 // Now implements host.Host.
-func (p *Process) Now() time.Duration { return time.Since(p.start) }
+func (p *Process) Now() time.Duration { return p.now }
 
 // Random implements host.Host.
 func (*Process) Random(b []byte) { rand.Read(b) }

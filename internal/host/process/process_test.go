@@ -87,6 +87,20 @@ func TestTimersFireInOrderAndNotEarly(t *testing.T) {
 	}
 }
 
+func TestTimeStandsStillDuringAStep(t *testing.T) {
+	n := startAlone(t, 1)
+	var began, ended, later time.Duration
+	n.Step(func() {
+		began = n.Now()
+		time.Sleep(time.Millisecond)
+		ended = n.Now()
+	})
+	n.Step(func() { later = n.Now() })
+	if ended != began || later < began+time.Millisecond {
+		t.Errorf("a step ran from %v to %v, and the next at %v", began, ended, later)
+	}
+}
+
 func TestJobsGoOnWhileAStepRuns(t *testing.T) {
 	p := startAlone(t, 1)
 	inStep, second, finished := make(chan struct{}), make(chan struct{}), make(chan struct{})

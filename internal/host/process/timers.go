@@ -25,9 +25,9 @@ type timer struct {
 func (p *Process) After(d time.Duration, f func()) {
 	t := &p.timers
 	t.made++
-	heap.Push(&t.pending, &timer{due: p.Now() + d, number: t.made, fire: f})
+	heap.Push(&t.pending, &timer{due: p.now + d, number: t.made, fire: f})
 	if t.pending[0].number == t.made {
-		t.alarm.Reset(d)
+		p.setAlarm()
 	}
 }
 
@@ -48,14 +48,16 @@ func (p *Process) keepTime() {
 // which keeps setting itself cannot shut out other events.
 func (p *Process) fireTimers() {
 	t := &p.timers
-	now, last := p.Now(), t.made
-	for len(t.pending) > 0 && t.pending[0].due <= now && t.pending[0].number <= last {
+	last := t.made
+	for len(t.pending) > 0 && t.pending[0].due <= p.now && t.pending[0].number <= last {
 		heap.Pop(&t.pending).(*timer).fire()
 	}
 	if len(t.pending) > 0 {
-		t.alarm.Reset(t.pending[0].due - p.Now())
+		p.setAlarm()
 	}
 }
+
+func (p *Process) setAlarm() { p.timers.alarm.Reset(p.timers.pending[0].due - time.Since(p.start)) }
 
 type timerHeap []*timer
 
