@@ -43,7 +43,8 @@ func (b *backlog) join(deadline time.Time) *turn {
 	return t
 }
 
-func (b *backlog) leave(t *turn) {
+func (t *turn) leave() {
+	b := t.of
 	ready := b.ready()
 	b.mu.Lock()
 	defer b.mu.Unlock()

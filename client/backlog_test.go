@@ -29,7 +29,7 @@ func TestABacklogOpensInProportionAndInOrder(t *testing.T) {
 		t.Fatalf("%d began in an outage", begun(turns))
 	}
 	ready = true
-	b.leave(turns[0])
+	turns[0].leave()
 	if n := begun(turns); n != 1+8000/b.per || begun(turns[:n]) != n {
 		t.Fatalf("%d began, %d of them the oldest", n, begun(turns[:n]))
 	}
@@ -37,7 +37,7 @@ func TestABacklogOpensInProportionAndInOrder(t *testing.T) {
 		if !turn.hasBegun() {
 			t.Fatal("a turn never came")
 		}
-		b.leave(turn)
+		turn.leave()
 	}
 	if b.taken != 0 || b.waiting.Len() != 0 {
 		t.Errorf("%d turns are taken and %d wait", b.taken, b.waiting.Len())
@@ -50,7 +50,7 @@ func TestACallWithLittleTimeLeftYieldsOnlyToACrowd(t *testing.T) {
 		first, late := joinMany(b, probes, 2*time.Hour), joinMany(b, 1, time.Minute)
 		late[0].joined = time.Now().Add(-time.Hour)
 		rest := joinMany(b, crowd, 2*time.Hour)
-		b.leave(first[0])
+		first[0].leave()
 		if late[0].hasBegun() != (crowd == 0) || begun(rest) != min(crowd, 1) {
 			t.Errorf("before %d others it began: %v, and %d of them did", crowd, late[0].hasBegun(), begun(rest))
 		}

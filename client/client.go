@@ -34,6 +34,9 @@ const (
 // coordinator, where they look like its failure and are sent to the others too.
 const maxFresh = 8192
 
+// detour is how much further a standby may be than the best, and still share its calls.
+const detour = 25 * time.Millisecond
+
 // Bounds on the turn of a call that has been given a stamp.
 const minHold, maxHold = 25 * time.Millisecond, 250 * time.Millisecond
 
@@ -45,14 +48,17 @@ type Config struct {
 	Access
 	// Timeout is how long a call keeps trying if its context has no deadline.
 	Timeout time.Duration
-	// Failover is the silence after which a coordinator's requests go to another
-	// too. Keep it 50 ms or more above the round trip.
+	// Failover is the silence, beyond a round trip, after which a coordinator's
+	// requests go to another too.
 	Failover time.Duration
 	// Linger is as in StreamConfig.
 	Linger time.Duration
-	// ColdStandbys saves the padding that a busy client sends to each distant
-	// standby, a quarter of its traffic. A failover to one then takes longer.
+	// ColdStandbys saves the extra connections that a busy client holds to each distant
+	// standby. A failover to one then takes longer.
 	ColdStandbys bool
+	// OnTry, if set, is told of each try's end, even after its call has returned.
+	// It runs on many goroutines, and must not block.
+	OnTry func(Try)
 }
 
 // Client signs through several coordinators. It is safe for concurrent use.
@@ -91,7 +97,7 @@ func New(cfg Config) (*Client, error) {
 		if _, _, err := parseURL(url); err != nil {
 			return nil, err
 		}
-		c.links = append(c.links, newLink(strings.TrimSpace(url), cfg.Failover, c.changed))
+		c.links = append(c.links, newLink(strings.TrimSpace(url), &c.cfg, c.changed))
 	}
 	if err := cfg.check(); err != nil {
 		return nil, err
@@ -130,28 +136,24 @@ func (c *Client) best(except []*link) (best *link, top health) {
 		if h == healthy && l.comeback.due() {
 			return l, h
 		}
-		if h > top {
+		if h > top || h == late && top == late && l.arrears() < best.arrears() {
 			best, top = l, h
 		}
 	}
 	return best, top
 }
 
-// spread stands in for the best link when that is a distant standby of a busy
-// client: the standbys then take turns. One connection would take half a second
-// to open its window to such a load, and on a lossy path it never would.
+// spread stands in for the best link when that is a busy client's standby. Those that
+// are about as near then take turns, since a coordinator is stocked for the load that it had.
 func (c *Client) spread(best *link, h health, except []*link) *link {
-	if best == c.links[0] || h != healthy || !c.busy.Load() || time.Duration(best.trip.Load()) < distant {
+	if best == c.links[0] || h != healthy || !c.busy.Load() {
 		return best
 	}
-	peers := make([]*link, 0, busyLinks)
-	for _, l := range c.links {
-		if h, _ := l.health(); h == healthy && len(peers) < busyLinks && !slices.Contains(except, l) && l.comeback.due() {
+	peers := append(make([]*link, 0, busyLinks), best)
+	for _, l := range c.links[slices.Index(c.links, best)+1:] {
+		if h, _ := l.health(); h == healthy && l.trip() < best.trip()+detour && !slices.Contains(except, l) && l.comeback.due() {
 			peers = append(peers, l)
 		}
-	}
-	if len(peers) == 0 {
-		return best
 	}
 	return peers[c.turn.Add(1)%uint32(len(peers))]
 }
@@ -191,7 +193,7 @@ func (c *Client) stampInTurn(ctx context.Context) (Stamp, error) {
 	select {
 	case <-t.begun:
 	case <-ctx.Done():
-		c.unstamped.leave(t)
+		t.leave()
 		if c.stamp() != "" {
 			return "", gaveUp(ctx, errCatchingUp)
 		}
@@ -200,9 +202,9 @@ func (c *Client) stampInTurn(ctx context.Context) (Stamp, error) {
 	stamp, err := c.awaitStamp(ctx)
 	l, _ := c.best(nil)
 	if err != nil || l == nil || time.Since(t.joined) < c.unstamped.least {
-		c.unstamped.leave(t)
+		t.leave()
 	} else {
-		time.AfterFunc(min(minHold+l.latency(), maxHold), func() { c.unstamped.leave(t) })
+		time.AfterFunc(min(minHold+l.latency(), maxHold), t.leave)
 	}
 	return stamp, err
 }

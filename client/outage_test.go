@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,5 +115,66 @@ func TestCallsThatAwaitedAStampGetIt(t *testing.T) {
 	calls.Wait()
 	if _, signed := cluster.Counts(); signed != 1000 {
 		t.Errorf("%d IDs were signed", signed)
+	}
+}
+
+// However quickly four coordinators refuse, a call pauses between its tries. A slow
+// machine only makes the tries fewer.
+func TestRetriesDoNotMultiplyAnOverload(t *testing.T) {
+	const herd = 2000
+	cluster, coordinators := many(t, 4)
+	c, key, stamp := connect(t, gateway, coordinators...), keyOf(cluster), client.Stamp(cluster.Stamp().String())
+	for i := 0; coordinators[3].Connections.Load() == 0; i++ { // until it counts as busy
+		want(t, sign(t.Context(), c, key, fmt.Sprint("warm", i)), nil)
+	}
+	var tries atomic.Int64
+	for _, co := range coordinators {
+		co.Handle(func(call *service.Call) {
+			tries.Add(1)
+			apitest.Refuse(service.Retry)(call)
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i := range herd {
+		calls.Go(func() { want(t, second(c.Sign(ctx, stamp.ID(fmt.Sprint(i)), key, nil)), client.ErrRetry) })
+	}
+	// Each has a first try and perhaps an escape, and 256 turns are each used at most 20 times a second.
+	if calls.Wait(); tries.Load() > 2*herd+256*20 {
+		t.Errorf("%d calls made %d tries", herd, tries.Load())
+	}
+}
+
+func TestEachTryIsReported(t *testing.T) {
+	cluster := apitest.NewCluster(t)
+	co, tries := cluster.Start(t, 1), make(chan client.Try, 10)
+	c := must[*client.Client](t)(client.New(client.Config{
+		Coordinators: []string{co.URL}, Access: gateway, Timeout: patience, OnTry: func(try client.Try) { tries <- try },
+	}))
+	defer c.Close()
+	var calls atomic.Int64
+	co.Handle(func(call *service.Call) {
+		switch calls.Add(1) {
+		case 1:
+			apitest.Refuse(service.Retry)(call)
+		case 2:
+			cluster.Serve(call)
+		default:
+			go c.Close()
+		}
+	})
+	want(t, sign(t.Context(), c, keyOf(cluster), "x"), nil)
+	want(t, sign(t.Context(), c, keyOf(cluster), "cut"), client.ErrClosed)
+	want(t, second(c.Sign(t.Context(), "stamp.unsent", keyOf(cluster), nil)), client.ErrClosed)
+	seen := map[string]bool{}
+	for range 4 {
+		try := <-tries
+		seen[fmt.Sprint(try.ID.Name(), " ", try.Coordinator == co.URL, try.Answered, try.Err == nil)] = true
+	}
+	for _, try := range []string{"x true true false", "x true true true", "cut true false false", "unsent false false false"} {
+		if !seen[try] {
+			t.Errorf("no %q among %v", try, seen)
+		}
 	}
 }

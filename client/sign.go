@@ -3,15 +3,16 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
-	minBackoff = 10 * time.Millisecond
-	maxBackoff = 250 * time.Millisecond
+	// The pauses between a request's tries, after its second.
+	firstPause, maxPause = 100 * time.Millisecond, 500 * time.Millisecond
+	// The pauses between the rounds of other calls.
+	minBackoff, maxBackoff = 10 * time.Millisecond, 250 * time.Millisecond
 )
 
 // Sign returns the verified signature of a message. It sends the same ID until it
@@ -40,34 +41,27 @@ func (c *Client) Lookup(ctx context.Context, id RequestID) (Result, error) {
 	return c.do(ctx, r)
 }
 
-// errand is one request on its way through the coordinators. In each round it
-// tries each at most once, and it never has two attempts at one. Its first
-// attempt needs a turn among the fresh calls, which is seldom a wait, and a move away
-// from a coordinator that has failed needs none. Any other attempt needs a turn among
-// the refused, which lasts until all have refused it and it has paused.
+// errand is one request on its way through the coordinators. It never has two tries
+// at one. Its first needs a turn among the fresh calls, which is seldom a wait, and a
+// move away from a coordinator that has failed needs none. Any other needs a turn among
+// the refused, which it keeps until the try has ended and it has paused. So the tries
+// that an overloaded cluster refuses are few, however quickly it refuses them.
 type errand struct {
 	*Client
+	ctx      context.Context
 	request  Request
-	deadline time.Time
+	began    time.Time
 	outcomes chan outcome
-	waiting  []*link   // with an attempt under way; the last is the newest
-	spent    []*link   // waiting, or failed in this round
-	sent     time.Time // of the newest attempt
-	trusted  *link     // that the newest attempt went to, if it seemed able to sign
+	waiting  []*link // with a try under way
+	spent    []*link // waiting, or tried in this round
+	newest   *try    // nil once it has failed, or is not worth waiting for alone
+	tries    int
 	turn     *turn
-	resume   time.Time // the end of the pause after a round
-	backoff  time.Duration
-	last     error
-}
 
-// pause is what an errand waits for, besides an outcome.
-type pause struct {
-	time   time.Duration
-	turn   chan struct{}
-	change chan struct{}
+	over   bool
+	result Result
+	err    error // the latest failure, or what the call returns
 }
-
-const forever = time.Duration(math.MaxInt64)
 
 func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
@@ -77,163 +71,158 @@ func (c *Client) do(ctx context.Context, r Request) (Result, error) {
 	}
 	c.calls.Add(1)
 	c.bytes.Add(int64(r.size()))
-	e := errand{Client: c, request: r, outcomes: make(chan outcome, len(c.links)), backoff: minBackoff}
-	e.deadline, _ = ctx.Deadline()
-	e.turn = c.fresh.join(e.deadline)
-	defer e.endTurn()
-	p := e.advance()
-	timer := time.NewTimer(p.time)
-	defer timer.Stop()
-	// A stall is excused once in a row, or a program that is always late would never fail over.
-	for excused := false; ; {
-		select {
-		case o := <-e.outcomes:
-			if result, done, err := e.settle(o); done {
-				return result, err
+	e := errand{Client: c, ctx: ctx, request: r, began: time.Now(), outcomes: make(chan outcome, 2*len(c.links))}
+	e.run()
+	if e.turn.leave(); e.tries == 0 && c.cfg.OnTry != nil {
+		c.cfg.OnTry(Try{ID: r.ID, Began: e.began, Err: e.err})
+	}
+	return e.result, e.err
+}
+
+func (e *errand) run() {
+	deadline, _ := e.ctx.Deadline()
+	e.turn = e.fresh.join(deadline)
+	for backoff := firstPause; e.await(e.turn.begun); {
+		to := e.pick()
+		if to != nil {
+			e.try(to)
+		}
+		if e.over {
+			return
+		}
+		if to != nil && e.escapes(to) {
+			continue
+		}
+		var pause time.Duration
+		if e.turn.of == &e.refused {
+			pause, backoff = backoff, min(2*backoff, maxPause)
+		}
+		// The crowd that was refused with this call must not move on to the next coordinator at once.
+		if to != nil {
+			pause = max(pause, to.slack())
+		}
+		if !e.sleep(pause) {
+			return
+		}
+		if e.turn.of == &e.fresh || len(e.waiting) == 0 {
+			e.turn.leave()
+			e.turn = e.refused.join(deadline)
+		}
+	}
+}
+
+// pick waits for a coordinator that is worth a try. A fresh call that finds them
+// all broken gets none, so that an outage's calls come back in turns.
+func (e *errand) pick() *link {
+	for !e.over {
+		change := *e.change.Load()
+		to, h := e.best(e.spent)
+		if _, again := e.best(e.waiting); h < suspected && again > h {
+			e.spent = append(e.spent[:0], e.waiting...)
+			continue
+		}
+		if h >= suspected || h > broken && len(e.waiting) == 0 {
+			return e.spread(to, h, e.spent)
+		}
+		if h == broken && len(e.waiting) == 0 {
+			// What one coordinator thinks of the caller is final only if all agree.
+			if err := e.trouble(); !errors.Is(err, ErrRetry) {
+				e.over, e.err = true, err
 			}
-		case due := <-timer.C:
-			// A quiet client's own timers seldom fall in a stall, so it goes by the others' too.
-			if !excused && (stalled(due, c.cfg.Failover) || !c.busy.Load() && stalledLately()) {
-				excused = true
-				timer.Reset(c.cfg.Failover / 2)
-				continue
+			if e.turn.of == &e.fresh {
+				break
 			}
-			excused = false
-		case <-p.turn:
-		case <-p.change:
-		case <-ctx.Done():
 		}
-		if ctx.Err() != nil {
-			return Result{}, gaveUp(ctx, e.blame())
+		if !e.over {
+			e.step(change)
 		}
-		p = e.advance()
-		timer.Reset(p.time)
+	}
+	return nil
+}
+
+// try sends the request, and returns once there is a reason to send it elsewhere.
+func (e *errand) try(to *link) {
+	t := &try{link: to, id: e.request.ID, first: e.tries == 0, began: time.Now(), to: e.outcomes}
+	if e.tries++; t.first {
+		t.began = e.began
+	}
+	e.newest, e.waiting, e.spent = t, append(e.waiting, to), append(e.spent, to)
+	for to.send(e.request, t); !e.over && e.newest != nil; {
+		e.step(nil)
 	}
 }
 
-// advance starts an attempt if one is due, and says when to look again.
-func (e *errand) advance() pause {
-	if e.sent.IsZero() && !e.turn.hasBegun() {
-		return pause{time: forever, turn: e.turn.begun}
-	}
-	change := *e.change.Load()
-	if n := len(e.waiting); n > 0 {
-		if wait := e.waiting[n-1].patience(e.sent); wait > 0 {
-			return pause{time: min(wait, e.cfg.Failover/2+e.waiting[n-1].slack()/2)}
-		}
-		e.waiting[n-1].refuse()
-	}
-	next, health := e.best(e.spent)
-	next = e.spread(next, health, e.spent)
-	if next != nil && (e.sent.IsZero() || e.escapes(health)) {
-		return e.attempt(next, health)
-	}
-	if e.sent.IsZero() {
-		return pause{time: forever, change: change}
-	}
-	// A call that all have refused gains nothing from being woken with all the others.
-	if len(e.waiting) == 0 {
-		change = nil
-	}
-	if e.turn != nil && e.turn.of == &e.fresh {
-		e.endTurn()
-	}
-	if !e.resume.IsZero() {
-		if wait := time.Until(e.resume); wait > 0 {
-			return pause{time: wait, change: change}
-		}
-		if e.resume = (time.Time{}); len(e.waiting) == 0 {
-			e.endTurn()
-		}
-	}
-	if next != nil && (health >= suspected || len(e.waiting) == 0) {
-		if e.turn == nil {
-			e.turn = e.refused.join(e.deadline)
-		}
-		if !e.turn.hasBegun() {
-			return pause{time: forever, turn: e.turn.begun, change: change}
-		}
-		return e.attempt(next, health)
-	}
-	// Begin a new round. Jitter keeps refused callers from returning together.
-	e.spent = append(e.spent[:0], e.waiting...)
-	e.backoff = min(2*e.backoff, maxBackoff)
-	wait := e.backoff/2 + rand.N(e.backoff/2)
-	e.resume = time.Now().Add(wait)
-	return pause{time: wait, change: change}
+// escapes reports whether a coordinator has failed, and a better one is untried. When
+// two tries hang at once, the cause is more likely an overload than two failures.
+func (e *errand) escapes(from *link) bool {
+	own, _ := from.health()
+	_, other := e.best(e.spent)
+	return own <= suspected && other >= suspected && own < other && len(e.waiting) < 2
 }
 
-// escapes reports whether the coordinator last tried has since become worse than one that can sign.
-func (e *errand) escapes(other health) bool {
-	if e.trusted == nil || other < suspected {
-		return false
+// step waits for one outcome, or for a signal, which it reports.
+func (e *errand) step(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case o := <-e.outcomes:
+		e.settle(o)
+	case <-e.ctx.Done():
+		e.over, e.err = true, gaveUp(e.ctx, e.blame())
 	}
-	own, _ := e.trusted.health()
-	return own < other
+	return false
 }
 
-func (e *errand) attempt(to *link, h health) pause {
-	if e.turn != nil && !e.turn.hasBegun() {
-		e.endTurn()
+// await reports false if the errand ends before the signal comes.
+func (e *errand) await(signal <-chan struct{}) bool {
+	for !e.over && !e.step(signal) {
 	}
-	e.waiting, e.spent, e.sent = append(e.waiting, to), append(e.spent, to), time.Now()
-	e.trusted, e.resume = nil, time.Time{}
-	if h >= suspected {
-		e.trusted = to
-	}
-	to.send(e.request, e.outcomes)
-	return pause{time: e.cfg.Failover / 2}
+	return !e.over
 }
 
-func (e *errand) endTurn() {
-	if e.turn != nil {
-		e.turn.of.leave(e.turn)
-		e.turn = nil
+// sleep is await for half to all of a pause. Jitter keeps refused callers from returning together.
+func (e *errand) sleep(pause time.Duration) bool {
+	if pause == 0 {
+		return true
 	}
+	passed := make(chan struct{})
+	defer time.AfterFunc(pause/2+rand.N(pause/2), func() { close(passed) }).Stop()
+	return e.await(passed)
 }
 
-// settle judges an outcome, and reports whether it ends the errand.
-func (e *errand) settle(o outcome) (_ Result, done bool, _ error) {
-	first := e.waiting[0]
+func (e *errand) settle(o outcome) {
+	if o.try == e.newest {
+		e.newest = nil
+	}
+	if o.open {
+		return
+	}
 	e.waiting = slices.DeleteFunc(e.waiting, func(l *link) bool { return l == o.link })
-	if o.err == nil {
+	switch result := o.result; {
+	case o.err == nil:
 		if !e.request.Lookup {
-			o.result.Key, o.result.Path, o.result.Message = e.request.Key, e.request.Path, e.request.Message
+			result.Key, result.Path, result.Message = e.request.Key, e.request.Path, e.request.Message
 		}
-		if o.result.Valid() {
-			if first != o.link {
-				first.shun()
-			}
-			return o.result, true, nil
+		if result.Valid() {
+			e.over, e.result, e.err = true, result, nil
+			return
 		}
 		o.link.shun()
-		o.err = retry(o.link.url, ErrBadSignature)
+		e.err = retry(o.link.url, ErrBadSignature)
+	case o.answered:
+		e.over, e.err = !errors.Is(o.err, ErrRetry), o.err
+	case e.err == nil:
+		e.err = o.err
 	}
-	if o.down {
-		// What one coordinator thinks of the caller is final only if all agree.
-		if err := e.trouble(); !errors.Is(err, ErrRetry) {
-			return Result{}, true, err
-		}
-		if e.last == nil {
-			e.last = o.err
-		}
-		return Result{}, false, nil
-	}
-	// The crowd that was refused with this call must not move on to the next coordinator at once.
-	if slack := o.link.slack(); slack > 0 {
-		e.resume = time.Now().Add(slack/2 + rand.N(slack/2))
-	}
-	e.last = o.err
-	return Result{}, !errors.Is(o.err, ErrRetry), o.err
 }
 
 func (e *errand) blame() error {
 	switch {
-	case e.last != nil:
-		return e.last
+	case e.err != nil:
+		return e.err
 	case len(e.waiting) > 0:
 		return retry(e.waiting[0].url, errors.New("no answer"))
-	case e.sent.IsZero() && !e.turn.hasBegun():
+	case e.turn.of == &e.fresh && !e.turn.hasBegun():
 		return errBacklog
 	}
 	return e.trouble()

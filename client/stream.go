@@ -84,7 +84,6 @@ type Stream struct {
 	slack      atomic.Int64 // the delay that the latest batch announced for heartbeats
 	unanswered atomic.Int64
 	pinging    atomic.Bool
-	padding    atomic.Int64 // for the next ping
 
 	answering sync.Mutex // held for OnAnswers
 
@@ -235,7 +234,7 @@ func (s *Stream) write() {
 		case <-s.ctx.Done():
 			return
 		}
-		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{Proof: s.proofs.Prove(nil), Padding: make([]byte, s.padding.Swap(0))}) != nil {
+		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{Proof: s.proofs.Prove(nil)}) != nil {
 			return // the reader learns why
 		}
 		meant := s.pace.micros(s.linger(sent))

@@ -11,8 +11,6 @@ const (
 	quietLinks, busyLinks = 2, 4
 	// busyRate is in calls a second. It ties the cluster's connections to its load.
 	busyRate = 20
-	// distant is the round trip from which TCP's window limits a connection.
-	distant = 10 * time.Millisecond
 	// spareLinks is how many more it may hold to coordinators that do not serve.
 	spareLinks = 2
 	// A connection that has not served for giveUpAfter makes way for an untried one, for restFor.
@@ -24,10 +22,6 @@ const (
 	callsPerPing     = 30
 	minPing, maxPing = 50 * time.Millisecond, 3 * time.Second
 	maxLook          = deadAfter / 3
-
-	// A distant standby is sent warmFor of the load, as padding, in each padEvery.
-	warmFor, padEvery       = 50 * time.Millisecond, 200 * time.Millisecond
-	firstWindow, maxPadding = 12 << 10, 256 << 10
 )
 
 // tend opens, pings and closes connections until the client is closed.
@@ -53,12 +47,13 @@ func (c *Client) tend() {
 		select {
 		case <-change:
 		case due := <-timer.C:
-			if !stalled(due, c.cfg.Failover) {
-				for _, l := range c.links {
-					if !c.cfg.ColdStandbys {
-						l.warm(bytes, now)
-					}
-					l.check(ping)
+			noteStall(due, c.cfg.Failover)
+			for _, l := range c.links {
+				l.ping(ping - minPing)
+				if c.cfg.ColdStandbys && l.signed.age() > keepFor {
+					l.widen(c, 0)
+				} else {
+					l.widen(c, bytes)
 				}
 			}
 		case <-c.closed.Done():
@@ -111,15 +106,4 @@ func (c *Client) choose(target int, now time.Time) {
 			l.restUntil = time.Time{}
 		}
 	}
-}
-
-// warm pads a distant standby's pings. An idle connection may send only ten
-// packets at once, and Linux forgets a wider window within half a second.
-func (l *link) warm(bytesPerSecond float64, now time.Time) {
-	stream, goal := l.state.Load().stream, min(int(bytesPerSecond*warmFor.Seconds()), maxPadding)
-	if stream == nil || goal < firstWindow || time.Duration(l.trip.Load()) < distant || l.signed.age() < time.Second || now.Sub(l.paddedAt) < padEvery {
-		return
-	}
-	l.paddedAt, l.padding = now, min(2*l.padding+firstWindow*2/3, goal)
-	stream.padding.Store(int64(l.padding))
 }

@@ -93,7 +93,7 @@ func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call f
 				return
 			case <-ticker.C:
 			}
-			if l.probe() >= c.cfg.Failover+l.slack() {
+			if l.ping(0); l.state.Load().silent {
 				if _, other := c.best([]*link{l}); other > silent {
 					abandon(errAbandoned)
 				}

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	rate      = 4300 // one coordinator's share of the peak
 	roundTrip = 70 * time.Millisecond
 	signing   = 70 * time.Millisecond
 	before    = 3 * time.Second
@@ -38,28 +37,29 @@ func BenchmarkFailover(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer network.Close()
-	for _, loss := range []float64{0, 0.001} {
-		for _, frozen := range []int{1, 3} {
-			b.Run(fmt.Sprintf("loss=%v/frozen=%d", loss, frozen), func(b *testing.B) {
-				var late atomic.Int64
-				var runs sync.WaitGroup
-				for range b.N {
-					path, err := network.Path()
-					if err != nil {
-						b.Fatal(err)
+	// The rates are one coordinator's share of the peak, and one site's.
+	for _, rate := range []int{4300, 10000} {
+		for _, loss := range []float64{0, 0.001} {
+			for _, frozen := range []int{1, 3} {
+				b.Run(fmt.Sprintf("rate=%d/loss=%v/frozen=%d", rate, loss, frozen), func(b *testing.B) {
+					var late atomic.Int64
+					for b.Loop() {
+						path, err := network.Path()
+						if err != nil {
+							b.Fatal(err)
+						}
+						path.Set(packets.Conditions{Delay: roundTrip / 2, Loss: loss})
+						failOver(b, path, rate, frozen, &late)
 					}
-					path.Set(packets.Conditions{Delay: roundTrip / 2, Loss: loss})
-					runs.Go(func() { failOver(b, path, frozen, &late) })
-				}
-				runs.Wait()
-				b.ReportMetric(float64(late.Load())*1000/rate/float64(b.N), "late-ms")
-				b.ReportMetric(0, "ns/op")
-			})
+					b.ReportMetric(float64(late.Load())*1000/float64(rate*b.N), "late-ms")
+					b.ReportMetric(0, "ns/op")
+				})
+			}
 		}
 	}
 }
 
-func failOver(b *testing.B, path *packets.Path, frozen int, late *atomic.Int64) {
+func failOver(b *testing.B, path *packets.Path, rate, frozen int, late *atomic.Int64) {
 	cluster := apitest.NewCluster(b)
 	cfg := client.Config{Access: client.Access{Identity: cluster.Identity(b, cluster.Client)}}
 	var coordinators []*apitest.Coordinator
@@ -82,7 +82,7 @@ func failOver(b *testing.B, path *packets.Path, frozen int, late *atomic.Int64) 
 	var calls sync.WaitGroup
 	start, fault := time.Now(), int(before.Seconds())*rate
 	for i := range int((before + after).Seconds()) * rate {
-		due := start.Add(time.Duration(i) * time.Second / rate)
+		due := start.Add(time.Duration(i) * time.Second / time.Duration(rate))
 		time.Sleep(time.Until(due))
 		if i == fault {
 			for _, co := range coordinators[:frozen] {
