@@ -135,7 +135,7 @@ func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
 	}
 	return load.Connect(ctx, load.Config{
 		Workload: d.Workload, Part: d.Part, Keys: keys, Coordinators: f.coordinators(d.Near),
-		Connections: d.Connections, Clients: clients, Down: declaredDown(d.Workload), Outside: true,
+		Connections: d.Connections, API: d.API, Clients: clients, Down: declaredDown(d.Workload), Outside: true,
 	})
 }
 

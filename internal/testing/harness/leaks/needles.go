@@ -46,6 +46,7 @@ func wordAt(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }
 func newNeedles(secrets []Secret) *needles {
 	size := bits.Len(uint(len(secrets)*piecesPerSecret/2) | 1)
 	n := &needles{secrets: slices.Clone(secrets), filter: make([]uint64, 1<<size), shift: uint(64 - size)}
+	preferHugePages(n.filter)
 	sort.Slice(n.secrets, func(i, j int) bool { return wordAt(n.secrets[i].Bytes[:]) < wordAt(n.secrets[j].Bytes[:]) })
 	for i := range secrets {
 		for offset := range piecesPerSecret {

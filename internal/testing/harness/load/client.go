@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"strings"
+	"sync"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -37,6 +39,8 @@ type Client struct {
 	manifest *manifest.Manifest
 	approver *approval.Approver
 	maker    *credential.Maker
+	stamps   sync.Map // of ident.Stamp, by its text
+	writers  writers
 }
 
 // LoadClient reads the client's files. trust is for https URLs.
@@ -48,7 +52,7 @@ func LoadClient(manifestPath, secretPath string, trust *tls.Config) (*Client, er
 		return nil, err
 	}
 	approver := approval.NewApprover(own, m)
-	return &Client{client.Access{Identity: identity, TLS: trust}, m, approver, credential.NewMaker(m, approver)}, nil
+	return &Client{Access: client.Access{Identity: identity, TLS: trust}, manifest: m, approver: approver, maker: credential.NewMaker(m, approver)}, nil
 }
 
 // Keys makes n keys through one of the coordinators, or finds them if they exist.
@@ -85,7 +89,7 @@ func (c *Client) Dialer(api API) (Dialer, error) {
 			return client.OpenStream(ctx, to.URL, client.StreamConfig{Access: c.Access, OnAnswers: answers})
 		}, nil
 	case SDK:
-		return c.sdkDialer(), nil
+		return c.dialSDK, nil
 	case GRPC:
 		return unaryDialer(c.dialGRPC), nil
 	case JSON:
@@ -105,7 +109,13 @@ func (c *Client) call(r *client.Request) *pb.Call {
 }
 
 func (c *Client) tags(r *client.Request) []byte {
-	id, _ := ident.ParseRequestID(string(r.ID)) // the coordinator refuses a bad one
+	text, name, _ := strings.Cut(string(r.ID), ".")
+	stamp, known := c.stamps.Load(text)
+	if !known {
+		stamp, _ = ident.ParseStamp(text) // the coordinator refuses a bad one
+		c.stamps.Store(strings.Clone(text), stamp)
+	}
+	id := ident.RequestID{Stamp: stamp.(ident.Stamp), Name: name}
 	var tags ident.Tags
 	c.approver.Tags(approval.Sign(c.manifest.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)), &tags)
 	joined := make([]byte, 0, len(tags)*len(tags[0]))

@@ -1,6 +1,6 @@
 // Package load plays a workload's clients. Requests go out when the schedule
 // says, whatever has been answered; latency counts from that moment; and every
-// signature is verified with crypto/ed25519.
+// signature is verified with crypto/ed25519, mostly once the load is over.
 package load
 
 import (
@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"strconv"
 	"sync"
 	"syscall"
@@ -42,7 +41,9 @@ type Coordinator struct {
 	// Session marks a link that is one session's own. Another link to the same
 	// coordinator is then watching it.
 	Session bool
-	Others  []string // the URLs that an SDK may fail over to
+	// An SDK may fail over to Others, which are URLs, and reports each try to Tried.
+	Others []string
+	Tried  func(client.Try)
 }
 
 // Part is one machine's share of the load.
@@ -62,6 +63,7 @@ type Config struct {
 	// each coordinator. Otherwise each session is a connection, if the limit on open
 	// files allows; the record says which it was.
 	Connections int
+	API         API
 	Clients     []Dialer // one for each of the workload's
 	// Down reports whether a coordinator was killed or paused at some time in a span.
 	Down func(coordinator workload.Node, from, to time.Duration) bool
@@ -74,20 +76,16 @@ type Config struct {
 // charged the delay.
 const tick = 500 * time.Microsecond
 
-// unverified is how many lots of replies may wait. Beyond it, the wait would count as latency.
-const unverified = 1 << 19
-
 // Driver runs the load once.
 type Driver struct {
-	cfg      Config
-	crowd    int // sessions to a line, where they are meant to have their own
-	start    time.Time
-	prefix   string // of names, unique to the run and the part
-	replies  chan []reply
-	stop     context.CancelFunc
-	stopped  context.Context
-	keepers  sync.WaitGroup
-	checkers sync.WaitGroup
+	cfg     Config
+	crowd   int // sessions to a line, where they are meant to have their own
+	start   time.Time
+	prefix  string // of names, unique to the run and the part
+	inbox   inbox
+	stop    context.CancelFunc
+	stopped context.Context
+	keepers sync.WaitGroup
 
 	mu      sync.Mutex
 	targets []*target // by client, then by coordinator
@@ -98,12 +96,13 @@ type Driver struct {
 	serial  uint64
 	open    int // requests that may yet be sent or answered
 	record  *Record
+	docket  *docket
 }
 
 // Connect returns once every connection is open and has a stamp.
 func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	d := &Driver{
-		cfg: cfg, replies: make(chan []reply, unverified), record: newRecord(cfg.Workload),
+		cfg: cfg, record: newRecord(cfg.Workload),
 		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
 	}
 	if err := d.fit(); err != nil {
@@ -113,11 +112,6 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	for _, dial := range cfg.Clients {
 		for _, c := range cfg.Coordinators {
 			t := &target{Coordinator: c, dial: dial}
-			for _, other := range cfg.Coordinators {
-				if other.URL != c.URL && other.Far == c.Far {
-					t.Others = append(t.Others, other.URL)
-				}
-			}
 			for range max(d.cfg.Connections, 1) {
 				t.lines = append(t.lines, &line{target: t})
 			}
@@ -170,6 +164,9 @@ func (d *Driver) fit() error {
 	for i := range d.cfg.Workload.Streams {
 		sessions += d.cfg.Part.sessions(&d.cfg.Workload.Streams[i])
 	}
+	if d.cfg.API == SDK {
+		sessions *= sdkConnections
+	}
 	d.crowd = (sessions + room - 1) / room
 	return nil
 }
@@ -202,17 +199,20 @@ func (d *Driver) now() time.Duration { return time.Since(d.start) }
 func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 	d.mu.Lock()
 	d.start, d.prefix = start, fmt.Sprintf("%s-%d-", strconv.FormatInt(start.UnixMilli(), 36), d.cfg.Part.Index)
-	d.record.Start = start
+	d.record.Start, d.docket = start, newDocket(&d.cfg, maxDeferred)
 	d.mu.Unlock()
-	for range runtime.GOMAXPROCS(0) {
-		d.checkers.Go(d.verify)
-	}
 	var senders sync.WaitGroup
 	for _, s := range d.streams {
 		senders.Go(func() { d.play(ctx, s) })
 	}
 	var verifyTimes []float64
 	senders.Go(func() { verifyTimes = timeVerify(ctx, start, d.cfg.Workload.Duration.Duration()) })
+	var collector sync.WaitGroup
+	collector.Go(func() { // for when the senders are idle or done
+		for ; d.stopped.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			d.unsettled()
+		}
+	})
 	senders.Wait()
 
 	pass := &d.cfg.Workload.Pass
@@ -221,8 +221,7 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 		time.Sleep(5 * time.Millisecond)
 	}
 	d.Close()
-	close(d.replies)
-	d.checkers.Wait()
+	collector.Wait()
 	for _, s := range d.streams {
 		for _, a := range s.parked {
 			d.finish(a.request)
@@ -233,6 +232,9 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 			d.finish(a.request)
 		}
 	}
+	for _, judged := range d.docket.close() {
+		d.record.add(judged)
+	}
 	d.record.VerifyMicros = verifyTimes
 	return d.record
 }
@@ -240,6 +242,7 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 func (d *Driver) unsettled() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.collect()
 	return d.open > 0
 }
 
@@ -257,6 +260,7 @@ func (d *Driver) play(ctx context.Context, s *stream) {
 			orders = s.appendNext(orders)
 		}
 		d.mu.Lock()
+		d.collect()
 		now = d.now()
 		for i := range orders {
 			d.record.SendDelay.Add(now - orders[i].due)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -96,7 +97,8 @@ type session struct {
 	proofs  *credential.Stream
 	answers func([]client.Answer)
 	latest  atomic.Pointer[string]
-	greeted chan error // gets the outcome of opening
+	greeted chan error   // gets the outcome of opening
+	owed    atomic.Int64 // calls
 
 	mu      sync.Mutex
 	queue   []client.Request
@@ -144,6 +146,7 @@ func (s *session) receive(message []byte) {
 	for i, a := range batch.Answers {
 		answers[i] = answer{Signature: a.Signature, Code: a.Refusal.GetCode(), Message: a.Refusal.GetMessage()}.to(a.Ref)
 	}
+	s.owed.Add(-int64(len(answers)))
 	s.answers(answers)
 }
 
@@ -169,15 +172,26 @@ func (s *session) Send(r client.Request) error {
 	if len(s.queue) > backlog || s.conn.backlog(&s.call) > maxUnsent {
 		return errBacklog
 	}
-	if s.queue = append(s.queue, r); !s.sending {
+	s.queue = append(s.queue, r)
+	if s.owed.Add(1); !s.sending {
 		s.sending = true
-		go s.write()
+		s.client.writers.add(s)
 	}
 	return nil
 }
 
-func (s *session) write() {
-	for batch := s.take(); batch != nil; batch = s.take() {
+// light reports whether a batch, with all that is unanswered, fits any socket's buffer.
+func (s *session) light(batch []client.Request) bool {
+	return s.owed.Load() <= 8 && !slices.ContainsFunc(batch, func(r client.Request) bool { return len(r.Message) > 1024 })
+}
+
+// write sends from a batch on, until the queue is empty. It leaves a shared goroutine before it could block.
+func (s *session) write(batch []client.Request, shared bool) {
+	for ; batch != nil; batch = s.take() {
+		if shared && !s.light(batch) {
+			go s.write(batch, false)
+			return
+		}
 		calls := make([]*pb.Call, len(batch))
 		for i := range batch {
 			calls[i] = s.client.call(&batch[i])
@@ -205,4 +219,37 @@ func (s *session) take() (batch []client.Request) {
 		s.queue = nil
 	}
 	return batch
+}
+
+// writers send for the sessions that have little to send. A goroutine for each
+// request would wake a thread and grow a stack, which costs as much as the sending.
+type writers struct {
+	mu      sync.Mutex
+	queue   []*session
+	running int
+}
+
+// perWriter is how many sessions may wait before another goroutine is started.
+const perWriter = 8
+
+func (w *writers) add(s *session) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.queue = append(w.queue, s); len(w.queue) > w.running*perWriter {
+		w.running++
+		go w.work()
+	}
+}
+
+func (w *writers) work() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.queue) > 0 {
+		s := w.queue[0]
+		w.queue = w.queue[1:]
+		w.mu.Unlock()
+		s.write(s.take(), true)
+		w.mu.Lock()
+	}
+	w.running--
 }

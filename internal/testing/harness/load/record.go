@@ -27,6 +27,7 @@ type Record struct {
 	Breaks         int64
 	Verified       int64
 	OutcomeUnknown int64 // requests that ended so
+	LongCalls      int64 // of an SDK, that went on past answer_ms
 	Refusals       map[string]int64
 	// Reasons counts refusals by code and text, up to some number of texts.
 	Reasons map[string]*Reason
@@ -113,7 +114,10 @@ func (v *Violations) add(waived bool, format string, args ...any) {
 }
 
 func (v *Violations) merge(o *Violations) {
-	v.Count, v.Waived, v.Examples = v.Count+o.Count, v.Waived+o.Waived, append(v.Examples, o.Examples...)
+	if len(v.Examples) < maxExamples || v.Count == 0 && o.Count > 0 {
+		v.Examples = append(v.Examples, o.Examples...)
+	}
+	v.Count, v.Waived = v.Count+o.Count, v.Waived+o.Waived
 }
 
 func newRecord(w *workload.Workload) *Record {
@@ -172,16 +176,17 @@ func Merge(w *workload.Workload, records []*Record) (*Record, error) {
 		if len(o.Windows) != len(r.Windows) || o.Within != r.Within || !o.Start.Equal(records[0].Start) {
 			return nil, fmt.Errorf("the records are not all of one run of %q", w.Name)
 		}
-		r.merge(o)
+		r.Start = o.Start
+		r.add(o)
 	}
 	return r, nil
 }
 
-func (r *Record) merge(o *Record) {
-	r.Start, r.Requests, r.Attempts, r.Retries = o.Start, r.Requests+o.Requests, r.Attempts+o.Attempts, r.Retries+o.Retries
+func (r *Record) add(o *Record) {
+	r.Requests, r.Attempts, r.Retries = r.Requests+o.Requests, r.Attempts+o.Attempts, r.Retries+o.Retries
 	r.Connections, r.Shared = r.Connections+o.Connections, r.Shared || o.Shared
 	r.Resent, r.Unreachable, r.Breaks = r.Resent+o.Resent, r.Unreachable+o.Unreachable, r.Breaks+o.Breaks
-	r.Verified, r.OutcomeUnknown = r.Verified+o.Verified, r.OutcomeUnknown+o.OutcomeUnknown
+	r.Verified, r.OutcomeUnknown, r.LongCalls = r.Verified+o.Verified, r.OutcomeUnknown+o.OutcomeUnknown, r.LongCalls+o.LongCalls
 	for code, n := range o.Refusals {
 		r.Refusals[code] += n
 	}

@@ -1,59 +1,89 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/testing/harness/solver"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/rig"
 )
 
-// reply is a signature that has yet to be verified.
-type reply struct {
-	attempt   *attempt
-	signature []byte
-	arrived   time.Duration
-	valid     bool
+// inbox holds what links have heard until the driver next has its lock. Were each to
+// queue for that, the sender would wait behind them all, and never catch up once it was late.
+type inbox struct {
+	mu     sync.Mutex
+	events []event
+	spare  []event // under the driver's lock
 }
 
-func (d *Driver) receive(l *line, answers []client.Answer) {
-	if len(answers) == 0 {
+// event is an answer, or else the end of one of an SDK's tries.
+type event struct {
+	line   *line
+	at     time.Time
+	answer client.Answer
+	try    client.Try
+}
+
+func (in *inbox) receive(l *line, answers []client.Answer) {
+	now := time.Now()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for i := range answers {
+		in.events = append(in.events, event{line: l, at: now, answer: answers[i]})
+	}
+}
+
+func (in *inbox) tried(l *line, try client.Try) {
+	now := time.Now()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.events = append(in.events, event{line: l, at: now, try: try})
+}
+
+// collect empties the inbox.
+func (d *Driver) collect() {
+	in := &d.inbox
+	in.mu.Lock()
+	events := in.events
+	in.events = in.spare[:0]
+	in.mu.Unlock()
+	for i := range events {
+		if e := &events[i]; e.try.ID != "" {
+			d.timeTry(e.line, &e.try, e.at.Sub(d.start))
+		} else {
+			d.receive(e.line, &e.answer, e.at.Sub(d.start))
+		}
+	}
+	clear(events)
+	in.spare = events
+}
+
+func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
+	a := l.pending[answer.Ref]
+	if l.heard = at; a == nil {
+		d.record.violation(workload.Valid).add(false, "%v answered a call that was not open", l.target.Name)
 		return
 	}
-	arrived := time.Now()
-	replies := make([]reply, 0, len(answers))
-	d.mu.Lock()
-	at := arrived.Sub(d.start)
-	l.heard = at
-	for i := range answers {
-		answer := &answers[i]
-		a := l.pending[answer.Ref]
-		if a == nil {
-			d.record.violation(workload.Valid).add(false, "%v answered a call that was not open", l.target.Name)
-			continue
-		}
-		delete(l.pending, answer.Ref)
+	delete(l.pending, answer.Ref)
+	if d.cfg.API == SDK {
+		d.timeCall(a, at)
+	} else {
 		d.timeAnswer(a, at)
-		if answer.Refusal == nil {
-			a.request.replied = true
-			replies = append(replies, reply{attempt: a, signature: answer.Signature, arrived: at})
-			continue
-		}
+	}
+	if r := a.request; answer.Refusal == nil {
+		r.replies = append(r.replies, reply{from: a.target.Name.Number, message: a.message, signature: answer.Signature, arrived: at})
+	} else {
 		d.record.refuse(answer.Refusal, at)
-		a.request.unknown = a.request.unknown || answer.Refusal.Code == client.ErrOutcomeUnknown
-		d.finish(a.request)
+		r.unknown = r.unknown || answer.Refusal.Code == client.ErrOutcomeUnknown
 	}
-	d.mu.Unlock()
-	for some := range slices.Chunk(replies, 64) {
-		d.replies <- some
-	}
+	d.finish(a.request)
 }
 
 // timeAnswer checks answer_ms for an attempt that was answered then, or never.
@@ -69,68 +99,47 @@ func (d *Driver) timeAnswer(a *attempt, at time.Duration) {
 	d.record.Late.add(false, "an attempt sent to %v at %.3f s got %s", a.target.Name, a.sent.Seconds(), outcome)
 }
 
-func (d *Driver) verify() {
-	for replies := range d.replies {
-		for i := range replies {
-			r := &replies[i]
-			signer := solver.Child(ident.Key(d.cfg.Keys[r.attempt.request.key]), r.attempt.request.path())
-			r.valid = ed25519.Verify(signer[:], r.attempt.message, r.signature)
-		}
-		d.mu.Lock()
-		for i := range replies {
-			d.accept(&replies[i])
-		}
-		d.mu.Unlock()
+// timeCall counts an SDK's call that outlasted answer_ms. Its attempts are its tries, and it
+// may go on making them until its timeout. Only a call that outlasts that too is late itself.
+func (d *Driver) timeCall(a *attempt, at time.Duration) {
+	limit := d.cfg.Workload.Pass.Answer.Duration()
+	if limit == 0 || at-a.sent <= limit {
+		return
+	}
+	if d.record.LongCalls++; at-a.sent > max(limit, client.DefaultTimeout+limit/4) {
+		d.timeAnswer(a, at)
 	}
 }
 
-func (d *Driver) accept(reply *reply) {
-	r := reply.attempt.request
-	var signature [64]byte
-	copy(signature[:], reply.signature)
-	if r.firstReply == never {
-		r.signature = signature
+// timeTry checks answer_ms for one of an SDK's tries, as for any other attempt.
+func (d *Driver) timeTry(l *line, try *client.Try, at time.Duration) {
+	a := &attempt{sent: try.Began.Sub(d.start), target: l.target}
+	if i := slices.IndexFunc(d.targets, func(t *target) bool { return t.URL == try.Coordinator }); i >= 0 {
+		a.target = d.targets[i]
+		d.record.Attempts++
 	}
-	r.firstReply, r.differs = min(r.firstReply, reply.arrived), r.differs || r.signature != signature
-	if d.record.Verified++; reply.valid {
-		r.signedAt = min(r.signedAt, reply.arrived)
-	} else {
-		d.record.violation(workload.Valid).add(d.cfg.Workload.Pass.Waives(workload.Valid, reply.arrived),
-			"%v gave an invalid signature for %s at %.3f s", reply.attempt.target.Name, r.id, reply.arrived.Seconds())
+	switch {
+	case try.Answered && try.Err != nil:
+		d.record.reason("a try got "+try.Err.Error(), Reason{1, at.Seconds(), at.Seconds()})
+	case try.Answered || try.Coordinator == "":
+	case at-a.sent > d.cfg.Workload.Pass.Answer.Duration():
+		at = never
+	case !d.cfg.Outside && !d.cfg.Down(a.target.Name, a.sent-sdkIdle, at) && d.stopped.Err() == nil:
+		at = never // its connection broke for no reason
 	}
-	d.finish(r)
+	d.timeAnswer(a, at)
 }
 
-// finish closes one of a request's attempts. After the last it judges the request.
+// finish closes one of a request's attempts. After the last it leaves the request to be judged.
 func (d *Driver) finish(r *request) {
 	if r.open--; r.open > 0 {
 		return
 	}
 	d.open--
-	pass, record := &d.cfg.Workload.Pass, d.record
-	if r.differs {
-		record.violation(workload.OneSignature).add(pass.Waives(workload.OneSignature, r.firstReply),
-			"%s got different signatures, the first at %.3f s", r.id, r.firstReply.Seconds())
-	}
-	record.Requests++
-	if r.signedAt != never {
-		record.sign(r.signedAt)
-	} else if r.unknown && !r.changed {
-		record.OutcomeUnknown++
-	}
-	if r.changed {
-		return
-	}
-	inTime := r.signedAt-r.due <= record.Within
-	record.judge(r.stream.index, r.due, r.signedAt, inTime)
-	if r.first == nil {
-		r.first = r.stream.homes[r.session].target
-	}
-	for i, window := range pass.Serve {
-		if window.Takes(r.due, r.first.Name, r.stream.spec.Client) {
-			record.Windows[i].add(inTime)
-		}
-	}
+	d.docket.add(&ended{
+		id: string(r.id), stream: r.stream.index, key: r.key, first: cmp.Or(r.first, r.stream.homes[r.session].target).Name.Number,
+		due: r.due, changed: r.changed, unknown: r.unknown, replies: r.replies,
+	})
 }
 
 // timeVerify measures crypto/ed25519.Verify, in microseconds of its thread's

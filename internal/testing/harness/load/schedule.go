@@ -169,7 +169,7 @@ func (s *schedule) appendNext(orders []order) []order {
 		if s.previous == nil || s.random.Float64() >= s.spec.Copy {
 			s.previous = s.message()
 		}
-		r := &request{due: due, session: session, key: s.key(due), message: s.previous, open: 1, signedAt: never, firstReply: never}
+		r := &request{due: due, session: session, key: s.key(due), message: s.previous, open: 1}
 		orders = append(orders, order{due: due, request: r, message: r.message})
 		for i := range s.spec.Retries {
 			if rule := &s.spec.Retries[i]; s.random.Float64() < rule.Share {

@@ -11,59 +11,46 @@ import (
 	"keelway.example/oncesig/client"
 )
 
+const (
+	// sdkConnections is the most that a quiet SDK holds, and sdkIdle the longest that it leaves one unused.
+	sdkConnections = 4
+	sdkIdle        = 4 * time.Second
+)
+
 // sdkLink is a whole SDK client on its default settings. It retries and fails
-// over by itself, so it never breaks, and the harness sees only each call's outcome.
+// over by itself, so it never breaks.
 type sdkLink struct {
 	sdk     *client.Client
 	answers func([]client.Answer)
-	latest  *atomic.Pointer[client.Stamp]
 	ctx     context.Context
 	end     context.CancelFunc
 	done    chan struct{}
 	calls   sync.WaitGroup
 	open    atomic.Int64
-
-	mu       sync.Mutex
-	ended    []client.Answer
-	draining bool
 }
 
-func (c *Client) sdkDialer() Dialer {
-	var stamps sync.Map // by URL
-	return func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
-		sdk, err := client.New(client.Config{Access: c.Access, Coordinators: append([]string{to.URL}, to.Others...)})
-		if err != nil {
-			return nil, err
-		}
-		l := &sdkLink{sdk: sdk, answers: answers, done: make(chan struct{})}
-		found, _ := stamps.LoadOrStore(to.URL, new(atomic.Pointer[client.Stamp]))
-		l.latest, _ = found.(*atomic.Pointer[client.Stamp])
-		if err := l.refresh(ctx); err != nil {
-			sdk.Close()
-			return nil, err
-		}
-		if l.ctx, l.end = context.WithCancel(context.Background()); !to.Session {
-			l.calls.Go(l.watch)
-		}
-		return l, nil
+func (c *Client) dialSDK(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
+	sdk, err := client.New(client.Config{Access: c.Access, Coordinators: append([]string{to.URL}, to.Others...), OnTry: to.Tried})
+	if err != nil {
+		return nil, err
 	}
-}
-
-func (l *sdkLink) refresh(ctx context.Context) error {
-	id, err := l.sdk.NewRequestID(ctx, "stamp")
-	if err == nil {
-		l.latest.Store(new(client.Stamp(strings.TrimSuffix(string(id), ".stamp"))))
+	if _, err := sdk.NewRequestID(ctx, "stamp"); err != nil {
+		sdk.Close()
+		return nil, err
 	}
-	return err
+	l := &sdkLink{sdk: sdk, answers: answers, done: make(chan struct{})}
+	l.ctx, l.end = context.WithCancel(context.Background())
+	return l, nil
 }
 
-func (l *sdkLink) watch() {
-	for ; l.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		_ = l.refresh(l.ctx) // the last stamp serves until there is a new one
-	}
+// Stamp is empty while the SDK has none, since the load must not wait.
+func (l *sdkLink) Stamp() client.Stamp {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	id, _ := l.sdk.NewRequestID(ctx, "stamp")
+	return client.Stamp(strings.TrimSuffix(string(id), ".stamp"))
 }
 
-func (l *sdkLink) Stamp() client.Stamp   { return *l.latest.Load() }
 func (l *sdkLink) Done() <-chan struct{} { return l.done }
 
 // Close must follow the last Send.
@@ -93,25 +80,8 @@ func (l *sdkLink) Send(r client.Request) error {
 			a.Refusal = &client.Refusal{Code: client.ErrRetry, Message: err.Error()}
 		}
 		if l.ctx.Err() == nil {
-			l.report(a)
+			l.answers([]client.Answer{a})
 		}
 	})
 	return nil
-}
-
-// report hands answers over in lots. If each call queued for the driver's lock, the
-// sender would wait behind them all, and never catch up once it was late.
-func (l *sdkLink) report(a client.Answer) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.ended = append(l.ended, a); l.draining {
-		return
-	}
-	for l.draining = true; len(l.ended) > 0; l.mu.Lock() {
-		lot := l.ended
-		l.ended = nil
-		l.mu.Unlock()
-		l.answers(lot)
-	}
-	l.draining = false
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type line struct {
 	// A session's own line has these.
 	parked []*attempt // wait for it to get a connection
 	wanted chan struct{}
+	via    workload.Nodes
 }
 
 // live is one of the target's open lines, or nil.
@@ -63,24 +65,20 @@ type request struct {
 	message []byte
 	open    int // attempts that are planned or unanswered
 
-	stream     *stream
-	id         client.RequestID
-	first      *target
-	changed    bool // it was also sent with another message
-	unknown    bool // it was refused as outcome_unknown
-	replied    bool // with a signature, perhaps not yet verified
-	firstReply time.Duration
-	signature  [64]byte
-	differs    bool
-	signedAt   time.Duration // when the first valid signature arrived
+	stream  *stream
+	id      client.RequestID
+	first   *target
+	changed bool // it was also sent with another message
+	unknown bool // it was refused as outcome_unknown
+	replies []reply
 }
 
-// path is that of a derived key, or empty. The request must have its ID.
-func (r *request) path() string {
-	if !r.stream.spec.Keys.Derived {
+// pathOf is that of a request's derived key, or empty.
+func pathOf(of *workload.Stream, id client.RequestID) string {
+	if !of.Keys.Derived {
 		return ""
 	}
-	return "customer/" + r.id.Name()
+	return "customer/" + id.Name()
 }
 
 type attempt struct {
@@ -109,7 +107,7 @@ func (d *Driver) newStream(index int) (*stream, error) {
 		case d.cfg.Connections > 0:
 			s.homes = append(s.homes, s.via[at%len(s.via)].lines[at/len(s.via)%d.cfg.Connections])
 		case i%d.crowd == 0:
-			s.homes = append(s.homes, &line{target: s.via[at/d.crowd%len(s.via)], wanted: make(chan struct{}, 1)})
+			s.homes = append(s.homes, &line{target: s.via[at/d.crowd%len(s.via)], wanted: make(chan struct{}, 1), via: s.spec.Via})
 		default:
 			s.homes = append(s.homes, s.homes[i-1])
 		}
@@ -174,8 +172,10 @@ func (d *Driver) dial(l *line) Link {
 	ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
 	defer cancel()
 	to := l.target.Coordinator
-	to.Session = l.wanted != nil
-	link, err := l.target.dial(ctx, to, func(answers []client.Answer) { d.receive(l, answers) })
+	if to.Session = l.wanted != nil; d.cfg.API == SDK {
+		to.Others, to.Tried = d.others(l), func(try client.Try) { d.inbox.tried(l, try) }
+	}
+	link, err := l.target.dial(ctx, to, func(answers []client.Answer) { d.inbox.receive(l, answers) })
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if l.err = err; err != nil {
@@ -194,6 +194,26 @@ func (d *Driver) dial(l *line) Link {
 	l.parked = nil
 	d.rehome()
 	return link
+}
+
+// others lists where a line's SDK may fail over to, as its user would: in an order of its
+// own, but the nearest first.
+func (d *Driver) others(l *line) (urls []string) {
+	others := slices.DeleteFunc(slices.Clone(d.cfg.Coordinators), func(c Coordinator) bool {
+		return c.URL == l.target.URL || l.via != nil && !l.via.Has(c.Name)
+	})
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	distance := func(c Coordinator) time.Duration {
+		if !c.Far {
+			return -1
+		}
+		return d.cfg.Workload.Cluster.RoundTrip(l.target.Name, c.Name)
+	}
+	slices.SortStableFunc(others, func(a, b Coordinator) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, c := range others {
+		urls = append(urls, c.URL)
+	}
+	return urls
 }
 
 // hold returns once the link has ended.
@@ -233,6 +253,7 @@ func (s *stream) park(a *attempt) {
 func (d *Driver) broke(l *line) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.collect()
 	l.link = nil
 	over := d.stopped.Err() != nil
 	for _, ref := range slices.Sorted(maps.Keys(l.pending)) {
@@ -283,7 +304,7 @@ func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
 	if o.rule == nil {
 		r.stream = s
 		d.open++
-	} else if o.rule.OnlyUnsigned && r.replied {
+	} else if o.rule.OnlyUnsigned && len(r.replies) > 0 {
 		d.finish(r)
 		return
 	} else {
@@ -329,9 +350,11 @@ func (d *Driver) send(l *line, a *attempt, now time.Duration) {
 		}
 		r.id, r.first = client.RequestID(string(d.stamp)+"."+d.prefix+strconv.FormatUint(d.serial, 36)), l.target
 	}
-	d.record.Attempts++
+	if d.cfg.API != SDK {
+		d.record.Attempts++
+	}
 	a.sent, a.target = now, l.target
-	err := l.link.Send(client.Request{Ref: d.serial, ID: r.id, Key: d.cfg.Keys[r.key], Path: r.path(), Message: a.message})
+	err := l.link.Send(client.Request{Ref: d.serial, ID: r.id, Key: d.cfg.Keys[r.key], Path: pathOf(r.stream.spec, r.id), Message: a.message})
 	switch {
 	case errors.Is(err, client.ErrInvalid):
 		d.record.Refusals[string(client.ErrInvalid)]++

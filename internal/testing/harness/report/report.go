@@ -75,6 +75,7 @@ type Report struct {
 	P999        float64 `json:"p999_ms"`
 	WorstWindow float64 `json:"worst_window_fraction_in_time"`
 	Late        int64   `json:"attempts_past_answer_ms"`
+	LongCalls   int64   `json:"sdk_calls_past_answer_ms,omitempty"`
 	Cost
 	Volume
 	Holdings
@@ -152,7 +153,7 @@ func New(e *Evidence) *Report {
 	r := &Report{
 		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...), Notes: e.Notes,
 		Attempts: rec.Attempts, Retries: rec.Retries, Resent: rec.Resent, Unreachable: rec.Unreachable, Verified: rec.Verified,
-		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Network: e.Workload.Cluster.Network,
+		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, LongCalls: rec.LongCalls, Network: e.Workload.Cluster.Network,
 		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
 		LostCaptures: e.LostCaptures, Hosts: e.Hosts,

@@ -130,7 +130,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	defer cancel()
 	return load.Connect(ctx, load.Config{
 		Workload: w, Part: load.Part{Of: 1}, Keys: keys, Coordinators: t.stage.Coordinators(),
-		Connections: t.Connections, Clients: clients, Down: t.stage.Down,
+		Connections: t.Connections, API: t.API, Clients: clients, Down: t.stage.Down,
 	})
 }
 

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package leaks
+
+func preferHugePages([]uint64) {}

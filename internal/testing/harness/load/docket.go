@@ -1,0 +1,165 @@
+package load
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"math"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/testing/harness/solver"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+)
+
+const (
+	folioBytes = 1 << 20
+	// maxDeferred is how many folios are left for after the load: over two minutes of the peak.
+	maxDeferred = 2048
+)
+
+// ended is a request that will get no more answers.
+type ended struct {
+	id               string
+	stream, key      int
+	first            int // the number of the coordinator that it was first sent to
+	due              time.Duration
+	changed, unknown bool
+	replies          []reply
+}
+
+// reply is a signature that has yet to be verified.
+type reply struct {
+	from               int
+	message, signature []byte
+	arrived            time.Duration
+}
+
+func (e *ended) fields(c *codec.Codec) {
+	c.String(&e.id, math.MaxInt32)
+	for _, n := range [...]*int{&e.stream, &e.key, &e.first} {
+		codec.Uint(c, n)
+	}
+	codec.Uint(c, &e.due)
+	c.Bool(&e.changed)
+	c.Bool(&e.unknown)
+	codec.List(c, &e.replies, math.MaxInt32, func(r *reply, c *codec.Codec) {
+		codec.Uint(c, &r.from)
+		c.Bytes(&r.message, math.MaxInt32)
+		c.Bytes(&r.signature, math.MaxInt32)
+		codec.Uint(c, &r.arrived)
+	})
+}
+
+// docket keeps ended requests until the load is over, since verifying would take a fifth as
+// many cores as the cluster. They lie in folios outside the heap, which would otherwise grow to
+// several times their size. Past a limit, the oldest are judged meanwhile.
+type docket struct {
+	cfg      *Config
+	limit    int
+	folios   []folio // the last is being filled
+	encoded  []byte
+	toJudge  chan folio
+	verdicts []*Record // one for each judge
+	judges   sync.WaitGroup
+}
+
+type folio struct {
+	bytes []byte
+	sizes []uint32
+}
+
+func newDocket(cfg *Config, limit int) *docket {
+	// The channel is long, since a wait for it would count as latency.
+	d := &docket{cfg: cfg, limit: limit, toJudge: make(chan folio, maxDeferred)}
+	for range runtime.GOMAXPROCS(0) {
+		verdict := newRecord(cfg.Workload)
+		d.verdicts = append(d.verdicts, verdict)
+		d.judges.Go(func() {
+			for f := range d.toJudge {
+				d.judgeAll(verdict, f)
+			}
+		})
+	}
+	return d
+}
+
+func (d *docket) add(e *ended) {
+	d.encoded = codec.Append(d.encoded[:0], e.fields)
+	if n := len(d.folios); n == 0 || len(d.folios[n-1].bytes)+len(d.encoded) > folioBytes {
+		room, err := unix.Mmap(-1, 0, max(folioBytes, len(d.encoded)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		if err != nil {
+			panic(err) // out of memory
+		}
+		if d.folios = append(d.folios, folio{bytes: room[:0]}); n >= d.limit {
+			d.toJudge <- d.folios[0]
+			d.folios = d.folios[1:]
+		}
+	}
+	last := &d.folios[len(d.folios)-1]
+	last.bytes, last.sizes = append(last.bytes, d.encoded...), append(last.sizes, uint32(len(d.encoded)))
+}
+
+// close judges what is left, and returns the verdicts in parts.
+func (d *docket) close() []*Record {
+	for _, f := range d.folios {
+		d.toJudge <- f
+	}
+	close(d.toJudge)
+	d.judges.Wait()
+	return d.verdicts
+}
+
+func (d *docket) judgeAll(verdict *Record, f folio) {
+	rest := f.bytes
+	for _, size := range f.sizes {
+		var e ended
+		if err := codec.Decode(rest[:size], e.fields); err != nil {
+			panic(err) // add wrote it
+		}
+		d.judge(verdict, &e)
+		rest = rest[size:]
+	}
+	_ = unix.Munmap(f.bytes[:cap(f.bytes)]) // fails only for other memory
+}
+
+func (d *docket) judge(verdict *Record, e *ended) {
+	pass, stream := &d.cfg.Workload.Pass, &d.cfg.Workload.Streams[e.stream]
+	signer := solver.Child(ident.Key(d.cfg.Keys[e.key]), pathOf(stream, client.RequestID(e.id)))
+	firstReply, signedAt, differs := never, never, false
+	for _, r := range e.replies {
+		firstReply, differs = min(firstReply, r.arrived), differs || !bytes.Equal(r.signature, e.replies[0].signature)
+		if verdict.Verified++; ed25519.Verify(signer[:], r.message, r.signature) {
+			signedAt = min(signedAt, r.arrived)
+		} else {
+			verdict.violation(workload.Valid).add(pass.Waives(workload.Valid, r.arrived),
+				"%v gave an invalid signature for %s at %.3f s", coordinator(r.from), e.id, r.arrived.Seconds())
+		}
+	}
+	if differs {
+		verdict.violation(workload.OneSignature).add(pass.Waives(workload.OneSignature, firstReply),
+			"%s got different signatures, the first at %.3f s", e.id, firstReply.Seconds())
+	}
+	if verdict.Requests++; signedAt != never {
+		verdict.sign(signedAt)
+	} else if e.unknown && !e.changed {
+		verdict.OutcomeUnknown++
+	}
+	if e.changed {
+		return
+	}
+	inTime := signedAt-e.due <= verdict.Within
+	verdict.judge(e.stream, e.due, signedAt, inTime)
+	for i, window := range pass.Serve {
+		if window.Takes(e.due, coordinator(e.first), stream.Client) {
+			verdict.Windows[i].add(inTime)
+		}
+	}
+}
+
+func coordinator(number int) workload.Node { return workload.CoordinatorNode(uint16(number)) }
