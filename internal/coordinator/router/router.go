@@ -22,8 +22,9 @@ import (
 
 // Station runs one cell's coordinator and links it to that cell's parties.
 type Station interface {
-	// Host's Now must be safe outside a step too.
 	host.Host
+	// Clock is Now, for use outside a step.
+	Clock() time.Duration
 	// Step runs f on the machine's turn.
 	Step(f func())
 	// Start begins to hand the machine its links' events.
@@ -103,7 +104,7 @@ func refuseUnlisted(number ident.Cell, calls []*service.Call) {
 func (r *Router) Pace() (next, period time.Duration) {
 	if c := r.view.Load().serving(); c != nil {
 		if period = time.Duration(c.spacing.Load()); period > 0 {
-			return period - c.Now()%period, period
+			return period - c.Clock()%period, period
 		}
 	}
 	return 0, 0

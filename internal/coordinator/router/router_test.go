@@ -22,6 +22,7 @@ func (unlinked) Step(f func())             { f() }
 func (unlinked) Start(host.Machine)        {}
 func (unlinked) Follow(*manifest.Manifest) {}
 func (unlinked) Disconnect()               {}
+func (u unlinked) Clock() time.Duration    { return u.Now() }
 func (unlinked) Stop()                     {}
 
 // idleRouter also returns a maker of manifests that list the given cells.

@@ -123,7 +123,7 @@ func (p *Process) runSteps() transport.Outbox {
 			p.wakeWorkers()
 		}
 		if !p.stopped {
-			p.now = time.Since(p.start)
+			p.now = p.Clock()
 			s.run()
 		}
 		if s.over != nil {
@@ -151,6 +151,9 @@ func (p *Process) Stop() {
 
 // Now implements host.Host.
 func (p *Process) Now() time.Duration { return p.now }
+
+// Clock is what Now would be in a step that began now. Any goroutine may call it.
+func (p *Process) Clock() time.Duration { return time.Since(p.start) }
 
 // Random implements host.Host.
 func (*Process) Random(b []byte) { rand.Read(b) }

@@ -57,7 +57,7 @@ func (p *Process) fireTimers() {
 	}
 }
 
-func (p *Process) setAlarm() { p.timers.alarm.Reset(p.timers.pending[0].due - time.Since(p.start)) }
+func (p *Process) setAlarm() { p.timers.alarm.Reset(p.timers.pending[0].due - p.Clock()) }
 
 type timerHeap []*timer
 
