@@ -100,8 +100,8 @@ const (
 
 // table holds every share. Steps add to it, and jobs may read it meanwhile.
 type table struct {
-	seed    maphash.Seed // decides where things lie, never what is returned
-	chunks  growing[*[sharesPerChunk]Share]
+	seed    maphash.Seed     // decides where things lie, never what is returned
+	chunks  growing[[]Share] // as a pointer, each would be read for its nil check: a cache miss
 	text    growing[*[textPerChunk]byte]
 	groups  growing[string]
 	byID    index
@@ -112,7 +112,6 @@ type table struct {
 	size        uint32                      // in shares, of which a key may have several
 	prefer      func(run, over uint32) bool // which of two sharings of a key to use; nil means the first
 	textUsed    uint32
-	touched     byte // keeps the compiler from dropping Expect's loads
 	groupNumber map[string]uint32
 }
 
@@ -180,7 +179,7 @@ func (t *table) add(run int, group string, labels []string, keys []dkg.Key) (cla
 	for i := range keys {
 		key := &keys[i]
 		if t.size%sharesPerChunk == 0 {
-			t.chunks.add(new([sharesPerChunk]Share))
+			t.chunks.add(make([]Share, sharesPerChunk))
 		}
 		position, s := t.size, t.at(t.size)
 		t.size++

@@ -6,10 +6,19 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // authorizer applies the party's own policy to requests (rule 16).
 type authorizer struct{ p *Party }
+
+// use is a client's leave to use a group. Under a gate that disables no key, that
+// holds for all of the group's keys, and saves asking every operator's policy for each.
+type use struct {
+	gate   *policy.Gate
+	client ident.Client
+	group  string
+}
 
 func (a authorizer) id(s *wire.Subject) ident.RequestID {
 	return ident.RequestID{Stamp: ident.Stamp{Cell: a.p.self.Cell, Panel: s.Stamp}, Name: s.Name}
@@ -29,6 +38,9 @@ func (a authorizer) ApprovedLookup(s *wire.Subject, tag ident.Tag) bool {
 
 func (a authorizer) MayUse(client ident.Client, key ident.Key, path string) (wire.Verdict, bool) {
 	share, gate, child := a.p.keys.Find(key), a.p.policies.gate.Load(), key
+	if share != nil && a.p.allowed == (use{gate, client, a.p.keys.Group(share)}) {
+		return wire.Denied, true
+	}
 	if verdict, ok := a.judge(client, key, share); !ok {
 		return verdict, false
 	}
@@ -38,7 +50,11 @@ func (a authorizer) MayUse(client ident.Client, key ident.Key, path string) (wir
 			return wire.Denied, false
 		}
 	}
-	return wire.Denied, !gate.Revoked(client, key, child, a.p.keys.Group(share))
+	ok := !gate.Revoked(client, key, child, a.p.keys.Group(share))
+	if ok && !gate.DisablesAny() {
+		a.p.allowed = use{gate, client, a.p.keys.Group(share)}
+	}
+	return wire.Denied, ok
 }
 
 func (a authorizer) Share(key ident.Key) *keys.Share { return a.p.keys.Find(key) }

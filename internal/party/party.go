@@ -69,6 +69,7 @@ type Party struct {
 	space   *space.Keeper
 	keys    *keys.Holder
 
+	allowed  use // the last that was found
 	draining bool
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/safety/unprotected"
@@ -55,6 +56,11 @@ func (ls *Lanes) send(s *spend, shares []safety.Signed) {
 		reply.Points = make([]wire.Points, 0, len(s.admitted))
 	}
 	half := ls.expectSums(s)
+	var soon prefetch.List
+	for i := range s.admitted {
+		s.admitted[i].bid.Expect(&soon)
+	}
+	soon.Fetch()
 	for i := range shares {
 		signed, a := &shares[i], &s.admitted[shares[i].Admitted]
 		admission, verdict, ok := ls.Book.Admit(&a.bid, l.seat)

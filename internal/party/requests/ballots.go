@@ -3,6 +3,7 @@ package requests
 import (
 	"bytes"
 
+	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -21,6 +22,9 @@ type Bid struct {
 	admittedAs *entry // which spares the second Admit a look-up
 }
 
+// Expect adds what a second Admit will read.
+func (bid *Bid) Expect(soon *prefetch.List) { prefetch.Whole(soon, bid.admittedAs) }
+
 // Admission is a seat's leave to release one share, valid only within the step
 // that obtained it.
 type Admission struct {
@@ -37,8 +41,8 @@ func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
 		return nil, nil, wire.Closed
 	}
 	e := bid.admittedAs
-	if e == nil || e.removed {
-		e = s.pending[bid.Name]
+	if e == nil || e.stamp != s || e.name != bid.Name {
+		e = s.pending.find(bid.Name)
 	}
 	switch {
 	case s.hasResult(bid.Name, e):
@@ -46,9 +50,7 @@ func (b *Book) bind(bid *Bid) (*stamp, *entry, wire.Verdict) {
 	case b.barred[bid.Sender]:
 		return s, nil, wire.Withheld
 	case e == nil:
-		e = &entry{digest: bid.Digest, payer: s.tallyOf(bid.Sender)}
-		s.pending[bid.Name] = e
-		e.payer.unsettled += entryBytes
+		e = b.add(s, bid.Name, bid.Digest, bid.Sender)
 	case e.digest != bid.Digest:
 		return s, nil, wire.Conflict
 	}
@@ -109,7 +111,7 @@ func (b *Book) Seize(bid *Bid) wire.Finding {
 	s, e, verdict := b.bind(bid)
 	switch {
 	case verdict == wire.Conflict:
-		return s.pending[bid.Name].conflict()
+		return s.pending.find(bid.Name).conflict()
 	case e == nil:
 		return wire.Finding{Verdict: verdict}
 	case e.holder.Compare(bid.Ballot) > 0:
@@ -125,7 +127,7 @@ func (b *Book) Peek(id ident.PanelID, name results.Name, digest *ident.Digest) w
 	if s == nil {
 		return wire.Finding{Verdict: wire.Closed}
 	}
-	switch e := s.pending[name]; {
+	switch e := s.pending.find(name); {
 	case s.hasResult(name, e):
 		return wire.Finding{Verdict: wire.Settled}
 	case e != nil && digest != nil && e.digest != *digest:

@@ -18,6 +18,9 @@ import (
 // entryBytes is roughly what an unsettled name costs besides its message.
 const entryBytes = 320
 
+// maxSpare bounds the entries that are kept for reuse.
+const maxSpare = 1 << 15
+
 // Limits say when a stamp's seat is dropped.
 type Limits struct {
 	Life   time.Duration
@@ -36,10 +39,10 @@ type Book struct {
 	last   *stamp          // found most recently, since a batch's requests mostly share one
 	order  []*stamp        // oldest first
 	barred map[uint16]bool // coordinators that may add nothing until there is room
-	seen   map[uint64]bool // within one call of Record
 	reads  reads
 	rivals map[uint16]int // results being checked, by the coordinator that raised the doubt
 
+	spare     []*entry // removed, and wiped
 	prints    []Print
 	published []Published
 }
@@ -47,7 +50,7 @@ type Book struct {
 type stamp struct {
 	seat     *safety.Seat
 	openedAt time.Duration
-	pending  map[results.Name]*entry
+	pending  pending
 	tallies  []*tally
 	settled  *results.Table // nil until the first result
 	lane     ident.PanelID  // the last lane found to sit wholly in the panel
@@ -57,6 +60,7 @@ type stamp struct {
 
 // entry is a name without a result, or one that has had an invalid result.
 type entry struct {
+	name     results.Name
 	digest   ident.Digest // of the first request seen, for good
 	payer    *tally
 	admitted bool
@@ -66,7 +70,7 @@ type entry struct {
 	message  []byte // once a share was released, so that the result can be looked up
 	// wary is set once a result has proved invalid. The next is verified first, and sets settled.
 	wary, settled bool
-	removed       bool // from its stamp
+	stamp         *stamp // nil once it is removed, after which it may serve another name
 }
 
 // NewBook returns an empty book. The key must outlive restarts: it keys the
@@ -74,13 +78,13 @@ type entry struct {
 func NewBook(h host.Host, seats *safety.Seats, store *results.Store, key *seal.Key, limits Limits) *Book {
 	return &Book{
 		host: h, seats: seats, store: store, key: *key, tagger: approval.NewKey(key.Derive("request fingerprints")), limits: limits,
-		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, seen: map[uint64]bool{}, rivals: map[uint16]int{}, reads: reads{by: map[uint16]int{}},
+		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, rivals: map[uint16]int{}, reads: reads{by: map[uint16]int{}},
 	}
 }
 
 // Begin starts keeping names for a seat that has just joined a stamp.
 func (b *Book) Begin(seat *safety.Seat) {
-	s := &stamp{seat: seat, openedAt: b.host.Now(), pending: map[results.Name]*entry{}}
+	s := &stamp{seat: seat, openedAt: b.host.Now()}
 	b.stamps[seat.ID()], b.order = s, append(b.order, s)
 	seat.OnDrop = func() {
 		delete(b.stamps, seat.ID())
@@ -120,12 +124,34 @@ func (b *Book) Expire() {
 // Size counts open stamps and their names.
 func (b *Book) Size() (stamps, names int) {
 	for _, s := range b.order {
-		names += len(s.pending)
+		names += s.pending.count
 		if s.settled != nil {
 			names += s.settled.Len()
 		}
 	}
 	return len(b.order), names
+}
+
+// add starts an entry for a name that the stamp has none for.
+func (b *Book) add(s *stamp, name results.Name, digest ident.Digest, payer uint16) *entry {
+	if len(b.spare) == 0 {
+		b.spare = append(b.spare, new(entry))
+	}
+	e := b.spare[len(b.spare)-1]
+	b.spare = b.spare[:len(b.spare)-1]
+	e.stamp, e.name, e.digest, e.payer = s, name, digest, s.tallyOf(payer)
+	e.payer.unsettled += entryBytes
+	s.pending.add(e)
+	return e
+}
+
+// remove ends an entry. Only a Bid may still refer to it.
+func (b *Book) remove(e *entry) {
+	e.payer.unsettled -= entryBytes + int64(len(e.message))
+	e.stamp.pending.remove(e)
+	if *e = (entry{}); len(b.spare) < maxSpare {
+		b.spare = append(b.spare, e)
+	}
 }
 
 // hasResult reports whether a name, whose entry is e if it has one, has a result that stands.

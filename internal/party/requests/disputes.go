@@ -48,10 +48,10 @@ func (b *Book) stored(asker uint16, p *Published, then func(*results.Record)) {
 func (b *Book) review(payer uint16, s *stamp, p Published, stored *results.Record, message []byte, done func()) {
 	p.Signature = stored.Result.Signature
 	b.verify(&p, message, func(valid bool) {
-		if !valid && !s.seat.Dropped() && s.pending[p.Name] == nil {
-			e := &entry{digest: p.Digest, payer: s.tallyOf(payer), admitted: true, message: bytes.Clone(message), wary: true}
+		if !valid && !s.seat.Dropped() && s.pending.find(p.Name) == nil {
+			e := &entry{stamp: s, name: p.Name, digest: p.Digest, payer: s.tallyOf(payer), admitted: true, message: bytes.Clone(message), wary: true}
 			if s.restore(e, stored.Undo, &p.Signature) {
-				s.pending[p.Name] = e
+				s.pending.add(e)
 				e.payer.unsettled += entryBytes + int64(len(message))
 			}
 		}
@@ -75,7 +75,7 @@ func (b *Book) hearDisputes(asker uint16, questions []wire.Question, w Authorize
 		}
 		known := b.Prints(w, 1, func(int) (*wire.Subject, *ident.Digest) { return &q.Subject, &q.MessageHash })[0]
 		p := Published{Stamp: q.Stamp, Name: known.Name(), Digest: known.Digest, Key: q.Key, Path: q.Path}
-		if s.pending[p.Name] != nil || !s.hasResult(p.Name, nil) || !authorized(w, &q.Subject, p.Digest, q.Tag) {
+		if s.pending.find(p.Name) != nil || !s.hasResult(p.Name, nil) || !authorized(w, &q.Subject, p.Digest, q.Tag) {
 			continue
 		}
 		waiting++
@@ -108,7 +108,7 @@ func (b *Book) weighRival(sender uint16, s *stamp, p Published) {
 		}
 		b.review(sender, s, p, stored, stored.Result.Message, func() {
 			b.rivals[sender]--
-			if e := s.pending[p.Name]; e != nil {
+			if e := s.pending.find(p.Name); e != nil {
 				b.verifyFirst(sender, s, e, p)
 			}
 		})

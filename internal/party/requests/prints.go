@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -60,30 +61,51 @@ func (b *Book) Print(w Stater, prints []Print, request func(int) (s *wire.Subjec
 	p.digester.Flush()
 }
 
-// Prints is Print and Expect. The result is valid until the next call.
+// Prints is Print, and also fetches what is known of the names into the cache. The result is valid until the next call.
 func (b *Book) Prints(w Stater, n int, request func(int) (s *wire.Subject, messageHash *ident.Digest)) []Print {
 	if len(b.prints) < n {
 		b.prints = make([]Print, n)
 	}
 	prints := b.prints[:n]
 	b.Print(w, prints, func(i int) (*wire.Subject, ident.Digest) { s, hash := request(i); return s, *hash })
-	b.Expect(prints, func(i int) ident.PanelID { s, _ := request(i); return s.Stamp })
+	b.expect(n, func(i int) ident.PanelID { s, _ := request(i); return s.Stamp }, func(i int) results.Name { return prints[i].Name() })
 	return prints
 }
 
-// Expect fetches what their stamps know of some requests into the cache.
+// Expect fetches what their stamps know of some requests into the cache, and room to admit them.
 func (b *Book) Expect(prints []Print, stampOf func(int) ident.PanelID) {
 	b.expect(len(prints), stampOf, func(i int) results.Name { return prints[i].Name() })
+	var soon prefetch.List
+	for _, e := range b.spare[max(len(b.spare)-len(prints), 0):] {
+		prefetch.Whole(&soon, e)
+	}
+	soon.Fetch()
 }
 
 func (b *Book) expect(n int, stampOf func(int) ident.PanelID, name func(int) results.Name) {
-	for start, end := 0, 0; start < n; start = end {
-		id := stampOf(start)
-		for end < n && stampOf(end) == id {
-			end++
+	var soon prefetch.List
+	var stamps [64]*stamp
+	var names [len(stamps)]results.Name
+	for start := 0; start < n; start += len(stamps) {
+		found := 0
+		for i := start; i < min(start+len(stamps), n); i++ {
+			if s := b.open(stampOf(i)); s != nil {
+				stamps[found], names[found] = s, name(i)
+				found++
+			}
 		}
-		if s := b.open(id); s != nil && s.settled != nil {
-			s.settled.Expect(end-start, func(i int) results.Name { return name(start + i) })
+		for i, s := range stamps[:found] {
+			s.pending.expect(&soon, names[i])
+			if s.settled != nil {
+				s.settled.Expect(&soon, names[i])
+			}
+		}
+		soon.Fetch()
+		for i, s := range stamps[:found] {
+			if e := s.pending.likely(names[i]); e != nil {
+				prefetch.Whole(&soon, e)
+			}
 		}
 	}
+	soon.Fetch()
 }

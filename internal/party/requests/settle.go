@@ -1,7 +1,7 @@
 package requests
 
 import (
-	"encoding/binary"
+	"slices"
 
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/results"
@@ -38,7 +38,7 @@ func (b *Book) Settle(sender uint16, outcomes []wire.Outcome, w Authorizer) {
 	approved := b.published[:0]
 	for i := range outcomes {
 		o, name, digest := &outcomes[i], prints[i].Name(), prints[i].Digest
-		if s := b.open(o.Stamp); s != nil && (authorized(w, &o.Subject, digest, o.Tag) || s.pending[name].signed(digest)) {
+		if s := b.open(o.Stamp); s != nil && (authorized(w, &o.Subject, digest, o.Tag) || s.pending.find(name).signed(digest)) {
 			approved = append(approved, Published{o.Stamp, name, digest, o.Key, o.Path, o.MessageHash, o.Signature})
 		}
 	}
@@ -61,16 +61,16 @@ func (b *Book) Record(sender uint16, published []Published) {
 func (b *Book) record(sender uint16, published []Published) {
 	var touched []*stamp
 	var undo []byte
-	defer clear(b.seen)
+	var seen sieve
 	for i := range published {
 		p := &published[i]
 		s := b.open(p.Stamp)
 		if s == nil {
 			continue
 		}
-		e, id := s.pending[p.Name], binary.LittleEndian.Uint64(p.Name[:])^binary.LittleEndian.Uint64(p.Stamp[:])
+		e, again := s.pending.find(p.Name), seen.add(p.Name)
 		switch {
-		case e == nil && b.seen[id], e != nil && (e.settled || e.digest != p.Digest):
+		case e == nil && again && s.storing(p.Name), e != nil && (e.settled || e.digest != p.Digest):
 		case s.hasResult(p.Name, e):
 			b.weighRival(sender, s, *p)
 		case e == nil && b.barred[sender]:
@@ -86,11 +86,9 @@ func (b *Book) record(sender uint16, published []Published) {
 				undo = s.appendUndo(undo, e, &p.Signature)
 				record.Undo = undo[start:len(undo):len(undo)]
 				record.Result.HasMessage, record.Result.Message = e.kept.Members != 0, e.message
-				e.payer.unsettled -= entryBytes + int64(len(e.message))
-				delete(s.pending, p.Name)
-				e.removed = true
+				b.remove(e)
 			}
-			if b.seen[id] = true; s.unstored == nil {
+			if s.unstored == nil {
 				touched, s.unstored = append(touched, s), make([]results.Record, 0, min(len(published)-i, 320))
 			}
 			s.unstored = append(s.unstored, record)
@@ -100,6 +98,28 @@ func (b *Book) record(sender uint16, published []Published) {
 		b.put(sender, s, s.unstored)
 		s.unstored = nil
 	}
+}
+
+// sieve knows the names that it has surely not been given.
+type sieve [512]uint32
+
+// add reports whether it may have had the name before.
+func (v *sieve) add(name results.Name) bool {
+	hash := hashOf(name) >> 50
+	word, bit := &v[hash/32], uint32(1)<<(hash%32)
+	had := *word&bit != 0
+	*word |= bit
+	return had
+}
+
+// storing reports whether the call of record that is under way has a result for the name.
+func (s *stamp) storing(name results.Name) bool {
+	for i := range slices.Backward(s.unstored) {
+		if s.unstored[i].Name == name {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *Book) recordOf(p *Published) results.Record {

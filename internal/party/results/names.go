@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"keelway.example/oncesig/internal/host/prefetch"
 )
 
 // Name is a keyed fingerprint of a request's name, computed by the caller.
@@ -113,13 +115,15 @@ func (n *names) find(key uint64) (ordinal uint32, ok bool) {
 	return 0, false
 }
 
-// touch reads the slot at which a search for key starts.
-func (n *names) touch(key uint64) uint32 {
+// expect adds the first cache lines of a search for key, in which most runs end.
+func (n *names) expect(soon *prefetch.List, key uint64) {
 	if n.directory == nil {
-		return 0
+		return
 	}
 	s := n.directory[key>>(64-n.depth)]
-	return s.slots[s.home(key)].low
+	for home, i := s.home(key), 0; i < spillSlots; i += 64 / slotBytes {
+		prefetch.Start(soon, &s.slots[home+i])
+	}
 }
 
 func (n *names) insert(key uint64, ordinal uint32) {

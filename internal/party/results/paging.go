@@ -2,6 +2,7 @@ package results
 
 import (
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/protocol/codec"
 )
 
@@ -24,6 +25,9 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 	b.page = b.page[:0]
 	for bi, batch := range w.batches {
 		for i := range batch.records {
+			if i%pageRows == 0 {
+				expectDetails(batch.records[i:min(i+pageRows, len(batch.records))])
+			}
 			b.add(w, &batch.records[i], batch.first+uint32(i))
 			last := bi == len(w.batches)-1 && i == len(batch.records)-1
 			if len(b.details) < pageRows && !last {
@@ -42,6 +46,16 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 		}
 	}
 	return nil
+}
+
+// expectDetails fetches short messages into the cache. They have lain untouched since they were signed.
+func expectDetails(records []Record) {
+	var soon prefetch.List
+	for i := range records {
+		message := records[i].Result.Message
+		soon.Bytes(message[:min(len(message), 512)])
+	}
+	soon.Fetch()
 }
 
 func (b *buffers) add(w *write, r *Record, ordinal uint32) {

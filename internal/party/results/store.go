@@ -18,6 +18,7 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -145,9 +146,8 @@ type Table struct {
 	stamp  ident.PanelID
 	closed bool
 
-	names   names
-	touched uint32 // keeps the compiler from dropping Expect's loads
-	count   uint32 // records ever put, and so the next one's ordinal
+	names names
+	count uint32 // records ever put, and so the next one's ordinal
 
 	unwritten []batch // the first of these may be with the writer
 	queued    bool    // listed in writer.queue
@@ -194,13 +194,8 @@ func (t *Table) Has(name Name) bool {
 	return ok && !t.closed
 }
 
-// Expect fetches into the cache what Has and Put will need for n names, all
-// at once instead of one miss after another.
-func (t *Table) Expect(n int, name func(int) Name) {
-	for i := range n {
-		t.touched += t.names.touch(name(i).key())
-	}
-}
+// Expect adds what Has and Put will read for a name.
+func (t *Table) Expect(soon *prefetch.List, name Name) { t.names.expect(soon, name.key()) }
 
 // Len is the number of records put.
 func (t *Table) Len() int { return int(t.count) }
