@@ -1,9 +1,6 @@
 package datagram
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Sink sends datagrams that lie end to end, each of size bytes. It may lose them,
 // and must not keep the slice.
@@ -46,7 +43,7 @@ func (o *output) send(now time.Duration, p *packet) {
 		o.flush()
 	}
 	start := len(o.burst)
-	o.burst = slices.Grow(p.appendTo(append(o.burst, make([]byte, sealSize)...)), tagSize)
+	o.burst = p.appendTo(append(o.burst, make([]byte, sealSize)...))
 	o.box.seal(o.burst[start:])
 	o.size = len(o.burst) - start
 
