@@ -17,6 +17,15 @@ type group struct {
 // buffers are pooled by the logarithm of their size.
 var buffers [20]sync.Pool
 
+// rooms holds the memory in which a datagram is opened or a run of them is sealed.
+// Sessions share it, so that it is still in the cache from the one before.
+var rooms = sync.Pool{New: func() any { return new([]byte) }}
+
+func borrowRoom() *[]byte {
+	room, _ := rooms.Get().(*[]byte)
+	return room
+}
+
 func newGroup(s shape) group {
 	class := bits.Len(uint(s.shards()*s.size - 1))
 	buffer, _ := buffers[class].Get().(*[]byte)

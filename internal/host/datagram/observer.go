@@ -46,7 +46,7 @@ func (o *Observer) Frame(from Side, frame []byte, emit func(message []byte)) {
 // whether the datagram was authentic and new.
 func (o *Observer) Datagram(from Side, datagram []byte, emit func(message []byte)) (ok bool) {
 	o.read(from, emit, func(in *receiver) {
-		p := in.open(datagram)
+		p := in.open(new([]byte), datagram)
 		if ok = p != nil; ok && (p.kind == kindShard || p.kind == kindEagerShard) {
 			in.shard(p.group, p.shape, p.index, p.bytes)
 		}

@@ -22,6 +22,7 @@ type output struct {
 	ack           ack // for the packets of this poll
 	number, pings uint64
 
+	room  *[]byte // borrowed while there is a burst
 	burst []byte
 	size  int // of each datagram in it
 
@@ -41,6 +42,10 @@ func (o *output) send(now time.Duration, p *packet) {
 	p.number, p.ack = *numbers, o.ack
 	if p.kind != kindShard && p.kind != kindEagerShard || overhead+len(p.bytes) != o.size || len(o.burst)+o.size > MaxRun {
 		o.flush()
+	}
+	if o.room == nil {
+		o.room = borrowRoom()
+		o.burst = (*o.room)[:0]
 	}
 	start := len(o.burst)
 	o.burst = p.appendTo(append(o.burst, make([]byte, sealSize)...))
@@ -62,7 +67,9 @@ func (o *output) send(now time.Duration, p *packet) {
 func (o *output) flush() {
 	if len(o.burst) > 0 {
 		o.sink(o.burst, o.size)
-		o.burst = o.burst[:0]
+		*o.room = o.burst
+		rooms.Put(o.room)
+		o.room, o.burst = nil, nil
 	}
 }
 

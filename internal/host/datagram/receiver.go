@@ -1,7 +1,9 @@
 package datagram
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -10,7 +12,6 @@ import (
 type receiver struct {
 	box         *box
 	seen, pings seen
-	scratch     []byte
 	packet      packet
 	coder       coder
 
@@ -27,11 +28,11 @@ type receiver struct {
 
 func newReceiver(b *box) *receiver { return &receiver{box: b, groups: map[uint64]group{}} }
 
-// open returns a packet, valid until the next call, if it is authentic and new.
-func (r *receiver) open(datagram []byte) *packet {
+// open returns a packet, valid until the next call or the next use of room, if it is authentic and new.
+func (r *receiver) open(room *[]byte, datagram []byte) *packet {
 	var ok bool
-	r.scratch, ok = r.box.open(r.scratch, datagram)
-	if !ok || !r.packet.parse(r.scratch) {
+	*room, ok = r.box.open(*room, datagram)
+	if !ok || !r.packet.parse(*room) {
 		return nil
 	}
 	numbers := &r.seen
@@ -122,7 +123,9 @@ func (r *receiver) split(stream []byte) {
 			r.err = ErrProtocol
 			return
 		}
-		if r.message == nil {
+		if r.message == nil && int(size) <= len(stream) {
+			r.message, stream = slices.Clip(bytes.Clone(stream[:size])), stream[size:] // which need not be zeroed first
+		} else if r.message == nil {
 			r.message = make([]byte, 0, size)
 		}
 		if r.message = fill(r.message, int(size)); len(r.message) < int(size) {

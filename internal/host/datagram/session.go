@@ -134,8 +134,9 @@ func (s *Session) Receive(now time.Duration, datagram []byte) bool {
 	if s.in == nil || s.Err() != nil {
 		return false
 	}
-	before := s.in.seen.newest
-	p := s.in.open(datagram)
+	before, room := s.in.seen.newest, borrowRoom()
+	defer rooms.Put(room)
+	p := s.in.open(room, datagram)
 	if p == nil {
 		return false
 	}

@@ -44,8 +44,8 @@ type role struct {
 
 var (
 	// A party's heap is mostly free of pointers, so collecting it often costs little.
-	// No timer of its own is urgent, and it keeps threads beside its curve work for the disk and the network.
-	partyRole = role{memory: partyMemory, gcPercent: 100, timerSlack: time.Millisecond, threads: 3}
+	// No timer of its own is urgent, and it keeps a thread beside its curve work for the disk and the network.
+	partyRole = role{memory: partyMemory, gcPercent: 100, timerSlack: time.Millisecond, threads: 2}
 	// A coordinator's timer starts each batch, and its API makes much garbage.
 	coordinatorRole = role{gcPercent: 400, timerSlack: 300 * time.Microsecond, threads: 1}
 )

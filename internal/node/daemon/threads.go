@@ -13,7 +13,7 @@ import (
 const (
 	// A process is given threads enough to keep each idealLoad busy, and all of
 	// them as soon as those it has are busier than widenAbove.
-	idealLoad  = 0.27
+	idealLoad  = 0.35
 	widenAbove = 0.6
 	// narrowEvery is how many looks at the load lie between two narrowings.
 	narrowEvery = 40
