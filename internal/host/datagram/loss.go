@@ -10,12 +10,12 @@ const (
 	shortMemory = 5 * time.Second
 	// doubt is the loss that a link is charged with in advance, so that one which
 	// has carried little starts with parity.
-	doubt = 0.1
+	doubt = 0.05
 
-	// A resend costs a round trip. At referenceTrip, one group in 3,000 may need
+	// A resend costs a round trip. At referenceTrip, one group in 6,000 may need
 	// one. Shorter paths may resend much more often, and longer ones less.
 	referenceTrip = 70 * time.Millisecond
-	referenceMiss = 1.0 / 3000
+	referenceMiss = 1.0 / 6000
 	// maxCovered keeps parity from feeding a path that loses because it is full.
 	maxCovered = 0.05
 )
