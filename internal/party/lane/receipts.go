@@ -16,6 +16,8 @@ const (
 	// syncPatience is how long a receipt waits for the disk. A sound disk is
 	// quicker, and then one receipt does.
 	syncPatience = 10 * time.Millisecond
+	// longestSync is the most that one sync counts for, since the process may have been paused.
+	longestSync = time.Second
 	// minSynced is how many members must have synced a claim before a share leaves.
 	minSynced = 2
 	// maxStraggling bounds the finished spends that a lane remembers.
@@ -35,7 +37,7 @@ func (ls *Lanes) record(s *spend, entry *journal.Entry) {
 			ls.abort(s, wire.FaultJournal)
 		}
 		s.lengths[s.lane.self] = length
-		ls.syncDelay.Toward(ls.Host.Now(), float64(ls.Host.Now()-s.recordedAt))
+		ls.syncDelay.Toward(ls.Host.Now(), float64(min(ls.Host.Now()-s.recordedAt, longestSync)))
 		ls.sendReceipts(s)
 	})
 	if ls.syncing = append(ls.syncing, s); len(ls.syncing) == 1 {
@@ -64,7 +66,8 @@ func (ls *Lanes) sendReceipts(s *spend) {
 		return
 	}
 	if now := ls.Host.Now(); !s.receipted {
-		ls.diskDelay.Toward(now, float64(now-s.recordedAt))
+		// Any more is a pause of this process, which must not be held against it for long.
+		ls.diskDelay.Toward(now, float64(min(now-s.recordedAt, syncPatience)))
 	}
 	s.receipted = true
 	s.claim.Receipts(s.lengths[s.lane.self], func(member ident.Peer, m *wire.Receipt) { ls.Host.Send(member, m) })
