@@ -55,7 +55,7 @@ func (c *Coordinator) choose(rt *router, r *request) choice {
 		}
 	}
 	ch := choice{stamp: r.stamp, among: among}
-	if l := c.bestLane(r.stamp, among); l != nil {
+	if l := c.laneFor(r); l != nil {
 		for _, known := range rt.routes {
 			if known.lane == l {
 				ch.route = known
@@ -68,7 +68,6 @@ func (c *Coordinator) choose(rt *router, r *request) choice {
 	} else {
 		ch.alive, ch.ready = c.alive(), c.readyParties()
 		ch.viable, ch.reachable = c.seatsOf(r.stamp)
-		c.stockFor(r)
 	}
 	rt.choices = append(rt.choices, ch)
 	return ch
@@ -206,7 +205,7 @@ func (c *Coordinator) fly(l *lane, requests []*request, now time.Duration) {
 		c.again(r)
 	}
 	if l.offset < maxBatch {
-		c.lease(l, now, true)
+		c.lease(l, now, maxBlocks)
 	}
 }
 

@@ -113,10 +113,7 @@ func (c *Coordinator) outrun(b *batch, now time.Duration) bool {
 }
 
 // otherLane is where a batch's requests would go now, or nil.
-func (c *Coordinator) otherLane(b *batch) *lane {
-	r := b.requests[0]
-	return c.bestLane(r.stamp, r.allowed&^r.objectors)
-}
+func (c *Coordinator) otherLane(b *batch) *lane { return c.laneFor(b.requests[0]) }
 
 // outlasted reports whether a batch has taken much longer than a new attempt
 // would. Patience doubles with each attempt, and one that could not end in time is not made.

@@ -52,7 +52,9 @@ type lanes struct {
 	versions map[ident.Peer]uint64
 	// firstLease is the number of the first block leased in the newest lane.
 	firstLease uint64
-	stockAt    time.Duration // when stockFor may next act
+	blockSize  int           // of the last block received
+	stockAt    time.Duration // when laneFor may next stock a lane
+	idleAt     time.Duration // when an idle lane may next be leased a block
 	// lateAt is when each party's own beats were last late here.
 	lateAt [ident.MaxParties + 1]time.Duration
 }
@@ -200,7 +202,8 @@ func (l *lane) queue() (delay time.Duration) {
 }
 
 // rateSilences takes the members' word on which of them cannot hear one another.
-// Unless load or a stall explains it, a silence is taken to have gone on since it was reported.
+// If either was late here too, its own link says sooner when that has ended. Any other
+// silence is taken to have gone on since it was reported, unless load explains it.
 func (c *Coordinator) rateSilences() {
 	now, lateAt := c.host.Now(), &c.lanes.lateAt
 	calm := c.level(now) == admit.Calm
@@ -213,7 +216,10 @@ func (c *Coordinator) rateSilences() {
 				}
 				lag := far // a link that was given up is no longer reported
 				if r := reach(to.link, from.peer); r != nil {
-					if lag = min(r.Lag, far); lag > timing.Slack && calm && now-max(lateAt[to.peer.Party], lateAt[from.peer.Party]) > timing.Promise/2 {
+					switch lag = min(r.Lag, far); {
+					case now-max(lateAt[to.peer.Party], lateAt[from.peer.Party]) <= timing.Promise/2:
+						lag = min(lag, timing.Slack)
+					case lag > timing.Slack && calm:
 						lag += to.link.Age(now)
 					}
 				}

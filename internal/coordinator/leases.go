@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,11 @@ const (
 
 	// stockingAtOnce is how many idle lanes may have blocks on their way.
 	stockingAtOnce = 4
+	// idleRate is the pairs a second that idle lanes are leased. A return of three machines
+	// empties 34 lanes at every coordinator, and their commitments would fill the links.
+	idleRate = 12000
+	// inherited is how many times its own load a coordinator may get when others die with the parties.
+	inherited = 2.5
 
 	activeFor = time.Second
 	// standbyRate is the load above which a standby coordinator leases like any other.
@@ -58,6 +64,7 @@ func (c *Coordinator) takeLeased(from ident.Peer, m *wire.Leased) {
 		return
 	}
 	s.blocks, s.size, s.next, s.movedAt = append(s.blocks, m), len(m.Commitments), m.Number+1, c.host.Now()
+	c.lanes.blockSize = s.size
 	if len(s.blocks) == 1 {
 		c.sweepAt = 0 // requests may be waiting for a lane
 		if !c.Ready() {
@@ -78,9 +85,9 @@ func (c *Coordinator) tendLeases() {
 	for _, l := range c.lanes.list {
 		switch {
 		case l.active(now) || l == spare:
-			c.lease(l, now, true)
+			c.lease(l, now, maxBlocks)
 		case !frugal:
-			if c.lease(l, now, false); l.stocking(now) {
+			if c.lease(l, now, 0); l.stocking(now) {
 				room--
 			} else if c.short(l, now) {
 				short = append(short, l)
@@ -89,12 +96,29 @@ func (c *Coordinator) tendLeases() {
 			c.surrender(l)
 		}
 	}
-	// All at once, the idle lanes' commitments would swamp the links just when
-	// parties have come back or the load has risen.
-	slices.SortStableFunc(short, func(a, b *lane) int { return c.rank(a, now).Compare(c.rank(b, now)) })
+	// Every lane gets a full block before any gets a second.
+	slices.SortStableFunc(short, func(a, b *lane) int {
+		return cmp.Or(cmp.Compare(a.asked(), b.asked()), c.rank(a, now).Compare(c.rank(b, now)))
+	})
+	ls := &c.lanes
 	for _, l := range short[:max(0, min(room, len(short)))] {
-		c.lease(l, now, true)
+		if now < ls.idleAt {
+			return
+		}
+		before := l.asked()
+		c.lease(l, now, uint64(ident.MaxBlockSize/max(ls.blockSize, 1)))
+		pairs := int(l.asked()-before) * ls.blockSize
+		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/idleRate
 	}
+}
+
+// asked is the number of blocks that every member has sent or been asked for.
+func (l *lane) asked() uint64 {
+	blocks := uint64(maxBlocks)
+	for _, m := range l.members {
+		blocks = min(blocks, m.want-m.oldest())
+	}
+	return blocks
 }
 
 // stocking reports whether blocks that were lately asked for are on their way.
@@ -123,7 +147,7 @@ func (c *Coordinator) target(l *lane, m *member, now time.Duration) uint64 {
 	case l.active(now):
 		return uint64(min(minActive+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
 	}
-	pairs := min(c.flights.rate.PerSecond(now)*timing.IdleCover.Seconds(), maxIdlePairs)
+	pairs := min(inherited*c.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
 	return uint64(min(max(minIdle, 1+int(pairs)/m.size), maxBlocks))
 }
 
@@ -147,19 +171,29 @@ func (c *Coordinator) spareLane(now time.Duration) (spare *lane) {
 	return spare
 }
 
-// stockFor has a standby coordinator lease one more lane that could take the request.
-func (c *Coordinator) stockFor(r *request) {
-	now := c.host.Now()
-	if !c.standby || now < c.lanes.stockAt {
-		return
+// laneFor is the lane on which to try a request now, or nil. A batch on a silent lane
+// is likely lost, so it is quicker to wait for the commitments of a sound one.
+func (c *Coordinator) laneFor(r *request) *lane {
+	now, among := c.host.Now(), r.allowed&^r.objectors
+	stocked := c.bestLane(r.stamp, among)
+	if stocked != nil && c.rank(stocked, now).Tier != pick.Silent {
+		return stocked
 	}
-	for _, l := range c.lanes.list {
-		if (r.allowed &^ r.objectors).Covers(l.Parties) && l.serving(now) && !l.active(now) && r.stamp.holds(l) {
-			l.usedAt, c.lanes.stockAt = now+1, now+stockPause
-			c.lease(l, now, true)
-			return
-		}
+	bare := slices.DeleteFunc(slices.Clone(c.lanes.list), func(l *lane) bool {
+		return !among.Covers(l.Parties) || !l.serving(now) || l.usable(now) || !r.stamp.holds(l) ||
+			stocked != nil && c.rank(l, now).Tier != pick.Sound
+	})
+	if len(bare) == 0 {
+		return stocked
 	}
+	// The active ones have been asked already.
+	bare = slices.DeleteFunc(bare, func(l *lane) bool { return l.active(now) })
+	if len(bare) > 0 && now >= c.lanes.stockAt {
+		l := slices.MinFunc(bare, func(a, b *lane) int { return c.rank(a, now).Compare(c.rank(b, now)) })
+		l.usedAt, c.lanes.stockAt = now+1, now+stockPause
+		c.lease(l, now, maxBlocks)
+	}
+	return nil
 }
 
 // surrender gives up a lane's blocks, which its members then burn.
@@ -176,8 +210,8 @@ func (c *Coordinator) surrender(l *lane) {
 func (l *lane) active(now time.Duration) bool { return l.usedAt != 0 && now-l.usedAt < activeFor }
 
 // lease tells each member what this coordinator has finished with and wants.
-// Without more, it asks for no block that it has not asked for before.
-func (c *Coordinator) lease(l *lane, now time.Duration, more bool) {
+// It asks for at most more blocks that it has not asked for before.
+func (c *Coordinator) lease(l *lane, now time.Duration, more uint64) {
 	if !l.formed(now) {
 		return
 	}
@@ -194,9 +228,7 @@ func (c *Coordinator) lease(l *lane, now time.Duration, more bool) {
 		}
 		done := m.oldest()
 		want := max(m.want, done)
-		if more {
-			want = max(want, done+c.target(l, m, now))
-		}
+		want = min(max(want, done+c.target(l, m, now)), want+more)
 		if done != m.done || want != m.want || m.next < want && now-m.askedAt > askAgainAfter {
 			m.done, m.want, m.askedAt = done, want, now
 			c.host.Send(m.peer, &wire.Lease{Lane: l.id, Done: done, Want: want})

@@ -77,9 +77,10 @@ const (
 
 // Leases.
 const (
-	// IdleCover is the load that an idle lane can carry until more commitments arrive.
-	IdleCover = Promise * 6 / 5
-	// ActiveCover is the same for a lane in use.
+	// IdleCover is the load that waits when a failure is noticed. An idle lane holds
+	// commitments for that, and for what comes before more can arrive.
+	IdleCover = Promise * 3 / 5
+	// ActiveCover is the load that a lane in use holds commitments for.
 	ActiveCover = Promise * 8 / 5
 )
 
