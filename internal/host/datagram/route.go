@@ -16,7 +16,7 @@ const (
 // end datagrams: a paused peer or a dead path would stall TLS too, and leave the
 // frames on a connection that is slow to recover.
 func (s *Session) steer(now time.Duration) time.Duration {
-	doubtAt := s.sender.progressAt + max(minStall, 2*s.out.trip.late()+ackDelay)
+	doubtAt := s.sender.progressAt + max(minStall, 2*s.out.trip.overdue()+ackDelay)
 	switch {
 	case s.route == waiting && s.path.size > 0:
 		s.open(now)
@@ -69,7 +69,7 @@ func (s *Session) answered(now time.Duration, number uint64) {
 		s.open(now)
 	case s.giveUpAt == Never:
 		// The peer is there and TLS gets through. Datagrams get a last chance.
-		s.giveUpAt = now + 3*s.out.trip.late() + 2*ackDelay
+		s.giveUpAt = now + 3*s.out.trip.overdue() + 2*ackDelay
 		s.sender.sentAt, s.sender.nudges = 0, 0
 	}
 }

@@ -103,6 +103,22 @@ func TestDatagramsStopAndComeBack(t *testing.T) {
 	}
 }
 
+// The pause leaves long round trips in mind, and a link that is silent for 1.25 s may be given up.
+func TestDatagramsThatStopAfterAPauseAreLeftInTime(t *testing.T) {
+	a, b := newWorld(t, 5).connect(Urgent, road{delay: 10 * ms})
+	a.after(time.Second, func() { b.freeze(time.Second) })
+	a.after(2*time.Second+15*ms, func() { a.road.mtu, b.road.mtu = 0, 0 })
+	heardAt, heard := 2*time.Second, 0
+	a.every(10*ms, 6*time.Second, func() {
+		if n := a.tlsBytes + len(b.delays); n != heard {
+			heardAt, heard = a.now, n
+		} else if a.now-heardAt > 1200*ms {
+			t.Fatalf("nothing has got through since %v", heardAt)
+		}
+	})
+	converse(a, b, 6*time.Second)
+}
+
 func TestAShrunkenMTUIsFound(t *testing.T) {
 	a, b := newWorld(t, 6).connect(Urgent, road{delay: 35 * ms, mtu: 8972})
 	a.after(2*time.Second, func() { a.road.mtu = 1252 })

@@ -33,3 +33,7 @@ func (t *trip) least() time.Duration { return min(t.lows[0], t.lows[1]) }
 
 // late is a time that few round trips exceed.
 func (t *trip) late() time.Duration { return t.smooth + max(4*t.spread, 2*time.Millisecond) }
+
+// overdue is late, less what a pause has added to it. Datagrams that stop soon after one
+// must be given up before the link is taken for dead.
+func (t *trip) overdue() time.Duration { return min(t.late(), t.least()+3*longQueue) }
