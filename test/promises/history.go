@@ -32,6 +32,7 @@ type history struct {
 	byID      map[string][]*call
 	signature map[string]*call // the first signing call to be served, by ID
 	confirmed map[string]sighting
+	stalls    []span // when the checker itself did not run
 }
 
 // sighting is the first time that a label was shown with a key.
@@ -42,6 +43,11 @@ type sighting struct {
 
 func index(r *record) *history {
 	h := &history{record: r, byID: map[string][]*call{}, signature: map[string]*call{}, confirmed: map[string]sighting{}}
+	for _, w := range r.Weather {
+		if w.Stall > fast {
+			h.stalls = append(h.stalls, w.Time)
+		}
+	}
 	slices.SortStableFunc(r.Calls, func(a, b *call) int { return cmp.Compare(a.Time.To, b.Time.To) })
 	h.eachCall(func(c *call) { c.owed = c.Fresh && h.owed(c.Via, span{c.Due, c.Time.To}) })
 	for _, c := range r.Calls {
@@ -152,8 +158,14 @@ func (h *history) away(s span) int {
 	return (down & setOf(allParties()...)).size()
 }
 
-// calm reports whether nothing at all was wrong during s or shortly before.
+// calm reports whether nothing at all was wrong during s or shortly before. A machine
+// that stalls has paused its nodes, as a fault would.
 func (h *history) calm(s span) bool {
+	return h.faultless(s) && !slices.ContainsFunc(h.stalls, span{s.From - recovery, s.To}.overlaps)
+}
+
+// faultless is calm for the promises about time, which no stall excuses.
+func (h *history) faultless(s span) bool {
 	s.From -= recovery
 	return !slices.ContainsFunc(h.Faults, func(f fault) bool {
 		return f.Kind != restored && f.Kind != squeezed && f.Kind != unmended && f.Time.overlaps(s)

@@ -339,6 +339,15 @@ func TestEveryCheckCanFail(t *testing.T) {
 	}
 }
 
+func TestAStallOfTheMachineEndsOnlyTheCalmAroundIt(t *testing.T) {
+	h := index(&record{Weather: []weather{{Time: seconds(10, 11), Stall: prompt}, {Time: seconds(20, 21), Stall: fast}}})
+	for s, want := range map[span]bool{seconds(8, 9): true, seconds(9, 12): false, seconds(13, 14): false, seconds(15, 25): true} {
+		if h.calm(s) != want || !h.faultless(s) {
+			t.Errorf("%v is calm: %t, and faultless: %t", s, h.calm(s), h.faultless(s))
+		}
+	}
+}
+
 func TestServiceIsOwedOnlyOverFourConnectedParties(t *testing.T) {
 	all, c := allParties(), coordinator(0)
 	for name, test := range map[string]struct {

@@ -29,7 +29,7 @@ const (
 
 func (t traffic) has(h *history, c *call) bool {
 	if t == repeats {
-		return !c.Fresh && !c.FollowUp && !c.Far && c.Earns == "" && (c.Kind == signCall || c.Kind == lookupCall) && h.calm(span{c.Due, c.Time.To})
+		return !c.Fresh && !c.FollowUp && !c.Far && c.Earns == "" && (c.Kind == signCall || c.Kind == lookupCall) && h.faultless(span{c.Due, c.Time.To})
 	}
 	return c.owed && (c.Via == sdk) == (t == viaBulk)
 }

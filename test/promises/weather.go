@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// weather is how the machine behaved for a while. It is shown beside the verdict, and no check reads it.
+// weather is how the machine behaved for a while. It is shown beside the verdict, and excuses no promise about time.
 type weather struct {
 	Time  span
 	Ticks ticks
