@@ -36,12 +36,13 @@ func execute(ctx context.Context, args ...string) error {
 	return root.ExecuteContext(ctx)
 }
 
-// small writes a workload of three seconds whose limits any machine can meet.
+// small writes a workload of ten seconds. It demands only some service in each window,
+// so a window must be longer than the machine may stall.
 func small(t *testing.T, cluster, faults, serve string) string {
 	path := filepath.Join(t.TempDir(), "small.json")
-	text := `{"format": 1, "name": "small", "duration_s": 3, "cluster": {` + cluster + `"keys": 20, "pool": 4000}, "faults": [` + faults + `],
-		"streams": [{"sessions": 14, "rate": [[0, 20], [3, 20]], "bytes": [[1, 0, 99]], "retries": [{"share": 0.5, "after_ms": [0, 99], "to": "any"}]},
-			{"client": 2, "sessions": 7, "rate": [[0, 5], [3, 5]], "bytes": [[1, 0, 99]]}],
+	text := `{"format": 1, "name": "small", "duration_s": 10, "cluster": {` + cluster + `"keys": 20, "pool": 4000}, "faults": [` + faults + `],
+		"streams": [{"sessions": 14, "rate": [[0, 20], [10, 20]], "bytes": [[1, 0, 99]], "retries": [{"share": 0.5, "after_ms": [0, 99], "to": "any"}]},
+			{"client": 2, "sessions": 7, "rate": [[0, 5], [10, 5]], "bytes": [[1, 0, 99]]}],
 		"pass": {"always": ["no_nonce_reuse", "valid", "one_signature", "stale_waits", "no_whole_key"], "fraction": 0.01, "within_ms": 5000, "serve": [` + serve + `]}}`
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
@@ -87,7 +88,7 @@ func runThroughEveryFault(t *testing.T, cluster string) report.Report {
 		{"at_s": 1.5, "do": "partition", "sides": [["p1"], ["p2"]], "for_s": 0.5},
 		{"at_s": 2, "do": "kill", "on": ["m4"], "lose_unsynced": true, "for_s": 0},
 		{"at_s": 2, "do": "restore", "on": ["m6"], "from": "a", "for_s": 0},
-		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`)
+		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 2, "to_s": 10}, {"from_s": 2, "to_s": 10, "client": 2}`)
 	t.Setenv("TMPDIR", scratch)
 	r := reportOf(t, nil, "run", workload, "--oncesig", binary)
 	if len(r.Faults) != 18 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || r.NodeBytes == 0 || r.UDPBytes == 0 || slices.ContainsFunc(r.Notes, unforced) {
@@ -106,9 +107,9 @@ func unforced(note string) bool {
 
 func TestRunFailsWhenNothingIsServed(t *testing.T) {
 	for _, api := range []string{"json", "grpc"} {
-		workload := small(t, "", `{"at_s": 1.5, "do": "kill", "on": ["p1", "p2", "p3", "p4"]}`, `{"from_s": 0, "to_s": 1.5}, {"from_s": 2.5, "to_s": 3}`)
+		workload := small(t, "", `{"at_s": 6, "do": "kill", "on": ["p1", "p2", "p3", "p4"]}`, `{"from_s": 0, "to_s": 6}, {"from_s": 9, "to_s": 10}`)
 		r := reportOf(t, errFailed, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--binding", "rfc9591")
-		if len(r.Failures) != 1 || !strings.HasPrefix(r.Failures[0], "serve 2.5-3 s") || r.Refusals["retry"] == 0 {
+		if len(r.Failures) != 1 || !strings.HasPrefix(r.Failures[0], "serve 9-10 s") || r.Refusals["retry"] == 0 {
 			t.Errorf("%s: got %q and %v", api, r.Failures, r.Refusals)
 		}
 	}
@@ -131,7 +132,7 @@ var fleetHosts = []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
 
 func startFleet(t *testing.T, flags ...string) *loopbackFleet {
 	binary, dir := testcluster.Binary(t), filepath.Join(t.TempDir(), "prepared")
-	f := &loopbackFleet{t, dir + "-copy", small(t, "", "", `{"from_s": 0, "to_s": 3}, {"from_s": 0, "to_s": 3, "client": 2}`), map[string]func(){}}
+	f := &loopbackFleet{t, dir + "-copy", small(t, "", "", `{"from_s": 0, "to_s": 10}, {"from_s": 0, "to_s": 10, "client": 2}`), map[string]func(){}}
 	err := execute(t.Context(), append([]string{"prepare", dir, f.workload, "--port", fmt.Sprint(testcluster.Ports(t)),
 		"--parties", strings.Repeat(fleetHosts[0]+",", 6) + fleetHosts[0], "--coordinators", strings.Join(fleetHosts[1:], ",")}, flags...)...)
 	if err := errors.Join(err, os.Rename(dir, f.dir)); err != nil {
@@ -165,7 +166,7 @@ func TestFleetOnLoopback(t *testing.T) {
 	}
 	drivers.Wait()
 	r := reportOf(t, nil, "merge", f.dir, f.workload)
-	if r.Requests < 30 || r.Capture.Shares < 4*r.Signatures || r.PoolEnd == 0 || r.PartyRSS == 0 || r.CoordinatorRSS == 0 || len(r.Notes) != 2 ||
+	if r.Requests < 100 || r.Capture.Shares < 4*r.Signatures || r.PoolEnd == 0 || r.PartyRSS == 0 || r.CoordinatorRSS == 0 || len(r.Notes) != 2 ||
 		len(r.LostCaptures) > 0 || len(r.Hosts) != 5 || !r.RealSessions {
 		t.Errorf("got %+v", r)
 	}
@@ -180,9 +181,9 @@ func TestFleetOnLoopback(t *testing.T) {
 
 func TestFleetWithoutCaptureSaysSo(t *testing.T) {
 	f := startFleet(t, "--no-capture")
-	f.do(t.Context(), "drive", f.dir, f.workload, "--seconds", "2", "--api", "sdk")
+	f.do(t.Context(), "drive", f.dir, f.workload, "--seconds", "6", "--api", "sdk")
 	r := reportOf(t, nil, "merge", f.dir, f.workload)
-	if r.Signatures == 0 || r.Duration != 2 || r.Capture != nil || !strings.HasPrefix(r.Notes[0], "no_nonce_reuse was not checked") {
+	if r.Signatures == 0 || r.Duration != 6 || r.Capture != nil || !strings.HasPrefix(r.Notes[0], "no_nonce_reuse was not checked") {
 		t.Errorf("got %+v", r)
 	}
 }
