@@ -5,6 +5,7 @@ set -euo pipefail
 
 repo=$(cd "$(dirname "$0")/.." && pwd)
 work=$(mktemp -d)
+export ONCESIG_TIMEOUT=1m
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$work"' EXIT
 
 signs() {

@@ -7,7 +7,7 @@ PATH=$(cd "$(dirname "${1:-bin/oncesig}")" && pwd):$PATH
 work=$(mktemp -d)
 cd "$work"
 unset ONCESIG_URL ONCESIG_CLIENT
-export ONCESIG_DEV=cluster
+export ONCESIG_DEV=cluster ONCESIG_TIMEOUT=20s
 
 cleanup() {
 	jobs -p | xargs -r kill 2>/dev/null || true
@@ -36,7 +36,7 @@ pid_of() { awk -v name="\"$1\"," '$2 == name { getline; print $2 + 0 }' cluster/
 copy_disk() { rm -rf old-disk && cp -R cluster/p1 old-disk; }
 gone() { ! kill -0 "$1"; }
 caught() { [[ $(oncesig status) == *"ALARM rolled_back: party 1"* ]]; }
-sign() { oncesig sign --timeout 20s --key treasury "$@"; }
+sign() { oncesig sign --key treasury "$@"; }
 
 say "Start seven parties and two coordinators"
 oncesig dev --dir cluster --port "${PORT:-7450}" --keys 0 --pool 20000 &
@@ -44,7 +44,7 @@ dev=$!
 await test -e cluster/dev.json
 
 say "Create keys: no process ever holds a whole one"
-show oncesig keys create --timeout 20s treasury payroll
+show oncesig keys create treasury payroll
 
 say "Party 1's host copies its disk"
 p1=$(pid_of p1)
@@ -53,6 +53,7 @@ await copy_disk
 kill -CONT "$p1"
 
 say "Three parties die, so that party 1 has to sign"
+await oncesig status --safe-to-restart
 for name in p5 p6 p7; do
 	pid=$(pid_of "$name")
 	kill -KILL "$pid" && await gone "$pid"
@@ -61,7 +62,7 @@ done
 say "Sign and verify"
 id=$(show oncesig request-id payout-1042)
 echo "$id"
-first=$(show oncesig sign --timeout 20s --key treasury --request-id "$id" --message "pay Ada 10")
+first=$(show oncesig sign --key treasury --request-id "$id" --message "pay Ada 10")
 echo "$first"
 show oncesig verify --key treasury --message "pay Ada 10" --signature "$first"
 
@@ -82,7 +83,7 @@ show oncesig status
 
 say "It signs again, with new nonces only"
 await sign --message "warm-up"
-second=$(show oncesig sign --timeout 20s --key treasury --message "pay Bob 20")
+second=$(show oncesig sign --key treasury --message "pay Bob 20")
 echo "$second"
 show oncesig verify --key treasury --message "pay Bob 20" --signature "$second"
 

@@ -63,7 +63,7 @@ as() {
 	[ -f "$top/share/manifest.toml" ] && cluster=$(bin/oncesig manifest verify --manifest "$top/share/manifest.toml")
 	setpriv --reuid "$(user "$who")" --regid "$(id -g "$(user "$who")")" --clear-groups \
 		env -i -C "$top/$who/home" PATH="$top/bin:/usr/local/bin:/usr/bin:/bin" \
-		N="$n" ADDRESSES="$addresses" SHARE="$top/share" ETC="$(etc "$who")" DATA="$(data "$who")" POOL=20000 \
+		N="$n" ADDRESSES="$addresses" SHARE="$top/share" ETC="$(etc "$who")" DATA="$(data "$who")" POOL=20000 ONCESIG_TIMEOUT=1m \
 		ADMIN="127.0.0.1:$((port + 10 + n))" API_HOST=localhost API_PORT="$port" CLUSTER="$cluster" "${more[@]}" \
 		sh -eu -c "umask 022; $2" </dev/null
 }

@@ -79,7 +79,7 @@ func TestDev(t *testing.T) {
 	t.Parallel()
 	dir, port := t.TempDir(), testcluster.Ports(t)
 	cmd, file := startDev(t, dir, port, 0)
-	listed, err := exec.Command(testcluster.Binary(t), "keys", "show", "key-1", "--dev", dir).Output()
+	listed, err := exec.Command(testcluster.Binary(t), "keys", "show", "key-1", "--dev", dir, "--timeout", "1m").Output()
 	if err != nil || len(file.Parties) != 7 || len(file.Coordinators) != 3 {
 		t.Fatalf("%v, %+v", err, file)
 	}
@@ -87,10 +87,10 @@ func TestDev(t *testing.T) {
 	signsAtOnce := func() {
 		for _, c := range file.Coordinators {
 			var r reply
-			// The machine's disk may stall at any time. Every other refusal means that dev spoke too soon.
-			eventually(t, "the disk kept up", func() bool {
+			// The machine may stall at any time. Every other refusal means that dev spoke too soon.
+			eventually(t, "the machine kept up", func() bool {
 				r = post(c.URL, file.Token, key, "", "hello")
-				return r.Code != client.ErrRetry || !strings.HasPrefix(r.Message, "the disk is slow")
+				return r.Code != client.ErrRetry || !strings.Contains(r.Message, " is slow") && r.Message != "no answer could be had in time"
 			})
 			if err := r.err(); err != nil {
 				t.Errorf("%s: %v", c.URL, err)

@@ -41,6 +41,7 @@ func TestChildrenSignOnEveryInterfaceWithThreePartiesDown(t *testing.T) {
 	for _, program := range []string{"openssl", "curl", "grpcurl"} {
 		s.needProgram(program)
 	}
+	cluster.AwaitSeated(cluster.Parties...)
 	cluster.Kill(cluster.Party(1), cluster.Party(4), cluster.Party(6))
 	header, via := "Authorization: Bearer "+cluster.Token, cluster.Coordinators[0]
 	type reply struct{ ID, Signature, Path, Code, Field string }

@@ -11,8 +11,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -32,10 +34,28 @@ func newShell(t *testing.T, cluster *testcluster.Cluster) shell {
 	for _, node := range cluster.Coordinators {
 		urls = append(urls, node.URL())
 	}
-	return shell{t, append(os.Environ(), "ONCESIG_URL="+strings.Join(urls, ","), "ONCESIG_TOKEN="+cluster.Token), t.TempDir()}
+	return shell{t, append(os.Environ(), "ONCESIG_URL="+strings.Join(urls, ","), "ONCESIG_TOKEN="+cluster.Token, testcluster.PatientCommands), t.TempDir()}
 }
 
-func (s shell) try(stdin string, argv ...string) (stdout string, _ error) {
+// toldToRetry matches that refusal, as each interface words it.
+var toldToRetry = regexp.MustCompile(`\bretry: |"code": ?"retry"`)
+
+// persist does something again for as long as its output says to, as any caller must.
+func persist(do func() (output string)) {
+	for end := time.Now().Add(testcluster.Patience); toldToRetry.MatchString(do()) && time.Now().Before(end); {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (s shell) try(stdin string, argv ...string) (stdout string, err error) {
+	persist(func() string {
+		stdout, err = s.tryOnce(stdin, argv...)
+		return fmt.Sprint(stdout, err)
+	})
+	return stdout, err
+}
+
+func (s shell) tryOnce(stdin string, argv ...string) (stdout string, _ error) {
 	cmd := exec.CommandContext(s.Context(), argv[0], argv[1:]...)
 	var stderr bytes.Buffer
 	cmd.Env, cmd.Stdin, cmd.Stderr = s.env, strings.NewReader(stdin), &stderr

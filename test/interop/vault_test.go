@@ -57,6 +57,14 @@ func newTransitServer(s shell, url, token string) transitServer {
 }
 
 func (v transitServer) call(method, path, body string, header ...string) (status int, reply string) {
+	persist(func() string {
+		status, reply = v.callOnce(method, path, body, header...)
+		return reply
+	})
+	return status, reply
+}
+
+func (v transitServer) callOnce(method, path, body string, header ...string) (status int, reply string) {
 	request, _ := http.NewRequestWithContext(v.Context(), method, v.url+"/v1/"+path, strings.NewReader(body))
 	request.Header.Set("X-Vault-Token", v.token)
 	if len(header) > 0 {

@@ -34,6 +34,7 @@ func newAPIUser(t *testing.T, edits ...func(*apiserver.Config)) apiUser {
 	}
 	t.Setenv("ONCESIG_URL", u.gateway.URL)
 	t.Setenv("ONCESIG_TOKEN", apitest.Token)
+	t.Setenv("ONCESIG_TIMEOUT", "1m")
 	return u
 }
 
@@ -101,6 +102,7 @@ func TestSignLookupAndVerifyCommands(t *testing.T) {
 	pem := u.file("key.pem", "\ufeff"+strings.ReplaceAll(u.run("keys", "show", key, "--pem"), "\n", "\r\n"))
 	u.run("verify", "--key", "treasury", "--signature", signature, "-m", "pay 5")
 	u.gateway.Kill()
+	t.Setenv("ONCESIG_TIMEOUT", "50ms")
 	bytes, _ := base64.StdEncoding.DecodeString(signature)
 	for _, form := range []string{signature, raw, hex.EncodeToString(bytes), u.file("wrapped", signature[:76]+"\r\n"+signature[76:]+"\r\n")} {
 		u.run("verify", "--key", pem, "--signature", form, "-m", "pay 5")
@@ -123,6 +125,17 @@ func (f *forgetful) Create(ctx context.Context, r service.CreateKeys, a service.
 		return service.Created{}, errors.New("lost")
 	}
 	return keys, err
+}
+
+func TestTheTimeoutComesFromAFlagOrElseTheEnvironment(t *testing.T) {
+	u := newAPIUser(t)
+	for _, bad := range []string{"10", "0s"} {
+		t.Setenv("ONCESIG_TIMEOUT", bad)
+		u.fails("ONCESIG_TIMEOUT is", "request-id")
+		u.run("request-id", "--timeout", "1m")
+	}
+	t.Setenv("ONCESIG_TIMEOUT", "1ns")
+	u.fails("retry", "request-id")
 }
 
 func TestKeysCreateResumesAndListPages(t *testing.T) {

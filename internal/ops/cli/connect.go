@@ -27,17 +27,18 @@ type connectFlags struct {
 	dev, tokenFile          string
 	manifest, secret, roots string
 	timeout                 time.Duration
+	given                   func(flag string) bool
 	// public is set by a command that needs no rights, and so no secret.
 	public bool
 }
 
 // addRouteFlags is for a command that knows who is asking.
 func addRouteFlags(cmd *cobra.Command) *connectFlags {
-	c, flags := &connectFlags{}, cmd.Flags()
+	c, flags := &connectFlags{given: cmd.Flags().Changed}, cmd.Flags()
 	flags.StringSliceVar(&c.urls, "url", nil, "coordinator `URL`s, in order of preference ($ONCESIG_URL)")
 	flags.StringVar(&c.dev, "dev", "", "take URLs and token from the `DIR` of a running 'oncesig dev' ($ONCESIG_DEV)")
 	flags.StringVar(&c.roots, "ca", "", "PEM `FILE` of the certificates to trust for https ($ONCESIG_CA)")
-	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long to keep trying")
+	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long to keep trying ($ONCESIG_TIMEOUT)")
 	return c
 }
 
@@ -54,6 +55,12 @@ func addConnectFlags(cmd *cobra.Command) *connectFlags {
 func (c *connectFlags) open() (*client.Client, error) { return c.openAs(c.access) }
 
 func (c *connectFlags) openAs(who func(devToken string) (client.Access, error)) (*client.Client, error) {
+	if text := strings.TrimSpace(os.Getenv("ONCESIG_TIMEOUT")); text != "" && !c.given("timeout") {
+		var err error
+		if c.timeout, err = time.ParseDuration(text); err != nil || c.timeout <= 0 {
+			return nil, fmt.Errorf("ONCESIG_TIMEOUT is %q, and must be a time above zero, such as 10s", text)
+		}
+	}
 	if c.timeout <= 0 {
 		return nil, errors.New("--timeout must be above zero")
 	}
