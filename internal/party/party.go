@@ -30,6 +30,8 @@ const (
 	drainQuiet = 400 * time.Millisecond
 	// drainStragglers is how long it serves the few requests that no other lane can.
 	drainStragglers = 2 * time.Second
+	// drainRetries is how long after a share it waits for the retry of a request that has no result.
+	drainRetries = 10 * time.Second
 )
 
 // Config is what a party is built from. The caller has checked the manifest
@@ -261,10 +263,22 @@ func (p *Party) Drain(done func()) {
 			p.host.After(presence.Period, check)
 			return
 		}
-		p.journal.Flush(func() { p.results.Flush(done) })
+		p.flush(func() { p.awaitRetries(p.host.Now(), done) })
 	}
 	p.host.After(drainQuiet, check)
 }
+
+// awaitRetries waits for requests that were left unfinished by a given time. A takeover
+// that could not ask this member would find their last attempts in doubt (rule 13).
+func (p *Party) awaitRetries(by time.Duration, done func()) {
+	if !p.book.Unfinished(p.host.Now()-drainRetries, by) {
+		p.flush(done)
+		return
+	}
+	p.host.After(presence.Period, func() { p.awaitRetries(by, done) })
+}
+
+func (p *Party) flush(done func()) { p.journal.Flush(func() { p.results.Flush(done) }) }
 
 // dispensable reports whether enough other parties are serving, and mean to stay.
 func (p *Party) dispensable() bool {

@@ -72,6 +72,7 @@ func (b *Book) Admit(bid *Bid, lane *safety.Seat) (a Admission, verdict wire.Ver
 		return a, wire.Withheld, false
 	}
 	a, e.admitted, bid.admittedAs = Admission{First: !e.admitted, entry: e}, true, e
+	e.admittedAt = b.host.Now()
 	return a, wire.Withheld, true
 }
 

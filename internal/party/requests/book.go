@@ -68,6 +68,8 @@ type entry struct {
 	holder   ident.Ballot
 	kept     wire.Kept
 	message  []byte // once a share was released, so that the result can be looked up
+
+	admittedAt time.Duration // last
 	// wary is set once a result has proved invalid. The next is verified first, and sets settled.
 	wary, settled bool
 	stamp         *stamp // nil once it is removed, after which it may serve another name
@@ -130,6 +132,18 @@ func (b *Book) Size() (stamps, names int) {
 		}
 	}
 	return len(b.order), names
+}
+
+// Unfinished reports whether a name that was admitted between two times has a share here and no result.
+func (b *Book) Unfinished(from, to time.Duration) bool {
+	for _, s := range b.order {
+		for _, slot := range s.pending.slots {
+			if e := slot.entry; e != nil && e.kept.Members != 0 && !e.settled && e.admittedAt >= from && e.admittedAt <= to {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // add starts an entry for a name that the stamp has none for.
