@@ -39,31 +39,13 @@ func CommitmentFields(m *frost.Commitment, c *codec.Codec) {
 	c.Fixed(m.E[:])
 }
 
-// FlagAndPath codes a flag and a derived key's path. With no path, the bytes are
-// those of the flag alone.
-func FlagAndPath(flag *bool, path *string, c *codec.Codec) {
-	var bits uint8
-	if *flag {
-		bits = 1
-	}
-	if *path != "" {
-		bits |= 2
-	}
-	codec.Uint(c, &bits)
-	if bits&2 != 0 {
-		c.String(path, frost.MaxPath)
-	}
-	if c.Reading() {
-		c.Require(bits <= 3 && (bits&2 == 0 || *path != ""))
-		*flag = bits&1 != 0
-	}
-}
-
 func ballotFields(b *ident.Ballot, c *codec.Codec) {
 	codec.Uint(c, &b.Round)
 	codec.Uint(c, &b.Serial)
 	c.Fixed(b.Owner[:])
 }
+
+func digestFields(d *ident.Digest, c *codec.Codec) { c.Fixed(d[:]) }
 
 func tagFields(t *ident.Tag, c *codec.Codec) { c.Fixed(t[:]) }
 

@@ -27,8 +27,6 @@ func init() {
 
 const maxManifest = 2 << 20
 
-func digestFields(d *ident.Digest, c *codec.Codec) { c.Fixed(d[:]) }
-
 // Will shows an old party its successor, which ends its making of keys, and asks what it leaves.
 type Will struct {
 	Ticket    Ticket

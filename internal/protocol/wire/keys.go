@@ -194,7 +194,7 @@ func (*Fetch) Type() Type { return TypeFetch }
 // Fields implements Message.
 func (m *Fetch) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
-	codec.List(c, &m.IDs, MaxFetch, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
+	codec.List(c, &m.IDs, MaxFetch, digestFields)
 }
 
 // Fetched carries those of a Fetch's transcripts that the party could read.

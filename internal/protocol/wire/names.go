@@ -113,7 +113,8 @@ func (r *Result) Fields(c *codec.Codec) {
 	c.Fixed(r.Key[:])
 	c.Fixed(r.MessageHash[:])
 	c.Fixed(r.Signature[:])
-	FlagAndPath(&r.HasMessage, &r.Path, c)
+	c.String(&r.Path, frost.MaxPath)
+	c.Bool(&r.HasMessage)
 	c.Bytes(&r.Message, ident.MaxMessage)
 }
 
