@@ -12,12 +12,10 @@ import (
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/node/config"
-	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
-	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // Kind says what an event is.
@@ -57,19 +55,13 @@ func keyOf(seed uint64) *seal.Key {
 func CloneCommand() *cobra.Command {
 	var seed uint64
 	cmd := PartyCommand("clone", func(cmd *cobra.Command, cfg *config.Party) error {
-		m, own, err := load(cfg)
-		if err != nil {
-			return err
-		}
-		signed, err := policy.Load(m, own.Number, cfg.Policy)
+		setup, err := load(cfg)
 		if err != nil {
 			return err
 		}
 		h := hosttest.New(seed)
-		p := party.New(h, memdisk.New(h.Time), party.Config{
-			Manifest: m, Secret: own, Policy: signed, Tuning: daemon.Tuning(cfg),
-			Incarnation: safety.Clone(party.Identity(m, own, cfg.Cell), keyOf(seed)),
-		})
+		setup.Incarnation = safety.Clone(party.Identity(setup.Manifest, setup.Secret, cfg.Cell), keyOf(seed))
+		p := party.New(h, memdisk.New(h.Time), setup)
 		if err := follow(h, p, gob.NewDecoder(cmd.InOrStdin()), gob.NewEncoder(cmd.OutOrStdout())); !errors.Is(err, io.EOF) {
 			return err
 		}

@@ -13,10 +13,12 @@ import (
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -47,10 +49,15 @@ func PartyCommand(name string, run func(*cobra.Command, *config.Party) error) *c
 	return cmd
 }
 
-func load(cfg *config.Party) (*manifest.Manifest, *secret.Party, error) {
+// load reads what a party is built from, but for its incarnation.
+func load(cfg *config.Party) (party.Config, error) {
 	m, manifestErr := manifest.Load(cfg.Manifest)
 	own, secretErr := secret.LoadParty(cfg.Secret)
-	return m, own, errors.Join(manifestErr, secretErr)
+	if err := errors.Join(manifestErr, secretErr); err != nil {
+		return party.Config{}, err
+	}
+	signed, err := policy.Load(m, own.Number, cfg.Policy)
+	return party.Config{Manifest: m, Secret: own, Policy: signed, Tuning: daemon.Tuning(cfg)}, err
 }
 
 // LiarCommand runs a party whose enclave is broken.
@@ -58,7 +65,7 @@ func LiarCommand() *cobra.Command {
 	var lies string
 	var lying hostile.LiarConfig
 	cmd := PartyCommand("liar", func(cmd *cobra.Command, cfg *config.Party) error {
-		m, own, err := load(cfg)
+		setup, err := load(cfg)
 		if err != nil {
 			return err
 		}
@@ -67,8 +74,8 @@ func LiarCommand() *cobra.Command {
 		}
 		var seed seal.Key
 		rand.Read(seed[:])
-		lying.Channels, lying.Member = safety.NewChannels(&seed), keys.NewMember(m, own)
-		lying.Self = ident.Peer{Cell: cfg.Cell, Party: own.Number, Incarnation: lying.Channels.Incarnation()}
+		lying.Channels, lying.Member = safety.NewChannels(&seed), keys.NewMember(setup.Manifest, setup.Secret)
+		lying.Self = ident.Peer{Cell: cfg.Cell, Party: setup.Secret.Number, Incarnation: lying.Channels.Incarnation()}
 		var liar *hostile.Liar
 		return daemon.RunParty(cmd.Context(), cfg, daemon.Hooks{
 			Start: func(cfg safety.Config) *safety.Incarnation { return safety.Clone(cfg, &seed) },

@@ -24,7 +24,6 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/testing/harness/workload"
-	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // SplitSignal tells twins to go their own ways.
@@ -40,11 +39,7 @@ const SplitSignal = syscall.SIGUSR1
 func TwinsCommand() *cobra.Command {
 	var serves []int
 	cmd := PartyCommand("twins", func(cmd *cobra.Command, cfg *config.Party) error {
-		m, own, err := load(cfg)
-		if err != nil {
-			return err
-		}
-		signed, err := policy.Load(m, own.Number, cfg.Policy)
+		setup, err := load(cfg)
 		if err != nil {
 			return err
 		}
@@ -65,9 +60,8 @@ func TwinsCommand() *cobra.Command {
 			Start: start,
 			Host: func(h host.Host) host.Host {
 				ts.real, ts.now, ts.copies[0].Host, ts.copies[1].Host = h, h.Now(), h, h
-				ts.copies[1].machine = party.New(ts.copies[1], dir, party.Config{
-					Manifest: m, Secret: own, Incarnation: start(party.Identity(m, own, cfg.Cell)), Policy: signed, Tuning: daemon.Tuning(cfg),
-				})
+				setup.Incarnation = start(party.Identity(setup.Manifest, setup.Secret, cfg.Cell))
+				ts.copies[1].machine = party.New(ts.copies[1], dir, setup)
 				return ts.copies[0]
 			},
 			Machine: func(first host.Machine) host.Machine {

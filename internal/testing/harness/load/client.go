@@ -116,13 +116,8 @@ func (c *Client) tags(r *client.Request) []byte {
 		c.stamps.Store(strings.Clone(text), stamp)
 	}
 	id := ident.RequestID{Stamp: stamp.(ident.Stamp), Name: name}
-	var tags ident.Tags
-	c.approver.Tags(approval.Sign(c.manifest.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)), &tags)
-	joined := make([]byte, 0, len(tags)*len(tags[0]))
-	for i := range c.manifest.Parties {
-		joined = append(joined, tags[i][:]...)
-	}
-	return joined
+	digest := approval.Sign(c.manifest.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message))
+	return c.approver.AppendTags(make([]byte, 0, len(ident.Tags{})*len(ident.Tag{})), c.manifest, digest)
 }
 
 // connect opens a connection for an application protocol.
