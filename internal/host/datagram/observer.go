@@ -8,7 +8,7 @@ import (
 
 // Observer reads both directions of a session without taking part. It is for a
 // test harness that ends TLS in the middle, and so sees both offers. It is safe
-// for concurrent use.
+// for concurrent use. A message that it emits is good only during that call.
 type Observer struct {
 	sides [2]struct {
 		sync.Mutex
@@ -67,5 +67,9 @@ func (o *Observer) read(from Side, emit func(message []byte), feed func(*receive
 		o.mu.Unlock()
 	}
 	feed(side.in)
-	side.in.take(emit)
+	side.in.take(func(message []byte) {
+		if emit(message); cap(message) > cap(side.in.spare) {
+			side.in.spare = message
+		}
+	})
 }

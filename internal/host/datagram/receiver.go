@@ -20,7 +20,8 @@ type receiver struct {
 	held      int // bytes
 
 	header   []byte // of the frame in progress
-	message  []byte // its capacity is the frame's length
+	message  []byte
+	spare    []byte // room for one, from a taker who keeps none
 	messages [][]byte
 	ready    int // their bytes
 	err      error
@@ -123,7 +124,9 @@ func (r *receiver) split(stream []byte) {
 			r.err = ErrProtocol
 			return
 		}
-		if r.message == nil && int(size) <= len(stream) {
+		if r.message == nil && cap(r.spare) >= int(size) && size > 0 {
+			r.message, r.spare = r.spare[:0], nil
+		} else if r.message == nil && int(size) <= len(stream) {
 			r.message, stream = slices.Clip(bytes.Clone(stream[:size])), stream[size:] // which need not be zeroed first
 		} else if r.message == nil {
 			r.message = make([]byte, 0, size)

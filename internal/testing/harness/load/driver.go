@@ -208,9 +208,12 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 	var verifyTimes []float64
 	senders.Go(func() { verifyTimes = timeVerify(ctx, start, d.cfg.Workload.Duration.Duration()) })
 	var collector sync.WaitGroup
-	collector.Go(func() { // for when the senders are idle or done
+	collector.Go(func() {
 		for ; d.stopped.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			d.unsettled()
+			d.mu.Lock()
+			d.collect() // in case the senders are idle or done
+			d.noticeSilence()
+			d.mu.Unlock()
 		}
 	})
 	senders.Wait()
@@ -242,7 +245,6 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 func (d *Driver) unsettled() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.collect()
 	return d.open > 0
 }
 

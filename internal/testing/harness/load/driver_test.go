@@ -25,6 +25,8 @@ type fakeCluster struct {
 	// downAtFirst means that the coordinators were down at time zero only.
 	downAtFirst bool
 	shared      int // connections
+	api         API
+	paused      int // the number of a coordinator that is down throughout
 
 	mu     sync.Mutex
 	stamps int
@@ -95,8 +97,10 @@ func (c *fakeCluster) run(t *testing.T, stream, pass string) *Record {
 	t.Parallel()
 	c.dead, c.sentTo = map[int]bool{}, map[client.RequestID][]int{}
 	cfg := Config{
-		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: c.shared,
-		Down: func(_ workload.Node, from, _ time.Duration) bool { return c.down || c.downAtFirst && from <= 0 },
+		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: c.shared, API: c.api,
+		Down: func(n workload.Node, from, _ time.Duration) bool {
+			return c.down || c.downAtFirst && from <= 0 || n.Number == c.paused
+		},
 	}
 	for i := range cfg.Workload.Clients() {
 		cfg.Clients = append(cfg.Clients, func(_ context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
@@ -264,5 +268,23 @@ func moveAndResend(t *testing.T, shared int) {
 		if to[len(to)-1] != 2 {
 			t.Fatalf("%s went to %v", id, to)
 		}
+	}
+}
+
+// c1 holds its answers, which are wrong, until c2 has signed the same ID.
+func TestSessionsLeaveASilentCoordinatorAndStillHearIt(t *testing.T) {
+	held := map[client.RequestID]func(){}
+	c := &fakeCluster{api: Stream, paused: 1, answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
+		if l.number == 1 {
+			a.Signature[5]++
+			held[r.ID] = func() { l.answers([]client.Answer{*a}) }
+		} else if release := held[r.ID]; release != nil {
+			release()
+		}
+		return l.number != 1
+	}}
+	r := c.run(t, steady+`, "via": ["c1", "c2"]`, patient)
+	if first := r.Windows[1].Requests; first == 0 || r.Left == 0 || r.Windows[0].InTime != r.Requests || r.violation(workload.OneSignature).Count != first {
+		t.Fatalf("got %+v and %+v", r, r.violation(workload.OneSignature))
 	}
 }

@@ -25,6 +25,7 @@ type Record struct {
 	Resent         int64 // after a connection broke
 	Unreachable    int64 // retries aimed at a dead coordinator
 	Breaks         int64
+	Left           int64 // times that a session left a silent coordinator
 	Verified       int64
 	OutcomeUnknown int64 // requests that ended so
 	LongCalls      int64 // of an SDK, that went on past answer_ms
@@ -184,6 +185,7 @@ func Merge(w *workload.Workload, records []*Record) (*Record, error) {
 
 func (r *Record) add(o *Record) {
 	r.Requests, r.Attempts, r.Retries = r.Requests+o.Requests, r.Attempts+o.Attempts, r.Retries+o.Retries
+	r.Left += o.Left
 	r.Connections, r.Shared = r.Connections+o.Connections, r.Shared || o.Shared
 	r.Resent, r.Unreachable, r.Breaks = r.Resent+o.Resent, r.Unreachable+o.Unreachable, r.Breaks+o.Breaks
 	r.Verified, r.OutcomeUnknown, r.LongCalls = r.Verified+o.Verified, r.OutcomeUnknown+o.OutcomeUnknown, r.LongCalls+o.LongCalls

@@ -25,26 +25,26 @@ type inbox struct {
 
 // event is an answer, or else the end of one of an SDK's tries.
 type event struct {
-	line   *line
+	from   *tie
 	at     time.Time
 	answer client.Answer
 	try    client.Try
 }
 
-func (in *inbox) receive(l *line, answers []client.Answer) {
+func (in *inbox) receive(from *tie, answers []client.Answer) {
 	now := time.Now()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for i := range answers {
-		in.events = append(in.events, event{line: l, at: now, answer: answers[i]})
+		in.events = append(in.events, event{from: from, at: now, answer: answers[i]})
 	}
 }
 
-func (in *inbox) tried(l *line, try client.Try) {
+func (in *inbox) tried(from *tie, try client.Try) {
 	now := time.Now()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.events = append(in.events, event{line: l, at: now, try: try})
+	in.events = append(in.events, event{from: from, at: now, try: try})
 }
 
 // collect empties the inbox.
@@ -56,9 +56,9 @@ func (d *Driver) collect() {
 	in.mu.Unlock()
 	for i := range events {
 		if e := &events[i]; e.try.ID != "" {
-			d.timeTry(e.line, &e.try, e.at.Sub(d.start))
+			d.timeTry(e.from.line, &e.try, e.at.Sub(d.start))
 		} else {
-			d.receive(e.line, &e.answer, e.at.Sub(d.start))
+			d.receive(e.from.line, &e.answer, e.at.Sub(d.start))
 		}
 	}
 	clear(events)
@@ -67,11 +67,13 @@ func (d *Driver) collect() {
 
 func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 	a := l.pending[answer.Ref]
-	if l.heard = at; a == nil {
+	if l.heard, l.target.heard = at, at; a == nil {
 		d.record.violation(workload.Valid).add(false, "%v answered a call that was not open", l.target.Name)
 		return
 	}
-	delete(l.pending, answer.Ref)
+	if delete(l.pending, answer.Ref); l.abandoned && l.link != nil && len(l.pending) == 0 {
+		l.link.Close()
+	}
 	if d.cfg.API == SDK {
 		d.timeCall(a, at)
 	} else {

@@ -20,24 +20,31 @@ import (
 // target is a coordinator, as one client reaches it.
 type target struct {
 	Coordinator
-	dial  Dialer
-	lines []*line
+	dial   Dialer
+	lines  []*line
+	heard  time.Duration // when it last answered on any line
+	silent bool          // sessions are leaving it
 }
 
 // line is a place for one connection. A target's lines are shared, by sessions or
 // only by the retries that sessions send away from home. Other lines are one session's.
 type line struct {
-	target  *target
-	link    Link          // nil while it is broken
-	heard   time.Duration // when it opened or last answered; zero if before the load
-	err     error
-	pending map[uint64]*attempt
+	target    *target
+	link      Link          // nil while it is broken
+	heard     time.Duration // when it opened or last answered; zero if before the load
+	err       error
+	pending   map[uint64]*attempt
+	tie       *tie
+	abandoned bool // by its session, and kept only to hear the answers
 
 	// A session's own line has these.
-	parked []*attempt // wait for it to get a connection
-	wanted chan struct{}
-	via    workload.Nodes
+	parked        []*attempt // wait for it to get a connection
+	wanted, leave chan struct{}
+	via           workload.Nodes
 }
+
+// tie says which line a link's answers belong to.
+type tie struct{ line *line }
 
 // live is one of the target's open lines, or nil.
 func (t *target) live(pick int) *line {
@@ -107,7 +114,7 @@ func (d *Driver) newStream(index int) (*stream, error) {
 		case d.cfg.Connections > 0:
 			s.homes = append(s.homes, s.via[at%len(s.via)].lines[at/len(s.via)%d.cfg.Connections])
 		case i%d.crowd == 0:
-			s.homes = append(s.homes, &line{target: s.via[at/d.crowd%len(s.via)], wanted: make(chan struct{}, 1), via: s.spec.Via})
+			s.homes = append(s.homes, &line{target: s.via[at/d.crowd%len(s.via)], wanted: make(chan struct{}, 1), leave: make(chan struct{}, 1), via: s.spec.Via})
 		default:
 			s.homes = append(s.homes, s.homes[i-1])
 		}
@@ -171,22 +178,24 @@ func (d *Driver) keepSession(s *stream, l *line, opening chan struct{}) {
 func (d *Driver) dial(l *line) Link {
 	ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
 	defer cancel()
-	to := l.target.Coordinator
+	to, from := l.target.Coordinator, &tie{l}
 	if to.Session = l.wanted != nil; d.cfg.API == SDK {
-		to.Others, to.Tried = d.others(l), func(try client.Try) { d.inbox.tried(l, try) }
+		to.Others, to.Tried = d.others(l), func(try client.Try) { d.inbox.tried(from, try) }
 	}
-	link, err := l.target.dial(ctx, to, func(answers []client.Answer) { d.inbox.receive(l, answers) })
+	link, err := l.target.dial(ctx, to, func(answers []client.Answer) { d.inbox.receive(from, answers) })
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if l.err = err; err != nil {
 		return nil
 	}
-	if l.link, l.pending = link, map[uint64]*attempt{}; !d.start.IsZero() {
+	if l.link, l.tie, l.pending = link, from, map[uint64]*attempt{}; !d.start.IsZero() {
 		l.heard = d.now()
 	}
-	select {
-	case <-l.wanted:
-	default:
+	for _, stale := range []chan struct{}{l.wanted, l.leave} {
+		select {
+		case <-stale:
+		default:
+		}
 	}
 	for _, a := range l.parked {
 		d.send(l, a, d.now())
@@ -216,10 +225,13 @@ func (d *Driver) others(l *line) (urls []string) {
 	return urls
 }
 
-// hold returns once the link has ended.
+// hold returns once the link has ended, or its session has left it.
 func (d *Driver) hold(l *line, link Link) {
 	select {
 	case <-link.Done():
+	case <-l.leave:
+		d.abandon(l)
+		return
 	case <-d.stopped.Done():
 		d.mu.Lock()
 		l.link = nil
@@ -232,7 +244,7 @@ func (d *Driver) hold(l *line, link Link) {
 
 // reachable lists the stream's coordinators that are up, but for one.
 func (s *stream) reachable(but *target) []*target {
-	return slices.DeleteFunc(slices.Clone(s.via), func(t *target) bool { return t == but || t.live(0) == nil })
+	return slices.DeleteFunc(slices.Clone(s.via), func(t *target) bool { return t == but || t.silent || t.live(0) == nil })
 }
 
 // park keeps an attempt until its session has a connection.
@@ -243,10 +255,7 @@ func (s *stream) park(a *attempt) {
 		return
 	}
 	l.parked = append(l.parked, a)
-	select {
-	case l.wanted <- struct{}{}:
-	default:
-	}
+	signal(l.wanted)
 }
 
 // broke moves a line's sessions, and resends what they had not been answered.

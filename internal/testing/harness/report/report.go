@@ -84,6 +84,7 @@ type Report struct {
 	Attempts       int64                   `json:"attempts"`
 	Retries        int64                   `json:"retries"`
 	Resent         int64                   `json:"resent_after_break"`
+	Left           int64                   `json:"sessions_that_left_a_silent_coordinator"`
 	Unreachable    int64                   `json:"retries_to_dead_coordinator"`
 	Verified       int64                   `json:"signatures_verified"`
 	OutcomeUnknown int64                   `json:"outcome_unknown"`
@@ -153,7 +154,7 @@ func New(e *Evidence) *Report {
 	r := &Report{
 		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...), Notes: e.Notes,
 		Attempts: rec.Attempts, Retries: rec.Retries, Resent: rec.Resent, Unreachable: rec.Unreachable, Verified: rec.Verified,
-		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, LongCalls: rec.LongCalls, Network: e.Workload.Cluster.Network,
+		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Left: rec.Left, LongCalls: rec.LongCalls, Network: e.Workload.Cluster.Network,
 		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
 		LostCaptures: e.LostCaptures, Hosts: e.Hosts,
