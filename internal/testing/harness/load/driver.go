@@ -86,6 +86,7 @@ type Driver struct {
 	stop    context.CancelFunc
 	stopped context.Context
 	keepers sync.WaitGroup
+	dismiss func() // the clerk, and waits for that
 
 	mu      sync.Mutex
 	targets []*target // by client, then by coordinator
@@ -125,6 +126,9 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 		}
 		d.streams = append(d.streams, s)
 	}
+	dismissed := make(chan struct{})
+	d.inbox.wake, d.dismiss = make(chan struct{}, 1), sync.OnceFunc(func() { dismissed <- struct{}{} })
+	go d.clerk(dismissed)
 	for _, t := range d.targets {
 		for _, l := range t.lines {
 			d.lines = append(d.lines, l)
@@ -190,6 +194,7 @@ func (d *Driver) lacking() error {
 func (d *Driver) Close() {
 	d.stop()
 	d.keepers.Wait()
+	d.dismiss()
 }
 
 func (d *Driver) now() time.Duration { return time.Since(d.start) }
@@ -207,15 +212,6 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 	}
 	var verifyTimes []float64
 	senders.Go(func() { verifyTimes = timeVerify(ctx, start, d.cfg.Workload.Duration.Duration()) })
-	var collector sync.WaitGroup
-	collector.Go(func() {
-		for ; d.stopped.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			d.mu.Lock()
-			d.collect() // in case the senders are idle or done
-			d.noticeSilence()
-			d.mu.Unlock()
-		}
-	})
 	senders.Wait()
 
 	pass := &d.cfg.Workload.Pass
@@ -224,7 +220,6 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 		time.Sleep(5 * time.Millisecond)
 	}
 	d.Close()
-	collector.Wait()
 	for _, s := range d.streams {
 		for _, a := range s.parked {
 			d.finish(a.request)

@@ -7,63 +7,12 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/rig"
 )
-
-// inbox holds what links have heard until the driver next has its lock. Were each to
-// queue for that, the sender would wait behind them all, and never catch up once it was late.
-type inbox struct {
-	mu     sync.Mutex
-	events []event
-	spare  []event // under the driver's lock
-}
-
-// event is an answer, or else the end of one of an SDK's tries.
-type event struct {
-	from   *tie
-	at     time.Time
-	answer client.Answer
-	try    client.Try
-}
-
-func (in *inbox) receive(from *tie, answers []client.Answer) {
-	now := time.Now()
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for i := range answers {
-		in.events = append(in.events, event{from: from, at: now, answer: answers[i]})
-	}
-}
-
-func (in *inbox) tried(from *tie, try client.Try) {
-	now := time.Now()
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.events = append(in.events, event{from: from, at: now, try: try})
-}
-
-// collect empties the inbox.
-func (d *Driver) collect() {
-	in := &d.inbox
-	in.mu.Lock()
-	events := in.events
-	in.events = in.spare[:0]
-	in.mu.Unlock()
-	for i := range events {
-		if e := &events[i]; e.try.ID != "" {
-			d.timeTry(e.from.line, &e.try, e.at.Sub(d.start))
-		} else {
-			d.receive(e.from.line, &e.answer, e.at.Sub(d.start))
-		}
-	}
-	clear(events)
-	in.spare = events
-}
 
 func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 	a := l.pending[answer.Ref]

@@ -15,7 +15,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/workload"
 )
 
-// The methods in this file need the driver's lock, unless they take it.
+// The methods in this file need the driver's lock, but for those that keep, dial or hold a line.
 
 // target is a coordinator, as one client reaches it.
 type target struct {
@@ -42,9 +42,6 @@ type line struct {
 	wanted, leave chan struct{}
 	via           workload.Nodes
 }
-
-// tie says which line a link's answers belong to.
-type tie struct{ line *line }
 
 // live is one of the target's open lines, or nil.
 func (t *target) live(pick int) *line {
@@ -166,28 +163,32 @@ func (d *Driver) keepSession(s *stream, l *line, opening chan struct{}) {
 		if d.stopped.Err() != nil {
 			return
 		}
-		d.mu.Lock()
-		if others := s.reachable(l.target); len(others) > 0 {
-			l.target = others[d.random.IntN(len(others))]
-		}
-		d.mu.Unlock()
+		d.do(func() {
+			if others := s.reachable(l.target); len(others) > 0 {
+				l.target = others[d.random.IntN(len(others))]
+			}
+		})
 	}
 }
 
-// dial takes the lock. It returns nil if it fails.
+// dial returns nil if it fails.
 func (d *Driver) dial(l *line) Link {
 	ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
 	defer cancel()
 	to, from := l.target.Coordinator, &tie{l}
 	if to.Session = l.wanted != nil; d.cfg.API == SDK {
-		to.Others, to.Tried = d.others(l), func(try client.Try) { d.inbox.tried(from, try) }
+		to.Others, to.Tried = d.others(l), func(try client.Try) { d.inbox.add(event{from: from, at: time.Now(), try: try}) }
 	}
 	link, err := l.target.dial(ctx, to, func(answers []client.Answer) { d.inbox.receive(from, answers) })
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if l.err = err; err != nil {
+	if err != nil {
+		d.do(func() { l.err = err })
 		return nil
 	}
+	d.do(func() { d.opened(l, link, from) })
+	return link
+}
+
+func (d *Driver) opened(l *line, link Link, from *tie) {
 	if l.link, l.tie, l.pending = link, from, map[uint64]*attempt{}; !d.start.IsZero() {
 		l.heard = d.now()
 	}
@@ -202,7 +203,6 @@ func (d *Driver) dial(l *line) Link {
 	}
 	l.parked = nil
 	d.rehome()
-	return link
 }
 
 // others lists where a line's SDK may fail over to, as its user would: in an order of its
@@ -230,16 +230,14 @@ func (d *Driver) hold(l *line, link Link) {
 	select {
 	case <-link.Done():
 	case <-l.leave:
-		d.abandon(l)
+		d.do(func() { d.abandon(l) })
 		return
 	case <-d.stopped.Done():
-		d.mu.Lock()
-		l.link = nil
-		d.mu.Unlock()
+		d.do(func() { l.link = nil })
 		link.Close()
 		<-link.Done()
 	}
-	d.broke(l)
+	d.do(func() { d.broke(l) })
 }
 
 // reachable lists the stream's coordinators that are up, but for one.
@@ -260,9 +258,6 @@ func (s *stream) park(a *attempt) {
 
 // broke moves a line's sessions, and resends what they had not been answered.
 func (d *Driver) broke(l *line) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.collect()
 	l.link = nil
 	over := d.stopped.Err() != nil
 	for _, ref := range slices.Sorted(maps.Keys(l.pending)) {

@@ -41,9 +41,6 @@ func (d *Driver) noticeSilence() {
 // abandon resends what a session has not been answered, as after a break. The old connection
 // stays open, since whatever the coordinator says when it wakes must be checked too.
 func (d *Driver) abandon(l *line) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.collect()
 	link := l.link
 	old := &line{target: l.target, link: link, heard: l.heard, pending: l.pending, abandoned: true}
 	l.tie.line, l.link, l.pending = old, nil, nil
@@ -60,11 +57,4 @@ func (d *Driver) abandon(l *line) {
 		link.Close()
 	}
 	d.keepers.Go(func() { d.hold(old, link) })
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
