@@ -57,6 +57,12 @@ func (t *turn) leave() {
 	b.admit(ready)
 }
 
+func (b *backlog) inUse() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.taken > 0
+}
+
 func (b *backlog) admit(ready bool) {
 	limit := probes
 	if ready {

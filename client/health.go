@@ -103,12 +103,13 @@ func (l *link) slack() time.Duration {
 }
 
 // hopeful reports whether the coordinator serves, or has had too little time to show it.
-func (l *link) hopeful(now time.Time) bool {
+// While calls are being retried, one that has refused stays under suspicion until it signs.
+func (l *link) hopeful(now time.Time, retrying bool) bool {
 	h, _ := l.health()
 	if h == opening {
 		return now.Sub(l.openedAt) < 4*l.cfg.Failover
 	}
-	failing := l.refused.age() < l.signed.age() && (l.refused.age() < shunFor || l.awaited.Load())
+	failing := l.refused.age() < l.signed.age() && (l.refused.age() < shunFor || retrying)
 	return h > suspected && (!failing || l.crowded())
 }
 

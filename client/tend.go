@@ -65,8 +65,8 @@ func (c *Client) tend() {
 // choose wants links in order of preference until enough of them serve, or may yet.
 func (c *Client) choose(target int, now time.Time) {
 	// One hiccup must not make thousands of clients dial at once, which would cause the next.
-	doubt := giveUpAfter
-	if !stalledLately() && !slices.ContainsFunc(c.links, func(l *link) bool { return l.stop != nil && l.hopeful(now) }) {
+	doubt, retrying := giveUpAfter, c.refused.inUse()
+	if !stalledLately() && !slices.ContainsFunc(c.links, func(l *link) bool { return l.stop != nil && l.hopeful(now, retrying) }) {
 		doubt = 0
 	}
 	hopeful, held := 0, 0
@@ -78,7 +78,7 @@ func (c *Client) choose(target int, now time.Time) {
 		case hopeful < target && held < target+spareLinks:
 			l.want(c, now)
 			switch {
-			case l.hopeful(now):
+			case l.hopeful(now, retrying):
 				hopeful, l.hopedAt = hopeful+1, now
 			case l.state.Load().stream == nil:
 				continue

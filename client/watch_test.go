@@ -116,7 +116,7 @@ func TestSlackDoesNotExcuseACoordinatorThatSignsNothing(t *testing.T) {
 		l.signed.set(time.Now())
 		for _, want := range []bool{true, false} {
 			time.Sleep(giveUpAfter * 3 / 4)
-			if l.refuse(); l.hopeful(time.Now()) != want {
+			if l.refuse(); l.hopeful(time.Now(), false) != want {
 				t.Errorf("%v after its last signature, hopeful is %v", l.signed.age(), !want)
 			}
 		}
