@@ -14,16 +14,13 @@ import (
 	"keelway.example/oncesig/internal/host/console"
 )
 
-// sweepPeriod is how late a deadline may be noticed.
-const sweepPeriod = 100 * time.Millisecond
-
 const interest = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 
 // listener has two epoll sets. Go's poller watches prompt, which holds the hurried
 // connections. The rest are in slow, which rings prompt only when asked to.
 type listener struct {
 	*net.TCPListener
-	socket       *os.File // the listener again, since a net.Listener allows no raw reads
+	twin         *os.File // the listener again, since a net.Listener allows no raw reads
 	accepting    syscall.RawConn
 	cfg          Config
 	prompt, slow int
@@ -32,23 +29,23 @@ type listener struct {
 	closeOnce    sync.Once
 
 	mu    sync.Mutex
-	conns map[int32]*conn
+	conns map[int32]*socket
 	users int           // the listener and its connections
 	done  chan struct{} // closed after the last has gone
 }
 
-// Listen takes a listener over. Connections that it has accepted outlast it.
+// Listen takes a listener over. What it accepts are Sockets, which outlast it.
 func Listen(tcp *net.TCPListener, cfg Config) (net.Listener, error) {
-	l := &listener{TCPListener: tcp, cfg: cfg, conns: map[int32]*conn{}, users: 1, rung: make(chan struct{}, 1), done: make(chan struct{})}
+	l := &listener{TCPListener: tcp, cfg: cfg, conns: map[int32]*socket{}, users: 1, rung: make(chan struct{}, 1), done: make(chan struct{})}
 	var err, promptErr, slowErr error
-	if l.socket, err = tcp.File(); err != nil {
+	if l.twin, err = tcp.File(); err != nil {
 		return nil, err
 	}
-	l.accepting, err = l.socket.SyscallConn()
+	l.accepting, err = l.twin.SyscallConn()
 	l.prompt, promptErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.slow, slowErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err := errors.Join(err, promptErr, slowErr, unix.SetNonblock(l.prompt, true), l.ring(unix.EPOLL_CTL_ADD)); err != nil {
-		_, _, _ = l.socket.Close(), unix.Close(l.prompt), unix.Close(l.slow)
+		_, _, _ = l.twin.Close(), unix.Close(l.prompt), unix.Close(l.slow)
 		return nil, err
 	}
 	l.file = os.NewFile(uintptr(l.prompt), "epoll")
@@ -64,7 +61,7 @@ func (l *listener) ring(op int) error {
 
 // Accept makes one system call, so that turning a crowd away is cheap. The rest waits for a connection's first use.
 func (l *listener) Accept() (net.Conn, error) {
-	c := &conn{listener: l, local: l.Addr()}
+	c := &socket{listener: l, local: l.Addr()}
 	var from unix.Sockaddr
 	var err error
 	if l.accepting.Read(func(fd uintptr) bool {
@@ -83,6 +80,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		c.remote = &net.TCPAddr{IP: from.Addr[:], Port: from.Port}
 	}
 	c.in.ready, c.out.ready = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.fresh.Store(true)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.users == 0 {
@@ -94,13 +92,16 @@ func (l *listener) Accept() (net.Conn, error) {
 
 func (l *listener) Close() error {
 	l.closeOnce.Do(func() { l.leave(-1) })
-	return errors.Join(l.socket.Close(), l.TCPListener.Close())
+	return errors.Join(l.twin.Close(), l.TCPListener.Close())
 }
 
 func (l *listener) leave(fd int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.conns, int32(fd))
+	if c := l.conns[int32(fd)]; c != nil {
+		c.notice(unix.EPOLLHUP)
+		delete(l.conns, int32(fd))
+	}
 	if l.users--; l.users == 0 {
 		close(l.done)
 	}
@@ -121,16 +122,11 @@ func (l *listener) watchSlow() {
 	defer console.EndOnPanic()
 	defer unix.Close(l.slow)
 	defer l.file.Close()
-	events, sweeps := make([]unix.EpollEvent, 512), time.NewTicker(sweepPeriod)
-	defer sweeps.Stop()
-	due := time.NewTimer(0)
+	events, due := make([]unix.EpollEvent, 512), time.NewTimer(0)
 	for {
 		select {
 		case <-l.rung:
 		case <-due.C:
-		case <-sweeps.C:
-			l.sweep()
-			continue
 		case <-l.done:
 			return
 		}
@@ -162,15 +158,5 @@ func (l *listener) look(set int, events []unix.EpollEvent) (found bool) {
 		if found = found || n > 0; int(n) < len(events) {
 			return found
 		}
-	}
-}
-
-func (l *listener) sweep() {
-	now := clock()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, c := range l.conns {
-		c.in.expire(now)
-		c.out.expire(now)
 	}
 }

@@ -1,12 +1,18 @@
-// Package paced is a TCP listener whose connections are read in bursts.
+// Package paced serves many TCP connections in bursts, on few goroutines.
 //
 // A process that wakes for each request pays for the wake-up, and then runs
 // every line with cold caches: that costs several times the work itself. A busy
 // coordinator passes calls on only once in a period anyway. So while there is a
-// period, these connections are kept from Go's poller, and looked at twice in each.
+// period, the listener's sockets are kept from Go's poller, and looked at twice in each.
+//
+// For the same reason a Conn has no goroutine of its own. One worker of a Crew
+// takes a step for each connection of a burst, all on one warm stack.
 package paced
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 // Config is what Listen needs.
 type Config struct {
@@ -18,15 +24,40 @@ type Config struct {
 	UserTimeout time.Duration
 }
 
-// Hurrier is a connection that can stop waiting for the others.
-type Hurrier interface {
-	// Hurry has its input read as it comes, from now on.
+// Socket is a connection that can also be used without waiting.
+type Socket interface {
+	net.Conn
+	// ReadNow returns ErrDrained where Read would wait.
+	ReadNow(p []byte) (int, error)
+	// WriteNow writes as much as it can without waiting, which may be nothing.
+	WriteNow(p []byte) (int, error)
+	// Notify sets what is called when a drained socket may have more to say. It must not block.
+	Notify(func())
+	// Hurry has input noticed as it comes, from now on.
 	Hurry()
+	CloseWrite() error
 }
+
+// ErrDrained means that there is nothing to read yet. It is temporary, so that
+// crypto/tls keeps its place in a record and can be read again.
+var ErrDrained net.Error = drained{}
+
+type drained struct{}
+
+func (drained) Error() string   { return "there is no input yet" }
+func (drained) Timeout() bool   { return false }
+func (drained) Temporary() bool { return true }
 
 const minPeriod = 3 * time.Millisecond
 
 // untilLook leaves an eighth of the period to work through a burst.
 func untilLook(next, period time.Duration) time.Duration {
 	return period/2 - (period/8+period-next%period)%(period/2)
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func pair(period time.Duration) (accepted *conn, dialed net.Conn, err error) {
+func pair(period time.Duration) (accepted *socket, dialed net.Conn, err error) {
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, nil, err
@@ -25,7 +25,7 @@ func pair(period time.Duration) (accepted *conn, dialed net.Conn, err error) {
 		return nil, nil, err
 	}
 	c, err := l.Accept()
-	accepted, _ = c.(*conn)
+	accepted, _ = c.(*socket)
 	return accepted, dialed, err
 }
 
@@ -62,7 +62,6 @@ func TestAnEndThatCameWithTheLastBytesIsSeen(t *testing.T) {
 	fmt.Fprint(dialed, "bye")
 	dialed.Close()
 	time.Sleep(5 * minPeriod)
-	<-accepted.in.ready
 	_ = accepted.SetDeadline(time.Now().Add(20 * time.Second))
 	if got, err := io.ReadAll(accepted); string(got) != "bye" || err != nil {
 		t.Errorf("got %q, %v", got, err)

@@ -11,6 +11,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/host/paced"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -19,7 +20,7 @@ import (
 const noStampOpen = "no stamp is open, because too few parties are up; try again shortly"
 
 // api implements the schema's service, for gRPC and HTTP alike. Each method finds its
-// caller's pass in its context.
+// caller's pass in its context. Sign and SignStream, which must cost no goroutine, are startSign and openStream.
 type api struct {
 	pb.UnimplementedSignerServer
 	origin    ident.ClusterID // the first epoch's, to which credentials are bound
@@ -27,6 +28,8 @@ type api struct {
 	signer    service.Signer
 	keys      service.Keys
 	closing   context.Context // ends when the server begins to stop
+	crew      *paced.Crew
+	intake    intake
 	streams   *streams
 	identity  *pb.Coordinator
 	lastStamp atomic.Pointer[spelledStamp]
@@ -37,8 +40,9 @@ type spelledStamp struct {
 	text  string
 }
 
-func newAPI(closing context.Context, cfg Config) *api {
-	a := &api{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, closing: closing}
+func newAPI(closing context.Context, crew *paced.Crew, cfg Config) *api {
+	a := &api{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, closing: closing, crew: crew}
+	a.intake.signer, a.intake.crew = cfg.Signer, crew
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),
 		Number:  uint32(cfg.Secret.Number),

@@ -1,9 +1,6 @@
 package apiserver
 
 import (
-	"google.golang.org/grpc/encoding"
-	grpcproto "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -14,41 +11,15 @@ import (
 // takes 2 bytes on the wire and 140 in memory.
 const maxItems = pb.MaxBatchCalls
 
-// codec is protobuf that hands its findings to decode. An error of its own would
-// reach the caller as INTERNAL, with no Refusal.
-type codec struct{ encoding.CodecV2 }
-
-func newCodec() codec { return codec{encoding.GetCodecV2(grpcproto.Name)} }
-
-type decoding struct {
-	into proto.Message
-	size int
-	no   *refusal
-}
-
-// decode reads the next message, and returns its size.
-func decode(receive func(any) error, into proto.Message) (int, error) {
-	d := decoding{into: into}
-	if err := receive(&d); err != nil {
-		return 0, err
-	}
-	if d.no != nil {
-		return 0, d.no
-	}
-	return d.size, nil
-}
-
-func (codec) Unmarshal(data mem.BufferSlice, target any) error {
-	d := target.(*decoding)
-	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer whole.Free()
-	if d.size = whole.Len(); d.size > 2*maxItems {
-		if d.no = checkLists(whole.ReadOnlyData(), d.into); d.no != nil {
-			return nil
+// decode does not keep raw.
+func decode(raw []byte, into proto.Message) error {
+	if len(raw) > 2*maxItems {
+		if no := checkLists(raw, into); no != nil {
+			return no
 		}
 	}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(whole.ReadOnlyData(), d.into); err != nil {
-		d.no = invalid("body", "not the protobuf message that this call takes, or its text is not UTF-8")
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(raw, into); err != nil {
+		return invalid("body", "not the protobuf message that this call takes, or its text is not UTF-8")
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/host/paced"
 	"keelway.example/oncesig/internal/protocol/ident"
 )
 
@@ -22,12 +23,14 @@ import (
 // that has been longest in the lobby is closed. Seats never fill the room.
 type door struct {
 	*callers
+	handshakes bool // a refusal costs one
 
 	mu         sync.Mutex
 	room       int // for connections, in bytes
 	least      int // that one costs, so that descriptors last as long as bytes
 	conns      map[*conn]struct{}
 	lobby      list.List // of *conn, in the order in which they may be closed
+	evicted    []*conn   // and not yet closed
 	turnedAway map[netip.Addr]time.Time
 	returnAt   time.Time // from when the next of those may enter
 	seats      admit.Pool
@@ -37,14 +40,14 @@ type door struct {
 
 // conn is the door's account of one connection.
 type conn struct {
-	socket  net.Conn
-	from    netip.Addr
-	near    atomic.Pointer[net.Conn] // its end of a pipe to the gRPC server
-	calls   atomic.Int32
-	streams atomic.Int32
-	idle    atomic.Bool // it waits for a request, and a shutdown must wake it
-	seated  atomic.Bool
-	used    atomic.Bool // by a proven call, since the last sweep
+	socket   paced.Socket
+	wake     func() // asks for a turn
+	from     netip.Addr
+	calls    atomic.Int32
+	streams  atomic.Int32
+	greeting atomic.Bool // it waits for its first request, and a shutdown must end that
+	seated   atomic.Bool
+	used     atomic.Bool // by a proven call, since the last sweep
 
 	// The door's mutex guards the rest.
 	cost      int // zero once it has left
@@ -55,6 +58,7 @@ type conn struct {
 
 func newDoor(cfg Config, limits Limits) *door {
 	d := &door{callers: newCallers(cfg), room: int(max(limits.Memory-ownMemory, limits.Memory/2) / 2), conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
+	d.handshakes = cfg.TLS != nil
 	d.least = d.room / max(limits.Connections, 1)
 	d.seats.Size = d.room
 	d.reading.Size, d.working.Size = int(min(limits.Memory/8, maxReading)), int(min(limits.Memory/8, maxWorking))
@@ -62,21 +66,15 @@ func newDoor(cfg Config, limits Limits) *door {
 }
 
 // enter returns nil if there is no room.
-func (d *door) enter(socket net.Conn) *conn {
+func (d *door) enter(socket paced.Socket) *conn {
 	now := time.Now()
 	c := &conn{socket: socket, cost: max(http2Cost, d.least), safeUntil: now.Add(grace)}
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.from = address.AddrPort().Addr()
 	}
-	var evicted []*conn
-	defer func() {
-		for _, old := range evicted {
-			_ = old.socket.Close()
-		}
-	}()
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if now.Sub(d.turnedAway[c.from]) < spell {
+	defer d.unlock()
+	if d.handshakes && now.Sub(d.turnedAway[c.from]) < spell {
 		if now.Before(d.returnAt) {
 			return nil
 		}
@@ -87,25 +85,49 @@ func (d *door) enter(socket net.Conn) *conn {
 		if first == nil || now.Before(first.Value.(*conn).safeUntil) {
 			return nil
 		}
-		old := first.Value.(*conn)
-		evicted, d.turnedAway[old.from] = append(evicted, old), now
-		d.forget(old)
+		d.evict(first.Value.(*conn), now)
 	}
 	d.room -= c.cost
 	d.conns[c], c.place = struct{}{}, d.lobby.PushBack(c)
 	return c
 }
 
-// reprice changes a connection's cost, and reports whether there was room.
-func (d *door) reprice(c *conn, cost int) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	more := max(cost, d.least) - c.cost
-	if c.cost == 0 || more > d.room || c.seated.Load() && !d.seats.Take(c.share, more) {
-		return false
+func (d *door) evict(c *conn, now time.Time) {
+	d.evicted, d.turnedAway[c.from] = append(d.evicted, c), now
+	d.forget(c)
+}
+
+// unlock closes the connections that have been evicted.
+func (d *door) unlock() {
+	evicted := d.evicted
+	d.evicted = nil
+	d.mu.Unlock()
+	for _, c := range evicted {
+		_ = c.socket.Close()
 	}
-	d.room, c.cost = d.room-more, c.cost+more
-	return true
+}
+
+// reprice changes the cost of a connection, which has the memory already. If its caller's
+// share cannot bear that it loses its seat, and if the room cannot, the lobby makes way.
+func (d *door) reprice(c *conn, cost int) {
+	d.mu.Lock()
+	defer d.unlock()
+	more := max(cost, d.least) - c.cost
+	if c.cost == 0 || more == 0 {
+		return
+	}
+	if c.seated.Load() && !d.seats.Take(c.share, more) {
+		d.unseat(c)
+	}
+	for d.room, c.cost = d.room-more, c.cost+more; d.room < 0; {
+		d.evict(d.lobby.Front().Value.(*conn), time.Now()) // seats never fill the room
+	}
+}
+
+func (d *door) unseat(c *conn) {
+	c.seated.Store(false)
+	d.seats.Give(c.share, c.cost)
+	c.place = d.lobby.PushBack(c)
 }
 
 // leave closes a connection. It may be called more than once.
@@ -160,9 +182,8 @@ func (d *door) sweep() {
 	defer d.mu.Unlock()
 	clear(d.turnedAway)
 	for c := range d.conns {
-		if !c.used.Swap(false) && c.calls.Load() == c.streams.Load() && c.seated.Swap(false) {
-			d.seats.Give(c.share, c.cost)
-			c.place = d.lobby.PushBack(c)
+		if !c.used.Swap(false) && c.calls.Load() == c.streams.Load() && c.seated.Load() {
+			d.unseat(c)
 		}
 	}
 }

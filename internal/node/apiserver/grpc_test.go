@@ -201,7 +201,7 @@ func TestAnOversizedBatchEndsOnlyItsStream(t *testing.T) {
 		many.Calls = append(many.Calls, &pb.Call{})
 	}
 	big.Calls[0].Message = make([]byte, pb.MaxRequestBytes)
-	for want, batch := range map[string]*pb.CallBatch{"at most 1024": many, "larger than max": big} {
+	for want, batch := range map[string]*pb.CallBatch{"at most 1024": many, "invalid: body: the limit is 524288 bytes": big} {
 		stream := r.open()
 		_ = stream.Send(batch)
 		if _, err := stream.Recv(); err == nil || !strings.Contains(err.Error(), want) {
@@ -297,7 +297,7 @@ func TestShutdownAnswersWhatIsUnderWay(t *testing.T) {
 func TestAnswersSayWhenToSend(t *testing.T) {
 	r := newRig(t)
 	r.Period.Store(int64(10 * time.Millisecond))
-	stream, batch := r.open(), r.batch(1)
+	stream, batch := r.open(), r.batch(8)
 	batch.SentMicros = 70_000
 	r.send(stream, batch)
 	r.send(stream, &pb.CallBatch{})

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -11,7 +10,6 @@ import (
 	"strings"
 
 	"google.golang.org/genproto/googleapis/api/annotations"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -27,9 +25,9 @@ type route struct {
 	prefix bool // it takes every path that begins so
 	public bool // it needs no caller
 	dialect
-	// serve is called once the caller is admitted and the body read. It passes ctx
-	// to the api's methods, and writes a reply unless it returns a refusal.
-	serve func(ctx context.Context, w http.ResponseWriter, r *http.Request, body []byte) *refusal
+	// serve is called once the caller is admitted and the body read, and must not wait.
+	// In some turn of the connection it calls x.finish.
+	serve func(x *exchange, body []byte)
 }
 
 // dialect is how a family of routes is told who calls, and how it says no.
@@ -44,12 +42,11 @@ var native = dialect{func(h http.Header) string { return h.Get("Authorization") 
 // itself, because http.ServeMux rewrites those with "//" or "..", which a name may hold.
 type router struct {
 	api    *api
-	door   *door
 	routes []route // the first that matches serves
 }
 
-func newRouter(a *api, d *door) *router {
-	return &router{api: a, door: d, routes: slices.Concat(schemaRoutes(a), probeRoutes(a), transitRoutes(a))}
+func newRouter(a *api) *router {
+	return &router{api: a, routes: slices.Concat(schemaRoutes(a), probeRoutes(a), transitRoutes(a))}
 }
 
 // schemaRoutes serves each unary method as JSON, at the place that its annotation gives.
@@ -64,16 +61,17 @@ func schemaRoutes(a *api) (routes []route) {
 		}
 		var field string // that the rest of the path fills
 		r.path, field, r.prefix = strings.Cut(strings.TrimSuffix(r.path, "}"), "{")
-		r.public = public("/" + pb.Signer_ServiceDesc.ServiceName + "/" + m.MethodName)
-		r.serve = asJSON(a, m.Handler, r.path, field)
+		name := "/" + pb.Signer_ServiceDesc.ServiceName + "/" + m.MethodName
+		r.public, r.serve = public(name), asJSON(a, a.unaryAt(name, a, m.Handler), r.path, field)
 		routes = append(routes, r)
 	}
 	return routes
 }
 
-func asJSON(a *api, method grpc.MethodHandler, path, field string) func(context.Context, http.ResponseWriter, *http.Request, []byte) *refusal {
-	return func(ctx context.Context, w http.ResponseWriter, r *http.Request, body []byte) *refusal {
-		reply, err := method(a, ctx, func(request any) error {
+func asJSON(a *api, start unary, path, field string) func(*exchange, []byte) {
+	return func(x *exchange, body []byte) {
+		r := x.request
+		start(x.pass, func(request any) error {
 			var no *refusal
 			switch {
 			case r.Method == http.MethodGet:
@@ -87,56 +85,54 @@ func asJSON(a *api, method grpc.MethodHandler, path, field string) func(context.
 				return a.stamped(no)
 			}
 			return nil
-		}, nil)
-		if err != nil {
-			return refusalOf(err)
-		}
-		writeJSON(w, http.StatusOK, reply.(proto.Message))
-		return nil
+		}, func(reply proto.Message, err error) {
+			if err != nil {
+				x.finish(refusalOf(err))
+				return
+			}
+			writeJSON(x.reply(), http.StatusOK, reply)
+			x.finish(nil)
+		})
 	}
 }
 
 // probeRoutes answer any method, since balancers probe with HEAD and OPTIONS too.
 func probeRoutes(a *api) []route {
 	probe := func(path string, well func() bool) route {
-		return route{path: path, public: true, dialect: native, serve: func(_ context.Context, w http.ResponseWriter, _ *http.Request, _ []byte) *refusal {
+		return route{path: path, public: true, dialect: native, serve: func(x *exchange, _ []byte) {
 			if !well() {
-				return refuse(service.Retry, "a signature would not succeed now; /v1/status says why")
+				x.finish(refuse(service.Retry, "a signature would not succeed now; /v1/status says why"))
+				return
 			}
-			w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-			_, _ = io.WriteString(w, "ok\n")
-			return nil
+			x.reply().Header().Set("Content-Type", "text/plain; charset=utf-8")
+			_, _ = io.WriteString(x.reply(), "ok\n")
+			x.finish(nil)
 		}}
 	}
 	return []route{probe("/healthz", func() bool { return true }), probe("/readyz", a.signer.Ready)}
 }
 
-func (rt *router) serve(c *conn, w http.ResponseWriter, r *http.Request) {
-	to, no := rt.find(w, r)
-	if no != nil {
-		writeRefusal(w, no)
-	} else if no = rt.call(c, to, w, r); no != nil {
-		if no.closes {
-			w.Header().Set("Connection", "close")
-		}
-		to.refuse(w, no)
+// serve may wait only for the request's body.
+func (rt *router) serve(x *exchange) {
+	r := x.request
+	to, no := rt.find(x)
+	if no == nil {
+		x.dialect = &to.dialect
+		x.pass, no = x.wire.admit(to.authorization(r.Header), to.public)
 	}
-}
-
-func (rt *router) call(c *conn, to *route, w http.ResponseWriter, r *http.Request) *refusal {
-	p, no := rt.door.admit(c, to.authorization(r.Header), to.public)
 	if no != nil {
-		return no
+		x.finish(no)
+		return
 	}
-	defer p.close()
-	p.idempotencyKey = cmp.Or(r.Header.Get("Idempotency-Key"), r.Header.Get("X-Idempotency-Key"))
+	x.pass.idempotencyKey = cmp.Or(r.Header.Get("Idempotency-Key"), r.Header.Get("X-Idempotency-Key"))
 	var body []byte
 	if !to.public {
-		if body, no = readBody(p, r); no != nil {
-			return rt.api.stamped(no)
+		if body, no = readBody(x.pass, r); no != nil {
+			x.finish(rt.api.stamped(no))
+			return
 		}
 	}
-	return to.serve(p.into(r.Context()), w, r, body)
+	to.serve(x, body)
 }
 
 // readBody takes room for the whole body before it reads any.
@@ -168,6 +164,10 @@ func tooLarge() *refusal {
 		withHTTP(http.StatusRequestEntityTooLarge)
 }
 
+func headersTooLarge() *refusal {
+	return invalid("headers", "the limit is %d bytes", maxHeaderBytes).withHTTP(http.StatusRequestHeaderFieldsTooLarge)
+}
+
 // errCutShort is not invalid: the network may be why, and the same request may yet be signed.
 func errCutShort() *refusal {
 	return refuse(service.Retry, "the request was cut short, or took over "+readTimeout.String()+" to arrive")
@@ -178,7 +178,8 @@ func cutShort(err error) bool {
 	return network || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
 }
 
-func (rt *router) find(w http.ResponseWriter, r *http.Request) (*route, *refusal) {
+func (rt *router) find(x *exchange) (*route, *refusal) {
+	r := x.request
 	var allowed []string
 	for i := range rt.routes {
 		to := &rt.routes[i]
@@ -193,7 +194,7 @@ func (rt *router) find(w http.ResponseWriter, r *http.Request) (*route, *refusal
 	if allowed == nil {
 		return nil, invalid("path", "there is nothing at %.200q", r.URL.Path).withHTTP(http.StatusNotFound)
 	}
-	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	x.reply().Header().Set("Allow", strings.Join(allowed, ", "))
 	return nil, invalid("method", "this path takes %s", strings.Join(allowed, " or ")).withHTTP(http.StatusMethodNotAllowed)
 }
 

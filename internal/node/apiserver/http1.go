@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -11,67 +12,136 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"keelway.example/oncesig/internal/host/paced"
 )
 
-// linger is how long a connection is read after its last reply. Closing it with
-// input unread would reset it, and the client could lose the reply.
-const linger = 500 * time.Millisecond
-
-// serveHTTP1 answers a connection's requests in turn. Package net/http parses
-// them, but its Server is not used: that starts a goroutine to watch the socket
-// during each request, which costs more than the rest of a call to sign.
-func (s *Server) serveHTTP1(w *wire) {
-	defer w.Close()
-	for s.exchange(w) {
-		if _, err := s.await(w, 1, idleTimeout); err != nil {
-			return
+// stepHTTP1 begins a connection's next request, unless it is busy with one. Package
+// net/http parses them, but its Server is not used: that takes two goroutines for each.
+func (w *wire) stepHTTP1() time.Time {
+	if w.busy {
+		return time.Time{}
+	}
+	now, in := time.Now(), w.reader()
+	_, err := in.Peek(1)
+	switch {
+	case w.server.closing.Err() != nil:
+	case err == nil:
+		w.busy = true
+		x := &exchange{wire: w, dialect: &native, deadline: now.Add(readTimeout)}
+		if held, _ := in.Peek(in.Buffered()); bytes.Contains(held, []byte("\r\n\r\n")) {
+			x.begin()
+		} else {
+			w.aside(x.deadline, x.begin)
 		}
+		if !w.busy { // it has been answered already, and another may be waiting
+			w.link.Wake()
+		}
+		return time.Time{}
+	case errors.Is(err, paced.ErrDrained) && now.Before(w.idleUntil):
+		w.shelve()
+		return w.idleUntil
+	}
+	w.close()
+	return time.Time{}
+}
+
+// shelve gives the reader back, if it is empty.
+func (w *wire) shelve() {
+	if w.in != nil && w.in.Buffered() == 0 {
+		w.in.giveBack()
+		w.in = nil
 	}
 }
 
-// exchange answers one request, and reports whether another may follow.
-func (s *Server) exchange(w *wire) bool {
-	_ = w.SetReadDeadline(time.Now().Add(readTimeout))
-	w.limit.N = maxHeaderBytes
-	r, err := http.ReadRequest(w.in)
-	tooLong := w.limit.N <= 0
-	w.limit.N = unlimited
+// exchange is one request and its reply.
+type exchange struct {
+	wire     *wire
+	deadline time.Time // for the request to arrive
+	request  *http.Request
+	body     body
+	dialect  *dialect
+	pass     *pass
+	out      *reply
+}
 
-	out := replies.Get().(*reply)
-	defer out.release()
-	keep, unread := false, true
-	switch {
+// begin reads the request's headers, which have all come unless it may wait.
+func (x *exchange) begin() {
+	w := x.wire
+	w.in.limit.N = int64(maxHeaderBytes - w.in.Buffered())
+	r, err := http.ReadRequest(w.in.Reader)
+	tooLong := w.in.limit.N <= 0
+	w.in.limit.N = unlimited
+	switch x.request = r; {
 	case err != nil && tooLong:
-		writeRefusal(out, invalid("headers", "the limit is %d bytes", maxHeaderBytes).withHTTP(http.StatusRequestHeaderFieldsTooLarge))
+		x.finish(headersTooLarge())
 	case err != nil && cutShort(err):
-		writeRefusal(out, errCutShort())
+		x.finish(errCutShort())
 	case err != nil || !wellFormed(r):
-		writeRefusal(out, invalid("request", "not well-formed HTTP/1.1"))
+		x.finish(invalid("request", "not well-formed HTTP/1.1"))
 	case isGRPC(r):
-		return s.relay(w, r)
+		w.aside(time.Time{}, func() { w.end(w.relay(r), false) }) // the call has its own deadlines
 	default:
-		body := &body{Reader: r.Body}
-		body.done.Store(r.ContentLength == 0)
+		x.body.Reader, r.Body = r.Body, &x.body
+		if x.body.done.Store(r.ContentLength == 0); x.hasCome() {
+			x.serve()
+			return
+		}
 		if r.ProtoAtLeast(1, 1) && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
-			body.invite = w
+			x.body.invite = w
 		}
-		r.Body = body
-		s.router.serve(w.conn, out, r)
-		if !body.done.Load() && r.ContentLength > 0 && r.ContentLength <= int64(w.in.Buffered()) {
-			_, _ = io.Copy(io.Discard, body) // done says whether it worked
-		}
-		unread = !body.done.Load()
-		keep = !unread && !r.Close && r.ProtoAtLeast(1, 1) && !out.closes() && s.closing.Err() == nil
+		w.aside(x.deadline, x.serve)
 	}
+}
+
+// hasCome reports whether the body can be read without waiting.
+func (x *exchange) hasCome() bool {
+	return x.request.ContentLength >= 0 && x.request.ContentLength <= int64(x.wire.in.Buffered())
+}
+
+func (x *exchange) serve() {
+	if x.wire.server.router.serve(x); x.body.done.Load() {
+		x.wire.shelve()
+	}
+}
+
+func (x *exchange) reply() *reply {
+	if x.out == nil {
+		x.out = replies.Get().(*reply)
+	}
+	return x.out
+}
+
+// finish sends the reply that has been written, or else a refusal.
+func (x *exchange) finish(no *refusal) {
+	w, r, out := x.wire, x.request, x.reply()
+	defer out.release()
+	if x.pass != nil {
+		x.pass.close()
+	}
+	if no != nil {
+		x.dialect.refuse(out, no)
+	}
+	if x.body.Reader != nil && !x.body.done.Load() && x.hasCome() {
+		_, _ = io.Copy(io.Discard, &x.body) // done says whether it worked
+	}
+	unread := !x.body.done.Load()
+	keep := !unread && !r.Close && r.ProtoAtLeast(1, 1) && (no == nil || !no.closes) && w.server.closing.Err() == nil
 	_ = w.SetWriteDeadline(time.Now().Add(readTimeout))
-	if _, err := w.Write(out.encode(keep, r != nil && r.Method == http.MethodHead)); err != nil {
-		return false
+	_, err := w.Write(out.encode(keep, r != nil && r.Method == http.MethodHead))
+	w.end(keep && err == nil, unread && err == nil)
+}
+
+// end follows a reply.
+func (w *wire) end(keep, unread bool) {
+	if !keep {
+		w.part(unread)
+		return
 	}
-	if half, ok := w.Conn.(interface{ CloseWrite() error }); ok && unread && half.CloseWrite() == nil {
-		_ = w.SetReadDeadline(time.Now().Add(linger))
-		_, _ = io.Copy(io.Discard, w.in)
+	w.busy, w.idleUntil = false, time.Now().Add(idleTimeout)
+	if w.link.Spilled() {
+		w.weigh()
 	}
-	return keep
 }
 
 // wellFormed makes the check that http.ReadRequest leaves to its caller. A proxy
@@ -118,8 +188,6 @@ var replies = sync.Pool{New: func() any { return &reply{header: http.Header{}, s
 func (r *reply) Header() http.Header         { return r.header }
 func (r *reply) WriteHeader(status int)      { r.status = status }
 func (r *reply) Write(p []byte) (int, error) { return r.body.Write(p) }
-
-func (r *reply) closes() bool { return len(r.header["Connection"]) > 0 }
 
 func (r *reply) encode(keep, headOnly bool) []byte {
 	b := strconv.AppendInt(append(r.whole.AvailableBuffer(), "HTTP/1.1 "...), int64(r.status), 10)

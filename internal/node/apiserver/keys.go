@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/host/paced"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -45,8 +44,8 @@ func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.Crea
 	}
 	made, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
 	// Its next call would wait for a batch of signatures that it is no part of.
-	if socket, ok := passOf(ctx).conn.socket.(paced.Hurrier); ok && err == nil {
-		socket.Hurry()
+	if err == nil {
+		passOf(ctx).hurry()
 	}
 	reply := &pb.CreateKeysResponse{Keys: keysOf(made.Keys...)}
 	if len(r.Tags) > 0 {

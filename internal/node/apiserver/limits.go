@@ -8,13 +8,14 @@ const (
 	// a reply to be taken or acknowledged.
 	readTimeout = 10 * time.Second
 	idleTimeout = 2 * time.Minute
+	pingAfter   = 30 * time.Second
 	// grace is how long a new connection has to show a caller before it may be
 	// closed to make room, and refusedGrace how long a refused one has to hear so.
 	grace        = time.Second
 	refusedGrace = 100 * time.Millisecond
 	// A connection that carries no proven call for a whole lapse may be closed to make room.
 	lapse = 15 * time.Second
-	// Callers that find no room come straight back, and their handshakes would take the
+	// Callers that find no room come straight back, and their TLS handshakes would take the
 	// cores. So addresses that were turned away in the last spell together get one in each returnGap,
 	// and may save up returnBurst of those.
 	spell, returnGap = 2 * time.Second, 4 * time.Millisecond
@@ -26,17 +27,19 @@ const (
 	maxHeaderBytes    = 16 << 10
 	maxCallsPerConn   = 512 // at once; a stream counts as one
 	maxStreamsPerConn = 16
-	// A fixed window turns off gRPC's probing, which costs a ping for each batch.
+	// flowWindow is what a flooded stream needs.
 	flowWindow = 4 << 20
 )
 
 // What things cost in memory, as measured under TLS and rounded up.
 const (
-	// A connection's cost includes one call at a time.
-	http1Cost = 32 << 10
-	http2Cost = 80 << 10
-	relayCost = 2 * http2Cost
-	callCost  = 16 << 10
+	// A connection's cost includes one call at a time. It is light while each of its requests has
+	// come at once, into a lightBuffer, and each reply has gone at once. A new one costs as HTTP/2 does.
+	lightCost, lightBuffer = 16 << 10, 6 << 10
+	http1Cost              = 32 << 10
+	http2Cost              = 80 << 10
+	relayCost              = 2 * http2Cost
+	callCost               = 16 << 10
 	// A call's cost includes this much input and output.
 	freeBytes = 4 << 10
 	// itemCost is for one request of a batch, or one key of a reply.

@@ -19,12 +19,10 @@ const (
 // made from the call's headers, before any of its body is read.
 type pass struct {
 	identity
+	wire *wire
 	door *door
-	conn *conn
 	// idempotencyKey is the header of that name.
 	idempotencyKey string
-	// end stops a gRPC call at once, even if it is blocked.
-	end context.CancelCauseFunc
 
 	mu               sync.Mutex
 	owner            ident.Client // whose share it takes
@@ -43,15 +41,15 @@ func (p *pass) into(ctx context.Context) context.Context { return context.WithVa
 func passOf(ctx context.Context) *pass { return ctx.Value(passKey{}).(*pass) }
 
 // admit lets a call in. The pass must be closed.
-func (d *door) admit(c *conn, authorization string, public bool) (*pass, *refusal) {
-	id := identity{caller: nobody}
+func (w *wire) admit(authorization string, public bool) (*pass, *refusal) {
+	d, c, id := w.server.door, w.conn, identity{caller: nobody}
 	if !public {
 		var no *refusal
 		if id, no = d.identify(authorization); no != nil {
 			return nil, no
 		}
 	}
-	p := &pass{identity: id, door: d, conn: c, owner: id.share(id.proven)}
+	p := &pass{identity: id, wire: w, door: d, owner: id.share(id.proven)}
 	if !d.seat(c, p.owner) {
 		return nil, refuse(service.Retry, tooManyConns).andClose()
 	}
@@ -63,6 +61,12 @@ func (d *door) admit(c *conn, authorization string, public bool) (*pass, *refusa
 	}
 	return p, nil
 }
+
+// post has f called in a turn of the call's connection.
+func (p *pass) post(f func()) { p.wire.link.Post(f) }
+
+// hurry has the call's connection read as its input comes.
+func (p *pass) hurry() { p.wire.conn.socket.Hurry() }
 
 // read changes how much undecoded input the call holds.
 func (p *pass) read(n int) *refusal { return p.change(&p.reading, &p.door.reading, n) }
@@ -90,16 +94,10 @@ func (p *pass) change(h *holding, pool *admit.Pool, n int) *refusal {
 	return nil
 }
 
-func (p *pass) unread() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.reading.need
-}
-
 // promote moves a stream to its caller's own share, once there is one and it has room.
 func (p *pass) promote() *refusal {
 	share, d := p.share(true), p.door
-	if !d.seat(p.conn, share) {
+	if !d.seat(p.wire.conn, share) {
 		return refuse(service.Retry, tooManyConns)
 	}
 	p.mu.Lock()
@@ -134,7 +132,7 @@ func (p *pass) close() {
 		return
 	}
 	p.closed = true
-	p.conn.calls.Add(-1)
+	p.wire.conn.calls.Add(-1)
 	if p.reading.taken+p.working.taken > 0 {
 		p.door.mu.Lock()
 		defer p.door.mu.Unlock()

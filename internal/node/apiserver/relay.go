@@ -14,34 +14,60 @@ import (
 
 	"google.golang.org/grpc/test/bufconn"
 
-	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/host/paced"
 )
 
 // A proxy such as Traefik offers both HTTP/2 and HTTP/1.1, and sends everything by
 // whichever is chosen. HTTP/1.1 is, since JSON is far cheaper there. So gRPC calls
-// may come in chunks over HTTP/1.1. They are passed through a pipe to the gRPC
-// server, where the usual checks and bounds hold.
+// may come in chunks over HTTP/1.1. They are passed through a pipe to the
+// code for HTTP/2, where the usual checks and bounds hold.
 
 func isGRPC(r *http.Request) bool {
-	return r.ProtoAtLeast(1, 1) && strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
+	return r.ProtoAtLeast(1, 1) && strings.HasPrefix(r.Header.Get("Content-Type"), grpcType)
+}
+
+// pipe leads from one connection to a wire that speaks HTTP/2 on its account.
+type pipe struct {
+	http.Transport
+	ctx   context.Context
+	close context.CancelFunc
+}
+
+func (w *wire) newPipe() *pipe {
+	p := &pipe{Transport: http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxConnsPerHost: 1}}
+	p.ctx, p.close = context.WithCancel(context.Background())
+	p.Protocols.SetUnencryptedHTTP2(true)
+	// Both ends write first, so net.Pipe, which has no buffer, would not do.
+	p.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		l := bufconn.Listen(2 * freeBytes)
+		go func() {
+			if far, err := l.Accept(); err == nil {
+				context.AfterFunc(p.ctx, func() { _ = far.Close() })
+				inner := w.server.newWire(paced.SocketOf(far), w.conn)
+				inner.piped = true
+				inner.beginHTTP2()
+				inner.link.Start()
+			}
+		}()
+		return l.Dial()
+	}
+	return p
 }
 
 // relay serves one such call, and reports whether another may follow.
-func (s *Server) relay(w *wire, r *http.Request) bool {
+func (w *wire) relay(r *http.Request) bool {
 	if w.pipe == nil {
-		if !s.door.reprice(w.conn, relayCost) {
-			return refuseRelay(w, refuse(service.Retry, tooManyConns))
-		}
-		w.pipe = &http.Transport{
-			Protocols: new(http.Protocols), DisableCompression: true,
-			DialContext: func(context.Context, string, string) (net.Conn, error) { return s.dialGRPC(w.conn) },
-		}
-		w.pipe.Protocols.SetUnencryptedHTTP2(true)
+		w.pipe = w.newPipe()
+		w.charge()
 	}
-	_ = w.SetDeadline(time.Time{}) // the gRPC server has its own
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	in := &body{Reader: &sharedReader{Reader: r.Body}}
+	shared := &sharedReader{Reader: r.Body}
+	defer func() {
+		_ = w.SetReadDeadline(time.Now())
+		shared.stop()
+	}()
+	in := &body{Reader: shared}
 	r.URL.Scheme, r.URL.Host, r.RequestURI, r.Body = "http", "pipe", "", in
 	response, err := w.pipe.RoundTrip(r.WithContext(ctx))
 	if err != nil {
@@ -54,7 +80,7 @@ func (s *Server) relay(w *wire, r *http.Request) bool {
 	// A refusal may come before its request has. Closing on a proxy that still writes would lose it.
 	_ = w.SetReadDeadline(time.Now().Add(linger))
 	_, _ = io.Copy(io.Discard, in)
-	return in.done.Load() && !r.Close && s.closing.Err() == nil
+	return in.done.Load() && !r.Close && w.server.closing.Err() == nil
 }
 
 // sharedReader may still be read by the pipe's transport when relay drains it.
@@ -69,10 +95,11 @@ func (r *sharedReader) Read(p []byte) (int, error) {
 	return r.Reader.Read(p)
 }
 
-func refuseRelay(w *wire, no *refusal) bool {
-	header := http.Header{"Content-Type": {"application/grpc"}, "Grpc-Status": {fmt.Sprint(int(no.grpc))}, "Grpc-Message": {no.Error()}}
-	_ = writeChunked(w, &http.Response{Status: "200 OK", Header: header}) // the connection ends either way
-	return false
+// stop leaves the connection to its turn's owner.
+func (r *sharedReader) stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Reader = http.NoBody
 }
 
 // writeChunked sends a response on as it comes, with its trailers.
@@ -105,18 +132,4 @@ func writeChunked(w *wire, response *http.Response) error {
 	_, _ = chunks.Close(), response.Trailer.Write(out)
 	_, _ = out.WriteString("\r\n")
 	return flush()
-}
-
-// dialGRPC connects to the gRPC server on a connection's account. Both ends write
-// first, so net.Pipe, which has no buffer, would not do.
-func (s *Server) dialGRPC(c *conn) (net.Conn, error) {
-	l := bufconn.Listen(2 * freeBytes)
-	go func() {
-		if far, err := l.Accept(); err == nil {
-			s.toGRPC.give(newMeter(far, c))
-		}
-	}()
-	near, err := l.Dial()
-	c.near.Store(&near)
-	return near, err
 }

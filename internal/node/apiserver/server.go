@@ -3,8 +3,10 @@
 //
 // Every connection and call passes one door (door.go, pass.go), which checks the
 // caller before a body is read and bounds what each caller holds. A connection
-// then goes to gRPC (grpc.go) or to HTTP/1.1 (http1.go), by its first bytes.
+// (wire.go) then speaks gRPC (http2.go, grpc.go) or HTTP/1.1 (http1.go), by its first bytes.
 // JSON's routes are read from the schema's annotations (http.go).
+//
+// A signature costs one read and one write, and no goroutine waits for it: see package paced.
 package apiserver
 
 import (
@@ -16,8 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
+	"keelway.example/oncesig/internal/host/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -38,29 +40,26 @@ type Config struct {
 
 // Server serves the public API.
 type Server struct {
-	tls    *tls.Config
-	door   *door
-	api    *api
-	router *router
-	grpc   *grpc.Server
+	tls      *tls.Config
+	door     *door
+	api      *api
+	router   *router
+	services *services
+	crew     paced.Crew
 
-	toGRPC    *handoff
 	accepting sync.Mutex     // held by Serve
-	serving   sync.WaitGroup // connections that are in route
+	serving   sync.WaitGroup // open connections
 	closing   context.Context
 	close     context.CancelFunc
 }
 
 // New returns a server that is not listening yet.
 func New(cfg Config) *Server {
-	s := &Server{
-		door:   newDoor(cfg, cmp.Or(cfg.Limits, DefaultLimits)),
-		toGRPC: newHandoff(),
-	}
-	s.SetBearers([]Bearer{{cfg.Token, cfg.Client}})
+	s := &Server{door: newDoor(cfg, cmp.Or(cfg.Limits, DefaultLimits))}
 	s.closing, s.close = context.WithCancel(context.Background())
-	s.api = newAPI(s.closing, cfg)
-	s.router, s.grpc = newRouter(s.api, s.door), newGRPC(s.api, s.door)
+	s.api = newAPI(s.closing, &s.crew, cfg)
+	s.router, s.services = newRouter(s.api), newServices(s.api)
+	s.SetBearers([]Bearer{{cfg.Token, cfg.Client}})
 	if cfg.TLS != nil {
 		s.tls = cfg.TLS.Clone()
 		// gRPC clients offer h2 alone, so this order sends everyone else to HTTP/1.1.
@@ -70,7 +69,10 @@ func New(cfg Config) *Server {
 }
 
 // SetBearers replaces every token. The streams of those that are gone end.
-func (s *Server) SetBearers(bearers []Bearer) { s.door.setBearers(bearers) }
+func (s *Server) SetBearers(bearers []Bearer) {
+	s.door.setBearers(bearers)
+	s.api.streams.review()
+}
 
 // Serve accepts connections until Shutdown, and then returns nil. Call it once.
 func (s *Server) Serve(l net.Listener) error {
@@ -80,8 +82,6 @@ func (s *Server) Serve(l net.Listener) error {
 	if s.closing.Err() != nil {
 		return l.Close()
 	}
-	// A handoff fails only when its server has closed it.
-	go func() { _ = s.grpc.Serve(s.toGRPC) }()
 	go s.api.streams.watch(s.closing)
 	go s.sweep()
 	var accepting errgroup.Group
@@ -108,28 +108,24 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.close()
 	s.accepting.Lock()
 	defer s.accepting.Unlock()
+	defer s.crew.Close()
 	for _, c := range s.door.all() {
-		if c.idle.Load() {
+		if c.wake(); c.greeting.Load() {
 			_ = c.socket.SetReadDeadline(time.Now())
 		}
 	}
-	s.api.streams.drain()
-	kill := func() {
-		for _, c := range s.door.all() {
-			_ = c.socket.Close()
-		}
-		s.grpc.Stop()
-	}
+	s.api.streams.review()
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		s.grpc.GracefulStop()
 		s.serving.Wait()
 	}()
 	select {
 	case <-stopped:
 	case <-ctx.Done():
-		kill()
+		for _, c := range s.door.all() {
+			_ = c.socket.Close()
+		}
 	}
 	return ctx.Err()
 }

@@ -12,12 +12,13 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"keelway.example/oncesig/internal/trust/credential"
+	"google.golang.org/protobuf/proto"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/credential"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -26,27 +27,49 @@ const whyStamps = "The stamp names the parties that remember the ID, so that a r
 // findsAtOnce bounds the questions to the parties for the labels of one batch.
 const findsAtOnce = 64
 
-func (a *api) Sign(ctx context.Context, r *pb.SignRequest) (*pb.SignResponse, error) {
-	p := passOf(ctx)
-	in, no := a.callOf(ctx, r, p.idempotencyKey)
-	if no != nil {
-		return nil, a.stamped(no)
+// startSign is Sign as a unary.
+func (a *api) startSign(p *pass, bind func(any) error, finish func(proto.Message, error)) {
+	r := new(pb.SignRequest)
+	fail := func(err error) { p.post(func() { finish(nil, err) }) }
+	if err := bind(r); err != nil {
+		fail(err)
+		return
 	}
-	call, no := a.serveOne(ctx, in)
-	if no != nil {
-		return nil, a.stamped(no)
+	sign := func() {
+		in, no := a.callOf(p.into(context.Background()), r, p.idempotencyKey)
+		if no != nil {
+			fail(a.stamped(no))
+			return
+		}
+		o := &order{ins: []*pb.Call{in}, refusals: make([]*refusal, 1)}
+		answer := func() {
+			if o.settle(p); o.refusals[0] != nil {
+				finish(nil, a.stamped(o.refusals[0]))
+				return
+			}
+			finish(&pb.SignResponse{RequestId: in.RequestId, Signature: o.calls[0].Signature[:], Stamp: a.stamp(), Key: o.calls[0].Key.String()}, nil)
+		}
+		if no := a.submit(p, o, func() { p.post(answer) }); no != nil {
+			fail(a.stamped(no))
+		}
 	}
-	return &pb.SignResponse{RequestId: in.RequestId, Signature: call.Signature[:], Stamp: a.stamp(), Key: call.Key.String()}, nil
+	if r.Label != "" && !p.labels.has(r) {
+		a.crew.Go(sign) // it will wait for the parties
+	} else {
+		sign()
+	}
 }
 
 func (a *api) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupResponse, error) {
 	if no := passOf(ctx).work(lookupWeight); no != nil {
 		return nil, no
 	}
-	call, no := a.serveOne(ctx, &pb.Call{RequestId: r.RequestId, Tags: r.Tags, Lookup: true})
-	if no != nil {
+	refusals := make([]*refusal, 1)
+	calls, no := a.serve(ctx, []*pb.Call{{RequestId: r.RequestId, Tags: r.Tags, Lookup: true}}, refusals)
+	if no = cmp.Or(no, refusals[0]); no != nil {
 		return nil, a.stamped(no)
 	}
+	call := &calls[0]
 	return &pb.LookupResponse{
 		RequestId: r.RequestId, Signature: call.Signature[:], Stamp: a.stamp(),
 		Key: call.Key.String(), Path: call.Path, Message: call.Message,
@@ -137,65 +160,69 @@ func (a *api) stamped(r *refusal) *refusal {
 	return r
 }
 
-// waiter is the caller of some calls that are answered together.
-type waiter struct {
-	left atomic.Int32
-	done chan struct{}
+// order is some requests that are answered together.
+type order struct {
+	ins      []*pb.Call
+	refusals []*refusal
+	calls    []service.Call
+	left     atomic.Int32
+	done     func()
 }
 
-func (w *waiter) Answer(*service.Call) {
-	if w.left.Add(-1) == 0 {
-		close(w.done)
+// Answer implements service.Caller.
+func (o *order) Answer(*service.Call) {
+	if o.left.Add(-1) == 0 {
+		o.done()
 	}
 }
 
-func (a *api) serveOne(ctx context.Context, in *pb.Call) (*service.Call, *refusal) {
-	var refusals [1]*refusal
-	calls, no := a.serve(ctx, []*pb.Call{in}, refusals[:])
-	if no = cmp.Or(no, refusals[0]); no != nil {
-		return nil, no
+// submit starts the requests that have no refusal yet, unless all are refused at once.
+// It then calls done, which must not block, when the order can be settled.
+func (a *api) submit(p *pass, o *order, done func()) *refusal {
+	if no := p.covers(func() credential.Subject { return credential.Calls(o.ins...) }); no != nil {
+		return no
 	}
-	return &calls[0], nil
-}
-
-// serve submits the calls that have no refusal yet, and waits. Each then has a
-// signature or a refusal, unless all are refused at once.
-func (a *api) serve(ctx context.Context, ins []*pb.Call, refusals []*refusal) ([]service.Call, *refusal) {
-	p := passOf(ctx)
-	if no := p.covers(func() credential.Subject { return credential.Calls(ins...) }); no != nil {
-		return nil, no
-	}
-	w := &waiter{done: make(chan struct{})}
-	calls, taken := make([]service.Call, len(ins)), make([]*service.Call, 0, len(ins))
-	for i, in := range ins {
-		if refusals[i] == nil {
-			refusals[i] = a.prepare(&calls[i], p.caller, in)
+	o.calls, o.done = make([]service.Call, len(o.ins)), done
+	taken := make([]*service.Call, 0, len(o.ins))
+	for i, in := range o.ins {
+		call := &o.calls[i]
+		if o.refusals[i] == nil {
+			o.refusals[i] = a.prepare(call, p.caller, in)
 		}
-		if refusals[i] == nil {
-			calls[i].Caller, calls[i].Unproven, taken = w, !p.proven, append(taken, &calls[i])
+		if o.refusals[i] == nil {
+			call.Caller, call.Unproven, taken = o, !p.proven, append(taken, call)
 		}
 	}
-	if len(taken) == 0 {
-		return calls, nil
+	if o.left.Store(int32(len(taken))); len(taken) == 0 {
+		done()
 	}
-	w.left.Store(int32(len(taken)))
-	a.signer.Submit(taken)
-	select {
-	case <-w.done:
-	case <-ctx.Done():
-		return nil, refusalOf(ctx.Err())
-	}
-	for i := range calls {
+	a.intake.add(taken...)
+	return nil
+}
+
+// settle leaves each request with a signature or a refusal.
+func (o *order) settle(p *pass) {
+	for i := range o.calls {
 		switch {
-		case refusals[i] != nil:
-		case calls[i].Refusal == nil:
+		case o.refusals[i] != nil:
+		case o.calls[i].Refusal == nil:
 			p.served()
 		default:
-			refusals[i] = refusalOf(calls[i].Refusal)
-			refusals[i].body.RequestId = ins[i].RequestId
+			o.refusals[i] = refusalOf(o.calls[i].Refusal)
+			o.refusals[i].body.RequestId = o.ins[i].RequestId
 		}
 	}
-	return calls, nil
+}
+
+// serve submits an order, waits, and settles it.
+func (a *api) serve(ctx context.Context, ins []*pb.Call, refusals []*refusal) ([]service.Call, *refusal) {
+	p, o, done := passOf(ctx), &order{ins: ins, refusals: refusals}, make(chan struct{})
+	if no := a.submit(p, o, func() { close(done) }); no != nil {
+		return nil, no
+	}
+	<-done
+	o.settle(p)
+	return o.calls, nil
 }
 
 // prepare checks a request and fills in its call.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/protocol/service"
 )
 
 const tick = pb.Heartbeat / 2
@@ -27,38 +26,60 @@ type news struct {
 	ready bool
 }
 
-// streams is the set of open streams. One timer serves them all, so that ten
-// thousand idle ones wake nobody.
+// streams is the set of open streams. One timer serves them all, and touches none
+// unless there is news or its heartbeat is due.
 type streams struct {
-	news  func() news
-	slack atomic.Int32 // in ticks
+	read  func() news
+	last  atomic.Pointer[news] // at the latest tick
+	stale atomic.Bool          // every stream is to be looked at
+	slack atomic.Int32         // in ticks
 
-	mu       sync.Mutex
-	open     map[*stream]struct{}
-	draining bool
+	mu      sync.Mutex
+	open    map[*stream]struct{}
+	waiting map[*stream]int // the tick at which a heartbeat is due
+	ticks   int
 }
 
-func newStreams(news func() news) *streams {
-	return &streams{news: news, open: map[*stream]struct{}{}}
+func newStreams(read func() news) *streams {
+	set := &streams{read: read, open: map[*stream]struct{}{}, waiting: map[*stream]int{}}
+	set.last.Store(new(news))
+	return set
 }
 
-func (set *streams) add(s *stream) *refusal {
+// news notes a change that the ticks may miss, since a stream is about to pass it on.
+func (set *streams) news() news {
+	now := set.read()
+	if now != *set.last.Load() {
+		set.stale.Store(true)
+	}
+	return now
+}
+
+func (set *streams) add(s *stream) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	if set.draining {
-		return refuse(service.Retry, stopping)
-	}
 	set.open[s] = struct{}{}
-	return nil
 }
 
 func (set *streams) remove(s *stream) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	delete(set.open, s)
+	delete(set.waiting, s)
 }
 
-// watch ticks every stream until ctx ends.
+// await sets a stream's next heartbeat, or cancels it.
+func (set *streams) await(s *stream, wanted bool) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if wanted {
+		set.waiting[s] = set.ticks + int(pb.Heartbeat/tick) + s.slack
+	} else {
+		delete(set.waiting, s)
+	}
+}
+
+// watch ticks until ctx ends.
 func (set *streams) watch(ctx context.Context) {
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
@@ -70,24 +91,31 @@ func (set *streams) watch(ctx context.Context) {
 			return
 		case <-timer.C:
 		}
-		now, waiting := set.news(), 0
-		set.mu.Lock()
-		for s := range set.open {
-			if s.tick(now) {
-				waiting++
-			}
+		now := set.read()
+		if changed := *set.last.Swap(&now) != now; set.stale.Swap(false) || changed {
+			set.review()
 		}
-		set.mu.Unlock()
-		set.slack.Store(int32(slackFor(waiting, int(set.slack.Load()))))
+		set.beat()
 	}
 }
 
-// drain ends each stream once its calls are answered.
-func (set *streams) drain() {
+func (set *streams) beat() {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	set.draining = true
+	set.ticks++
+	for s, due := range set.waiting {
+		if due == set.ticks {
+			s.pass.post(s.beat)
+		}
+	}
+	set.slack.Store(int32(slackFor(len(set.waiting), int(set.slack.Load()))))
+}
+
+// review has each stream pass on any news, and end if it must.
+func (set *streams) review() {
+	set.mu.Lock()
+	defer set.mu.Unlock()
 	for s := range set.open {
-		s.finish(refuse(service.Retry, stopping))
+		s.pass.post(s.resume)
 	}
 }

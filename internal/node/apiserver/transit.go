@@ -27,12 +27,19 @@ func transitRoutes(a *api) (routes []route) {
 			writeTransit(w, reply)
 		},
 	}
-	serve := func(ctx context.Context, w http.ResponseWriter, r *http.Request, body []byte) *refusal {
-		if passOf(ctx).approver == nil {
-			return refuse(service.Denied, "Vault's API needs a gateway, and its token")
+	serve := func(x *exchange, body []byte) {
+		if x.pass.approver == nil {
+			x.finish(refuse(service.Denied, "Vault's API needs a gateway, and its token"))
+			return
 		}
-		writeTransit(w, transit.Serve(ctx, forTransit{a}, &transit.Request{Method: r.Method, URL: r.URL, Header: r.Header, Body: body}))
-		return nil
+		a.crew.Go(func() {
+			r := x.request
+			reply := transit.Serve(x.pass.into(context.Background()), forTransit{a}, &transit.Request{Method: r.Method, URL: r.URL, Header: r.Header, Body: body})
+			x.pass.post(func() {
+				writeTransit(x.reply(), reply)
+				x.finish(nil)
+			})
+		})
 	}
 	for _, path := range transit.Prefixes {
 		routes = append(routes, route{path: path, prefix: true, dialect: vault, serve: serve})

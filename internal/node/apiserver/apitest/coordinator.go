@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/host/paced"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -138,12 +139,15 @@ type freezableListener struct {
 
 func (l freezableListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
 	l.co.Connections.Add(1)
-	return freezableConn{conn, &l.co.frozen}, err
+	return freezableConn{paced.SocketOf(conn), &l.co.frozen}, nil
 }
 
 type freezableConn struct {
-	net.Conn
+	paced.Socket
 	frozen *sync.RWMutex
 }
 
@@ -154,14 +158,20 @@ func (c freezableConn) waitForThaw() {
 
 func (c freezableConn) Read(p []byte) (int, error) {
 	defer c.waitForThaw()
-	return c.Conn.Read(p)
+	return c.Socket.Read(p)
 }
 
 func (c freezableConn) Write(p []byte) (int, error) {
 	c.waitForThaw()
-	return c.Conn.Write(p)
+	return c.Socket.Write(p)
 }
 
-func (c freezableConn) CloseWrite() error {
-	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+func (c freezableConn) ReadNow(p []byte) (int, error) {
+	defer c.waitForThaw()
+	return c.Socket.ReadNow(p)
+}
+
+func (c freezableConn) WriteNow(p []byte) (int, error) {
+	c.waitForThaw()
+	return c.Socket.WriteNow(p)
 }
