@@ -18,12 +18,13 @@ type Conn struct {
 	step     func() time.Time
 	turn     func() // run, bound once
 
-	patient bool
-	errand  func()
-	spill   []byte
-	alarm   *time.Timer
-	alarmAt time.Time
-	spare   []func()
+	patient  bool
+	released bool
+	errand   func()
+	spill    []byte
+	alarm    *time.Timer
+	alarmAt  time.Time
+	spare    []func()
 
 	mu     sync.Mutex
 	mail   []func()
@@ -63,6 +64,12 @@ func (c *Conn) Post(f func()) {
 
 // Aside has the turn go on with f, on a goroutine where reads and writes wait until their deadlines.
 func (c *Conn) Aside(f func()) { c.errand = f }
+
+// Release, called aside, ends the turns. It is then an ordinary net.Conn.
+func (c *Conn) Release() {
+	c.released = true
+	c.Notify(nil)
+}
 
 // Spilled reports whether output is being kept.
 func (c *Conn) Spilled() bool { return c.spill != nil }
@@ -123,6 +130,9 @@ func (c *Conn) wait() {
 		c.errand = nil
 		errand()
 	}
+	if c.released {
+		return
+	}
 	c.patient = false
 	_ = c.SetDeadline(time.Time{})
 	c.run()
@@ -158,9 +168,9 @@ func (c *Conn) SetWriteDeadline(t time.Time) error {
 	return c.Socket.SetWriteDeadline(t)
 }
 
-// Close drops any output that is being kept.
+// Close does not wait for output that is being kept.
 func (c *Conn) Close() error {
-	if c.spill = nil; c.alarm != nil {
+	if c.alarm != nil {
 		c.alarm.Stop()
 	}
 	return c.Socket.Close()

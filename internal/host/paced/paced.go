@@ -31,10 +31,12 @@ type Socket interface {
 	ReadNow(p []byte) (int, error)
 	// WriteNow writes as much as it can without waiting, which may be nothing.
 	WriteNow(p []byte) (int, error)
-	// Notify sets what is called when a drained socket may have more to say. It must not block.
+	// Notify sets what is called when a drained socket may have more to say. It must not block, and may be nil.
 	Notify(func())
 	// Hurry has input noticed as it comes, from now on.
 	Hurry()
+	// Gone reports whether it is known to have been closed, at either end, with nothing left to read.
+	Gone() bool
 	CloseWrite() error
 }
 

@@ -14,7 +14,7 @@ func SocketOf(c net.Conn) Socket {
 	if socket, ok := c.(Socket); ok {
 		return socket
 	}
-	return &plain{Conn: c, notify: func() {}, fetched: make(chan error, 1), buffer: make([]byte, plainBuffer)}
+	return &plain{Conn: c, fetched: make(chan error, 1), buffer: make([]byte, plainBuffer)}
 }
 
 type plain struct {
@@ -48,17 +48,19 @@ func (p *plain) read(b []byte, wait bool) (int, error) {
 			return 0, err
 		}
 		p.fetching = true
-		go func() {
+		go func(notify func()) {
 			n, err := p.Conn.Read(p.buffer)
 			p.rest = p.buffer[:n]
-			p.fetched <- err
-			p.notify()
-		}()
+			if p.fetched <- err; notify != nil {
+				notify()
+			}
+		}(p.notify)
 	}
 }
 
 func (*plain) WriteNow([]byte) (int, error) { return 0, nil }
 func (p *plain) Notify(f func())            { p.notify = f }
+func (*plain) Gone() bool                   { return false }
 func (*plain) Hurry()                       {}
 
 func (p *plain) CloseWrite() error {

@@ -19,7 +19,6 @@ type socket struct {
 	fresh   atomic.Bool // there may be input
 	hungUp  atomic.Bool // perhaps: an event may be about an earlier socket with this descriptor
 	hurried atomic.Bool
-	waiters atomic.Int32
 	notify  func() // under the listener's mutex
 
 	mu     sync.RWMutex // read-locked while fd is in use, since a closed one is soon another's
@@ -38,6 +37,7 @@ type side struct {
 	deadline atomic.Int64  // since origin, or zero
 	ready    chan struct{} // something has happened that is worth a look
 	turn     sync.Mutex
+	waiting  atomic.Bool
 }
 
 var origin = time.Now()
@@ -48,8 +48,14 @@ func (s *side) set(t time.Time) error {
 		deadline = int64(t.Sub(origin)) | 1
 	}
 	s.deadline.Store(deadline)
-	signal(s.ready)
+	s.rouse()
 	return nil
+}
+
+func (s *side) rouse() {
+	if s.waiting.Load() {
+		signal(s.ready)
+	}
 }
 
 func (c *socket) join(set int) error {
@@ -76,11 +82,9 @@ func (c *socket) notice(events uint32) {
 		if c.fresh.Store(true); c.notify != nil {
 			c.notify()
 		}
+		c.in.rouse()
 	}
-	if c.waiters.Load() > 0 {
-		signal(c.in.ready)
-		signal(c.out.ready)
-	}
+	c.out.rouse()
 }
 
 // transfer tries to read or write. The runtime is not told of the call, which
@@ -132,8 +136,8 @@ func (c *socket) WriteNow(p []byte) (int, error) {
 func (c *socket) persist(s *side, op string, try func() bool) error {
 	s.turn.Lock()
 	defer s.turn.Unlock()
-	c.waiters.Add(1)
-	defer c.waiters.Add(-1)
+	s.waiting.Store(true)
+	defer s.waiting.Store(false)
 	for {
 		deadline := time.Duration(s.deadline.Load())
 		left := deadline - time.Since(origin)
@@ -143,13 +147,13 @@ func (c *socket) persist(s *side, op string, try func() bool) error {
 		if try() {
 			return nil
 		}
-		var late <-chan time.Time
-		if deadline != 0 {
-			late = time.After(left)
+		if deadline == 0 {
+			<-s.ready
+			continue
 		}
 		select {
 		case <-s.ready:
-		case <-late:
+		case <-time.After(left):
 		}
 	}
 }
@@ -191,6 +195,17 @@ func (c *socket) Hurry() {
 	if !c.closed && c.begin() == nil && c.join(c.listener.prompt) == nil {
 		_ = unix.EpollCtl(c.listener.slow, unix.EPOLL_CTL_DEL, c.fd, nil) // being in both is harmless
 	}
+}
+
+func (c *socket) Gone() bool {
+	if !c.hungUp.Load() {
+		return false
+	}
+	n, again, _ := c.transfer("read", func(fd uintptr, p []byte) (int, error) {
+		n, _, err := unix.Recvfrom(int(fd), p, unix.MSG_PEEK)
+		return n, err
+	}, make([]byte, 1))
+	return n == 0 && !again
 }
 
 func (c *socket) CloseWrite() error {

@@ -20,7 +20,7 @@ import (
 const noStampOpen = "no stamp is open, because too few parties are up; try again shortly"
 
 // api implements the schema's service, for gRPC and HTTP alike. Each method finds its
-// caller's pass in its context. Sign and SignStream, which must cost no goroutine, are startSign and openStream.
+// caller's pass in its context.
 type api struct {
 	pb.UnimplementedSignerServer
 	origin    ident.ClusterID // the first epoch's, to which credentials are bound

@@ -1,6 +1,13 @@
 package apiserver
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -11,17 +18,98 @@ import (
 // takes 2 bytes on the wire and 140 in memory.
 const maxItems = pb.MaxBatchCalls
 
-// decode does not keep raw.
-func decode(raw []byte, into proto.Message) error {
-	if len(raw) > 2*maxItems {
-		if no := checkLists(raw, into); no != nil {
-			return no
+// codec is protobuf that hands its findings to decode. An error of its own would
+// reach the caller as INTERNAL, with no Refusal.
+type codec struct{ encoding.CodecV2 }
+
+func newCodec() codec { return codec{encoding.GetCodecV2(grpcproto.Name)} }
+
+type decoding struct {
+	into proto.Message
+	size int
+	no   *refusal
+}
+
+// decode reads the next message, and returns its size.
+func decode(receive func(any) error, into proto.Message) (int, error) {
+	d := decoding{into: into}
+	if err := receive(&d); err != nil {
+		return 0, err
+	}
+	if d.no != nil {
+		return 0, d.no
+	}
+	return d.size, nil
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, target any) error {
+	d := target.(*decoding)
+	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer whole.Free()
+	if d.size = whole.Len(); d.size > 2*maxItems {
+		if d.no = checkLists(whole.ReadOnlyData(), d.into); d.no != nil {
+			return nil
 		}
 	}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(raw, into); err != nil {
-		return invalid("body", "not the protobuf message that this call takes, or its text is not UTF-8")
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(whole.ReadOnlyData(), d.into); err != nil {
+		d.no = invalid("body", "not the protobuf message that this call takes, or its text is not UTF-8")
 	}
 	return nil
+}
+
+// Marshal takes a parcel as well as a message.
+func (c codec) Marshal(source any) (mem.BufferSlice, error) {
+	p, ok := source.(*parcel)
+	if !ok {
+		return c.CodecV2.Marshal(source)
+	}
+	buffer := p.Get(proto.Size(p.message))
+	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], p.message)
+	p.message = nil
+	return mem.BufferSlice{mem.NewBuffer(buffer, p)}, err
+}
+
+// parcel carries a stream's messages, one at a time. It is also the pool of their
+// buffers, and so learns when gRPC has written one. Sending the next cannot wait then.
+type parcel struct {
+	message proto.Message
+	state   atomic.Int32
+	wake    func()
+}
+
+// A parcel's states.
+const (
+	parcelHome = iota
+	parcelAway
+	parcelMissed // wake is called when it is home
+)
+
+// leastBuffer is large enough that gRPC gives it back.
+const leastBuffer = 2 << 10
+
+var parcelBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Get implements mem.BufferPool.
+func (p *parcel) Get(size int) *[]byte {
+	p.state.Store(parcelAway)
+	buffer := parcelBuffers.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], max(size, leastBuffer))[:size]
+	return buffer
+}
+
+// Put implements mem.BufferPool.
+func (p *parcel) Put(buffer *[]byte) {
+	if cap(*buffer) <= 8*leastBuffer {
+		parcelBuffers.Put(buffer)
+	}
+	if p.state.Swap(parcelHome) == parcelMissed {
+		p.wake()
+	}
+}
+
+// home reports whether the next message can be sent. If not, wake will say when.
+func (p *parcel) home() bool {
+	return !p.state.CompareAndSwap(parcelAway, parcelMissed) && p.state.Load() == parcelHome
 }
 
 // checkLists relies on the schema's having lists only as the first field of a request.

@@ -1,107 +1,120 @@
 package apiserver
 
 import (
+	"context"
+	"slices"
 	"strings"
+	"time"
 
-	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/node/h2"
 )
 
-const grpcType = "application/grpc"
+// workers is how many goroutines are kept for gRPC calls. A call beyond that gets
+// a new one, which spends a tenth of the call's cost on growing its stack.
+const workers = 256
 
-// services are the gRPC methods, by path. Generated code registers with them.
-type services struct {
-	api     *api
-	methods map[string]method
-	info    map[string]grpc.ServiceInfo
-}
-
-// method is one or the other.
-type method struct {
-	unary  unary
-	stream func(*rpc)
-}
-
-func newServices(a *api) *services {
-	s := &services{api: a, methods: map[string]method{}, info: map[string]grpc.ServiceInfo{}}
-	pb.RegisterSignerServer(s, a)
-	grpc_health_v1.RegisterHealthServer(s, health{api: a})
-	reflection.Register(s)
-	s.methods[pb.Signer_SignStream_FullMethodName] = method{stream: a.openStream}
+func newGRPC(a *api) *grpc.Server {
+	s := grpc.NewServer(
+		grpc.InTapHandle(tapCall),
+		grpc.ReadBufferSize(0), // see meter
+		grpc.ForceServerCodecV2(newCodec()),
+		grpc.NumStreamWorkers(workers),
+		grpc.MaxRecvMsgSize(pb.MaxRequestBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxConcurrentStreams(maxCallsPerConn),
+		grpc.StaticStreamWindowSize(flowWindow),
+		grpc.StaticConnWindowSize(2*flowWindow),
+		grpc.ConnectionTimeout(readTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: readTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	pb.RegisterSignerServer(guarded{s}, a)
+	grpc_health_v1.RegisterHealthServer(guarded{s}, health{api: a})
+	reflection.Register(guarded{s})
 	return s
 }
-
-// RegisterService implements grpc.ServiceRegistrar.
-func (s *services) RegisterService(desc *grpc.ServiceDesc, service any) {
-	s.info[desc.ServiceName] = grpc.ServiceInfo{Metadata: desc.Metadata}
-	for _, m := range desc.Methods {
-		path := "/" + desc.ServiceName + "/" + m.MethodName
-		s.methods[path] = method{unary: s.api.unaryAt(path, service, m.Handler)}
-	}
-	for _, m := range desc.Streams {
-		s.methods["/"+desc.ServiceName+"/"+m.StreamName] = method{stream: func(c *rpc) { startThread(c, service, m.Handler) }}
-	}
-}
-
-// GetServiceInfo implements reflection.ServiceInfoProvider.
-func (s *services) GetServiceInfo() map[string]grpc.ServiceInfo { return s.info }
 
 // public reports whether a method needs no Authorization header.
 func public(method string) bool {
 	return method == pb.Signer_GetCoordinator_FullMethodName || !strings.HasPrefix(method, "/"+pb.Signer_ServiceDesc.ServiceName+"/")
 }
 
-var notGRPC = h2.NewBlock(":status", "415", "grpc-status", "3", "grpc-message", "HTTP/2 is for gRPC only; use HTTP/1.1 for JSON")
+// guarded registers services so that each of their methods is behind the door.
+type guarded struct{ *grpc.Server }
 
-// openRPC takes a call through the door, when only its headers have been read.
-func (w *wire) openRPC(s *h2.Stream, headers *http2.MetaHeadersFrame) {
-	path := headers.PseudoValue("path")
-	m, known := w.server.services.methods[path]
-	c := &rpc{Stream: s, most: pb.MaxRequestBytes + messagePrefix}
-	var no *refusal
-	switch {
-	case headers.Truncated:
-		c.finish(headersTooLarge())
-		return
-	case headers.PseudoValue("method") != "POST" || !strings.HasPrefix(first(headers, "content-type"), grpcType):
-		s.Finish(notGRPC)
-		return
-	case !known:
-		c.finish(status.Errorf(codes.Unimplemented, "there is no method %.200q", path))
-		return
+func (g guarded) RegisterService(desc *grpc.ServiceDesc, service any) {
+	own := *desc
+	own.Methods, own.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
+	for i := range own.Methods {
+		own.Methods[i].Handler = guardUnary(own.Methods[i].Handler)
 	}
-	if c.pass, no = w.admit(first(headers, "authorization"), public(path)); no != nil {
-		c.finish(no)
-		return
+	for i := range own.Streams {
+		own.Streams[i].Handler = guardStream(own.Streams[i].Handler, desc != &pb.Signer_ServiceDesc)
 	}
-	c.pass.idempotencyKey = first(headers, "idempotency-key", "x-idempotency-key")
-	if s.Accept(c); c.pass.caller == nobody {
-		c.most = freeBytes
-	}
-	if m.unary != nil {
-		c.Expect(readTimeout)
-		c.handler = &once{rpc: c, start: m.unary}
-	} else if c.streaming = true; w.conn.streams.Add(1) > maxStreamsPerConn {
-		c.finish(invalid("stream", "a connection carries at most %d at once", maxStreamsPerConn))
-	} else {
-		m.stream(c)
+	g.Server.RegisterService(&own, service)
+}
+
+func guardUnary(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		a := ctx.Value(arrivalKey{}).(*arrival)
+		defer a.leave()
+		if err := a.await(); err != nil {
+			return nil, err
+		}
+		return handler(service, a.pass.into(ctx), func(request any) error {
+			_, err := decode(receive, request.(proto.Message))
+			return err
+		}, nil)
 	}
 }
 
-func first(headers *http2.MetaHeadersFrame, names ...string) string {
-	for _, name := range names {
-		for _, field := range headers.Fields {
-			if field.Name == name {
-				return field.Value
-			}
+// guardStream runs a handler that may wait apart, since only returning from here unblocks its reads and writes.
+func guardStream(handler grpc.StreamHandler, waits bool) grpc.StreamHandler {
+	return func(service any, inner grpc.ServerStream) error {
+		a := inner.Context().Value(arrivalKey{}).(*arrival)
+		defer a.leave()
+		if err := a.refusal(); err != nil {
+			return err
 		}
+		defer a.pass.wire.conn.streams.Add(-1)
+		if a.pass.wire.conn.streams.Add(1) > maxStreamsPerConn {
+			return invalid("stream", "a connection carries at most %d at once", maxStreamsPerConn)
+		}
+		stream := &guardedStream{inner, a, a.pass.into(a.ctx)}
+		if !waits {
+			return handler(service, stream)
+		}
+		go func() { a.refuse(ending{handler(service, stream)}) }()
+		<-a.ctx.Done()
+		if end, ok := context.Cause(a.ctx).(ending); ok { //nolint:errorlint // it is never wrapped
+			return end.err
+		}
+		return a.refusal()
 	}
-	return ""
+}
+
+// ending carries what a stream's handler returned, which may be nil.
+type ending struct{ err error }
+
+func (ending) Error() string { return "the stream has ended" }
+
+type guardedStream struct {
+	grpc.ServerStream
+	*arrival
+	withPass context.Context
+}
+
+func (s *guardedStream) Context() context.Context { return s.withPass }
+
+func (s *guardedStream) RecvMsg(message any) error {
+	size, err := decode(s.ServerStream.RecvMsg, message.(proto.Message))
+	s.ready.Add(-1)
+	s.pass.release(size+messagePrefix, 0)
+	return err
 }

@@ -62,7 +62,7 @@ func schemaRoutes(a *api) (routes []route) {
 		var field string // that the rest of the path fills
 		r.path, field, r.prefix = strings.Cut(strings.TrimSuffix(r.path, "}"), "{")
 		name := "/" + pb.Signer_ServiceDesc.ServiceName + "/" + m.MethodName
-		r.public, r.serve = public(name), asJSON(a, a.unaryAt(name, a, m.Handler), r.path, field)
+		r.public, r.serve = public(name), asJSON(a, a.unaryAt(name, m.Handler), r.path, field)
 		routes = append(routes, r)
 	}
 	return routes

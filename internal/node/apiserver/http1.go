@@ -16,9 +16,9 @@ import (
 	"keelway.example/oncesig/internal/host/paced"
 )
 
-// stepHTTP1 begins a connection's next request, unless it is busy with one. Package
+// step begins a connection's next request, unless it is busy with one. Package
 // net/http parses them, but its Server is not used: that takes two goroutines for each.
-func (w *wire) stepHTTP1() time.Time {
+func (w *wire) step() time.Time {
 	if w.busy {
 		return time.Time{}
 	}

@@ -8,7 +8,6 @@ const (
 	// a reply to be taken or acknowledged.
 	readTimeout = 10 * time.Second
 	idleTimeout = 2 * time.Minute
-	pingAfter   = 30 * time.Second
 	// grace is how long a new connection has to show a caller before it may be
 	// closed to make room, and refusedGrace how long a refused one has to hear so.
 	grace        = time.Second
@@ -27,7 +26,7 @@ const (
 	maxHeaderBytes    = 16 << 10
 	maxCallsPerConn   = 512 // at once; a stream counts as one
 	maxStreamsPerConn = 16
-	// flowWindow is what a flooded stream needs.
+	// A fixed window turns off gRPC's probing, which costs a ping for each batch.
 	flowWindow = 4 << 20
 )
 
@@ -35,11 +34,11 @@ const (
 const (
 	// A connection's cost includes one call at a time. It is light while each of its requests has
 	// come at once, into a lightBuffer, and each reply has gone at once. A new one costs as HTTP/2 does.
-	lightCost, lightBuffer = 16 << 10, 6 << 10
-	http1Cost              = 32 << 10
-	http2Cost              = 80 << 10
-	relayCost              = 2 * http2Cost
-	callCost               = 16 << 10
+	lightHTTP1Cost, lightHTTP2Cost, lightBuffer = 12 << 10, 56 << 10, 6 << 10
+	http1Cost                                   = 32 << 10
+	http2Cost                                   = 80 << 10
+	relayCost                                   = 2 * http2Cost
+	callCost                                    = 16 << 10
 	// A call's cost includes this much input and output.
 	freeBytes = 4 << 10
 	// itemCost is for one request of a batch, or one key of a reply.

@@ -23,6 +23,7 @@ type pass struct {
 	door *door
 	// idempotencyKey is the header of that name.
 	idempotencyKey string
+	arrival        *arrival // nil for JSON
 
 	mu               sync.Mutex
 	owner            ident.Client // whose share it takes
@@ -62,7 +63,7 @@ func (w *wire) admit(authorization string, public bool) (*pass, *refusal) {
 	return p, nil
 }
 
-// post has f called in a turn of the call's connection.
+// post has f called in a turn of a JSON call's connection.
 func (p *pass) post(f func()) { p.wire.link.Post(f) }
 
 // hurry has the call's connection read as its input comes.
@@ -92,6 +93,12 @@ func (p *pass) change(h *holding, pool *admit.Pool, n int) *refusal {
 	}
 	h.need += n
 	return nil
+}
+
+func (p *pass) unread() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.reading.need
 }
 
 // promote moves a stream to its caller's own share, once there is one and it has room.

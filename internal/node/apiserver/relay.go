@@ -13,51 +13,22 @@ import (
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
-
-	"keelway.example/oncesig/internal/host/paced"
 )
 
 // A proxy such as Traefik offers both HTTP/2 and HTTP/1.1, and sends everything by
 // whichever is chosen. HTTP/1.1 is, since JSON is far cheaper there. So gRPC calls
-// may come in chunks over HTTP/1.1. They are passed through a pipe to the
-// code for HTTP/2, where the usual checks and bounds hold.
+// may come in chunks over HTTP/1.1. They are passed through a pipe to the gRPC
+// server, where the usual checks and bounds hold.
 
 func isGRPC(r *http.Request) bool {
-	return r.ProtoAtLeast(1, 1) && strings.HasPrefix(r.Header.Get("Content-Type"), grpcType)
-}
-
-// pipe leads from one connection to a wire that speaks HTTP/2 on its account.
-type pipe struct {
-	http.Transport
-	ctx   context.Context
-	close context.CancelFunc
-}
-
-func (w *wire) newPipe() *pipe {
-	p := &pipe{Transport: http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxConnsPerHost: 1}}
-	p.ctx, p.close = context.WithCancel(context.Background())
-	p.Protocols.SetUnencryptedHTTP2(true)
-	// Both ends write first, so net.Pipe, which has no buffer, would not do.
-	p.DialContext = func(context.Context, string, string) (net.Conn, error) {
-		l := bufconn.Listen(2 * freeBytes)
-		go func() {
-			if far, err := l.Accept(); err == nil {
-				context.AfterFunc(p.ctx, func() { _ = far.Close() })
-				inner := w.server.newWire(paced.SocketOf(far), w.conn)
-				inner.piped = true
-				inner.beginHTTP2()
-				inner.link.Start()
-			}
-		}()
-		return l.Dial()
-	}
-	return p
+	return r.ProtoAtLeast(1, 1) && strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 }
 
 // relay serves one such call, and reports whether another may follow.
 func (w *wire) relay(r *http.Request) bool {
 	if w.pipe == nil {
-		w.pipe = w.newPipe()
+		w.pipe = &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, DialContext: w.dialGRPC}
+		w.pipe.Protocols.SetUnencryptedHTTP2(true)
 		w.charge()
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -132,4 +103,18 @@ func writeChunked(w *wire, response *http.Response) error {
 	_, _ = chunks.Close(), response.Trailer.Write(out)
 	_, _ = out.WriteString("\r\n")
 	return flush()
+}
+
+// dialGRPC connects to the gRPC server on a connection's account. Both ends write
+// first, so net.Pipe, which has no buffer, would not do.
+func (w *wire) dialGRPC(context.Context, string, string) (net.Conn, error) {
+	l := bufconn.Listen(2 * freeBytes)
+	go func() {
+		if far, err := l.Accept(); err == nil {
+			w.server.toGRPC.give(newMeter(far, w))
+		}
+	}()
+	near, err := l.Dial()
+	w.near.Store(&near)
+	return near, err
 }

@@ -3,10 +3,11 @@
 //
 // Every connection and call passes one door (door.go, pass.go), which checks the
 // caller before a body is read and bounds what each caller holds. A connection
-// (wire.go) then speaks gRPC (http2.go, grpc.go) or HTTP/1.1 (http1.go), by its first bytes.
+// (wire.go) then speaks gRPC (grpc.go) or HTTP/1.1 (http1.go), by its first bytes.
 // JSON's routes are read from the schema's annotations (http.go).
 //
-// A signature costs one read and one write, and no goroutine waits for it: see package paced.
+// No goroutine waits for a signature by JSON or on a stream: a crew (package paced) takes
+// each step when it is due, for a whole burst of connections at a time.
 package apiserver
 
 import (
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"keelway.example/oncesig/internal/host/paced"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -40,15 +42,16 @@ type Config struct {
 
 // Server serves the public API.
 type Server struct {
-	tls      *tls.Config
-	door     *door
-	api      *api
-	router   *router
-	services *services
-	crew     paced.Crew
+	secure *secure // nil: plain
+	door   *door
+	api    *api
+	router *router
+	grpc   *grpc.Server
+	toGRPC *handoff
+	crew   paced.Crew
 
 	accepting sync.Mutex     // held by Serve
-	serving   sync.WaitGroup // open connections
+	serving   sync.WaitGroup // open connections, but for gRPC's
 	closing   context.Context
 	close     context.CancelFunc
 }
@@ -58,12 +61,10 @@ func New(cfg Config) *Server {
 	s := &Server{door: newDoor(cfg, cmp.Or(cfg.Limits, DefaultLimits))}
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.api = newAPI(s.closing, &s.crew, cfg)
-	s.router, s.services = newRouter(s.api), newServices(s.api)
+	s.router, s.grpc, s.toGRPC = newRouter(s.api), newGRPC(s.api), newHandoff()
 	s.SetBearers([]Bearer{{cfg.Token, cfg.Client}})
 	if cfg.TLS != nil {
-		s.tls = cfg.TLS.Clone()
-		// gRPC clients offer h2 alone, so this order sends everyone else to HTTP/1.1.
-		s.tls.NextProtos = []string{"http/1.1", "h2"}
+		s.secure = newSecure(cfg.TLS)
 	}
 	return s
 }
@@ -82,6 +83,8 @@ func (s *Server) Serve(l net.Listener) error {
 	if s.closing.Err() != nil {
 		return l.Close()
 	}
+	// A handoff fails only when its server has closed it.
+	go func() { _ = s.grpc.Serve(s.toGRPC) }()
 	go s.api.streams.watch(s.closing)
 	go s.sweep()
 	var accepting errgroup.Group
@@ -118,6 +121,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
+		s.grpc.GracefulStop()
 		s.serving.Wait()
 	}()
 	select {
@@ -126,6 +130,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		for _, c := range s.door.all() {
 			_ = c.socket.Close()
 		}
+		s.grpc.Stop()
 	}
 	return ctx.Err()
 }

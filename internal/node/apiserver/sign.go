@@ -27,30 +27,27 @@ const whyStamps = "The stamp names the parties that remember the ID, so that a r
 // findsAtOnce bounds the questions to the parties for the labels of one batch.
 const findsAtOnce = 64
 
+func (a *api) Sign(ctx context.Context, r *pb.SignRequest) (*pb.SignResponse, error) {
+	var o order
+	done := make(chan struct{})
+	if no := a.submitOne(ctx, r, &o, func() { close(done) }); no != nil {
+		return nil, no
+	}
+	<-done
+	return a.signed(passOf(ctx), &o)
+}
+
 // startSign is Sign as a unary.
 func (a *api) startSign(p *pass, bind func(any) error, finish func(proto.Message, error)) {
-	r := new(pb.SignRequest)
-	fail := func(err error) { p.post(func() { finish(nil, err) }) }
+	r, o := new(pb.SignRequest), new(order)
 	if err := bind(r); err != nil {
-		fail(err)
+		p.post(func() { finish(nil, err) })
 		return
 	}
+	answer := func() { finish(a.signed(p, o)) }
 	sign := func() {
-		in, no := a.callOf(p.into(context.Background()), r, p.idempotencyKey)
-		if no != nil {
-			fail(a.stamped(no))
-			return
-		}
-		o := &order{ins: []*pb.Call{in}, refusals: make([]*refusal, 1)}
-		answer := func() {
-			if o.settle(p); o.refusals[0] != nil {
-				finish(nil, a.stamped(o.refusals[0]))
-				return
-			}
-			finish(&pb.SignResponse{RequestId: in.RequestId, Signature: o.calls[0].Signature[:], Stamp: a.stamp(), Key: o.calls[0].Key.String()}, nil)
-		}
-		if no := a.submit(p, o, func() { p.post(answer) }); no != nil {
-			fail(a.stamped(no))
+		if no := a.submitOne(p.into(context.Background()), r, o, func() { p.post(answer) }); no != nil {
+			p.post(func() { finish(nil, no) })
 		}
 	}
 	if r.Label != "" && !p.labels.has(r) {
@@ -58,6 +55,28 @@ func (a *api) startSign(p *pass, bind func(any) error, finish func(proto.Message
 	} else {
 		sign()
 	}
+}
+
+func (a *api) submitOne(ctx context.Context, r *pb.SignRequest, o *order, done func()) *refusal {
+	p := passOf(ctx)
+	in, no := a.callOf(ctx, r, p.idempotencyKey)
+	if no == nil {
+		o.ins, o.refusals = []*pb.Call{in}, make([]*refusal, 1)
+		no = a.submit(p, o, done)
+	}
+	if no != nil {
+		return a.stamped(no)
+	}
+	return nil
+}
+
+// signed is the reply to an order of one.
+func (a *api) signed(p *pass, o *order) (*pb.SignResponse, error) {
+	if o.settle(p); o.refusals[0] != nil {
+		return nil, a.stamped(o.refusals[0])
+	}
+	call := &o.calls[0]
+	return &pb.SignResponse{RequestId: o.ins[0].RequestId, Signature: call.Signature[:], Stamp: a.stamp(), Key: call.Key.String()}, nil
 }
 
 func (a *api) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupResponse, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -30,15 +31,23 @@ const stopping = "this coordinator is stopping; send the same ID to another"
 var errCrowded = refuse(service.Retry, "too many calls on this stream are unanswered")
 
 // stream is one SignStream. The coordinator's step queues its answers, and all the
-// rest happens in its connection's turns.
+// rest happens in steps of its own, which the crew takes. Those never wait: they read
+// only what has come whole, and send only when gRPC has written the batch before.
 type stream struct {
 	mu       sync.Mutex
 	answered []*service.Call
+	queued   atomic.Bool // a step is
+	beat     atomic.Bool // a heartbeat is due
+	cut      atomic.Bool // the call may go no further
+	api      *api
+	task     func() // step, bound once
 
-	*rpc
-	api       *api
-	resume    func()             // advance, bound once
+	turn      sync.Mutex // held for a step, and guards the rest
+	pass      *pass
+	wire      pb.Signer_SignStreamServer
+	parcel    parcel
 	proofs    *credential.Stream // nil for the bearer of a token
+	greeting  *pb.AnswerBatch    // until it is sent
 	ready     []*service.Call    // answers that have been taken from answered
 	rejected  []*pb.Answer
 	owedCalls int
@@ -51,83 +60,126 @@ type stream struct {
 	due       bool // a batch is, even with nothing to say
 	hurried   bool
 
-	crowded time.Time   // since when it has been at least half full
-	shedAt  *time.Timer // for the end of a burst
-	last    error       // why the stream ends once nothing is owed
+	// Since when it has been at least half full, has had part of a batch, and has been unable to send.
+	crowded, starved, stuck time.Time
+	alarm                   *time.Timer
+	alarmAt                 time.Time
+
+	last error      // why the stream ends once nothing is owed
+	done chan error // nil once it has ended
 }
 
-func (a *api) openStream(c *rpc) {
-	if no := c.pass.covers(func() credential.Subject { return credential.SignStream }); no != nil {
-		c.finish(no)
-		return
+func (a *api) SignStream(wire pb.Signer_SignStreamServer) error {
+	p, done := passOf(wire.Context()), make(chan error, 1)
+	if no := p.covers(func() credential.Subject { return credential.SignStream }); no != nil {
+		return no
 	}
-	s := &stream{rpc: c, api: a}
-	c.handler, c.most, s.resume = s, unlimited, s.advance
-	if a.streams.add(s); a.closing.Err() != nil {
-		c.finish(refuse(service.Retry, stopping))
-		return
+	s := &stream{api: a, pass: p, wire: wire, done: done, due: true, greeting: &pb.AnswerBatch{Coordinator: a.identity.Number}}
+	if s.task, s.parcel.wake = s.step, s.wake; p.key != nil {
+		s.greeting.Challenge = []byte(rand.Text())
+		s.proofs = credential.NewStream(a.origin, p.key, s.greeting.Challenge)
 	}
-	s.told = a.streams.news()
-	greeting := &pb.AnswerBatch{Stamp: s.told.stamp, Ready: s.told.ready, Coordinator: a.identity.Number}
-	if c.pass.key != nil {
-		greeting.Challenge = []byte(rand.Text())
-		s.proofs = credential.NewStream(a.origin, c.pass.key, greeting.Challenge)
+	a.streams.add(s)
+	defer a.streams.remove(s)
+	p.arrival.notify.Store(&s.parcel.wake)
+	s.wake()
+	select {
+	case err := <-done:
+		return err
+	case <-wire.Context().Done():
+		s.cut.Store(true)
+		s.wake()
+		return <-done
 	}
-	c.send(greeting)
 }
 
-func (s *stream) stop() { s.api.streams.remove(s) }
+func (s *stream) wake() {
+	if !s.queued.Swap(true) {
+		s.api.crew.Add(s.task)
+	}
+}
 
 // Answer implements service.Caller.
 func (s *stream) Answer(call *service.Call) {
 	s.mu.Lock()
 	s.answered = append(s.answered, call)
-	first := len(s.answered) == 1
 	s.mu.Unlock()
-	if first {
-		s.pass.post(s.resume)
-	}
+	s.wake()
 }
 
-func (s *stream) beat() {
-	s.due = s.due || s.owedCalls > 0
-	s.advance()
-}
-
-// advance sends what has gathered and takes up what has come, as far as there is room.
-func (s *stream) advance() {
-	switch {
+// step sends what has gathered and takes up what has come, as far as there is room.
+func (s *stream) step() {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	switch s.queued.Store(false); {
+	case s.done == nil:
+		return
+	case s.cut.Load():
+		s.end(s.pass.arrival.refusal())
+		return
 	case s.last != nil:
 	case s.pass.revoked.Load():
 		s.last = errRevoked()
 	case s.api.closing.Err() != nil:
 		s.last = refuse(service.Retry, stopping)
 	}
-	for s.write(); s.last == nil && !s.Over() && s.read(); {
-		s.write()
+	taken := s.last == nil && s.greeting == nil && s.read()
+	sent, err := s.write()
+	switch readable := s.pass.arrival.readable(); {
+	case err != nil:
+		s.end(err)
+	case s.last != nil && s.owedCalls == 0:
+		s.end(s.last)
+	case (taken || sent) && (readable && s.last == nil || len(s.ready)+len(s.rejected) > 0):
+		s.wake() // behind the others, so that no stream keeps a worker
+	case !readable && s.owedCalls == 0 && s.pass.unread() > 0 && s.lasted(&s.starved, readTimeout):
+		s.end(errCutShort())
 	}
-	switch {
-	case s.last == nil || s.owedCalls > 0:
-	case errors.Is(s.last, io.EOF):
-		s.finish(nil)
-	default:
-		s.finish(s.last)
+}
+
+func (s *stream) end(err error) {
+	if errors.Is(err, io.EOF) {
+		err = nil
 	}
+	if s.done <- err; s.alarm != nil {
+		s.alarm.Stop()
+	}
+	s.done = nil
+}
+
+// lasted reports whether a state has, for so long. If not, there is a step by the time that it has.
+func (s *stream) lasted(since *time.Time, limit time.Duration) bool {
+	now := time.Now()
+	if since.IsZero() {
+		*since = now
+	}
+	switch at := since.Add(limit); {
+	case !now.Before(at):
+		return true
+	case s.alarm == nil:
+		s.alarm, s.alarmAt = time.AfterFunc(at.Sub(now), s.wake), at
+	case at.Before(s.alarmAt) || !now.Before(s.alarmAt):
+		s.alarm.Reset(at.Sub(now))
+		s.alarmAt = at
+	}
+	return false
 }
 
 // read reports whether it has taken a batch.
 func (s *stream) read() bool {
-	if _, err := s.peek(); errors.Is(err, errNotYet) {
+	if !s.pass.arrival.readable() {
 		return false
 	}
+	// A client that does not read its refusals is not read either.
 	room := !s.owes(1)
-	if !room && !s.sheds() {
+	if !room && (!s.lasted(&s.crowded, burst) || s.owedCalls >= 2*maxOwedCalls) {
 		return false
 	}
-	batch := new(pb.CallBatch)
-	if s.last = s.receive(batch); s.last != nil {
+	var batch *pb.CallBatch
+	if batch, s.last = s.wire.Recv(); s.last != nil {
 		return false
 	}
+	s.starved = time.Time{}
 	if no := s.take(batch, room); no != nil {
 		s.last = no
 		return false
@@ -141,18 +193,6 @@ func (s *stream) read() bool {
 		s.crowded = time.Now()
 	}
 	return true
-}
-
-// sheds reports whether a full stream should refuse further calls, or leave them unread.
-// A client that does not read its refusals is not read either.
-func (s *stream) sheds() bool {
-	wait := burst - time.Since(s.crowded)
-	if wait > 0 && s.shedAt == nil {
-		s.shedAt = time.AfterFunc(wait, func() { s.pass.post(s.resume) })
-	} else if wait > 0 {
-		s.shedAt.Reset(wait)
-	}
-	return wait <= 0 && s.owedCalls < 2*maxOwedCalls
 }
 
 // take submits or rejects each call of a batch, unless the stream must end.
@@ -252,31 +292,41 @@ func (s *stream) owes(part int) bool {
 }
 
 func (s *stream) planBeat() {
-	if wanted := s.heartbeat && s.owedCalls > 0 && !s.Over(); wanted || s.awaited {
+	if wanted := s.heartbeat && s.owedCalls > 0; wanted || s.awaited {
 		s.awaited = wanted
 		s.api.streams.await(s, wanted)
 	}
 }
 
-// write sends answers and news, in batches of a size that any gRPC client accepts.
-func (s *stream) write() {
-	for !s.Blocked() && !s.Over() {
-		if len(s.ready) == 0 {
-			s.mu.Lock()
-			s.ready, s.answered = s.answered, nil
-			s.mu.Unlock()
-		}
-		now := s.api.streams.news()
-		if len(s.ready)+len(s.rejected) == 0 && !s.due && now == s.told {
-			return
-		}
-		s.told, s.due, s.slack = now, false, int(s.api.streams.slack.Load())
-		s.send(&pb.AnswerBatch{
-			Answers: s.settle(), Stamp: now.stamp, Ready: now.ready, PeriodMicros: s.pace.period, DueMicros: s.pace.due,
-			SlackMillis: uint32(s.slack) * uint32(tick/time.Millisecond),
-		})
-		s.planBeat()
+// write sends answers and news, in a batch of a size that any gRPC client accepts.
+func (s *stream) write() (sent bool, _ error) {
+	s.mu.Lock()
+	if len(s.ready) == 0 {
+		s.ready = s.answered
+	} else {
+		s.ready = append(s.ready, s.answered...)
 	}
+	s.answered = nil
+	s.mu.Unlock()
+	now := s.api.streams.news()
+	if s.due = s.beat.Swap(false) && s.owedCalls > 0 || s.due; len(s.ready)+len(s.rejected) == 0 && !s.due && now == s.told {
+		return false, nil
+	}
+	if !s.parcel.home() {
+		if s.lasted(&s.stuck, readTimeout) {
+			return false, refuse(service.Retry, "this stream's answers were left unread for too long")
+		}
+		return false, nil
+	}
+	batch := s.greeting
+	if batch == nil {
+		batch = &pb.AnswerBatch{Answers: s.settle(), PeriodMicros: s.pace.period, DueMicros: s.pace.due}
+	}
+	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
+	batch.Stamp, batch.Ready, batch.SlackMillis = now.stamp, now.ready, uint32(s.slack)*uint32(tick/time.Millisecond)
+	s.parcel.message, s.greeting = batch, nil
+	s.planBeat()
+	return true, s.wire.SendMsg(&s.parcel)
 }
 
 // settle takes one batch of answers out of what the stream owes.

@@ -105,7 +105,8 @@ func (set *streams) beat() {
 	set.ticks++
 	for s, due := range set.waiting {
 		if due == set.ticks {
-			s.pass.post(s.beat)
+			s.beat.Store(true)
+			s.wake()
 		}
 	}
 	set.slack.Store(int32(slackFor(len(set.waiting), int(set.slack.Load()))))
@@ -116,6 +117,6 @@ func (set *streams) review() {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	for s := range set.open {
-		s.pass.post(s.resume)
+		s.wake()
 	}
 }

@@ -12,18 +12,18 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// unary starts a call, for gRPC or HTTP, and never waits. It calls bind to fill in
+// unary starts a call for HTTP, and never waits. It calls bind to fill in
 // its request, perhaps later. It calls finish once, in a later turn of the connection.
 type unary func(p *pass, bind func(request any) error, finish func(proto.Message, error))
 
 // unaryAt returns the method with a path. Each call but Sign waits on a goroutine.
-func (a *api) unaryAt(path string, service any, handler grpc.MethodHandler) unary {
+func (a *api) unaryAt(path string, handler grpc.MethodHandler) unary {
 	if path == pb.Signer_Sign_FullMethodName {
 		return a.startSign
 	}
 	return func(p *pass, bind func(any) error, finish func(proto.Message, error)) {
 		a.crew.Go(func() {
-			result, err := handler(service, p.into(context.Background()), bind, nil)
+			result, err := handler(a, p.into(context.Background()), bind, nil)
 			reply, _ := result.(proto.Message)
 			p.post(func() { finish(reply, err) })
 		})

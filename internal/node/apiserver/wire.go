@@ -5,11 +5,12 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/host/paced"
-	"keelway.example/oncesig/internal/node/h2"
 )
 
 // http2Start is how the HTTP/2 preface begins. No HTTP/1 method does.
@@ -19,49 +20,45 @@ const http2Start = "PRI "
 // input unread would reset it, and the client could lose the reply.
 const linger = 500 * time.Millisecond
 
-// wire is a connection after TLS. All its code, and that of its calls, runs in the
-// turns of its link. Between calls it holds no goroutine and no buffer but those of TLS.
+// wire is a connection after TLS. One that speaks HTTP/2 is handed to the gRPC server. Any
+// other is served in the turns of its link, and between requests holds no goroutine or buffer.
 type wire struct {
 	net.Conn
 	link   *paced.Conn
 	server *Server
 	conn   *conn
-	h2     *h2.Conn // nil for HTTP/1.1
-	closed bool
-	piped  bool // it is a relay's, and conn is the relay's too
+	http2  bool
 	heavy  bool // it has been charged for large buffers
 
-	// These are for HTTP/1.1.
 	in        *reader // nil while it would be empty
 	busy      bool    // with a request
 	idleUntil time.Time
-	pipe      *pipe
-}
-
-func (s *Server) newWire(socket paced.Socket, c *conn) *wire {
-	w := &wire{server: s, conn: c}
-	w.link = paced.NewConn(socket, &s.crew, readTimeout, w.step)
-	w.Conn = w.link
-	return w
+	pipe      *http.Transport          // for gRPC over HTTP/1.1
+	near      atomic.Pointer[net.Conn] // its end of that
 }
 
 // welcome serves a connection that the door has let in.
 func (s *Server) welcome(c *conn) {
 	s.serving.Add(1)
-	w := s.newWire(c.socket, c)
-	if c.wake = w.link.Wake; s.tls != nil {
-		w.Conn = tls.Server(records{w.link, w}, s.tls)
-	}
+	w := &wire{server: s, conn: c}
+	w.link = paced.NewConn(c.socket, &s.crew, readTimeout, w.step)
+	c.wake, w.Conn = w.link.Wake, w.link
 	w.link.Aside(w.greet)
 	w.link.Start()
 }
 
 // greet waits for the handshake and the first bytes, which say what protocol follows.
 func (w *wire) greet() {
+	s := w.server
+	if s.secure != nil {
+		under := &records{Conn: w.link, wire: w, secure: s.secure}
+		defer under.endComputing()
+		w.Conn = tls.Server(under, s.secure.config)
+	}
 	_ = w.SetDeadline(time.Now().Add(readTimeout))
 	w.conn.greeting.Store(true)
 	var start []byte
-	if w.server.closing.Err() == nil {
+	if s.closing.Err() == nil {
 		start, _ = w.reader().Peek(len(http2Start))
 	}
 	w.conn.greeting.Store(false)
@@ -69,30 +66,22 @@ func (w *wire) greet() {
 		w.close()
 		return
 	}
-	if string(start) == http2Start {
-		w.beginHTTP2()
-	}
-	w.charge()
-	if w.h2 != nil {
-		start, _ = w.in.Peek(w.in.Buffered())
-		w.h2.Feed(start)
-		w.in.giveBack()
-		w.in = nil
+	w.http2 = string(start) == http2Start
+	if w.charge(); w.http2 {
+		w.link.Release()
+		s.toGRPC.give(newMeter(handed{w}, w))
+		s.serving.Done()
 	}
 }
 
-func (w *wire) step() (next time.Time) {
-	switch {
-	case w.closed:
-	case w.h2 != nil:
-		next = w.stepHTTP2()
-	default:
-		next = w.stepHTTP1()
-	}
-	if w.link.Spilled() {
-		w.weigh()
-	}
-	return next
+// handed is a wire as the gRPC server has it.
+type handed struct{ *wire }
+
+func (h handed) Read(p []byte) (int, error) { return h.in.Read(p) }
+
+func (h handed) Close() error {
+	defer h.server.door.leave(h.conn)
+	return h.Conn.Close()
 }
 
 // weigh charges the connection for large buffers, or for a goroutine, from now on.
@@ -105,17 +94,18 @@ func (w *wire) weigh() {
 }
 
 func (w *wire) charge() {
+	cost := lightHTTP1Cost
 	switch {
-	case w.piped:
 	case w.pipe != nil:
-		w.server.door.reprice(w.conn, relayCost)
-	case !w.heavy:
-		w.server.door.reprice(w.conn, lightCost)
-	case w.h2 == nil:
-		w.server.door.reprice(w.conn, http1Cost)
-	default:
-		w.server.door.reprice(w.conn, http2Cost)
+		cost = relayCost
+	case w.http2 && w.heavy:
+		cost = http2Cost
+	case w.http2:
+		cost = lightHTTP2Cost
+	case w.heavy:
+		cost = http1Cost
 	}
+	w.server.door.reprice(w.conn, cost)
 }
 
 // aside goes on with f where it may wait for the peer, until a deadline.
@@ -145,34 +135,13 @@ func (w *wire) part(unread bool) {
 }
 
 func (w *wire) close() {
-	if w.closed {
-		return
-	}
-	w.closed = true
+	w.busy = true // for good
 	_ = w.Close()
-	if w.h2 != nil {
-		w.h2.Close()
+	if near := w.near.Load(); near != nil {
+		_ = (*near).Close()
 	}
-	if w.pipe != nil {
-		w.pipe.close()
-	}
-	if !w.piped {
-		w.server.door.leave(w.conn)
-		w.server.serving.Done()
-	}
-}
-
-// records is what TLS reads from. Its buffer grows to hold the largest record, and never shrinks.
-type records struct {
-	*paced.Conn
-	wire *wire
-}
-
-func (r records) Read(p []byte) (int, error) {
-	if len(p) > lightBuffer {
-		r.wire.weigh()
-	}
-	return r.Conn.Read(p)
+	w.server.door.leave(w.conn)
+	w.server.serving.Done()
 }
 
 const unlimited = 1<<63 - 1

@@ -1,0 +1,138 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+)
+
+// messagePrefix is what gRPC puts before each message: a flag, and its length.
+const messagePrefix = 5
+
+// arrival is a gRPC call's way through the door.
+type arrival struct {
+	pass   *pass
+	most   int             // input that it may hold
+	ctx    context.Context // ends, with a refusal as its cause, when it may go no further
+	refuse context.CancelCauseFunc
+	whole  chan struct{} // closed when its last byte has come
+	leave  func()
+
+	ready  atomic.Int32 // messages that can be read without waiting
+	ended  atomic.Bool
+	notify atomic.Pointer[func()] // called when there is more input
+
+	// These are the meter's.
+	prefix   [messagePrefix]byte
+	filled   int   // of prefix
+	left     int   // of the message
+	messages int32 // whole, and not yet in ready
+}
+
+type arrivalKey struct{}
+
+// tapCall admits a call on its connection's reader, when only its headers have been
+// read. A refusal is left to its handler: gRPC leaks a call that is refused here.
+func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	from, _ := peer.FromContext(ctx)
+	m := from.Addr.(meterAddr).meter
+	p, no := m.wire.admit(first(info.Header, "authorization"), public(info.FullMethodName))
+	a := &arrival{pass: p, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
+	if a.ctx, a.refuse = context.WithCancelCause(ctx); no != nil {
+		a.refuse(no)
+		return context.WithValue(ctx, arrivalKey{}, a), nil
+	}
+	p.arrival, p.idempotencyKey = a, first(info.Header, "idempotency-key", "x-idempotency-key")
+	switch {
+	case p.caller == nobody:
+		a.most = freeBytes
+	case info.FullMethodName == pb.Signer_SignStream_FullMethodName:
+		a.most = unlimited
+	}
+	forget := m.follow(a)
+	leave := func() { forget(); p.close() }
+	stop := context.AfterFunc(ctx, leave) // for a call that never reaches its handler
+	a.leave = func() { stop(); leave() }
+	return context.WithValue(ctx, arrivalKey{}, a), nil
+}
+
+func first(headers metadata.MD, names ...string) string {
+	for _, name := range names {
+		if values := headers[name]; len(values) > 0 {
+			return values[0]
+		}
+	}
+	return ""
+}
+
+func (a *arrival) add(n int) {
+	if no := a.pass.read(n); no != nil {
+		a.refuse(no)
+	} else if a.pass.unread() > a.most {
+		a.refuse(tooLarge())
+	}
+}
+
+// scan finds the ends of messages in the call's input.
+func (a *arrival) scan(p []byte) {
+	for len(p) > 0 {
+		if a.filled < messagePrefix {
+			n := copy(a.prefix[a.filled:], p)
+			if p, a.filled = p[n:], a.filled+n; a.filled < messagePrefix {
+				return
+			}
+			if a.left = int(binary.BigEndian.Uint32(a.prefix[1:])); a.left > pb.MaxRequestBytes {
+				a.refuse(tooLarge())
+			}
+		}
+		n := min(a.left, len(p))
+		if p, a.left = p[n:], a.left-n; a.left == 0 {
+			a.filled, a.messages = 0, a.messages+1
+		}
+	}
+}
+
+// deliver says that gRPC has all that has been scanned.
+func (a *arrival) deliver(last bool) {
+	a.ready.Add(a.messages)
+	if a.messages = 0; last && !a.ended.Swap(true) {
+		close(a.whole)
+	}
+	if notify := a.notify.Load(); notify != nil {
+		(*notify)()
+	}
+}
+
+// readable reports whether a message, or the end, can be read without waiting.
+func (a *arrival) readable() bool { return a.ended.Load() || a.ready.Load() > 0 }
+
+// await waits until a unary call can be read without blocking.
+func (a *arrival) await() error {
+	select {
+	case <-a.whole:
+	default:
+		late := time.NewTimer(readTimeout)
+		defer late.Stop()
+		select {
+		case <-a.whole:
+		case <-a.ctx.Done():
+		case <-late.C:
+			return errCutShort()
+		}
+	}
+	return a.refusal()
+}
+
+func (a *arrival) refusal() error {
+	if err := context.Cause(a.ctx); err != nil {
+		return refusalOf(err)
+	}
+	return nil
+}
