@@ -65,10 +65,17 @@ func (c *Conn) Post(f func()) {
 // Aside has the turn go on with f, on a goroutine where reads and writes wait until their deadlines.
 func (c *Conn) Aside(f func()) { c.errand = f }
 
-// Release, called aside, ends the turns. It is then an ordinary net.Conn.
-func (c *Conn) Release() {
-	c.released = true
+// Release ends the turns with f, aside. From then on it is an ordinary net.Conn.
+func (c *Conn) Release(f func()) {
+	c.released, c.errand = true, f
 	c.Notify(nil)
+	c.silence()
+}
+
+func (c *Conn) silence() {
+	if c.alarm != nil {
+		c.alarm.Stop()
+	}
 }
 
 // Spilled reports whether output is being kept.
@@ -170,8 +177,6 @@ func (c *Conn) SetWriteDeadline(t time.Time) error {
 
 // Close does not wait for output that is being kept.
 func (c *Conn) Close() error {
-	if c.alarm != nil {
-		c.alarm.Stop()
-	}
+	c.silence()
 	return c.Socket.Close()
 }

@@ -5,7 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -16,42 +16,58 @@ import (
 
 const interest = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 
+// helpAfter is how many connections are accepted for each time that another caller of Accept is woken.
+const helpAfter = 32
+
 // listener has two epoll sets. Go's poller watches prompt, which holds the hurried
 // connections. The rest are in slow, which rings prompt only when asked to.
 type listener struct {
-	*net.TCPListener
-	twin         *os.File // the listener again, since a net.Listener allows no raw reads
-	accepting    syscall.RawConn
+	door         *socket       // the one that listens
+	knock        chan struct{} // someone may be waiting to be accepted
+	accepted     atomic.Uint32
 	cfg          Config
 	prompt, slow int
 	file         *os.File // prompt
 	rung         chan struct{}
-	closeOnce    sync.Once
 
 	mu    sync.Mutex
-	conns map[int32]*socket
-	users int           // the listener and its connections
-	done  chan struct{} // closed after the last has gone
+	conns map[int32]*socket // the door too
+	done  chan struct{}     // closed after the last has gone
 }
 
 // Listen takes a listener over. What it accepts are Sockets, which outlast it.
 func Listen(tcp *net.TCPListener, cfg Config) (net.Listener, error) {
-	l := &listener{TCPListener: tcp, cfg: cfg, conns: map[int32]*socket{}, users: 1, rung: make(chan struct{}, 1), done: make(chan struct{})}
-	var err, promptErr, slowErr error
-	if l.twin, err = tcp.File(); err != nil {
+	defer tcp.Close() // or Go's poller would wake for each caller
+	l := &listener{cfg: cfg, conns: map[int32]*socket{}, knock: make(chan struct{}, 1), rung: make(chan struct{}, 1), done: make(chan struct{})}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
 		return nil, err
 	}
-	l.accepting, err = l.twin.SyscallConn()
+	fd := -1
+	var dupErr, promptErr, slowErr error
+	err = raw.Control(func(old uintptr) { fd, dupErr = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
 	l.prompt, promptErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.slow, slowErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err := errors.Join(err, promptErr, slowErr, unix.SetNonblock(l.prompt, true), l.ring(unix.EPOLL_CTL_ADD)); err != nil {
-		_, _, _ = l.twin.Close(), unix.Close(l.prompt), unix.Close(l.slow)
+	if err := errors.Join(err, dupErr, promptErr, slowErr, unix.SetNonblock(l.prompt, true), l.ring(unix.EPOLL_CTL_ADD)); err != nil {
+		_, _, _ = unix.Close(fd), unix.Close(l.prompt), unix.Close(l.slow)
 		return nil, err
 	}
+	l.door = l.adopt(fd, tcp.Addr())
+	l.door.notify = func() { signal(l.knock) }
 	l.file = os.NewFile(uintptr(l.prompt), "epoll")
 	go l.watchPrompt()
 	go l.watchSlow()
 	return l, nil
+}
+
+func (l *listener) adopt(fd int, local net.Addr) *socket {
+	c := &socket{listener: l, fd: fd, local: local}
+	c.in.ready, c.out.ready = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.fresh.Store(true)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns[int32(fd)] = c
+	return c
 }
 
 // ring asks to be told once when slow has something.
@@ -61,48 +77,48 @@ func (l *listener) ring(op int) error {
 
 // Accept makes one system call, so that turning a crowd away is cheap. The rest waits for a connection's first use.
 func (l *listener) Accept() (net.Conn, error) {
-	c := &socket{listener: l, local: l.Addr()}
-	var from unix.Sockaddr
-	var err error
-	if l.accepting.Read(func(fd uintptr) bool {
-		c.fd, from, err = unix.Accept4(int(fd), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
-		return !errors.Is(err, unix.EAGAIN)
-	}) != nil {
-		return nil, net.ErrClosed
+	for ; ; <-l.knock {
+		var c *socket
+		_, again, err := l.door.transfer("accept", func(door uintptr, _ []byte) (int, error) {
+			fd, from, err := unix.Accept4(int(door), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+			if err == nil {
+				c = l.adopt(fd, l.Addr())
+				c.remote = addressOf(from)
+			}
+			return 0, err
+		}, nil)
+		if again {
+			continue
+		}
+		// Other callers of Accept must hear of the end, and may help with a crowd.
+		if err != nil || l.accepted.Add(1)%helpAfter == 0 {
+			signal(l.knock)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return c, nil
 	}
-	if err != nil {
-		return nil, err
-	}
+}
+
+func addressOf(from unix.Sockaddr) net.Addr {
 	switch from := from.(type) {
 	case *unix.SockaddrInet4:
-		c.remote = &net.TCPAddr{IP: from.Addr[:], Port: from.Port}
+		return &net.TCPAddr{IP: from.Addr[:], Port: from.Port}
 	case *unix.SockaddrInet6:
-		c.remote = &net.TCPAddr{IP: from.Addr[:], Port: from.Port}
+		return &net.TCPAddr{IP: from.Addr[:], Port: from.Port}
 	}
-	c.in.ready, c.out.ready = make(chan struct{}, 1), make(chan struct{}, 1)
-	c.fresh.Store(true)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.users == 0 {
-		return nil, errors.Join(net.ErrClosed, unix.Close(c.fd))
-	}
-	l.conns[int32(c.fd)], l.users = c, l.users+1
-	return c, nil
+	return nil
 }
 
-func (l *listener) Close() error {
-	l.closeOnce.Do(func() { l.leave(-1) })
-	return errors.Join(l.twin.Close(), l.TCPListener.Close())
-}
+func (l *listener) Addr() net.Addr { return l.door.local }
+func (l *listener) Close() error   { return l.door.Close() }
 
-func (l *listener) leave(fd int) {
+func (l *listener) leave(c *socket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c := l.conns[int32(fd)]; c != nil {
-		c.notice(unix.EPOLLHUP)
-		delete(l.conns, int32(fd))
-	}
-	if l.users--; l.users == 0 {
+	c.notice(unix.EPOLLHUP)
+	if delete(l.conns, int32(c.fd)); len(l.conns) == 0 {
 		close(l.done)
 	}
 }

@@ -3,7 +3,7 @@
 // A process that wakes for each request pays for the wake-up, and then runs
 // every line with cold caches: that costs several times the work itself. A busy
 // coordinator passes calls on only once in a period anyway. So while there is a
-// period, the listener's sockets are kept from Go's poller, and looked at twice in each.
+// period, the listener's sockets are kept from Go's poller, and looked at a few times in each.
 //
 // For the same reason a Conn has no goroutine of its own. One worker of a Crew
 // takes a step for each connection of a burst, all on one warm stack.
@@ -52,9 +52,19 @@ func (drained) Temporary() bool { return true }
 
 const minPeriod = 3 * time.Millisecond
 
-// untilLook leaves an eighth of the period to work through a burst.
-func untilLook(next, period time.Duration) time.Duration {
-	return period/2 - (period/8+period-next%period)%(period/2)
+// lastLook is how long before input is needed it is last looked for. Timers may be a millisecond late.
+const lastLook = 1500 * time.Microsecond
+
+// untilLook puts looks closer together as the moment nears. Each burst then has half
+// as long to be worked through as it took to gather, and one that is late is a small one.
+func untilLook(next, period time.Duration) (wait time.Duration) {
+	if next <= lastLook {
+		next += period
+	}
+	for lead := lastLook; lead < min(next, period); lead = 2*lead + lastLook {
+		wait = next - lead
+	}
+	return wait
 }
 
 func signal(c chan struct{}) {

@@ -72,9 +72,10 @@ func TestAnEndThatCameWithTheLastBytesIsSeen(t *testing.T) {
 }
 
 func TestALookComesJustBeforeInputIsNeeded(t *testing.T) {
-	for next, want := range map[time.Duration]time.Duration{80: 30, 51: 1, 50: 40, 20: 10, 10: 40, 1: 31} {
-		if got := untilLook(next, 80); got != want {
-			t.Errorf("needed in %d: look in %d, not %d", next, got, want)
+	const us, period = time.Microsecond, 16 * time.Millisecond
+	for next, want := range map[time.Duration]time.Duration{16000: 5500, 10501: 1, 10500: 6000, 4500: 3000, 1501: 1, 1500: 7000, 1: 5501} {
+		if got := untilLook(next*us, period); got != want*us {
+			t.Errorf("needed in %v: look in %v, not %v", next*us, got, want*us)
 		}
 	}
 }

@@ -224,7 +224,7 @@ func (c *socket) Close() error {
 		return net.ErrClosed
 	}
 	c.closed = true
-	c.listener.leave(c.fd)
+	c.listener.leave(c)
 	return unix.Close(c.fd)
 }
 

@@ -40,14 +40,14 @@ type door struct {
 
 // conn is the door's account of one connection.
 type conn struct {
-	socket   paced.Socket
-	wake     func() // asks for a turn
-	from     netip.Addr
-	calls    atomic.Int32
-	streams  atomic.Int32
-	greeting atomic.Bool // it waits for its first request, and a shutdown must end that
-	seated   atomic.Bool
-	used     atomic.Bool // by a proven call, since the last sweep
+	socket  paced.Socket
+	wake    func() // asks for a turn
+	from    netip.Addr
+	calls   atomic.Int32
+	streams atomic.Int32
+	shaking atomic.Bool // it is in its handshake, and a shutdown must end that
+	seated  atomic.Bool
+	used    atomic.Bool // by a proven call, since the last sweep
 
 	// The door's mutex guards the rest.
 	cost      int // zero once it has left

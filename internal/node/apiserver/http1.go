@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -12,45 +11,17 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
-
-	"keelway.example/oncesig/internal/host/paced"
 )
 
-// step begins a connection's next request, unless it is busy with one. Package
-// net/http parses them, but its Server is not used: that takes two goroutines for each.
-func (w *wire) step() time.Time {
-	if w.busy {
-		return time.Time{}
-	}
-	now, in := time.Now(), w.reader()
-	_, err := in.Peek(1)
-	switch {
-	case w.server.closing.Err() != nil:
-	case err == nil:
-		w.busy = true
-		x := &exchange{wire: w, dialect: &native, deadline: now.Add(readTimeout)}
-		if held, _ := in.Peek(in.Buffered()); bytes.Contains(held, []byte("\r\n\r\n")) {
-			x.begin()
-		} else {
-			w.aside(x.deadline, x.begin)
-		}
-		if !w.busy { // it has been answered already, and another may be waiting
-			w.link.Wake()
-		}
-		return time.Time{}
-	case errors.Is(err, paced.ErrDrained) && now.Before(w.idleUntil):
-		w.shelve()
-		return w.idleUntil
-	}
-	w.close()
-	return time.Time{}
-}
-
-// shelve gives the reader back, if it is empty.
-func (w *wire) shelve() {
-	if w.in != nil && w.in.Buffered() == 0 {
-		w.in.giveBack()
-		w.in = nil
+// exchange begins a request. Package net/http parses it, but its Server is not
+// used: that takes two goroutines for each.
+func (w *wire) exchange(now time.Time) {
+	w.busy = true
+	x := &exchange{wire: w, dialect: &native, deadline: now.Add(readTimeout)}
+	if held, _ := w.in.Peek(w.in.Buffered()); !bytes.Contains(held, []byte("\r\n\r\n")) {
+		w.aside(x.deadline, x.begin)
+	} else if x.begin(); !w.busy { // it has been answered already, and another may be waiting
+		w.link.Wake()
 	}
 }
 

@@ -113,7 +113,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.accepting.Unlock()
 	defer s.crew.Close()
 	for _, c := range s.door.all() {
-		if c.wake(); c.greeting.Load() {
+		if c.wake(); c.shaking.Load() {
 			_ = c.socket.SetReadDeadline(time.Now())
 		}
 	}

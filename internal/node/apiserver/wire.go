@@ -3,6 +3,7 @@ package apiserver
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -24,11 +25,12 @@ const linger = 500 * time.Millisecond
 // other is served in the turns of its link, and between requests holds no goroutine or buffer.
 type wire struct {
 	net.Conn
-	link   *paced.Conn
-	server *Server
-	conn   *conn
-	http2  bool
-	heavy  bool // it has been charged for large buffers
+	link    *paced.Conn
+	server  *Server
+	conn    *conn
+	greeted bool // its protocol is known
+	http2   bool
+	heavy   bool // it has been charged for large buffers
 
 	in        *reader // nil while it would be empty
 	busy      bool    // with a request
@@ -42,36 +44,61 @@ func (s *Server) welcome(c *conn) {
 	s.serving.Add(1)
 	w := &wire{server: s, conn: c}
 	w.link = paced.NewConn(c.socket, &s.crew, readTimeout, w.step)
-	c.wake, w.Conn = w.link.Wake, w.link
-	w.link.Aside(w.greet)
+	c.wake, w.Conn, w.idleUntil = w.link.Wake, w.link, time.Now().Add(readTimeout)
+	if s.secure != nil {
+		w.link.Aside(w.shakeHands)
+	}
 	w.link.Start()
 }
 
-// greet waits for the handshake and the first bytes, which say what protocol follows.
-func (w *wire) greet() {
-	s := w.server
-	if s.secure != nil {
-		under := &records{Conn: w.link, wire: w, secure: s.secure}
-		defer under.endComputing()
-		w.Conn = tls.Server(under, s.secure.config)
-	}
-	_ = w.SetDeadline(time.Now().Add(readTimeout))
-	w.conn.greeting.Store(true)
-	var start []byte
-	if s.closing.Err() == nil {
-		start, _ = w.reader().Peek(len(http2Start))
-	}
-	w.conn.greeting.Store(false)
-	if len(start) < len(http2Start) {
+func (w *wire) shakeHands() {
+	under := &records{Conn: w.link, wire: w, secure: w.server.secure}
+	defer under.endComputing()
+	secured := tls.Server(under, under.secure.config)
+	w.Conn = secured
+	_ = w.SetDeadline(w.idleUntil)
+	w.conn.shaking.Store(true)
+	defer w.conn.shaking.Store(false)
+	if w.server.closing.Err() != nil || secured.Handshake() != nil {
 		w.close()
-		return
 	}
-	w.http2 = string(start) == http2Start
-	if w.charge(); w.http2 {
-		w.link.Release()
-		s.toGRPC.give(newMeter(handed{w}, w))
-		s.serving.Done()
+}
+
+// step waits for a request. The first bytes of a connection say what protocol follows.
+func (w *wire) step() time.Time {
+	if w.busy {
+		return time.Time{}
 	}
+	need := 1
+	if !w.greeted {
+		need = len(http2Start)
+	}
+	start, err := w.reader().Peek(need)
+	switch now := time.Now(); {
+	case w.server.closing.Err() != nil:
+		w.close()
+	case errors.Is(err, paced.ErrDrained) && now.Before(w.idleUntil):
+		if w.shelve(); w.link.Spilled() {
+			w.weigh()
+		}
+		return w.idleUntil
+	case err != nil:
+		w.close()
+	case string(start) == http2Start:
+		w.greeted, w.http2 = true, true
+		w.charge()
+		w.link.Release(func() {
+			w.server.toGRPC.give(newMeter(handed{w}, w))
+			w.server.serving.Done()
+		})
+	default:
+		if !w.greeted {
+			w.greeted = true
+			w.charge()
+		}
+		w.exchange(now)
+	}
+	return time.Time{}
 }
 
 // handed is a wire as the gRPC server has it.
@@ -87,7 +114,7 @@ func (h handed) Close() error {
 // weigh charges the connection for large buffers, or for a goroutine, from now on.
 func (w *wire) weigh() {
 	if !w.heavy {
-		if w.heavy = true; !w.conn.greeting.Load() {
+		if w.heavy = true; w.greeted {
 			w.charge()
 		}
 	}
@@ -170,4 +197,12 @@ func (r *reader) giveBack() {
 	r.limit.R = nil
 	r.Reset(&r.limit)
 	readers.Put(r)
+}
+
+// shelve gives the reader back, if it is empty.
+func (w *wire) shelve() {
+	if w.in != nil && w.in.Buffered() == 0 {
+		w.in.giveBack()
+		w.in = nil
+	}
 }
