@@ -194,11 +194,22 @@ func (c *cluster) takeProfile(seconds int) {
 	if c.profile == "" {
 		return
 	}
-	response, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", c.layout.Coordinators[0].Admin, seconds-1))
+	c.save(fmt.Sprint("profile?seconds=", seconds-1), c.profile)
+}
+
+// takeHeap stalls the coordinator, so it comes after the load. The file ends with the totals.
+func (c *cluster) takeHeap() {
+	if c.profile != "" {
+		c.save("heap?gc=1&debug=1", c.profile+".heap")
+	}
+}
+
+func (c *cluster) save(profile, path string) {
+	response, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/%s", c.layout.Coordinators[0].Admin, profile))
 	if err == nil {
 		defer response.Body.Close()
 		data, _ := io.ReadAll(response.Body) // pprof will say if it is cut short
-		err = os.WriteFile(c.profile, data, 0o600)
+		err = os.WriteFile(path, data, 0o600)
 	}
 	if err != nil {
 		log.Print(err)

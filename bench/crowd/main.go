@@ -44,7 +44,7 @@ func main() {
 	flag.IntVar(&s.coordinators, "coordinators", 1, "how many; only the SDK uses more than the first")
 	flag.IntVar(&s.keys, "keys", 2000, "how many")
 	flag.Int64Var(&s.memory, "memory", 0, "the coordinators' memory setting, in MiB; 0 is the default")
-	flag.StringVar(&s.profile, "profile", "", "write the first coordinator's CPU profile here; needs `make profile`")
+	flag.StringVar(&s.profile, "profile", "", "write the first coordinator's CPU profile here, and its heap's beside it; needs `make profile`")
 	flag.IntVar(&s.connsPerWorker, "per-worker", 2500, "connections in one load process, all of which stall when it collects garbage")
 	flag.StringVar(&j.API, "api", "json", "json, json-h2, grpc, stream or sdk")
 	flag.IntVar(&j.Conns, "conns", 10000, "connections, or SDK clients")
@@ -116,6 +116,7 @@ func conduct(s setup, j job, nuisance string) error {
 	}
 	fmt.Printf("%s, %d connections, %.0f/s, memory %d, %s: %v; coordinators %.0f us a signature, at most %d MiB\n",
 		j.API, j.Conns, j.Rate, s.memory, nuisance, total, float64((c.cpu()-before).Microseconds())/float64(max(total.signed(), 1)), c.peakMemory()>>20)
+	c.takeHeap()
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	random "math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -81,7 +82,12 @@ func work() error {
 	} else {
 		load(&j, stamp, sessions, t)
 	}
-	return out.Encode(t)
+	if err := out.Encode(t); err != nil {
+		return err
+	}
+	_ = in.Decode(new(struct{})) // the connections last until the parent has done
+	runtime.KeepAlive(sessions)
+	return nil
 }
 
 // load gives the sessions their requests in turn, at a steady rate.

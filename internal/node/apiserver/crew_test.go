@@ -1,0 +1,149 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// moreThanWorkers is more than a crew ever has.
+const moreThanWorkers = 20
+
+func TestJSONCallsWaitOnNoGoroutine(t *testing.T) {
+	const calls = 600
+	r := newRig(t)
+	held, before, body := r.hold(), runtime.NumGoroutine(), r.signBody(r.id("x"), nil)
+	var conns []raw
+	var waiting []*service.Call
+	for range calls {
+		c := r.connect()
+		fmt.Fprintf(c, post+"Content-Length: %d\r\n\r\n%s", r.auth, len(body), body)
+		conns, waiting = append(conns, c), append(waiting, <-held)
+	}
+	// The server's own, with those that gRPC keeps, may not all have started before.
+	if more := runtime.NumGoroutine() - before; more > calls/2 {
+		t.Errorf("%d calls took %d goroutines", calls, more)
+	}
+	for i, c := range conns {
+		r.cluster.Serve(waiting[i])
+		r.wantSignature(c.ask(""), nil)
+	}
+}
+
+func TestPipelinedRequestsAreAnsweredInOrderHoweverLateTheyAreRead(t *testing.T) {
+	const lookups = 100 // whose replies are more than the kernel holds
+	r := newRig(t)
+	message := bytes.Repeat([]byte{7}, ident.MaxMessage)
+	r.wantSignature(r.sign(r.id("long"), message), message)
+	c, body := r.connect(), r.signBody(r.id("short"), nil)
+	for range lookups {
+		fmt.Fprintf(c, "GET /v1/requests/%s HTTP/1.1\r\nHost: x\r\nAuthorization: %s\r\n\r\n", r.id("long"), r.auth)
+		fmt.Fprintf(c, "GET /nowhere HTTP/1.1\r\nHost: x\r\n\r\n"+post+"Content-Length: %d\r\n\r\n%s", r.auth, len(body), body)
+	}
+	time.Sleep(200 * time.Millisecond)
+	for range lookups {
+		r.wantSignature(c.ask(""), message)
+		r.wantRefusal(c.ask(""), 404, service.Invalid, "path")
+		r.wantSignature(c.ask(""), nil)
+	}
+}
+
+func TestARequestMayComeAByteAtATime(t *testing.T) {
+	r := newRig(t)
+	c, body := r.connect(), r.signBody(r.id("x"), nil)
+	for range 2 {
+		for _, b := range fmt.Appendf(nil, post+"Content-Length: %d\r\n\r\n%s", r.auth, len(body), body) {
+			_, _ = c.Write([]byte{b})
+			time.Sleep(100 * time.Microsecond)
+		}
+		r.wantSignature(c.ask(""), nil)
+	}
+}
+
+// unread opens a stream that has more answers than its window holds.
+func (r *rig) unread() pb.Signer_SignStreamClient {
+	stream, batch := r.open(grpc.WithStaticStreamWindowSize(1<<16)), &pb.CallBatch{}
+	for range 16 {
+		batch.Calls = append(batch.Calls, &pb.Call{RequestId: r.id("x"), Lookup: true})
+	}
+	for range 2 {
+		r.send(stream, batch)
+	}
+	return stream
+}
+
+// halfBatch opens a stream whose first batch never ends, and returns its reply.
+func (r *rig) halfBatch() *http.Response {
+	h2c := &http.Transport{Protocols: new(http.Protocols)}
+	h2c.Protocols.SetUnencryptedHTTP2(true)
+	rest, unblock := io.Pipe()
+	r.Cleanup(func() { _ = unblock.Close() })
+	request, _ := http.NewRequestWithContext(r.Context(), http.MethodPost, r.URL+pb.Signer_SignStream_FullMethodName, struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader([]byte{0, 0, 0, 0, 9, 1}), rest), rest})
+	request.Header = http.Header{"Content-Type": {"application/grpc"}, "Authorization": {r.auth}}
+	response, err := h2c.RoundTrip(request)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return response
+}
+
+func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.patience = bulkPatience
+	long := make([]byte, ident.MaxMessage)
+	r.Handle(func(call *service.Call) {
+		if call.Lookup {
+			call.Message = long
+		}
+		call.Caller.Answer(call)
+	})
+	idle := r.open()
+	var unread []pb.Signer_SignStreamClient
+	var halves []*http.Response
+	var slow []raw
+	for range moreThanWorkers {
+		unread, halves, slow = append(unread, r.unread()), append(halves, r.halfBatch()), append(slow, r.connect())
+		fmt.Fprintf(slow[len(slow)-1], post, r.auth)
+	}
+	ping := func() {
+		r.send(idle, r.batch(1))
+		if got := r.next(idle); len(got.Answers) != 1 {
+			t.Fatalf("got %v", got)
+		}
+	}
+	if ping(); testing.Short() {
+		return
+	}
+	for i, half := range halves {
+		_, _ = io.Copy(io.Discard, half.Body)
+		if got := half.Trailer.Get("Grpc-Message"); half.Body.Close() != nil || !strings.HasPrefix(got, "retry: the request was cut short") {
+			t.Errorf("half a batch: %q", got)
+		}
+		_ = slow[i].SetDeadline(time.Now().Add(patience))
+		r.wantRefusal(slow[i].ask(""), 503, service.Retry, "")
+	}
+	time.Sleep(2 * time.Second)
+	var err error
+	for err == nil {
+		_, err = unread[0].Recv()
+	}
+	if !strings.Contains(refusalIn(err).GetMessage(), "left unread") {
+		t.Errorf("unread answers: %v", err)
+	}
+	ping() // a stream that is merely idle stays
+}

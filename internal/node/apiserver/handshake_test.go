@@ -1,0 +1,76 @@
+package apiserver_test
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http/httptest"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/node/apiserver"
+)
+
+// secureRig calls hook where a handshake computes.
+func secureRig(t *testing.T, hook func()) (*rig, *tls.Config) {
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	r := newRig(t, func(cfg *apiserver.Config) {
+		cfg.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			hook()
+			return &donor.TLS.Certificates[0], nil
+		}}
+	})
+	r.http.Transport = trusting(donor)
+	config := trusting(donor).TLSClientConfig
+	config.ServerName = "example.com"
+	return r, config
+}
+
+func atOnce() int { return max(runtime.GOMAXPROCS(0)/4, 1) }
+
+func TestFewHandshakesComputeAtOnce(t *testing.T) {
+	var computing atomic.Int32
+	r, config := secureRig(t, func() {
+		defer computing.Add(-1)
+		if n := int(computing.Add(1)); n > atOnce() {
+			t.Errorf("%d at once", n)
+		}
+		time.Sleep(20 * time.Millisecond)
+	})
+	var dialing sync.WaitGroup
+	for range 4 * atOnce() {
+		c := tls.Client(r.connect().Conn, config)
+		dialing.Go(func() {
+			if err := c.Handshake(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	dialing.Wait()
+}
+
+// mute sends a hello and hears nothing.
+type mute struct{ net.Conn }
+
+func (mute) Read([]byte) (int, error) { return 0, io.EOF }
+
+func TestAPeerThatStopsInItsHandshakeHoldsNobodyUp(t *testing.T) {
+	begun := make(chan struct{}, 1000)
+	r, config := secureRig(t, func() { begun <- struct{}{} })
+	var stopped []raw
+	for range 2 * atOnce() {
+		stopped = append(stopped, r.connect())
+		_ = tls.Client(mute{stopped[len(stopped)-1].Conn}, config).Handshake()
+		<-begun
+	}
+	r.wantSignature(r.sign(r.id("x"), nil), nil)
+	// Had the others waited for it to time out, it would have been closed by now.
+	_ = stopped[0].SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+	if _, err := io.Copy(io.Discard, stopped[0].Conn); err == nil {
+		t.Error("the first was closed")
+	}
+}
