@@ -718,9 +718,7 @@ type CallBatch struct {
 	SentMicros uint64 `protobuf:"varint,3,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
 	// With a client credential, the proof that the client sent this batch on this
 	// stream. Without one, the calls wait in the queue of strangers.
-	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	// Ignored. It keeps an idle connection's TCP window open.
-	Padding       []byte `protobuf:"bytes,5,opt,name=padding,proto3" json:"padding,omitempty"`
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,13 +777,6 @@ func (x *CallBatch) GetSentMicros() uint64 {
 func (x *CallBatch) GetProof() []byte {
 	if x != nil {
 		return x.Proof
-	}
-	return nil
-}
-
-func (x *CallBatch) GetPadding() []byte {
-	if x != nil {
-		return x.Padding
 	}
 	return nil
 }
@@ -1894,14 +1885,13 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x01(\fR\x04tags\x12\x16\n" +
 	"\x06lookup\x18\x06 \x01(\bR\x06lookup\x12\x17\n" +
 	"\x04path\x18\a \x01(\tH\x00R\x04path\x88\x01\x01B\a\n" +
-	"\x05_path\"\xa2\x01\n" +
+	"\x05_path\"\x88\x01\n" +
 	"\tCallBatch\x12&\n" +
 	"\x05calls\x18\x01 \x03(\v2\x10.oncesig.v1.CallR\x05calls\x12\x1c\n" +
 	"\theartbeat\x18\x02 \x01(\bR\theartbeat\x12\x1f\n" +
 	"\vsent_micros\x18\x03 \x01(\x04R\n" +
 	"sentMicros\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x18\n" +
-	"\apadding\x18\x05 \x01(\fR\apadding\"\xa7\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xa7\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +

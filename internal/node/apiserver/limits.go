@@ -34,7 +34,7 @@ const (
 const (
 	// A connection's cost includes one call at a time. It is light while each of its requests has
 	// come at once, into a lightBuffer, and each reply has gone at once. A new one costs as HTTP/2 does.
-	lightHTTP1Cost, lightHTTP2Cost, lightBuffer = 12 << 10, 56 << 10, 6 << 10
+	lightHTTP1Cost, lightHTTP2Cost, lightBuffer = 12 << 10, 40 << 10, 6 << 10
 	http1Cost                                   = 32 << 10
 	http2Cost                                   = 80 << 10
 	relayCost                                   = 2 * http2Cost

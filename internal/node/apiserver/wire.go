@@ -104,7 +104,16 @@ func (w *wire) step() time.Time {
 // handed is a wire as the gRPC server has it.
 type handed struct{ *wire }
 
-func (h handed) Read(p []byte) (int, error) { return h.in.Read(p) }
+// Read drops its buffer where TLS has one.
+func (h handed) Read(p []byte) (int, error) {
+	if h.in != nil && h.server.secure != nil {
+		h.shelve()
+	}
+	if h.in == nil {
+		return h.Conn.Read(p)
+	}
+	return h.in.Read(p)
+}
 
 func (h handed) Close() error {
 	defer h.server.door.leave(h.conn)
