@@ -118,6 +118,7 @@ func (k *Holder) LinkUp(peer ident.Peer) {
 func (k *Holder) LinkDown(peer ident.Peer) {
 	k.dropSource(peer)
 	k.endSessions(func(s *session) bool { return s.coordinator == peer })
+	k.endStocks(func(s *stock) bool { return s.coordinator == peer })
 	k.advance()
 }
 
@@ -184,7 +185,8 @@ func (k *Holder) respond(to ident.Peer, m wire.Message) {
 func (k *Holder) tick() {
 	k.host.After(tickEvery, k.tick)
 	now := k.host.Now()
-	k.endSessions(func(s *session) bool { return now > s.leaseEnd+sessionGrace })
+	k.endSessions(func(s *session) bool { return s.expired(now) })
+	k.endStocks(func(s *stock) bool { return s.expired(now) })
 	k.save()
 	k.sweepLocks()
 	k.scrub()

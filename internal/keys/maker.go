@@ -47,6 +47,7 @@ type session struct {
 // maker is the party's side of key generation.
 type maker struct {
 	sessions []*session
+	stocks   []*stock // oldest first
 	dealing  map[name]*session
 	locks    map[ident.Digest]*lock
 	locked   map[name]*lock
@@ -98,6 +99,9 @@ func (k *Holder) renew(from ident.Peer, ticket wire.Ticket) *session {
 func (k *Holder) endSessions(doomed func(*session) bool) {
 	k.sessions = slices.DeleteFunc(k.sessions, func(s *session) bool {
 		if s.ended = doomed(s); s.ended {
+			if k.strands(s) {
+				k.endStocks(func(*stock) bool { return true })
+			}
 			clear(s.keys)
 			for _, label := range s.run.Labels {
 				delete(k.dealing, name{s.run.Group, label})
@@ -170,6 +174,10 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 		reply.refuse(verdict, err)
 		return
 	}
+	if m.Ahead {
+		k.dealAhead(from, m, reply)
+		return
+	}
 	k.endSessions(func(s *session) bool { return s.coordinator == from && (s.call == m.Call || s.ticket == m.Ticket) })
 	known := make([]ident.Key, len(request.Labels))
 	var holding []*run
@@ -203,7 +211,13 @@ func (k *Holder) deal(from ident.Peer, m *wire.Deal, reply responder) {
 		reply.refuse(wire.KeyLater, err)
 		return
 	}
-	k.makeDealing(s, k.dealReply(known, nil), reply)
+	answer := k.dealReply(known, nil)
+	if len(holding) > 0 || !k.cut(s, m) {
+		k.makeDealing(s, answer, reply)
+		return
+	}
+	answer.ID, answer.Endorsement = s.transcript.ID, k.member.Endorse(dkg.Checked, s.transcript.ID)
+	reply(answer)
 }
 
 // vouchParts adds vouchers to an answer that has a key for every label.
@@ -308,7 +322,10 @@ func (k *Holder) stillOpen(s *session, jobErr error, reply responder) bool {
 
 // check verifies the dealings, among which must be this very session's.
 func (k *Holder) check(from ident.Peer, m *wire.Check, reply responder) {
-	s := k.renew(from, m.Ticket)
+	s, ahead := k.renew(from, m.Ticket), k.stockOf(from, m.Ticket)
+	if ahead != nil {
+		s = &ahead.session
+	}
 	if s == nil || s.dealing == nil {
 		reply.refuse(wire.KeyLater, errNoSession)
 		return
@@ -332,7 +349,10 @@ func (k *Holder) check(from ident.Peer, m *wire.Check, reply responder) {
 			clear(keys)
 			return
 		}
-		s.transcript, s.keys = t, keys
+		if s.transcript, s.keys = t, keys; ahead != nil { // which must never be stored as it is
+			reply(wire.RunReply{})
+			return
+		}
 		reply(wire.RunReply{ID: t.ID, Endorsement: k.member.Endorse(dkg.Checked, t.ID)})
 	})
 }

@@ -154,8 +154,7 @@ func (m *Member) combine(from *Roster, run *Run, published [][]byte, vet func(id
 	if err := t.checkShape(m.Cluster, len(run.Labels)); err != nil {
 		return nil, nil, m.blame(t, dealings, err)
 	}
-	t.Bytes = codec.Append(make([]byte, 0, m.size(len(run.Labels))), t.fields)
-	t.ID = m.Identify(t.Bytes)
+	m.encode(t)
 	// Only the sum of the shares will ever be used, so only the sum is checked,
 	// unless there is someone to blame.
 	keys, err := m.Open(t)
@@ -200,7 +199,7 @@ func (m *Member) blame(t *Transcript, dealings []*Dealing, cause error) error {
 	context, dealers := m.context(&t.Run), m.dealersOf(&t.Run)
 	shares := make([]curve.Scalar, len(t.Labels))
 	for i, d := range dealings {
-		err := errors.Join(addTo(shares, d.Shares[m.party-1]), m.unpad(shares, context, dealers[i], d.Ephemeral))
+		err := errors.Join(addTo(shares, d.Shares[m.party-1]), m.unpad(shares, 0, context, dealers[i], d.Ephemeral))
 		if err == nil {
 			err = m.checkShares(shares, d.Commitments, t.dealers[i].digest)
 		}

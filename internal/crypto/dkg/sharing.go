@@ -66,18 +66,18 @@ func ciphertexts(scalars []curve.Scalar) []Ciphertext {
 	return row
 }
 
-// unpad removes from shares the pads that one dealer put on them.
-func (m *Member) unpad(shares []curve.Scalar, context ident.Digest, dealer ident.Party, ephemeral [32]byte) error {
+// unpad removes from shares the pads that one dealer put on them, as its run's keys from first on.
+func (m *Member) unpad(shares []curve.Scalar, first int, context ident.Digest, dealer ident.Party, ephemeral [32]byte) error {
 	public, err := ecdh.X25519().NewPublicKey(ephemeral[:])
 	if err != nil {
 		return err
 	}
-	pad, err := pads(m.decryption, public, context, dealer, m.party, ephemeral, len(shares))
+	pad, err := pads(m.decryption, public, context, dealer, m.party, ephemeral, first+len(shares))
 	if err != nil {
 		return err
 	}
 	for i := range shares {
-		shares[i].Subtract(&shares[i], &pad[i])
+		shares[i].Subtract(&shares[i], &pad[first+i])
 	}
 	clear(pad)
 	return nil

@@ -16,6 +16,7 @@ const (
 	formMade = iota + 1
 	formInherited
 	formClosing
+	formCut
 )
 
 // MaxTranscript bounds an encoded transcript, and an encoded dealing.
@@ -29,6 +30,7 @@ type Transcript struct {
 	Run
 	Sharing
 	dealers []dealer
+	origin  origin
 	Estate  Estate // of a closing, which has nothing else
 }
 
@@ -39,13 +41,16 @@ type dealer struct {
 
 func (t *Transcript) fields(c *codec.Codec) {
 	form := formMade
-	if t.Closes() {
+	switch {
+	case t.Closes():
 		form = formClosing
-	} else if !t.Makes() {
+	case !t.Makes():
 		form = formInherited
+	case t.origin.keys > 0:
+		form = formCut
 	}
 	codec.Uint(c, &form)
-	c.Require(form >= formMade && form <= formClosing)
+	c.Require(form >= formMade && form <= formCut)
 	if form == formClosing {
 		t.Estate.Fields(c)
 		return
@@ -54,11 +59,20 @@ func (t *Transcript) fields(c *codec.Codec) {
 	if form == formInherited {
 		t.Handover.fields(c)
 	}
+	if form == formCut {
+		t.origin.fields(c, len(t.Labels))
+	}
 	codec.List(c, &t.dealers, ident.MaxParties, func(d *dealer, c *codec.Codec) {
 		c.Fixed(d.digest[:])
 		c.Fixed(d.ephemeral[:])
 	})
 	t.Sharing.fields(c)
+}
+
+// encode sets a transcript's Bytes and ID.
+func (r *Roster) encode(t *Transcript) {
+	t.Bytes = codec.Append(make([]byte, 0, r.size(len(t.Labels))), t.fields)
+	t.ID = r.Identify(t.Bytes)
 }
 
 // Identify returns the ID of an encoded transcript.
@@ -96,14 +110,14 @@ func (m *Member) Open(t *Transcript) ([]Key, error) {
 	if t.Closes() {
 		return nil, nil
 	}
-	context := m.context(&t.Run)
+	context := m.context(t.dealt())
 	shares := make([]curve.Scalar, len(t.Labels))
 	defer clear(shares)
 	if err := addTo(shares, t.Shares[m.party-1]); err != nil {
 		return nil, err
 	}
 	for i, p := range m.dealersOf(&t.Run) {
-		if err := m.unpad(shares, context, p, t.dealers[i].ephemeral); err != nil {
+		if err := m.unpad(shares, t.origin.first, context, p, t.dealers[i].ephemeral); err != nil {
 			return nil, err
 		}
 	}

@@ -21,6 +21,7 @@ const (
 	maxQueuedLabels = 256 * dkg.MaxKeys
 	smallOrder      = 100 // labels
 	smallRunsAtOnce = 3   // for one client and group
+	cutsAtOnce      = 8   // the same while there is stock, which makes them cheap
 	queueTimeout    = 20 * time.Second
 
 	callBase   = 8 * time.Second
@@ -72,6 +73,7 @@ type creation struct {
 	step    wire.Type
 	replies []*wire.RunReply
 	own     bool // it has dealings, and is not finishing another's transcript
+	drawn   bool // it was offered keys from a stock
 }
 
 // Create returns a key for each label, making those that do not exist.
@@ -113,13 +115,21 @@ func (d *Desk) keysInFlight() (n int) {
 // crowded reports whether a small order had better wait for company. A run costs
 // as much as some dozens of keys. One that is in trouble holds nobody up.
 func (d *Desk) crowded(o *order) bool {
-	kin := 0
+	most := smallRunsAtOnce
+	if d.stocked() {
+		most = cutsAtOnce
+	}
+	return d.kin(o) >= most && len(o.request.Labels) < smallOrder
+}
+
+// kin counts the runs that an order could have shared, but for those in trouble.
+func (d *Desk) kin(o *order) (n int) {
 	for _, c := range d.running {
 		if c.retries == 0 && c.orders[0].akin(o) {
-			kin++
+			n++
 		}
 	}
-	return kin >= smallRunsAtOnce && len(o.request.Labels) < smallOrder
+	return n
 }
 
 // due is the index of the next order to start, or -1: the oldest of whoever has the fewest runs.
@@ -150,6 +160,9 @@ func (d *Desk) dispatch() {
 			d.finish(c, refuse(service.Retry, "the keys are not confirmed yet: %s", c.trouble))
 		})
 		d.start(c)
+		if c.peers != nil && len(c.orders[0].request.Labels) < smallOrder && len(c.orders) > 1 {
+			d.restock(c)
+		}
 	}
 }
 
@@ -287,8 +300,17 @@ func (d *Desk) start(c *creation) {
 		runs := slices.DeleteFunc(slices.Clone(d.links), func(peer ident.Peer) bool { return peer.Party != p })
 		c.peers = append(c.peers, runs[len(runs)-1-c.retries%len(runs)])
 	}
-	c.own = false
-	d.send(c, wire.TypeDeal, func(i int) wire.Message { return c.deal(i) })
+	var stock wire.Ticket
+	var first int
+	if c.step == 0 { // a later run is likely to find the keys made
+		stock, first = d.draw(c)
+	}
+	c.own, c.drawn = false, stock != 0
+	d.send(c, wire.TypeDeal, func(i int) wire.Message {
+		m := c.deal(i)
+		m.Stock, m.First = stock, first
+		return m
+	})
 }
 
 // deal is the Deal for the party at index i.
@@ -351,18 +373,15 @@ func (d *Desk) runReply(from ident.Peer, m *wire.RunReply) {
 // proceed takes the next step once every party has done the last.
 func (d *Desk) proceed(c *creation) {
 	first := c.replies[0]
-	var endorsements []dkg.Endorsement
-	for _, m := range c.replies {
-		endorsements = append(endorsements, m.Endorsement)
-	}
 	switch {
 	case c.step == wire.TypeDeal:
 		d.dealt(c)
 	case slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return m.ID != first.ID }):
 		d.finish(c, refuse(service.Retry, "the keys are not confirmed: the parties disagree on the transcript"))
 	case c.step == wire.TypeCheck:
-		d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: dkg.Record{Endorsements: endorsements}})
+		d.store(c)
 	case c.step == wire.TypeStore:
+		endorsements := c.endorsements()
 		d.send(c, wire.TypeCertify, func(i int) wire.Message {
 			m := &wire.Certify{Ticket: c.ticket, ID: first.ID, Stored: endorsements}
 			if c.own { // so no label is left to deal for
@@ -395,13 +414,11 @@ func (c *creation) alone() (replies []*wire.RunReply) {
 }
 
 func (d *Desk) dealt(c *creation) {
-	var dealings [][]byte
 	for i, m := range c.replies {
 		if len(m.Unfinished.Transcript) > 0 {
 			d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: m.Unfinished, Witness: ident.Party(i + 1), Stored: m.Endorsement})
 			return
 		}
-		dealings = append(dealings, m.Dealing)
 	}
 	ids, alone := c.replies[0].Keys, c.alone()
 	unbacked := d.cluster.Parties-len(alone) < d.cluster.Threshold
@@ -413,15 +430,39 @@ func (d *Desk) dealt(c *creation) {
 	case unbacked:
 		d.retry(c, fmt.Sprintf("%d parties say %q", len(alone), alone[0].Detail))
 	case slices.Contains(ids, ident.Key{}):
-		c.own = true
-		d.send(c, wire.TypeCheck, func(i int) wire.Message {
-			m := &wire.Check{Ticket: c.ticket, Dealings: slices.Clone(dealings)}
-			m.Dealings[i] = nil
-			return m
-		})
+		d.check(c)
 	default:
 		d.confirm(c)
 	}
+}
+
+// check has the dealings checked, unless every party has taken the keys from stock.
+func (d *Desk) check(c *creation) {
+	dealt, none := c.replies, ident.Digest{}
+	agreed := !slices.ContainsFunc(dealt, func(m *wire.RunReply) bool { return m.ID != dealt[0].ID })
+	if c.own = true; agreed && dealt[0].ID != none {
+		d.store(c)
+		return
+	}
+	if c.drawn && !slices.ContainsFunc(dealt[0].Keys, func(id ident.Key) bool { return id != ident.Key{} }) {
+		d.stocks = nil // some party has burned its own
+	}
+	if !agreed {
+		d.retry(c, "the parties disagree on the keys that were dealt ahead")
+		return
+	}
+	d.send(c, wire.TypeCheck, func(i int) wire.Message { return checkFor(i, c.ticket, dealt) })
+}
+
+func (d *Desk) store(c *creation) {
+	d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: dkg.Record{Endorsements: c.endorsements()}})
+}
+
+func (c *creation) endorsements() (all []dkg.Endorsement) {
+	for _, m := range c.replies {
+		all = append(all, m.Endorsement)
+	}
+	return all
 }
 
 func (d *Desk) confirm(c *creation) {

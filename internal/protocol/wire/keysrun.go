@@ -13,7 +13,18 @@ type Deal struct {
 	Client  ident.Client
 	Request []byte // service.CreateKeys, with the labels of all the parts
 	Parts   []DealPart
+	// Ahead asks instead for a stock: StockKeys keys with no labels, which a Check completes.
+	Ahead bool
+	// If no label has a key, the party may give them those of a Stock, from First on.
+	Stock Ticket
+	First int
 }
+
+// The keys in a stock, and the stocks that a party keeps for each coordinator.
+const (
+	StockKeys  = 100
+	StockQuota = 8
+)
 
 // DealPart is the client's approval of a call for the next so many labels.
 type DealPart struct {
@@ -34,6 +45,10 @@ func (m *Deal) Fields(c *codec.Codec) {
 		codec.Uint(c, &p.Labels)
 		c.Fixed(p.Tag[:])
 	})
+	c.Bool(&m.Ahead)
+	codec.Uint(c, &m.Stock)
+	codec.Uint(c, &m.First)
+	c.Require(m.First < StockKeys)
 }
 
 // Check hands a party the dealings of all n. Its own may be left empty.
@@ -109,7 +124,7 @@ type RunReply struct {
 	Verdict KeyVerdict
 	Detail  string
 
-	// After a Check or a Store, and with Unfinished.
+	// After a Check or a Store, with Unfinished, and in place of a Dealing for keys from a stock.
 	ID          ident.Digest
 	Endorsement dkg.Endorsement
 

@@ -1,0 +1,191 @@
+package keys
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// ask sends a party one step from the second coordinator, and returns its answer.
+func (n *network) ask(p ident.Party, m wire.Message) (reply *wire.RunReply) {
+	n.meddle = func(p *packet) bool {
+		if r, ok := p.m.(*wire.RunReply); ok {
+			reply = r
+		}
+		return true
+	}
+	n.coordinator(2).Send(n.party(p).peer, m)
+	n.pass(0)
+	n.meddle = nil
+	return reply
+}
+
+func (n *network) dealFor(p ident.Party, ticket wire.Ticket, labels ...string) *wire.Deal {
+	r := wanting(labels...)
+	return &wire.Deal{
+		Ticket: ticket, Call: 1, Client: n.approver.Client(), Request: codec.Append(nil, r.Fields),
+		Parts: []wire.DealPart{{Labels: len(labels), Tag: n.approve(r).Tags[p-1]}},
+	}
+}
+
+func (n *network) makeStock(ticket wire.Ticket) {
+	check := &wire.Check{Ticket: ticket}
+	for p := range n.Manifest.Cluster().Everyone().All() {
+		m := n.dealFor(p, ticket, "any")
+		m.Ahead = true
+		check.Dealings = append(check.Dealings, n.ask(p, m).Dealing)
+	}
+	for p := range n.Manifest.Cluster().Everyone().All() {
+		if r := n.ask(p, check); r.Verdict != wire.KeyDone || r.Endorsement != (dkg.Endorsement{}) {
+			n.t.Fatalf("party %d refused a stock, or endorsed it: %+v", p, r)
+		}
+	}
+}
+
+// takes reports whether a party signs "checked" for keys from a stock.
+func (n *network) takes(p ident.Party, ticket, stock wire.Ticket, first int, labels ...string) bool {
+	m := n.dealFor(p, ticket, labels...)
+	m.Call, m.Stock, m.First = ticket, stock, first
+	return n.ask(p, m).Endorsement != dkg.Endorsement{}
+}
+
+func TestAKeyInStockGoesToOneLabelOnly(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.makeStock(1)
+	if !n.takes(1, 10, 1, 4, "a", "b") || !n.takes(1, 11, 1, 3, "c") || !n.takes(1, 12, 1, wire.StockKeys-1, "d") {
+		t.Fatal("the party refused keys that were free")
+	}
+	if n.takes(1, 13, 1, 5, "e") || n.takes(1, 14, 1, 2, "f", "g") || n.takes(2, 15, 1, wire.StockKeys-1, "h", "i") {
+		t.Error("the party gave out a key twice, or one that the stock lacks")
+	}
+	unapproved := n.dealFor(2, 16, "j")
+	unapproved.Stock = 1
+	if n.ask(3, unapproved).Verdict != wire.KeyDenied {
+		t.Error("the party took keys from stock without the client's approval")
+	}
+	n.restart(n.party(1))
+	if n.pass(0); n.takes(1, 17, 1, 50, "k") {
+		t.Error("a stock outlived the memory of what was taken from it")
+	}
+}
+
+// If party 1 checked U and then T, and party 2 T and then U, each could store its last, and the label
+// would be stuck for ever.
+func TestKeysDealtBeforeARunWasCheckedCannotReplaceIt(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.makeStock(1)
+	if !n.takes(1, 10, 1, 0, "a") || !n.takes(2, 11, 1, 1, "a") {
+		t.Fatal("the party refused keys that were free")
+	}
+	n.pass(2 * leaseBase)
+	n.ask(2, &wire.Abandon{Ticket: 11})
+	if n.takes(1, 11, 1, 1, "a") || n.takes(2, 10, 1, 0, "a") {
+		t.Error("a party checked both runs")
+	}
+}
+
+func TestStocksAreBoundedAndExpire(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	for ticket := range wire.Ticket(wire.StockQuota + 2) {
+		n.makeStock(ticket + 1)
+	}
+	held := len(n.party(1).stocks)
+	if n.pass(sessionGrace + time.Second); held != wire.StockQuota || len(n.party(1).stocks) > 0 {
+		t.Errorf("%d stocks were held, and %d are left", held, len(n.party(1).stocks))
+	}
+}
+
+// crowd asks for a key for each of so many labels at once.
+func (n *network) crowd(via uint16, from, count int) (calls []*outcome[[]service.KeyInfo]) {
+	for i := range count {
+		calls = append(calls, begin(n, n.coordinator(via).create, wanting(fmt.Sprint(from+i))))
+	}
+	return calls
+}
+
+// cuts counts the answers to a Deal that came from stock.
+func cuts(p *packet) int {
+	if r, ok := p.m.(*wire.RunReply); ok && r.Step == wire.TypeDeal && r.ID != (ident.Digest{}) && len(r.Unfinished.Transcript) == 0 {
+		return 1
+	}
+	return 0
+}
+
+func TestACrowdIsServedFromStockAndItsKeysAreLikeAnyOthers(t *testing.T) {
+	t.Parallel()
+	n, taken := newNetwork(t, 2, 3, 1), 0
+	n.meddle = func(p *packet) bool { taken += cuts(p); return true }
+	var keys []service.KeyInfo
+	for wave := range 12 {
+		calls := n.crowd(1, len(keys), 12)
+		n.pass(0)
+		for _, o := range calls {
+			keys = append(keys, o.value...)
+		}
+		if wave == 0 {
+			taken = 0
+		}
+	}
+	if len(keys) != 144 || taken != 3*11*9 {
+		t.Fatalf("%d keys, and %d answers from stock", len(keys), taken)
+	}
+	n.meddle = nil
+	n.checkSettled(keys)
+	n.untilCertain(n.wipe(n.party(1)), keys)
+	for _, key := range keys {
+		n.checkShares(key.ID)
+	}
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.handOver(next)
+	n.checkInherited(next, keys)
+}
+
+func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
+	t.Parallel()
+	taken := 0
+	for seed := range uint64(12) {
+		n := newNetwork(t, 2, 3, seed)
+		n.meddle = func(p *packet) bool {
+			if taken += cuts(p); n.rng.IntN(300) == 0 {
+				n.flying = append(n.flying, *p)
+			}
+			return n.rng.IntN(300) != 0
+		}
+		var calls []*outcome[[]service.KeyInfo]
+		for wave := range 12 {
+			calls = append(calls, n.crowd(uint16(1+n.rng.IntN(2)), 4*wave, 6)...)
+			for range n.rng.IntN(500) {
+				if !n.step() {
+					n.tick()
+				}
+			}
+			if n.rng.IntN(4) == 0 {
+				n.restart(n.nodes[n.rng.IntN(len(n.nodes))])
+			}
+		}
+		n.meddle = nil
+		n.pass(10 * time.Second)
+		labels := make([]string, 50)
+		for i := range labels {
+			labels[i] = fmt.Sprint(i)
+		}
+		keys := n.create(labels...)
+		n.pass(0)
+		n.checkSettled(keys)
+		for _, o := range calls {
+			if len(o.value) > 0 && !slices.Contains(keys, o.value[0]) {
+				t.Fatalf("seed %d: %v was confirmed, and then another key for its label", seed, o.value)
+			}
+		}
+	}
+	if taken < 100 {
+		t.Errorf("only %d answers came from stock", taken)
+	}
+}
