@@ -3,7 +3,6 @@ package e2e
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -95,8 +93,7 @@ func (c *cluster) createEach(api *client.Client, group func(int) string) {
 // timeRecovery wipes a party, after createEach.
 func (c *cluster) timeRecovery() {
 	transcripts := func(p *dev.Node) int {
-		ids, err := keys.ListIDs(os.DirFS(p.DataDir), "keys/transcripts")
-		c.Must(err)
+		_, ids := c.archive(p)
 		return len(ids)
 	}
 	want := transcripts(c.Party(2))
