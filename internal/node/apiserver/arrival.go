@@ -43,7 +43,11 @@ type arrivalKey struct{}
 func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	from, _ := peer.FromContext(ctx)
 	m := from.Addr.(meterAddr).meter
-	p, no := m.wire.admit(first(info.Header, "authorization"), public(info.FullMethodName))
+	streaming, rank := info.FullMethodName == pb.Signer_SignStream_FullMethodName, atWork
+	if streaming {
+		rank = standingBy
+	}
+	p, no := m.wire.admit(first(info.Header, "authorization"), public(info.FullMethodName), rank)
 	a := &arrival{pass: p, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
 	if a.ctx, a.refuse = context.WithCancelCause(ctx); no != nil {
 		a.refuse(no)
@@ -53,7 +57,7 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	switch {
 	case p.caller == nobody:
 		a.most = freeBytes
-	case info.FullMethodName == pb.Signer_SignStream_FullMethodName:
+	case streaming:
 		a.most = unlimited
 	}
 	forget := m.follow(a)

@@ -21,6 +21,9 @@ import (
 // A connection starts in the lobby, and gets a seat with its first call from a
 // caller that has a share. When there is no room for a new connection, the one
 // that has been longest in the lobby is closed. Seats never fill the room.
+//
+// When a caller has no seat left for a call, one of its own connections that only
+// stands by goes back to the lobby.
 type door struct {
 	*callers
 	handshakes bool // a refusal costs one
@@ -29,8 +32,9 @@ type door struct {
 	room       int // for connections, in bytes
 	least      int // that one costs, so that descriptors last as long as bytes
 	conns      map[*conn]struct{}
-	lobby      list.List // of *conn, in the order in which they may be closed
-	evicted    []*conn   // and not yet closed
+	lobby      list.List                   // of *conn, in the order in which they may be closed
+	evicted    []*conn                     // and not yet closed
+	standbys   map[ident.Client]*list.List // of *conn, the oldest first
 	turnedAway map[netip.Addr]time.Time
 	returnAt   time.Time // from when the next of those may enter
 	seats      admit.Pool
@@ -45,20 +49,27 @@ type conn struct {
 	from    netip.Addr
 	calls   atomic.Int32
 	streams atomic.Int32
-	shaking atomic.Bool // it is in its handshake, and a shutdown must end that
-	seated  atomic.Bool
-	used    atomic.Bool // by a proven call, since the last sweep
+	shaking atomic.Bool  // it is in its handshake, and a shutdown must end that
+	rank    atomic.Int32 // changed under the door's mutex
+	used    atomic.Int32 // the highest rank that it has earned since the last sweep
 
 	// The door's mutex guards the rest.
 	cost      int // zero once it has left
 	share     ident.Client
-	place     *list.Element // in the lobby
+	place     *list.Element // in the lobby, or among standbys
 	safeUntil time.Time
 }
 
+// The ranks of connections.
+const (
+	inLobby    int32 = iota
+	standingBy       // it has a seat, for a stream that has carried only pings
+	atWork
+)
+
 func newDoor(cfg Config, limits Limits) *door {
 	d := &door{callers: newCallers(cfg), room: int(max(limits.Memory-ownMemory, limits.Memory/2) / 2), conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
-	d.handshakes = cfg.TLS != nil
+	d.handshakes, d.standbys = cfg.TLS != nil, map[ident.Client]*list.List{}
 	d.least = d.room / max(limits.Connections, 1)
 	d.seats.Size = d.room
 	d.reading.Size, d.working.Size = int(min(limits.Memory/8, maxReading)), int(min(limits.Memory/8, maxWorking))
@@ -116,18 +127,53 @@ func (d *door) reprice(c *conn, cost int) {
 	if c.cost == 0 || more == 0 {
 		return
 	}
-	if c.seated.Load() && !d.seats.Take(c.share, more) {
-		d.unseat(c)
+	if c.rank.Load() != inLobby && !d.take(c.share, more, c) {
+		d.move(c, inLobby)
 	}
 	for d.room, c.cost = d.room-more, c.cost+more; d.room < 0; {
 		d.evict(d.lobby.Front().Value.(*conn), time.Now()) // seats never fill the room
 	}
 }
 
-func (d *door) unseat(c *conn) {
-	c.seated.Store(false)
-	d.seats.Give(c.share, c.cost)
-	c.place = d.lobby.PushBack(c)
+// take gives a caller room for a seat, if need be that of its standbys but one.
+func (d *door) take(share ident.Client, cost int, but *conn) bool {
+	for !d.seats.Take(share, cost) {
+		oldest := d.standbysOf(share).Front()
+		if oldest == nil || oldest.Value == but {
+			return false
+		}
+		standby := oldest.Value.(*conn)
+		d.move(standby, inLobby)
+		d.lobby.MoveToFront(standby.place)
+	}
+	return true
+}
+
+// standbysOf grows only with the clients that the parties have accepted.
+func (d *door) standbysOf(share ident.Client) *list.List {
+	if d.standbys[share] == nil {
+		d.standbys[share] = list.New()
+	}
+	return d.standbys[share]
+}
+
+// move changes a connection's rank. One that leaves the lobby has taken its seat already.
+func (d *door) move(c *conn, to int32) {
+	from := c.rank.Swap(to)
+	switch from {
+	case inLobby:
+		d.lobby.Remove(c.place)
+	case standingBy:
+		d.standbysOf(c.share).Remove(c.place)
+	}
+	switch to {
+	case inLobby:
+		if c.place = d.lobby.PushBack(c); from != inLobby {
+			d.seats.Give(c.share, c.cost)
+		}
+	case standingBy:
+		c.place = d.standbysOf(c.share).PushBack(c)
+	}
 }
 
 // leave closes a connection. It may be called more than once.
@@ -139,31 +185,36 @@ func (d *door) leave(c *conn) {
 }
 
 func (d *door) forget(c *conn) {
-	if c.seated.Swap(false) {
-		d.seats.Give(c.share, c.cost)
-	} else if c.place != nil {
-		d.lobby.Remove(c.place)
+	if c.cost == 0 {
+		return
 	}
-	d.room, c.cost, c.place = d.room+c.cost, 0, nil
+	d.move(c, inLobby)
+	d.lobby.Remove(c.place)
+	d.room, c.cost = d.room+c.cost, 0
 	delete(d.conns, c)
 }
 
-// seat reports whether a caller may use a connection.
-func (d *door) seat(c *conn, share ident.Client) bool {
+// seat reports whether a caller may use a connection, to work or to stand by.
+func (d *door) seat(c *conn, share ident.Client, rank int32) bool {
 	if share == admit.Strangers {
 		return true
 	}
-	if c.used.Store(true); c.seated.Load() {
+	if c.used.Load() < rank {
+		c.used.Store(rank)
+	}
+	if c.rank.Load() >= rank {
 		return true
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch {
-	case c.place == nil: // it has been seated meanwhile, or closed
-	case d.seats.Take(share, c.cost):
-		d.lobby.Remove(c.place)
-		c.share, c.place = share, nil
-		c.seated.Store(true)
+	switch held := c.rank.Load(); {
+	case c.cost == 0 || held >= rank: // it has been closed meanwhile, or seated
+	case held == standingBy:
+		d.move(c, rank)
+	case rank == atWork && d.take(share, c.cost, nil), rank == standingBy && d.seats.Take(share, c.cost):
+		c.share = share
+		d.move(c, rank)
+	case d.standbysOf(share).Len() > 0: // it stays in the lobby, and will have a seat if it has a call
 	default:
 		d.turnedAway[c.from] = time.Now()
 		// Only once, or a client that kept calling would hold the head of the lobby.
@@ -176,14 +227,14 @@ func (d *door) seat(c *conn, share ident.Client) bool {
 	return true
 }
 
-// sweep sends the connections that nobody has used since the last sweep back to the lobby.
+// sweep lowers each connection to the rank that it has earned since the last sweep.
 func (d *door) sweep() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	clear(d.turnedAway)
 	for c := range d.conns {
-		if !c.used.Swap(false) && c.calls.Load() == c.streams.Load() && c.seated.Load() {
-			d.unseat(c)
+		if earned := c.used.Swap(inLobby); earned < c.rank.Load() && c.calls.Load() == c.streams.Load() {
+			d.move(c, earned)
 		}
 	}
 }

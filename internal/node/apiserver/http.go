@@ -118,7 +118,7 @@ func (rt *router) serve(x *exchange) {
 	to, no := rt.find(x)
 	if no == nil {
 		x.dialect = &to.dialect
-		x.pass, no = x.wire.admit(to.authorization(r.Header), to.public)
+		x.pass, no = x.wire.admit(to.authorization(r.Header), to.public, atWork)
 	}
 	if no != nil {
 		x.finish(no)

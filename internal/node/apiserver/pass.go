@@ -42,7 +42,7 @@ func (p *pass) into(ctx context.Context) context.Context { return context.WithVa
 func passOf(ctx context.Context) *pass { return ctx.Value(passKey{}).(*pass) }
 
 // admit lets a call in. The pass must be closed.
-func (w *wire) admit(authorization string, public bool) (*pass, *refusal) {
+func (w *wire) admit(authorization string, public bool, rank int32) (*pass, *refusal) {
 	d, c, id := w.server.door, w.conn, identity{caller: nobody}
 	if !public {
 		var no *refusal
@@ -51,7 +51,7 @@ func (w *wire) admit(authorization string, public bool) (*pass, *refusal) {
 		}
 	}
 	p := &pass{identity: id, wire: w, door: d, owner: id.share(id.proven)}
-	if !d.seat(c, p.owner) {
+	if !d.seat(c, p.owner, rank) {
 		return nil, refuse(service.Retry, tooManyConns).andClose()
 	}
 	if c.calls.Add(1) > 1 {
@@ -102,9 +102,9 @@ func (p *pass) unread() int {
 }
 
 // promote moves a stream to its caller's own share, once there is one and it has room.
-func (p *pass) promote() *refusal {
+func (p *pass) promote(rank int32) *refusal {
 	share, d := p.share(true), p.door
-	if !d.seat(p.wire.conn, share) {
+	if !d.seat(p.wire.conn, share, rank) {
 		return refuse(service.Retry, tooManyConns)
 	}
 	p.mu.Lock()

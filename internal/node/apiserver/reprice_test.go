@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"container/list"
 	"net"
 	"net/netip"
 	"testing"
@@ -12,7 +13,7 @@ import (
 
 func TestConnectionsThatGrowStayWithinTheRoom(t *testing.T) {
 	const size = 100 * http2Cost
-	d := &door{room: size, conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
+	d := &door{standbys: map[ident.Client]*list.List{}, room: size, conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
 	d.seats.Size = size
 	var all []*conn
 	for {
@@ -22,7 +23,7 @@ func TestConnectionsThatGrowStayWithinTheRoom(t *testing.T) {
 			break
 		}
 		c.safeUntil = time.Now().Add(time.Hour)
-		if d.reprice(c, lightHTTP1Cost); len(all)%2 == 0 && !d.seat(c, ident.Client{1}) {
+		if d.reprice(c, lightHTTP1Cost); len(all)%2 == 0 && !d.seat(c, ident.Client{1}, standingBy+int32(len(all)/2%2)) {
 			t.Fatal("there was no seat")
 		}
 		all = append(all, c)

@@ -238,7 +238,10 @@ func (s *stream) vouch(batch *pb.CallBatch) (proven bool, _ *refusal) {
 	case !s.proofs.Check(batch.Calls, batch.Proof):
 		return false, unauthenticated("the batch's proof is wrong")
 	}
-	return true, s.pass.promote()
+	if len(batch.Calls) == 0 {
+		return true, s.pass.promote(standingBy)
+	}
+	return true, s.pass.promote(atWork)
 }
 
 func errRevoked() *refusal { return unauthenticated("the bearer token has been replaced") }
