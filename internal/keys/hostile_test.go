@@ -273,7 +273,14 @@ func TestFewerThanThresholdCannotMisleadALookUp(t *testing.T) {
 	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); !slices.Equal(o.value.Keys, keys) {
 		t.Errorf("list: got %v", o)
 	}
+	findAll := service.FindKeys{Names: []service.FindKey{find}}
+	if o := call(n, n.coordinator(1).desk.FindAll, findAll); !slices.Equal(o.value, keys[:1]) {
+		t.Errorf("find all: got %v", o)
+	}
 	n.kill(n.party(7))
+	if o := call(n, n.coordinator(1).desk.FindAll, findAll); o.code() != service.Retry {
+		t.Errorf("find all among three honest parties: got %v", o)
+	}
 	if o := call(n, n.coordinator(1).desk.Find, find); o.code() != service.Retry {
 		t.Errorf("find among three honest parties: got %v", o)
 	}

@@ -34,6 +34,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	approved := func(d ident.Digest) bool { return gate.Approved(m.Client, d, m.Tag) }
 	var list service.ListKeys
 	var find service.FindKey
+	var findAll service.FindKeys
 	var get service.GetKey
 	var vouch service.VouchKeys
 	var create service.CreateKeys
@@ -49,6 +50,8 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&
 		gate.MaySee(m.Client, find.Group):
 		answer(k.describe(gate, m.Client, k.table.named(find.Group, find.Label)))
+	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)):
+		answer(k.findAll(gate, m.Client, findAll))
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
 		k.list(gate, m.Client, list, answer)
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
@@ -73,6 +76,15 @@ func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKe
 			return one
 		}
 		a.Keys = append(a.Keys, one.Keys...)
+	}
+	return a
+}
+
+func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys) (a wire.KeyAnswer) {
+	for _, name := range r.Names {
+		if s := k.table.named(name.Group, name.Label); s != nil {
+			a.Keys = append(a.Keys, k.describe(gate, client, s).Keys...)
+		}
 	}
 	return a
 }

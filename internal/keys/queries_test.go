@@ -79,7 +79,16 @@ func TestClientSeesOnlyItsGroups(t *testing.T) {
 		call(n, desk.Find, service.FindKey{Group: "f", Label: "absent"}).code() != service.Denied {
 		t.Error("a client learned of another group's keys")
 	}
+	names := service.FindKeys{Names: []service.FindKey{{Group: "f", Label: "a"}, {Group: "g", Label: "absent"}, {Group: "g", Label: "a"}}}
+	if got := call(n, desk.FindAll, names); !slices.Equal(got.value, own) {
+		t.Errorf("find all: got %v", got)
+	}
 	var refusal *service.Refusal
+	desk.FindAll(names, service.Approval{Client: n.approver.Client()}, func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
+	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
+		t.Errorf("find all without tags: got %v", refusal)
+	}
+	refusal = nil
 	desk.List(service.ListKeys{}, service.Approval{Client: n.approver.Client()}, func(_ service.KeyPage, r *service.Refusal) { refusal = r })
 	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
 		t.Errorf("without tags: got %v", refusal)

@@ -86,6 +86,11 @@ func (s shell) write(name, content string) string {
 // need skips the test for want of a tool. With CI set, it fails instead.
 func (s shell) need(how string, err error) {
 	s.Helper()
+	need(s, how, err)
+}
+
+func need(s testing.TB, how string, err error) {
+	s.Helper()
 	switch {
 	case err != nil && os.Getenv("CI") != "":
 		s.Fatalf("%v: %s", err, how)

@@ -23,10 +23,10 @@ import (
 )
 
 // postgres starts a server of its own, which listens on a Unix socket only.
-func postgres(s shell, cluster *testcluster.Cluster) *sql.DB {
+func postgres(s testing.TB, cluster *testcluster.Cluster) *sql.DB {
 	servers, _ := filepath.Glob("/usr/lib/postgresql/*/bin/postgres")
 	if len(servers) == 0 {
-		s.need("install Debian's postgresql", exec.ErrNotFound)
+		need(s, "install Debian's postgresql", exec.ErrNotFound)
 	}
 	dir, err := os.MkdirTemp("", "postgres")
 	cluster.Must(err)
@@ -72,7 +72,7 @@ func (d *dying) Swap(ctx context.Context, job string, was client.RequestID, next
 
 func TestAJobGetsOneSignature(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	db := postgres(newShell(t, cluster), cluster)
+	db := postgres(t, cluster)
 	store, c, key, ctx := sqlstore.New(db), cluster.Client(), cluster.Keys[0].ID, t.Context()
 	job := func(id string) client.Job { return client.Job{ID: id, Key: key, Message: []byte("pay " + id)} }
 	sign := func(t *testing.T, c *client.Client, j client.Job) []byte {

@@ -226,6 +226,11 @@ func (k epochKeys) Find(ctx context.Context, r service.FindKey, a service.Approv
 	return k.of(a).Find(ctx, r, a)
 }
 
+// FindAll implements service.Keys.
+func (k epochKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.KeyInfo, error) {
+	return k.of(a).FindAll(ctx, r, a)
+}
+
 // Vouch implements service.Keys.
 func (k epochKeys) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
 	return k.of(a).Vouch(ctx, r, a)

@@ -200,6 +200,11 @@ func (k cellKeys) Find(ctx context.Context, r service.FindKey, a service.Approva
 	return k.reader().Find(ctx, r, a)
 }
 
+// FindAll implements service.Keys.
+func (k cellKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.KeyInfo, error) {
+	return k.reader().FindAll(ctx, r, a)
+}
+
 // Vouch implements service.Keys.
 func (k cellKeys) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
 	return k.reader().Vouch(ctx, r, a)

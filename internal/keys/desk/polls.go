@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -150,6 +151,25 @@ func (d *Desk) Find(r service.FindKey, a service.Approval, done func(service.Key
 	}
 	unknown := refuse(service.UnknownKey, "group %q has no key labelled %q", r.Group, r.Label)
 	d.lookUp(wire.QueryFind, codec.Append(nil, r.Fields), a, unknown, done)
+}
+
+// FindAll looks up many labels with one question.
+func (d *Desk) FindAll(r service.FindKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
+	if refusal := r.Check(); refusal != nil {
+		done(nil, refusal)
+		return
+	}
+	d.ask(wire.QueryFindAll, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		if !same {
+			done(nil, cmp.Or(refusal, refuse(service.Retry, "the parties do not agree on those keys yet")))
+			return
+		}
+		keys := make([]service.KeyInfo, len(answers[0].Keys))
+		for i, key := range answers[0].Keys {
+			keys[i] = service.KeyInfo(key)
+		}
+		done(keys, nil)
+	})
 }
 
 // Get looks up the key with an ID.

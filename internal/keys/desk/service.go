@@ -39,6 +39,10 @@ func (b blocking) Find(ctx context.Context, r service.FindKey, a service.Approva
 	return wait(ctx, b, (*Desk).Find, r, a)
 }
 
+func (b blocking) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.KeyInfo, error) {
+	return wait(ctx, b, (*Desk).FindAll, r, a)
+}
+
 func (b blocking) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
 	return wait(ctx, b, (*Desk).Get, r, a)
 }

@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
@@ -10,8 +11,11 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -106,4 +110,36 @@ func TestABatchAnswersEachRequestInOrder(t *testing.T) {
 	requests[7] = `{}`
 	requests = append(requests, `{}`)
 	r.wantRefusal(batch(), 400, service.Invalid, "requests")
+}
+
+// finds counts the questions about single labels.
+type finds struct {
+	service.Keys
+	count atomic.Int32
+}
+
+func (f *finds) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
+	f.count.Add(1)
+	return f.Keys.Find(ctx, r, a)
+}
+
+func TestABatchAsksOnceForItsLabels(t *testing.T) {
+	asked := new(finds)
+	r := newRig(t, func(cfg *apiserver.Config) { asked.Keys, cfg.Keys = cfg.Keys, asked })
+	ctx, api := r.dial()
+	batch := &pb.SignBatchRequest{Requests: []*pb.SignRequest{{Label: "none", Message: []byte{}}, {Label: strings.Repeat("x", 200), Message: []byte{}}}}
+	want := []string{"unknown_key", "invalid"}
+	for i := range 100 {
+		key := r.cluster.Key(fmt.Sprint("g", i%2), fmt.Sprint(i/2))
+		batch.Requests, want = append(batch.Requests, &pb.SignRequest{Group: key.Group, Label: key.Label, Message: []byte{}}), append(want, key.ID.String())
+	}
+	got, err := api.SignBatch(ctx, batch)
+	if err != nil || asked.count.Load() != 2 {
+		t.Fatalf("%d labels were asked for alone: %v", asked.count.Load(), err)
+	}
+	for i, result := range got.Results {
+		if result.Key+result.Refusal.GetCode() != want[i] {
+			t.Errorf("result %d: %v", i, result)
+		}
+	}
 }

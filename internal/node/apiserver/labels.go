@@ -26,8 +26,12 @@ func (l *labels) find(name service.FindKey) (ident.Key, bool) {
 }
 
 func (l *labels) has(r *pb.SignRequest) bool {
-	_, ok := l.find(service.FindKey{Group: pb.Group(r.Group), Label: pb.Label(r.Label)})
+	_, ok := l.find(nameOf(r.Group, r.Label))
 	return ok
+}
+
+func nameOf(group, label string) service.FindKey {
+	return service.FindKey{Group: pb.Group(group), Label: pb.Label(label)}
 }
 
 func (l *labels) add(keys ...service.KeyInfo) {
@@ -47,9 +51,28 @@ func (l *labels) add(keys ...service.KeyInfo) {
 	}
 }
 
+// learnLabels asks one question for all of a batch's new labels. Those that it leaves
+// unknown, for whatever reason, are then asked for one by one and get their own refusals.
+func (a *api) learnLabels(ctx context.Context, requests []*pb.SignRequest) {
+	p := passOf(ctx)
+	var wanted service.FindKeys
+	for _, r := range requests {
+		if r.Label == "" || p.approver == nil || p.labels.has(r) {
+			continue
+		}
+		if name := nameOf(r.Group, r.Label); name.Check() == nil {
+			wanted.Names = append(wanted.Names, name)
+		}
+	}
+	if len(wanted.Names) > 1 {
+		keys, _ := askKeys(ctx, a, wanted, nil, a.keys.FindAll)
+		p.labels.add(keys...)
+	}
+}
+
 // labelled returns the key with a label, for the bearer of a gateway's token.
 func (a *api) labelled(ctx context.Context, group, label string) (ident.Key, *refusal) {
-	p, name := passOf(ctx), service.FindKey{Group: pb.Group(group), Label: pb.Label(label)}
+	p, name := passOf(ctx), nameOf(group, label)
 	if p.key != nil {
 		return ident.Key{}, invalid("label", "a client's tags cover the key's ID, so give key; GET /v1/keys?label= finds it")
 	}

@@ -106,6 +106,7 @@ func (a *api) SignBatch(ctx context.Context, r *pb.SignBatchRequest) (*pb.SignBa
 	if no := p.work(n * itemCost); no != nil {
 		return nil, a.stamped(no)
 	}
+	a.learnLabels(ctx, r.Requests)
 	ins, refusals := make([]*pb.Call, n), make([]*refusal, n)
 	var finding errgroup.Group
 	finding.SetLimit(findsAtOnce)

@@ -70,13 +70,14 @@ type QueryKind uint8
 
 // The kinds of query.
 const (
-	QueryList   QueryKind = iota + 1 // service.ListKeys
-	QueryFind                        // service.FindKey
-	QueryGet                         // service.GetKey
-	QueryShares                      // a key ID; needs no client's approval
-	QueryVouch                       // service.VouchKeys
-	QueryMade                        // service.CreateKeys; the answer has a key for every label, or none
-	QueryLatest                      // no request or approval; KeyDone if the party has been shown no successor
+	QueryList    QueryKind = iota + 1 // service.ListKeys
+	QueryFind                         // service.FindKey
+	QueryGet                          // service.GetKey
+	QueryShares                       // a key ID; needs no client's approval
+	QueryVouch                        // service.VouchKeys
+	QueryMade                         // service.CreateKeys; the answer has a key for every label, or none
+	QueryLatest                       // no request or approval; KeyDone if the party has been shown no successor
+	QueryFindAll                      // service.FindKeys
 )
 
 // KeyQuery asks a party about its keys.

@@ -177,6 +177,19 @@ func (c *Cluster) Find(_ context.Context, r service.FindKey, a service.Approval)
 	return c.first(refusal, func(k service.KeyInfo) bool { return k.Group == r.Group && k.Label == r.Label })
 }
 
+// FindAll implements service.Keys.
+func (c *Cluster) FindAll(_ context.Context, r service.FindKeys, a service.Approval) (keys []service.KeyInfo, _ error) {
+	if refusal := cmp.Or(r.Check(), c.approved(a, r.Digest(c.Manifest.Cluster().ID))); refusal != nil {
+		return nil, refusal
+	}
+	for _, name := range r.Names {
+		if key, err := c.first(nil, func(k service.KeyInfo) bool { return k.Group == name.Group && k.Label == name.Label }); err == nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
 // Get implements service.Keys.
 func (c *Cluster) Get(_ context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
 	return c.first(c.approved(a, r.Digest(c.Manifest.Cluster().ID)), func(k service.KeyInfo) bool { return k.ID == r.ID })

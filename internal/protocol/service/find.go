@@ -1,0 +1,34 @@
+package service
+
+import (
+	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/trust/approval"
+)
+
+// MaxFinds is the most labels in one FindKeys: those of a whole batch of requests.
+const MaxFinds = 1024
+
+// FindKeys asks for the keys with up to MaxFinds labels.
+type FindKeys struct{ Names []FindKey }
+
+// Fields codes the request.
+func (r *FindKeys) Fields(c *codec.Codec) { codec.List(c, &r.Names, MaxFinds, (*FindKey).Fields) }
+
+// Digest is what the client tags.
+func (r FindKeys) Digest(cluster ident.ClusterID) ident.Digest {
+	return approval.Other(cluster, "find keys", codec.Append(nil, r.Fields))
+}
+
+// Check refuses a request that is too long, or has a group or label that no key could have.
+func (r FindKeys) Check() *Refusal {
+	if len(r.Names) > MaxFinds {
+		return invalid("labels: one call takes at most %d, and this one has %d", MaxFinds, len(r.Names))
+	}
+	for _, name := range r.Names {
+		if refusal := name.Check(); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
