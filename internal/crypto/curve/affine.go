@@ -91,7 +91,7 @@ func (e portableEngine) baseMult(s span, out []Eighth, scalars [][32]byte) {
 		w.results = resize(w.results, len(sums))
 		for i := range sums {
 			table.toEdwards(&w.results[i], &sums[i])
-			w.lookup(&w.term, len(table.rows), &last[i])
+			packedTable()[len(table.rows)].lookup(&w.term, last[i][0])
 			w.addAffine(&w.results[i], &w.term)
 		}
 		clear(sums)

@@ -4,7 +4,6 @@ package curve
 
 import (
 	"simd/archsimd"
-	"sync"
 	"unsafe"
 )
 
@@ -15,7 +14,7 @@ type fourLanes struct{}
 
 const (
 	quadLanes      = 4
-	quadBaseWindow = 5
+	quadBaseWindow = 7
 )
 
 func (fourLanes) shape() shape {
@@ -161,48 +160,4 @@ func (fourLanes) pick(room *addend[quad], table []addend[quad], d *digits) *adde
 func (d *digits) widen4() archsimd.Int64x4 {
 	var both archsimd.Int64x2
 	return both.SetElem(0, *(*int64)(unsafe.Pointer(d))).AsInt8x16().ExtendLo4ToInt64()
-}
-
-// quadRow holds each limb of each coordinate of a row's entries, four entries
-// to a vector.
-type quadRow [3][limbs][1 << (quadBaseWindow - 1) / quadLanes]archsimd.Uint32x8
-
-var quadTable = sync.OnceValue(func() []quadRow {
-	rows := make([]quadRow, windowRows(quadBaseWindow))
-	loadBaseTable(fourLanes{}, func(row, coordinate, column int, v *quad) {
-		for j := range v {
-			rows[row][coordinate][j][column] = v[j].AsUint32x8()
-		}
-	})
-	archsimd.ClearAVXUpperBits()
-	return rows
-})
-
-// lookup reads the whole row and chooses within registers.
-//
-//go:norace
-func (fourLanes) lookup(dst *addend[quad], row int, choices *digits) {
-	entries := &quadTable()[row]
-	var zero archsimd.Int64x4
-	digit := choices.widen4()
-	negative := zero.Greater(digit)
-	index := digit.Xor(negative.ToInt64x4())
-	bit2, bit3 := zero.Greater(index.ShiftAllLeft(61)), zero.Greater(index.ShiftAllLeft(60))
-	// The permutation moves half words, and looks at three bits of each index.
-	halves := index.ShiftAllLeft(1).Or(index.ShiftAllLeft(33)).AsUint64x4().Or(getWords4(&constants.upperHalf)).AsUint32x8()
-	for k, out := range [...]*quad{&dst.sum, &dst.difference, &dst.t2d} {
-		for i := range out {
-			e := &entries[k][i]
-			lower := e[1].Permute(halves).AsFloat64x4().Merge(e[0].Permute(halves).AsFloat64x4(), bit2)
-			upper := e[3].Permute(halves).AsFloat64x4().Merge(e[2].Permute(halves).AsFloat64x4(), bit2)
-			out[i] = upper.Merge(lower, bit3)
-		}
-	}
-	flip := digit.AsUint64x4().And(getWords4(&constants.signBit))
-	for i := range limbs {
-		sum, difference := dst.sum[i], dst.difference[i]
-		dst.sum[i], dst.difference[i] = difference.Merge(sum, negative), sum.Merge(difference, negative)
-		dst.t2d[i] = dst.t2d[i].AsUint64x4().Xor(flip).AsFloat64x4()
-	}
-	archsimd.ClearAVXUpperBits()
 }

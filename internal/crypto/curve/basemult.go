@@ -15,7 +15,7 @@ import (
 // is negative, minus entry ^d. The last row's window is short, so its digit is
 // always negative, and its entries also put back every m that was subtracted.
 
-// baseSets is how many sets of lanes take their turn at a row while it is in cache.
+// baseSets is how many sets of lanes are looked up in a row together.
 const baseSets = 8
 
 // baseEntry is y+x, y-x and 2d·xy of an affine point.
@@ -100,6 +100,7 @@ func (w *worker[E, P]) writeSecrets(chunk span, out []Eighth) {
 	w.write(chunk, out, nil)
 	clear(w.results)
 	clear(w.products)
+	clear(w.entries[:])
 	w.wipe(&w.term)
 	w.set(&w.value, &w.zero)
 }
@@ -125,12 +126,12 @@ func (w *worker[E, P]) recodeSecrets(scalars [][32]byte) {
 func (w *worker[E, P]) multiplyBase(points []point[E], scalars [][32]byte) {
 	w.recodeSecrets(scalars)
 	for row := range windowRows(w.size.baseWindow) {
+		w.lookup(&w.entries, row, w.digits[row*len(points):][:len(points)])
 		for i := range points {
-			w.lookup(&w.term, row, &w.digits[row*len(points)+i])
 			if row == 0 {
-				w.fromAffineAddend(&points[i], &w.term)
+				w.fromAffineAddend(&points[i], &w.entries[i])
 			} else {
-				w.addAffine(&points[i], &w.term)
+				w.addAffine(&points[i], &w.entries[i])
 			}
 		}
 	}

@@ -147,7 +147,13 @@ func (*observerLanes) pick(room *addend[observed], table []addend[observed], d *
 	return room
 }
 
-func (o *observerLanes) lookup(dst *addend[observed], row int, choices *digits) {
+func (o *observerLanes) lookup(dst *[baseSets]addend[observed], row int, choices []digits) {
+	for i := range choices {
+		o.lookupOne(&dst[i], row, &choices[i])
+	}
+}
+
+func (o *observerLanes) lookupOne(dst *addend[observed], row int, choices *digits) {
 	for lane, digit := range choices {
 		for k, b := range o.table[row<<6+int(max(digit, ^digit))] {
 			v := coordinates(dst)[k]
@@ -201,7 +207,7 @@ func TestBaseMultTakesOnePathAndLeavesNoTrace(t *testing.T) {
 	}
 	w := e.worker()
 	left := slices.ContainsFunc(w.digits[:cap(w.digits)], func(d digits) bool { return d != digits{} })
-	for _, v := range []*observed{&w.a, &w.b, &w.c, &w.d, &w.f, &w.g, &w.value, &w.term.sum, &w.results[0].z, &w.results[1].e} {
+	for _, v := range []*observed{&w.a, &w.b, &w.c, &w.d, &w.f, &w.g, &w.value, &w.term.sum, &w.entries[0].sum, &w.entries[1].t2d, &w.results[0].z, &w.results[1].e} {
 		left = left || v.lanes != [maxLanes]field.Element{}
 	}
 	if left {

@@ -248,13 +248,13 @@ func TestMatchesReference(t *testing.T) {
 func TestEveryBaseEntry(t *testing.T) {
 	eachBackend(t, func(t *testing.T, b backend, _ *source) {
 		scalars := []Scalar{*new(Scalar).Negate(new(ScalarOf(1)))}
-		for _, window := range []uint{portableBaseWindow, 7} {
+		for _, window := range []uint{portableBaseWindow, 7, 8} {
 			for value := range int64(1) << window {
 				n := new(big.Int)
 				for range 252 / window {
 					n.Add(n.Lsh(n, window), big.NewInt(value))
 				}
-				n.Add(n, new(big.Int).Lsh(big.NewInt(value%4), 252/window*window))
+				n.Add(n, new(big.Int).Lsh(big.NewInt(value%16), 252/window*window))
 				scalars = append(scalars, ShortScalar(new(littleEndian(n))))
 			}
 		}

@@ -21,9 +21,9 @@ type lanes[E any] interface {
 	// pick returns table[|digit|], negated if the digit is negative, for each
 	// lane. It may use room for the result, and its time may depend on the digits.
 	pick(room *addend[E], table []addend[E], digits *digits) *addend[E]
-	// lookup sets each lane of dst to an entry of a row of the back end's
-	// [baseTable], in constant time.
-	lookup(dst *addend[E], row int, choices *digits)
+	// lookup sets each lane of dst[i] to the entry that choices[i] names in a row of
+	// the back end's [baseTable], in constant time. It may overwrite the rest of dst.
+	lookup(dst *[baseSets]addend[E], row int, choices []digits)
 }
 
 // shape holds the sizes that suit a back end.
@@ -60,6 +60,7 @@ type registers[E any, P element[E]] struct {
 	group[E, P]
 	loaded, total point[E]
 	term, step    addend[E]
+	entries       [baseSets]addend[E]
 	value         E
 	xs, ys        laneBytes
 	points        [maxLanes]Eighth

@@ -84,9 +84,14 @@ var packedTable = sync.OnceValue(func() []packedRow {
 	return rows
 })
 
-func (oneLane) lookup(dst *addend[narrow], row int, choices *digits) {
-	entries := &packedTable()[row]
-	index, negate := entryFor(choices[0])
+func (oneLane) lookup(dst *[baseSets]addend[narrow], row int, choices []digits) {
+	for i := range choices {
+		packedTable()[row].lookup(&dst[i], choices[i][0])
+	}
+}
+
+func (entries *packedRow) lookup(dst *addend[narrow], digit int8) {
+	index, negate := entryFor(digit)
 	scan(&dst.sum, &entries[0], index)
 	scan(&dst.difference, &entries[1], index)
 	scan(&dst.t2d, &entries[2], index)

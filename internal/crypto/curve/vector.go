@@ -53,7 +53,7 @@ type factors struct {
 	start, rounder, unit, perUnit, whole [limbs][maxLanes]float64
 	width, spare, mask, loadBias         [limbs][maxLanes]int64
 	storeBias, prime                     [limbs][maxLanes]int64
-	nineteen, signBit, toSign, upperHalf [maxLanes]int64
+	nineteen, signBit, toSign            [maxLanes]int64
 	wrap, unstart, up, down, wrappedDown [maxLanes]float64
 	fence                                uint32 // loaded to order other loads
 }
@@ -67,7 +67,7 @@ var constants = newFactors()
 func newFactors() *factors {
 	k := &factors{
 		nineteen: spread[int64](19), signBit: spread[int64](math.MinInt64), toSign: spread[int64](63),
-		upperHalf: spread[int64](1 << 32), wrap: spread(wrap), unstart: spread(-wrap * magic(limbs-1)),
+		wrap: spread(wrap), unstart: spread(-wrap * magic(limbs-1)),
 		up: spread[float64](radix), down: spread(1.0 / radix), wrappedDown: spread(wrap / radix),
 	}
 	for i := range k.start {

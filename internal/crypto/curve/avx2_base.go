@@ -1,0 +1,110 @@
+//go:build goexperiment.simd && amd64 && !go1.28
+
+package curve
+
+import (
+	"simd/archsimd"
+	"sync"
+	"unsafe"
+)
+
+// As in avx512_base.go, but with the table kept in bytes: a shuffle chooses among 16
+// for 32 lanes, which is eight sets. All of a row is always read.
+
+type byteLanes = archsimd.Uint8x32
+
+const shuffled = 16 // entries
+
+// bytePlane is one byte of a limb of a row's entries. A vector has the same 16 in both halves.
+type bytePlane [1 << (quadBaseWindow - 1) / shuffled]byteLanes
+
+// quadRow has the limbs in the order that an addend has them.
+type quadRow [3 * limbs][8]bytePlane
+
+var quadTable = sync.OnceValue(func() []quadRow {
+	rows := make([]quadRow, windowRows(quadBaseWindow))
+	loadBaseTable(fourLanes{}, func(row, coordinate, column int, v *quad) {
+		for i, limb := range (*[limbs][quadLanes][8]byte)(unsafe.Pointer(v)) {
+			for lane := range limb {
+				for k, b := range limb[lane] {
+					entry := column*quadLanes + lane
+					out := (*[2][shuffled]byte)(unsafe.Pointer(&rows[row][coordinate*limbs+i][k][entry/shuffled]))
+					out[0][entry%shuffled], out[1][entry%shuffled] = b, b
+				}
+			}
+		}
+	})
+	return rows
+})
+
+func (fourLanes) lookup(dst *[baseSets]addend[quad], row int, choices []digits) {
+	var entries [quadLanes / 2][baseSets / 2][2][2]byte // as the interleaving deals them out
+	for set := range choices {
+		for lane, digit := range choices[set][:quadLanes] {
+			entries[lane/2][set%4][lane%2][set/4] = byte(digit ^ digit>>7)
+		}
+	}
+	scanBytes((*[baseSets][4 * limbs]archsimd.Uint32x8)(unsafe.Pointer(dst)), &quadTable()[row], (*[32]byte)(unsafe.Pointer(&entries)))
+	clear(entries[:])
+	for set := range choices {
+		negateQuad(&dst[set], &choices[set])
+	}
+}
+
+const eachByte = 0x0101010101010101
+
+var (
+	nextVector = spread[int64](shuffled * eachByte)
+	// outOfRange sets the top bit of an index past the vector, for which a shuffle gives zero.
+	outOfRange = spread[int64]((0x80 - shuffled) * eachByte)
+	byOneByte  = spread[int64](8)
+	evenBytes  = spread[int64](0x00ff00ff00ff00ff)
+)
+
+func getBytes(x *[maxLanes]int64) byteLanes { return *(*byteLanes)(unsafe.Pointer(x)) }
+
+//go:norace
+func scanBytes(dst *[baseSets][4 * limbs]archsimd.Uint32x8, row *quadRow, entries *[32]byte) {
+	step, past, even := getBytes(&nextVector), getBytes(&outOfRange), getBytes(&evenBytes).AsUint16x16()
+	n0 := *(*byteLanes)(unsafe.Pointer(entries))
+	n1 := n0.Sub(step)
+	n2 := n1.Sub(step)
+	i0, i1 := n0.AddSaturated(past).AsInt8x32(), n1.AddSaturated(past).AsInt8x32()
+	i2, i3 := n2.AddSaturated(past).AsInt8x32(), n2.Sub(step).AddSaturated(past).AsInt8x32()
+	for i := range row {
+		// Each pair of planes gives a quarter of the limb, for the first four sets and for the last.
+		for q := range 4 {
+			p, r := &row[i][2*q], &row[i][2*q+1]
+			a := p[0].PermuteOrZeroGrouped(i0).Or(p[1].PermuteOrZeroGrouped(i1)).Or(p[2].PermuteOrZeroGrouped(i2).Or(p[3].PermuteOrZeroGrouped(i3))).AsUint16x16()
+			b := r[0].PermuteOrZeroGrouped(i0).Or(r[1].PermuteOrZeroGrouped(i1)).Or(r[2].PermuteOrZeroGrouped(i2).Or(r[3].PermuteOrZeroGrouped(i3))).AsUint16x16()
+			dst[q][i] = a.And(even).Or(b.ShiftAllLeft(8)).AsUint32x8()
+			dst[4+q][i] = a.AsUint64x4().ShiftRight(getWords4(&byOneByte)).AsUint16x16().Xor(b).And(even).Xor(b).AsUint32x8()
+		}
+	}
+	for half := range 2 {
+		s0, s1, s2, s3 := &dst[4*half], &dst[4*half+1], &dst[4*half+2], &dst[4*half+3]
+		for i := range row {
+			q0, q1, q2, q3 := s0[i].AsUint16x16(), s1[i].AsUint16x16(), s2[i].AsUint16x16(), s3[i].AsUint16x16()
+			low, high := q0.InterleaveLoGrouped(q1).AsUint32x8(), q2.InterleaveLoGrouped(q3).AsUint32x8()
+			s0[i], s1[i] = low.InterleaveLoGrouped(high), low.InterleaveHiGrouped(high)
+			low, high = q0.InterleaveHiGrouped(q1).AsUint32x8(), q2.InterleaveHiGrouped(q3).AsUint32x8()
+			s2[i], s3[i] = low.InterleaveLoGrouped(high), low.InterleaveHiGrouped(high)
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// negateQuad negates an addend in the lanes whose digit is negative.
+//
+//go:norace
+func negateQuad(q *addend[quad], d *digits) {
+	var zero archsimd.Int64x4
+	digit := d.widen4()
+	negative, flip := zero.Greater(digit), digit.AsUint64x4().And(getWords4(&constants.signBit))
+	for i := range limbs {
+		sum, difference := q.sum[i], q.difference[i]
+		q.sum[i], q.difference[i] = difference.Merge(sum, negative), sum.Merge(difference, negative)
+		q.t2d[i] = q.t2d[i].AsUint64x4().Xor(flip).AsFloat64x4()
+	}
+	archsimd.ClearAVXUpperBits()
+}
