@@ -8,8 +8,9 @@ import (
 	"unsafe"
 )
 
-// As in avx512_base.go, but with the table kept in bytes: a shuffle chooses among 16
-// for 32 lanes, which is eight sets. All of a row is always read.
+// A permutation of words chooses among 4 for 4 lanes, but a shuffle of bytes among 16
+// for 32. So the base table is kept in bytes, eight sets of lanes are looked up at
+// once, and their limbs are put together afterwards. All of a row is always read.
 
 type byteLanes = archsimd.Uint8x32
 

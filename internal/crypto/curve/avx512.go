@@ -4,10 +4,11 @@ package curve
 
 import (
 	"simd/archsimd"
+	"sync"
 	"unsafe"
 )
 
-// What the two AVX-512 back ends share. Their look-ups of public digits are generated.
+// What the two AVX-512 back ends share. Their look-ups are generated.
 
 type (
 	vector   = archsimd.Float64x8
@@ -17,7 +18,7 @@ type (
 
 type eightLanes struct{}
 
-const wideBaseWindow = 8
+const wideBaseWindow = 7
 
 func (eightLanes) shape() shape {
 	return shape{lanes: maxLanes, baseWindow: wideBaseWindow, window: 5, checkWindow: 4}
@@ -71,3 +72,18 @@ func (d *digits) widen() integers {
 	var both archsimd.Int64x2
 	return both.SetElem(0, *(*int64)(unsafe.Pointer(d))).AsInt8x16().ExtendLo8ToInt64()
 }
+
+// baseRow holds each coordinate of a row's entries, eight entries to an element.
+type baseRow[E wide | dense] [3][1 << (wideBaseWindow - 1) / maxLanes]E
+
+func newBaseRows[E wide | dense](l lanes[E]) []baseRow[E] {
+	rows := make([]baseRow[E], windowRows(wideBaseWindow))
+	loadBaseTable(l, func(row, coordinate, column int, v *E) { rows[row][coordinate][column] = *v })
+	archsimd.ClearAVXUpperBits()
+	return rows
+}
+
+var (
+	wideTable  = sync.OnceValue(func() []baseRow[wide] { return newBaseRows[wide](eightFloats{}) })
+	denseTable = sync.OnceValue(func() []baseRow[dense] { return newBaseRows[dense](eightIntegers{}) })
+)

@@ -174,7 +174,7 @@ func TestDenseScratchIsAligned(t *testing.T) {
 	needDense(t)
 	w := newEngine[dense](eightIntegers{}).worker()
 	for _, p := range []unsafe.Pointer{
-		unsafe.Pointer(&w.value), unsafe.Pointer(denseConstants), unsafe.Pointer(&denseTable()[0][0]),
+		unsafe.Pointer(&w.value), unsafe.Pointer(denseConstants), unsafe.Pointer(&denseTable()[0]),
 		unsafe.Pointer(&resize(w.results, 3)[0]), unsafe.Pointer(&resize(w.tables, 17)[0]),
 	} {
 		if uintptr(p)%unsafe.Sizeof(w.value[0]) != 0 {

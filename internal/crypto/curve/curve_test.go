@@ -248,7 +248,7 @@ func TestMatchesReference(t *testing.T) {
 func TestEveryBaseEntry(t *testing.T) {
 	eachBackend(t, func(t *testing.T, b backend, _ *source) {
 		scalars := []Scalar{*new(Scalar).Negate(new(ScalarOf(1)))}
-		for _, window := range []uint{portableBaseWindow, 7, 8} {
+		for _, window := range []uint{portableBaseWindow, 7} {
 			for value := range int64(1) << window {
 				n := new(big.Int)
 				for range 252 / window {
