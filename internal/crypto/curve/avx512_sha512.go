@@ -61,6 +61,7 @@ func rootFraction(n int64, degree uint) uint64 {
 type shaState struct {
 	schedule [shaRounds]integers
 	hash     [8]integers
+	idle     [2]words // the block of a lane that has none
 }
 
 var shaStates = sync.Pool{New: func() any { return new(shaState) }}
@@ -68,7 +69,7 @@ var shaStates = sync.Pool{New: func() any { return new(shaState) }}
 // paddedBlocks counts a message's blocks, with its end mark and 16-byte length.
 func paddedBlocks(input []byte) int { return (len(input)+16)/sha512.BlockSize + 1 }
 
-// vectorSum512 hashes the inputs, unless one at a time would be quicker.
+// vectorSum512 hashes the inputs, unless one at a time would be quicker. Each has room for its padding.
 func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
 	total, longest := 0, 0
 	for _, input := range inputs {
@@ -81,10 +82,18 @@ func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
 	defer shaStates.Put(s)
 	k := shaConstants()
 	s.hash = k.initial
+	var whole [maxLanes][]byte
+	for lane, input := range inputs {
+		whole[lane] = padded(input)
+	}
 	for block := range longest {
-		for lane, input := range inputs {
-			s.setBlock(lane, input, block)
+		var blocks [maxLanes]*[2]words
+		for lane, input := range whole {
+			if blocks[lane] = &s.idle; len(input) > block*sha512.BlockSize {
+				blocks[lane] = (*[2]words)(unsafe.Pointer(&input[block*sha512.BlockSize]))
+			}
 		}
+		s.setBlock(digestConstants(), &blocks)
 		s.compress(k)
 		for lane, input := range inputs {
 			if block == paddedBlocks(input)-1 {
@@ -97,21 +106,40 @@ func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
 	return true
 }
 
-// setBlock starts a lane's schedule with one block of its padded input.
-func (s *shaState) setBlock(lane int, input []byte, index int) {
-	var block [sha512.BlockSize]byte
-	if start := index * len(block); start <= len(input) {
-		if n := copy(block[:], input[start:]); n < len(block) {
-			block[n] = 0x80
-		}
+// padded adds the end mark and the length, in the input's spare room.
+func padded(input []byte) []byte {
+	out := input[:paddedBlocks(input)*sha512.BlockSize]
+	clear(out[len(input):])
+	out[len(input)] = 0x80
+	binary.BigEndian.PutUint64(out[len(out)-8:], 8*uint64(len(input)))
+	return out
+}
+
+// setBlock starts the schedule with a block for each lane.
+//
+//go:norace
+func (s *shaState) setBlock(k *digestTable, blocks *[maxLanes]*[2]words) {
+	even, odd := getWords(&evens), getWords(&odds)
+	deal := func(a, b words) (words, words) { return a.ConcatPermute(b, even), a.ConcatPermute(b, odd) }
+	swap := func(w words) integers { return k.swapBytes(w.AsInt32x16()).AsInt64x8().RotateAllRight(32) }
+	for half := range 2 {
+		a0, a4 := deal(blocks[0][half], blocks[1][half])
+		a1, a5 := deal(blocks[2][half], blocks[3][half])
+		a2, a6 := deal(blocks[4][half], blocks[5][half])
+		a3, a7 := deal(blocks[6][half], blocks[7][half])
+		b0, b4 := deal(a0, a1)
+		b1, b5 := deal(a2, a3)
+		b2, b6 := deal(a4, a5)
+		b3, b7 := deal(a6, a7)
+		c0, c4 := deal(b0, b1)
+		c1, c5 := deal(b2, b3)
+		c2, c6 := deal(b4, b5)
+		c3, c7 := deal(b6, b7)
+		out := (*[8]integers)(s.schedule[8*half:])
+		out[0], out[1], out[2], out[3] = swap(c0), swap(c1), swap(c2), swap(c3)
+		out[4], out[5], out[6], out[7] = swap(c4), swap(c5), swap(c6), swap(c7)
 	}
-	lane &= maxLanes - 1
-	for i := range 16 {
-		wordsIn(&s.schedule[i])[lane] = binary.BigEndian.Uint64(block[8*i:])
-	}
-	if index == paddedBlocks(input)-1 {
-		wordsIn(&s.schedule[15])[lane] = 8 * uint64(len(input))
-	}
+	archsimd.ClearAVXUpperBits()
 }
 
 // compress works as [digestState.compress] does.

@@ -1,24 +1,37 @@
 package curve
 
-import "crypto/sha512"
+import (
+	"crypto/sha512"
+	"slices"
+)
+
+// maxPadding is the room that an input keeps for its end mark and length.
+const maxPadding = sha512.BlockSize + 16
 
 // Hasher computes SHA-512 digests reduced to scalars, several at a time where
 // the CPU allows. It is for public input. The zero value is ready, and keeps its
 // buffers for reuse.
 type Hasher struct {
 	inputs  [maxLanes][]byte
-	results [maxLanes]*Scalar
+	results [maxLanes]*Plain
+	scalars [maxLanes]*Scalar // in place of a result
 	queued  int
 }
 
 // Add queues the hash of the parts, joined. The result is in dst once Flush has
 // returned, or sooner.
 func (h *Hasher) Add(dst *Scalar, parts ...[]byte) {
+	h.scalars[h.queued] = dst
+	h.AddPlain(nil, parts...)
+}
+
+// AddPlain is Add for a result in the other form.
+func (h *Hasher) AddPlain(dst *Plain, parts ...[]byte) {
 	input := h.inputs[h.queued][:0]
 	for _, part := range parts {
 		input = append(input, part...)
 	}
-	h.inputs[h.queued], h.results[h.queued] = input, dst
+	h.inputs[h.queued], h.results[h.queued] = slices.Grow(input, maxPadding), dst
 	if h.queued++; h.queued == maxLanes {
 		h.Flush()
 	}
@@ -34,8 +47,13 @@ func (h *Hasher) Flush() {
 		}
 	}
 	for i := range inputs {
-		*h.results[i] = WideScalar(&digests[i])
+		if result := widePlain(&digests[i]); h.scalars[i] != nil {
+			*h.scalars[i] = result.Scalar()
+		} else {
+			*h.results[i] = result
+		}
 	}
 	clear(h.results[:])
+	clear(h.scalars[:])
 	h.queued = 0
 }

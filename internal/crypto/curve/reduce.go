@@ -1,9 +1,6 @@
 package curve
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "math/bits"
 
 // The group's order is 2^252 plus this 125-bit excess.
 const (
@@ -15,10 +12,19 @@ const (
 
 // WideScalar reduces a 512-bit little-endian integer, in constant time. It takes
 // a third of the time of [Scalar.SetUniformBytes], which is blind to the order's form.
-func WideScalar(b *[64]byte) (s Scalar) {
+func WideScalar(b *[64]byte) Scalar {
+	p := widePlain(b)
+	defer clear(p[:])
+	return p.Scalar()
+}
+
+func widePlain(b *[64]byte) Plain {
 	x0, x1, x2, x3 := wordsOf((*[32]byte)(b[:32]))
 	x4, x5, x6, x7 := wordsOf((*[32]byte)(b[32:]))
+	return reduce(x0, x1, x2, x3, x4, x5, x6, x7)
+}
 
+func reduce(x0, x1, x2, x3, x4, x5, x6, x7 uint64) Plain {
 	// What lies above bit 252, times the excess, is to be subtracted from what lies
 	// below. That makes y of 385 bits from x, z of 258 from y, and u of 131 from z.
 	y0, c0, c1 := timesExcess(x3>>60|x4<<4, 0, 0)
@@ -34,23 +40,20 @@ func WideScalar(b *[64]byte) (s Scalar) {
 	// So x is (x + z) - (y + u) in their low 252 bits. With the order taken from it,
 	// that lies between minus three orders and one.
 	r := number{x0, x1, x2, x3 & below252}.plus(number{z0, z1, z2, z3 & below252})
-	r = r.minus(number{y0, y1, y2, y3 & below252}).minus(number{u0, u1, u2, 0}).minus(number{excess0, excess1, 0, 1 << 60})
+	r = r.minus(number{y0, y1, y2, y3 & below252}).minus(number{u0, u1, u2, 0}).minus(orderNumber())
 	for range 3 {
-		negative := uint64(int64(r.w3) >> 63)
-		r = r.plus(number{excess0 & negative, excess1 & negative, 0, 1 << 60 & negative})
+		r = r.raised()
 	}
-
-	var reduced [32]byte
-	binary.LittleEndian.PutUint64(reduced[0:], r.w0)
-	binary.LittleEndian.PutUint64(reduced[8:], r.w1)
-	binary.LittleEndian.PutUint64(reduced[16:], r.w2)
-	binary.LittleEndian.PutUint64(reduced[24:], r.w3)
-	if _, err := s.SetCanonicalBytes(reduced[:]); err != nil {
-		panic(err)
-	}
-	clear(reduced[:])
-	return s
+	return r.plain()
 }
+
+// raised adds the order to a number if it is negative.
+func (a number) raised() number {
+	negative := uint64(int64(a.w3) >> 63)
+	return a.plus(number{excess0 & negative, excess1 & negative, 0, 1 << 60 & negative})
+}
+
+func orderNumber() number { return number{excess0, excess1, 0, 1 << 60} }
 
 // timesExcess returns the words of x·excess + c.
 func timesExcess(x, c0, c1 uint64) (w0, w1, w2 uint64) {

@@ -6,23 +6,20 @@ import (
 	"keelway.example/oncesig/internal/crypto/curve"
 )
 
-func (s *Share) scalar() (z curve.Scalar, canonical bool) {
-	_, err := z.SetCanonicalBytes(s[:])
-	return z, err == nil
-}
+// plain is not to be used unless it is canonical.
+func (s *Share) plain() *curve.Plain { return (*curve.Plain)(s) }
 
 // Sum adds the shares of one signature. It reports false if there are none, or
 // if one is not a canonical scalar.
 func Sum(shares []Share) (Share, bool) {
-	var sum curve.Scalar
+	var sum curve.Plain
 	for i := range shares {
-		z, canonical := shares[i].scalar()
-		if !canonical {
+		if !shares[i].plain().Canonical() {
 			return Share{}, false
 		}
-		sum.Add(&sum, &z)
+		sum = sum.Plus(shares[i].plain())
 	}
-	return Share(sum.Bytes()), len(shares) > 0
+	return Share(sum), len(shares) > 0
 }
 
 // Candidate is a signature that has yet to be verified.
@@ -94,9 +91,9 @@ func childrenOf(cands []Candidate, points []curve.Eighth) []Child {
 // of a parent's children share one term.
 type equations struct {
 	cands   []Candidate
-	owners  []int          // positions among the candidates
-	w, c, z []curve.Scalar // by equation; c and z are multiplied by w once weighed
-	scalars []curve.Scalar // room for the terms of a check
+	owners  []int         // positions among the candidates
+	w, c, z []curve.Plain // by equation; c and z are multiplied by w once weighed
+	scalars []curve.Plain // room for the terms of a check
 	points  []curve.Eighth
 	terms   map[curve.Encoded]int // each key's place among them
 }
@@ -104,7 +101,7 @@ type equations struct {
 // newEquations takes each candidate's encoded R and key in turn.
 func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded, children []Child) equations {
 	n := len(cands)
-	room := resize(&work.scalars, 5*n)
+	room := resize(&work.plains, 5*n)
 	e := equations{
 		cands: cands, owners: make([]int, 0, n), terms: work.terms,
 		w: room[:n], c: room[n:], z: room[2*n:], scalars: room[3*n:], points: resize(&work.points, 2*n),
@@ -120,20 +117,19 @@ func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded, chi
 		if cands[i].Path != "" {
 			child, children = &children[0], children[1:]
 		}
-		z, canonical := cands[i].Z.scalar()
-		if canonical && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
+		if z := cands[i].Z.plain(); z.Canonical() && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
 			if child != nil {
 				key, tweaks = &child.Key, append(tweaks, tweaked{len(e.owners), &child.Tweak})
 			}
 			challenge(&work.hasher, &e.c[len(e.owners)], r, key, cands[i].Message)
-			e.z[len(e.owners)] = z
+			e.z[len(e.owners)] = *z
 			e.owners = append(e.owners, i)
 		}
 	}
 	work.hasher.Flush()
-	var product curve.Scalar
 	for _, t := range tweaks {
-		e.z[t.equation].Subtract(&e.z[t.equation], product.Multiply(&e.c[t.equation], t.by))
+		product := e.c[t.equation].Times(new(curve.PlainOf(t.by)))
+		e.z[t.equation] = e.z[t.equation].Plus(new(product.Negated()))
 	}
 	return e
 }
@@ -145,29 +141,28 @@ func (e *equations) weigh(entropy [32]byte) {
 	transcript.Write([]byte("oncesig batch verification v1"))
 	transcript.Write(entropy[:])
 	for j, i := range e.owners {
-		transcript.Write(e.c[j].Bytes()) // covers R, key and message
+		transcript.Write(e.c[j][:]) // covers R, key and message
 		transcript.Write(e.cands[i].Z[:])
 	}
 	var seed [32]byte
 	transcript.Sum(seed[:0])
-	curve.Weights(e.w[:len(e.owners)], seed)
+	curve.PlainWeights(e.w[:len(e.owners)], seed)
 	for j := range e.owners {
-		e.c[j].Multiply(&e.c[j], &e.w[j])
-		e.z[j].Multiply(&e.z[j], &e.w[j])
+		e.c[j], e.z[j] = e.c[j].Times(&e.w[j]), e.z[j].Times(&e.w[j])
 	}
 }
 
 // hold reports whether the equations from lo up to hi hold in sum. Those with one
 // key share its term, which is two thirds of an equation's cost.
 func (e *equations) hold(lo, hi int) bool {
-	var base curve.Scalar
+	var sum curve.Plain
 	scalars, points := e.scalars[:0], e.points[:0]
 	clear(e.terms)
 	for j := lo; j < hi; j++ {
 		cand := &e.cands[e.owners[j]]
-		base.Subtract(&base, &e.z[j])
+		sum = sum.Plus(&e.z[j])
 		if at, seen := e.terms[cand.Key]; seen {
-			scalars[at].Add(&scalars[at], &e.c[j])
+			scalars[at] = scalars[at].Plus(&e.c[j])
 		} else {
 			e.terms[cand.Key] = len(scalars)
 			scalars, points = append(scalars, e.c[j]), append(points, cand.KeyPoint)
@@ -176,7 +171,7 @@ func (e *equations) hold(lo, hi int) bool {
 	for _, i := range e.owners[lo:hi] {
 		points = append(points, e.cands[i].R)
 	}
-	ok, err := curve.VarTimeCheck(&base, append(scalars, e.w[lo:hi]...), points)
+	ok, err := curve.VarTimeCheck(new(sum.Negated()), append(scalars, e.w[lo:hi]...), points)
 	return ok && err == nil
 }
 

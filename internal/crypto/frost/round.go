@@ -12,13 +12,13 @@ import (
 type Round struct {
 	binding    Binding
 	signers    []identifier
-	lambdas    []curve.Scalar   // by signer
-	listed     []curve.Encoded  // by signature: D and E of each commitment
-	factors    [][]curve.Scalar // by commitment, then signature
-	group      []curve.Encoded  // by signature, as are the rest
+	lambdas    []curve.Scalar  // by signer
+	listed     []curve.Encoded // by signature: D and E of each commitment
+	factors    [][]curve.Plain // by commitment, then signature
+	group      []curve.Encoded // by signature, as are the rest
 	groupPoint []curve.Eighth
-	challenges []curve.Scalar
-	tweaks     []curve.Scalar
+	challenges []curve.Plain
+	tweaks     []curve.Scalar // nil if all are zero
 }
 
 // Prepare checks a batch and computes each signature's binding factors, group
@@ -37,13 +37,12 @@ func (b Binding) Prepare(signers []uint8, reqs []Request) (*Round, error) {
 
 func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 	n, width := len(reqs), b.Width(len(signers))
-	scalars := make([]curve.Scalar, 2*n+width*n+len(signers))
+	scalars := make([]curve.Plain, n+width*n)
 	encoded := make([]curve.Encoded, n+2*width*n)
 	r := &Round{
 		binding:    b,
 		signers:    signers,
-		lambdas:    scalars[2*n+width*n:],
-		tweaks:     scalars[n+width*n:][:n],
+		lambdas:    make([]curve.Scalar, len(signers)),
 		listed:     encoded[n:],
 		factors:    rows(scalars[n:][:width*n], width),
 		group:      encoded[:n],
@@ -65,7 +64,12 @@ func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 		if r.group[i].IsIdentity() {
 			return nil, fmt.Errorf("request %d: %w", i, ErrIdentity)
 		}
-		r.tweaks[i] = reqs[i].Tweak
+		if reqs[i].Tweak != (curve.Scalar{}) {
+			if r.tweaks == nil {
+				r.tweaks = make([]curve.Scalar, n)
+			}
+			r.tweaks[i] = reqs[i].Tweak
+		}
 		challenge(&work.hasher, &r.challenges[i], &r.group[i], &reqs[i].Key, reqs[i].Message)
 	}
 	work.hasher.Flush()
@@ -122,11 +126,18 @@ func (r *Round) list(i int) []curve.Encoded {
 }
 
 // factor returns the binding factor of the signer at position s.
-func (r *Round) factor(i, s int) *curve.Scalar {
+func (r *Round) factor(i, s int) *curve.Plain {
 	if r.binding == FROST3 {
 		s = 0
 	}
 	return &r.factors[s][i]
+}
+
+func (r *Round) tweak(i int) (tweak curve.Scalar) {
+	if r.tweaks != nil {
+		tweak = r.tweaks[i]
+	}
+	return tweak
 }
 
 // GroupCommitment returns signature i's R, in both forms.
@@ -165,11 +176,9 @@ func (r *Round) sign(i int, self identifier, key *KeyShare, nonce *Nonce) Share 
 	if s < 0 || !nonce.live {
 		panic(fmt.Sprintf("frost: signer %d of %v, nonce live=%t", self, r.signers, nonce.live))
 	}
-	var z curve.Scalar
-	z.Add(&key.s, &r.tweaks[i])
-	z.Multiply(&z, &r.lambdas[s])
-	z.MultiplyAdd(&z, &r.challenges[i], &nonce.d)
-	z.MultiplyAdd(r.factor(i, s), &nonce.e, &z)
+	secret := r.tweak(i)
+	weighted := curve.PlainOf(secret.Multiply(secret.Add(&secret, &key.s), &r.lambdas[s]))
+	z := nonce.d.PlusProducts(r.factor(i, s), &nonce.e, &r.challenges[i], &weighted)
 	nonce.Wipe()
-	return Share(z.Bytes())
+	return Share(z)
 }
