@@ -8,8 +8,8 @@ import (
 )
 
 // Expect fetches into the cache what Find will need for n keys: the slots, and then
-// the shares on each one's path.
-func (k *Holder) Expect(n int, id func(int) *ident.Key) {
+// the shares on each one's path. Unless they are to sign, their IDs and groups will do.
+func (k *Holder) Expect(n int, signing bool, id func(int) *ident.Key) {
 	var soon prefetch.List
 	var paths [64][]atomic.Uint32
 	for t, start := k.table, 0; start < n; start += len(paths) {
@@ -22,10 +22,11 @@ func (k *Holder) Expect(n int, id func(int) *ident.Key) {
 		soon.Fetch()
 		for _, path := range group {
 			for i := 0; i < len(path) && path[i].Load() != 0; i++ {
-				if share := t.at(path[i].Load() - 1); i == 0 {
+				if share := t.at(path[i].Load() - 1); i == 0 && signing {
 					prefetch.Whole(&soon, share)
 				} else {
-					prefetch.Whole(&soon, &share.id)
+					prefetch.Start(&soon, &share.id)
+					prefetch.Start(&soon, &share.group)
 				}
 			}
 		}

@@ -188,10 +188,10 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Spend:
-		p.keys.Expect(len(m.Items), func(i int) *ident.Key { return &m.Items[i].Key })
+		p.keys.Expect(len(m.Items), true, func(i int) *ident.Key { return &m.Items[i].Key })
 		p.lanes.Spend(from, m)
 	case *wire.Publish:
-		p.keys.Expect(len(m.Outcomes), func(i int) *ident.Key { return &m.Outcomes[i].Key })
+		p.keys.Expect(len(m.Outcomes), false, func(i int) *ident.Key { return &m.Outcomes[i].Key })
 		p.book.Settle(from.Coordinator, m.Outcomes, authorizer{p})
 		for i := range m.Sums {
 			p.book.Record(from.Coordinator, p.lanes.Complete(from, &m.Sums[i]))

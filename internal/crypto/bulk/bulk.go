@@ -1,8 +1,8 @@
-// Package bulk is the two passes over the data that an SIV mode makes: GMAC as a
-// universal hash, and AES-256 in counter mode. Where the CPU has VAES they take
-// four blocks to an instruction. Elsewhere they are the standard library's, and
-// the bytes are the same. Both are constant-time wherever that is, and safe for
-// concurrent use.
+// Package bulk is the uses of AES-256 that every signature passes through: GMAC as
+// a universal hash and counter mode, which make an SIV mode, and a MAC of digests.
+// Where the CPU allows they use its instructions directly, the first two on four
+// blocks at once. Elsewhere they are the standard library's, and the bytes are the
+// same. All are constant-time wherever that is, and safe for concurrent use.
 package bulk
 
 import (
@@ -10,7 +10,6 @@ import (
 	"crypto/cipher"
 	"fmt"
 	"io"
-	"sync"
 )
 
 // Block is a hash, or a counter.
@@ -45,21 +44,17 @@ func NewHash(key *[32]byte) *Hash {
 	return &Hash{gcm: must(cipher.NewGCM(block)), wide: newWideHash(block)}
 }
 
-var (
-	zeroNonce [12]byte
-	// sums spares an allocation: what is passed to a cipher.AEAD escapes.
-	sums = sync.Pool{New: func() any { return new(Block) }}
-)
+var zeroNonce [12]byte
 
 // Sum hashes data.
 func (h *Hash) Sum(data []byte) Block {
 	if h.wide != nil {
 		return h.wide.sum(data)
 	}
-	room, _ := sums.Get().(*Block)
+	room, _ := blocks.Get().(*Block)
 	sum := Block(h.gcm.Seal(room[:0], zeroNonce[:], nil, data))
 	clear(room[:])
-	sums.Put(room)
+	blocks.Put(room)
 	return sum
 }
 

@@ -16,6 +16,14 @@ func compare(t *testing.T, key *[32]byte, counter *Block, data []byte) {
 	if got, want := NewHash(key).Sum(data), must(cipher.NewGCM(block)).Seal(nil, make([]byte, 12), nil, data); got != Block(want) {
 		t.Fatalf("the hash of %d bytes is %x, want %x", len(data), got, want)
 	}
+	var two, chained [2 * aes.BlockSize]byte
+	copy(two[:], data)
+	cipher.NewCBCEncrypter(block, make([]byte, aes.BlockSize)).CryptBlocks(chained[:], two[:])
+	for _, m := range []*MAC{NewMAC(key), {block: block}} {
+		if got := m.Sum(&two); got != Block(chained[aes.BlockSize:]) {
+			t.Fatalf("the MAC of %x is %x", two, got)
+		}
+	}
 	want := append(bytes.Clone(data), "past the end"...)
 	apart, inPlace := append(make([]byte, len(data)), "past the end"...), bytes.Clone(want)
 	cipher.NewCTR(block, counter[:]).XORKeyStream(want, data)
@@ -52,7 +60,7 @@ func TestTheCounterCarries(t *testing.T) {
 
 func TestKeysDoNotPrint(t *testing.T) {
 	key := &[32]byte{1}
-	if text := fmt.Sprintf("%v %#v", NewHash(key), *NewStream(key)); strings.ContainsAny(text, "0123456789") {
+	if text := fmt.Sprintf("%v %v %#v", NewMAC(key), NewHash(key), *NewStream(key)); strings.ContainsAny(text, "0123456789") {
 		t.Fatal(text)
 	}
 }

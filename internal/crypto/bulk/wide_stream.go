@@ -9,46 +9,26 @@ import (
 	"simd/archsimd"
 )
 
-const rounds = 14
-
 type wideStream struct {
 	keys           [rounds + 1]quad // each four times
 	reversal, four quad
 }
 
-// newWideStream expands the key as in FIPS 197, section 5.2.
 func newWideStream(key *[32]byte) *wideStream {
 	if !canWiden {
 		return nil
 	}
-	var w [4 * (rounds + 1)]uint32
-	for i := range w {
-		switch {
-		case i < 8:
-			w[i] = binary.LittleEndian.Uint32(key[4*i:])
-		case i%8 == 0:
-			w[i] = w[i-8] ^ substitute(w[i-1]>>8|w[i-1]<<24) ^ 1<<(i/8-1)
-		case i%8 == 4:
-			w[i] = w[i-8] ^ substitute(w[i-1])
-		default:
-			w[i] = w[i-8] ^ w[i-1]
-		}
-	}
+	var keys schedule
+	keys.expand(key)
 	s := new(wideStream)
-	for r := range s.keys {
-		spread(&s.keys[r], uint64(w[4*r])|uint64(w[4*r+1])<<32, uint64(w[4*r+2])|uint64(w[4*r+3])<<32)
+	for r := range keys {
+		w := &keys[r]
+		spread(&s.keys[r], uint64(w[0])|uint64(w[1])<<32, uint64(w[2])|uint64(w[3])<<32)
 	}
-	clear(w[:])
+	clear(keys[:])
 	setReversal(&s.reversal)
 	spread(&s.four, 4, 0)
 	return s
-}
-
-// substitute applies the S-box to each byte. So does a last round, where all columns are alike.
-//
-//go:noinline
-func substitute(word uint32) uint32 {
-	return archsimd.BroadcastUint32x4(word).AsUint8x16().AESEncryptLastRound(archsimd.Uint32x4{}).AsUint32x4().GetElem(0)
 }
 
 // xor reports false, having done nothing, if the counter's low word might wrap round.

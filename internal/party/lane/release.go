@@ -54,6 +54,7 @@ func (ls *Lanes) send(s *spend, shares []safety.Signed) {
 	}
 	if l.self == 0 {
 		reply.Points = make([]wire.Points, 0, len(s.admitted))
+		expectShares(s.keys)
 	}
 	half := ls.expectSums(s)
 	var soon prefetch.List
@@ -71,7 +72,7 @@ func (ls *Lanes) send(s *spend, shares []safety.Signed) {
 		attempt := wire.Attempt{Ballot: a.bid.Ballot, Number: a.bid.Attempt, Members: l.parties, R: signed.R}
 		admission.Keep(wire.Kept{Attempt: attempt, Share: signed.Share}, s.batch.Items[a.index].Message)
 		s.verdicts[a.index], reply.Shares = wire.Released, append(reply.Shares, signed.Share)
-		half.add(s, a, signed)
+		half.add(a.index, signed.R)
 		if l.self == 0 {
 			reply.Points = append(reply.Points, wire.Points{R: signed.Point, Key: s.keys[a.index].Point})
 		}

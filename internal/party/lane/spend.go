@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/requests"
@@ -49,6 +50,8 @@ type spend struct {
 	block       *Block
 	claim       *safety.Spend
 	keys        []*keys.Share // by item
+	items       []journal.Item
+	prints      []requests.Print
 	verdicts    []wire.Verdict
 	admitted    []admitted
 	rival       wire.Ticket // the last batch found to have bid for one of its names
@@ -94,7 +97,7 @@ func (ls *Lanes) crowded() bool { return ls.Rate() >= ls.OffloadRate }
 
 // examine does all the work on a batch that needs nothing of the party's state.
 func (ls *Lanes) examine(s *spend) {
-	m, claim, a := s.batch, s.claim, ls.accountOf(s.coordinator)
+	m, claim, shares, a := s.batch, s.claim, s.keys, ls.accountOf(s.coordinator)
 	entry := &journal.Entry{
 		Coordinator: s.coordinator, Lane: s.lane.ID(), Signers: s.lane.parties, Blocks: m.Blocks,
 		Nonces: ident.Span{Block: m.Blocks[s.lane.self], Offset: m.Offset, Count: uint32(len(m.Items))},
@@ -103,6 +106,7 @@ func (ls *Lanes) examine(s *spend) {
 	var err error
 	a.preparing += len(m.Items)
 	ls.compute(ls.crowded() || slices.ContainsFunc(m.Items, func(it wire.Item) bool { return it.Path != "" }), func() {
+		expectShares(shares)
 		err = claim.Examine()
 		entry.Claim, entry.Items, prints = claim.Digest(), make([]journal.Item, len(m.Items)), make([]requests.Print, len(m.Items))
 		for i := range m.Items {
@@ -203,6 +207,8 @@ func (ls *Lanes) spendOf(l *Lane, ticket wire.Ticket) *spend {
 func (ls *Lanes) vet(s *spend, entry *journal.Entry, prints []requests.Print) vetted {
 	m, l, n := s.batch, s.lane, len(s.batch.Items)
 	ls.Book.Expect(prints, func(i int) ident.PanelID { return m.Items[i].Stamp })
+	expectShares(s.keys)
+	s.items, s.prints = entry.Items, prints
 	s.verdicts, s.admitted = make([]wire.Verdict, n), make([]admitted, 0, n)
 	items, novel := make([]int, 0, n), 0
 	for i := range m.Items {
@@ -228,6 +234,17 @@ func (ls *Lanes) vet(s *spend, entry *journal.Entry, prints []requests.Print) ve
 	s.claim.Admit(items) // if it refuses, so does Prepare
 	l.leaseOf(s.coordinator).earn(novel, l.BlockSize())
 	return vetted{s, s.claim, entry, len(items)}
+}
+
+// expectShares fetches key shares into the cache again, since each stage may run on another core.
+func expectShares(shares []*keys.Share) {
+	var soon prefetch.List
+	for _, share := range shares {
+		if share != nil {
+			prefetch.Whole(&soon, share)
+		}
+	}
+	soon.Fetch()
 }
 
 func (held *lease) earn(pairs, blockSize int) {
@@ -258,5 +275,5 @@ func (ls *Lanes) finish(s *spend, shares int) {
 	s.block.holds--
 	s.block.tidy()
 	s.lane.awaitStragglers(s)
-	s.batch, s.claim, s.keys, s.admitted = nil, nil, nil, nil
+	s.batch, s.claim, s.keys, s.admitted, s.items, s.prints = nil, nil, nil, nil, nil, nil
 }

@@ -3,10 +3,11 @@ package lane
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety"
 )
 
 // sumsLife is how long a member can be told a batch's signatures by reference.
@@ -23,59 +24,56 @@ type halfSigned struct {
 	id       batchID
 	at       time.Duration
 	released wire.Bits
-	outcomes []requests.Published // one for each share released
+	items    []journal.Item
+	prints   []requests.Print // by item, as is the next
+	rs       []curve.Encoded
 }
 
 // unpublished is the batches whose sums may yet come.
 type unpublished struct {
 	byID  map[batchID]*halfSigned
 	order []*halfSigned // oldest first
+	done  []requests.Published
 }
 
 // expectSums begins the record of a spend's shares.
 func (ls *Lanes) expectSums(s *spend) *halfSigned {
 	h := &halfSigned{
 		id: batchID{s.coordinator.Incarnation, s.ticket}, at: ls.Host.Now(),
-		released: wire.NewBits(len(s.verdicts)), outcomes: make([]requests.Published, 0, len(s.admitted)),
+		released: wire.NewBits(len(s.verdicts)), items: s.items, prints: s.prints, rs: make([]curve.Encoded, len(s.items)),
 	}
 	u := &ls.unpublished
 	u.byID[h.id], u.order = h, append(u.order, h)
 	return h
 }
 
-func (h *halfSigned) add(s *spend, a *admitted, signed *safety.Signed) {
-	h.released.Set(a.index)
-	it := &s.batch.Items[a.index]
-	h.outcomes = append(h.outcomes, requests.Published{
-		Stamp: it.Stamp, Name: a.bid.Name, Digest: a.bid.Digest, Key: it.Key, Path: it.Path, MessageHash: s.claim.MessageHash(a.index),
-	})
-	copy(h.outcomes[len(h.outcomes)-1].Signature[:], signed.R[:])
+func (h *halfSigned) add(item int, r curve.Encoded) {
+	h.released.Set(item)
+	h.rs[item] = r
 }
 
-// Complete returns the outcomes that a coordinator's sums stand for.
+// Complete returns the outcomes that a coordinator's sums stand for, valid until the next call.
 func (ls *Lanes) Complete(from ident.Peer, m *wire.Sums) []requests.Published {
-	id := batchID{from.Incarnation, m.Ticket}
-	h := ls.unpublished.byID[id]
+	u, id := &ls.unpublished, batchID{from.Incarnation, m.Ticket}
+	h := u.byID[id]
 	if h == nil {
 		return nil
 	}
-	delete(ls.unpublished.byID, id)
-	halves, done, sums := h.outcomes, h.outcomes[:0], m.Sums
-	h.outcomes = nil
-	for i := 0; len(halves) > 0 && len(sums) > 0; i++ {
-		signed, released := m.Signed.Has(i), h.released.Has(i)
-		if signed && released {
-			copy(halves[0].Signature[len(sums[0]):], sums[0][:])
-			done = append(done, halves[0])
+	delete(u.byID, id)
+	u.done = u.done[:0]
+	for i, sums := 0, m.Sums; i < len(h.items) && len(sums) > 0; i++ {
+		if !m.Signed.Has(i) {
+			continue
 		}
-		if signed {
-			sums = sums[1:]
+		if it := &h.items[i]; h.released.Has(i) {
+			p := requests.Published{Stamp: it.Stamp, Name: h.prints[i].Name(), Digest: h.prints[i].Digest, Key: it.Key, Path: it.Path, MessageHash: it.MessageHash}
+			copy(p.Signature[copy(p.Signature[:], h.rs[i][:]):], sums[0][:])
+			u.done = append(u.done, p)
 		}
-		if released {
-			halves = halves[1:]
-		}
+		sums = sums[1:]
 	}
-	return done
+	h.items, h.prints, h.rs = nil, nil, nil
+	return u.done
 }
 
 func (u *unpublished) expire(now time.Duration) {
