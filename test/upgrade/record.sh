@@ -56,7 +56,7 @@ cores = 2
 END
 cat settings >>c1.toml
 for n in 1 2 3 4 5 6 7; do
-	sed -i '/^retention\|^stamp_life/d' "p$n.toml"
+	sed -i '/^retention\|^stamp_life\|_quota =/d' "p$n.toml"
 	cat settings - >>"p$n.toml" <<END
 journal_quota = "64 MiB"
 results_quota = "128MB"
