@@ -43,7 +43,8 @@ const minHold, maxHold = 25 * time.Millisecond, 250 * time.Millisecond
 // Config is what New needs.
 type Config struct {
 	// Coordinators are URLs, in order of preference: the first healthy one gets
-	// all the traffic, and the next few stand by. To spread many clients, give each a different order.
+	// all the traffic, and the next few stand by, sharing only long lists of new keys.
+	// To spread many clients, give each a different order.
 	Coordinators []string
 	Access
 	// Timeout is how long a call keeps trying if its context has no deadline.

@@ -39,7 +39,7 @@ func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, 
 	for start := 0; start < len(labels); start += service.MaxLabels {
 		some := labels[start:min(start+service.MaxLabels, len(labels))]
 		calls.Go(func() error {
-			made, err := c.create(ctx, service.CreateKeys{Group: group, Labels: some})
+			made, err := c.create(ctx, start/service.MaxLabels, service.CreateKeys{Group: group, Labels: some})
 			copy(keys[start:], made)
 			if err == nil && progress != nil {
 				reporting.Lock()
@@ -75,8 +75,9 @@ func CheckLabel(group, label string) error {
 	return local(service.FindKey{Group: pb.Group(group), Label: pb.Label(label)}.Check())
 }
 
-func (c *Client) create(ctx context.Context, r service.CreateKeys) ([]Key, error) {
-	reply, err := unary(ctx, c, createTry, func(ctx context.Context, api pb.SignerClient) (*pb.CreateKeysResponse, error) {
+// create shares a long list among the coordinators, each of which must carry 24 KB for a key.
+func (c *Client) create(ctx context.Context, turn int, r service.CreateKeys) ([]Key, error) {
+	reply, err := unaryInTurn(ctx, c, turn, createTry, func(ctx context.Context, api pb.SignerClient) (*pb.CreateKeysResponse, error) {
 		tags, cover := c.cfg.Identity.approve(r.Digest)
 		reply, err := api.CreateKeys(ctx, &pb.CreateKeysRequest{Group: r.Group, Labels: r.Labels, Tags: tags}, cover)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -23,11 +24,27 @@ const (
 // until it has a reply or a final refusal. Each try may take up to perTry.
 func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 	call func(context.Context, pb.SignerClient) (*Reply, error),
+) (*Reply, error) {
+	return unaryInTurn(ctx, c, 0, perTry, call)
+}
+
+// inTurn is the best link at turn 0. Later turns go round those that are healthy.
+func (c *Client) inTurn(turn int) (*link, health) {
+	sound := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { h, _ := l.health(); return h != healthy })
+	if len(sound) == 0 || turn%len(sound) == 0 {
+		return c.best(nil)
+	}
+	return sound[turn%len(sound)], healthy
+}
+
+// unaryInTurn is unary for one of a series of large calls.
+func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry time.Duration,
+	call func(context.Context, pb.SignerClient) (*Reply, error),
 ) (reply *Reply, _ error) {
 	var last error
 	round := func() error {
 		var tried []*link
-		for l, health := c.best(nil); health > broken; l, health = c.best(tried) {
+		for l, health := c.inTurn(turn); health > broken; l, health = c.best(tried) {
 			tried = append(tried, l)
 			err := c.try(ctx, l, perTry, func(ctx context.Context, api pb.SignerClient) (err error) {
 				reply, err = call(ctx, api)
