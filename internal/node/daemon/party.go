@@ -77,7 +77,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 
-	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, log), drained: make(chan struct{})}
+	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, log)}
 	defer p.close()
 	p.Step(func() {
 		p.party = party.New(hook[host.Host](hooks.Host, p.Process), hook[host.Disk](hooks.Disk, dir), setup)
@@ -88,7 +88,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	watchers := p.watchers(cfg, setup)
 	stopAdmin, err := admin[status.Party]{
-		status: p.status, unready: p.unready, drain: p.drain,
+		status: p.status, unready: p.unready, drain: sync.OnceValue(p.drain),
 		metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
 	}.serve(&cfg.Node)
 	if err != nil {
@@ -100,7 +100,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	watch(ctx, p.Log(), watchers...)
 	select {
-	case <-p.drain():
+	case <-p.drain(): // anew, since coordinators may have fallen back on a drained party
 		p.Log().Info("party stopped")
 	case <-time.After(stopWait):
 		p.Log().Warn("party stopped before it had drained")
@@ -158,9 +158,6 @@ func Tuning(cfg *config.Party) party.Tuning {
 type partyDaemon struct {
 	*station
 	party *party.Party
-
-	draining sync.Once
-	drained  chan struct{}
 }
 
 func (p *partyDaemon) status() status.Party { return ask(p.station, p.party.Status) }
@@ -176,11 +173,10 @@ func (p *partyDaemon) unready() string {
 }
 
 func (p *partyDaemon) drain() <-chan struct{} {
-	p.draining.Do(func() {
-		p.Log().Info("draining")
-		p.Step(func() { p.party.Drain(func() { close(p.drained) }) })
-	})
-	return p.drained
+	p.Log().Info("draining")
+	drained := make(chan struct{})
+	p.Step(func() { p.party.Drain(func() { close(drained) }) })
+	return drained
 }
 
 func (p *partyDaemon) watchers(cfg *config.Party, setup party.Config) []*watcher {
