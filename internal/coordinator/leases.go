@@ -172,7 +172,7 @@ func (c *Coordinator) spareLane(now time.Duration) (spare *lane) {
 }
 
 // laneFor is the lane on which to try a request now, or nil. A batch on a silent lane
-// is likely lost, so it is quicker to wait for the commitments of a sound one.
+// is likely lost, so it is quicker to wait for the commitments of a better one.
 func (c *Coordinator) laneFor(r *request) *lane {
 	now, among := c.host.Now(), r.allowed&^r.objectors
 	stocked := c.bestLane(r.stamp, among)
@@ -181,7 +181,7 @@ func (c *Coordinator) laneFor(r *request) *lane {
 	}
 	bare := slices.DeleteFunc(slices.Clone(c.lanes.list), func(l *lane) bool {
 		return !among.Covers(l.Parties) || !l.serving(now) || l.usable(now) || !r.stamp.holds(l) ||
-			stocked != nil && c.rank(l, now).Tier != pick.Sound
+			stocked != nil && c.rank(l, now).Compare(c.rank(stocked, now)) >= 0
 	})
 	if len(bare) == 0 {
 		return stocked

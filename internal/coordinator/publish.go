@@ -68,7 +68,7 @@ func (c *Coordinator) publish(overdue time.Duration) {
 		}
 		for _, l := range c.links.All() {
 			if l.Alive(now) {
-				c.host.Send(l.Peer, o.message(l.Peer, parcels[:n]))
+				c.host.Send(l.Peer, o.message(l.Peer, parcels[:n], c.picker.InOutage() && c.picker.Silent(l.Lag(now))))
 			}
 		}
 		parcels = parcels[n:]
@@ -76,13 +76,17 @@ func (c *Coordinator) publish(overdue time.Duration) {
 	o.parcels, o.count = slices.Delete(o.parcels, 0, len(o.parcels)), 0
 }
 
-// message is valid until the next call.
-func (o *outbox) message(to ident.Peer, parcels []parcel) *wire.Publish {
+// message is valid until the next call. A party that has likely died hears only of
+// what it signed, since a failover needs the links.
+func (o *outbox) message(to ident.Peer, parcels []parcel, dying bool) *wire.Publish {
 	m := &wire.Publish{Outcomes: o.whole[:0]}
 	for i := range parcels {
 		p := &parcels[i]
 		if p.lane != nil && p.lane.member(to) >= 0 {
 			m.Sums = append(m.Sums, p.sums)
+			continue
+		}
+		if dying && p.lane != nil {
 			continue
 		}
 		for j, r := range p.requests {

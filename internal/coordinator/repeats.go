@@ -38,7 +38,8 @@ func (t *recent) slot(id *ident.RequestID) (*uint32, uint32) {
 }
 
 // guess judges a request as it arrives. A stamp from another coordinator
-// suggests a retry, unless this client is in the habit of mixing them.
+// suggests a retry, unless this client is in the habit of mixing them, or
+// machines have just died and their callers are moving here.
 func (c *Coordinator) guess(r *request) {
 	if r.call.Lookup {
 		return
@@ -49,7 +50,7 @@ func (c *Coordinator) guess(r *request) {
 	}
 	slot, mark := c.door.recent.slot(&r.call.ID)
 	r.foreign = s == nil || !s.own
-	r.repeat = *slot == mark || r.foreign && r.client.evidence > 0
+	r.repeat = *slot == mark || r.foreign && r.client.evidence > 0 && !c.picker.InOutage()
 }
 
 // learn notes how a request came by its signature.

@@ -132,6 +132,9 @@ func (p *Picker) Balance(parties ident.PartySet, waits Waits) {
 // and is worth waiting for. Several have likely died together, unless load explains it.
 func (p *Picker) Outage(outage bool) { p.outage = outage && !p.crowded }
 
+// InOutage reports whether several parties have likely just died.
+func (p *Picker) InOutage() bool { return p.outage }
+
 // Silent reports whether a lag is more than load explains.
 func (p *Picker) Silent(lag time.Duration) bool {
 	if p.outage {
@@ -189,7 +192,8 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 		}
 	}
 	var burdens [ident.MaxParties + 1]float64
-	if lowest.Cost += timing.SameCost; p.spreading {
+	spread := p.spreading && lowest.Tier != Silent // the least used parties may be the dead ones
+	if lowest.Cost += timing.SameCost; spread {
 		// Delays are known late. Shunning a lane for one would send all coordinators to and fro together.
 		lowest.Cost += timing.Detour + p.ownDoing()
 		for i := range p.parties {
@@ -202,7 +206,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 		for who := range l.Parties.All() {
 			burden += burdens[who]
 		}
-		if ranks[i].Compare(lowest) <= 0 && (!p.spreading || l.Network <= farthest) && (best < 0 || burden < lightest) {
+		if ranks[i].Compare(lowest) <= 0 && (!spread || l.Network <= farthest) && (best < 0 || burden < lightest) {
 			best, lightest = i, burden
 		}
 	}

@@ -152,3 +152,15 @@ func TestASlowerMachineIsGivenLessUntilItsQueueIsLikeTheOthers(t *testing.T) {
 		t.Errorf("its queue reaches %v", longest)
 	}
 }
+
+// The survivors of an outage are late too for a moment, as they take up the load.
+func TestAHeavyLoadIsNotSharedWithTheSilent(t *testing.T) {
+	p, ls := New(), []*Lane{lane(60*ms, 2, 5, 6, 7), lane(100*ms, 1, 3, 4, 6)}
+	p.queue = timing.QueueTarget
+	p.Load(now, 2*heavyRate, false)
+	p.Sent(ls[1], 500, now)
+	p.Outage(true)
+	if ls[0].Lag, ls[1].Lag = 70*ms, 20*ms; p.Best(ls, now) != 1 {
+		t.Error("a batch goes to the lane that has been silent for longer")
+	}
+}
