@@ -4,14 +4,19 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// publishBatches is how many batches' results travel together under load.
-const publishBatches = 4
+const (
+	// publishBatches is how many batches' results travel together under load.
+	publishBatches = 4
+	// backedUp is more bytes waiting for a link than one dispatch explains.
+	backedUp = 512 << 10
+)
 
 // outbox is verified signatures that the seats have yet to be told of. If they
 // never are, a takeover finds the same signature in the shares that they keep.
@@ -68,7 +73,7 @@ func (c *Coordinator) publish(overdue time.Duration) {
 		}
 		for _, l := range c.links.All() {
 			if l.Alive(now) {
-				c.host.Send(l.Peer, o.message(l.Peer, parcels[:n], c.picker.InOutage() && c.picker.Silent(l.Lag(now))))
+				c.host.Send(l.Peer, o.message(l.Peer, parcels[:n], l.Lag(now) > timing.Silence || c.host.Path(l.Peer).Unsent > backedUp))
 			}
 		}
 		parcels = parcels[n:]
@@ -76,9 +81,9 @@ func (c *Coordinator) publish(overdue time.Duration) {
 	o.parcels, o.count = slices.Delete(o.parcels, 0, len(o.parcels)), 0
 }
 
-// message is valid until the next call. A party that has likely died hears only of
-// what it signed, since a failover needs the links.
-func (o *outbox) message(to ident.Peer, parcels []parcel, dying bool) *wire.Publish {
+// message is valid until the next call. A party whose link is behind hears only of what
+// it signed. Otherwise, the less it were used the more it would be sent, and it would never catch up.
+func (o *outbox) message(to ident.Peer, parcels []parcel, behind bool) *wire.Publish {
 	m := &wire.Publish{Outcomes: o.whole[:0]}
 	for i := range parcels {
 		p := &parcels[i]
@@ -86,7 +91,7 @@ func (o *outbox) message(to ident.Peer, parcels []parcel, dying bool) *wire.Publ
 			m.Sums = append(m.Sums, p.sums)
 			continue
 		}
-		if dying && p.lane != nil {
+		if behind && p.lane != nil {
 			continue
 		}
 		for j, r := range p.requests {

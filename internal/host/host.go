@@ -34,6 +34,7 @@ const (
 type Path struct {
 	Datagram int     // the size of its datagrams in bytes; zero if messages go over TCP
 	Loss     float64 // the share of datagrams lost in the last seconds, in the worse direction
+	Unsent   int     // bytes that wait for room in the datagrams' window
 }
 
 // Host runs a machine. Its methods may be called only from within a step.

@@ -257,6 +257,7 @@ type Stats struct {
 	Loss      float64 // the share of packets lately lost, in the worse direction
 	RoundTrip time.Duration
 	Window    int
+	Unsent    int
 }
 
 // Stats describes the path now.
@@ -264,5 +265,5 @@ func (s *Session) Stats() Stats {
 	if !s.Carrying() {
 		return Stats{}
 	}
-	return Stats{s.path.size, max(s.out.loss.recent(), s.inLoss.recent()), s.out.trip.smooth, s.sender.window.size}
+	return Stats{s.path.size, max(s.out.loss.recent(), s.inLoss.recent()), s.out.trip.smooth, s.sender.window.size, s.sender.unsent.Len()}
 }

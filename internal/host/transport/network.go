@@ -163,7 +163,7 @@ func (n *Network) Path(to ident.Peer) host.Path {
 		return host.Path{}
 	}
 	stats := l.conns[urgent][0].datagrams.stats()
-	return host.Path{Datagram: stats.Size, Loss: stats.Loss}
+	return host.Path{Datagram: stats.Size, Loss: stats.Loss, Unsent: stats.Unsent}
 }
 
 // TakeOutbox returns what the current step has sent.
