@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"net"
 	"runtime"
-	"time"
 
 	"keelway.example/oncesig/internal/host/paced"
 )
@@ -16,11 +15,11 @@ const coresPerHandshake = 4
 // writing the reply, and only a few are there at once. None waits for its peer meanwhile.
 type secure struct {
 	config    *tls.Config
-	computing chan struct{}
+	computing turnstile
 }
 
 func newSecure(config *tls.Config) *secure {
-	s := &secure{config.Clone(), make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))}
+	s := &secure{config.Clone(), turnstile{free: max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1)}}
 	// gRPC clients offer h2 alone, so this order sends everyone else to HTTP/1.1.
 	s.config.NextProtos = []string{"http/1.1", "h2"}
 	s.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -38,16 +37,12 @@ type records struct {
 }
 
 func (r *records) beginComputing() error {
-	select {
-	case r.secure.computing <- struct{}{}:
-	case <-time.After(readTimeout):
+	if r.computing = r.secure.computing.enter(readTimeout); !r.computing {
 		return net.ErrClosed
 	}
-	r.computing = true
 	// A goroutine that is woken runs next, so a line of these would pass all others.
 	runtime.Gosched()
-	// If those who have tired of waiting were served, the line would never get shorter.
-	if r.Gone() {
+	if r.Gone() { // its peer has tired of waiting
 		return net.ErrClosed
 	}
 	return nil
@@ -57,7 +52,7 @@ func (r *records) beginComputing() error {
 func (r *records) endComputing() {
 	if r.computing {
 		r.computing = false
-		<-r.secure.computing
+		r.secure.computing.leave()
 	}
 }
 
