@@ -51,6 +51,7 @@ func postgres(s testing.TB, cluster *testcluster.Cluster) *sql.DB {
 	cluster.Must(err)
 	s.Cleanup(func() { db.Close() })
 	db.SetMaxOpenConns(16)
+	db.SetMaxIdleConns(16)
 	cluster.Await(func() error { _, err := db.Exec(sqlstore.Schema); return err })
 	return db
 }

@@ -83,8 +83,8 @@ func (r *rig) unread() pb.Signer_SignStreamClient {
 	return stream
 }
 
-// halfBatch opens a stream whose first batch never ends, and returns its reply.
-func (r *rig) halfBatch() *http.Response {
+// halfBatch opens a stream whose first batch never ends, and returns a function that waits for its status.
+func (r *rig) halfBatch() func() string {
 	h2c := &http.Transport{Protocols: new(http.Protocols)}
 	h2c.Protocols.SetUnencryptedHTTP2(true)
 	rest, unblock := io.Pipe()
@@ -98,7 +98,11 @@ func (r *rig) halfBatch() *http.Response {
 	if err != nil {
 		r.Fatal(err)
 	}
-	return response
+	return func() string {
+		defer response.Body.Close()
+		_, _ = io.Copy(io.Discard, response.Body)
+		return response.Trailer.Get("Grpc-Message")
+	}
 }
 
 func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
@@ -114,7 +118,7 @@ func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
 	})
 	idle := r.open()
 	var unread []pb.Signer_SignStreamClient
-	var halves []*http.Response
+	var halves []func() string
 	var slow []raw
 	for range moreThanWorkers {
 		unread, halves, slow = append(unread, r.unread()), append(halves, r.halfBatch()), append(slow, r.connect())
@@ -130,8 +134,7 @@ func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
 		return
 	}
 	for i, half := range halves {
-		_, _ = io.Copy(io.Discard, half.Body)
-		if got := half.Trailer.Get("Grpc-Message"); half.Body.Close() != nil || !strings.HasPrefix(got, "retry: the request was cut short") {
+		if got := half(); !strings.HasPrefix(got, "retry: the request was cut short") {
 			t.Errorf("half a batch: %q", got)
 		}
 		_ = slow[i].SetDeadline(time.Now().Add(patience))

@@ -135,10 +135,11 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 			t.Fatalf("connection %d: %d %s", i, got.status, got.body)
 		}
 	}
-	for range 100 {
+	for range 1500 { // without TLS, every one can be told why
 		c := r.connect()
 		r.wantRefusal(c.stamp(r.auth), 503, service.Retry, "")
 		_, _ = c.in.ReadByte() // until it has been closed
+		_ = c.Close()
 	}
 	if got := r.connect().stamp("Bearer other"); got.status != 200 {
 		t.Errorf("another client got %d %s", got.status, got.body)
