@@ -30,6 +30,8 @@ type source struct {
 	read       int // entries of its catalog
 	total      int
 	imminent   bool
+	told       int // entries of this party's catalog that it has been sent
+	tellAfter  time.Duration
 	askAfter   time.Duration
 	wanted     []wish
 	holds      []bool // by position in this party's catalog; for twins only
@@ -68,7 +70,6 @@ type catchUp struct {
 	remindAfter time.Duration
 	missedAfter time.Duration
 	announced   [2]bool // the Imminent last sent to this cell, and to others
-	told        int     // entries of the catalog that have been announced
 }
 
 // Missed notes that a spend named a key which the party lacks. It is a step.
@@ -96,7 +97,7 @@ func (k *Holder) addSource(peer ident.Peer) {
 		met.hopeUntil = now + fetchTimeout
 		k.met[peer.Identity()] = met
 	}
-	k.sources = append(k.sources, &source{peer: peer, hopeUntil: met.hopeUntil})
+	k.sources = append(k.sources, &source{peer: peer, told: len(k.runs), hopeUntil: met.hopeUntil})
 	k.advance()
 }
 
@@ -135,9 +136,14 @@ func (k *Holder) sendCatalog(to ident.Peer, from int) {
 // announce tells every source what is new.
 func (k *Holder) announce() {
 	for _, s := range k.sources {
-		k.sendCatalog(s.peer, k.told)
+		k.tell(s)
 	}
-	k.announced, k.told = k.imminence(), len(k.runs)
+	k.announced = k.imminence()
+}
+
+func (k *Holder) tell(s *source) {
+	k.sendCatalog(s.peer, s.told)
+	s.told, s.tellAfter = len(k.runs), k.host.Now()+tickEvery
 }
 
 // remind makes up for lost announcements.
@@ -211,8 +217,14 @@ func (k *Holder) advance() {
 			}
 		}
 	}
-	if k.imminence() != k.announced || k.told < len(k.runs) {
+	if k.imminence() != k.announced {
 		k.announce()
+	}
+	// Peers take part in this cell's runs, and news of each would double the messages that it takes.
+	for _, s := range k.sources {
+		if s.told < len(k.runs) && (s.peer.Cell != k.self.Cell || len(k.sessions) == 0 || now >= s.tellAfter) {
+			k.tell(s)
+		}
 	}
 	k.assess()
 }

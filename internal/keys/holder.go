@@ -75,7 +75,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	k.loadShares()
 	k.loadTranscripts()
 	k.loadLocks()
-	k.newcomer, k.told = k.Count() == 0, len(k.runs)
+	k.newcomer = k.Count() == 0
 	h.After(0, k.tick)
 	return k
 }

@@ -189,3 +189,19 @@ func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
 		t.Errorf("only %d answers came from stock", taken)
 	}
 }
+
+func TestPeersHearOfACrowdsRunsTogether(t *testing.T) {
+	n, catalogs := newNetwork(t, 2, 3, 1), 0
+	n.ask(1, n.dealFor(1, 1, "stuck")) // so that party 1 always has a run under way
+	x := n.party(1)
+	n.meddle = func(p *packet) bool {
+		if p.from == x && p.m.Type() == wire.TypeCatalog {
+			catalogs++
+		}
+		return true
+	}
+	n.crowd(1, 0, 10)
+	if n.pass(2 * tickEvery); len(x.runs) < 4 || catalogs != 2 || n.party(2).source(x.peer).read != len(x.runs) {
+		t.Errorf("%d messages told two peers of %d runs, of which one has read %d", catalogs, len(x.runs), n.party(2).source(x.peer).read)
+	}
+}
