@@ -229,7 +229,7 @@ func (c *Coordinator) sweep(now time.Duration) {
 	c.turnAway(now)
 	c.expireRequests(now)
 	c.lapses.trim(now)
-	c.picker.Load(now, c.door.rate.PerSecond(now), c.level(now) >= admit.Crowded)
+	c.picker.Load(now, c.door.rate.PerSecond(now), c.cellRate(), c.level(now) >= admit.Crowded)
 	c.listen(now)
 	c.hedge(now, now < c.stalledUntil)
 	c.expireInquiries(now)

@@ -191,6 +191,14 @@ func (c *Coordinator) queues() (parties ident.PartySet, waits pick.Waits) {
 	return parties, waits
 }
 
+// cellRate is the requests a second of all coordinators, by the parties' word.
+func (c *Coordinator) cellRate() (rate float64) {
+	for peer := range c.links.Live(c.cluster.Everyone()) {
+		rate += float64(c.links.Find(peer).Beat.Rate) / float64(c.cluster.Threshold)
+	}
+	return rate
+}
+
 // queue is the longest that a member says a batch waits for its cores.
 func (l *lane) queue() (delay time.Duration) {
 	for _, m := range l.members {

@@ -72,7 +72,7 @@ func (p *Party) journalStart() uint64 {
 func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.lanes.Delay(), DiskDelay: p.lanes.DiskDelay(),
-		JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
+		Rate: uint32(p.lanes.Rate()), JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
 		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given, YourPolicy: p.policies.Version(to.Peer.Party),
 	}
 	if to.Peer.IsParty() {

@@ -26,6 +26,9 @@ const (
 	maxWeakness = 1
 	// heavyRate is the requests a second from which batches are large enough to share out.
 	heavyRate = 8000
+	// heavyCell is the cell's requests a second that stay shared out once the queues are
+	// gone. Less goes back to the nearest lane, however few coordinators it comes through.
+	heavyCell = 42000
 )
 
 // Tier is a fact about a lane that outweighs any cost. A penalty is only an old suspicion.
@@ -96,10 +99,10 @@ func New() Picker {
 	return p
 }
 
-// Load takes the requests that arrive in a second, and whether they wait for room.
-func (p *Picker) Load(now time.Duration, rate float64, crowded bool) {
+// Load takes the requests that arrive in a second, here and in the whole cell, and whether they wait for room.
+func (p *Picker) Load(now time.Duration, rate, cellRate float64, crowded bool) {
 	p.crowded = crowded
-	if p.queue > timing.QueueTarget/2 || rate > heavyRate && p.queue > timing.Busy || p.spreading && rate > heavyRate*3/4 {
+	if p.queue > timing.QueueTarget/2 || rate > heavyRate && p.queue > timing.Busy || p.spreading && cellRate > heavyCell {
 		p.spreadUntil = now + timing.Calm
 	}
 	p.spreading = now < p.spreadUntil

@@ -113,7 +113,7 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		var got [8]int
 		for i := range batches {
 			at := now + time.Duration(i)*5*ms
-			p.Load(at, c.rate, c.crowded)
+			p.Load(at, c.rate, 7*c.rate, c.crowded)
 			l := ls[p.Best(ls, at)]
 			p.Use(l)
 			p.Sent(l, 100, at)
@@ -135,7 +135,7 @@ func TestASlowerMachineIsGivenLessUntilItsQueueIsLikeTheOthers(t *testing.T) {
 	for i := range 400 * perBeat {
 		at := now + time.Duration(i)*timing.Heartbeat/perBeat
 		if i%perBeat == 0 {
-			p.Load(at, 2*heavyRate, true)
+			p.Load(at, 2*heavyRate, 2*heavyCell, true)
 			p.Balance(ls[0].Parties|ls[1].Parties, waits)
 		}
 		// Party 4 can take a third of the batches, and party 5 all.
@@ -157,10 +157,24 @@ func TestASlowerMachineIsGivenLessUntilItsQueueIsLikeTheOthers(t *testing.T) {
 func TestAHeavyLoadIsNotSharedWithTheSilent(t *testing.T) {
 	p, ls := New(), []*Lane{lane(60*ms, 2, 5, 6, 7), lane(100*ms, 1, 3, 4, 6)}
 	p.queue = timing.QueueTarget
-	p.Load(now, 2*heavyRate, false)
+	p.Load(now, 2*heavyRate, 2*heavyCell, false)
 	p.Sent(ls[1], 500, now)
 	p.Outage(true)
 	if ls[0].Lag, ls[1].Lag = 70*ms, 20*ms; p.Best(ls, now) != 1 {
 		t.Error("a batch goes to the lane that has been silent for longer")
+	}
+}
+
+func TestSharingOutEndsWithTheQueueUnlessTheCellIsBusy(t *testing.T) {
+	for cellRate, goesOn := range map[float64]bool{30000: false, 2 * heavyCell: true} {
+		p := New()
+		p.queue = timing.QueueTarget
+		for at := now; at < now+2*timing.Calm; at += timing.Heartbeat {
+			p.Load(at, 2*heavyRate, cellRate, false)
+			p.queue = 0
+		}
+		if p.spreading != goesOn {
+			t.Errorf("at %v a second in the cell, spreading is %v", cellRate, p.spreading)
+		}
 	}
 }

@@ -27,6 +27,7 @@ type Beat struct {
 	YourPolicy    uint64        // newest version of the recipient's that it remembers
 	Delay         time.Duration // its recent time from spend to receipt
 	DiskDelay     time.Duration // its recent time for one sync of the journal
+	Rate          uint32        // the requests that it has lately claimed in a second
 	Reach         []Reach
 }
 
@@ -59,6 +60,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.YourPolicy)
 	codec.Uint(c, &m.Delay)
 	codec.Uint(c, &m.DiskDelay)
+	codec.Uint(c, &m.Rate)
 	codec.List(c, &m.Reach, 4*ident.MaxParties, func(r *Reach, c *codec.Codec) {
 		codec.Uint(c, &r.Party)
 		codec.Uint(c, &r.Run)
