@@ -58,6 +58,7 @@ type conn struct {
 	share     ident.Client
 	place     *list.Element // in the lobby, or among standbys
 	safeUntil time.Time
+	unused    int // sweeps in a row
 }
 
 // The ranks of connections.
@@ -227,14 +228,24 @@ func (d *door) seat(c *conn, share ident.Client, rank int32) bool {
 	return true
 }
 
-// sweep lowers each connection to the rank that it has earned since the last sweep.
+// sweep lowers each connection to the rank that it has lately earned.
 func (d *door) sweep() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	clear(d.turnedAway)
+	maps.DeleteFunc(d.turnedAway, func(_ netip.Addr, at time.Time) bool { return time.Since(at) > spell })
 	for c := range d.conns {
-		if earned := c.used.Swap(inLobby); earned < c.rank.Load() && c.calls.Load() == c.streams.Load() {
-			d.move(c, earned)
+		earned, streams := c.used.Swap(inLobby), c.streams.Load()
+		if c.calls.Load() > streams {
+			earned = atWork
+		}
+		if c.unused++; earned != inLobby {
+			c.unused = 0
+		}
+		switch rank := c.rank.Load(); {
+		case rank != inLobby && c.unused >= lapse:
+			d.move(c, inLobby)
+		case rank == atWork && earned != atWork && streams > 0:
+			d.move(c, standingBy)
 		}
 	}
 }

@@ -12,8 +12,9 @@ const (
 	// closed to make room, and refusedGrace how long a refused one has to hear so.
 	grace        = time.Second
 	refusedGrace = 100 * time.Millisecond
-	// A connection that carries no proven call for a whole lapse may be closed to make room.
-	lapse = 15 * time.Second
+	// A stream that carries only pings from one sweep to the next is standing by. A connection
+	// that carries nothing proven for a whole lapse of sweeps may be closed to make room.
+	sweepPeriod, lapse = 2500 * time.Millisecond, 6
 	// Callers that find no room come straight back, and their TLS handshakes would take the
 	// cores. So addresses that were turned away in the last spell together get one in each returnGap,
 	// and may save up returnBurst of those.
@@ -30,11 +31,11 @@ const (
 	flowWindow = 4 << 20
 )
 
-// What things cost in memory, as measured under TLS and rounded up.
+// What things cost in memory, as measured under TLS and rounded up for the collector's sake.
 const (
 	// A connection's cost includes one call at a time. It is light while each of its requests has
 	// come at once, into a lightBuffer, and each reply has gone at once. A new one costs as HTTP/2 does.
-	lightHTTP1Cost, lightHTTP2Cost, lightBuffer = 12 << 10, 40 << 10, 6 << 10
+	lightHTTP1Cost, lightHTTP2Cost, lightBuffer = 12 << 10, 48 << 10, 6 << 10
 	http1Cost                                   = 32 << 10
 	http2Cost                                   = 80 << 10
 	relayCost                                   = 2 * http2Cost

@@ -95,7 +95,7 @@ func (s *Server) Serve(l net.Listener) error {
 }
 
 func (s *Server) sweep() {
-	for ticks := time.Tick(lapse); ; {
+	for ticks := time.Tick(sweepPeriod); ; {
 		select {
 		case <-ticks:
 			s.door.sweep()
