@@ -72,8 +72,12 @@ func (c *Coordinator) publish(overdue time.Duration) {
 			n, size = n+1, size+len(parcels[n].requests)
 		}
 		for _, l := range c.links.All() {
-			if l.Alive(now) {
-				c.host.Send(l.Peer, o.message(l.Peer, parcels[:n], l.Lag(now) > timing.Silence || c.host.Path(l.Peer).Unsent > backedUp))
+			if !l.Alive(now) {
+				continue
+			}
+			behind := l.Lag(now) > timing.Silence || c.host.Path(l.Peer).Unsent > backedUp
+			if m := o.message(l.Peer, parcels[:n], behind); len(m.Sums)+len(m.Outcomes) > 0 {
+				c.host.Send(l.Peer, m)
 			}
 		}
 		parcels = parcels[n:]
