@@ -57,11 +57,7 @@ trips grew again. So the rush is gone, but a return still costs more than this m
 - That a lane's latency says whether another would be better.
 - That the new lanes would be stocked in 15 s. The budget gives 41 blocks a second, and they need 608.
 
-## Still open
+## Afterwards
 
-- A return also sends the idle leases of 34 lanes to seven coordinators, about two million commitments. Young lanes could lease one block, not two.
-- The harness runs the SDK and relays every link in one process, on 9 to 11 cores. When the machine is full, a backlog of calls
-  delays the links, windows shrink to a few hundred, and refused calls multiply the load up to tenfold. A run can stay there for 20 s.
-- An ID that was in flight when its coordinator and a signer died together cannot be settled until that signer is known to have ended.
-  Coordinators refuse it with `retry`, and the SDK keeps trying for its 2 s. The harness counts that as an answer after a second.
-- In the failure window at 99.03%, every client of the three dead coordinators moved to one, since the harness lists the others in one order.
+On separate machines the cost of a return turned out to be the idle leases of 34 lanes, about two million commitments, which filled the links.
+[failover-traced.md](failover-traced.md) has that, and what was done about it.
