@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -37,7 +38,7 @@ const (
 type vitals struct {
 	heard    moment // the last batch, or the first request after idleness
 	signed   moment // the last signature or final refusal
-	expected moment // when the next should come, if awaited
+	expected moment // when a quarter of the open first tries should have been answered
 	refused  moment // when a call last had to look elsewhere
 	shunned  moment
 	pingedAt moment
@@ -89,7 +90,7 @@ func (l *link) arrears() (by time.Duration) {
 		by = l.pingedAt.age() - l.trip()*5/4 - l.cfg.Failover/4
 	}
 	if l.awaited.Load() {
-		by = max(by, l.expected.age()-l.cfg.Failover/2)
+		by = max(by, l.expected.age()-l.cfg.Failover/4)
 	}
 	return by - l.slack()
 }
@@ -103,13 +104,13 @@ func (l *link) slack() time.Duration {
 }
 
 // hopeful reports whether the coordinator serves, or has had too little time to show it.
-// While calls are being retried, one that has refused stays under suspicion until it signs.
-func (l *link) hopeful(now time.Time, retrying bool) bool {
+// One that has refused, and signs nothing, is under suspicion for as long as calls have been retried.
+func (l *link) hopeful(now time.Time, retrying time.Duration) bool {
 	h, _ := l.health()
 	if h == opening {
 		return now.Sub(l.openedAt) < 4*l.cfg.Failover
 	}
-	failing := l.refused.age() < l.signed.age() && (l.refused.age() < shunFor || retrying)
+	failing := l.refused.age() < min(l.signed.age(), shunFor+retrying) && l.signed.age() > l.cfg.Failover
 	return h > suspected && (!failing || l.crowded())
 }
 
@@ -130,7 +131,7 @@ func (l *link) mark(m *moment) {
 
 // judge learns from an answer. It needs the lock.
 func (l *link) judge(t *try, now time.Time) {
-	if t.err == nil {
+	if t.err == nil && t.first {
 		// A quiet client's few answers must each count for more, or it would never learn that all are slow.
 		l.usual.Add(int64(now.Sub(t.sent)-l.latency()) / int64(16-min(max(l.signed.age()/sparse, 0), 15)))
 	}
@@ -138,23 +139,28 @@ func (l *link) judge(t *try, now time.Time) {
 		l.signed.set(now)
 		return
 	}
-	// One that signs others is only overloaded, and a later try's refusal may be the ID's own.
-	if l.refuse(); t.first && l.signed.age() > l.cfg.Failover && !l.crowded() {
+	// One that keeps up with other calls is only overloaded, and a later try's refusal may be the ID's own.
+	if l.refuse(); t.first && (l.signed.age() > l.cfg.Failover || l.arrears() > 0) && !l.crowded() {
 		l.shun()
 	}
 }
 
-// expect works out when the next signature should come. It needs the lock.
+// expect follows a change in the open tries. It goes by the bulk of the first ones: a
+// few may be slow anywhere, and a coordinator that is cut off still answers repeats.
+// It needs the lock.
 func (l *link) expect() {
-	t := l.tries.from(&l.tries.oldest)
-	if t != nil {
+	ts := &l.tries
+	ts.firsts = slices.DeleteFunc(ts.firsts, func(t *try) bool { return t.answered || t.err != nil })
+	expected := time.Now().Add(time.Hour)
+	if len(ts.firsts) > 0 {
 		wait := l.latency() * 5 / 4
-		if l.signed.age() > shunFor { // what it used to take says little
+		if wait == 0 || l.signed.age() > shunFor { // what it used to take says little
 			wait = max(wait, l.trip()+l.cfg.Failover)
 		}
-		l.expected.set(time.Now().Add(max(wait-time.Since(t.sent), -l.signed.age())))
+		expected = ts.firsts[len(ts.firsts)/4].sent.Add(wait)
 	}
-	l.awaited.Store(t != nil)
+	l.expected.set(expected)
+	l.awaited.Store(len(ts.open) > 0)
 }
 
 // ping asks for a batch, if the coordinator owes none and has been idle for so

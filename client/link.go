@@ -75,12 +75,15 @@ func (l *link) want(c *Client, now time.Time) {
 	})
 }
 
-// release closes the link, unless a call is using it.
+// release closes the link, unless a call is using it or an answer may yet come.
 func (l *link) release() {
 	l.mu.Lock()
-	busy := len(l.tries.open) > 0 && l.heard.age() < deadAfter && l.restUntil.IsZero() || l.calls.Load() > 0
+	idle := l.stop != nil && l.calls.Load() == 0 && (len(l.tries.open) == 0 || time.Since(l.tries.sentAt) > overdue)
+	if idle {
+		l.state.Store(&linkState{})
+	}
 	l.mu.Unlock()
-	if l.stop != nil && !busy {
+	if idle {
 		l.stop()
 		l.stop = nil
 		l.down(nil)

@@ -94,7 +94,7 @@ func (e *errand) run() {
 			continue
 		}
 		var pause time.Duration
-		if e.turn.of == &e.refused {
+		if e.tries > 1 || e.turn.of == &e.refused {
 			pause, backoff = backoff, min(2*backoff, maxPause)
 		}
 		// The crowd that was refused with this call must not move on to the next coordinator at once.

@@ -28,6 +28,7 @@ const (
 func (c *Client) tend() {
 	var rate, bytes float64 // a second, fading over about a second
 	timer, then := time.NewTimer(0), time.Now()
+	calm := then // when no call was last being retried
 	defer timer.Stop()
 	for {
 		change := *c.change.Load()
@@ -38,7 +39,10 @@ func (c *Client) tend() {
 		if c.busy.Store(rate >= busyRate); rate >= busyRate {
 			target, ping = busyLinks, max(minPing, time.Duration(callsPerPing/rate*float64(time.Second)))
 		}
-		c.choose(target, now)
+		if !c.refused.inUse() {
+			calm = now
+		}
+		c.choose(target, now, now.Sub(calm))
 		for _, l := range c.links {
 			h, _ := l.health()
 			l.comeback.note(h, now)
@@ -63,9 +67,9 @@ func (c *Client) tend() {
 }
 
 // choose wants links in order of preference until enough of them serve, or may yet.
-func (c *Client) choose(target int, now time.Time) {
+func (c *Client) choose(target int, now time.Time, retrying time.Duration) {
 	// One hiccup must not make thousands of clients dial at once, which would cause the next.
-	doubt, retrying := giveUpAfter, c.refused.inUse()
+	doubt := giveUpAfter
 	if !stalledLately() && !slices.ContainsFunc(c.links, func(l *link) bool { return l.stop != nil && l.hopeful(now, retrying) }) {
 		doubt = 0
 	}

@@ -51,14 +51,15 @@ func (t *try) end() {
 type tries struct {
 	open   map[uint64]*try
 	next   uint64
-	oldest uint64 // none before it is open
-	warned uint64 // the calls of those before it have been told to go elsewhere
+	sentAt time.Time // of the newest
+	warned uint64    // the calls of those before it have been told to go elsewhere
+	firsts []*try    // the open ones that are their calls' first
 }
 
-// from returns the first open try at or after a number, which it moves there.
-func (ts *tries) from(ref *uint64) *try {
-	for ; *ref < ts.next; *ref++ {
-		if t := ts.open[*ref]; t != nil {
+// unwarned returns the oldest open try whose call still waits for it alone, or nil.
+func (ts *tries) unwarned() *try {
+	for ; ts.warned < ts.next; ts.warned++ {
+		if t := ts.open[ts.warned]; t != nil {
 			return t
 		}
 	}
@@ -69,7 +70,7 @@ func (ts *tries) from(ref *uint64) *try {
 func (l *link) send(r Request, t *try) {
 	if err := l.start(r, t); err != nil {
 		t.err = err
-		t.end()
+		t.to <- outcome{try: t} // it was never sent, so there is nothing to report
 	}
 }
 
@@ -87,8 +88,11 @@ func (l *link) start(r Request, t *try) error {
 		return err
 	}
 	l.beginOwing(t.sent)
-	l.tries.open[r.Ref] = t
-	if l.tries.next++; len(l.tries.open) == 1 {
+	l.tries.open[r.Ref], l.tries.sentAt = t, t.sent
+	if l.tries.next++; t.first {
+		l.tries.firsts = append(l.tries.firsts, t)
+	}
+	if len(l.tries.open) == 1 || len(l.tries.firsts) == 1 {
 		l.expect()
 	}
 	return nil

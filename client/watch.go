@@ -78,7 +78,7 @@ func (l *link) setSilent(silent bool) {
 // that seems well, and yet has let them grow old, is shunned. It needs the lock.
 func (l *link) warn(age time.Duration) {
 	ts := &l.tries
-	for t := ts.from(&ts.warned); t != nil && time.Since(t.sent) >= age; t = ts.from(&ts.warned) {
+	for t := ts.unwarned(); t != nil && time.Since(t.sent) >= age; t = ts.unwarned() {
 		if l.refuse(); age > 0 && !l.crowded() {
 			l.shun()
 		}

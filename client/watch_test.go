@@ -73,41 +73,35 @@ func TestWhenACallIsSentElsewhere(t *testing.T) {
 	}
 }
 
+// The link gets a call in each millisecond, and signs each after 50.
 func TestNewCallsLeaveBeforeOldOnesAreSentTwice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := readyLink(t, 0)
-		sendOne(l)
-		outcomes := sendOne(l)
-		time.Sleep(20 * time.Millisecond)
-		l.receive([]Answer{{Ref: 0}})
-		for _, want := range []health{healthy, late, late} {
-			time.Sleep(40 * time.Millisecond)
-			l.receive(nil)
-			if h, _ := l.health(); h != want || len(outcomes) > 0 {
-				t.Errorf("%v after a signature: health %d, %d warnings", l.signed.age(), h, len(outcomes))
+	const latency, fault = 50, 500
+	for name, c := range map[string]struct {
+		signs func(ref int) bool // once the fault has begun
+		want  health
+	}{
+		"a few are slow":          {func(ref int) bool { return ref%20 != 0 }, healthy},
+		"only repeats are signed": {func(ref int) bool { return ref%20 == 0 }, late},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := readyLink(t, 0)
+			for now := range fault + 2*latency {
+				sendOne(l)
+				if ref := now - latency; ref >= 0 && (now < fault || c.signs(ref)) {
+					l.receive([]Answer{{Ref: uint64(ref)}})
+				}
+				time.Sleep(time.Millisecond)
 			}
-		}
-		l.receive([]Answer{{Ref: 1}})
-		if h, _ := l.health(); h != healthy {
-			t.Errorf("health %d once all is signed", h)
-		}
-	})
-}
-
-func TestOnlyACoordinatorThatRefusesAllIsLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, no := readyLink(t, 0), &Refusal{Code: ErrRetry}
-		sendOne(l)
-		l.receive([]Answer{{Ref: 0}})
-		for ref, want := range []health{healthy, suspected} {
-			time.Sleep(DefaultFailover * 3 / 4)
-			sendOne(l)
-			l.receive([]Answer{{Ref: uint64(ref + 1), Refusal: no}})
-			if h, _ := l.health(); h != want {
-				t.Errorf("a refusal %v after a signature: health %d", l.signed.age(), h)
+			if h, _ := l.health(); h != c.want || l.refused.age() < time.Minute {
+				t.Errorf("%s: health %d, and a call was sent elsewhere %v ago", name, h, l.refused.age())
 			}
-		}
-	})
+			// Only a refusal from one that has fallen behind sends all calls elsewhere.
+			l.receive([]Answer{{Ref: fault + latency, Refusal: &Refusal{Code: ErrRetry}}})
+			if h, _ := l.health(); (h == suspected) != (c.want == late) {
+				t.Errorf("%s: health %d after a refusal", name, h)
+			}
+		})
+	}
 }
 
 func TestSlackDoesNotExcuseACoordinatorThatSignsNothing(t *testing.T) {
@@ -116,8 +110,22 @@ func TestSlackDoesNotExcuseACoordinatorThatSignsNothing(t *testing.T) {
 		l.signed.set(time.Now())
 		for _, want := range []bool{true, false} {
 			time.Sleep(giveUpAfter * 3 / 4)
-			if l.refuse(); l.hopeful(time.Now(), false) != want {
+			if l.refuse(); l.hopeful(time.Now(), 0) != want {
 				t.Errorf("%v after its last signature, hopeful is %v", l.signed.age(), !want)
+			}
+		}
+	})
+}
+
+func TestALinkIsNotReleasedWhileAnAnswerMayCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := readyLink(t, time.Minute)
+		l.stop, l.restUntil = func() {}, time.Now().Add(restFor)
+		sendOne(l)
+		for _, open := range []bool{true, false} {
+			time.Sleep(overdue * 3 / 4)
+			if l.release(); (l.stop != nil) != open {
+				t.Errorf("%v after a try, open is %v", time.Since(l.tries.sentAt), !open)
 			}
 		}
 	})

@@ -156,7 +156,7 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	return d, nil
 }
 
-// fit makes sessions share connections if this process may not open one for each.
+// fit makes sessions share connections if this process cannot hold one for each.
 func (d *Driver) fit() error {
 	const otherFiles = 3000
 	var limit syscall.Rlimit
@@ -169,7 +169,7 @@ func (d *Driver) fit() error {
 		sessions += d.cfg.Part.sessions(&d.cfg.Workload.Streams[i])
 	}
 	if d.cfg.API == SDK {
-		sessions *= sdkConnections
+		room = min(room/sdkConnections, maxSDKs)
 	}
 	d.crowd = (sessions + room - 1) / room
 	return nil

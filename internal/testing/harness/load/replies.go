@@ -69,9 +69,10 @@ func (d *Driver) timeTry(l *line, try *client.Try, at time.Duration) {
 		a.target = d.targets[i]
 		d.record.Attempts++
 	}
-	switch {
-	case try.Answered && try.Err != nil:
+	if try.Err != nil {
 		d.record.reason("a try got "+try.Err.Error(), Reason{1, at.Seconds(), at.Seconds()})
+	}
+	switch {
 	case try.Answered || try.Coordinator == "":
 	case at-a.sent > d.cfg.Workload.Pass.Answer.Duration():
 		at = never
