@@ -119,3 +119,19 @@ func TestJobsGoOnWhileAStepRuns(t *testing.T) {
 	})
 	<-finished
 }
+
+func TestPostedStepsRunInOrderWithoutTheirPoster(t *testing.T) {
+	p := startAlone(t, 1)
+	var order []int
+	var last <-chan struct{}
+	p.Step(func() {
+		for i := range 3 {
+			last = p.Post(func() {
+				order = append(order, i)
+			})
+		}
+	})
+	if <-last; !slices.Equal(order, []int{0, 1, 2}) {
+		t.Errorf("they ran in the order %d", order)
+	}
+}

@@ -214,3 +214,20 @@ func TestNothingUnapprovedTouchesAName(t *testing.T) {
 		}
 	}
 }
+
+// Entries are reused, and a bid keeps its own between the two times that it is admitted.
+func TestASettledNamesBidDoesNotReachTheNextUserOfItsEntry(t *testing.T) {
+	s := sit(t)
+	late := s.bid(0, 2)
+	if s.release(s.bid(0, 1)); !s.admits(late) {
+		t.Fatal("a hedge was refused")
+	}
+	s.publish(1, ident.Tag{})
+	next := s.bid(0, 1)
+	if next.Name[0]++; !s.admits(next) || next.admittedAs != late.admittedAs {
+		t.Fatal("the entry was not reused")
+	}
+	if _, verdict, ok := s.Admit(late, s.lane); ok || verdict != wire.Settled {
+		t.Errorf("a bid for a settled name got verdict %d", verdict)
+	}
+}
