@@ -20,6 +20,10 @@ func TestUsingOneKeyDoesNotOpenADisabledOneOfItsGroup(t *testing.T) {
 		w.settle()
 		w.mustSign(c1, other)
 		w.settle()
+		for p := range set(1, 2, 3).All() {
+			w.kill(w.first(p))
+		}
+		w.settle()
 		w.mustSign(c2, other)
 		w.mustRefuse(c2, stopped, service.Denied)
 	})
