@@ -15,9 +15,9 @@ const (
 	// sdkConnections is the most that a quiet SDK holds, and sdkIdle the longest that it leaves one unused.
 	sdkConnections = 4
 	sdkIdle        = 4 * time.Second
-	// maxSDKs share a process. Each has some twenty goroutines, and with thousands, collecting
-	// the garbage would stall them all for longer than a request may take.
-	maxSDKs = 500
+	// maxSDKs share a process. More would each send their calls singly, on some twenty
+	// goroutines, and the harness would take more cores than the cluster.
+	maxSDKs = 70
 )
 
 // sdkLink is a whole SDK client on its default settings. It retries and fails
