@@ -31,7 +31,6 @@ func TestJSONCallsWaitOnNoGoroutine(t *testing.T) {
 		fmt.Fprintf(c, post+"Content-Length: %d\r\n\r\n%s", r.auth, len(body), body)
 		conns, waiting = append(conns, c), append(waiting, <-held)
 	}
-	// The server's own, with those that gRPC keeps, may not all have started before.
 	if more := runtime.NumGoroutine() - before; more > calls/2 {
 		t.Errorf("%d calls took %d goroutines", calls, more)
 	}

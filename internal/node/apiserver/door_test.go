@@ -146,35 +146,19 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	}
 }
 
-func TestACallersStandbysMakeWayForItsCallsAndNoOneElses(t *testing.T) {
+func TestStreamsThatOnlyPingMakeWayForCalls(t *testing.T) {
+	const seats = 28
 	r := newRig(t, small)
-	other, _ := secret.NewClient(rand.Reader)
-	r.Server.SetBearers([]apiserver.Bearer{{Token: apitest.Token, Client: r.cluster.Client}, {Token: "other", Client: other}})
-	own := r.auth
-	r.auth = "Bearer other"
-	kept := r.open()
-	r.auth = own
-	const seats = 27
-	var streams []pb.Signer_SignStreamClient
-	for range seats + 2 {
-		streams = append(streams, r.open())
+	for range seats {
+		stream := r.open()
+		r.send(stream, r.batch(0))
+		r.next(stream)
 	}
-	works := func(stream pb.Signer_SignStreamClient, calls int) bool {
-		r.send(stream, r.batch(calls))
-		got, err := stream.Recv()
-		if err != nil && refusalIn(err).GetCode() != string(service.Retry) {
-			t.Fatal(err)
-		}
-		return err == nil && len(got.Answers) == calls
+	late := r.open()
+	if r.send(late, r.batch(1)); len(r.next(late).Answers) != 1 {
+		t.Error("a stream's call had no answer")
 	}
-	for i := len(streams) - 1; i >= 0; i-- {
-		if works(streams[i], 1) != (i >= 2) {
-			t.Errorf("stream %d", i)
-		}
-	}
-	if !works(kept, 0) || !works(kept, 1) {
-		t.Error("another caller's standby lost its seat")
-	}
+	r.wantSignature(r.sign(r.id("x"), nil), nil)
 }
 
 func TestStrangersConnectionsMakeWay(t *testing.T) {

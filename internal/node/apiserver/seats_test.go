@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,31 @@ func bareDoor(size int) *door {
 	d := &door{standbys: map[ident.Client]*list.List{}, room: size, conns: map[*conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
 	d.seats.Size = size
 	return d
+}
+
+func TestACallersStandbysMakeWayForItsCallsAndNoOneElses(t *testing.T) {
+	const seats = 27
+	d, own := bareDoor(32*http2Cost), ident.Client{1}
+	var conns []*conn
+	for range seats + 3 {
+		near, _ := net.Pipe()
+		conns = append(conns, d.enter(paced.SocketOf(near)))
+	}
+	others, conns := conns[0], conns[1:]
+	d.seat(others, ident.Client{2}, standingBy)
+	for i, c := range conns {
+		if !d.seat(c, own, standingBy) || (c.rank.Load() == standingBy) != (i < seats) {
+			t.Errorf("standby %d was refused, or has rank %d", i, c.rank.Load())
+		}
+	}
+	for i, c := range slices.Backward(conns) {
+		if d.seat(c, own, atWork) != (i >= 2) {
+			t.Errorf("connection %d has rank %d", i, c.rank.Load())
+		}
+	}
+	if d.seat(conns[0], own, standingBy) || others.rank.Load() != standingBy {
+		t.Error("a standby was kept with no hope of a seat, or another caller's lost its own")
+	}
 }
 
 func TestAConnectionKeepsOnlyTheRankThatItEarns(t *testing.T) {
