@@ -6,16 +6,23 @@ import (
 	"time"
 )
 
-// turnstile lets a few through at a time, the latest to come first. In a long line the
-// oldest are about to give up, so taking them first would serve nobody.
+// staleAfter is a wait that leaves a caller time to finish before it gives up.
+const staleAfter = time.Second
+
+// turnstile lets a few through at a time, in order. Whoever has waited for staleAfter goes
+// behind all newcomers: in a line that stays long, everyone would give up just as they got through.
 type turnstile struct {
-	mu      sync.Mutex
-	free    int
-	waiting list.List // of chan struct{}
+	mu           sync.Mutex
+	free         int
+	fresh, stale list.List // of chan struct{}
 }
 
 // enter reports whether the caller got through in time, and must leave.
 func (t *turnstile) enter(patience time.Duration) bool {
+	return t.wait(&t.fresh, staleAfter) || t.wait(&t.stale, patience-staleAfter)
+}
+
+func (t *turnstile) wait(line *list.List, patience time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.free > 0 {
@@ -23,7 +30,7 @@ func (t *turnstile) enter(patience time.Duration) bool {
 		return true
 	}
 	called := make(chan struct{}, 1)
-	place := t.waiting.PushFront(called)
+	place := line.PushBack(called)
 	t.mu.Unlock()
 	through := false
 	select {
@@ -32,16 +39,18 @@ func (t *turnstile) enter(patience time.Duration) bool {
 	case <-time.After(patience):
 	}
 	t.mu.Lock()
-	t.waiting.Remove(place) // if leave has not
+	line.Remove(place) // if leave has not
 	return through || len(called) > 0
 }
 
 func (t *turnstile) leave() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if next := t.waiting.Front(); next != nil {
-		t.waiting.Remove(next).(chan struct{}) <- struct{}{}
-	} else {
-		t.free++
+	for _, line := range []*list.List{&t.fresh, &t.stale} {
+		if next := line.Front(); next != nil {
+			line.Remove(next).(chan struct{}) <- struct{}{}
+			return
+		}
 	}
+	t.free++
 }
