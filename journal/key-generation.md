@@ -180,7 +180,76 @@ just list its keys, so that confirming has one set of checks.
 Two whole runs of 60,000 at 30,000 signatures a second then gave 745 and 1,061, both below the earlier 1,363, so only the alternating runs above show a gain. In the first, which
 ran beside other test suites, signing was late for 14 s. That also happened before these changes and with six runs, and its cause was not found.
 
-**The goal is still missed.** Untried: one log for pending and certified transcripts, which would halve the syncs, and vouchers in Certify's answer.
+That left the goal missed. What follows is the third attempt. Its drill is the same, with 12,000 to 15,000 keys at 30,000 signatures a second.
+"Shared" is the 32-core machine with other work on it, at the load average given. "Alone" is one that ran nothing else, though its host did:
+Check's arithmetic for 12 keys took 3 ms there, against 1.5 in a microbenchmark.
+
+| Design | Keys a second, shared (load) | Alone, three runs |
+|---|---|---|
+| As above (731019e) | 894 (26) | 845, 1,003, 1,039 |
+| Logs of transcripts (2643235), and signatures checked side by side (6fa19b4) | 1,383 (97) | |
+| The same with six runs at once | 1,113 (98) | |
+| And vouchers in the answer (86fec2c) | 1,670 (16), 984 (96) | 1,225, 1,200, 1,440 |
+| The same with two runs at once | 1,383 (77) | |
+| The same with five | | 1,397, 1,479, 1,580 |
+| Three, with exact timers: not kept | | 1,301, 1,269, 1,482 |
+| Three, with exact timers and eight threads at least: not kept | | 1,197, 1,258, 1,384 |
+| Six, with both | | 1,438, 1,553, 1,625 |
+| Keys dealt ahead (abecb44), eight runs at once | 1,296 (127) | see below |
+| The same with four | 1,891 (120) | |
+
+I expected the syncs to be the cause, and then the parties' timer slack. Neither was the most of it. Timers in the best run with three runs at once gave:
+
+| Step | The coordinator waits, ms | A party takes, on average | Of which |
+|---|---|---|---|
+| For a free run | 8.1 | | |
+| Deal | 4.6 | 1.4 | arithmetic 1.1 |
+| Check | 6.9 | 3.1 | arithmetic 2.8 |
+| Store | 5.5 | 2.1 | sync 1.2 |
+| Certify | 6.3 | 2.7 | sync 1.1, vouchers 0.5 |
+
+So a trip costs 3.5 ms whatever it carries: it waits for the slowest of seven processes that are busy signing. More runs at once shorten only the first row,
+and each cost a party 5 ms of arithmetic. That called for fewer trips and cheaper runs.
+
+### Keys dealt ahead
+
+| Option | Why not |
+|---|---|
+| Store and certify spare keys, and bind a label in a record of its own | Rule 19 puts the label in the transcript. Fetching, backups and handovers would all need a second kind of record, and a rollback could give one key two labels. |
+| Parties send "checked" and "stored" to each other | It saves two of eight one-way trips, for 84 more messages a run. |
+| Confirm on seven "stored", and certify afterwards | If the coordinator then died, a confirmed key would not sign until someone asked for its label again. |
+
+Chosen: a **stock** of 100 keys is dealt and checked with no labels, and stays in RAM. A Deal names some of its keys, and each party cuts a transcript from
+them and signs "checked" at once. The transcript stands alone, with the stock's serial and its place in it, so nothing downstream changed. It is form 4, which 1aa62fc cannot read.
+Stock is made only when calls are sharing runs, and any doubt falls back to dealing.
+
+Two rules keep it safe. A party cuts each key once, and since stock dies with its memory no rollback repeats one; a certificate needs all seven, so one honest party suffices.
+And merging Deal with Check breaks the argument against a split, which I nearly missed: party a could check U and then T, and b T and then U, and each store its last. The
+argument needs T to have been *dealt* after U was checked. So a party burns all its stock when a run that it checked ends unstored.
+The coordinator sees the public keys before their labels and chooses the pairing. It could already discard runs whose keys it disliked.
+
+Cheap runs made their announcements count: telling six peers of each took as many messages as the run. While more are under way, peers are now told at each tick (68fc74e). That was not timed by itself.
+With it, alone, in turns:
+
+| Code | Keys | Keys a second | A wiped party has them on disk |
+|---|---|---|---|
+| 731019e | 12,000 | 878, 1,084, 1,024 | |
+| **Eight runs at once** | 60,000 | **1,701, 2,141, 2,166** | 1.8 to 1.9 s, in about 12,000 transcripts |
+| Five | 25,000 | 1,945, 1,994, 1,898 | |
+| Twelve, which leaves a third more transcripts | 25,000 | 1,981, 2,232, 2,081 | |
+
+**Two runs of three met the goal of 2,000.** In the first round the host kept the processors waiting for 79 s, against 8 and 21. No signature was late with the new code. All this is one cell
+on loopback: 64 callers cannot get near 2,000 a second across sites, where a call takes three round trips to the furthest party. Two cells were not timed.
+
+### Logs of transcripts
+
+A file for each transcript cost two syncs and a worker, twice in each run. On a slow disk, retries added a write each, until they held all 64 of a party's
+workers and signing's journal waited behind them. Now each directory has one writer, which appends all that waits with one sync. Reads, which could do the same harm, take eight workers at most.
+
+- Two logs, not one: pending transcripts must go when certified, and a log of their own is simply removed. The log of certificates is never rewritten, so no bug in compacting can lose a key. A damaged page stays, and a later copy wins.
+- A page of contents leads each group, so a start reads little. If it is damaged the pages are scanned.
+- An append can be read before it is synced, which a renamed file could not. So a start syncs any transcript that the share log lacks, and rewrites a pending one before signing for it again.
+- A page opens only at its own offset, so each write is read back, in case the file has changed under its writer.
 
 ### Recovering a transcript for each key
 
@@ -196,11 +265,29 @@ takes 256 transcripts, not 64, since each cost 5 ms of the machine's turn in sca
 of 5**: each needs seven verifications and seven key agreements. Batching syncs does not cure the disk's part. Small files went at 1,600 a second as now,
 3,400 at best with batched syncs, and 5,100 with none, so it would take a format with many transcripts to a file.
 
+With the logs, all 60,000 were timed: held in 4.6 s and on disk in 4.7 s, in one run at a load average of 100. Two more changes went into that. An answer of 256 transcripts is now
+eight jobs, so that more than twelve cores can work. And the seven signatures go through the vector code side by side, in 71 µs where `ed25519.Verify` took 400 to 500. That is the same
+equation and not a random combination, which would accept a commitment with a small-order part that a strict verifier refuses. What is left is 0.5 ms a transcript, mostly seven X25519s,
+so a signer with four cores, which gives this two, would need about 17 s.
+
 ### Batches across three sites
 
 When 60,000 keys went from 12 s to over 20, sharing runs was a suspect. It is not the cause: a call of 1,000 labels fills its run, and five are under way at once,
 as in 1aa62fc. The shorter run saves a trip and a seventh of Check's bytes, which did not show: 20,000 keys in the harness's network mode took 4.4 and 6.8 s with it,
 and 5.0 and 5.2 s without.
+
+Counting bytes gave a likelier cause. A coordinator receives seven dealings of 576 bytes for each key and sends 42, so 60,000 keys are 1.5 GB through the one that the SDK prefers:
+1 Gbit/s for 12 s. Any change in what a byte costs on those machines' links shows in full. I could not limit a link's rate on one machine, so this is not proved. The SDK now gives
+the calls of a long list to its healthy coordinators in turn, which shares the bytes and puts more runs under way. In the network mode, with four threads for each node and load averages of 180 to 215:
+
+| 60,000 keys | Seconds |
+|---|---|
+| 731019e | 10.9, 11.5 |
+| One coordinator | 13.4, 11.3 |
+| In turn | 11.1, 6.5 |
+
+Another guess, that runs queue behind the filling of the reserve, explains little: 11.8 s with a pool of five million, and 10.3 with 20,000. Not built: packing the points, and having the coordinator
+sum the ciphertexts, which together would halve the bytes.
 
 ## Answers with a party down
 

@@ -205,3 +205,23 @@ func TestPeersHearOfACrowdsRunsTogether(t *testing.T) {
 		t.Errorf("%d messages told two peers of %d runs, of which one has read %d", catalogs, len(x.runs), n.party(2).source(x.peer).read)
 	}
 }
+
+func TestACrowdsKeysAreConfirmedOnlyOnceTheNextCellHasThem(t *testing.T) {
+	n, taken := newNetwork(t, 2, 3, 1), 0
+	n.addCell(1)
+	n.pass(0)
+	n.crowd(1, 0, 12)
+	n.pass(time.Second)
+	n.meddle = func(p *packet) bool { taken += cuts(p); return p.m.Type() != wire.TypeFetched }
+	calls := n.crowd(1, 12, 6)
+	answered := func(o *outcome[[]service.KeyInfo]) bool { return o.done }
+	if n.pass(time.Second); taken == 0 || slices.ContainsFunc(calls, answered) {
+		t.Fatalf("%d answers came from stock, or a call did not wait", taken)
+	}
+	n.meddle = nil
+	for _, o := range calls {
+		if n.until("an answer", func() bool { return o.done }); o.refusal != nil {
+			t.Error(o.refusal)
+		}
+	}
+}
