@@ -38,12 +38,6 @@ func (r *Report) judge(e *Evidence) {
 			Detail: fmt.Sprintf("%d of %d attempts had no answer within %v ms", late.Count, e.Record.Attempts, pass.Answer),
 		})
 	}
-	if r.Left > 0 {
-		r.Notes = append(r.Notes, fmt.Sprintf("%d sessions left a killed or paused coordinator before their connections broke", r.Left))
-	}
-	if r.LongCalls > 0 {
-		r.Notes = append(r.Notes, fmt.Sprintf("%d SDK calls went on trying for over %v ms", r.LongCalls, pass.Answer))
-	}
 	for i, window := range pass.Serve {
 		served, name := e.Record.Windows[i], fmt.Sprintf("serve %v-%v s", window.From, window.To)
 		if len(window.Via) < workload.Parties {

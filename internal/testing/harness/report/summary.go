@@ -91,6 +91,12 @@ func (r *Report) Summarize(w io.Writer) {
 	}
 	line("run", "%s", r.conditions())
 	line("clients", "%d requests, %d retries, %d ended as outcome_unknown; the harness sent 99%% within %s", r.Requests, r.Retries, r.OutcomeUnknown, millis(r.SendDelayP99))
+	if r.Left > 0 {
+		line("clients", "%d sessions left a killed or paused coordinator before their connections broke", r.Left)
+	}
+	if r.LongCalls > 0 {
+		line("clients", "%d SDK calls went on trying for longer than answer_ms", r.LongCalls)
+	}
 	for _, s := range r.Streams {
 		if len(r.Streams) > 1 {
 			line("stream", "%s: %d of %d signed, %.3f%% in time, p50 %s, p99 %s", s.Name, s.Signed, s.Requests, 100*s.InTime, millis(s.P50), millis(s.P99))
