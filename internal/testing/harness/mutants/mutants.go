@@ -160,7 +160,8 @@ func writeOverlay(dir string, files map[string]string) (path string, err error) 
 // run takes only the test's own verdict, so that a break which does not compile
 // is not mistaken for one that was caught.
 func (b *Break) run(ctx context.Context, root string, flags ...string) (passed bool, _ error) {
-	pkg, test, _ := strings.Cut(b.Test, ".")
+	dot := strings.LastIndex(b.Test, ".") // the package may begin with ../
+	pkg, test := b.Test[:max(dot, 0)], b.Test[dot+1:]
 	args := slices.Concat([]string{"test", "-v", "-vet=off", "-timeout=5m", "-run", "^" + test + "$"}, flags, []string{"./internal/" + pkg})
 	cmd := exec.CommandContext(ctx, "go", args...)
 	cmd.Dir = root
