@@ -33,11 +33,11 @@ attack: build
 succession: build
 	SUCCESSION=1 test/guide.sh $(PORT)
 
-# Real clusters keep real deadlines, so their tests do not share the cores with the simulator's.
+# Real clusters keep real deadlines, so their tests run last, and one package at a time on a small machine.
 CLUSTERED = ./test/... ./internal/testing/harness/cli
 test:
 	@go test -timeout 60m $(TESTFLAGS) $(filter-out $(shell go list $(CLUSTERED)),$(shell go list ./...))
-	go test -timeout 60m $(TESTFLAGS) $(CLUSTERED)
+	go test -timeout 60m -p $$(($$(nproc) / 8 + 1)) $(TESTFLAGS) $(CLUSTERED)
 
 # `make mutants MUTANTS="--rule 8"` runs less, and `MUTANTS=--check` only sees that the breaks still apply.
 mutants: build

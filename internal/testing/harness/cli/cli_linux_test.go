@@ -57,7 +57,7 @@ func reportOf(t *testing.T, want error, args ...string) (r report.Report) {
 	err := execute(t.Context(), append(args, "--report", path)...)
 	text, readErr := os.ReadFile(path)
 	if readErr != nil || json.Unmarshal(text, &r) != nil || !errors.Is(err, want) {
-		t.Fatalf("got %v with the failures %q", err, r.Failures)
+		t.Fatalf("got %v with the failures %q, after the refusals %v", err, r.Failures, r.Reasons)
 	}
 	must(os.Stat(strings.TrimSuffix(path, "json") + "svg"))
 	return r
@@ -100,9 +100,9 @@ func runThroughEveryFault(t *testing.T, cluster string) report.Report {
 	return r
 }
 
-// unforced reports whether a note is about anything but a busy machine.
+// unforced reports whether a note is about anything but a busy machine, or the faults that were asked for.
 func unforced(note string) bool {
-	return !strings.HasPrefix(note, "the machine made the network worse")
+	return !strings.HasPrefix(note, "the machine made the network worse") && !strings.Contains(note, "left a killed or paused coordinator")
 }
 
 func TestRunFailsWhenNothingIsServed(t *testing.T) {
