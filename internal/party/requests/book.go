@@ -45,6 +45,7 @@ type Book struct {
 	spare     []*entry // removed, and wiped
 	prints    []Print
 	published []Published
+	taken     taken
 }
 
 type stamp struct {

@@ -1,7 +1,7 @@
 package requests
 
 import (
-	"slices"
+	"encoding/binary"
 
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/results"
@@ -61,16 +61,16 @@ func (b *Book) Record(sender uint16, published []Published) {
 func (b *Book) record(sender uint16, published []Published) {
 	var touched []*stamp
 	var undo []byte
-	var seen sieve
+	b.taken = append(b.taken[:0], make(taken, 3*len(published)+1)...)
 	for i := range published {
 		p := &published[i]
 		s := b.open(p.Stamp)
 		if s == nil {
 			continue
 		}
-		e, again := s.pending.find(p.Name), seen.add(p.Name)
+		e, earlier := s.pending.find(p.Name), b.taken.slot(published, p)
 		switch {
-		case e == nil && again && s.storing(p.Name), e != nil && (e.settled || e.digest != p.Digest):
+		case e == nil && *earlier != 0, e != nil && (e.settled || e.digest != p.Digest):
 		case s.hasResult(p.Name, e):
 			b.weighRival(sender, s, *p)
 		case e == nil && b.barred[sender]:
@@ -88,7 +88,7 @@ func (b *Book) record(sender uint16, published []Published) {
 				record.Result.HasMessage, record.Result.Message = e.kept.Members != 0, e.message
 				b.remove(e)
 			}
-			if s.unstored == nil {
+			if *earlier = i + 1; s.unstored == nil {
 				touched, s.unstored = append(touched, s), make([]results.Record, 0, min(len(published)-i, 320))
 			}
 			s.unstored = append(s.unstored, record)
@@ -100,26 +100,16 @@ func (b *Book) record(sender uint16, published []Published) {
 	}
 }
 
-// sieve knows the names that it has surely not been given.
-type sieve [512]uint32
+// taken is a hash table of the results that one call of record has accepted, by their positions plus one.
+type taken []int
 
-// add reports whether it may have had the name before.
-func (v *sieve) add(name results.Name) bool {
-	hash := hashOf(name) >> 50
-	word, bit := &v[hash/32], uint32(1)<<(hash%32)
-	had := *word&bit != 0
-	*word |= bit
-	return had
-}
-
-// storing reports whether the call of record that is under way has a result for the name.
-func (s *stamp) storing(name results.Name) bool {
-	for i := range slices.Backward(s.unstored) {
-		if s.unstored[i].Name == name {
-			return true
+// slot returns the place of a result with p's stamp and name, which is zero if there is none yet.
+func (t taken) slot(published []Published, p *Published) *int {
+	for i := (hashOf(p.Name) ^ binary.LittleEndian.Uint64(p.Stamp[:])) % uint64(len(t)); ; i = (i + 1) % uint64(len(t)) {
+		if t[i] == 0 || published[t[i]-1].Name == p.Name && published[t[i]-1].Stamp == p.Stamp {
+			return &t[i]
 		}
 	}
-	return false
 }
 
 func (b *Book) recordOf(p *Published) results.Record {
