@@ -17,10 +17,29 @@ import (
 type Archive struct{ certified *rack }
 
 // OpenArchive finds the transcripts that a party keeps in dir for one cell, and returns their IDs.
+// Those include any that the party has shares of and its logs have lost, which Read then names.
+// After an error, the archive has what the other files hold.
 func OpenArchive(dir fs.FS, self *secret.Party, cell ident.Cell) (*Archive, []ident.Digest, error) {
-	a := &Archive{newRack(readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell), transcriptDir)}
+	from, box := readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell)
+	held := sharedRuns(from, box) // first, since a running party writes them last
+	a := &Archive{newRack(from, box, transcriptDir)}
 	found, err := a.certified.load()
+	for _, id := range held {
+		if _, known := a.certified.places[id]; !known {
+			a.certified.places[id], found.ids = nil, append(found.ids, id)
+		}
+	}
 	return a, found.ids, err
+}
+
+// sharedRuns is the runs in as much of the share log as can be read.
+func sharedRuns(from readable, box *seal.Box) (ids []ident.Digest) {
+	segments, _ := from.List(shareDir)
+	for _, f := range segments {
+		data, _ := from.Read(shareDir + "/" + f.Name)
+		readShares(box, data, func(s *shareSet) { ids = append(ids, s.id) })
+	}
+	return ids
 }
 
 // Read returns a transcript with its certificate.

@@ -86,7 +86,7 @@ func (k *Holder) loadShares() {
 	for _, f := range segments {
 		k.diskBytes += f.Size
 		data, err := k.vault.disk.Read(shareDir + "/" + f.Name)
-		if !k.vault.readShares(data, func(s *shareSet) { k.hold(s).lost = true }) || err != nil {
+		if !readShares(k.vault.box, data, func(s *shareSet) { k.hold(s).lost = true }) || err != nil {
 			k.host.Log().Warn("part of the share log is unreadable; transcripts make up for it", "file", f.Name, "err", err)
 		}
 	}

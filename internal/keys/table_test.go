@@ -93,7 +93,7 @@ func FuzzShareLog(f *testing.F) {
 	f.Add(fakeFiles(v, want).frame)
 	f.Add(codec.Append(nil, want.fields))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		v.readShares(b, func(s *shareSet) {
+		readShares(v.box, b, func(s *shareSet) {
 			if s.id != want.id || s.keys[1] != want.keys[1] {
 				t.Fatal("a record that was never sealed was read")
 			}

@@ -249,7 +249,7 @@ func (v *Vault) appendShares(frame []byte) error {
 
 // readShares calls each for every sound record of a segment, and reports whether
 // there was nothing else in it.
-func (v *Vault) readShares(segment []byte, each func(*shareSet)) (sound bool) {
+func readShares(box *seal.Box, segment []byte, each func(*shareSet)) (sound bool) {
 	sound = true
 	var plain []byte
 	for len(segment) >= frameHeader {
@@ -259,7 +259,7 @@ func (v *Vault) readShares(segment []byte, each func(*shareSet)) (sound bool) {
 		}
 		set := shareSet{id: ident.Digest(id)}
 		var err error
-		if plain, err = v.box.Open(plain[:0], shareDir, id, segment[:size]); err == nil {
+		if plain, err = box.Open(plain[:0], shareDir, id, segment[:size]); err == nil {
 			err = codec.Decode(plain, set.fields)
 		}
 		if err == nil {

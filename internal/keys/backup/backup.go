@@ -5,6 +5,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,12 +75,9 @@ type Report struct {
 // that it lacks or has damaged. Nothing is ever removed, so an export from a
 // party that has lost keys does no harm.
 func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.Time) (*Report, error) {
-	archive, own, err := keys.OpenArchive(data, o.Secret, o.Cell)
-	if err != nil {
-		return nil, err
-	}
+	archive, own, unread := keys.OpenArchive(data, o.Secret, o.Cell)
 	if len(own) == 0 {
-		return nil, ErrNoKeys
+		return nil, cmp.Or(unread, ErrNoKeys)
 	}
 	if err := os.MkdirAll(filepath.Join(dir, transcriptDir), 0o700); err != nil {
 		return nil, err
@@ -90,6 +88,9 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	}
 	defer lock.Close()
 	backup, report := os.DirFS(dir), &Report{Exporter: o.Secret.Number, Exported: now}
+	if unread != nil {
+		report.Problems = append(report.Problems, unread)
+	}
 	x, err := o.readIndex(backup)
 	switch {
 	case errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion):

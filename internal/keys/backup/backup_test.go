@@ -3,9 +3,11 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -131,6 +133,49 @@ func TestExportOnlyAdds(t *testing.T) {
 	s.check(os.Remove(filepath.Join(s.dir, first)))
 	if len(s.export().Problems) != 1 || len(s.verify().Problems) != 1 {
 		t.Error("an export hid a loss that it could not mend")
+	}
+}
+
+// unreadable is a data directory in which one file cannot be opened.
+type unreadable struct {
+	fs.FS
+	name string
+}
+
+func (d unreadable) Open(name string) (fs.File, error) {
+	if name == d.name {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EIO}
+	}
+	return d.FS.Open(name)
+}
+
+// A log's name does not say which transcripts it held.
+func TestAnExportNamesWhatADamagedLogHasLostAndCarriesOn(t *testing.T) {
+	const log = "keys/transcripts/0000000002.v2.log"
+	for what, damage := range map[string]func(data string) error{
+		"a cut":          func(data string) error { return os.Truncate(filepath.Join(data, log), 500) },
+		"a zeroed block": func(data string) error { return os.WriteFile(filepath.Join(data, log), make([]byte, 4096), 0o600) },
+		"a deletion":     func(data string) error { return os.Remove(filepath.Join(data, log)) },
+		"a bad sector":   nil,
+	} {
+		s := newSite(t, 1)
+		s.makeKeys("a")
+		s.export()
+		s.makeKeys("b")
+		s.makeKeys("c")
+		data := fs.FS(unreadable{os.DirFS(s.data), log})
+		if damage != nil {
+			s.check(damage(s.data))
+			data = os.DirFS(s.data)
+		}
+		r, err := s.operator(1).Export(t.Context(), data, s.dir, noon)
+		if err != nil || r.Keys != 2 || len(r.Problems) == 0 {
+			t.Errorf("%s: the export gave %+v, %v", what, r, err)
+			continue
+		}
+		if lacking, _ := s.operator(1).Lacking(data, os.DirFS(s.dir)); lacking != 1 || len(s.verify().Problems) != 1 {
+			t.Errorf("%s: the backup is said to lack %d transcripts, and verifies as %+v", what, lacking, s.verify())
+		}
 	}
 }
 
