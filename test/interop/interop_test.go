@@ -40,10 +40,15 @@ func newShell(t *testing.T, cluster *testcluster.Cluster) shell {
 // toldToRetry matches that refusal, as each interface words it.
 var toldToRetry = regexp.MustCompile(`\bretry: |"code": ?"retry"`)
 
-// persist does something again for as long as its output says to, as any caller must.
+// atTheDoor matches the refusals that no slow machine explains, where a caller does one thing at a time.
+var atTheDoor = regexp.MustCompile(`cut short|this caller h|this stream`)
+
+// persist does something again for as long as the cluster says to, as any caller must.
 func persist(do func() (output string)) {
-	for end := time.Now().Add(testcluster.Patience); toldToRetry.MatchString(do()) && time.Now().Before(end); {
-		time.Sleep(100 * time.Millisecond)
+	for end := time.Now().Add(testcluster.Patience); ; time.Sleep(100 * time.Millisecond) {
+		if output := do(); !toldToRetry.MatchString(output) || atTheDoor.MatchString(output) || time.Now().After(end) {
+			return
+		}
 	}
 }
 
