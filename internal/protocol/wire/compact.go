@@ -125,12 +125,21 @@ func (ss *subjects) fields(s *Subject, c *codec.Codec) {
 	ss.earlier = append(ss.earlier, s)
 }
 
+// commonStart counts the bytes that two names begin with alike.
+func commonStart(a, b string) (n int) {
+	end := min(len(a), len(b))
+	for n+8 <= end && a[n:n+8] == b[n:n+8] {
+		n += 8
+	}
+	for n < end && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
 // nameFields codes a name as the start of another, and the rest.
 func nameFields(name *string, other string, c *codec.Codec) {
-	shared := 0
-	for shared < min(len(*name), len(other)) && (*name)[shared] == other[shared] {
-		shared++
-	}
+	shared := commonStart(*name, other)
 	codec.Uint(c, &shared)
 	if !c.Reading() {
 		rest := (*name)[shared:]
