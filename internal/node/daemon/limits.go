@@ -10,6 +10,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"keelway.example/oncesig/internal/host/rawconn"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/config"
 )
@@ -39,6 +40,7 @@ func coordinatorLimits(cfg *config.Node) (limits apiserver.Limits, err error) {
 		return limits, err
 	}
 	most := int(min(files.Cur, 1<<30))
+	rawconn.Reserve(most)
 	limits.Connections = most - min(most/2, keptDescriptors)
 	return limits, nil
 }

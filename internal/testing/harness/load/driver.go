@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/host/rawconn"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/rig"
 )
@@ -164,6 +165,7 @@ func (d *Driver) fit() error {
 		return err
 	}
 	sessions, room := 0, int(min(limit.Cur, math.MaxInt32))
+	rawconn.Reserve(room)
 	room -= min(otherFiles, room/2)
 	for i := range d.cfg.Workload.Streams {
 		sessions += d.cfg.Part.sessions(&d.cfg.Workload.Streams[i])
