@@ -56,7 +56,3 @@ and 97.2 to 98.4% after, so the change is shown to matter only for pauses.
 | **70** | 10.6 | 98.98% |
 
 An SDK verifies for itself, and with few calls each sends them singly. `bench/crowd` runs 10,000 in many processes.
-
-## Runs
-
-RUNS

@@ -12,7 +12,8 @@ import (
 type Observer struct {
 	sides [2]struct {
 		sync.Mutex
-		in *receiver
+		in   *receiver
+		room []byte
 	}
 
 	mu      sync.Mutex
@@ -46,7 +47,7 @@ func (o *Observer) Frame(from Side, frame []byte, emit func(message []byte)) {
 // whether the datagram was authentic and new.
 func (o *Observer) Datagram(from Side, datagram []byte, emit func(message []byte)) (ok bool) {
 	o.read(from, emit, func(in *receiver) {
-		p := in.open(new([]byte), datagram)
+		p := in.open(&o.sides[from].room, datagram)
 		if ok = p != nil; ok && (p.kind == kindShard || p.kind == kindEagerShard) {
 			in.shard(p.group, p.shape, p.index, p.bytes)
 		}
