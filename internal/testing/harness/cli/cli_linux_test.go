@@ -100,9 +100,9 @@ func runThroughEveryFault(t *testing.T, cluster string) report.Report {
 	return r
 }
 
-// unforced reports whether a note is about anything but a busy machine, or the faults that were asked for.
+// unforced reports whether a note is about anything but a busy machine.
 func unforced(note string) bool {
-	return !strings.HasPrefix(note, "the machine made the network worse") && !strings.Contains(note, "left a killed or paused coordinator")
+	return !strings.HasPrefix(note, "the machine made the network worse")
 }
 
 func TestRunFailsWhenNothingIsServed(t *testing.T) {
