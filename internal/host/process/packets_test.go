@@ -45,6 +45,9 @@ func startAcross(t testing.TB, cfg packets.Config, conditions packets.Conditions
 	a, b = startNode(t, c, ident.Peer{Coordinator: 1}), startNodeOn(t, c, ident.Peer{Party: 2}, must(net.ListenTCP("tcp", nil)))
 	a.dial(b, netip.AddrPortFrom(path.Far, netip.MustParseAddrPort(b.address).Port()).String())
 	linked(t, a, b)
+	for len(b.down) > 0 {
+		<-b.down // of a handshake that the dialer, on a slow machine, had given up
+	}
 	return a, b, path
 }
 

@@ -273,15 +273,17 @@ func moveAndResend(t *testing.T, shared int) {
 
 // c1 holds its answers, which are wrong, until c2 has signed the same ID.
 func TestSessionsLeaveASilentCoordinatorAndStillHearIt(t *testing.T) {
-	held := map[client.RequestID]func(){}
+	held, resent := map[client.RequestID]func(){}, map[client.RequestID]bool{} // either may come first
 	c := &fakeCluster{api: Stream, paused: 1, answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
 		if l.number == 1 {
 			a.Signature[5]++
 			held[r.ID] = func() { l.answers([]client.Answer{*a}) }
-		} else if release := held[r.ID]; release != nil {
-			release()
+			return resent[r.ID]
 		}
-		return l.number != 1
+		if resent[r.ID] = true; held[r.ID] != nil {
+			held[r.ID]()
+		}
+		return true
 	}}
 	r := c.run(t, steady+`, "via": ["c1", "c2"]`, patient)
 	if first := r.Windows[1].Requests; first == 0 || r.Left == 0 || r.Windows[0].InTime != r.Requests || r.violation(workload.OneSignature).Count != first {
