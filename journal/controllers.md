@@ -91,11 +91,16 @@ The rebuild also dropped, without a case that missed them: a shorter deadline wh
 
 We meant to repeat the table on real processes. The machine ran at a load of 60 to 270 throughout, so we did not.
 
+## Parties that withhold receipts
+
+Such a party is the only member that can release, so it looked like the only innocent one, and three of them kept everything late for the six seconds of the case. That case had been eased to mute shares instead. Beats now name the parties whose receipts a coordinator's batches lack, and each such word counts against the party named. The case is back as `three-withhold-receipts`: 71% in time, against none.
+
+We first meant to report the wait as a silence of the link. But a member that refuses a batch as busy sends no receipt either, and an overload would then have silenced one party after another.
+
 ## Still missing
 
 - A step from a third of capacity to twice it, where links are the limit, signs 35 to 57% of capacity in its first second.
 - On one crowded machine with real packets, three machines losing power kept 99.05% and 99.09% of that window. Their return kept only 89 to 92%, with nearly all cores busy. We did not separate the machine's load from the restocking of 34 lanes.
-- Parties that beat but withhold receipts look innocent, since they alone can release. Three of them were not found in six seconds.
 - Seven windows that flood one cell share it unevenly: from 19,509 to 57,129 a second, where even shares are 28,571.
 
-Three of these misses were first found as failing cases, and the cases were eased to pass: `flood-full-links` leaves out its first second (19,148 signed, against a bar of 28,000), `three-withhold` mutes shares and not receipts, and the floor for seven floods fell from 22,000 to 19,047. They guard against getting worse, and do not show that the first bars are met.
+Two of these misses were first found as failing cases, and the cases were eased to pass: `flood-full-links` leaves out its first second (19,148 signed, against a bar of 28,000), and the floor for seven floods fell from 22,000 to 19,047. They guard against getting worse, and do not show that the first bars are met.

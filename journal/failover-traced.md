@@ -47,6 +47,7 @@ One run each, on the same machines. Figures are the percent in time in each 10 s
 | Pace at the party, which knows its own link | A coordinator that restarts alone would still take 23 MB at once |
 | Wait out a silence for as long as a resend takes on that link | It saves the far sites' hedges, but a party that really dies there would cost twice as many requests |
 | One resend in 10,000 writes | Built. A clean link carried 1.107 times its payload, where its test allows 1.09. |
+| Publish nothing extra to any party that is 67 ms late | Built (aee7716), and narrowed to outages: a party that only stalls should keep its results. It also failed the simulator's `jitter` and `flood-full-links`. Those cases are near their bars by chance, since over three seeds `jitter` gives 96 to 100% with or without it, against a bar of 99 on the first. |
 | Widen a party's threads at the first burst, not at its next look at the load | At most 20 ms in the worst failovers, by estimate |
 
 ## What a failover still costs

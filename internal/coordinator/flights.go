@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/coordinator/window"
+	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -134,8 +135,24 @@ func (c *Coordinator) overdue(b *batch, now time.Duration) {
 	b.late = true
 	c.observe(b, now)
 	c.fail(b.lane)
-	if b.replied > 0 && !c.picker.Silent(b.lane.Lag) {
+	if c.picker.Silent(b.lane.Lag) {
+		return
+	}
+	if b.replied > 0 {
 		c.picker.Suspect(b.missing(), now)
+	}
+	// One that withholds its receipts is the only one that can reply, so the others'
+	// word counts too, against a party whose beats have been on time and show no queue.
+	var prompt ident.PartySet
+	for _, m := range b.lane.members {
+		if m.link != nil && now-c.lanes.lateAt[m.peer.Party] > timing.Promise && m.link.RoundTrip-m.link.Distance+m.link.Beat.Delay < timing.QueueTarget/2 {
+			prompt = prompt.With(m.peer.Party)
+		}
+	}
+	for i, m := range b.lane.members {
+		if b.replies[i] == nil && prompt.Has(m.peer.Party) {
+			c.picker.Suspect(m.link.Beat.Awaited&prompt, now)
+		}
 	}
 }
 

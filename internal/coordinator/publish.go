@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/ident"
@@ -75,7 +74,7 @@ func (c *Coordinator) publish(overdue time.Duration) {
 			if !l.Alive(now) {
 				continue
 			}
-			behind := l.Lag(now) > timing.Silence || c.host.Path(l.Peer).Unsent > backedUp
+			behind := c.picker.InOutage() && c.picker.Silent(l.Lag(now)) || c.host.Path(l.Peer).Unsent > backedUp
 			if m := o.message(l.Peer, parcels[:n], behind); len(m.Sums)+len(m.Outcomes) > 0 {
 				c.host.Send(l.Peer, m)
 			}
@@ -85,8 +84,9 @@ func (c *Coordinator) publish(overdue time.Duration) {
 	o.parcels, o.count = slices.Delete(o.parcels, 0, len(o.parcels)), 0
 }
 
-// message is valid until the next call. A party whose link is behind hears only of what
-// it signed. Otherwise, the less it were used the more it would be sent, and it would never catch up.
+// message is valid until the next call. A party that has likely died, or whose link is behind,
+// hears only of what it signed. Otherwise, the less it were used the more it would be
+// sent, and it would never catch up.
 func (o *outbox) message(to ident.Peer, parcels []parcel, behind bool) *wire.Publish {
 	m := &wire.Publish{Outcomes: o.whole[:0]}
 	for i := range parcels {

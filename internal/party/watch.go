@@ -79,6 +79,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		return b
 	}
 	now := p.host.Now()
+	b.Awaited = p.lanes.Awaited(to.Peer)
 	b.Reach = make([]wire.Reach, 0, len(p.watch.members))
 	for _, m := range p.watch.members {
 		if l := p.links.Find(m.Peer); l.Alive(now) {

@@ -18,6 +18,8 @@ const (
 	syncPatience = 10 * time.Millisecond
 	// longestSync is the most that one sync counts for, since the process may have been paused.
 	longestSync = time.Second
+	// receiptPatience is how long a receipt may take before its sender is named to the coordinator.
+	receiptPatience = 75 * time.Millisecond
 	// minSynced is how many members must have synced a claim before a share leaves.
 	minSynced = 2
 	// maxStraggling bounds the finished spends that a lane remembers.
@@ -90,6 +92,24 @@ func (ls *Lanes) Receipt(from ident.Peer, m *wire.Receipt, verified *safety.Rece
 		s.receipts[i], s.lengths[i] = verified, m.JournalLength
 		ls.release(s)
 	}
+}
+
+// Awaited is the parties whose receipts a coordinator's spends have lacked for longer than any trip.
+func (ls *Lanes) Awaited(coordinator ident.Peer) (parties ident.PartySet) {
+	for _, s := range ls.flying {
+		if ls.Host.Now()-s.startedAt < receiptPatience {
+			break
+		}
+		if s.over || s.coordinator != coordinator {
+			continue
+		}
+		for i, seat := range s.lane.panel.Seats {
+			if i != s.lane.self && s.receipts[i] == nil {
+				parties = parties.With(seat.Party)
+			}
+		}
+	}
+	return parties
 }
 
 // synced counts the members that have synced the claim.

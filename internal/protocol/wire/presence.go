@@ -22,12 +22,13 @@ type Beat struct {
 	Leaving       bool // it asks to be used only as a last resort
 	JournalStart  uint64
 	JournalLength uint64
-	Policy        uint64        // version of its own policy
-	GivenPolicy   uint64        // version that its host last gave it, which a peer's copy may have replaced
-	YourPolicy    uint64        // newest version of the recipient's that it remembers
-	Delay         time.Duration // its recent time from spend to receipt
-	DiskDelay     time.Duration // its recent time for one sync of the journal
-	Rate          uint32        // the requests that it has lately claimed in a second
+	Policy        uint64         // version of its own policy
+	GivenPolicy   uint64         // version that its host last gave it, which a peer's copy may have replaced
+	YourPolicy    uint64         // newest version of the recipient's that it remembers
+	Delay         time.Duration  // its recent time from spend to receipt
+	DiskDelay     time.Duration  // its recent time for one sync of the journal
+	Rate          uint32         // the requests that it has lately claimed in a second
+	Awaited       ident.PartySet // whose receipts hold up the recipient's batches
 	Reach         []Reach
 }
 
@@ -61,6 +62,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Delay)
 	codec.Uint(c, &m.DiskDelay)
 	codec.Uint(c, &m.Rate)
+	codec.Uint(c, &m.Awaited)
 	codec.List(c, &m.Reach, 4*ident.MaxParties, func(r *Reach, c *codec.Codec) {
 		codec.Uint(c, &r.Party)
 		codec.Uint(c, &r.Run)

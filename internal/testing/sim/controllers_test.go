@@ -45,6 +45,7 @@ type loaded struct {
 	lossy                   float64        // the share of spends that never arrive
 	retries                 float64        // the share of requests that are sent again, elsewhere, once signed
 	mute                    ident.PartySet // parties that beat, and answer no spend
+	grudging                ident.PartySet // parties that send no receipt, and so alone can answer
 	rate                    func(since time.Duration) float64
 
 	start                  time.Duration
@@ -102,6 +103,7 @@ var loadCases = []loadCase{
 	}},
 	{name: "three-cut-off", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.leaveOneLane(1, 4, 6) }},
 	{name: "three-withhold", seconds: 6, inTime: 0.5, strike: func(l *loaded) { l.mute = set(1, 4, 6) }},
+	{name: "three-withhold-receipts", seconds: 6, inTime: 0.5, strike: func(l *loaded) { l.grudging = set(1, 4, 6) }},
 	{name: "one-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.pairTime[4] *= 20 }},
 	{name: "one-link-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.lag[4] = 150 * ms }},
 	{name: "step-to-80%", seconds: 1, inTime: 0.99, prepare: idle, strike: func(l *loaded) { l.rate = steadily(0.8 * cellRate) }},
@@ -141,7 +143,7 @@ func (l *loaded) carry(pc parcel) bool {
 	from, to := pc.from(), pc.to.owner
 	p, items := to.peer.Party, time.Duration(0)
 	l.refused = l.refused || pc.kind == wire.TypeShares // while a spend is being delivered
-	if pc.kind == wire.TypeShares && l.mute.Has(from.peer.Party) {
+	if pc.kind == wire.TypeShares && l.mute.Has(from.peer.Party) || pc.kind == wire.TypeReceipt && l.grudging.Has(from.peer.Party) {
 		return false
 	}
 	if pc.kind == wire.TypeSpend {
