@@ -36,7 +36,7 @@ authenticate, but a stranger can make a valid credential.
 | Small windows | 64 KiB is the least, and a flooded stream needs 4 MiB (overload.md). |
 | Charge each call the largest message | 256 calls at once would fill 128 MiB. |
 | Serve gRPC from net/http | Over three times the CPU (public-api.md). |
-| An HTTP/2 server of our own | The least memory, but a parser that faces strangers. Not built. |
+| An HTTP/2 server of our own | The least memory, but our own code would face strangers. [Built later, and dropped](#no-goroutine-for-a-connection). |
 | **Read frame headers as they pass** | Built: `meter.go`, 110 lines that change no byte. |
 
 ## Traefik
@@ -197,3 +197,95 @@ cores have little to spare and a backlog takes seconds to clear. In the one run 
 In the two slow quiet runs it began in the first second, and we did not find why.
 
 Under 512 MiB a third of the clients have seats, since each holds two. The rest get `ErrRetry` only at their deadline, as the SDK promises, and **not within a second**.
+
+## No goroutine for a connection
+
+A connection for each session still cost coordinators two to three times what shared streams did. We had called that profile flat, and blamed the
+write. But one atomic load in the tick took 4% of it, so it was flat because of cache misses. Each connection had six goroutines, a call woke four
+of them on cold stacks, and the tick visited 13 idle streams for each signature.
+
+`paced.Crew` now runs the steps of a whole burst of connections on one warm stack. An HTTP/1.1 connection has no goroutine unless its request comes in
+pieces, and `Sign` goes on from the coordinator's answer without waiting for it. A burst's calls reach the coordinator in one step. For gRPC we built two designs.
+
+- **Our own connection state** around `http2.Framer` and `hpack` (65c1860): 700 lines for streams, windows and deadlines. A call is one read and one write.
+- **grpc-go, with our stream on the crew** (bdaab81). A step must never wait, so the meter now finds the ends of messages, and a stream reads only whole ones. It
+  sends only once gRPC has given the last buffer back. That leaves two wake-ups for a call, and four goroutines.
+
+| One run each, on a busy machine | Before | Our own | grpc-go and the crew |
+|---|---|---|---|
+| `example-peak`, profiled: coordinators; cluster | 2.25 V; 4.40 V | 1.51 V; 3.55 V | 1.87 V; 3.81 V |
+| 10,000 TLS streams to one coordinator | 1,291 MiB (earlier) | 89 us, 776 MiB | 140 us, 1,063 MiB |
+| 10,000 SDK clients under 512 MiB, in time | 18.6% (earlier) | 100%, p99 47 ms | see below |
+
+**The faster one lost.** Flow control and stream states on the public port are where HTTP/2 servers have had their floods, and ours would have had no other
+users to find them. It passed the API's tests at once, and was never fuzzed. The price is about 0.35 V, and a connection of 40 KiB where one of HTTP/1.1 measures 8.
+
+Then on a 32-core box to itself, whose host was busy (V was 89 to 97 us), three runs of 8 s in turns. The later build has 20 minutes of other work too.
+
+| `example-peak`, 10,000 connections | Before (fce9ebe) | After |
+|---|---|---|
+| Streams: coordinators, V | 1.85; 1.56; 1.65 | 1.41; 1.52; 1.59 |
+| Streams: cluster | 4.64; 4.10; 4.32 | 3.79; 4.17; 4.31 |
+| JSON: coordinators | cut off; 1.78; 1.85 | 1.42; 1.51; 1.48 |
+| JSON: cluster | cut off; 4.36; 4.54 | 3.81; 4.02; 3.95 |
+
+**3.0 V is still missed**, and for streams the gain is within the noise. On the busy machine shared streams then cost coordinators 0.69 V, a connection each 1.73,
+and JSON 1.77 (97.5% in time, at load 114). The reply's `write` alone is a fifth of a coordinator, about 0.4 V, since on loopback it also runs the receiver's TCP. Parties take 1.9 to 2.7 V.
+
+Reads used to come twice in a period, the last 2 ms before the dispatch. On small machines that burst seems to have ended after it, and waited a whole period more.
+Looks now come 10.5, 4.5 and 1.5 ms before, so a late burst is a small one. We reasoned this out, and did not measure it alone.
+
+## SDK clients again
+
+On a box to itself, three runs of each in turns:
+
+| 10,000 clients, three coordinators | Before (fce9ebe) | After (07f73d9) |
+|---|---|---|
+| In time | 77.3%; 100%; 100% | **100% in all three** |
+| p99, ms | 1,506; 101; 113 | 54; 86; 68 |
+| Coordinators, us; the most MiB | 201; 142; 132; 976 | 121; 112; 115; 804 |
+| Under 512 MiB: signed | 32.6%; 32.5%; 32.9% | 86.8%; 87.1%; 85.3% |
+| Under 512 MiB: in time | 31.6%; 31.1%; 32.6% | 71.2%; 64.7%; 81.2% |
+| Under 512 MiB: answered within a second | 32.6%; 32.5%; 32.9% | 85.2%; 83.1%; 84.8% |
+
+The one bad run on default settings is the one whose host took 17 s of CPU from it, against 1 to 4 s in the others. That fits the earlier misses: load and
+cluster need most of the box, so a stall takes seconds to clear. We found no further fault on either side.
+
+Under 512 MiB two things helped. A connection is charged 12 or 48 KiB until it needs large buffers, and the old 32 or 80 from then on. And a client's
+streams that only ping now give their seats to its calls, since half of all seats had gone to standbys.
+
+The table's runs charged 40 KiB, which is what we measured. That left the collector 70 MB, and on a machine at load 143 it took 35% of the CPU: 43% were signed, and 1% in time.
+The last 13% also never got seats, we think because a client that had once used both its connections kept both for 15 to 30 s. So the charge became 48 KiB, and that time 2.5 to 5 s.
+Its one run, at load 86 to 119, signed 48% and kept 7% in time. **That is a miss, and we have no quiet run of it.** Clients without a seat still try until their deadline.
+
+| Under 512 MiB, 6 s each at load 21 to 39 | In time | Answered or closed within a second |
+|---|---|---|
+| 10,000 connections by JSON | 100% (it was 54%) | 100% |
+| By gRPC; streams | 35.8% each, which is all that have seats (it was 21.5%) | 100% |
+| 5,000 SDK clients at 2,000 a second | 100% (it was 64%) | 100% |
+| Half-sent gRPC; half-sent HTTP, with and without a key; `VouchKeys`; strangers; a disabled key | 100% each | 100% |
+| 50,000 by JSON, at load 103 | 31.8% | 100% |
+
+On default settings at load 92, 50,000 JSON connections kept 30.4% in time. By gRPC, in turns at load 75, the old build kept 34.2% and the new 29.8%.
+**Twice at load 130 the new one signed only 4%**, with the parties slow, and answered 96.5% within a second; the old was not run then.
+Unary gRPC on 10,000 connections kept 23%, 91% and 100% at loads of 93 to 124, and the old build 53% at 121.
+
+Without TLS every excess connection now gets a `Refusal`, if the lobby has room for it. **Under TLS 1.5% of the excess does by JSON, and 8% by gRPC**, as before: it costs a handshake, and those have no cheap form.
+
+## Handshakes
+
+When three machines died, 1,667 sessions dialled one coordinator of four cores at once. Its own steps waited up to 400 ms behind their handshakes, and it refused callers that had never moved.
+
+| `BenchmarkHandshake`, on a busy machine | The server's us |
+|---|---|
+| A P-256 certificate and X25519MLKEM768; with no tickets; resumed | 458; 461; 323 |
+| P-256 and X25519 alone | 332 |
+| Ed25519; P-384 | 418; 768 |
+| RSA-2048; resumed; RSA-4096 | 1,583; 372; 8,025 |
+
+Only the certificate matters much, and that is the operator's choice. We would not give up ML-KEM for a quarter. So one handshake computes for each four cores. It takes
+its turn after the client's hello and gives it up before it writes, so a slow peer holds nothing, and one that has gone is skipped.
+
+In order, a line that stays long serves each caller just as it gives up. So we first took the newest first (6ec3350), but then a caller who came just before
+50,000 others waited until the seats were gone. Now the line is in order, and a second's wait sends a caller behind the newcomers. The price is that
+a flood of hellos delays new connections sooner than it did. We have not repeated the run with the dying machines.

@@ -70,16 +70,15 @@ func TestARequestMayComeAByteAtATime(t *testing.T) {
 	}
 }
 
-// unread opens a stream that has more answers than its window holds.
-func (r *rig) unread() pb.Signer_SignStreamClient {
-	stream, batch := r.open(grpc.WithStaticStreamWindowSize(1<<16)), &pb.CallBatch{}
+// overfill asks for more answers than a stream's window holds.
+func (r *rig) overfill(stream pb.Signer_SignStreamClient) {
+	batch := &pb.CallBatch{}
 	for range 16 {
 		batch.Calls = append(batch.Calls, &pb.Call{RequestId: r.id("x"), Lookup: true})
 	}
 	for range 2 {
 		r.send(stream, batch)
 	}
-	return stream
 }
 
 // halfBatch opens a stream whose first batch never ends, and returns a function that waits for its status.
@@ -93,7 +92,7 @@ func (r *rig) halfBatch() func() string {
 		io.Closer
 	}{io.MultiReader(bytes.NewReader([]byte{0, 0, 0, 0, 9, 1}), rest), rest})
 	request.Header = http.Header{"Content-Type": {"application/grpc"}, "Authorization": {r.auth}}
-	response, err := h2c.RoundTrip(request)
+	response, err := h2c.RoundTrip(request) //nolint:bodyclose // the function that is returned does
 	if err != nil {
 		r.Fatal(err)
 	}
@@ -120,16 +119,23 @@ func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
 	var halves []func() string
 	var slow []raw
 	for range moreThanWorkers {
-		unread, halves, slow = append(unread, r.unread()), append(halves, r.halfBatch()), append(slow, r.connect())
+		unread, halves, slow = append(unread, r.open(grpc.WithStaticStreamWindowSize(1<<16))), append(halves, r.halfBatch()), append(slow, r.connect())
 		fmt.Fprintf(slow[len(slow)-1], post, r.auth)
 	}
-	ping := func() {
-		r.send(idle, r.batch(1))
-		if got := r.next(idle); len(got.Answers) != 1 {
+	ping := func(stream pb.Signer_SignStreamClient) {
+		r.send(stream, r.batch(1))
+		if got := r.next(stream); len(got.Answers) != 1 {
 			t.Fatalf("got %v", got)
 		}
 	}
-	if ping(); testing.Short() {
+	r.patience = patience
+	for _, stream := range unread {
+		r.overfill(stream)
+		time.Sleep(20 * time.Millisecond) // for the crew to take on a worker, if one is stuck
+	}
+	ping(r.open())
+	overfilled := time.Now()
+	if testing.Short() {
 		return
 	}
 	for i, half := range halves {
@@ -139,7 +145,7 @@ func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
 		_ = slow[i].SetDeadline(time.Now().Add(patience))
 		r.wantRefusal(slow[i].ask(""), 503, service.Retry, "")
 	}
-	time.Sleep(2 * time.Second)
+	time.Sleep(time.Until(overfilled.Add(13 * time.Second))) // the limit is 10
 	var err error
 	for err == nil {
 		_, err = unread[0].Recv()
@@ -147,5 +153,5 @@ func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
 	if !strings.Contains(refusalIn(err).GetMessage(), "left unread") {
 		t.Errorf("unread answers: %v", err)
 	}
-	ping() // a stream that is merely idle stays
+	ping(idle) // a stream that is merely idle stays
 }
