@@ -36,8 +36,8 @@ func (c *cluster) signOne(message []byte) (id client.RequestID, signature []byte
 	return id, signature
 }
 
-// lastFourHold fails unless parties 4 to 7 can answer lookups alone. One that stalls as
-// a result is published never gets it.
+// lastFourHold fails unless parties 4 to 7 can answer lookups alone. One that lags as
+// a result is published may never get it.
 func (c *cluster) lastFourHold(ids ...client.RequestID) error {
 	c.Signal(syscall.SIGSTOP, c.Parties[:3]...)
 	defer c.settle()
@@ -58,7 +58,10 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 	var id client.RequestID
 	var signature []byte
 	large := make([]byte, ident.MaxMessage)
+	var absent []*dev.Node
 	c.Await(func() error {
+		c.Signal(syscall.SIGSTOP, absent...)
+		absent = c.Parties[:3] // so that, the next time, the last four are the signers
 		small = c.signs(c.Keys[0])
 		id, signature = c.signOne(large)
 		return c.lastFourHold(small.RequestID, id)
