@@ -56,3 +56,38 @@ and 97.2 to 98.4% after, so the change is shown to matter only for pauses.
 | **70** | 10.6 | 98.98% |
 
 An SDK verifies for itself, and with few calls each sends them singly. `bench/crowd` runs 10,000 in many processes.
+
+## A crowd that connects at once
+
+With 7,500 sessions moving, half of the connections in one 50 ms took over 100 ms to open. Linux doubles a process's table of descriptors on demand, and every new
+socket waits meanwhile. The harness crossed 16,384 just then, and a restarted coordinator crosses five sizes. Both now grow the table at their start. The worst
+median fell to 25 ms, and that triple made about 6,500 requests late in place of 13,000 (one run each).
+
+## Runs
+
+Every full run is given. Figures are the percent in time in each 10 s window. The safety checks passed in the runs on the shared machine; on the quiet one only
+failures were kept, and the last two runs' were cut off. "Withheld" is core-seconds that the quiet machine's host kept from it.
+
+| Workload | Commit | Machine | Windows | Verdict |
+|---|---|---|---|---|
+| `example-wan` | `4560887` | Quiet | 100, 99.91, 100, 100, 99.86, 100 | Pass |
+| `far` | `4560887` | Quiet | 99.09, 99.43, 99.81; with three down 91.99, 93.26 | Pass |
+| `freezes` | `29cee78` | Shared | 99.97, 99.99, 100, 100, 99.71, 100, 100 | Pass |
+| `clones-race`, `all-forked`, `all-rolled-back`, `replayed-batches` | `4560887` | Shared | | Pass |
+| `coordinator-restarts` | `4560887` | Quiet | 100, 99.53, 95.70, 99.94 | **Fail** |
+| The same | `9e6393c` | Shared | 99.92, 98.78, 94.94, 99.97 | **Fail** |
+| The same | `d91155e` | Quiet | 100, 99.47, 97.80, 99.99 | **Fail** |
+| `power-losses` | `4560887` | Quiet, 169 withheld | 76.73, 98.81, 100, 99.55, 99.76, 94.10, 99.97, 100 | **Fail** |
+| The same | `93fa93e` | Shared | 100, 98.37, 100, 99.96, 99.91, 97.60, 100, 99.27 | **Fail** |
+| The same, and through seven SDKs | `d91155e` | 1,584 and 1,452 withheld | 3 to 49 throughout; 109 and 419 answers after a second | **Fail** |
+| `example-wan`, first 20 s | `d91155e` | Quiet, held to 16 cores | 60.04, 79.29 | **Fail** |
+| `power-losses` through seven SDKs | `32f51da` | Shared | 100, 99.73, 100, 100, 100, 99.36, 100, 99.84 | Pass |
+| `coordinator-restarts` through seven SDKs | `32f51da` | Shared | 100, 99.82, 99.79, 99.98 | Pass |
+| `lost-sites` through seven SDKs | Before `6843cb5` | Shared | 99.94, 99.65, 99.89, 94.64, 99.96 | **Fail** |
+| The same | `32f51da` | Shared | 100, 99.83, 100, 99.66, 100 | Pass |
+
+"Through seven SDKs" is `--api sdk --connections 1`. The others have default flags, and so 10,000 connections.
+
+**With 10,000 connections, losing three coordinators still misses.** Such sessions hold no standby and never return. So the second triple in both workloads takes three quarters of
+them, and the window allows 133 ms of their traffic. Calls in flight take 55 to 90 ms of that. Those sent next wait up to 100 ms, then about 50 ms to connect, and
+then for a coordinator whose load has just jumped. **Sixteen cores are too few** for the full rate: the cluster took 9.9 and the harness 5.1.
