@@ -61,7 +61,7 @@ An SDK verifies for itself, and with few calls each sends them singly. `bench/cr
 
 With 7,500 sessions moving, half of the connections in one 50 ms took over 100 ms to open. Linux doubles a process's table of descriptors on demand, and every new
 socket waits meanwhile. The harness crossed 16,384 just then, and a restarted coordinator crosses five sizes. Both now grow the table at their start. The worst
-median fell to 25 ms, and that triple made about 6,500 requests late in place of 13,000 (one run each).
+median fell to 25 ms, and that triple made about 6,500 requests late in place of 15,800 (one run each).
 
 ## Runs
 
