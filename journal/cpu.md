@@ -3,7 +3,8 @@
 ## The problem
 
 The peak cost 2.75 to 2.83 V with AVX-512 and 3.05 to 3.25 V with AVX2, against aims of 2.0 and 2.7. Parties were three
-quarters of it. **Both aims are still missed.** The cost fell by about a tenth with AVX-512 and by 7% with AVX2.
+quarters of it. **Both aims are still missed.** With AVX2 the microseconds fell by 7 to 12%, and the cost in V by 0 to 7%.
+With AVX-512, on a busy machine, the scaled profiles fell by 4 to 10%.
 
 ## How it was measured
 
@@ -34,12 +35,23 @@ another, and signers were compared with signers. Two halves with the same code a
 
 The machine could not carry 100,000 a second beside its other work, so the last column is of an overloaded cell.
 
-On a quiet machine with AVX2 alone, in turns, 15 s each and without the harness's safety checks:
+The second column is the best run. Two later pairs, in turns, gave 192 and 194 µs for 731019e, and 176 and 187 for 02688cd.
+Unscaled, those were 3.19 and 2.93 V against 2.89 and 2.98.
+
+On a machine with AVX2 alone and no other work, in turns, without the harness's safety checks. The peak ran for 15 s, and the higher load for 8.
 
 | | CPU | In V | p99 |
 |---|---|---|---|
 | 731019e | 270, 233, 220 µs | 3.52, 3.47, 3.25 | 39, 35, 34 ms |
 | da55280 | 224, 218, 207 µs | 3.07, 3.37, 3.23 | 34, 33, 32 ms |
+| 731019e again | 257, 246, 252 µs | 3.18, 3.04, 2.94 | 37, 36, 37 ms |
+| 02688cd | 222, 214, 228 µs | 3.18, 3.05, 3.00 | 33, 33, 34 ms |
+| 731019e at 80,000/s | 261, 208, 215 µs | 2.84, 2.25, 2.38 | missed: 73%, 98.5% and 97% in time |
+| 02688cd at 80,000/s | 227, 221, 220 µs | 2.62, 2.58, 2.75 | 85, 59, 55 ms |
+
+V is timed during the run, and in the second set it fell with the cost, from 83 µs to 72. We do not know why. At 80,000 a second the
+new code kept the promise three times and the old never did, yet it was no cheaper in two pairs of three; a cell that is behind makes larger
+batches, which may explain that. Both later commits also hold other changes, to the API and the coordinator.
 
 ## What was kept
 
@@ -86,12 +98,13 @@ the vectors of RFC 9591 and of FROST3 pass as they were.
 | Profile-guided optimisation | Signers 104.4 to 101.5 µs; coordinators no change | For 2%, every build recompiles the standard library from a profile that goes stale. |
 | Huge pages, by `MADV_COLLAPSE` from a background thread | Parties 3% less, net | Each page took milliseconds to join, during which whatever touches it waits. In coordinators, whose heaps were still growing, it cost 6 µs. |
 | A small heap (collecting at 15%), so that new memory is warm | Steps no faster; the collector 1.7 to 17.6 µs | It also spoke against recycling each batch's arrays, which was not built. |
-| Signers on two threads | Another 2.5 µs | p99 was 6 ms worse in one pair of runs. |
+| Signers on two threads | Another 2.5 µs | p99 was 49 ms against 44, in one run each. |
+| A bit sieve for names repeated within one message of results (03c9cf6, replaced in f4fb3c8) | A test with 10,000 in one call ran over ten times longer under the race detector | Its fallback scan was quadratic. |
 | `math/big` for inversions | 3.0 to 3.8 µs against 3.4 to 4.2 | No gain. A binary GCD of our own might save 1 µs a signature. |
 
 ## What is left
 
-Arithmetic is 50 µs of the 165, and nearly 2 V with AVX2. Of the rest, no line of the profile with one cause is over 4 µs.
+Arithmetic is 50 µs of the 165, and about 1.7 V with AVX2. Of the rest, no line of the profile with one cause is over 4 µs.
 
 - **Signers checking a coordinator's R in a batch** was counted again, and not built, since rule 17 has each signer compute it.
   A check of 480 takes about 2.8 µs a signer by Pippenger's method, against 6.5 to compute. The coordinator must then compute R, and
