@@ -6,6 +6,9 @@ The peak cost 2.75 to 2.83 V with AVX-512 and 3.05 to 3.25 V with AVX2, against 
 quarters of it. **Both aims are still missed.** With AVX2 the microseconds fell by 7 to 12%, and the cost in V by 0 to 7%.
 With AVX-512, on a busy machine, the scaled profiles fell by 4 to 10%.
 
+**Every figure for the new code on this page includes AES code of our own that was then removed** (see below). The tree was not timed
+again without it. By the profiles it costs about 3% more than these figures with AVX-512, and up to 2% more with AVX2.
+
 ## How it was measured
 
 `perf` sampled all fourteen processes, kernel included, during the peak on shared streams. The machine was a Zen 5 shared
@@ -59,10 +62,8 @@ batches, which may explain that. Both later commits also hold other changes, to 
 |---|---|
 | One lazy timer for all datagram sessions; readers that do not wait for their step; one timer for the journal's notes (16546a8) | Waking 16.5 to 13 µs |
 | Parties on three threads, or two when idle, in place of four and three (6790f7e) | 13 to 11.5 µs |
-| A batch's cache misses overlapped (03c9cf6, da55280) | Steps 34 to 30.5 µs, with the next two |
+| A batch's cache misses overlapped (03c9cf6, da55280) | Steps 34 to 30.5 µs, with the next row and our own tags |
 | Scalars kept out of Montgomery form, and SHA-512's lanes filled by vector code (68b3b24) | Sign 0.0060 to 0.0050 V; Prepare about 3% less |
-| Approval tags straight from the AES instructions (da55280) | About 75 to 34 ns, fourteen times a signature |
-| GMAC and CTR on four blocks at once, for datagrams and pages (060eada) | 1,400 bytes 1.01 to 0.31 µs; sealing results 3.0 to 0.9 µs a signature |
 | The AVX2 base table in bytes, with a window of 7 for 5 (9864647) | A fifth off new nonces |
 
 **Timers.** Nearly every packet moved its session's timer, and Go wakes a thread to watch each such move. A signer slept 55
@@ -75,19 +76,21 @@ showed none. The key table held its chunks by pointer, and Go's nil check read e
 **The base table.** A shuffle of bytes chooses among 16 entries for 32 lanes, where one of words chooses among 4 for 4. Eight
 sets of lanes are looked up together, and 36 additions do for 50. The whole row is still read, whatever the digits.
 
-## Why the new sealing is sound
+The scheme's values did not change: the vectors of RFC 9591 and of FROST3 pass as they were.
 
-A page's IV was HMAC(identity, plaintext). It is now HMAC(identity, GMAC(plaintext)), under three new keys, with its own
-version byte. GMAC under a fixed nonce is a universal hash plus a constant: two inputs of n blocks collide with a chance of
-(n+1)/2^128. Its value goes only into the HMAC. A PRF of a secret universal hash is a PRF, which is all that SIV asks, and is how
-GCM-SIV is built. A year at the peak is about 2^36 pages of under 2^10 blocks, so some two collide with a chance under 2^-46.
-There is still no nonce to repeat (rule 4). Nonce seeds and everything else that is not a page keep version 1.
+## Our own AES code, built and removed
 
-Datagrams already had that form. They now use plain CTR, where they took GCM's keystream and dropped its tag.
+060eada and da55280 had GMAC and CTR on four blocks at once, and approval tags straight from the AES instructions, all
+equal to the standard library's bytes. Pages got a second sealed version, whose IV was HMAC(identity, GMAC(plaintext)).
 
-Our vector code for both is compared with the standard library at every length to 1,100 bytes and at carries of the
-counter, and is fuzzed against it. The sealed vector in the test comes from OpenSSL. The scheme's own values did not change:
-the vectors of RFC 9591 and of FROST3 pass as they were.
+| | Standard library | Ours |
+|---|---|---|
+| Both passes over 1,400 bytes | 1.01 µs | 0.31 µs |
+| Sealing results, for each signature | 3.0 µs | 0.9 µs |
+| An approval tag, fourteen to a signature | about 75 ns | 34 ns |
+
+That is about 5 µs a signature with AVX-512, or 3%, and less with AVX2. It reached no aim, and a well-kept library is worth more.
+By count, the second version would have kept a little over 1 µs with the library's GMAC, which does not pay for a new stored format. So all of it went.
 
 ## What was not kept
 

@@ -16,7 +16,7 @@ import (
 
 var testKey = seal.Key(bytes.Repeat([]byte{0xab}, 32))
 
-// The expected bytes come from Python's hmac module and OpenSSL's AES-CTR and GMAC. If
+// The expected bytes come from Python's hmac module and OpenSSL's AES-CTR. If
 // they change, stored records no longer open.
 func TestKnownAnswers(t *testing.T) {
 	derived := testKey.Derive("label", []byte("one"), nil)
@@ -26,10 +26,6 @@ func TestKnownAnswers(t *testing.T) {
 	sealed := seal.NewBox(&testKey, 3, 258).Seal(nil, "kind", []byte("id"), []byte("more than one block of text"))
 	if got := hex.EncodeToString(sealed); got != "0164a28e63d9a14c852f7591cd08a3ab2c6cc3186bebe060738ac68f461786e822504a108d70fb035a37383f" {
 		t.Errorf("sealed %s", got)
-	}
-	sealed = seal.NewBox(&testKey, 3, 258).SealQuickly(nil, "kind", []byte("id"), []byte("more than one block of text"))
-	if got := hex.EncodeToString(sealed); got != "024164aad853ccad87fa0f34baa1b113862b1a427ea1ebfe10d96f3ec18855777fb04cb5150e69d5e24cc520" {
-		t.Errorf("sealed quickly %s", got)
 	}
 }
 
@@ -47,66 +43,53 @@ func TestDeriveKeepsArgumentsApart(t *testing.T) {
 	}
 }
 
-type sealer func(b *seal.Box, dst []byte, kind string, id, plaintext []byte) []byte
-
-func eachVersion(t *testing.T, test func(*testing.T, sealer)) {
-	t.Run("1", func(t *testing.T) { test(t, (*seal.Box).Seal) })
-	t.Run("2", func(t *testing.T) { test(t, (*seal.Box).SealQuickly) })
-}
-
 // Rule 4: a host that copies a sealed block to another place gains nothing.
 func TestARecordOpensOnlyInItsOwnPlace(t *testing.T) {
-	eachVersion(t, func(t *testing.T, sealWith sealer) {
-		box := seal.NewBox(&testKey, 1, 1)
-		sealed := sealWith(box, nil, "block", []byte("12"), []byte("seed"))
-		for name, place := range map[string]struct {
-			box      *seal.Box
-			kind, id string
-		}{
-			"key":      {seal.NewBox(new(seal.Key), 1, 1), "block", "12"},
-			"party":    {seal.NewBox(&testKey, 2, 1), "block", "12"},
-			"cell":     {seal.NewBox(&testKey, 1, 257), "block", "12"},
-			"kind":     {box, "share", "12"},
-			"id":       {box, "block", "13"},
-			"boundary": {box, "block1", "2"},
-		} {
-			if got, err := place.box.Open(nil, place.kind, []byte(place.id), sealed); got != nil || !errors.Is(err, seal.ErrOpen) {
-				t.Errorf("under another %s: %q, %v", name, got, err)
-			}
+	box := seal.NewBox(&testKey, 1, 1)
+	sealed := box.Seal(nil, "block", []byte("12"), []byte("seed"))
+	for name, place := range map[string]struct {
+		box      *seal.Box
+		kind, id string
+	}{
+		"key":      {seal.NewBox(new(seal.Key), 1, 1), "block", "12"},
+		"party":    {seal.NewBox(&testKey, 2, 1), "block", "12"},
+		"cell":     {seal.NewBox(&testKey, 1, 257), "block", "12"},
+		"kind":     {box, "share", "12"},
+		"id":       {box, "block", "13"},
+		"boundary": {box, "block1", "2"},
+	} {
+		if got, err := place.box.Open(nil, place.kind, []byte(place.id), sealed); got != nil || !errors.Is(err, seal.ErrOpen) {
+			t.Errorf("under another %s: %q, %v", name, got, err)
 		}
-	})
+	}
 }
 
 func TestDamageIsRefusedAndLeavesNoPlaintext(t *testing.T) {
-	eachVersion(t, func(t *testing.T, sealWith sealer) {
-		box := seal.NewBox(&testKey, 1, 1)
-		sealed := sealWith(box, nil, "block", nil, []byte("a secret seed, and another secret seed"))
-		room := make([]byte, 64)
-		for bit := range 8 * len(sealed) {
-			flipped := bytes.Clone(sealed)
-			flipped[bit/8] ^= 1 << (bit % 8)
-			for _, damaged := range [][]byte{flipped, sealed[:bit/8]} {
-				if _, err := box.Open(room[:0], "block", nil, damaged); !errors.Is(err, seal.ErrOpen) {
-					t.Fatalf("bit %d: %v", bit, err)
-				}
-				if bytes.Contains(room, []byte("secret")) {
-					t.Fatalf("bit %d: unchecked plaintext was left behind", bit)
-				}
+	box := seal.NewBox(&testKey, 1, 1)
+	sealed := box.Seal(nil, "block", nil, []byte("a secret seed, and another secret seed"))
+	room := make([]byte, 64)
+	for bit := range 8 * len(sealed) {
+		flipped := bytes.Clone(sealed)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		for _, damaged := range [][]byte{flipped, sealed[:bit/8]} {
+			if _, err := box.Open(room[:0], "block", nil, damaged); !errors.Is(err, seal.ErrOpen) {
+				t.Fatalf("bit %d: %v", bit, err)
+			}
+			if bytes.Contains(room, []byte("secret")) {
+				t.Fatalf("bit %d: unchecked plaintext was left behind", bit)
 			}
 		}
-	})
+	}
 }
 
 // After a rollback a party seals new contents under an identity it has used.
 func TestARepeatedIdentityRepeatsNoKeystream(t *testing.T) {
-	eachVersion(t, func(t *testing.T, sealWith sealer) {
-		box, zeros := seal.NewBox(&testKey, 1, 1), make([]byte, 64)
-		first := sealWith(box, nil, "block", []byte{1}, zeros)
-		zeros[63] = 1
-		if second := sealWith(box, nil, "block", []byte{1}, zeros); bytes.Contains(second, first[seal.Overhead:][:8]) {
-			t.Error("two records share a keystream")
-		}
-	})
+	box, zeros := seal.NewBox(&testKey, 1, 1), make([]byte, 64)
+	first := box.Seal(nil, "block", []byte{1}, zeros)
+	zeros[63] = 1
+	if second := box.Seal(nil, "block", []byte{1}, zeros); bytes.Contains(second, first[seal.Overhead:][:8]) {
+		t.Error("two records share a keystream")
+	}
 }
 
 func TestABoxServesManyGoroutines(t *testing.T) {
@@ -147,8 +130,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add("", []byte{}, []byte{})
 	f.Add("block", []byte{1}, box.Seal(nil, "block", []byte{1}, []byte("seed")))
 	f.Fuzz(func(t *testing.T, kind string, id, data []byte) {
-		if opened, err := box.Open(nil, kind, id, data); err == nil && !bytes.Equal(box.Seal(nil, kind, id, opened), data) &&
-			!bytes.Equal(box.SealQuickly(nil, kind, id, opened), data) {
+		if opened, err := box.Open(nil, kind, id, data); err == nil && !bytes.Equal(box.Seal(nil, kind, id, opened), data) {
 			t.Fatal("opened a record that Seal would not write")
 		}
 		sealed := box.Seal([]byte("head"), kind, id, data)

@@ -4,9 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/subtle"
-	"slices"
 
-	"keelway.example/oncesig/internal/crypto/bulk"
 	"keelway.example/oncesig/internal/crypto/seal"
 )
 
@@ -57,16 +55,22 @@ func (o *offers) id() ID {
 // packet, and is also the IV. No nonce is chosen, so two clones of a process that
 // reach the same packet number reveal only whether their packets are equal.
 type box struct {
-	id     ID
-	hash   *bulk.Hash
-	stream *bulk.Stream
-	finish cipher.Block
-	sum    bulk.Block
+	id           ID
+	hash, stream cipher.AEAD
+	finish       cipher.Block
+	sum, zero    [tagSize]byte
 }
 
 func newBox(o *offers, from Side) *box {
-	key := func(purpose string) *[32]byte { return (*[32]byte)(new(o.derive(purpose, from))) }
-	return &box{id: o.id(), hash: bulk.NewHash(key("hash")), stream: bulk.NewStream(key("stream")), finish: must(aes.NewCipher(key("tag")[:]))}
+	block := func(purpose string) cipher.Block {
+		key := o.derive(purpose, from)
+		return must(aes.NewCipher(key[:]))
+	}
+	return &box{
+		id: o.id(), finish: block("tag"),
+		hash:   must(cipher.NewGCM(block("hash"))),
+		stream: must(cipher.NewGCMWithNonceSize(block("stream"), tagSize)),
+	}
 }
 
 // must is for calls that fail only if a constant is wrong.
@@ -77,19 +81,27 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// tag is valid until the next call. Nobody sees the hash before it is encrypted.
+// tag is valid until the next call. GMAC under a fixed nonce is GHASH plus a
+// constant, and nobody sees it before it is encrypted.
 func (b *box) tag(packet []byte) []byte {
-	b.sum = b.hash.Sum(packet)
-	b.finish.Encrypt(b.sum[:], b.sum[:])
-	return b.sum[:]
+	sum := b.hash.Seal(b.sum[:0], b.zero[:b.hash.NonceSize()], nil, packet)
+	b.finish.Encrypt(sum, sum)
+	return sum
 }
 
-// seal makes a datagram, in place, of the packet that follows sealSize blank bytes.
+// crypt is counter mode. It goes through GCM, whose tag it drops, because
+// cipher.NewCTR allocates. dst needs room for that tag.
+func (b *box) crypt(dst, iv, src []byte) []byte {
+	return b.stream.Seal(dst[:0], iv, src, nil)[:len(src)]
+}
+
+// seal makes a datagram, in place, of the packet that follows sealSize blank
+// bytes. It needs tagSize bytes of spare capacity.
 func (b *box) seal(datagram []byte) {
 	packet := datagram[sealSize:]
 	copy(datagram, b.id[:])
 	copy(datagram[idSize:], b.tag(packet))
-	b.stream.XOR(packet, packet, (*bulk.Block)(datagram[idSize:]))
+	b.crypt(packet, datagram[idSize:sealSize], packet)
 }
 
 // open decrypts into scratch, or into new memory if that is too small.
@@ -97,8 +109,7 @@ func (b *box) open(scratch, datagram []byte) (packet []byte, ok bool) {
 	if id, ok := IDOf(datagram); !ok || id != b.id {
 		return scratch, false
 	}
-	tag, size := datagram[idSize:sealSize], len(datagram)-sealSize
-	packet = slices.Grow(scratch[:0], size)[:size]
-	b.stream.XOR(packet, datagram[sealSize:], (*bulk.Block)(tag))
+	tag := datagram[idSize:sealSize]
+	packet = b.crypt(scratch, tag, datagram[sealSize:])
 	return packet, subtle.ConstantTimeCompare(tag, b.tag(packet)) == 1
 }

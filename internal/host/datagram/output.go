@@ -1,6 +1,9 @@
 package datagram
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Sink sends datagrams that lie end to end, each of size bytes. It may lose them,
 // and must not keep the slice.
@@ -48,7 +51,7 @@ func (o *output) send(now time.Duration, p *packet) {
 		o.burst = (*o.room)[:0]
 	}
 	start := len(o.burst)
-	o.burst = p.appendTo(append(o.burst, make([]byte, sealSize)...))
+	o.burst = slices.Grow(p.appendTo(append(o.burst, make([]byte, sealSize)...)), tagSize)
 	o.box.seal(o.burst[start:])
 	o.size = len(o.burst) - start
 

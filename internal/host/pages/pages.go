@@ -51,7 +51,7 @@ func (f File) id(offset int64) []byte {
 // Append appends to dst the page that belongs at offset in the file.
 func (f File) Append(dst []byte, offset int64, plaintext []byte) []byte {
 	dst = binary.BigEndian.AppendUint32(append(dst, marker...), uint32(len(plaintext)+seal.Overhead))
-	return f.Box.SealQuickly(dst, f.Kind, f.id(offset), plaintext)
+	return f.Box.Seal(dst, f.Kind, f.id(offset), plaintext)
 }
 
 // length is the size of the page that header claims to start, or 0.

@@ -1,12 +1,14 @@
 package approval
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/subtle"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
-	"keelway.example/oncesig/internal/crypto/bulk"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -15,7 +17,7 @@ import (
 
 // Key makes and checks the tags between one client and one node. It is safe
 // for concurrent use.
-type Key struct{ mac *bulk.MAC }
+type Key struct{ block cipher.Block }
 
 // Accept returns the key that a party or coordinator, whose approval key is
 // own, shares with a client. It costs one X25519, so keep it.
@@ -38,10 +40,28 @@ func agree(cluster ident.ClusterID, own *ecdh.PrivateKey, other *ecdh.PublicKey,
 }
 
 // NewKey returns the key that makes tags under a secret which serves nothing else.
-func NewKey(secret seal.Key) *Key { return &Key{bulk.NewMAC((*[32]byte)(&secret))} }
+func NewKey(secret seal.Key) *Key {
+	block, err := aes.NewCipher(secret[:])
+	if err != nil {
+		panic(err) // any 32 bytes are a key
+	}
+	return &Key{block}
+}
+
+// scratch spares an allocation: what is passed to a cipher.Block escapes.
+var scratch = sync.Pool{New: func() any { return new(ident.Tag) }}
 
 // Tag is the AES-256 CBC-MAC of d, a PRF since every digest is two blocks long.
-func (k *Key) Tag(d ident.Digest) ident.Tag { return k.mac.Sum((*[32]byte)(&d)) }
+func (k *Key) Tag(d ident.Digest) ident.Tag {
+	state, _ := scratch.Get().(*ident.Tag)
+	*state = ident.Tag(d[:aes.BlockSize])
+	k.block.Encrypt(state[:], state[:])
+	subtle.XORBytes(state[:], state[:], d[aes.BlockSize:])
+	k.block.Encrypt(state[:], state[:])
+	tag := *state
+	scratch.Put(state)
+	return tag
+}
 
 // Verify reports, in constant time, whether tag is that of d.
 func (k *Key) Verify(d ident.Digest, tag ident.Tag) bool {
