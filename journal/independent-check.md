@@ -4,7 +4,7 @@
 
 ## Seed 5
 
-At `228ceb4`, seed 5 broke the 250 ms promise (3.2% in its worst window) on a machine with high steal time. Starvation was suspected, but the checker recorded too little to prove it. It now records its own send delay, steal time, stalls and `fsync` times, and no check reads them.
+At `228ceb4`, seed 5 broke the 250 ms promise (3.2% in its worst window) on a machine with high steal time. Starvation was suspected, but the checker recorded too little to prove it. It now records its own send delay, steal time, stalls and `fsync` times, and none of them excuses a promise about time.
 
 | Code | Cores | Steal | Owed requests missed | Worst window | Slowest |
 |---|---|---|---|---|---|
@@ -144,3 +144,5 @@ One cell and the default binding only. No clock changes or succession. On separa
 It sees no shares, so it neither solves for key shares nor shows that no machine rebuilds a key. `nonce-once` rests on the parties' own exports, compares serials and not commitments, and leaves out `unrecorded` shares. `stale-waits` is judged only on one machine, and only in runs that play its faults.
 
 It makes no memory clones and no crowd of 10,000 connections. It does not try `SignJob`, groups, quarantine, hand-made approvals, upgrades or overload, and no run lasts as long as a stamp or a result. Across machines it judges neither `gentle-restart` nor `retention`.
+
+Of the SDK's failover it sees the outcome, but not the timers, the number of connections, `OnTry` or `ColdStandbys`. It makes a few keys a second, which may never draw on the stock of keys dealt ahead. It does not measure a connection's memory, or open key files of the older format.

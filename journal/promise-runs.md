@@ -1,40 +1,49 @@
 # Runs of the independent checker
 
-## The repeat on seven machines
+## Seven machines in three sites
 
-At `d89950f`, one run keeps every safety promise that it checks and **breaks the fourth promise, in more windows than before**. It repeats [the run at `d12e51a`](#seven-machines-in-three-sites), with the same sites, load, faults and seeds, on fresh virtual machines. It was made once.
+At `9c29bc9`, one run keeps every safety promise that it checks and **still breaks the fourth promise**, though with an eighth of the misses at `d89950f`. Each commit ran once, with the same sites, load, faults and seeds, on different virtual machines.
 
-| | `d12e51a` | `d89950f` |
-|---|---|---|
-| IDs signed | 8.72 million | 8.85 million |
-| `nonce-once`, over 19 disks | kept; 52.7 million lines | kept; 54.7 million lines, with messages compared too |
-| `valid`, `fresh-r`, `one-signature`, `one-message`, `no-hang` | kept | kept |
-| `results-kept` | 8 fail, by the checker's error | kept |
-| Other untimed checks that had cases | kept | kept |
-| `recovery`, `keys-found`, `ready-true` | **broken** | kept |
-| `sdk-250-ms`: windows over 1% | **204 of 887** | **582 of 888** |
-| `250-ms`: windows over 1% | **148 of 925** | **631 of 949** |
-| `repeats-250-ms`: windows over 1% | **521 of 806** | **752 of 826** |
-| `slow-disk`: SDK calls missed, by site | **47 to 49%** | **3.7 to 7.3%** |
-| `one-second` | kept | **6 of 3.36 million fail at one site** |
-| SDK calls missed in all | 3.9% | 3.3% |
-| Repeats missed, by site | 1.6, 0.7, 2.2% | 6.4, 5.3, 8.4% |
-| Median SDK call, by site | 54, 56, 86 ms | 108, 110, 123 ms |
+Seven 4-core machines each held a party and a gateway, in sites of three, two and two. Round trips were 20, 50 and 70 ms, with 1,500-byte packets, 0.1% loss and BBR. For 295 s, an 8-core machine at each site sent 10,000 SDK calls a second over 60,000 keys, with 2% retries, and 200 JSON jobs a second, which also made keys. The SDK's `Failover` was 120 ms. The faults were kills, pauses, rollbacks, wipes, forks, partitions, slow disks and power cuts, one of them silent and one of all seven.
 
-| SDK calls late or refused, at the worst-hit site | `d12e51a` | `d89950f` |
-|---|---|---|
-| Two slow disks, and three other parties killed | 91,451 | 18,854 |
-| The clients' site is cut off | 8,256 | 14,379 |
-| Its machines go silent, lose power and return | 7,194 | 15,532 |
-| Its machines lose power | 3,348 | 12,462 |
-| Three machines pause | 2,563 | 11,706 |
-| All seven return from a power cut | 1,560 | 22,269 |
+| | `d12e51a` | `d89950f` | `9c29bc9` |
+|---|---|---|---|
+| IDs signed | 8.72 million | 8.85 million | 8.95 million |
+| `nonce-once`, over the exports of 19 disks | kept; 52.7 million lines | kept; 54.7 million, with messages compared too | kept; 53.6 million, likewise |
+| `valid`, `fresh-r`, `one-signature`, `one-message`, `no-hang` | kept | kept | kept |
+| `results-kept` | 8 fail, by [the checker's error](independent-check.md#where-the-checker-was-wrong) | kept | kept |
+| Other untimed checks that had cases | kept | kept | kept |
+| `recovery`, `keys-found`, `ready-true` | **broken** | kept | kept |
+| `sdk-250-ms`: windows over 1% | **204 of 887** | **582 of 888** | **82 of 887** |
+| `250-ms`: windows over 1% | **148 of 925** | **631 of 949** | **200 of 923** |
+| `repeats-250-ms`: windows over 1% | **521 of 806** | **752 of 826** | **601 of 782** |
+| `slow-disk`: SDK calls missed, by site | **47 to 49%** | **3.7 to 7.3%** | under 1%, but **3.6 and 4.8% of JSON calls** at two sites |
+| `one-second` | kept | **6 of 3.36 million fail at one site** | kept |
+| SDK calls missed in all | 3.9% | 3.3% | 0.43% |
+| Repeats missed, by site | 1.6, 0.7, 2.2% | 6.4, 5.3, 8.4% | 2.4, 1.4, 2.6% |
+| Median SDK call, by site | 54, 56, 86 ms | 108, 110, 123 ms | 82, 77, 90 ms |
+| Clients' machines busy | 20 to 26% | 32 to 35% | 23 to 29% |
 
-The collapse on slow disks is gone, and every other row of that table is worse. The worst window, as all seven return, misses 90 to 97% of about 7,400 calls owed service. The six answers past a second took 1.02 to 1.04 s, while their client's machine stalled for 590 ms.
+| SDK calls late or refused, at the worst-hit site | `d12e51a` | `d89950f` | `9c29bc9` |
+|---|---|---|---|
+| Two disks at 20 operations a second, and three other parties killed | 91,451 | 18,854 | 1,094 |
+| A site is cut off | 8,256 | 14,379 | 3,320 |
+| A site's machines go silent, lose power and return | 7,194 | 15,532 | 3,997 |
+| A site's machines lose power | 3,348 | 12,462 | 2,660 |
+| Three machines pause | 2,563 | 11,706 | 1,238 |
+| All seven return from a power cut | 1,560 | 22,269 | 53, of only 6,324 owed |
 
-Why it is slower is not established. The clients' machines were 32 to 35% busy, against 20 to 26% under the same load before, so these machines may be slower. But the coordinator and the SDK changed too, and one run of each cannot tell the two apart.
+A window of 10 s allows 1,000. At `9c29bc9` the worst window misses 3.7% of SDK calls, 7.6% of JSON calls and 17% of repeats. About 3,300 of the misses in each of the second and third rows fell in one second, in which the client's own machine stalled for 220 or 95 ms. When their coordinator failed or was cut off, up to 633 calls at a site got `retry` for their whole 2 s, because a party that knew how the first try ended was unreachable.
 
-Three runs on one machine, at the same commit, cover what the seven cannot. Each has `-rate 100 -pool 20000 -timed=false`, and keeps every check that had cases, `audit` and `no-leak` among them.
+JSON calls, repeats and the median are still worse than at `d12e51a`. The machines of `d89950f` may have been slower, and one run of each commit cannot tell machines from code.
+
+Three things limit the comparison:
+
+- The faults made from outside ran up to 11 s late. So the disks were slow for 25 s and not 18, one rollback came just before its partition and not within it, and the last row's service was owed for only 0.6 s.
+- The machines had already run other loads, and were not fresh.
+- Since `26edd0c`, a stall of over 250 ms excuses some refusals in the untimed checks. There was no such stall, and the earlier rule gives the same verdicts on these records.
+
+Runs on one machine cover what the seven cannot. Each has `-rate 100 -pool 20000 -timed=false`. At `d89950f`, each keeps every check that had cases, `audit` and `no-leak` among them.
 
 | Flags | IDs signed | Cases |
 |---|---|---|
@@ -42,28 +51,9 @@ Three runs on one machine, at the same commit, cover what the seven cannot. Each
 | `-seed 2 -duration 62s -decks operator -faults 'old-policy\|revoke\|child\|squeeze'` | 12,600 | `policy` 1,903, `revocation` 1,000, `retention` 18 |
 | `-seed 3 -duration 30s -decks network -faults restore-3-apart` | 4,306 | `stale-waits` 9 |
 
-The first two also passed at `247363c` and `3683cd9`. No run at this commit judged `gentle-restart`, and [some promises](independent-check.md#not-checked) lie outside the checker.
+None judges `gentle-restart`, and [some promises](independent-check.md#not-checked) lie outside the checker.
 
-## Seven machines in three sites
-
-At `d12e51a`, one run keeps every safety promise and **breaks the fourth promise**.
-
-Seven 4-core virtual machines each held a party and a gateway, in sites of three, two and two. Round trips were 20, 50 and 70 ms, with 1,500-byte packets and 0.1% loss. For 295 s, an 8-core machine at each site sent 10,000 SDK calls a second over 60,000 keys, with 2% retries, and 200 JSON jobs a second, which also made keys. The faults were kills, pauses, rollbacks, wipes, forks, partitions, slow disks and power cuts, one of them silent and one of all seven.
-
-8.7 million IDs were signed. The exports of 19 disks list 52.7 million released shares, counting those that two disks have in common twice, and no nonce used twice.
-
-| When | SDK calls late or refused, at the worst-hit site |
-|---|---|
-| Two disks at 20 operations a second, and three other parties killed | 91,451, and 76% of a window |
-| The clients' site is cut off from the others | 8,256; most took about 0.9 s |
-| Its machines go silent, lose power and return | 7,194 |
-| Its machines lose power | 3,348 |
-| Three machines pause | 2,563 |
-| All seven return from a power cut | 1,560 |
-
-A window of 10 s allows 1,000. With no fault in play, 0.7% to 2.2% of repeats and races were late. The slow disks also broke `recovery`, `keys-found` and `ready-true`. `results-kept` failed 8 times through [the checker's own error](independent-check.md#where-the-checker-was-wrong).
-
-On one overloaded machine, where time cannot be judged, seeds 4, 5 and 6 at `06c48aa` broke `stamp-given`, and seed 4 `bad-input` once: a coordinator lost its parties with no fault in play. The checker itself stalled for half a second. Seed 2 with `-decks operator` broke `policy` with [a wrong refusal](independent-check.md#separate-machines), and keeps it at `21605af`, after the fix.
+On one overloaded machine, seeds 4, 5 and 6 at `06c48aa` broke `stamp-given`, and seed 4 `bad-input` once: a coordinator lost its parties with no fault in play, and the checker itself stalled for half a second. Seed 2 with `-decks operator` broke `policy` with [a wrong refusal](independent-check.md#separate-machines), and keeps it at `21605af`, after the fix.
 
 ## One machine, with 30 s windows
 
