@@ -43,13 +43,13 @@ Three things limit the comparison:
 - The machines had already run other loads, and were not fresh.
 - Since `26edd0c`, a stall of over 250 ms excuses some refusals in the untimed checks. There was no such stall, and the earlier rule gives the same verdicts on these records.
 
-Runs on one machine cover what the seven cannot. Each has `-rate 100 -pool 20000 -timed=false`. At `d89950f`, each keeps every check that had cases, `audit` and `no-leak` among them.
+Runs on one machine cover what the seven cannot. Each has `-rate 100 -pool 20000 -timed=false`, and keeps every check that had cases, `audit` and `no-leak` among them.
 
-| Flags | IDs signed | Cases |
-|---|---|---|
-| `-seed 1 -duration 1m` | 7,140 | |
-| `-seed 2 -duration 62s -decks operator -faults 'old-policy\|revoke\|child\|squeeze'` | 12,600 | `policy` 1,903, `revocation` 1,000, `retention` 18 |
-| `-seed 3 -duration 30s -decks network -faults restore-3-apart` | 4,306 | `stale-waits` 9 |
+| Flags | IDs signed at `d89950f` | At `9c29bc9` | Cases in the later run |
+|---|---|---|---|
+| `-seed 1 -duration 1m` | 7,140 | left to CI | |
+| `-seed 2 -duration 62s -decks operator -faults 'old-policy\|revoke\|child\|squeeze'` | 12,600 | 12,036 | `policy` 1,903, `revocation` 1,000, `retention` 19 |
+| `-seed 3 -duration 30s -decks network -faults restore-3-apart` | 4,306 | 4,306 | `stale-waits` 9 |
 
 None judges `gentle-restart`, and [some promises](independent-check.md#not-checked) lie outside the checker.
 
