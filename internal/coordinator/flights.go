@@ -88,6 +88,12 @@ func (c *Coordinator) listen(now time.Duration) {
 			late, c.lanes.lateAt[l.Peer.Party] = late+1, now
 		}
 	}
+	// The links of processes that are killed together close at very different times.
+	for _, a := range c.absences {
+		if a.hungUp && now-a.since < timing.Promise {
+			late++
+		}
+	}
 	if reported {
 		c.rateSilences()
 	}

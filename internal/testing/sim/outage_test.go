@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Three parties are killed. One's link closes at once, and the kernel takes longer over the others.
+func TestAClosedLinkCountsTowardsAnOutage(t *testing.T) {
+	// lastToDead is how long after the deaths a batch last went to party 1.
+	lastToDead := func(fourth func(*world, *process)) (last time.Duration) {
+		if r := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
+			w.filter = func(pc parcel) bool {
+				w.after(roundTrips[pc.from().site()][pc.to.owner.site()]/2, pc.deliver)
+				return false
+			}
+			c1, _ := w.open()
+			w.settle()
+			w.slowest(c1)
+			diedAt := w.now
+			w.first(1).pause()
+			w.first(6).pause()
+			fourth(w, w.first(4))
+			w.spies = append(w.spies, func(_ *process, to ident.Peer, m wire.Message) {
+				if m.Type() == wire.TypeSpend && to.Party == 1 {
+					last = w.now - diedAt
+				}
+			})
+			w.slowest(c1)
+		}); r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		return last
+	}
+	silent, closed := lastToDead(func(_ *world, p *process) { p.pause() }), lastToDead((*world).kill)
+	if closed > silent {
+		t.Errorf("batches went to a dead party for %v, but for %v when no link closed", closed, silent)
+	}
+}
