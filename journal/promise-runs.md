@@ -2,48 +2,48 @@
 
 ## Seven machines in three sites
 
-At `9c29bc9`, one run keeps every safety promise that it checks and **still breaks the fourth promise**, though with an eighth of the misses at `d89950f`. Each commit ran once, with the same sites, load, faults and seeds, on different virtual machines.
+At `b989a29`, one run keeps every safety promise that it checks and **still breaks the fourth promise**, about as much as `9c29bc9` did. Each commit ran once, with the same sites, load, faults and seeds, but not always on the same virtual machines.
 
 Seven 4-core machines each held a party and a gateway, in sites of three, two and two. Round trips were 20, 50 and 70 ms, with 1,500-byte packets, 0.1% loss and BBR. For 295 s, an 8-core machine at each site sent 10,000 SDK calls a second over 60,000 keys, with 2% retries, and 200 JSON jobs a second, which also made keys. The SDK's `Failover` was 120 ms. The faults were kills, pauses, rollbacks, wipes, forks, partitions, slow disks and power cuts, one of them silent and one of all seven.
 
-| | `d12e51a` | `d89950f` | `9c29bc9` |
-|---|---|---|---|
-| IDs signed | 8.72 million | 8.85 million | 8.95 million |
-| `nonce-once`, over the exports of 19 disks | kept; 52.7 million lines | kept; 54.7 million, with messages compared too | kept; 53.6 million, likewise |
-| `valid`, `fresh-r`, `one-signature`, `one-message`, `no-hang` | kept | kept | kept |
-| `results-kept` | 8 fail, by [the checker's error](independent-check.md#where-the-checker-was-wrong) | kept | kept |
-| Other untimed checks that had cases | kept | kept | kept |
-| `recovery`, `keys-found`, `ready-true` | **broken** | kept | kept |
-| `sdk-250-ms`: windows over 1% | **204 of 887** | **582 of 888** | **82 of 887** |
-| `250-ms`: windows over 1% | **148 of 925** | **631 of 949** | **200 of 923** |
-| `repeats-250-ms`: windows over 1% | **521 of 806** | **752 of 826** | **601 of 782** |
-| `slow-disk`: SDK calls missed, by site | **47 to 49%** | **3.7 to 7.3%** | under 1%, but **3.6 and 4.8% of JSON calls** at two sites |
-| `one-second` | kept | **6 of 3.36 million fail at one site** | kept |
-| SDK calls missed in all | 3.9% | 3.3% | 0.43% |
-| Repeats missed, by site | 1.6, 0.7, 2.2% | 6.4, 5.3, 8.4% | 2.4, 1.4, 2.6% |
-| Median SDK call, by site | 54, 56, 86 ms | 108, 110, 123 ms | 82, 77, 90 ms |
-| Clients' machines busy | 20 to 26% | 32 to 35% | 23 to 29% |
+| | `d12e51a` | `d89950f` | `9c29bc9` | `b989a29` |
+|---|---|---|---|---|
+| IDs signed | 8.72 million | 8.85 million | 8.95 million | 8.95 million |
+| `nonce-once`, over the exports of 19 disks | kept; 52.7 million lines | kept; 54.7 million, with messages compared too | kept; 53.6 million, likewise | kept; 52.9 million, likewise |
+| `valid`, `fresh-r`, `one-signature`, `one-message`, `no-hang` | kept | kept | kept | kept |
+| `results-kept` | 8 fail, by [the checker's error](independent-check.md#where-the-checker-was-wrong) | kept | kept | kept |
+| Other untimed checks that had cases | kept | kept | kept | kept |
+| `recovery`, `keys-found`, `ready-true` | **broken** | kept | kept | kept |
+| `sdk-250-ms`: windows over 1% | **204 of 887** | **582 of 888** | **82 of 887** | **121 of 887** |
+| `250-ms`: windows over 1% | **148 of 925** | **631 of 949** | **200 of 923** | **189 of 921** |
+| `repeats-250-ms`: windows over 1% | **521 of 806** | **752 of 826** | **601 of 782** | **648 of 803** |
+| `slow-disk`: SDK calls missed, by site | **47 to 49%** | **3.7 to 7.3%** | under 1%, but **3.6 and 4.8% of JSON calls** at two sites | **1.1% at one site, and 1.1 to 6.3% of JSON calls** |
+| `one-second` | kept | **6 of 3.36 million fail at one site** | kept | kept |
+| SDK calls missed in all | 3.9% | 3.3% | 0.43% | 0.38% |
+| Repeats missed, by site | 1.6, 0.7, 2.2% | 6.4, 5.3, 8.4% | 2.4, 1.4, 2.6% | 2.6, 1.6, 2.5% |
+| Median SDK call, by site | 54, 56, 86 ms | 108, 110, 123 ms | 82, 77, 90 ms | 81, 74, 85 ms |
+| Clients' machines busy | 20 to 26% | 32 to 35% | 23 to 29% | 24 to 30% |
 
-| SDK calls late or refused, at the worst-hit site | `d12e51a` | `d89950f` | `9c29bc9` |
-|---|---|---|---|
-| Two disks at 20 operations a second, and three other parties killed | 91,451 | 18,854 | 1,094 |
-| A site is cut off | 8,256 | 14,379 | 3,320 |
-| A site's machines go silent, lose power and return | 7,194 | 15,532 | 3,997 |
-| A site's machines lose power | 3,348 | 12,462 | 2,660 |
-| Three machines pause | 2,563 | 11,706 | 1,238 |
-| All seven return from a power cut | 1,560 | 22,269 | 53, of only 6,324 owed |
+| SDK calls late or refused, at the worst-hit site | `d12e51a` | `d89950f` | `9c29bc9` | `b989a29` |
+|---|---|---|---|---|
+| Two disks at 20 operations a second, and three other parties killed | 91,451 | 18,854 | 1,094 | 2,113 |
+| A site is cut off | 8,256 | 14,379 | 3,320 | 1,475 |
+| A site's machines go silent, lose power and return | 7,194 | 15,532 | 3,997 | 1,649 |
+| A site's machines lose power | 3,348 | 12,462 | 2,660 | 772 |
+| Three machines pause | 2,563 | 11,706 | 1,238 | 3,281 |
+| All seven return from a power cut | 1,560 | 22,269 | 53, of only 6,324 owed | 114 |
 
-A window of 10 s allows 1,000. At `9c29bc9` the worst window misses 3.7% of SDK calls, 7.6% of JSON calls and 17% of repeats. About 3,300 of the misses in each of the second and third rows fell in one second, in which the client's own machine stalled for 220 or 95 ms. When their coordinator failed or was cut off, up to 633 calls at a site got `retry` for their whole 2 s, because a party that knew how the first try ended was unreachable.
+A window of 10 s allows 1,000. At `b989a29` the worst window misses 3.3% of SDK calls, 8.5% of JSON calls and 15% of repeats. When their coordinator failed or was cut off, some 260 calls at a site got `retry` for their whole 2 s, because a party that knew how the first try ended was unreachable.
 
-JSON calls, repeats and the median are still worse than at `d12e51a`. The machines of `d89950f` may have been slower, and one run of each commit cannot tell machines from code.
+Against `9c29bc9`, fewer SDK calls miss, but more of their windows do. The pause and the slow disks cost more. The three site failures cost less, but at `9c29bc9` about 3,300 misses in each of the second and third rows came with a stall of the client's own machine. JSON calls and repeats are still worse than at `d12e51a`. One run of each commit cannot tell machines from code, so it shows neither gain nor harm from the fix in `b989a29`.
 
 Three things limit the comparison:
 
-- The faults made from outside ran up to 11 s late. So the disks were slow for 25 s and not 18, one rollback came just before its partition and not within it, and the last row's service was owed for only 0.6 s.
-- The machines had already run other loads, and were not fresh.
-- Since `26edd0c`, a stall of over 250 ms excuses some refusals in the untimed checks. There was no such stall, and the earlier rule gives the same verdicts on these records.
+- The faults made from outside ran up to 7 s late at `b989a29`, and 11 s at `9c29bc9`. In that earlier run the disks were slow for 25 s and not 18, one rollback came just before its partition and not within it, and the last row's service was owed for only 0.6 s.
+- In the last two runs the machines had already run other loads.
+- Since `26edd0c`, a stall of over 250 ms excuses some refusals in the untimed checks. Neither of those runs had such a stall.
 
-Runs on one machine cover what the seven cannot. Each has `-rate 100 -pool 20000 -timed=false`, and keeps every check that had cases, `audit` and `no-leak` among them.
+Runs on one machine cover what the seven cannot, and were not repeated at `b989a29`. Each has `-rate 100 -pool 20000 -timed=false`, and keeps every check that had cases, `audit` and `no-leak` among them.
 
 | Flags | IDs signed at `d89950f` | At `9c29bc9` | Cases in the later run |
 |---|---|---|---|
