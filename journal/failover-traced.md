@@ -21,6 +21,7 @@ Every finding below was read from those logs. None had been guessed.
 | 637 requests went to a lane of three dead parties | The survivors were 15 ms late too, so all lanes counted as silent, and sharing out chose the least used | No sharing out among silent lanes (16b99c9) |
 | After a restart the median stayed at 100 ms in place of 50 | Sharing out went on while one coordinator had 6,000 requests a second | It ends by the cell's rate, which parties now report (49fd3c5) |
 | Under overload one link stayed 2 s and 8 MB behind | Its party was left out of lanes, so it was sent every result whole, which is more bytes than it could take | A party whose link is behind hears only of what it signed (aee7716). Answers after a second fell from 40,812 to none. |
+| With three parties killed, every batch was hedged twice, and 98.91% of a window was in time | One link closed at once and the others 80 ms later, so batches went to a dead party, and two late parties were no outage | A link that has just closed counts as late (b989a29). That window became 99.49%. |
 | At far sites, a stall of one round trip about every 5 s made 200 to 500 requests late | Parity aimed at one resend in 3,000 writes | One in 6,000 (73b6fe0) |
 
 ## Runs

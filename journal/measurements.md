@@ -1,7 +1,63 @@
 # The measurements of 0.2.0
 
-The last change to the product is 21e4c08. Not every figure in the manual is of that commit, so this page says which
-is. The figures of 0.1.0 are in that release's manual (1aa62fc).
+The last change to the product is b989a29. Not every figure in the manual is of that commit, so this page says which
+is. The latest runs come first. The figures of 0.1.0 are in that release's manual (1aa62fc).
+
+## The latest runs, on seven machines
+
+One run each, at 30,000 a second. "Bare" is 10,000 connections, and "SDK" one SDK for each coordinator. Power losses were real: a partition, then the power cut.
+The freezes followed on the same processes. [failover-traced.md](failover-traced.md) has the runs that led here.
+
+| Commit | Run | TCP | Each 10 s window, in % |
+|---|---|---|---|
+| b989a29 | Bare, ten minutes | BBR | All 60 at 100; p99 86 ms |
+| f667bf3 | Bare, 0.1% loss, three parties killed | CUBIC | 100, 100, 99.27, 100 |
+| | | BBR | 100, 100, 99.19, 100 |
+| e18cee0 | The same at 1% | CUBIC | 100, 100, **98.91**, 100; traced, 99.07 |
+| | | BBR | 100, 100, 99.15, 100 |
+| b989a29 | The same | CUBIC | 100, 100, 99.49, 100 |
+| | | BBR | 100, 100, 99.63, 100 |
+| e18cee0 | SDK, 0.1% loss, two triple power losses and returns | CUBIC | 100, 99.74, 100, 100, 99.72, 100, 99.97 |
+| | | BBR | 100, 99.96, 100, 100, 99.82, 100, 100 |
+| e18cee0 | SDK, two triple freezes and thaws | CUBIC | 99.06, 99.99, 99.82, 100 |
+| | | BBR | 99.12, 100, 99.66, 99.94 |
+| f667bf3 | Bare, 0.1% loss, three machines killed | CUBIC | 100, **88.33**, **98.16**; traced at 9c29bc9, **88.98**, **96.37** |
+| b989a29 | Bare, far sites, 0.1% loss, three parties killed at 23 s | CUBIC | 99.59, 100, **95.45**, **98.95** |
+| | | BBR | 99.83, 99.86, **94.82**, **95.04** |
+
+With three machines killed, two survivors each took 3,300 connections and ran out of their four cores: 0.9 for the party, 1.15 for the coordinator, about 1 for
+the machine's tunnel, and the handshakes. In the four SDK runs 164 to 466 calls retried for over a second, being in doubt.
+
+At about aee7716, with 1,500-byte packets and 0.1% loss, a step from idle to 110,000 a second kept 99.77% and 99.83%, though its first second's p99 was 274 ms. A load rising to 420,000 was signed at up to
+183,000 a second, and at 123,000 in its worst later second, with no answer after a second. The coordinators' machines then dropped packets at 1.1 Gbit/s, and signers were 70 to 85% busy. No machines could be had for large packets or
+several cells, so those figures are the older ones below. The manual's ten minutes under CUBIC are of 21605af, on shared streams.
+
+## The latest runs, on one machine
+
+At 9c29bc9, with AVX2 only and V at 67 to 86 µs. The host withheld 430 to 770 core-seconds from each of the three series.
+
+| 20 s of the peak, in turns | 1aa62fc | 9c29bc9 |
+|---|---|---|
+| CPU | 246, 241, 243 µs; 3.06, 2.86, 2.99 V | 234, 236, 230 µs; 3.13, 3.19, 2.95 V |
+| p50; p99 | 21, 21, 22 ms; 32, 33, 38 ms | 23, 23, 23 ms; 35, 35, 35 ms |
+
+So the cost fell by 4% in time, and not at all in V. With AVX-512, on an otherwise idle machine and in turns, b989a29 cost
+190, 188 and 180 µs (2.58, 2.56, 2.43 V), and 1aa62fc 177, 179 and 183 µs (2.52, 2.43, 2.54 V). **That is no gain over 0.1.0.** [cpu.md](cpu.md) has the profile.
+
+| Workload | Worst window | Verdict |
+|---|---|---|
+| `example-peak`, 120 s, shared streams: 2,697 bytes a signature | 100% | Pass |
+| `example-wan` | 99.55% | Pass |
+| `loss`, BBR; `heavy-loss`, CUBIC and BBR | 99.61%; 99.67% and 99.71% | Pass |
+| `example-slow-disk`; `slow-disks` | 99.44%; 99.69% | Pass |
+| `steady`, ten minutes, CUBIC | 70.06%; five of 60 windows missed, all after 460 s | **Fail** |
+| `far`, BBR | 58.47% with all up | **Fail** |
+| `power-losses` through the SDK, BBR | 69.93% | **Fail** |
+
+In the first two failures the harness noted that the machine had delayed it. No cause was established for any, and none was run again. The last two
+[passed under CUBIC](lighter-harness.md) at earlier commits.
+
+## Earlier runs
 
 All machines were on busy hosts: V was 60 to 77 µs, against 37 in the runs of 0.1.0. Costs in V rose with it. 1aa62fc
 itself, which had measured 2.35 to 2.42 V, now measured 2.74 to 2.80.
