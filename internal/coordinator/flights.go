@@ -151,7 +151,7 @@ func (c *Coordinator) overdue(b *batch, now time.Duration) {
 	// word counts too, against a party whose beats have been on time and show no queue.
 	var prompt ident.PartySet
 	for _, m := range b.lane.members {
-		if m.link != nil && now-c.lanes.lateAt[m.peer.Party] > timing.Promise && m.link.RoundTrip-m.link.Distance+m.link.Beat.Delay < timing.QueueTarget/2 {
+		if m.link != nil && now-c.lanes.lateAt[m.peer.Party] > timing.Promise && waitAt(m.link) < timing.QueueTarget/2 {
 			prompt = prompt.With(m.peer.Party)
 		}
 	}

@@ -181,15 +181,17 @@ func (c *Coordinator) rateLanes() {
 	c.rateSilences()
 }
 
-// queues is how long a batch waits at each party that is ready, or on the way to it.
+// queues is the wait at each party that is ready.
 func (c *Coordinator) queues() (parties ident.PartySet, waits pick.Waits) {
 	parties = c.readyParties()
 	for p := range parties.All() {
-		l := c.links.Best(p)
-		waits[p] = min(l.Beat.Delay+l.RoundTrip-l.Distance, timing.Promise)
+		waits[p] = min(waitAt(c.links.Best(p)), timing.Promise)
 	}
 	return parties, waits
 }
+
+// waitAt is how long a batch waits at a link's party, or on the way to it.
+func waitAt(l *presence.Link) time.Duration { return l.Beat.Delay + l.RoundTrip - l.Distance }
 
 // cellRate is the requests a second of all coordinators, by the parties' word.
 func (c *Coordinator) cellRate() (rate float64) {

@@ -176,12 +176,15 @@ func (c *Coordinator) spareLane(now time.Duration) (spare *lane) {
 func (c *Coordinator) laneFor(r *request) *lane {
 	now, among := c.host.Now(), r.allowed&^r.objectors
 	stocked := c.bestLane(r.stamp, among)
-	if stocked != nil && c.rank(stocked, now).Tier != pick.Silent {
-		return stocked
+	var toBeat pick.Rank
+	if stocked != nil {
+		if toBeat = c.rank(stocked, now); toBeat.Tier != pick.Silent {
+			return stocked
+		}
 	}
 	bare := slices.DeleteFunc(slices.Clone(c.lanes.list), func(l *lane) bool {
 		return !among.Covers(l.Parties) || !l.serving(now) || l.usable(now) || !r.stamp.holds(l) ||
-			stocked != nil && c.rank(l, now).Compare(c.rank(stocked, now)) >= 0
+			stocked != nil && c.rank(l, now).Compare(toBeat) >= 0
 	})
 	if len(bare) == 0 {
 		return stocked

@@ -13,8 +13,8 @@ import (
 const (
 	// publishBatches is how many batches' results travel together under load.
 	publishBatches = 4
-	// backedUp is more bytes waiting for a link than one dispatch explains.
-	backedUp = 512 << 10
+	// maxUnsent is the most bytes waiting for a link that one dispatch explains.
+	maxUnsent = 512 << 10
 )
 
 // outbox is verified signatures that the seats have yet to be told of. If they
@@ -74,7 +74,7 @@ func (c *Coordinator) publish(overdue time.Duration) {
 			if !l.Alive(now) {
 				continue
 			}
-			behind := c.picker.InOutage() && c.picker.Silent(l.Lag(now)) || c.host.Path(l.Peer).Unsent > backedUp
+			behind := c.picker.InOutage() && c.picker.Silent(l.Lag(now)) || c.host.Path(l.Peer).Unsent > maxUnsent
 			if m := o.message(l.Peer, parcels[:n], behind); len(m.Sums)+len(m.Outcomes) > 0 {
 				c.host.Send(l.Peer, m)
 			}

@@ -144,14 +144,7 @@ func TestRivalCoordinatorsUnderLossAndCrashes(t *testing.T) {
 		for range 8 {
 			i := n.rng.IntN(4)
 			calls = append(calls, begin(n, n.coordinator(uint16(1+n.rng.IntN(2))).create, wanting(fmt.Sprint(i), fmt.Sprint(i+1))))
-			for range n.rng.IntN(100) {
-				if !n.step() {
-					n.tick()
-				}
-			}
-			if n.rng.IntN(2) == 0 {
-				n.restart(n.nodes[n.rng.IntN(len(n.nodes))])
-			}
+			n.stir(100, 2)
 		}
 		n.meddle = nil
 		n.pass(10 * time.Second)
@@ -304,4 +297,16 @@ func TestARunTakesFourTripsAndSendsNobodyItsOwnDealing(t *testing.T) {
 		t.Errorf("the trips were %v, want %v", trips, want)
 	}
 	n.checkSettled(keys)
+}
+
+// stir runs for fewer than so many steps, and then restarts a node one time in odds.
+func (n *network) stir(steps, odds int) {
+	for range n.rng.IntN(steps) {
+		if !n.step() {
+			n.tick()
+		}
+	}
+	if n.rng.IntN(odds) == 0 {
+		n.restart(n.nodes[n.rng.IntN(len(n.nodes))])
+	}
 }

@@ -161,14 +161,7 @@ func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
 		var calls []*outcome[[]service.KeyInfo]
 		for wave := range 12 {
 			calls = append(calls, n.crowd(uint16(1+n.rng.IntN(2)), 4*wave, 6)...)
-			for range n.rng.IntN(500) {
-				if !n.step() {
-					n.tick()
-				}
-			}
-			if n.rng.IntN(4) == 0 {
-				n.restart(n.nodes[n.rng.IntN(len(n.nodes))])
-			}
+			n.stir(500, 4)
 		}
 		n.meddle = nil
 		n.pass(10 * time.Second)

@@ -14,10 +14,7 @@ func TestAClosedLinkCountsTowardsAnOutage(t *testing.T) {
 	// lastToDead is how long after the deaths a batch last went to party 1.
 	lastToDead := func(fourth func(*world, *process)) (last time.Duration) {
 		if r := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
-			w.filter = func(pc parcel) bool {
-				w.after(roundTrips[pc.from().site()][pc.to.owner.site()]/2, pc.deliver)
-				return false
-			}
+			w.filter = w.acrossSites
 			c1, _ := w.open()
 			w.settle()
 			w.slowest(c1)

@@ -17,10 +17,7 @@ func (w *world) made() (pairs int) {
 func TestAReturnStartsNoRushOfRefill(t *testing.T) {
 	underLoad(t, func(w *world) {
 		const rate, span = 30000, 2
-		w.filter = func(pc parcel) bool {
-			w.after(roundTrips[pc.from().site()][pc.to.owner.site()]/2, pc.deliver)
-			return false
-		}
+		w.filter = w.acrossSites
 		tl := w.atScale(4, false)
 		revive := w.killAll(1, 4, 6)
 		tl.carry(rate, time.Second)

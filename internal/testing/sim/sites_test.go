@@ -67,10 +67,7 @@ type tally struct {
 
 func (t *tally) run(w *world, strike func(*process)) {
 	w.size(64, 8)
-	w.filter = func(pc parcel) bool {
-		w.after(roundTrips[pc.from().site()][pc.to.owner.site()]/2, pc.deliver)
-		return false
-	}
+	w.filter = w.acrossSites
 	w.boot(maxCoordinators)
 	w.fill()
 	w.after(2*time.Second+w.upTo(100*ms), func() {
@@ -123,4 +120,10 @@ func (t *tally) report(b *testing.B) {
 	b.ReportMetric(float64(t.retries), "told-to-retry")
 	b.ReportMetric(float64(t.unknown), "outcome-unknown")
 	b.ReportMetric(float64(t.requests-len(t.took)-t.unknown), "still-retrying")
+}
+
+// acrossSites is a filter that delays each message by half its sites' round trip.
+func (w *world) acrossSites(pc parcel) bool {
+	w.after(roundTrips[pc.from().site()][pc.to.owner.site()]/2, pc.deliver)
+	return false
 }
