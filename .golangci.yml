@@ -41,6 +41,8 @@ linters:
             - pkg: keelway.example/oncesig/internal/ops
             - pkg: keelway.example/oncesig/internal/node
             - pkg: keelway.example/oncesig/internal/party
+            - pkg: keelway.example/oncesig/internal/keys
+            - pkg: keelway.example/oncesig/internal/safety
         party:
           list-mode: lax
           files: ["**/internal/party/**", "!$test"]
@@ -52,7 +54,6 @@ linters:
         keys:
           list-mode: lax
           files: ["**/internal/keys/**", "!$test"]
-          allow: [keelway.example/oncesig/internal/coordinator/admit]
           deny:
             - pkg: keelway.example/oncesig/internal/testing
             - pkg: keelway.example/oncesig/internal/ops
@@ -69,11 +70,12 @@ linters:
             - pkg: keelway.example/oncesig/internal/coordinator
             - pkg: keelway.example/oncesig/internal/party
             - pkg: keelway.example/oncesig/internal/keys
+            - pkg: keelway.example/oncesig/internal/peers
             - pkg: keelway.example/oncesig/internal/host
             - pkg: keelway.example/oncesig/internal/trust
-        foundations:
+        peers:
           list-mode: lax
-          files: ["**/internal/host/**", "**/internal/trust/**", "**/internal/protocol/**", "**/internal/crypto/**", "**/client/**", "**/api/**", "!$test"]
+          files: ["**/internal/peers/**", "!$test"]
           deny:
             - pkg: keelway.example/oncesig/internal/testing
             - pkg: keelway.example/oncesig/internal/ops
@@ -82,6 +84,89 @@ linters:
             - pkg: keelway.example/oncesig/internal/party
             - pkg: keelway.example/oncesig/internal/keys
             - pkg: keelway.example/oncesig/internal/safety
+        host:
+          list-mode: lax
+          files: ["**/internal/host/**", "!$test"]
+          deny:
+            - pkg: keelway.example/oncesig/internal/testing
+            - pkg: keelway.example/oncesig/internal/ops
+            - pkg: keelway.example/oncesig/internal/node
+            - pkg: keelway.example/oncesig/internal/coordinator
+            - pkg: keelway.example/oncesig/internal/party
+            - pkg: keelway.example/oncesig/internal/keys
+            - pkg: keelway.example/oncesig/internal/safety
+            - pkg: keelway.example/oncesig/internal/peers
+        protocol:
+          list-mode: lax
+          files: ["**/internal/protocol/**", "!$test"]
+          deny:
+            - pkg: keelway.example/oncesig/internal/testing
+            - pkg: keelway.example/oncesig/internal/ops
+            - pkg: keelway.example/oncesig/internal/node
+            - pkg: keelway.example/oncesig/internal/coordinator
+            - pkg: keelway.example/oncesig/internal/party
+            - pkg: keelway.example/oncesig/internal/keys
+            - pkg: keelway.example/oncesig/internal/safety
+            - pkg: keelway.example/oncesig/internal/peers
+            - pkg: keelway.example/oncesig/internal/host
+        trust:
+          list-mode: lax
+          files: ["**/internal/trust/**", "!$test"]
+          deny:
+            - pkg: keelway.example/oncesig/internal/testing
+            - pkg: keelway.example/oncesig/internal/ops
+            - pkg: keelway.example/oncesig/internal/node
+            - pkg: keelway.example/oncesig/internal/coordinator
+            - pkg: keelway.example/oncesig/internal/party
+            - pkg: keelway.example/oncesig/internal/keys
+            - pkg: keelway.example/oncesig/internal/safety
+            - pkg: keelway.example/oncesig/internal/peers
+            - pkg: keelway.example/oncesig/internal/host
+            - pkg: keelway.example/oncesig/internal/protocol
+        crypto:
+          list-mode: lax
+          files: ["**/internal/crypto/**", "!$test"]
+          deny:
+            - pkg: keelway.example/oncesig/internal/testing
+            - pkg: keelway.example/oncesig/internal/ops
+            - pkg: keelway.example/oncesig/internal/node
+            - pkg: keelway.example/oncesig/internal/coordinator
+            - pkg: keelway.example/oncesig/internal/party
+            - pkg: keelway.example/oncesig/internal/keys
+            - pkg: keelway.example/oncesig/internal/safety
+            - pkg: keelway.example/oncesig/internal/peers
+            - pkg: keelway.example/oncesig/internal/host
+            - pkg: keelway.example/oncesig/internal/protocol
+            - pkg: keelway.example/oncesig/internal/trust
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test"]
+          deny:
+            - pkg: keelway.example/oncesig/internal/testing
+            - pkg: keelway.example/oncesig/internal/ops
+            - pkg: keelway.example/oncesig/internal/node
+            - pkg: keelway.example/oncesig/internal/coordinator
+            - pkg: keelway.example/oncesig/internal/party
+            - pkg: keelway.example/oncesig/internal/keys
+            - pkg: keelway.example/oncesig/internal/safety
+            - pkg: keelway.example/oncesig/internal/peers
+            - pkg: keelway.example/oncesig/internal/host
+            - pkg: keelway.example/oncesig/internal/protocol
+            - pkg: keelway.example/oncesig/internal/trust
+            - pkg: keelway.example/oncesig/internal/crypto
+        public:
+          list-mode: lax
+          files: ["**/client/**", "**/api/**", "**/internal/caller/**", "!$test"]
+          deny:
+            - pkg: keelway.example/oncesig/internal/testing
+            - pkg: keelway.example/oncesig/internal/ops
+            - pkg: keelway.example/oncesig/internal/node
+            - pkg: keelway.example/oncesig/internal/coordinator
+            - pkg: keelway.example/oncesig/internal/party
+            - pkg: keelway.example/oncesig/internal/keys
+            - pkg: keelway.example/oncesig/internal/safety
+            - pkg: keelway.example/oncesig/internal/peers
+            - pkg: keelway.example/oncesig/internal/host
     forbidigo:
       forbid:
         - pattern: AllThreadsSyscall|SlackenTimers

@@ -21,7 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Defaults for Config.

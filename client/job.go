@@ -11,7 +11,7 @@ import (
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // MaxJobID is the longest ID of a job, in bytes.

@@ -6,7 +6,7 @@ import (
 	"encoding/pem"
 	"strings"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Limits on a request, in bytes.

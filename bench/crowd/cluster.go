@@ -25,9 +25,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 

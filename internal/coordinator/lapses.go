@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 

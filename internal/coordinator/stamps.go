@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/protocol/panels"
-	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/peers/panels"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 	"log/slog"
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 

@@ -3,8 +3,8 @@ package keys
 import (
 	"sync/atomic"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/prefetch"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Expect fetches into the cache what Find will need for n keys: the slots, and then

@@ -4,8 +4,8 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )

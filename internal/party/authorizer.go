@@ -1,8 +1,8 @@
 package party
 
 import (
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"

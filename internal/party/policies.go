@@ -5,11 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/protocol/ident"
-	"keelway.example/oncesig/internal/protocol/presence"
-	"keelway.example/oncesig/internal/protocol/relay"
+	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/peers/relay"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/policy"
 )

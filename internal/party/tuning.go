@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/space"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Tuning sizes a party. None of it bears on safety.

@@ -32,7 +32,7 @@ func walk(t *testing.T, root string, visit func(path string, file *ast.File, lin
 
 func TestTheCoreIsSmallAndHasNoClockDiskOrNetwork(t *testing.T) {
 	allowed := strings.Fields(`crypto/ecdh crypto/hmac crypto/rand crypto/sha256 encoding/binary errors fmt hash log/slog math slices sort sync
-		crypto/curve crypto/frost crypto/seal protocol/codec protocol/ident protocol/wire safety/unprotected`)
+		crypto/curve crypto/frost crypto/seal base/codec base/ident protocol/wire safety/unprotected`)
 	total := 0
 	walk(t, ".", func(path string, file *ast.File, lines int) {
 		total += lines

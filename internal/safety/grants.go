@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Bounds on one seat's memory.

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // ledger is the naive twin of grants: it lists every serial that was claimed.

@@ -21,9 +21,9 @@ import (
 	"fmt"
 	"log/slog"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Config says whose incarnation it is.

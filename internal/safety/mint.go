@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // MaxChunkBlocks is the most blocks in a chunk.

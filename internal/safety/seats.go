@@ -3,7 +3,7 @@ package safety
 import (
 	"slices"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // A requester's quotas of seats (rule 15). Past one, its own least recently

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 

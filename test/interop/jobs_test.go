@@ -18,7 +18,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/client/sqlstore"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 

@@ -1,6 +1,6 @@
 package admit
 
-import "keelway.example/oncesig/internal/protocol/ident"
+import "keelway.example/oncesig/internal/base/ident"
 
 // clientOdds is how many times what it leaves free a client may hold. Alone, it
 // thus gets seven eighths. Strangers may hold only as much as they leave.

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Strangers stands for every caller that has no share of its own.

@@ -3,7 +3,7 @@ package ballot
 import (
 	"testing"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 const (

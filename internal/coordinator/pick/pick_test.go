@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 const (

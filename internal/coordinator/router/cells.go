@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator"
-	"keelway.example/oncesig/internal/keys/desk"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/coordinator/desk"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 const (

@@ -3,8 +3,8 @@ package router
 import (
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 func TestADetourBeginsAndEnds(t *testing.T) {

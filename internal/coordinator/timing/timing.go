@@ -5,7 +5,7 @@ package timing
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/peers/presence"
 )
 
 // The two from which the rest follow.

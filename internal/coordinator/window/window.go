@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/protocol/presence"
+	"keelway.example/oncesig/internal/peers/presence"
 )
 
 // Sizes, in weight: one for each request, and one more for each KiB.

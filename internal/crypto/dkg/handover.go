@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // MaxSources is the most old transcripts that one run hands over.

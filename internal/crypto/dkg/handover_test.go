@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // handover is two keys on their way from parties 2, 3 and 5 of five to a 4-of-7 successor.

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Proof shows that a dealer knows the constant term x of one polynomial, so that

@@ -4,9 +4,9 @@ import (
 	"crypto/ecdh"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Ciphertext is a share plus its pad, as a little-endian scalar. The sum of

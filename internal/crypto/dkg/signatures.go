@@ -3,8 +3,8 @@ package dkg
 import (
 	"crypto/ed25519"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // signed is a party's Ed25519 signature on a digest.

@@ -1,7 +1,7 @@
 package dkg
 
 import (
-	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/base/codec"
 )
 
 // A stock is the outcome of a run whose keys have no labels yet. Nobody endorses or

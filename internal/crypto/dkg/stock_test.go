@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/base/codec"
 )
 
 func TestACutOpensAloneToTheKeysOfItsStock(t *testing.T) {

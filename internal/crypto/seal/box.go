@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 const (

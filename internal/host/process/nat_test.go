@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 func startAlone(t *testing.T, cores int) *node {

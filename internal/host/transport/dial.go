@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Target is a party to keep a link with.

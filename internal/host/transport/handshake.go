@@ -10,7 +10,7 @@ import (
 	"net"
 	"slices"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 

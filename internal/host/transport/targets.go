@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 

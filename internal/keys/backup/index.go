@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 const indexName = "index"

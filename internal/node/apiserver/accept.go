@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"keelway.example/oncesig/internal/host/paced"
+	"keelway.example/oncesig/internal/node/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/credential"
 	"keelway.example/oncesig/internal/trust/manifest"

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
-	"keelway.example/oncesig/internal/host/paced"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/node/paced"
 )
 
 // door is what every connection and call passes, in any protocol. It knows who

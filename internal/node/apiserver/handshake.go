@@ -5,7 +5,7 @@ import (
 	"net"
 	"runtime"
 
-	"keelway.example/oncesig/internal/host/paced"
+	"keelway.example/oncesig/internal/node/paced"
 )
 
 // coresPerHandshake keeps a crowd that reconnects from taking the cores of the callers that stayed.

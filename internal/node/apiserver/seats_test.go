@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/host/paced"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/paced"
 )
 
 func bareDoor(size int) *door {

@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/transit"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/host/paced"
+	"keelway.example/oncesig/internal/node/paced"
 )
 
 // http2Start is how the HTTP/2 preface begins. No HTTP/1 method does.

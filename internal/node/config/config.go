@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"strings"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // DefaultPool is the number of nonce pairs that a party keeps.

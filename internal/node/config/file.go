@@ -11,7 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"keelway.example/oncesig/internal/host/textfile"
+	"keelway.example/oncesig/internal/base/textfile"
 )
 
 // Load fills into from a file. Relative paths in it start at the file's directory.

@@ -3,12 +3,12 @@ package daemon
 import (
 	"log/slog"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/router"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/metrics"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 )

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // MaxBatch is the most items in one batch_input.

@@ -11,7 +11,7 @@ import (
 	"net/url"
 	"strings"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 

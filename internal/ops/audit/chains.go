@@ -3,7 +3,7 @@ package audit
 import (
 	"slices"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // checkChain looks for gaps, and for two groups that cannot be in one chain.

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/party/journal"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 func gzipped(content []byte) []byte {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Kind is a stable name for what a note is about.

@@ -10,10 +10,10 @@ import (
 	"fmt"
 	"io"
 
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/journal"
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelway.example/oncesig/internal/host/textfile"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/trust/manifest"

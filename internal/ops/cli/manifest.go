@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/host/textfile"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )

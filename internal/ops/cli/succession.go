@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/ops/retire"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"

@@ -11,9 +11,9 @@ import (
 	"reflect"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/node/config"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )

@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 

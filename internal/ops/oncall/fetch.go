@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 

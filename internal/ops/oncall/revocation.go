@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/party/journal"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // BenchmarkGroup is the time for one group of one claim. Waiting for the sync

@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 const (

@@ -1,7 +1,7 @@
 package journal
 
 import (
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 

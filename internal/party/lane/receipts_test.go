@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/journal"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
@@ -16,7 +17,6 @@ import (
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/trust/approval"

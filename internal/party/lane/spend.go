@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/requests"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 )

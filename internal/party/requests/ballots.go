@@ -3,9 +3,9 @@ package requests
 import (
 	"bytes"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 )

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/pages"
-	"keelway.example/oncesig/internal/protocol/codec"
 )
 
 func TestNamesAgreeWithAMap(t *testing.T) {

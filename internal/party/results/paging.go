@@ -1,9 +1,9 @@
 package results
 
 import (
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/host/prefetch"
-	"keelway.example/oncesig/internal/protocol/codec"
 )
 
 // buffers turn records into pages. They belong to the writer's job.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // get returns the stored record that has the name of record(s, i).

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Logs of version 1 are read but never written. A page is whole records, each

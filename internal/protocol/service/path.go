@@ -1,9 +1,9 @@
 package service
 
 import (
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // CheckPath refuses text that cannot be a derived key's path.

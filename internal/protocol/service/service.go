@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 

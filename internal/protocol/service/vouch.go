@@ -3,8 +3,8 @@ package service
 import (
 	"crypto/ed25519"
 
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"
 )

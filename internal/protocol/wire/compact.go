@@ -3,10 +3,10 @@ package wire
 import (
 	"encoding/binary"
 
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // pairList codes up to limit pairs of points, packed. Invalid points may arrive

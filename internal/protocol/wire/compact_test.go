@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // mixedSpend has n requests from a few clients, stamps and keys, some of which share a hash.

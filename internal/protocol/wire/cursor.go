@@ -7,7 +7,7 @@ import (
 	"errors"
 	"strings"
 
-	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/base/codec"
 )
 
 var errCursor = errors.New("cursor: not the value that an earlier page gave as next")

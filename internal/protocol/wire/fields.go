@@ -1,9 +1,9 @@
 package wire
 
 import (
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // PanelFields codes a panel.

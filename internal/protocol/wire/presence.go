@@ -3,8 +3,8 @@ package wire
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Beat goes both ways on every link several times a second.

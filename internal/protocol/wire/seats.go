@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // MaxSpans is the most spans that one withdrawal or survey may name.

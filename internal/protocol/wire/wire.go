@@ -5,7 +5,7 @@ package wire
 import (
 	"fmt"
 
-	"keelway.example/oncesig/internal/protocol/codec"
+	"keelway.example/oncesig/internal/base/codec"
 )
 
 // Version is agreed when two processes connect.

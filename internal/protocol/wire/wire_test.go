@@ -9,8 +9,8 @@ import (
 	"reflect"
 	"testing"
 
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 var update = flag.Bool("update", false, "rewrite testdata/messages.txt")

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Every copy of party 1 gets the receipts for every batch, so all of them release.

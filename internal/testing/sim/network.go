@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // The domains are of one length, and a field whose length varies comes last or after

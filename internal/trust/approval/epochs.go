@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"keelway.example/oncesig/internal/host/textfile"
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 )
 
 // Card is the public half of a party's or a coordinator's secret.

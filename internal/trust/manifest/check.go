@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 const maxAddress = 260

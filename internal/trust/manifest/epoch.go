@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 )
 
 // MaxEpochs bounds a chain of successions.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/host/textfile"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 var format = textfile.Format{

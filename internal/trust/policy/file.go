@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 
-	"keelway.example/oncesig/internal/host/textfile"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 

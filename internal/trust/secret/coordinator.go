@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 
-	"keelway.example/oncesig/internal/host/textfile"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 

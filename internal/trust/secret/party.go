@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/host/textfile"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 

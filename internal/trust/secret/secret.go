@@ -17,8 +17,8 @@ import (
 	"io"
 	"log/slog"
 
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/host/textfile"
 )
 
 // Reasons why a secret is refused.

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"testing"
 
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/host/paced"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/node/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 )

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/safety"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
 	"keelway.example/oncesig/internal/trust/manifest"

@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/config"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/packets"
 	"keelway.example/oncesig/internal/testing/rig"

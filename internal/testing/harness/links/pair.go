@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/datagram"
 	"keelway.example/oncesig/internal/host/transport"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 const (

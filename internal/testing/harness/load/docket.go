@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/protocol/codec"
-	"keelway.example/oncesig/internal/protocol/ident"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 )

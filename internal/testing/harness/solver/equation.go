@@ -8,9 +8,9 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // ErrInputs means that no share could have been made from the given inputs.

@@ -10,8 +10,8 @@ import (
 	"cmp"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
-	"keelway.example/oncesig/internal/protocol/ident"
 )
 
 // Nonce identifies a commitment point.

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
-	"keelway.example/oncesig/internal/protocol/ident"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 )
 

@@ -1,0 +1,103 @@
+// Package desk is a coordinator's side of making and finding keys. It carries the
+// parties' messages, and believes nothing on the word of fewer than t of them.
+package desk
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// Desk is a coordinator's side of making and finding keys in one cell. It is a
+// host.Machine, its methods are steps, and it keeps nothing that matters.
+// Callbacks run exactly once, perhaps before the method returns.
+type Desk struct {
+	// Clients are those with a share of their own, here and in signing.
+	Clients admit.Roll
+
+	host     host.Host
+	manifest *manifest.Manifest // for the parties' cards, which no revision changes
+	cluster  ident.Cluster
+	cell     ident.Cell
+	links    []ident.Peer // oldest first
+
+	queued     []*order
+	running    []*creation
+	stocks     []*stock // oldest first
+	stockAfter time.Duration
+	polls      map[wire.Ticket]*poll
+
+	ordering, asking admit.Pool // of labels and of questions under way
+}
+
+// New returns the desk for one cell.
+func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
+	return &Desk{
+		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{},
+		Clients: admit.Roll{}, ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
+	}
+}
+
+// share is whose share a call takes.
+func (d *Desk) share(a service.Approval) ident.Client {
+	if a.Unproven {
+		return admit.Strangers
+	}
+	return d.Clients.Share(a.Client)
+}
+
+// LinkUp implements host.Machine.
+func (d *Desk) LinkUp(peer ident.Peer) {
+	if d.serves(peer) && !slices.Contains(d.links, peer) {
+		d.links = append(d.links, peer)
+	}
+}
+
+func (d *Desk) serves(peer ident.Peer) bool {
+	return peer.Cell == d.cell && d.cluster.Everyone().Has(peer.Party)
+}
+
+// LinkDown implements host.Machine.
+func (d *Desk) LinkDown(peer ident.Peer) {
+	d.links = slices.DeleteFunc(d.links, func(p ident.Peer) bool { return p == peer })
+	d.stocks = slices.DeleteFunc(d.stocks, func(s *stock) bool { return slices.Contains(s.peers, peer) })
+	for _, c := range slices.Clone(d.running) {
+		if slices.Contains(c.peers, peer) {
+			d.retry(c, fmt.Sprintf("party %d went away", peer.Party))
+		}
+	}
+}
+
+// Receive implements host.Machine.
+func (d *Desk) Receive(from ident.Peer, m wire.Message) {
+	if !d.serves(from) {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.RunReply:
+		if !d.stockReply(from, m) {
+			d.runReply(from, m)
+		}
+	case *wire.KeyAnswer:
+		d.answer(from.Party, m)
+	}
+}
+
+// linked is the set of parties that the desk has a link to.
+func (d *Desk) linked() (set ident.PartySet) {
+	for _, peer := range d.links {
+		set = set.With(peer.Party)
+	}
+	return set
+}
+
+func refuse(code service.Code, format string, args ...any) *service.Refusal {
+	return &service.Refusal{Code: code, Message: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,296 @@
+package desk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	maxPolls    = wire.KeyRequestQuota - 2*runsAtOnce
+	pollTimeout = 900 * time.Millisecond
+	listTimeout = 5 * time.Second // a party's first listing sorts all its keys
+)
+
+// ownShare is that of the coordinator's own questions.
+var ownShare = ident.Client{1}
+
+// poll is one question put to every party. Nothing is believed on the word of
+// fewer than t, since a false key for a label would send money to a thief.
+type poll struct {
+	waiting ident.PartySet
+	denials int
+	answers []*wire.KeyAnswer
+	// sound, if set, judges each voucher in a job, and an answer with a bad one is ignored.
+	sound    func(service.Voucher) bool
+	vouchers []service.Voucher // that are sound
+	unjudged []offered
+	judging  int
+	// done gets t answers that are the same, or else all that came, if t did.
+	done func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal)
+}
+
+type offered struct {
+	service.Voucher
+	answer *wire.KeyAnswer
+}
+
+// ask returns the poll, to which no answer can come before the step ends.
+func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done func([]*wire.KeyAnswer, bool, *service.Refusal)) *poll {
+	share := d.share(a)
+	if kind == wire.QueryShares {
+		share = ownShare
+	}
+	p := &poll{waiting: d.linked(), done: func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		if d.asking.Give(share, 1); refusal == nil {
+			d.Clients.Accept(a.Client)
+		}
+		done(answers, same, refusal)
+	}}
+	switch {
+	case p.waiting.Len() < d.cluster.Threshold:
+		done(nil, false, refuse(service.Retry, "fewer than %d parties can be reached", d.cluster.Threshold))
+		return p
+	case !d.asking.Take(share, 1):
+		done(nil, false, refuse(service.Retry, "too many questions about keys are in flight"))
+		return p
+	}
+	ticket, timeout := host.NewTicket(d.host), pollTimeout
+	if kind == wire.QueryList {
+		timeout = listTimeout
+	}
+	d.polls[ticket] = p
+	for _, peer := range d.links {
+		d.host.Send(peer, &wire.KeyQuery{Ticket: ticket, Kind: kind, Client: a.Client, Tag: a.Tags[peer.Party-1], Request: request})
+	}
+	d.host.After(timeout, func() { d.close(ticket) })
+	return p
+}
+
+func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
+	p := d.polls[m.Ticket]
+	if p == nil || !p.waiting.Has(from) {
+		return
+	}
+	p.waiting = p.waiting.Without(from)
+	switch {
+	case m.Verdict == wire.KeyDenied:
+		p.denials++
+	case m.Verdict != wire.KeyDone:
+	case p.sound != nil && len(m.Voucher) > 0:
+		o := offered{service.Voucher{Party: from}, m}
+		copy(o.Signature[:], m.Voucher)
+		p.unjudged = append(p.unjudged, o)
+	default:
+		d.count(p, m)
+	}
+	d.review(m.Ticket)
+}
+
+// count ends the poll if m makes t answers the same.
+func (d *Desk) count(p *poll, m *wire.KeyAnswer) {
+	p.answers = append(p.answers, m)
+	same := slices.DeleteFunc(slices.Clone(p.answers), func(o *wire.KeyAnswer) bool {
+		return o.More != m.More || len(o.Voucher) != len(m.Voucher) ||
+			!slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Shares, m.Shares)
+	})
+	if len(same) >= d.cluster.Threshold {
+		delete(d.polls, m.Ticket)
+		p.done(same, true, nil)
+	}
+}
+
+// review has as many vouchers judged as may still be needed, and closes a poll that can get no further.
+func (d *Desk) review(ticket wire.Ticket) {
+	p := d.polls[ticket]
+	if p == nil {
+		return
+	}
+	for len(p.unjudged) > 0 && len(p.vouchers)+p.judging < d.cluster.Threshold {
+		o, sound := p.unjudged[0], false
+		p.unjudged, p.judging = p.unjudged[1:], p.judging+1
+		d.host.Work(host.Refill, func() { sound = p.sound(o.Voucher) }, func() {
+			if p.judging--; sound && d.polls[ticket] == p {
+				p.vouchers = append(p.vouchers, o.Voucher)
+				d.count(p, o.answer)
+			}
+			d.review(ticket)
+		})
+	}
+	if p.waiting&d.linked() == 0 && p.judging == 0 || p.denials > d.cluster.Parties-d.cluster.Threshold {
+		d.close(ticket)
+	}
+}
+
+func (d *Desk) close(ticket wire.Ticket) {
+	p := d.polls[ticket]
+	delete(d.polls, ticket)
+	switch {
+	case p == nil:
+	case p.denials > d.cluster.Parties-d.cluster.Threshold:
+		p.done(nil, false, refuse(service.Denied, "the parties' policies do not let this client see that"))
+	case len(p.answers) < d.cluster.Threshold:
+		p.done(nil, false, refuse(service.Retry, "fewer than %d parties can answer yet; some may be down or catching up", d.cluster.Threshold))
+	default:
+		p.done(p.answers, false, nil)
+	}
+}
+
+// Find looks up the key with a label.
+func (d *Desk) Find(r service.FindKey, a service.Approval, done func(service.KeyInfo, *service.Refusal)) {
+	if refusal := r.Check(); refusal != nil {
+		done(service.KeyInfo{}, refusal)
+		return
+	}
+	unknown := refuse(service.UnknownKey, "group %q has no key labelled %q", r.Group, r.Label)
+	d.lookUp(wire.QueryFind, codec.Append(nil, r.Fields), a, unknown, done)
+}
+
+// FindAll looks up many labels with one question.
+func (d *Desk) FindAll(r service.FindKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
+	if refusal := r.Check(); refusal != nil {
+		done(nil, refusal)
+		return
+	}
+	d.ask(wire.QueryFindAll, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		if !same {
+			done(nil, cmp.Or(refusal, refuse(service.Retry, "the parties do not agree on those keys yet")))
+			return
+		}
+		keys := make([]service.KeyInfo, len(answers[0].Keys))
+		for i, key := range answers[0].Keys {
+			keys[i] = service.KeyInfo(key)
+		}
+		done(keys, nil)
+	})
+}
+
+// Get looks up the key with an ID.
+func (d *Desk) Get(r service.GetKey, a service.Approval, done func(service.KeyInfo, *service.Refusal)) {
+	d.lookUp(wire.QueryGet, codec.Append(nil, r.Fields), a, refuse(service.UnknownKey, "there is no key %v", r.ID), done)
+}
+
+func (d *Desk) lookUp(kind wire.QueryKind, request []byte, a service.Approval, unknown *service.Refusal,
+	done func(service.KeyInfo, *service.Refusal),
+) {
+	d.ask(kind, request, a, func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		switch {
+		case refusal != nil:
+			done(service.KeyInfo{}, refusal)
+		case !same:
+			done(service.KeyInfo{}, refuse(service.Retry, "the parties do not agree on that key yet"))
+		case len(answers[0].Keys) == 0:
+			done(service.KeyInfo{}, unknown)
+		default:
+			done(service.KeyInfo(answers[0].Keys[0]), nil)
+		}
+	})
+}
+
+// VerificationShares passes done the public side of each party's share of a
+// key, with party p at index p-1, or nil if t parties do not agree on them.
+func (d *Desk) VerificationShares(key ident.Key, done func(byParty []curve.Eighth)) {
+	d.ask(wire.QueryShares, key[:], service.Approval{}, func(answers []*wire.KeyAnswer, same bool, _ *service.Refusal) {
+		if !same || len(answers[0].Shares) != d.cluster.Parties {
+			done(nil)
+			return
+		}
+		done(answers[0].Shares)
+	})
+}
+
+// Latest passes done whether t parties say that their epoch has no successor. If so,
+// none can sign yet: a handover needs t of them too.
+func (d *Desk) Latest(done func(bool)) {
+	d.ask(wire.QueryLatest, nil, service.Approval{Unproven: true}, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same) })
+}
+
+// Vouch gathers t parties' signatures on some keys.
+func (d *Desk) Vouch(r service.VouchKeys, a service.Approval, done func([]service.Voucher, *service.Refusal)) {
+	if refusal := r.Check(); refusal != nil {
+		done(nil, refusal)
+		return
+	}
+	p := new(poll)
+	p = d.ask(wire.QueryVouch, codec.Append(nil, r.Fields), a, func(_ []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		switch {
+		case len(p.vouchers) >= d.cluster.Threshold:
+			done(p.vouchers, nil)
+		case refusal != nil:
+			done(nil, refusal)
+		case same:
+			done(nil, refuse(service.UnknownKey, "one of the keys does not exist, or has another group, label or state"))
+		default:
+			done(nil, refuse(service.Retry, "the parties do not agree on those keys yet"))
+		}
+	})
+	digest := r.Digest(d.cluster.ID)
+	p.sound = func(v service.Voucher) bool { return v.Valid(d.manifest, digest) }
+}
+
+// List looks up a page of keys.
+func (d *Desk) List(r service.ListKeys, a service.Approval, done func(service.KeyPage, *service.Refusal)) {
+	refusal := r.Check()
+	if _, err := wire.ParseCursor(r.Cursor); err != nil {
+		refusal = refuse(service.Invalid, "%v", err)
+	}
+	if refusal != nil {
+		done(service.KeyPage{}, refusal)
+		return
+	}
+	d.ask(wire.QueryList, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
+		switch {
+		case refusal != nil:
+			done(service.KeyPage{}, refusal)
+		case same:
+			done(mergePages(answers[:1], 1, r.PageSize()), nil)
+		default:
+			done(mergePages(answers, d.cluster.Threshold, r.PageSize()), nil)
+		}
+	})
+}
+
+// mergePages keeps the keys that a quorum lists, as far as every page reaches.
+// Pages differ while keys are being made, and where policies do.
+func mergePages(pages []*wire.KeyAnswer, quorum, limit int) (merged service.KeyPage) {
+	var all []wire.KeyEntry
+	var end *wire.KeyEntry
+	disabled := map[ident.Key]bool{} // on any page, so that a change under way hides no key
+	for _, page := range pages {
+		for i := range page.Keys {
+			if key := &page.Keys[i]; key.Disabled {
+				disabled[key.ID], key.Disabled = true, false
+			}
+		}
+		slices.SortFunc(page.Keys, wire.KeyEntry.Compare)
+		keys := slices.Compact(page.Keys) // one vote each
+		all = append(all, keys...)
+		if last := len(keys) - 1; page.More && last >= 0 && (end == nil || keys[last].Compare(*end) < 0) {
+			end = &keys[last]
+		}
+	}
+	slices.SortFunc(all, wire.KeyEntry.Compare)
+	for i := 0; i+quorum <= len(all) && (end == nil || all[i].Compare(*end) <= 0); i++ {
+		if all[i] != all[i+quorum-1] || i > 0 && all[i] == all[i-1] {
+			continue
+		}
+		if len(merged.Keys) == limit {
+			end = (*wire.KeyEntry)(&merged.Keys[limit-1])
+			break
+		}
+		key := service.KeyInfo(all[i])
+		key.Disabled = disabled[key.ID]
+		merged.Keys = append(merged.Keys, key)
+	}
+	if end != nil {
+		merged.Next = wire.FormatCursor(*end)
+	}
+	return merged
+}

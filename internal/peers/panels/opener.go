@@ -1,0 +1,100 @@
+// Package panels opens panels on other processes' seats.
+package panels
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// patience is how long each of an opening's two rounds waits for stragglers.
+const patience = 400 * time.Millisecond
+
+// Opener opens one panel at a time on other processes' seats.
+type Opener struct {
+	Host    host.Host
+	current *opening
+}
+
+type opening struct {
+	ticket  wire.Ticket
+	asked   ident.Panel // every candidate; Number is zero until it answers
+	panel   ident.Panel // those that answered, once the first round is over
+	joined  ident.PartySet
+	atLeast int
+	done    func(*ident.Panel)
+}
+
+// Busy reports whether an opening is under way.
+func (o *Opener) Busy() bool { return o.current != nil }
+
+// Open asks each candidate for a seat, and then has those that gave one join
+// the panel. It calls done with the panel, or with nil if too few took part.
+func (o *Opener) Open(candidates ident.Panel, atLeast int, done func(*ident.Panel)) {
+	op := &opening{ticket: host.NewTicket(o.Host), asked: candidates, atLeast: atLeast, done: done}
+	o.current = op
+	for i := range candidates.Seats {
+		o.Host.Send(candidates.Peer(i), &wire.OpenSeat{Ticket: op.ticket, Kind: candidates.Kind})
+	}
+	o.Host.After(patience, func() { o.join(op) })
+}
+
+// Opened takes a candidate's seat number.
+func (o *Opener) Opened(from ident.Peer, m *wire.SeatOpened) {
+	op := o.current
+	if op == nil || op.ticket != m.Ticket || op.asked.Index(from) < 0 {
+		return
+	}
+	op.asked.Seats[op.asked.Index(from)].Number = m.Number
+	for _, s := range op.asked.Seats {
+		if s.Number == 0 {
+			return
+		}
+	}
+	o.join(op)
+}
+
+func (o *Opener) join(op *opening) {
+	if o.current != op || op.panel.Seats != nil {
+		return
+	}
+	op.panel = ident.Panel{Kind: op.asked.Kind, Cell: op.asked.Cell, Owner: op.asked.Owner}
+	for _, s := range op.asked.Seats {
+		if s.Number != 0 {
+			op.panel.Seats = append(op.panel.Seats, s)
+		}
+	}
+	if len(op.panel.Seats) < op.atLeast {
+		o.finish(op)
+		return
+	}
+	for i := range op.panel.Seats {
+		o.Host.Send(op.panel.Peer(i), &wire.Join{Ticket: op.ticket, Panel: op.panel})
+	}
+	o.Host.After(patience, func() { o.finish(op) })
+}
+
+// Joined takes a seat's confirmation.
+func (o *Opener) Joined(from ident.Peer, m *wire.Joined) {
+	op := o.current
+	if op == nil || op.ticket != m.Ticket || op.panel.Index(from) < 0 {
+		return
+	}
+	if op.joined = op.joined.With(from.Party); op.joined == op.panel.Parties() {
+		o.finish(op)
+	}
+}
+
+func (o *Opener) finish(op *opening) {
+	if o.current != op {
+		return
+	}
+	o.current = nil
+	if op.joined.Len() < op.atLeast {
+		op.done(nil)
+		return
+	}
+	op.done(&op.panel)
+}

@@ -1,0 +1,98 @@
+package presence
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Waking a process costs far more than a few more bytes do, so beats ride along
+// with other messages where they can, and idle links get as few as will do.
+const (
+	// rideAfter is the age at which the next message takes a beat with it.
+	rideAfter = 15 * time.Millisecond
+	// To fail over, a coordinator must know at once which parties died, and which
+	// cannot hear one another. So a party that serves beats briskly to everyone.
+	brisk      = 30 * time.Millisecond
+	leisurely  = 200 * time.Millisecond
+	maxPromise = time.Second
+)
+
+// Host returns the machine's host, with beats added to what it sends.
+func (ls *Links) Host() host.Host { return carrier{ls.host, ls} }
+
+type carrier struct {
+	host.Host
+	links *Links
+}
+
+func (c carrier) Send(to ident.Peer, m wire.Message) {
+	c.Host.Send(to, m)
+	if l := c.links.byPeer[to]; l != nil && !m.Type().Bulk() && c.Now()-l.sentAt >= rideAfter {
+		c.links.Beat(l)
+	}
+}
+
+// Tick sends the beats that are due. It is to be called every Period.
+func (ls *Links) Tick() {
+	now := ls.host.Now()
+	ls.nextTick = host.Next(now, Period)
+	for _, l := range ls.list {
+		if now+Period/2 >= l.promised {
+			ls.Beat(l)
+		}
+	}
+}
+
+// Beat sends a beat now.
+func (ls *Links) Beat(l *Link) {
+	now, b, gap := ls.host.Now(), ls.compose(l), brisk
+	if l.Peer.IsParty() && !b.Ready {
+		gap = leisurely
+	}
+	l.sentAt, l.promised = now, max(now, ls.nextTick)
+	for l.promised < now+gap {
+		l.promised += Period
+	}
+	b.Sent = max(now, l.lastSent) + 1 // rising, and never zero, which means "none yet"
+	b.Echo, b.Held, b.Next = l.Beat.Sent, now-l.beatAt, l.promised-now
+	if l.lastSent = b.Sent; len(l.unechoed) < maxUnechoed {
+		l.unechoed = append(l.unechoed, b.Sent)
+	}
+	ls.host.Send(l.Peer, &b)
+}
+
+// Take records a beat, and reports false if a newer one had overtaken it.
+func (ls *Links) Take(l *Link, b *wire.Beat) bool {
+	if b.Sent <= l.Beat.Sent || b.Echo > l.lastSent {
+		return false
+	}
+	now, first := ls.host.Now(), !l.Heard()
+	if b.Echo > l.Beat.Echo {
+		sample := max(0, now-b.Echo-min(b.Held, now))
+		if l.Beat.Echo == 0 {
+			l.RoundTrip = min(sample, silence)
+			l.shortest[0] = l.RoundTrip
+		} else {
+			// The cap keeps one pause from passing for a long distance.
+			l.RoundTrip += (min(sample, 2*l.RoundTrip+Period) - l.RoundTrip) / 4
+		}
+		if now >= l.spanEnd {
+			l.shortest, l.spanEnd = [2]time.Duration{sample, l.shortest[0]}, now+distanceSpan
+		}
+		l.shortest[0] = min(l.shortest[0], sample)
+		l.Distance = min(l.shortest[0], l.shortest[1], l.RoundTrip)
+	}
+	l.Beat, l.beatAt, l.dueAt, l.unheard = *b, now, now+min(b.Next, maxPromise), 0
+	l.unechoed = slices.DeleteFunc(l.unechoed, func(sent time.Duration) bool { return sent <= b.Echo })
+	if len(l.unechoed) > 0 {
+		l.unheard = now - l.unechoed[0] - l.RoundTrip
+	}
+	if first {
+		ls.Beat(l)
+	}
+	return true
+}

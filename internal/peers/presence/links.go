@@ -1,0 +1,154 @@
+// Package presence keeps track of which peers are there and how far away.
+// What it says steers traffic and raises alarms; no safety rule rests on it.
+package presence
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	// Period is the time between ticks.
+	Period = host.Phase
+	// silence is the lag at which a peer counts as gone.
+	silence = 600 * time.Millisecond
+	// distanceSpan holds enough beats for one of them to have met no queue.
+	distanceSpan = time.Second
+	// maxUnechoed bounds the beats remembered for a peer that never echoes.
+	maxUnechoed = 64
+)
+
+// Link is a connection to one incarnation.
+type Link struct {
+	Peer      ident.Peer
+	Since     time.Duration // when it came up
+	Beat      wire.Beat     // the newest received
+	RoundTrip time.Duration // smoothed
+	Distance  time.Duration // the shortest round trip of the last second or two
+	Down      bool
+
+	shortest [2]time.Duration // in this span of distanceSpan, and the one before
+	spanEnd  time.Duration
+	beatAt   time.Duration
+	dueAt    time.Duration   // of the peer's next beat
+	unechoed []time.Duration // Sent of our beats, oldest first
+	unheard  time.Duration   // how overdue the oldest of those was at the last beat
+	sentAt   time.Duration
+	lastSent time.Duration
+	promised time.Duration // the tick at which we must beat again
+}
+
+// Heard reports whether a beat has arrived.
+func (l *Link) Heard() bool { return l.Beat.Sent != 0 }
+
+// Age is how long ago the peer sent its newest beat.
+func (l *Link) Age(now time.Duration) time.Duration { return now - l.beatAt + l.Distance/2 }
+
+// Quiet is how overdue the peer's next beat is. Unlike Lag, it does not grow with a standing queue.
+func (l *Link) Quiet(now time.Duration) time.Duration { return max(0, now-l.dueAt) }
+
+// Lag is how overdue the peer is, in either direction.
+func (l *Link) Lag(now time.Duration) time.Duration {
+	return max(l.Quiet(now), l.unheard)
+}
+
+// Alive reports whether messages are getting through both ways. A nil link is not.
+func (l *Link) Alive(now time.Duration) bool {
+	return l != nil && !l.Down && l.Beat.Echo != 0 && l.Lag(now) < silence
+}
+
+// RunOf shortens an incarnation for wire.Reach.
+func RunOf(i ident.Incarnation) uint32 { return binary.BigEndian.Uint32(i[:]) }
+
+// Links is a process's links within one cell, oldest first.
+type Links struct {
+	host   host.Host
+	list   []*Link
+	byPeer map[ident.Peer]*Link
+
+	compose  func(*Link) wire.Beat
+	nextTick time.Duration
+}
+
+// NewLinks returns an empty set. Compose supplies each beat, less its clock fields.
+func NewLinks(h host.Host, compose func(*Link) wire.Beat) *Links {
+	return &Links{host: h, byPeer: map[ident.Peer]*Link{}, compose: compose, nextTick: host.Next(h.Now(), Period)}
+}
+
+// All is the links, oldest first. The caller must not change the slice.
+func (ls *Links) All() []*Link { return ls.list }
+
+// Find returns the link to peer, or nil.
+func (ls *Links) Find(peer ident.Peer) *Link { return ls.byPeer[peer] }
+
+// Up adds a link, and greets the peer.
+func (ls *Links) Up(peer ident.Peer) {
+	ls.Down(peer)
+	now := ls.host.Now()
+	l := &Link{Peer: peer, Since: now, dueAt: now + Period}
+	ls.list, ls.byPeer[peer] = append(ls.list, l), l
+	ls.Beat(l)
+}
+
+// Down removes a link.
+func (ls *Links) Down(peer ident.Peer) {
+	if l := ls.byPeer[peer]; l != nil {
+		l.Down = true
+		delete(ls.byPeer, peer)
+		ls.list = slices.DeleteFunc(slices.Clone(ls.list), func(o *Link) bool { return o == l })
+	}
+}
+
+// Best returns a live link to the party, or nil. Among clones it prefers one
+// that is ready, then the one known longest.
+func (ls *Links) Best(p ident.Party) *Link {
+	var best *Link
+	now := ls.host.Now()
+	for _, l := range ls.list {
+		if l.Peer.Party == p && l.Alive(now) && (best == nil || l.Beat.Ready && !best.Beat.Ready) {
+			best = l
+		}
+	}
+	return best
+}
+
+// Live yields the Best incarnation of each of the parties that has one, in rising order.
+func (ls *Links) Live(parties ident.PartySet) iter.Seq[ident.Peer] {
+	return func(yield func(ident.Peer) bool) {
+		for p := range parties.All() {
+			if l := ls.Best(p); l != nil && !yield(l.Peer) {
+				return
+			}
+		}
+	}
+}
+
+// Replaced reports whether a party's incarnation is out of reach while another
+// answers for the party. It has then most likely ended.
+func (ls *Links) Replaced(peer ident.Peer) bool {
+	return !ls.byPeer[peer].Alive(ls.host.Now()) && ls.Best(peer.Party) != nil
+}
+
+// Status describes the links to parties.
+func (ls *Links) Status() []status.Link {
+	var out []status.Link
+	for _, l := range ls.list {
+		if l.Peer.IsParty() {
+			path := ls.host.Path(l.Peer)
+			out = append(out, status.Link{
+				Party: int(l.Peer.Party), Incarnation: l.Peer.Incarnation.String(),
+				Alive: l.Alive(ls.host.Now()), RoundTripMS: l.RoundTrip.Seconds() * 1000,
+				DatagramBytes: path.Datagram, Loss: path.Loss,
+			})
+		}
+	}
+	slices.SortStableFunc(out, func(a, b status.Link) int { return a.Party - b.Party })
+	return out
+}
