@@ -35,6 +35,9 @@ type Path struct {
 	Datagram int     // the size of its datagrams in bytes; zero if messages go over TCP
 	Loss     float64 // the share of datagrams lost in the last seconds, in the worse direction
 	Unsent   int     // bytes that wait for room in the datagrams' window
+	// Delay is how much longer than the bare path an urgent message is now expected to take,
+	// one time in a hundred, for queues and for the repair of loss. It is zero on a sound link.
+	Delay time.Duration
 }
 
 // Host runs a machine. Its methods may be called only from within a step.
@@ -49,6 +52,8 @@ type Host interface {
 	Send(to ident.Peer, m wire.Message)
 	// Path is zero if there is no link to peer.
 	Path(to ident.Peer) Path
+	// Wait is how long events have lately waited for their step, averaged over about a quarter second.
+	Wait() time.Duration
 	// After runs f as a step once d has passed.
 	After(d time.Duration, f func())
 	// Work runs job outside any step, perhaps in parallel with steps and other

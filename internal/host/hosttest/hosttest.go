@@ -33,6 +33,8 @@ type Host struct {
 	Outbox []Sent
 	// Paths is what Path reports.
 	Paths map[ident.Peer]host.Path
+	// StepWait is what Wait reports.
+	StepWait time.Duration
 
 	now    time.Duration
 	stream *rand.ChaCha8
@@ -65,6 +67,9 @@ func (h *Host) Random(b []byte) { _, _ = h.stream.Read(b) }
 
 // Path implements host.Host.
 func (h *Host) Path(to ident.Peer) host.Path { return h.Paths[to] }
+
+// Wait implements host.Host.
+func (h *Host) Wait() time.Duration { return h.StepWait }
 
 // Send implements host.Host. It panics on a message that would not decode.
 func (h *Host) Send(to ident.Peer, m wire.Message) {

@@ -141,7 +141,7 @@ func (p *Process) work(w *worker) {
 		p.mu.Lock()
 		p.jobs.queues[w.job.class].running--
 		if w.job.done != nil {
-			p.waiting = append(p.waiting, step{run: w.job.done})
+			p.waiting = append(p.waiting, step{run: w.job.done, due: p.Clock()})
 		}
 		w.job = job{}
 		p.takeTurn(w)

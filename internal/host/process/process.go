@@ -41,10 +41,12 @@ type Process struct {
 	timers timers
 	asked  []job // by the current step
 	spare  []step
+	strain strain
 }
 
 type step struct {
 	run  func()
+	due  time.Duration // when it was asked for
 	over chan struct{} // if somebody waits
 }
 
@@ -74,12 +76,12 @@ func (p *Process) Step(f func()) {
 func (p *Process) Post(f func()) (pending <-chan struct{}) {
 	p.mu.Lock()
 	if !p.taken {
-		p.waiting = append(p.waiting, step{run: f})
+		p.waiting = append(p.waiting, step{run: f, due: p.Clock()})
 		p.takeTurn(nil)
 		return nil
 	}
 	over := make(chan struct{})
-	p.waiting = append(p.waiting, step{f, over})
+	p.waiting = append(p.waiting, step{f, p.Clock(), over})
 	p.mu.Unlock()
 	return over
 }
@@ -124,6 +126,7 @@ func (p *Process) runSteps() transport.Outbox {
 		}
 		if !p.stopped {
 			p.now = p.Clock()
+			p.strain.waited(p.now, p.now-s.due)
 			s.run()
 		}
 		if s.over != nil {
