@@ -10,6 +10,25 @@ security:
   - token: []
   - client: []
 paths:
+  /v1/cancel:
+    post:
+      operationId: Cancel
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/CancelRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/CancelResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Stops a request ID from ever giving a new signature, and says whether it has given one. It never signs, and is safe to repeat.
   /v1/coordinator:
     get:
       operationId: GetCoordinator
@@ -41,7 +60,7 @@ paths:
         - in: query
           name: group
           schema:
-            description: List this group only.
+            description: List this group only. An empty one is refused.
             type: string
         - in: query
           name: label
@@ -112,6 +131,25 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Returns the key with an ID.
+  /v1/lookup:
+    post:
+      operationId: LookupMessage
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/LookupMessageRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/LookupResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns the signature of this key and message under a request ID, and never signs. One party that holds it is enough, where Lookup needs a threshold.
   /v1/manifest:
     get:
       operationId: GetManifest
@@ -248,6 +286,59 @@ components:
           schema:
             type: integer
   schemas:
+    CancelRequest:
+      description: A request to cancel. The fields are those of the SignRequest that it cancels.
+      properties:
+        group:
+          type: string
+        key:
+          description: The key's ID. Give this or label.
+          type: string
+        label:
+          type: string
+        message:
+          description: Give this, even when empty, or message_hex.
+          format: byte
+          type: string
+        message_hex:
+          type: string
+        path:
+          type: string
+        request_id:
+          description: Required.
+          type: string
+        tags:
+          description: The client's tags for cancelling. Omit them with a bearer token.
+          format: byte
+          type: string
+      required:
+        - request_id
+      type: object
+    CancelResponse:
+      description: What became of a request ID that will give no new signature.
+      properties:
+        key:
+          description: The ID of the key that the request named.
+          type: string
+        outcome:
+          description: One of signed, never_signed and outcome_unknown. The last means that a signature may exist.
+          type: string
+        request_id:
+          type: string
+        signature:
+          description: Empty unless the outcome is signed.
+          format: byte
+          type: string
+        stamp:
+          description: The stamp for new request IDs, or empty while none is open.
+          type: string
+      required:
+        - request_id
+        - outcome
+        - signature
+        - stamp
+        - key
+      type: object
     Coordinator:
       description: A coordinator's public identity.
       properties:
@@ -265,7 +356,7 @@ components:
       description: A request for keys.
       properties:
         group:
-          description: The group of the keys; "default" if absent.
+          description: The group of the keys; "default" if absent. An empty one is refused.
           type: string
         labels:
           description: 1 to 1,000 distinct labels of 1 to 128 bytes in Unicode form NFC, to which others are converted. Required.
@@ -336,6 +427,34 @@ components:
         - keys
         - next
       type: object
+    LookupMessageRequest:
+      description: A request for the stored signature of one message. The fields are those of SignRequest.
+      properties:
+        group:
+          type: string
+        key:
+          description: The key's ID. Give this or label.
+          type: string
+        label:
+          type: string
+        message:
+          description: Give this, even when empty, or message_hex.
+          format: byte
+          type: string
+        message_hex:
+          type: string
+        path:
+          type: string
+        request_id:
+          description: Required.
+          type: string
+        tags:
+          description: The client's tags for a lookup. Omit them with a bearer token.
+          format: byte
+          type: string
+      required:
+        - request_id
+      type: object
     LookupResponse:
       description: A stored signature, with what it signs.
       properties:
@@ -376,7 +495,7 @@ components:
       description: An explicit no.
       properties:
         code:
-          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found or message_dropped. Required.'
+          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found, message_dropped or cancelled. Required.'
           type: string
         field:
           description: With code invalid, the field at fault. With retry, tags if they are for another epoch.
@@ -425,8 +544,12 @@ components:
     SignRequest:
       description: A request for one signature.
       properties:
+        approval:
+          description: The approver's 16-byte tag for each party, if the policies name an approver for this key.
+          format: byte
+          type: string
         group:
-          description: The label's group; "default" if absent.
+          description: The label's group; "default" if absent. An empty one is refused.
           type: string
         key:
           description: 'The key''s ID: its public key as 64 hex digits. Give this or label.'
@@ -445,7 +568,7 @@ components:
           description: 'Sign with the key''s child at this path: 1 to 128 bytes of text, as a label is.'
           type: string
         request_id:
-          description: STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and a lost reply cannot be asked for again.
+          description: STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and a lost reply cannot be asked for again. An empty one is refused.
           type: string
         tags:
           description: The client's 16-byte approval for each party. Omit it with a bearer token.

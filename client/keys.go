@@ -79,7 +79,7 @@ func CheckLabel(group, label string) error {
 func (c *Client) create(ctx context.Context, turn int, r service.CreateKeys) ([]Key, error) {
 	reply, err := unaryInTurn(ctx, c, turn, createTry, func(ctx context.Context, api pb.SignerClient) (*pb.CreateKeysResponse, error) {
 		tags, cover := c.cfg.Identity.approve(r.Digest)
-		reply, err := api.CreateKeys(ctx, &pb.CreateKeysRequest{Group: r.Group, Labels: r.Labels, Tags: tags}, cover)
+		reply, err := api.CreateKeys(ctx, &pb.CreateKeysRequest{Group: &r.Group, Labels: r.Labels, Tags: tags}, cover)
 		if err != nil {
 			return nil, err
 		}
@@ -107,7 +107,11 @@ func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) 
 	if err := local(r.Check()); err != nil {
 		return Page{}, err
 	}
-	return c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Cursor: cursor, Limit: int32(limit)}, r.Digest)
+	request := &pb.ListKeysRequest{Cursor: cursor, Limit: int32(limit)}
+	if r.Group != "" {
+		request.Group = &r.Group
+	}
+	return c.list(ctx, request, r.Digest)
 }
 
 func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest func(ident.ClusterID) ident.Digest) (Page, error) {
@@ -118,7 +122,7 @@ func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest f
 		if err != nil {
 			return nil, err
 		}
-		return reply, c.cfg.Identity.confirm(ctx, api, request.Group, reply.Keys...)
+		return reply, c.cfg.Identity.confirm(ctx, api, request.GetGroup(), reply.Keys...)
 	})
 	if err != nil {
 		return Page{}, err
@@ -154,7 +158,7 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 	if err := local(r.Check()); err != nil {
 		return Key{}, err
 	}
-	page, err := c.list(ctx, &pb.ListKeysRequest{Group: r.Group, Label: &r.Label}, r.Digest)
+	page, err := c.list(ctx, &pb.ListKeysRequest{Group: &r.Group, Label: &r.Label}, r.Digest)
 	switch {
 	case err != nil:
 		return Key{}, err

@@ -234,7 +234,7 @@ func (s *Stream) write() {
 		case <-s.ctx.Done():
 			return
 		}
-		if s.pinging.Swap(false) && s.wire.Send(&pb.CallBatch{Proof: s.proofs.Prove(nil)}) != nil {
+		if s.pinging.Swap(false) && s.wire.Send(s.proofs.Prove(&pb.CallBatch{})) != nil {
 			return // the reader learns why
 		}
 		meant := s.pace.micros(s.linger(sent))
@@ -249,7 +249,7 @@ func (s *Stream) write() {
 		s.unanswered.Add(int64(len(requests)))
 		for rest := requests; len(rest) > 0; {
 			calls := b.fill(rest, s.cfg.Identity)
-			if s.wire.Send(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat, SentMicros: meant, Proof: s.proofs.Prove(calls)}) != nil {
+			if s.wire.Send(s.proofs.Prove(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat, SentMicros: meant})) != nil {
 				return
 			}
 			if rest = rest[len(calls):]; len(rest) > 0 && time.Since(sent) > maxDraining {

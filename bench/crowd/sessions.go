@@ -187,7 +187,7 @@ func (s *grpcSession) connect(ctx context.Context) error {
 }
 
 func (s *grpcSession) sign(ctx context.Context, r request) ([]byte, error) {
-	reply, err := s.api.Sign(with(ctx, "Bearer "+s.Target.Token), &pb.SignRequest{Key: r.key, RequestId: r.id, Message: r.message})
+	reply, err := s.api.Sign(with(ctx, "Bearer "+s.Target.Token), &pb.SignRequest{Key: r.key, RequestId: &r.id, Message: r.message})
 	return reply.GetSignature(), err
 }
 

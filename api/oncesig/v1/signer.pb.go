@@ -27,7 +27,7 @@ const (
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to do: retry, id_conflict, outcome_unknown, denied, unknown_key,
-	// invalid, not_found or message_dropped. Required.
+	// invalid, not_found, message_dropped or cancelled. Required.
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// The cause, for people. Required.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
@@ -121,8 +121,8 @@ type SignRequest struct {
 	// The key's ID: its public key as 64 hex digits. Give this or label.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and
-	// a lost reply cannot be asked for again.
-	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// a lost reply cannot be asked for again. An empty one is refused.
+	RequestId *string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
 	// What to sign: 0 to 65,536 bytes. Give this, even when empty, or message_hex.
 	Message []byte `protobuf:"bytes,3,opt,name=message,proto3,oneof" json:"message,omitempty"`
 	// The client's 16-byte approval for each party. Omit it with a bearer token.
@@ -133,8 +133,10 @@ type SignRequest struct {
 	MessageHex *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
 	// The key's label, for the bearer of a gateway's token.
 	Label string `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
-	// The label's group; "default" if absent.
-	Group         string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	// The label's group; "default" if absent. An empty one is refused.
+	Group *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// The approver's 16-byte tag for each party, if the policies name an approver for this key.
+	Approval      []byte `protobuf:"bytes,9,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,8 +179,8 @@ func (x *SignRequest) GetKey() string {
 }
 
 func (x *SignRequest) GetRequestId() string {
-	if x != nil {
-		return x.RequestId
+	if x != nil && x.RequestId != nil {
+		return *x.RequestId
 	}
 	return ""
 }
@@ -219,10 +221,17 @@ func (x *SignRequest) GetLabel() string {
 }
 
 func (x *SignRequest) GetGroup() string {
-	if x != nil {
-		return x.Group
+	if x != nil && x.Group != nil {
+		return *x.Group
 	}
 	return ""
+}
+
+func (x *SignRequest) GetApproval() []byte {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
 }
 
 // A signature.
@@ -609,6 +618,297 @@ func (x *LookupResponse) GetPath() string {
 	return ""
 }
 
+// A request for the stored signature of one message. The fields are those of SignRequest.
+type LookupMessageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key's ID. Give this or label.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Required.
+	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Give this, even when empty, or message_hex.
+	Message []byte `protobuf:"bytes,3,opt,name=message,proto3,oneof" json:"message,omitempty"`
+	// The client's tags for a lookup. Omit them with a bearer token.
+	Tags          []byte  `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
+	Path          *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	MessageHex    *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
+	Label         string  `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
+	Group         *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupMessageRequest) Reset() {
+	*x = LookupMessageRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupMessageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupMessageRequest) ProtoMessage() {}
+
+func (x *LookupMessageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupMessageRequest.ProtoReflect.Descriptor instead.
+func (*LookupMessageRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LookupMessageRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LookupMessageRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *LookupMessageRequest) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *LookupMessageRequest) GetTags() []byte {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *LookupMessageRequest) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
+}
+
+func (x *LookupMessageRequest) GetMessageHex() string {
+	if x != nil && x.MessageHex != nil {
+		return *x.MessageHex
+	}
+	return ""
+}
+
+func (x *LookupMessageRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *LookupMessageRequest) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
+}
+
+// A request to cancel. The fields are those of the SignRequest that it cancels.
+type CancelRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key's ID. Give this or label.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Required.
+	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Give this, even when empty, or message_hex.
+	Message []byte `protobuf:"bytes,3,opt,name=message,proto3,oneof" json:"message,omitempty"`
+	// The client's tags for cancelling. Omit them with a bearer token.
+	Tags          []byte  `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
+	Path          *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	MessageHex    *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
+	Label         string  `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
+	Group         *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelRequest) Reset() {
+	*x = CancelRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelRequest) ProtoMessage() {}
+
+func (x *CancelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
+func (*CancelRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CancelRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *CancelRequest) GetTags() []byte {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *CancelRequest) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetMessageHex() string {
+	if x != nil && x.MessageHex != nil {
+		return *x.MessageHex
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
+}
+
+// What became of a request ID that will give no new signature.
+type CancelResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// One of signed, never_signed and outcome_unknown. The last means that a signature may exist.
+	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Empty unless the outcome is signed.
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The stamp for new request IDs, or empty while none is open.
+	Stamp string `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The ID of the key that the request named.
+	Key           string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelResponse) Reset() {
+	*x = CancelResponse{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelResponse) ProtoMessage() {}
+
+func (x *CancelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
+func (*CancelResponse) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CancelResponse) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CancelResponse) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *CancelResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *CancelResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *CancelResponse) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // One request on a stream. The fields are those of SignRequest.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -620,15 +920,21 @@ type Call struct {
 	Message   []byte `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	Tags      []byte `protobuf:"bytes,5,opt,name=tags,proto3" json:"tags,omitempty"`
 	// Look the ID up instead of signing. Key and message are ignored.
-	Lookup        bool    `protobuf:"varint,6,opt,name=lookup,proto3" json:"lookup,omitempty"`
-	Path          *string `protobuf:"bytes,7,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	Lookup bool    `protobuf:"varint,6,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	Path   *string `protobuf:"bytes,7,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	// A random number, not zero, that all tries of one call share. Never store it.
+	// With it, the signature counts only once the caller lists the try as taken.
+	CallId uint64 `protobuf:"fixed64,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// With call_id, the number of this try, from 1. Each try abandons those before it.
+	Try           uint32 `protobuf:"varint,9,opt,name=try,proto3" json:"try,omitempty"`
+	Approval      []byte `protobuf:"bytes,10,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[8]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +946,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[8]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +959,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{8}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Call) GetRef() uint64 {
@@ -705,6 +1011,134 @@ func (x *Call) GetPath() string {
 	return ""
 }
 
+func (x *Call) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *Call) GetTry() uint32 {
+	if x != nil {
+		return x.Try
+	}
+	return 0
+}
+
+func (x *Call) GetApproval() []byte {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
+}
+
+// One try of a call.
+type Try struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        uint64                 `protobuf:"fixed64,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Number        uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Try) Reset() {
+	*x = Try{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Try) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Try) ProtoMessage() {}
+
+func (x *Try) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Try.ProtoReflect.Descriptor instead.
+func (*Try) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Try) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *Try) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// A signature that the caller took from a coordinator which then failed. This
+// one verifies it, has the parties store it, and answers under the call's ref.
+type HandOver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Call          *Call                  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOver) Reset() {
+	*x = HandOver{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOver) ProtoMessage() {}
+
+func (x *HandOver) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
+func (*HandOver) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HandOver) GetCall() *Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *HandOver) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Up to 1,024 calls, in at most 512 KiB. An empty batch is a ping: some batch
 // comes back at once.
 type CallBatch struct {
@@ -718,14 +1152,20 @@ type CallBatch struct {
 	SentMicros uint64 `protobuf:"varint,3,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
 	// With a client credential, the proof that the client sent this batch on this
 	// stream. Without one, the calls wait in the queue of strangers.
-	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The tries whose signatures the caller has taken. Send them at once. This list
+	// and the next two hold up to 1,024 each, and need the proof if there can be one.
+	Taken []*Try `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty"`
+	// The tries whose answers the caller will not take.
+	Abandoned     []*Try      `protobuf:"bytes,6,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	HandOvers     []*HandOver `protobuf:"bytes,7,rep,name=hand_overs,json=handOvers,proto3" json:"hand_overs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[9]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +1177,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[9]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +1190,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{9}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -781,6 +1221,27 @@ func (x *CallBatch) GetProof() []byte {
 	return nil
 }
 
+func (x *CallBatch) GetTaken() []*Try {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *CallBatch) GetAbandoned() []*Try {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *CallBatch) GetHandOvers() []*HandOver {
+	if x != nil {
+		return x.HandOvers
+	}
+	return nil
+}
+
 // The outcome of one call: a signature or a refusal.
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +1260,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[10]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +1272,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[10]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +1285,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{10}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetRef() uint64 {
@@ -890,14 +1351,20 @@ type AnswerBatch struct {
 	// How much later than usual the next heartbeat may come, at most 750. It is
 	// zero unless hundreds of streams are waiting. Wait that much longer before
 	// trying another coordinator, or the crowd's second tries will swamp them all.
-	SlackMillis   uint32 `protobuf:"varint,8,opt,name=slack_millis,json=slackMillis,proto3" json:"slack_millis,omitempty"`
+	SlackMillis uint32 `protobuf:"varint,8,opt,name=slack_millis,json=slackMillis,proto3" json:"slack_millis,omitempty"`
+	// In the first batch: which of tries, cancel and approvals this coordinator serves.
+	Features []string `protobuf:"bytes,9,rep,name=features,proto3" json:"features,omitempty"`
+	// How long a request is expected to take here now; zero if that is not known.
+	ExpectedMicros uint32 `protobuf:"varint,10,opt,name=expected_micros,json=expectedMicros,proto3" json:"expected_micros,omitempty"`
+	// Whether this coordinator is too slow while its parties are not. Prefer another.
+	Behind        bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnswerBatch) Reset() {
 	*x = AnswerBatch{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1376,7 @@ func (x *AnswerBatch) String() string {
 func (*AnswerBatch) ProtoMessage() {}
 
 func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1389,7 @@ func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerBatch.ProtoReflect.Descriptor instead.
 func (*AnswerBatch) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{11}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AnswerBatch) GetAnswers() []*Answer {
@@ -981,6 +1448,27 @@ func (x *AnswerBatch) GetSlackMillis() uint32 {
 	return 0
 }
 
+func (x *AnswerBatch) GetFeatures() []string {
+	if x != nil {
+		return x.Features
+	}
+	return nil
+}
+
+func (x *AnswerBatch) GetExpectedMicros() uint32 {
+	if x != nil {
+		return x.ExpectedMicros
+	}
+	return 0
+}
+
+func (x *AnswerBatch) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 // A request for the stamp.
 type GetStampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -990,7 +1478,7 @@ type GetStampRequest struct {
 
 func (x *GetStampRequest) Reset() {
 	*x = GetStampRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1490,7 @@ func (x *GetStampRequest) String() string {
 func (*GetStampRequest) ProtoMessage() {}
 
 func (x *GetStampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1503,7 @@ func (x *GetStampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStampRequest.ProtoReflect.Descriptor instead.
 func (*GetStampRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{12}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
 }
 
 // The stamp for new request IDs.
@@ -1028,7 +1516,7 @@ type GetStampResponse struct {
 
 func (x *GetStampResponse) Reset() {
 	*x = GetStampResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1528,7 @@ func (x *GetStampResponse) String() string {
 func (*GetStampResponse) ProtoMessage() {}
 
 func (x *GetStampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1541,7 @@ func (x *GetStampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStampResponse.ProtoReflect.Descriptor instead.
 func (*GetStampResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{13}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStampResponse) GetStamp() string {
@@ -1078,7 +1566,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1578,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1591,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{14}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Key) GetId() string {
@@ -1140,8 +1628,8 @@ type CreateKeysRequest struct {
 	// 1 to 1,000 distinct labels of 1 to 128 bytes in Unicode form NFC, to which
 	// others are converted. Required.
 	Labels []string `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
-	// The group of the keys; "default" if absent.
-	Group string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The group of the keys; "default" if absent. An empty one is refused.
+	Group *string `protobuf:"bytes,2,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// Omit it with a bearer token.
 	Tags          []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1150,7 +1638,7 @@ type CreateKeysRequest struct {
 
 func (x *CreateKeysRequest) Reset() {
 	*x = CreateKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1650,7 @@ func (x *CreateKeysRequest) String() string {
 func (*CreateKeysRequest) ProtoMessage() {}
 
 func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1663,7 @@ func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{15}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateKeysRequest) GetLabels() []string {
@@ -1186,8 +1674,8 @@ func (x *CreateKeysRequest) GetLabels() []string {
 }
 
 func (x *CreateKeysRequest) GetGroup() string {
-	if x != nil {
-		return x.Group
+	if x != nil && x.Group != nil {
+		return *x.Group
 	}
 	return ""
 }
@@ -1211,7 +1699,7 @@ type CreateKeysResponse struct {
 
 func (x *CreateKeysResponse) Reset() {
 	*x = CreateKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1711,7 @@ func (x *CreateKeysResponse) String() string {
 func (*CreateKeysResponse) ProtoMessage() {}
 
 func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1724,7 @@ func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{16}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateKeysResponse) GetKeys() []*Key {
@@ -1260,8 +1748,8 @@ type ListKeysRequest struct {
 	Limit int32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The value of next in the page before.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// List this group only.
-	Group string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	// List this group only. An empty one is refused.
+	Group *string `protobuf:"bytes,3,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// Return only the key with this label, in group or else in "default".
 	Label *string `protobuf:"bytes,4,opt,name=label,proto3,oneof" json:"label,omitempty"`
 	// Omit it with a bearer token.
@@ -1272,7 +1760,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1772,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1785,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListKeysRequest) GetLimit() int32 {
@@ -1315,8 +1803,8 @@ func (x *ListKeysRequest) GetCursor() string {
 }
 
 func (x *ListKeysRequest) GetGroup() string {
-	if x != nil {
-		return x.Group
+	if x != nil && x.Group != nil {
+		return *x.Group
 	}
 	return ""
 }
@@ -1347,7 +1835,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1847,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1860,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1403,7 +1891,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1903,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1916,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -1465,7 +1953,7 @@ type VouchKeysRequest struct {
 
 func (x *VouchKeysRequest) Reset() {
 	*x = VouchKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1965,7 @@ func (x *VouchKeysRequest) String() string {
 func (*VouchKeysRequest) ProtoMessage() {}
 
 func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1978,7 @@ func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysRequest.ProtoReflect.Descriptor instead.
 func (*VouchKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VouchKeysRequest) GetKeys() []*Key {
@@ -1517,7 +2005,7 @@ type VouchKeysResponse struct {
 
 func (x *VouchKeysResponse) Reset() {
 	*x = VouchKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +2017,7 @@ func (x *VouchKeysResponse) String() string {
 func (*VouchKeysResponse) ProtoMessage() {}
 
 func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +2030,7 @@ func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysResponse.ProtoReflect.Descriptor instead.
 func (*VouchKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VouchKeysResponse) GetVouchers() []*Voucher {
@@ -1563,7 +2051,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +2063,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +2076,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Voucher) GetParty() uint32 {
@@ -1614,7 +2102,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +2114,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +2127,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{28}
 }
 
 // A request for the coordinator's public identity.
@@ -1651,7 +2139,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +2151,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +2164,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{29}
 }
 
 // A coordinator's public identity.
@@ -1692,7 +2180,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +2192,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +2205,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -1743,7 +2231,7 @@ type GetManifestRequest struct {
 
 func (x *GetManifestRequest) Reset() {
 	*x = GetManifestRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +2243,7 @@ func (x *GetManifestRequest) String() string {
 func (*GetManifestRequest) ProtoMessage() {}
 
 func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +2256,7 @@ func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
 }
 
 // A signed manifest. Check that it follows from your own before you use it.
@@ -1782,7 +2270,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +2282,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2295,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Manifest) GetText() string {
@@ -1830,22 +2318,25 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x120\n" +
 	"\x14suggested_request_id\x18\x05 \x01(\tR\x12suggestedRequestId\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\tR\x05stamp\"\x81\x02\n" +
+	"\x05stamp\x18\x06 \x01(\tR\x05stamp\"\xc0\x02\n" +
 	"\vSignRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\"\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1d\n" +
-	"\amessage\x18\x03 \x01(\fH\x00R\amessage\x88\x01\x01\x12\x12\n" +
+	"request_id\x18\x02 \x01(\tH\x00R\trequestId\x88\x01\x01\x12\x1d\n" +
+	"\amessage\x18\x03 \x01(\fH\x01R\amessage\x88\x01\x01\x12\x12\n" +
 	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x17\n" +
-	"\x04path\x18\x05 \x01(\tH\x01R\x04path\x88\x01\x01\x12$\n" +
-	"\vmessage_hex\x18\x06 \x01(\tH\x02R\n" +
+	"\x04path\x18\x05 \x01(\tH\x02R\x04path\x88\x01\x01\x12$\n" +
+	"\vmessage_hex\x18\x06 \x01(\tH\x03R\n" +
 	"messageHex\x88\x01\x01\x12\x14\n" +
-	"\x05label\x18\a \x01(\tR\x05label\x12\x14\n" +
-	"\x05group\x18\b \x01(\tR\x05groupB\n" +
+	"\x05label\x18\a \x01(\tR\x05label\x12\x19\n" +
+	"\x05group\x18\b \x01(\tH\x04R\x05group\x88\x01\x01\x12\x1a\n" +
+	"\bapproval\x18\t \x01(\fR\bapprovalB\r\n" +
+	"\v_request_idB\n" +
 	"\n" +
 	"\b_messageB\a\n" +
 	"\x05_pathB\x0e\n" +
-	"\f_message_hex\"s\n" +
+	"\f_message_hexB\b\n" +
+	"\x06_group\"s\n" +
 	"\fSignResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
@@ -1875,7 +2366,46 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\tR\x04path\"\xb1\x01\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\"\x99\x02\n" +
+	"\x14LookupMessageRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1d\n" +
+	"\amessage\x18\x03 \x01(\fH\x00R\amessage\x88\x01\x01\x12\x12\n" +
+	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x17\n" +
+	"\x04path\x18\x05 \x01(\tH\x01R\x04path\x88\x01\x01\x12$\n" +
+	"\vmessage_hex\x18\x06 \x01(\tH\x02R\n" +
+	"messageHex\x88\x01\x01\x12\x14\n" +
+	"\x05label\x18\a \x01(\tR\x05label\x12\x19\n" +
+	"\x05group\x18\b \x01(\tH\x03R\x05group\x88\x01\x01B\n" +
+	"\n" +
+	"\b_messageB\a\n" +
+	"\x05_pathB\x0e\n" +
+	"\f_message_hexB\b\n" +
+	"\x06_group\"\x92\x02\n" +
+	"\rCancelRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1d\n" +
+	"\amessage\x18\x03 \x01(\fH\x00R\amessage\x88\x01\x01\x12\x12\n" +
+	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x17\n" +
+	"\x04path\x18\x05 \x01(\tH\x01R\x04path\x88\x01\x01\x12$\n" +
+	"\vmessage_hex\x18\x06 \x01(\tH\x02R\n" +
+	"messageHex\x88\x01\x01\x12\x14\n" +
+	"\x05label\x18\a \x01(\tR\x05label\x12\x19\n" +
+	"\x05group\x18\b \x01(\tH\x03R\x05group\x88\x01\x01B\n" +
+	"\n" +
+	"\b_messageB\a\n" +
+	"\x05_pathB\x0e\n" +
+	"\f_message_hexB\b\n" +
+	"\x06_group\"\x8f\x01\n" +
+	"\x0eCancelResponse\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
+	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\tR\x05stamp\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\"\xf8\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1884,21 +2414,35 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\fR\amessage\x12\x12\n" +
 	"\x04tags\x18\x05 \x01(\fR\x04tags\x12\x16\n" +
 	"\x06lookup\x18\x06 \x01(\bR\x06lookup\x12\x17\n" +
-	"\x04path\x18\a \x01(\tH\x00R\x04path\x88\x01\x01B\a\n" +
-	"\x05_path\"\x88\x01\n" +
+	"\x04path\x18\a \x01(\tH\x00R\x04path\x88\x01\x01\x12\x17\n" +
+	"\acall_id\x18\b \x01(\x06R\x06callId\x12\x10\n" +
+	"\x03try\x18\t \x01(\rR\x03try\x12\x1a\n" +
+	"\bapproval\x18\n" +
+	" \x01(\fR\bapprovalB\a\n" +
+	"\x05_path\"6\n" +
+	"\x03Try\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"N\n" +
+	"\bHandOver\x12$\n" +
+	"\x04call\x18\x01 \x01(\v2\x10.oncesig.v1.CallR\x04call\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x93\x02\n" +
 	"\tCallBatch\x12&\n" +
 	"\x05calls\x18\x01 \x03(\v2\x10.oncesig.v1.CallR\x05calls\x12\x1c\n" +
 	"\theartbeat\x18\x02 \x01(\bR\theartbeat\x12\x1f\n" +
 	"\vsent_micros\x18\x03 \x01(\x04R\n" +
 	"sentMicros\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xa7\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\x12%\n" +
+	"\x05taken\x18\x05 \x03(\v2\x0f.oncesig.v1.TryR\x05taken\x12-\n" +
+	"\tabandoned\x18\x06 \x03(\v2\x0f.oncesig.v1.TryR\tabandoned\x123\n" +
+	"\n" +
+	"hand_overs\x18\a \x03(\v2\x14.oncesig.v1.HandOverR\thandOvers\"\xa7\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
 	"\arefusal\x18\x03 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\tR\x04path\"\x8e\x02\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\"\xeb\x02\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
@@ -1908,7 +2452,11 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"due_micros\x18\x05 \x01(\x04R\tdueMicros\x12 \n" +
 	"\vcoordinator\x18\x06 \x01(\rR\vcoordinator\x12\x1c\n" +
 	"\tchallenge\x18\a \x01(\fR\tchallenge\x12!\n" +
-	"\fslack_millis\x18\b \x01(\rR\vslackMillis\"\x11\n" +
+	"\fslack_millis\x18\b \x01(\rR\vslackMillis\x12\x1a\n" +
+	"\bfeatures\x18\t \x03(\tR\bfeatures\x12'\n" +
+	"\x0fexpected_micros\x18\n" +
+	" \x01(\rR\x0eexpectedMicros\x12\x16\n" +
+	"\x06behind\x18\v \x01(\bR\x06behind\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +
@@ -1916,20 +2464,22 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x1a\n" +
-	"\bdisabled\x18\x04 \x01(\bR\bdisabled\"U\n" +
+	"\bdisabled\x18\x04 \x01(\bR\bdisabled\"d\n" +
 	"\x11CreateKeysRequest\x12\x16\n" +
-	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
-	"\x04tags\x18\x03 \x01(\fR\x04tags\"j\n" +
+	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x19\n" +
+	"\x05group\x18\x02 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x12\n" +
+	"\x04tags\x18\x03 \x01(\fR\x04tagsB\b\n" +
+	"\x06_group\"j\n" +
 	"\x12CreateKeysResponse\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12/\n" +
-	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"\x8e\x01\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"\x9d\x01\n" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\tR\x05group\x12\x19\n" +
-	"\x05label\x18\x04 \x01(\tH\x00R\x05label\x88\x01\x01\x12\x12\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\x05group\x18\x03 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x19\n" +
+	"\x05label\x18\x04 \x01(\tH\x01R\x05label\x88\x01\x01\x12\x12\n" +
 	"\x04tags\x18\x05 \x01(\fR\x04tagsB\b\n" +
+	"\x06_groupB\b\n" +
 	"\x06_label\"K\n" +
 	"\x10ListKeysResponse\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12\x12\n" +
@@ -1954,13 +2504,18 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"\x14\n" +
 	"\x12GetManifestRequest\"\x1e\n" +
 	"\bManifest\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text2\xc2\b\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text2\x80\n" +
+	"\n" +
 	"\x06Signer\x12N\n" +
 	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12c\n" +
 	"\tSignBatch\x12\x1c.oncesig.v1.SignBatchRequest\x1a\x1d.oncesig.v1.SignBatchResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/sign/batch\x12@\n" +
 	"\n" +
 	"SignStream\x12\x15.oncesig.v1.CallBatch\x1a\x17.oncesig.v1.AnswerBatch(\x010\x01\x12b\n" +
-	"\x06Lookup\x12\x19.oncesig.v1.LookupRequest\x1a\x1a.oncesig.v1.LookupResponse\"!\x82\xd3\xe4\x93\x02\x1b\x12\x19/v1/requests/{request_id}\x12X\n" +
+	"\x06Lookup\x12\x19.oncesig.v1.LookupRequest\x1a\x1a.oncesig.v1.LookupResponse\"!\x82\xd3\xe4\x93\x02\x1b\x12\x19/v1/requests/{request_id}\x12d\n" +
+	"\rLookupMessage\x12 .oncesig.v1.LookupMessageRequest\x1a\x1a.oncesig.v1.LookupResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
+	"/v1/lookup\x12V\n" +
+	"\x06Cancel\x12\x19.oncesig.v1.CancelRequest\x1a\x1a.oncesig.v1.CancelResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
+	"/v1/cancel\x12X\n" +
 	"\bGetStamp\x12\x1b.oncesig.v1.GetStampRequest\x1a\x1c.oncesig.v1.GetStampResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/stamp\x12`\n" +
 	"\n" +
 	"CreateKeys\x12\x1d.oncesig.v1.CreateKeysRequest\x1a\x1e.oncesig.v1.CreateKeysResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/keys\x12W\n" +
@@ -1985,7 +2540,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -1995,69 +2550,82 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*SignResult)(nil),            // 5: oncesig.v1.SignResult
 	(*LookupRequest)(nil),         // 6: oncesig.v1.LookupRequest
 	(*LookupResponse)(nil),        // 7: oncesig.v1.LookupResponse
-	(*Call)(nil),                  // 8: oncesig.v1.Call
-	(*CallBatch)(nil),             // 9: oncesig.v1.CallBatch
-	(*Answer)(nil),                // 10: oncesig.v1.Answer
-	(*AnswerBatch)(nil),           // 11: oncesig.v1.AnswerBatch
-	(*GetStampRequest)(nil),       // 12: oncesig.v1.GetStampRequest
-	(*GetStampResponse)(nil),      // 13: oncesig.v1.GetStampResponse
-	(*Key)(nil),                   // 14: oncesig.v1.Key
-	(*CreateKeysRequest)(nil),     // 15: oncesig.v1.CreateKeysRequest
-	(*CreateKeysResponse)(nil),    // 16: oncesig.v1.CreateKeysResponse
-	(*ListKeysRequest)(nil),       // 17: oncesig.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),      // 18: oncesig.v1.ListKeysResponse
-	(*GetKeyRequest)(nil),         // 19: oncesig.v1.GetKeyRequest
-	(*VouchKeysRequest)(nil),      // 20: oncesig.v1.VouchKeysRequest
-	(*VouchKeysResponse)(nil),     // 21: oncesig.v1.VouchKeysResponse
-	(*Voucher)(nil),               // 22: oncesig.v1.Voucher
-	(*GetStatusRequest)(nil),      // 23: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 24: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 25: oncesig.v1.Coordinator
-	(*GetManifestRequest)(nil),    // 26: oncesig.v1.GetManifestRequest
-	(*Manifest)(nil),              // 27: oncesig.v1.Manifest
-	(*structpb.Struct)(nil),       // 28: google.protobuf.Struct
+	(*LookupMessageRequest)(nil),  // 8: oncesig.v1.LookupMessageRequest
+	(*CancelRequest)(nil),         // 9: oncesig.v1.CancelRequest
+	(*CancelResponse)(nil),        // 10: oncesig.v1.CancelResponse
+	(*Call)(nil),                  // 11: oncesig.v1.Call
+	(*Try)(nil),                   // 12: oncesig.v1.Try
+	(*HandOver)(nil),              // 13: oncesig.v1.HandOver
+	(*CallBatch)(nil),             // 14: oncesig.v1.CallBatch
+	(*Answer)(nil),                // 15: oncesig.v1.Answer
+	(*AnswerBatch)(nil),           // 16: oncesig.v1.AnswerBatch
+	(*GetStampRequest)(nil),       // 17: oncesig.v1.GetStampRequest
+	(*GetStampResponse)(nil),      // 18: oncesig.v1.GetStampResponse
+	(*Key)(nil),                   // 19: oncesig.v1.Key
+	(*CreateKeysRequest)(nil),     // 20: oncesig.v1.CreateKeysRequest
+	(*CreateKeysResponse)(nil),    // 21: oncesig.v1.CreateKeysResponse
+	(*ListKeysRequest)(nil),       // 22: oncesig.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),      // 23: oncesig.v1.ListKeysResponse
+	(*GetKeyRequest)(nil),         // 24: oncesig.v1.GetKeyRequest
+	(*VouchKeysRequest)(nil),      // 25: oncesig.v1.VouchKeysRequest
+	(*VouchKeysResponse)(nil),     // 26: oncesig.v1.VouchKeysResponse
+	(*Voucher)(nil),               // 27: oncesig.v1.Voucher
+	(*GetStatusRequest)(nil),      // 28: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 29: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 30: oncesig.v1.Coordinator
+	(*GetManifestRequest)(nil),    // 31: oncesig.v1.GetManifestRequest
+	(*Manifest)(nil),              // 32: oncesig.v1.Manifest
+	(*structpb.Struct)(nil),       // 33: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
 	5,  // 1: oncesig.v1.SignBatchResponse.results:type_name -> oncesig.v1.SignResult
 	0,  // 2: oncesig.v1.SignResult.refusal:type_name -> oncesig.v1.Refusal
-	8,  // 3: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
-	0,  // 4: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
-	10, // 5: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
-	14, // 6: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
-	22, // 7: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	14, // 8: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
-	14, // 9: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
-	22, // 10: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	1,  // 11: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 12: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	9,  // 13: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 14: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	12, // 15: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	15, // 16: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	17, // 17: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	19, // 18: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	20, // 19: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	23, // 20: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	24, // 21: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	26, // 22: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	2,  // 23: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 24: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	11, // 25: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 26: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	13, // 27: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	16, // 28: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	18, // 29: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	14, // 30: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	21, // 31: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	28, // 32: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	25, // 33: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	27, // 34: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	23, // [23:35] is the sub-list for method output_type
-	11, // [11:23] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 3: oncesig.v1.HandOver.call:type_name -> oncesig.v1.Call
+	11, // 4: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
+	12, // 5: oncesig.v1.CallBatch.taken:type_name -> oncesig.v1.Try
+	12, // 6: oncesig.v1.CallBatch.abandoned:type_name -> oncesig.v1.Try
+	13, // 7: oncesig.v1.CallBatch.hand_overs:type_name -> oncesig.v1.HandOver
+	0,  // 8: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
+	15, // 9: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
+	19, // 10: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
+	27, // 11: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	19, // 12: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
+	19, // 13: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
+	27, // 14: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	1,  // 15: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 16: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	14, // 17: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 18: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 19: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 20: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	17, // 21: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	20, // 22: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	22, // 23: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	24, // 24: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	25, // 25: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	28, // 26: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	29, // 27: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	31, // 28: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	2,  // 29: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 30: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	16, // 31: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 32: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 33: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 34: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	18, // 35: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	21, // 36: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	23, // 37: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	19, // 38: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	26, // 39: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	33, // 40: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	30, // 41: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	32, // 42: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	29, // [29:43] is the sub-list for method output_type
+	15, // [15:29] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -2067,15 +2635,18 @@ func file_oncesig_v1_signer_proto_init() {
 	}
 	file_oncesig_v1_signer_proto_msgTypes[1].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[8].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[17].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[19].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[9].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[11].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[20].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[22].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,8 @@ const (
 	Signer_SignBatch_FullMethodName      = "/oncesig.v1.Signer/SignBatch"
 	Signer_SignStream_FullMethodName     = "/oncesig.v1.Signer/SignStream"
 	Signer_Lookup_FullMethodName         = "/oncesig.v1.Signer/Lookup"
+	Signer_LookupMessage_FullMethodName  = "/oncesig.v1.Signer/LookupMessage"
+	Signer_Cancel_FullMethodName         = "/oncesig.v1.Signer/Cancel"
 	Signer_GetStamp_FullMethodName       = "/oncesig.v1.Signer/GetStamp"
 	Signer_CreateKeys_FullMethodName     = "/oncesig.v1.Signer/CreateKeys"
 	Signer_ListKeys_FullMethodName       = "/oncesig.v1.Signer/ListKeys"
@@ -52,6 +54,12 @@ type SignerClient interface {
 	SignStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, AnswerBatch], error)
 	// Returns what was signed under a request ID, and never signs.
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
+	// Returns the signature of this key and message under a request ID, and never
+	// signs. One party that holds it is enough, where Lookup needs a threshold.
+	LookupMessage(ctx context.Context, in *LookupMessageRequest, opts ...grpc.CallOption) (*LookupResponse, error)
+	// Stops a request ID from ever giving a new signature, and says whether it has
+	// given one. It never signs, and is safe to repeat.
+	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
 	// Returns the stamp for new request IDs.
 	GetStamp(ctx context.Context, in *GetStampRequest, opts ...grpc.CallOption) (*GetStampResponse, error)
 	// Returns a key for each label, making those that do not exist yet. It needs
@@ -117,6 +125,26 @@ func (c *signerClient) Lookup(ctx context.Context, in *LookupRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LookupResponse)
 	err := c.cc.Invoke(ctx, Signer_Lookup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *signerClient) LookupMessage(ctx context.Context, in *LookupMessageRequest, opts ...grpc.CallOption) (*LookupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LookupResponse)
+	err := c.cc.Invoke(ctx, Signer_LookupMessage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *signerClient) Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CancelResponse)
+	err := c.cc.Invoke(ctx, Signer_Cancel_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -221,6 +249,12 @@ type SignerServer interface {
 	SignStream(grpc.BidiStreamingServer[CallBatch, AnswerBatch]) error
 	// Returns what was signed under a request ID, and never signs.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// Returns the signature of this key and message under a request ID, and never
+	// signs. One party that holds it is enough, where Lookup needs a threshold.
+	LookupMessage(context.Context, *LookupMessageRequest) (*LookupResponse, error)
+	// Stops a request ID from ever giving a new signature, and says whether it has
+	// given one. It never signs, and is safe to repeat.
+	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	// Returns the stamp for new request IDs.
 	GetStamp(context.Context, *GetStampRequest) (*GetStampResponse, error)
 	// Returns a key for each label, making those that do not exist yet. It needs
@@ -260,6 +294,12 @@ func (UnimplementedSignerServer) SignStream(grpc.BidiStreamingServer[CallBatch, 
 }
 func (UnimplementedSignerServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
+}
+func (UnimplementedSignerServer) LookupMessage(context.Context, *LookupMessageRequest) (*LookupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookupMessage not implemented")
+}
+func (UnimplementedSignerServer) Cancel(context.Context, *CancelRequest) (*CancelResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Cancel not implemented")
 }
 func (UnimplementedSignerServer) GetStamp(context.Context, *GetStampRequest) (*GetStampResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStamp not implemented")
@@ -363,6 +403,42 @@ func _Signer_Lookup_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SignerServer).Lookup(ctx, req.(*LookupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Signer_LookupMessage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookupMessageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).LookupMessage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_LookupMessage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).LookupMessage(ctx, req.(*LookupMessageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Signer_Cancel_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).Cancel(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_Cancel_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).Cancel(ctx, req.(*CancelRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -529,6 +605,14 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Lookup",
 			Handler:    _Signer_Lookup_Handler,
+		},
+		{
+			MethodName: "LookupMessage",
+			Handler:    _Signer_LookupMessage_Handler,
+		},
+		{
+			MethodName: "Cancel",
+			Handler:    _Signer_Cancel_Handler,
 		},
 		{
 			MethodName: "GetStamp",

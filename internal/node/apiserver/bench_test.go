@@ -247,7 +247,7 @@ func jsonLoad(address string, _ time.Duration) func(func()) {
 
 func grpcLoad(address string, _ time.Duration) func(func()) {
 	ctx := metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+apitest.Token)
-	request := &pb.SignRequest{Key: ident.Key{}.String(), RequestId: string(loadID), Message: loadMessage}
+	request := &pb.SignRequest{Key: ident.Key{}.String(), RequestId: new(string(loadID)), Message: loadMessage}
 	var apis [4]pb.SignerClient
 	for i := range apis {
 		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))

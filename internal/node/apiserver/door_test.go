@@ -279,7 +279,7 @@ func TestACredentialIsUselessToWhoeverReceivesIt(t *testing.T) {
 		return metadata.AppendToOutgoingContext(t.Context(), "authorization", header)
 	}
 	sign := func(header, message string) error {
-		_, err := api.Sign(with(header), &pb.SignRequest{Key: call.Key, RequestId: call.RequestId, Message: []byte(message), Tags: call.Tags})
+		_, err := api.Sign(with(header), &pb.SignRequest{Key: call.Key, RequestId: &call.RequestId, Message: []byte(message), Tags: call.Tags})
 		return err
 	}
 	header := maker.Header(credential.Calls(call), time.Now())
@@ -309,7 +309,7 @@ func TestACredentialIsUselessToWhoeverReceivesIt(t *testing.T) {
 	if r.send(stream, batch); <-held {
 		t.Error("a batch with no proof took the client's share")
 	}
-	batch.Proof = maker.Stream(uint16(greeting.Coordinator), greeting.Challenge).Prove(batch.Calls)
+	maker.Stream(uint16(greeting.Coordinator), greeting.Challenge).Prove(batch)
 	if r.send(stream, batch); !<-held {
 		t.Error("a batch with its proof took a stranger's share")
 	}

@@ -91,7 +91,7 @@ func (r *rig) hold() chan *service.Call {
 func TestUnaryGRPC(t *testing.T) {
 	r := newRig(t)
 	ctx, api := r.dial()
-	request := &pb.SignRequest{Key: r.key.String(), RequestId: r.id("x"), Message: []byte{}}
+	request := &pb.SignRequest{Key: r.key.String(), RequestId: new(r.id("x")), Message: []byte{}}
 	got, err := api.Sign(ctx, request)
 	if err != nil || !ed25519.Verify(r.key[:], nil, got.Signature) {
 		t.Fatal(got, err)

@@ -131,7 +131,7 @@ func TestABatchAsksOnceForItsLabels(t *testing.T) {
 	want := []string{"unknown_key", "invalid"}
 	for i := range 100 {
 		key := r.cluster.Key(fmt.Sprint("g", i%2), fmt.Sprint(i/2))
-		batch.Requests, want = append(batch.Requests, &pb.SignRequest{Group: key.Group, Label: key.Label, Message: []byte{}}), append(want, key.ID.String())
+		batch.Requests, want = append(batch.Requests, &pb.SignRequest{Group: &key.Group, Label: key.Label, Message: []byte{}}), append(want, key.ID.String())
 	}
 	got, err := api.SignBatch(ctx, batch)
 	if err != nil || asked.count.Load() != 2 {

@@ -38,7 +38,7 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *api, r Reque
 }
 
 func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.CreateKeysResponse, error) {
-	request := service.CreateKeys{Group: pb.Group(r.Group), Labels: pb.Labels(r.Labels)}
+	request := service.CreateKeys{Group: pb.Group(r.GetGroup()), Labels: pb.Labels(r.Labels)}
 	if no := passOf(ctx).work(len(r.Labels) * itemCost); no != nil {
 		return nil, no
 	}
@@ -58,7 +58,7 @@ func (a *api) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 	if r.Label != nil {
 		return a.findKey(ctx, r)
 	}
-	request := service.ListKeys{Group: pb.Label(r.Group), Cursor: r.Cursor, Limit: int(r.Limit)}
+	request := service.ListKeys{Group: pb.Label(r.GetGroup()), Cursor: r.Cursor, Limit: int(r.Limit)}
 	if no := passOf(ctx).work(min(max(request.Limit, service.DefaultPage), service.MaxPage) * itemCost); no != nil {
 		return nil, no
 	}
@@ -67,7 +67,7 @@ func (a *api) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 }
 
 func (a *api) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
-	request := service.FindKey{Group: pb.Group(r.Group), Label: pb.Label(*r.Label)}
+	request := service.FindKey{Group: pb.Group(r.GetGroup()), Label: pb.Label(*r.Label)}
 	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
 	if no, ok := errors.AsType[*refusal](err); ok && no.body.Code == string(service.UnknownKey) {
 		return &pb.ListKeysResponse{}, nil

@@ -26,7 +26,7 @@ func (l *labels) find(name service.FindKey) (ident.Key, bool) {
 }
 
 func (l *labels) has(r *pb.SignRequest) bool {
-	_, ok := l.find(nameOf(r.Group, r.Label))
+	_, ok := l.find(nameOf(r.GetGroup(), r.Label))
 	return ok
 }
 
@@ -60,7 +60,7 @@ func (a *api) learnLabels(ctx context.Context, requests []*pb.SignRequest) {
 		if r.Label == "" || p.approver == nil || p.labels.has(r) {
 			continue
 		}
-		if name := nameOf(r.Group, r.Label); name.Check() == nil {
+		if name := nameOf(r.GetGroup(), r.Label); name.Check() == nil {
 			wanted.Names = append(wanted.Names, name)
 		}
 	}

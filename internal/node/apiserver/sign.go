@@ -100,7 +100,7 @@ func (a *api) SignBatch(ctx context.Context, r *pb.SignBatchRequest) (*pb.SignBa
 	if n == 0 {
 		return nil, a.stamped(invalid("requests", "one call takes 1 to %d", maxItems))
 	}
-	if p.idempotencyKey != "" && slices.ContainsFunc(r.Requests, func(r *pb.SignRequest) bool { return r.RequestId == "" }) {
+	if p.idempotencyKey != "" && slices.ContainsFunc(r.Requests, func(r *pb.SignRequest) bool { return r.RequestId == nil }) {
 		return nil, a.stamped(invalid("requests", "Idempotency-Key cannot stand for a batch; give each request its own request_id"))
 	}
 	if no := p.work(n * itemCost); no != nil {
@@ -141,7 +141,7 @@ func (a *api) SignBatch(ctx context.Context, r *pb.SignBatchRequest) (*pb.SignBa
 // callOf puts a request in the form that a stream takes. It returns a call even
 // with a refusal, since a credential covers all the calls of a batch.
 func (a *api) callOf(ctx context.Context, r *pb.SignRequest, idempotencyKey string) (*pb.Call, *refusal) {
-	in := &pb.Call{Key: r.Key, Path: r.Path, RequestId: cmp.Or(r.RequestId, strings.Trim(idempotencyKey, `"`)), Message: r.Message, Tags: r.Tags}
+	in := &pb.Call{Key: r.Key, Path: r.Path, RequestId: cmp.Or(r.GetRequestId(), strings.Trim(idempotencyKey, `"`)), Message: r.Message, Tags: r.Tags}
 	switch {
 	case r.Message != nil && r.MessageHex != nil:
 		return in, invalid("message_hex", "give this or message, not both")
@@ -157,12 +157,12 @@ func (a *api) callOf(ctx context.Context, r *pb.SignRequest, idempotencyKey stri
 	case r.Label != "" && r.Key != "":
 		return in, invalid("label", "give this or key, not both")
 	case r.Label != "":
-		key, no := a.labelled(ctx, r.Group, r.Label)
+		key, no := a.labelled(ctx, r.GetGroup(), r.Label)
 		if no != nil {
 			return in, no
 		}
 		in.Key = key.String()
-	case r.Group != "":
+	case r.GetGroup() != "":
 		return in, invalid("group", "goes only with label")
 	}
 	if in.RequestId == "" && passOf(ctx).approver != nil {

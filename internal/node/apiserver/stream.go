@@ -235,7 +235,7 @@ func (s *stream) vouch(batch *pb.CallBatch) (proven bool, _ *refusal) {
 	case s.proofs == nil:
 	case len(batch.Proof) == 0:
 		return false, nil
-	case !s.proofs.Check(batch.Calls, batch.Proof):
+	case !s.proofs.Check(batch):
 		return false, unauthenticated("the batch's proof is wrong")
 	}
 	if len(batch.Calls) == 0 {

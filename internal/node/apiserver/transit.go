@@ -94,7 +94,7 @@ func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
 }
 
 func (a forTransit) List(ctx context.Context, cursor string) (names []string, next string, _ error) {
-	page, err := a.ListKeys(ctx, &pb.ListKeysRequest{Group: service.DefaultGroup, Cursor: cursor, Limit: service.MaxPage})
+	page, err := a.ListKeys(ctx, &pb.ListKeysRequest{Group: new(service.DefaultGroup), Cursor: cursor, Limit: service.MaxPage})
 	if err != nil {
 		return nil, "", refusalOf(err).cause()
 	}

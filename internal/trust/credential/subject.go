@@ -25,23 +25,78 @@ func KeyCall(digest ident.Digest, tags []byte) Subject {
 	return sha256.Sum256(append(append([]byte("keys"), digest[:]...), tags...))
 }
 
+// The first byte of a call as it is hashed.
+const (
+	kindSign byte = iota
+	kindLookup
+	kindLookupMessage
+	kindCancel
+	// extended is added for a call with a try or an approval, which then follow its other fields.
+	extended = 0x80
+)
+
 // Calls is the subject of some requests to sign or to look up, as they were sent.
 func Calls(calls ...*pb.Call) (subject Subject) {
 	h := sha256.New()
 	b := append(make([]byte, 0, 1024), "calls"...)
 	for _, call := range calls {
-		kind := byte(0)
-		if call.Lookup {
-			kind = 1
+		kind := kindSign
+		if call.GetLookup() {
+			kind = kindLookup
 		}
-		b = appendField(appendField(appendField(append(b, kind), call.RequestId), call.Key), call.GetPath())
-		b = appendField(appendField(b, call.Tags), call.Message)
+		b = appendCall(b, kind, call)
 		h.Write(b)
 		b = b[:0]
 	}
 	h.Write(b)
 	h.Sum(subject[:0])
 	return subject
+}
+
+// LookupMessage is the subject of a lookup that gives key and message.
+func LookupMessage(call *pb.Call) Subject {
+	return sha256.Sum256(appendCall([]byte("calls"), kindLookupMessage, call))
+}
+
+// Cancel is the subject of a request to cancel.
+func Cancel(call *pb.Call) Subject {
+	return sha256.Sum256(appendCall([]byte("calls"), kindCancel, call))
+}
+
+// Batch is the subject of a batch on a stream: its calls, and what it says of earlier tries.
+func Batch(batch *pb.CallBatch) Subject {
+	calls := Calls(batch.Calls...)
+	if !batch.Concludes() {
+		return calls
+	}
+	b := append(append(make([]byte, 0, 1024), "batch"...), calls[:]...)
+	for _, tries := range [][]*pb.Try{batch.Taken, batch.Abandoned} {
+		b = binary.BigEndian.AppendUint32(b, uint32(len(tries)))
+		for _, try := range tries {
+			b = appendTry(b, try.GetCallId(), try.GetNumber())
+		}
+	}
+	for _, over := range batch.HandOvers {
+		call := Calls(over.GetCall())
+		b = appendField(append(b, call[:]...), over.GetSignature())
+	}
+	return sha256.Sum256(b)
+}
+
+func appendCall(b []byte, kind byte, call *pb.Call) []byte {
+	if call.GetCallId() != 0 || call.GetTry() != 0 || len(call.GetApproval()) != 0 {
+		kind |= extended
+	}
+	b = appendField(appendField(appendField(append(b, kind), call.GetRequestId()), call.GetKey()), call.GetPath())
+	b = appendField(appendField(b, call.GetTags()), call.GetMessage())
+	if kind&extended != 0 {
+		b = appendField(appendTry(b, call.CallId, call.Try), call.Approval)
+	}
+	return b
+}
+
+func appendTry(b []byte, call uint64, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, call), number)
 }
 
 func appendField[Text string | []byte](b []byte, field Text) []byte {
@@ -61,22 +116,22 @@ func NewStream(cluster ident.ClusterID, key *approval.Key, challenge []byte) *St
 	return &Stream{cluster: cluster, key: key, challenge: challenge}
 }
 
-func (s *Stream) next(calls []*pb.Call) ident.Digest {
+func (s *Stream) next(batch *pb.CallBatch) ident.Digest {
 	s.batches++
-	subject := Calls(calls...)
+	subject := Batch(batch)
 	return approval.Other(s.cluster, "batch proof", append(binary.BigEndian.AppendUint64(subject[:], s.batches), s.challenge...))
 }
 
-// Prove returns the proof for the next batch. A nil stream has none.
-func (s *Stream) Prove(calls []*pb.Call) []byte {
-	if s == nil {
-		return nil
+// Prove sets the proof of the next batch, and returns that batch. A nil stream has no proofs.
+func (s *Stream) Prove(batch *pb.CallBatch) *pb.CallBatch {
+	if s != nil {
+		tag := s.key.Tag(s.next(batch))
+		batch.Proof = tag[:]
 	}
-	tag := s.key.Tag(s.next(calls))
-	return tag[:]
+	return batch
 }
 
-// Check reports whether proof is that of the next batch that has one.
-func (s *Stream) Check(calls []*pb.Call, proof []byte) bool {
-	return len(proof) == len(ident.Tag{}) && s.key.Verify(s.next(calls), ident.Tag(proof))
+// Check reports whether a batch's proof is that of the next batch that has one.
+func (s *Stream) Check(batch *pb.CallBatch) bool {
+	return len(batch.Proof) == len(ident.Tag{}) && s.key.Verify(s.next(batch), ident.Tag(batch.Proof))
 }
