@@ -68,7 +68,7 @@ func (id *Identity) take(c *chain, seen *manifest.Manifest) {
 		c.rival, c.stopped = seen, &Refusal{Code: ErrDenied, Message: fmt.Sprintf(
 			"%v; ask the operators which is theirs, and give the client that manifest", err)}
 	case err == nil && next != c.Manifest && c.stopped == nil:
-		c.Manifest, c.maker = next, credential.NewMaker(next, id.approver)
+		c.Manifest, c.maker = next, credential.NewMaker(next, id.tagger)
 	}
 }
 

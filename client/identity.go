@@ -20,15 +20,15 @@ import (
 // It follows the cluster to each signed successor by itself.
 type Identity struct {
 	pinned    *manifest.Manifest
-	approver  *approval.Approver
+	tagger    *approval.Tagger
 	chain     atomic.Pointer[chain]
 	following sync.Mutex // held to make a new chain
 	path      string     // of the manifest, if it came from a file
 }
 
 func newIdentity(m *manifest.Manifest, client *secret.Client) *Identity {
-	id := &Identity{pinned: m, approver: approval.NewApprover(client, m)}
-	id.chain.Store(&chain{Manifest: m, maker: credential.NewMaker(m, id.approver)})
+	id := &Identity{pinned: m, tagger: approval.NewTagger(client, m)}
+	id.chain.Store(&chain{Manifest: m, maker: credential.NewMaker(m, id.tagger)})
 	return id
 }
 
@@ -64,7 +64,7 @@ func ParseIdentity(manifestText, secretText []byte) (*Identity, error) {
 }
 
 // String is the ID by which policies and audit records name the client.
-func (id *Identity) String() string { return id.approver.Client().String() }
+func (id *Identity) String() string { return id.tagger.Client().String() }
 
 // mismatch says why a coordinator does not know this identity, or returns nil.
 func (id *Identity) mismatch(c *pb.Coordinator) error {
@@ -85,7 +85,7 @@ func (id *Identity) approve(digest func(ident.ClusterID) ident.Digest) ([]byte, 
 		return nil, covering{}
 	}
 	m := id.chain.Load().Manifest
-	tags := id.approver.AppendTags(nil, m, digest(m.Cluster().ID))
+	tags := id.tagger.AppendTags(nil, m, digest(m.Cluster().ID))
 	return tags, covering{subject: credential.KeyCall(digest(m.Origin().Cluster().ID), tags)}
 }
 
@@ -101,7 +101,7 @@ func (id *Identity) appendRequestTags(dst []byte, r *Request) []byte {
 	epoch := id.chain.Load().EpochOf(request.Stamp.Cell)
 	cluster := epoch.Cluster().ID
 	if r.Lookup {
-		return id.approver.AppendTags(dst, epoch, approval.Lookup(cluster, request))
+		return id.tagger.AppendTags(dst, epoch, approval.Lookup(cluster, request))
 	}
-	return id.approver.AppendTags(dst, epoch, approval.Sign(cluster, request, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)))
+	return id.tagger.AppendTags(dst, epoch, approval.Sign(cluster, request, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)))
 }

@@ -40,7 +40,7 @@ func keyed(nuisance func(context.Context, *job, string) error) func(context.Cont
 		if err != nil {
 			return err
 		}
-		return nuisance(ctx, j, credential.Scheme+" "+credential.Make(m.Cluster().ID, approval.NewApprover(stranger, m), m.Coordinator(1)))
+		return nuisance(ctx, j, credential.Scheme+" "+credential.Make(m.Cluster().ID, approval.NewTagger(stranger, m), m.Coordinator(1)))
 	}
 }
 

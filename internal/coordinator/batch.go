@@ -195,7 +195,7 @@ func (c *Coordinator) unsigned(b *batch, i int) {
 			if settled == nil || m.nearer(settled) {
 				settled = m
 			}
-		case wire.Held:
+		case wire.Held, wire.Superseded:
 			held = true
 		case wire.Closed:
 			c.noteClosed(r.stamp, m.peer)

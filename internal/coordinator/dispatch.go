@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -134,7 +135,7 @@ func (c *Coordinator) place(rt *router, r *request) int {
 	if r.answered {
 		return 0
 	}
-	if r.call.Lookup {
+	if r.call.Op == service.Lookup {
 		c.lookup(r)
 		return 0
 	}

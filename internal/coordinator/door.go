@@ -84,7 +84,10 @@ func (c *Coordinator) Submit(calls []*service.Call) {
 
 func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refusal {
 	d := &c.door
-	if call.Lookup {
+	if call.Op > service.Lookup {
+		return refusal(service.Invalid, "this coordinator does not serve that operation")
+	}
+	if call.Op == service.Lookup {
 		call.Message = nil
 	}
 	cl := d.shareOf(call)
@@ -102,7 +105,7 @@ func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refu
 	}
 	r := &request{call: call, client: cl, arrivedAt: now, arrival: d.expired + len(d.arrivals), allowed: c.cluster.Everyone()}
 	r.ballot = c.ballots.First()
-	if first == nil && !call.Lookup {
+	if first == nil && call.Op != service.Lookup {
 		d.byID[call.ID] = r
 	}
 	c.guess(r)
@@ -113,13 +116,13 @@ func (c *Coordinator) admit(call *service.Call, now time.Duration) *service.Refu
 
 // same compares the tags too: only the parties can tell whether they are good.
 func same(a, b *service.Call) bool {
-	return !b.Lookup && a.Client == b.Client && a.Key == b.Key && a.Path == b.Path && a.MessageHash == b.MessageHash && a.Tags == b.Tags
+	return b.Op != service.Lookup && a.Client == b.Client && a.Key == b.Key && a.Path == b.Path && a.MessageHash == b.MessageHash && a.Tags == b.Tags
 }
 
 // leave frees what a request held, once it has its answer.
 func (d *door) leave(r *request, why *service.Refusal) {
 	cl, calls, bytes := r.client, 1+len(r.twins), len(r.call.Message)
-	if r.call.Lookup {
+	if r.call.Op == service.Lookup {
 		bytes = 0 // it came without one
 	} else if d.byID[r.call.ID] == r {
 		delete(d.byID, r.call.ID)
@@ -183,3 +186,12 @@ func (c *Coordinator) shed(now time.Duration) {
 
 // level is how overloaded the cell is, as this coordinator sees it.
 func (c *Coordinator) level(now time.Duration) admit.Level { return c.door.queue.Level(now) }
+
+// Conclude hears which tries a client has taken and abandoned.
+func (c *Coordinator) Conclude(ident.Client, []ident.Try, []ident.Try) {}
+
+// Flush sends the parties all that is owed to them.
+func (c *Coordinator) Flush() { c.publish(-timing.Deadline) }
+
+// Outlook is how this coordinator is doing. Any goroutine may call it.
+func (c *Coordinator) Outlook() service.Outlook { return service.Outlook{} }

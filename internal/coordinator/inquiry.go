@@ -102,19 +102,22 @@ func (c *Coordinator) takeFindings(from ident.Peer, m *wire.Findings) {
 	if sent == nil || sent.peer != from {
 		return
 	}
-	delete(c.inquiries.sent, m.Ticket)
-	for i, q := range sent.inquiries {
-		whole := len(m.Findings) == len(sent.inquiries)
-		if whole && m.Findings[i].Verdict == wire.Unread {
+	if len(m.Findings) == 0 {
+		for _, q := range sent.inquiries {
+			q.waiting = q.waiting.Without(from.Party)
+			c.consider(q)
+		}
+	}
+	for i := range m.Findings {
+		f := &m.Findings[i]
+		if int(f.Index) >= len(sent.inquiries) || f.Verdict == wire.Unread || !sent.inquiries[f.Index].waiting.Has(from.Party) {
 			continue
 		}
-		if q.waiting = q.waiting.Without(from.Party); whole {
-			f := &m.Findings[i]
-			q.findings[from.Party], q.answered = f, q.answered.With(from.Party)
-			q.request.object(from.Party, f.Verdict)
-			if f.Verdict == wire.Closed && q.request.stamp != nil {
-				c.noteClosed(q.request.stamp, from)
-			}
+		q := sent.inquiries[f.Index]
+		q.findings[from.Party], q.answered, q.waiting = f, q.answered.With(from.Party), q.waiting.Without(from.Party)
+		q.request.object(from.Party, f.Verdict)
+		if f.Verdict == wire.Closed && q.request.stamp != nil {
+			c.noteClosed(q.request.stamp, from)
 		}
 		c.consider(q)
 	}

@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -41,7 +42,7 @@ func (t *recent) slot(id *ident.RequestID) (*uint32, uint32) {
 // suggests a retry, unless this client is in the habit of mixing them, or
 // machines have just died and their callers are moving here.
 func (c *Coordinator) guess(r *request) {
-	if r.call.Lookup {
+	if r.call.Op == service.Lookup {
 		return
 	}
 	s := c.stamps.current

@@ -85,6 +85,9 @@ var objections = [...]struct {
 
 // object notes a party's verdict if it is an objection.
 func (r *request) object(p ident.Party, verdict wire.Verdict) {
+	if verdict == wire.Disabled || verdict == wire.Unapproved {
+		verdict = wire.Denied
+	}
 	for i := range objections {
 		if objections[i].verdict == verdict {
 			r.votes[i], r.objectors, r.doubted = r.votes[i].With(p), r.objectors.With(p), r.doubted.With(p)

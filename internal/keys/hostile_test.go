@@ -15,7 +15,7 @@ import (
 
 // redeal returns another dealing that party p might sign for a run of one label.
 func (n *network) redeal(p ident.Party, ticket wire.Ticket, label string, lie func(*dkg.Dealing)) []byte {
-	run := &dkg.Run{Serial: uint64(ticket), Client: n.approver.Client(), Group: "g", Labels: []string{label}}
+	run := &dkg.Run{Serial: uint64(ticket), Client: n.tagger.Client(), Group: "g", Labels: []string{label}}
 	member := NewMember(n.Manifest, n.Parties[p-1])
 	d := must(member.Deal(run, [32]byte{}))
 	lie(d)

@@ -52,13 +52,13 @@ type packet struct {
 // network runs holders and desks on one goroutine, in an order drawn from a seed.
 type network struct {
 	*fixture.Cluster
-	t        testing.TB
-	rng      *rand.Rand
-	approver *approval.Approver
-	later    map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
-	nodes    []*node
-	flying   []packet
-	now      time.Duration
+	t      testing.TB
+	rng    *rand.Rand
+	tagger *approval.Tagger
+	later  map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
+	nodes  []*node
+	flying []packet
+	now    time.Duration
 	// meddle sees each packet as it is sent, may change it, and says whether it arrives.
 	meddle func(p *packet) bool
 }
@@ -69,7 +69,7 @@ func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
 		later:   map[ident.Cell]*fixture.Cluster{},
 		t:       tb, rng: rand.New(rand.NewPCG(seed, 1)),
 	}
-	n.approver = approval.NewApprover(n.Client, n.Manifest)
+	n.tagger = approval.NewTagger(n.Client, n.Manifest)
 	n.startCell(0)
 	n.startDesk(0, 1)
 	n.startDesk(0, 2)
@@ -265,8 +265,8 @@ type request interface {
 }
 
 func (n *network) approve(r request) service.Approval {
-	a := service.Approval{Client: n.approver.Client()}
-	n.approver.Tags(r.Digest(n.Manifest.Cluster().ID), &a.Tags)
+	a := service.Approval{Client: n.tagger.Client()}
+	n.tagger.Tags(r.Digest(n.Manifest.Cluster().ID), &a.Tags)
 	return a
 }
 

@@ -84,12 +84,12 @@ func TestClientSeesOnlyItsGroups(t *testing.T) {
 		t.Errorf("find all: got %v", got)
 	}
 	var refusal *service.Refusal
-	desk.FindAll(names, service.Approval{Client: n.approver.Client()}, func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
+	desk.FindAll(names, service.Approval{Client: n.tagger.Client()}, func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
 	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
 		t.Errorf("find all without tags: got %v", refusal)
 	}
 	refusal = nil
-	desk.List(service.ListKeys{}, service.Approval{Client: n.approver.Client()}, func(_ service.KeyPage, r *service.Refusal) { refusal = r })
+	desk.List(service.ListKeys{}, service.Approval{Client: n.tagger.Client()}, func(_ service.KeyPage, r *service.Refusal) { refusal = r })
 	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
 		t.Errorf("without tags: got %v", refusal)
 	}

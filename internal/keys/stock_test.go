@@ -30,7 +30,7 @@ func (n *network) ask(p ident.Party, m wire.Message) (reply *wire.RunReply) {
 func (n *network) dealFor(p ident.Party, ticket wire.Ticket, labels ...string) *wire.Deal {
 	r := wanting(labels...)
 	return &wire.Deal{
-		Ticket: ticket, Call: 1, Client: n.approver.Client(), Request: codec.Append(nil, r.Fields),
+		Ticket: ticket, Call: 1, Client: n.tagger.Client(), Request: codec.Append(nil, r.Fields),
 		Parts: []wire.DealPart{{Labels: len(labels), Tag: n.approve(r).Tags[p-1]}},
 	}
 }

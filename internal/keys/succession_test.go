@@ -80,7 +80,7 @@ func (n *network) retire(keep *fixture.Cluster) *desk.Desk {
 			n.kill(x)
 		}
 	}
-	n.Cluster, n.approver = keep, approval.NewApprover(keep.Client, keep.Manifest)
+	n.Cluster, n.tagger = keep, approval.NewTagger(keep.Client, keep.Manifest)
 	return n.startDesk(keep.Manifest.Cells[0].Number, 1).desk
 }
 
@@ -238,8 +238,8 @@ func TestNoKeyIsMadeDuringAHandover(t *testing.T) {
 	if o := n.tryCreate("b"); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "has a successor") || n.create("a")[0] != keys[0] {
 		t.Fatalf("the old epoch: got %v, %v", o.value, o.refusal)
 	}
-	old, approver := n.Cluster, n.approver
-	n.Cluster, n.approver = next, approval.NewApprover(next.Client, next.Manifest)
+	old, tagger := n.Cluster, n.tagger
+	n.Cluster, n.tagger = next, approval.NewTagger(next.Client, next.Manifest)
 	n.later[0] = old
 	desk := n.startDesk(next.Manifest.Cells[0].Number, 1).desk
 	if o := call(n, desk.Create, wanting("b")); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "awaits the keys") {
@@ -248,7 +248,7 @@ func TestNoKeyIsMadeDuringAHandover(t *testing.T) {
 	if o := call(n, desk.Get, service.GetKey{}); o.code() != service.Retry || slices.ContainsFunc(n.partiesOf(next), (*node).Usable) {
 		t.Fatalf("the successor signs, or knows which keys there are not: %v", o.refusal)
 	}
-	n.Cluster, n.approver, n.meddle = old, approver, nil
+	n.Cluster, n.tagger, n.meddle = old, tagger, nil
 	n.handOver(next)
 	n.checkInherited(next, keys)
 }

@@ -240,7 +240,12 @@ func (p *Party) join(from ident.Peer, m *wire.Join) {
 }
 
 func (p *Party) answer(from ident.Peer, m *wire.Inquiry) {
-	reply := func(findings []wire.Finding) { p.host.Send(from, &wire.Findings{Ticket: m.Ticket, Findings: findings}) }
+	reply := func(findings []wire.Finding) {
+		for i := range findings {
+			findings[i].Index = uint16(i)
+		}
+		p.host.Send(from, &wire.Findings{Ticket: m.Ticket, Findings: findings})
+	}
 	if p.unready() != "" {
 		reply(nil)
 		return

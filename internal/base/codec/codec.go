@@ -87,6 +87,15 @@ func Uint[T Number](c *Codec, p *T) {
 	}
 }
 
+// Uint64 codes a number that is usually large, in eight bytes.
+func (c *Codec) Uint64(p *uint64) {
+	if !c.reading {
+		c.buf = binary.LittleEndian.AppendUint64(c.buf, *p)
+	} else if b := c.Take(8); b != nil {
+		*p = binary.LittleEndian.Uint64(b)
+	}
+}
+
 // Bool codes a flag.
 func (c *Codec) Bool(p *bool) {
 	var v uint8

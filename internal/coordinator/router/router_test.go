@@ -102,7 +102,7 @@ func TestALookupThatReachedNoPartyIsNeverNotFound(t *testing.T) {
 	r.Adopt(listing(0))
 	for cell, want := range []service.Code{service.Retry, service.OutcomeUnknown} {
 		answered := make(answers, 1)
-		r.Submit([]*service.Call{{Lookup: true, ID: ident.RequestID{Stamp: ident.Stamp{Cell: ident.Cell(cell)}, Name: "n"}, Caller: answered}})
+		r.Submit([]*service.Call{{Op: service.Lookup, ID: ident.RequestID{Stamp: ident.Stamp{Cell: ident.Cell(cell)}, Name: "n"}, Caller: answered}})
 		if got := (<-answered).Refusal; got == nil || got.Code != want {
 			t.Errorf("cell %d: got %v, want %s", cell, got, want)
 		}

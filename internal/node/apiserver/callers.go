@@ -30,10 +30,10 @@ type Bearer struct {
 
 // caller is who a call comes from: the bearer of a token, or the holder of a client key.
 type caller struct {
-	client   ident.Client
-	key      *approval.Key      // shared with the holder of a client key
-	approver *approval.Approver // for the bearer of a gateway's token
-	labels   labels
+	client ident.Client
+	key    *approval.Key    // shared with the holder of a client key
+	tagger *approval.Tagger // for the bearer of a gateway's token
+	labels labels
 
 	// accepted means that it has a share of its own. For a client key, that takes a
 	// call which the parties have served.
@@ -85,7 +85,7 @@ func (cs *callers) setBearers(bearers []Bearer) {
 	for _, b := range bearers {
 		who := new(caller)
 		if b.Client != nil {
-			who.client, who.approver = b.Client.ID(), approval.NewApprover(b.Client, cs.manifest)
+			who.client, who.tagger = b.Client.ID(), approval.NewTagger(b.Client, cs.manifest)
 			who.accepted.Store(true)
 		}
 		if token := strings.TrimSpace(b.Token); token != "" {

@@ -109,7 +109,7 @@ func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
 	r.patience = bulkPatience
 	long := make([]byte, ident.MaxMessage)
 	r.Handle(func(call *service.Call) {
-		if call.Lookup {
+		if call.Op == service.Lookup {
 			call.Message = long
 		}
 		call.Caller.Answer(call)

@@ -75,7 +75,7 @@ const post = "POST /v1/sign HTTP/1.1\r\nHost: x\r\nAuthorization: %s\r\n"
 
 func (r *rig) stranger() *credential.Maker {
 	client, _ := secret.NewClient(rand.Reader)
-	return credential.NewMaker(r.cluster.Manifest, approval.NewApprover(client, r.cluster.Manifest))
+	return credential.NewMaker(r.cluster.Manifest, approval.NewTagger(client, r.cluster.Manifest))
 }
 
 func refusalIn(err error) *pb.Refusal {
@@ -261,7 +261,7 @@ func TestAReplacedTokenStopsAtOnce(t *testing.T) {
 func TestACredentialIsUselessToWhoeverReceivesIt(t *testing.T) {
 	r := newRig(t, apitest.Shared)
 	m := r.cluster.Manifest
-	own := approval.NewApprover(r.cluster.Client, m)
+	own := approval.NewTagger(r.cluster.Client, m)
 	maker, held := credential.NewMaker(m, own), make(chan bool, 1)
 	r.Handle(func(call *service.Call) {
 		held <- !call.Unproven

@@ -300,7 +300,7 @@ func TestASharedCoordinatorSignsOnlyWhatAClientTagged(t *testing.T) {
 	}
 
 	m := r.cluster.Manifest
-	own := approval.NewApprover(r.cluster.Client, m)
+	own := approval.NewTagger(r.cluster.Client, m)
 	id, _ := ident.ParseRequestID(r.id("x"))
 	var tags ident.Tags
 	own.Tags(approval.Sign(m.Cluster().ID, id, r.key, "", sha256.Sum256([]byte("hi"))), &tags)
@@ -318,7 +318,7 @@ func TestASharedCoordinatorSignsOnlyWhatAClientTagged(t *testing.T) {
 	r.wantSignature(tagged("hi", flat), []byte("hi"))
 
 	stranger, _ := secret.NewClient(rand.Reader)
-	theirs := credential.Make(m.Cluster().ID, approval.NewApprover(stranger, m), m.Coordinator(1))
+	theirs := credential.Make(m.Cluster().ID, approval.NewTagger(stranger, m), m.Coordinator(1))
 	before := r.Calls.Load()
 	for _, forged := range []string{
 		r.auth[len("Client "):][:64] + theirs[64:],

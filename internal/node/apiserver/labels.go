@@ -57,7 +57,7 @@ func (a *api) learnLabels(ctx context.Context, requests []*pb.SignRequest) {
 	p := passOf(ctx)
 	var wanted service.FindKeys
 	for _, r := range requests {
-		if r.Label == "" || p.approver == nil || p.labels.has(r) {
+		if r.Label == "" || p.tagger == nil || p.labels.has(r) {
 			continue
 		}
 		if name := nameOf(r.GetGroup(), r.Label); name.Check() == nil {

@@ -165,7 +165,7 @@ func (a *api) callOf(ctx context.Context, r *pb.SignRequest, idempotencyKey stri
 	case r.GetGroup() != "":
 		return in, invalid("group", "goes only with label")
 	}
-	if in.RequestId == "" && passOf(ctx).approver != nil {
+	if in.RequestId == "" && passOf(ctx).tagger != nil {
 		stamp := a.stamp()
 		if stamp == "" {
 			return in, refuse(service.Retry, noStampOpen)
@@ -247,7 +247,9 @@ func (a *api) serve(ctx context.Context, ins []*pb.Call, refusals []*refusal) ([
 
 // prepare checks a request and fills in its call.
 func (a *api) prepare(call *service.Call, who *caller, in *pb.Call) *refusal {
-	call.Client, call.Lookup, call.Ref = who.client, in.Lookup, in.Ref
+	if call.Client, call.Ref = who.client, in.Ref; in.Lookup {
+		call.Op = service.Lookup
+	}
 	var err error
 	if !in.Lookup {
 		if call.Key, err = ident.ParseKey(in.Key); err != nil {
@@ -311,12 +313,12 @@ func (a *api) refuseID(in *pb.Call, err error) *refusal {
 // approve sets a call's tags: the gateway's own, or those that the caller sent.
 func approve(tags *ident.Tags, epoch *manifest.Manifest, who *caller, sent []byte, digest func(ident.ClusterID) ident.Digest) *refusal {
 	switch {
-	case who.approver == nil && who.key == nil:
+	case who.tagger == nil && who.key == nil:
 		return refuse(service.Denied, "this coordinator holds no client key, so its token opens only stamp and status; use your own client key, or a gateway")
-	case who.approver != nil && len(sent) != 0:
+	case who.tagger != nil && len(sent) != 0:
 		return invalid("tags", "omit them with a bearer token")
-	case who.approver != nil:
-		who.approver.For(epoch).Tags(digest(epoch.Cluster().ID), tags)
+	case who.tagger != nil:
+		who.tagger.For(epoch).Tags(digest(epoch.Cluster().ID), tags)
 	default:
 		if err := approval.ReadTags(tags, epoch, sent); errors.Is(err, approval.ErrEpoch) {
 			no := refuse(service.Retry, "tags: "+err.Error())

@@ -272,7 +272,7 @@ func (s *stream) timed(sent uint64, calls int) {
 const lookupWeight = 16 << 10
 
 // weight is what a call counts against maxOwedBytes.
-func weight(call *service.Call) int { return weightOf(call.Lookup, call.Message) }
+func weight(call *service.Call) int { return weightOf(call.Op == service.Lookup, call.Message) }
 
 func weightOf(lookup bool, message []byte) int {
 	if lookup {
@@ -373,7 +373,7 @@ func fillAnswer(answer *pb.Answer, call *service.Call) {
 		return
 	}
 	answer.Signature = call.Signature[:]
-	if call.Lookup {
+	if call.Op == service.Lookup {
 		answer.Key, answer.Path, answer.Message = call.Key.String(), call.Path, call.Message
 	}
 }

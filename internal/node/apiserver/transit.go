@@ -28,7 +28,7 @@ func transitRoutes(a *api) (routes []route) {
 		},
 	}
 	serve := func(x *exchange, body []byte) {
-		if x.pass.approver == nil {
+		if x.pass.tagger == nil {
 			x.finish(refuse(service.Denied, "Vault's API needs a gateway, and its token"))
 			return
 		}

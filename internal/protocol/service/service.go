@@ -8,6 +8,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Code tells a refused caller what to do.
@@ -23,6 +24,8 @@ const (
 	Invalid        Code = "invalid"
 	NotFound       Code = "not_found"       // a lookup found no signature
 	MessageDropped Code = "message_dropped" // a lookup found a signature but not its message; send the request again
+	Cancelled      Code = "cancelled"       // the ID yields no new signature; a cancel tells whether it had one
+	NeverSigned    Code = "never_signed"    // the answer to a cancel: the ID has no signature, and never will
 )
 
 // Refusal is an explicit no. It may be shared, so nobody changes one.
@@ -33,17 +36,33 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Message) }
 
-// Call is one request to sign or to look up. The caller has checked the limits
+// Op is what a call asks for. Only Sign can make a signature.
+type Op uint8
+
+// The operations.
+const (
+	Sign     Op = iota
+	Lookup      // fills in Key, Path, Message and MessageHash from what the ID yielded
+	Match       // a lookup that brings key and message, so that one stored result will do
+	Cancel      // ends with the signature, NeverSigned or OutcomeUnknown (rule 13)
+	HandOver    // publishes Signature, which the caller took from a coordinator that then failed (rule 12)
+)
+
+// Call is one request about one ID. The caller has checked the limits
 // and authenticated Client.
 type Call struct {
 	Client      ident.Client
 	ID          ident.RequestID
-	Lookup      bool // fill in Key, Path, Message and MessageHash instead of signing
+	Op          Op
 	Key         ident.Key
 	Path        string // of Key's child, if that is to sign
 	Message     []byte
 	MessageHash ident.Digest // SHA-256 of Message
 	Tags        ident.Tags
+	Approval    *ident.Tags // the approver's, if there is one (rule 28)
+	// Try is the caller's, who must then take or abandon it: see Signer.Conclude. If
+	// it is zero, the coordinator draws one, and takes it as it answers.
+	Try ident.Try
 	// Unproven means that the credential may have been replayed. The call then
 	// takes a stranger's place in the queue, not Client's.
 	Unproven bool
@@ -52,6 +71,8 @@ type Call struct {
 	Caller    Caller
 	Signature [64]byte
 	Refusal   *Refusal
+	// Hint, if set, is the signature's R and key as eighths, for a batch check (rule 18).
+	Hint *wire.Points
 	// Ref is the caller's own, to match the answer with its request.
 	Ref uint64
 }
@@ -63,10 +84,25 @@ type Caller interface {
 	Answer(call *Call)
 }
 
+// Outlook is how a coordinator is doing.
+type Outlook struct {
+	// Expected is what a new request will likely take here, or zero if none can be signed.
+	Expected time.Duration
+	// Behind means that this coordinator cannot keep the promise, while its cell could.
+	Behind bool
+}
+
 // Signer is a running coordinator. It is safe for concurrent use.
 type Signer interface {
 	// Submit starts the calls and returns at once. It does not keep the slice.
 	Submit(calls []*Call)
+	// Conclude hears which of a client's tries it has taken the answers of, and which it has
+	// abandoned. Only a taken try's signature is published (rule 12). Unknown tries are ignored.
+	Conclude(client ident.Client, taken, abandoned []ident.Try)
+	// Flush returns once all that is owed to the parties has been sent, or ctx ends.
+	Flush(ctx context.Context)
+	// Outlook costs an atomic load.
+	Outlook() Outlook
 	// Pace says when calls are next passed on to the parties, and how often. Both
 	// are zero if calls go at once.
 	Pace() (next, period time.Duration)

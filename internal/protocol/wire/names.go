@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -41,6 +43,8 @@ const (
 	Recall   Purpose = iota // the result, for a client that holds the request
 	Lookup                  // the result and its message, for one that holds only the ID
 	Takeover                // rule 13
+	Match                   // the result, under a lookup's tag, for one that brings key and message
+	Cancel                  // rule 13, under a cancel's tag
 )
 
 // Question is about one name. A Lookup has no Key or MessageHash.
@@ -50,6 +54,12 @@ type Question struct {
 	MessageHash ident.Digest
 	Turn        Turn
 	Tag         ident.Tag
+	Approval    ident.Tag // the approver's, for a Recall or a Takeover, or zero (rule 28)
+	// Try is the asker's, for a Recall. A seat that would admit it over the holder says Vacant.
+	Try ident.Try
+	// Wait lets a seat with the name under way hold the question, until that long after
+	// the seat last admitted a spend or a takeover of the name (rule 13).
+	Wait time.Duration
 	// Disputes says that a stored result is invalid. The party checks that against Message.
 	Disputes bool
 	Message  []byte
@@ -72,10 +82,16 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	subjectList(c, &m.Questions, MaxQuestions, func(q *Question) *Subject { return &q.Subject }, func(q *Question, c *codec.Codec) {
 		codec.Uint(c, &q.Purpose)
-		c.Require(q.Purpose <= Takeover)
+		c.Require(q.Purpose <= Cancel)
 		c.Fixed(q.MessageHash[:])
 		q.Turn.Fields(c)
 		c.Fixed(q.Tag[:])
+		approved := q.Approval != ident.Tag{}
+		if c.Bool(&approved); approved {
+			c.Fixed(q.Approval[:])
+		}
+		tryFields(&q.Try, c)
+		codec.Uint(c, &q.Wait)
 		if c.Bool(&q.Disputes); q.Disputes {
 			c.Bytes(&q.Message, ident.MaxMessage)
 		}
@@ -120,16 +136,18 @@ func (r *Result) Fields(c *codec.Codec) {
 
 // Finding answers a Question.
 type Finding struct {
+	Index   uint16 // of the question in its inquiry
 	Verdict Verdict
 	Round   uint32  // of the holder, if Held
-	Kept    Kept    // if Seized
+	Kept    Kept    // if Seized or Cancelled
 	Result  *Result // if Settled and the disk still has it
 	// Unsigned, with Conflict, says that the seat has only been sent the other
 	// message. Other seats may then have signed this one.
 	Unsigned bool
 }
 
-// Findings answers an Inquiry, question by question. A party that is not ready sends none.
+// Findings answers some of an Inquiry's questions, each once. A party that is not ready
+// sends one that is empty.
 type Findings struct {
 	Ticket   Ticket
 	Findings []Finding
@@ -145,9 +163,10 @@ func (m *Findings) Fields(c *codec.Codec) {
 }
 
 func (f *Finding) fields(c *codec.Codec) {
+	codec.Uint(c, &f.Index)
 	codec.Uint(c, &f.Verdict)
 	codec.Uint(c, &f.Round)
-	if f.Verdict == Seized {
+	if f.Verdict == Seized || f.Verdict == Cancelled {
 		ballotFields(&f.Kept.Ballot, c)
 		codec.Uint(c, &f.Kept.Number)
 		codec.Uint(c, &f.Kept.Members)
@@ -173,7 +192,8 @@ type Outcome struct {
 	Tag         ident.Tag
 }
 
-// Sums completes the signatures of a spend for its members, who know the rest.
+// Sums completes signatures of a spend for its members, who know the rest. Those of
+// one spend may come in several parts.
 type Sums struct {
 	Ticket Ticket
 	Signed Bits          // by item

@@ -45,11 +45,18 @@ func (t *Turn) Fields(c *codec.Codec) {
 	codec.Uint(c, &t.Serial)
 }
 
+func tryFields(t *ident.Try, c *codec.Codec) {
+	if codec.Uint(c, &t.Number); t.Number != 0 {
+		c.Uint64(&t.Call)
+	}
+}
+
 // Item is one request of a spend.
 type Item struct {
 	Subject
 	Turn    Turn
 	Attempt uint32
+	Try     ident.Try // zero under a takeover's ballot
 	Message []byte
 }
 
@@ -59,11 +66,14 @@ type Spend struct {
 	Ticket      Ticket
 	Lane        ident.PanelID
 	Blocks      []ident.Block // in the order of the lane's seats
-	LeaseTags   []ident.Tag   // the recipient's, one for each block
 	Offset      uint32
 	Items       []Item
 	Commitments []frost.Commitment // as frost.Binding.Combine returns them
-	Tags        []ident.Tag        // the recipient's, one for each item
+
+	// The rest is the recipient's own.
+	LeaseTags []ident.Tag // one for each block
+	Tags      []ident.Tag // one for each item
+	Approvals []ident.Tag // none, or one for each item (rule 28)
 }
 
 // Type implements Message.
@@ -71,18 +81,47 @@ func (*Spend) Type() Type { return TypeSpend }
 
 // Fields implements Message.
 func (m *Spend) Fields(c *codec.Codec) {
+	m.body(c)
+	m.trailer(c)
+}
+
+func (m *Spend) body(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	c.Fixed(m.Lane[:])
 	codec.List(c, &m.Blocks, ident.MaxParties, BlockFields)
-	codec.List(c, &m.LeaseTags, ident.MaxParties, tagFields)
 	codec.Uint(c, &m.Offset)
 	subjectList(c, &m.Items, MaxBatch, func(it *Item) *Subject { return &it.Subject }, func(it *Item, c *codec.Codec) {
 		it.Turn.Fields(c)
 		codec.Uint(c, &it.Attempt)
+		tryFields(&it.Try, c)
 		c.Bytes(&it.Message, ident.MaxMessage)
 	})
 	commitmentList(c, &m.Commitments, MaxBatch*ident.MaxParties)
+}
+
+func (m *Spend) trailer(c *codec.Codec) {
+	codec.List(c, &m.LeaseTags, ident.MaxParties, tagFields)
 	codec.List(c, &m.Tags, MaxBatch, tagFields)
+	codec.List(c, &m.Approvals, MaxBatch, tagFields)
+}
+
+// SharedSpend sends a Spend to several members, and encodes what they share only once.
+// They receive a plain Spend.
+type SharedSpend struct {
+	*Spend
+	body []byte
+}
+
+// Share encodes m's body into buf. Only the recipient's own fields may change afterwards.
+func Share(m *Spend, buf *[]byte) SharedSpend {
+	*buf = codec.Append((*buf)[:0], m.body)
+	return SharedSpend{m, *buf}
+}
+
+// Fields implements Message, for writing.
+func (m SharedSpend) Fields(c *codec.Codec) {
+	c.Fixed(m.body)
+	m.trailer(c)
 }
 
 // Verdict is what a party made of one request.
@@ -101,7 +140,11 @@ const (
 	Denied                    // not approved, or against policy
 	UnknownKey                // the party is up to date and has no such key
 	Unsure                    // the party is catching up
-	Unread                    // the answer is on a disk that is not responding; it counts as silence
+	Unread                    // the party did not look, since it is busy or unready or a read failed; it counts as silence
+	Cancelled                 // the name is cancelled, and has no result here
+	Disabled                  // the key is disabled
+	Unapproved                // the policy names an approver, whose tag is missing or wrong (rule 28)
+	Superseded                // a later try of the same call holds the name (rule 12)
 )
 
 // Fault is why a whole batch yielded nothing.

@@ -9,7 +9,7 @@ import (
 )
 
 // Version is agreed when two processes connect.
-const Version = 3
+const Version = 4
 
 // MaxMessage is the largest encoded message, in bytes.
 const MaxMessage = 8 << 20
@@ -89,7 +89,7 @@ func init() {
 	register[Described](false)
 	register[Inquiry](false)
 	register[Findings](false)
-	register[Publish](false)
+	register[Publish](true)
 	register[StatusQuery](false)
 	register[StatusReply](false)
 }

@@ -92,18 +92,19 @@ func (w *world) newRequest(via *process, key ident.Key) (request, bool) {
 }
 
 func (w *world) newCall(via *process, r request) *call {
-	c := &call{request: r, via: via, madeAt: w.now, Call: service.Call{Client: w.approver.Client(), ID: r.id, Lookup: r.lookup}}
+	c := &call{request: r, via: via, madeAt: w.now, Call: service.Call{Client: w.tagger.Client(), ID: r.id}}
 	c.Caller = c
 	if r.lookup {
-		w.approver.Tags(approval.Lookup(w.cluster.ID, r.id), &c.Tags)
+		c.Op = service.Lookup
+		w.tagger.Tags(approval.Lookup(w.cluster.ID, r.id), &c.Tags)
 		return c
 	}
 	c.Key, c.Path, c.Message, c.MessageHash = r.key, r.path, []byte(r.message), sha256.Sum256([]byte(r.message))
 	if r.forged {
-		w.approver.Tags(approval.Sign(w.cluster.ID, r.id, r.key, r.path, ident.Digest{}), &c.Tags)
+		w.tagger.Tags(approval.Sign(w.cluster.ID, r.id, r.key, r.path, ident.Digest{}), &c.Tags)
 		return c
 	}
-	w.approver.Tags(approval.Sign(w.cluster.ID, r.id, r.key, r.path, c.MessageHash), &c.Tags)
+	w.tagger.Tags(approval.Sign(w.cluster.ID, r.id, r.key, r.path, c.MessageHash), &c.Tags)
 	w.referee.Approve(&c.Call)
 	return c
 }
@@ -152,8 +153,8 @@ func (w *world) quiet() bool {
 // create asks for keys, and counts them as confirmed if the coordinator says so.
 func (w *world) create(via *process, labels ...string) {
 	r := service.CreateKeys{Group: service.DefaultGroup, Labels: labels}
-	a := service.Approval{Client: w.approver.Client()}
-	w.approver.Tags(r.Digest(w.cluster.ID), &a.Tags)
+	a := service.Approval{Client: w.tagger.Client()}
+	w.tagger.Tags(r.Digest(w.cluster.ID), &a.Tags)
 	w.say("ask %v for keys %v", via, labels)
 	via.step(func(p *process) {
 		p.coordinator.Desk().Create(r, a, func(made service.Created, refusal *service.Refusal) {

@@ -194,9 +194,9 @@ func (l *loaded) offer(via *process, n int) {
 	for range n {
 		r, ok := l.newRequest(via, l.confirmed[0])
 		l.require(ok, "%v has no stamp", via)
-		c := &service.Call{Client: l.approver.Client(), ID: r.id, Key: r.key, Message: []byte(r.message), Caller: l, Ref: uint64(l.now)}
+		c := &service.Call{Client: l.tagger.Client(), ID: r.id, Key: r.key, Message: []byte(r.message), Caller: l, Ref: uint64(l.now)}
 		c.MessageHash = sha256.Sum256(c.Message)
-		l.approver.Tags(approval.Sign(l.cluster.ID, r.id, r.key, "", c.MessageHash), &c.Tags)
+		l.tagger.Tags(approval.Sign(l.cluster.ID, r.id, r.key, "", c.MessageHash), &c.Tags)
 		l.referee.Approve(c)
 		calls = append(calls, c)
 	}

@@ -76,9 +76,9 @@ func TestStrangersCannotCrowdOutKeyCalls(t *testing.T) {
 		c1, _ := w.open()
 		w.mustSign(c1, w.fresh(c1))
 		get, create := service.GetKey{ID: w.confirmed[0]}, service.CreateKeys{Group: service.DefaultGroup, Labels: []string{"new"}}
-		toGet, toCreate := service.Approval{Client: w.approver.Client()}, service.Approval{Client: w.approver.Client()}
-		w.approver.Tags(get.Digest(w.cluster.ID), &toGet.Tags)
-		w.approver.Tags(create.Digest(w.cluster.ID), &toCreate.Tags)
+		toGet, toCreate := service.Approval{Client: w.tagger.Client()}, service.Approval{Client: w.tagger.Client()}
+		w.tagger.Tags(get.Digest(w.cluster.ID), &toGet.Tags)
+		w.tagger.Tags(create.Digest(w.cluster.ID), &toCreate.Tags)
 		served := 0
 		count := func(refusal *service.Refusal) {
 			w.require(refusal == nil, "an accepted client got %v", refusal)
@@ -89,7 +89,7 @@ func TestStrangersCannotCrowdOutKeyCalls(t *testing.T) {
 			for i := range 5000 {
 				stranger := service.Approval{Client: ident.Client{9, byte(i), byte(i >> 8)}}
 				if i%2 == 0 {
-					stranger = service.Approval{Client: w.approver.Client(), Unproven: true}
+					stranger = service.Approval{Client: w.tagger.Client(), Unproven: true}
 				}
 				desk.Get(get, stranger, func(service.KeyInfo, *service.Refusal) {})
 				desk.Create(create, stranger, func(service.Created, *service.Refusal) {})

@@ -31,7 +31,7 @@ type image struct {
 	shape
 	fixture      *fixture.Cluster
 	cluster      ident.Cluster
-	approver     *approval.Approver
+	tagger       *approval.Tagger
 	keys         []ident.Key
 	verification map[ident.Key][]curve.Eighth
 	files        [ident.MaxParties + 1]map[string][]byte
@@ -50,7 +50,7 @@ func buildImage(s shape) (*image, error) {
 	if err != nil {
 		return nil, err
 	}
-	im := &image{shape: s, fixture: f, cluster: f.Manifest.Cluster(), approver: approval.NewApprover(f.Client, f.Manifest)}
+	im := &image{shape: s, fixture: f, cluster: f.Manifest.Cluster(), tagger: approval.NewTagger(f.Client, f.Manifest)}
 	w := newWorld(0, im)
 	w.boot(1)
 	w.create(w.coordinators()[0], "first", "second")

@@ -198,8 +198,11 @@ func (w *world) sightedReceipt(from *process, m *wire.Receipt) {
 
 func (w *world) sightedFindings(from *process, m *wire.Findings) {
 	asked := w.inquiries[m.Ticket]
-	for i, q := range asked[:min(len(asked), len(m.Findings))] {
-		f := &m.Findings[i]
+	for _, f := range m.Findings {
+		if int(f.Index) >= len(asked) {
+			continue
+		}
+		q := &asked[f.Index]
 		w.markIf(q.Purpose == wire.Takeover && f.Verdict == wire.Held, TakeoverOutbid)
 		w.markIf(q.Purpose == wire.Takeover && f.Result != nil, TakeoverResult)
 		w.markIf(f.Result != nil && !w.seats[seat{from.peer, q.Stamp}], ResultFromDisk)
@@ -209,7 +212,7 @@ func (w *world) sightedFindings(from *process, m *wire.Findings) {
 func (w *world) answered(c *call) {
 	switch {
 	case c.Refusal == nil:
-		w.markIf(c.Lookup, LookedUp)
+		w.markIf(c.Op == service.Lookup, LookedUp)
 	case c.Refusal.Code == service.OutcomeUnknown:
 		doubt := strings.Contains(c.Refusal.Message, "may have been made")
 		w.markIf(doubt, TakeoverInDoubt)

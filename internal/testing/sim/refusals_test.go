@@ -35,6 +35,7 @@ func finding(f wire.Finding) func(wire.Message) {
 	return func(message wire.Message) {
 		if m, ok := message.(*wire.Findings); ok {
 			for i := range m.Findings {
+				f.Index = m.Findings[i].Index
 				m.Findings[i] = f
 			}
 		}

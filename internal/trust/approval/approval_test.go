@@ -56,7 +56,7 @@ func accept(tb testing.TB, in ident.ClusterID, party int, client secret.ClientKe
 
 func TestATagConvincesOnePartyOfOneRequest(t *testing.T) {
 	digest, tags, client := approval.Lookup(id, request), ident.Tags{}, cluster.Client.Public()
-	approval.NewApprover(cluster.Client, cluster.Manifest).Tags(digest, &tags)
+	approval.NewTagger(cluster.Client, cluster.Manifest).Tags(digest, &tags)
 	for party := range cluster.Parties {
 		key := accept(t, id, party, client)
 		for i, tag := range tags {
@@ -88,7 +88,7 @@ func TestATagIsTheCBCMACOfTheDigest(t *testing.T) {
 		t.Fatal(err)
 	}
 	digest := approval.Lookup(id, request)
-	got := approval.NewApprover(cluster.Client, cluster.Manifest).KeyFor(node).Tag(digest)
+	got := approval.NewTagger(cluster.Client, cluster.Manifest).KeyFor(node).Tag(digest)
 	cipher.NewCBCEncrypter(block, make([]byte, aes.BlockSize)).CryptBlocks(digest[:], digest[:])
 	if want := ident.Tag(digest[aes.BlockSize:]); got != want {
 		t.Errorf("tag %x, want %x", got, want)

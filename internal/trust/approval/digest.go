@@ -20,6 +20,8 @@ const (
 	domainChild  = "oncesig1 path"
 	domainLookup = "oncesig1 look"
 	domainOther  = "oncesig1 misc"
+	domainCancel = "oncesig1 stop"
+	domainSecond = "oncesig1 okay"
 )
 
 // Sign is the digest of a request to sign with key, or with its child if there is a path.
@@ -42,6 +44,17 @@ func AppendSign(b []byte, cluster ident.ClusterID, id ident.RequestID, key ident
 func Lookup(cluster ident.ClusterID, id ident.RequestID) ident.Digest {
 	b := append(append(make([]byte, 0, 80+ident.MaxName), domainLookup...), cluster[:]...)
 	return sha256.Sum256(appendID(b, id))
+}
+
+// Cancel is the digest of a request to cancel the one whose digest from Sign is given (rule 13).
+func Cancel(request ident.Digest) ident.Digest {
+	return sha256.Sum256(append(append(make([]byte, 0, 64), domainCancel...), request[:]...))
+}
+
+// Second is the digest on which an approver puts its tags, to let a client make the
+// request whose digest from Sign is given (rule 28).
+func Second(client ident.Client, request ident.Digest) ident.Digest {
+	return sha256.Sum256(append(append(append(make([]byte, 0, 96), domainSecond...), client[:]...), request[:]...))
 }
 
 // Other is the digest of any other request, such as one to make or list keys.

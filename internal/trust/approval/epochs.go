@@ -16,11 +16,11 @@ const hintSize = 4
 // ErrEpoch means that tags were made for other parties than those that would check them.
 var ErrEpoch = errors.New("these are for another epoch; the client or this coordinator needs the latest manifest")
 
-// For returns the same client's approver for any epoch. Only the first call for each costs much.
-func (a *Approver) For(epoch *manifest.Manifest) *Approver {
+// For returns the same client's tagger for any epoch. Only the first call for each costs much.
+func (a *Tagger) For(epoch *manifest.Manifest) *Tagger {
 	for id := epoch.Cluster().ID; a.cluster != id; a = a.later.Load() {
 		if a.later.Load() == nil {
-			a.later.CompareAndSwap(nil, NewApprover(a.secret, epoch))
+			a.later.CompareAndSwap(nil, NewTagger(a.secret, epoch))
 		}
 	}
 	return a
@@ -35,7 +35,7 @@ func appendHint(dst []byte, epoch *manifest.Manifest) []byte {
 }
 
 // AppendTags appends the tags of d for an epoch's parties, as the API carries them.
-func (a *Approver) AppendTags(dst []byte, epoch *manifest.Manifest, d ident.Digest) []byte {
+func (a *Tagger) AppendTags(dst []byte, epoch *manifest.Manifest, d ident.Digest) []byte {
 	dst = appendHint(dst, epoch)
 	for _, key := range a.For(epoch).parties {
 		tag := key.Tag(d)
@@ -44,7 +44,7 @@ func (a *Approver) AppendTags(dst []byte, epoch *manifest.Manifest, d ident.Dige
 	return dst
 }
 
-// ReadTags undoes [Approver.AppendTags].
+// ReadTags undoes [Tagger.AppendTags].
 func ReadTags(out *ident.Tags, epoch *manifest.Manifest, sent []byte) error {
 	const size = len(ident.Tag{})
 	hint, parties := appendHint(make([]byte, 0, hintSize), epoch), len(epoch.Parties)

@@ -72,18 +72,18 @@ func (k *Key) Verify(d ident.Digest, tag ident.Tag) bool {
 // Format hides the key from package fmt.
 func (Key) Format(f fmt.State, verb rune) { seal.Key{}.Format(f, verb) }
 
-// Approver is a client's side. It is safe for concurrent use.
-type Approver struct {
+// Tagger is a client's side. It is safe for concurrent use.
+type Tagger struct {
 	secret  *secret.Client
 	id      ident.Client
 	cluster ident.ClusterID
 	parties []*Key
-	later   atomic.Pointer[Approver] // for another epoch
+	later   atomic.Pointer[Tagger] // for another epoch
 }
 
-// NewApprover agrees on a key with each party of the manifest.
-func NewApprover(client *secret.Client, m *manifest.Manifest) *Approver {
-	a := &Approver{secret: client, id: client.ID(), cluster: m.Cluster().ID}
+// NewTagger agrees on a key with each party of the manifest.
+func NewTagger(client *secret.Client, m *manifest.Manifest) *Tagger {
+	a := &Tagger{secret: client, id: client.ID(), cluster: m.Cluster().ID}
 	for i := range m.Parties {
 		a.parties = append(a.parties, a.KeyFor(&m.Parties[i]))
 	}
@@ -92,7 +92,7 @@ func NewApprover(client *secret.Client, m *manifest.Manifest) *Approver {
 
 // KeyFor returns the key shared with a node of the manifest, such as a
 // coordinator. It costs one X25519, so keep it.
-func (a *Approver) KeyFor(node *manifest.Card) *Key {
+func (a *Tagger) KeyFor(node *manifest.Card) *Key {
 	key, err := agree(a.cluster, a.secret.Approval(), node.Approval, a.Public(), node.Approval)
 	if err != nil {
 		panic(err) // a card with a weak key does not parse
@@ -101,13 +101,13 @@ func (a *Approver) KeyFor(node *manifest.Card) *Key {
 }
 
 // Client is the ID under which parties know the client.
-func (a *Approver) Client() ident.Client { return a.id }
+func (a *Tagger) Client() ident.Client { return a.id }
 
 // Public is the client's public key.
-func (a *Approver) Public() secret.ClientKey { return a.secret.Public() }
+func (a *Tagger) Public() secret.ClientKey { return a.secret.Public() }
 
 // Tags sets the tag of d for each of the n parties.
-func (a *Approver) Tags(d ident.Digest, out *ident.Tags) {
+func (a *Tagger) Tags(d ident.Digest, out *ident.Tags) {
 	for i, key := range a.parties {
 		out[i] = key.Tag(d)
 	}

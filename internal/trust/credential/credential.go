@@ -60,7 +60,7 @@ type Maker struct {
 
 // NewMaker agrees on a key with each coordinator of the manifest. Credentials are
 // bound to the first epoch, so that a client which is behind can learn the latest.
-func NewMaker(m *manifest.Manifest, client *approval.Approver) *Maker {
+func NewMaker(m *manifest.Manifest, client *approval.Tagger) *Maker {
 	client = client.For(m.Origin())
 	k := &Maker{cluster: m.Origin().Cluster().ID, public: client.Public(), keys: map[uint16]*approval.Key{}}
 	for i := range m.Coordinators {
@@ -142,7 +142,7 @@ func (c *Claim) Valid(key *approval.Key) bool {
 
 // Make returns a credential that only names its client to one coordinator. Calls
 // that bear it wait with strangers.
-func Make(cluster ident.ClusterID, client *approval.Approver, coordinator *manifest.Card) string {
+func Make(cluster ident.ClusterID, client *approval.Tagger, coordinator *manifest.Card) string {
 	public, tag := client.Public(), client.KeyFor(coordinator).Tag(nameDigest(cluster))
 	return hex.EncodeToString(append(public[:], tag[:]...))
 }

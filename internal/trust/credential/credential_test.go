@@ -13,7 +13,7 @@ import (
 var (
 	cluster = fixture.Seeded(1)
 	id      = cluster.Manifest.Cluster().ID
-	maker   = credential.NewMaker(cluster.Manifest, approval.NewApprover(cluster.Client, cluster.Manifest))
+	maker   = credential.NewMaker(cluster.Manifest, approval.NewTagger(cluster.Client, cluster.Manifest))
 	noon    = time.Unix(1_800_000_000, 0)
 )
 

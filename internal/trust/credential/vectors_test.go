@@ -58,7 +58,7 @@ func TestThePublishedVectors(t *testing.T) {
 	}
 	root, m := bytes.Repeat([]byte{7}, 32), cluster.Manifest
 	client, _ := secret.NewClient(bytes.NewReader(root))
-	approver := approval.NewApprover(client, m)
+	tagger := approval.NewTagger(client, m)
 	id := ident.RequestID{Stamp: ident.Stamp{Panel: ident.PanelID{1, 2, 3}, Cell: 258}, Name: "payout-1042/é"}
 	key, message, epoch := ident.Key(sha256.Sum256([]byte("key"))), []byte("pay 5"), m.Cluster().ID
 	digests := []ident.Digest{
@@ -73,15 +73,15 @@ func TestThePublishedVectors(t *testing.T) {
 		Public: client.Public().String(), Seconds: 1_800_000_000,
 	}
 	for i, call := range []*pb.Call{{Key: key.String(), Message: message}, {Key: key.String(), Path: new("Zoë"), Message: message}, {Lookup: true}} {
-		call.RequestId, call.Tags = id.String(), approver.AppendTags(nil, m, digests[i])
+		call.RequestId, call.Tags = id.String(), tagger.AppendTags(nil, m, digests[i])
 		subject, header := credential.Calls(call), stored.Calls[i].Header
 		if *update {
-			header = credential.NewMaker(m, approver).Header(subject, time.Unix(v.Seconds, 0))
+			header = credential.NewMaker(m, tagger).Header(subject, time.Unix(v.Seconds, 0))
 		}
 		encoded := strings.TrimPrefix(header, credential.Scheme+" ")
 		for j := range m.Coordinators {
 			card := &m.Coordinators[j]
-			if claim, err := credential.Parse(epoch, card.Number, encoded); err != nil || !claim.Valid(approver.KeyFor(card)) || *claim.Subject != subject {
+			if claim, err := credential.Parse(epoch, card.Number, encoded); err != nil || !claim.Valid(tagger.KeyFor(card)) || *claim.Subject != subject {
 				t.Fatalf("coordinator %d refuses the credential of call %d: %v", card.Number, i, err)
 			}
 		}

@@ -48,8 +48,8 @@ func TestAGateAllowsOnlyWhatThePolicySays(t *testing.T) {
 	gate, weak := policy.NewGate(s, cluster.Parties[0]), secret.ClientKey{}.ID()
 	var digest ident.Digest
 	var tags, strangers ident.Tags
-	approval.NewApprover(cluster.Client, cluster.Manifest).Tags(digest, &tags)
-	approval.NewApprover(stranger.Client, cluster.Manifest).Tags(digest, &strangers)
+	approval.NewTagger(cluster.Client, cluster.Manifest).Tags(digest, &tags)
+	approval.NewTagger(stranger.Client, cluster.Manifest).Tags(digest, &strangers)
 	for name, allowed := range map[string]bool{
 		"its own tag":        gate.Approved(client, digest, tags[0]),
 		"its groups":         gate.MayUse(client, other, "retail") && gate.MayUse(client, other, "cards"),

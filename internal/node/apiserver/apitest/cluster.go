@@ -107,7 +107,7 @@ func (c *Cluster) approved(a service.Approval, digest ident.Digest) *service.Ref
 func (c *Cluster) Serve(call *service.Call) {
 	id := c.Manifest.Cluster().ID
 	digest := approval.Sign(id, call.ID, call.Key, call.Path, call.MessageHash)
-	if call.Lookup {
+	if call.Op == service.Lookup {
 		digest = approval.Lookup(id, call.ID)
 	}
 	if call.Refusal = c.approved(service.Approval{Client: call.Client, Tags: call.Tags}, digest); call.Refusal == nil {
@@ -121,9 +121,9 @@ func (c *Cluster) decide(call *service.Call) {
 	defer c.mu.Unlock()
 	earlier, known := c.signed[call.ID]
 	switch {
-	case call.Lookup && !known:
+	case call.Op == service.Lookup && !known:
 		call.Refusal = no(service.NotFound)
-	case call.Lookup:
+	case call.Op == service.Lookup:
 		call.Key, call.Message, call.Signature = earlier.Key, earlier.Message, earlier.Signature
 	case c.secrets[call.Key] == nil:
 		call.Refusal = no(service.UnknownKey)

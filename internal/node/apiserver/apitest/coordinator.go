@@ -114,6 +114,15 @@ func (co *Coordinator) Submit(calls []*service.Call) {
 	}
 }
 
+// Conclude implements service.Signer.
+func (co *Coordinator) Conclude(ident.Client, []ident.Try, []ident.Try) {}
+
+// Flush implements service.Signer.
+func (co *Coordinator) Flush(context.Context) {}
+
+// Outlook implements service.Signer.
+func (co *Coordinator) Outlook() service.Outlook { return service.Outlook{} }
+
 // Pace implements service.Signer.
 func (co *Coordinator) Pace() (next, period time.Duration) {
 	period = time.Duration(co.Period.Load())

@@ -59,6 +59,12 @@ type cheat struct {
 
 func (c *cheat) Submit(calls []*service.Call) { c.step(func() { c.Coordinator.Submit(calls) }) }
 
+func (c *cheat) Conclude(client ident.Client, taken, abandoned []ident.Try) {
+	c.step(func() { c.Coordinator.Conclude(client, taken, abandoned) })
+}
+
+func (c *cheat) Flush(context.Context) { c.step(c.Coordinator.Flush) }
+
 func (*cheat) Pace() (next, period time.Duration) { return 0, 0 }
 
 func (*cheat) Status(context.Context) (*status.Cluster, error) { return nil, errors.ErrUnsupported }

@@ -25,7 +25,7 @@ type Attempt struct {
 }
 
 func (c *Capture) inquiry(from ident.Peer, to Process, m *wire.Inquiry) {
-	if !slices.ContainsFunc(m.Questions, func(q wire.Question) bool { return q.Purpose == wire.Takeover }) {
+	if !slices.ContainsFunc(m.Questions, func(q wire.Question) bool { return q.Purpose == wire.Takeover || q.Purpose == wire.Cancel }) {
 		return
 	}
 	c.mu.Lock()
@@ -36,18 +36,16 @@ func (c *Capture) inquiry(from ident.Peer, to Process, m *wire.Inquiry) {
 func (c *Capture) findings(from Process, to ident.Peer, m *wire.Findings) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	key := inquiryKey{to, from, m.Ticket}
-	questions := c.inquiries[key]
-	delete(c.inquiries, key)
+	questions := c.inquiries[inquiryKey{to, from, m.Ticket}]
 	for i := range m.Findings {
 		f := &m.Findings[i]
-		if f.Verdict != wire.Seized || f.Kept.Share == (frost.Share{}) {
+		if f.Kept.Share == (frost.Share{}) {
 			continue
 		}
 		c.tally.Shares++
 		k := Kept{From: from, Attempt: Attempt{Ballot: f.Kept.Ballot, Number: f.Kept.Number}, Share: f.Kept.Share}
-		if i < len(questions) {
-			k.Attempt.Stamp, k.Attempt.Name = questions[i].Stamp, questions[i].Name
+		if int(f.Index) < len(questions) {
+			k.Attempt.Stamp, k.Attempt.Name = questions[f.Index].Stamp, questions[f.Index].Name
 		}
 		c.kept[k] = true
 	}

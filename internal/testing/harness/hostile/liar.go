@@ -244,7 +244,7 @@ func (l *Liar) shares(m *wire.Shares) *wire.Shares {
 }
 
 // verdict is any verdict, or the first number that is none.
-func (l *Liar) verdict() wire.Verdict { return wire.Verdict(l.dice.IntN(int(wire.Unread) + 2)) }
+func (l *Liar) verdict() wire.Verdict { return wire.Verdict(l.dice.IntN(int(wire.Superseded) + 2)) }
 
 func (l *Liar) findings(m *wire.Findings) *wire.Findings {
 	for i := range m.Findings {
@@ -253,13 +253,13 @@ func (l *Liar) findings(m *wire.Findings) *wire.Findings {
 		}
 		switch f := &m.Findings[i]; {
 		case l.dice.IntN(2) == 0:
-			*f = wire.Finding{Verdict: l.verdict(), Round: l.dice.Uint32()}
+			*f = wire.Finding{Index: f.Index, Verdict: l.verdict(), Round: l.dice.Uint32()}
 		case f.Result != nil:
 			l.dice.flip(f.Result.Signature[:])
-		case f.Verdict == wire.Seized:
+		case f.Verdict == wire.Seized || f.Verdict == wire.Cancelled:
 			l.dice.flip(f.Kept.Share[:])
 		default:
-			*f = wire.Finding{Verdict: wire.Settled, Result: &wire.Result{HasMessage: true}}
+			*f = wire.Finding{Index: f.Index, Verdict: wire.Settled, Result: &wire.Result{HasMessage: true}}
 			l.dice.fill(f.Result.Signature[:])
 		}
 	}

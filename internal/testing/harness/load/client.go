@@ -37,7 +37,7 @@ const (
 type Client struct {
 	Access   client.Access
 	manifest *manifest.Manifest
-	approver *approval.Approver
+	tagger   *approval.Tagger
 	maker    *credential.Maker
 	stamps   sync.Map // of ident.Stamp, by its text
 	writers  writers
@@ -51,8 +51,8 @@ func LoadClient(manifestPath, secretPath string, trust *tls.Config) (*Client, er
 	if err := errors.Join(identityErr, manifestErr, secretErr); err != nil {
 		return nil, err
 	}
-	approver := approval.NewApprover(own, m)
-	return &Client{Access: client.Access{Identity: identity, TLS: trust}, manifest: m, approver: approver, maker: credential.NewMaker(m, approver)}, nil
+	tagger := approval.NewTagger(own, m)
+	return &Client{Access: client.Access{Identity: identity, TLS: trust}, manifest: m, tagger: tagger, maker: credential.NewMaker(m, tagger)}, nil
 }
 
 // Keys makes n keys through one of the coordinators, or finds them if they exist.
@@ -117,7 +117,7 @@ func (c *Client) tags(r *client.Request) []byte {
 	}
 	id := ident.RequestID{Stamp: stamp.(ident.Stamp), Name: name}
 	digest := approval.Sign(c.manifest.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message))
-	return c.approver.AppendTags(make([]byte, 0, len(ident.Tags{})*len(ident.Tag{})), c.manifest, digest)
+	return c.tagger.AppendTags(make([]byte, 0, len(ident.Tags{})*len(ident.Tag{})), c.manifest, digest)
 }
 
 // connect opens a connection for an application protocol.

@@ -95,7 +95,7 @@ func (r *Referee) Answer(a *Asked) {
 // but they cannot make one of these untrue.
 func (r *Referee) refused(a *Asked) {
 	call := a.call
-	if r.Threat.Broken != 0 || r.Threat.Dishonest || !call.Lookup && !r.approved[requestOf(call)] {
+	if r.Threat.Broken != 0 || r.Threat.Dishonest || call.Op != service.Lookup && !r.approved[requestOf(call)] {
 		return
 	}
 	var untrue bool
@@ -104,7 +104,7 @@ func (r *Referee) refused(a *Asked) {
 	case service.Conflict:
 		untrue = r.historyOf(call.ID).requests < 2
 	case service.NotFound:
-		untrue = !call.Lookup || a.wasSigned
+		untrue = call.Op != service.Lookup || a.wasSigned
 	case service.UnknownKey:
 		// Nobody can tell a key that never was from one that every party in reach has lost.
 		untrue = r.Threat.Tampered.Len() < r.cluster.Threshold || r.Threat.Tampered|r.Threat.Lost != r.cluster.Everyone()

@@ -29,7 +29,9 @@ func signed(message string) *service.Call {
 
 func refused(code service.Code) *service.Call {
 	call := signed("pay")
-	call.Refusal, call.Lookup = &service.Refusal{Code: code}, code == service.NotFound
+	if call.Refusal = (&service.Refusal{Code: code}); code == service.NotFound {
+		call.Op = service.Lookup
+	}
 	return call
 }
 
