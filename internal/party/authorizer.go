@@ -12,14 +12,6 @@ import (
 // authorizer applies the party's own policy to requests (rule 16).
 type authorizer struct{ p *Party }
 
-// use is a client's leave to use a group. Under a gate that disables no key, that
-// holds for all of the group's keys, and saves asking every operator's policy for each.
-type use struct {
-	gate   *policy.Gate
-	client ident.Client
-	group  string
-}
-
 func (a authorizer) id(s *wire.Subject) ident.RequestID {
 	return ident.RequestID{Stamp: ident.Stamp{Cell: a.p.self.Cell, Panel: s.Stamp}, Name: s.Name}
 }
@@ -38,50 +30,44 @@ func (a authorizer) ApprovedLookup(s *wire.Subject, tag ident.Tag) bool {
 
 func (a authorizer) MayUse(client ident.Client, key ident.Key, path string) (wire.Verdict, bool) {
 	share, gate, child := a.p.keys.Find(key), a.p.policies.gate.Load(), key
-	if share != nil && a.p.allowed == (use{gate, client, a.p.keys.Group(share)}) {
-		return wire.Denied, true
-	}
-	if verdict, ok := a.judge(client, key, share); !ok {
-		return verdict, false
+	if share == nil {
+		return a.missing(), false
 	}
 	if path != "" && gate.DisablesAny() {
 		var err error
-		if child, err = service.SigningKey(key, path); err != nil || gate.Disables(child) {
+		if child, err = service.SigningKey(key, path); err != nil {
 			return wire.Denied, false
 		}
 	}
-	ok := !gate.Revoked(client, key, child, a.p.keys.Group(share))
-	if ok && !gate.DisablesAny() {
-		a.p.allowed = use{gate, client, a.p.keys.Group(share)}
-	}
-	return wire.Denied, ok
+	cause := gate.MayRead(client, key, child, a.p.keys.Group(share))
+	return verdictOf(cause), cause == policy.Allowed
 }
 
 func (a authorizer) Share(key ident.Key) *keys.Share { return a.p.keys.Find(key) }
 
-func (a authorizer) judge(client ident.Client, key ident.Key, share *keys.Share) (wire.Verdict, bool) {
-	if share != nil {
-		return wire.Denied, a.p.policies.gate.Load().MayUse(client, key, a.p.keys.Group(share))
-	}
+func (a authorizer) missing() wire.Verdict {
 	certain := a.p.keys.Certain()
 	a.p.keys.Missed()
 	if certain {
-		return wire.UnknownKey, false
+		return wire.UnknownKey
 	}
-	return wire.Unsure, false
+	return wire.Unsure
 }
 
 func (a authorizer) Vet(s *wire.Subject, share *keys.Share, signer ident.Key, digest ident.Digest, tag ident.Tag) (wire.Verdict, bool) {
-	if !a.Approved(s.Client, digest, tag) {
-		return wire.Denied, false
-	}
-	if share == nil && a.p.keys.Find(s.Key) != nil { // it has only just come
+	gate := a.p.policies.gate.Load()
+	switch {
+	case !gate.Approved(s.Client, digest, tag):
+		return a.p.policies.Explain(gate.Untagged(s.Client), s.Client, s.Key, a.id(s)), false
+	case share == nil && a.p.keys.Find(s.Key) != nil: // it has only just come
 		return wire.Unsure, false
+	case share == nil:
+		return a.missing(), false
 	}
-	if verdict, ok := a.judge(s.Client, s.Key, share); !ok || s.Path == "" {
-		return verdict, ok
+	if cause := gate.MaySign(s.Client, s.Key, signer, a.p.keys.Group(share), digest, nil); cause != policy.Allowed {
+		return a.p.policies.Explain(cause, s.Client, s.Key, a.id(s)), false
 	}
-	return wire.Denied, !a.p.policies.gate.Load().Disables(signer)
+	return wire.Denied, true
 }
 
 // Serving withholds this party's receipt from a member whose policy is older

@@ -71,7 +71,6 @@ type Party struct {
 	space   *space.Keeper
 	keys    *keys.Holder
 
-	allowed  use // the last that was found
 	draining bool
 }
 

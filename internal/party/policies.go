@@ -20,6 +20,7 @@ const policyKind = "policy copy v1"
 // others' is what lets a party that was handed an old one be caught and healed.
 type policies struct {
 	*relay.Relay
+	refusals
 	disk   host.Disk
 	box    *seal.Box
 	given  uint64 // the version of its own that the host last gave
@@ -38,6 +39,8 @@ func policyFile(p ident.Party) string { return fmt.Sprintf("policies/%d", p) }
 func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 	ps := &p.policies
 	ps.Relay, ps.disk, ps.box = relay.New(p.host, p.cfg.Manifest, p.adoptPolicy), d, box
+	ps.log = p.host.Log()
+	host.Every(p.host, time.Second, ps.nextSecond)
 	for party := range p.cluster.Everyone().All() {
 		// A copy that is missing or damaged comes back from a peer.
 		if sealed, err := d.Read(policyFile(party)); err == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -12,7 +13,11 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-const watchInterval = 250 * time.Millisecond
+const (
+	watchInterval = 250 * time.Millisecond
+	// maxWatched is the size of the longest policy.
+	maxWatched = 16 << 20
+)
 
 // watcher notices when a file changes. A file that is missing or refused leaves
 // what was last applied in force.
@@ -21,8 +26,8 @@ type watcher struct {
 	apply func(text []byte) error
 	gone  func() // if set, it is told when the file cannot be read
 
-	seen    os.FileInfo
-	text    []byte
+	text    []byte // as last applied or refused; nil if it could not be read
+	scratch bytes.Buffer
 	refused atomic.Bool // the file is not what is in force
 }
 
@@ -46,26 +51,34 @@ func watch(ctx context.Context, log *slog.Logger, watchers ...*watcher) {
 	}
 }
 
+// check goes by content alone: a file can be replaced with its time and size kept.
 func (w *watcher) check() (changed bool, err error) {
-	info, err := os.Stat(w.path)
-	// File times are coarse, so a file that was written just now is read again.
-	if err == nil && w.seen != nil && os.SameFile(info, w.seen) && info.ModTime().Equal(w.seen.ModTime()) &&
-		info.Size() == w.seen.Size() && time.Since(info.ModTime()).Abs() > 2*time.Second {
-		return false, nil
-	}
-	text, err := os.ReadFile(w.path)
-	if err != nil {
+	if err := w.read(); err != nil {
 		changed = w.text != nil || !w.refused.Load()
-		if w.seen, w.text = nil, nil; changed && w.gone != nil {
+		if w.text = nil; changed && w.gone != nil {
 			w.gone()
 		}
 		return changed, err
 	}
-	if w.seen = info; w.text != nil && bytes.Equal(text, w.text) {
+	if w.text != nil && bytes.Equal(w.scratch.Bytes(), w.text) {
 		return false, nil
 	}
-	w.text = text
-	return true, w.apply(text)
+	w.text = append([]byte{}, w.scratch.Bytes()...)
+	return true, w.apply(w.text)
+}
+
+func (w *watcher) read() error {
+	file, err := os.Open(w.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	w.scratch.Reset()
+	size, err := w.scratch.ReadFrom(io.LimitReader(file, maxWatched+1))
+	if size > maxWatched {
+		return fmt.Errorf("it is over %d MiB", maxWatched>>20)
+	}
+	return err
 }
 
 func anyRefused(watchers []*watcher) func() bool {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -66,5 +67,17 @@ func TestOnlyALaterSignedManifestIsAdopted(t *testing.T) {
 	}
 	if !slices.Equal(adopted, []uint64{later.Revision}) {
 		t.Errorf("adopted the revisions %v", adopted)
+	}
+}
+
+func TestAFileIsReloadedThoughItsTimeAndSizeStay(t *testing.T) {
+	path, applied, long := filepath.Join(t.TempDir(), "file"), "", time.Now().Add(-time.Hour)
+	w := &watcher{path: path, apply: func(text []byte) error { applied = string(text); return nil }}
+	for _, text := range []string{"one", "two", ""} {
+		must(t, os.WriteFile(path, []byte(text), 0o600))
+		must(t, os.Chtimes(path, long, long))
+		if changed, err := w.check(); !changed || err != nil || applied != text {
+			t.Errorf("wrote %q and applied %q: %v", text, applied, err)
+		}
 	}
 }

@@ -28,10 +28,16 @@ type policyFile struct {
 }
 
 type clientText struct {
-	Name   string       `toml:"name"`
-	Key    textfile.Hex `toml:"key"`
-	Use    []string     `toml:"use,omitempty"`
-	Create []string     `toml:"create,omitempty"`
+	Name      string         `toml:"name"`
+	Key       textfile.Hex   `toml:"key"`
+	Use       []string       `toml:"use,omitempty"`
+	Create    []string       `toml:"create,omitempty"`
+	Approvers []approverText `toml:"approver,omitempty"`
+}
+
+type approverText struct {
+	Group string       `toml:"group"`
+	Key   textfile.Hex `toml:"key"`
 }
 
 // Text is the policy's file, which [ParseText] reads.
@@ -47,7 +53,11 @@ func (s *Signed) Text() []byte {
 		file.Quarantined = append(file.Quarantined, textfile.ToHex(run[:]))
 	}
 	for _, c := range s.rules.Clients {
-		file.Clients = append(file.Clients, clientText{c.Name, textfile.ToHex(c.Key[:]), c.Use, c.Create})
+		text := clientText{Name: c.Name, Key: textfile.ToHex(c.Key[:]), Use: c.Use, Create: c.Create}
+		for _, a := range c.Approvers {
+			text.Approvers = append(text.Approvers, approverText{a.Group, textfile.ToHex(a.Key[:])})
+		}
+		file.Clients = append(file.Clients, text)
 	}
 	return format.Encode(&file)
 }
@@ -90,7 +100,7 @@ func (f *policyFile) verify(m *manifest.Manifest, party ident.Party) (*Signed, e
 	if err = cmp.Or(err, claimed.checkOwner(m, party)); err != nil {
 		return nil, err
 	}
-	s, err := Parse(m, party, append(claimed.encode(), signature...))
+	s, err := parseReadable(m, party, append(claimed.encode(), signature...))
 	if errors.Is(err, ErrSignature) {
 		err = fmt.Errorf("%w; put the signed copy back, and make changes with `oncesig policy`", err)
 	}
@@ -102,8 +112,13 @@ func (f *policyFile) rules() (Rules, error) {
 		Clients: make([]Client, len(f.Clients)), Disabled: make([]ident.Key, len(f.Disabled)), Quarantined: make([]Run, len(f.Quarantined)),
 	}
 	for i, c := range f.Clients {
-		r.Clients[i] = Client{Name: c.Name, Use: c.Use, Create: c.Create}
-		if err := c.Key.Into(r.Clients[i].Key[:], "a client's key"); err != nil {
+		r.Clients[i] = Client{Name: c.Name, Use: c.Use, Create: c.Create, Approvers: make([]Approver, len(c.Approvers))}
+		err := c.Key.Into(r.Clients[i].Key[:], "a client's key")
+		for j, a := range c.Approvers {
+			approver := &r.Clients[i].Approvers[j]
+			approver.Group, err = a.Group, cmp.Or(err, a.Key.Into(approver.Key[:], "an approver's key"))
+		}
+		if err != nil {
 			return Rules{}, err
 		}
 	}

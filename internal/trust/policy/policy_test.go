@@ -43,6 +43,10 @@ func sign(tb testing.TB, rules policy.Rules) *policy.Signed {
 	return s
 }
 
+func uses(g *policy.Gate, client ident.Client, key ident.Key, group string) bool {
+	return g.MaySign(client, key, key, group, ident.Digest{}, nil) == policy.Allowed
+}
+
 func TestAGateAllowsOnlyWhatThePolicySays(t *testing.T) {
 	s, client, unknown := sign(t, sample()), cluster.Client.ID(), stranger.Client.ID()
 	gate, weak := policy.NewGate(s, cluster.Parties[0]), secret.ClientKey{}.ID()
@@ -52,10 +56,10 @@ func TestAGateAllowsOnlyWhatThePolicySays(t *testing.T) {
 	approval.NewTagger(stranger.Client, cluster.Manifest).Tags(digest, &strangers)
 	for name, allowed := range map[string]bool{
 		"its own tag":        gate.Approved(client, digest, tags[0]),
-		"its groups":         gate.MayUse(client, other, "retail") && gate.MayUse(client, other, "cards"),
+		"its groups":         uses(gate, client, other, "retail") && uses(gate, client, other, "cards"),
 		"creating":           gate.MayCreate(client, "fresh"),
 		"seeing":             gate.MaySee(client, "fresh") && gate.MaySee(client, "cards"),
-		"any group":          gate.MayUse(weak, other, "unheard of"),
+		"any group":          uses(gate, weak, other, "unheard of"),
 		"a listed run's ban": s.Quarantines(ident.Incarnation{0xf0, 0x4c, 31: 1}),
 	} {
 		if !allowed {
@@ -65,15 +69,15 @@ func TestAGateAllowsOnlyWhatThePolicySays(t *testing.T) {
 	for name, allowed := range map[string]bool{
 		"another party's tag":      gate.Approved(client, digest, tags[1]),
 		"another digest":           gate.Approved(client, ident.Digest{1}, tags[0]),
-		"an unlisted client":       gate.Approved(unknown, digest, strangers[0]) || gate.MayUse(unknown, other, "retail") || gate.MaySee(unknown, "retail"),
+		"an unlisted client":       gate.Approved(unknown, digest, strangers[0]) || uses(gate, unknown, other, "retail") || gate.MaySee(unknown, "retail"),
 		"a borrowed name":          gate.Approved(client, digest, strangers[0]),
 		"a key of small order":     gate.Approved(weak, digest, ident.Tag{}),
-		"a disabled key":           gate.MayUse(client, disabled, "retail") || gate.MayUse(weak, disabled, "retail"),
-		"another group":            gate.MayUse(client, other, "Retail") || gate.MayUse(client, other, policy.AnyGroup) || gate.MaySee(client, ""),
-		"using where it creates":   gate.MayUse(client, other, "fresh"),
+		"a disabled key":           uses(gate, client, disabled, "retail") || uses(gate, weak, disabled, "retail"),
+		"another group":            uses(gate, client, other, "Retail") || uses(gate, client, other, policy.AnyGroup) || gate.MaySee(client, ""),
+		"using where it creates":   uses(gate, client, other, "fresh"),
 		"creating where it uses":   gate.MayCreate(client, "retail"),
-		"another party's policy":   policy.NewGate(s, cluster.Parties[1]).MayUse(client, other, "retail"),
-		"another cluster's policy": policy.NewGate(s, stranger.Parties[0]).MayUse(client, other, "retail"),
+		"another party's policy":   uses(policy.NewGate(s, cluster.Parties[1]), client, other, "retail"),
+		"another cluster's policy": uses(policy.NewGate(s, stranger.Parties[0]), client, other, "retail"),
 		"another run's ban":        s.Quarantines(ident.Incarnation{0xf0, 0x4c, 7: 1}),
 	} {
 		if allowed {
@@ -180,6 +184,6 @@ func BenchmarkGate(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		gate.Approved(client, ident.Digest{}, ident.Tag{})
-		gate.MayUse(client, other, "retail")
+		uses(gate, client, other, "retail")
 	}
 }

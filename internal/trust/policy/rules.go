@@ -30,9 +30,10 @@ const (
 
 // Reasons why a policy is refused.
 var (
-	ErrInvalid   = errors.New("invalid policy")
-	ErrForeign   = errors.New("the policy is not this party's")
-	ErrSignature = errors.New("the policy was changed after it was signed, or signed with another admin key")
+	ErrInvalid    = errors.New("invalid policy")
+	ErrUnreadable = errors.New("the policy is not in a format that this release reads")
+	ErrForeign    = errors.New("the policy is not this party's")
+	ErrSignature  = errors.New("the policy was changed after it was signed, or signed with another admin key")
 )
 
 // Client is what one client may do.
@@ -41,6 +42,43 @@ type Client struct {
 	Key    secret.ClientKey
 	Use    []string // groups whose keys it may sign with
 	Create []string // groups in which it may make keys
+	// Approvers has at most one entry for a group. An entry for [AnyGroup] holds for groups that have none.
+	Approvers []Approver
+}
+
+// Approver is a second client that must approve each request to sign with a group's keys (rule 28).
+// It gains no use of them.
+type Approver struct {
+	Group string
+	Key   secret.ClientKey
+}
+
+// ApproverFor returns the approver that the client needs for a group's keys, if it needs one.
+func (c *Client) ApproverFor(group string) (key secret.ClientKey, needed bool) {
+	for _, a := range c.Approvers {
+		if a.Group == group {
+			return a.Key, true
+		}
+		if a.Group == AnyGroup {
+			key, needed = a.Key, true
+		}
+	}
+	return key, needed
+}
+
+// Uses reports whether the client may use a group's keys. A nil client uses none.
+func (c *Client) Uses(group string) bool { return c != nil && newGroups(c.Use).has(group) }
+
+// named lists the groups that the client's entry treats apart from the rest.
+func (c *Client) named() []string {
+	if c == nil {
+		return nil
+	}
+	names := slices.Clone(c.Use)
+	for _, a := range c.Approvers {
+		names = append(names, a.Group)
+	}
+	return names
 }
 
 // Run is the start of an incarnation, as status shows it.
@@ -76,6 +114,7 @@ func (r Rules) canonical() Rules {
 	for i := range r.Clients {
 		c := &r.Clients[i]
 		c.Use, c.Create = sortedSet(c.Use, strings.Compare), sortedSet(c.Create, strings.Compare)
+		c.Approvers = sortedSet(c.Approvers, func(a, b Approver) int { return strings.Compare(a.Group, b.Group) })
 	}
 	r.Disabled = sortedSet(r.Disabled, func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) })
 	r.Quarantined = sortedSet(r.Quarantined, func(a, b Run) int { return bytes.Compare(a[:], b[:]) })
@@ -100,9 +139,17 @@ func (r Rules) check() error {
 			return fmt.Errorf("clients %q and %q have the same key; a client is listed once", other, c.Name)
 		}
 		names[c.Key] = c.Name
-		for _, group := range slices.Concat(c.Use, c.Create) {
+		for _, group := range slices.Concat(c.named(), c.Create) {
 			if err := checkName(group); err != nil {
 				return fmt.Errorf("group %w", err)
+			}
+		}
+		for j, a := range c.Approvers {
+			if a.Key == c.Key {
+				return fmt.Errorf("client %q cannot be its own approver", c.Name)
+			}
+			if j > 0 && a.Group == c.Approvers[j-1].Group {
+				return fmt.Errorf("client %q has two approvers for group %q", c.Name, a.Group)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -14,18 +15,24 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-// domain starts what an operator signs, and gives its format's version.
-const domain = "oncesig policy v1\x00"
+// What an operator signs starts with domain, the number of its format and a zero
+// byte. In every format, present and future, the cluster, party and version come next.
+const (
+	domain = "oncesig policy v"
+	// A policy that names no approver is in the first format, so that its bytes never change.
+	plainFormat, approversFormat = "1", "2"
+)
 
 // Signed is a policy whose signature has been checked. It never changes.
 type Signed struct {
-	cluster ident.ClusterID
-	party   ident.Party
-	version uint64
-	rules   Rules
-	uses    map[ident.Client]groups
-	encoded []byte       // the canonical encoding, then the signature
-	digest  ident.Digest // of encoded
+	cluster    ident.ClusterID
+	party      ident.Party
+	version    uint64
+	rules      Rules // empty if it is unreadable
+	unreadable error
+	clients    map[ident.Client]*Client
+	encoded    []byte       // the canonical encoding, then the signature
+	digest     ident.Digest // of encoded
 }
 
 // Sign makes the given version, from 1 up, of the policy of admin's party.
@@ -34,16 +41,18 @@ func Sign(m *manifest.Manifest, admin *secret.Admin, version uint64, rules Rules
 		return nil, err
 	}
 	s := &Signed{cluster: m.Cluster().ID, party: admin.Party, version: version, rules: rules.canonical()}
-	if err := s.check(); err != nil {
+	if err := cmp.Or(s.checkVersion(), s.checkRules()); err != nil {
 		return nil, err
 	}
 	body := s.encode()
-	return Parse(m, admin.Party, append(body, ed25519.Sign(admin.Key(), body)...))
+	return parseReadable(m, admin.Party, append(body, ed25519.Sign(admin.Key(), body)...))
 }
 
 // Parse reads what [Signed.Bytes] returns, if the party's operator signed it
 // for this cluster. The bytes may come from any peer, so the signature is
 // checked before anything is decoded. For a policy's file, see [Load].
+//
+// A policy whose rules this release cannot read is still a policy: it allows nothing (rule 27).
 func Parse(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, error) {
 	if len(signed) > MaxBytes {
 		return nil, fmt.Errorf("%w: it takes %d bytes and the limit is %d; deny a group instead of disabling its keys one by one",
@@ -54,22 +63,39 @@ func Parse(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, err
 		return nil, ErrSignature
 	}
 	s := &Signed{encoded: bytes.Clone(signed), digest: sha256.Sum256(signed)}
-	fields, ours := bytes.CutPrefix(signed[:end], []byte(domain))
-	if !ours || codec.Decode(fields, s.fields) != nil {
-		return nil, fmt.Errorf("%w: it is not in a format that this release reads", ErrInvalid)
+	rest, ours := bytes.CutPrefix(signed[:end], []byte(domain))
+	format, fields, _ := bytes.Cut(rest, []byte{0})
+	_ = codec.Decode(fields, s.header) // more follows it, and a header that is cut short leaves version 0
+	if !ours {
+		return nil, fmt.Errorf("%w: what was signed is no policy", ErrInvalid)
 	}
-	if err := s.checkOwner(m, party); err != nil {
+	if err := cmp.Or(s.checkOwner(m, party), s.checkVersion()); err != nil {
 		return nil, err
 	}
-	s.rules = s.rules.canonical()
-	if err := s.check(); err != nil {
-		return nil, err
+	if s.unreadable = s.readRules(string(format), fields); s.unreadable != nil {
+		s.rules = Rules{}
 	}
-	s.uses = make(map[ident.Client]groups, len(s.rules.Clients))
-	for _, c := range s.rules.Clients {
-		s.uses[c.Key.ID()] = newGroups(c.Use)
+	s.clients = make(map[ident.Client]*Client, len(s.rules.Clients))
+	for i := range s.rules.Clients {
+		s.clients[s.rules.Clients[i].Key.ID()] = &s.rules.Clients[i]
 	}
 	return s, nil
+}
+
+func (s *Signed) readRules(format string, fields []byte) error {
+	if format != plainFormat && format != approversFormat || codec.Decode(fields, s.fields(format)) != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, ErrUnreadable)
+	}
+	s.rules = s.rules.canonical()
+	return s.checkRules()
+}
+
+func parseReadable(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, error) {
+	s, err := Parse(m, party, signed)
+	if err == nil && s.unreadable != nil {
+		return nil, s.unreadable
+	}
+	return s, err
 }
 
 func (s *Signed) checkOwner(m *manifest.Manifest, party ident.Party) error {
@@ -82,14 +108,36 @@ func (s *Signed) checkOwner(m *manifest.Manifest, party ident.Party) error {
 	return nil
 }
 
-func (s *Signed) check() error {
+func (s *Signed) checkVersion() error {
 	if s.version < 1 || s.version > math.MaxInt64 {
 		return fmt.Errorf("%w: version %d is out of range: they count from 1", ErrInvalid, s.version)
 	}
+	return nil
+}
+
+func (s *Signed) checkRules() error {
 	if err := s.rules.check(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return nil
+}
+
+// Unreadable says why this release cannot read the policy's rules, or is nil.
+func (s *Signed) Unreadable() error { return s.unreadable }
+
+// Client is the policy's entry for a client, or nil. The caller must not change it.
+func (s *Signed) Client(id ident.Client) *Client { return s.clients[id] }
+
+// Narrows reports whether s may forbid a signature that an earlier policy, which may be nil, allowed.
+func (s *Signed) Narrows(earlier *Signed) bool {
+	if earlier == nil || slices.ContainsFunc(s.rules.Disabled, func(key ident.Key) bool { return !earlier.Disables(key) }) {
+		return true
+	}
+	return slices.ContainsFunc(earlier.rules.Clients, func(was Client) bool {
+		now := s.clients[was.Key.ID()]
+		return now == nil || !slices.Equal(now.Approvers, was.Approvers) ||
+			slices.ContainsFunc(was.Use, func(group string) bool { return !now.Uses(group) })
+	})
 }
 
 // Version rises with each change.
@@ -119,19 +167,37 @@ func (s *Signed) Quarantines(i ident.Incarnation) bool {
 	return slices.Contains(s.rules.Quarantined, Run(i[:len(Run{})]))
 }
 
-func (s *Signed) encode() []byte { return codec.Append([]byte(domain), s.fields) }
+func (s *Signed) encode() []byte {
+	format := plainFormat
+	if slices.ContainsFunc(s.rules.Clients, func(c Client) bool { return len(c.Approvers) > 0 }) {
+		format = approversFormat
+	}
+	return codec.Append([]byte(domain+format+"\x00"), s.fields(format))
+}
 
-func (s *Signed) fields(c *codec.Codec) {
-	name := func(text *string, c *codec.Codec) { c.String(text, MaxName) }
+func (s *Signed) header(c *codec.Codec) {
 	c.Fixed(s.cluster[:])
 	codec.Uint(c, &s.party)
 	codec.Uint(c, &s.version)
-	codec.List(c, &s.rules.Clients, MaxBytes/len(secret.ClientKey{}), func(client *Client, c *codec.Codec) {
-		name(&client.Name, c)
-		c.Fixed(client.Key[:])
-		codec.List(c, &client.Use, MaxBytes, name)
-		codec.List(c, &client.Create, MaxBytes, name)
-	})
-	codec.List(c, &s.rules.Disabled, MaxBytes/len(ident.Key{}), func(k *ident.Key, c *codec.Codec) { c.Fixed(k[:]) })
-	codec.List(c, &s.rules.Quarantined, MaxBytes/len(Run{}), func(r *Run, c *codec.Codec) { c.Fixed(r[:]) })
+}
+
+func (s *Signed) fields(format string) func(*codec.Codec) {
+	name := func(text *string, c *codec.Codec) { c.String(text, MaxName) }
+	return func(c *codec.Codec) {
+		s.header(c)
+		codec.List(c, &s.rules.Clients, MaxBytes/len(secret.ClientKey{}), func(client *Client, c *codec.Codec) {
+			name(&client.Name, c)
+			c.Fixed(client.Key[:])
+			codec.List(c, &client.Use, MaxBytes, name)
+			codec.List(c, &client.Create, MaxBytes, name)
+			if format == approversFormat {
+				codec.List(c, &client.Approvers, MaxBytes/len(secret.ClientKey{}), func(a *Approver, c *codec.Codec) {
+					name(&a.Group, c)
+					c.Fixed(a.Key[:])
+				})
+			}
+		})
+		codec.List(c, &s.rules.Disabled, MaxBytes/len(ident.Key{}), func(k *ident.Key, c *codec.Codec) { c.Fixed(k[:]) })
+		codec.List(c, &s.rules.Quarantined, MaxBytes/len(Run{}), func(r *Run, c *codec.Codec) { c.Fixed(r[:]) })
+	}
 }
