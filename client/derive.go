@@ -12,7 +12,22 @@ import (
 // Derive returns the ID of the key's child at a path. It calls nobody. A path is
 // 1 to 128 bytes of text, as a label is. The parent must be a key that CreateKeys
 // made: a child has no children that the cluster can sign with.
+//
+// It refuses a path from which other programs might derive another child: one with a
+// character that Unicode 15.0 lacks, or with over 30 combining marks in a row.
+// SignDerived and Result.Valid still take such a path.
 func (k KeyID) Derive(path string) (KeyID, error) {
+	child, err := k.child(path)
+	if err != nil {
+		return KeyID{}, err
+	}
+	if err := pb.CheckAddress(path); err != nil {
+		return KeyID{}, invalid("path", err)
+	}
+	return child, nil
+}
+
+func (k KeyID) child(path string) (KeyID, error) {
 	path = pb.Label(path)
 	if no := checkPath(path); no != nil {
 		return KeyID{}, no

@@ -83,7 +83,7 @@ func (r Result) Valid() bool {
 	signer := r.Key
 	if r.Path != "" {
 		var err error
-		if signer, err = r.Key.Derive(r.Path); err != nil {
+		if signer, err = r.Key.child(r.Path); err != nil {
 			return false
 		}
 	}

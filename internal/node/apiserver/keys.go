@@ -84,6 +84,9 @@ func (a *api) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 	if no != nil {
 		return nil, no
 	}
+	if err := pb.CheckAddress(r.GetPath()); err != nil {
+		return nil, invalid("path", "%v", err)
+	}
 	key, err := askKeys(ctx, a, service.GetKey{ID: id, Path: path}, r.Tags, a.keys.Get)
 	if err != nil {
 		return nil, err

@@ -5,7 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -30,10 +32,9 @@ func (p *pathFlag) Set(text string) error {
 	return nil
 }
 
-// of returns the child of key, or key if the flag was not given.
+// of returns the child of key, or key if the flag was not given. It is for checking a
+// signature, so it also takes a path whose address is not handed out.
 func (p *pathFlag) of(key client.KeyID) (client.KeyID, error) {
-	if *p == "" {
-		return key, nil
-	}
-	return key.Derive(string(*p))
+	child, err := service.SigningKey(ident.Key(key), pb.Label(string(*p)))
+	return client.KeyID(child), err
 }
