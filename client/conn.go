@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -83,7 +84,8 @@ func dial(address string, access Access) (*conn, error) {
 	if secure {
 		transport = credentials.NewTLS(access.TLS)
 	}
-	cc, err := grpc.NewClient("passthrough:///"+target,
+	cc, err := grpc.NewClient("dns:///"+url.PathEscape(target), // which tries a name's addresses 250 ms apart
+		grpc.WithDisableServiceConfig(),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithStaticStreamWindowSize(flowWindow),
 		grpc.WithStaticConnWindowSize(4*flowWindow),
@@ -104,11 +106,11 @@ func parseURL(address string) (target string, secure bool, err error) {
 	if err != nil || u.Hostname() == "" || (u.Scheme != "http" && u.Scheme != "https") || strings.Trim(u.Path, "/") != "" {
 		return "", false, fmt.Errorf("a coordinator's URL is like https://host:port or http://127.0.0.1:port, not %q", address)
 	}
-	port := u.Port()
-	if port == "" {
-		port = u.Scheme
+	port := "80"
+	if secure = u.Scheme == "https"; secure {
+		port = "443"
 	}
-	return net.JoinHostPort(u.Hostname(), port), u.Scheme == "https", nil
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), secure, nil
 }
 
 // covering tells authorize which call a credential is for.
@@ -127,6 +129,8 @@ func (a Access) authorize(ctx context.Context, subject credential.Subject) conte
 
 // intercept gives each try of a unary call a credential of its own.
 func (a Access) intercept(ctx context.Context, method string, request, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	// What the caller's context carries for its own services is not for a coordinator.
+	ctx = metadata.NewOutgoingContext(ctx, nil)
 	for _, option := range options {
 		if c, ok := option.(covering); ok {
 			ctx = a.authorize(ctx, c.subject)
@@ -138,7 +142,12 @@ func (a Access) intercept(ctx context.Context, method string, request, reply any
 // explainOpening is explain for a stream that was not accepted. It asks a
 // coordinator that denies an identity whether their manifests differ.
 func (c *conn) explainOpening(ctx context.Context, err error) error {
-	if err = explain(c.url, err); c.access.Identity == nil || !errors.Is(err, ErrDenied) {
+	err = explain(c.url, err)
+	// An opening carries no request, so nothing that a caller gave can be invalid.
+	if no, ok := errors.AsType[*Refusal](err); ok && no.Code == ErrInvalid {
+		return retry(c.url, errors.New(no.Message))
+	}
+	if c.access.Identity == nil || !errors.Is(err, ErrDenied) {
 		return err
 	}
 	if coordinator, failed := c.api.GetCoordinator(ctx, &pb.GetCoordinatorRequest{}); failed == nil {
