@@ -96,9 +96,6 @@ func (b *Book) expect(n int, stampOf func(int) ident.PanelID, name func(int) res
 		}
 		for i, s := range stamps[:found] {
 			s.pending.expect(&soon, names[i])
-			if s.settled != nil {
-				s.settled.Expect(&soon, names[i])
-			}
 		}
 		soon.Fetch()
 		for i, s := range stamps[:found] {

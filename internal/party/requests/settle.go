@@ -163,6 +163,8 @@ func (b *Book) answer(asker ident.Peer, questions []wire.Question, w Authorizer,
 		for j, result := range stored {
 			if i := positions[j]; result != nil {
 				findings[i] = disclose(&questions[i], b.fingerprint(digests[j]), result, w)
+			} else if queries[j].Unread {
+				findings[i] = wire.Finding{Verdict: wire.Unread}
 			}
 		}
 		done(findings)

@@ -1,6 +1,9 @@
 package results
 
 import (
+	"errors"
+	"io"
+	"io/fs"
 	"slices"
 	"sort"
 	"sync"
@@ -11,77 +14,89 @@ import (
 	"keelway.example/oncesig/internal/host/pages"
 )
 
-// Beyond this many reads in progress, further ones find nothing.
-const maxProbes = 1 << 17
-
 // Query asks for one result.
 type Query struct {
 	Stamp ident.PanelID
 	Name  Name
 	// Bare says that the signature will do, which spares reading the details.
 	Bare bool
+
+	// Unread is set by Get if it gives no record, and yet cannot say that there is none.
+	Unread bool
 }
 
 // get is a call of Get in progress.
 type get struct {
-	found  []*Record
-	from   []uint64 // the number of the part that each was found in
-	probes int
-	done   func([]*Record)
+	queries []Query
+	found   []*Record
+	from    []uint64 // the number of the part that each was found in
+	probes  int
+	done    func([]*Record)
 }
 
-// probe is the search of one part for one name.
+// probe is the search of one part for some names.
 type probe struct {
-	get   *get
-	query int
-	name  Name
-	bare  bool
-	part  *part
+	get    *get
+	part   *part
+	sought []sought
 
-	// Where to look: in index or entries if there are any, else at offset.
+	// Where to look: in index or entries if there are any, else at each name's offset.
 	size      int64
-	offset    uint32
 	entries   []entry
 	index     pages.Source
 	indexSize int64
 	last      bool // the index is fresh, so there is no better one to wait for
+	partial   bool // it covers only what could be read of the log
 
-	result   *Record
 	badIndex error
+}
+
+type sought struct {
+	query  int
+	offset uint32
+	result *Record
+	err    error
 }
 
 var readers = sync.Pool{New: func() any { return new(pages.Reader) }}
 
-// Get looks up results of open and closed stamps, and of earlier runs. In a
-// later step, done gets one for each query: nil where it is absent or damaged.
+// Get looks up results of open and closed stamps, and of earlier runs. In a later
+// step, done gets one for each query, or nil. The caller bounds the calls in progress.
 func (s *Store) Get(queries []Query, done func([]*Record)) {
-	g := &get{found: make([]*Record, len(queries)), from: make([]uint64, len(queries)), done: done}
-	var ready []*probe
+	g := &get{queries: queries, found: make([]*Record, len(queries)), from: make([]uint64, len(queries)), done: done}
+	var ready, indexed []*probe
+	byPart := map[*part]*probe{}
 	for i, q := range queries {
-		if s.probes >= maxProbes {
-			break
-		}
 		ordinal, known := uint32(0), false
 		t := s.tables[q.Stamp]
 		if t != nil {
-			ordinal, known = t.names.find(q.Name.key())
+			ordinal, known = t.ordinal(q.Name)
 		}
 		if known {
 			if g.found[i] = t.findUnwritten(q.Name, ordinal); g.found[i] != nil {
 				continue
 			}
 		}
+		queries[i].Unread = t == nil && s.unlisted
 		for _, p := range s.candidates(q.Stamp, t, ordinal, known) {
-			pr := &probe{get: g, query: i, name: q.Name, bare: q.Bare, part: p}
-			g.probes++
-			s.probes++
-			if known && pr.aimAt(ordinal) || s.aimAtIndex(pr) {
-				ready = append(ready, pr)
+			if offset, ok := p.pageOf(ordinal); ok && known {
+				ready = append(ready, &probe{get: g, part: p, size: p.good, sought: []sought{{query: i, offset: offset}}})
+				continue
 			}
+			if byPart[p] == nil {
+				byPart[p] = &probe{get: g, part: p}
+				indexed = append(indexed, byPart[p])
+			}
+			byPart[p].sought = append(byPart[p].sought, sought{query: i})
 		}
 	}
-	if g.probes == 0 {
-		s.host.After(0, func() { done(g.found) })
+	if g.probes = len(ready) + len(indexed); g.probes == 0 {
+		s.host.After(0, g.finish)
+	}
+	for _, pr := range indexed {
+		if s.aimAtIndex(pr) {
+			ready = append(ready, pr)
+		}
 	}
 	s.read(ready)
 }
@@ -93,9 +108,10 @@ func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 		return nil
 	}
 	b := t.unwritten[i-1]
-	if n := int(ordinal - b.first); n < len(b.records) && b.records[n].Name == name {
-		result := b.records[n]
-		return &result
+	if n := int(ordinal - b.first); n < b.size {
+		if r := new(Record); b.rows.Record(n, r) && r.Name == name {
+			return r
+		}
 	}
 	return nil
 }
@@ -118,22 +134,20 @@ func (s *Store) candidates(stamp ident.PanelID, t *Table, ordinal uint32, known 
 	return all
 }
 
-// aimAt points the probe at the page that holds a record, if the part still
-// knows where its pages are.
-func (pr *probe) aimAt(ordinal uint32) bool {
-	marks := pr.part.marks
-	i := sort.Search(len(marks), func(i int) bool { return marks[i].ordinal > ordinal })
-	if i > 0 {
-		pr.offset, pr.size = marks[i-1].offset, pr.part.good
+// pageOf is the offset of the page that holds a record, if the part still knows where its pages are.
+func (p *part) pageOf(ordinal uint32) (offset uint32, ok bool) {
+	i := sort.Search(len(p.marks), func(i int) bool { return p.marks[i].ordinal > ordinal })
+	if i == 0 {
+		return 0, false
 	}
-	return i > 0
+	return p.marks[i-1].offset, true
 }
 
 // aimAtIndex points the probe at its part's index, or leaves it to wait for one.
 func (s *Store) aimAtIndex(pr *probe) bool {
 	p := pr.part
 	if p.entries != nil { // the indexer may be waiting for a sync
-		pr.entries, pr.size = p.entries, p.good
+		pr.index, pr.entries, pr.size = nil, p.entries, p.good
 		return true
 	}
 	if p.size[indexKind] > 0 || p.evicted() {
@@ -160,7 +174,7 @@ func (s *Store) read(probes []*probe) {
 		var again []*probe
 		for _, pr := range probes {
 			if pr.badIndex == nil || pr.last {
-				s.answer(pr)
+				pr.answer()
 				continue
 			}
 			s.distrustIndex(pr.part, pr.badIndex)
@@ -172,56 +186,91 @@ func (s *Store) read(probes []*probe) {
 	})
 }
 
-// search runs in a job. It finds the part's newest record of the name.
+// search runs in a job. It finds the part's newest record of each name.
 func (s *Store) search(r *pages.Reader, pr *probe) {
-	var offsets []uint32
-	switch {
-	case pr.index != nil:
-		offsets, pr.badIndex = searchIndex(r, pr.index, s.box, pr.part.partID, pr.indexSize, pr.name)
-	case pr.entries != nil:
-		tag := tagOf(pr.name.key())
-		for _, e := range pr.entries {
-			if e.tag == tag {
-				offsets = append(offsets, e.offset)
+	buckets := map[int][]byte{}
+	listed := pr.list()
+	pr.badIndex = nil
+	for i := range pr.sought {
+		one := &pr.sought[i]
+		q, offsets := &pr.get.queries[one.query], []uint32{one.offset}
+		if pr.index != nil {
+			if offsets, pr.badIndex = searchIndex(r, pr.index, s.box, pr.part.partID, pr.indexSize, q.Name, buckets); pr.badIndex != nil {
+				return
 			}
+		} else if listed != nil {
+			offsets = listed[tagOf(q.Name.key())]
 		}
-	default:
-		offsets = append(offsets, pr.offset)
-	}
-	slices.Sort(offsets)
-	for _, offset := range slices.Backward(offsets) {
-		if pr.result = s.fetch(r, pr, offset); pr.result != nil {
-			return
+		slices.Sort(offsets)
+		for _, offset := range slices.Backward(offsets) {
+			if one.result, one.err = s.fetch(r, pr, q, offset); one.result != nil || one.err != nil {
+				break
+			}
 		}
 	}
 }
 
-// fetch reads a record from one page of a log, with whatever is left of its details.
-func (s *Store) fetch(r *pages.Reader, pr *probe, offset uint32) *Record {
-	id, size, name := pr.part.partID, pr.size, pr.name
-	page, err := r.Read(s.disk, id.file(s.box, logKind), size, int64(offset), maxPageBytes)
-	if err != nil {
+// list finds the pages of the sought names' tags among the probe's entries, in one pass.
+func (pr *probe) list() map[uint32][]uint32 {
+	if pr.entries == nil {
 		return nil
 	}
-	if id.v1 {
-		return findV1(page, name)
+	listed := make(map[uint32][]uint32, len(pr.sought))
+	var likely [1 << 12]bool
+	for _, one := range pr.sought {
+		tag := tagOf(pr.get.queries[one.query].Name.key())
+		listed[tag], likely[tag%uint32(len(likely))] = nil, true
 	}
-	record, position := findRow(page, name)
-	if record == nil || pr.bare {
-		return record
+	for _, e := range pr.entries {
+		if !likely[e.tag%uint32(len(likely))] {
+			continue
+		}
+		if offsets, ok := listed[e.tag]; ok {
+			listed[e.tag] = append(offsets, e.offset)
+		}
+	}
+	return listed
+}
+
+// fetch reads a record from one page of a log, with whatever is left of its details.
+func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Record, error) {
+	id := pr.part.partID
+	page, err := r.Read(s.disk, id.file(s.box, logKind), pr.size, int64(offset), maxPageBytes)
+	if err != nil {
+		return nil, failure(err)
+	}
+	if id.v1 {
+		return findV1(page, q.Name), nil
+	}
+	record, position := findRow(page, q.Name)
+	if record == nil || q.Bare {
+		return record, nil
 	}
 	read := func(k kind, at extent) ([]byte, error) {
 		return r.Read(s.disk, id.file(s.box, k), int64(at.offset)+int64(at.length), int64(at.offset), int(at.length))
 	}
 	var all pageDetails
-	if page, err = read(detailsKind, readHead(page).details); err != nil || codec.Decode(page, all.fields) != nil || position >= len(all) {
-		return record
+	if page, err = read(detailsKind, readHead(page).details); err == nil && codec.Decode(page, all.fields) == nil && position < len(all) {
+		record.complete(&all[position])
+		if page, err = read(largeKind, all[position].large); err == nil {
+			record.setMessage(page)
+		}
 	}
-	record.complete(&all[position])
-	if message, err := read(largeKind, all[position].large); err == nil {
-		record.setMessage(message)
+	if err = failure(err); err != nil {
+		return nil, err
 	}
-	return record
+	return record, nil
+}
+
+// failure is nil for an error which shows that what was sought is gone for good. Any
+// other says nothing of it, and a later read may do better.
+func failure(err error) error {
+	for _, gone := range []error{pages.ErrDamaged, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF} {
+		if errors.Is(err, gone) {
+			return nil
+		}
+	}
+	return err
 }
 
 func (s *Store) distrustIndex(p *part, err error) {
@@ -231,13 +280,24 @@ func (s *Store) distrustIndex(p *part, err error) {
 	}
 }
 
-func (s *Store) answer(pr *probe) {
+func (pr *probe) answer() {
 	g := pr.get
-	if pr.result != nil && pr.part.number >= g.from[pr.query] {
-		g.found[pr.query], g.from[pr.query] = pr.result, pr.part.number
+	for _, one := range pr.sought {
+		if one.result != nil && pr.part.number >= g.from[one.query] {
+			g.found[one.query], g.from[one.query] = one.result, pr.part.number
+		}
+		if one.err != nil || (pr.partial || pr.badIndex != nil) && !pr.part.evicted() {
+			g.queries[one.query].Unread = true
+		}
 	}
-	s.probes--
 	if g.probes--; g.probes == 0 {
-		g.done(g.found)
+		g.finish()
 	}
+}
+
+func (g *get) finish() {
+	for i, r := range g.found {
+		g.queries[i].Unread = g.queries[i].Unread && r == nil
+	}
+	g.done(g.found)
 }

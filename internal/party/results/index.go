@@ -51,19 +51,25 @@ func buildIndex(box *seal.Box, id partID, entries []entry) []byte {
 	return index
 }
 
-// searchIndex returns the offsets of the pages that may hold name.
-func searchIndex(r *pages.Reader, src pages.Source, box *seal.Box, id partID, size int64, name Name) ([]uint32, error) {
+// searchIndex returns the offsets of the pages that may hold name. It keeps the buckets
+// that it reads in seen, for other names.
+func searchIndex(r *pages.Reader, src pages.Source, box *seal.Box, id partID, size int64, name Name, seen map[int][]byte) ([]uint32, error) {
 	buckets := int(size / int64(bucketBytes))
 	if buckets == 0 {
 		return nil, pages.ErrDamaged
 	}
 	var offsets []uint32
-	file, tag := indexFile(box, id, buckets), tagOf(name.key())
+	tag := tagOf(name.key())
 	for i := range buckets {
 		at := (bucketOf(tag, buckets) + i) % buckets
-		bucket, err := r.Read(src, file, size, int64(at*bucketBytes), bucketBytes)
-		if err != nil {
-			return nil, err
+		bucket := seen[at]
+		if bucket == nil {
+			page, err := r.Read(src, indexFile(box, id, buckets), size, int64(at*bucketBytes), bucketBytes)
+			if err != nil {
+				return nil, err
+			}
+			bucket = bytes.Clone(page)
+			seen[at] = bucket
 		}
 		for ; len(bucket) >= entryBytes; bucket = bucket[entryBytes:] {
 			switch binary.BigEndian.Uint32(bucket) {

@@ -35,7 +35,7 @@ func TestNamesAgreeWithAMap(t *testing.T) {
 					t.Fatalf("find(%x) = %v", key, got)
 				}
 				if !want {
-					n.insert(key, i)
+					n.insert(key, i, true)
 					twin[key] = i
 				}
 			}
@@ -59,7 +59,7 @@ func TestAnOverfullBucketSpills(t *testing.T) {
 		entries, want = append(entries, entry{tagOf(name.key()), i}), append(want, i)
 	}
 	index := buildIndex(box, partID{}, entries)
-	got, err := searchIndex(new(pages.Reader), image(index), box, partID{}, int64(len(index)), name)
+	got, err := searchIndex(new(pages.Reader), image(index), box, partID{}, int64(len(index)), name, map[int][]byte{})
 	if err != nil || !slices.Equal(got, want) {
 		t.Fatalf("got %d offsets, %v", len(got), err)
 	}
@@ -86,7 +86,7 @@ func FuzzIndex(f *testing.F) {
 	box, name := seal.NewBox(&seal.Key{}, 1, 0), Name{7}
 	f.Add(buildIndex(box, partID{}, []entry{{tagOf(name.key()), 42}}))
 	f.Fuzz(func(t *testing.T, index []byte) {
-		got, err := searchIndex(new(pages.Reader), image(index), box, partID{}, int64(len(index)), name)
+		got, err := searchIndex(new(pages.Reader), image(index), box, partID{}, int64(len(index)), name, map[int][]byte{})
 		if err == nil && !slices.Equal(got, []uint32{42}) {
 			t.Fatalf("a forged index gave %v", got)
 		}
@@ -111,7 +111,7 @@ func BenchmarkNames(b *testing.B) {
 			n := new(names)
 			return func(key uint64) {
 				if _, ok := n.find(key); !ok {
-					n.insert(key, 0)
+					n.insert(key, 0, true)
 				}
 			}
 		},

@@ -56,11 +56,13 @@ func (s *shard) seek(key uint64) int {
 	return i
 }
 
-func (s *shard) insert(key uint64, ordinal uint32) {
+func (s *shard) insert(key uint64, ordinal uint32, replace bool) (added bool) {
 	at := s.seek(key)
 	if at < len(s.slots) && s.slots[at].key() == key {
-		s.slots[at].ordinal = ordinal
-		return
+		if replace {
+			s.slots[at].ordinal = ordinal
+		}
+		return false
 	}
 	end := at
 	for end < len(s.slots) && s.slots[end].key() != 0 {
@@ -72,6 +74,7 @@ func (s *shard) insert(key uint64, ordinal uint32) {
 	copy(s.slots[at+1:end+1], s.slots[at:end])
 	s.slots[at] = slot{uint32(key >> 32), uint32(key), ordinal}
 	s.count++
+	return true
 }
 
 // newShard spreads out the count keys in ordered.
@@ -126,7 +129,8 @@ func (n *names) expect(soon *prefetch.List, key uint64) {
 	}
 }
 
-func (n *names) insert(key uint64, ordinal uint32) {
+// insert adds a key. One that is there keeps its ordinal, unless replace is set.
+func (n *names) insert(key uint64, ordinal uint32, replace bool) (added bool) {
 	if n.directory == nil {
 		n.directory = []*shard{{}}
 	}
@@ -136,8 +140,9 @@ func (n *names) insert(key uint64, ordinal uint32) {
 		s = n.directory[key>>(64-n.depth)]
 	}
 	before := cap(s.slots)
-	s.insert(key, ordinal)
+	added = s.insert(key, ordinal, replace)
 	n.bytes += int64(cap(s.slots)-before) * slotBytes
+	return added
 }
 
 // grow makes room in s, which is where key belongs.

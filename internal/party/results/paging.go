@@ -10,6 +10,7 @@ import (
 type buffers struct {
 	page    []byte
 	undo    uint32
+	records [pageRows]Record // those of the page
 	details pageDetails
 	encoded []byte
 
@@ -22,40 +23,39 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 	for k := range indexKind {
 		b.files[k], b.chunks[k] = w.part.file(s.box, k), b.chunks[k][:0]
 	}
-	b.page = b.page[:0]
-	for bi, batch := range w.batches {
-		for i := range batch.records {
-			if i%pageRows == 0 {
-				expectDetails(batch.records[i:min(i+pageRows, len(batch.records))])
+	b.page, b.details = b.page[:0], b.details[:0]
+	for _, batch := range w.batches {
+		for i := range batch.size {
+			if r := &b.records[len(b.details)]; batch.rows.Record(i, r) {
+				b.add(w, r, batch.first+uint32(i))
 			}
-			b.add(w, &batch.records[i], batch.first+uint32(i))
-			last := bi == len(w.batches)-1 && i == len(batch.records)-1
-			if len(b.details) < pageRows && !last {
+			if len(b.details) < pageRows {
 				continue
 			}
 			b.endPage(w)
-			for k, chunk := range b.chunks {
-				if len(chunk) == 0 || len(chunk) < writeChunk && !last {
-					continue
-				}
-				if err := s.disk.Append(b.files[k].Name, chunk, false); err != nil {
-					return err
-				}
-				b.chunks[k] = chunk[:0]
+			if err := b.flush(s, writeChunk); err != nil {
+				return err
 			}
 		}
 	}
-	return nil
+	if len(b.details) > 0 {
+		b.endPage(w)
+	}
+	return b.flush(s, 1)
 }
 
-// expectDetails fetches short messages into the cache. They have lain untouched since they were signed.
-func expectDetails(records []Record) {
-	var soon prefetch.List
-	for i := range records {
-		message := records[i].Result.Message
-		soon.Bytes(message[:min(len(message), 512)])
+// flush appends the chunks that have reached a size.
+func (b *buffers) flush(s *Store, least int) error {
+	for k, chunk := range b.chunks {
+		if len(chunk) < least {
+			continue
+		}
+		if err := s.disk.Append(b.files[k].Name, chunk, false); err != nil {
+			return err
+		}
+		b.chunks[k] = chunk[:0]
 	}
-	soon.Fetch()
+	return nil
 }
 
 func (b *buffers) add(w *write, r *Record, ordinal uint32) {
@@ -79,6 +79,11 @@ func (b *buffers) add(w *write, r *Record, ordinal uint32) {
 }
 
 func (b *buffers) endPage(w *write) {
+	var soon prefetch.List // the messages have lain untouched since they were signed
+	for i := range b.details {
+		soon.Bytes(b.details[i].message[:min(len(b.details[i].message), 512)])
+	}
+	soon.Fetch()
 	b.encoded = codec.Append(b.encoded[:0], b.details.fields)
 	pageHead{b.seal(w, detailsKind, b.encoded), b.undo}.put(b.page)
 	b.seal(w, logKind, b.page)

@@ -38,8 +38,8 @@ func (s *Store) SetCramped(cramped bool) { s.cramped = cramped }
 
 // spares reports whether the store does without records that others signed. Those
 // keep coming when a party has stopped for want of room, and their signers have them.
-func (s *Store) spares(recs []Record) bool {
-	return (s.cramped || s.pinned > s.limit) && !slices.ContainsFunc(recs, func(r Record) bool { return r.Result.HasMessage || len(r.Undo) > 0 })
+func (s *Store) spares(b batch) bool {
+	return (s.cramped || s.pinned > s.limit) && !b.signed()
 }
 
 // Limit is the size that the store keeps within.

@@ -1,5 +1,5 @@
 // Package results keeps signatures on disk so that a retry gets the same one
-// (rule 14). A result that is missing or damaged is simply absent.
+// (rule 14). A result that could not be read is never called absent.
 //
 // A stamp's results go to logs of small sealed pages, called parts. While the
 // stamp is open, its Table maps each name to its place. When a part is
@@ -19,7 +19,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -86,11 +85,11 @@ type Store struct {
 	retention time.Duration
 	ageAtZero time.Duration // of the host's clock
 
-	tables  map[ident.PanelID]*Table // open, or closed with records still to write
-	byStamp map[ident.PanelID][]*part
-	parts   []*part // oldest first
-	next    uint64
-	probes  int // reads in progress
+	tables   map[ident.PanelID]*Table // open, or closed with records still to write
+	byStamp  map[ident.PanelID][]*part
+	parts    []*part // oldest first
+	next     uint64
+	unlisted bool // the files of earlier runs are unknown
 
 	room
 	writer
@@ -106,6 +105,7 @@ func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention t
 	}
 	files, err := d.List(Dir)
 	if err != nil {
+		s.unlisted = true
 		h.Log().Error("cannot list stored results; serving none from before this start", "error", err)
 	}
 	var p *part
@@ -138,90 +138,4 @@ func (s *Store) addPart(id partID) *part {
 	s.byStamp[id.stamp] = append(s.byStamp[id.stamp], p)
 	s.next = max(s.next, id.number+1)
 	return p
-}
-
-// Table is the results of one open stamp.
-type Table struct {
-	store  *Store
-	stamp  ident.PanelID
-	closed bool
-
-	names names
-	count uint32 // records ever put, and so the next one's ordinal
-
-	unwritten []batch // the first of these may be with the writer
-	queued    bool    // listed in writer.queue
-	live      *part
-	parts     []*part // its own, by first ordinal
-}
-
-// batch is the records of one Put.
-type batch struct {
-	first   uint32
-	records []Record
-	bytes   int64 // of their messages
-}
-
-// Begin returns an empty table for a stamp, closing any that it had.
-func (s *Store) Begin(stamp ident.PanelID) *Table {
-	if old := s.tables[stamp]; old != nil {
-		old.Close()
-	}
-	t := &Table{store: s, stamp: stamp}
-	s.tables[stamp] = t
-	return t
-}
-
-// Put adds records, and keeps recs. One whose name the table has replaces the
-// earlier. They can be read at once. If the disk is far behind, their messages are
-// dropped. So are they themselves, well after Full has said so; Has still knows them.
-func (t *Table) Put(recs []Record) {
-	if t.closed || len(recs) == 0 {
-		return
-	}
-	b := batch{first: t.count, records: recs}
-	for i := range recs {
-		t.names.insert(recs[i].Name.key(), t.count)
-		t.count++
-	}
-	t.store.enqueue(t, b)
-}
-
-// Has reports, from memory, whether name was put. It is wrong only for a name
-// that was not, with probability Len/2^64.
-func (t *Table) Has(name Name) bool {
-	_, ok := t.names.find(name.key())
-	return ok && !t.closed
-}
-
-// Expect adds what Has and Put will read for a name.
-func (t *Table) Expect(soon *prefetch.List, name Name) { t.names.expect(soon, name.key()) }
-
-// Len is the number of records put.
-func (t *Table) Len() int { return int(t.count) }
-
-// Memory is the size of the table's index, in bytes.
-func (t *Table) Memory() int64 { return t.names.bytes }
-
-// Close frees the table's memory, as soon as its records are written. Get still
-// serves its results, until they expire or their room is needed.
-func (t *Table) Close() {
-	t.closed = true
-	t.retire()
-}
-
-// retire lets go of a closed table once its records are written.
-func (t *Table) retire() {
-	if !t.closed || len(t.unwritten) > 0 {
-		return
-	}
-	for _, p := range t.parts {
-		p.pinned = false
-		t.store.pinned -= p.size[logKind] + p.size[indexKind]
-	}
-	t.names, t.parts = names{}, nil
-	t.store.finish(t.live)
-	if t.store.tables[t.stamp] == t {
-		delete(t.store.tables, t.stamp)
-	}
 }

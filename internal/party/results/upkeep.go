@@ -167,6 +167,7 @@ func (s *Store) startIndex() {
 	entries, size, evicted, log := p.entries, p.good, p.evicted(), s.host.Log()
 	var index image
 	var err error
+	var partial bool
 	s.host.Work(host.IO, func() {
 		if evicted {
 			return
@@ -178,10 +179,11 @@ func (s *Store) startIndex() {
 			}
 		}
 		// What could be read is served even if the scan was cut short.
+		partial = err != nil
 		if index = buildIndex(s.box, p.partID, entries); err == nil {
 			err = s.disk.Replace(p.path(indexKind), index)
 		}
-	}, func() { s.endIndex(p, index, err) })
+	}, func() { s.endIndex(p, index, partial, err) })
 }
 
 // scan runs in the indexer's job.
@@ -205,7 +207,7 @@ func (s *Store) scan(id partID, size int64) (entries []entry, skipped int64, err
 	return entries, skipped, err
 }
 
-func (s *Store) endIndex(p *part, index image, err error) {
+func (s *Store) endIndex(p *part, index image, partial bool, err error) {
 	p.jobs--
 	s.indexerBusy, p.indexing = false, false
 	switch {
@@ -222,7 +224,7 @@ func (s *Store) endIndex(p *part, index image, err error) {
 	waiting := p.waiting
 	p.waiting = nil
 	for _, pr := range waiting {
-		pr.index, pr.indexSize, pr.size, pr.last = index, int64(len(index)), p.good, true
+		pr.index, pr.indexSize, pr.size, pr.last, pr.partial = index, int64(len(index)), p.good, true, partial
 	}
 	s.read(waiting)
 	s.evict()

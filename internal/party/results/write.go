@@ -55,22 +55,34 @@ type write struct {
 }
 
 func (s *Store) enqueue(t *Table, b batch) {
-	if s.backlog.records > maxBacklogRecords || s.spares(b.records) {
-		s.dropped += len(b.records)
+	if s.backlog.records > maxBacklogRecords || s.spares(b) {
+		s.dropped += b.size
 		return
 	}
-	for i := range b.records {
-		r := &b.records[i].Result
-		if waiting := s.backlog.bytes + b.bytes; waiting > maxBacklogBytes || waiting > maxLargeBacklog && len(r.Message) > largeMessage {
-			r.HasMessage, r.Message = false, nil
-		}
-		b.bytes += int64(len(r.Message))
+	if s.backlog.bytes+b.bytes > maxLargeBacklog {
+		b = s.lighten(b)
 	}
-	s.backlog.records += int64(len(b.records))
+	s.backlog.records += int64(b.size)
 	s.backlog.bytes += b.bytes
 	t.unwritten = append(t.unwritten, b)
 	s.list(t)
 	s.startWrite()
+}
+
+// lighten copies a batch, without the messages that the backlog has no room for.
+func (s *Store) lighten(b batch) batch {
+	recs, bytes := make(records, b.size), int64(0)
+	for i := range recs {
+		r := &recs[i].Result
+		if !b.rows.Record(i, &recs[i]) {
+			recs[i] = Record{}
+		} else if waiting := s.backlog.bytes + bytes; waiting > maxBacklogBytes || waiting > maxLargeBacklog && len(r.Message) > largeMessage {
+			r.HasMessage, r.Message = false, nil
+		}
+		r.Message = slices.Clone(r.Message) // or it would keep the rest of its batch in memory
+		bytes += int64(len(r.Message))
+	}
+	return batch{first: b.first, size: b.size, rows: recs, bytes: bytes}
 }
 
 func (s *Store) list(t *Table) {
@@ -192,7 +204,7 @@ func (s *Store) grown(w *write) {
 // forget takes t's first n batches off the backlog.
 func (s *Store) forget(t *Table, n int) {
 	for _, b := range t.unwritten[:n] {
-		s.backlog.records -= int64(len(b.records))
+		s.backlog.records -= int64(b.size)
 		s.backlog.bytes -= b.bytes
 	}
 	t.unwritten = slices.Delete(t.unwritten, 0, n)
