@@ -42,6 +42,7 @@ type giverText struct {
 type cellText struct {
 	Number    ident.Cell `toml:"number"`
 	Addresses []string   `toml:"addresses,multiline"`
+	Since     uint64     `toml:"keys_since,omitempty"`
 }
 
 type partyText struct {

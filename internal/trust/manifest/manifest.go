@@ -41,6 +41,7 @@ var (
 type Cell struct {
 	Number    ident.Cell
 	Addresses []string // host:port of party p at index p-1
+	Since     uint64   // set by Revise; see [Manifest.KeyCell]
 }
 
 // Contents is what the operators sign. In a [Manifest] each list is in rising
@@ -107,6 +108,7 @@ func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
 		return nil, fmt.Errorf("%w: a revision cannot change the parties, the threshold or the binding; a successor can", ErrInvalid)
 	}
 	next.givers, next.takers = m.givers, m.takers
+	next.dateKeyCells(m)
 	return next, nil
 }
 
@@ -152,6 +154,7 @@ func (m *Manifest) Digest() ident.Digest {
 			out.Fixed(earlier[:])
 			out.Bool(&m.Retired)
 		}
+		m.appendKeyCells(out)
 	}))
 }
 
