@@ -8,7 +8,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build succession races profile attack bench demo test simulate mutants lint generate install dist clean
+.PHONY: build succession races profile attack bench demo test simulate mutants lint generate install pages dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
@@ -68,12 +68,20 @@ generate:
 install:
 	$(BUILD) -o $(DESTDIR)$(PREFIX)/bin/ ./cmd/oncesig
 
+# The manual, and everything that it links to.
+PAGES = LICENSE README.md CHANGELOG.md docs deploy journal workloads examples $(wildcard api/*.json) api/openapi.yaml api/oncesig/v1/signer.proto
+PAGES_DIR = dist/pages
+pages:
+	mkdir -p $(PAGES_DIR)
+	tar -cf - --exclude=node_modules $(PAGES) | tar -xf - -C $(PAGES_DIR)
+
 dist:
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
 		name=oncesig-$(VERSION)-$$platform; \
 		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(BUILD) -o dist/$$name/ ./cmd/oncesig; \
-		cp -R LICENSE $(wildcard README.md) docs deploy api/openapi.yaml api/approval-vectors.json dist/$$name/; \
+		$(MAKE) -s pages PAGES_DIR=dist/$$name; \
+		cp api/*.json api/openapi.yaml dist/$$name/; \
 		api/protos.sh dist/$$name/proto; \
 		tar -C dist --owner=0 --group=0 --sort=name -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \

@@ -3,6 +3,7 @@ package manual_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -42,6 +43,19 @@ func pages(t *testing.T, pattern string) []string {
 
 func TestNoLinkIsDead(t *testing.T) {
 	t.Chdir("../..")
+	checkLinks(t)
+}
+
+func TestAReleaseHasEveryPageThatItLinksTo(t *testing.T) {
+	dir := t.TempDir()
+	if out, err := exec.CommandContext(t.Context(), "make", "-C", "../..", "pages", "PAGES_DIR="+dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	t.Chdir(dir)
+	checkLinks(t)
+}
+
+func checkLinks(t *testing.T) {
 	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "docs/*.md"), pages(t, "journal/*.md")) {
 		for _, link := range localLink.FindAllStringSubmatch(prose(t, page), -1) {
 			target, anchor := page, link[2]

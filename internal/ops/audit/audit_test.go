@@ -353,7 +353,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// Each fuzzing process makes an export of its own, so only the body is known.
 		var lines bytes.Buffer
-		if audit.Print(&lines, bytes.NewReader(data), cluster.Manifest) == nil && !bytes.Contains(lines.Bytes(), []byte(`.pay","key"`)) {
+		if _, err := audit.Print(t.Context(), &lines, cluster.Manifest, []string{(&world{TB: t}).file(data)}); err == nil && !bytes.Contains(lines.Bytes(), []byte(`.pay","key"`)) {
 			t.Fatal("accepted a forgery")
 		}
 	})

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -21,15 +22,31 @@ func (v *verifier) checkChain(h *history) {
 	}
 	for _, g := range h.groups {
 		switch {
-		case g.number > next:
-			v.unproven.addf(Gap, h.member, "groups %d to %d are in no export", next, g.number-1)
 		case last == nil:
+			v.checkStart(h, g.number)
+		case g.number > next:
+			v.unproven.addf(Gap, h.member, gapFormat, next, g.number-1)
 		case g.number == last.number, g.previous != last.hash, g.start != last.start+uint64(len(last.claims)):
 			dispute(last, g)
 		}
 		last, next = g, g.number+1
 	}
 }
+
+const gapFormat = "groups %d to %d are in no export"
+
+// checkStart tells a window that begins where it was asked to from one that lost its beginning.
+func (v *verifier) checkStart(h *history, first uint64) {
+	earliest := slices.MinFunc(h.exports, func(a, b *export) int { return cmp.Compare(a.header.After, b.header.After) })
+	if earliest.header.lostBefore(first) {
+		v.unproven.addf(Gap, h.member, gapFormat, earliest.header.After, first-1)
+	} else if first > 0 {
+		v.unproven.addf(LateStart, h.member, "its exports begin at group %d", first)
+	}
+}
+
+// lostBefore reports whether an export that begins at a group was meant to begin earlier.
+func (h *header) lostBefore(first uint64) bool { return h.After > 0 && h.After < first }
 
 // checkOrder looks for a journal that shrank, which leaves no branch until the
 // party signs again.

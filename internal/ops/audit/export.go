@@ -42,7 +42,8 @@ type Exported struct {
 	// all that it does hold was exported.
 	Restarted bool
 
-	reached journal.Mark
+	reached  journal.Mark
+	followed bool // an earlier export
 }
 
 // Options say what an export holds, and in which form.
@@ -81,7 +82,7 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 		if after.header.Cell != head.Cell || after.header.Party != head.Party {
 			return Exported{}, fmt.Errorf("the earlier export is of party %d in cell %d", after.header.Party, after.header.Cell)
 		}
-		head.After = after.end.Groups
+		head.After, x.followed = after.end.Groups, true
 		if x.Restarted = after.end.Groups > 0 && !x.holds(after.end); !x.Restarted {
 			from = after.end
 		}

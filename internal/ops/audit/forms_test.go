@@ -40,7 +40,7 @@ func TestACompressedExportSaysTheSame(t *testing.T) {
 	w.compress = true
 	packed := w.exportAll()
 	var printed bytes.Buffer
-	must(0, audit.Print(&printed, bytes.NewReader(must(os.ReadFile(packed[0]))), cluster.Manifest))
+	must(audit.Print(t.Context(), &printed, cluster.Manifest, packed[:1]))
 	if want := body(must(os.ReadFile(plain[0]))); !bytes.Equal(body(printed.Bytes()), want) {
 		t.Fatalf("printed\n%s\nwant\n%s", &printed, want)
 	}
@@ -131,7 +131,7 @@ func TestTheNumbersOfExportsAreOnlyTakenWhereTheyCanBeKept(t *testing.T) {
 	paths := w.exportAll()
 	var out bytes.Buffer
 	src := audit.Source{Secret: cluster.Parties[0], DataDir: old, Copy: true}
-	must(0, src.Acknowledge(must(audit.Export(t.Context(), &out, src, audit.Options{}))))
+	must(0, src.Acknowledge(must(audit.Export(t.Context(), &out, src, audit.Options{})), audit.ByHand, true))
 	if left, _ := filepath.Glob(filepath.Join(old, "*", "exported")); len(left) > 0 || len(must(os.ReadDir(old))) > 1 {
 		t.Errorf("an export of a copy left %v", left)
 	}

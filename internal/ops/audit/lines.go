@@ -85,6 +85,11 @@ func newGroupLine(g *journal.Group) *groupLine {
 	return l
 }
 
+// timeOf is when the host says that a group was written.
+func timeOf(g *journal.Group) string {
+	return time.UnixMilli(g.UnixMS).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
 func (l *groupLine) group() *journal.Group {
 	return &journal.Group{
 		V1: l.Format != groupFormat, Number: l.Number, Start: l.Start, Previous: ident.Digest(l.Previous), Run: ident.Incarnation(l.Run), UnixMS: l.UnixMS,
@@ -120,6 +125,7 @@ type requestLine struct {
 	MessageHash hex32  `json:"message_hash"`
 	Signers     string `json:"signers"`
 	Nonce       string `json:"nonce"`
+	Time        string `json:"time,omitempty"` // of its group; earlier releases wrote none
 	Admitted    bool   `json:"admitted"`
 }
 
@@ -174,8 +180,8 @@ func newRequestLine(cell ident.Cell, e *journal.Entry, i int, share string) requ
 	return r
 }
 
-// addTo appends the request to its claim.
-func (r *requestLine) addTo(cell ident.Cell, e *journal.Entry) error {
+// addTo appends the request to its claim, whose group has the given time.
+func (r *requestLine) addTo(cell ident.Cell, e *journal.Entry, groupTime string) error {
 	id, err := ident.ParseRequestID(r.RequestID)
 	if err != nil {
 		name, _ := hex.DecodeString(r.NameHex)
@@ -185,8 +191,11 @@ func (r *requestLine) addTo(cell ident.Cell, e *journal.Entry) error {
 	it.Client, it.Stamp, it.Name, it.Key, it.Path = ident.Client(r.Client), id.Stamp.Panel, id.Name, ident.Key(r.Key), r.Path
 	e.Items = append(e.Items, it)
 	// What people read must be what the chain covers.
-	if *r != newRequestLine(cell, e, len(e.Items)-1, r.Share) ||
-		!slices.Contains([]string{shareReleased, shareWithheld, shareUnrecorded}, r.Share) {
+	want := newRequestLine(cell, e, len(e.Items)-1, r.Share)
+	if r.Time != "" {
+		want.Time = groupTime
+	}
+	if *r != want || !slices.Contains([]string{shareReleased, shareWithheld, shareUnrecorded}, r.Share) {
 		return errors.New("the request does not match its claim")
 	}
 	return nil

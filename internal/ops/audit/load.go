@@ -26,6 +26,7 @@ type export struct {
 type group struct {
 	from           *export
 	number, start  uint64
+	unixMS         int64
 	hash, previous ident.Digest
 	run            ident.Incarnation
 	claims         []*claim
@@ -108,7 +109,7 @@ func load(ctx context.Context, path string, m *manifest.Manifest, shared *batche
 	defer file.Close()
 	x := &export{path: path}
 	p := &parser{manifest: m, visit: func(g *journal.Group, hash ident.Digest, line int) error {
-		kept := &group{from: x, number: g.Number, start: g.Start, hash: hash, previous: g.Previous, run: g.Run, releases: g.Releases}
+		kept := &group{from: x, number: g.Number, start: g.Start, unixMS: g.UnixMS, hash: hash, previous: g.Previous, run: g.Run, releases: g.Releases}
 		for i := range kept.releases {
 			kept.releases[i].Items = slices.Clone(kept.releases[i].Items) // or it would keep its whole frame
 		}

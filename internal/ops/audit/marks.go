@@ -1,7 +1,10 @@
 package audit
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -40,15 +43,44 @@ func (src Source) takeNumber() (number uint64, release func()) {
 	return number, func() { lock.Close() }
 }
 
-// Acknowledge tells the party that an export is safely written, so that it may
-// delete those records first and raises no alarm for them.
-func (src Source) Acknowledge(x Exported) error {
-	if src.Copy || x.Groups == 0 {
+// Series names the exports that follow one another: by their directory, or else as [ByHand].
+type Series string
+
+// ByHand is exports that a script chains for itself.
+const ByHand Series = "-"
+
+// ErrNotRegular means that an export is not one of those that the party goes by.
+var ErrNotRegular = errors.New("this is not the party's regular export")
+
+// Acknowledge tells the party that an export is safely written, so that it may delete
+// those records first and raises no alarm for them. The party goes by one series alone, or a
+// copy taken on the side would cost that series records. With adopt, this becomes the one.
+// So it does where there is none yet, unless it is new and an earlier release has left a mark.
+func (src Source) Acknowledge(x Exported, series Series, adopt bool) error {
+	if src.Copy {
 		return nil
 	}
 	path := filepath.Join(src.DataDir, journal.MarkName)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !adopt {
+		return err
+	}
+	_, owner, _ := bytes.Cut(text, []byte("\n"))
+	switch regular := Series(owner); {
+	case adopt, regular == series, regular == "" && (x.followed || len(text) == 0):
+	case regular == "", regular == ByHand:
+		return ErrNotRegular
+	default:
+		return fmt.Errorf("%w, which goes to %s", ErrNotRegular, regular)
+	}
+	if x.Groups == 0 && len(text) == 0 { // a party that has yet to sign has no journal
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		src.give(filepath.Dir(path))
+	}
 	defer src.give(path)
-	return disk.WriteFile(path, x.reached.Text())
+	return disk.WriteFile(path, append(x.reached.Text(), series...))
 }
 
 // give hands a file to the data directory's owner, in case root is exporting.

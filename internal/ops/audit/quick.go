@@ -45,6 +45,9 @@ func quickRequest(text []byte) (r requestLine, ok bool) {
 	hex(`,"message_hash":"`, r.MessageHash[:])
 	r.Signers = plain(`,"signers":"`)
 	r.Nonce = plain(`,"nonce":"`)
+	if bytes.HasPrefix(text, []byte(`,"time":`)) {
+		r.Time = plain(`,"time":"`)
+	}
 	r.Admitted = string(text) == `,"admitted":true}}`
 	return r, ok && (r.Admitted || string(text) == `,"admitted":false}}`)
 }

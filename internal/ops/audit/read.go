@@ -58,6 +58,7 @@ type parser struct {
 
 	group     *journal.Group // being put together
 	groupLine int
+	groupTime string
 	reached   end // by the groups so far
 	encoded   []byte
 	stopped   error // by the visitor
@@ -124,6 +125,7 @@ func (p *parser) take(l *line) error {
 	case l.Group != nil:
 		p.closeGroup()
 		p.group, p.groupLine = l.Group.group(), p.lines
+		p.groupTime = timeOf(p.group)
 	default:
 		return p.extendGroup(l)
 	}
@@ -161,7 +163,7 @@ func (p *parser) extendGroup(l *line) error {
 		return nil
 	case l.Request != nil && len(g.Entries) > 0 && len(g.Releases) == 0:
 		if e := g.Entries[len(g.Entries)-1]; len(e.Items) < wire.MaxBatch {
-			return l.Request.addTo(p.header.Cell, e)
+			return l.Request.addTo(p.header.Cell, e, p.groupTime)
 		}
 	}
 	return errors.New("the line is out of place")

@@ -3,7 +3,9 @@ package audit
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 )
@@ -25,7 +27,9 @@ const (
 // The kinds of thing that the exports leave unproven.
 const (
 	NoExport      Kind = "no-export"       // a party supplied nothing
-	Gap           Kind = "gap"             // part of a chain is in no export
+	Gap           Kind = "gap"             // a chain has a hole
+	LateStart     Kind = "late-start"      // a party's exports begin after its journal did
+	SkippedFile   Kind = "skipped-file"    // a directory holds something that is no export
 	UnseenClaim   Kind = "unseen-claim"    // co-signers know of claims that a party's exports do not reach
 	ClaimedTwice  Kind = "claimed-twice"   // two claims on a nonce, and a release is not recorded
 	CoSignedTwice Kind = "co-signed-twice" // two claims on a nonce, and only co-signers show one of them
@@ -54,6 +58,9 @@ type Coverage struct {
 	Claims     int         `json:"claims"`
 	Released   int         `json:"shares_released"`
 	Unrecorded int         `json:"shares_unrecorded"`
+	// From and Until are the host's times for the first group and the last.
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until,omitzero"`
 }
 
 // Report is the outcome of Verify.
@@ -63,17 +70,24 @@ type Report struct {
 	Unproven []Note     `json:"unproven"`
 }
 
+// WholeWindow reports whether nothing is unproven but what lies before or after the exports.
+func (r *Report) WholeWindow() bool {
+	return !slices.ContainsFunc(r.Unproven, func(n Note) bool { return n.Kind != LateStart && n.Kind != UnseenClaim })
+}
+
 // notes is a list that stays short however bad things are.
 type notes struct {
 	list []Note
 	seen map[Note][]int
 }
 
+func newNotes() notes { return notes{list: []Note{}, seen: map[Note][]int{}} }
+
 // add calls detail only if the note will be shown.
 func (n *notes) add(kind Kind, who member, detail func() string) {
 	note := Note{Kind: kind, Cell: who.cell, Party: who.party}
 	same := n.seen[note]
-	if len(same) >= notesOfAKind && kind != BadExport {
+	if len(same) >= notesOfAKind && kind != BadExport && kind != SkippedFile {
 		n.list[same[len(same)-1]].More++
 		return
 	}
@@ -90,13 +104,19 @@ func (n *notes) addf(kind Kind, who member, format string, args ...any) {
 func (r *Report) WriteText(w io.Writer) error {
 	var b strings.Builder
 	for _, c := range r.Parties {
-		fmt.Fprintf(&b, "cell %d party %d: %d exports, %d claims, %d shares released, %d unrecorded\n",
+		fmt.Fprintf(&b, "cell %d party %d: %d exports, %d claims, %d shares released, %d unrecorded",
 			c.Cell, c.Party, c.Exports, c.Claims, c.Released, c.Unrecorded)
+		if c.Groups > 0 {
+			fmt.Fprintf(&b, ", from %s until %s", c.From.Format(time.RFC3339), c.Until.Format(time.RFC3339))
+		}
+		b.WriteByte('\n')
 	}
 	writeNotes(&b, "FINDING", r.Findings)
 	writeNotes(&b, "unproven", r.Unproven)
 	switch {
 	case len(r.Findings) > 0:
+	case len(r.Unproven) > 0 && r.WholeWindow():
+		b.WriteString("No findings, and no chain has a hole between its first export and its last.\n")
 	case len(r.Unproven) > 0:
 		b.WriteString("No findings, but the exports leave the above unproven.\n")
 	default:
@@ -108,14 +128,17 @@ func (r *Report) WriteText(w io.Writer) error {
 
 func writeNotes(b *strings.Builder, title string, list []Note) {
 	for _, n := range list {
-		fmt.Fprintf(b, "%s %s: ", title, n.Kind)
-		if n.Party != 0 {
-			fmt.Fprintf(b, "cell %d party %d: ", n.Cell, n.Party)
-		}
-		b.WriteString(n.Detail)
-		if n.More > 0 {
-			fmt.Fprintf(b, " (and %d more like it)", n.More)
-		}
-		b.WriteByte('\n')
+		fmt.Fprintln(b, title, n)
 	}
+}
+
+func (n Note) String() string {
+	text := string(n.Kind) + ": "
+	if n.Party != 0 {
+		text += fmt.Sprintf("cell %d party %d: ", n.Cell, n.Party)
+	}
+	if text += n.Detail; n.More > 0 {
+		text += fmt.Sprintf(" (and %d more like it)", n.More)
+	}
+	return text
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -42,13 +43,16 @@ type verifier struct {
 	findings, unproven notes
 }
 
-// Verify checks exports of any parties, from any times and in any order. A file
-// that is no valid export is a finding; one that cannot be read is an error.
+// Verify checks exports, or directories of them, of any parties, from any times and in any
+// order. A file that is no valid export is a finding; one that cannot be read is an error.
 func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*Report, error) {
-	v := &verifier{manifest: m, byMember: map[member]*history{}}
-	v.findings = notes{list: []Note{}, seen: map[Note][]int{}}
-	v.unproven = notes{list: []Note{}, seen: map[Note][]int{}}
-	if err := v.loadAll(ctx, m, paths); err != nil {
+	found, err := find(paths)
+	if err != nil {
+		return nil, err
+	}
+	v := &verifier{manifest: m, byMember: map[member]*history{}, findings: newNotes(), unproven: newNotes()}
+	found.note(&v.unproven)
+	if err := v.loadAll(ctx, m, found.exports); err != nil {
 		return nil, err
 	}
 	report := &Report{Parties: []Coverage{}}
@@ -138,6 +142,9 @@ func (c *claim) unrecorded(i int) bool { return c.release == nil && c.admitted.H
 
 func (h *history) coverage() Coverage {
 	total := Coverage{Cell: h.cell, Party: h.party, Exports: len(h.exports), Groups: len(h.groups), Claims: len(h.claims)}
+	if len(h.groups) > 0 {
+		total.From, total.Until = time.UnixMilli(h.groups[0].unixMS).UTC(), time.UnixMilli(h.groups[len(h.groups)-1].unixMS).UTC()
+	}
 	for _, c := range h.claims {
 		for i := range c.requests {
 			if c.released(i) {

@@ -10,7 +10,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // lookahead is how many items a writer reads past a claim to find its release:
@@ -33,6 +32,7 @@ type writer struct {
 	window   []*journal.Group // read but not yet written
 	weight   int
 	releases map[ident.Digest]wire.Bits // those in window
+	later    map[ident.Digest]wire.Bits // those that other exports have
 }
 
 func newWriter(w io.Writer) *writer {
@@ -100,7 +100,7 @@ func (w *writer) drain(keep int) {
 		}
 		w.write(line{Group: newGroupLine(g)})
 		for _, e := range g.Entries {
-			w.writeClaim(e)
+			w.writeClaim(e, timeOf(g))
 		}
 		for _, r := range g.Releases {
 			delete(w.releases, r.Claim)
@@ -109,10 +109,13 @@ func (w *writer) drain(keep int) {
 	}
 }
 
-func (w *writer) writeClaim(e *journal.Entry) {
+func (w *writer) writeClaim(e *journal.Entry, groupTime string) {
 	w.Claims++
 	w.write(line{Claim: newClaimLine(e)})
 	released, recorded := w.releases[e.Claim]
+	if !recorded {
+		released, recorded = w.later[e.Claim]
+	}
 	for i := range e.Items {
 		share := shareWithheld
 		switch {
@@ -125,25 +128,8 @@ func (w *writer) writeClaim(e *journal.Entry) {
 		}
 		if w.packer == nil {
 			r := newRequestLine(w.cell, e, i, share)
+			r.Time = groupTime
 			w.write(line{Request: &r})
 		}
 	}
-}
-
-// Print writes any export as lines, without a signature. It does so as it reads,
-// so they are to be believed only if it returns no error.
-func Print(out io.Writer, export io.Reader, m *manifest.Manifest) error {
-	w := newWriter(out)
-	p := &parser{manifest: m, visit: func(g *journal.Group, _ ident.Digest, _ int) error {
-		w.add(g)
-		return w.err
-	}}
-	p.started = func(h header) {
-		h.Packed = false
-		w.begin(h)
-	}
-	if err := p.read(export); err != nil {
-		return err
-	}
-	return w.finish(&p.end)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,7 +31,7 @@ func init() {
 
 func newAuditExportCmd() *cobra.Command {
 	var configPath, dataDir, afterPath, outPath, seriesDir string
-	var compress bool
+	var compress, regular bool
 	cmd := &cobra.Command{
 		Use:   "export --config FILE (--dir DIR | --out FILE)",
 		Short: "Write a signed record of a party's journal, while it runs or not",
@@ -59,12 +58,7 @@ func newAuditExportCmd() *cobra.Command {
 				return err
 			}
 			describeExport(cmd.ErrOrStderr(), sum)
-			if outPath == "-" && after == nil {
-				return nil // a look at the journal, which may well not be kept
-			}
-			if err := src.Acknowledge(sum); err != nil {
-				fmt.Fprintf(cmd.ErrOrStderr(), "the export is whole, but the party cannot be told, and may raise export_overdue: %v\n", err)
-			}
+			acknowledge(cmd.ErrOrStderr(), src, sum, seriesDir, regular, after != nil)
 			if seriesDir != "" {
 				fmt.Fprintln(cmd.OutOrStdout(), outPath)
 			}
@@ -76,12 +70,40 @@ func newAuditExportCmd() *cobra.Command {
 	cmd.Flags().StringVar(&afterPath, "after", "", "the party's last export (a `file`); only what follows it is written")
 	cmd.Flags().StringVar(&dataDir, "data-dir", "", "read this `directory`, such as a copy, in place of the configured one")
 	cmd.Flags().StringVar(&seriesDir, "dir", "", "add a file to this `directory` with what follows the party's last export there, and print its path")
+	cmd.Flags().BoolVar(&regular, "regular", false, "make this the series that the party goes by: it may delete what these exports hold")
+	// Off by default, since JSON Lines need no oncesig to be read, and scripts of earlier releases expect them. It makes a share
+	// about 50 bytes for 460, so turn it on for exports that are kept, as the shipped timer does. See journal/spend-journal.md.
 	cmd.Flags().BoolVar(&compress, "compress", false, "write the compact form, which audit verify and audit print read")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	cmd.MarkFlagsOneRequired("out", "dir")
 	cmd.MarkFlagsMutuallyExclusive("dir", "out")
 	cmd.MarkFlagsMutuallyExclusive("dir", "after")
+	cmd.MarkFlagsMutuallyExclusive("regular", "data-dir")
 	return cmd
+}
+
+// acknowledge tells the party of a regular export. The export is whole whatever comes of that.
+func acknowledge(w io.Writer, src audit.Source, sum audit.Exported, dir string, regular, chained bool) {
+	series, err := audit.ByHand, error(nil)
+	switch {
+	case dir != "":
+		if dir, err = filepath.Abs(dir); err == nil {
+			dir, err = filepath.EvalSymlinks(dir)
+		}
+		series = audit.Series(dir)
+	case !regular && (!chained || src.Copy):
+		return
+	case !regular:
+		err = audit.ErrNotRegular
+	}
+	if err == nil {
+		err = src.Acknowledge(sum, series, regular)
+	}
+	if errors.Is(err, audit.ErrNotRegular) {
+		fmt.Fprintf(w, "%v, so the party keeps these records; if it should be, add --regular\n", err)
+	} else if err != nil {
+		fmt.Fprintf(w, "the export is whole, but the party cannot be told, and may raise export_overdue: %v\n", err)
+	}
 }
 
 func auditSource(configPath string) (audit.Source, *manifest.Manifest, error) {
@@ -100,15 +122,7 @@ func auditSource(configPath string) (audit.Source, *manifest.Manifest, error) {
 	return audit.Source{Secret: s, Cell: cfg.Cell, DataDir: cfg.DataDir}, m, s.Check(m)
 }
 
-const (
-	linesSuffix  = ".jsonl"
-	packedSuffix = ".audit.gz"
-	seriesTime   = "20060102T150405.000Z"
-)
-
-func isExport(name string) bool {
-	return strings.HasSuffix(strings.TrimSuffix(name, ".gz"), linesSuffix) || strings.HasSuffix(name, packedSuffix)
-}
+const seriesTime = "20060102T150405.000Z"
 
 // nextInSeries finds the party's last export in dir, if any, and names the next.
 // Names hold the time, so none comes round again when files are moved away, but
@@ -121,7 +135,7 @@ func nextInSeries(dir string, src audit.Source, now time.Time, compress bool) (l
 	prefix := fmt.Sprintf("cell%d-party%d-", src.Cell, src.Secret.Number)
 	for _, entry := range entries {
 		rest, ours := strings.CutPrefix(entry.Name(), prefix)
-		if !ours || !isExport(rest) {
+		if !ours || !audit.NamedAsExport(rest) {
 			continue
 		}
 		last = filepath.Join(dir, entry.Name())
@@ -129,9 +143,9 @@ func nextInSeries(dir string, src audit.Source, now time.Time, compress bool) (l
 			now = at.Add(time.Millisecond)
 		}
 	}
-	suffix := linesSuffix
+	suffix := audit.LinesSuffix
 	if compress {
-		suffix = packedSuffix
+		suffix = audit.PackedSuffix
 	}
 	return last, filepath.Join(dir, prefix+now.UTC().Format(seriesTime)+suffix), err
 }
@@ -175,6 +189,9 @@ func describeExport(w io.Writer, sum audit.Exported) {
 	}
 }
 
+// statusWholeWindow lets a script tell a window with no hole from one that has one.
+const statusWholeWindow = 3
+
 func newAuditVerifyCmd() *cobra.Command {
 	var manifestPath string
 	var asJSON, strict bool
@@ -185,9 +202,6 @@ func newAuditVerifyCmd() *cobra.Command {
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			m, err := manifest.Load(manifestPath)
 			if err != nil {
-				return err
-			}
-			if paths, err = exportsAt(paths); err != nil {
 				return err
 			}
 			report, err := audit.Verify(cmd.Context(), m, paths)
@@ -202,7 +216,10 @@ func newAuditVerifyCmd() *cobra.Command {
 			switch {
 			case len(report.Findings) > 0:
 				return errors.New("the audit has findings")
-			case strict && len(report.Unproven) > 0:
+			case err != nil || !strict || len(report.Unproven) == 0:
+			case report.WholeWindow():
+				return exitStatus{errors.New("the audit is whole between its first exports and its last, and proves nothing beyond them"), statusWholeWindow}
+			default:
 				return errors.New("the audit leaves things unproven")
 			}
 			return err
@@ -210,7 +227,7 @@ func newAuditVerifyCmd() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&manifestPath, "manifest", "", "the cluster's manifest `file`")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "write the report as JSON")
-	cmd.Flags().BoolVar(&strict, "strict", false, "fail also if anything is unproven")
+	cmd.Flags().BoolVar(&strict, "strict", false, "fail also if anything is unproven; with status 3 if that lies only before or after the exports")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	return cmd
 }
@@ -226,9 +243,11 @@ func newAuditPrintCmd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			paths, err = exportsAt(paths)
-			for i := 0; err == nil && i < len(paths); i++ {
-				err = printExport(cmd.OutOrStdout(), paths[i], m)
+			missing, err := audit.Print(cmd.Context(), cmd.OutOrStdout(), m, paths)
+			for _, note := range missing {
+				if fmt.Fprintln(cmd.ErrOrStderr(), note); note.Kind == audit.Gap {
+					err = errors.New("the exports have a gap, so signatures may be missing from these lines")
+				}
 			}
 			return err
 		},
@@ -236,40 +255,4 @@ func newAuditPrintCmd() *cobra.Command {
 	cmd.Flags().StringVar(&manifestPath, "manifest", "", "the cluster's manifest `file`")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	return cmd
-}
-
-func printExport(w io.Writer, path string, m *manifest.Manifest) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := audit.Print(w, file, m); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// exportsAt replaces each directory with the exports under it.
-func exportsAt(paths []string) (files []string, err error) {
-	for _, path := range paths {
-		if info, err := os.Stat(path); err != nil || !info.IsDir() {
-			files = append(files, path)
-			continue
-		}
-		before := len(files)
-		err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && isExport(name) {
-				files = append(files, filepath.Join(path, name))
-			}
-			return err
-		})
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		if len(files) == before {
-			return nil, fmt.Errorf("%s holds no .jsonl or .audit.gz file", path)
-		}
-	}
-	return files, nil
 }

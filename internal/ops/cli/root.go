@@ -3,11 +3,10 @@
 package cli
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -52,8 +51,7 @@ func Root() *cobra.Command {
 	return root
 }
 
-// Main runs the process's arguments and returns its exit status. The first
-// SIGINT or SIGTERM cancels the command's context; a second ends the process.
+// Main runs the process's arguments and returns its exit status, unless a signal ends it.
 //
 // Every command is shielded, so that none which reads a secret can forget to be.
 func Main() int {
@@ -62,16 +60,31 @@ func Main() int {
 	}
 	defer console.Flush()
 	defer console.EndOnPanic()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
-	if err := Root().ExecuteContext(ctx); err != nil {
+	root := Root()
+	ctx, end := catchSignals(runsNodes(root, os.Args[1:]))
+	defer end()
+	if err := root.ExecuteContext(ctx); err != nil {
 		return fail(err)
 	}
 	return 0
 }
 
+// runsNodes reports whether the arguments name a command that has nodes to drain, and a limit of its own for that.
+func runsNodes(root *cobra.Command, args []string) bool {
+	cmd, _, err := root.Find(args)
+	return err == nil && cmd.Parent() == root && slices.Contains([]string{"party", "coordinator", "dev"}, cmd.Name())
+}
+
+// exitStatus is a failure that scripts can tell from the others, which give 1.
+type exitStatus struct {
+	error
+	status int
+}
+
 func fail(err error) int {
 	fmt.Fprintln(console.Stderr(), "oncesig:", err)
+	if special, ok := errors.AsType[exitStatus](err); ok {
+		return special.status
+	}
 	return 1
 }

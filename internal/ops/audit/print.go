@@ -1,0 +1,193 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// Print writes exports, or directories of them, as lines without signatures. A group that
+// several exports hold is written once, and a share counts as released if any of them says so.
+// Nothing is written until all have been checked. It returns their gaps, and the files that it skipped.
+func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []string) ([]Note, error) {
+	found, err := find(paths)
+	if err != nil {
+		return nil, err
+	}
+	p := &printer{manifest: m, trails: map[member]*trail{}, piped: map[string][]byte{}}
+	for _, path := range found.exports {
+		if err := p.survey(ctx, path); err != nil {
+			return nil, err
+		}
+	}
+	missing := newNotes()
+	found.note(&missing)
+	for _, who := range slices.SortedFunc(maps.Keys(p.trails), member.compare) {
+		for _, gap := range p.trails[who].lay() {
+			missing.addf(Gap, who, gapFormat, gap.first, gap.last)
+		}
+	}
+	for _, path := range found.exports {
+		if err := p.print(ctx, out, path); err != nil {
+			return nil, err
+		}
+	}
+	return missing.list, nil
+}
+
+// printer reads each export twice, so that its memory grows only with what lies at their edges.
+type printer struct {
+	manifest *manifest.Manifest
+	trails   map[member]*trail
+	piped    map[string][]byte // what cannot be read again
+}
+
+// span is the groups from one number to another.
+type span struct{ first, last uint64 }
+
+// trail is what one member's exports have to do with each other.
+type trail struct {
+	earliest header // of the export that was meant to begin first
+	spans    []span
+	awaited  map[ident.Digest]bool      // claims whose export lacks their release
+	later    map[ident.Digest]wire.Bits // releases that such claims may need
+	shared   []span                     // of groups that are in several exports, in order
+	printed  map[ident.Digest]bool      // the hashes of those
+}
+
+func (p *printer) trailOf(h header) *trail {
+	who := member{h.Cell, h.Party}
+	t := p.trails[who]
+	if t == nil {
+		t = &trail{earliest: h, awaited: map[ident.Digest]bool{}, later: map[ident.Digest]wire.Bits{}, printed: map[ident.Digest]bool{}}
+		p.trails[who] = t
+	}
+	if h.After < t.earliest.After {
+		t.earliest = h
+	}
+	return t
+}
+
+func (p *printer) open(path string) (io.ReadCloser, error) {
+	if data, ok := p.piped[path]; ok {
+		return io.NopCloser(bytes.NewReader(data)), nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		return file, nil
+	}
+	defer file.Close()
+	if p.piped[path], err = io.ReadAll(file); err != nil {
+		return nil, err
+	}
+	return p.open(path)
+}
+
+func (p *printer) read(ctx context.Context, path string, with *parser) error {
+	file, err := p.open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := with.read(cancellable{file, ctx.Err}); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (p *printer) survey(ctx context.Context, path string) error {
+	var t *trail
+	var spans []span
+	open := map[ident.Digest]bool{}
+	visit := func(g *journal.Group, _ ident.Digest, _ int) error {
+		if n := len(spans) - 1; n >= 0 && spans[n].last+1 == g.Number {
+			spans[n].last++
+		} else {
+			spans = append(spans, span{g.Number, g.Number})
+		}
+		for _, e := range g.Entries {
+			open[e.Claim] = true
+		}
+		for _, r := range g.Releases {
+			if !open[r.Claim] || t.awaited[r.Claim] {
+				t.later[r.Claim] = union(r.Items, t.later[r.Claim])
+			}
+			delete(open, r.Claim)
+		}
+		return nil
+	}
+	if err := p.read(ctx, path, &parser{manifest: p.manifest, visit: visit, started: func(h header) { t = p.trailOf(h) }}); err != nil {
+		return err
+	}
+	t.spans = append(t.spans, spans...)
+	maps.Copy(t.awaited, open)
+	return nil
+}
+
+// lay puts the spans side by side, to see where they overlap and where they leave gaps.
+func (t *trail) lay() (gaps []span) {
+	slices.SortFunc(t.spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
+	var reach uint64
+	for i, s := range t.spans {
+		switch n := len(t.shared) - 1; {
+		case i == 0:
+			if t.earliest.lostBefore(s.first) {
+				gaps = append(gaps, span{t.earliest.After, s.first - 1})
+			}
+		case s.first > reach+1:
+			gaps = append(gaps, span{reach + 1, s.first - 1})
+		case s.first > reach:
+		case n >= 0 && s.first <= t.shared[n].last:
+			t.shared[n].last = max(t.shared[n].last, min(s.last, reach))
+		default:
+			t.shared = append(t.shared, span{s.first, min(s.last, reach)})
+		}
+		reach = max(reach, s.last)
+	}
+	return gaps
+}
+
+// repeats reports whether the group has been printed, and notes that it now is.
+func (t *trail) repeats(number uint64, hash ident.Digest) bool {
+	i, _ := slices.BinarySearchFunc(t.shared, number, func(s span, n uint64) int { return cmp.Compare(s.last, n) })
+	if i == len(t.shared) || number < t.shared[i].first {
+		return false
+	}
+	printed := t.printed[hash]
+	t.printed[hash] = true
+	return printed
+}
+
+func (p *printer) print(ctx context.Context, out io.Writer, path string) error {
+	var t *trail
+	w := newWriter(out)
+	reader := &parser{manifest: p.manifest}
+	reader.started = func(h header) {
+		t, h.Packed = p.trailOf(h), false
+		w.later = t.later
+		w.begin(h)
+	}
+	reader.visit = func(g *journal.Group, hash ident.Digest, _ int) error {
+		if !t.repeats(g.Number, hash) {
+			w.add(g)
+		}
+		return w.err
+	}
+	if err := p.read(ctx, path, reader); err != nil {
+		return err
+	}
+	return w.finish(&reader.end)
+}

@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+func TestAScriptCanRelyOnTheAuditsCommands(t *testing.T) {
+	c, dir := start(t, testcluster.Options{}), t.TempDir()
+	c.Stop(c.Parties[4:]...)
+	n := c.Party(1)
+	export := func(flags ...string) {
+		c.signs(c.Keys[0])
+		_, err := c.Run(append([]string{"audit", "export", "--config", n.Config}, flags...)...)
+		c.Must(err)
+	}
+	mark := func() string {
+		text, err := os.ReadFile(filepath.Join(n.DataDir, journal.MarkName))
+		c.Must(err)
+		return string(text)
+	}
+	for range 4 {
+		export("--dir", filepath.Join(dir, "kept"))
+		for size := c.Status(n).Storage.JournalBytes; c.Status(n).Storage.JournalBytes < size+1000; {
+			c.signs(c.Keys[0])
+		}
+	}
+	kept, err := filepath.Glob(filepath.Join(dir, "kept", "*"))
+	c.Must(err)
+	before := mark()
+	for _, side := range [][]string{
+		{"--out", filepath.Join(dir, "copy")}, {"--out", filepath.Join(dir, "rest"), "--after", kept[3]}, {"--out", "-", "--after", kept[3]}, {"--dir", filepath.Join(dir, "look")},
+	} {
+		if export(side...); mark() != before {
+			t.Fatalf("%q lets the party delete what the kept exports lack", side)
+		}
+	}
+
+	others := c.exportAll()[1:]
+	status := func(verb []string, paths ...string) int {
+		cmd := exec.CommandContext(t.Context(), testcluster.Binary(t), slices.Concat([]string{"audit"}, verb, []string{"--manifest", c.ManifestPath()}, others, paths)...)
+		_ = cmd.Run() // its status is the result
+		return cmd.ProcessState.ExitCode()
+	}
+	verify, list := []string{"verify", "--strict"}, []string{"print"}
+	got := []int{status(verify, kept[2:]...), status(verify, kept[1], kept[3]), status(list, kept[2:]...), status(list, kept[1], kept[3])}
+	if !slices.Equal(got, []int{3, 1, 0, 1}) {
+		t.Errorf("verify and print of a whole window, and of one with a hole, exit with %v", got)
+	}
+}
+
+// A shell leaves its loop at Ctrl-C only if the command died of the signal.
+func TestACommandDiesOfItsSignal(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
+		// The command reads its configuration from a pipe, which it has opened once this has.
+		pipe := filepath.Join(t.TempDir(), "pipe")
+		must(syscall.Mkfifo(pipe, 0o600))
+		for _, stuck := range []bool{true, false} {
+			cmd := exec.CommandContext(t.Context(), testcluster.Binary(t), "audit", "export", "--config", pipe, "--out", "-")
+			must(cmd.Start())
+			defer time.AfterFunc(testcluster.Patience, func() { _ = cmd.Process.Kill() }).Stop()
+			writer, err := os.OpenFile(pipe, os.O_WRONLY, 0)
+			must(err)
+			if must(cmd.Process.Signal(signal)); !stuck {
+				time.Sleep(200 * time.Millisecond)
+				writer.Close()
+			}
+			exit, failed := errors.AsType[*exec.ExitError](cmd.Wait())
+			if writer.Close(); !failed || (stuck || signal == syscall.SIGINT) && !strings.Contains(exit.String(), signal.String()) {
+				t.Errorf("after %v (stuck: %v) it ended with %v", signal, stuck, exit)
+			}
+		}
+	}
+}
