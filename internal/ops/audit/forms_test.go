@@ -137,3 +137,18 @@ func TestTheNumbersOfExportsAreOnlyTakenWhereTheyCanBeKept(t *testing.T) {
 	}
 	w.expect("?shorter-export:1", append(paths, w.file(out.Bytes()))...)
 }
+
+func TestAHandoverIsReportedFromEitherForm(t *testing.T) {
+	w := newWorld(t)
+	w.sign(spend{})
+	w.parties[2].journal.Handover(ident.ClusterID{0xab}, func(err error) { must(0, err) })
+	w.parties[2].host.Run()
+	w.start(2, w.parties[2].dir)
+	w.sign(spend{})
+	for _, w.compress = range []bool{false, true} {
+		paths := w.exportAll()
+		contains(t, w.expect("", paths...), "HANDOVER: cell 0 party 2 began to deal its shares of every key to epoch ab00")
+		lines, _ := w.print(paths[1])
+		contains(t, lines, `"hands_over_to":"ab00`)
+	}
+}

@@ -27,6 +27,7 @@ type group struct {
 	from           *export
 	number, start  uint64
 	unixMS         int64
+	successor      *ident.ClusterID // nil unless it records a handover
 	hash, previous ident.Digest
 	run            ident.Incarnation
 	claims         []*claim
@@ -110,6 +111,9 @@ func load(ctx context.Context, path string, m *manifest.Manifest, shared *batche
 	x := &export{path: path}
 	p := &parser{manifest: m, visit: func(g *journal.Group, hash ident.Digest, line int) error {
 		kept := &group{from: x, number: g.Number, start: g.Start, unixMS: g.UnixMS, hash: hash, previous: g.Previous, run: g.Run, releases: g.Releases}
+		if g.HandsOver() {
+			kept.successor = new(g.Successor)
+		}
 		for i := range kept.releases {
 			kept.releases[i].Items = slices.Clone(kept.releases[i].Items) // or it would keep its whole frame
 		}

@@ -179,7 +179,7 @@ func (p *parser) closeGroup() {
 
 func (p *parser) takeGroup(g *journal.Group, hash ident.Digest, line int) error {
 	// What people read must be what the chain covers.
-	if g.V1 && slices.ContainsFunc(g.Entries, func(e *journal.Entry) bool {
+	if g.V1 && g.HandsOver() || g.V1 && slices.ContainsFunc(g.Entries, func(e *journal.Entry) bool {
 		return len(e.Blocks) > 0 || slices.ContainsFunc(e.Items, func(it journal.Item) bool { return it.Path != "" })
 	}) {
 		return fmt.Errorf("%w: group %d has fields that its format lacks", ErrBadExport, g.Number)

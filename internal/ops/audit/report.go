@@ -61,6 +61,8 @@ type Coverage struct {
 	// From and Until are the host's times for the first group and the last.
 	From  time.Time `json:"from,omitzero"`
 	Until time.Time `json:"until,omitzero"`
+	// Successors are the IDs of the epochs to which the party set about dealing its shares.
+	Successors []string `json:"handed_over_to,omitempty"`
 }
 
 // Report is the outcome of Verify.
@@ -110,6 +112,9 @@ func (r *Report) WriteText(w io.Writer) error {
 			fmt.Fprintf(&b, ", from %s until %s", c.From.Format(time.RFC3339), c.Until.Format(time.RFC3339))
 		}
 		b.WriteByte('\n')
+		for _, id := range c.Successors {
+			fmt.Fprintf(&b, "HANDOVER: cell %d party %d began to deal its shares of every key to epoch %s\n", c.Cell, c.Party, id)
+		}
 	}
 	writeNotes(&b, "FINDING", r.Findings)
 	writeNotes(&b, "unproven", r.Unproven)

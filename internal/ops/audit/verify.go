@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"maps"
 	"runtime"
@@ -145,6 +146,12 @@ func (h *history) coverage() Coverage {
 	if len(h.groups) > 0 {
 		total.From, total.Until = time.UnixMilli(h.groups[0].unixMS).UTC(), time.UnixMilli(h.groups[len(h.groups)-1].unixMS).UTC()
 	}
+	for _, g := range h.groups {
+		if g.successor != nil {
+			total.Successors = append(total.Successors, hex.EncodeToString(g.successor[:]))
+		}
+	}
+	total.Successors = slices.Compact(total.Successors)
 	for _, c := range h.claims {
 		for i := range c.requests {
 			if c.released(i) {

@@ -13,12 +13,16 @@ import (
 const (
 	formatV1 = 1
 	formatV2 = 2
+	formatV3 = 3 // format 2 and then a successor; only a group that has one uses it
 )
 
 // Append encodes the group after dst, as the journal stores it.
 func (g *Group) Append(dst []byte) []byte {
 	if g.V1 {
 		return codec.Append(append(dst, formatV1), g.fieldsV1)
+	}
+	if g.HandsOver() {
+		return codec.Append(append(dst, formatV3), g.fieldsV3)
 	}
 	return codec.Append(append(dst, formatV2), g.fields)
 }
@@ -28,13 +32,15 @@ func Hash(encoded []byte) ident.Digest { return sha256.Sum256(encoded) }
 
 // DecodeGroup parses a group, which keeps references into encoded.
 func DecodeGroup(encoded []byte) (*Group, error) {
-	if len(encoded) == 0 || encoded[0] != formatV1 && encoded[0] != formatV2 {
+	if len(encoded) == 0 || encoded[0] < formatV1 || encoded[0] > formatV3 {
 		return nil, codec.ErrMalformed
 	}
 	g := &Group{V1: encoded[0] == formatV1}
 	fields := g.fields
 	if g.V1 {
 		fields = g.fieldsV1
+	} else if encoded[0] == formatV3 {
+		fields = g.fieldsV3
 	}
 	if err := codec.Decode(encoded[1:], fields); err != nil {
 		return nil, err
@@ -47,6 +53,22 @@ func (g *Group) fields(c *codec.Codec) {
 	c.Fixed(g.Previous[:])
 	new(glossary).group(g, c)
 }
+
+func (g *Group) fieldsV3(c *codec.Codec) {
+	g.fields(c)
+	g.successor(c)
+}
+
+func (g *Group) successor(c *codec.Codec) {
+	c.Fixed(g.Successor[:])
+	c.Require(g.HandsOver())
+}
+
+// A packed group starts with 0 for format 2, or else with one of these.
+const (
+	packedV1 = 1
+	packedV3 = 2
+)
 
 // Packer codes a run of groups in fewer bytes than the journal can, since each
 // may refer to those before it. One Packer writes them and another reads them,
@@ -63,13 +85,18 @@ func (p *Packer) Code(g *Group, c *codec.Codec) ident.Digest {
 		p.keys = new(terms[ident.Key])
 	}
 	follows := g.Previous == p.last
-	c.Bool(&g.V1)
+	format := flag(packedV1, g.V1) | flag(packedV3, g.HandsOver())
+	codec.Uint(c, &format)
+	c.Require(format <= packedV3)
+	g.V1 = format == packedV1
 	if c.Bool(&follows); follows {
 		g.Previous = p.last
 	} else {
 		c.Fixed(g.Previous[:])
 	}
-	p.group(g, c)
+	if p.group(g, c); format == packedV3 {
+		g.successor(c)
+	}
 	p.encoded = g.Append(p.encoded[:0])
 	p.last = Hash(p.encoded)
 	return p.last

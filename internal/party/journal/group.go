@@ -49,7 +49,12 @@ type Group struct {
 	UnixMS   int64 // the host's word for the time, which proves nothing
 	Entries  []*Entry
 	Releases []Release
+	// Successor, unless zero, is an epoch to which the party is about to deal its shares (rule 21).
+	Successor ident.ClusterID
 }
+
+// HandsOver reports whether the group records a handover.
+func (g *Group) HandsOver() bool { return g.Successor != ident.ClusterID{} }
 
 // weight is what the entry counts for against limits on items.
 func (e *Entry) weight() int { return 1 + len(e.Items) }

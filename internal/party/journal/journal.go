@@ -33,6 +33,11 @@ type waiter struct {
 	done  func(length uint64, err error) // nil once it has been told of a failure
 }
 
+type handover struct {
+	successor ident.ClusterID
+	done      func(error)
+}
+
 // Journal is the writer. Its methods are steps.
 type Journal struct {
 	host  host.Host
@@ -56,6 +61,7 @@ type Journal struct {
 	releasesDue  bool
 	awaitingRide bool // endWait is set to run
 	flushes      []func()
+	handovers    []handover
 }
 
 // Open reads the end of the journal, and blocks while it does. Damage is logged
@@ -121,6 +127,13 @@ func (j *Journal) endWait() {
 	}
 }
 
+// Handover records that the party is about to deal its shares to a successor. In a later
+// step done gets nil once that is durable, or the disk's error, after which it may be tried again.
+func (j *Journal) Handover(successor ident.ClusterID, done func(error)) {
+	j.handovers = append(j.handovers, handover{successor, done})
+	j.write()
+}
+
 // Flush calls done, in a later step, once everything so far is durable or has failed.
 func (j *Journal) Flush(done func()) {
 	j.flushes = append(j.flushes, done)
@@ -132,14 +145,23 @@ func (j *Journal) write() {
 	if j.writing || j.gathering {
 		return
 	}
-	urgent := len(j.queue) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
+	urgent := len(j.queue)+len(j.handovers) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
 	if j.err != nil || !urgent {
+		for _, h := range j.handovers {
+			err := j.err
+			j.host.After(0, func() { h.done(err) })
+		}
 		j.flushed(j.flushes)
-		j.flushes = nil
+		j.flushes, j.handovers = nil, nil
 		return
 	}
 	g, taken, flushes := j.take()
 	var err error
+	if len(j.handovers) > 0 {
+		h := j.handovers[0]
+		g.Successor, j.handovers = h.successor, j.handovers[1:]
+		flushes = append(flushes, func() { h.done(err) })
+	}
 	room := j.room.Most
 	j.writing = true
 	j.host.Work(host.IO, func() { err = j.files.add(g, room) }, func() {
@@ -189,7 +211,7 @@ func (j *Journal) take() (g *Group, taken []waiter, flushes []func()) {
 	taken, j.queue = split(j.queue, len(g.Entries))
 	g.Releases, j.releases = split(j.releases, maxGroupReleases)
 	j.releasesDue = len(j.releases) > 0
-	if len(j.queue) == 0 && len(j.releases) == 0 {
+	if len(j.queue) == 0 && len(j.releases) == 0 && len(j.handovers) <= 1 {
 		flushes, j.flushes = j.flushes, nil
 	}
 	return g, taken, flushes

@@ -312,3 +312,26 @@ func FuzzDecodeGroup(f *testing.F) {
 		}
 	})
 }
+
+func TestAHandoverIsConfirmedOnlyOnceItIsDurable(t *testing.T) {
+	r := newRig(t, 1<<30)
+	var outcomes []bool
+	hand := func(id byte) {
+		r.journal.Handover(ident.ClusterID{id}, func(err error) { outcomes = append(outcomes, err == nil) })
+	}
+	r.disk.FailSyncs(errors.New("broken"))
+	hand(1)
+	hand(2)
+	r.host.Run()
+	r.disk.FailSyncs(nil)
+	r.host.Advance(time.Second)
+	r.append(1)
+	hand(3)
+	hand(4)
+	r.host.Run()
+	r.disk.LoseUnsynced(nil)
+	groups := r.chain()
+	if last := groups[len(groups)-2:]; fmt.Sprint(outcomes) != "[false false true true]" || last[0].Successor[0] != 3 || last[1].Successor[0] != 4 {
+		t.Fatalf("outcomes %v, and the journal ends with %+v", outcomes, last)
+	}
+}
