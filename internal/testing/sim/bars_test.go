@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+)
+
+// One seed of all the cases takes about five minutes of CPU, nearly all of it real signing.
+// So a machine with under ten cores runs a seed for each core, unless it is told otherwise.
+var timingSeeds = flag.Int("timing-seeds", min(10, runtime.GOMAXPROCS(0)), "seeds over which each timing case is judged")
+
+// figures is what one run of a case achieved, or the least that it must.
+type figures struct {
+	inTime, repeatsInTime float64
+	worstSecond           int
+	slowest               time.Duration
+}
+
+// knownMisses lists the bars that some of the ten seeds miss. Such a bar gives way to the worst
+// seed's figure, so that the case cannot get worse unnoticed. Remove an entry once its bar is met.
+var knownMisses = map[string]figures{}
+
+func (l *loaded) figures(c *loadCase) figures {
+	f := figures{inTime: l.shareInTime(), repeatsInTime: 1, worstSecond: l.worstSecond(c), slowest: l.slowest}
+	if l.repeats.sent > 0 {
+		f.repeatsInTime = float64(l.repeats.inTime) / float64(l.repeats.sent)
+	}
+	return f
+}
+
+func (f figures) String() string {
+	return fmt.Sprintf("%.2f%% in time, %.2f%% of repeats, worst second %d, slowest answer %v",
+		100*f.inTime, 100*f.repeatsInTime, f.worstSecond, f.slowest.Round(ms))
+}
+
+func (f figures) meets(bar figures) bool {
+	return f.inTime >= bar.inTime && f.repeatsInTime >= bar.repeatsInTime && f.worstSecond >= bar.worstSecond && f.slowest <= bar.slowest
+}
+
+func (c *loadCase) bar() figures {
+	return figures{c.inTime, c.repeatsInTime, c.capacity * 8 / 10, 3 * promise}
+}
+
+// floor is the bar, but for its known misses.
+func (c *loadCase) floor() figures {
+	bar, miss := c.bar(), knownMisses[c.name]
+	return figures{
+		cmp.Or(miss.inTime, bar.inTime), cmp.Or(miss.repeatsInTime, bar.repeatsInTime),
+		cmp.Or(miss.worstSecond, bar.worstSecond), cmp.Or(miss.slowest, bar.slowest),
+	}
+}
+
+// Every seed must meet its case's bar. With -v, each prints its figures.
+func TestControllersKeepTheirBars(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case signs for several seconds at a real rate")
+	}
+	for _, c := range loadCases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(*timingSeeds) {
+				t.Run(fmt.Sprint("seed-", seed+1), func(t *testing.T) {
+					t.Parallel()
+					c.judge(t, seed+1)
+				})
+			}
+		})
+	}
+}
+
+func (c *loadCase) judge(t *testing.T, seed uint64) {
+	l, err := c.run(seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := l.figures(c)
+	t.Logf("%s, seed %d: %v", c.name, seed, got)
+	switch {
+	case !got.meets(c.floor()):
+		t.Errorf("it needs %v; it signed %v in each second, and refused %v", c.floor(), l.signedIn[:c.seconds], l.refusals)
+	case !strings.Contains(l.commonestRefusal(), c.cause):
+		t.Errorf("most refusals must name %q: %v", c.cause, l.refusals)
+	case !got.meets(c.bar()):
+		t.Logf("a known miss: the bar is %v", c.bar())
+	}
+}
