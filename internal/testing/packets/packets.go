@@ -64,7 +64,9 @@ type Conditions struct {
 	ReorderDelay time.Duration
 	// Duplicate is the share of packets that arrive twice.
 	Duplicate float64
-	BlockUDP  bool
+	// UDPLoss is the share of UDP packets dropped, on top of Loss. BlockUDP drops them all.
+	UDPLoss  float64
+	BlockUDP bool
 }
 
 // Counts are of the packets that were sent, whether or not they arrived.
@@ -104,7 +106,7 @@ func (d *Direction) admit(now time.Duration, size int, udp bool) (due time.Durat
 		d.counts.UDPBytes += int64(size)
 	}
 	wait := max(d.busyUntil-now, 0)
-	if udp && c.BlockUDP || d.lose() || c.Rate > 0 && wait.Seconds()*c.Rate/8 > float64(c.Queue) {
+	if udp && (c.BlockUDP || d.chance(c.UDPLoss)) || d.lose() || c.Rate > 0 && wait.Seconds()*c.Rate/8 > float64(c.Queue) {
 		d.counts.Dropped++
 		return 0, 0
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/harness/trial"
 	"keelway.example/oncesig/internal/testing/harness/workload"
@@ -21,23 +20,23 @@ func init() { register(newBenchCmd) }
 // benchRow is one run of the benchmark.
 type benchRow struct {
 	name, file string
-	api        load.API
+	api        workload.API
 }
 
 const portableRow = "portable"
 
 var benchRows = []benchRow{
-	{"peak", "peak", load.Stream},
-	{portableRow, "peak", load.Stream},
-	{"three-down", "peak-three-down", load.Stream},
-	{"100k", "speed/100k", load.Stream},
-	{"idle", "speed/idle", load.Stream},
-	{"json", "peak", load.JSON},
-	{"grpc", "peak", load.GRPC},
-	{"restart", "speed/restart", load.Stream},
-	{"one-key", "speed/one-key", load.Stream},
-	{"1kib", "speed/1kib-messages", load.Stream},
-	{"600k-keys", "speed/ten-times-the-keys", load.Stream},
+	{"peak", "peak", workload.Batches},
+	{portableRow, "peak", workload.Batches},
+	{"three-down", "peak-three-down", workload.Batches},
+	{"100k", "speed/100k", workload.Batches},
+	{"idle", "speed/idle", workload.Batches},
+	{"json", "peak", workload.JSON},
+	{"grpc", "peak", workload.GRPC},
+	{"restart", "speed/restart", workload.Batches},
+	{"one-key", "speed/one-key", workload.Batches},
+	{"1kib", "speed/1kib-messages", workload.Batches},
+	{"600k-keys", "speed/ten-times-the-keys", workload.Batches},
 }
 
 type bench struct {

@@ -42,7 +42,7 @@ func small(t *testing.T, cluster, faults, serve string) string {
 	path := filepath.Join(t.TempDir(), "small.json")
 	text := `{"format": 1, "name": "small", "duration_s": 10, "cluster": {` + cluster + `"keys": 20, "pool": 4000}, "faults": [` + faults + `],
 		"streams": [{"sessions": 14, "rate": [[0, 20], [10, 20]], "bytes": [[1, 0, 99]], "retries": [{"share": 0.5, "after_ms": [0, 99], "to": "any"}]},
-			{"client": 2, "sessions": 7, "rate": [[0, 5], [10, 5]], "bytes": [[1, 0, 99]]}],
+			{"client": 2, "api": "json", "sessions": 7, "rate": [[0, 5], [10, 5]], "bytes": [[1, 0, 99]]}],
 		"pass": {"always": ["no_nonce_reuse", "valid", "one_signature", "stale_waits", "no_whole_key"], "fraction": 0.01, "within_ms": 5000, "serve": [` + serve + `]}}`
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
@@ -84,6 +84,7 @@ func runThroughEveryFault(t *testing.T, cluster string) report.Report {
 		{"at_s": 1, "do": "fork", "on": ["p3"], "serves": ["c6"]},
 		{"at_s": 1, "do": "slow_disk", "on": ["m4"], "sync_ms": 20, "for_s": 1},
 		{"at_s": 1, "do": "slow_link", "on": ["p4"], "delay_ms": 5, "loss": 0.1, "for_s": 1},
+		{"at_s": 1, "do": "block_udp", "on": ["m2"], "loss": 0.5, "for_s": 1},
 		{"at_s": 1.5, "do": "pause", "on": ["m5"], "for_s": 0.5},
 		{"at_s": 1.5, "do": "partition", "sides": [["p1"], ["p2"]], "for_s": 0.5},
 		{"at_s": 2, "do": "kill", "on": ["m4"], "lose_unsynced": true, "for_s": 0},
@@ -91,7 +92,7 @@ func runThroughEveryFault(t *testing.T, cluster string) report.Report {
 		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 2, "to_s": 10}, {"from_s": 2, "to_s": 10, "client": 2}`)
 	t.Setenv("TMPDIR", scratch)
 	r := reportOf(t, nil, "run", workload, "--oncesig", binary)
-	if len(r.Faults) != 18 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || r.NodeBytes == 0 || r.UDPBytes == 0 || slices.ContainsFunc(r.Notes, unforced) {
+	if len(r.Faults) != 20 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || r.NodeBytes == 0 || r.UDPBytes == 0 || slices.ContainsFunc(r.Notes, unforced) {
 		t.Errorf("got %+v with %+v", r, r.Leaks)
 	}
 	if left := must(filepath.Glob(scratch + "/oncesig-harness-*")); len(left) > 0 {

@@ -7,12 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 )
@@ -90,12 +90,12 @@ func (b binding) parse() (frost.Binding, error) {
 
 // clients is the flags that say how requests are sent.
 type clients struct {
-	api         load.API
+	api         workload.API
 	connections int
 }
 
 func (c *clients) attach(cmd *cobra.Command) {
-	cmd.Flags().StringVar((*string)(&c.api), "api", string(load.Stream), "stream; sdk, which also retries and fails over; or one call for each signature: grpc or json")
+	cmd.Flags().StringVar((*string)(&c.api), "api", string(workload.Batches), "stream; sdk, which also retries and fails over; or one call for each signature: grpc or json")
 	attachConnections(cmd, &c.connections)
 }
 
@@ -106,9 +106,11 @@ func attachConnections(cmd *cobra.Command, n *int) {
 }
 
 func (c *clients) check() error {
-	c.api = load.API(strings.ToLower(string(c.api)))
-	_, err := new(load.Client).Dialer(c.api)
-	return errors.Join(err, within("connections", c.connections, 0, maxShared))
+	c.api = workload.API(strings.ToLower(string(c.api)))
+	if !slices.Contains(workload.APIs, c.api) {
+		return fmt.Errorf("--api is one of %v, not %q", workload.APIs, c.api)
+	}
+	return within("connections", c.connections, 0, maxShared)
 }
 
 func within(flag string, value, low, high int) error {

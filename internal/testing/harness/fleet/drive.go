@@ -74,7 +74,7 @@ type Drive struct {
 	Part        load.Part
 	Start       time.Time // zero means once the sessions have connected
 	Near        []string  // hosts whose coordinators get this part's sessions; none means all
-	API         load.API
+	API         workload.API
 	Connections int
 }
 
@@ -121,7 +121,7 @@ func (f *Fleet) Drive(ctx context.Context, d Drive) (*report.Report, error) {
 
 func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
 	var known keyring.Commitments
-	clients, err := load.Dialers(f.layout(), d.Workload.Clients(), d.API, f.tls)
+	clients, err := load.Dialers(f.layout(), d.Workload.Clients(), f.tls)
 	if err := errors.Join(err, f.callAny(ctx, "Learnt", false, &known)); err != nil {
 		return nil, err
 	}

@@ -272,7 +272,7 @@ type Deposit struct {
 	Part     load.Part
 	Duration workload.Seconds
 	Scale    float64
-	API      load.API
+	API      workload.API
 	Record   *load.Record
 	Strain   meter.Strain
 }

@@ -33,8 +33,8 @@ func (n *Net) condition(c cable) {
 		party = c.party // the harness will hang up
 	}
 	out, back := n.path(c.dialer, party), n.path(party, c.dialer)
-	c.Out.Set(packets.Conditions{Delay: out.delay, Loss: out.loss})
-	c.Back.Set(packets.Conditions{Delay: back.delay, Loss: back.loss})
+	c.Out.Set(packets.Conditions{Delay: out.delay, Loss: out.loss, UDPLoss: out.udpLoss})
+	c.Back.Set(packets.Conditions{Delay: back.delay, Loss: back.loss, UDPLoss: back.udpLoss})
 }
 
 // Carried is what the nodes have put on the packet network, with headers, parity and repeats.

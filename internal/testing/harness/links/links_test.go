@@ -136,7 +136,7 @@ func TestSitesAndSlowLinksAddUp(t *testing.T) {
 		RoundTrips: map[string]workload.Millis{"b-a": 60},
 	})
 	coordinator, party := w.dial(accepted)
-	w.net.Impose(occurrence(workload.Fault{Do: workload.SlowLink, On: nodes(`["p1"]`), Delay: 50}))
+	w.net.Impose(occurrence(workload.Fault{Do: workload.SlowLink, On: nodes(`["p1"]`), Delay: 50, Loss: new(0.0)}))
 	began := time.Now()
 	w.send(party, "slow")
 	if w.receive(coordinator, "slow"); time.Since(began) < 80*time.Millisecond {
@@ -186,7 +186,7 @@ func TestWhoReachesAClone(t *testing.T) {
 	}
 	n := &Net{cfg: Config{Sites: &workload.Cluster{}}, imposed: []*workload.Occurrence{
 		occurrence(workload.Fault{Do: workload.Partition, Sides: []workload.Nodes{nodes(`["p1", "c6"]`), nodes(`["p7"]`)}}),
-		occurrence(workload.Fault{Do: workload.SlowLink, On: nodes(`["p1"]`), Delay: 9}),
+		occurrence(workload.Fault{Do: workload.SlowLink, On: nodes(`["p1"]`), Delay: 9, Loss: new(0.0)}),
 	}}
 	if n.path(ends["p1'"], ends["p7"]) != (path{}) || n.path(ends["c6"], ends["p1'"]).loss != 1 || n.path(ends["p1'"], ends["c7"]).loss != 0 {
 		t.Error("a clone takes the side of the first node that it serves, and no slow link")
@@ -216,4 +216,15 @@ func FuzzEachFrame(f *testing.F) {
 			t.Fatal("a whole frame was left over")
 		}
 	})
+}
+
+func TestBlockingUDPActsOnceInEachDirectionAndSparesTCP(t *testing.T) {
+	w, _ := newWiring(t, &workload.Cluster{})
+	w.net.Impose(occurrence(workload.Fault{Do: workload.BlockUDP, On: nodes(`["m1"]`), Loss: new(0.25)}))
+	end := func(name string) *End { return &End{Node: nodes(`["` + name + `"]`)[0]} }
+	for pair, want := range map[[2]string]float64{{"p1", "p2"}: 0.25, {"p2", "c1"}: 0.25, {"c1", "p1"}: 0.25, {"p2", "p3"}: 0} {
+		if got := w.net.path(end(pair[0]), end(pair[1])); got != (path{udpLoss: want}) {
+			t.Errorf("from %s to %s: %+v", pair[0], pair[1], got)
+		}
+	}
 }

@@ -193,7 +193,7 @@ func (n *Net) RemoveClone(e *End) {
 // BeginLoss starts the loss of the workload's network.
 func (n *Net) BeginLoss() { n.change(func() { n.lossy = true }) }
 
-// Impose starts a partition or a slow link.
+// Impose starts a fault that acts on links.
 func (n *Net) Impose(o *workload.Occurrence) { n.change(func() { n.imposed = append(n.imposed, o) }) }
 
 // Lift ends it.
@@ -261,6 +261,7 @@ type path struct {
 	delay     time.Duration
 	roundTrip time.Duration
 	loss      float64 // 1 while it is cut
+	udpLoss   float64 // on top of that
 }
 
 // imitated is the part of a path that no packet network provides.
@@ -277,18 +278,21 @@ func (n *Net) path(from, to *End) path {
 	if network := n.cfg.Sites.Network; network != nil && n.lossy && n.cfg.Sites.Apart(from.Node, to.Node) {
 		p.loss = network.Loss
 	}
-	slowed := func(o *workload.Occurrence, e *End) bool {
-		return o.Do == workload.SlowLink && e.Fork == nil && o.On.Has(e.Node)
+	hit := func(o *workload.Occurrence, by workload.Verb, e *End) bool {
+		return o.Do == by && e.Fork == nil && o.On.Has(e.Node)
 	}
 	for _, o := range n.imposed {
 		if a, b := from.side(o.Sides), to.side(o.Sides); a >= 0 && b >= 0 && (a < b || a > b && !o.OneWay) {
 			p.loss = 1
 		}
-		if slowed(o, from) {
+		if hit(o, workload.SlowLink, from) {
 			p.delay, p.roundTrip = p.delay+o.Delay.Duration(), p.roundTrip+o.Delay.Duration()
-			p.loss = 1 - (1-p.loss)*(1-o.Loss)
+			p.loss = 1 - (1-p.loss)*(1-*o.Loss)
 		}
-		if slowed(o, to) {
+		if hit(o, workload.BlockUDP, from) || hit(o, workload.BlockUDP, to) {
+			p.udpLoss = 1 - (1-p.udpLoss)*(1-*o.Loss)
+		}
+		if hit(o, workload.SlowLink, to) {
 			p.roundTrip += o.Delay.Duration()
 		}
 	}

@@ -142,10 +142,10 @@ func (c *chute) pass(d run) {
 func (p *pipe) thin(d run) (delay time.Duration, _ run) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.path.loss > 0 {
+	if loss := 1 - (1-p.path.loss)*(1-p.path.udpLoss); loss > 0 {
 		kept := d.bytes[:0]
 		for one := range slices.Chunk(d.bytes, d.size) {
-			if p.random.Float64() >= p.path.loss {
+			if p.random.Float64() >= loss {
 				kept = append(kept, one...)
 			}
 		}

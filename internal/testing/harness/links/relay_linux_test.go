@@ -73,6 +73,14 @@ type arrivals struct {
 func (a arrivals) Delivered(from, to ident.Peer, message []byte) { a.delivered.Sent(from, to, message) }
 
 func TestDatagramsAreSeenWhenSentAndAgainOnlyIfDelivered(t *testing.T) {
+	cutDatagrams(t, workload.Fault{Do: workload.Partition, Sides: []workload.Nodes{nodes(`["p1"]`), nodes(`["c1"]`)}})
+}
+
+func TestBlockedDatagramsAreNotDelivered(t *testing.T) {
+	cutDatagrams(t, workload.Fault{Do: workload.BlockUDP, On: nodes(`["c1"]`), Loss: new(1.0)})
+}
+
+func cutDatagrams(t *testing.T, fault workload.Fault) {
 	w, accepted := newWiring(t, &workload.Cluster{})
 	seen := arrivals{w.seen, make(recorder, 100)}
 	w.net.cfg.Observer = seen
@@ -101,7 +109,7 @@ func TestDatagramsAreSeenWhenSentAndAgainOnlyIfDelivered(t *testing.T) {
 	party.say("receipt")
 	until(true, func() bool { return len(coordinator.heard) > 0 })
 
-	cut := occurrence(workload.Fault{Do: workload.Partition, Sides: []workload.Nodes{nodes(`["p1"]`), nodes(`["c1"]`)}})
+	cut := occurrence(fault)
 	w.net.Impose(cut)
 	party.say("shares")
 	until(false, func() bool { return len(w.seen) == 3 })

@@ -16,21 +16,11 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/credential"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
-)
-
-// API is the way requests reach a coordinator.
-type API string
-
-// The APIs.
-const (
-	Stream API = "stream" // batches on a gRPC stream, which is the SDK's if sessions share it
-	GRPC   API = "grpc"   // one gRPC call for each signature
-	SDK    API = "sdk"    // the whole SDK, with its retries and failover
-	JSON   API = "json"   // one HTTP call for each signature
 )
 
 // Client is a client that computes its own approval tags.
@@ -40,6 +30,8 @@ type Client struct {
 	tagger   *approval.Tagger
 	maker    *credential.Maker
 	stamps   sync.Map // of ident.Stamp, by its text
+	desks    sync.Map // by API and URL
+	probes   sync.Map // of *jsonCaller, by URL
 	writers  writers
 }
 
@@ -78,24 +70,31 @@ func (c *Client) Keys(ctx context.Context, coordinators []Coordinator, n int) ([
 	return ids, err
 }
 
-// Dialer opens links of one API.
-func (c *Client) Dialer(api API) (Dialer, error) {
-	switch api {
-	case Stream:
-		return func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
-			if to.Session {
-				return c.dialSession(ctx, to, answers)
-			}
-			return client.OpenStream(ctx, to.URL, client.StreamConfig{Access: c.Access, OnAnswers: answers})
-		}, nil
-	case SDK:
-		return c.dialSDK, nil
-	case GRPC:
-		return unaryDialer(c.dialGRPC), nil
-	case JSON:
-		return unaryDialer(c.dialJSON), nil
+// Dial implements [Dialer].
+func (c *Client) Dial(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
+	switch {
+	case to.API == workload.SDK:
+		return c.dialSDK(ctx, to, answers)
+	case to.API == workload.GRPC:
+		return c.dialUnary(ctx, to, c.dialGRPC, answers)
+	case to.API == workload.JSON:
+		return c.dialUnary(ctx, to, c.dialJSON, answers)
+	case to.Session:
+		return c.dialSession(ctx, to, answers)
+	default:
+		return client.OpenStream(ctx, to.URL, client.StreamConfig{Access: c.Access, OnAnswers: answers})
 	}
-	return nil, fmt.Errorf("the API is %s, %s, %s or %s, not %q", Stream, SDK, GRPC, JSON, api)
+}
+
+// Probe implements [Dialer] by asking for a stamp, on a connection that it keeps.
+func (c *Client) Probe(ctx context.Context, to Coordinator) error {
+	address, err := url.Parse(to.URL)
+	if err != nil {
+		return err
+	}
+	kept, _ := c.probes.LoadOrStore(to.URL, &jsonCaller{c, address, make(chan net.Conn, 1)})
+	_, err = kept.(*jsonCaller).stamp(ctx)
+	return err
 }
 
 func (c *Client) authorization(of credential.Subject) string { return c.maker.Header(of, time.Now()) }

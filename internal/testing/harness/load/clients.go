@@ -45,17 +45,15 @@ func Enrol(l *dev.Layout, n int) error {
 	return errors.Join(errs...)
 }
 
-// Dialers opens links of one API for clients 1 to n. trust is for https URLs.
-func Dialers(l *dev.Layout, n int, api API, trust *tls.Config) ([]Dialer, error) {
+// Dialers loads clients 1 to n. trust is for https URLs.
+func Dialers(l *dev.Layout, n int, trust *tls.Config) ([]Dialer, error) {
 	dialers := make([]Dialer, n)
 	for i := range dialers {
 		c, err := LoadClient(l.ManifestPath(), secretPath(l, i+1), trust)
-		if err == nil {
-			dialers[i], err = c.Dialer(api)
-		}
 		if err != nil {
 			return nil, err
 		}
+		dialers[i] = c
 	}
 	return dialers, nil
 }

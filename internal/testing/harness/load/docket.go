@@ -31,11 +31,18 @@ type ended struct {
 	due              time.Duration
 	changed, unknown bool
 	replies          []reply
+	retries          []retry
+}
+
+// retry is an attempt that a retry rule sent.
+type retry struct {
+	first         int           // the number of the coordinator that it was first sent to
+	due, conflict time.Duration // conflict is when it got id_conflict, or never
 }
 
 // reply is a signature that has yet to be verified.
 type reply struct {
-	from               int
+	from, retry        int // as in attempt
 	message, signature []byte
 	arrived            time.Duration
 }
@@ -50,9 +57,15 @@ func (e *ended) fields(c *codec.Codec) {
 	c.Bool(&e.unknown)
 	codec.List(c, &e.replies, math.MaxInt32, func(r *reply, c *codec.Codec) {
 		codec.Uint(c, &r.from)
+		codec.Uint(c, &r.retry)
 		c.Bytes(&r.message, math.MaxInt32)
 		c.Bytes(&r.signature, math.MaxInt32)
 		codec.Uint(c, &r.arrived)
+	})
+	codec.List(c, &e.retries, math.MaxInt32, func(r *retry, c *codec.Codec) {
+		codec.Uint(c, &r.first)
+		codec.Uint(c, &r.due)
+		codec.Uint(c, &r.conflict)
 	})
 }
 
@@ -132,10 +145,18 @@ func (d *docket) judge(verdict *Record, e *ended) {
 	pass, stream := &d.cfg.Workload.Pass, &d.cfg.Workload.Streams[e.stream]
 	signer := solver.Child(ident.Key(d.cfg.Keys[e.key]), pathOf(stream, client.RequestID(e.id)))
 	firstReply, signedAt, differs := never, never, false
+	served := make([]time.Duration, len(e.retries)) // when each got a signature, or a refusal that is its due
+	for i, r := range e.retries {
+		if served[i] = never; e.changed {
+			served[i] = r.conflict
+		}
+	}
 	for _, r := range e.replies {
 		firstReply, differs = min(firstReply, r.arrived), differs || !bytes.Equal(r.signature, e.replies[0].signature)
 		if verdict.Verified++; ed25519.Verify(signer[:], r.message, r.signature) {
-			signedAt = min(signedAt, r.arrived)
+			if signedAt = min(signedAt, r.arrived); r.retry > 0 {
+				served[r.retry-1] = min(served[r.retry-1], r.arrived)
+			}
 		} else {
 			verdict.violation(workload.Valid).add(pass.Waives(workload.Valid, r.arrived),
 				"%v gave an invalid signature for %s at %.3f s", coordinator(r.from), e.id, r.arrived.Seconds())
@@ -145,21 +166,26 @@ func (d *docket) judge(verdict *Record, e *ended) {
 		verdict.violation(workload.OneSignature).add(pass.Waives(workload.OneSignature, firstReply),
 			"%s got different signatures, the first at %.3f s", e.id, firstReply.Seconds())
 	}
+	for i, r := range e.retries {
+		inTime := served[i]-r.due <= verdict.Within
+		at(&verdict.Streams, e.stream).Retries.add(r.due, inTime)
+		verdict.serve(pass, workload.Retries, r.due, coordinator(r.first), stream, inTime)
+	}
 	if verdict.Requests++; signedAt != never {
 		verdict.sign(signedAt)
-	} else if e.unknown && !e.changed {
-		verdict.OutcomeUnknown++
 	}
 	if e.changed {
 		return
 	}
-	inTime := signedAt-e.due <= verdict.Within
-	verdict.judge(e.stream, e.due, signedAt, inTime)
-	for i, window := range pass.Serve {
-		if window.Takes(e.due, coordinator(e.first), stream.Client) {
-			verdict.Windows[i].add(inTime)
+	if signedAt == never {
+		verdict.Unsigned.add(false, "%s, due at %.3f s", e.id, e.due.Seconds())
+		if e.unknown {
+			verdict.OutcomeUnknown++
 		}
 	}
+	inTime := signedAt-e.due <= verdict.Within
+	verdict.judge(e.stream, e.due, signedAt, inTime)
+	verdict.serve(pass, workload.Requests, e.due, coordinator(e.first), stream, inTime)
 }
 
 func coordinator(number int) workload.Node { return workload.CoordinatorNode(uint16(number)) }

@@ -4,11 +4,14 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -28,9 +31,14 @@ type Link interface {
 	Close()
 }
 
-// Dialer opens a link that hands its answers to a function, perhaps on several
-// goroutines. The context bounds only the opening.
-type Dialer func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error)
+// Dialer is a client's way to coordinators.
+type Dialer interface {
+	// Dial opens a link that hands its answers to a function, perhaps on several
+	// goroutines. The context bounds only the opening.
+	Dial(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error)
+	// Probe returns nil once the coordinator has shown any sign of life.
+	Probe(ctx context.Context, to Coordinator) error
+}
 
 // Coordinator is somewhere to send requests. With several cells, more than one
 // may answer to the same name.
@@ -38,7 +46,8 @@ type Coordinator struct {
 	Name   workload.Node
 	Number uint16 // in the manifest
 	URL    string
-	Far    bool // from this machine, so that it gets retries and no sessions
+	Far    bool // from this machine, so that it gets sessions only while no near one answers
+	API    workload.API
 	// Session marks a link that is one session's own. Another link to the same
 	// coordinator is then watching it.
 	Session bool
@@ -64,9 +73,10 @@ type Config struct {
 	// each coordinator. Otherwise each session is a connection, if the limit on open
 	// files allows; the record says which it was.
 	Connections int
-	API         API
-	Clients     []Dialer // one for each of the workload's
+	API         workload.API // of the streams that name none
+	Clients     []Dialer     // one for each of the workload's
 	// Down reports whether a coordinator was killed or paused at some time in a span.
+	// It serves only to excuse missing answers: no session acts on it.
 	Down func(coordinator workload.Node, from, to time.Duration) bool
 	// Outside says that faults are not of the harness's making, so that a
 	// broken connection is taken for a killed coordinator.
@@ -80,7 +90,7 @@ const tick = 500 * time.Microsecond
 // Driver runs the load once.
 type Driver struct {
 	cfg     Config
-	crowd   int // sessions to a line, where they are meant to have their own
+	crowd   map[workload.API]int // sessions to a line, where they are meant to have their own
 	start   time.Time
 	prefix  string // of names, unique to the run and the part
 	inbox   inbox
@@ -90,7 +100,7 @@ type Driver struct {
 	dismiss func() // the clerk, and waits for that
 
 	mu      sync.Mutex
-	targets []*target // by client, then by coordinator
+	targets []*target // one for each client, API and coordinator that some stream uses
 	lines   []*line
 	streams []*stream
 	random  *rand.Rand
@@ -99,27 +109,19 @@ type Driver struct {
 	open    int // requests that may yet be sent or answered
 	record  *Record
 	docket  *docket
+	encore  encore
 }
 
 // Connect returns once every connection is open and has a stamp.
 func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	d := &Driver{
-		cfg: cfg, record: newRecord(cfg.Workload),
+		cfg: cfg, record: newRecord(cfg.Workload), crowd: map[workload.API]int{},
 		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
 	}
 	if err := d.fit(); err != nil {
 		return nil, err
 	}
 	d.stopped, d.stop = context.WithCancel(context.Background())
-	for _, dial := range cfg.Clients {
-		for _, c := range cfg.Coordinators {
-			t := &target{Coordinator: c, dial: dial}
-			for range max(d.cfg.Connections, 1) {
-				t.lines = append(t.lines, &line{target: t})
-			}
-			d.targets = append(d.targets, t)
-		}
-	}
 	for i := range cfg.Workload.Streams {
 		s, err := d.newStream(i)
 		if err != nil {
@@ -139,13 +141,13 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	opening := make(chan struct{}, openingAtOnce)
 	for _, s := range d.streams {
 		for i, l := range s.homes {
-			if d.cfg.Connections == 0 && i%d.crowd == 0 {
+			if d.cfg.Connections == 0 && i%d.crowd[s.api] == 0 {
 				d.lines = append(d.lines, l)
 				d.keepers.Go(func() { d.keepSession(s, l, opening) })
 			}
 		}
 	}
-	d.record.Connections, d.record.Shared = len(d.lines), d.cfg.Connections > 0 || d.crowd > 1
+	d.record.Connections, d.record.Shared = len(d.lines), d.cfg.Connections > 0 || slices.Max(slices.Collect(maps.Values(d.crowd))) > 1
 	for lacking := d.lacking(); lacking != nil; lacking = d.lacking() {
 		select {
 		case <-time.After(10 * time.Millisecond):
@@ -164,16 +166,23 @@ func (d *Driver) fit() error {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	sessions, room := 0, int(min(limit.Cur, math.MaxInt32))
+	room := int(min(limit.Cur, math.MaxInt32))
 	rawconn.Reserve(room)
 	room -= min(otherFiles, room/2)
+	sessions := map[workload.API]int{}
 	for i := range d.cfg.Workload.Streams {
-		sessions += d.cfg.Part.sessions(&d.cfg.Workload.Streams[i])
+		spec := &d.cfg.Workload.Streams[i]
+		sessions[cmp.Or(spec.API, d.cfg.API)] += d.cfg.Part.sessions(spec)
 	}
-	if d.cfg.API == SDK {
-		room = min(room/sdkConnections, maxSDKs)
+	if sessions[workload.SDK] > 0 {
+		sdks := max(1, min(room/len(sessions)/sdkConnections, maxSDKs))
+		d.crowd[workload.SDK], room = (sessions[workload.SDK]+sdks-1)/sdks, room-sdks*sdkConnections
+		delete(sessions, workload.SDK)
 	}
-	d.crowd = (sessions + room - 1) / room
+	for api, n := range sessions {
+		share := room / len(sessions)
+		d.crowd[api] = (n + share - 1) / share
+	}
 	return nil
 }
 
@@ -216,11 +225,8 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 	senders.Go(func() { verifyTimes = timeVerify(ctx, start, d.cfg.Workload.Duration.Duration()) })
 	senders.Wait()
 
-	pass := &d.cfg.Workload.Pass
-	giveUp := d.now() + max(pass.Answer, pass.Within).Duration() + 2*time.Second
-	for d.unsettled() && d.now() < giveUp && ctx.Err() == nil {
-		time.Sleep(5 * time.Millisecond)
-	}
+	d.settle(ctx, 0)
+	d.playEncore(ctx)
 	d.Close()
 	for _, s := range d.streams {
 		for _, a := range s.parked {
@@ -239,10 +245,19 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 	return d.record
 }
 
+// settle waits for the answers that are owed, for as long as they may take and some more.
+func (d *Driver) settle(ctx context.Context, atLeast time.Duration) {
+	pass := &d.cfg.Workload.Pass
+	giveUp := d.now() + max(pass.Answer.Duration(), pass.Within.Duration(), atLeast) + 2*time.Second
+	for d.unsettled() && d.now() < giveUp && ctx.Err() == nil {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
 func (d *Driver) unsettled() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.open > 0
+	return d.open > d.encore.waiting()
 }
 
 func (d *Driver) play(ctx context.Context, s *stream) {

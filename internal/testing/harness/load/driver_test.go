@@ -25,8 +25,8 @@ type fakeCluster struct {
 	// downAtFirst means that the coordinators were down at time zero only.
 	downAtFirst bool
 	shared      int // connections
-	api         API
-	paused      int // the number of a coordinator that is down throughout
+	api         workload.API
+	paused      int // the number of a coordinator that answers no probe
 
 	mu     sync.Mutex
 	stamps int
@@ -37,6 +37,7 @@ type fakeCluster struct {
 
 type fakeLink struct {
 	*fakeCluster
+	api     workload.API
 	client  int
 	number  int
 	answers func([]client.Answer)
@@ -46,14 +47,27 @@ type fakeLink struct {
 	done    chan struct{}
 }
 
-func (c *fakeCluster) dial(from int, to Coordinator, answers func([]client.Answer)) (Link, error) {
+type fakeClient struct {
+	*fakeCluster
+	from int
+}
+
+func (c fakeClient) Probe(ctx context.Context, to Coordinator) error {
+	if to.Name.Number == c.paused {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (c fakeClient) Dial(_ context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.dead[to.Name.Number] {
 		return nil, errors.New("refused")
 	}
 	c.dials++
-	l := &fakeLink{fakeCluster: c, client: from, number: to.Name.Number, answers: answers, calls: make(chan client.Request, 10_000), done: make(chan struct{})}
+	l := &fakeLink{fakeCluster: c.fakeCluster, api: to.API, client: c.from, number: to.Name.Number, answers: answers, calls: make(chan client.Request, 10_000), done: make(chan struct{})}
 	l.closed, l.close = context.WithCancel(context.Background())
 	go l.serve()
 	return l, nil
@@ -98,14 +112,12 @@ func (c *fakeCluster) run(t *testing.T, stream, pass string) *Record {
 	c.dead, c.sentTo = map[int]bool{}, map[client.RequestID][]int{}
 	cfg := Config{
 		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: c.shared, API: c.api,
-		Down: func(n workload.Node, from, _ time.Duration) bool {
-			return c.down || c.downAtFirst && from <= 0 || n.Number == c.paused
+		Down: func(_ workload.Node, from, _ time.Duration) bool {
+			return c.down || c.downAtFirst && from <= 0
 		},
 	}
 	for i := range cfg.Workload.Clients() {
-		cfg.Clients = append(cfg.Clients, func(_ context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
-			return c.dial(i+1, to, answers)
-		})
+		cfg.Clients = append(cfg.Clients, fakeClient{c, i + 1})
 	}
 	for range cfg.Workload.Cluster.Keys {
 		cfg.Keys = append(cfg.Keys, client.KeyID(private[ed25519.SeedSize:]))
@@ -135,7 +147,7 @@ func TestRetriesKeepTheirIDAndAim(t *testing.T) {
 			t.Fatalf("%s went to %v", id, to)
 		}
 	}
-	if all, one := r.Windows[0], r.Windows[1]; all != (Served{r.Requests, r.Requests}) || one.Requests < r.Requests/4 || one.Requests > r.Requests*3/4 {
+	if all, one := r.Windows[0].Total(), r.Windows[1].Total(); all != (Served{r.Requests, r.Requests}) || one.Requests < r.Requests/4 || one.Requests > r.Requests*3/4 {
 		t.Fatalf("windows %+v", r.Windows)
 	}
 }
@@ -150,7 +162,7 @@ func TestEachClientKeepsToItsOwnLinks(t *testing.T) {
 	r := c.run(t, steady+`}, {"client": 2, "sessions": 7, "retries": [{"share": 1, "after_ms": [0, 9], "to": "any"}], `+steady,
 		`, "fraction": 1, "within_ms": 60000, "serve": [{"from_s": 0, "to_s": 1, "client": 1}, {"from_s": 0, "to_s": 1, "client": 2}]`)
 	first, second := r.Streams[0].Served, r.Streams[1].Served
-	if first.InTime != first.Requests || second.InTime != 0 || second.Requests == 0 || r.Windows[0] != first || r.Windows[1] != second {
+	if first.InTime != first.Requests || second.InTime != 0 || second.Requests == 0 || r.Windows[0].Total() != first || r.Windows[1].Total() != second {
 		t.Fatalf("the streams got %+v and %+v, and the windows %+v", first, second, r.Windows)
 	}
 }
@@ -163,7 +175,7 @@ func TestInvalidSignatureIsAViolationAndAMiss(t *testing.T) {
 		return true
 	}}
 	r := c.run(t, steady, patient)
-	if bad := r.Windows[1].Requests; bad == 0 || r.violation(workload.Valid).Count != bad || r.Windows[0].InTime != r.Requests-bad {
+	if bad := r.Windows[1].Total().Requests; bad == 0 || r.violation(workload.Valid).Count != bad || r.Windows[0].Total().InTime != r.Requests-bad {
 		t.Fatalf("got %+v and %+v", r.Windows, r.violation(workload.Valid))
 	}
 }
@@ -177,7 +189,7 @@ func TestSecondSignatureForAnID(t *testing.T) {
 			if v.Count+v.Waived != r.Requests || (v.Count == 0) != (name == "waived") || r.violation(workload.Valid).Count != 0 {
 				t.Fatalf("got %+v", v)
 			}
-			if r.Windows[0].Requests != 0 {
+			if r.Windows[0].Total().Requests != 0 {
 				t.Fatal("requests with a changed message were judged")
 			}
 		})
@@ -193,7 +205,7 @@ func TestRefusalIsAMissUnlessARetrySucceeds(t *testing.T) {
 		return true
 	}}
 	r := c.run(t, steady+`, "via": ["c1"], "retries": [{"share": 0.5, "after_ms": [0, 9], "to": "other", "only_unsigned": true}]`, patient)
-	if r.Retries == 0 || r.Windows[0].InTime != r.Retries || r.OutcomeUnknown != r.Requests-r.Retries || r.Refusals["outcome_unknown"] != r.Requests {
+	if r.Retries == 0 || r.Windows[0].Total().InTime != r.Retries || r.OutcomeUnknown != r.Requests-r.Retries || r.Refusals["outcome_unknown"] != r.Requests {
 		t.Fatalf("got %+v", r)
 	}
 }
@@ -261,7 +273,7 @@ func moveAndResend(t *testing.T, shared int) {
 		return l.number != 1
 	}}
 	r := c.run(t, steady+`, "via": ["c1", "c2"]`, patient)
-	if r.Resent == 0 || r.Windows[0].InTime != r.Requests || r.Windows[1].Requests == 0 || int64(len(c.sentTo)) != r.Requests {
+	if r.Resent == 0 || r.Windows[0].Total().InTime != r.Requests || r.Windows[1].Total().Requests == 0 || int64(len(c.sentTo)) != r.Requests {
 		t.Fatalf("%d IDs for %+v", len(c.sentTo), r)
 	}
 	for id, to := range c.sentTo {
@@ -274,7 +286,7 @@ func moveAndResend(t *testing.T, shared int) {
 // c1 holds its answers, which are wrong, until c2 has signed the same ID.
 func TestSessionsLeaveASilentCoordinatorAndStillHearIt(t *testing.T) {
 	held, resent := map[client.RequestID]func(){}, map[client.RequestID]bool{} // either may come first
-	c := &fakeCluster{api: Stream, paused: 1, answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
+	c := &fakeCluster{api: workload.Batches, paused: 1, answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
 		if l.number == 1 {
 			a.Signature[5]++
 			held[r.ID] = func() { l.answers([]client.Answer{*a}) }
@@ -286,7 +298,91 @@ func TestSessionsLeaveASilentCoordinatorAndStillHearIt(t *testing.T) {
 		return true
 	}}
 	r := c.run(t, steady+`, "via": ["c1", "c2"]`, patient)
-	if first := r.Windows[1].Requests; first == 0 || r.Left == 0 || r.Windows[0].InTime != r.Requests || r.violation(workload.OneSignature).Count != first {
+	if first := r.Windows[1].Total().Requests; first == 0 || r.Left == 0 || r.Windows[0].Total().InTime != r.Requests || r.violation(workload.OneSignature).Count != first {
 		t.Fatalf("got %+v and %+v", r, r.violation(workload.OneSignature))
+	}
+}
+
+func TestSessionsStayWithASlowCoordinatorThatAnswersProbes(t *testing.T) {
+	c := &fakeCluster{api: workload.Batches, down: true, answer: func(l *fakeLink, _ client.Request, a *client.Answer) bool {
+		time.AfterFunc(5*leaveAfter, func() { l.answers([]client.Answer{*a}) })
+		return false
+	}}
+	// A machine that stalls may cost a few sessions their patience.
+	if r := c.run(t, steady, patient); r.Resent > r.Requests/2 || r.NewSignatures() != r.Requests {
+		t.Fatalf("got %+v", r)
+	}
+}
+
+const ofRetries = `, "fraction": 1, "within_ms": 60000, "serve": [{"from_s": 0, "to_s": 1}, {"from_s": 0, "to_s": 1, "of": "retries"}]`
+
+func TestARetryIsJudgedByItsOwnAnswer(t *testing.T) {
+	for name, c := range map[string]struct {
+		changed int
+		refusal client.Code
+		inTime  bool
+	}{
+		"signed":                  {0, "", true},
+		"refused":                 {0, client.ErrRetry, false},
+		"in conflict with itself": {0, client.ErrConflict, false},
+		"changed, in conflict":    {1, client.ErrConflict, true},
+		"changed, in doubt":       {1, client.ErrOutcomeUnknown, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := &fakeCluster{answer: func(l *fakeLink, _ client.Request, a *client.Answer) bool {
+				if l.number != 1 && c.refusal != "" {
+					a.Refusal = &client.Refusal{Code: c.refusal}
+				}
+				return true
+			}}
+			r := cluster.run(t, steady+fmt.Sprintf(`, "via": ["c1"], "retries": [{"share": 0.5, "after_ms": [0, 9], "to": "other", "changed": %d}]`, c.changed), ofRetries)
+			want := Served{Requests: r.Retries}
+			if c.inTime {
+				want.InTime = r.Retries
+			}
+			if firsts := r.Windows[0].Total(); r.Retries == 0 || r.Windows[1].Total() != want || r.Streams[0].Retries.Total() != want || firsts.Fraction() != 1 {
+				t.Fatalf("%d retries gave %+v", r.Retries, r.Windows)
+			}
+		})
+	}
+}
+
+func TestUnsignedRequestsAreSentOnceMoreAfterTheLoad(t *testing.T) {
+	c := &fakeCluster{answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
+		if l.number == 1 || l.number == 2 && len(l.sentTo[r.ID]) == 1 {
+			a.Refusal = &client.Refusal{Code: client.ErrOutcomeUnknown}
+		}
+		return true
+	}}
+	r := c.run(t, steady, patient+`, "unsigned": 0`)
+	if lost := r.Windows[1].Total().Requests; lost == 0 || r.Unsigned.Count != lost || r.Again <= lost || r.Attempts != r.Requests+r.Again || r.Again == r.Requests {
+		t.Fatalf("got %+v", r)
+	}
+}
+
+func TestASignatureThatAnSDKWaitedForIsComparedWithTheStoredOne(t *testing.T) {
+	c := &fakeCluster{answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
+		if l.api != workload.SDK {
+			return true
+		}
+		if len(l.sentTo[r.ID]) > 1 {
+			a.Signature[5]++
+		}
+		time.AfterFunc(leaveAfter, func() { l.answers([]client.Answer{*a}) })
+		return false
+	}}
+	r := c.run(t, steady+`}, {"api": "sdk", "sessions": 7, `+steady, patient)
+	if n := r.Streams[1].Requests; n == 0 || r.Again != n || r.violation(workload.OneSignature).Count != n {
+		t.Fatalf("got %+v and %+v", r, r.violation(workload.OneSignature))
+	}
+}
+
+func TestTheWorstStretchMayStraddleTwoWindows(t *testing.T) {
+	series := Series{{10, 0}, {10, 10}, {10, 10}, {10, 7}, {10, 6}, {10, 10}}
+	if worst, from := series.Worst(1, 2); worst != (Served{20, 13}) || from != 3 {
+		t.Errorf("got %+v from %d", worst, from)
+	}
+	if worst, _ := series.Worst(4, 10); worst != (Served{20, 16}) {
+		t.Errorf("a short series gave %+v", worst)
 	}
 }

@@ -24,6 +24,7 @@ type Record struct {
 	Retries        int64
 	Resent         int64 // after a connection broke
 	Unreachable    int64 // retries aimed at a dead coordinator
+	Again          int64 // requests that were sent once more after the load
 	Breaks         int64
 	Left           int64 // times that a session left a silent coordinator
 	Verified       int64
@@ -34,13 +35,14 @@ type Record struct {
 	Reasons map[string]*Reason
 
 	Seconds []Second
-	Windows []Served // as in the workload
-	Streams []Timed  // as in the workload
+	Windows []Series     // as in the workload
+	Streams []Population // as in the workload
 	// A bit for each millisecond in which a request was due, or first signed.
 	Due, Signed Millis
 
 	Violations   map[workload.Check]*Violations
 	Late         Violations // of answer_ms
+	Unsigned     Violations // requests that never got a signature, without those sent with a changed message
 	SendDelay    Histogram  // how far behind its schedule the harness was
 	VerifyMicros []float64
 }
@@ -61,6 +63,52 @@ func (s *Served) add(inTime bool) {
 	}
 }
 
+func (s *Served) merge(o Served) { s.Requests, s.InTime = s.Requests+o.Requests, s.InTime+o.InTime }
+
+// Fraction is the share in time, or 1 of none.
+func (s Served) Fraction() float64 {
+	if s.Requests == 0 {
+		return 1
+	}
+	return float64(s.InTime) / float64(s.Requests)
+}
+
+// Series counts requests by the second in which they were due.
+type Series []Served
+
+func (s *Series) add(due time.Duration, inTime bool) { at(s, int(due/time.Second)).add(inTime) }
+
+func (s *Series) merge(o Series) {
+	for i := range o {
+		at(s, i).merge(o[i])
+	}
+}
+
+// Total adds up all the seconds.
+func (s Series) Total() (total Served) {
+	for _, second := range s {
+		total.merge(second)
+	}
+	return total
+}
+
+// Worst finds the stretch of so many seconds with the least share in time. It tries
+// every stretch that begins at a second from first on, and ends within the series.
+func (s Series) Worst(first, length int) (worst Served, from int) {
+	for i := min(first, len(s)); i <= first || i+length <= len(s); i++ {
+		if stretch := s[min(i, len(s)):min(i+length, len(s))].Total(); worst.Requests == 0 || stretch.Fraction() < worst.Fraction() {
+			worst, from = stretch, i
+		}
+	}
+	return worst, from
+}
+
+// Population is what one of the workload's streams got.
+type Population struct {
+	Timed
+	Firsts, Retries Series
+}
+
 // Timed is some requests, without those sent with a changed message.
 type Timed struct {
 	Served
@@ -74,7 +122,7 @@ func (t *Timed) add(due, signed time.Duration, inTime bool) {
 }
 
 func (t *Timed) merge(o *Timed) {
-	t.Requests, t.InTime = t.Requests+o.Requests, t.InTime+o.InTime
+	t.Served.merge(o.Served)
 	t.Latency.Merge(o.Latency)
 }
 
@@ -123,7 +171,7 @@ func (v *Violations) merge(o *Violations) {
 
 func newRecord(w *workload.Workload) *Record {
 	return &Record{
-		Within: cmp.Or(w.Pass.Within, 250).Duration(), Windows: make([]Served, len(w.Pass.Serve)),
+		Within: cmp.Or(w.Pass.Within, 250).Duration(), Windows: make([]Series, len(w.Pass.Serve)),
 		Refusals: map[string]int64{}, Reasons: map[string]*Reason{}, Violations: map[workload.Check]*Violations{},
 	}
 }
@@ -168,6 +216,15 @@ func (r *Record) judge(stream int, due, signed time.Duration, inTime bool) {
 	r.Due.set(due)
 	r.second(due).add(due, signed, inTime)
 	at(&r.Streams, stream).add(due, signed, inTime)
+	r.Streams[stream].Firsts.add(due, inTime)
+}
+
+func (r *Record) serve(pass *workload.Pass, of workload.Subject, due time.Duration, via workload.Node, s *workload.Stream, inTime bool) {
+	for i := range pass.Serve {
+		if pass.Serve[i].Takes(of, due, via, s) {
+			r.Windows[i].add(due, inTime)
+		}
+	}
 }
 
 // Merge adds up the records of one workload's run on several machines.
@@ -185,7 +242,7 @@ func Merge(w *workload.Workload, records []*Record) (*Record, error) {
 
 func (r *Record) add(o *Record) {
 	r.Requests, r.Attempts, r.Retries = r.Requests+o.Requests, r.Attempts+o.Attempts, r.Retries+o.Retries
-	r.Left += o.Left
+	r.Left, r.Again = r.Left+o.Left, r.Again+o.Again
 	r.Connections, r.Shared = r.Connections+o.Connections, r.Shared || o.Shared
 	r.Resent, r.Unreachable, r.Breaks = r.Resent+o.Resent, r.Unreachable+o.Unreachable, r.Breaks+o.Breaks
 	r.Verified, r.OutcomeUnknown, r.LongCalls = r.Verified+o.Verified, r.OutcomeUnknown+o.OutcomeUnknown, r.LongCalls+o.LongCalls
@@ -199,10 +256,12 @@ func (r *Record) add(o *Record) {
 		at(&r.Seconds, i).Merge(&o.Seconds[i])
 	}
 	for i := range o.Streams {
-		at(&r.Streams, i).merge(&o.Streams[i])
+		at(&r.Streams, i).merge(&o.Streams[i].Timed)
+		r.Streams[i].Firsts.merge(o.Streams[i].Firsts)
+		r.Streams[i].Retries.merge(o.Streams[i].Retries)
 	}
 	for i, w := range o.Windows {
-		r.Windows[i] = Served{r.Windows[i].Requests + w.Requests, r.Windows[i].InTime + w.InTime}
+		r.Windows[i].merge(w)
 	}
 	for check, v := range o.Violations {
 		r.violation(check).merge(v)
@@ -210,6 +269,7 @@ func (r *Record) add(o *Record) {
 	r.Due.merge(o.Due)
 	r.Signed.merge(o.Signed)
 	r.Late.merge(&o.Late)
+	r.Unsigned.merge(&o.Unsigned)
 	r.SendDelay.Merge(o.SendDelay)
 	r.VerifyMicros = append(r.VerifyMicros, o.VerifyMicros...)
 }

@@ -16,23 +16,28 @@ import (
 
 func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 	a := l.pending[answer.Ref]
-	if l.heard, l.target.heard = at, at; a == nil {
+	l.target.hear(at)
+	if l.heard = at; a == nil {
 		d.record.violation(workload.Valid).add(false, "%v answered a call that was not open", l.target.Name)
 		return
 	}
+	a.target.owed--
 	if delete(l.pending, answer.Ref); l.abandoned && l.link != nil && len(l.pending) == 0 {
 		l.link.Close()
 	}
-	if d.cfg.API == SDK {
+	if a.target.API == workload.SDK {
 		d.timeCall(a, at)
 	} else {
 		d.timeAnswer(a, at)
 	}
 	if r := a.request; answer.Refusal == nil {
-		r.replies = append(r.replies, reply{from: a.target.Name.Number, message: a.message, signature: answer.Signature, arrived: at})
+		r.replies = append(r.replies, reply{from: a.target.Name.Number, retry: a.retry, message: a.message, signature: answer.Signature, arrived: at})
 	} else {
 		d.record.refuse(answer.Refusal, at)
 		r.unknown = r.unknown || answer.Refusal.Code == client.ErrOutcomeUnknown
+		if a.retry > 0 && answer.Refusal.Code == client.ErrConflict {
+			r.retries[a.retry-1].conflict = min(r.retries[a.retry-1].conflict, at)
+		}
 	}
 	d.finish(a.request)
 }
@@ -70,6 +75,7 @@ func (d *Driver) timeTry(l *line, try *client.Try, at time.Duration) {
 		d.record.Attempts++
 	}
 	if try.Err != nil {
+		d.encore.trouble(try.ID)
 		d.record.reason("a try got "+try.Err.Error(), Reason{1, at.Seconds(), at.Seconds()})
 	}
 	switch {
@@ -84,13 +90,13 @@ func (d *Driver) timeTry(l *line, try *client.Try, at time.Duration) {
 
 // finish closes one of a request's attempts. After the last it leaves the request to be judged.
 func (d *Driver) finish(r *request) {
-	if r.open--; r.open > 0 {
+	if r.open--; r.open > 0 || d.takes(r) {
 		return
 	}
 	d.open--
 	d.docket.add(&ended{
 		id: string(r.id), stream: r.stream.index, key: r.key, first: cmp.Or(r.first, r.stream.homes[r.session].target).Name.Number,
-		due: r.due, changed: r.changed, unknown: r.unknown, replies: r.replies,
+		due: r.due, changed: r.changed, unknown: r.unknown, replies: r.replies, retries: r.retries,
 	})
 }
 

@@ -29,7 +29,7 @@ func TestEachTryOfAnSDKIsAnAttempt(t *testing.T) {
 	} {
 		w := parse(t, 1, steady, `, "answer_ms": 1000`)
 		d := &Driver{
-			cfg:    Config{Workload: w, API: SDK, Down: func(n workload.Node, _, _ time.Duration) bool { return n.Number == 2 }},
+			cfg:    Config{Workload: w, API: workload.SDK, Down: func(n workload.Node, _, _ time.Duration) bool { return n.Number == 2 }},
 			record: newRecord(w), stopped: t.Context(),
 			targets: []*target{{Coordinator: Coordinator{Name: coordinator(1), URL: up}}, {Coordinator: Coordinator{Name: coordinator(2), URL: down}}},
 		}
@@ -62,7 +62,7 @@ func TestEveryRequestIsJudgedHoweverFewMayWait(t *testing.T) {
 		for _, part := range d.close() {
 			all.add(part)
 		}
-		if all.Windows[0] != (Served{requests, requests / 2}) || all.violation(workload.Valid).Count != requests/2 {
+		if all.Windows[0].Total() != (Served{requests, requests / 2}) || all.violation(workload.Valid).Count != requests/2 {
 			t.Errorf("with a limit of %d: %+v, %+v", limit, all.Windows, all.violation(workload.Valid))
 		}
 	}

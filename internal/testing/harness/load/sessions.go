@@ -20,10 +20,10 @@ import (
 // target is a coordinator, as one client reaches it.
 type target struct {
 	Coordinator
-	dial   Dialer
+	client workload.Count
+	dialer Dialer
 	lines  []*line
-	heard  time.Duration // when it last answered on any line
-	silent bool          // sessions are leaving it
+	vigil
 }
 
 // line is a place for one connection. A target's lines are shared, by sessions or
@@ -56,8 +56,10 @@ func (t *target) live(pick int) *line {
 type stream struct {
 	*schedule
 	index  int
-	all    []*target // of its client
+	api    workload.API
+	all    []*target // of its client and API
 	via    []*target
+	spare  []*target  // those of its via that are far
 	homes  []*line    // of each session; broken if there was nowhere to move to
 	parked []*attempt // wait for a shared line
 }
@@ -74,7 +76,9 @@ type request struct {
 	first   *target
 	changed bool // it was also sent with another message
 	unknown bool // it was refused as outcome_unknown
+	again   bool // it is sent once more after the load
 	replies []reply
+	retries []retry
 }
 
 // pathOf is that of a request's derived key, or empty.
@@ -88,17 +92,40 @@ func pathOf(of *workload.Stream, id client.RequestID) string {
 type attempt struct {
 	request *request
 	message []byte
-	follows bool // it goes wherever its session does
+	retry   int  // its number among the request's retries, from 1, or zero
+	moved   bool // its session has sent it again, and it is kept only to hear the answer
 	sent    time.Duration
 	target  *target
 }
 
+// targetsOf makes them, unless an earlier stream has.
+func (d *Driver) targetsOf(client workload.Count, api workload.API) []*target {
+	targets := slices.DeleteFunc(slices.Clone(d.targets), func(t *target) bool { return t.client != client || t.API != api })
+	if len(targets) > 0 {
+		return targets
+	}
+	for _, c := range d.cfg.Coordinators {
+		c.API = api
+		t := &target{Coordinator: c, client: client, dialer: d.cfg.Clients[client-1]}
+		for range max(d.cfg.Connections, 1) {
+			t.lines = append(t.lines, &line{target: t})
+		}
+		targets = append(targets, t)
+	}
+	d.targets = append(d.targets, targets...)
+	return targets
+}
+
 func (d *Driver) newStream(index int) (*stream, error) {
 	s := &stream{schedule: newSchedule(d.cfg.Workload, index, d.cfg.Part), index: index}
-	n := len(d.cfg.Coordinators)
-	s.all = d.targets[int(s.spec.Client-1)*n:][:n]
+	s.api = cmp.Or(s.spec.API, d.cfg.API)
+	s.all = d.targetsOf(s.spec.Client, s.api)
 	for _, t := range s.all {
-		if s.spec.Via.Has(t.Name) && !t.Far {
+		switch {
+		case !s.spec.Via.Has(t.Name):
+		case t.Far:
+			s.spare = append(s.spare, t)
+		default:
 			s.via = append(s.via, t)
 		}
 	}
@@ -110,8 +137,8 @@ func (d *Driver) newStream(index int) (*stream, error) {
 		switch {
 		case d.cfg.Connections > 0:
 			s.homes = append(s.homes, s.via[at%len(s.via)].lines[at/len(s.via)%d.cfg.Connections])
-		case i%d.crowd == 0:
-			s.homes = append(s.homes, &line{target: s.via[at/d.crowd%len(s.via)], wanted: make(chan struct{}, 1), leave: make(chan struct{}, 1), via: s.spec.Via})
+		case i%d.crowd[s.api] == 0:
+			s.homes = append(s.homes, &line{target: s.via[at/d.crowd[s.api]%len(s.via)], wanted: make(chan struct{}, 1), leave: make(chan struct{}, 1), via: s.spec.Via})
 		default:
 			s.homes = append(s.homes, s.homes[i-1])
 		}
@@ -176,10 +203,10 @@ func (d *Driver) dial(l *line) Link {
 	ctx, cancel := context.WithTimeout(d.stopped, 3*time.Second)
 	defer cancel()
 	to, from := l.target.Coordinator, &tie{l}
-	if to.Session = l.wanted != nil; d.cfg.API == SDK {
+	if to.Session = l.wanted != nil; to.API == workload.SDK {
 		to.Others, to.Tried = d.others(l), func(try client.Try) { d.inbox.add(event{from: from, at: time.Now(), try: try}) }
 	}
-	link, err := l.target.dial(ctx, to, func(answers []client.Answer) { d.inbox.receive(from, answers) })
+	link, err := l.target.dialer.Dial(ctx, to, func(answers []client.Answer) { d.inbox.receive(from, answers) })
 	if err != nil {
 		d.do(func() { l.err = err })
 		return nil
@@ -240,9 +267,13 @@ func (d *Driver) hold(l *line, link Link) {
 	d.do(func() { d.broke(l) })
 }
 
-// reachable lists the stream's coordinators that are up, but for one.
+// reachable lists the stream's coordinators that are up, but for one. Far ones are a last resort.
 func (s *stream) reachable(but *target) []*target {
-	return slices.DeleteFunc(slices.Clone(s.via), func(t *target) bool { return t == but || t.silent || t.live(0) == nil })
+	down := func(t *target) bool { return t == but || t.silent || t.live(0) == nil }
+	if near := slices.DeleteFunc(slices.Clone(s.via), down); len(near) > 0 {
+		return near
+	}
+	return slices.DeleteFunc(slices.Clone(s.spare), down)
 }
 
 // park keeps an attempt until its session has a connection.
@@ -262,12 +293,13 @@ func (d *Driver) broke(l *line) {
 	over := d.stopped.Err() != nil
 	for _, ref := range slices.Sorted(maps.Keys(l.pending)) {
 		a := l.pending[ref]
+		a.target.owed--
 		// An idle connection may not learn that its coordinator died until it is next used.
 		stale := d.now()-a.sent <= d.cfg.Workload.Pass.Answer.Duration() && d.cfg.Down(l.target.Name, l.heard, d.now())
 		if over || !d.cfg.Outside && !stale {
 			d.timeAnswer(a, never)
 		}
-		if s := a.request.stream; a.follows && !over {
+		if s := a.request.stream; !a.moved && !over {
 			d.record.Resent++
 			s.park(a)
 		} else {
@@ -315,33 +347,43 @@ func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
 		d.record.Retries++
 		r.changed = r.changed || o.changed
 	}
-	a := &attempt{request: r, message: o.message, follows: o.rule == nil || o.rule.To == workload.Same}
-	switch l := s.aim(o, home); {
-	case l != nil:
-		d.send(l, a, now)
-	case a.follows:
-		s.park(a)
-	default:
+	l := s.aim(o, home)
+	if l == nil && o.rule != nil && o.rule.To != workload.Same {
 		d.record.Unreachable++
 		d.finish(r)
+		return
+	}
+	a := &attempt{request: r, message: o.message}
+	if o.rule != nil {
+		r.retries = append(r.retries, retry{due: o.due, first: cmp.Or(l, home).target.Name.Number, conflict: never})
+		a.retry = len(r.retries)
+	}
+	d.sendOrPark(l, a, now)
+}
+
+// sendOrPark leaves an attempt to its session if the line is nil or broken.
+func (d *Driver) sendOrPark(l *line, a *attempt, now time.Duration) {
+	if l != nil && l.link != nil {
+		d.send(l, a, now)
+	} else {
+		a.request.stream.park(a)
 	}
 }
 
-// aim picks the line for an order. A retry may pick a coordinator that is dead.
+// aim picks the line for an order. It returns nil if a retry picks a coordinator that is dead or silent.
 func (s *stream) aim(o *order, home *line) *line {
-	pick := int(o.pick)
-	switch {
-	case o.rule == nil || o.rule.To == workload.Same:
-		if home.link == nil {
-			return nil
-		}
+	if o.rule == nil || o.rule.To == workload.Same {
 		return home
-	case o.rule.To == workload.Other && len(s.all) > 1:
-		own := slices.Index(s.all, home.target)
-		return s.all[(own+1+pick%(len(s.all)-1))%len(s.all)].live(pick >> 16)
-	default:
-		return s.all[pick%len(s.all)].live(pick >> 16)
 	}
+	pick := int(o.pick)
+	t := s.all[pick%len(s.all)]
+	if o.rule.To == workload.Other && len(s.all) > 1 {
+		t = s.all[(slices.Index(s.all, home.target)+1+pick%(len(s.all)-1))%len(s.all)]
+	}
+	if t.silent {
+		return nil
+	}
+	return t.live(pick >> 16)
 }
 
 // send makes the request's ID if this is its first attempt, and never again.
@@ -354,7 +396,7 @@ func (d *Driver) send(l *line, a *attempt, now time.Duration) {
 		}
 		r.id, r.first = client.RequestID(string(d.stamp)+"."+d.prefix+strconv.FormatUint(d.serial, 36)), l.target
 	}
-	if d.cfg.API != SDK {
+	if l.target.API != workload.SDK {
 		d.record.Attempts++
 	}
 	a.sent, a.target = now, l.target
@@ -368,6 +410,7 @@ func (d *Driver) send(l *line, a *attempt, now time.Duration) {
 		d.finish(r)
 	default: // after any other error the line is about to break
 		l.pending[d.serial] = a
+		l.target.expect(now)
 	}
 }
 

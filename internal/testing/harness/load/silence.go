@@ -1,23 +1,76 @@
 package load
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"time"
 
-	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/testing/harness/workload"
 )
 
-// noticeSilence tells each session to leave whose request has waited for the SDK's Failover
-// at a coordinator that is killed or paused, and answers nobody. A paused one breaks no
-// connection, and a killed one only once the kernel has freed its memory. Real clients
-// of a stream tell by its heartbeats, which these spare the coordinator. It needs the lock.
+// A paused coordinator breaks no connection, and one that has lost power none that anybody
+// hears of. Sessions learn of that as real callers must, from silence. The sessions of one
+// process watch each coordinator together, so that it is spared 10,000 heartbeats.
+const (
+	// probeAfter is the silence after which a coordinator that owes answers is asked for a sign of life.
+	probeAfter = 25 * time.Millisecond
+	// leaveAfter is the silence after which sessions go elsewhere.
+	leaveAfter = 100 * time.Millisecond
+)
+
+// vigil is what a process has lately heard from one coordinator.
+type vigil struct {
+	owed    int           // answers
+	since   time.Duration // when it last spoke, or began to owe answers
+	probed  time.Duration // when the first probe since then began, or zero
+	probing bool
+	silent  bool // sessions are leaving it
+}
+
+func (v *vigil) expect(now time.Duration) {
+	if v.owed++; v.owed == 1 && !v.silent {
+		v.since, v.probed = now, 0
+	}
+}
+
+func (v *vigil) hear(at time.Duration) { v.since, v.probed, v.silent = max(v.since, at), 0, false }
+
+// watch keeps a vigil up to date. A probe gets time of its own, since this process may have stalled.
+func (d *Driver) watch(t *target, now time.Duration) {
+	if t.API == workload.SDK || t.owed == 0 && !t.silent || now-t.since < probeAfter {
+		return
+	}
+	if t.probed == 0 {
+		t.probed = now
+	}
+	if t.silent = now-t.probed >= leaveAfter-probeAfter; t.probing {
+		return
+	}
+	t.probing = true
+	d.keepers.Go(func() {
+		ctx, cancel := context.WithTimeout(d.stopped, time.Second)
+		defer cancel()
+		err := t.dialer.Probe(ctx, t.Coordinator)
+		if err != nil {
+			time.Sleep(probeAfter)
+		}
+		d.do(func() {
+			if t.probing = false; err == nil {
+				t.hear(d.now())
+			}
+		})
+	})
+}
+
+// noticeSilence moves the requests that wait at a silent coordinator. It needs the lock.
 func (d *Driver) noticeSilence() {
 	now, some := d.now(), false
 	for _, t := range d.targets {
-		t.silent = d.cfg.API == Stream && now-t.heard >= client.DefaultFailover && d.cfg.Down(t.Name, now, now)
+		d.watch(t, now)
 		some = some || t.silent
 	}
-	if !some {
+	if !some || d.cfg.Connections > 0 {
 		return
 	}
 	for _, s := range d.streams {
@@ -25,15 +78,27 @@ func (d *Driver) noticeSilence() {
 			continue
 		}
 		for _, l := range s.homes {
-			if !l.target.silent {
-				continue
+			if l.target.silent && len(l.pending) > 0 {
+				signal(l.leave)
 			}
-			for _, a := range l.pending {
-				if now-a.sent >= client.DefaultFailover {
-					signal(l.leave)
-					break
-				}
+		}
+		for _, t := range s.all {
+			if t.silent {
+				d.move(t.lines[0].pending)
 			}
+		}
+	}
+}
+
+// move has the sessions send these attempts again.
+func (d *Driver) move(pending map[uint64]*attempt) {
+	for _, ref := range slices.Sorted(maps.Keys(pending)) {
+		if a := pending[ref]; !a.moved {
+			r := a.request
+			r.open++
+			d.sendOrPark(r.stream.homes[r.session], new(*a), d.now())
+			a.moved = true
+			d.record.Resent++
 		}
 	}
 }
@@ -45,15 +110,7 @@ func (d *Driver) abandon(l *line) {
 	old := &line{target: l.target, link: link, heard: l.heard, pending: l.pending, abandoned: true}
 	l.tie.line, l.link, l.pending = old, nil, nil
 	d.record.Left++
-	for _, ref := range slices.Sorted(maps.Keys(old.pending)) {
-		if a := old.pending[ref]; a.follows {
-			a.request.open++
-			a.request.stream.park(new(*a))
-			a.follows = false
-			d.record.Resent++
-		}
-	}
-	if len(old.pending) == 0 {
+	if d.move(old.pending); len(old.pending) == 0 {
 		link.Close()
 	}
 	d.keepers.Go(func() { d.hold(old, link) })

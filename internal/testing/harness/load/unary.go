@@ -62,29 +62,26 @@ const callsAtOnce = 1024
 
 var errBacklog = errors.New("too many requests are waiting to be sent")
 
-func unaryDialer(dial func(context.Context, Coordinator, *url.URL) (caller, error)) Dialer {
-	var desks sync.Map // by URL
-	return func(ctx context.Context, to Coordinator, answers func([]client.Answer)) (Link, error) {
-		address, err := url.Parse(to.URL)
-		if err != nil {
-			return nil, err
-		}
-		found, _ := desks.LoadOrStore(to.URL, &desk{})
-		u := &unary{answers: answers, done: make(chan struct{})}
-		u.desk, _ = found.(*desk)
-		if u.caller, err = dial(ctx, to, address); err != nil {
-			return nil, err
-		}
-		if err := u.refresh(ctx); err != nil {
-			u.caller.close()
-			return nil, err
-		}
-		u.ctx, u.end = context.WithCancel(context.Background())
-		if context.AfterFunc(u.ctx, u.wrapUp); !to.Session {
-			go u.watch()
-		}
-		return u, nil
+func (c *Client) dialUnary(ctx context.Context, to Coordinator, dial func(context.Context, Coordinator, *url.URL) (caller, error), answers func([]client.Answer)) (Link, error) {
+	address, err := url.Parse(to.URL)
+	if err != nil {
+		return nil, err
 	}
+	found, _ := c.desks.LoadOrStore(string(to.API)+" "+to.URL, &desk{})
+	u := &unary{answers: answers, done: make(chan struct{})}
+	u.desk, _ = found.(*desk)
+	if u.caller, err = dial(ctx, to, address); err != nil {
+		return nil, err
+	}
+	if err := u.refresh(ctx); err != nil {
+		u.caller.close()
+		return nil, err
+	}
+	u.ctx, u.end = context.WithCancel(context.Background())
+	if context.AfterFunc(u.ctx, u.wrapUp); !to.Session {
+		go u.watch()
+	}
+	return u, nil
 }
 
 func (u *unary) refresh(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,18 +39,14 @@ func (r *Report) judge(e *Evidence) {
 			Detail: fmt.Sprintf("%d of %d attempts had no answer within %v ms", late.Count, e.Record.Attempts, pass.Answer),
 		})
 	}
-	for i, window := range pass.Serve {
-		served, name := e.Record.Windows[i], fmt.Sprintf("serve %v-%v s", window.From, window.To)
-		if len(window.Via) < workload.Parties {
-			name += " via " + window.Via.String()
-		}
-		if window.Client != 0 {
-			name += fmt.Sprint(" of client ", window.Client)
-		}
+	if unsigned := e.Record.Unsigned; pass.Unsigned != nil {
 		r.Checks = append(r.Checks, Check{
-			Name: name, Passed: fraction(served) >= *pass.Fraction,
-			Detail: fmt.Sprintf("%.3f%% of %d requests within %v ms", 100*fraction(served), served.Requests, pass.Within),
+			Name: "unsigned", Passed: unsigned.Count <= int64(*pass.Unsigned), Examples: unsigned.Examples,
+			Detail: fmt.Sprintf("%d requests ended with no signature, and %d may", unsigned.Count, *pass.Unsigned),
 		})
+	}
+	for i := range pass.Serve {
+		r.Checks = append(r.Checks, serve(&pass.Serve[i], e.Record.Windows[i], pass.Within))
 	}
 	for _, check := range r.Checks {
 		if !check.Passed {
@@ -60,6 +57,32 @@ func (r *Report) judge(e *Evidence) {
 		r.Notes = append(r.Notes, "the machine delayed the harness's own sends or syncs, so the times may say more about it than about the cluster")
 	}
 	r.Passed = len(r.Failures) == 0
+}
+
+// serve judges a window.
+func serve(w *workload.Window, series load.Series, within workload.Millis) Check {
+	served, name, where := series.Total(), fmt.Sprintf("serve %v-%v s", w.From, w.To), ""
+	if len(w.Via) < workload.Parties {
+		name += " via " + w.Via.String()
+	}
+	if w.Client != 0 {
+		name += fmt.Sprint(" of client ", w.Client)
+	}
+	if w.Stream != "" {
+		name += " of " + w.Stream
+	}
+	if w.Of == workload.Retries {
+		name += ", retries"
+	}
+	if w.Sliding > 0 {
+		var from int
+		served, from = series.Worst(int(w.From), int(w.Sliding))
+		where = fmt.Sprintf(" in the worst %d s, from %d s", w.Sliding, from)
+	}
+	return Check{
+		Name: name, Passed: served.Fraction() >= *w.Fraction,
+		Detail: fmt.Sprintf("%.3f%% of %d %s within %v ms%s", 100*served.Fraction(), served.Requests, cmp.Or(w.Of, workload.Requests), within, where),
+	}
 }
 
 // always judges one of the checks that cover the whole run. One that could not

@@ -26,14 +26,14 @@ const Missed = 1e6
 
 // Setup is how a run was made, beyond what its workload says.
 type Setup struct {
-	Scale     float64  `json:"scale"`
-	Binding   string   `json:"binding"`
-	Cells     int      `json:"cells"`
-	API       load.API `json:"api"`
-	Cores     int      `json:"cores,omitempty"`
-	KeygenS   float64  `json:"keygen_s,omitempty"`
-	KeygenCPU float64  `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted
-	StockS    float64  `json:"pool_fill_s,omitempty"`
+	Scale     float64      `json:"scale"`
+	Binding   string       `json:"binding"`
+	Cells     int          `json:"cells"`
+	API       workload.API `json:"api"`
+	Cores     int          `json:"cores,omitempty"`
+	KeygenS   float64      `json:"keygen_s,omitempty"`
+	KeygenCPU float64      `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted
+	StockS    float64      `json:"pool_fill_s,omitempty"`
 	meter.Weather
 }
 
@@ -88,6 +88,8 @@ type Report struct {
 	Unreachable    int64                   `json:"retries_to_dead_coordinator"`
 	Verified       int64                   `json:"signatures_verified"`
 	OutcomeUnknown int64                   `json:"outcome_unknown"`
+	Unsigned       int64                   `json:"unsigned"`
+	Again          int64                   `json:"sent_again_after_the_load"`
 	Refusals       map[string]int64        `json:"refusals"`
 	Reasons        map[string]*load.Reason `json:"refusal_reasons"`
 	SendDelayP99   float64                 `json:"send_delay_p99_ms"`
@@ -124,6 +126,20 @@ type Stream struct {
 	InTime   float64 `json:"fraction_in_time"`
 	P50      float64 `json:"p50_ms"`
 	P99      float64 `json:"p99_ms"`
+	Firsts   Stretch `json:"worst_sliding_10s"`
+	Retries  Stretch `json:"worst_sliding_10s_of_retries"`
+}
+
+// Stretch is the ten seconds in which least was in time.
+type Stretch struct {
+	From     int     `json:"from_s"`
+	Requests int64   `json:"requests"`
+	InTime   float64 `json:"fraction_in_time"`
+}
+
+func worstOf(series load.Series) Stretch {
+	served, from := series.Worst(0, int(windowLength/time.Second))
+	return Stretch{from, served.Requests, served.Fraction()}
 }
 
 const windowLength = 10 * time.Second
@@ -155,7 +171,7 @@ func New(e *Evidence) *Report {
 		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...), Notes: e.Notes,
 		Attempts: rec.Attempts, Retries: rec.Retries, Resent: rec.Resent, Unreachable: rec.Unreachable, Verified: rec.Verified,
 		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Left: rec.Left, LongCalls: rec.LongCalls, Network: e.Workload.Cluster.Network,
-		OutcomeUnknown: rec.OutcomeUnknown, Refusals: rec.Refusals, Reasons: rec.Reasons,
+		OutcomeUnknown: rec.OutcomeUnknown, Unsigned: rec.Unsigned.Count, Again: rec.Again, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
 		LostCaptures: e.LostCaptures, Hosts: e.Hosts,
 		Capture: e.Capture, Waits: e.Waits, Leaks: e.Leaks, Races: e.Races, Faults: append([]stage.Done{}, e.Faults...),
@@ -165,8 +181,8 @@ func New(e *Evidence) *Report {
 	r.Service, r.P999, r.Signatures = service(rec, 0, length), quantile(whole.Latency, 0.999, whole.Requests), whole.New
 	for i, s := range rec.Streams {
 		r.Streams = append(r.Streams, Stream{
-			Name: e.Workload.Streams[i].Name, Requests: s.Requests, Signed: s.Latency.Count(), InTime: fraction(s.Served),
-			P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests),
+			Name: e.Workload.Streams[i].Name, Requests: s.Requests, Signed: s.Latency.Count(), InTime: s.Fraction(),
+			P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests), Firsts: worstOf(s.Firsts), Retries: worstOf(s.Retries),
 		})
 	}
 	for from := time.Duration(0); from < length; from += windowLength {
@@ -199,17 +215,10 @@ func sum(rec *load.Record, from, to time.Duration) (total load.Second) {
 func service(rec *load.Record, from, to time.Duration) Service {
 	s := sum(rec, from, to)
 	return Service{
-		Rate: round(float64(s.New) / (to - from).Seconds()), Requests: s.Requests, InTime: fraction(s.Served),
+		Rate: round(float64(s.New) / (to - from).Seconds()), Requests: s.Requests, InTime: s.Fraction(),
 		P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests),
 		LongestGap: float64(rec.LongestGap(from, to).Milliseconds()),
 	}
-}
-
-func fraction(s load.Served) float64 {
-	if s.Requests == 0 {
-		return 1
-	}
-	return float64(s.InTime) / float64(s.Requests)
 }
 
 func quantile(h load.Histogram, q float64, total int64) float64 {

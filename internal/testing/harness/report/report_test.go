@@ -27,14 +27,14 @@ import (
 func evidence(t *testing.T) *report.Evidence {
 	t.Helper()
 	w, err := workload.Parse([]byte(`{"format": 1, "name": "<a> & \u0001", "duration_s": 2, "cluster": {"keys": 1, "pool": 9},
-		"streams": [{"sessions": 1, "rate": [[0, 1]], "bytes": [[1, 1, 1]]}], "pass": {"answer_ms": 1, "fraction": 0.99, "within_ms": 5,
+		"streams": [{"sessions": 1, "rate": [[0, 1]], "bytes": [[1, 1, 1]]}], "pass": {"answer_ms": 1, "unsigned": 0, "fraction": 0.99, "within_ms": 5,
 		"always": ["no_nonce_reuse", "valid", "one_signature", "stale_waits", "no_whole_key"], "serve": [{"from_s": 0, "to_s": 2}]}}`))
 	if err != nil {
 		t.Fatal(err)
 	}
 	zero := time.Unix(1000, 0)
 	record := &load.Record{
-		Start: zero, Windows: []load.Served{{Requests: 100, InTime: 99}}, VerifyMicros: []float64{40, 50, 900},
+		Start: zero, Windows: []load.Series{{{Requests: 100, InTime: 99}}}, VerifyMicros: []float64{40, 50, 900},
 		Seconds: []load.Second{{Timed: load.Timed{Served: load.Served{Requests: 100}}, New: 100}, {}, {New: 7}}, Violations: map[workload.Check]*load.Violations{},
 	}
 	for range 98 {
@@ -95,7 +95,8 @@ func TestEachCheckCanFailTheRun(t *testing.T) {
 		"stale_waits: this check needs":      func(e *report.Evidence) { e.Waits = nil },
 		"no_whole_key":                       func(e *report.Evidence) { e.Leaks.Found = 1 },
 		"answer_ms":                          func(e *report.Evidence) { e.Record.Late.Count = 1 },
-		"serve":                              func(e *report.Evidence) { e.Record.Windows[0].InTime-- },
+		"unsigned":                           func(e *report.Evidence) { e.Record.Unsigned.Count = 1 },
+		"serve":                              func(e *report.Evidence) { e.Record.Windows[0][0].InTime-- },
 		"p3 crashed":                         func(e *report.Evidence) { e.Troubles = []string{"p3 crashed"} },
 	} {
 		e := evidence(t)

@@ -69,6 +69,14 @@ func (r *Report) windows() string {
 	return text
 }
 
+func (s *Stream) worst() string {
+	text := fmt.Sprintf("%s, in the worst 10 s: first tries %.2f%% in time (from %d s)", cmp.Or(s.Name, "a stream"), 100*s.Firsts.InTime, s.Firsts.From)
+	if s.Retries.Requests > 0 {
+		text += fmt.Sprintf(", retries %.2f%% (from %d s)", 100*s.Retries.InTime, s.Retries.From)
+	}
+	return text
+}
+
 // Summarize prints the report for people. The verdict is the last line.
 func (r *Report) Summarize(w io.Writer) {
 	line := func(label, format string, args ...any) {
@@ -90,9 +98,10 @@ func (r *Report) Summarize(w io.Writer) {
 		line("alarms", "%s", strings.Join(r.Alarms, ", "))
 	}
 	line("run", "%s", r.conditions())
-	line("clients", "%d requests, %d retries, %d ended as outcome_unknown; the harness sent 99%% within %s", r.Requests, r.Retries, r.OutcomeUnknown, millis(r.SendDelayP99))
+	line("clients", "%d requests, %d retries, %d never signed, %d of them as outcome_unknown; the harness sent 99%% within %s",
+		r.Requests, r.Retries, r.Unsigned, r.OutcomeUnknown, millis(r.SendDelayP99))
 	if r.Left > 0 {
-		line("clients", "%d sessions left a killed or paused coordinator before their connections broke", r.Left)
+		line("clients", "%d sessions left a silent coordinator before their connections broke", r.Left)
 	}
 	if r.LongCalls > 0 {
 		line("clients", "%d SDK calls went on trying for longer than answer_ms", r.LongCalls)
@@ -101,6 +110,7 @@ func (r *Report) Summarize(w io.Writer) {
 		if len(r.Streams) > 1 {
 			line("stream", "%s: %d of %d signed, %.3f%% in time, p50 %s, p99 %s", s.Name, s.Signed, s.Requests, 100*s.InTime, millis(s.P50), millis(s.P99))
 		}
+		line("sliding", "%s", s.worst())
 	}
 	line("windows", "%s", r.windows())
 	if r.NodeBytes > 0 {

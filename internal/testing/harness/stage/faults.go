@@ -77,9 +77,9 @@ func (s *Stage) queue(e *event, n *node, operation func() error) {
 func (s *Stage) dispatch(e *event) {
 	hit := slices.DeleteFunc(slices.Clone(s.originals), func(n *node) bool { return !e.On.Has(n.end.Node) })
 	switch {
-	case (e.Do == workload.Partition || e.Do == workload.SlowLink) && e.Undo:
+	case e.Do.OnLinks() && e.Undo:
 		s.net.Lift(e.Occurrence)
-	case e.Do == workload.Partition || e.Do == workload.SlowLink:
+	case e.Do.OnLinks():
 		s.net.Impose(e.Occurrence)
 	case e.Do == workload.Snapshot:
 		s.snapshot(e, hit, s.label(e.As))

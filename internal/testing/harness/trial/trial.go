@@ -36,7 +36,7 @@ type Options struct {
 	Harness     string        // as in stage.Config
 	Binding     frost.Binding // zero means the default
 	Cells       int
-	API         load.API
+	API         workload.API
 	Connections int
 	Keep        string // a new directory to work in and leave behind
 	Profiles    string // a directory for CPU profiles
@@ -108,7 +108,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	clients, err := load.Dialers(layout, w.Clients(), t.API, nil)
+	clients, err := load.Dialers(layout, w.Clients(), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -62,6 +62,8 @@ func (w *Workload) check() error {
 	for i, window := range w.Pass.Serve {
 		used := slices.ContainsFunc(w.Streams, func(s Stream) bool { return s.Client == window.Client })
 		p.in("pass").in("serve[%d]", i).need(window.Client == 0 || used, "no stream is of client %d", window.Client)
+		named := slices.ContainsFunc(w.Streams, func(s Stream) bool { return s.Name == window.Stream })
+		p.in("pass").in("serve[%d]", i).need(window.Stream == "" || named, "no stream is named %q", window.Stream)
 	}
 	if len(*p.errs) == 0 {
 		w.checkSnapshots(p.in("faults"))
@@ -125,6 +127,7 @@ func (s *Stream) check(p problems, keys Count) {
 	s.Client = max(s.Client, 1)
 	between(p, "client", s.Client, 1, MaxClients)
 	between(p, "sessions", s.Sessions, 1, maxSessions)
+	p.need(s.API == "" || slices.Contains(APIs, s.API), "api is one of %v, not %q", APIs, s.API)
 	checkVia(p, &s.Via)
 	p.need(len(s.Rate) > 0, "rate is missing or empty")
 	last := math.Inf(-1)
@@ -173,7 +176,7 @@ func (r *Retry) check(p problems) {
 }
 
 func (f *Fault) check(p problems) {
-	verbs := []Verb{Kill, Pause, Snapshot, Restore, Wipe, Fork, Clone, Partition, SlowLink, SlowDisk}
+	verbs := []Verb{Kill, Pause, Snapshot, Restore, Wipe, Fork, Clone, Partition, SlowLink, SlowDisk, BlockUDP}
 	p.need(slices.Contains(verbs, f.Do), "do is one of %v, not %q", verbs, f.Do)
 	if p.need(f.At != nil, "at_s is missing") {
 		between(p, "at_s", *f.At, 0, maxSeconds)
@@ -199,7 +202,7 @@ func (f *Fault) check(p problems) {
 	belongs("sides", f.Sides != nil, Partition)
 	belongs("one_way", f.OneWay, Partition)
 	belongs("delay_ms", f.Delay != 0, SlowLink)
-	belongs("loss", f.Loss != 0, SlowLink)
+	belongs("loss", f.Loss != nil, SlowLink, BlockUDP)
 	belongs("sync_ms", f.Sync != 0, SlowDisk)
 
 	p.need(f.Do != Snapshot || f.As != "", "a snapshot needs as")
@@ -212,7 +215,11 @@ func (f *Fault) check(p problems) {
 		"a clone happens once, is on parties, and serves coordinators")
 	between(p, "delay_ms", f.Delay, 0, 1000*maxSeconds)
 	between(p, "sync_ms", f.Sync, 0, 1000*maxSeconds)
-	between(p, "loss", f.Loss, 0, 1)
+	if f.Do == BlockUDP {
+		orDefault(&f.Loss, 1)
+	}
+	orDefault(&f.Loss, 0)
+	between(p, "loss", *f.Loss, 0, 1)
 	var placed Nodes
 	for _, n := range slices.Concat(f.Sides...) {
 		p.need(!placed.Has(n), "%v is on two sides", n)
@@ -252,24 +259,32 @@ func (pass *Pass) check(p problems) {
 	}
 	between(p, "answer_ms", pass.Answer, 0, 1000*maxSeconds)
 	between(p, "within_ms", pass.Within, 0, 1000*maxSeconds)
-	p.need(len(pass.Always) > 0 || pass.Answer > 0 || len(pass.Serve) > 0, "nothing is checked")
+	p.need(len(pass.Always) > 0 || pass.Answer > 0 || len(pass.Serve) > 0 || pass.Unsigned != nil, "nothing is checked")
 	p.need(len(pass.Serve) == 0 || pass.Fraction != nil && pass.Within > 0, "serve needs fraction and within_ms")
 	orDefault(&pass.Fraction, 0)
 	between(p, "fraction", *pass.Fraction, 0, 1)
 	for i := range pass.Serve {
-		pass.Serve[i].check(p.in("serve[%d]", i))
-		checkVia(p.in("serve[%d]", i), &pass.Serve[i].Via)
-		every := pass.Serve[i].Every
-		p.in("serve[%d]", i).need(every == 0 || every >= 1, "every_s must be 1 or more, not %v", every)
+		pass.Serve[i].check(p.in("serve[%d]", i), *pass.Fraction)
 	}
+}
+
+func (w *Window) check(p problems, fraction float64) {
+	w.Span.check(p)
+	checkVia(p, &w.Via)
+	orDefault(&w.Fraction, fraction)
+	between(p, "fraction", *w.Fraction, 0, 1)
+	p.need(w.Every == 0 || w.Every >= 1, "every_s must be 1 or more, not %v", w.Every)
+	p.need(w.Every == 0 || w.Sliding == 0, "give every_s or sliding_s, not both")
+	p.need(w.Of == "" || w.Of == Requests || w.Of == Retries, "of is %s or %s, not %q", Requests, Retries, w.Of)
 }
 
 func (pass *Pass) split() {
 	var windows []Window
 	for _, w := range pass.Serve {
 		for w.Every > 0 && w.From+w.Every < w.To {
-			windows = append(windows, Window{Span: Span{w.From, w.From + w.Every}, Via: w.Via, Client: w.Client})
-			w.From += w.Every
+			part := w
+			part.To, part.Every = w.From+w.Every, 0
+			windows, w.From = append(windows, part), part.To
 		}
 		windows = append(windows, w)
 	}

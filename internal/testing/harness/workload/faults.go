@@ -23,7 +23,11 @@ const (
 	Partition Verb = "partition"
 	SlowLink  Verb = "slow_link"
 	SlowDisk  Verb = "slow_disk"
+	BlockUDP  Verb = "block_udp"
 )
+
+// OnLinks reports whether the verb acts on the network, and not on processes or disks.
+func (v Verb) OnLinks() bool { return v == Partition || v == SlowLink || v == BlockUDP }
 
 // Fault is something that the hosts do to the cluster.
 type Fault struct {
@@ -34,16 +38,16 @@ type Fault struct {
 	Times *Count   `json:"times"`
 	Every Seconds  `json:"every_s"`
 
-	LoseUnsynced bool    `json:"lose_unsynced"`
-	As           string  `json:"as"`
-	From         string  `json:"from"`
-	Serves       Nodes   `json:"serves"`
-	Shares       Nodes   `json:"shares"` // reach both a fork and its original
-	Sides        []Nodes `json:"sides"`
-	OneWay       bool    `json:"one_way"`
-	Delay        Millis  `json:"delay_ms"`
-	Loss         float64 `json:"loss"`
-	Sync         Millis  `json:"sync_ms"`
+	LoseUnsynced bool     `json:"lose_unsynced"`
+	As           string   `json:"as"`
+	From         string   `json:"from"`
+	Serves       Nodes    `json:"serves"`
+	Shares       Nodes    `json:"shares"` // reach both a fork and its original
+	Sides        []Nodes  `json:"sides"`
+	OneWay       bool     `json:"one_way"`
+	Delay        Millis   `json:"delay_ms"`
+	Loss         *float64 `json:"loss"`
+	Sync         Millis   `json:"sync_ms"`
 }
 
 func (f *Fault) String() string {

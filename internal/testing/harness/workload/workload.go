@@ -81,10 +81,25 @@ type Network struct {
 	Congestion string  `json:"congestion"`
 }
 
+// API is the way requests reach a coordinator.
+type API string
+
+// The APIs.
+const (
+	Batches API = "stream" // batches on a gRPC stream
+	SDK     API = "sdk"    // the whole SDK, with its retries and failover
+	GRPC    API = "grpc"   // one gRPC call for each signature
+	JSON    API = "json"   // one HTTP call for each signature
+)
+
+// APIs lists them all.
+var APIs = []API{Batches, SDK, GRPC, JSON}
+
 // Stream is one population of clients.
 type Stream struct {
 	Name     string      `json:"name"`
 	Client   Count       `json:"client"` // from 1
+	API      API         `json:"api"`    // empty means that of the run
 	Sessions Count       `json:"sessions"`
 	Via      Nodes       `json:"via"`
 	Rate     [][]float64 `json:"rate"` // second, requests a second
@@ -168,17 +183,31 @@ type Waiver struct {
 	Span
 }
 
+// Subject is what a window judges.
+type Subject string
+
+// The subjects.
+const (
+	Requests Subject = "requests" // each by its first valid signature, from any attempt
+	Retries  Subject = "retries"  // the attempts that retry rules send, each by its own answer
+)
+
 // Window is a span whose requests must be served.
 type Window struct {
 	Span
-	Via    Nodes   `json:"via"`
-	Client Count   `json:"client"`  // zero means any
-	Every  Seconds `json:"every_s"` // splits it into windows of this length, which take its place
+	Of       Subject  `json:"of"` // empty means Requests
+	Via      Nodes    `json:"via"`
+	Client   Count    `json:"client"`    // zero means any
+	Stream   string   `json:"stream"`    // empty means any
+	Every    Seconds  `json:"every_s"`   // splits it into windows of this length, which take its place
+	Sliding  Count    `json:"sliding_s"` // has it judged by its worst stretch of this many whole seconds
+	Fraction *float64 `json:"fraction"`
 }
 
-// Takes reports whether the window judges a client's request.
-func (w *Window) Takes(due time.Duration, via Node, client Count) bool {
-	return w.Has(due) && w.Via.Has(via) && (w.Client == 0 || w.Client == client)
+// Takes reports whether the window judges a stream's request or retry.
+func (w *Window) Takes(of Subject, due time.Duration, via Node, s *Stream) bool {
+	return w.Has(due) && (w.Of == Retries) == (of == Retries) && w.Via.Has(via) &&
+		(w.Client == 0 || w.Client == s.Client) && (w.Stream == "" || w.Stream == s.Name)
 }
 
 // Pass is what a run must show.
@@ -189,6 +218,7 @@ type Pass struct {
 	Fraction *float64 `json:"fraction"`
 	Within   Millis   `json:"within_ms"`
 	Serve    []Window `json:"serve"`
+	Unsigned *Count   `json:"unsigned"` // nil means no limit
 }
 
 // Waives reports whether a violation whose earliest signature arrived at t is excused.
