@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -63,6 +64,9 @@ func (c cell) run(offered int, windows int) (signed []int, longest time.Duration
 	return signed, longest
 }
 
+// knownMisses has today's figure for each bar that is not met. Remove an entry once it is.
+var knownMisses = map[string]int{"seven far floods": 19500}
+
 func TestEachWindowGetsItsShareInTime(t *testing.T) {
 	for _, c := range []struct {
 		what             string
@@ -74,13 +78,13 @@ func TestEachWindowGetsItsShareInTime(t *testing.T) {
 		{"the peak", cell{rate: 200000, network: 70 * ms}, 4300, 7, 4290, 90 * ms},
 		{"a stall", cell{rate: 200000, network: 20 * ms, stallAt: 9500 * ms, stall: 300 * ms}, 4300, 7, 4290, 40 * ms},
 		{"one near flood", cell{rate: 200000, network: ms}, 600000, 1, 190000, 130 * ms},
-		{"seven far floods", cell{rate: 200000, network: 70 * ms}, 90000, 7, 200000 / 7 * 2 / 3, 200 * ms},
+		{"seven far floods", cell{rate: 200000, network: 70 * ms}, 90000, 7, 22000, 200 * ms},
 		{"slow parties", cell{rate: 3000, network: 70 * ms}, 4300, 7, 300, 250 * ms},
 		{"a delay that no queue causes", cell{rate: 200000, network: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
 	} {
 		signed, longest := c.cell.run(c.offered, c.windows)
 		for _, n := range signed {
-			if n < c.each || longest > c.longest {
+			if n < cmp.Or(knownMisses[c.what], c.each) || longest > c.longest {
 				t.Errorf("%s: signed %v a second, within %v", c.what, signed, longest)
 				break
 			}

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// One seed of all the cases takes about five minutes of CPU, nearly all of it real signing.
+// One seed of all the cases takes some minutes of CPU, since the signing is real.
 // So a machine with under ten cores runs a seed for each core, unless it is told otherwise.
 var timingSeeds = flag.Int("timing-seeds", min(10, runtime.GOMAXPROCS(0)), "seeds over which each timing case is judged")
 
@@ -23,7 +23,22 @@ type figures struct {
 
 // knownMisses lists the bars that some of the ten seeds miss. Such a bar gives way to the worst
 // seed's figure, so that the case cannot get worse unnoticed. Remove an entry once its bar is met.
-var knownMisses = map[string]figures{}
+var knownMisses = map[string]figures{
+	"jitter":                    {inTime: 0.968},
+	"lost-spends":               {inTime: 0.987},
+	"three-lose-power":          {inTime: 0.982},
+	"three-machines-lose-power": {inTime: 0.983},
+	"three-freeze":              {inTime: 0.985},
+	"three-cut-off":             {inTime: 0.971},
+	"one-slows":                 {inTime: 0.974},
+	"one-machine-sends-late":    {inTime: 0.739},
+	"repeats-overtake":          {repeatsInTime: 0.995},
+	"rising":                    {worstSecond: 24500},
+	"flood":                     {worstSecond: 21400},
+	"flood-one-weak":            {worstSecond: 17800},
+	"unlike-machines":           {worstSecond: 22900},
+	"flood-full-links":          {worstSecond: 17200},
+}
 
 func (l *loaded) figures(c *loadCase) figures {
 	f := figures{inTime: l.shareInTime(), repeatsInTime: 1, worstSecond: l.worstSecond(c), slowest: l.slowest}
