@@ -41,6 +41,8 @@ These are seeds 1 to 10, in order, with misses in bold. They were taken one comm
 
 We expected scattered bad luck. But most misses are on seeds 3 and 7, where the simulator sets `Tuning.OffloadRate` to zero, and seed 1 never ran that way. We did not trace why those seeds cost a flood a third of its worst second.
 
+The floor of `one-machine-sends-late` is 0.726, from the commit that added the case. The wire's new fields had by then changed its figures by about a point.
+
 Our first form of `repeats-overtake` waited up to 150 ms, and had at most one late repeat in a thousand, since most first tries had ended by then. We kept the harder form.
 
 ## The cost

@@ -31,7 +31,7 @@ var knownMisses = map[string]figures{
 	"three-freeze":              {inTime: 0.985},
 	"three-cut-off":             {inTime: 0.971},
 	"one-slows":                 {inTime: 0.974},
-	"one-machine-sends-late":    {inTime: 0.739},
+	"one-machine-sends-late":    {inTime: 0.726},
 	"repeats-overtake":          {repeatsInTime: 0.995},
 	"rising":                    {worstSecond: 24500},
 	"flood":                     {worstSecond: 21400},
