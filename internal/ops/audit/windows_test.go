@@ -114,7 +114,10 @@ func TestPrintListsEachShareOnceWithItsTimeThoughAnExportEndsBeforeItsRelease(t 
 	w := newWorld(t)
 	n, began := w.parties[1], time.Now().Truncate(time.Millisecond)
 	claim := func(i byte) {
-		n.journal.Append(&journal.Entry{Claim: ident.Digest{i}, Items: []journal.Item{{Subject: wire.Subject{Name: fmt.Sprint("n", i)}, Admitted: true}}}, func(uint64, error) {})
+		n.journal.Append(&journal.Entry{
+			Claim: ident.Digest{i}, Nonces: ident.Span{Block: ident.Block{Party: 1}},
+			Items: []journal.Item{{Subject: wire.Subject{Name: fmt.Sprint("n", i)}, Admitted: true}},
+		}, func(uint64, error) {})
 		n.host.Run()
 	}
 	chain := []string{w.export(1, "")}
