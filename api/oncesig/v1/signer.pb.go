@@ -1139,8 +1139,8 @@ func (x *HandOver) GetSignature() []byte {
 	return nil
 }
 
-// Up to 1,024 calls, in at most 512 KiB. An empty batch is a ping: some batch
-// comes back at once.
+// Up to 1,024 calls, in at most 512 KiB. A batch with all its lists empty is a
+// ping: some batch comes back at once.
 type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -1157,8 +1157,10 @@ type CallBatch struct {
 	// and the next two hold up to 1,024 each, and need the proof if there can be one.
 	Taken []*Try `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty"`
 	// The tries whose answers the caller will not take.
-	Abandoned     []*Try      `protobuf:"bytes,6,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
-	HandOvers     []*HandOver `protobuf:"bytes,7,rep,name=hand_overs,json=handOvers,proto3" json:"hand_overs,omitempty"`
+	Abandoned []*Try      `protobuf:"bytes,6,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	HandOvers []*HandOver `protobuf:"bytes,7,rep,name=hand_overs,json=handOvers,proto3" json:"hand_overs,omitempty"`
+	// From now on, send a hint with each signature that has one.
+	Hints         bool `protobuf:"varint,8,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1244,13 @@ func (x *CallBatch) GetHandOvers() []*HandOver {
 	return nil
 }
 
+func (x *CallBatch) GetHints() bool {
+	if x != nil {
+		return x.Hints
+	}
+	return false
+}
+
 // The outcome of one call: a signature or a refusal.
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1253,7 +1262,10 @@ type Answer struct {
 	// Set for a lookup only.
 	Message []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	// Set for a lookup only, if the key's child signed.
-	Path          string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	Path string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	// If asked for, 128 bytes that let a caller verify many signatures at once: an
+	// eighth of the signature's R, then an eighth of the key. Check them before use.
+	Hint          []byte `protobuf:"bytes,7,opt,name=hint,proto3" json:"hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1340,13 @@ func (x *Answer) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *Answer) GetHint() []byte {
+	if x != nil {
+		return x.Hint
+	}
+	return nil
 }
 
 // Answers. A batch, perhaps empty, also comes when the stream opens and
@@ -2425,7 +2444,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"N\n" +
 	"\bHandOver\x12$\n" +
 	"\x04call\x18\x01 \x01(\v2\x10.oncesig.v1.CallR\x04call\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x93\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa9\x02\n" +
 	"\tCallBatch\x12&\n" +
 	"\x05calls\x18\x01 \x03(\v2\x10.oncesig.v1.CallR\x05calls\x12\x1c\n" +
 	"\theartbeat\x18\x02 \x01(\bR\theartbeat\x12\x1f\n" +
@@ -2435,14 +2454,16 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05taken\x18\x05 \x03(\v2\x0f.oncesig.v1.TryR\x05taken\x12-\n" +
 	"\tabandoned\x18\x06 \x03(\v2\x0f.oncesig.v1.TryR\tabandoned\x123\n" +
 	"\n" +
-	"hand_overs\x18\a \x03(\v2\x14.oncesig.v1.HandOverR\thandOvers\"\xa7\x01\n" +
+	"hand_overs\x18\a \x03(\v2\x14.oncesig.v1.HandOverR\thandOvers\x12\x14\n" +
+	"\x05hints\x18\b \x01(\bR\x05hints\"\xbb\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
 	"\arefusal\x18\x03 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\tR\x04path\"\xeb\x02\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\x12\x12\n" +
+	"\x04hint\x18\a \x01(\fR\x04hint\"\xeb\x02\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"log/slog"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -30,6 +31,7 @@ type api struct {
 	closing   context.Context // ends when the server begins to stop
 	crew      *paced.Crew
 	intake    intake
+	refusals  refusalLog
 	streams   *streams
 	identity  *pb.Coordinator
 	lastStamp atomic.Pointer[spelledStamp]
@@ -43,6 +45,7 @@ type spelledStamp struct {
 func newAPI(closing context.Context, crew *paced.Crew, cfg Config) *api {
 	a := &api{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, closing: closing, crew: crew}
 	a.intake.signer, a.intake.crew = cfg.Signer, crew
+	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),
 		Number:  uint32(cfg.Secret.Number),
@@ -66,7 +69,22 @@ func (a *api) stamp() string {
 	return last.text
 }
 
-func (a *api) news() news { return news{stamp: a.stamp(), ready: a.signer.Ready()} }
+func (a *api) news() news {
+	return news{stamp: a.stamp(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: a.signer.Outlook().Behind}
+}
+
+// unready says why a balancer should send callers elsewhere, or nothing.
+func (a *api) unready() string {
+	switch {
+	case a.closing.Err() != nil:
+		return stopping
+	case !a.signer.Ready():
+		return "a signature would not succeed now; /v1/status says why"
+	case a.signer.Outlook().Behind:
+		return "this coordinator is too slow, though its parties are not; use another"
+	}
+	return ""
+}
 
 func (a *api) GetStamp(ctx context.Context, _ *pb.GetStampRequest) (*pb.GetStampResponse, error) {
 	if no := passOf(ctx).covers(func() credential.Subject { return credential.GetStamp }); no != nil {

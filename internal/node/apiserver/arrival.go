@@ -1,12 +1,12 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
@@ -47,7 +47,7 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	if streaming {
 		rank = standingBy
 	}
-	p, no := m.wire.admit(first(info.Header, "authorization"), public(info.FullMethodName), rank)
+	p, no := m.wire.admit(*cmp.Or(first(info.Header, "authorization"), new(string)), public(info.FullMethodName), rank)
 	a := &arrival{pass: p, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
 	if a.ctx, a.refuse = context.WithCancelCause(ctx); no != nil {
 		a.refuse(no)
@@ -58,7 +58,7 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	case p.caller == nobody:
 		a.most = freeBytes
 	case streaming:
-		a.most = unlimited
+		a.most, p.evict = unlimited, a.refuse
 	}
 	forget := m.follow(a)
 	leave := func() { forget(); p.close() }
@@ -67,13 +67,14 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	return context.WithValue(ctx, arrivalKey{}, a), nil
 }
 
-func first(headers metadata.MD, names ...string) string {
+// first returns the value of the first of some headers that is there, even if it is empty.
+func first(headers map[string][]string, names ...string) *string {
 	for _, name := range names {
 		if values := headers[name]; len(values) > 0 {
-			return values[0]
+			return &values[0]
 		}
 	}
-	return ""
+	return nil
 }
 
 func (a *arrival) add(n int) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -53,22 +52,25 @@ type binder struct {
 	*jsontext.Decoder
 	text   bytes.Buffer
 	quoted []byte
+	// unreadable, if there is one, takes the refusals of a list's objects.
+	unreadable faults
+	broken     *refusal // set once nothing more can be read
 }
+
+// faults are the refusals of some rows of a list, by index.
+type faults map[int]*refusal
 
 var binders = sync.Pool{New: func() any { return &binder{Decoder: new(jsontext.Decoder)} }}
 
-func bindJSON(request proto.Message, text []byte) *refusal {
+func bindJSON(request proto.Message, text []byte, unreadable faults) *refusal {
 	b := binders.Get().(*binder)
 	defer binders.Put(b)
 	text = escapeLineBreaks(bytes.TrimPrefix(text, []byte("\ufeff")))
-	b.text = *bytes.NewBuffer(text)
+	b.text, b.unreadable, b.broken = *bytes.NewBuffer(text), unreadable, nil
 	// Values are checked one by one, so that a refusal can name the field.
 	b.Reset(&b.text, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
 	if no := b.object(request.ProtoReflect()); no != nil {
-		if no.body.Field != "body" && !json.Valid(text) {
-			return notJSON(nil)
-		}
-		return no
+		return cmp.Or(b.broken, no)
 	}
 	if len(bytes.TrimSpace(b.UnreadBuffer())) > 0 {
 		return invalid("body", "there is more after the JSON object")
@@ -97,36 +99,47 @@ func escapeLineBreaks(text []byte) []byte {
 	return out
 }
 
-func notJSON(err error) *refusal {
-	if err == nil {
-		return invalid("body", "not a JSON object")
-	}
-	return invalid("body", "not a JSON object: %s", clip(strings.TrimPrefix(err.Error(), "jsontext: ")))
+// stop gives up on text that is not JSON.
+func (b *binder) stop(err error) *refusal {
+	b.broken = invalid("body", "not a JSON object: %s", clip(strings.TrimPrefix(err.Error(), "jsontext: ")))
+	return b.broken
 }
 
-func (b *binder) object(m protoreflect.Message) *refusal {
-	if open, err := b.ReadToken(); err != nil || open.Kind() != '{' {
-		return notJSON(err)
+// skip passes over a value that is refused.
+func (b *binder) skip(no *refusal) *refusal {
+	if err := b.SkipValue(); err != nil {
+		return b.stop(err)
 	}
+	return no
+}
+
+// object returns the first refusal. Like list and scalar, it reads its whole value unless the text is broken.
+func (b *binder) object(m protoreflect.Message) (first *refusal) {
+	if b.PeekKind() != '{' {
+		return b.skip(invalid("body", "not a JSON object"))
+	}
+	_, _ = b.ReadToken() // it has been peeked
 	for seen := uint64(0); b.PeekKind() != '}'; {
 		name, err := b.ReadToken()
 		if err != nil {
-			return notJSON(err)
+			return b.stop(err)
 		}
-		field, no := fieldOf(m, name.String())
-		if no != nil {
-			return no
+		if first != nil {
+			_ = b.skip(nil) // broken says whether it failed
+		} else if field, no := fieldOf(m, name.String()); no != nil {
+			first = b.skip(no)
+		} else if seen&(1<<field.Index()) != 0 {
+			first = b.skip(invalid("body", "%s is given more than once", field.Name()))
+		} else {
+			seen |= 1 << field.Index()
+			first = b.field(m, field)
 		}
-		if seen&(1<<field.Index()) != 0 {
-			return invalid("body", "%s is given more than once", field.Name())
-		}
-		seen |= 1 << field.Index()
-		if no := b.field(m, field); no != nil {
-			return no
+		if b.broken != nil {
+			return b.broken
 		}
 	}
 	_, _ = b.ReadToken() // it has been peeked
-	return nil
+	return first
 }
 
 // fieldOf refuses unknown fields: a misspelt request_id must not sign under a new ID.
@@ -145,69 +158,57 @@ func fieldOf(m protoreflect.Message, name string) (protoreflect.FieldDescriptor,
 	return nil, invalid(clip(name), "no such field; this call takes %s", cmp.Or(strings.Join(names, ", "), "none"))
 }
 
-// ifUnset says what leaving a field out would do, where an unset variable must not do it by accident.
-var ifUnset = map[protoreflect.Name]string{
-	"request_id": "sign under a new ID, which no retry could repeat",
-	"path":       "use the parent key",
-}
-
 func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescriptor) *refusal {
-	if b.PeekKind() == 'n' {
-		if _, err := b.ReadToken(); err != nil {
-			return notJSON(err)
+	switch {
+	case b.PeekKind() == 'n':
+		if nullIsEmpty[field.Name()] {
+			m.Set(field, protoreflect.ValueOfString(""))
 		}
-		return unset(field, "null")
-	}
-	if field.IsList() {
+		return b.skip(nil)
+	case field.IsList():
 		return b.list(m.Mutable(field).List(), field)
 	}
 	value, no := b.scalar(field)
-	if no != nil {
-		return no
+	if no == nil {
+		m.Set(field, value)
 	}
-	if m.Set(field, value); field.Kind() == protoreflect.StringKind && value.String() == "" {
-		return unset(field, "empty")
-	}
-	return nil
+	return no
 }
 
-func unset(field protoreflect.FieldDescriptor, how string) *refusal {
-	if effect := ifUnset[field.Name()]; effect != "" {
-		return invalid(string(field.Name()), "is %s; give one, or leave the field out to %s", how, effect)
-	}
-	return nil
-}
+// nullIsEmpty are the fields that do something when they are left out. Null must not do it by accident.
+var nullIsEmpty = map[protoreflect.Name]bool{"request_id": true, "path": true, "group": true}
 
 func (b *binder) list(list protoreflect.List, field protoreflect.FieldDescriptor) *refusal {
 	name := string(field.Name())
-	if open, err := b.ReadToken(); err != nil {
-		return notJSON(err)
-	} else if open.Kind() != '[' {
-		return invalid(name, "must be a list")
-	}
-	for b.PeekKind() != ']' {
-		if list.Len() == maxItems {
-			return tooMany(name)
-		}
-		if field.Message() == nil {
-			value, no := b.scalar(field)
-			if no != nil {
-				return no
-			}
-			list.Append(value)
-		} else if no := b.object(list.AppendMutable().Message()); no != nil {
-			return no.within(fmt.Sprintf("%s[%d].", name, list.Len()-1))
-		}
+	if b.PeekKind() != '[' {
+		return b.skip(invalid(name, "must be a list"))
 	}
 	_, _ = b.ReadToken() // it has been peeked
-	return nil
+	for i := 0; b.PeekKind() != ']' && b.broken == nil; i++ {
+		if i == maxItems {
+			b.broken = tooMany(name)
+		} else if field.Message() == nil {
+			var value protoreflect.Value
+			if value, b.broken = b.scalar(field); b.broken == nil {
+				list.Append(value)
+			}
+		} else if no := b.object(list.AppendMutable().Message()); no != nil && b.broken == nil {
+			if b.unreadable != nil {
+				b.unreadable[i] = no
+			} else {
+				b.broken = no.within(fmt.Sprintf("%s[%d].", name, i))
+			}
+		}
+	}
+	_, _ = b.ReadToken() // it has been peeked, unless the text is broken
+	return b.broken
 }
 
 func (b *binder) scalar(field protoreflect.FieldDescriptor) (protoreflect.Value, *refusal) {
 	raw, err := b.ReadValue()
 	switch {
 	case err != nil:
-		return protoreflect.Value{}, notJSON(err)
+		return protoreflect.Value{}, b.stop(err)
 	case raw.Kind() == '"':
 		if b.quoted, err = jsontext.AppendUnquote(b.quoted[:0], raw); err == nil {
 			return valueOf(field, b.quoted)

@@ -112,21 +112,28 @@ func (p *parcel) home() bool {
 	return !p.state.CompareAndSwap(parcelAway, parcelMissed) && p.state.Load() == parcelHome
 }
 
-// checkLists relies on the schema's having lists only as the first field of a request.
+// checkLists relies on the schema's having lists only at the top of a request.
 func checkLists(raw []byte, message proto.Message) *refusal {
-	list := message.ProtoReflect().Descriptor().Fields().ByNumber(1)
-	for items := 0; list != nil && list.IsList() && len(raw) > 0; {
+	fields := message.ProtoReflect().Descriptor().Fields()
+	var items [lastList + 1]int
+	for len(raw) > 0 {
 		number, _, n := protowire.ConsumeField(raw)
 		if n < 0 {
 			break // the decoder will refuse it
 		}
-		if raw = raw[n:]; number == 1 {
-			if items++; items > maxItems {
-				return tooMany(string(list.Name()))
+		if raw = raw[n:]; number > lastList {
+			continue
+		}
+		if items[number]++; items[number] == maxItems+1 {
+			if field := fields.ByNumber(number); field != nil && field.IsList() {
+				return tooMany(string(field.Name()))
 			}
 		}
 	}
 	return nil
 }
+
+// lastList is no less than the number of any list in a request.
+const lastList = 15
 
 func tooMany(list string) *refusal { return invalid(list, "too many; a list has at most %d", maxItems) }

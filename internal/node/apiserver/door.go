@@ -39,6 +39,7 @@ type door struct {
 	returnAt   time.Time // from when the next of those may enter
 	seats      admit.Pool
 	reading    admit.Pool // input that has not been decoded
+	hoarders   list.List  // of *pass: the streams that hold some of that, the longest stuck first
 	working    admit.Pool // calls under way, and answers not yet sent
 }
 

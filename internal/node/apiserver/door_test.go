@@ -364,7 +364,12 @@ func TestGRPCAndJSONThroughAProxy(t *testing.T) {
 }
 
 func TestGRPCHealthFollowsReadiness(t *testing.T) {
-	r := newRig(t)
+	checkHealthFails(newRig(t), func(r *rig) { r.Unready.Store(true) })
+	checkHealthFails(newRig(t), func(r *rig) { r.Behind.Store(true) })
+}
+
+func checkHealthFails(r *rig, fault func(*rig)) {
+	t := r.TB
 	conn, _ := grpc.NewClient(r.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	defer conn.Close()
 	health := healthpb.NewHealthClient(conn)
@@ -374,6 +379,6 @@ func TestGRPCHealthFollowsReadiness(t *testing.T) {
 		if watched, _ := watch.Recv(); checked.GetStatus() != want || watched.GetStatus() != want {
 			t.Errorf("want %v, got %v and %v, %v", want, checked, watched, err)
 		}
-		r.Unready.Store(true)
+		fault(r)
 	}
 }

@@ -83,9 +83,7 @@ func guardStream(handler grpc.StreamHandler, waits bool) grpc.StreamHandler {
 			return err
 		}
 		defer a.pass.wire.conn.streams.Add(-1)
-		if a.pass.wire.conn.streams.Add(1) > maxStreamsPerConn {
-			return invalid("stream", "a connection carries at most %d at once", maxStreamsPerConn)
-		}
+		a.pass.wire.conn.streams.Add(1)
 		stream := &guardedStream{inner, a, a.pass.into(a.ctx)}
 		if !waits {
 			return handler(service, stream)

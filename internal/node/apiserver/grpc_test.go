@@ -211,15 +211,33 @@ func TestAnOversizedBatchEndsOnlyItsStream(t *testing.T) {
 	r.wantSignature(r.sign(r.id("x"), nil), nil)
 }
 
-func TestAConnectionHasFewStreams(t *testing.T) {
+// A proxy puts as many callers' streams on one connection as the server announces.
+func TestAConnectionCarriesEveryStreamThatItAnnounces(t *testing.T) {
 	r := newRig(t)
 	ctx, api := r.dial()
-	for i := range 17 {
+	for range 512 {
 		stream, _ := api.SignStream(ctx)
-		if _, err := stream.Recv(); (err == nil) != (i < 16) {
-			t.Fatalf("stream %d: %v", i, err)
+		r.next(stream)
+	}
+}
+
+func TestStreamsBeyondACallersShareAreToldToRetry(t *testing.T) {
+	r := newRig(t, small)
+	ctx, api := r.dial()
+	other, otherAPI := r.dial()
+	for i := range 1024 {
+		if i == 512 {
+			ctx, api = other, otherAPI
+		}
+		stream, _ := api.SignStream(ctx)
+		if _, err := stream.Recv(); err != nil {
+			if refusalIn(err).GetCode() != string(service.Retry) {
+				t.Errorf("stream %d: %v", i, err)
+			}
+			return
 		}
 	}
+	t.Error("streams cost nothing")
 }
 
 func TestAClientThatNeverReadsIsHeldBack(t *testing.T) {

@@ -25,7 +25,7 @@ func (h health) state(name string) healthpb.HealthCheckResponse_ServingStatus {
 	switch {
 	case name != "" && name != pb.Signer_ServiceDesc.ServiceName:
 		return healthpb.HealthCheckResponse_SERVICE_UNKNOWN
-	case h.api.signer.Ready() && h.api.closing.Err() == nil:
+	case h.api.unready() == "":
 		return healthpb.HealthCheckResponse_SERVING
 	}
 	return healthpb.HealthCheckResponse_NOT_SERVING

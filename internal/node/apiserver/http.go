@@ -71,15 +71,15 @@ func schemaRoutes(a *api) (routes []route) {
 func asJSON(a *api, start unary, path, field string) func(*exchange, []byte) {
 	return func(x *exchange, body []byte) {
 		r := x.request
-		start(x.pass, func(request any) error {
+		start(x.pass, func(request proto.Message, unreadable faults) error {
 			var no *refusal
 			switch {
 			case r.Method == http.MethodGet:
-				no = bindURL(request.(proto.Message), r.URL.RawQuery, field, strings.TrimPrefix(r.URL.Path, path))
+				no = bindURL(request, r.URL.RawQuery, field, strings.TrimPrefix(r.URL.Path, path))
 			case r.URL.RawQuery != "":
 				no = invalid("query", "a POST takes its fields in a JSON body")
 			default:
-				no = bindJSON(request.(proto.Message), body)
+				no = bindJSON(request, body, unreadable)
 			}
 			if no != nil {
 				return a.stamped(no)
@@ -98,10 +98,10 @@ func asJSON(a *api, start unary, path, field string) func(*exchange, []byte) {
 
 // probeRoutes answer any method, since balancers probe with HEAD and OPTIONS too.
 func probeRoutes(a *api) []route {
-	probe := func(path string, well func() bool) route {
+	probe := func(path string, trouble func() string) route {
 		return route{path: path, public: true, dialect: native, serve: func(x *exchange, _ []byte) {
-			if !well() {
-				x.finish(refuse(service.Retry, "a signature would not succeed now; /v1/status says why"))
+			if why := trouble(); why != "" {
+				x.finish(refuse(service.Retry, why))
 				return
 			}
 			x.reply().Header().Set("Content-Type", "text/plain; charset=utf-8")
@@ -109,7 +109,7 @@ func probeRoutes(a *api) []route {
 			x.finish(nil)
 		}}
 	}
-	return []route{probe("/healthz", func() bool { return true }), probe("/readyz", a.signer.Ready)}
+	return []route{probe("/healthz", func() string { return "" }), probe("/readyz", a.unready)}
 }
 
 // serve may wait only for the request's body.
@@ -124,7 +124,7 @@ func (rt *router) serve(x *exchange) {
 		x.finish(no)
 		return
 	}
-	x.pass.idempotencyKey = cmp.Or(r.Header.Get("Idempotency-Key"), r.Header.Get("X-Idempotency-Key"))
+	x.pass.idempotencyKey = first(r.Header, "Idempotency-Key", "X-Idempotency-Key")
 	var body []byte
 	if !to.public {
 		if body, no = readBody(x.pass, r); no != nil {

@@ -35,6 +35,7 @@ type reply struct {
 	Suggested string `json:"suggested_request_id"`
 	Signature []byte `json:"signature"`
 	Stamp     string `json:"stamp"`
+	Outcome   string `json:"outcome"`
 	Code      string `json:"code"`
 	Message   string `json:"message"`
 	Field     string `json:"field"`

@@ -105,9 +105,6 @@ func TestABatchAnswersEachRequestInOrder(t *testing.T) {
 			t.Errorf("result %d: %+v", i, result)
 		}
 	}
-	requests[7] = `{"request_id":null}`
-	r.wantRefusal(batch(), 400, service.Invalid, "requests[7].request_id")
-	requests[7] = `{}`
 	requests = append(requests, `{}`)
 	r.wantRefusal(batch(), 400, service.Invalid, "requests")
 }

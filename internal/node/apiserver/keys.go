@@ -38,6 +38,9 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *api, r Reque
 }
 
 func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.CreateKeysResponse, error) {
+	if no := checkGroup(r.Group); no != nil {
+		return nil, no
+	}
 	request := service.CreateKeys{Group: pb.Group(r.GetGroup()), Labels: pb.Labels(r.Labels)}
 	if no := passOf(ctx).work(len(r.Labels) * itemCost); no != nil {
 		return nil, no
@@ -55,6 +58,9 @@ func (a *api) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.Crea
 }
 
 func (a *api) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
+	if no := checkGroup(r.Group); no != nil {
+		return nil, no
+	}
 	if r.Label != nil {
 		return a.findKey(ctx, r)
 	}
@@ -69,7 +75,7 @@ func (a *api) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 func (a *api) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
 	request := service.FindKey{Group: pb.Group(r.GetGroup()), Label: pb.Label(*r.Label)}
 	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
-	if no, ok := errors.AsType[*refusal](err); ok && no.body.Code == string(service.UnknownKey) {
+	if no, ok := errors.AsType[*refusal](err); ok && no.is(service.UnknownKey) {
 		return &pb.ListKeysResponse{}, nil
 	}
 	return &pb.ListKeysResponse{Keys: keysOf(key)}, err

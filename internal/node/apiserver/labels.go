@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -10,6 +11,8 @@ import (
 )
 
 const maxLabels = 1 << 18
+
+var defaultGroup = service.DefaultGroup
 
 // labels are the keys that a gateway has found for one caller. A label keeps its
 // key for ever, and the parties still check the policy for each signature.
@@ -26,12 +29,12 @@ func (l *labels) find(name service.FindKey) (ident.Key, bool) {
 }
 
 func (l *labels) has(r *pb.SignRequest) bool {
-	_, ok := l.find(nameOf(r.GetGroup(), r.Label))
+	_, ok := l.find(nameOf(r.Group, r.Label))
 	return ok
 }
 
-func nameOf(group, label string) service.FindKey {
-	return service.FindKey{Group: pb.Group(group), Label: pb.Label(label)}
+func nameOf(group *string, label string) service.FindKey {
+	return service.FindKey{Group: pb.Label(*cmp.Or(group, &defaultGroup)), Label: pb.Label(label)}
 }
 
 func (l *labels) add(keys ...service.KeyInfo) {
@@ -60,7 +63,7 @@ func (a *api) learnLabels(ctx context.Context, requests []*pb.SignRequest) {
 		if r.Label == "" || p.tagger == nil || p.labels.has(r) {
 			continue
 		}
-		if name := nameOf(r.GetGroup(), r.Label); name.Check() == nil {
+		if name := nameOf(r.Group, r.Label); name.Check() == nil {
 			wanted.Names = append(wanted.Names, name)
 		}
 	}
@@ -71,7 +74,10 @@ func (a *api) learnLabels(ctx context.Context, requests []*pb.SignRequest) {
 }
 
 // labelled returns the key with a label, for the bearer of a gateway's token.
-func (a *api) labelled(ctx context.Context, group, label string) (ident.Key, *refusal) {
+func (a *api) labelled(ctx context.Context, group *string, label string) (ident.Key, *refusal) {
+	if no := checkGroup(group); no != nil {
+		return ident.Key{}, no
+	}
 	p, name := passOf(ctx), nameOf(group, label)
 	if p.key != nil {
 		return ident.Key{}, invalid("label", "a client's tags cover the key's ID, so give key; GET /v1/keys?label= finds it")

@@ -1,6 +1,8 @@
 package apiserver
 
-import "time"
+import (
+	"time"
+)
 
 // Deadlines.
 const (
@@ -24,9 +26,8 @@ const (
 
 // Bounds on one connection.
 const (
-	maxHeaderBytes    = 16 << 10
-	maxCallsPerConn   = 512 // at once; a stream counts as one
-	maxStreamsPerConn = 16
+	maxHeaderBytes  = 16 << 10
+	maxCallsPerConn = 512 // at once; a stream counts as one
 	// A fixed window turns off gRPC's probing, which costs a ping for each batch.
 	flowWindow = 4 << 20
 )
@@ -56,6 +57,9 @@ type Limits struct {
 	// Connections is how many descriptors the API may use.
 	Connections int
 }
+
+// streamsPart is the part of the room for input that other calls leave to their caller's streams.
+const streamsPart = 8
 
 // ownMemory is what a busy coordinator holds besides, mostly nonce commitments.
 const ownMemory = 128 << 20

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"container/list"
 	"context"
 	"sync"
 
@@ -22,8 +23,10 @@ type pass struct {
 	wire *wire
 	door *door
 	// idempotencyKey is the header of that name.
-	idempotencyKey string
-	arrival        *arrival // nil for JSON
+	idempotencyKey *string
+	arrival        *arrival      // nil for JSON
+	evict          func(error)   // ends a stream; nil for other calls
+	hoarding       *list.Element // under the door's mutex
 
 	mu               sync.Mutex
 	owner            ident.Client // whose share it takes
@@ -69,8 +72,46 @@ func (p *pass) post(f func()) { p.wire.link.Post(f) }
 // hurry has the call's connection read as its input comes.
 func (p *pass) hurry() { p.wire.conn.socket.Hurry() }
 
-// read changes how much undecoded input the call holds.
-func (p *pass) read(n int) *refusal { return p.change(&p.reading, &p.door.reading, n) }
+// read changes how much undecoded input the call holds. A call that finds no room gets retry and
+// loses nothing, but a stream would have to end. So other calls leave some room to streams,
+// and of a caller's streams, the one that has been stuck the longest makes way.
+func (p *pass) read(n int) *refusal {
+	for {
+		no := p.change(&p.reading, &p.door.reading, n)
+		if no == nil || p.evict == nil {
+			return no
+		}
+		stuck := p.door.longestStuck(p)
+		if stuck == nil {
+			return no
+		}
+		stuck.evict(no)
+		stuck.close()
+	}
+}
+
+// longestStuck returns a stream of the same share that has held its input for longer than this one, or nil.
+func (d *door) longestStuck(than *pass) *pass {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for e := d.hoarders.Front(); e != nil && e != than.hoarding; e = e.Next() {
+		if other := e.Value.(*pass); other.owner == than.owner {
+			return other
+		}
+	}
+	return nil
+}
+
+// file keeps a stream's place among the hoarders. One that has just consumed input goes last.
+func (p *pass) file(consumed bool) {
+	if p.hoarding != nil && (consumed || p.closed) {
+		p.door.hoarders.Remove(p.hoarding)
+		p.hoarding = nil
+	}
+	if p.hoarding == nil && p.reading.taken > 0 && !p.closed {
+		p.hoarding = p.door.hoarders.PushBack(p)
+	}
+}
 
 // work changes how much else it holds.
 func (p *pass) work(n int) *refusal { return p.change(&p.working, &p.door.working, n) }
@@ -84,12 +125,21 @@ func (p *pass) change(h *holding, pool *admit.Pool, n int) *refusal {
 	if more := max(h.need+n-freeBytes, 0) - h.taken; more != 0 && !p.closed {
 		p.door.mu.Lock()
 		defer p.door.mu.Unlock()
-		if more < 0 {
+		spare := 0
+		if h == &p.reading && p.evict == nil {
+			spare = pool.Size / streamsPart
+		}
+		switch {
+		case more < 0:
 			pool.Give(p.owner, -more)
-		} else if !pool.Take(p.owner, more) {
+		case pool.Take(p.owner, more+spare):
+			pool.Give(p.owner, spare)
+		default:
 			return refuse(service.Retry, tooManyCalls)
 		}
-		h.taken += more
+		if h.taken += more; h == &p.reading && p.evict != nil {
+			p.file(more < 0)
+		}
 	}
 	h.need += n
 	return nil
@@ -144,6 +194,7 @@ func (p *pass) close() {
 		p.door.mu.Lock()
 		defer p.door.mu.Unlock()
 		p.giveBack()
+		p.file(false)
 	}
 }
 

@@ -28,6 +28,8 @@ var verdicts = map[service.Code]verdict{
 	service.Invalid:        {http.StatusBadRequest, codes.InvalidArgument},
 	service.MessageDropped: {http.StatusGone, codes.FailedPrecondition},
 	service.NotFound:       {http.StatusNotFound, codes.NotFound},
+	service.Cancelled:      {http.StatusGone, codes.FailedPrecondition},
+	service.NeverSigned:    {http.StatusGone, codes.FailedPrecondition},
 }
 
 // refusal is the only kind of error that the API's methods return.
@@ -47,6 +49,8 @@ func (r *refusal) GRPCStatus() *status.Status {
 	}
 	return plain
 }
+
+func (r *refusal) is(code service.Code) bool { return r.body.Code == string(code) }
 
 // withHTTP sets a more exact HTTP status than the code's own.
 func (r *refusal) withHTTP(status int) *refusal {

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -37,7 +38,8 @@ type Config struct {
 	Client *secret.Client
 	Token  string
 	Limits Limits
-	TLS    *tls.Config // nil: plain
+	TLS    *tls.Config  // nil: plain
+	Log    *slog.Logger // for refusals; nil: none
 }
 
 // Server serves the public API.
@@ -105,8 +107,9 @@ func (s *Server) sweep() {
 	}
 }
 
-// Shutdown stops taking calls and answers those under way. When ctx ends it
-// closes whatever is left, and returns ctx's error.
+// Shutdown stops taking calls, answers those under way, and waits briefly to hear that
+// the answers were taken. When ctx ends it closes whatever is left, and returns ctx's error.
+// The Signer has then been told all that was heard, and should be flushed.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.close()
 	s.accepting.Lock()
@@ -123,6 +126,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		defer close(stopped)
 		s.grpc.GracefulStop()
 		s.serving.Wait()
+		s.api.intake.drain()
 	}()
 	select {
 	case <-stopped:

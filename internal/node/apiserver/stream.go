@@ -1,14 +1,18 @@
 package apiserver
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
 )
@@ -24,11 +28,19 @@ const (
 	hurryAt = 8
 	// refusedCost is what a call that found no room holds until it has been told so.
 	refusedCost = 128
+	// takeWait is how long after a try's signature a stopping stream listens for word that it was taken.
+	takeWait = 500 * time.Millisecond
 )
 
 const stopping = "this coordinator is stopping; send the same ID to another"
 
-var errCrowded = refuse(service.Retry, "too many calls on this stream are unanswered")
+// The refusals of calls that are not taken up.
+var (
+	errCrowded  = refuse(service.Retry, "too many calls on this stream are unanswered")
+	errStopping = refuse(service.Retry, stopping)
+)
+
+var features = []string{pb.FeatureTries, pb.FeatureCancel, pb.FeatureApprovals}
 
 // stream is one SignStream. The coordinator's step queues its answers, and all the
 // rest happens in steps of its own, which the crew takes. Those never wait: they read
@@ -59,6 +71,8 @@ type stream struct {
 	awaited   bool // one is planned
 	due       bool // a batch is, even with nothing to say
 	hurried   bool
+	hints     bool      // the client wants them
+	offered   time.Time // when a try was last sent a signature
 
 	// Since when it has been at least half full, has had part of a batch, and has been unable to send.
 	crowded, starved, stuck time.Time
@@ -74,7 +88,7 @@ func (a *api) SignStream(wire pb.Signer_SignStreamServer) error {
 	if no := p.covers(func() credential.Subject { return credential.SignStream }); no != nil {
 		return no
 	}
-	s := &stream{api: a, pass: p, wire: wire, done: done, due: true, greeting: &pb.AnswerBatch{Coordinator: a.identity.Number}}
+	s := &stream{api: a, pass: p, wire: wire, done: done, due: true, greeting: &pb.AnswerBatch{Coordinator: a.identity.Number, Features: features}}
 	if s.task, s.parcel.wake = s.step, s.wake; p.key != nil {
 		s.greeting.Challenge = []byte(rand.Text())
 		s.proofs = credential.NewStream(a.origin, p.key, s.greeting.Challenge)
@@ -120,11 +134,12 @@ func (s *stream) step() {
 	case s.last != nil:
 	case s.pass.revoked.Load():
 		s.last = errRevoked()
-	case s.api.closing.Err() != nil:
-		s.last = refuse(service.Retry, stopping)
 	}
 	taken := s.last == nil && s.greeting == nil && s.read()
 	sent, err := s.write()
+	if s.last == nil && s.api.closing.Err() != nil && s.owedCalls == 0 && s.heardOut() {
+		s.last = errStopping
+	}
 	switch readable := s.pass.arrival.readable(); {
 	case err != nil:
 		s.end(err)
@@ -135,6 +150,15 @@ func (s *stream) step() {
 	case !readable && s.owedCalls == 0 && s.pass.unread() > 0 && s.lasted(&s.starved, readTimeout):
 		s.end(errCutShort())
 	}
+}
+
+// heardOut reports whether the client has had time to say which answers it took, and all
+// that it said has been read. One that goes on sending does not hold the stream for long.
+func (s *stream) heardOut() bool {
+	if s.offered.IsZero() {
+		return true
+	}
+	return s.lasted(&s.offered, takeWait) && (!s.pass.arrival.readable() || s.lasted(&s.offered, 2*takeWait))
 }
 
 func (s *stream) end(err error) {
@@ -184,8 +208,8 @@ func (s *stream) read() bool {
 		s.last = no
 		return false
 	}
-	s.owedCalls += len(batch.Calls)
-	s.due = s.due || len(batch.Calls) == 0
+	s.owedCalls += len(batch.Calls) + len(batch.HandOvers)
+	s.due, s.hints = s.due || isPing(batch), s.hints || batch.Hints
 	if s.heartbeat = s.heartbeat || batch.Heartbeat; !s.awaited {
 		s.planBeat()
 	}
@@ -201,19 +225,27 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal {
 	if no != nil {
 		return no
 	}
-	if !room || s.pass.work(batchCost(batch.Calls)) != nil {
-		if no := s.pass.read(len(batch.Calls) * refusedCost); no != nil {
-			return no
-		}
-		for _, in := range batch.Calls {
-			s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: errCrowded.body})
-		}
-		return nil
+	defer s.api.intake.conclude(s.pass.client, batch.Taken, batch.Abandoned)
+	ins := batch.Calls
+	for _, over := range batch.HandOvers {
+		ins = append(ins, cmp.Or(over.Call, new(pb.Call)))
 	}
-	slab, calls := make([]service.Call, len(batch.Calls)), make([]*service.Call, 0, len(batch.Calls))
-	for i, in := range batch.Calls {
+	switch {
+	case s.api.closing.Err() != nil:
+		return s.turnAway(ins, errStopping)
+	case !room || s.pass.work(batchCost(ins)) != nil:
+		return s.turnAway(ins, errCrowded)
+	}
+	slab, calls := make([]service.Call, len(ins)), make([]*service.Call, 0, len(ins))
+	for i, in := range ins {
 		call := &slab[i]
-		if no := s.api.prepare(call, s.pass.caller, in); no != nil {
+		if over := i - len(batch.Calls); over >= 0 {
+			no = s.api.prepareHandOver(call, s.pass.caller, in, batch.HandOvers[over].Signature)
+		} else {
+			no = s.api.prepare(call, s.pass.caller, opOf(in), in)
+		}
+		if no != nil {
+			s.api.refusals.note(s.pass.caller, call, in.RequestId, no.body)
 			s.pass.release(0, weightOf(in.Lookup, in.Message))
 			s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: no.body})
 			continue
@@ -229,20 +261,35 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal {
 	return nil
 }
 
+func (s *stream) turnAway(ins []*pb.Call, why *refusal) *refusal {
+	if no := s.pass.read(len(ins) * refusedCost); no != nil {
+		return no
+	}
+	for _, in := range ins {
+		s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: why.body})
+	}
+	return nil
+}
+
 // vouch reports whether a batch is known to come from the stream's caller.
 func (s *stream) vouch(batch *pb.CallBatch) (proven bool, _ *refusal) {
 	switch {
 	case s.proofs == nil:
+	case len(batch.Proof) == 0 && batch.Concludes():
+		// Whoever has seen a stream's header could otherwise publish a signature that its caller abandoned.
+		return false, invalid("proof", "missing; taken, abandoned and hand_overs need one")
 	case len(batch.Proof) == 0:
 		return false, nil
 	case !s.proofs.Check(batch):
 		return false, unauthenticated("the batch's proof is wrong")
 	}
-	if len(batch.Calls) == 0 {
+	if isPing(batch) {
 		return true, s.pass.promote(standingBy)
 	}
 	return true, s.pass.promote(atWork)
 }
+
+func isPing(batch *pb.CallBatch) bool { return len(batch.Calls) == 0 && !batch.Concludes() }
 
 func errRevoked() *refusal { return unauthenticated("the bearer token has been replaced") }
 
@@ -326,11 +373,14 @@ func (s *stream) write() (sent bool, _ error) {
 		batch = &pb.AnswerBatch{Answers: s.settle(), PeriodMicros: s.pace.period, DueMicros: s.pace.due}
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
-	batch.Stamp, batch.Ready, batch.SlackMillis = now.stamp, now.ready, uint32(s.slack)*uint32(tick/time.Millisecond)
+	batch.Stamp, batch.Ready, batch.Behind = now.stamp, now.ready, now.behind
+	batch.SlackMillis, batch.ExpectedMicros = uint32(s.slack)*uint32(tick/time.Millisecond), uint32(s.api.signer.Outlook().Expected.Microseconds())
 	s.parcel.message, s.greeting = batch, nil
 	s.planBeat()
 	return true, s.wire.SendMsg(&s.parcel)
 }
+
+const hintSize = 2 * len(curve.Eighth{})
 
 // settle takes one batch of answers out of what the stream owes.
 func (s *stream) settle() []*pb.Answer {
@@ -339,16 +389,28 @@ func (s *stream) settle() []*pb.Answer {
 	answers := append(make([]*pb.Answer, 0, n+len(slab)), s.rejected[:n]...)
 	crowded, weighed, size := 0, 0, 0
 	for _, answer := range answers {
-		if answer.Refusal == errCrowded.body {
+		if answer.Refusal == errCrowded.body || answer.Refusal == errStopping.body {
 			crowded++
 		}
 	}
+	var hints []byte
+	offered := false
 	for i := 0; i < len(slab) && size < pb.MaxRequestBytes; i++ {
 		call := s.ready[i]
-		if fillAnswer(&slab[i], call); call.Refusal == nil {
+		if fillAnswer(&slab[i], call); call.Refusal != nil {
+			s.api.refusals.note(s.pass.caller, call, "", slab[i].Refusal)
+		} else {
 			s.pass.served()
+			offered = offered || call.Try != ident.Try{}
+		}
+		if s.hints && call.Hint != nil && call.Refusal == nil {
+			hints = append(append(slices.Grow(hints, (len(slab)-i)*hintSize), call.Hint.R[:]...), call.Hint.Key[:]...)
+			slab[i].Hint = hints[len(hints)-hintSize:]
 		}
 		answers, weighed, size = append(answers, &slab[i]), weighed+weight(call), size+len(slab[i].Message)
+	}
+	if offered {
+		s.offered = time.Now()
 	}
 	s.rejected, s.ready = rest(s.rejected, n), rest(s.ready, len(answers)-n)
 	s.pass.release(crowded*refusedCost, weighed+(len(answers)-crowded)*itemCost)

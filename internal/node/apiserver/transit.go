@@ -86,7 +86,7 @@ func live(key service.KeyInfo) (ident.Key, error) {
 }
 
 func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
-	key, no := a.labelled(ctx, "", name)
+	key, no := a.labelled(ctx, nil, name)
 	if no != nil {
 		return key, no.cause()
 	}

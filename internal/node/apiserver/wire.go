@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -73,7 +74,8 @@ func (w *wire) step() time.Time {
 	if !w.greeted {
 		need = len(http2Start)
 	}
-	start, err := w.reader().Peek(need)
+	blank := w.reader().skipBlankLines()
+	start, err := w.in.Peek(need)
 	switch now := time.Now(); {
 	case w.server.closing.Err() != nil:
 		w.close()
@@ -82,8 +84,10 @@ func (w *wire) step() time.Time {
 			w.weigh()
 		}
 		return w.idleUntil
-	case err != nil:
+	case err != nil, blank && !now.Before(w.idleUntil):
 		w.close()
+	case start[0] == '\r' || start[0] == '\n': // more have come since
+		w.link.Wake()
 	case string(start) == http2Start:
 		w.greeted, w.http2 = true, true
 		w.charge()
@@ -200,6 +204,15 @@ func (w *wire) reader() *reader {
 		w.in.limit = io.LimitedReader{R: w.Conn, N: unlimited}
 	}
 	return w.in
+}
+
+// skipBlankLines drops those that have come, and reports whether there were any. Some clients
+// send one after a body, and a reply to it would be taken for that of their next request.
+func (r *reader) skipBlankLines() bool {
+	_, _ = r.Peek(1) // the caller peeks too
+	held, _ := r.Peek(r.Buffered())
+	n, _ := r.Discard(len(held) - len(bytes.TrimLeft(held, "\r\n")))
+	return n > 0
 }
 
 func (r *reader) giveBack() {

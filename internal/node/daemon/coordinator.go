@@ -17,6 +17,9 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
+// flushWait is apart from stopWait, so that callers who are slow to leave cannot use it up.
+const flushWait = stopWait / 2
+
 // RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way.
 func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	if err := console.ShowTracebacks(); err != nil {
@@ -36,7 +39,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	if err != nil {
 		return err
 	}
-	api.Limits = limits
+	api.Limits, api.Log = limits, log
 	gateways, err := loadGateways(cfg, log)
 	if err != nil {
 		return err
@@ -99,6 +102,10 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	if err := server.Shutdown(patience); err != nil {
 		log.Warn("closed connections that were still busy", "cause", err)
 	}
+	// The parties must hear of every signature that was returned, before the links close.
+	flushing, done := context.WithTimeout(context.Background(), flushWait)
+	defer done()
+	api.Signer.Flush(flushing)
 	running.Wait()
 	log.Info("coordinator stopped")
 	return serveErr

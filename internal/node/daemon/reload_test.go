@@ -38,7 +38,9 @@ func TestTokensFollowTheirFiles(t *testing.T) {
 		text string
 		want []string
 	}{
-		{"\uFEFF" + a + "\r\n\r\n" + b + "\r\n", []string{a, b}}, {b, []string{b}}, {"short", nil}, {a, []string{a}}, {c, nil}, {b, []string{b}}, {"removed", nil},
+		{"\uFEFF" + a + "\r\n\r\n" + b + "\r\n", []string{a, b}}, {b, []string{b}}, {"short", nil}, {a, []string{a}}, {c, nil}, {b, []string{b}},
+		{strings.Repeat("#", 20) + "\n#" + a + "\n" + b, []string{b}}, {strings.Repeat("=", 20) + "\n;" + a + "\n //" + a + "\n--" + a + "\n# was leaked\n" + b, []string{b}},
+		{"#" + a, nil}, {"removed", nil},
 	} {
 		if err := os.WriteFile(cfg.TokenFile, []byte(step.text), 0o600); err != nil || step.text == "removed" && os.Remove(cfg.TokenFile) != nil {
 			t.Fatal(err)

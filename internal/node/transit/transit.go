@@ -68,7 +68,8 @@ func Serve(ctx context.Context, c Cluster, r *Request) Reply {
 
 func route(ctx context.Context, c Cluster, r *Request) (Reply, error) {
 	for _, name := range []string{"X-Vault-Namespace", "X-Vault-Wrap-TTL", "Idempotency-Key", "X-Idempotency-Key"} {
-		if r.Header.Get(name) != "" {
+		// An empty namespace is Vault's root, but an empty ID still shows that its sender counts on one.
+		if values := r.Header.Values(name); len(values) > 0 && (values[0] != "" || strings.HasSuffix(name, "Key")) {
 			return Reply{}, badRequest("the header %s is not supported", name)
 		}
 	}

@@ -3,7 +3,6 @@
 package apitest
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -15,7 +14,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -25,13 +23,15 @@ import (
 // every party's tag against the real policy, and binds each ID to one message.
 type Cluster struct {
 	*fixture.Cluster
+	t     testing.TB
 	gates []*policy.Gate
 
 	mu      sync.Mutex
 	stamp   ident.Stamp
 	secrets map[ident.Key]ed25519.PrivateKey
 	keys    []service.KeyInfo // in order of group and label
-	signed  map[ident.RequestID]service.Call
+	names   map[ident.RequestID]*name
+	tries   map[ident.Try]*try
 }
 
 // NewCluster returns a 4-of-7 cluster with room for three coordinators.
@@ -41,7 +41,7 @@ func NewCluster(t testing.TB) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Cluster{Cluster: made, secrets: map[ident.Key]ed25519.PrivateKey{}, signed: map[ident.RequestID]service.Call{}}
+	c := &Cluster{Cluster: made, t: t, secrets: map[ident.Key]ed25519.PrivateKey{}, names: map[ident.RequestID]*name{}, tries: map[ident.Try]*try{}}
 	for p := range made.Manifest.Cluster().Everyone().All() {
 		c.gates = append(c.gates, made.Gate(p))
 	}
@@ -68,7 +68,12 @@ func (c *Cluster) Stamp() ident.Stamp {
 func (c *Cluster) Counts() (keys, signed int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.keys), len(c.signed)
+	for _, n := range c.names {
+		if n.latest != nil {
+			signed++
+		}
+	}
+	return len(c.keys), signed
 }
 
 // Key returns the key with a label, making it if need be.
@@ -101,40 +106,6 @@ func (c *Cluster) approved(a service.Approval, digest ident.Digest) *service.Ref
 		}
 	}
 	return nil
-}
-
-// Serve answers a call as the parties would.
-func (c *Cluster) Serve(call *service.Call) {
-	id := c.Manifest.Cluster().ID
-	digest := approval.Sign(id, call.ID, call.Key, call.Path, call.MessageHash)
-	if call.Op == service.Lookup {
-		digest = approval.Lookup(id, call.ID)
-	}
-	if call.Refusal = c.approved(service.Approval{Client: call.Client, Tags: call.Tags}, digest); call.Refusal == nil {
-		c.decide(call)
-	}
-	call.Caller.Answer(call)
-}
-
-func (c *Cluster) decide(call *service.Call) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	earlier, known := c.signed[call.ID]
-	switch {
-	case call.Op == service.Lookup && !known:
-		call.Refusal = no(service.NotFound)
-	case call.Op == service.Lookup:
-		call.Key, call.Message, call.Signature = earlier.Key, earlier.Message, earlier.Signature
-	case c.secrets[call.Key] == nil:
-		call.Refusal = no(service.UnknownKey)
-	case known && (earlier.Key != call.Key || !bytes.Equal(earlier.Message, call.Message)):
-		call.Refusal = no(service.Conflict)
-	case !known && call.ID.Stamp != c.stamp:
-		call.Refusal = no(service.OutcomeUnknown)
-	default:
-		call.Signature = [64]byte(ed25519.Sign(c.secrets[call.Key], call.Message))
-		c.signed[call.ID] = *call
-	}
 }
 
 // Create implements service.Keys.

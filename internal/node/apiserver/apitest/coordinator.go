@@ -29,6 +29,12 @@ type Coordinator struct {
 	Period atomic.Int64
 	// Calls and Batches count what has reached the signer.
 	Calls, Batches atomic.Int64
+	// Taken and Abandoned count the tries that it has heard of. If it is Deaf, it then publishes nothing.
+	Taken, Abandoned atomic.Int64
+	Deaf             atomic.Bool
+	// Expected, a time.Duration, and Behind are its outlook.
+	Expected atomic.Int64
+	Behind   atomic.Bool
 	// Connections counts those that it has accepted.
 	Connections atomic.Int64
 
@@ -115,13 +121,21 @@ func (co *Coordinator) Submit(calls []*service.Call) {
 }
 
 // Conclude implements service.Signer.
-func (co *Coordinator) Conclude(ident.Client, []ident.Try, []ident.Try) {}
+func (co *Coordinator) Conclude(_ ident.Client, taken, abandoned []ident.Try) {
+	if !co.Deaf.Load() {
+		co.cluster.conclude(taken, abandoned)
+	}
+	co.Taken.Add(int64(len(taken)))
+	co.Abandoned.Add(int64(len(abandoned)))
+}
 
 // Flush implements service.Signer.
 func (co *Coordinator) Flush(context.Context) {}
 
 // Outlook implements service.Signer.
-func (co *Coordinator) Outlook() service.Outlook { return service.Outlook{} }
+func (co *Coordinator) Outlook() service.Outlook {
+	return service.Outlook{Expected: time.Duration(co.Expected.Load()), Behind: co.Behind.Load()}
+}
 
 // Pace implements service.Signer.
 func (co *Coordinator) Pace() (next, period time.Duration) {

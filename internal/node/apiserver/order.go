@@ -1,0 +1,91 @@
+package apiserver
+
+import (
+	"sync/atomic"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
+)
+
+// order is some requests that are answered together.
+type order struct {
+	op       service.Op
+	garbled  bool // some were not read as they were sent
+	ins      []*pb.Call
+	refusals []*refusal
+	calls    []service.Call
+	left     atomic.Int32
+	done     func()
+}
+
+// Answer implements service.Caller.
+func (o *order) Answer(*service.Call) {
+	if o.left.Add(-1) == 0 {
+		o.done()
+	}
+}
+
+func (o *order) subject() credential.Subject {
+	switch o.op {
+	case service.Match:
+		return credential.LookupMessage(o.ins[0])
+	case service.Cancel:
+		return credential.Cancel(o.ins[0])
+	}
+	return credential.Calls(o.ins...)
+}
+
+// submit starts the requests that have no refusal yet, unless all are refused at once.
+// It then calls done, which must not block, when the order can be settled.
+func (a *api) submit(p *pass, o *order, done func()) *refusal {
+	proven := p.proven
+	if no := p.covers(o.subject); no != nil {
+		if proven = false; !o.garbled {
+			return no
+		}
+	}
+	o.calls, o.done = make([]service.Call, len(o.ins)), done
+	taken := make([]*service.Call, 0, len(o.ins))
+	for i, in := range o.ins {
+		call := &o.calls[i]
+		if o.refusals[i] == nil {
+			o.refusals[i] = a.prepare(call, p.caller, o.op, in)
+		}
+		if o.refusals[i] == nil {
+			call.Caller, call.Unproven, taken = o, !proven, append(taken, call)
+		}
+	}
+	if o.left.Store(int32(len(taken))); len(taken) == 0 {
+		done()
+	}
+	a.intake.add(taken...)
+	return nil
+}
+
+// settle leaves each request with a signature or a refusal.
+func (a *api) settle(p *pass, o *order) {
+	for i := range o.calls {
+		switch {
+		case o.refusals[i] != nil:
+		case o.calls[i].Refusal == nil:
+			p.served()
+			continue
+		default:
+			o.refusals[i] = refusalOf(o.calls[i].Refusal)
+			o.refusals[i].body.RequestId = o.ins[i].RequestId
+		}
+		a.refusals.note(p.caller, &o.calls[i], o.ins[i].RequestId, o.refusals[i].body)
+	}
+}
+
+// serve submits an order, waits, and settles it.
+func (a *api) serve(p *pass, o *order) *refusal {
+	done := make(chan struct{})
+	if no := a.submit(p, o, func() { close(done) }); no != nil {
+		return no
+	}
+	<-done
+	a.settle(p, o)
+	return nil
+}

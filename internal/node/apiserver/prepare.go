@@ -1,0 +1,166 @@
+package apiserver
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// opOf is what a call on a stream asks for.
+func opOf(in *pb.Call) service.Op {
+	if in.Lookup {
+		return service.Lookup
+	}
+	return service.Sign
+}
+
+// prepare checks a request and fills in its call.
+func (a *api) prepare(call *service.Call, who *caller, op service.Op, in *pb.Call) *refusal {
+	call.Client, call.Op, call.Ref = who.client, op, in.Ref
+	if op != service.Lookup {
+		if no := setMessage(call, in); no != nil {
+			return no
+		}
+	}
+	var err error
+	if call.ID, err = ident.ParseRequestID(in.RequestId); err != nil {
+		return a.refuseID(op, in.RequestId, err)
+	}
+	epoch := a.manifest.Load().EpochOf(call.ID.Stamp.Cell)
+	if op == service.Sign {
+		if (in.CallId == 0) != (in.Try == 0) {
+			return invalid("try", "give both call_id and try, neither of them zero, or leave both out")
+		}
+		call.Try = ident.Try{Call: in.CallId, Number: in.Try}
+	}
+	if len(in.Approval) > 0 {
+		call.Approval = new(ident.Tags)
+		if no := readTags(call.Approval, epoch, "approval", in.Approval); no != nil {
+			return no
+		}
+	}
+	return approve(&call.Tags, epoch, who, in.Tags, func(cluster ident.ClusterID) ident.Digest { return digestOf(cluster, call) })
+}
+
+func (a *api) prepareHandOver(call *service.Call, who *caller, in *pb.Call, signature []byte) *refusal {
+	switch {
+	case in.Lookup:
+		return invalid("lookup", "a hand-over is of a request to sign")
+	case len(signature) != len(call.Signature):
+		return invalid("signature", "must be %d bytes", len(call.Signature))
+	}
+	copy(call.Signature[:], signature)
+	return a.prepare(call, who, service.HandOver, in)
+}
+
+func setMessage(call *service.Call, in *pb.Call) (no *refusal) {
+	var err error
+	if call.Key, err = ident.ParseKey(in.Key); err != nil {
+		return invalid("key", "%v", err)
+	}
+	if call.Path, no = pathOf(in.Path); no != nil {
+		return no
+	}
+	if len(in.Message) > ident.MaxMessage {
+		return invalid("message", "the limit is %d bytes, and this one has %d", ident.MaxMessage, len(in.Message))
+	}
+	call.Message, call.MessageHash = in.Message, sha256.Sum256(in.Message)
+	return nil
+}
+
+// digestOf is what a call's tags are on.
+func digestOf(cluster ident.ClusterID, call *service.Call) ident.Digest {
+	if call.Op == service.Lookup || call.Op == service.Match {
+		return approval.Lookup(cluster, call.ID)
+	}
+	digest := approval.Sign(cluster, call.ID, call.Key, call.Path, call.MessageHash)
+	if call.Op == service.Cancel {
+		return approval.Cancel(digest)
+	}
+	return digest
+}
+
+// unset refuses a field that is empty or null. That is most often a variable which
+// was never set, and it must not do by accident what leaving the field out does.
+func unset(field, ifLeftOut string) *refusal {
+	return invalid(field, "is empty or null; give one, or leave it out to %s", ifLeftOut)
+}
+
+// checkGroup refuses a group that is given but empty.
+func checkGroup(given *string) *refusal {
+	if given != nil && *given == "" {
+		return unset("group", "mean the default group, or in a listing every group")
+	}
+	return nil
+}
+
+// pathOf reads a derived key's path.
+func pathOf(given *string) (string, *refusal) {
+	if given == nil {
+		return "", nil
+	}
+	if *given == "" {
+		return "", unset("path", "use the parent key")
+	}
+	path := pb.Label(*given)
+	if no := service.CheckPath(path); no != nil {
+		return "", invalid("path", "%s", no.Message)
+	}
+	return path, nil
+}
+
+const whyStamps = "The stamp names the parties that remember the ID, so that a rolled-back or forked cluster cannot sign it twice."
+
+// refuseID explains a bad ID. To sign under a bare name it offers a stamped ID,
+// but never uses one itself: a retry would get another.
+func (a *api) refuseID(op service.Op, id string, err error) *refusal {
+	switch {
+	case id == "":
+		return invalid("request_id", "missing; a request ID is <stamp>.<name>")
+	case !errors.Is(err, ident.ErrNoStamp) || op != service.Sign:
+		return invalid("request_id", "%v", err)
+	}
+	if bad := ident.CheckName(id); bad != nil {
+		return invalid("request_id", "%v; also, %v", err, bad)
+	}
+	stamp := a.stamp()
+	if stamp == "" {
+		return invalid("request_id", "%v. %s None is open now; get one later from /v1/stamp", err, whyStamps)
+	}
+	suggested := stamp + "." + id
+	r := invalid("request_id", "%v. %s Store this ID with your job and send it on every try: %s", err, whyStamps, suggested)
+	r.body.SuggestedRequestId = suggested
+	return r
+}
+
+// approve sets a call's tags: the gateway's own, or those that the caller sent.
+func approve(tags *ident.Tags, epoch *manifest.Manifest, who *caller, sent []byte, digest func(ident.ClusterID) ident.Digest) *refusal {
+	switch {
+	case who.tagger == nil && who.key == nil:
+		return refuse(service.Denied, "this coordinator holds no client key, so its token opens only stamp and status; use your own client key, or a gateway")
+	case who.tagger != nil && len(sent) != 0:
+		return invalid("tags", "omit them with a bearer token")
+	case who.tagger != nil:
+		who.tagger.For(epoch).Tags(digest(epoch.Cluster().ID), tags)
+	default:
+		return readTags(tags, epoch, "tags", sent)
+	}
+	return nil
+}
+
+func readTags(tags *ident.Tags, epoch *manifest.Manifest, field string, sent []byte) *refusal {
+	switch err := approval.ReadTags(tags, epoch, sent); {
+	case errors.Is(err, approval.ErrEpoch):
+		no := refuse(service.Retry, field+": "+err.Error())
+		no.body.Field = field
+		return no
+	case err != nil:
+		return invalid(field, "%v", err)
+	}
+	return nil
+}
