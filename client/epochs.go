@@ -51,7 +51,7 @@ func (id *Identity) takeStored(c *chain) (newest, rival *manifest.Manifest, _ er
 	load := func(ending string) *manifest.Manifest {
 		m, err := manifest.Load(id.path + ending)
 		if err == nil {
-			id.take(c, m)
+			id.take(c, m, (*manifest.Manifest).Resume)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			errs = errors.Join(errs, err)
 		}
@@ -62,8 +62,8 @@ func (id *Identity) takeStored(c *chain) (newest, rival *manifest.Manifest, _ er
 }
 
 // take moves c on to a signed manifest if it is later, and stops it for good if it is a rival.
-func (id *Identity) take(c *chain, seen *manifest.Manifest) {
-	switch next, err := c.Follow(id.pinned, seen); {
+func (id *Identity) take(c *chain, seen *manifest.Manifest, move func(at, pinned, seen *manifest.Manifest) (*manifest.Manifest, error)) {
+	switch next, err := move(c.Manifest, id.pinned, seen); {
 	case errors.Is(err, manifest.ErrRivals):
 		c.rival, c.stopped = seen, &Refusal{Code: ErrDenied, Message: fmt.Sprintf(
 			"%v; ask the operators which is theirs, and give the client that manifest", err)}
@@ -82,7 +82,7 @@ func (id *Identity) follow(seen *manifest.Manifest) {
 	if id.path != "" {
 		newest, rival, _ = id.takeStored(&now) // a damaged file is replaced
 	}
-	id.take(&now, seen)
+	id.take(&now, seen, (*manifest.Manifest).Follow)
 	id.store(rivalFile, now.rival, rival)
 	id.store(newestFile, now.Manifest, newest)
 	id.chain.Store(&now)

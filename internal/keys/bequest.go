@@ -134,8 +134,10 @@ func (k *Holder) readSuccessor(text []byte, reply responder, then func(*dkg.Rost
 	var m *manifest.Manifest
 	var err error
 	k.host.Work(host.Background, func() { m, err = manifest.Parse(text) }, func() {
-		if err == nil && (m.Predecessor == nil || m.Predecessor.Cluster() != k.member.Cluster) {
+		if err == nil && (m.Predecessor == nil || m.Source().Cluster() != k.member.Cluster) {
 			err = errors.New("that is no successor to its epoch")
+		} else if err == nil {
+			err = m.Follows(m.Source())
 		}
 		if err != nil {
 			reply.refuse(wire.KeyDenied, err)

@@ -67,7 +67,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 		bequest:     bequest{carrying: map[ident.Peer]int{}},
 		inheritance: inheritance{retired: cfg.Manifest.Retired, inherited: map[ident.Digest]*run{}},
 	}
-	if old := cfg.Manifest.Predecessor; old != nil {
+	if old := cfg.Manifest.Source(); old != nil {
 		k.predecessor = NewRoster(old)
 	}
 	k.table.prefer = func(a, b uint32) bool { return bytes.Compare(k.runs[a].ID[:], k.runs[b].ID[:]) < 0 }

@@ -49,7 +49,7 @@ type epoch struct {
 
 // New starts a handover to a successor.
 func New(h host.Host, successor *manifest.Manifest) *Courier {
-	old := successor.Predecessor
+	old := successor.Source()
 	c := &Courier{
 		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(),
 		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number},

@@ -24,11 +24,14 @@ func HandOver(ctx context.Context, cfg *config.Node, successor *manifest.Manifes
 	if successor.Predecessor == nil || successor.Retired {
 		return errors.New("the manifest is of no successor whose predecessor still runs")
 	}
+	if err := successor.Follows(successor.Source()); err != nil {
+		return err
+	}
 	self, err := secret.LoadCoordinator(cfg.Secret)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(self.Check(successor), self.Check(successor.Predecessor)); err != nil {
+	if err := errors.Join(self.Check(successor), self.Check(successor.Source())); err != nil {
 		return fmt.Errorf("both epochs must list the coordinator: %w", err)
 	}
 	credentials, err := transport.NewCredentials(self)
@@ -40,14 +43,14 @@ func HandOver(ctx context.Context, cfg *config.Node, successor *manifest.Manifes
 		rand.Read(peer.Incarnation[:])
 		return newStation(peer, credentials, m, cfg, slog.New(slog.DiscardHandler))
 	}
-	b := &bridge{old: open(successor.Predecessor), station: open(successor)}
+	b := &bridge{old: open(successor.Source()), station: open(successor)}
 	defer b.close()
 	defer b.old.close()
 	b.Step(func() { b.courier = handover.New(b, successor) })
 	b.net.Start(b, b.courier)
 	b.old.net.Start(b.old, b)
 	b.follow(successor)
-	b.old.follow(successor.Predecessor)
+	b.old.follow(successor.Source())
 	for ticks := time.Tick(100 * time.Millisecond); ; {
 		select {
 		case <-ctx.Done():

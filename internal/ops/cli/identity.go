@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"io/fs"
@@ -99,7 +100,7 @@ The ID is the one that "oncesig manifest show" prints. First confirm it with eve
 other operator, by a path that does not go through whoever assembled the manifest.`,
 		Args: cobra.NoArgs,
 	}
-	manifestPath := manifestFileFlag(cmd)
+	manifestPath, loadEarlier := manifestFileFlag(cmd), earlierFlag(cmd)
 	secretPath := cmd.Flags().String("secret", "party.secret", "the party's secret `file`")
 	confirmed := cmd.Flags().String("cluster", "", "the cluster `ID` that all operators confirmed")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -108,13 +109,14 @@ other operator, by a path that does not go through whoever assembled the manifes
 			return fmt.Errorf("--cluster must be the %d hex digits that `oncesig manifest show` prints; confirm them with every other operator", 2*len(id))
 		}
 		m, err := manifest.Load(*manifestPath)
-		if err != nil {
+		earlier, earlierErr := loadEarlier()
+		if err := cmp.Or(err, earlierErr); err != nil {
 			return err
 		}
 		if m.Cluster().ID != id {
 			return fmt.Errorf("%s is not of the cluster that --cluster names; compare copies with the other operators before you pin", *manifestPath)
 		}
-		party, err := secret.PinFile(*secretPath, m)
+		party, err := secret.PinFile(*secretPath, m, earlier...)
 		if err != nil {
 			return err
 		}

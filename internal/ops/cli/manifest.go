@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -150,6 +150,9 @@ gives an existing one new addresses. As many operators as the threshold must sig
 			c.Predecessor, c.Retired = predecessor, c.Retired || *retired
 			c.Coordinators, c.Cells = append(keptCoordinators, added...), append(keptCells, cells...)
 		})
+		if err == nil {
+			err = next.Revises(m)
+		}
 		if err != nil {
 			return err
 		}
@@ -185,21 +188,29 @@ func onDraft(cmd *cobra.Command, change func(m *manifest.Manifest, args []string
 
 func newManifestSignCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign", Short: "Add an operator's signature, if its own card is there unchanged", Args: cobra.NoArgs}
-	adminPath := adminKeyFlag(cmd)
-	confirmed := cmd.Flags().String("hand-over-to", "", "with an old admin key: the successor's `ID`, which all operators confirmed")
+	adminPath, handOver := adminKeyFlag(cmd), addHandOverFlags(cmd)
 	return onDraft(cmd, func(m *manifest.Manifest, _ []string) error {
 		admin, err := secret.LoadAdmin(*adminPath)
 		if err != nil {
 			return err
 		}
-		var id ident.ClusterID
-		gives := m.Predecessor != nil && admin.Check(m.Predecessor) == nil
-		if (gives || *confirmed != "") && (textfile.Hex(*confirmed).Into(id[:], "") != nil || id != m.Cluster().ID) {
-			return errors.New("signing a successor with an old admin key gives it every key, and cannot be undone; " +
-				"confirm the ID that `oncesig manifest show` prints with every new operator, and give it with --hand-over-to")
+		if admin.Gives(m) || handOver.to != "" {
+			return handOver.sign(m, admin)
 		}
 		return admin.Sign(m)
 	})
+}
+
+// earlierFlag returns a function that loads the revisions that the flag names.
+func earlierFlag(cmd *cobra.Command) func() ([]*manifest.Manifest, error) {
+	path := cmd.Flags().String("earlier", "", "if not every operator has signed this revision: the `file` of one that all have")
+	return func() ([]*manifest.Manifest, error) {
+		if *path == "" {
+			return nil, nil
+		}
+		m, err := manifest.Load(*path)
+		return []*manifest.Manifest{m}, err
+	}
 }
 
 func newManifestMergeCmd() *cobra.Command {
@@ -220,10 +231,14 @@ func newManifestMergeCmd() *cobra.Command {
 
 func newManifestVerifyCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify", Short: "Check that it has the signatures it needs, and print the cluster's ID", Args: cobra.NoArgs}
-	path := manifestFileFlag(cmd)
+	path, loadEarlier := manifestFileFlag(cmd), earlierFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print all that a client needs to approve requests")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		m, err := manifest.Load(*path)
+		earlier, earlierErr := loadEarlier()
+		if err = cmp.Or(err, earlierErr); err == nil {
+			err = m.Founded(earlier...)
+		}
 		switch {
 		case err != nil:
 		case *asJSON:
@@ -265,9 +280,18 @@ func printManifest(w io.Writer, m *manifest.Manifest) {
 	for _, cell := range m.Cells {
 		fmt.Fprintf(w, "cell %-5d %s\n", cell.Number, strings.Join(cell.Addresses, " "))
 	}
+	for _, card := range m.Removed {
+		fmt.Fprintf(w, "removed    %x\n", card[:16])
+	}
 	if old := m.Predecessor; old != nil {
-		fmt.Fprintf(w, "epoch      %d, after %x (retired: %t)\nhanded by  the old operators of parties %v; it needs %d\n",
-			m.Epoch(), old.Cluster().ID, m.Retired, m.Givers(), old.Threshold)
+		fmt.Fprintf(w, "epoch      %d, after %x (retired: %t)\n", m.Epoch(), old.Cluster().ID, m.Retired)
+	}
+	if m.Unfinished {
+		fmt.Fprintf(w, "keys from  epoch %d, since the handover to epoch %d never ended\n", m.Source().Epoch(), m.Predecessor.Epoch())
+	}
+	for i, old := range m.Consenting() {
+		fmt.Fprintf(w, "handed by  the operators of parties %v of epoch %d (%d of %d); it needs %d\n",
+			m.Consent(i), old.Epoch(), old.Threshold, len(old.Parties), old.Threshold)
 	}
 	switch missing := cluster.Everyone() &^ m.Signers(); {
 	case missing == 0:

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
@@ -39,6 +41,7 @@ binding and the coordinators, and numbers its cells from the next hundred.`,
 	out := cmd.Flags().String("out", "", "the new `file` for the draft")
 	cells := cmd.Flags().StringArray("addresses", nil, "a cell's `HOST:PORT,...` with an address for each party in order; may be repeated")
 	threshold := cmd.Flags().Int("threshold", 0, "how many parties sign: over half, and not all (default: the least such number)")
+	unfinished := cmd.Flags().Bool("unfinished", false, "the handover to --manifest's parties cannot end, so take the keys from the epoch before")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("out"), cmd.MarkFlagRequired("addresses")))
 	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
 		old, err := manifest.Load(*path)
@@ -52,6 +55,7 @@ binding and the coordinators, and numbers its cells from the next hundred.`,
 		c := manifest.Contents{
 			Threshold: *threshold, Binding: old.Binding, Parties: parties, Coordinators: slices.Concat(old.Coordinators, coordinators),
 		}
+		c.Unfinished = *unfinished
 		if !cmd.Flags().Changed("threshold") {
 			c.Threshold = len(parties)/2 + 1
 		}
@@ -65,6 +69,35 @@ binding and the coordinators, and numbers its cells from the next hundred.`,
 		return showManifestOnce(cmd, next, next.Create(*out))
 	}
 	return cmd
+}
+
+// handOverFlags are what an old operator gives `manifest sign`.
+type handOverFlags struct{ to, secret, weaker string }
+
+func addHandOverFlags(cmd *cobra.Command) *handOverFlags {
+	f, flags := new(handOverFlags), cmd.Flags()
+	flags.StringVar(&f.to, "hand-over-to", "", "with an old admin key: the successor's `ID`, which all operators confirmed")
+	flags.StringVar(&f.secret, "secret", "party.secret", "with --hand-over-to: the `file` of the offline copy of the old party's secret")
+	flags.StringVar(&f.weaker, "weaker", "", "with --hand-over-to: the successor's `T-of-N`, if it has a lower threshold or fewer parties")
+	return f
+}
+
+func (f *handOverFlags) sign(m *manifest.Manifest, admin *secret.Admin) error {
+	var id ident.ClusterID
+	switch shape := fmt.Sprintf("%d-of-%d", m.Threshold, len(m.Parties)); {
+	case !admin.Gives(m):
+		return errors.New("--hand-over-to goes with a successor's manifest, and the admin key of an operator whose keys it takes")
+	case textfile.Hex(f.to).Into(id[:], "") != nil || id != m.Cluster().ID:
+		return errors.New("signing a successor with an old admin key gives it every key, and cannot be undone; " +
+			"confirm the ID that `oncesig manifest show` prints with every new operator, and give it with --hand-over-to")
+	case (m.Weakens() || f.weaker != "") && !strings.EqualFold(strings.ReplaceAll(strings.TrimSpace(f.weaker), " ", "-"), shape):
+		return fmt.Errorf("the successor is %s, and a lower threshold or fewer parties than before needs your explicit word: if you mean that, add --weaker %[1]s", shape)
+	}
+	party, err := secret.LoadParty(f.secret)
+	if err != nil {
+		return fmt.Errorf("%w; a successor is also signed with the old party's secret, so give its offline copy with --secret", err)
+	}
+	return admin.HandOver(m, party)
 }
 
 func newSuccessionPolicyCmd() *cobra.Command {
@@ -81,13 +114,13 @@ Give the other old operators' policies too: it allows only what t of them all do
 		}
 		var old []*policy.Signed
 		for _, file := range args {
-			signed, err := policy.LoadAny(m.Predecessor, file)
+			signed, err := policy.LoadAny(m.Source(), file)
 			if err != nil {
 				return err
 			}
 			old = append(old, signed)
 		}
-		rules, err := policy.Carry(m.Predecessor.Cluster(), old[0], old[1:]...)
+		rules, err := policy.Carry(m.Source().Cluster(), old[0], old[1:]...)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -36,10 +37,10 @@ func (c *Contents) check() error {
 	if err := c.checkCards(); err != nil {
 		return err
 	}
-	if err := c.checkCells(); err != nil {
+	if err := c.checkSuccession(); err != nil {
 		return err
 	}
-	return c.checkSuccession()
+	return c.checkCells()
 }
 
 func (c *Contents) checkCards() error {
@@ -53,6 +54,8 @@ func (c *Contents) checkCards() error {
 				return fmt.Errorf("the card of %v is out of place", card)
 			case i > 0 && card.Number == cards[i-1].Number:
 				return fmt.Errorf("two cards are for %v; each needs its own number", card)
+			case c.Removes(card.Fingerprint()):
+				return fmt.Errorf("the card of %v has been removed, for good; its owner makes a new secret", card)
 			case wantParty && int(card.Number) != i+1:
 				return fmt.Errorf("no card is for party %d; parties are numbered from 1 without gaps", i+1)
 			}
@@ -70,7 +73,7 @@ func (c *Contents) checkCards() error {
 func (c *Contents) checkCells() error {
 	taken := map[string]bool{}
 	if c.Predecessor != nil && !c.Retired {
-		for _, cell := range c.Predecessor.Cells {
+		for _, cell := range slices.Concat(c.Predecessor.Cells, c.Source().Cells) {
 			for _, address := range cell.Addresses {
 				taken[strings.ToLower(address)] = true
 			}

@@ -22,16 +22,6 @@ var (
 	ErrRivals    = errors.New("one epoch has two signed successors")
 )
 
-// Succession is what makes a manifest that of a later epoch (rule 21).
-type Succession struct {
-	// Predecessor is a signed revision of the epoch before, or nil in the first.
-	Predecessor *Manifest
-	// FirstCell is above every cell of earlier epochs, so that a stamp names its epoch.
-	FirstCell ident.Cell
-	// Retired means that all earlier epochs have been destroyed.
-	Retired bool
-}
-
 // signatures holds that of party p's operator at index p-1, or nil.
 type signatures [ident.MaxParties][]byte
 
@@ -50,74 +40,16 @@ func (s *signatures) merge(other *signatures) {
 	}
 }
 
-// add reports whether the key is that of one of the parties' operators.
-func (s *signatures) add(parties []Card, admin ed25519.PrivateKey, text []byte) bool {
-	i := slices.IndexFunc(parties, func(c Card) bool { return c.Admin.Equal(admin.Public()) })
+func adminOf(c *Card) ed25519.PublicKey    { return c.Admin }
+func identityOf(c *Card) ed25519.PublicKey { return c.Identity }
+
+// add reports whether the key is the one that keyOf finds on one of the parties' cards.
+func (s *signatures) add(parties []Card, keyOf func(*Card) ed25519.PublicKey, key ed25519.PrivateKey, text []byte) bool {
+	i := slices.IndexFunc(parties, func(c Card) bool { return keyOf(&c).Equal(key.Public()) })
 	if i >= 0 {
-		s[i] = ed25519.Sign(admin, text)
+		s[i] = ed25519.Sign(key, text)
 	}
 	return i >= 0
-}
-
-// epochBytes is what operators of both epochs sign. It outlasts revisions.
-func (m *Manifest) epochBytes() []byte {
-	return append([]byte("oncesig successor v1\x00"), m.cluster.ID[:]...)
-}
-
-// Succeed returns the first revision, unsigned, of the epoch after m's.
-func (m *Manifest) Succeed(c Contents) (*Manifest, error) {
-	c.Revision, c.Succession = 1, Succession{Predecessor: m, FirstCell: m.NextCell()}
-	return New(c)
-}
-
-// NextCell is the lowest number that a successor's cell may have. It leaves room
-// for m's epoch to gain cells meanwhile.
-func (m *Manifest) NextCell() ident.Cell {
-	return (m.Cells[len(m.Cells)-1].Number/CellsPerEpoch + 1) * CellsPerEpoch
-}
-
-func (c *Contents) checkSuccession() error {
-	old := c.Predecessor
-	switch {
-	case old == nil && c.Succession != Succession{}:
-		return errors.New("the first epoch has no predecessor to retire")
-	case old == nil:
-		return nil
-	case old.Epoch() >= MaxEpochs:
-		return fmt.Errorf("a cluster has at most %d epochs", MaxEpochs)
-	case c.FirstCell <= old.Cells[len(old.Cells)-1].Number:
-		return fmt.Errorf("the predecessor's cells must all be numbered below %d", c.FirstCell)
-	case c.Cells[0].Number < c.FirstCell:
-		return fmt.Errorf("this epoch's cells are numbered from %d, since lower numbers belong to earlier epochs", c.FirstCell)
-	}
-	used := map[string]bool{}
-	for earlier := range old.Epochs() {
-		for i := range earlier.Parties {
-			for _, key := range earlier.Parties[i].keys() {
-				used[string(key)] = true
-			}
-		}
-	}
-	for i := range c.Parties {
-		if slices.ContainsFunc(c.Parties[i].keys(), func(key []byte) bool { return used[string(key)] }) {
-			return fmt.Errorf("%v repeats a key of an earlier epoch; every operator runs `oncesig party init` afresh", &c.Parties[i])
-		}
-	}
-	return old.Complete()
-}
-
-// Givers is the set of the predecessor's parties whose operators have signed for this epoch.
-func (m *Manifest) Givers() ident.PartySet { return m.givers.signers() }
-
-// Takers is the set of this epoch's parties whose operators have signed for it.
-func (m *Manifest) Takers() ident.PartySet { return m.takers.signers() }
-
-func (m *Manifest) succeeds() error {
-	if need := m.Predecessor.Threshold; m.Givers().Len() < need {
-		return fmt.Errorf("%w: %d of the old operators must run `oncesig manifest sign` with their old admin keys, and %d have",
-			ErrUnsigned, need, m.Givers().Len())
-	}
-	return missing(m.cluster.Everyone() &^ m.Takers())
 }
 
 // Epochs yields m and then each epoch before it.
@@ -163,21 +95,32 @@ func (m *Manifest) EpochOf(cell ident.Cell) *Manifest {
 	return m
 }
 
-// Descends reports whether m is of other's epoch or of one that follows from it.
-func (m *Manifest) Descends(other *Manifest) bool {
+// Find is the epoch with that ID in m's chain, or nil.
+func (m *Manifest) Find(id ident.ClusterID) *Manifest {
 	for e := range m.Epochs() {
-		if e.cluster == other.cluster {
-			return true
+		if e.cluster.ID == id {
+			return e
 		}
 	}
-	return false
+	return nil
 }
 
+// Descends reports whether m is of other's epoch or of one that follows from it.
+func (m *Manifest) Descends(other *Manifest) bool { return m.Find(other.cluster.ID) != nil }
+
 // Follow returns the later of two signed manifests, for a client that pinned an
-// epoch and has since reached m.
+// epoch and has since reached m. It ignores a successor that admin keys alone have signed.
 func (m *Manifest) Follow(pinned, seen *Manifest) (*Manifest, error) {
+	if err := seen.sealedSince(m); err != nil && seen.Descends(pinned) {
+		return nil, err
+	}
+	return m.Resume(pinned, seen)
+}
+
+// Resume is [Manifest.Follow] for a manifest that the client itself has stored, which is not checked again.
+func (m *Manifest) Resume(pinned, seen *Manifest) (*Manifest, error) {
 	switch {
-	case seen.cluster == m.cluster && seen.Revision > m.Revision:
+	case seen.cluster == m.cluster && seen.Edition().Compare(m.Edition()) > 0:
 		return seen, nil
 	case m.Descends(seen):
 		return m, nil

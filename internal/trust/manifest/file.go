@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
@@ -23,20 +24,25 @@ type manifestFile struct {
 }
 
 type epochText struct {
-	Revision     uint64      `toml:"revision"`
-	Threshold    int         `toml:"threshold"`
-	Binding      string      `toml:"binding"`
-	FirstCell    ident.Cell  `toml:"first_cell,omitempty"`
-	Retired      bool        `toml:"earlier_retired,omitempty"`
-	Cells        []cellText  `toml:"cell"`
-	Coordinators []cardText  `toml:"coordinator,omitempty"`
-	Parties      []partyText `toml:"party"`
-	Givers       []giverText `toml:"old_operator,omitempty"`
+	Revision     uint64         `toml:"revision"`
+	Threshold    int            `toml:"threshold"`
+	Binding      string         `toml:"binding"`
+	FirstCell    ident.Cell     `toml:"first_cell,omitempty"`
+	Unfinished   bool           `toml:"predecessor_unfinished,omitempty"`
+	Retired      bool           `toml:"earlier_retired,omitempty"`
+	Ending       textfile.Hex   `toml:"handover_end,omitempty"`
+	Removed      []textfile.Hex `toml:"removed_cards,multiline,omitempty"`
+	Cells        []cellText     `toml:"cell"`
+	Coordinators []cardText     `toml:"coordinator,omitempty"`
+	Parties      []partyText    `toml:"party"`
+	Givers       []giverText    `toml:"old_operator,omitempty"`
+	Sources      []giverText    `toml:"source_operator,omitempty"`
 }
 
 type giverText struct {
 	Number    int          `toml:"number"`
-	Signature textfile.Hex `toml:"signature"`
+	Signature textfile.Hex `toml:"signature,omitempty"`
+	Seal      textfile.Hex `toml:"party_signature,omitempty"`
 }
 
 type cellText struct {
@@ -61,7 +67,14 @@ func (m *Manifest) Bytes() []byte {
 }
 
 func (m *Manifest) text() epochText {
-	file := epochText{Revision: m.Revision, Threshold: m.Threshold, Binding: m.Binding.String(), FirstCell: m.FirstCell, Retired: m.Retired}
+	file := epochText{
+		Revision: m.Revision, Threshold: m.Threshold, Binding: m.Binding.String(),
+		FirstCell: m.FirstCell, Unfinished: m.Unfinished, Retired: m.Retired, Ending: textfile.ToHex([]byte(m.Ending)),
+		Givers: m.consents[0].text(), Sources: m.consents[1].text(),
+	}
+	for _, card := range m.Removed {
+		file.Removed = append(file.Removed, textfile.ToHex(card[:]))
+	}
 	for _, cell := range m.Cells {
 		file.Cells = append(file.Cells, cellText(cell))
 	}
@@ -71,10 +84,14 @@ func (m *Manifest) text() epochText {
 	for i := range m.Parties {
 		file.Parties = append(file.Parties, partyText{m.Parties[i].text(), textfile.ToHex(m.signatures[i]), textfile.ToHex(m.takers[i])})
 	}
-	for p := range m.Givers().All() {
-		file.Givers = append(file.Givers, giverText{int(p), textfile.ToHex(m.givers[p-1])})
-	}
 	return file
+}
+
+func (c *consent) text() (list []giverText) {
+	for p := range (c.admins.signers() | c.seals.signers()).All() {
+		list = append(list, giverText{int(p), textfile.ToHex(c.admins[p-1]), textfile.ToHex(c.seals[p-1])})
+	}
+	return list
 }
 
 // Save writes the manifest to path, replacing any file there in one step.
@@ -125,22 +142,26 @@ func (f *epochText) manifest(predecessor *Manifest) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	contents.Succession = Succession{Predecessor: predecessor, FirstCell: f.FirstCell, Retired: f.Retired}
+	contents.Predecessor = predecessor
 	m, err := New(contents)
 	if err != nil {
 		return nil, err
 	}
-	var old, next []Card
-	if predecessor != nil {
-		old, next = predecessor.Parties, m.Parties
+	var old [2][]Card
+	var next []Card
+	for i, earlier := range m.Consenting() {
+		old[i], next = earlier.Parties, m.Parties
 	}
 	signed := m.signedBytes()
 	for _, party := range f.Parties {
-		err = cmp.Or(err, m.signatures.read(m.Parties, party.Number, party.Signature, signed),
-			m.takers.read(next, party.Number, party.Succession, m.epochBytes()))
+		err = cmp.Or(err, m.signatures.read(m.Parties, adminOf, party.Number, party.Signature, signed),
+			m.takers.read(next, adminOf, party.Number, party.Succession, m.epochBytes()))
 	}
-	for _, giver := range f.Givers {
-		err = cmp.Or(err, m.givers.read(old, giver.Number, giver.Signature, m.epochBytes()))
+	for i, givers := range [][]giverText{f.Givers, f.Sources} {
+		for _, giver := range givers {
+			err = cmp.Or(err, m.consents[i].admins.read(old[i], adminOf, giver.Number, giver.Signature, m.epochBytes()),
+				m.consents[i].seals.read(old[i], identityOf, giver.Number, giver.Seal, m.sealBytes()))
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -148,8 +169,8 @@ func (f *epochText) manifest(predecessor *Manifest) (*Manifest, error) {
 	return m, nil
 }
 
-// read takes a signature, if there is one, by the operator of one of the parties.
-func (s *signatures) read(parties []Card, number int, text textfile.Hex, signed []byte) error {
+// read takes a signature, if there is one, by the key that keyOf finds on one of the parties' cards.
+func (s *signatures) read(parties []Card, keyOf func(*Card) ed25519.PublicKey, number int, text textfile.Hex, signed []byte) error {
 	if text == "" {
 		return nil
 	}
@@ -157,7 +178,7 @@ func (s *signatures) read(parties []Card, number int, text textfile.Hex, signed 
 	if err := text.Into(signature, "signature"); err != nil {
 		return fmt.Errorf("party %d: %w", number, err)
 	}
-	if number < 1 || number > len(parties) || !ed25519.Verify(parties[number-1].Admin, signed, signature) {
+	if number < 1 || number > len(parties) || !ed25519.Verify(keyOf(&parties[number-1]), signed, signature) {
 		return fmt.Errorf("%w: the signature of party %d does not fit; get a fresh copy, or make changes with `oncesig manifest revise`",
 			ErrSignature, number)
 	}
@@ -166,14 +187,23 @@ func (s *signatures) read(parties []Card, number int, text textfile.Hex, signed 
 }
 
 func (f *epochText) contents() (Contents, error) {
-	if len(f.Parties) > ident.MaxParties || len(f.Coordinators) > MaxCoordinators {
+	if max(len(f.Parties), len(f.Givers), len(f.Sources)) > ident.MaxParties || len(f.Coordinators) > MaxCoordinators {
 		return Contents{}, fmt.Errorf("%w: a cluster has at most %d parties and %d coordinators", ErrInvalid, ident.MaxParties, MaxCoordinators)
 	}
 	binding, err := frost.ParseBinding(f.Binding)
 	if err != nil {
 		return Contents{}, err
 	}
-	c := Contents{Revision: f.Revision, Threshold: f.Threshold, Binding: binding}
+	c := Contents{Revision: f.Revision, Threshold: f.Threshold, Binding: binding, Removed: make([]ident.Digest, len(f.Removed))}
+	ending := make([]byte, len(strings.TrimSpace(string(f.Ending)))/2)
+	err = f.Ending.Into(ending, "handover_end")
+	for i, card := range f.Removed {
+		err = cmp.Or(err, card.Into(c.Removed[i][:], "a removed card"))
+	}
+	if err != nil {
+		return Contents{}, err
+	}
+	c.Succession = Succession{Unfinished: f.Unfinished, FirstCell: f.FirstCell, Retired: f.Retired, Ending: string(ending)}
 	for _, cell := range f.Cells {
 		c.Cells = append(c.Cells, Cell(cell))
 	}

@@ -7,6 +7,7 @@
 package manifest
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -53,6 +54,8 @@ type Contents struct {
 	Parties      []Card // party p at index p-1
 	Coordinators []Card
 	Cells        []Cell
+	// Removed is the fingerprints of all the coordinators' cards that have been removed, for good.
+	Removed []ident.Digest
 	Succession
 }
 
@@ -60,9 +63,10 @@ type Contents struct {
 // Merge change it; to change its contents, call [Manifest.Revise].
 type Manifest struct {
 	Contents
-	cluster        ident.Cluster
-	signatures     signatures // on this revision
-	givers, takers signatures // on a successor's ID, by old and new operators
+	cluster    ident.Cluster
+	signatures signatures // on this revision
+	takers     signatures // on a successor's ID, by its own operators
+	consents   [2]consent // on that ID, by those of each of Consenting
 }
 
 // New checks the contents and returns a manifest that nobody has signed.
@@ -72,12 +76,16 @@ func New(c Contents) (*Manifest, error) {
 	slices.SortFunc(c.Parties, byNumber)
 	slices.SortFunc(c.Coordinators, byNumber)
 	slices.SortFunc(c.Cells, func(a, b Cell) int { return cmp.Compare(a.Number, b.Number) })
+	c.Removed = sortedDigests(c.Removed)
 	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	prefix := []byte("oncesig cluster v1")
 	if old := c.Predecessor; old != nil {
 		prefix = binary.BigEndian.AppendUint16(append([]byte("oncesig epoch v1"), old.cluster.ID[:]...), uint16(c.FirstCell))
+		if c.Unfinished {
+			prefix = append([]byte("oncesig after an unfinished epoch v1"), prefix...)
+		}
 	}
 	id := sha256.Sum256(codec.Append(prefix, func(out *codec.Codec) {
 		codec.Uint(out, &c.Threshold)
@@ -87,7 +95,20 @@ func New(c Contents) (*Manifest, error) {
 	return &Manifest{Contents: c, cluster: ident.Cluster{ID: id, Threshold: c.Threshold, Parties: len(c.Parties)}}, nil
 }
 
+func compareDigests(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) }
+
+func sortedDigests(list []ident.Digest) []ident.Digest {
+	return slices.Compact(slices.SortedFunc(slices.Values(list), compareDigests))
+}
+
+// Removes reports whether the card with that fingerprint has been removed.
+func (c *Contents) Removes(card ident.Digest) bool {
+	_, found := slices.BinarySearchFunc(c.Removed, card, compareDigests)
+	return found
+}
+
 func (c Contents) clone() Contents {
+	c.Removed = slices.Clone(c.Removed)
 	c.Parties, c.Coordinators, c.Cells = slices.Clone(c.Parties), slices.Clone(c.Coordinators), slices.Clone(c.Cells)
 	for i := range c.Cells {
 		c.Cells[i].Addresses = slices.Clone(c.Cells[i].Addresses)
@@ -95,21 +116,46 @@ func (c Contents) clone() Contents {
 	return c
 }
 
-// Revise returns the next revision, unsigned, as edit leaves it.
+// Revise returns the next revision, unsigned, as edit leaves it. It lists the cards that edit drops as removed.
 func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
 	c := m.clone()
 	c.Revision++
 	edit(&c)
+	for _, card := range m.Coordinators {
+		if was := card.Fingerprint(); !slices.ContainsFunc(c.Coordinators, func(kept Card) bool { return kept.Fingerprint() == was }) {
+			c.Removed = append(c.Removed, was)
+		}
+	}
 	next, err := New(c)
 	if err != nil {
 		return nil, err
 	}
 	if next.cluster != m.cluster {
-		return nil, fmt.Errorf("%w: a revision cannot change the parties, the threshold or the binding; a successor can", ErrInvalid)
+		return nil, fmt.Errorf("%w: %s", ErrInvalid, otherEpoch)
 	}
-	next.givers, next.takers = m.givers, m.takers
+	next.consents, next.takers = m.consents, m.takers
 	next.dateKeyCells(m)
 	return next, nil
+}
+
+const otherEpoch = "a revision cannot change the parties, the threshold or the binding; a successor can"
+
+// Revises returns nil if an operator may sign m to replace an earlier revision.
+func (m *Manifest) Revises(earlier *Manifest) error {
+	var why string
+	switch {
+	case m.cluster != earlier.cluster:
+		why = otherEpoch
+	case m.Revision <= earlier.Revision:
+		why = fmt.Sprintf("revision %d is not later than revision %d", m.Revision, earlier.Revision)
+	case earlier.removesMore([]*Manifest{m}):
+		why = fmt.Sprintf("it undoes a removal or retirement of revision %d", earlier.Revision)
+	case !slices.ContainsFunc(earlier.keyCells(), func(c Cell) bool { return m.Cell(c.Number) != nil }):
+		why = "it keeps neither of the lowest two cells, which have every key; add the new cell, wait until status shows its keys, and then remove the old"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrInvalid, why)
 }
 
 // Cluster is the cluster's ID and shape. It costs a copy.
@@ -155,7 +201,17 @@ func (m *Manifest) Digest() ident.Digest {
 			out.Bool(&m.Retired)
 		}
 		m.appendKeyCells(out)
+		if len(m.Removed) > 0 || m.Ending != "" { // revisions that have neither keep their digests
+			out.Fixed([]byte("removed"))
+			codec.List(out, &m.Removed, len(m.Removed), func(card *ident.Digest, out *codec.Codec) { out.Fixed(card[:]) })
+			out.String(&m.Ending, len(m.Ending))
+		}
 	}))
+}
+
+// Edition orders the revisions of one epoch.
+func (m *Manifest) Edition() ident.Edition {
+	return ident.Edition{Version: m.Revision, Digest: m.Digest()}
 }
 
 func (m *Manifest) signedBytes() []byte {
@@ -163,12 +219,15 @@ func (m *Manifest) signedBytes() []byte {
 	return append([]byte("oncesig manifest v1\x00"), digest[:]...)
 }
 
-// Sign adds the signature of the operator whose admin key this is. With a key of
-// the predecessor's, that hands every signing key to this epoch, for good.
+// Sign adds the signature of the operator whose admin key this is. An earlier
+// epoch's operator must also [Manifest.Seal] it.
 func (m *Manifest) Sign(admin ed25519.PrivateKey) error {
-	signed := m.signatures.add(m.Parties, admin, m.signedBytes())
-	if old := m.Predecessor; old != nil {
-		signed = m.takers.add(m.Parties, admin, m.epochBytes()) || m.givers.add(old.Parties, admin, m.epochBytes())
+	signed := m.signatures.add(m.Parties, adminOf, admin, m.signedBytes())
+	if signed && m.Predecessor != nil {
+		m.takers.add(m.Parties, adminOf, admin, m.epochBytes())
+	}
+	for i, old := range m.Consenting() {
+		signed = signed || m.consents[i].admins.add(old.Parties, adminOf, admin, m.epochBytes())
 	}
 	if !signed {
 		return ErrStranger
@@ -182,7 +241,10 @@ func (m *Manifest) Merge(other *Manifest) error {
 		return fmt.Errorf("%w: the copies differ in more than their signatures", ErrInvalid)
 	}
 	m.signatures.merge(&other.signatures)
-	m.givers.merge(&other.givers)
+	for i := range m.consents {
+		m.consents[i].admins.merge(&other.consents[i].admins)
+		m.consents[i].seals.merge(&other.consents[i].seals)
+	}
 	m.takers.merge(&other.takers)
 	return nil
 }
@@ -205,6 +267,21 @@ func (m *Manifest) Complete() error {
 		return fmt.Errorf("%w: %d more of those of parties %v must run `oncesig manifest sign`", ErrUnsigned, short, absent)
 	}
 	return nil
+}
+
+// Founded returns nil if the cluster may be pinned: all its operators have signed m,
+// or one of the earlier revisions (rule 27). Any t strangers can sign a later revision
+// of a cluster that the other cards' owners never joined.
+func (m *Manifest) Founded(earlier ...*Manifest) error {
+	if err := m.Complete(); err != nil || m.Predecessor != nil { // all have signed a successor's ID
+		return err
+	}
+	everyone := m.cluster.Everyone()
+	if m.Signers() == everyone || slices.ContainsFunc(earlier, func(e *Manifest) bool { return e.cluster == m.cluster && e.Signers() == everyone }) {
+		return nil
+	}
+	return fmt.Errorf("%w: those of parties %v have not signed revision %d; show with --earlier a revision that all have signed, such as the first",
+		ErrUnsigned, everyone&^m.Signers(), m.Revision)
 }
 
 func missing(parties ident.PartySet) error {

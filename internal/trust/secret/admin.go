@@ -3,6 +3,7 @@ package secret
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
@@ -30,12 +31,29 @@ func (a *Admin) Check(m *manifest.Manifest) error {
 	return holds(m.Party(a.Party), a.card, "party", int(a.Party))
 }
 
-// Sign adds the operator's signature to m if it, or its predecessor, passes [Admin.Check].
+// Gives reports whether m is of a successor to which this operator's consent is asked.
+func (a *Admin) Gives(m *manifest.Manifest) bool {
+	return slices.ContainsFunc(m.Consenting(), func(old *manifest.Manifest) bool { return a.Check(old) == nil })
+}
+
+// Sign adds the operator's signature to m, if m passes [Admin.Check] or the operator [Admin.Gives].
 func (a *Admin) Sign(m *manifest.Manifest) error {
-	if err := a.Check(m); err != nil && (m.Predecessor == nil || a.Check(m.Predecessor) != nil) {
+	if err := a.Check(m); err != nil && !a.Gives(m) {
 		return err
 	}
 	return m.Sign(a.Key())
+}
+
+// HandOver signs a successor with the admin key and with its party's secret (rule 21).
+// It is for the operator's offline copy of that secret: a running party never signs a successor.
+func (a *Admin) HandOver(successor *manifest.Manifest, party *Party) error {
+	if party.Card().Fingerprint() != a.card {
+		return fmt.Errorf("%w: the party's secret does not belong with the admin key", ErrCard)
+	}
+	if err := a.Sign(successor); err != nil {
+		return err
+	}
+	return successor.Seal(party.Identity())
 }
 
 var adminFormat = secretFormat("secret admin key", "It signs manifests and one party's policy. Keep it off that party's host.")

@@ -1,6 +1,7 @@
 package secret
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"fmt"
@@ -93,13 +94,19 @@ func (p *Party) Pinned() bool { return p.cluster != ident.ClusterID{} }
 // Cluster is the ID that the secret is pinned to.
 func (p *Party) Cluster() ident.ClusterID { return p.cluster }
 
-// Pin returns the secret tied for good to m's cluster.
-func (p *Party) Pin(m *manifest.Manifest) (*Party, error) {
-	pinned := *p
-	if !p.Pinned() {
-		pinned.cluster = m.Cluster().ID
+// Pin returns the secret tied for good to m's cluster. All its operators must have
+// signed m or one of the earlier revisions, and a successor must follow its predecessor.
+func (p *Party) Pin(m *manifest.Manifest, earlier ...*manifest.Manifest) (*Party, error) {
+	if p.Pinned() {
+		return p, p.Check(m)
 	}
-	if err := pinned.Check(m); err != nil {
+	pinned := *p
+	pinned.cluster = m.Cluster().ID
+	err := cmp.Or(pinned.Check(m), m.Founded(earlier...))
+	if err == nil && m.Predecessor != nil {
+		err = m.Follows(m.Predecessor)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &pinned, nil
@@ -159,12 +166,12 @@ func LoadParty(path string) (*Party, error) { return textfile.Load(partyFormat, 
 
 // PinFile pins the secret at path to m's cluster. This is the only change
 // ever made to a secret file, and it keeps the root.
-func PinFile(path string, m *manifest.Manifest) (*Party, error) {
+func PinFile(path string, m *manifest.Manifest, earlier ...*manifest.Manifest) (*Party, error) {
 	p, err := LoadParty(path)
 	if err != nil {
 		return nil, err
 	}
-	pinned, err := p.Pin(m)
+	pinned, err := p.Pin(m, earlier...)
 	if err != nil || p.Pinned() {
 		return pinned, err
 	}
