@@ -17,13 +17,17 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/node/apiserver/handlers"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
 )
 
 // bindURL fills a request from a query, and its field of that name from the end of the path.
-func bindURL(request proto.Message, rawQuery, name, rest string) *refusal {
+func bindURL(request proto.Message, rawQuery, name, rest string) *refusal.Refusal {
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
-		return invalid("query", "%v", err)
+		return refusal.Invalid("query", "%v", err)
 	}
 	if name != "" {
 		query.Add(name, rest)
@@ -35,7 +39,7 @@ func bindURL(request proto.Message, rawQuery, name, rest string) *refusal {
 			return no
 		}
 		if len(query[name]) > 1 || m.Has(field) {
-			return invalid(name, "given more than once")
+			return refusal.Invalid(name, "given more than once")
 		}
 		value, no := valueOf(field, []byte(query[name][0]))
 		if no != nil {
@@ -53,16 +57,13 @@ type binder struct {
 	text   bytes.Buffer
 	quoted []byte
 	// unreadable, if there is one, takes the refusals of a list's objects.
-	unreadable faults
-	broken     *refusal // set once nothing more can be read
+	unreadable handlers.Faults
+	broken     *refusal.Refusal // set once nothing more can be read
 }
-
-// faults are the refusals of some rows of a list, by index.
-type faults map[int]*refusal
 
 var binders = sync.Pool{New: func() any { return &binder{Decoder: new(jsontext.Decoder)} }}
 
-func bindJSON(request proto.Message, text []byte, unreadable faults) *refusal {
+func bindJSON(request proto.Message, text []byte, unreadable handlers.Faults) *refusal.Refusal {
 	b := binders.Get().(*binder)
 	defer binders.Put(b)
 	text = escapeLineBreaks(bytes.TrimPrefix(text, []byte("\ufeff")))
@@ -73,7 +74,7 @@ func bindJSON(request proto.Message, text []byte, unreadable faults) *refusal {
 		return cmp.Or(b.broken, no)
 	}
 	if len(bytes.TrimSpace(b.UnreadBuffer())) > 0 {
-		return invalid("body", "there is more after the JSON object")
+		return refusal.Invalid("body", "there is more after the JSON object")
 	}
 	return nil
 }
@@ -100,13 +101,13 @@ func escapeLineBreaks(text []byte) []byte {
 }
 
 // stop gives up on text that is not JSON.
-func (b *binder) stop(err error) *refusal {
-	b.broken = invalid("body", "not a JSON object: %s", clip(strings.TrimPrefix(err.Error(), "jsontext: ")))
+func (b *binder) stop(err error) *refusal.Refusal {
+	b.broken = refusal.Invalid("body", "not a JSON object: %s", refusal.Clip(strings.TrimPrefix(err.Error(), "jsontext: ")))
 	return b.broken
 }
 
 // skip passes over a value that is refused.
-func (b *binder) skip(no *refusal) *refusal {
+func (b *binder) skip(no *refusal.Refusal) *refusal.Refusal {
 	if err := b.SkipValue(); err != nil {
 		return b.stop(err)
 	}
@@ -114,9 +115,9 @@ func (b *binder) skip(no *refusal) *refusal {
 }
 
 // object returns the first refusal. Like list and scalar, it reads its whole value unless the text is broken.
-func (b *binder) object(m protoreflect.Message) (first *refusal) {
+func (b *binder) object(m protoreflect.Message) (first *refusal.Refusal) {
 	if b.PeekKind() != '{' {
-		return b.skip(invalid("body", "not a JSON object"))
+		return b.skip(refusal.Invalid("body", "not a JSON object"))
 	}
 	_, _ = b.ReadToken() // it has been peeked
 	for seen := uint64(0); b.PeekKind() != '}'; {
@@ -129,7 +130,7 @@ func (b *binder) object(m protoreflect.Message) (first *refusal) {
 		} else if field, no := fieldOf(m, name.String()); no != nil {
 			first = b.skip(no)
 		} else if seen&(1<<field.Index()) != 0 {
-			first = b.skip(invalid("body", "%s is given more than once", field.Name()))
+			first = b.skip(refusal.Invalid("body", "%s is given more than once", field.Name()))
 		} else {
 			seen |= 1 << field.Index()
 			first = b.field(m, field)
@@ -143,7 +144,7 @@ func (b *binder) object(m protoreflect.Message) (first *refusal) {
 }
 
 // fieldOf refuses unknown fields: a misspelt request_id must not sign under a new ID.
-func fieldOf(m protoreflect.Message, name string) (protoreflect.FieldDescriptor, *refusal) {
+func fieldOf(m protoreflect.Message, name string) (protoreflect.FieldDescriptor, *refusal.Refusal) {
 	known := m.Descriptor().Fields()
 	if field := known.ByName(protoreflect.Name(name)); field != nil {
 		return field, nil
@@ -155,10 +156,10 @@ func fieldOf(m protoreflect.Message, name string) (protoreflect.FieldDescriptor,
 	for i := range names {
 		names[i] = string(known.Get(i).Name())
 	}
-	return nil, invalid(clip(name), "no such field; this call takes %s", cmp.Or(strings.Join(names, ", "), "none"))
+	return nil, refusal.Invalid(refusal.Clip(name), "no such field; this call takes %s", cmp.Or(strings.Join(names, ", "), "none"))
 }
 
-func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescriptor) *refusal {
+func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescriptor) *refusal.Refusal {
 	switch {
 	case b.PeekKind() == 'n':
 		if nullIsEmpty[field.Name()] {
@@ -178,15 +179,15 @@ func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescripto
 // nullIsEmpty are the fields that do something when they are left out. Null must not do it by accident.
 var nullIsEmpty = map[protoreflect.Name]bool{"request_id": true, "path": true, "group": true}
 
-func (b *binder) list(list protoreflect.List, field protoreflect.FieldDescriptor) *refusal {
+func (b *binder) list(list protoreflect.List, field protoreflect.FieldDescriptor) *refusal.Refusal {
 	name := string(field.Name())
 	if b.PeekKind() != '[' {
-		return b.skip(invalid(name, "must be a list"))
+		return b.skip(refusal.Invalid(name, "must be a list"))
 	}
 	_, _ = b.ReadToken() // it has been peeked
 	for i := 0; b.PeekKind() != ']' && b.broken == nil; i++ {
-		if i == maxItems {
-			b.broken = tooMany(name)
+		if i == pb.MaxBatchCalls {
+			b.broken = refusal.TooMany(name)
 		} else if field.Message() == nil {
 			var value protoreflect.Value
 			if value, b.broken = b.scalar(field); b.broken == nil {
@@ -196,7 +197,7 @@ func (b *binder) list(list protoreflect.List, field protoreflect.FieldDescriptor
 			if b.unreadable != nil {
 				b.unreadable[i] = no
 			} else {
-				b.broken = no.within(fmt.Sprintf("%s[%d].", name, i))
+				b.broken = no.Within(fmt.Sprintf("%s[%d].", name, i))
 			}
 		}
 	}
@@ -204,7 +205,7 @@ func (b *binder) list(list protoreflect.List, field protoreflect.FieldDescriptor
 	return b.broken
 }
 
-func (b *binder) scalar(field protoreflect.FieldDescriptor) (protoreflect.Value, *refusal) {
+func (b *binder) scalar(field protoreflect.FieldDescriptor) (protoreflect.Value, *refusal.Refusal) {
 	raw, err := b.ReadValue()
 	switch {
 	case err != nil:
@@ -220,7 +221,7 @@ func (b *binder) scalar(field protoreflect.FieldDescriptor) (protoreflect.Value,
 }
 
 // valueOf reads a field's text. It does not keep it.
-func valueOf(field protoreflect.FieldDescriptor, text []byte) (protoreflect.Value, *refusal) {
+func valueOf(field protoreflect.FieldDescriptor, text []byte) (protoreflect.Value, *refusal.Refusal) {
 	switch field.Kind() {
 	case protoreflect.StringKind:
 		if utf8.Valid(text) {
@@ -228,7 +229,7 @@ func valueOf(field protoreflect.FieldDescriptor, text []byte) (protoreflect.Valu
 		}
 	case protoreflect.BytesKind:
 		if field.Name() == "message" && looksLikeHex(text) {
-			return protoreflect.Value{}, invalid("message", "this looks like hex, and as base64 it would be other bytes; send hex in message_hex")
+			return protoreflect.Value{}, refusal.Invalid("message", "this looks like hex, and as base64 it would be other bytes; send hex in message_hex")
 		}
 		if raw, err := decodeBase64(text); err == nil {
 			return protoreflect.ValueOfBytes(raw), nil
@@ -245,11 +246,11 @@ func valueOf(field protoreflect.FieldDescriptor, text []byte) (protoreflect.Valu
 	return protoreflect.Value{}, wrongForm(field)
 }
 
-func wrongForm(field protoreflect.FieldDescriptor) *refusal {
+func wrongForm(field protoreflect.FieldDescriptor) *refusal.Refusal {
 	forms := map[protoreflect.Kind]string{
 		protoreflect.StringKind: "a UTF-8 string", protoreflect.BytesKind: "a string in base64", protoreflect.BoolKind: "true or false",
 	}
-	return invalid(string(field.Name()), "must be %s", cmp.Or(forms[field.Kind()], "a whole number"))
+	return refusal.Invalid(string(field.Name()), "must be %s", cmp.Or(forms[field.Kind()], "a whole number"))
 }
 
 // decodeBase64 takes either alphabet, with or without padding and line breaks.
@@ -293,9 +294,4 @@ func looksLikeHex(text []byte) bool {
 		length, kinds = length+1, kinds|1<<(c-'0')
 	}
 	return prefixed || length >= 16 && length%2 == 0 && (!lower || !upper) && 4*digits >= length && (bits.OnesCount64(kinds) > 4 || digits > length*3/4)
-}
-
-// clip shortens text that a caller chose.
-func clip(text string) string {
-	return cmp.Or(strings.ToValidUTF8(text[:min(len(text), 120)], ""), `""`)
 }

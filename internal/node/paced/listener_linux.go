@@ -22,7 +22,7 @@ const helpAfter = 32
 // listener has two epoll sets. Go's poller watches prompt, which holds the hurried
 // connections. The rest are in slow, which rings prompt only when asked to.
 type listener struct {
-	door         *socket       // the one that listens
+	listening    *socket
 	knock        chan struct{} // someone may be waiting to be accepted
 	accepted     atomic.Uint32
 	cfg          Config
@@ -31,7 +31,7 @@ type listener struct {
 	rung         chan struct{}
 
 	mu    sync.Mutex
-	conns map[int32]*socket // the door too
+	conns map[int32]*socket // the listening one too
 	done  chan struct{}     // closed after the last has gone
 }
 
@@ -52,8 +52,8 @@ func Listen(tcp *net.TCPListener, cfg Config) (net.Listener, error) {
 		_, _, _ = unix.Close(fd), unix.Close(l.prompt), unix.Close(l.slow)
 		return nil, err
 	}
-	l.door = l.adopt(fd, tcp.Addr())
-	l.door.notify = func() { signal(l.knock) }
+	l.listening = l.adopt(fd, tcp.Addr())
+	l.listening.notify = func() { signal(l.knock) }
 	l.file = os.NewFile(uintptr(l.prompt), "epoll")
 	go l.watchPrompt()
 	go l.watchSlow()
@@ -79,8 +79,8 @@ func (l *listener) ring(op int) error {
 func (l *listener) Accept() (net.Conn, error) {
 	for ; ; <-l.knock {
 		var c *socket
-		_, again, err := l.door.transfer("accept", func(door uintptr, _ []byte) (int, error) {
-			fd, from, err := unix.Accept4(int(door), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		_, again, err := l.listening.transfer("accept", func(own uintptr, _ []byte) (int, error) {
+			fd, from, err := unix.Accept4(int(own), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 			if err == nil {
 				c = l.adopt(fd, l.Addr())
 				c.remote = addressOf(from)
@@ -111,8 +111,8 @@ func addressOf(from unix.Sockaddr) net.Addr {
 	return nil
 }
 
-func (l *listener) Addr() net.Addr { return l.door.local }
-func (l *listener) Close() error   { return l.door.Close() }
+func (l *listener) Addr() net.Addr { return l.listening.local }
+func (l *listener) Close() error   { return l.listening.Close() }
 
 func (l *listener) leave(c *socket) {
 	l.mu.Lock()

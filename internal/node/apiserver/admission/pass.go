@@ -1,0 +1,231 @@
+package admission
+
+import (
+	"container/list"
+	"context"
+	"sync"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
+)
+
+const (
+	tooManyConns = "this caller holds too many connections to this coordinator; use fewer, or another coordinator"
+	tooManyCalls = "this caller has too much under way at this coordinator"
+)
+
+// Pass is one call's leave to be served, and the account of what it holds. It is
+// made from the call's headers, before any of its body is read.
+type Pass struct {
+	identity
+	conn    *Conn
+	control *Control
+	// IdempotencyKey is the header of that name.
+	IdempotencyKey *string
+	evict          func(error)   // ends a stream; nil for other calls
+	hoarding       *list.Element // under Control's mutex
+
+	mu               sync.Mutex
+	owner            ident.Client // whose share it takes
+	reading, working holding
+	closed           bool
+}
+
+// holding is what a call needs of one pool.
+type holding struct{ need, taken int }
+
+type passKey struct{}
+
+// Into returns a context that carries the pass.
+func (p *Pass) Into(ctx context.Context) context.Context { return context.WithValue(ctx, passKey{}, p) }
+
+// PassOf never fails, since no method is reached without one.
+func PassOf(ctx context.Context) *Pass { return ctx.Value(passKey{}).(*Pass) }
+
+// Admit lets a call in. The pass must be closed.
+func (ctl *Control) Admit(c *Conn, authorization string, public bool, rank int32) (*Pass, *refusal.Refusal) {
+	id := identity{Caller: nobody}
+	if !public {
+		var no *refusal.Refusal
+		if id, no = ctl.identify(authorization); no != nil {
+			return nil, no
+		}
+	}
+	p := &Pass{identity: id, conn: c, control: ctl, owner: id.share(id.Proven)}
+	if !ctl.place(c, p.owner, rank) {
+		return nil, refusal.New(service.Retry, tooManyConns).AndClose()
+	}
+	if c.calls.Add(1) > 1 {
+		if no := p.Work(callCost); no != nil {
+			p.Close()
+			return nil, no
+		}
+	}
+	return p, nil
+}
+
+// Post has f called in a turn of a JSON call's connection.
+func (p *Pass) Post(f func()) { p.conn.Link.Post(f) }
+
+// Hurry has the call's connection read as its input comes.
+func (p *Pass) Hurry() { p.conn.Socket.Hurry() }
+
+// Read changes how much undecoded input the call holds. A call that finds no room gets retry and
+// loses nothing, but a stream would have to end. So other calls leave some room to streams,
+// and of a caller's streams, the one that has been stuck the longest makes way.
+func (p *Pass) Read(n int) *refusal.Refusal {
+	for {
+		no := p.change(&p.reading, &p.control.reading, n)
+		if no == nil || p.evict == nil {
+			return no
+		}
+		stuck := p.control.longestStuck(p)
+		if stuck == nil {
+			return no
+		}
+		stuck.evict(no)
+		stuck.Close()
+	}
+}
+
+// longestStuck returns a stream of the same share that has held its input for longer than this one, or nil.
+func (ctl *Control) longestStuck(than *Pass) *Pass {
+	ctl.mu.Lock()
+	defer ctl.mu.Unlock()
+	for e := ctl.hoarders.Front(); e != nil && e != than.hoarding; e = e.Next() {
+		if other := e.Value.(*Pass); other.owner == than.owner {
+			return other
+		}
+	}
+	return nil
+}
+
+// file keeps a stream's place among the hoarders. One that has just consumed input goes last.
+func (p *Pass) file(consumed bool) {
+	if p.hoarding != nil && (consumed || p.closed) {
+		p.control.hoarders.Remove(p.hoarding)
+		p.hoarding = nil
+	}
+	if p.hoarding == nil && p.reading.taken > 0 && !p.closed {
+		p.hoarding = p.control.hoarders.PushBack(p)
+	}
+}
+
+// Work changes how much else it holds.
+func (p *Pass) Work(n int) *refusal.Refusal { return p.change(&p.working, &p.control.working, n) }
+
+// Release gives back some of each, which cannot fail.
+func (p *Pass) Release(read, work int) { _, _ = p.Read(-read), p.Work(-work) }
+
+func (p *Pass) change(h *holding, pool *admit.Pool, n int) *refusal.Refusal {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if more := max(h.need+n-FreeBytes, 0) - h.taken; more != 0 && !p.closed {
+		p.control.mu.Lock()
+		defer p.control.mu.Unlock()
+		spare := 0
+		if h == &p.reading && p.evict == nil {
+			spare = pool.Size / streamsPart
+		}
+		switch {
+		case more < 0:
+			pool.Give(p.owner, -more)
+		case pool.Take(p.owner, more+spare):
+			pool.Give(p.owner, spare)
+		default:
+			return refusal.New(service.Retry, tooManyCalls)
+		}
+		if h.taken += more; h == &p.reading && p.evict != nil {
+			p.file(more < 0)
+		}
+	}
+	h.need += n
+	return nil
+}
+
+// Unread is how much undecoded input the call holds.
+func (p *Pass) Unread() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.reading.need
+}
+
+// Promote moves a stream to its caller's own share, once there is one and it has room.
+func (p *Pass) Promote(rank int32) *refusal.Refusal {
+	share, ctl := p.share(true), p.control
+	if !ctl.place(p.conn, share, rank) {
+		return refusal.New(service.Retry, tooManyConns)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if share == p.owner || p.closed {
+		return nil
+	}
+	ctl.mu.Lock()
+	defer ctl.mu.Unlock()
+	if !ctl.reading.Take(share, p.reading.taken) {
+		return nil
+	}
+	if !ctl.working.Take(share, p.working.taken) {
+		ctl.reading.Give(share, p.reading.taken)
+		return nil
+	}
+	p.giveBack()
+	p.owner = share
+	return nil
+}
+
+func (p *Pass) giveBack() {
+	p.control.reading.Give(p.owner, p.reading.taken)
+	p.control.working.Give(p.owner, p.working.taken)
+}
+
+// Close may be called more than once.
+func (p *Pass) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return
+	}
+	p.closed = true
+	p.conn.calls.Add(-1)
+	if p.reading.taken+p.working.taken > 0 {
+		p.control.mu.Lock()
+		defer p.control.mu.Unlock()
+		p.giveBack()
+		p.file(false)
+	}
+}
+
+// Covers refuses a call other than the one that the credential was made for.
+func (p *Pass) Covers(subject func() credential.Subject) *refusal.Refusal {
+	if p.subject != nil && *p.subject != subject() {
+		return refusal.Unauthenticated("the client credential was made for another call")
+	}
+	return nil
+}
+
+// Served notes that the parties have served the caller.
+func (c *Caller) Served() {
+	if !c.Accepted.Load() {
+		c.Accepted.Store(true)
+	}
+}
+
+// AsStream has the call make way for others by ending, through evict.
+func (p *Pass) AsStream(evict func(error)) { p.evict = evict }
+
+// CountStream counts the call among its connection's streams, until done is called.
+func (p *Pass) CountStream() (done func()) {
+	p.conn.streams.Add(1)
+	return func() { p.conn.streams.Add(-1) }
+}
+
+// Stranger reports whether the call is counted with those of strangers.
+func (p *Pass) Stranger() bool { return p.share(p.Proven) == admit.Strangers }
+
+// WorkingRoom is what all calls under way may hold.
+func (p *Pass) WorkingRoom() int { return p.control.working.Size }

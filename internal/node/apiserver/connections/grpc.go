@@ -1,0 +1,114 @@
+package connections
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/protobuf/proto"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+)
+
+// workers is how many goroutines are kept for gRPC calls. A call beyond that gets
+// a new one, which spends a tenth of the call's cost on growing its stack.
+const workers = 256
+
+func newGRPC() *grpc.Server {
+	s := grpc.NewServer(
+		grpc.InTapHandle(tapCall),
+		grpc.ReadBufferSize(0), // see meter
+		grpc.ForceServerCodecV2(newCodec()),
+		grpc.NumStreamWorkers(workers),
+		grpc.MaxRecvMsgSize(pb.MaxRequestBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxConcurrentStreams(maxCallsPerConn),
+		grpc.StaticStreamWindowSize(flowWindow),
+		grpc.StaticConnWindowSize(2*flowWindow),
+		grpc.ConnectionTimeout(ReadTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: ReadTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	reflection.Register(guarded{s})
+	return s
+}
+
+// Public reports whether a method needs no Authorization header.
+func Public(method string) bool {
+	return method == pb.Signer_GetCoordinator_FullMethodName || !strings.HasPrefix(method, "/"+pb.Signer_ServiceDesc.ServiceName+"/")
+}
+
+// guarded registers services so that each of their methods must be admitted.
+type guarded struct{ *grpc.Server }
+
+func (g guarded) RegisterService(desc *grpc.ServiceDesc, service any) {
+	own := *desc
+	own.Methods, own.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
+	for i := range own.Methods {
+		own.Methods[i].Handler = guardUnary(own.Methods[i].Handler)
+	}
+	for i := range own.Streams {
+		own.Streams[i].Handler = guardStream(own.Streams[i].Handler, desc != &pb.Signer_ServiceDesc)
+	}
+	g.Server.RegisterService(&own, service)
+}
+
+func guardUnary(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		a := ArrivalOf(ctx)
+		defer a.leave()
+		if err := a.await(); err != nil {
+			return nil, err
+		}
+		return handler(service, a.pass.Into(ctx), func(request any) error {
+			_, err := decode(receive, request.(proto.Message))
+			return err
+		}, nil)
+	}
+}
+
+// guardStream runs a handler that may wait apart, since only returning from here unblocks its reads and writes.
+func guardStream(handler grpc.StreamHandler, waits bool) grpc.StreamHandler {
+	return func(service any, inner grpc.ServerStream) error {
+		a := ArrivalOf(inner.Context())
+		defer a.leave()
+		if err := a.Refusal(); err != nil {
+			return err
+		}
+		defer a.pass.CountStream()()
+		stream := &guardedStream{inner, a, a.pass.Into(context.WithValue(a.ctx, arrivalKey{}, a))}
+		if !waits {
+			return handler(service, stream)
+		}
+		go func() { a.refuse(ending{handler(service, stream)}) }()
+		<-a.ctx.Done()
+		if end, ok := context.Cause(a.ctx).(ending); ok { //nolint:errorlint // it is never wrapped
+			return end.err
+		}
+		return a.Refusal()
+	}
+}
+
+// ending carries what a stream's handler returned, which may be nil.
+type ending struct{ err error }
+
+func (ending) Error() string { return "the stream has ended" }
+
+type guardedStream struct {
+	grpc.ServerStream
+	*Arrival
+	withPass context.Context
+}
+
+func (s *guardedStream) Context() context.Context { return s.withPass }
+
+func (s *guardedStream) RecvMsg(message any) error {
+	size, err := decode(s.ServerStream.RecvMsg, message.(proto.Message))
+	s.ready.Add(-1)
+	s.pass.Release(size+messagePrefix, 0)
+	return err
+}

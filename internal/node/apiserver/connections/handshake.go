@@ -1,0 +1,71 @@
+package connections
+
+import (
+	"crypto/tls"
+	"net"
+	"runtime"
+
+	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/paced"
+)
+
+// coresPerHandshake keeps a crowd that reconnects from taking the cores of the callers that stayed.
+const coresPerHandshake = 4
+
+// secure is a server's TLS. A handshake's cost lies between reading the client's hello and
+// writing the reply, and only a few are there at once. None waits for its peer meanwhile.
+type secure struct {
+	config    *tls.Config
+	computing turnstile
+}
+
+func newSecure(config *tls.Config) *secure {
+	s := &secure{config.Clone(), turnstile{free: max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1)}}
+	// gRPC clients offer h2 alone, so this order sends everyone else to HTTP/1.1.
+	s.config.NextProtos = []string{"http/1.1", "h2"}
+	s.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, hello.Conn.(*records).beginComputing()
+	}
+	return s
+}
+
+// records is what a connection's TLS reads and writes.
+type records struct {
+	*paced.Conn
+	session   *session
+	secure    *secure
+	computing bool
+}
+
+func (r *records) beginComputing() error {
+	if r.computing = r.secure.computing.enter(ReadTimeout); !r.computing {
+		return net.ErrClosed
+	}
+	// A goroutine that is woken runs next, so a line of these would pass all others.
+	runtime.Gosched()
+	if r.Gone() { // its peer has tired of waiting
+		return net.ErrClosed
+	}
+	return nil
+}
+
+// endComputing may be called at any time.
+func (r *records) endComputing() {
+	if r.computing {
+		r.computing = false
+		r.secure.computing.leave()
+	}
+}
+
+func (r *records) Write(p []byte) (int, error) {
+	r.endComputing()
+	return r.Conn.Write(p)
+}
+
+// Read notes the size of TLS's buffer, which grows to hold the largest record and never shrinks.
+func (r *records) Read(p []byte) (int, error) {
+	if r.endComputing(); len(p) > admission.LightBuffer {
+		r.session.weigh()
+	}
+	return r.Conn.Read(p)
+}

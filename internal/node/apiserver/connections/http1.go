@@ -1,0 +1,191 @@
+package connections
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+)
+
+// exchange begins a request. Package net/http parses it, but its Server is not
+// used: that takes two goroutines for each.
+func (w *session) exchange(now time.Time) {
+	w.busy = true
+	x := &Exchange{session: w, dialect: &w.port.cfg.Dialect, deadline: now.Add(ReadTimeout)}
+	if held, _ := w.in.Peek(w.in.Buffered()); !bytes.Contains(held, []byte("\r\n\r\n")) {
+		w.aside(x.deadline, x.begin)
+	} else if x.begin(); !w.busy { // it has been answered already, and another may be waiting
+		w.link.Wake()
+	}
+}
+
+// Exchange is one request and its reply.
+type Exchange struct {
+	session  *session
+	deadline time.Time // for the request to arrive
+	Request  *http.Request
+	body     body
+	dialect  *Dialect
+	Pass     *admission.Pass
+	out      *reply
+}
+
+// begin reads the request's headers, which have all come unless it may wait.
+func (x *Exchange) begin() {
+	w := x.session
+	w.in.limit.N = int64(maxHeaderBytes - w.in.Buffered())
+	r, err := http.ReadRequest(w.in.Reader)
+	tooLong := w.in.limit.N <= 0
+	w.in.limit.N = unlimited
+	switch x.Request = r; {
+	case err != nil && tooLong:
+		x.Finish(headersTooLarge())
+	case err != nil && cutShort(err):
+		x.Finish(ErrCutShort())
+	case err != nil || !wellFormed(r):
+		x.Finish(refusal.Invalid("request", "not well-formed HTTP/1.1"))
+	case isGRPC(r):
+		w.aside(time.Time{}, func() { w.end(w.tunnel(r), false) }) // the call has its own deadlines
+	default:
+		x.body.Reader, r.Body = r.Body, &x.body
+		if x.body.done.Store(r.ContentLength == 0); x.hasCome() {
+			x.serve()
+			return
+		}
+		if r.ProtoAtLeast(1, 1) && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
+			x.body.invite = w
+		}
+		w.aside(x.deadline, x.serve)
+	}
+}
+
+// hasCome reports whether the body can be read without waiting.
+func (x *Exchange) hasCome() bool {
+	return x.Request.ContentLength >= 0 && x.Request.ContentLength <= int64(x.session.in.Buffered())
+}
+
+func (x *Exchange) serve() {
+	if x.session.port.dispatch(x); x.body.done.Load() {
+		x.session.shelve()
+	}
+}
+
+// Reply is where the reply is written.
+func (x *Exchange) Reply() *reply {
+	if x.out == nil {
+		x.out = replies.Get().(*reply)
+	}
+	return x.out
+}
+
+// Finish sends the reply that has been written, or else a refusal.
+func (x *Exchange) Finish(no *refusal.Refusal) {
+	w, r, out := x.session, x.Request, x.Reply()
+	defer out.release()
+	if x.Pass != nil {
+		x.Pass.Close()
+	}
+	if no != nil {
+		x.dialect.Refuse(out, no)
+	}
+	if x.body.Reader != nil && !x.body.done.Load() && x.hasCome() {
+		_, _ = io.Copy(io.Discard, &x.body) // done says whether it worked
+	}
+	unread := !x.body.done.Load()
+	keep := !unread && !r.Close && r.ProtoAtLeast(1, 1) && (no == nil || !no.Closes) && w.port.closing.Err() == nil
+	_ = w.SetWriteDeadline(time.Now().Add(ReadTimeout))
+	_, err := w.Write(out.encode(keep, r != nil && r.Method == http.MethodHead))
+	w.end(keep && err == nil, unread && err == nil)
+}
+
+// end follows a reply.
+func (w *session) end(keep, unread bool) {
+	if !keep {
+		w.part(unread)
+		return
+	}
+	w.busy, w.idleUntil = false, time.Now().Add(idleTimeout)
+	if w.link.Spilled() {
+		w.weigh()
+	}
+}
+
+// wellFormed makes the check that http.ReadRequest leaves to its caller. A proxy
+// might take "Content-Length : 5" for a length, and so disagree on where a request ends.
+func wellFormed(r *http.Request) bool {
+	for name := range r.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return false
+		}
+	}
+	return r.ProtoMajor == 1
+}
+
+// body notes whether a request was read to its end.
+type body struct {
+	io.Reader
+	invite io.Writer // set while the client waits to be asked for it
+	done   atomic.Bool
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	if b.invite != nil {
+		_, _ = io.WriteString(b.invite, "HTTP/1.1 100 Continue\r\n\r\n") // the read will fail too
+		b.invite = nil
+	}
+	n, err := b.Reader.Read(p)
+	if err == io.EOF {
+		b.done.Store(true)
+	}
+	return n, err
+}
+
+func (*body) Close() error { return nil }
+
+// reply is an http.ResponseWriter that gathers the whole reply for one write.
+type reply struct {
+	status      int
+	header      http.Header
+	body, whole bytes.Buffer
+}
+
+var replies = sync.Pool{New: func() any { return &reply{header: http.Header{}, status: http.StatusOK} }}
+
+func (r *reply) Header() http.Header         { return r.header }
+func (r *reply) WriteHeader(status int)      { r.status = status }
+func (r *reply) Write(p []byte) (int, error) { return r.body.Write(p) }
+
+func (r *reply) encode(keep, headOnly bool) []byte {
+	b := strconv.AppendInt(append(r.whole.AvailableBuffer(), "HTTP/1.1 "...), int64(r.status), 10)
+	b = append(append(append(b, ' '), http.StatusText(r.status)...), "\r\nContent-Length: "...)
+	b = time.Now().UTC().AppendFormat(append(strconv.AppendInt(b, int64(r.body.Len()), 10), "\r\nDate: "...), http.TimeFormat)
+	r.whole.Write(append(b, "\r\n"...))
+	if !keep {
+		r.header.Set("Connection", "close")
+	}
+	_ = r.header.Write(&r.whole) // a buffer cannot fail
+	if r.whole.WriteString("\r\n"); !headOnly {
+		r.whole.Write(r.body.Bytes())
+	}
+	return r.whole.Bytes()
+}
+
+func (r *reply) release() {
+	if r.whole.Cap() > 4*admission.FreeBytes {
+		return
+	}
+	clear(r.header)
+	r.status = http.StatusOK
+	r.body.Reset()
+	r.whole.Reset()
+	replies.Put(r)
+}

@@ -1,0 +1,166 @@
+// Package handlers has the methods of the public API, for gRPC and JSON alike.
+package handlers
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"log/slog"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/node/paced"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+const noStampOpen = "no stamp is open, because too few parties are up; try again shortly"
+
+// What things cost of a caller's share, in bytes.
+const (
+	// itemCost is for one request of a batch, or one key of a reply.
+	itemCost = 768
+	// statusCost is more than its memory: it keeps a flood of these from taking the cores.
+	statusCost, strangersStatusCost = 1 << 20, 8 << 20
+)
+
+// API implements the schema's service, for gRPC and HTTP alike. Each method finds its
+// caller's pass in its context.
+type API struct {
+	pb.UnimplementedSignerServer
+	origin    ident.ClusterID // the first epoch's, to which credentials are bound
+	manifest  atomic.Pointer[published]
+	signer    service.Signer
+	keys      service.Keys
+	closing   context.Context // ends when the server begins to stop
+	crew      *paced.Crew
+	intake    intake
+	refusals  refusalLog
+	streams   *streams
+	identity  *pb.Coordinator
+	lastStamp atomic.Pointer[spelledStamp]
+}
+
+type spelledStamp struct {
+	stamp ident.Stamp
+	text  string
+}
+
+// Config is what the methods need.
+type Config struct {
+	Manifest *manifest.Manifest
+	Number   uint16 // the coordinator's
+	Signer   service.Signer
+	Keys     service.Keys
+	Log      *slog.Logger // for refusals; nil: none
+}
+
+// New returns the methods of a server that begins to stop when closing ends.
+func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
+	a := &API{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, closing: closing, crew: crew}
+	a.intake.signer, a.intake.crew = cfg.Signer, crew
+	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	a.identity = &pb.Coordinator{
+		Cluster: hex.EncodeToString(a.origin[:]),
+		Number:  uint32(cfg.Number),
+	}
+	a.SetManifest(cfg.Manifest)
+	a.streams = newStreams(a.news)
+	return a
+}
+
+// Watch sends streams their news and heartbeats, until the server begins to stop.
+func (a *API) Watch() { a.streams.watch(a.closing) }
+
+// Review has each stream end if it must.
+func (a *API) Review() { a.streams.review() }
+
+// Drain returns once the signer has been told all that callers have said.
+func (a *API) Drain() { a.intake.drain() }
+
+// Register adds the Signer service and grpc.health.v1 to a server.
+func (a *API) Register(s grpc.ServiceRegistrar) {
+	pb.RegisterSignerServer(s, a)
+	healthpb.RegisterHealthServer(s, health{api: a})
+}
+
+// stamp is the current stamp as text, or empty.
+func (a *API) stamp() string {
+	stamp, open := a.signer.Stamp()
+	if !open {
+		return ""
+	}
+	last := a.lastStamp.Load()
+	if last == nil || last.stamp != stamp {
+		last = &spelledStamp{stamp, stamp.String()}
+		a.lastStamp.Store(last)
+	}
+	return last.text
+}
+
+func (a *API) news() news {
+	return news{stamp: a.stamp(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: a.signer.Outlook().Behind}
+}
+
+// Unready says why a balancer should send callers elsewhere, or nothing.
+func (a *API) Unready() string {
+	switch {
+	case a.closing.Err() != nil:
+		return stopping
+	case !a.signer.Ready():
+		return "a signature would not succeed now; /v1/status says why"
+	case a.signer.Outlook().Behind:
+		return "this coordinator is too slow, though its parties are not; use another"
+	}
+	return ""
+}
+
+// GetStamp implements pb.SignerServer.
+func (a *API) GetStamp(ctx context.Context, _ *pb.GetStampRequest) (*pb.GetStampResponse, error) {
+	if no := admission.PassOf(ctx).Covers(func() credential.Subject { return credential.GetStamp }); no != nil {
+		return nil, no
+	}
+	stamp := a.stamp()
+	if stamp == "" {
+		return nil, refusal.New(service.Retry, noStampOpen)
+	}
+	return &pb.GetStampResponse{Stamp: stamp}, nil
+}
+
+// GetStatus implements pb.SignerServer.
+func (a *API) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.Struct, error) {
+	p, cost := admission.PassOf(ctx), statusCost
+	if p.Stranger() {
+		cost = min(strangersStatusCost, p.WorkingRoom()/8)
+	}
+	if no := cmp.Or(p.Covers(func() credential.Subject { return credential.GetStatus }), p.Work(cost)); no != nil {
+		return nil, no
+	}
+	cluster, err := a.signer.Status(ctx)
+	if err != nil {
+		return nil, refusal.Of(err)
+	}
+	text, err := json.Marshal(cluster)
+	if err != nil {
+		return nil, refusal.Of(err)
+	}
+	reply := &structpb.Struct{}
+	if err := reply.UnmarshalJSON(text); err != nil {
+		return nil, refusal.Of(err)
+	}
+	return reply, nil
+}
+
+// GetCoordinator implements pb.SignerServer.
+func (a *API) GetCoordinator(context.Context, *pb.GetCoordinatorRequest) (*pb.Coordinator, error) {
+	return a.identity, nil
+}

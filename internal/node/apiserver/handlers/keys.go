@@ -1,0 +1,139 @@
+package handlers
+
+import (
+	"context"
+	"errors"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
+)
+
+// keyRequest is a request about keys, which a client approves.
+type keyRequest interface {
+	Digest(ident.ClusterID) ident.Digest
+}
+
+// askKeys approves the request and makes the call.
+func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
+	call func(context.Context, Request, service.Approval) (Reply, error),
+) (Reply, error) {
+	var none Reply
+	p := admission.PassOf(ctx)
+	if no := p.Covers(func() credential.Subject { return credential.KeyCall(r.Digest(a.origin), tags) }); no != nil {
+		return none, no
+	}
+	epoch := a.manifest.Load().Manifest
+	consent := service.Approval{Epoch: epoch.FirstCell, Client: p.Client, Unproven: !p.Proven}
+	if no := approve(&consent.Tags, epoch, p.Caller, tags, r.Digest); no != nil {
+		return none, no
+	}
+	reply, err := call(ctx, r, consent)
+	if err != nil {
+		return none, refusal.Of(err)
+	}
+	p.Served()
+	return reply, nil
+}
+
+// CreateKeys implements pb.SignerServer.
+func (a *API) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.CreateKeysResponse, error) {
+	if no := checkGroup(r.Group); no != nil {
+		return nil, no
+	}
+	request := service.CreateKeys{Group: pb.Group(r.GetGroup()), Labels: pb.Labels(r.Labels)}
+	if no := admission.PassOf(ctx).Work(len(r.Labels) * itemCost); no != nil {
+		return nil, no
+	}
+	made, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
+	// Its next call would wait for a batch of signatures that it is no part of.
+	if err == nil {
+		admission.PassOf(ctx).Hurry()
+	}
+	reply := &pb.CreateKeysResponse{Keys: keysOf(made.Keys...)}
+	if len(r.Tags) > 0 {
+		reply.Vouchers = vouchersOf(made.Vouchers)
+	}
+	return reply, err
+}
+
+// ListKeys implements pb.SignerServer.
+func (a *API) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
+	if no := checkGroup(r.Group); no != nil {
+		return nil, no
+	}
+	if r.Label != nil {
+		return a.findKey(ctx, r)
+	}
+	request := service.ListKeys{Group: pb.Label(r.GetGroup()), Cursor: r.Cursor, Limit: int(r.Limit)}
+	if no := admission.PassOf(ctx).Work(min(max(request.Limit, service.DefaultPage), service.MaxPage) * itemCost); no != nil {
+		return nil, no
+	}
+	page, err := askKeys(ctx, a, request, r.Tags, a.keys.List)
+	return &pb.ListKeysResponse{Keys: keysOf(page.Keys...), Next: page.Next}, err
+}
+
+func (a *API) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
+	request := service.FindKey{Group: pb.Group(r.GetGroup()), Label: pb.Label(*r.Label)}
+	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
+	if no, ok := errors.AsType[*refusal.Refusal](err); ok && no.Has(service.UnknownKey) {
+		return &pb.ListKeysResponse{}, nil
+	}
+	return &pb.ListKeysResponse{Keys: keysOf(key)}, err
+}
+
+// GetKey implements pb.SignerServer.
+func (a *API) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) {
+	id, err := ident.ParseKey(r.Id)
+	if err != nil {
+		return nil, refusal.Invalid("id", "%v", err)
+	}
+	path, no := pathOf(r.Path)
+	if no != nil {
+		return nil, no
+	}
+	if err := pb.CheckAddress(r.GetPath()); err != nil {
+		return nil, refusal.Invalid("path", "%v", err)
+	}
+	key, err := askKeys(ctx, a, service.GetKey{ID: id, Path: path}, r.Tags, a.keys.Get)
+	if err != nil {
+		return nil, err
+	}
+	key.ID, err = service.SigningKey(id, path)
+	return keysOf(key)[0], err
+}
+
+// VouchKeys implements pb.SignerServer.
+func (a *API) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchKeysResponse, error) {
+	if no := admission.PassOf(ctx).Work(len(r.Keys) * itemCost); no != nil {
+		return nil, no
+	}
+	var request service.VouchKeys
+	for i, key := range r.Keys {
+		id, err := ident.ParseKey(key.Id)
+		if err != nil {
+			return nil, refusal.Invalid("keys", "key %d: %v", i, err)
+		}
+		request.Keys = append(request.Keys, service.KeyInfo{ID: id, Group: key.Group, Label: key.Label, Disabled: key.Disabled})
+	}
+	vouchers, err := askKeys(ctx, a, request, r.Tags, a.keys.Vouch)
+	return &pb.VouchKeysResponse{Vouchers: vouchersOf(vouchers)}, err
+}
+
+func vouchersOf(vouchers []service.Voucher) (out []*pb.Voucher) {
+	for _, v := range vouchers {
+		out = append(out, &pb.Voucher{Party: uint32(v.Party), Signature: v.Signature[:]})
+	}
+	return out
+}
+
+func keysOf(infos ...service.KeyInfo) []*pb.Key {
+	keys := make([]*pb.Key, len(infos))
+	for i, info := range infos {
+		keys[i] = &pb.Key{Id: info.ID.String(), Label: info.Label, Group: info.Group, Disabled: info.Disabled}
+	}
+	return keys
+}

@@ -1,0 +1,448 @@
+package handlers
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/connections"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
+)
+
+// Bounds on one stream.
+const (
+	maxOwedCalls = 16384
+	maxOwedBytes = 16 << 20
+	// burst is how long a full stream holds its client back. A longer crowd is
+	// an overload, whose calls would wait unseen and unbounded on the client's side.
+	burst = 100 * time.Millisecond
+	// hurryAt is the size of a batch that is worth waking for.
+	hurryAt = 8
+	// refusedCost is what a call that found no room holds until it has been told so.
+	refusedCost = 128
+	// takeWait is how long after a try's signature a stopping stream listens for word that it was taken.
+	takeWait = 500 * time.Millisecond
+)
+
+const stopping = "this coordinator is stopping; send the same ID to another"
+
+// The refusals of calls that are not taken up.
+var (
+	errCrowded  = refusal.New(service.Retry, "too many calls on this stream are unanswered")
+	errStopping = refusal.New(service.Retry, stopping)
+)
+
+var features = []string{pb.FeatureTries, pb.FeatureCancel, pb.FeatureApprovals}
+
+// stream is one SignStream. The coordinator's step queues its answers, and all the
+// rest happens in steps of its own, which the crew takes. Those never wait: they read
+// only what has come whole, and send only when gRPC has written the batch before.
+type stream struct {
+	mu       sync.Mutex
+	answered []*service.Call
+	queued   atomic.Bool // a step is
+	beat     atomic.Bool // a heartbeat is due
+	cut      atomic.Bool // the call may go no further
+	api      *API
+	task     func() // step, bound once
+
+	turn      sync.Mutex // held for a step, and guards the rest
+	pass      *admission.Pass
+	arrival   *connections.Arrival
+	wire      pb.Signer_SignStreamServer
+	parcel    connections.Parcel
+	proofs    *credential.Stream // nil for the bearer of a token
+	greeting  *pb.AnswerBatch    // until it is sent
+	ready     []*service.Call    // answers that have been taken from answered
+	rejected  []*pb.Answer
+	owedCalls int
+	owedBytes int
+	told      news
+	pace      pace
+	slack     int  // ticks, as the last batch said
+	heartbeat bool // the client wants them
+	awaited   bool // one is planned
+	due       bool // a batch is, even with nothing to say
+	hurried   bool
+	hints     bool      // the client wants them
+	offered   time.Time // when a try was last sent a signature
+
+	// Since when it has been at least half full, has had part of a batch, and has been unable to send.
+	crowded, starved, stuck time.Time
+	alarm                   *time.Timer
+	alarmAt                 time.Time
+
+	last error      // why the stream ends once nothing is owed
+	done chan error // nil once it has ended
+}
+
+// SignStream implements pb.SignerServer.
+func (a *API) SignStream(wire pb.Signer_SignStreamServer) error {
+	p, done := admission.PassOf(wire.Context()), make(chan error, 1)
+	if no := p.Covers(func() credential.Subject { return credential.SignStream }); no != nil {
+		return no
+	}
+	s := &stream{api: a, pass: p, arrival: connections.ArrivalOf(wire.Context()), wire: wire, done: done, due: true, greeting: &pb.AnswerBatch{Coordinator: a.identity.Number, Features: features}}
+	if s.task, s.parcel.Wake = s.step, s.wake; p.Key != nil {
+		s.greeting.Challenge = []byte(rand.Text())
+		s.proofs = credential.NewStream(a.origin, p.Key, s.greeting.Challenge)
+	}
+	a.streams.add(s)
+	defer a.streams.remove(s)
+	s.arrival.OnInput(s.parcel.Wake)
+	s.wake()
+	select {
+	case err := <-done:
+		return err
+	case <-wire.Context().Done():
+		s.cut.Store(true)
+		s.wake()
+		return <-done
+	}
+}
+
+func (s *stream) wake() {
+	if !s.queued.Swap(true) {
+		s.api.crew.Add(s.task)
+	}
+}
+
+// Answer implements service.Caller.
+func (s *stream) Answer(call *service.Call) {
+	s.mu.Lock()
+	s.answered = append(s.answered, call)
+	s.mu.Unlock()
+	s.wake()
+}
+
+// step sends what has gathered and takes up what has come, as far as there is room.
+func (s *stream) step() {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	switch s.queued.Store(false); {
+	case s.done == nil:
+		return
+	case s.cut.Load():
+		s.end(s.arrival.Refusal())
+		return
+	case s.last != nil:
+	case s.pass.Revoked.Load():
+		s.last = errRevoked()
+	}
+	taken := s.last == nil && s.greeting == nil && s.read()
+	sent, err := s.write()
+	if s.last == nil && s.api.closing.Err() != nil && s.owedCalls == 0 && s.heardOut() {
+		s.last = errStopping
+	}
+	switch readable := s.arrival.Readable(); {
+	case err != nil:
+		s.end(err)
+	case s.last != nil && s.owedCalls == 0:
+		s.end(s.last)
+	case (taken || sent) && (readable && s.last == nil || len(s.ready)+len(s.rejected) > 0):
+		s.wake() // behind the others, so that no stream keeps a worker
+	case !readable && s.owedCalls == 0 && s.pass.Unread() > 0 && s.lasted(&s.starved, connections.ReadTimeout):
+		s.end(connections.ErrCutShort())
+	}
+}
+
+// heardOut reports whether the client has had time to say which answers it took, and all
+// that it said has been read. One that goes on sending does not hold the stream for long.
+func (s *stream) heardOut() bool {
+	if s.offered.IsZero() {
+		return true
+	}
+	return s.lasted(&s.offered, takeWait) && (!s.arrival.Readable() || s.lasted(&s.offered, 2*takeWait))
+}
+
+func (s *stream) end(err error) {
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if s.done <- err; s.alarm != nil {
+		s.alarm.Stop()
+	}
+	s.done = nil
+}
+
+// lasted reports whether a state has, for so long. If not, there is a step by the time that it has.
+func (s *stream) lasted(since *time.Time, limit time.Duration) bool {
+	now := time.Now()
+	if since.IsZero() {
+		*since = now
+	}
+	switch at := since.Add(limit); {
+	case !now.Before(at):
+		return true
+	case s.alarm == nil:
+		s.alarm, s.alarmAt = time.AfterFunc(at.Sub(now), s.wake), at
+	case at.Before(s.alarmAt) || !now.Before(s.alarmAt):
+		s.alarm.Reset(at.Sub(now))
+		s.alarmAt = at
+	}
+	return false
+}
+
+// read reports whether it has taken a batch.
+func (s *stream) read() bool {
+	if !s.arrival.Readable() {
+		return false
+	}
+	// A client that does not read its refusals is not read either.
+	room := !s.owes(1)
+	if !room && (!s.lasted(&s.crowded, burst) || s.owedCalls >= 2*maxOwedCalls) {
+		return false
+	}
+	var batch *pb.CallBatch
+	if batch, s.last = s.wire.Recv(); s.last != nil {
+		return false
+	}
+	s.starved = time.Time{}
+	if no := s.take(batch, room); no != nil {
+		s.last = no
+		return false
+	}
+	s.owedCalls += len(batch.Calls) + len(batch.HandOvers)
+	s.due, s.hints = s.due || isPing(batch), s.hints || batch.Hints
+	if s.heartbeat = s.heartbeat || batch.Heartbeat; !s.awaited {
+		s.planBeat()
+	}
+	if s.owes(2) && s.crowded.IsZero() {
+		s.crowded = time.Now()
+	}
+	return true
+}
+
+// take submits or rejects each call of a batch, unless the stream must end.
+func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
+	proven, no := s.vouch(batch)
+	if no != nil {
+		return no
+	}
+	defer s.api.intake.conclude(s.pass.Client, batch.Taken, batch.Abandoned)
+	ins := batch.Calls
+	for _, over := range batch.HandOvers {
+		ins = append(ins, cmp.Or(over.Call, new(pb.Call)))
+	}
+	switch {
+	case s.api.closing.Err() != nil:
+		return s.turnAway(ins, errStopping)
+	case !room || s.pass.Work(batchCost(ins)) != nil:
+		return s.turnAway(ins, errCrowded)
+	}
+	slab, calls := make([]service.Call, len(ins)), make([]*service.Call, 0, len(ins))
+	for i, in := range ins {
+		call := &slab[i]
+		if over := i - len(batch.Calls); over >= 0 {
+			no = s.api.prepareHandOver(call, s.pass.Caller, in, batch.HandOvers[over].Signature)
+		} else {
+			no = s.api.prepare(call, s.pass.Caller, opOf(in), in)
+		}
+		if no != nil {
+			s.api.refusals.note(s.pass.Caller, call, in.RequestId, no.Body)
+			s.pass.Release(0, weightOf(in.Lookup, in.Message))
+			s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: no.Body})
+			continue
+		}
+		call.Caller, call.Unproven = s, !proven
+		s.owedBytes += weight(call)
+		calls = append(calls, call)
+	}
+	if len(calls) > 0 {
+		s.api.intake.add(calls...)
+		s.timed(batch.SentMicros, len(calls))
+	}
+	return nil
+}
+
+func (s *stream) turnAway(ins []*pb.Call, why *refusal.Refusal) *refusal.Refusal {
+	if no := s.pass.Read(len(ins) * refusedCost); no != nil {
+		return no
+	}
+	for _, in := range ins {
+		s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: why.Body})
+	}
+	return nil
+}
+
+// vouch reports whether a batch is known to come from the stream's caller.
+func (s *stream) vouch(batch *pb.CallBatch) (proven bool, _ *refusal.Refusal) {
+	switch {
+	case s.proofs == nil:
+	case len(batch.Proof) == 0 && batch.Concludes():
+		// Whoever has seen a stream's header could otherwise publish a signature that its caller abandoned.
+		return false, refusal.Invalid("proof", "missing; taken, abandoned and hand_overs need one")
+	case len(batch.Proof) == 0:
+		return false, nil
+	case !s.proofs.Check(batch):
+		return false, refusal.Unauthenticated("the batch's proof is wrong")
+	}
+	if isPing(batch) {
+		return true, s.pass.Promote(admission.StandingBy)
+	}
+	return true, s.pass.Promote(admission.AtWork)
+}
+
+func isPing(batch *pb.CallBatch) bool { return len(batch.Calls) == 0 && !batch.Concludes() }
+
+func errRevoked() *refusal.Refusal {
+	return refusal.Unauthenticated("the bearer token has been replaced")
+}
+
+// pace is when a client does best to send, in microseconds on its own clock.
+type pace struct {
+	due    uint64
+	period uint32
+}
+
+// timed works out the pace from a batch that has just been submitted. The time
+// that the batch took to get here is thus allowed for, with no common clock.
+func (s *stream) timed(sent uint64, calls int) {
+	if !s.hurried {
+		if calls < hurryAt {
+			return // its batches are read at the server's pace, not at their own
+		}
+		s.pass.Hurry()
+		s.hurried = true
+	}
+	if sent != 0 {
+		next, period := s.api.signer.Pace()
+		s.pace = pace{due: sent + uint64(next.Microseconds()), period: uint32(period.Microseconds())}
+	}
+}
+
+// lookupWeight stands in for the message that a lookup may bring back.
+const lookupWeight = 16 << 10
+
+// weight is what a call counts against maxOwedBytes.
+func weight(call *service.Call) int { return weightOf(call.Op == service.Lookup, call.Message) }
+
+func weightOf(lookup bool, message []byte) int {
+	if lookup {
+		return lookupWeight
+	}
+	return len(message)
+}
+
+// batchCost is what calls hold until their answers are sent.
+func batchCost(calls []*pb.Call) (cost int) {
+	for _, in := range calls {
+		cost += itemCost + weightOf(in.Lookup, in.Message)
+	}
+	return cost
+}
+
+// owes reports whether the stream has reached 1/part of either bound.
+func (s *stream) owes(part int) bool {
+	return s.owedCalls >= maxOwedCalls/part || s.owedBytes >= maxOwedBytes/part
+}
+
+func (s *stream) planBeat() {
+	if wanted := s.heartbeat && s.owedCalls > 0; wanted || s.awaited {
+		s.awaited = wanted
+		s.api.streams.await(s, wanted)
+	}
+}
+
+// write sends answers and news, in a batch of a size that any gRPC client accepts.
+func (s *stream) write() (sent bool, _ error) {
+	s.mu.Lock()
+	if len(s.ready) == 0 {
+		s.ready = s.answered
+	} else {
+		s.ready = append(s.ready, s.answered...)
+	}
+	s.answered = nil
+	s.mu.Unlock()
+	now := s.api.streams.news()
+	if s.due = s.beat.Swap(false) && s.owedCalls > 0 || s.due; len(s.ready)+len(s.rejected) == 0 && !s.due && now == s.told {
+		return false, nil
+	}
+	if !s.parcel.Home() {
+		if s.lasted(&s.stuck, connections.ReadTimeout) {
+			return false, refusal.New(service.Retry, "this stream's answers were left unread for too long")
+		}
+		return false, nil
+	}
+	batch := s.greeting
+	if batch == nil {
+		batch = &pb.AnswerBatch{Answers: s.settle(), PeriodMicros: s.pace.period, DueMicros: s.pace.due}
+	}
+	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
+	batch.Stamp, batch.Ready, batch.Behind = now.stamp, now.ready, now.behind
+	batch.SlackMillis, batch.ExpectedMicros = uint32(s.slack)*uint32(tick/time.Millisecond), uint32(s.api.signer.Outlook().Expected.Microseconds())
+	s.parcel.Message, s.greeting = batch, nil
+	s.planBeat()
+	return true, s.wire.SendMsg(&s.parcel)
+}
+
+const hintSize = 2 * len(curve.Eighth{})
+
+// settle takes one batch of answers out of what the stream owes.
+func (s *stream) settle() []*pb.Answer {
+	n := min(len(s.rejected), pb.MaxBatchCalls)
+	slab := make([]pb.Answer, min(len(s.ready), pb.MaxBatchCalls-n))
+	answers := append(make([]*pb.Answer, 0, n+len(slab)), s.rejected[:n]...)
+	crowded, weighed, size := 0, 0, 0
+	for _, answer := range answers {
+		if answer.Refusal == errCrowded.Body || answer.Refusal == errStopping.Body {
+			crowded++
+		}
+	}
+	var hints []byte
+	offered := false
+	for i := 0; i < len(slab) && size < pb.MaxRequestBytes; i++ {
+		call := s.ready[i]
+		if fillAnswer(&slab[i], call); call.Refusal != nil {
+			s.api.refusals.note(s.pass.Caller, call, "", slab[i].Refusal)
+		} else {
+			s.pass.Served()
+			offered = offered || call.Try != ident.Try{}
+		}
+		if s.hints && call.Hint != nil && call.Refusal == nil {
+			hints = append(append(slices.Grow(hints, (len(slab)-i)*hintSize), call.Hint.R[:]...), call.Hint.Key[:]...)
+			slab[i].Hint = hints[len(hints)-hintSize:]
+		}
+		answers, weighed, size = append(answers, &slab[i]), weighed+weight(call), size+len(slab[i].Message)
+	}
+	if offered {
+		s.offered = time.Now()
+	}
+	s.rejected, s.ready = rest(s.rejected, n), rest(s.ready, len(answers)-n)
+	s.pass.Release(crowded*refusedCost, weighed+(len(answers)-crowded)*itemCost)
+	if s.owedCalls, s.owedBytes = s.owedCalls-len(answers), s.owedBytes-weighed; !s.owes(2) {
+		s.crowded = time.Time{}
+	}
+	return answers
+}
+
+// rest drops a queue's first n, and with the last its memory.
+func rest[T any](queue []T, n int) []T {
+	if n == len(queue) {
+		return nil
+	}
+	return queue[n:]
+}
+
+func fillAnswer(answer *pb.Answer, call *service.Call) {
+	answer.Ref = call.Ref
+	if call.Refusal != nil {
+		answer.Refusal = refusal.Of(call.Refusal).Body
+		return
+	}
+	answer.Signature = call.Signature[:]
+	if call.Op == service.Lookup {
+		answer.Key, answer.Path, answer.Message = call.Key.String(), call.Path, call.Message
+	}
+}

@@ -1,0 +1,122 @@
+package handlers
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+)
+
+const tick = pb.Heartbeat / 2
+
+// beatsPerTick bounds the heartbeats of all streams together. Each costs as much as an
+// answer, so with thousands of streams they would make a slow coordinator slower.
+const beatsPerTick = 125
+
+// slackFor is by how many ticks heartbeats are put off, given how many streams wait for one. It falls slowly.
+func slackFor(waiting, before int) int {
+	return min(max(waiting/beatsPerTick-int(pb.Heartbeat/tick), before-1, 0), int(pb.MaxSlack/tick))
+}
+
+// news is what a stream tells its client unasked.
+type news struct {
+	stamp         string
+	ready, behind bool
+}
+
+// streams is the set of open streams. One timer serves them all, and touches none
+// unless there is news or its heartbeat is due.
+type streams struct {
+	read  func() news
+	last  atomic.Pointer[news] // at the latest tick
+	stale atomic.Bool          // every stream is to be looked at
+	slack atomic.Int32         // in ticks
+
+	mu      sync.Mutex
+	open    map[*stream]struct{}
+	waiting map[*stream]int // the tick at which a heartbeat is due
+	ticks   int
+}
+
+func newStreams(read func() news) *streams {
+	set := &streams{read: read, open: map[*stream]struct{}{}, waiting: map[*stream]int{}}
+	set.last.Store(new(news))
+	return set
+}
+
+// news notes a change that the ticks may miss, since a stream is about to pass it on.
+func (set *streams) news() news {
+	now := set.read()
+	if now != *set.last.Load() {
+		set.stale.Store(true)
+	}
+	return now
+}
+
+func (set *streams) add(s *stream) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	set.open[s] = struct{}{}
+}
+
+func (set *streams) remove(s *stream) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	delete(set.open, s)
+	delete(set.waiting, s)
+}
+
+// await sets a stream's next heartbeat, or cancels it.
+func (set *streams) await(s *stream, wanted bool) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if wanted {
+		set.waiting[s] = set.ticks + int(pb.Heartbeat/tick) + s.slack
+	} else {
+		delete(set.waiting, s)
+	}
+}
+
+// watch ticks until ctx ends.
+func (set *streams) watch(ctx context.Context) {
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
+	for {
+		// On the wall clock's multiples the process is often awake already.
+		timer.Reset(tick - time.Duration(time.Now().UnixNano())%tick)
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		now := set.read()
+		if changed := *set.last.Swap(&now) != now; set.stale.Swap(false) || changed {
+			set.review()
+		}
+		set.beat()
+	}
+}
+
+func (set *streams) beat() {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	set.ticks++
+	for s, due := range set.waiting {
+		if due == set.ticks {
+			s.beat.Store(true)
+			s.wake()
+		}
+	}
+	set.slack.Store(int32(slackFor(len(set.waiting), int(set.slack.Load()))))
+}
+
+// review has each stream pass on any news, and end if it must.
+func (set *streams) review() {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	for s := range set.open {
+		s.wake()
+	}
+}

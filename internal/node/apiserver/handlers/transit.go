@@ -1,0 +1,79 @@
+package handlers
+
+import (
+	"context"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/node/transit"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// Transit is the API in the terms of package transit.
+func (a *API) Transit() transit.Cluster { return forTransit{a} }
+
+type forTransit struct{ *API }
+
+func (a forTransit) Create(ctx context.Context, name string) (ident.Key, error) {
+	made, err := askKeys(ctx, a.API, service.CreateKeys{Group: service.DefaultGroup, Labels: []string{pb.Label(name)}}, nil, a.keys.Create)
+	if err != nil {
+		return ident.Key{}, refusal.Of(err).Cause()
+	}
+	return live(made.Keys[0])
+}
+
+func (a forTransit) Read(ctx context.Context, name string) (ident.Key, error) {
+	key, err := askKeys(ctx, a.API, service.FindKey{Group: service.DefaultGroup, Label: pb.Label(name)}, nil, a.keys.Find)
+	if err != nil {
+		return ident.Key{}, refusal.Of(err).Cause()
+	}
+	return live(key)
+}
+
+// live refuses a disabled key, since Vault's shape has no place to say so.
+func live(key service.KeyInfo) (ident.Key, error) {
+	if key.Disabled {
+		return ident.Key{}, &service.Refusal{Code: service.Denied, Message: "the operators have disabled this key"}
+	}
+	return key.ID, nil
+}
+
+func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
+	key, no := a.labelled(ctx, nil, name)
+	if no != nil {
+		return key, no.Cause()
+	}
+	return key, nil
+}
+
+func (a forTransit) List(ctx context.Context, cursor string) (names []string, next string, _ error) {
+	page, err := a.ListKeys(ctx, &pb.ListKeysRequest{Group: new(service.DefaultGroup), Cursor: cursor, Limit: service.MaxPage})
+	if err != nil {
+		return nil, "", refusal.Of(err).Cause()
+	}
+	for _, key := range page.Keys {
+		if !key.Disabled {
+			names = append(names, key.Label)
+		}
+	}
+	return names, page.Next, nil
+}
+
+func (a forTransit) Sign(ctx context.Context, key ident.Key, messages [][]byte) ([]transit.Signed, error) {
+	batch, id := &pb.SignBatchRequest{Requests: make([]*pb.SignRequest, len(messages))}, key.String()
+	for i, message := range messages {
+		batch.Requests[i] = &pb.SignRequest{Key: id, Message: message}
+	}
+	reply, err := a.SignBatch(ctx, batch)
+	if err != nil {
+		return nil, refusal.Of(err).Cause()
+	}
+	signed := make([]transit.Signed, len(messages))
+	for i, r := range reply.Results {
+		if signed[i] = (transit.Signed{RequestID: r.RequestId, Signature: r.Signature}); r.Refusal != nil {
+			signed[i].Err = (&refusal.Refusal{Body: r.Refusal}).Cause()
+		}
+	}
+	return signed, nil
+}
