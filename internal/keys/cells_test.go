@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -97,7 +98,7 @@ func TestARolledBackFirstCellWaitsForTheNext(t *testing.T) {
 	for _, f := range restore {
 		f()
 	}
-	n.pass(2 * fetchTimeout)
+	n.pass(2 * catchup.FetchTimeout)
 	if o := n.tryCreate("b"); o.code() != service.Retry {
 		t.Errorf("label b had key %v, and now gives %v", keys, o.value)
 	}

@@ -29,7 +29,7 @@ func TestAKeyCertifiedAfterTheEstateIsNeverConfirmed(t *testing.T) {
 		n.pass(time.Second)
 
 		holder, desk := n.party(1), n.coordinator(1).desk
-		late := service.KeyInfo(holder.table.entry(holder.table.named("g", "a")))
+		late := service.KeyInfo(holder.store.Entry(holder.store.Named("g", "a")))
 		if o := n.tryCreate("a"); o.refusal == nil {
 			t.Errorf("a key that the successor lacks was confirmed: %v", o.value)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -124,7 +125,7 @@ func TestRunThatAllSignedOutlivesItsCertificate(t *testing.T) {
 	n.meddle = nil
 	n.wipe(n.party(1))
 	keys := n.create("b", "c")
-	if x := n.party(1); x.Count() != 3 || x.runs[x.Find(keys[0].ID).run].ID != lost.ID {
+	if x := n.party(1); x.Count() != 3 || x.store.RunOf(x.Find(keys[0].ID)).ID != lost.ID {
 		t.Fatal("the signed run was not the one finished")
 	}
 	n.checkSettled(n.create("a", "b", "c"))
@@ -193,7 +194,7 @@ func TestKeyIsConfirmedOnlyOnceEveryDiskHasIt(t *testing.T) {
 		}
 		n.meddle = nil
 		d.SetCapacity(1 << 30)
-		n.pass(2 * saveRetry)
+		n.pass(2 * store.SaveRetry)
 		n.checkSettled(n.create("a"))
 	}
 }
@@ -267,7 +268,7 @@ func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
 		}
 	}
 	await("a", ask("a"))
-	if runs := len(n.party(1).runs); runs > 4 {
+	if runs := len(n.party(1).store.Runs()); runs > 4 {
 		t.Errorf("50 calls took %d runs", runs)
 	}
 	calls := ask("b")

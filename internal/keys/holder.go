@@ -1,176 +1,194 @@
-// Package keys makes, holds, copies and finds keys (rules 19 and 20), and hands
-// them from one epoch to the next (rules 21 to 24).
+// Package keys is a party's keys, as one state machine. A [Holder] answers questions
+// about them, and joins the packages below this one: store holds keys, create makes them,
+// catchup copies them between parties and cells, and succession hands them to the next epoch.
 //
-// A [Holder] is a party's side, as a state machine, and package desk a
-// coordinator's. docs/key-generation.md describes the protocol and why a label has one key.
+// Package desk is a coordinator's side. docs/key-generation.md describes the protocol.
 package keys
 
 import (
-	"bytes"
-	"sync/atomic"
-	"time"
+	"fmt"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/catchup"
+	"keelway.example/oncesig/internal/keys/create"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/keys/succession"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-const tickEvery = 250 * time.Millisecond
+// Share is a party's part in one key.
+type Share = store.Share
 
-// Config says which party a Holder is.
+// Config says which party a Holder is. Its functions are called in steps.
 type Config struct {
 	Manifest *manifest.Manifest
 	Secret   *secret.Party
 	Self     ident.Peer
-	Gate     func() *policy.Gate // the current policy, or nil while it may be an old one; called in steps
+	Gate     func() *policy.Gate // the current policy, or nil while it may be an old one
+	// Alarm, if not nil, reports that a condition holds now.
+	Alarm func(kind status.AlarmKind, detail string)
+	// BeforeDealing, if not nil, is called before the first share goes to a successor. An error stops that.
+	BeforeDealing func(successor *manifest.Manifest, done func(error))
 }
 
 // Holder is a party's keys, and its side of making them.
 type Holder struct {
+	cfg    Config
 	host   host.Host
-	self   ident.Peer
-	secret *secret.Party
-	gate   func() *policy.Gate
-	cells  []ident.Cell // in rising order
 	member *dkg.Member
-	vault  *Vault
-	table  *table
 
-	usable, certain atomic.Bool
-	newcomer        bool               // it started with no keys, and may yet get some from other cells
-	requests        map[ident.Peer]int // unanswered, for each identity
+	store      *store.Store
+	copier     *catchup.Copier
+	maker      *create.Maker
+	succession *succession.Party
 
-	shelf
-	catchUp
-	maker
+	requests map[ident.Peer]int // unanswered, for each identity
 	listing
-	bequest
-	inheritance
 }
 
 // Open loads a party's keys from d. It blocks. Damage is never fatal: whatever
 // is missing is fetched again.
 func Open(h host.Host, d host.Disk, cfg Config) *Holder {
-	vault := NewVault(d, cfg.Manifest, cfg.Secret, cfg.Self.Cell)
-	k := &Holder{
-		host: h, self: cfg.Self, secret: cfg.Secret, gate: cfg.Gate, cells: cellsOf(cfg.Manifest),
-		member: vault.member, vault: vault, table: newTable(), requests: map[ident.Peer]int{},
-		shelf:   shelf{byID: map[ident.Digest]*run{}, coming: map[ident.Digest]bool{}},
-		catchUp: catchUp{met: map[ident.Peer]acquaintance{}},
-		maker: maker{
-			dealing: map[name]*session{}, locked: map[name]*lock{}, locks: map[ident.Digest]*lock{},
-		},
-		bequest:     bequest{carrying: map[ident.Peer]int{}},
-		inheritance: inheritance{retired: cfg.Manifest.Retired, inherited: map[ident.Digest]*run{}},
-	}
-	if old := cfg.Manifest.Source(); old != nil {
-		k.predecessor = NewRoster(old)
-	}
-	k.table.prefer = func(a, b uint32) bool { return bytes.Compare(k.runs[a].ID[:], k.runs[b].ID[:]) < 0 }
-	k.loadClosed()
-	k.loadShares()
-	k.loadTranscripts()
-	k.loadLocks()
-	k.newcomer = k.Count() == 0
+	k := &Holder{cfg: cfg, host: h, member: NewMember(cfg.Manifest, cfg.Secret), requests: map[ident.Peer]int{}}
+	busy := func() bool { runs, _ := k.maker.Open(); return runs > 0 }
+	k.store = store.Open(h, store.NewFiles(d, k.member, cfg.Secret, cfg.Self.Cell), store.Events{
+		Installed: k.installed, Clashed: k.clashed, Busy: busy,
+		Lost: func(r *store.Run) { k.copier.Want(r) }, Changed: func() { k.copier.Advance() },
+	})
+	k.succession = succession.Open(h, d, succession.Config{
+		Self: cfg.Self, Manifest: cfg.Manifest, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
+		Serving: func() bool { return cfg.Gate() != nil }, Closing: func() { k.maker.AbandonAll() },
+		Stalled: func(detail string) { k.alarm(status.HandoverStalled, detail) },
+	})
+	k.copier = catchup.New(h, catchup.Config{Self: cfg.Self, Manifest: cfg.Manifest, Store: k.store, Busy: busy, Awaiting: k.Awaiting})
+	k.succession.Copier = k.copier
+	k.maker = create.New(h, create.Config{
+		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.succession.Closed, Voucher: k.voucherFor,
+	})
 	h.After(0, k.tick)
 	return k
 }
 
+func (k *Holder) installed(r *store.Run) {
+	k.maker.Installed(r)
+	k.succession.Installed(r)
+}
+
+func (k *Holder) clashed(labels []store.Name) {
+	k.host.Log().Error("some labels have two keys, so every party once lost one; both keys sign", "group", labels[0].Group, "labels", len(labels))
+	k.alarm(status.LabelClash, fmt.Sprintf("label %q of group %q has two confirmed keys, and names only one; both sign", labels[0].Label, labels[0].Group))
+}
+
+func (k *Holder) alarm(kind status.AlarmKind, detail string) {
+	if k.cfg.Alarm != nil {
+		k.cfg.Alarm(kind, detail)
+	}
+}
+
 // SetManifest takes a later revision. It is a step.
 func (k *Holder) SetManifest(m *manifest.Manifest) {
-	k.cells, k.retired = cellsOf(m), m.Retired
-	k.announce()
-	k.advance()
+	k.succession.SetManifest(m)
+	k.copier.SetManifest(m)
 }
 
 // Find returns the party's share of a key, or nil. It is safe in jobs.
-func (k *Holder) Find(key ident.Key) *Share { return k.table.find(&key) }
+func (k *Holder) Find(key ident.Key) *Share { return k.store.Find(key) }
+
+// Expect fetches into the cache what Find will need for n keys. It is safe in jobs.
+func (k *Holder) Expect(n int, signing bool, id func(int) *ident.Key) { k.store.Expect(n, signing, id) }
 
 // Group returns the group of a share's key. It is safe in jobs.
-func (k *Holder) Group(s *Share) string { return k.table.group(s) }
+func (k *Holder) Group(s *Share) string { return k.store.Group(s) }
 
 // Usable reports whether the party has caught up with t-1 peers since it
 // started, and so may sign. It is safe in jobs.
-func (k *Holder) Usable() bool { return k.usable.Load() }
+func (k *Holder) Usable() bool { return k.copier.Usable() }
 
-// Certain reports whether a key that the party lacks does not exist: it has
-// caught up with every peer that it can reach, and with t-1 at least. It is safe in jobs.
-func (k *Holder) Certain() bool { return k.certain.Load() }
+// Certain reports whether a key that the party lacks does not exist. It is safe in jobs, and
+// always false outside the cell that makes keys, where only Unknown can tell.
+func (k *Holder) Certain() bool { return k.copier.Certain() }
+
+// Unknown reports whether a key does not exist. If it takes word from other parties to tell,
+// it reports false and asks them, so that it can say so when the request comes again. It is a step.
+func (k *Holder) Unknown(key ident.Key) bool { return k.copier.Unknown(key) }
+
+// Missed notes that a request named a key which the party lacks. It is a step.
+func (k *Holder) Missed() { k.copier.Missed() }
+
+// InStep reports whether the party has every key that any linked party lists, and t-1 peers at least. It is a step.
+func (k *Holder) InStep() bool { return k.copier.Assurance() == wire.Certain }
+
+// Awaiting reports whether the party's epoch still waits for its predecessor's keys. It is a step.
+func (k *Holder) Awaiting() bool { return k.succession.Awaiting() }
+
+// Ending passes done the certificate of the end of the handover to this epoch, or nil until that is on disk. It is a step.
+func (k *Holder) Ending(done func([]byte)) { k.succession.Ending(done) }
 
 // Count is the number of keys held.
-func (k *Holder) Count() int { return int(k.table.count) }
+func (k *Holder) Count() int { return k.store.Count() }
 
 // Bytes is about how much of the disk the keys take.
-func (k *Holder) Bytes() int64 { return k.diskBytes }
+func (k *Holder) Bytes() int64 { return k.store.Bytes() }
 
 // LinkUp implements host.Machine.
 func (k *Holder) LinkUp(peer ident.Peer) {
 	if peer.IsParty() {
-		k.addSource(peer)
+		k.copier.LinkUp(peer)
 	}
 }
 
 // LinkDown implements host.Machine.
 func (k *Holder) LinkDown(peer ident.Peer) {
-	k.dropSource(peer)
-	k.endSessions(func(s *session) bool { return s.coordinator == peer })
-	k.endStocks(func(s *stock) bool { return s.coordinator == peer })
-	k.advance()
+	k.maker.LinkDown(peer)
+	k.copier.LinkDown(peer)
 }
 
 // Receive implements host.Machine.
 func (k *Holder) Receive(from ident.Peer, m wire.Message) {
 	if from.IsParty() {
-		k.receiveFromParty(from, m)
+		k.copier.Receive(from, m)
 		return
 	}
 	switch m := m.(type) {
 	case *wire.Deal:
-		k.takeStep(from, m.Ticket, m, func(r responder) { k.deal(from, m, r) })
+		k.takeStep(from, m.Ticket, m, func(r create.Responder) { k.maker.Deal(from, m, r) })
 	case *wire.Check:
-		k.takeStep(from, m.Ticket, m, func(r responder) { k.check(from, m, r) })
+		k.takeStep(from, m.Ticket, m, func(r create.Responder) { k.maker.Check(from, m, r) })
 	case *wire.Store:
-		k.takeStep(from, m.Ticket, m, func(r responder) { k.store(from, m, r) })
+		k.takeStep(from, m.Ticket, m, func(r create.Responder) { k.maker.Store(from, m, r) })
 	case *wire.Certify:
-		k.takeStep(from, m.Ticket, m, func(r responder) { k.certify(m, k.thenDeal(from, m.Then, r)) })
+		k.takeStep(from, m.Ticket, m, func(r create.Responder) { k.maker.Certify(from, m, r) })
 	case *wire.Abandon:
-		k.endSessions(func(s *session) bool { return s.coordinator == from && s.ticket == m.Ticket })
+		k.maker.Abandon(from, m.Ticket)
 	case *wire.KeyQuery:
 		k.query(from, m)
-	case *wire.Will:
-		k.carry(from, m.Ticket, func(c carrier) { k.will(m, c) })
-	case *wire.Bequeath:
-		k.carry(from, m.Ticket, func(c carrier) { k.bequeath(m, c) })
-	case *wire.HeldQuery:
-		k.carry(from, m.Ticket, func(c carrier) { k.held(m, c) })
-	case *wire.Inherit:
-		k.carry(from, m.Ticket, func(c carrier) { k.inherit(m, c) })
-	case *wire.Close:
-		k.carry(from, m.Ticket, func(c carrier) { k.close(m, c.run()) })
+	default:
+		k.succession.Receive(from, m)
 	}
 }
 
-func (k *Holder) receiveFromParty(from ident.Peer, m wire.Message) {
-	switch m := m.(type) {
-	case *wire.CatalogQuery:
-		k.sendCatalog(from, m.From)
-	case *wire.Catalog:
-		k.readCatalog(from, m)
-	case *wire.Fetch:
-		k.serve(from, m)
-	case *wire.Fetched:
-		k.fetched(from, m)
+func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, step func(create.Responder)) {
+	if !k.admit(from) {
+		k.host.Send(from, &wire.RunReply{Ticket: ticket, Step: m.Type(), Verdict: wire.KeyLater, Detail: "it is overloaded"})
+		return
 	}
+	step(func(reply wire.RunReply) {
+		reply.Ticket, reply.Step = ticket, m.Type()
+		k.respond(from, &reply)
+	})
+	k.copier.Advance()
 }
 
 // admit counts a request against its sender's quota (rule 15). If it returns
 // true, the request must be answered with respond.
-func (k *Holder) admit(from ident.Peer, quota int) bool {
-	if k.requests[from.Identity()] >= quota {
+func (k *Holder) admit(from ident.Peer) bool {
+	if k.requests[from.Identity()] >= wire.KeyRequestQuota {
 		return false
 	}
 	k.requests[from.Identity()]++
@@ -183,13 +201,9 @@ func (k *Holder) respond(to ident.Peer, m wire.Message) {
 }
 
 func (k *Holder) tick() {
-	k.host.After(tickEvery, k.tick)
-	now := k.host.Now()
-	k.endSessions(func(s *session) bool { return s.expired(now) })
-	k.endStocks(func(s *stock) bool { return s.expired(now) })
-	k.save()
-	k.sweepLocks()
-	k.scrub()
-	k.remind()
-	k.advance()
+	k.host.After(catchup.Period, k.tick)
+	k.maker.Tick()
+	k.store.Tick()
+	k.succession.Tick()
+	k.copier.Tick()
 }

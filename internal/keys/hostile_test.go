@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/keys/create"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -100,6 +101,16 @@ func (c *puppet) message(step wire.Type, to ident.Party) wire.Message {
 	}
 }
 
+// transcript is what party 1 makes of the run's dealings.
+func (c *puppet) transcript() *dkg.Transcript {
+	run := &dkg.Run{Serial: uint64(c.ticket), Client: c.tagger.Client(), Group: "g", Labels: []string{"a"}, Revision: c.Manifest.Revision}
+	t, _, err := c.party(1).member.Check(run, c.message(wire.TypeCheck, 1).(*wire.Check).Dealings)
+	if err != nil || t.ID != c.replies[wire.TypeCheck][0].ID {
+		c.t.Fatalf("that is not the transcript that was checked (%v)", err)
+	}
+	return t
+}
+
 func (c *puppet) do(step wire.Type, to ident.Party) bool {
 	return c.send(to, c.message(step, to)).Verdict == wire.KeyDone
 }
@@ -141,7 +152,7 @@ func TestCoordinatorCannotSkipOrReplaySteps(t *testing.T) {
 	}
 	c.all(wire.TypeDeal, wire.TypeCheck)
 	store := c.message(wire.TypeStore, 1).(*wire.Store)
-	store.Checked.Transcript, store.Witness, store.Stored = n.party(1).sessions[0].transcript.Bytes, 2, store.Checked.Endorsements[1]
+	store.Checked.Transcript, store.Witness, store.Stored = c.transcript().Bytes, 2, store.Checked.Endorsements[1]
 	if r := c.send(1, store); r.Verdict != wire.KeyFailed {
 		t.Error("a party adopted a transcript that nobody has stored")
 	}
@@ -158,7 +169,7 @@ func TestPartyStoresOneTranscriptForALabel(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	given, kept := n.newPuppet(), n.newPuppet()
 	given.all(wire.TypeDeal, wire.TypeCheck)
-	store, old := given.message(wire.TypeStore, 1).(*wire.Store), n.party(1).sessions[0].transcript
+	store, old := given.message(wire.TypeStore, 1).(*wire.Store), given.transcript()
 	store.Checked.Transcript, store.Witness, store.Stored = old.Bytes, 3, n.party(3).member.Endorse(dkg.Stored, old.ID)
 	kept.all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore)
 	n.restart(n.party(1))
@@ -218,7 +229,7 @@ func TestRunThatLostItsLeaseCannotBeStored(t *testing.T) {
 	if rival.do(wire.TypeDeal, 1) {
 		t.Error("a rival took a label under lease")
 	}
-	n.pass(2 * leaseBase)
+	n.pass(2 * create.LeaseBase)
 	if !rival.do(wire.TypeDeal, 1) || slow.do(wire.TypeStore, 1) {
 		t.Error("the label did not pass to the rival, and to it alone")
 	}
@@ -284,7 +295,7 @@ func TestFewerThanThresholdCannotMisleadALookUp(t *testing.T) {
 	if o := call(n, n.coordinator(1).desk.Find, find); o.code() != service.Retry {
 		t.Errorf("find among three honest parties: got %v", o)
 	}
-	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); !slices.Equal(o.value.Keys, keys[1:]) {
+	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.code() != service.Retry {
 		t.Errorf("list among three honest parties: got %v", o)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -42,6 +43,23 @@ type node struct {
 	desk    *desk.Desk
 	courier *handover.Courier
 	cells   []ident.Cell // that a courier links to
+	alarms  []status.AlarmKind
+	stalled bool     // its disk never answers
+	stuck   []func() // the jobs that wait for it
+}
+
+// stallable is a node's host, with a disk that may be stalled.
+type stallable struct {
+	host.Host
+	of *node
+}
+
+func (s stallable) Work(class host.Class, job, done func()) {
+	if class == host.IO && s.of.stalled {
+		s.of.stuck = append(s.of.stuck, job)
+		return
+	}
+	s.Host.Work(class, job, done)
 }
 
 type packet struct {
@@ -109,7 +127,8 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 	e := n.epochOf(cell)
 	var gate *policy.Gate
 	var applied *policy.Signed
-	x.disk, x.Holder = d, Open(x.Host, d, Config{Manifest: e.Manifest, Secret: e.Parties[p-1], Self: x.peer, Gate: func() *policy.Gate {
+	alarm := func(kind status.AlarmKind, _ string) { x.alarms = append(x.alarms, kind) }
+	x.disk, x.Holder = d, Open(stallable{x.Host, x}, d, Config{Manifest: e.Manifest, Secret: e.Parties[p-1], Self: x.peer, Alarm: alarm, Gate: func() *policy.Gate {
 		if applied != e.Policies[p-1] {
 			applied, gate = e.Policies[p-1], e.Gate(p)
 		}
@@ -338,7 +357,7 @@ func (n *network) checkHeld(x *node, keys []service.KeyInfo) {
 	}
 	for _, key := range keys {
 		s := x.Find(key.ID)
-		if s == nil || service.KeyInfo(x.table.entry(s)) != key {
+		if s == nil || service.KeyInfo(x.store.Entry(s)) != key {
 			n.t.Fatalf("%v lacks %v", x.peer, key)
 		}
 	}
@@ -371,7 +390,7 @@ func (n *network) checkSettled(keys []service.KeyInfo) {
 		reborn := alone.startParty(x.peer.Cell, x.peer.Party, d)
 		alone.pass(0)
 		n.checkHeld(reborn, keys)
-		if pending := must(d.List(pendingDir)); len(pending)+len(x.locks)+len(reborn.locks) > 0 {
+		if pending := must(d.List(pendingDir)); len(pending)+x.store.Unfinished()+reborn.store.Unfinished() > 0 {
 			n.t.Fatalf("%v is left with an unfinished run", x.peer)
 		}
 	}

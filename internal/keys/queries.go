@@ -2,12 +2,12 @@ package keys
 
 import (
 	"slices"
-	"sort"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -22,7 +22,7 @@ type listing struct {
 type answerer func(wire.KeyAnswer)
 
 func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
-	if !k.admit(from, wire.KeyRequestQuota) {
+	if !k.admit(from) {
 		k.host.Send(from, &wire.KeyAnswer{Ticket: m.Ticket, Verdict: wire.KeyLater})
 		return
 	}
@@ -30,7 +30,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		a.Ticket = m.Ticket
 		k.respond(from, &a)
 	})
-	gate, cluster := k.gate(), k.member.Cluster.ID
+	gate, cluster := k.cfg.Gate(), k.member.Cluster.ID
 	approved := func(d ident.Digest) bool { return gate.Approved(m.Client, d, m.Tag) }
 	var list service.ListKeys
 	var find service.FindKey
@@ -41,21 +41,21 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	switch {
 	case m.Kind == wire.QueryShares && len(m.Request) == len(ident.Key{}):
 		k.verificationShares(ident.Key(m.Request), answer)
-	case m.Kind == wire.QueryLatest && !k.closed:
+	case m.Kind == wire.QueryLatest && !k.succession.Succeeded():
 		answer(wire.KeyAnswer{})
 	case gate == nil, m.Kind == wire.QueryLatest:
 		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 	case m.Kind == wire.QueryGet && codec.Decode(m.Request, get.Fields) == nil && approved(get.Digest(cluster)):
-		answer(k.get(gate, m.Client, get))
+		k.lookUp(answer, func(sure bool) wire.KeyAnswer { return k.get(gate, m.Client, get, sure) })
 	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&
 		gate.MaySee(m.Client, find.Group):
-		answer(k.describe(gate, m.Client, k.table.named(find.Group, find.Label)))
+		k.lookUp(answer, func(sure bool) wire.KeyAnswer { return k.find(gate, m.Client, find, sure) })
 	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)):
 		answer(k.findAll(gate, m.Client, findAll))
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
 		k.list(gate, m.Client, list, answer)
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
-		answer(k.vouch(gate, m.Client, vouch))
+		k.lookUp(answer, func(sure bool) wire.KeyAnswer { return k.vouch(gate, m.Client, vouch, sure) })
 	case m.Kind == wire.QueryMade && codec.Decode(m.Request, create.Fields) == nil && approved(create.Digest(cluster)) &&
 		gate.MayCreate(m.Client, create.Group):
 		answer(k.made(gate, m.Client, create))
@@ -64,14 +64,29 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	}
 }
 
-// made describes the labels' keys, if all of them are as safe as a confirmed key must be.
+// lookUp answers at once if it can. Otherwise it looks again once the party has made sure
+// that it has every key, or has failed to.
+func (k *Holder) lookUp(answer answerer, look func(sure bool) wire.KeyAnswer) {
+	if a := look(false); a.Verdict != wire.KeyLater {
+		answer(a)
+		return
+	}
+	k.copier.Assure(func(a wire.Assurance) {
+		if a != wire.Certain {
+			k.Missed()
+		}
+		answer(look(a == wire.Certain))
+	})
+}
+
+// made describes the labels' keys, if all of them are confirmed and on disk.
 func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKeys) (a wire.KeyAnswer) {
 	for _, label := range r.Labels {
-		s := k.table.named(r.Group, label)
-		if s == nil || !k.secured(k.runs[s.run]) {
+		s := k.store.Named(r.Group, label)
+		if s == nil || !k.store.RunOf(s).OnDisk() {
 			return wire.KeyAnswer{Verdict: wire.KeyLater}
 		}
-		one := k.describe(gate, client, s)
+		one := k.describe(gate, client, s, false)
 		if len(one.Keys) == 0 {
 			return one
 		}
@@ -80,17 +95,20 @@ func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKe
 	return a
 }
 
+// findAll leaves out what the party cannot tell at once, so its answer shows no label to be free.
 func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys) (a wire.KeyAnswer) {
 	for _, name := range r.Names {
-		if s := k.table.named(name.Group, name.Label); s != nil {
-			a.Keys = append(a.Keys, k.describe(gate, client, s).Keys...)
-		}
+		a.Keys = append(a.Keys, k.find(gate, client, name, false).Keys...)
 	}
 	return a
 }
 
-func (k *Holder) get(gate *policy.Gate, client ident.Client, r service.GetKey) wire.KeyAnswer {
-	a := k.describe(gate, client, k.Find(r.ID))
+func (k *Holder) find(gate *policy.Gate, client ident.Client, r service.FindKey, sure bool) wire.KeyAnswer {
+	return k.describe(gate, client, k.store.Named(r.Group, r.Label), sure && !k.succession.HeldBack(r.Group, r.Label))
+}
+
+func (k *Holder) get(gate *policy.Gate, client ident.Client, r service.GetKey, sure bool) wire.KeyAnswer {
+	a := k.describe(gate, client, k.Find(r.ID), sure)
 	if len(a.Keys) > 0 && r.Path != "" {
 		child, err := service.SigningKey(r.ID, r.Path)
 		a.Keys[0].Disabled = a.Keys[0].Disabled || err == nil && gate.Stopped(child)
@@ -105,23 +123,23 @@ func markDisabled(gate *policy.Gate, a wire.KeyAnswer) wire.KeyAnswer {
 	return a
 }
 
-func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share) wire.KeyAnswer {
+// describe answers for one key, or for none if s is nil and the party is sure of having them all.
+func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share, sure bool) wire.KeyAnswer {
 	switch {
-	case s == nil && k.Certain():
+	case s == nil && sure:
 		return wire.KeyAnswer{}
 	case s == nil:
-		k.Missed()
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	case !gate.MaySee(client, k.Group(s)):
 		return wire.KeyAnswer{Verdict: wire.KeyDenied}
-	case k.withheld()(s):
+	case k.store.RunOf(s).Standing() != store.Confirmed || k.succession.Withheld()(s):
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	}
-	return markDisabled(gate, wire.KeyAnswer{Keys: []wire.KeyEntry{k.table.entry(s)}})
+	return markDisabled(gate, wire.KeyAnswer{Keys: []wire.KeyEntry{k.store.Entry(s)}})
 }
 
-func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKeys) wire.KeyAnswer {
-	if verdict, ok := k.mayVouch(gate, client, r.Keys); !ok {
+func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKeys, sure bool) wire.KeyAnswer {
+	if verdict, ok := k.mayVouch(gate, client, r.Keys, sure); !ok {
 		return wire.KeyAnswer{Verdict: verdict}
 	}
 	signature := k.voucher(r.Keys)
@@ -129,18 +147,26 @@ func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKe
 }
 
 // mayVouch reports whether the keys are as described, and the client may know it.
-func (k *Holder) mayVouch(gate *policy.Gate, client ident.Client, keys []service.KeyInfo) (wire.KeyVerdict, bool) {
+func (k *Holder) mayVouch(gate *policy.Gate, client ident.Client, keys []service.KeyInfo, sure bool) (wire.KeyVerdict, bool) {
 	for _, key := range keys {
-		if a := k.describe(gate, client, k.Find(key.ID)); len(a.Keys) == 0 || a.Keys[0] != wire.KeyEntry(key) {
+		if a := k.describe(gate, client, k.Find(key.ID), sure); len(a.Keys) == 0 || a.Keys[0] != wire.KeyEntry(key) {
 			return a.Verdict, false
 		}
 	}
 	return wire.KeyDone, true
 }
 
+// voucherFor is create.Config.Voucher.
+func (k *Holder) voucherFor(client ident.Client, keys []service.KeyInfo) func([]service.KeyInfo) dkg.Endorsement {
+	if _, ok := k.mayVouch(k.cfg.Gate(), client, keys, false); !ok {
+		return nil
+	}
+	return k.voucher
+}
+
 // voucher is safe in jobs.
 func (k *Holder) voucher(keys []service.KeyInfo) dkg.Endorsement {
-	return service.NewVoucher(k.self.Party, k.secret.Identity(), service.VouchKeys{Keys: keys}.Digest(k.member.Cluster.ID)).Signature
+	return service.NewVoucher(k.cfg.Self.Party, k.cfg.Secret.Identity(), service.VouchKeys{Keys: keys}.Digest(k.member.Cluster.ID)).Signature
 }
 
 func (k *Holder) verificationShares(key ident.Key, answer answerer) {
@@ -149,14 +175,14 @@ func (k *Holder) verificationShares(key ident.Key, answer answerer) {
 		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 		return
 	}
-	k.readRuns([]*run{k.runs[s.run]}, func(records []*dkg.Record) {
+	k.store.Read([]*store.Run{k.store.RunOf(s)}, func(records []*dkg.Record) {
 		a := wire.KeyAnswer{Verdict: wire.KeyFailed}
 		k.host.Work(host.Refill, func() {
 			if records[0] == nil {
 				return
 			}
 			if t, err := k.member.Parse(records[0].Transcript); err == nil {
-				if a.Shares, err = t.VerificationShares(int(s.column)); err == nil {
+				if a.Shares, err = t.VerificationShares(s.Column()); err == nil {
 					a.Verdict = wire.KeyDone
 				}
 			}
@@ -166,20 +192,26 @@ func (k *Holder) verificationShares(key ident.Key, answer answerer) {
 
 func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys, answer answerer) {
 	after, err := wire.ParseCursor(r.Cursor)
-	switch {
-	case err != nil || r.Check() != nil:
+	if err != nil || r.Check() != nil {
 		answer(wire.KeyAnswer{Verdict: wire.KeyFailed})
 		return
-	case !k.current():
-		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
-		return
 	}
+	k.copier.Assure(func(a wire.Assurance) {
+		if a < wire.Listable {
+			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+			return
+		}
+		k.page(gate, client, r, after, answer)
+	})
+}
+
+func (k *Holder) page(gate *policy.Gate, client ident.Client, r service.ListKeys, after wire.KeyEntry, answer answerer) {
 	k.waiting = append(k.waiting, func() {
-		count, withheld := k.table.size, k.withheld()
+		count, withheld := k.store.Size(), k.succession.Withheld()
 		var a wire.KeyAnswer
 		k.host.Work(host.Refill, func() {
-			k.order = k.table.extendOrder(k.order, count)
-			a = markDisabled(gate, k.table.page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) && !withheld(s) }))
+			k.order = k.store.ExtendOrder(k.order, count)
+			a = markDisabled(gate, k.store.Page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) && !withheld(s) }))
 		}, func() {
 			answer(a)
 			if k.waiting = slices.Delete(k.waiting, 0, 1); len(k.waiting) > 0 {
@@ -190,43 +222,4 @@ func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys
 	if len(k.waiting) == 1 {
 		k.waiting[0]()
 	}
-}
-
-// extendOrder merges the positions from len(order) up to count into order.
-func (t *table) extendOrder(order []uint32, count uint32) []uint32 {
-	var added []uint32
-	for position := uint32(len(order)); position < count; position++ {
-		added = append(added, position)
-	}
-	if len(added) == 0 {
-		return order
-	}
-	slices.SortFunc(added, t.compare)
-	merged := make([]uint32, 0, count)
-	for _, position := range added {
-		i, _ := slices.BinarySearchFunc(order, position, t.compare)
-		merged, order = append(append(merged, order[:i]...), position), order[i:]
-	}
-	return append(merged, order...)
-}
-
-func (t *table) page(order []uint32, r service.ListKeys, after wire.KeyEntry, show func(*Share) bool) (a wire.KeyAnswer) {
-	start := sort.Search(len(order), func(i int) bool {
-		e := t.entry(t.at(order[i]))
-		return e.Group >= r.Group && e.Compare(after) > 0
-	})
-	for _, position := range order[start:] {
-		s := t.at(position)
-		switch {
-		case r.Group != "" && t.group(s) != r.Group:
-			return a
-		case !show(s) || t.find(&s.id) != s:
-		case len(a.Keys) == r.PageSize():
-			a.More = true
-			return a
-		default:
-			a.Keys = append(a.Keys, t.entry(s))
-		}
-	}
-	return a
 }

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,22 +11,23 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/catchup"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 func (n *network) wipe(x *node) *node { return n.restartOn(x, memdisk.New(nil)) }
 
-// corrupt flips a bit of a certified transcript on the party's disk.
-func (x *node) corrupt(id ident.Digest) {
-	at := x.vault.certified.places[id][0]
-	x.disk.Corrupt(at.file, uint64(at.offset)*8+999)
-}
+// corruptFirstRun flips a bit of the first certified transcript on the party's disk.
+func (x *node) corruptFirstRun() { x.disk.Corrupt(firstLog, 200*8) }
 
 // untilCertain fails if a party could ever call one of the keys unknown.
 func (n *network) untilCertain(x *node, keys []service.KeyInfo) {
 	n.t.Helper()
-	n.until("certainty", x.Certain)
+	var absent ident.Key
+	binary.BigEndian.PutUint64(absent[:], n.rng.Uint64())
+	n.until("certainty", func() bool { return x.Unknown(absent) })
 	n.checkHeld(x, keys)
 }
 
@@ -111,8 +113,8 @@ func TestAnyDamagedFileIsMended(t *testing.T) {
 			n.untilCertain(x, keys)
 			n.pass(time.Second)
 			n.checkShares(keys[0].ID)
-			for _, r := range x.runs {
-				must(x.vault.Read(r.ID))
+			for _, r := range x.store.Runs() {
+				must(x.store.Files.Read(r.ID))
 			}
 			n.checkSettled(keys)
 			n.kill(x)
@@ -125,9 +127,9 @@ func TestDamageWhileRunningIsFoundInTime(t *testing.T) {
 	n.create("a")
 	n.pass(time.Second)
 	x := n.party(1)
-	x.corrupt(x.runs[0].ID)
-	n.pass(rescrubEvery + time.Second)
-	must(x.vault.Read(x.runs[0].ID))
+	x.corruptFirstRun()
+	n.pass(store.RescrubEvery + time.Second)
+	must(x.store.Files.Read(x.store.Runs()[0].ID))
 }
 
 func TestPartyWithAFullDiskStillHoldsAndServesKeys(t *testing.T) {
@@ -141,7 +143,7 @@ func TestPartyWithAFullDiskStillHoldsAndServesKeys(t *testing.T) {
 	n.untilCertain(n.startParty(0, 2, memdisk.New(nil)), keys)
 	for room := int64(0); room < 4000; room += 100 { // so that appends are torn too
 		full.SetCapacity(room)
-		n.pass(saveRetry + tickEvery)
+		n.pass(store.SaveRetry + catchup.Period)
 	}
 	n.checkSettled(keys)
 }
@@ -151,7 +153,7 @@ func TestTranscriptThatNobodyCanReadDoesNotStopSigning(t *testing.T) {
 	n.create("a")
 	kept := n.create("b")
 	for _, x := range n.parties() {
-		x.corrupt(x.runs[0].ID)
+		x.corruptFirstRun()
 	}
 	x := n.wipe(n.party(1))
 	n.until("the party is usable", x.Usable)
@@ -272,7 +274,7 @@ func TestCatchingUpIsBoundedAndIdlingIsCheap(t *testing.T) {
 	n.meddle = func(p *packet) bool {
 		switch m := p.m.(type) {
 		case *wire.Fetch:
-			if open++; open > fetchesAtOnce {
+			if open++; open > catchup.FetchesAtOnce {
 				t.Errorf("%d fetches at once", open)
 			}
 		case *wire.Fetched:
@@ -289,20 +291,4 @@ func TestCatchingUpIsBoundedAndIdlingIsCheap(t *testing.T) {
 	if n.pass(time.Minute); fetched != len(keys) || sent > 200 {
 		t.Errorf("%d transcripts fetched for %d, and %d bytes sent in an idle minute", fetched, len(keys), sent)
 	}
-}
-
-func TestANewKeyIsSavedAheadOfFetchedOnes(t *testing.T) {
-	n := newNetwork(t, 2, 3, 1)
-	keys := slices.Concat(n.create("a"), n.create("b"))
-	x := n.wipe(n.party(1))
-	x.saving = true // as if its disk were slow
-	n.until("the party is usable", x.Usable)
-	o := begin(n, n.coordinator(1).create, wanting("c"))
-	n.until("the certificate", func() bool { return x.Count() == 3 })
-	if n.pass(0); o.done || x.unsaved[0] != x.runs[2] {
-		t.Errorf("answered: %v; the new key's place: %d", o.done, slices.Index(x.unsaved, x.runs[2]))
-	}
-	x.saving = false
-	n.pass(time.Second)
-	n.checkSettled(append(keys, o.value...))
 }

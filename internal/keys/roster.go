@@ -6,6 +6,8 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -25,11 +27,12 @@ func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member {
 	return NewRoster(m).Member(self.Number, self.Identity(), self.Encryption(), self.Sealing().Derive("key generation"))
 }
 
-// cellsOf lists the cells. Only the first makes keys: cells share nothing, so two
-// that both did could give one label two.
-func cellsOf(m *manifest.Manifest) (cells []ident.Cell) {
-	for _, cell := range m.Cells {
-		cells = append(cells, cell.Number)
-	}
-	return cells
+// NewFiles returns the keys that a party keeps on d for one cell.
+func NewFiles(d host.Disk, m *manifest.Manifest, self *secret.Party, cell ident.Cell) *store.Files {
+	return store.NewFiles(d, NewMember(m, self), self, cell)
+}
+
+// CheckEnding returns an error unless it is given the certificate of the end of a handover to that epoch (rule 24).
+func CheckEnding(successor *manifest.Manifest, certificate []byte) error {
+	return NewRoster(successor).CheckEnding(certificate)
 }

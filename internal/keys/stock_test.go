@@ -9,6 +9,8 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/keys/catchup"
+	"keelway.example/oncesig/internal/keys/create"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -84,7 +86,7 @@ func TestKeysDealtBeforeARunWasCheckedCannotReplaceIt(t *testing.T) {
 	if !n.takes(1, 10, 1, 0, "a") || !n.takes(2, 11, 1, 1, "a") {
 		t.Fatal("the party refused keys that were free")
 	}
-	n.pass(2 * leaseBase)
+	n.pass(2 * create.LeaseBase)
 	n.ask(2, &wire.Abandon{Ticket: 11})
 	if n.takes(1, 11, 1, 1, "a") || n.takes(2, 10, 1, 0, "a") {
 		t.Error("a party checked both runs")
@@ -93,12 +95,13 @@ func TestKeysDealtBeforeARunWasCheckedCannotReplaceIt(t *testing.T) {
 
 func TestStocksAreBoundedAndExpire(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
+	spares := func() int { _, sets := n.party(1).maker.Open(); return sets }
 	for ticket := range wire.Ticket(wire.StockQuota + 2) {
 		n.makeStock(ticket + 1)
 	}
-	held := len(n.party(1).stocks)
-	if n.pass(sessionGrace + time.Second); held != wire.StockQuota || len(n.party(1).stocks) > 0 {
-		t.Errorf("%d stocks were held, and %d are left", held, len(n.party(1).stocks))
+	held := spares()
+	if n.pass(create.SessionGrace + time.Second); held != wire.StockQuota || spares() > 0 {
+		t.Errorf("%d stocks were held, and %d are left", held, spares())
 	}
 }
 
@@ -184,18 +187,20 @@ func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
 }
 
 func TestPeersHearOfACrowdsRunsTogether(t *testing.T) {
-	n, catalogs := newNetwork(t, 2, 3, 1), 0
+	n, catalogs, told := newNetwork(t, 2, 3, 1), 0, 0
 	n.ask(1, n.dealFor(1, 1, "stuck")) // so that party 1 always has a run under way
 	x := n.party(1)
 	n.meddle = func(p *packet) bool {
-		if p.from == x && p.m.Type() == wire.TypeCatalog {
-			catalogs++
+		if m, ok := p.m.(*wire.Catalog); ok && p.from == x {
+			if catalogs++; p.to == n.party(2) && m.From == told {
+				told += len(m.Entries)
+			}
 		}
 		return true
 	}
 	n.crowd(1, 0, 10)
-	if n.pass(2 * tickEvery); len(x.runs) < 4 || catalogs != 2 || n.party(2).source(x.peer).read != len(x.runs) {
-		t.Errorf("%d messages told two peers of %d runs, of which one has read %d", catalogs, len(x.runs), n.party(2).source(x.peer).read)
+	if n.pass(2 * catchup.Period); len(x.store.Runs()) < 4 || catalogs != 2 || told != len(x.store.Runs()) {
+		t.Errorf("%d messages told two peers of %d runs, of which one has read %d", catalogs, len(x.store.Runs()), told)
 	}
 }
 

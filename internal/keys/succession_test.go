@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -103,7 +104,7 @@ func interpolates(holders []*node, key ident.Key) bool {
 func (n *network) checkInherited(next *fixture.Cluster, keys []service.KeyInfo) {
 	n.t.Helper()
 	n.retire(next)
-	n.pass(2 * remindEvery)
+	n.pass(2 * catchup.RemindEvery)
 	n.checkSettled(keys)
 	for _, key := range keys {
 		n.checkShares(key.ID)
@@ -193,7 +194,7 @@ func TestOnlyASignedSuccessorIsDealtTo(t *testing.T) {
 		}
 		for _, x := range n.parties() {
 			set := partySet(1, 2, 3, max(4, x.peer.Party))
-			courier.Send(x.peer, &wire.Bequeath{Successor: text, Dealers: set, Sources: []ident.Digest{x.runs[0].ID}})
+			courier.Send(x.peer, &wire.Bequeath{Successor: text, Dealers: set, Sources: []ident.Digest{x.store.Runs()[0].ID}})
 		}
 		n.pass(0)
 		return dealt
@@ -292,15 +293,15 @@ func TestRepeatedRunsLeaveEveryoneOnTheLowestSharing(t *testing.T) {
 	var disks []*memdisk.Disk
 	var ids []ident.Digest
 	for i := range 3 {
-		heirs := n.partiesOf(next)
+		receivers := n.partiesOf(next)
 		n.meddle = func(p *packet) bool {
-			return p.m.Type() != wire.TypeFetched && (p.m.Type() != wire.TypeCertify || p.to == heirs[i])
+			return p.m.Type() != wire.TypeFetched && (p.m.Type() != wire.TypeCertify || p.to == receivers[i])
 		}
 		courier := n.startCourier(next.Manifest)
-		n.until("a certificate", func() bool { return len(heirs[i].runs) > 0 && heirs[i].onDisk(heirs[i].runs[0]) })
+		n.until("a certificate", func() bool { return len(receivers[i].store.Runs()) > 0 && receivers[i].store.Runs()[0].OnDisk() })
 		n.kill(courier)
-		disks, ids = append(disks, heirs[i].disk), append(ids, heirs[i].runs[0].ID)
-		for _, x := range heirs {
+		disks, ids = append(disks, receivers[i].disk), append(ids, receivers[i].store.Runs()[0].ID)
+		for _, x := range receivers {
 			n.wipe(x)
 		}
 	}
@@ -313,7 +314,7 @@ func TestRepeatedRunsLeaveEveryoneOnTheLowestSharing(t *testing.T) {
 	lowest := slices.MinFunc(ids, func(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) })
 	for _, x := range n.parties() {
 		x = n.restart(x)
-		if n.pass(0); len(must(x.vault.List())) != 4 || x.runs[x.Find(keys[0].ID).run].ID != lowest {
+		if n.pass(0); len(must(x.store.Files.List())) != 4 || x.store.RunOf(x.Find(keys[0].ID)).ID != lowest {
 			t.Errorf("%v has dropped a sharing, or does not use the lowest", x.peer)
 		}
 	}
@@ -379,9 +380,9 @@ func (n *network) lie(x *node, asked *wire.Bequeath, r *wire.HandoverReply) {
 		run := &dkg.Run{Serial: asked.Serial, Handover: dkg.Handover{Dealers: asked.Dealers, Sources: asked.Sources}}
 		var shares []frost.KeyShare
 		for _, id := range asked.Sources {
-			for i := range uint32(x.byID[id].Keys) {
-				s := x.table.at(x.byID[id].first + i)
-				run.Group, run.Labels, shares = x.Group(s), append(run.Labels, string(x.table.label(s))), append(shares, s.Secret)
+			for i := range x.store.Run(id).Keys {
+				s := x.store.ShareOf(x.store.Run(id), i)
+				run.Group, run.Labels, shares = x.Group(s), append(run.Labels, x.store.Entry(s).Label), append(shares, s.Secret)
 			}
 		}
 		kind := n.rng.IntN(4)
@@ -467,11 +468,11 @@ func TestHandoversUnderEveryFault(t *testing.T) {
 				seen[x.peer.Identity()] = true
 			}
 			n.until("the late call's answer", func() bool { return late.done })
-			n.pass(2 * remindEvery)
+			n.pass(2 * catchup.RemindEvery)
 			next := rivals[seed%2]
 			n.handOver(next)
-			if s := n.party(ident.Party(from[1])).table.named("g", "late"); s != nil {
-				keys = append(keys, service.KeyInfo{ID: s.id, Group: "g", Label: "late"})
+			if s := n.party(ident.Party(from[1])).store.Named("g", "late"); s != nil {
+				keys = append(keys, service.KeyInfo{ID: s.Key(), Group: "g", Label: "late"})
 			}
 			if late.value != nil && !slices.Contains(keys, late.value[0]) {
 				t.Fatal("a key that was confirmed as the handover began is lost")

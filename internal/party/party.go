@@ -90,7 +90,10 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
 	p.keepSpace(d)
-	p.keys = keys.Open(h, d, keys.Config{Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate})
+	p.keys = keys.Open(h, d, keys.Config{
+		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate,
+		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
+	})
 	p.watch = watch{journalStart: unread, known: map[ident.Peer]*incarnation{}}
 	p.book = requests.NewBook(h, p.seats, p.results, new(cfg.Secret.Sealing().Derive("name fingerprint")),
 		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})

@@ -37,6 +37,7 @@ func (p *Party) Status() status.Party {
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.PoliciesHeld = p.acknowledgePolicies()
+	s.KeysInStep = p.keys.InStep()
 	s.Stamps, s.Names = p.book.Size()
 	return s
 }

@@ -15,7 +15,7 @@ import (
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
-	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -154,13 +154,13 @@ func (c *cluster) awaitMended(n *dev.Node, kind string, was map[string][]byte) {
 }
 
 // archive opens the certified transcripts of a party, which may be running.
-func (c *cluster) archive(n *dev.Node) (*keys.Archive, []ident.Digest) {
+func (c *cluster) archive(n *dev.Node) (*store.Reader, []ident.Digest) {
 	c.t.Helper()
 	var cfg config.Party
 	c.Must(config.Load(n.Config, &cfg))
 	self, err := secret.LoadParty(cfg.Secret)
 	c.Must(err)
-	archive, ids, err := keys.OpenArchive(os.DirFS(n.DataDir), self, n.Peer.Cell)
+	archive, ids, err := store.OpenReader(os.DirFS(n.DataDir), self, n.Peer.Cell)
 	c.Must(err)
 	return archive, ids
 }

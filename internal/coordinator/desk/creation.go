@@ -29,8 +29,8 @@ const (
 	stepBase   = time.Second
 	stepPerKey = 20 * time.Millisecond
 	backOff    = 20 * time.Millisecond
-	// heirRetries is how often dealings are made in vain for want of the next cell.
-	heirRetries = 4
+	// aloneRetries is how often dealings are made in vain for want of another cell.
+	aloneRetries = 4
 	// recallRetries is how often a run is put off before its keys are looked for instead.
 	recallRetries = 6
 )
@@ -403,7 +403,7 @@ func (c *creation) agreed() bool {
 		!slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return !slices.Equal(m.Keys, ids) })
 }
 
-// alone returns the replies of parties that are not in step with the heir.
+// alone returns the replies of parties that cannot confirm the keys yet.
 func (c *creation) alone() (replies []*wire.RunReply) {
 	for _, m := range c.replies {
 		if m.Verdict == wire.KeyAlone {
@@ -425,7 +425,9 @@ func (d *Desk) dealt(c *creation) {
 	switch {
 	case !c.agreed():
 		d.retry(c, "the parties disagree on which keys exist")
-	case unbacked && slices.Contains(ids, ident.Key{}) && c.retries >= heirRetries:
+	case slices.Contains(ids, ident.Key{}) && slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return m.Revision != c.replies[0].Revision }):
+		d.retry(c, "the parties have different revisions of the manifest; install the same one everywhere")
+	case unbacked && slices.Contains(ids, ident.Key{}) && c.retries >= aloneRetries:
 		d.giveUp(c, refuse(service.Retry, "no key was made: %d parties say %q", len(alone), alone[0].Detail))
 	case unbacked:
 		d.retry(c, fmt.Sprintf("%d parties say %q", len(alone), alone[0].Detail))

@@ -96,6 +96,9 @@ type Run struct {
 	Client ident.Client
 	Group  string
 	Labels []string
+	// Revision is that of the manifest under which the keys are made. The transcript
+	// has it, and the dealings do not.
+	Revision uint64
 	Handover
 }
 
@@ -110,7 +113,12 @@ func (r *Run) fields(c *codec.Codec) {
 // context is what everything in a run is bound to.
 func (r *Roster) context(run *Run) ident.Digest {
 	if run.Dealers != 0 {
-		return r.hash("handover", codec.Append(codec.Append(nil, run.fields), run.Handover.fields))
+		return r.hash("handover", codec.Append(nil, func(c *codec.Codec) {
+			run.fields(c)
+			if run.Handover.fields(c); len(run.Unlabelled) > 0 {
+				PositionFields(c, &run.Unlabelled, MaxKeys)
+			}
+		}))
 	}
 	return r.hash("run", codec.Append(nil, run.fields))
 }

@@ -20,6 +20,7 @@ var (
 	ErrConstant = errors.New("a constant term is not the dealer's weighted share")
 	ErrKey      = errors.New("the dealings do not add up to the key")
 	ErrSources  = errors.New("a handover takes 1 to 1000 keys of one group from exactly t dealers")
+	ErrEnding   = errors.New("that is not the certificate of a handover's end")
 )
 
 // Handover is the part of a [Run] that hands keys to the next epoch (rule 22).
@@ -27,6 +28,8 @@ var (
 type Handover struct {
 	Dealers ident.PartySet // of the old epoch
 	Sources []ident.Digest // its transcripts, which fix the keys and their order
+	// Unlabelled is the positions of keys that lost their labels in the old epoch.
+	Unlabelled []int
 }
 
 func (h *Handover) fields(c *codec.Codec) {
@@ -37,7 +40,8 @@ func (h *Handover) fields(c *codec.Codec) {
 
 func (r *Roster) checkHandover(run *Run) error {
 	if run.Dealers.Len() != r.Cluster.Threshold || !r.Cluster.Everyone().Covers(run.Dealers) ||
-		len(run.Labels) == 0 || len(run.Labels) > MaxKeys || len(run.Sources) > MaxSources {
+		len(run.Labels) == 0 || len(run.Labels) > MaxKeys || len(run.Sources) > MaxSources ||
+		slices.ContainsFunc(run.Unlabelled, func(i int) bool { return i >= len(run.Labels) }) {
 		return ErrSources
 	}
 	return nil
@@ -68,9 +72,10 @@ func (m *Member) Bequeath(successor *Roster, run *Run, shares []frost.KeyShare, 
 }
 
 // Inherit is [Member.Check] for a handover. It takes the keys, their labels and
-// their group from the certified sources alone.
-func (m *Member) Inherit(old *Roster, serial uint64, dealers ident.PartySet, sources []Record, published [][]byte) (*Transcript, []Key, error) {
-	run := &Run{Serial: serial, Handover: Handover{Dealers: dealers}}
+// their group from the certified sources alone, and ignores h.Sources.
+func (m *Member) Inherit(old *Roster, serial uint64, h Handover, sources []Record, published [][]byte) (*Transcript, []Key, error) {
+	dealers := h.Dealers
+	run := &Run{Serial: serial, Handover: Handover{Dealers: dealers, Unlabelled: h.Unlabelled}}
 	before := make([][]curve.Eighth, old.Cluster.Threshold)
 	for i := range sources {
 		t, err := old.Verify(Stored, &sources[i])
@@ -80,7 +85,7 @@ func (m *Member) Inherit(old *Roster, serial uint64, dealers ident.PartySet, sou
 		if t.Closes() || i > 0 && t.Group != run.Group || slices.Contains(run.Sources, t.ID) {
 			return nil, nil, ErrSources
 		}
-		run.Group, run.Labels, run.Sources = t.Group, append(run.Labels, t.Labels...), append(run.Sources, t.ID)
+		run.Group, run.Labels, run.Sources = t.Group, append(run.Labels, t.FinalLabels()...), append(run.Sources, t.ID)
 		for k := range before {
 			before[k] = append(before[k], t.Commitments[k]...)
 		}
@@ -150,11 +155,28 @@ func (r *Roster) Estate(keys []ident.Key) Estate {
 
 // Closing is the transcript that ends a handover. It has no keys. Being a
 // transcript, it is certified, copied between parties and backed up like the rest.
-func (r *Roster) Closing(e Estate) *Transcript {
-	t := &Transcript{Estate: e}
+func (r *Roster) Closing(e Estate, heldBack ...LabelHash) *Transcript {
+	t := &Transcript{Estate: e, HeldBack: slices.Compact(slices.Sorted(slices.Values(heldBack)))}
 	t.Bytes = codec.Append(nil, t.fields)
 	t.ID = r.Identify(t.Bytes)
 	return t
+}
+
+// CheckEnding returns an error unless it is given an encoded [Record] in which all
+// of r's parties say that a handover to them has ended.
+func (r *Roster) CheckEnding(certificate []byte) error {
+	var rec Record
+	if err := codec.Decode(certificate, rec.Fields); err != nil {
+		return fmt.Errorf("%w: %w", ErrEnding, err)
+	}
+	t, err := r.Verify(Stored, &rec)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrEnding, err)
+	}
+	if !t.Closes() {
+		return ErrEnding
+	}
+	return nil
 }
 
 // Closes reports whether t is a [Roster.Closing].

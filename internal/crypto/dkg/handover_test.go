@@ -46,7 +46,7 @@ func (h *handover) inherit(d *Dealing) ([]Key, error) {
 		}
 		published = append(published, h.old[p-1].PublishTo(h.next[0].Roster, h.run, own))
 	}
-	_, keys, err := h.next[0].Inherit(h.old[0].Roster, 0, h.run.Dealers, []Record{*h.source}, published)
+	_, keys, err := h.next[0].Inherit(h.old[0].Roster, 0, h.run.Handover, []Record{*h.source}, published)
 	return keys, err
 }
 
@@ -94,7 +94,7 @@ func TestFewerThanTheThresholdHandOverNothing(t *testing.T) {
 	h := newHandover(t, 2)
 	h.run.Dealers = h.run.Dealers.Without(5)
 	_, err := h.old[1].Bequeath(h.next[0].Roster, h.run, h.shares(2), [32]byte{})
-	if _, _, inherited := h.next[0].Inherit(h.old[0].Roster, 0, h.run.Dealers, []Record{*h.source}, nil); !errors.Is(err, ErrSources) || !errors.Is(inherited, ErrSources) {
+	if _, _, inherited := h.next[0].Inherit(h.old[0].Roster, 0, h.run.Handover, []Record{*h.source}, nil); !errors.Is(err, ErrSources) || !errors.Is(inherited, ErrSources) {
 		t.Errorf("got %v and %v", err, inherited)
 	}
 }

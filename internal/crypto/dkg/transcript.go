@@ -17,6 +17,9 @@ const (
 	formInherited
 	formClosing
 	formCut
+
+	// extended is added to a form whose transcript ends with [Transcript.extension].
+	extended = formCut
 )
 
 // MaxTranscript bounds an encoded transcript, and an encoded dealing.
@@ -31,7 +34,12 @@ type Transcript struct {
 	Sharing
 	dealers []dealer
 	origin  origin
-	Estate  Estate // of a closing, which has nothing else
+	// Taken is the positions of inherited keys whose labels already had other keys in this epoch.
+	Taken []int
+
+	// A closing has only these.
+	Estate   Estate
+	HeldBack []LabelHash
 }
 
 type dealer struct {
@@ -49,8 +57,15 @@ func (t *Transcript) fields(c *codec.Codec) {
 	case t.origin.keys > 0:
 		form = formCut
 	}
+	if t.Revision > 0 || len(t.Unlabelled)+len(t.Taken)+len(t.HeldBack) > 0 {
+		form += extended
+	}
 	codec.Uint(c, &form)
-	c.Require(form >= formMade && form <= formCut)
+	c.Require(form >= formMade && form <= formCut+extended)
+	if form > extended {
+		form -= extended
+		defer t.extension(c, form)
+	}
 	if form == formClosing {
 		t.Estate.Fields(c)
 		return
@@ -67,6 +82,18 @@ func (t *Transcript) fields(c *codec.Codec) {
 		c.Fixed(d.ephemeral[:])
 	})
 	t.Sharing.fields(c)
+}
+
+func (t *Transcript) extension(c *codec.Codec, form int) {
+	switch form {
+	case formClosing:
+		HeldBackFields(c, &t.HeldBack, ident.MaxParties*MaxHeldBack)
+	case formInherited:
+		PositionFields(c, &t.Unlabelled, len(t.Labels))
+		PositionFields(c, &t.Taken, len(t.Labels))
+	default:
+		codec.Uint(c, &t.Revision)
+	}
 }
 
 // encode sets a transcript's Bytes and ID.

@@ -25,6 +25,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -75,7 +76,7 @@ type Report struct {
 // that it lacks or has damaged. Nothing is ever removed, so an export from a
 // party that has lost keys does no harm.
 func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.Time) (*Report, error) {
-	archive, own, unread := keys.OpenArchive(data, o.Secret, o.Cell)
+	archive, own, unread := store.OpenReader(data, o.Secret, o.Cell)
 	if len(own) == 0 {
 		return nil, cmp.Or(unread, ErrNoKeys)
 	}
@@ -111,7 +112,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	return report, o.writeFile(dir, indexName, o.newIndex(ids, now))
 }
 
-func (o Operator) exportOne(archive *keys.Archive, roster *dkg.Roster, dir string, id ident.Digest) outcome {
+func (o Operator) exportOne(archive *store.Reader, roster *dkg.Roster, dir string, id ident.Digest) outcome {
 	count := func(rec *dkg.Record, err error) outcome {
 		var t *dkg.Transcript
 		if err == nil {
@@ -131,22 +132,22 @@ func (o Operator) exportOne(archive *keys.Archive, roster *dkg.Roster, dir strin
 	if fresh.problem != nil {
 		return outcome{problem: fmt.Errorf("%w; and on the party's disk: %w", old.problem, fresh.problem)}
 	}
-	fresh.written, fresh.fatal = true, o.writeFile(dir, keys.FileName(transcriptDir, id), codec.Append(nil, rec.Fields))
+	fresh.written, fresh.fatal = true, o.writeFile(dir, store.FileName(transcriptDir, id), codec.Append(nil, rec.Fields))
 	return fresh
 }
 
 // Verify checks that the backup is whole, that all n parties signed each
 // transcript, and that the party's own shares in it are right.
 func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
-	vault := keys.NewVault(nil, o.Manifest, o.Secret, o.Cell)
-	return o.recoverAll(ctx, backup, vault, func(ident.Digest, *keys.Recovered) (bool, error) { return false, nil })
+	vault := keys.NewFiles(nil, o.Manifest, o.Secret, o.Cell)
+	return o.recoverAll(ctx, backup, vault, func(ident.Digest, *store.Recovered) (bool, error) { return false, nil })
 }
 
 // Lacking counts the transcripts of a party's data directory that have no file in the backup.
 func (o Operator) Lacking(data, backup fs.FS) (n int, _ error) {
-	_, own, err := keys.OpenArchive(data, o.Secret, o.Cell)
+	_, own, err := store.OpenReader(data, o.Secret, o.Cell)
 	for _, id := range own {
-		if _, err := fs.Stat(backup, keys.FileName(transcriptDir, id)); err != nil {
+		if _, err := fs.Stat(backup, store.FileName(transcriptDir, id)); err != nil {
 			n++
 		}
 	}
@@ -156,12 +157,12 @@ func (o Operator) Lacking(data, backup fs.FS) (n int, _ error) {
 // Restore is Verify, and also writes to the disk of a stopped party each sound
 // transcript that it lacks.
 func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Report, error) {
-	vault := keys.NewVault(d, o.Manifest, o.Secret, o.Cell)
+	vault := keys.NewFiles(d, o.Manifest, o.Secret, o.Cell)
 	_, _ = vault.List() // what cannot be read is written again
 	var mu sync.Mutex
-	var group []*keys.Recovered
+	var group []*store.Recovered
 	waiting := 0
-	report, err := o.recoverAll(ctx, backup, vault, func(id ident.Digest, got *keys.Recovered) (bool, error) {
+	report, err := o.recoverAll(ctx, backup, vault, func(id ident.Digest, got *store.Recovered) (bool, error) {
 		if _, err := vault.Read(id); err == nil {
 			return false, nil
 		}
@@ -180,8 +181,8 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Repo
 	return report, vault.Save(group...)
 }
 
-func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *keys.Vault,
-	keep func(ident.Digest, *keys.Recovered) (written bool, err error),
+func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *store.Files,
+	keep func(ident.Digest, *store.Recovered) (written bool, err error),
 ) (*Report, error) {
 	report, roster := new(Report), keys.NewRoster(o.Manifest)
 	var listed []ident.Digest
@@ -205,7 +206,7 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *keys.Vaul
 		}
 		got, err := vault.Recover(rec)
 		if err != nil {
-			return outcome{problem: fmt.Errorf("%s: %w", keys.FileName(transcriptDir, id), err)}
+			return outcome{problem: fmt.Errorf("%s: %w", store.FileName(transcriptDir, id), err)}
 		}
 		written, err := keep(id, got)
 		return outcome{keys: got.Len(), held: got.Keys(), written: written, fatal: err}
@@ -214,7 +215,7 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *keys.Vaul
 
 // withFiles returns ids and those of the backup's files, once each and in order.
 func withFiles(backup fs.FS, ids []ident.Digest) ([]ident.Digest, error) {
-	present, err := keys.ListIDs(backup, transcriptDir)
+	present, err := store.ListIDs(backup, transcriptDir)
 	ids = append(present, ids...)
 	slices.SortFunc(ids, func(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(ids), err
@@ -261,7 +262,7 @@ func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident
 }
 
 func (o Operator) readRecord(backup fs.FS, roster *dkg.Roster, id ident.Digest) (*dkg.Record, error) {
-	name := keys.FileName(transcriptDir, id)
+	name := store.FileName(transcriptDir, id)
 	plain, err := o.readFile(backup, name)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
@@ -71,9 +72,9 @@ func (s *site) makeKeys(labels ...string) (*dkg.Record, string) {
 	}
 	d := must(disk.Open(s.data))
 	defer d.Close()
-	vault := keys.NewVault(d, s.Manifest, s.Parties[0], 0)
+	vault := keys.NewFiles(d, s.Manifest, s.Parties[0], 0)
 	s.check(vault.Save(must(vault.Recover(rec))))
-	return rec, keys.FileName(transcriptDir, t.ID)
+	return rec, store.FileName(transcriptDir, t.ID)
 }
 
 func (s *site) export() *Report {

@@ -40,6 +40,7 @@ type Courier struct {
 	old, next epoch
 	progress  Progress
 	faults    [ident.MaxParties + 1]int // of each old party
+	finished  map[ident.Digest]bool     // old runs whose certificates it has put together
 }
 
 type epoch struct {
@@ -51,7 +52,7 @@ type epoch struct {
 func New(h host.Host, successor *manifest.Manifest) *Courier {
 	old := successor.Source()
 	c := &Courier{
-		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(),
+		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(), finished: map[ident.Digest]bool{},
 		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number},
 	}
 	h.After(pause, c.begin)
@@ -77,10 +78,10 @@ func (c *Courier) reach(e epoch) (peers []ident.Peer, absent ident.PartySet) {
 // pass is one attempt to do all that is left.
 type pass struct {
 	*Courier
-	heirs   []ident.Peer
-	dealers []ident.Peer // in rising order
-	lister  ident.Peer   // the dealer that supplies the list and the transcripts
-	closing wire.Close
+	receivers []ident.Peer
+	dealers   []ident.Peer // in rising order
+	lister    ident.Peer   // the dealer that supplies the list and the transcripts
+	closing   wire.Close
 
 	listed  int
 	batches []*batch          // to be handed over
@@ -98,7 +99,7 @@ func (c *Courier) again(trouble string) {
 }
 
 func (c *Courier) begin() {
-	heirs, absent := c.reach(c.next)
+	receivers, absent := c.reach(c.next)
 	old, gone := c.reach(c.old)
 	switch {
 	case absent != 0:
@@ -106,7 +107,7 @@ func (c *Courier) begin() {
 	case len(old) < c.old.Threshold:
 		c.again(fmt.Sprintf("%d old parties are needed, and %v cannot be reached", c.old.Threshold, gone))
 	default:
-		(&pass{Courier: c, heirs: heirs, filling: map[string]*batch{}}).survey(old)
+		(&pass{Courier: c, receivers: receivers, filling: map[string]*batch{}}).survey(old)
 	}
 }
 
@@ -119,6 +120,9 @@ func (p *pass) survey(old []ident.Peer) {
 	slices.SortStableFunc(old, func(a, b ident.Peer) int { return cmp.Compare(p.faults[a.Party], p.faults[b.Party]) })
 	will := func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.Will{Ticket: t, Successor: p.text} }
 	x := p.ask(old, will, func(replies []*wire.HandoverReply) {
+		if p.finishRuns(old, replies) {
+			return
+		}
 		if estate, found := p.agreed(replies); found {
 			p.choose(old, replies, estate)
 			p.list(0)
@@ -152,10 +156,11 @@ func (p *pass) agreed(replies []*wire.HandoverReply) (_ dkg.Estate, found bool) 
 }
 
 func (p *pass) choose(old []ident.Peer, replies []*wire.HandoverReply, estate dkg.Estate) {
-	p.progress.Keys, p.closing = estate.Keys, wire.Close{Estate: estate, Left: make([]dkg.Endorsement, p.old.Parties)}
+	p.progress.Keys, p.closing = estate.Keys, wire.Close{Estate: estate, Left: make([]dkg.Endorsement, p.old.Parties), HeldBack: make([][]dkg.LabelHash, p.old.Parties)}
 	for i, r := range replies {
 		if leaves(r, estate) {
 			p.dealers, p.closing.Left[old[i].Party-1] = append(p.dealers, old[i]), r.Endorsement
+			p.closing.HeldBack[old[i].Party-1] = r.HeldBack
 		}
 	}
 	p.lister, p.dealers = p.dealers[0], p.dealers[:p.old.Threshold]
@@ -175,7 +180,7 @@ func (p *pass) list(from int) {
 			ids = append(ids, lot.ID)
 		}
 		query := func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.HeldQuery{Ticket: t, Sources: ids} }
-		p.askAll(p.heirs, query, p.again, func(replies []*wire.HandoverReply) {
+		p.askAll(p.receivers, query, p.again, func(replies []*wire.HandoverReply) {
 			for i, lot := range lots {
 				p.sort(lot, count(replies, func(r *wire.HandoverReply) bool { return i < len(r.Held) && r.Held[i] }))
 			}
@@ -204,7 +209,7 @@ func count(replies []*wire.HandoverReply, match func(*wire.HandoverReply) bool) 
 
 func (p *pass) sort(lot wire.Lot, holders int) {
 	switch {
-	case holders == len(p.heirs):
+	case holders == len(p.receivers):
 		p.listed += lot.Keys
 	case holders > 0:
 		p.lagging = true
@@ -223,7 +228,7 @@ func (p *pass) work() {
 	switch {
 	case len(p.batches) > 0:
 		p.pump()
-	case p.lagging || p.ended > 0 && p.ended < len(p.heirs):
+	case p.lagging || p.ended > 0 && p.ended < len(p.receivers):
 		p.again("some new parties are copying keys from the others")
 	case p.listed < p.progress.Keys:
 		p.faults[p.lister.Party]++

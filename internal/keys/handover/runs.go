@@ -16,6 +16,36 @@ type batch struct {
 	sources []ident.Digest
 }
 
+// finishRuns certifies the runs that every old party has stored, so that their keys are handed over
+// too, and then starts the next pass. It reports whether there were any. Each is tried only once.
+func (p *pass) finishRuns(old []ident.Peer, replies []*wire.HandoverReply) bool {
+	if len(old) < p.old.Parties || slices.Contains(replies, nil) {
+		return false
+	}
+	waiting := 0
+	for _, run := range replies[0].Uncertified {
+		m, endorsed := wire.Certify{ID: run.ID, Stored: make([]dkg.Endorsement, len(old))}, 0
+		for i, r := range replies {
+			if j := slices.IndexFunc(r.Uncertified, func(o wire.StoredRun) bool { return o.ID == run.ID }); j >= 0 {
+				m.Stored[old[i].Party-1], endorsed = r.Uncertified[j].Stored, endorsed+1
+			}
+		}
+		if endorsed < len(old) || p.finished[run.ID] {
+			continue
+		}
+		p.finished[run.ID], waiting = true, waiting+1
+		p.ask(old, func(t wire.Ticket, _ ident.Peer) wire.Message {
+			m.Ticket = t
+			return &m
+		}, func([]*wire.HandoverReply) {
+			if waiting--; waiting == 0 {
+				p.begin()
+			}
+		})
+	}
+	return waiting > 0
+}
+
 // pump keeps runs going until all are done or one has failed, and then starts the next pass.
 func (p *pass) pump() {
 	perRun := dkg.MaxKeys * (p.old.Threshold*dkg.BytesPerKey(p.next.Cluster) + dkg.BytesPerKey(p.old.Cluster))
@@ -39,7 +69,7 @@ func (p *pass) pump() {
 	}
 }
 
-// hand takes one batch from the dealers to the heirs' disks.
+// hand takes one batch from the dealers to the new parties' disks.
 func (p *pass) hand(b *batch, done func(trouble string)) {
 	serial := host.Uint64(p.host)
 	var dealers ident.PartySet
@@ -49,7 +79,8 @@ func (p *pass) hand(b *batch, done func(trouble string)) {
 	p.askAll(p.dealers, func(t wire.Ticket, to ident.Peer) wire.Message {
 		return &wire.Bequeath{Ticket: t, Successor: p.text, Serial: serial, Dealers: dealers, Sources: b.sources, Enclose: to == p.lister}
 	}, done, func(replies []*wire.HandoverReply) {
-		m := wire.Inherit{Serial: serial, Dealers: dealers, Sources: replies[slices.Index(p.dealers, p.lister)].Sources}
+		listed := replies[slices.Index(p.dealers, p.lister)]
+		m := wire.Inherit{Serial: serial, Dealers: dealers, Sources: listed.Sources, Unlabelled: listed.Unlabelled}
 		for _, r := range replies {
 			m.Dealings = append(m.Dealings, r.Dealing)
 		}
@@ -60,14 +91,14 @@ func (p *pass) hand(b *batch, done func(trouble string)) {
 	})
 }
 
-// confirm has every heir store a transcript, and then its certificate.
+// confirm has every new party store a transcript, and then its certificate.
 func (p *pass) confirm(store func(wire.Ticket) wire.Message, fail func(string), done func()) {
-	p.askAll(p.heirs, func(t wire.Ticket, _ ident.Peer) wire.Message { return store(t) }, fail, func(replies []*wire.HandoverReply) {
+	p.askAll(p.receivers, func(t wire.Ticket, _ ident.Peer) wire.Message { return store(t) }, fail, func(replies []*wire.HandoverReply) {
 		m := wire.Certify{ID: replies[0].ID}
 		for _, r := range replies {
 			m.Stored = append(m.Stored, r.Endorsement)
 		}
-		p.askAll(p.heirs, func(t wire.Ticket, _ ident.Peer) wire.Message {
+		p.askAll(p.receivers, func(t wire.Ticket, _ ident.Peer) wire.Message {
 			m.Ticket = t
 			return &m
 		}, fail, func([]*wire.HandoverReply) { done() })

@@ -56,6 +56,7 @@ type Party struct {
 	Reason        string  `json:"reason,omitempty"` // why it is not ready
 	Draining      bool    `json:"draining"`
 	Keys          int     `json:"keys"`
+	KeysInStep    bool    `json:"keys_in_step"` // it has every key that the parties it can reach list
 	PolicyVersion uint64  `json:"policy_version"`
 	PoliciesHeld  []byte  `json:"policies_held"` // a signed policy.Holding
 	Links         []Link  `json:"links"`

@@ -91,6 +91,8 @@ type Inherit struct {
 	Dealers  ident.PartySet
 	Sources  []dkg.Record
 	Dealings [][]byte
+	// Unlabelled is as the dealers gave it. Their signatures cover it.
+	Unlabelled []int
 }
 
 // Type implements Message.
@@ -103,6 +105,7 @@ func (m *Inherit) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Dealers)
 	codec.List(c, &m.Sources, dkg.MaxSources, (*dkg.Record).Fields)
 	codec.List(c, &m.Dealings, ident.MaxParties, func(d *[]byte, c *codec.Codec) { c.Bytes(d, dkg.MaxTranscript) })
+	dkg.PositionFields(c, &m.Unlabelled, dkg.MaxKeys)
 }
 
 // Close asks a new party to store that it has all that the old parties left.
@@ -110,6 +113,8 @@ type Close struct {
 	Ticket Ticket
 	Estate dkg.Estate
 	Left   []dkg.Endorsement // by old party; zero for some
+	// HeldBack is the labels that each of those endorsements covers.
+	HeldBack [][]dkg.LabelHash
 }
 
 // Type implements Message.
@@ -120,6 +125,7 @@ func (m *Close) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	m.Estate.Fields(c)
 	codec.List(c, &m.Left, ident.MaxParties, (*dkg.Endorsement).Fields)
+	codec.List(c, &m.HeldBack, ident.MaxParties, func(l *[]dkg.LabelHash, c *codec.Codec) { dkg.HeldBackFields(c, l, dkg.MaxHeldBack) })
 }
 
 // Lot is an old transcript, as much as is needed to put it in a run.
@@ -128,17 +134,27 @@ type Lot struct {
 	Group string
 }
 
+// StoredRun is a run that an old party has stored, and has no certificate for.
+type StoredRun struct {
+	ID     ident.Digest
+	Stored dkg.Endorsement
+}
+
 // HandoverReply answers any of the messages above.
 type HandoverReply struct {
 	RunReply
 	Blame ident.Party // a dealer, after an Inherit that failed
 
 	// After a Will, with the Endorsement.
-	Estate dkg.Estate
-	Lots   []Lot
-	More   bool
+	Estate      dkg.Estate
+	Uncertified []StoredRun
+	HeldBack    []dkg.LabelHash // the labels of those runs
+	Lots        []Lot
+	More        bool
 
-	Sources []dkg.Record // after a Bequeath, with the Dealing
+	// After a Bequeath, with the Dealing.
+	Sources    []dkg.Record
+	Unlabelled []int
 
 	// After a HeldQuery.
 	Held  []bool
@@ -153,12 +169,18 @@ func (m *HandoverReply) Fields(c *codec.Codec) {
 	m.RunReply.Fields(c)
 	codec.Uint(c, &m.Blame)
 	m.Estate.Fields(c)
+	codec.List(c, &m.Uncertified, MaxFetch, func(r *StoredRun, c *codec.Codec) {
+		c.Fixed(r.ID[:])
+		r.Stored.Fields(c)
+	})
+	dkg.HeldBackFields(c, &m.HeldBack, dkg.MaxHeldBack)
 	codec.List(c, &m.Lots, MaxCatalogPage, func(l *Lot, c *codec.Codec) {
 		l.fields(c)
 		c.String(&l.Group, ident.MaxName)
 	})
 	c.Bool(&m.More)
 	codec.List(c, &m.Sources, dkg.MaxSources, (*dkg.Record).Fields)
+	dkg.PositionFields(c, &m.Unlabelled, dkg.MaxKeys)
 	codec.List(c, &m.Held, MaxCatalogPage, func(b *bool, c *codec.Codec) { c.Bool(b) })
 	c.Bool(&m.Ended)
 }

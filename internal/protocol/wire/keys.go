@@ -61,7 +61,7 @@ const (
 	KeyLater             // worth asking again in a moment
 	KeyFailed            // something is broken
 	KeyDenied
-	KeyAlone  // done, but the party's twin in the next cell is absent or lacks the keys
+	KeyAlone  // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
 	KeyClosed // the party makes no keys, because of a succession
 )
 
@@ -143,13 +143,19 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 }
 
 // CatalogQuery asks a party for a page of its catalog.
-type CatalogQuery struct{ From int }
+type CatalogQuery struct {
+	From int
+	Echo Ticket // if not zero, the answer repeats it, and so shows that it is newer than the query
+}
 
 // Type implements Message.
 func (*CatalogQuery) Type() Type { return TypeCatalogQuery }
 
 // Fields implements Message.
-func (m *CatalogQuery) Fields(c *codec.Codec) { codec.Uint(c, &m.From) }
+func (m *CatalogQuery) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Echo)
+}
 
 // CatalogEntry names a certified transcript.
 type CatalogEntry struct {
@@ -166,10 +172,64 @@ func (e *CatalogEntry) fields(c *codec.Codec) {
 // Catalog is part of the list of transcripts that one incarnation holds. The
 // list only grows, so a peer need only remember how far it has read.
 type Catalog struct {
-	Total    int
-	From     int
-	Entries  []CatalogEntry
-	Imminent bool // the sender expects to hold more in a moment
+	Total   int
+	From    int
+	Entries []CatalogEntry
+	State   *KeyState // nil in a mere reminder of the total
+}
+
+// Assurance is how far a party can say that it holds every confirmed key.
+type Assurance uint8
+
+// The degrees of assurance.
+const (
+	Unassured Assurance = iota
+	Listable            // it has all that t-1 peers list, so it may list keys
+	Certain             // it also has all that any linked party lists, so it may call a key unknown
+)
+
+// KeyState is what a party says about the catalog as a whole (rule 29).
+type KeyState struct {
+	Serial     uint64 // rises with each one that the incarnation sends
+	Rebuilding bool   // its own disk is about to yield more
+	Filled     bool   // it is not of a new cell that has yet to copy the keys
+
+	Revision uint64     // of its manifest
+	Maker    ident.Cell // the cell that makes keys, by that revision
+	Second   bool       // its own cell is the next, which must copy each new key
+	WholeAt  uint64     // the last revision under which its cell had every key; zero if none
+
+	// Every run at a position below Judged is confirmed, but for those in Unconfirmed.
+	Judged      int
+	Unconfirmed []UnconfirmedRun
+
+	// In the answer to a query with an Echo.
+	Echo      Ticket
+	Assurance Assurance
+}
+
+// UnconfirmedRun is a run whose keys a party tells no client of.
+type UnconfirmedRun struct {
+	Position int
+	OnDisk   bool
+}
+
+func (s *KeyState) fields(c *codec.Codec) {
+	codec.Uint(c, &s.Serial)
+	c.Bool(&s.Rebuilding)
+	c.Bool(&s.Filled)
+	codec.Uint(c, &s.Revision)
+	codec.Uint(c, &s.Maker)
+	c.Bool(&s.Second)
+	codec.Uint(c, &s.WholeAt)
+	codec.Uint(c, &s.Judged)
+	codec.List(c, &s.Unconfirmed, MaxCatalogPage, func(u *UnconfirmedRun, c *codec.Codec) {
+		codec.Uint(c, &u.Position)
+		c.Bool(&u.OnDisk)
+	})
+	codec.Uint(c, &s.Echo)
+	codec.Uint(c, &s.Assurance)
+	c.Require(s.Assurance <= Certain)
 }
 
 // Type implements Message.
@@ -180,7 +240,14 @@ func (m *Catalog) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Total)
 	codec.Uint(c, &m.From)
 	codec.List(c, &m.Entries, MaxCatalogPage, (*CatalogEntry).fields)
-	c.Bool(&m.Imminent)
+	present := m.State != nil
+	if c.Bool(&present); !present {
+		return
+	}
+	if c.Reading() {
+		m.State = new(KeyState)
+	}
+	m.State.fields(c)
 }
 
 // Fetch asks a party for certified transcripts.

@@ -134,6 +134,7 @@ type RunReply struct {
 	Unfinished dkg.Record
 	Keys       []ident.Key
 	Dealing    []byte
+	Revision   uint64 // of the manifest, which goes into the transcript
 	// Vouchers are for the keys of each part, if every label has one and the party would vouch for it.
 	Vouchers []dkg.Endorsement
 }
@@ -152,5 +153,6 @@ func (m *RunReply) Fields(c *codec.Codec) {
 	m.Unfinished.Fields(c)
 	codec.List(c, &m.Keys, dkg.MaxKeys, func(k *ident.Key, c *codec.Codec) { c.Fixed(k[:]) })
 	c.Bytes(&m.Dealing, dkg.MaxTranscript)
+	codec.Uint(c, &m.Revision)
 	codec.List(c, &m.Vouchers, dkg.MaxKeys, (*dkg.Endorsement).Fields)
 }

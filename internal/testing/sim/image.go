@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -67,11 +68,11 @@ func buildImage(s shape) (*image, error) {
 		}
 	}
 	im.keys = w.confirmed
-	im.verification, err = readVerification(keys.NewVault(w.disks[1], f.Manifest, f.Parties[0], 0), f)
+	im.verification, err = readVerification(keys.NewFiles(w.disks[1], f.Manifest, f.Parties[0], 0), f)
 	return im, err
 }
 
-func readVerification(vault *keys.Vault, f *fixture.Cluster) (map[ident.Key][]curve.Eighth, error) {
+func readVerification(vault *store.Files, f *fixture.Cluster) (map[ident.Key][]curve.Eighth, error) {
 	ids, err := vault.List()
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
@@ -23,7 +24,7 @@ import (
 // Transcripts reads those in a party's data directory.
 func Transcripts(c *fixture.Cluster, party ident.Peer, dir string) ([]*dkg.Transcript, error) {
 	roster := keys.NewRoster(c.Manifest)
-	archive, ids, err := keys.OpenArchive(os.DirFS(dir), c.Parties[party.Party-1], party.Cell)
+	archive, ids, err := store.OpenReader(os.DirFS(dir), c.Parties[party.Party-1], party.Cell)
 	if err != nil {
 		return nil, err
 	}

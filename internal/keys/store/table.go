@@ -1,9 +1,8 @@
-package keys
+package store
 
 import (
 	"bytes"
 	"hash/maphash"
-	"strings"
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -27,6 +26,12 @@ type Share struct {
 	column    uint16 // position in the transcript
 	labelSize uint8
 }
+
+// Key is the ID of the share's key.
+func (s *Share) Key() ident.Key { return s.id }
+
+// Column is the key's position in its transcript.
+func (s *Share) Column() int { return int(s.column) }
 
 // growing is a list that one goroutine appends to while others read it.
 type growing[T any] struct{ items atomic.Pointer[[]T] }
@@ -98,84 +103,104 @@ const (
 	textPerChunk   = 16 << 10
 )
 
-// table holds every share. Steps add to it, and jobs may read it meanwhile.
-type table struct {
+// Table holds every share. Steps add to it, and jobs may read it meanwhile.
+type Table struct {
 	seed    maphash.Seed     // decides where things lie, never what is returned
 	chunks  growing[[]Share] // as a pointer, each would be read for its nil check: a cache miss
 	text    growing[*[textPerChunk]byte]
 	groups  growing[string]
+	runs    growing[*Run] // the catalog
 	byID    index
 	byLabel index
 
 	// For steps only.
-	count       uint32                      // of keys
-	size        uint32                      // in shares, of which a key may have several
-	prefer      func(run, over uint32) bool // which of two sharings of a key to use; nil means the first
+	count       uint32 // of keys
+	size        uint32 // in shares, of which a key may have several
+	contests    map[Name]*contest
 	textUsed    uint32
 	groupNumber map[string]uint32
 }
 
-func newTable() *table { return &table{seed: maphash.MakeSeed(), groupNumber: map[string]uint32{}} }
+func newTable() *Table {
+	return &Table{seed: maphash.MakeSeed(), groupNumber: map[string]uint32{}, contests: map[Name]*contest{}}
+}
 
-func (t *table) at(position uint32) *Share {
+// Runs is the catalog: every run in the table, in the order that they came.
+func (t *Table) Runs() []*Run { return t.runs.all() }
+
+// RunOf returns the run that a share came from.
+func (t *Table) RunOf(s *Share) *Run { return t.runs.all()[s.run] }
+
+// ShareOf returns the share of a run's key i.
+func (t *Table) ShareOf(r *Run, i int) *Share { return t.at(r.first + uint32(i)) }
+
+// Count is the number of keys. It is for steps only.
+func (t *Table) Count() int { return int(t.count) }
+
+// Size is the number of shares, of which a key may have several. It is for steps only.
+func (t *Table) Size() uint32 { return t.size }
+
+// IDs returns the key of each of the first so many shares.
+func (t *Table) IDs(size uint32) []ident.Key {
+	ids := make([]ident.Key, size)
+	for position := range size {
+		ids[position] = t.at(position).id
+	}
+	return ids
+}
+
+func (t *Table) at(position uint32) *Share {
 	return &t.chunks.all()[position/sharesPerChunk][position%sharesPerChunk]
 }
 
-func (t *table) group(s *Share) string { return t.groups.all()[s.group] }
+// Group returns the group of a share's key.
+func (t *Table) Group(s *Share) string { return t.groups.all()[s.group] }
 
-func (t *table) label(s *Share) []byte {
+func (t *Table) label(s *Share) []byte {
 	return t.text.all()[s.labelAt/textPerChunk][s.labelAt%textPerChunk:][:s.labelSize]
 }
 
-func (t *table) entry(s *Share) wire.KeyEntry {
-	return wire.KeyEntry{ID: s.id, Group: t.group(s), Label: string(t.label(s))}
+// Entry describes a share's key.
+func (t *Table) Entry(s *Share) wire.KeyEntry {
+	return wire.KeyEntry{ID: s.id, Group: t.Group(s), Label: string(t.label(s))}
 }
 
-func (t *table) idHash(id *ident.Key) uint64 { return maphash.Bytes(t.seed, id[:]) }
+func (t *Table) idHash(id *ident.Key) uint64 { return maphash.Bytes(t.seed, id[:]) }
 
-func (t *table) labelHash(group uint32, label []byte) uint64 {
+func (t *Table) labelHash(group uint32, label []byte) uint64 {
 	return maphash.Bytes(t.seed, label) + uint64(group)*0x9e3779b97f4a7c15
 }
 
-func (t *table) probeID(id *ident.Key) (*atomic.Uint32, uint32) {
+func (t *Table) probeID(id *ident.Key) (*atomic.Uint32, uint32) {
 	return t.byID.probe(t.idHash(id), func(p uint32) bool { return t.at(p).id == *id })
 }
 
-func (t *table) find(id *ident.Key) *Share {
-	_, v := t.probeID(id)
+// Find returns the party's share of a key, or nil.
+func (t *Table) Find(id ident.Key) *Share {
+	_, v := t.probeID(&id)
 	if v == 0 {
 		return nil
 	}
 	return t.at(v - 1)
 }
 
-func (t *table) probeLabel(group uint32, label []byte) (*atomic.Uint32, uint32) {
+func (t *Table) probeLabel(group uint32, label []byte) (*atomic.Uint32, uint32) {
 	return t.byLabel.probe(t.labelHash(group, label), func(p uint32) bool {
 		s := t.at(p)
 		return s.group == group && bytes.Equal(t.label(s), label)
 	})
 }
 
-// named returns the share with a label, or nil. It is for steps only.
-func (t *table) named(group, label string) *Share {
-	if number, ok := t.groupNumber[group]; ok {
-		if _, v := t.probeLabel(number, []byte(label)); v != 0 {
-			return t.at(v - 1)
-		}
-	}
-	return nil
-}
-
-// add holds the keys of one run side by side, never overwriting a share (rules 20 and 23). It
-// returns how many of their labels were already taken, which only a rollback of
-// every party can cause. All parties then give the label to the lowest key ID.
-func (t *table) add(run int, group string, labels []string, keys []dkg.Key) (clashes int) {
+// add holds the keys of one run side by side, never overwriting a share (rules 20 and 23).
+func (t *Table) add(r *Run, group string, labels []string, keys []dkg.Key) {
 	number, ok := t.groupNumber[group]
 	if !ok {
 		number = uint32(len(t.groupNumber))
 		t.groupNumber[group] = number
 		t.groups.add(group)
 	}
+	r.Position, r.first = len(t.Runs()), t.size
+	t.runs.add(r)
 	for i := range keys {
 		key := &keys[i]
 		if t.size%sharesPerChunk == 0 {
@@ -184,31 +209,24 @@ func (t *table) add(run int, group string, labels []string, keys []dkg.Key) (cla
 		position, s := t.size, t.at(t.size)
 		t.size++
 		*s = Share{
-			Secret: key.Secret, Point: key.Point, Public: key.Public, id: key.ID, run: uint32(run), group: number,
+			Secret: key.Secret, Point: key.Point, Public: key.Public, id: key.ID, run: uint32(r.Position), group: number,
 			labelAt: t.addText(labels[i]), column: uint16(i), labelSize: uint8(len(labels[i])),
 		}
 		if slot, other := t.probeID(&s.id); other != 0 {
-			if t.prefer != nil && t.prefer(s.run, t.at(other-1).run) {
+			if bytes.Compare(r.ID[:], t.RunOf(t.at(other - 1)).ID[:]) < 0 {
 				slot.Store(position + 1)
 			}
-			continue
+		} else {
+			t.count++
+			t.byID.insert(position, func(p uint32) uint64 { return t.idHash(&t.at(p).id) })
 		}
-		t.count++
-		t.byID.insert(position, func(p uint32) uint64 { return t.idHash(&t.at(p).id) })
-		slot, rival := t.probeLabel(number, t.label(s))
-		if rival == 0 {
-			t.byLabel.insert(position, func(p uint32) uint64 { return t.labelHash(t.at(p).group, t.label(t.at(p))) })
-			continue
-		}
-		clashes++
-		if bytes.Compare(s.id[:], t.at(rival - 1).id[:]) < 0 {
-			slot.Store(position + 1)
+		if labels[i] != "" {
+			t.enter(position, Name{group, labels[i]})
 		}
 	}
-	return clashes
 }
 
-func (t *table) addText(label string) (at uint32) {
+func (t *Table) addText(label string) (at uint32) {
 	if end := uint32(len(t.text.all())) * textPerChunk; t.textUsed+uint32(len(label)) >= end {
 		t.text.add(new([textPerChunk]byte))
 		t.textUsed = end
@@ -216,16 +234,4 @@ func (t *table) addText(label string) (at uint32) {
 	at = t.textUsed
 	t.textUsed += uint32(copy(t.text.all()[at/textPerChunk][at%textPerChunk:], label))
 	return at
-}
-
-// compare orders two positions as wire.KeyEntry.Compare orders their entries.
-func (t *table) compare(a, b uint32) int {
-	x, y := t.at(a), t.at(b)
-	if x.group != y.group {
-		return strings.Compare(t.group(x), t.group(y))
-	}
-	if c := bytes.Compare(t.label(x), t.label(y)); c != 0 {
-		return c
-	}
-	return bytes.Compare(x.id[:], y.id[:])
 }

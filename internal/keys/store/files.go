@@ -1,11 +1,8 @@
-package keys
+package store
 
 import (
-	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -15,7 +12,6 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -24,33 +20,30 @@ const (
 	transcriptDir = "keys/transcripts" // certified transcripts: the truth
 	pendingDir    = "keys/pending"     // transcripts that the party has endorsed as stored
 	shareDir      = "keys/shares"      // a log of decrypted shares, which only makes a start fast
+	confirmedDir  = "keys/confirmed"   // a log of the runs that clients may be told of
 
 	sharesVersion         = 1
 	handoverSharesVersion = 2 // adds sources and estate
-	segmentBytes          = 16 << 20
-	frameHeader           = 4 + len(ident.Digest{})
+	revisedSharesVersion  = 3 // adds revision and heldBack
 )
 
-// Vault is a party's keys on disk. Its methods block.
-type Vault struct {
+// Files is a party's keys on disk. Its methods block.
+type Files struct {
 	disk   host.Disk
 	box    *seal.Box
 	member *dkg.Member
 
-	certified, pending *rack
-
-	// The share log's open segment, which only save touches. Every start and
-	// every failed write begins a new one, so nothing follows a torn record.
-	segment     uint64
-	segmentSize int
+	certified, pending *transcripts
+	shares, confirmed  *frames
 }
 
-// NewVault returns the keys that a party keeps on d for one cell.
-func NewVault(d host.Disk, m *manifest.Manifest, self *secret.Party, cell ident.Cell) *Vault {
+// NewFiles returns the keys that a party keeps on d for one cell.
+func NewFiles(d host.Disk, member *dkg.Member, self *secret.Party, cell ident.Cell) *Files {
 	box := seal.NewBox(self.Sealing(), self.Number, cell)
-	return &Vault{
-		disk: d, box: box, member: NewMember(m, self),
-		certified: newRack(d, box, transcriptDir), pending: newRack(d, box, pendingDir),
+	return &Files{
+		disk: d, box: box, member: member,
+		certified: newTranscripts(d, box, transcriptDir), pending: newTranscripts(d, box, pendingDir),
+		shares: &frames{box: box, dir: shareDir}, confirmed: &frames{box: box, dir: confirmedDir},
 	}
 }
 
@@ -66,14 +59,14 @@ func parseName(name string) (ident.Digest, bool) {
 }
 
 // List returns the IDs of the certified transcripts. It comes before any Read.
-func (v *Vault) List() ([]ident.Digest, error) {
-	found, err := v.certified.load()
+func (fs *Files) List() ([]ident.Digest, error) {
+	found, err := fs.certified.load()
 	return found.ids, err
 }
 
 // Read returns a certified transcript.
-func (v *Vault) Read(id ident.Digest) (*dkg.Record, error) {
-	rec, _, err := v.certified.read(id)
+func (fs *Files) Read(id ident.Digest) (*dkg.Record, error) {
+	rec, _, err := fs.certified.read(id)
 	return rec, err
 }
 
@@ -84,9 +77,12 @@ type shareSet struct {
 	labels []string
 	keys   []dkg.Key
 
+	revision uint64
+
 	// In a handover.
-	sources []ident.Digest
-	estate  int
+	sources  []ident.Digest
+	estate   int
+	heldBack []dkg.LabelHash
 }
 
 func (s *shareSet) fields(c *codec.Codec) {
@@ -94,9 +90,16 @@ func (s *shareSet) fields(c *codec.Codec) {
 	if len(s.sources) > 0 || len(s.keys) == 0 {
 		version = handoverSharesVersion
 	}
+	if s.revision > 0 || len(s.heldBack) > 0 {
+		version = revisedSharesVersion
+	}
 	codec.Uint(c, &version)
-	c.Require(version == sharesVersion || version == handoverSharesVersion)
-	if version == handoverSharesVersion {
+	c.Require(version >= sharesVersion && version <= revisedSharesVersion)
+	if version == revisedSharesVersion {
+		codec.Uint(c, &s.revision)
+		dkg.HeldBackFields(c, &s.heldBack, ident.MaxParties*dkg.MaxHeldBack)
+	}
+	if version >= handoverSharesVersion {
 		codec.List(c, &s.sources, dkg.MaxSources, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
 		codec.Uint(c, &s.estate)
 	}
@@ -122,20 +125,26 @@ func keyFields(k *dkg.Key, c *codec.Codec) {
 	c.Fixed(k.Public[:])
 }
 
-// files is what saving one run writes. Any part may be missing.
-type files struct {
+// writes is what saving one run writes. Any part may be missing.
+type writes struct {
 	transcript entry
 	found      string // where the transcript was found instead; its writer may have died before it synced
 	frame      []byte // for the share log, sealed
 }
 
-func (f *files) size() int { return len(f.transcript) + len(f.frame) }
+func (f *writes) size() int { return len(f.transcript) + len(f.frame) }
 
 // Recovered is a certified transcript whose shares have been checked.
 type Recovered struct {
 	shares shareSet
-	files  files
+	writes writes
 }
+
+// ID is that of the transcript.
+func (r *Recovered) ID() ident.Digest { return r.shares.id }
+
+// Revision is that of the manifest under which the keys were made, or zero.
+func (r *Recovered) Revision() uint64 { return r.shares.revision }
 
 // Len is the number of keys.
 func (r *Recovered) Len() int { return len(r.shares.keys) }
@@ -151,38 +160,40 @@ func (r *Recovered) Keys() []service.KeyInfo {
 
 // Recover checks a record's n signatures and the party's shares in it (rule 20).
 // It does not touch the disk, and is safe for concurrent use.
-func (v *Vault) Recover(rec *dkg.Record) (*Recovered, error) {
-	t, err := v.member.Verify(dkg.Stored, rec)
+func (fs *Files) Recover(rec *dkg.Record) (*Recovered, error) {
+	t, err := fs.member.Verify(dkg.Stored, rec)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := v.member.Open(t)
+	keys, err := fs.member.Open(t)
 	if err != nil {
 		return nil, err
 	}
-	return v.pack(t, rec.Endorsements, keys), nil
+	return fs.pack(t, rec.Endorsements, keys), nil
 }
 
-func (v *Vault) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Key) *Recovered {
-	r := &Recovered{shares: shareSet{id: t.ID, group: t.Group, labels: t.Labels, keys: keys, sources: t.Sources, estate: t.Estate.Keys}}
+func (fs *Files) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Key) *Recovered {
+	r := &Recovered{shares: shareSet{
+		id: t.ID, group: t.Group, labels: t.FinalLabels(), keys: keys, revision: t.Revision,
+		sources: t.Sources, estate: t.Estate.Keys, heldBack: t.HeldBack,
+	}}
 	plain := codec.Append(make([]byte, 0, (len(keys)+1)*(162+ident.MaxName)+32*len(t.Sources)), r.shares.fields)
-	frame := binary.BigEndian.AppendUint32(nil, uint32(len(plain)+seal.Overhead))
-	r.files = files{
+	r.writes = writes{
 		transcript: newEntry(t.ID, &dkg.Record{Endorsements: stored, Transcript: t.Bytes}),
-		frame:      v.box.Seal(append(frame, t.ID[:]...), shareDir, t.ID[:], plain),
+		frame:      fs.shares.frame(t.ID, plain),
 	}
 	clear(plain)
 	return r
 }
 
 // Save writes runs durably, with one sync for many. Calls must take turns.
-func (v *Vault) Save(runs ...*Recovered) error {
+func (fs *Files) Save(runs ...*Recovered) error {
 	for len(runs) > 0 {
-		group := make([]*files, groupSize(len(runs), func(i int) int { return runs[i].files.size() }))
+		group := make([]*writes, groupSize(len(runs), func(i int) int { return runs[i].writes.size() }))
 		for i := range group {
-			group[i] = &runs[i].files
+			group[i] = &runs[i].writes
 		}
-		if _, err := v.save(group); err != nil {
+		if _, err := fs.save(group); err != nil {
 			return err
 		}
 		runs = runs[len(group):]
@@ -197,7 +208,7 @@ type written struct {
 }
 
 // save writes shares last, so that one in their log shows that its transcript was synced.
-func (v *Vault) save(group []*files) (written, error) {
+func (fs *Files) save(group []*writes) (written, error) {
 	var entries []entry
 	var frames []byte
 	var synced []string
@@ -206,68 +217,36 @@ func (v *Vault) save(group []*files) (written, error) {
 			entries = append(entries, f.transcript)
 		}
 		if strings.HasSuffix(f.found, logSuffix) && !slices.Contains(synced, f.found) {
-			if err := v.disk.Append(f.found, nil, true); err != nil {
+			if err := fs.disk.Append(f.found, nil, true); err != nil {
 				return written{}, err
 			}
 			synced = append(synced, f.found)
 		}
 		frames = append(frames, f.frame...)
 	}
-	size, err := v.certified.write(v.disk, entries)
+	size, err := fs.certified.write(fs.disk, entries)
 	if err != nil {
 		return written{}, err
 	}
 	if len(frames) == 0 {
 		return written{size, true}, nil
 	}
-	if err = v.appendShares(frames); err != nil {
+	// There is no sync: what is lost is made again from the transcripts.
+	if err = fs.shares.append(fs.disk, frames, false); err != nil {
 		return written{size, true}, err
 	}
 	return written{size + len(frames), true}, nil
 }
 
-// appendShares does not sync: what is lost is made again from the transcripts.
-func (v *Vault) appendShares(frame []byte) error {
-	if v.segmentSize == 0 {
-		segments, err := v.disk.List(shareDir)
-		if err != nil {
-			return err
-		}
-		v.segment = 0
-		for _, f := range segments {
-			if n, err := strconv.ParseUint(f.Name, 10, 32); err == nil && f.Size > 0 {
-				v.segment = max(v.segment, n+1)
-			}
-		}
-	}
-	err := v.disk.Append(fmt.Sprintf("%s/%010d", shareDir, v.segment), frame, false)
-	if v.segmentSize += len(frame); err != nil || v.segmentSize > segmentBytes {
-		v.segmentSize = 0
-	}
-	return err
-}
-
-// readShares calls each for every sound record of a segment, and reports whether
-// there was nothing else in it.
-func readShares(box *seal.Box, segment []byte, each func(*shareSet)) (sound bool) {
-	sound = true
-	var plain []byte
-	for len(segment) >= frameHeader {
-		size, id := int64(binary.BigEndian.Uint32(segment)), segment[4:frameHeader]
-		if segment = segment[frameHeader:]; size > int64(len(segment)) {
-			return false
-		}
-		set := shareSet{id: ident.Digest(id)}
-		var err error
-		if plain, err = box.Open(plain[:0], shareDir, id, segment[:size]); err == nil {
-			err = codec.Decode(plain, set.fields)
-		}
+// readShares calls each for every sound record of the share log.
+func readShares(log *frames, from readable, each func(*shareSet)) (bytes int64, _ error) {
+	return log.read(from, func(id ident.Digest, plain []byte) error {
+		set := shareSet{id: id}
+		err := codec.Decode(plain, set.fields)
 		if err == nil {
 			each(&set)
 		}
-		clear(plain)
 		clear(set.keys)
-		sound, segment = sound && err == nil, segment[size:]
-	}
-	return sound && len(segment) == 0
+		return err
+	})
 }

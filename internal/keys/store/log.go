@@ -1,4 +1,4 @@
-package keys
+package store
 
 import (
 	"bytes"
@@ -82,16 +82,16 @@ type place struct {
 	size   int
 }
 
-// readable is the part of host.Disk that reading a rack needs.
+// readable is the part of host.Disk that reading a directory of logs needs.
 type readable interface {
 	pages.Source
 	Read(name string) ([]byte, error)
 	List(dir string) ([]host.File, error)
 }
 
-// rack is a directory of transcripts. Its methods block, except for idle. Any may run
+// transcripts is a directory of them. Its methods block, except for idle. Any may run
 // at once, but for write and sweep, which take turns.
-type rack struct {
+type transcripts struct {
 	from readable
 	box  *seal.Box
 	dir  string // which is also the sealed kind
@@ -106,11 +106,13 @@ type rack struct {
 	size int64 // of open
 }
 
-func newRack(from readable, box *seal.Box, dir string) *rack {
-	return &rack{from: from, box: box, dir: dir, places: map[ident.Digest][]place{}, files: map[string]bool{}}
+func newTranscripts(from readable, box *seal.Box, dir string) *transcripts {
+	return &transcripts{from: from, box: box, dir: dir, places: map[ident.Digest][]place{}, files: map[string]bool{}}
 }
 
-func (r *rack) pages(file string) pages.File { return pages.File{Box: r.box, Kind: r.dir, Name: file} }
+func (r *transcripts) pages(file string) pages.File {
+	return pages.File{Box: r.box, Kind: r.dir, Name: file}
+}
 
 func logNumber(name string) (uint64, bool) {
 	digits, ok := strings.CutSuffix(name, logSuffix)
@@ -127,7 +129,7 @@ type survey struct {
 
 // load finds the transcripts. No other call may be under way. After an error, the
 // survey has what the other files hold.
-func (r *rack) load() (s survey, err error) {
+func (r *transcripts) load() (s survey, err error) {
 	clear(r.places)
 	files, err := r.from.List(r.dir)
 	found := func(id ident.Digest, at place) {
@@ -159,7 +161,7 @@ func (r *rack) load() (s survey, err error) {
 }
 
 // index goes from one page of contents to the next. Where that fails, it reads every page.
-func (r *rack) index(file string, size int64, found func(ident.Digest, place)) (whole bool, _ error) {
+func (r *transcripts) index(file string, size int64, found func(ident.Digest, place)) (whole bool, _ error) {
 	var reader pages.Reader
 	offset := int64(0)
 	for offset < size {
@@ -189,7 +191,7 @@ func (r *rack) index(file string, size int64, found func(ident.Digest, place)) (
 }
 
 // read returns the newest sound copy of a transcript, and the file that it is in.
-func (r *rack) read(id ident.Digest) (rec *dkg.Record, file string, err error) {
+func (r *transcripts) read(id ident.Digest) (rec *dkg.Record, file string, err error) {
 	r.mu.Lock()
 	places := r.places[id]
 	r.mu.Unlock()
@@ -201,10 +203,10 @@ func (r *rack) read(id ident.Digest) (rec *dkg.Record, file string, err error) {
 		file = at.file
 		r.end(file)
 	}
-	return nil, "", fmt.Errorf("%s: transcript %s: %w", file, short(id), err)
+	return nil, "", fmt.Errorf("%s: transcript %s: %w", file, Short(id), err)
 }
 
-func (r *rack) readAt(id ident.Digest, at place) (*dkg.Record, error) {
+func (r *transcripts) readAt(id ident.Digest, at place) (*dkg.Record, error) {
 	if at.size == 0 {
 		sealed, err := r.from.Read(at.file)
 		if err != nil {
@@ -228,7 +230,7 @@ func (r *rack) readAt(id ident.Digest, at place) (*dkg.Record, error) {
 }
 
 // end sees to it that nothing more is written to a file.
-func (r *rack) end(file string) {
+func (r *transcripts) end(file string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.open == file {
@@ -237,7 +239,7 @@ func (r *rack) end(file string) {
 }
 
 // write adds a group of transcripts durably, and returns the bytes that they take.
-func (r *rack) write(d host.Disk, entries []entry) (int, error) {
+func (r *transcripts) write(d host.Disk, entries []entry) (int, error) {
 	if len(entries) == 0 {
 		return 0, nil
 	}
@@ -280,7 +282,7 @@ func (r *rack) write(d host.Disk, entries []entry) (int, error) {
 }
 
 // log returns the open log, and begins one if need be.
-func (r *rack) log() (string, error) {
+func (r *transcripts) log() (string, error) {
 	r.mu.Lock()
 	open := r.open
 	r.mu.Unlock()
@@ -305,7 +307,7 @@ func (r *rack) log() (string, error) {
 
 // idle forgets the transcripts that are not wanted, and returns the files that are
 // then left with none. It is for a step, while nothing is being written.
-func (r *rack) idle(wanted func(ident.Digest) bool) []string {
+func (r *transcripts) idle(wanted func(ident.Digest) bool) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.places, func(id ident.Digest, _ []place) bool { return !wanted(id) })
@@ -319,7 +321,7 @@ func (r *rack) idle(wanted func(ident.Digest) bool) []string {
 }
 
 // sweep removes files that idle returned.
-func (r *rack) sweep(d host.Disk, files []string) (err error) {
+func (r *transcripts) sweep(d host.Disk, files []string) (err error) {
 	for _, file := range files {
 		r.forget(file)
 		err = errors.Join(err, d.Remove(file))
@@ -327,7 +329,7 @@ func (r *rack) sweep(d host.Disk, files []string) (err error) {
 	return err
 }
 
-func (r *rack) forget(file string) {
+func (r *transcripts) forget(file string) {
 	r.end(file)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -335,7 +337,7 @@ func (r *rack) forget(file string) {
 }
 
 // notice forgets what lay in files that have gone. Reading would not show that, while they are open.
-func (r *rack) notice() {
+func (r *transcripts) notice() {
 	r.mu.Lock()
 	gone := maps.Clone(r.files)
 	r.mu.Unlock()

@@ -1,4 +1,4 @@
-package keys
+package store
 
 import (
 	"sync/atomic"
@@ -9,10 +9,10 @@ import (
 
 // Expect fetches into the cache what Find will need for n keys: the slots, and then
 // the shares on each one's path. Unless they are to sign, their IDs and groups will do.
-func (k *Holder) Expect(n int, signing bool, id func(int) *ident.Key) {
+func (t *Table) Expect(n int, signing bool, id func(int) *ident.Key) {
 	var soon prefetch.List
 	var paths [64][]atomic.Uint32
-	for t, start := k.table, 0; start < n; start += len(paths) {
+	for start := 0; start < n; start += len(paths) {
 		group := paths[:min(n-start, len(paths))]
 		for i := range group {
 			if group[i] = t.byID.path(t.idHash(id(start + i))); len(group[i]) > 0 {

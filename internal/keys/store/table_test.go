@@ -1,4 +1,4 @@
-package keys
+package store
 
 import (
 	"crypto/sha256"
@@ -13,8 +13,17 @@ import (
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
 
 func fakeID(i int) ident.Key { return sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(i))) }
 
@@ -27,10 +36,10 @@ func fakeRun(number, size int) *shareSet {
 	return s
 }
 
-func fill(t *table, from, to int) {
+func fill(t *Table, from, to int) {
 	for run := from; run < to; run++ {
 		s := fakeRun(run, dkg.MaxKeys)
-		t.add(run, s.group, s.labels, s.keys)
+		t.add(new(Run), s.group, s.labels, s.keys)
 	}
 }
 
@@ -44,7 +53,7 @@ func heap() int64 {
 func TestTableIsSmall(t *testing.T) {
 	before, table := heap(), newTable()
 	fill(table, 0, 70) // just after the indexes have doubled
-	order := table.extendOrder(nil, table.count)
+	order := table.ExtendOrder(nil, table.count)
 	if perKey := (heap() - before) / int64(len(order)); perKey > 250 {
 		t.Errorf("%d bytes a key", perKey)
 	}
@@ -59,11 +68,11 @@ func TestJobsFindKeysWhileTheTableGrows(t *testing.T) {
 	readers.Go(func() {
 		for i := range 50000 {
 			id, later := fakeID(i%dkg.MaxKeys), fakeID(i)
-			if s := table.find(&id); s == nil || s.id != id {
+			if s := table.Find(id); s == nil || s.id != id {
 				t.Errorf("key %d went missing", i%dkg.MaxKeys)
 				return
 			}
-			if s := table.find(&later); s != nil && table.entry(s).Label != fmt.Sprintf("customer-%011d", i) {
+			if s := table.Find(later); s != nil && table.Entry(s).Label != fmt.Sprintf("customer-%011d", i) {
 				t.Errorf("key %d was seen half made", i)
 			}
 		}
@@ -74,32 +83,34 @@ func TestJobsFindKeysWhileTheTableGrows(t *testing.T) {
 
 func TestShareIsNeverOverwritten(t *testing.T) {
 	table, s := newTable(), fakeRun(0, 1)
-	table.add(0, s.group, s.labels, s.keys)
-	before := *table.find(&s.keys[0].ID)
+	table.add(new(Run), s.group, s.labels, s.keys)
+	before := *table.Find(s.keys[0].ID)
 	s.keys[0].Public[0]++
-	table.add(1, "other", s.labels, s.keys)
-	if *table.find(&s.keys[0].ID) != before || table.count != 1 {
+	table.add(&Run{CatalogEntry: wire.CatalogEntry{ID: ident.Digest{1}}}, "other", s.labels, s.keys)
+	if *table.Find(s.keys[0].ID) != before || table.count != 1 {
 		t.Error("the share changed")
 	}
 }
 
-func fakeFiles(v *Vault, s *shareSet) files {
-	return v.pack(&dkg.Transcript{ID: s.id, Run: dkg.Run{Group: s.group, Labels: s.labels}}, nil, s.keys).files
+func fakeFiles(v *Files, s *shareSet) writes {
+	return v.pack(&dkg.Transcript{ID: s.id, Run: dkg.Run{Group: s.group, Labels: s.labels}}, nil, s.keys).writes
 }
 
 func FuzzShareLog(f *testing.F) {
 	c, want := fixture.Seeded(1), fakeRun(0, 2)
-	v := NewVault(nil, c.Manifest, c.Parties[0], 0)
+	v := NewFiles(nil, nil, c.Parties[0], 0)
 	f.Add(fakeFiles(v, want).frame)
 	f.Add(codec.Append(nil, want.fields))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		readShares(v.box, b, func(s *shareSet) {
+		d := memdisk.New(nil)
+		_ = d.Replace(shareDir+"/0", b)
+		_, _ = readShares(v.shares, d, func(s *shareSet) {
 			if s.id != want.id || s.keys[1] != want.keys[1] {
 				t.Fatal("a record that was never sealed was read")
 			}
 		})
 		if s := new(shareSet); codec.Decode(b, s.fields) == nil {
-			newTable().add(0, s.group, s.labels, s.keys)
+			newTable().add(new(Run), s.group, s.labels, s.keys)
 		}
 	})
 }
@@ -113,7 +124,7 @@ func BenchmarkFind(b *testing.B) {
 				ids[i] = fakeID(i * 7919 % len(ids))
 			}
 			for i := 0; b.Loop(); i++ {
-				table.find(&ids[i%len(ids)])
+				table.Find(ids[i%len(ids)])
 			}
 		})
 	}
@@ -124,19 +135,19 @@ func BenchmarkOpen(b *testing.B) {
 		b.Run(fmt.Sprintf("%d runs of %d", shape[0], shape[1]), func(b *testing.B) {
 			c, d := fixture.Seeded(1), must(disk.Open(b.TempDir()))
 			defer d.Close()
-			v := NewVault(d, c.Manifest, c.Parties[0], 0)
+			v := NewFiles(d, nil, c.Parties[0], 0)
 			var group []*Recovered
 			for run := range shape[0] {
 				f := fakeFiles(v, fakeRun(run, shape[1]))
-				group = append(group, &Recovered{files: f})
+				group = append(group, &Recovered{writes: f})
 			}
 			if err := v.Save(group...); err != nil {
 				b.Fatal(err)
 			}
 			before := heap()
-			var k *Holder
+			var k *Store
 			for b.Loop() {
-				k = Open(hosttest.New(1), d, Config{Manifest: c.Manifest, Secret: c.Parties[0], Self: ident.Peer{Party: 1}})
+				k = Open(hosttest.New(1), NewFiles(d, nil, c.Parties[0], 0), Events{})
 			}
 			b.ReportMetric(float64(heap()-before)/float64(k.Count()), "B/key")
 		})

@@ -1,4 +1,4 @@
-package keys
+package store
 
 import (
 	"errors"
@@ -12,39 +12,36 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-// Archive reads the certified transcripts in a party's data directory. It takes
+// Reader reads the certified transcripts in a party's data directory. It takes
 // no lock and writes nothing, so the party may be running.
-type Archive struct{ certified *rack }
+type Reader struct{ certified *transcripts }
 
-// OpenArchive finds the transcripts that a party keeps in dir for one cell, and returns their IDs.
-// Those include any that the party has shares of and its logs have lost, which Read then names.
-// After an error, the archive has what the other files hold.
-func OpenArchive(dir fs.FS, self *secret.Party, cell ident.Cell) (*Archive, []ident.Digest, error) {
+// OpenReader finds the transcripts that a party keeps in dir for one cell, and returns their IDs.
+// Those include any that the party is known to have held and its logs have lost, which Read then names.
+// After an error, the reader has what the other files hold.
+func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []ident.Digest, error) {
 	from, box := readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell)
-	held := sharedRuns(from, box) // first, since a running party writes them last
-	a := &Archive{newRack(from, box, transcriptDir)}
-	found, err := a.certified.load()
+	held := knownRuns(from, box) // first, since a running party writes them last
+	r := &Reader{newTranscripts(from, box, transcriptDir)}
+	found, err := r.certified.load()
 	for _, id := range held {
-		if _, known := a.certified.places[id]; !known {
-			a.certified.places[id], found.ids = nil, append(found.ids, id)
+		if _, known := r.certified.places[id]; !known {
+			r.certified.places[id], found.ids = nil, append(found.ids, id)
 		}
 	}
-	return a, found.ids, err
+	return r, found.ids, err
 }
 
-// sharedRuns is the runs in as much of the share log as can be read.
-func sharedRuns(from readable, box *seal.Box) (ids []ident.Digest) {
-	segments, _ := from.List(shareDir)
-	for _, f := range segments {
-		data, _ := from.Read(shareDir + "/" + f.Name)
-		readShares(box, data, func(s *shareSet) { ids = append(ids, s.id) })
-	}
+// knownRuns is the runs in as much of the other two logs as can be read.
+func knownRuns(from readable, box *seal.Box) (ids []ident.Digest) {
+	_, _ = readConfirmations(&frames{box: box, dir: confirmedDir}, from, func(c *confirmation) { ids = append(ids, c.runs...) })
+	_, _ = readShares(&frames{box: box, dir: shareDir}, from, func(s *shareSet) { ids = append(ids, s.id) })
 	return ids
 }
 
 // Read returns a transcript with its certificate.
-func (a *Archive) Read(id ident.Digest) (*dkg.Record, error) {
-	rec, _, err := a.certified.read(id)
+func (r *Reader) Read(id ident.Digest) (*dkg.Record, error) {
+	rec, _, err := r.certified.read(id)
 	return rec, err
 }
 

@@ -1,0 +1,110 @@
+package catchup
+
+import (
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Usable reports whether the party has caught up with t-1 peers since it started, and so may sign. It is safe in jobs.
+func (c *Copier) Usable() bool { return c.usable.Load() }
+
+// Certain reports whether a key that the party lacks does not exist, without its asking anyone.
+// That is never so outside the cell that makes keys. It is safe in jobs.
+func (c *Copier) Certain() bool { return c.certain.Load() }
+
+// Assurance is how far the party has caught up with what it has heard. See [Copier.Assure] for more.
+func (c *Copier) Assurance() wire.Assurance { return c.assurance }
+
+// Fetched reports whether the party has heard from a peer, and has all that its sources could deliver.
+func (c *Copier) Fetched() bool { return c.fetched }
+
+// Current reports whether the party has all that its linked peers could give it when they
+// came. It rests on timers, so it may make a party wait but never shows that it has every key.
+func (c *Copier) Current() bool { return c.Usable() && !slices.ContainsFunc(c.sources, c.awaited) }
+
+func (c *Copier) awaited(s *source) bool {
+	return c.host.Now() < s.hopeUntil && !c.met[s.peer.Identity()].settled
+}
+
+// Makes reports whether the party is in the cell that makes keys.
+func (c *Copier) Makes() bool { return c.self.Cell == c.Maker() }
+
+// Maker is the cell that makes keys. There is only one, since cells share nothing and two could give a label two keys.
+func (c *Copier) Maker() ident.Cell { return c.manifest.Cells[0].Number }
+
+// Revision is that of the party's manifest.
+func (c *Copier) Revision() uint64 { return c.manifest.Revision }
+
+// has reports whether the party holds, or has stored, each of the first so many runs that a source lists.
+func (c *Copier) has(s *source, runs int) bool {
+	return s.state != nil && s.read >= runs && !s.state.Rebuilding && !slices.ContainsFunc(s.wanted, func(w wish) bool {
+		return w.position < runs && c.store.Run(w.ID) == nil && c.store.LockOf(w.ID) == nil
+	})
+}
+
+// settled reports whether the party has all that a source could deliver.
+func (c *Copier) settled(s *source) bool {
+	return s.read >= s.total && !slices.ContainsFunc(s.wanted, func(w wish) bool { return c.store.Run(w.ID) == nil && !w.refused })
+}
+
+// assess works out what the methods above report.
+func (c *Copier) assess() {
+	withAll, settledAll := true, true
+	for _, s := range c.sources {
+		if s.state == nil {
+			continue
+		}
+		settled, met := c.settled(s), c.met[s.peer.Identity()]
+		met.settled, met.complete = met.settled || settled, c.has(s, s.total)
+		c.met[s.peer.Identity()] = met
+		withAll, settledAll, c.filled = withAll && met.complete, settledAll && settled, c.filled || settled && s.state.Filled
+	}
+	settledPeers, completePeers, everyone := c.census()
+	c.fetched = settledAll && settledPeers > 0
+	// The peers of a cell that was wiped have nothing either, so its twins are waited for.
+	waits := c.newcomer && slices.ContainsFunc(c.sources, func(s *source) bool { return c.isTwin(s) && c.awaited(s) })
+	ready := !c.awaiting() && c.filled && !c.store.Rebuilding()
+	c.usable.Store(ready && !waits && settledPeers >= c.cluster.Threshold-1)
+	c.newcomer = c.newcomer && !c.Usable()
+
+	// Every confirmed key was on this disk and on each peer's. The absent can only have
+	// more if all these have lost some, which is taken to be so when they have none.
+	enough := everyone || completePeers >= c.cluster.Threshold-1 && c.store.Count() > 0
+	switch {
+	case !ready || !enough || !c.Current() || c.Makes() && (!c.Whole() || c.superseded()):
+		c.assurance = wire.Unassured
+	case withAll && (everyone || !slices.ContainsFunc(c.sources, func(s *source) bool { return s.state == nil })):
+		c.assurance = wire.Certain
+	default:
+		c.assurance = wire.Listable
+	}
+	c.certain.Store(c.assurance == wire.Certain && c.Makes() && c.store.Unfinished() == 0)
+}
+
+// census counts the peers that the party has caught up with, and reports whether it has with all peers and twins.
+func (c *Copier) census() (settled, complete int, everyone bool) {
+	for p := range c.cluster.Everyone().Without(c.self.Party).All() {
+		met := c.met[ident.Peer{Cell: c.self.Cell, Party: p}]
+		if met.settled {
+			settled++
+		}
+		if met.complete {
+			complete++
+		}
+	}
+	everyone = complete == c.cluster.Parties-1
+	for _, cell := range c.manifest.Cells {
+		everyone = everyone && (cell.Number == c.self.Cell || c.met[ident.Peer{Cell: cell.Number, Party: c.self.Party}].complete)
+	}
+	return settled, complete, everyone
+}
+
+// superseded reports whether a twin has a later manifest, by which another cell makes keys.
+// A twin is of the same operator, so a lie costs only that operator's answer.
+func (c *Copier) superseded() bool {
+	return slices.ContainsFunc(c.sources, func(s *source) bool {
+		return c.isTwin(s) && s.state != nil && s.state.Revision > c.manifest.Revision && s.state.Maker != c.self.Cell
+	})
+}

@@ -1,0 +1,170 @@
+package catchup
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// To say that a key does not exist, or that a list is whole, a party may need word that is newer
+// than the question (rule 29). Outside the cell that makes keys, that comes from its twin there.
+// Inside, it comes from its peers, and is needed only while they may have finished a run before it.
+
+const (
+	peerWait    = 300 * time.Millisecond
+	twinWait    = 2 * peerWait // since the twin may have to ask its peers
+	maxWaiting  = 4096
+	maxAbsent   = 4096
+	absentFor   = 10 * time.Second
+	stillAsking = -1
+)
+
+// round is one question to the sources that can settle it, for all who asked before it began.
+type round struct {
+	echo    wire.Ticket
+	asked   []*source
+	answers map[*source]*wire.Catalog
+	waiters []func(wire.Assurance)
+	overdue bool
+}
+
+type asking struct {
+	round   *round
+	waiters []func(wire.Assurance)      // for the next round
+	absent  map[ident.Key]time.Duration // until when each key is known not to exist
+}
+
+// Assure passes done how sure the party can be that it holds, as confirmed, every key that was
+// confirmed before the call. It may do so before it returns. A timeout only ever lowers the answer.
+func (c *Copier) Assure(done func(wire.Assurance)) {
+	switch {
+	case c.Makes() && (c.assurance == wire.Unassured || c.store.Unfinished() == 0 && !c.anyUnconfirmed(func(*store.Run) bool { return true })):
+		done(c.assurance)
+	case len(c.waiters) >= maxWaiting || c.awaiting():
+		done(wire.Unassured)
+	default:
+		c.waiters = append(c.waiters, done)
+		c.reviewRound()
+	}
+}
+
+func (c *Copier) anyUnconfirmed(test func(*store.Run) bool) bool {
+	return slices.ContainsFunc(c.store.Unconfirmed(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed && test(r) })
+}
+
+// Unknown reports whether a key that the party lacks does not exist. If it takes word from others
+// to tell, it reports false and asks them, so that it can say so when the request comes again.
+// No client can know a key's ID before the key exists, so that word stays true.
+func (c *Copier) Unknown(key ident.Key) bool {
+	if c.store.Find(key) != nil {
+		return false
+	}
+	now := c.host.Now()
+	if c.Missed(); c.Certain() || now < c.absent[key] {
+		return true
+	}
+	if len(c.absent) >= maxAbsent {
+		maps.DeleteFunc(c.absent, func(_ ident.Key, until time.Duration) bool { return until != stillAsking })
+	}
+	if c.absent[key] != stillAsking && len(c.absent) < maxAbsent {
+		c.absent[key] = stillAsking
+		c.Assure(func(a wire.Assurance) {
+			if delete(c.absent, key); a == wire.Certain {
+				c.absent[key] = c.host.Now() + absentFor
+			}
+		})
+	}
+	return false
+}
+
+// answer serves a page of the catalog. A twin that wants an echo is also told how far it can rely on that.
+func (c *Copier) answer(to ident.Peer, m *wire.CatalogQuery) {
+	send := func(a wire.Assurance) {
+		page := c.catalog(m.From)
+		page.State.Echo, page.State.Assurance = m.Echo, a
+		c.host.Send(to, page)
+	}
+	if m.Echo != 0 && to.Cell != c.self.Cell && c.Makes() {
+		c.Assure(send)
+		return
+	}
+	send(wire.Unassured)
+}
+
+func (c *Copier) readEcho(s *source, m *wire.Catalog) {
+	if r := c.round; r != nil && m.State.Echo == r.echo && slices.Contains(r.asked, s) {
+		r.answers[s] = m
+	}
+}
+
+// reviewRound ends the round if it can, and begins the next if anyone waits for it.
+func (c *Copier) reviewRound() {
+	for c.round != nil || len(c.waiters) > 0 {
+		if c.round == nil {
+			c.beginRound()
+		}
+		r := c.round
+		assurance, final := c.judge(r)
+		if !final && !r.overdue {
+			return
+		}
+		c.round = nil
+		for _, done := range r.waiters {
+			done(assurance)
+		}
+	}
+}
+
+func (c *Copier) beginRound() {
+	r := &round{echo: host.NewTicket(c.host) | 1, answers: map[*source]*wire.Catalog{}, waiters: c.waiters}
+	c.round, c.waiters = r, nil
+	for _, s := range c.sources {
+		if s.peer.Cell == c.Maker() {
+			r.asked = append(r.asked, s)
+			c.host.Send(s.peer, &wire.CatalogQuery{From: s.read, Echo: r.echo})
+		}
+	}
+	wait := twinWait
+	if c.Makes() {
+		wait = peerWait
+	}
+	c.host.After(wait, func() {
+		r.overdue = true
+		c.reviewRound()
+	})
+}
+
+// judge says what a round has shown so far, and whether waiting could add to that.
+func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
+	var heard ident.PartySet
+	word, final := wire.Certain, true
+	for _, s := range r.asked {
+		switch m := r.answers[s]; {
+		case m != nil && c.has(s, m.Total) && m.State.Judged == m.Total && !c.lacksConfirmed(s, m.Total):
+			heard, word = heard.With(s.peer.Party), min(word, m.State.Assurance)
+		case slices.Contains(c.sources, s):
+			final = false
+		}
+	}
+	switch {
+	case !c.Makes() && heard != 0 && slices.ContainsFunc(r.asked, c.isTwin):
+		return word, true
+	case !c.Makes() || heard.Len() < c.cluster.Threshold-1:
+		return wire.Unassured, final
+	case c.anyUnconfirmed(func(r *store.Run) bool { return r.Claimed || !r.Own }): // others may have confirmed it
+		return wire.Unassured, false
+	case !final:
+		return min(c.assurance, wire.Listable), false
+	}
+	return c.assurance, true
+}
+
+// lacksConfirmed reports whether the party has only a lock on one of the first so many runs that a source calls confirmed.
+func (c *Copier) lacksConfirmed(s *source, runs int) bool {
+	return slices.ContainsFunc(s.listings, func(l *listing) bool { return l.confirmed && l.position < runs })
+}

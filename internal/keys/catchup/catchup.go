@@ -1,0 +1,314 @@
+// Package catchup copies key transcripts from a party's peers in its cell, and from its
+// twins, which are the same party in other cells. It works out how sure the party can be
+// of having every key, and which keys clients may be told of (rules 20 and 29).
+package catchup
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+const (
+	// Period is how often Tick should be called.
+	Period = 250 * time.Millisecond
+	// RemindEvery is how often idle peers exchange a count, which is all that they do.
+	RemindEvery = 5 * time.Second
+	askAgain    = time.Second // while the party waits for news that may have been lost
+	hopeEvery   = time.Minute // a peer that has never caught the party up is waited for this often
+)
+
+// Config is what a Copier needs.
+type Config struct {
+	Self     ident.Peer
+	Manifest *manifest.Manifest
+	Store    *store.Store
+	Busy     func() bool // whether runs are under way in this cell
+	Awaiting func() bool // whether the epoch still waits for its predecessor's keys
+}
+
+// Copier is a party's side of catching up. Its methods are steps, unless they say otherwise.
+type Copier struct {
+	host     host.Host
+	self     ident.Peer
+	cluster  ident.Cluster
+	manifest *manifest.Manifest
+	store    *store.Store
+	busy     func() bool
+	awaiting func() bool
+
+	sources     []*source
+	met         map[ident.Peer]acquaintance
+	coming      map[ident.Digest]bool // being fetched
+	serving     map[ident.Peer]int    // unanswered fetches, for each identity
+	serial      uint64                // of the last KeyState sent
+	remindAfter time.Duration
+	missedAfter time.Duration
+
+	filled          bool // it is not of a new cell that has yet to copy the keys
+	newcomer        bool // it started with no keys, and has not been usable since
+	fetched         bool
+	assurance       wire.Assurance
+	usable, certain atomic.Bool
+
+	asking
+}
+
+// source is a linked party, and how much of its catalog this party has.
+type source struct {
+	peer  ident.Peer
+	state *wire.KeyState // its latest; nil until it is heard
+	read  int            // entries of its catalog
+	total int
+
+	told      int  // entries of this party's catalog that it has been sent
+	toldOf    news // what it was last sent
+	tellAfter time.Duration
+	askAfter  time.Duration
+
+	wanted     []wish
+	fetches    []*fetch
+	quietUntil time.Duration // it failed to answer
+	hopeUntil  time.Duration // it is new, or has lately delivered
+
+	listings []*listing // of runs that are not confirmed here
+	listed   map[ident.Digest]*listing
+}
+
+// news is what makes a KeyState worth sending, when it changes.
+type news struct {
+	version, revision  uint64
+	rebuilding, filled bool
+}
+
+// acquaintance is how far the party has caught up with any incarnation of a peer.
+type acquaintance struct {
+	settled   bool          // it had all that the peer could deliver
+	complete  bool          // it had all that the peer listed, when last in touch
+	hopeUntil time.Duration // the end of the last wait for a new link to it
+}
+
+// New returns the Copier of a store that has just been opened.
+func New(h host.Host, cfg Config) *Copier {
+	c := &Copier{
+		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, awaiting: cfg.Awaiting,
+		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{},
+		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Manifest.Predecessor != nil,
+		asking: asking{absent: map[ident.Key]time.Duration{}},
+	}
+	if _, is := c.manifest.KeyCell(c.self.Cell); is && c.store.Older() {
+		c.store.SetWhole(c.manifest.Revision)
+	}
+	c.reviewWhole()
+	return c
+}
+
+// SetManifest takes a later revision.
+func (c *Copier) SetManifest(m *manifest.Manifest) {
+	c.manifest = m
+	c.Advance()
+}
+
+// Tick does what is due.
+func (c *Copier) Tick() {
+	if now := c.host.Now(); now >= c.remindAfter { // in case an announcement was lost
+		c.remindAfter = now + RemindEvery
+		for _, s := range c.sources {
+			c.host.Send(s.peer, &wire.Catalog{Total: len(c.store.Runs()), From: len(c.store.Runs())})
+		}
+	}
+	c.Advance()
+}
+
+// Missed notes that a request named a key which the party lacks.
+func (c *Copier) Missed() {
+	if now := c.host.Now(); now >= c.missedAfter {
+		c.missedAfter = now + Period
+		for _, s := range c.sources {
+			c.host.Send(s.peer, &wire.CatalogQuery{From: s.total})
+		}
+	}
+}
+
+func (c *Copier) source(peer ident.Peer) *source {
+	if i := slices.IndexFunc(c.sources, func(s *source) bool { return s.peer == peer }); i >= 0 {
+		return c.sources[i]
+	}
+	return nil
+}
+
+func (c *Copier) isTwin(s *source) bool { return s.peer.Cell != c.self.Cell }
+
+// LinkUp adds a source.
+func (c *Copier) LinkUp(peer ident.Peer) {
+	c.drop(peer)
+	// A host that keeps reconnecting must not keep the party waiting (rule 15).
+	met := c.met[peer.Identity()]
+	if now := c.host.Now(); met.hopeUntil == 0 || now > met.hopeUntil+hopeEvery {
+		met.hopeUntil = now + FetchTimeout
+		c.met[peer.Identity()] = met
+	}
+	c.sources = append(c.sources, &source{
+		peer: peer, told: len(c.store.Runs()), toldOf: c.news(), hopeUntil: met.hopeUntil, listed: map[ident.Digest]*listing{},
+	})
+	c.Advance()
+}
+
+// LinkDown removes a source, if the peer is one.
+func (c *Copier) LinkDown(peer ident.Peer) {
+	c.drop(peer)
+	c.Advance()
+}
+
+func (c *Copier) drop(peer ident.Peer) {
+	if s := c.source(peer); s != nil {
+		for _, f := range slices.Clone(s.fetches) {
+			if !f.answered {
+				c.endFetch(s, f)
+			}
+		}
+		c.sources = slices.DeleteFunc(c.sources, func(o *source) bool { return o == s })
+	}
+}
+
+// Receive takes a message from a party.
+func (c *Copier) Receive(from ident.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.CatalogQuery:
+		c.answer(from, m)
+	case *wire.Catalog:
+		c.readCatalog(from, m)
+	case *wire.Fetch:
+		c.serve(from, m)
+	case *wire.Fetched:
+		c.takeFetched(from, m)
+	}
+}
+
+func (c *Copier) news() news {
+	return news{c.store.Version(), c.manifest.Revision, c.store.Rebuilding(), c.filled}
+}
+
+// catalog is a page of the party's catalog, with its present state.
+func (c *Copier) catalog(from int) *wire.Catalog {
+	runs, cells := c.store.Runs(), c.manifest.Cells
+	c.serial++
+	m := &wire.Catalog{Total: len(runs), From: min(from, len(runs)), State: &wire.KeyState{
+		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Revision: c.manifest.Revision,
+		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.store.WholeAt(), Judged: len(runs),
+	}}
+	for _, r := range runs[m.From:min(m.From+wire.MaxCatalogPage, len(runs))] {
+		m.Entries = append(m.Entries, r.CatalogEntry)
+	}
+	for _, r := range c.store.Unconfirmed() {
+		if len(m.State.Unconfirmed) == wire.MaxCatalogPage {
+			m.State.Judged = r.Position
+			break
+		}
+		m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{Position: r.Position, OnDisk: r.OnDisk()})
+	}
+	return m
+}
+
+func (c *Copier) readCatalog(from ident.Peer, m *wire.Catalog) {
+	s := c.source(from)
+	if s == nil {
+		return
+	}
+	if m.Total > s.total {
+		s.total, s.askAfter = m.Total, 0
+	}
+	if m.State != nil {
+		if s.state == nil || m.State.Serial > s.state.Serial {
+			s.state = m.State
+		}
+		c.readEntries(s, m)
+		c.readStandings(s, m.State)
+		c.readEcho(s, m)
+	}
+	c.Advance()
+}
+
+func (c *Copier) readEntries(s *source, m *wire.Catalog) {
+	seen := s.read - m.From
+	if seen < 0 || seen >= len(m.Entries) || len(s.wanted) >= wire.MaxCatalogPage {
+		return
+	}
+	for _, e := range m.Entries[seen:] {
+		if c.store.Needs(e.ID) {
+			s.wanted = append(s.wanted, wish{CatalogEntry: e, position: s.read})
+		}
+		c.noteListed(s, e.ID, s.read)
+		s.read++
+	}
+	s.askAfter = 0
+}
+
+// Advance starts whatever can be started, and works out how current the party is.
+func (c *Copier) Advance() {
+	now := c.host.Now()
+	for _, s := range c.sources {
+		c.pursue(s, now)
+		c.adoptStandings(s)
+	}
+	// Peers in this cell go first, as they are likely nearer than twins.
+	for _, twins := range []bool{false, true} {
+		for _, s := range c.sources {
+			if c.isTwin(s) == twins {
+				c.startFetches(s, now)
+			}
+		}
+	}
+	c.reviewWhole()
+	c.assess()
+	c.confirm()
+	for _, s := range c.sources {
+		c.ask(s, now)
+		c.tell(s, now)
+	}
+	c.reviewRound()
+}
+
+// ask requests the next page of a source's catalog, or news that may have been lost.
+func (c *Copier) ask(s *source, now time.Duration) {
+	unread := (s.state == nil || s.read < s.total) && len(s.wanted) < wire.MaxCatalogPage
+	switch {
+	case now < s.askAfter:
+	case unread:
+		s.askAfter = now + Period
+		c.host.Send(s.peer, &wire.CatalogQuery{From: s.read})
+	case !c.expectsNews(s):
+		s.askAfter = 0
+	case s.askAfter == 0:
+		s.askAfter = now + askAgain
+	default:
+		s.askAfter = now + askAgain
+		c.host.Send(s.peer, &wire.CatalogQuery{From: s.total})
+	}
+}
+
+func (c *Copier) expectsNews(s *source) bool {
+	_, keyCell := c.manifest.KeyCell(c.self.Cell)
+	return !c.filled || keyCell && !c.Whole() || s.state != nil && s.state.Rebuilding ||
+		c.isTwin(s) && s.state != nil && s.state.Revision < c.manifest.Revision && c.manifest.Cell(s.peer.Cell) != nil ||
+		slices.ContainsFunc(c.store.Unconfirmed(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed })
+}
+
+// tell sends a source what is new. Peers take part in this cell's runs, and news of each would
+// double the messages that it takes.
+func (c *Copier) tell(s *source, now time.Duration) {
+	if !c.isTwin(s) && c.busy() && now < s.tellAfter {
+		return
+	}
+	s.tellAfter = now + Period
+	if news := c.news(); s.toldOf != news {
+		c.host.Send(s.peer, c.catalog(s.told))
+		s.told, s.toldOf = len(c.store.Runs()), news
+	}
+}

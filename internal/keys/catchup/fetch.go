@@ -1,0 +1,171 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	// FetchTimeout is how long a source may take to deliver.
+	FetchTimeout = 3 * time.Second
+	fetchRetry   = 2 * time.Second
+	fetchAgain   = time.Second // a fetch is repeated this often, in case it or its answer was lost
+	// FetchesAtOnce is for each source.
+	FetchesAtOnce = 2
+	serveQuota    = 4 * FetchesAtOnce
+	keysPerFetch  = 2 * dkg.MaxKeys
+	recordsPerJob = 32 // small transcripts cost half a millisecond each, so one answer is work for many cores
+)
+
+// wish is a transcript that this party needs, and that a source may have.
+type wish struct {
+	wire.CatalogEntry
+	position  int  // in the source's catalog, if it is listed there
+	refused   bool // the source was asked, and did not deliver
+	notBefore time.Duration
+}
+
+type fetch struct {
+	ticket   wire.Ticket
+	ids      []ident.Digest
+	deadline time.Duration
+	againAt  time.Duration
+	answered bool
+}
+
+// Want asks every source for a transcript whose file has been lost.
+func (c *Copier) Want(r *store.Run) {
+	for _, s := range c.sources {
+		s.wanted = append(s.wanted, wish{CatalogEntry: r.CatalogEntry})
+	}
+}
+
+// pursue repeats or gives up a source's unanswered fetches.
+func (c *Copier) pursue(s *source, now time.Duration) {
+	s.wanted = slices.DeleteFunc(s.wanted, func(w wish) bool { return !c.store.Needs(w.ID) })
+	for _, f := range slices.Clone(s.fetches) {
+		if !f.answered && now > f.deadline {
+			s.quietUntil = now + fetchRetry
+			c.endFetch(s, f)
+		} else if !f.answered && now >= f.againAt {
+			f.againAt = now + fetchAgain
+			c.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
+		}
+	}
+}
+
+func (c *Copier) startFetches(s *source, now time.Duration) {
+	for len(s.fetches) < FetchesAtOnce && now >= s.quietUntil && !c.store.Backlogged() {
+		f, keys := &fetch{deadline: now + FetchTimeout, againAt: now + fetchAgain}, 0
+		for _, w := range s.wanted {
+			if c.coming[w.ID] || now < w.notBefore || c.store.Rebuilds(w.ID) || c.store.Expects(w.ID) {
+				continue
+			}
+			if keys += w.Keys; keys > dkg.MaxKeys || len(f.ids) == wire.MaxFetch {
+				break
+			}
+			f.ids, c.coming[w.ID] = append(f.ids, w.ID), true
+		}
+		if len(f.ids) == 0 {
+			return
+		}
+		f.ticket, s.fetches = host.NewTicket(c.host), append(s.fetches, f)
+		c.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
+	}
+}
+
+// endFetch leaves whatever the source did not deliver to the others for a while.
+func (c *Copier) endFetch(s *source, f *fetch) {
+	s.fetches = slices.DeleteFunc(s.fetches, func(o *fetch) bool { return o == f })
+	missing := map[ident.Digest]bool{}
+	for _, id := range f.ids {
+		if delete(c.coming, id); c.store.Needs(id) {
+			missing[id] = true
+		}
+	}
+	for i := range s.wanted {
+		if w := &s.wanted[i]; missing[w.ID] {
+			w.refused, w.notBefore = true, c.host.Now()+fetchRetry
+		}
+	}
+}
+
+func (c *Copier) serve(to ident.Peer, m *wire.Fetch) {
+	if c.serving[to.Identity()] >= serveQuota {
+		return
+	}
+	c.serving[to.Identity()]++
+	var runs []*store.Run
+	keys := 0
+	for _, id := range m.IDs {
+		if r := c.store.Run(id); !c.store.Needs(id) && keys+r.Keys <= keysPerFetch {
+			runs, keys = append(runs, r), keys+r.Keys
+		}
+	}
+	c.store.Read(runs, func(records []*dkg.Record) {
+		reply := &wire.Fetched{Ticket: m.Ticket}
+		for _, rec := range records {
+			if rec != nil {
+				reply.Records = append(reply.Records, *rec)
+			}
+		}
+		c.serving[to.Identity()]--
+		c.host.Send(to, reply)
+	})
+}
+
+func (c *Copier) takeFetched(from ident.Peer, m *wire.Fetched) {
+	s := c.source(from)
+	if s == nil {
+		return
+	}
+	i := slices.IndexFunc(s.fetches, func(f *fetch) bool { return f.ticket == m.Ticket && !f.answered })
+	if i < 0 {
+		return
+	}
+	f := s.fetches[i]
+	f.answered = true
+	jobs := 1
+	done := func() {
+		if jobs--; jobs == 0 {
+			c.endFetch(s, f)
+			c.Advance()
+		}
+	}
+	for records := range slices.Chunk(m.Records[:min(len(m.Records), len(f.ids))], recordsPerJob) {
+		jobs++
+		c.takeIn(s, records, done)
+	}
+	done()
+}
+
+// takeIn installs those of a source's records that come before any false one.
+func (c *Copier) takeIn(s *source, records []dkg.Record, done func()) {
+	log := c.host.Log()
+	var good []*store.Recovered
+	// Until it has caught up the party cannot sign, so this is no background work.
+	c.host.Work(host.Refill, func() {
+		for i := range records {
+			got, err := c.store.Files.Recover(&records[i])
+			if err != nil {
+				log.Warn("a peer sent a false key transcript", "peer", s.peer.String(), "err", err)
+				return
+			}
+			good = append(good, got)
+		}
+	}, func() {
+		for _, got := range good {
+			if c.store.Needs(got.ID()) {
+				s.hopeUntil = c.host.Now() + 2*FetchTimeout
+			}
+			c.store.Install(got)
+		}
+		done()
+	})
+}

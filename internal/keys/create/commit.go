@@ -1,0 +1,117 @@
+package create
+
+import (
+	"errors"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Store commits to the transcript of a live session, once all n have checked it.
+func (k *Maker) Store(from ident.Peer, m *wire.Store, reply Responder) {
+	if len(m.Checked.Transcript) > 0 {
+		k.adopt(m, reply)
+		return
+	}
+	s := k.renew(from, m.Ticket)
+	if s == nil || s.transcript == nil {
+		reply.Refuse(wire.KeyLater, errNoSession)
+		return
+	}
+	var err error
+	k.host.Work(store.ClassOf(&s.run), func() {
+		err = k.member.Unanimous(dkg.Checked, s.transcript.ID, m.Checked.Endorsements)
+	}, func() {
+		if k.stillOpen(s, err, reply) {
+			k.commit(&store.Lock{Transcript: s.transcript, Checked: m.Checked.Endorsements, Keys: s.keys}, reply)
+			s.keys = nil
+		}
+	})
+}
+
+// adopt commits to the transcript of a run that was cut short. Its own
+// endorsement shows that the party checked it, and the witness's that no other
+// transcript can have these labels.
+func (k *Maker) adopt(m *wire.Store, reply Responder) {
+	var t *dkg.Transcript
+	var err error
+	k.host.Work(host.Background, func() {
+		t, err = k.member.Verify(dkg.Checked, &m.Checked)
+		if err == nil && !k.member.Endorsed(dkg.Stored, t.ID, m.Witness, m.Stored) {
+			err = errors.New("no party has stored that transcript")
+		}
+	}, func() {
+		if err != nil {
+			reply.Refuse(wire.KeyFailed, err)
+			return
+		}
+		k.commit(&store.Lock{Transcript: t, Checked: m.Checked.Endorsements}, reply)
+	})
+}
+
+// commit is the only place that locks a label. A party endorses one transcript
+// as stored for each label, and a certificate needs every party.
+func (k *Maker) commit(l *store.Lock, reply Responder) {
+	t := l.Transcript
+	switch closed := k.Closed(t.Group, t.Labels); {
+	case closed != nil:
+		reply.Refuse(wire.KeyClosed, closed)
+		return
+	case k.store.Run(t.ID) != nil:
+		reply(wire.RunReply{ID: t.ID, Endorsement: k.member.Endorse(dkg.Stored, t.ID)})
+		return
+	case k.store.LockOf(t.ID) != nil:
+		l = k.store.LockOf(t.ID)
+	case k.store.Taken(t):
+		reply.Refuse(wire.KeyFailed, errors.New("it has committed one of the labels to another transcript"))
+		return
+	default:
+		k.store.AddLock(l)
+		rivals := k.rivals(t.Group, t.Labels)
+		k.endSessions(func(s *session) bool { return s.transcript != t && slices.Contains(rivals, s) })
+	}
+	Endorse(k.store, k.member, l, reply)
+}
+
+// Endorse says that a lock is stored, but only once it is.
+func Endorse(st *store.Store, member *dkg.Member, l *store.Lock, reply Responder) {
+	st.Sync(l, func(err error) {
+		if err != nil {
+			reply.Refuse(wire.KeyFailed, err)
+			return
+		}
+		reply(wire.RunReply{ID: l.Transcript.ID, Endorsement: member.Endorse(dkg.Stored, l.Transcript.ID)})
+	})
+}
+
+// Certify turns a lock into keys. Once they are on disk it answers, with the Deal that follows if there is one.
+func (k *Maker) Certify(from ident.Peer, m *wire.Certify, reply Responder) {
+	k.store.Certify(m.ID, m.Stored, func(err error) {
+		switch {
+		case errors.Is(err, store.ErrNoLock):
+			reply.Refuse(wire.KeyLater, err)
+		case err != nil:
+			reply.Refuse(wire.KeyFailed, err)
+		case len(m.Then) > 0:
+			k.Deal(from, &m.Then[0], reply)
+		default:
+			reply(wire.RunReply{})
+		}
+	})
+}
+
+// Installed ends the sessions on labels that now have certified keys.
+func (k *Maker) Installed(r *store.Run) {
+	var rivals []*session
+	for i := 0; i < r.Keys && len(k.dealing) > 0 && r.Standing() != store.Void; i++ {
+		key := k.store.Entry(k.store.ShareOf(r, i))
+		if s := k.dealing[store.Name{Group: key.Group, Label: key.Label}]; s != nil && !slices.Contains(rivals, s) {
+			rivals = append(rivals, s)
+		}
+	}
+	k.endSessions(func(s *session) bool { return slices.Contains(rivals, s) })
+}

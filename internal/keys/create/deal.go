@@ -1,0 +1,169 @@
+package create
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// mayDeal returns an error unless the client approved the request and the party
+// is in a position to say which of its labels are free.
+func (k *Maker) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVerdict, error) {
+	if codec.Decode(m.Request, request.Fields) != nil || request.Check() != nil {
+		return wire.KeyFailed, errors.New("the request is malformed")
+	}
+	switch gate, closed := k.Gate(), k.Closed(request.Group, nil); {
+	case gate == nil:
+		return wire.KeyLater, errors.New("its peers have not confirmed its policy")
+	case !k.approvesAll(gate, m, request):
+		return wire.KeyDenied, errors.New("no client in its policy approved the request")
+	case !gate.MayCreate(m.Client, request.Group):
+		return wire.KeyDenied, fmt.Errorf("its policy does not let this client create keys in group %q", request.Group)
+	case closed != nil:
+		return wire.KeyClosed, closed
+	case !k.Copier.Makes():
+		return wire.KeyFailed, fmt.Errorf("by its manifest, keys are made in cell %d only; install the same revision everywhere", k.Copier.Maker())
+	case !k.Copier.Current():
+		return wire.KeyLater, cmp.Or(k.Copier.Unfilled(), errors.New("it is catching up with its peers"))
+	}
+	return wire.KeyDone, nil
+}
+
+// approvesAll reports whether each label is in a part that the client approved.
+func (k *Maker) approvesAll(gate *policy.Gate, m *wire.Deal, request *service.CreateKeys) bool {
+	rest := request.Labels
+	for _, part := range m.Parts {
+		if part.Labels > len(rest) {
+			return false
+		}
+		call := service.CreateKeys{Group: request.Group, Labels: rest[:part.Labels]}
+		if !gate.Approved(m.Client, call.Digest(k.member.Cluster.ID), part.Tag) {
+			return false
+		}
+		rest = rest[part.Labels:]
+	}
+	return len(rest) == 0
+}
+
+// Deal reports the keys that exist, and deals for the other labels.
+func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
+	var request service.CreateKeys
+	if verdict, err := k.mayDeal(m, &request); err != nil {
+		reply.Refuse(verdict, err)
+		return
+	}
+	if m.Ahead {
+		k.dealAhead(from, m, reply)
+		return
+	}
+	k.endSessions(func(s *session) bool { return s.coordinator == from && (s.call == m.Call || s.ticket == m.Ticket) })
+	if l := k.unfinished(&request); l != nil {
+		Endorse(k.store, k.member, l, func(r wire.RunReply) {
+			if r.Verdict == wire.KeyDone {
+				r.Unfinished = dkg.Record{Endorsements: l.Checked, Transcript: l.Transcript.Bytes}
+			}
+			reply(r)
+		})
+		return
+	}
+	answer, free, verdict, err := k.survey(&request)
+	if err != nil {
+		reply.Refuse(verdict, err)
+		return
+	}
+	if len(free) == 0 {
+		k.vouchParts(m, &request, answer, func(r wire.RunReply) { k.store.WhenRecorded(func() { reply(r) }) })
+		return
+	}
+	if err := k.Closed(request.Group, free); err != nil {
+		reply.Refuse(wire.KeyClosed, err)
+		return
+	}
+	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision}
+	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run}
+	if err := k.begin(s); err != nil {
+		reply.Refuse(wire.KeyLater, err)
+		return
+	}
+	if len(free) < len(request.Labels) || !k.cut(s, m) {
+		k.makeDealing(s, answer, reply)
+		return
+	}
+	answer.ID, answer.Endorsement = s.transcript.ID, k.member.Endorse(dkg.Checked, s.transcript.ID)
+	reply(answer)
+}
+
+// unfinished returns a lock that must be finished before the request can be answered, or nil.
+func (k *Maker) unfinished(request *service.CreateKeys) *store.Lock {
+	var checked *store.Run
+	for _, label := range request.Labels {
+		if l := k.store.LockOn(store.Name{Group: request.Group, Label: label}); l != nil {
+			return l
+		}
+		if s := k.store.Named(request.Group, label); s != nil && k.store.RunOf(s) != checked && k.store.RunOf(s).Standing() != store.Confirmed {
+			checked = k.store.RunOf(s)
+			if blockers := k.store.Blockers(checked); len(blockers) > 0 {
+				return blockers[0]
+			}
+		}
+	}
+	return nil
+}
+
+// survey begins the answer to a Deal with the key that each label has, and returns the labels that have none.
+func (k *Maker) survey(request *service.CreateKeys) (answer wire.RunReply, free []string, _ wire.KeyVerdict, _ error) {
+	answer = wire.RunReply{Keys: make([]ident.Key, len(request.Labels)), Revision: k.Copier.Revision()}
+	var obstacle error
+	for i, label := range request.Labels {
+		share := k.store.Named(request.Group, label)
+		if share == nil {
+			free = append(free, label)
+			continue
+		}
+		switch r := k.store.RunOf(share); {
+		case k.Gate().Stopped(share.Key()):
+			return answer, nil, wire.KeyDenied, service.DisabledLabel(label)
+		case !r.OnDisk() && k.store.Err() != nil:
+			return answer, nil, wire.KeyFailed, k.store.Err()
+		case !r.OnDisk():
+			return answer, nil, wire.KeyLater, errors.New("it does not have the keys on disk yet")
+		case r.Standing() != store.Confirmed && obstacle == nil:
+			obstacle = k.Copier.WhyUnconfirmed()
+		}
+		answer.Keys[i] = share.Key()
+	}
+	if len(free) > 0 {
+		obstacle = k.Copier.MayMake()
+	}
+	if obstacle != nil {
+		answer.Verdict, answer.Detail = wire.KeyAlone, obstacle.Error()
+	}
+	return answer, free, wire.KeyDone, nil
+}
+
+// vouchParts adds vouchers to an answer that has a key for every label.
+func (k *Maker) vouchParts(m *wire.Deal, request *service.CreateKeys, answer wire.RunReply, reply Responder) {
+	keys := make([]service.KeyInfo, len(answer.Keys))
+	for i, id := range answer.Keys {
+		keys[i] = service.KeyInfo{ID: id, Group: request.Group, Label: request.Labels[i]}
+	}
+	voucher := k.Voucher(m.Client, keys)
+	if voucher == nil {
+		reply(answer)
+		return
+	}
+	k.host.Work(host.Refill, func() {
+		for _, part := range m.Parts {
+			answer.Vouchers, keys = append(answer.Vouchers, voucher(keys[:part.Labels])), keys[part.Labels:]
+		}
+	}, func() { reply(answer) })
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/pages"
+)
+
+const (
+	segmentBytes = 16 << 20
+	frameHeader  = 4 + len(ident.Digest{})
+)
+
+// frames is a log of sealed records that is only ever read whole. Calls of append must take turns.
+type frames struct {
+	box *seal.Box
+	dir string // which is also the sealed kind
+
+	// The open segment. Every start and every failed write begins a new one, so nothing follows a torn record.
+	segment uint64
+	size    int
+}
+
+func (f *frames) frame(id ident.Digest, plain []byte) []byte {
+	header := binary.BigEndian.AppendUint32(nil, uint32(len(plain)+seal.Overhead))
+	return f.box.Seal(append(header, id[:]...), f.dir, id[:], plain)
+}
+
+func (f *frames) append(d host.Disk, data []byte, sync bool) error {
+	if f.size == 0 {
+		segments, err := d.List(f.dir)
+		if err != nil {
+			return err
+		}
+		f.segment = 0
+		for _, file := range segments {
+			if n, err := strconv.ParseUint(file.Name, 10, 32); err == nil && file.Size > 0 {
+				f.segment = max(f.segment, n+1)
+			}
+		}
+	}
+	name := fmt.Sprintf("%s/%010d", f.dir, f.segment)
+	err := d.Append(name, data, sync)
+	if err != nil && f.size == 0 { // or else each retry would leave a file
+		err = errors.Join(err, d.Remove(name))
+	}
+	if f.size += len(data); err != nil || f.size > segmentBytes {
+		f.size = 0
+	}
+	return err
+}
+
+// read calls each for every sound record. Its error names the segments that had anything else.
+func (f *frames) read(from readable, each func(id ident.Digest, plain []byte) error) (bytes int64, _ error) {
+	segments, failed := from.List(f.dir)
+	for _, file := range segments {
+		name := f.dir + "/" + file.Name
+		data, err := from.Read(name)
+		if bytes += file.Size; !f.scan(data, each) && err == nil {
+			err = fmt.Errorf("%s: %w", name, pages.ErrDamaged)
+		}
+		failed = errors.Join(failed, err)
+	}
+	return bytes, failed
+}
+
+// scan reports whether a segment holds only sound records.
+func (f *frames) scan(segment []byte, each func(ident.Digest, []byte) error) (sound bool) {
+	sound = true
+	var plain []byte
+	for len(segment) >= frameHeader {
+		size, id := int64(binary.BigEndian.Uint32(segment)), segment[4:frameHeader]
+		if segment = segment[frameHeader:]; size > int64(len(segment)) {
+			return false
+		}
+		var err error
+		if plain, err = f.box.Open(plain[:0], f.dir, id, segment[:size]); err == nil {
+			err = each(ident.Digest(id), plain)
+		}
+		clear(plain)
+		sound, segment = sound && err == nil, segment[size:]
+	}
+	return sound && len(segment) == 0
+}

@@ -1,0 +1,271 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+)
+
+const (
+	// certifyWait is for a coordinator to bring a certificate, before a peer is asked.
+	certifyWait = time.Second
+	// smallRun is the most keys of a run whose every step a caller waits for.
+	smallRun = 100
+)
+
+// ErrNoLock answers a certificate for a transcript that the party has not stored.
+var ErrNoLock = errors.New("it has given the run up")
+
+// ClassOf keeps the jobs of a small run from queueing behind bulk work.
+func ClassOf(run *dkg.Run) host.Class {
+	if len(run.Labels) <= smallRun {
+		return host.Refill
+	}
+	return host.Background
+}
+
+// Lock is a transcript that the party has stored, and that awaits its certificate. One that
+// makes keys holds their labels, and is never given up except for a certified one.
+type Lock struct {
+	Transcript *dkg.Transcript
+	Checked    []dkg.Endorsement
+	Keys       []dkg.Key // nil if they must be decrypted again
+
+	onDisk     bool          // this process has synced it
+	waiters    []func(error) // for the write that is under way
+	fetchAfter time.Duration
+}
+
+type locking struct {
+	locks  map[ident.Digest]*Lock
+	locked map[Name]*Lock
+	offers []*Lock // those of a handover, oldest first
+
+	unwritten []*Lock        // and not being written
+	writing   bool           // or sweeping
+	unread    []ident.Digest // pending, but unreadable at the start
+}
+
+// loadLocks takes the newest first: the older of two that share a label had been given up.
+func (st *Store) loadLocks() {
+	found, err := st.Files.pending.load()
+	if err != nil {
+		st.host.Log().Warn("cannot list unfinished key transcripts", "err", err)
+	}
+	for _, id := range slices.Backward(found.ids) {
+		var t *dkg.Transcript
+		rec, _, err := st.Files.pending.read(id)
+		if err == nil {
+			t, err = st.Files.member.Parse(rec.Transcript)
+		}
+		switch {
+		case err != nil:
+			st.host.Log().Warn("an unfinished key transcript is unreadable; peers have it if it counts", "err", err)
+			st.unread = append(st.unread, id)
+		case st.byID[id] == nil && (!t.Makes() || !st.Taken(t)):
+			st.AddLock(&Lock{Transcript: t, Checked: rec.Endorsements})
+		}
+	}
+	slices.Reverse(st.offers)
+}
+
+// LockOf returns the lock on a transcript, or nil.
+func (st *Store) LockOf(id ident.Digest) *Lock { return st.locks[id] }
+
+// LockOn returns the lock on a label, or nil.
+func (st *Store) LockOn(name Name) *Lock { return st.locked[name] }
+
+// Unfinished is the number of locks.
+func (st *Store) Unfinished() int { return len(st.locks) }
+
+// MakingLocks returns the locks that hold labels, in the order of their IDs.
+func (st *Store) MakingLocks() []*Lock {
+	locks := slices.DeleteFunc(slices.Collect(maps.Values(st.locks)), func(l *Lock) bool { return !l.Transcript.Makes() })
+	slices.SortFunc(locks, func(a, b *Lock) int { return bytes.Compare(a.Transcript.ID[:], b.Transcript.ID[:]) })
+	return locks
+}
+
+// Expects reports whether a coordinator may be about to bring a transcript's certificate.
+func (st *Store) Expects(id ident.Digest) bool {
+	l := st.locks[id]
+	return l != nil && st.host.Now() < l.fetchAfter
+}
+
+// yields reports whether a transcript that awaits its certificate must give way to a run that has one of its labels.
+// It need not for an older run that nobody calls confirmed, since it may be confirmed elsewhere itself.
+func yields(t *dkg.Transcript, to *Run) bool {
+	return to.Standing() != Void && (to.Standing() == Confirmed || to.Claimed || to.Revision >= t.Revision)
+}
+
+// Taken reports whether any label of t has a lock, or a key that t must give way to.
+func (st *Store) Taken(t *dkg.Transcript) bool {
+	return slices.ContainsFunc(t.Labels, func(label string) bool {
+		s := st.Named(t.Group, label)
+		return st.locked[Name{t.Group, label}] != nil || s != nil && yields(t, st.RunOf(s))
+	})
+}
+
+// AddLock holds a lock in RAM. [Store.Sync] writes it.
+func (st *Store) AddLock(l *Lock) {
+	st.locks[l.Transcript.ID] = l
+	if !l.Transcript.Makes() {
+		st.offers = append(st.offers, l)
+		return
+	}
+	for _, label := range l.Transcript.Labels {
+		st.locked[Name{l.Transcript.Group, label}] = l
+	}
+}
+
+func (st *Store) dropLock(l *Lock) {
+	clear(l.Keys)
+	delete(st.locks, l.Transcript.ID)
+	if !l.Transcript.Makes() {
+		st.offers = slices.DeleteFunc(st.offers, func(o *Lock) bool { return o == l })
+		return
+	}
+	for _, label := range l.Transcript.Labels {
+		delete(st.locked, Name{l.Transcript.Group, label})
+	}
+}
+
+// PruneOffers forgets the locks of a handover that are of no more use, and all but the newest so many.
+func (st *Store) PruneOffers(keep int, superfluous func(*dkg.Transcript) bool) {
+	excess := len(st.offers) - keep
+	for i, l := range slices.Clone(st.offers) {
+		if i < excess || superfluous(l.Transcript) {
+			st.dropLock(l)
+		}
+	}
+}
+
+// Blockers returns the locks on a run's labels. Each must be finished before the run is confirmed.
+func (st *Store) Blockers(r *Run) (found []*Lock) {
+	for i := 0; i < r.Keys && len(st.locked) > 0; i++ {
+		s := st.ShareOf(r, i)
+		if l := st.locked[Name{st.Group(s), string(st.label(s))}]; l != nil && !slices.Contains(found, l) {
+			found = append(found, l)
+		}
+	}
+	return found
+}
+
+// release ends a run's own lock, and those that must give way to it.
+func (st *Store) release(r *Run) {
+	if l := st.locks[r.ID]; l != nil {
+		st.dropLock(l)
+	}
+	for _, l := range st.Blockers(r) {
+		if yields(l.Transcript, r) {
+			st.dropLock(l)
+		}
+	}
+}
+
+// Sync calls done once a lock is on disk, or has failed to get there.
+func (st *Store) Sync(l *Lock, done func(error)) {
+	if l.fetchAfter = st.host.Now() + certifyWait; l.onDisk {
+		done(nil)
+		return
+	}
+	if len(l.waiters) == 0 {
+		st.unwritten = append(st.unwritten, l)
+	}
+	l.waiters = append(l.waiters, done)
+	st.writeLocks()
+}
+
+// writeLocks writes all that wait as one group, unless one is being written.
+func (st *Store) writeLocks() {
+	if st.writing || len(st.unwritten) == 0 {
+		return
+	}
+	n := groupSize(len(st.unwritten), func(i int) int { return len(st.unwritten[i].Transcript.Bytes) })
+	group := slices.Clone(st.unwritten[:n])
+	st.writing, st.unwritten = true, slices.Delete(st.unwritten, 0, n)
+	var err error
+	st.host.Work(host.IO, func() {
+		entries := make([]entry, len(group))
+		for i, l := range group {
+			entries[i] = newEntry(l.Transcript.ID, &dkg.Record{Endorsements: l.Checked, Transcript: l.Transcript.Bytes})
+		}
+		_, err = st.Files.pending.write(st.Files.disk, entries)
+	}, func() {
+		if st.writing = false; err != nil {
+			st.host.Log().Error("cannot write a key transcript; refusing to make keys", "err", err)
+			err = diskError(err)
+		}
+		for _, l := range group {
+			waiters := l.waiters
+			l.onDisk, l.waiters = err == nil, nil
+			for _, waiter := range waiters {
+				waiter(err)
+			}
+		}
+		st.writeLocks()
+	})
+}
+
+// awaited reports whether a pending transcript must stay: a lock's does until its certificate is on disk.
+func (st *Store) awaited(id ident.Digest) bool {
+	r := st.byID[id]
+	return st.locks[id] != nil || r != nil && r.unsaved != nil || slices.Contains(st.unread, id)
+}
+
+// sweepLocks removes the files of pending transcripts that are of no more use.
+func (st *Store) sweepLocks() {
+	if st.writing {
+		return
+	}
+	idle := st.Files.pending.idle(st.awaited)
+	if len(idle) == 0 {
+		return
+	}
+	var err error
+	st.writing = true
+	st.host.Work(host.IO, func() { err = st.Files.pending.sweep(st.Files.disk, idle) }, func() {
+		if st.writing = false; err != nil {
+			st.host.Log().Warn("cannot remove a superseded key transcript", "err", err)
+		}
+		st.writeLocks()
+	})
+}
+
+// Certify turns a lock into keys, and calls done once they are on disk.
+func (st *Store) Certify(id ident.Digest, stored []dkg.Endorsement, done func(error)) {
+	if r := st.byID[id]; r != nil {
+		st.WhenSaved(r, done)
+		return
+	}
+	l := st.locks[id]
+	if l == nil {
+		done(ErrNoLock)
+		return
+	}
+	keys := l.Keys
+	l.Keys, l.fetchAfter = nil, st.host.Now()+certifyWait
+	var got *Recovered
+	var err error
+	st.host.Work(ClassOf(&l.Transcript.Run), func() {
+		if keys == nil {
+			got, err = st.Files.Recover(&dkg.Record{Endorsements: stored, Transcript: l.Transcript.Bytes})
+		} else if err = st.Files.member.Unanimous(dkg.Stored, id, stored); err == nil {
+			got = st.Files.pack(l.Transcript, stored, keys)
+		}
+	}, func() {
+		if err != nil {
+			done(err)
+			return
+		}
+		r := st.Install(got)
+		r.Own = true
+		st.events.Changed()
+		st.WhenSaved(r, done)
+	})
+}

@@ -1,0 +1,275 @@
+package succession
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/create"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// closedFile exists once the party has been shown a successor. It holds the IDs of the late runs.
+const closedFile = "keys/succession/closed"
+
+var (
+	errClosed   = errors.New("its epoch has a successor, which will make keys once the handover has ended")
+	errUnsigned = errors.New("its operator has not signed the successor")
+)
+
+// giver is an old party's side of a handover (rules 21, 22 and 24).
+type giver struct {
+	disk                 host.Disk
+	closed, closedOnDisk bool
+	// late is the runs that awaited their certificates then. One may yet get it, after
+	// the estate is signed without it, so only the successor may confirm its keys.
+	late      []ident.Digest
+	shown     []byte // the text of successor
+	successor *manifest.Manifest
+	recorded  ident.ClusterID // the last successor that BeforeDealing has passed
+}
+
+func (p *Party) openGiver(d host.Disk) {
+	ids, err := d.Read(closedFile)
+	// A file that cannot be read may be there, and making keys beside a successor could give a label two.
+	p.disk, p.closed, p.closedOnDisk = d, !errors.Is(err, fs.ErrNotExist), err == nil
+	for size := len(ident.Digest{}); len(ids) >= size; ids = ids[size:] {
+		p.late = append(p.late, ident.Digest(ids))
+	}
+}
+
+// Succeeded reports whether the party has been shown a successor.
+func (p *Party) Succeeded() bool { return p.closed }
+
+// closeEpoch ends the making of keys.
+func (p *Party) closeEpoch() {
+	if p.closed {
+		return
+	}
+	p.closed = true
+	p.Closing()
+	for _, l := range p.Store.MakingLocks() {
+		p.late = append(p.late, l.Transcript.ID)
+	}
+}
+
+// Withheld returns a test for the keys that the party tells no client of. The test is safe in jobs.
+func (p *Party) Withheld() func(*store.Share) bool {
+	late := p.late
+	return func(s *store.Share) bool { return slices.Contains(late, p.Store.RunOf(s).ID) }
+}
+
+// forSuccessor calls then if the text is of a signed successor to this epoch that
+// the party's own operator signed. By that time the party makes no more keys.
+func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg.Roster)) {
+	if p.successor == nil || !bytes.Equal(text, p.shown) {
+		p.readSuccessor(text, reply, then)
+		return
+	}
+	switch {
+	case !p.closedOnDisk:
+		var ids []byte
+		for _, id := range p.late {
+			ids = append(ids, id[:]...)
+		}
+		var err error
+		p.Store.UseDisk(func() { err = p.disk.Replace(closedFile, ids) }, func() {
+			if err != nil {
+				reply.Refuse(wire.KeyFailed, fmt.Errorf("%w: %w", store.ErrDisk, err))
+				return
+			}
+			p.closedOnDisk = true
+			p.forSuccessor(text, reply, then)
+		})
+	case p.successor.Source().Cluster() != p.Member.Cluster:
+		reply.Refuse(wire.KeyDenied, errors.New("that successor takes its keys from another epoch"))
+	case !p.successor.Givers().Has(p.Self.Party):
+		reply.Refuse(wire.KeyDenied, errUnsigned)
+	case !p.Copier.Whole():
+		reply.Refuse(wire.KeyLater, p.Copier.Unfilled())
+	case !p.Copier.Current():
+		reply.Refuse(wire.KeyLater, errors.New("it is catching up with its peers"))
+	default:
+		then(p.Roster(p.successor))
+	}
+}
+
+func (p *Party) readSuccessor(text []byte, reply create.Responder, then func(*dkg.Roster)) {
+	var m *manifest.Manifest
+	var err error
+	p.host.Work(host.Background, func() { m, err = manifest.Parse(text) }, func() {
+		if err == nil {
+			err = m.Follows(p.Manifest)
+		}
+		if err == nil && p.successor != nil && p.successor.Cluster() != m.Cluster() && p.successor.Descends(m) {
+			err = errors.New("a further successor has taken that one's place")
+		}
+		if err != nil {
+			reply.Refuse(wire.KeyDenied, err)
+			return
+		}
+		if p.successor == nil || p.successor.Cluster() != m.Cluster() {
+			p.host.Log().Warn("this epoch has a signed successor, and makes no more keys",
+				"successor", store.Short(ident.Digest(m.Cluster().ID)), "signed_by", m.Givers().String())
+		}
+		p.shown, p.successor = text, m
+		p.closeEpoch()
+		p.forSuccessor(text, reply, then)
+	})
+}
+
+// declare says which keys the party leaves to a successor, and which labels may yet get one.
+func (p *Party) declare(m *wire.Will, reply replier) {
+	p.forSuccessor(m.Successor, reply.run(), func(successor *dkg.Roster) {
+		if m.List {
+			reply(p.lots(m.From))
+			return
+		}
+		p.uncertified(func(answer wire.HandoverReply) { // first, so that a run that is certified meanwhile is not missed
+			p.sumUp(successor, func(e dkg.Estate) {
+				answer.Estate, answer.Endorsement = e, p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
+				reply(answer)
+			})
+		})
+	})
+}
+
+// uncertified lists the runs that the party has stored without a certificate. A client may know their
+// keys from parties that have one, so their labels are held back, as are those that this epoch holds back.
+func (p *Party) uncertified(done func(wire.HandoverReply)) {
+	var answer wire.HandoverReply
+	waiting := 1
+	one := func() {
+		if waiting--; waiting > 0 {
+			return
+		}
+		if len(answer.HeldBack) > dkg.MaxHeldBack {
+			answer.HeldBack = []dkg.LabelHash{dkg.EveryLabel}
+		}
+		done(answer)
+	}
+	if !p.Manifest.Retired {
+		answer.HeldBack = slices.Sorted(maps.Keys(p.heldBack))
+	}
+	for _, l := range p.Store.MakingLocks() {
+		t := l.Transcript
+		for _, label := range t.Labels {
+			answer.HeldBack = append(answer.HeldBack, dkg.HashLabel(t.Group, label))
+		}
+		if len(answer.Uncertified) < wire.MaxFetch {
+			waiting++
+			create.Endorse(p.Store, p.Member, l, func(r wire.RunReply) {
+				if r.Verdict == wire.KeyDone && len(answer.Uncertified) < wire.MaxFetch {
+					answer.Uncertified = append(answer.Uncertified, wire.StoredRun{ID: r.ID, Stored: r.Endorsement})
+				}
+				one()
+			})
+		}
+	}
+	one()
+}
+
+func (p *Party) lots(from int) (page wire.HandoverReply) {
+	runs := p.Store.Runs()[min(from, len(p.Store.Runs())):]
+	page.More = len(runs) > wire.MaxCatalogPage
+	for _, r := range runs[:min(len(runs), wire.MaxCatalogPage)] {
+		lot := wire.Lot{CatalogEntry: r.CatalogEntry}
+		if r.Keys > 0 {
+			lot.Group = p.Store.Group(p.Store.ShareOf(r, 0))
+		}
+		page.Lots = append(page.Lots, lot)
+	}
+	return page
+}
+
+// deal deals the party's shares of some runs' keys to a successor.
+func (p *Party) deal(m *wire.Bequeath, reply replier) {
+	p.forDealing(m.Successor, reply.run(), func(successor *dkg.Roster) {
+		var sources []*store.Run
+		keys := 0
+		for _, id := range m.Sources {
+			r := p.Store.Run(id)
+			if r == nil {
+				reply.run().Refuse(wire.KeyLater, fmt.Errorf("it lacks transcript %s", store.Short(id)))
+				return
+			}
+			sources, keys = append(sources, r), keys+r.Keys
+		}
+		switch {
+		case keys > dkg.MaxKeys:
+			reply.run().Refuse(wire.KeyFailed, dkg.ErrSources)
+		case !m.Enclose:
+			p.dealTo(successor, m, sources, wire.HandoverReply{}, reply)
+		default:
+			p.Store.Read(sources, func(records []*dkg.Record) {
+				if slices.Contains(records, nil) {
+					reply.run().Refuse(wire.KeyLater, errors.New("one of its transcripts is damaged"))
+					return
+				}
+				var answer wire.HandoverReply
+				for _, rec := range records {
+					answer.Sources = append(answer.Sources, *rec)
+				}
+				p.dealTo(successor, m, sources, answer, reply)
+			})
+		}
+	})
+}
+
+// forDealing is forSuccessor for a step that gives shares away, which BeforeDealing must pass first.
+func (p *Party) forDealing(text []byte, reply create.Responder, then func(*dkg.Roster)) {
+	p.forSuccessor(text, reply, func(successor *dkg.Roster) {
+		if p.BeforeDealing == nil || p.recorded == successor.Cluster.ID {
+			then(successor)
+			return
+		}
+		p.BeforeDealing(p.successor, func(err error) {
+			if err != nil {
+				reply.Refuse(wire.KeyFailed, err)
+				return
+			}
+			p.recorded = successor.Cluster.ID
+			then(successor)
+		})
+	})
+}
+
+func (p *Party) dealTo(successor *dkg.Roster, m *wire.Bequeath, sources []*store.Run, answer wire.HandoverReply, reply replier) {
+	var fresh [32]byte
+	p.host.Random(fresh[:])
+	run := &dkg.Run{Serial: m.Serial, Handover: dkg.Handover{Dealers: m.Dealers, Sources: m.Sources}}
+	shares := make([]frost.KeyShare, 0, dkg.MaxKeys)
+	for _, r := range sources {
+		for i := range r.Keys {
+			s := p.Store.ShareOf(r, i)
+			key := p.Store.Entry(s)
+			if key.Label != "" && !p.Store.Labelled(s) {
+				run.Unlabelled = append(run.Unlabelled, len(shares))
+			}
+			run.Group, run.Labels, shares = key.Group, append(run.Labels, key.Label), append(shares, s.Secret)
+		}
+	}
+	var err error
+	p.host.Work(host.Background, func() {
+		defer clear(shares)
+		var d *dkg.Dealing
+		if d, err = p.Member.Bequeath(successor, run, shares, fresh); err == nil {
+			answer.Dealing, answer.Unlabelled = p.Member.PublishTo(successor, run, d), run.Unlabelled
+		}
+	}, func() {
+		if err != nil {
+			reply.run().Refuse(wire.KeyFailed, err)
+			return
+		}
+		reply(answer)
+	})
+}

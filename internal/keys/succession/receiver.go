@@ -1,0 +1,227 @@
+package succession
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/create"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// maxOffers bounds the transcripts of a handover that await a certificate. Unlike
+// one that makes keys, such a transcript holds no label, and can be made again.
+const maxOffers = 2 * carryQuota
+
+var (
+	errFirstEpoch = errors.New("its epoch has no predecessor")
+	errRetired    = errors.New("its manifest says that the last epoch is retired")
+	errAwaiting   = errors.New("it awaits the keys of the last epoch; run `oncesig succession run`")
+)
+
+// StallAfter is how long a new party waits for the next keys before it raises an alarm.
+const StallAfter = 2 * time.Minute
+
+// receiver is a new party's side of a handover (rules 22 to 24).
+type receiver struct {
+	predecessor *dkg.Roster                 // the epoch whose keys this one takes; nil in the first
+	inherited   map[ident.Digest]*store.Run // by the old transcript's ID
+	closing     *store.Run
+	heldBack    map[dkg.LabelHash]bool
+	ended       bool // it has the closing, and has fetched what came before
+	progressAt  time.Duration
+}
+
+func (p *Party) openReceiver() {
+	p.receiver = receiver{inherited: map[ident.Digest]*store.Run{}, heldBack: map[dkg.LabelHash]bool{}, progressAt: p.host.Now()}
+	if old := p.Manifest.Source(); old != nil {
+		p.predecessor = p.Roster(old)
+	}
+	for _, r := range p.Store.Runs() {
+		p.note(r)
+	}
+	p.Store.PruneOffers(maxOffers, p.superfluous)
+}
+
+// Awaiting reports whether the party's epoch still waits for its predecessor's keys.
+func (p *Party) Awaiting() bool {
+	p.ended = p.ended || p.closing != nil && (p.Store.Count() >= p.closing.Estate || p.Copier.Fetched())
+	return p.predecessor != nil && !p.ended
+}
+
+// HeldBack reports whether a label may have a key in an earlier epoch that was not handed over (rule 23).
+func (p *Party) HeldBack(group, label string) bool {
+	return len(p.heldBack) > 0 && !p.Manifest.Retired && (p.heldBack[dkg.EveryLabel] || p.heldBack[dkg.HashLabel(group, label)])
+}
+
+// Tick raises the alarm for a handover that has stopped, as it does while any new party is away.
+func (p *Party) Tick() {
+	if p.Awaiting() && p.host.Now() > p.progressAt+StallAfter {
+		p.Stalled(fmt.Sprintf("the handover has not ended, and this party has been given no key for %v, so none can be made; run `oncesig succession run` "+
+			"with every new party up, or if one is lost for good, sign a further successor", (p.host.Now() - p.progressAt).Round(time.Minute)))
+	}
+}
+
+// Installed records what a run that has just come has brought. What comes before the end
+// needs no second cell, since every cell must have it before it makes a key.
+func (p *Party) Installed(r *store.Run) {
+	if r.Keys == 0 || len(r.Sources) > 0 && !p.ended {
+		p.progressAt = p.host.Now()
+		p.Store.Confirm(r)
+	}
+	p.note(r)
+	p.Store.PruneOffers(maxOffers, p.superfluous)
+}
+
+func (p *Party) note(r *store.Run) {
+	for _, source := range r.Sources {
+		p.inherited[source] = r
+	}
+	for _, label := range r.HeldBack {
+		p.heldBack[label] = true
+	}
+	if r.Keys == 0 {
+		p.closing = r
+	}
+}
+
+// superfluous reports whether a handover's transcript repeats anything that the party
+// has. A courier could otherwise fill the disks with sharings of the same keys.
+func (p *Party) superfluous(t *dkg.Transcript) bool {
+	if t.Closes() {
+		return p.closing != nil
+	}
+	return slices.ContainsFunc(t.Sources, func(id ident.Digest) bool { return p.inherited[id] != nil && !p.Store.Needs(p.inherited[id].ID) })
+}
+
+func (p *Party) held(m *wire.HeldQuery, reply replier) {
+	answer := wire.HandoverReply{Ended: !p.Awaiting() && p.closing.OnDisk()}
+	if err := p.Store.Err(); err != nil {
+		reply.run().Refuse(wire.KeyFailed, err)
+		return
+	}
+	for _, source := range m.Sources {
+		answer.Held = append(answer.Held, p.inherited[source].OnDisk())
+	}
+	reply(answer)
+}
+
+// inherit checks the old parties' dealings, and endorses their sum once that is on disk.
+func (p *Party) inherit(m *wire.Inherit, reply replier) {
+	switch {
+	case p.predecessor == nil:
+		reply.run().Refuse(wire.KeyFailed, errFirstEpoch)
+		return
+	case p.Manifest.Retired: // whoever still has the predecessor's secrets is a thief
+		reply.run().Refuse(wire.KeyFailed, errRetired)
+		return
+	}
+	var t *dkg.Transcript
+	var keys []dkg.Key
+	var err error
+	p.host.Work(host.Background, func() {
+		t, keys, err = p.Member.Inherit(p.predecessor, m.Serial, dkg.Handover{Dealers: m.Dealers, Unlabelled: m.Unlabelled}, m.Sources, m.Dealings)
+	}, func() {
+		if err == nil {
+			p.Member.MarkTaken(t, p.taken(t, keys))
+			p.offer(&store.Lock{Transcript: t, Keys: keys}, reply.run())
+			return
+		}
+		p.host.Log().Error("a handover failed", "err", err)
+		var blame ident.Party
+		if bad, ok := errors.AsType[*dkg.DealerError](err); ok {
+			blame = bad.Dealer
+		}
+		create.Responder(func(r wire.RunReply) { reply(wire.HandoverReply{RunReply: r, Blame: blame}) }).Refuse(wire.KeyFailed, err)
+	})
+}
+
+// taken returns the positions of inherited keys whose labels have, or may be about to have, other keys (rule 23).
+func (p *Party) taken(t *dkg.Transcript, keys []dkg.Key) (positions []int) {
+	for i, label := range t.FinalLabels() {
+		s := p.Store.Named(t.Group, label)
+		if s != nil && s.Key() != keys[i].ID || p.Store.LockOn(store.Name{Group: t.Group, Label: label}) != nil {
+			positions = append(positions, i)
+		}
+	}
+	return positions
+}
+
+func (p *Party) offer(l *store.Lock, reply create.Responder) {
+	t := l.Transcript
+	switch {
+	case p.Store.Run(t.ID) != nil:
+		clear(l.Keys)
+		p.Store.WhenSaved(p.Store.Run(t.ID), func(err error) {
+			if err != nil {
+				reply.Refuse(wire.KeyFailed, err)
+				return
+			}
+			reply(wire.RunReply{ID: t.ID, Endorsement: p.Member.Endorse(dkg.Stored, t.ID)})
+		})
+		return
+	case !t.Closes() && p.superfluous(t):
+		clear(l.Keys)
+		reply.Refuse(wire.KeyLater, errors.New("it has some of those keys already"))
+		return
+	case p.Store.LockOf(t.ID) == nil:
+		p.Store.PruneOffers(maxOffers, p.superfluous)
+		p.Store.AddLock(l)
+	}
+	create.Endorse(p.Store, p.Member, p.Store.LockOf(t.ID), reply)
+}
+
+// close endorses the end of the handover, if the party has on disk just the keys
+// that t old parties say they left. It holds back the labels that any of those names.
+func (p *Party) close(m *wire.Close, reply create.Responder) {
+	if p.predecessor == nil {
+		reply.Refuse(wire.KeyFailed, errFirstEpoch)
+		return
+	}
+	var heldBack []dkg.LabelHash
+	witnesses := 0
+	p.host.Work(host.Background, func() {
+		for i, left := range m.Left {
+			var labels []dkg.LabelHash
+			if i < len(m.HeldBack) {
+				labels = m.HeldBack[i]
+			}
+			if p.predecessor.Endorsed(dkg.Left, p.Member.Closing(m.Estate, labels...).ID, ident.Party(i+1), left) {
+				witnesses, heldBack = witnesses+1, append(heldBack, labels...)
+			}
+		}
+	}, func() {
+		if witnesses < p.predecessor.Cluster.Threshold {
+			reply.Refuse(wire.KeyFailed, fmt.Errorf("only %d old parties say that those are all the keys", witnesses))
+			return
+		}
+		p.sumUp(p.Member.Roster, func(own dkg.Estate) {
+			if own != m.Estate || !p.Store.Saved() {
+				reply.Refuse(wire.KeyLater, fmt.Errorf("it has %d keys, which are not yet the %d that were left", own.Keys, m.Estate.Keys))
+				return
+			}
+			p.offer(&store.Lock{Transcript: p.Member.Closing(m.Estate, heldBack...)}, reply)
+		})
+	})
+}
+
+// Ending passes done the certificate of the handover's end, or nil until that is on disk (rule 24).
+func (p *Party) Ending(done func([]byte)) {
+	if p.Awaiting() || !p.closing.OnDisk() {
+		done(nil)
+		return
+	}
+	p.Store.Read([]*store.Run{p.closing}, func(records []*dkg.Record) {
+		if records[0] == nil {
+			done(nil)
+			return
+		}
+		done(codec.Append(nil, records[0].Fields))
+	})
+}

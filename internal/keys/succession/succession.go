@@ -1,0 +1,134 @@
+// Package succession is a party's side of handing keys from one epoch to the next, as an old
+// party and as a new one (rules 21 to 24). Package handover carries the messages.
+package succession
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/catchup"
+	"keelway.example/oncesig/internal/keys/create"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// carryQuota bounds one coordinator's unanswered steps of a handover, which are large.
+const carryQuota = 32
+
+// Config is what a Party needs.
+type Config struct {
+	Self     ident.Peer
+	Manifest *manifest.Manifest
+	Member   *dkg.Member
+	Store    *store.Store
+	Roster   func(*manifest.Manifest) *dkg.Roster
+	Serving  func() bool // false while the party is starting or once it is retired
+	Closing  func()      // called when the party stops making keys
+	Stalled  func(detail string)
+	// BeforeDealing, if not nil, is called before the first share goes to a successor. An error stops that.
+	BeforeDealing func(successor *manifest.Manifest, done func(error))
+}
+
+// Party takes the steps of a handover. Its methods are steps.
+type Party struct {
+	Config
+	// Copier must be set before the first step.
+	Copier *catchup.Copier
+
+	host     host.Host
+	carrying map[ident.Peer]int // unanswered steps, for each identity
+	summed   struct {
+		successor ident.ClusterID
+		shares    uint32
+		estate    dkg.Estate
+	}
+
+	giver
+	receiver
+}
+
+// Open reads how far any handover has come. It blocks.
+func Open(h host.Host, d host.Disk, cfg Config) *Party {
+	p := &Party{Config: cfg, host: h, carrying: map[ident.Peer]int{}}
+	p.openGiver(d)
+	p.openReceiver()
+	return p
+}
+
+// SetManifest takes a later revision.
+func (p *Party) SetManifest(m *manifest.Manifest) { p.Manifest = m }
+
+// Closed says why those labels may have no new key, or with no labels why none may. Otherwise it is nil.
+func (p *Party) Closed(group string, labels []string) error {
+	switch {
+	case p.closed:
+		return errClosed
+	case p.Awaiting():
+		return errAwaiting
+	}
+	if i := slices.IndexFunc(labels, func(label string) bool { return p.HeldBack(group, label) }); i >= 0 {
+		return fmt.Errorf("the last epoch may have a key for label %.130q, so it gets no other until that epoch is retired; "+
+			"run `oncesig succession run` again with every old party up", labels[i])
+	}
+	return nil
+}
+
+// replier answers one step of a handover, and must be called exactly once.
+type replier func(wire.HandoverReply)
+
+func (r replier) run() create.Responder {
+	return func(reply wire.RunReply) { r(wire.HandoverReply{RunReply: reply}) }
+}
+
+// Receive takes a step of a handover from a coordinator. It ignores other messages.
+func (p *Party) Receive(from ident.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Will:
+		p.step(from, m.Ticket, func(r replier) { p.declare(m, r) })
+	case *wire.Bequeath:
+		p.step(from, m.Ticket, func(r replier) { p.deal(m, r) })
+	case *wire.HeldQuery:
+		p.step(from, m.Ticket, func(r replier) { p.held(m, r) })
+	case *wire.Inherit:
+		p.step(from, m.Ticket, func(r replier) { p.inherit(m, r) })
+	case *wire.Close:
+		p.step(from, m.Ticket, func(r replier) { p.close(m, r.run()) })
+	}
+}
+
+func (p *Party) step(from ident.Peer, ticket wire.Ticket, step func(replier)) {
+	reply := replier(func(r wire.HandoverReply) {
+		p.carrying[from.Identity()]--
+		r.Ticket = ticket
+		p.host.Send(from, &r)
+	})
+	switch p.carrying[from.Identity()]++; {
+	case p.carrying[from.Identity()] > carryQuota:
+		reply.run().Refuse(wire.KeyLater, errors.New("it is overloaded"))
+	case !p.Serving():
+		reply.run().Refuse(wire.KeyLater, errors.New("it is starting, or has been retired"))
+	case !p.Copier.Makes():
+		reply.run().Refuse(wire.KeyFailed, fmt.Errorf("by its manifest, cell %d takes part in a handover, and it is in cell %d", p.Copier.Maker(), p.Self.Cell))
+	default:
+		step(reply)
+	}
+}
+
+// sumUp passes done the estate that the party's keys make for an epoch.
+func (p *Party) sumUp(successor *dkg.Roster, done func(dkg.Estate)) {
+	size := p.Store.Size()
+	if p.summed.successor == successor.Cluster.ID && p.summed.shares == size {
+		done(p.summed.estate)
+		return
+	}
+	var estate dkg.Estate
+	p.host.Work(host.Background, func() { estate = successor.Estate(p.Store.IDs(size)) }, func() {
+		p.summed.successor, p.summed.shares, p.summed.estate = successor.Cluster.ID, size, estate
+		done(estate)
+	})
+}

@@ -1,0 +1,7 @@
+package status
+
+// The alarms about keys.
+const (
+	LabelClash      AlarmKind = "label_clash"      // a label has two confirmed keys
+	HandoverStalled AlarmKind = "handover_stalled" // a successor has long been given none of the keys that it awaits
+)
