@@ -61,10 +61,10 @@ func TestAKeyIsConfirmedOnlyOnceTheNextCellHasIt(t *testing.T) {
 	}
 }
 
-func TestAFirstCellWithoutItsHeirMakesNoKey(t *testing.T) {
+func TestAFirstCellWithoutTheSecondMakesNoKey(t *testing.T) {
 	for name, part := range map[string]func(*network){
 		"it was removed": (*network).dropFirstCell,
-		"the heir is dead": func(n *network) {
+		"the second cell is dead": func(n *network) {
 			for _, x := range n.cell(1) {
 				n.kill(x)
 			}
@@ -108,14 +108,14 @@ func TestARolledBackFirstCellWaitsForTheNext(t *testing.T) {
 	}
 }
 
-func TestLaterCellsRecallOnlyWhatTheHeirHolds(t *testing.T) {
+func TestLaterCellsRecallOnlyWhatTheSecondHolds(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
 	keys := n.create("confirmed")
 	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched || p.to.peer.Cell != 1 }
 	if o := n.tryCreate("uncopied"); o.code() != service.Retry || n.cell(2)[0].Count() != 2 {
-		t.Fatalf("with an heir that copies nothing: %v", o)
+		t.Fatalf("with a second cell that copies nothing: %v", o)
 	}
 	recalls := func(cell ident.Cell, label string) []service.KeyInfo {
 		return call(n, n.startDesk(cell, 3).recall, wanting(label)).value
@@ -125,7 +125,7 @@ func TestLaterCellsRecallOnlyWhatTheHeirHolds(t *testing.T) {
 			t.Errorf("cell %d recalls %v, want %v", cell, got, keys)
 		}
 		if got := recalls(cell, "uncopied"); got != nil {
-			t.Errorf("cell %d confirms a key that the heir lacks", cell)
+			t.Errorf("cell %d confirms a key that the second cell lacks", cell)
 		}
 	}
 	if err := n.SetCells(n.Manifest.Cells[1]); err != nil {
@@ -135,6 +135,6 @@ func TestLaterCellsRecallOnlyWhatTheHeirHolds(t *testing.T) {
 		x.SetManifest(n.Manifest)
 	}
 	if recalls(0, "uncopied") != nil {
-		t.Error("a removed cell confirms a key that the heir lacks")
+		t.Error("a removed cell confirms a key that the second cell lacks")
 	}
 }

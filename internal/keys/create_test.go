@@ -224,7 +224,7 @@ func TestALabelThatExistsNeedsOnlyTheThreshold(t *testing.T) {
 				}
 			}
 		},
-		"the heir is down": func(n *network) {
+		"the second cell is down": func(n *network) {
 			n.addCell(1)
 			n.pass(time.Second)
 			for _, x := range n.parties()[7:] {

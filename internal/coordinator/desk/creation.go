@@ -21,7 +21,7 @@ const (
 	maxQueuedLabels = 256 * dkg.MaxKeys
 	smallOrder      = 100 // labels
 	smallRunsAtOnce = 3   // for one client and group
-	cutsAtOnce      = 8   // the same while there is stock, which makes them cheap
+	cutsAtOnce      = 8   // the same while there is spares, which makes them cheap
 	queueTimeout    = 20 * time.Second
 
 	callBase   = 8 * time.Second
@@ -73,7 +73,7 @@ type creation struct {
 	step    wire.Type
 	replies []*wire.RunReply
 	own     bool // it has dealings, and is not finishing another's transcript
-	drawn   bool // it was offered keys from a stock
+	drawn   bool // it was offered keys from a set of spares
 }
 
 // Create returns a key for each label, making those that do not exist.
@@ -116,7 +116,7 @@ func (d *Desk) keysInFlight() (n int) {
 // as much as some dozens of keys. One that is in trouble holds nobody up.
 func (d *Desk) crowded(o *order) bool {
 	most := smallRunsAtOnce
-	if d.stocked() {
+	if d.hasSpares() {
 		most = cutsAtOnce
 	}
 	return d.kin(o) >= most && len(o.request.Labels) < smallOrder
@@ -161,7 +161,7 @@ func (d *Desk) dispatch() {
 		})
 		d.start(c)
 		if c.peers != nil && len(c.orders[0].request.Labels) < smallOrder && len(c.orders) > 1 {
-			d.restock(c)
+			d.dealAhead(c)
 		}
 	}
 }
@@ -300,15 +300,15 @@ func (d *Desk) start(c *creation) {
 		runs := slices.DeleteFunc(slices.Clone(d.links), func(peer ident.Peer) bool { return peer.Party != p })
 		c.peers = append(c.peers, runs[len(runs)-1-c.retries%len(runs)])
 	}
-	var stock wire.Ticket
+	var spares wire.Ticket
 	var first int
 	if c.step == 0 { // a later run is likely to find the keys made
-		stock, first = d.draw(c)
+		spares, first = d.draw(c)
 	}
-	c.own, c.drawn = false, stock != 0
+	c.own, c.drawn = false, spares != 0
 	d.send(c, wire.TypeDeal, func(i int) wire.Message {
 		m := c.deal(i)
-		m.Stock, m.First = stock, first
+		m.Spares, m.First = spares, first
 		return m
 	})
 }
@@ -438,7 +438,7 @@ func (d *Desk) dealt(c *creation) {
 	}
 }
 
-// check has the dealings checked, unless every party has taken the keys from stock.
+// check has the dealings checked, unless every party has taken the keys from spares.
 func (d *Desk) check(c *creation) {
 	dealt, none := c.replies, ident.Digest{}
 	agreed := !slices.ContainsFunc(dealt, func(m *wire.RunReply) bool { return m.ID != dealt[0].ID })
@@ -447,7 +447,7 @@ func (d *Desk) check(c *creation) {
 		return
 	}
 	if c.drawn && !slices.ContainsFunc(dealt[0].Keys, func(id ident.Key) bool { return id != ident.Key{} }) {
-		d.stocks = nil // some party has burned its own
+		d.spares = nil // some party has burned its own
 	}
 	if !agreed {
 		d.retry(c, "the parties disagree on the keys that were dealt ahead")

@@ -28,11 +28,11 @@ type Desk struct {
 	cell     ident.Cell
 	links    []ident.Peer // oldest first
 
-	queued     []*order
-	running    []*creation
-	stocks     []*stock // oldest first
-	stockAfter time.Duration
-	polls      map[wire.Ticket]*poll
+	queued      []*order
+	running     []*creation
+	spares      []*spareSet // oldest first
+	sparesAfter time.Duration
+	polls       map[wire.Ticket]*poll
 
 	ordering, asking admit.Pool // of labels and of questions under way
 }
@@ -67,7 +67,7 @@ func (d *Desk) serves(peer ident.Peer) bool {
 // LinkDown implements host.Machine.
 func (d *Desk) LinkDown(peer ident.Peer) {
 	d.links = slices.DeleteFunc(d.links, func(p ident.Peer) bool { return p == peer })
-	d.stocks = slices.DeleteFunc(d.stocks, func(s *stock) bool { return slices.Contains(s.peers, peer) })
+	d.spares = slices.DeleteFunc(d.spares, func(s *spareSet) bool { return slices.Contains(s.peers, peer) })
 	for _, c := range slices.Clone(d.running) {
 		if slices.Contains(c.peers, peer) {
 			d.retry(c, fmt.Sprintf("party %d went away", peer.Party))
@@ -82,7 +82,7 @@ func (d *Desk) Receive(from ident.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.RunReply:
-		if !d.stockReply(from, m) {
+		if !d.sparesReply(from, m) {
 			d.runReply(from, m)
 		}
 	case *wire.KeyAnswer:

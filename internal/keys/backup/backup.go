@@ -76,7 +76,7 @@ type Report struct {
 // that it lacks or has damaged. Nothing is ever removed, so an export from a
 // party that has lost keys does no harm.
 func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.Time) (*Report, error) {
-	archive, own, unread := store.OpenReader(data, o.Secret, o.Cell)
+	reader, own, unread := store.OpenReader(data, o.Secret, o.Cell)
 	if len(own) == 0 {
 		return nil, cmp.Or(unread, ErrNoKeys)
 	}
@@ -104,7 +104,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 		return nil, err
 	}
 	roster := keys.NewRoster(o.Manifest)
-	err = report.each(ctx, ids, func(id ident.Digest) outcome { return o.exportOne(archive, roster, dir, id) })
+	err = report.each(ctx, ids, func(id ident.Digest) outcome { return o.exportOne(reader, roster, dir, id) })
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	return report, o.writeFile(dir, indexName, o.newIndex(ids, now))
 }
 
-func (o Operator) exportOne(archive *store.Reader, roster *dkg.Roster, dir string, id ident.Digest) outcome {
+func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, dir string, id ident.Digest) outcome {
 	count := func(rec *dkg.Record, err error) outcome {
 		var t *dkg.Transcript
 		if err == nil {
@@ -127,7 +127,7 @@ func (o Operator) exportOne(archive *store.Reader, roster *dkg.Roster, dir strin
 	if old.problem == nil {
 		return old
 	}
-	rec, err := archive.Read(id)
+	rec, err := reader.Read(id)
 	fresh := count(rec, err)
 	if fresh.problem != nil {
 		return outcome{problem: fmt.Errorf("%w; and on the party's disk: %w", old.problem, fresh.problem)}
@@ -139,8 +139,8 @@ func (o Operator) exportOne(archive *store.Reader, roster *dkg.Roster, dir strin
 // Verify checks that the backup is whole, that all n parties signed each
 // transcript, and that the party's own shares in it are right.
 func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
-	vault := keys.NewFiles(nil, o.Manifest, o.Secret, o.Cell)
-	return o.recoverAll(ctx, backup, vault, func(ident.Digest, *store.Recovered) (bool, error) { return false, nil })
+	files := keys.NewFiles(nil, o.Manifest, o.Secret, o.Cell)
+	return o.recoverAll(ctx, backup, files, func(ident.Digest, *store.Recovered) (bool, error) { return false, nil })
 }
 
 // Lacking counts the transcripts of a party's data directory that have no file in the backup.
@@ -157,13 +157,13 @@ func (o Operator) Lacking(data, backup fs.FS) (n int, _ error) {
 // Restore is Verify, and also writes to the disk of a stopped party each sound
 // transcript that it lacks.
 func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Report, error) {
-	vault := keys.NewFiles(d, o.Manifest, o.Secret, o.Cell)
-	_, _ = vault.List() // what cannot be read is written again
+	files := keys.NewFiles(d, o.Manifest, o.Secret, o.Cell)
+	_, _ = files.List() // what cannot be read is written again
 	var mu sync.Mutex
 	var group []*store.Recovered
 	waiting := 0
-	report, err := o.recoverAll(ctx, backup, vault, func(id ident.Digest, got *store.Recovered) (bool, error) {
-		if _, err := vault.Read(id); err == nil {
+	report, err := o.recoverAll(ctx, backup, files, func(id ident.Digest, got *store.Recovered) (bool, error) {
+		if _, err := files.Read(id); err == nil {
 			return false, nil
 		}
 		mu.Lock()
@@ -173,15 +173,15 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Repo
 		}
 		full := group
 		group, waiting = nil, 0
-		return true, vault.Save(full...)
+		return true, files.Save(full...)
 	})
 	if err != nil {
 		return report, err
 	}
-	return report, vault.Save(group...)
+	return report, files.Save(group...)
 }
 
-func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *store.Files,
+func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Files,
 	keep func(ident.Digest, *store.Recovered) (written bool, err error),
 ) (*Report, error) {
 	report, roster := new(Report), keys.NewRoster(o.Manifest)
@@ -204,7 +204,7 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, vault *store.Fil
 		if err != nil {
 			return outcome{problem: err}
 		}
-		got, err := vault.Recover(rec)
+		got, err := files.Recover(rec)
 		if err != nil {
 			return outcome{problem: fmt.Errorf("%s: %w", store.FileName(transcriptDir, id), err)}
 		}

@@ -72,8 +72,8 @@ func (s *site) makeKeys(labels ...string) (*dkg.Record, string) {
 	}
 	d := must(disk.Open(s.data))
 	defer d.Close()
-	vault := keys.NewFiles(d, s.Manifest, s.Parties[0], 0)
-	s.check(vault.Save(must(vault.Recover(rec))))
+	files := keys.NewFiles(d, s.Manifest, s.Parties[0], 0)
+	s.check(files.Save(must(files.Recover(rec))))
 	return rec, store.FileName(transcriptDir, t.ID)
 }
 

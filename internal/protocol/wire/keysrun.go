@@ -13,17 +13,17 @@ type Deal struct {
 	Client  ident.Client
 	Request []byte // service.CreateKeys, with the labels of all the parts
 	Parts   []DealPart
-	// Ahead asks instead for a stock: StockKeys keys with no labels, which a Check completes.
+	// Ahead asks instead for a set of spares: SpareKeys keys with no labels, which a Check completes.
 	Ahead bool
-	// If no label has a key, the party may give them those of a Stock, from First on.
-	Stock Ticket
-	First int
+	// If no label has a key, the party may give them those of a Spares, from First on.
+	Spares Ticket
+	First  int
 }
 
-// The keys in a stock, and the stocks that a party keeps for each coordinator.
+// The keys in a set of spares, and the sets of spares that a party keeps for each coordinator.
 const (
-	StockKeys  = 100
-	StockQuota = 8
+	SpareKeys  = 100
+	SpareQuota = 8
 )
 
 // DealPart is the client's approval of a call for the next so many labels.
@@ -46,9 +46,9 @@ func (m *Deal) Fields(c *codec.Codec) {
 		c.Fixed(p.Tag[:])
 	})
 	c.Bool(&m.Ahead)
-	codec.Uint(c, &m.Stock)
+	codec.Uint(c, &m.Spares)
 	codec.Uint(c, &m.First)
-	c.Require(m.First < StockKeys)
+	c.Require(m.First < SpareKeys)
 }
 
 // Check hands a party the dealings of all n. Its own may be left empty.
@@ -124,7 +124,7 @@ type RunReply struct {
 	Verdict KeyVerdict
 	Detail  string
 
-	// After a Check or a Store, with Unfinished, and in place of a Dealing for keys from a stock.
+	// After a Check or a Store, with Unfinished, and in place of a Dealing for keys from a set of spares.
 	ID          ident.Digest
 	Endorsement dkg.Endorsement
 

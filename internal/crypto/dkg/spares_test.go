@@ -7,16 +7,16 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 )
 
-func TestACutOpensAloneToTheKeysOfItsStock(t *testing.T) {
-	members, run := newMembers(2, 3), StockRun(7, 5)
+func TestACutOpensAloneToTheKeysOfItsSpares(t *testing.T) {
+	members, run := newMembers(2, 3), SpareRun(7, 5)
 	published := dealAll(members, run)
 	for _, m := range members {
-		stock, keys, err := m.Check(run, published)
+		spares, keys, err := m.Check(run, published)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for first := range 4 {
-			cut := must(m.Parse(m.Cut(stock, first, newRun(2)).Bytes))
+			cut := must(m.Parse(m.Cut(spares, first, newRun(2)).Bytes))
 			if got := must(m.Open(cut)); !slices.Equal(got, keys[first:first+2]) || !slices.Equal(cut.Labels, newRun(2).Labels) {
 				t.Errorf("%v opens the cut at %d to other keys or labels", m, first)
 			}

@@ -40,9 +40,9 @@ func (k *Maker) dealAhead(from ident.Peer, m *wire.Deal, reply Responder) {
 		return
 	}
 	theirs := slices.DeleteFunc(slices.Clone(k.spares), func(s *spares) bool { return s.coordinator.Identity() != from.Identity() })
-	k.endSpares(func(s *spares) bool { return len(theirs) >= wire.StockQuota && s == theirs[0] })
-	s := &spares{used: make([]bool, wire.StockKeys), session: session{
-		coordinator: from, ticket: m.Ticket, run: *dkg.StockRun(uint64(m.Ticket), wire.StockKeys), leaseEnd: k.host.Now(),
+	k.endSpares(func(s *spares) bool { return len(theirs) >= wire.SpareQuota && s == theirs[0] })
+	s := &spares{used: make([]bool, wire.SpareKeys), session: session{
+		coordinator: from, ticket: m.Ticket, run: *dkg.SpareRun(uint64(m.Ticket), wire.SpareKeys), leaseEnd: k.host.Now(),
 	}}
 	k.spares = append(k.spares, s)
 	k.makeDealing(&s.session, wire.RunReply{}, reply)
@@ -50,7 +50,7 @@ func (k *Maker) dealAhead(from ident.Peer, m *wire.Deal, reply Responder) {
 
 // cut gives a session that has just begun its keys and transcript, if the spares that it names include them.
 func (k *Maker) cut(s *session, m *wire.Deal) bool {
-	from, end := k.sparesOf(s.coordinator, m.Stock), m.First+len(s.run.Labels)
+	from, end := k.sparesOf(s.coordinator, m.Spares), m.First+len(s.run.Labels)
 	if from == nil || from.transcript == nil || end > len(from.used) || slices.Contains(from.used[m.First:end], true) {
 		return false
 	}

@@ -37,7 +37,7 @@ func (n *network) dealFor(p ident.Party, ticket wire.Ticket, labels ...string) *
 	}
 }
 
-func (n *network) makeStock(ticket wire.Ticket) {
+func (n *network) makeSpares(ticket wire.Ticket) {
 	check := &wire.Check{Ticket: ticket}
 	for p := range n.Manifest.Cluster().Everyone().All() {
 		m := n.dealFor(p, ticket, "any")
@@ -46,35 +46,35 @@ func (n *network) makeStock(ticket wire.Ticket) {
 	}
 	for p := range n.Manifest.Cluster().Everyone().All() {
 		if r := n.ask(p, check); r.Verdict != wire.KeyDone || r.Endorsement != (dkg.Endorsement{}) {
-			n.t.Fatalf("party %d refused a stock, or endorsed it: %+v", p, r)
+			n.t.Fatalf("party %d refused a set of spares, or endorsed it: %+v", p, r)
 		}
 	}
 }
 
-// takes reports whether a party signs "checked" for keys from a stock.
-func (n *network) takes(p ident.Party, ticket, stock wire.Ticket, first int, labels ...string) bool {
+// takes reports whether a party signs "checked" for keys from a set of spares.
+func (n *network) takes(p ident.Party, ticket, spares wire.Ticket, first int, labels ...string) bool {
 	m := n.dealFor(p, ticket, labels...)
-	m.Call, m.Stock, m.First = ticket, stock, first
+	m.Call, m.Spares, m.First = ticket, spares, first
 	return n.ask(p, m).Endorsement != dkg.Endorsement{}
 }
 
-func TestAKeyInStockGoesToOneLabelOnly(t *testing.T) {
+func TestASpareKeyGoesToOneLabelOnly(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
-	n.makeStock(1)
-	if !n.takes(1, 10, 1, 4, "a", "b") || !n.takes(1, 11, 1, 3, "c") || !n.takes(1, 12, 1, wire.StockKeys-1, "d") {
+	n.makeSpares(1)
+	if !n.takes(1, 10, 1, 4, "a", "b") || !n.takes(1, 11, 1, 3, "c") || !n.takes(1, 12, 1, wire.SpareKeys-1, "d") {
 		t.Fatal("the party refused keys that were free")
 	}
-	if n.takes(1, 13, 1, 5, "e") || n.takes(1, 14, 1, 2, "f", "g") || n.takes(2, 15, 1, wire.StockKeys-1, "h", "i") {
-		t.Error("the party gave out a key twice, or one that the stock lacks")
+	if n.takes(1, 13, 1, 5, "e") || n.takes(1, 14, 1, 2, "f", "g") || n.takes(2, 15, 1, wire.SpareKeys-1, "h", "i") {
+		t.Error("the party gave out a key twice, or one that the set of spares lacks")
 	}
 	unapproved := n.dealFor(2, 16, "j")
-	unapproved.Stock = 1
+	unapproved.Spares = 1
 	if n.ask(3, unapproved).Verdict != wire.KeyDenied {
-		t.Error("the party took keys from stock without the client's approval")
+		t.Error("the party took keys from spares without the client's approval")
 	}
 	n.restart(n.party(1))
 	if n.pass(0); n.takes(1, 17, 1, 50, "k") {
-		t.Error("a stock outlived the memory of what was taken from it")
+		t.Error("a set of spares outlived the memory of what was taken from it")
 	}
 }
 
@@ -82,7 +82,7 @@ func TestAKeyInStockGoesToOneLabelOnly(t *testing.T) {
 // would be stuck for ever.
 func TestKeysDealtBeforeARunWasCheckedCannotReplaceIt(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
-	n.makeStock(1)
+	n.makeSpares(1)
 	if !n.takes(1, 10, 1, 0, "a") || !n.takes(2, 11, 1, 1, "a") {
 		t.Fatal("the party refused keys that were free")
 	}
@@ -93,15 +93,15 @@ func TestKeysDealtBeforeARunWasCheckedCannotReplaceIt(t *testing.T) {
 	}
 }
 
-func TestStocksAreBoundedAndExpire(t *testing.T) {
+func TestSparesAreBoundedAndExpire(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	spares := func() int { _, sets := n.party(1).maker.Open(); return sets }
-	for ticket := range wire.Ticket(wire.StockQuota + 2) {
-		n.makeStock(ticket + 1)
+	for ticket := range wire.Ticket(wire.SpareQuota + 2) {
+		n.makeSpares(ticket + 1)
 	}
 	held := spares()
-	if n.pass(create.SessionGrace + time.Second); held != wire.StockQuota || spares() > 0 {
-		t.Errorf("%d stocks were held, and %d are left", held, spares())
+	if n.pass(create.SessionGrace + time.Second); held != wire.SpareQuota || spares() > 0 {
+		t.Errorf("%d sets of spares were held, and %d are left", held, spares())
 	}
 }
 
@@ -113,7 +113,7 @@ func (n *network) crowd(via uint16, from, count int) (calls []*outcome[[]service
 	return calls
 }
 
-// cuts counts the answers to a Deal that came from stock.
+// cuts counts the answers to a Deal that came from spares.
 func cuts(p *packet) int {
 	if r, ok := p.m.(*wire.RunReply); ok && r.Step == wire.TypeDeal && r.ID != (ident.Digest{}) && len(r.Unfinished.Transcript) == 0 {
 		return 1
@@ -121,7 +121,7 @@ func cuts(p *packet) int {
 	return 0
 }
 
-func TestACrowdIsServedFromStockAndItsKeysAreLikeAnyOthers(t *testing.T) {
+func TestACrowdIsServedFromSparesAndItsKeysAreLikeAnyOthers(t *testing.T) {
 	t.Parallel()
 	n, taken := newNetwork(t, 2, 3, 1), 0
 	n.meddle = func(p *packet) bool { taken += cuts(p); return true }
@@ -137,7 +137,7 @@ func TestACrowdIsServedFromStockAndItsKeysAreLikeAnyOthers(t *testing.T) {
 		}
 	}
 	if len(keys) != 144 || taken != 3*11*9 {
-		t.Fatalf("%d keys, and %d answers from stock", len(keys), taken)
+		t.Fatalf("%d keys, and %d answers from spares", len(keys), taken)
 	}
 	n.meddle = nil
 	n.checkSettled(keys)
@@ -182,7 +182,7 @@ func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
 		}
 	}
 	if taken < 100 {
-		t.Errorf("only %d answers came from stock", taken)
+		t.Errorf("only %d answers came from spares", taken)
 	}
 }
 
@@ -214,7 +214,7 @@ func TestACrowdsKeysAreConfirmedOnlyOnceTheNextCellHasThem(t *testing.T) {
 	calls := n.crowd(1, 12, 6)
 	answered := func(o *outcome[[]service.KeyInfo]) bool { return o.done }
 	if n.pass(time.Second); taken == 0 || slices.ContainsFunc(calls, answered) {
-		t.Fatalf("%d answers came from stock, or a call did not wait", taken)
+		t.Fatalf("%d answers came from spares, or a call did not wait", taken)
 	}
 	n.meddle = nil
 	for _, o := range calls {
