@@ -1,4 +1,6 @@
-# The experiment adds vector code, which is chosen by CPU at run time.
+# The experiment adds vector code, which is chosen by CPU at run time and makes the arithmetic up to
+# six times faster. Go leaves it off only because its API may change, so every build here turns it
+# on. See journal/curve-backend.md.
 # `make GOEXPERIMENT= build` gives the portable build.
 export GOEXPERIMENT ?= simd
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)

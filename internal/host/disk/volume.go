@@ -34,13 +34,17 @@ func VolumeOf(dir string) (host.Volume, error) {
 	if err != nil {
 		return host.Volume{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
+	return describe(uint64(file.Dev), &space), nil //nolint:unconvert // not so on every system
+}
+
+func describe(device uint64, space *unix.Statfs_t) host.Volume {
 	// A file system with no limit, such as ramfs, reports no blocks.
 	const most = math.MaxInt64 / 4
-	v := host.Volume{ID: uint64(file.Dev), Size: most, Free: most} //nolint:unconvert // not so on every system
-	if block := uint64(space.Bsize); space.Blocks > 0 && block > 0 {
+	v := host.Volume{ID: device, Size: most, Free: most}
+	if block := blockSize(space); space.Blocks > 0 && block > 0 {
 		v.Size, v.Free = int64(min(space.Blocks, most/block)*block), int64(min(space.Bavail, most/block)*block)
 	}
-	return v, nil
+	return v
 }
 
 // uninterrupted repeats a system call that a signal cut short, as package os does for its own.

@@ -27,7 +27,9 @@ type Node struct {
 	LogFormat string     `toml:"log_format,omitempty"` // "json" (the default) or "text"
 	// Memory is the size that the garbage collector tries to stay under.
 	Memory Size `toml:"memory,omitempty"`
-	// Cores is how many cores may compute at once.
+	// Cores is how many cores may compute at once. By default that is all of them, up to 16,
+	// beyond which threads only cost wakes. Lower it where nodes share a machine: it saves
+	// them those wakes, and caps what each can sign. See journal/batching.md.
 	Cores  int     `toml:"cores,omitempty"`
 	Routes []Route `toml:"route,omitempty"`
 }
@@ -48,7 +50,10 @@ type Party struct {
 	// Listen defaults to this party's address in the manifest.
 	Listen string `toml:"listen,omitempty"`
 
-	Pool         int      `toml:"pool,omitempty"`
+	Pool int `toml:"pool,omitempty"`
+	// PoolStart holds the pool at this level until the first signature. It gains a service nothing, and
+	// leaves it short at a peak, so it is off. A benchmark sets it to show that refill keeps up from a
+	// nearly empty pool. See journal/reading-the-machine.md.
 	PoolStart    int      `toml:"pool_start,omitempty"`
 	BlockSize    int      `toml:"block_size,omitempty"`
 	JournalQuota Size     `toml:"journal_quota,omitempty"`
@@ -141,7 +146,7 @@ func (p *Party) check() error {
 }
 
 func (c *Coordinator) check() error {
-	errs := []error{c.Node.check(), required("listen", c.Listen), address("listen", c.Listen)}
+	errs := []error{c.Node.check(), required("listen", c.Listen), address("listen", c.Listen), atLeast("memory", c.Memory, MinCoordinatorMemory)}
 	if (c.TLSCert == "") != (c.TLSKey == "") {
 		errs = append(errs, errors.New("tls_cert and tls_key go together"))
 	}

@@ -57,7 +57,19 @@ func TestMistakesAreNamed(t *testing.T) {
 		{&Party{}, party + "[[route]]\npool = 3", "above the first table"},
 		{&Party{}, "\xff\xfep\x00", "UTF-16"},
 		{&Party{}, party + "memory = -1", "negative"},
-		{&Party{}, party + "memory = '1 MiB'", "memory is at least 64 MiB"},
+		{&Party{}, party + "memory = '1 MiB'", "memory is 1 MiB, but"},
+		{&Coordinator{}, common + "listen = '[::1]:80'\nmemory = '64 MiB'", "memory is at least 192 MiB"},
+		{&Party{}, party + "retention = '3M'", "months or minutes"},
+		{&Party{}, party + "retention = '1d 3 M'", "months or minutes"},
+		{&Party{}, party + "stamp_life = '10M'", "months or minutes"},
+		{&Party{}, party + "retention = '3mo'", "in days"},
+		{&Party{}, party + "retention = '3MS'", "in days"},
+		{&Party{}, party + "retention = '1y'", "in days"},
+		{&Party{}, party + "retention = '1 5h'", "not a duration"},
+		{&Party{}, party + "retention = '1.5.5d'", "not a duration"},
+		{&Party{}, party + "retention = ''", "not a duration"},
+		{&Party{}, party + "retention = '1.440h'", "thousands"},
+		{&Party{}, party + "results_quota = '2.048 MiB'", "thousands"},
 		{&Party{}, party + "memory = '128 MiB'", "this pool and names_memory need"},
 		{&Party{}, party + "names_memory = '2 GiB'", "this pool and names_memory need"},
 		{&Party{}, party + "names_memory = '1 KB'", "names_memory is at least"},
@@ -86,7 +98,10 @@ func TestMistakesAreNamed(t *testing.T) {
 }
 
 func TestDays(t *testing.T) {
-	for text, want := range map[string]time.Duration{"7d": 168 * time.Hour, "1D 12h": 36 * time.Hour, "0.5d": 12 * time.Hour, "1d1s": 24*time.Hour + time.Second} {
+	for text, want := range map[string]time.Duration{
+		"7d": 168 * time.Hour, "1D 12h": 36 * time.Hour, "0.5d": 12 * time.Hour, "1d1s": 24*time.Hour + time.Second,
+		"1H 30M": 90 * time.Minute, "2 weeks": 336 * time.Hour, "10 min": 10 * time.Minute, "0": 0, "0s": 0,
+	} {
 		var got Duration
 		if err := got.UnmarshalText([]byte(text)); err != nil || got.Duration != want {
 			t.Errorf("%q: %v, %v", text, got, err)

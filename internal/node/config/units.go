@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -17,8 +18,21 @@ type Size int64
 // decimalComma finds a comma that does not set off thousands.
 var decimalComma = regexp.MustCompile(`,(\d{0,2}|\d{4,})(\D|$)`)
 
+// groupingPoint finds a point that would set off thousands in much of the world.
+var groupingPoint = regexp.MustCompile(`^\s*[1-9]\d{0,2}\.\d{3}(\D|$)`)
+
+func checkPoint(text []byte) error {
+	if groupingPoint.Match(text) {
+		return fmt.Errorf("the point in %q could set off thousands or a fraction; leave it out, or write fewer decimals", text)
+	}
+	return nil
+}
+
 // UnmarshalText reads a size.
 func (s *Size) UnmarshalText(text []byte) error {
+	if err := checkPoint(text); err != nil {
+		return err
+	}
 	if decimalComma.Match(text) {
 		return fmt.Errorf(`%q has a comma; write a fraction with a point, as in "1.5 GiB"`, text)
 	}
@@ -55,20 +69,49 @@ func checkUnits(data []byte) error {
 // that a bare number, whose unit would be a guess, is refused.
 type Duration struct{ time.Duration }
 
-// days finds the one unit that package time lacks.
-var days = regexp.MustCompile(`\d*\.?\d+d`)
+// term is one number and its unit.
+var term = regexp.MustCompile(`^\s*(\d*\.?\d+)\s*([a-zA-Z]+)\s*`)
+
+// timeUnit is the length of a unit, or zero. Months and years have none.
+func timeUnit(name string) time.Duration {
+	switch strings.ToLower(name) {
+	case "s", "sec", "secs", "second", "seconds":
+		return time.Second
+	case "m", "min", "mins", "minute", "minutes":
+		return time.Minute
+	case "h", "hr", "hrs", "hour", "hours":
+		return time.Hour
+	case "d", "day", "days":
+		return 24 * time.Hour
+	case "w", "week", "weeks":
+		return 7 * 24 * time.Hour
+	}
+	return 0
+}
 
 // UnmarshalText reads a duration.
 func (d *Duration) UnmarshalText(text []byte) error {
-	inHours := days.ReplaceAllStringFunc(strings.ToLower(strings.ReplaceAll(string(text), " ", "")), func(count string) string {
-		n, _ := strconv.ParseFloat(strings.TrimSuffix(count, "d"), 64)
-		return strconv.FormatFloat(24*n, 'f', -1, 64) + "h"
-	})
-	v, err := time.ParseDuration(inHours)
-	if err != nil || v < 0 {
-		return fmt.Errorf(`%q is not a duration such as "10m", "24h" or "7d", of under 290 years`, text)
+	if err := checkPoint(text); err != nil || string(text) == "0" {
+		return err
 	}
-	d.Duration = v
+	invalid := fmt.Errorf(`%q is not a duration such as "10m", "24h" or "7d", of under 290 years; write months and years in days`, text)
+	var total float64
+	for rest, before := string(text), time.Duration(0); rest != "" || before == 0; {
+		found := term.FindStringSubmatch(rest)
+		if found == nil || timeUnit(found[2]) == 0 {
+			return invalid
+		}
+		if found[2] == "M" && before != time.Hour {
+			return fmt.Errorf(`%q could be months or minutes; write days, as in "90d", or minutes, as in "%smin"`, text, found[1])
+		}
+		count, _ := strconv.ParseFloat(found[1], 64) // too large a number reads as infinite
+		rest, before = rest[len(found[0]):], timeUnit(found[2])
+		total += count * float64(before)
+	}
+	if total >= math.MaxInt64 {
+		return invalid
+	}
+	d.Duration = time.Duration(math.Round(total))
 	return nil
 }
 

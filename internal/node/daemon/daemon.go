@@ -62,7 +62,7 @@ func tuneRuntime(ctx context.Context, cfg *config.Node, r role) {
 	// With a thread to spare, the network is read at once while jobs fill every core.
 	runtime.GOMAXPROCS(cores(cfg) + 1)
 	debug.SetGCPercent(r.gcPercent)
-	debug.SetMemoryLimit(int64(cmp.Or(cfg.Memory, r.memory)) / 100 * 85)
+	debug.SetMemoryLimit(int64(float64(cmp.Or(cfg.Memory, r.memory)) * config.HeapShare))
 	process.SlackenTimers(r.timerSlack) //nolint:forbidigo // nothing has used the disk yet
 	go fitThreads(ctx, r)
 }

@@ -2,13 +2,10 @@ package daemon
 
 import (
 	"context"
-	"fmt"
 	"runtime/debug"
 	"runtime/metrics"
 	"syscall"
 	"time"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"keelway.example/oncesig/internal/host/rawconn"
 	"keelway.example/oncesig/internal/node/apiserver"
@@ -22,19 +19,12 @@ const (
 	maxGarbage = 512 << 20
 )
 
-// coordinatorLimits gives a coordinator, unless its memory is configured, its
-// cgroup's limit or half of the machine, whichever is less.
+// coordinatorLimits sizes a coordinator, and its configuration, to the machine.
 func coordinatorLimits(cfg *config.Node) (limits apiserver.Limits, err error) {
-	if limits.Memory = int64(cfg.Memory); limits.Memory == 0 {
-		machine, err := memlimit.FromSystem()
-		if err != nil {
-			return limits, fmt.Errorf("set memory, since the machine's is unknown: %w", err)
-		}
-		limits.Memory = int64(machine / 2)
-		if group, err := memlimit.FromCgroup(); err == nil {
-			limits.Memory = min(limits.Memory, int64(group))
-		}
+	if err := FitCoordinator(cfg); err != nil {
+		return limits, err
 	}
+	limits.Memory = int64(cfg.Memory)
 	var files syscall.Rlimit // the runtime has raised it as far as it goes
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return limits, err

@@ -52,6 +52,9 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	if err := console.Shield(); err != nil {
 		return err
 	}
+	if err := FitParty(cfg); err != nil {
+		return err
+	}
 	log := newLogger(&cfg.Node)
 	defer endSoonAfter(ctx, os.Exit)()
 	tuneRuntime(ctx, &cfg.Node, partyRole)

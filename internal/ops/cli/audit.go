@@ -72,7 +72,7 @@ func newAuditExportCmd() *cobra.Command {
 	cmd.Flags().StringVar(&seriesDir, "dir", "", "add a file to this `directory` with what follows the party's last export there, and print its path")
 	cmd.Flags().BoolVar(&regular, "regular", false, "make this the series that the party goes by: it may delete what these exports hold")
 	// Off by default, since JSON Lines need no oncesig to be read, and scripts of earlier releases expect them. It makes a share
-	// about 50 bytes for 460, so turn it on for exports that are kept, as the shipped timer does. See journal/spend-journal.md.
+	// about 50 bytes for 460, so turn it on for exports that are kept, as the shipped timer does. See journal/whole-audits.md.
 	cmd.Flags().BoolVar(&compress, "compress", false, "write the compact form, which audit verify and audit print read")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	cmd.MarkFlagsOneRequired("out", "dir")

@@ -18,6 +18,7 @@ const expiryNotice = 14 * 24 * time.Hour
 
 func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	m := e.manifest(cfg.Manifest)
+	e.memory(&cfg.Node, func() error { return daemon.FitCoordinator(&cfg.Node) })
 	for _, g := range cfg.AllGateways() {
 		e.gateway(g)
 	}

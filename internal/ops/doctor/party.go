@@ -10,6 +10,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -19,6 +20,7 @@ import (
 func (e *exam) party(ctx context.Context, cfg *config.Party) {
 	m := e.manifest(cfg.Manifest)
 	self := e.partySecret(cfg, m)
+	e.memory(&cfg.Node, func() error { return daemon.FitParty(cfg) })
 	e.disk(cfg)
 	if self == nil {
 		return

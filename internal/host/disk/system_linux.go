@@ -1,11 +1,17 @@
 package disk
 
 import (
+	"cmp"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // syncData makes a file's contents and length durable, but not its times.
 func syncData(f *os.File) error {
 	return os.NewSyscallError("fdatasync "+f.Name(), uninterrupted(func() error { return syscall.Fdatasync(int(f.Fd())) }))
 }
+
+// blockSize is the unit of a volume's counts. Bsize is only the best size for a transfer, which some set to a megabyte.
+func blockSize(space *unix.Statfs_t) uint64 { return uint64(cmp.Or(space.Frsize, space.Bsize)) }

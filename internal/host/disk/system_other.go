@@ -1,0 +1,13 @@
+//go:build !linux
+
+package disk
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func syncData(f *os.File) error { return f.Sync() }
+
+func blockSize(space *unix.Statfs_t) uint64 { return uint64(space.Bsize) }
