@@ -131,9 +131,12 @@ const tick = 10 * time.Millisecond
 
 // Usage is what a process has consumed so far.
 type Usage struct {
-	CPU     time.Duration
-	RSS     int64 // bytes
-	PeakRSS int64
+	CPU      time.Duration
+	Kernel   time.Duration // a part of CPU
+	Switches int64         // of context, by all its threads
+	Written  int64         // bytes that it has sent on their way to a disk
+	RSS      int64         // bytes
+	PeakRSS  int64
 }
 
 // Usage works after the process has ended, too.
@@ -143,27 +146,43 @@ func (p *Process) Usage() Usage {
 	}
 	<-p.done
 	state := p.cmd.ProcessState
-	return Usage{CPU: state.UserTime() + state.SystemTime()}
+	const blockSize = 512
+	total := state.SysUsage().(*syscall.Rusage)
+	return Usage{
+		CPU: state.UserTime() + state.SystemTime(), Kernel: state.SystemTime(),
+		Switches: total.Nvcsw + total.Nivcsw, Written: total.Oublock * blockSize,
+	}
 }
 
 // UsageOf reads a live process's usage from /proc.
 func UsageOf(pid int) (u Usage, alive bool) {
 	const userTime, systemTime = 11, 12
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	fields := statFields(fmt.Sprintf("/proc/%d/stat", pid))
 	if len(fields) <= systemTime {
 		return u, false
 	}
 	u.CPU = time.Duration(number(fields[userTime])+number(fields[systemTime])) * tick
-	for line := range bytes.Lines(status) {
-		switch words := bytes.Fields(line); {
-		case bytes.HasPrefix(line, []byte("VmRSS:")):
-			u.RSS = number(words[1]) << 10
-		case bytes.HasPrefix(line, []byte("VmHWM:")):
-			u.PeakRSS = number(words[1]) << 10
-		}
+	u.Kernel = time.Duration(number(fields[systemTime])) * tick
+	dir := fmt.Sprint("/proc/", pid)
+	status, _ := os.ReadFile(dir + "/status")
+	traffic, _ := os.ReadFile(dir + "/io")
+	u.RSS, u.PeakRSS, u.Written = figure(status, "VmRSS:")<<10, figure(status, "VmHWM:")<<10, figure(traffic, "write_bytes:")
+	threads, _ := filepath.Glob(dir + "/task/*/status")
+	for _, path := range threads {
+		thread, _ := os.ReadFile(path)
+		u.Switches += figure(thread, "voluntary_ctxt_switches:") + figure(thread, "nonvoluntary_ctxt_switches:")
 	}
 	return u, true
+}
+
+// figure is the number that follows a label at the start of a line, or zero.
+func figure(text []byte, label string) int64 {
+	for line := range bytes.Lines(text) {
+		if rest, found := bytes.CutPrefix(line, []byte(label)); found {
+			return number(bytes.Fields(rest)[0])
+		}
+	}
+	return 0
 }
 
 // BusyTime is the CPU time that the whole machine has used.

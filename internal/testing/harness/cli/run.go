@@ -13,51 +13,68 @@ import (
 func init() { register(newRunCmd) }
 
 func newRunCmd() *cobra.Command {
-	var (
-		o         trial.Options
-		factor    scale
-		bound     binding
-		senders   clients
-		out       output
-		binary    product
-		overrides variation
-	)
+	var flags runFlags
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD.json",
 		Short: "Run a workload against real processes on this machine",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var workloadErr, bindingErr, binaryErr error
-			o.Workload, workloadErr = factor.load(args[0])
-			o.Binding, bindingErr = bound.parse()
-			o.Binary, binaryErr = binary.find()
-			if err := errors.Join(workloadErr, bindingErr, binaryErr, senders.check(), out.check(), within("cells", o.Cells, 1, 16)); err != nil {
+			o, err := flags.options(cmd, args[0])
+			if err != nil {
 				return err
 			}
-			if err := overrides.apply(cmd, o.Workload); err != nil {
-				return err
-			}
-			if o.Workload.Cluster.Network != nil {
-				if err := packets.Isolate(); err != nil {
-					return fmt.Errorf("cluster.network: %w", err)
-				}
-			}
-			o.Scale, o.API, o.Connections, o.Progress = float64(factor), senders.api, senders.connections, cmd.ErrOrStderr()
 			r, err := trial.Run(cmd.Context(), o)
 			if err != nil {
 				return err
 			}
-			return out.write(cmd, r)
+			return flags.out.write(cmd, r)
 		},
 	}
-	factor.attach(cmd)
-	bound.attach(cmd)
-	senders.attach(cmd)
-	out.attach(cmd)
-	binary.attach(cmd)
-	overrides.attach(cmd)
-	cmd.Flags().IntVar(&o.Cells, "cells", 1, "cells, each with seven parties and seven coordinators")
-	cmd.Flags().StringVar(&o.Profiles, "profile", "", "save profiles of a party, a coordinator and the harness in this `directory`")
-	cmd.Flags().StringVar(&o.Keep, "keep", "", "work in this new `directory`, and leave its disks and logs behind")
+	flags.attach(cmd)
 	return cmd
+}
+
+// runFlags describe a run on this machine.
+type runFlags struct {
+	given     trial.Options
+	factor    scale
+	bound     binding
+	senders   clients
+	out       output
+	binary    product
+	overrides variation
+}
+
+func (f *runFlags) attach(cmd *cobra.Command) {
+	f.factor.attach(cmd)
+	f.bound.attach(cmd)
+	f.senders.attach(cmd)
+	f.out.attach(cmd)
+	f.binary.attach(cmd)
+	f.overrides.attach(cmd)
+	cmd.Flags().IntVar(&f.given.Cells, "cells", 1, "cells, each with seven parties and seven coordinators")
+	cmd.Flags().StringVar(&f.given.Profiles, "profile", "", "save profiles of a party, a coordinator and the harness in this `directory`")
+	cmd.Flags().StringVar(&f.given.Keep, "keep", "", "work in this new `directory`, and leave its disks and logs behind")
+}
+
+// options also moves the process into a network of its own, if the workload asks for real packets.
+func (f *runFlags) options(cmd *cobra.Command, path string) (trial.Options, error) {
+	o := f.given
+	var workloadErr, bindingErr, binaryErr error
+	o.Workload, workloadErr = f.factor.load(path)
+	o.Binding, bindingErr = f.bound.parse()
+	o.Binary, binaryErr = f.binary.find()
+	if err := errors.Join(workloadErr, bindingErr, binaryErr, f.senders.check(), f.out.check(), within("cells", o.Cells, 1, 16)); err != nil {
+		return o, err
+	}
+	if err := f.overrides.apply(cmd, o.Workload); err != nil {
+		return o, err
+	}
+	if o.Workload.Cluster.Network != nil {
+		if err := packets.Isolate(); err != nil {
+			return o, fmt.Errorf("cluster.network: %w", err)
+		}
+	}
+	o.Scale, o.API, o.Connections, o.Progress = float64(f.factor), f.senders.api, f.senders.connections, cmd.ErrOrStderr()
+	return o, nil
 }

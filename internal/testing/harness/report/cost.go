@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Cost is the CPU of all parties and coordinators while the load ran.
@@ -21,6 +22,11 @@ type Cost struct {
 	// Refill is nonces made for each share released: 1 or more if the cost
 	// includes all of the refill.
 	Refill float64 `json:"nonces_made_per_share"`
+
+	PartyKernel       float64 `json:"party_kernel_us_per_signature"`
+	CoordinatorKernel float64 `json:"coordinator_kernel_us_per_signature"`
+	Switches          float64 `json:"context_switches_per_signature"`
+	Written           float64 `json:"disk_bytes_per_signature"`
 }
 
 // Holdings is what the nodes held. The pool is that of the poorest of the
@@ -64,16 +70,25 @@ func lives(readings []meter.Reading) (all []life) {
 	return all
 }
 
-// cpu is the CPU used up to a moment, read off a line between two readings.
-func (l life) cpu(t time.Time) float64 {
-	switch next := slices.IndexFunc(l, func(r meter.Reading) bool { return r.At.After(t) }); next {
-	case 0:
-		return 0 // it had not started
+// tally is what processes have used, in seconds, context switches and bytes.
+type tally struct{ cpu, kernel, switches, written float64 }
+
+func (t *tally) add(u rig.Usage, weight float64) {
+	t.cpu, t.kernel = t.cpu+weight*u.CPU.Seconds(), t.kernel+weight*u.Kernel.Seconds()
+	t.switches, t.written = t.switches+weight*float64(u.Switches), t.written+weight*float64(u.Written)
+}
+
+// addUpTo adds or subtracts what a process had used at a moment, read off a line between two readings.
+func (t *tally) addUpTo(l life, at time.Time, sign float64) {
+	switch next := slices.IndexFunc(l, func(r meter.Reading) bool { return r.At.After(at) }); next {
+	case 0: // it had not started
 	case -1:
-		return l[len(l)-1].CPU.Seconds()
+		t.add(l[len(l)-1].Usage, sign)
 	default:
 		a, b := l[next-1], l[next]
-		return a.CPU.Seconds() + (b.CPU-a.CPU).Seconds()*t.Sub(a.At).Seconds()/b.At.Sub(a.At).Seconds()
+		along := at.Sub(a.At).Seconds() / b.At.Sub(a.At).Seconds()
+		t.add(a.Usage, sign*(1-along))
+		t.add(b.Usage, sign*along)
 	}
 }
 
@@ -91,10 +106,16 @@ func (l life) answer(t time.Time) (last meter.Reading) {
 func (r *Report) account(e *Evidence) {
 	start := e.Record.Start
 	end := start.Add(e.Workload.Duration.Duration())
-	seconds, starts, ends := map[bool]float64{}, map[string]int{}, map[string]int{}
+	var parties, coordinators tally
+	starts, ends := map[string]int{}, map[string]int{}
 	var made, released uint64
 	for _, l := range lives(e.Readings) {
-		seconds[l[0].Party] += l.cpu(end) - l.cpu(start)
+		used := &coordinators
+		if l[0].Party {
+			used = &parties
+		}
+		used.addUpTo(l, end, 1)
+		used.addUpTo(l, start, -1)
 		first, last := l.answer(start), l.answer(end.Add(meter.Interval/4))
 		made, released = made+last.Generated-first.Generated, released+last.Shares-first.Shares
 		if first.Answered {
@@ -107,9 +128,11 @@ func (r *Report) account(e *Evidence) {
 	if times := slices.Sorted(slices.Values(e.Record.VerifyMicros)); len(times) > 0 {
 		r.Verify = round(times[len(times)/2])
 	}
-	r.CoresUsed = round((seconds[true] + seconds[false]) / r.Duration)
+	r.CoresUsed = round((parties.cpu + coordinators.cpu) / r.Duration)
 	if n := float64(r.Signatures) / 1e6; n > 0 && r.Verify > 0 {
-		r.Party, r.Coordinator = round(seconds[true]/n), round(seconds[false]/n)
+		r.Party, r.Coordinator = round(parties.cpu/n), round(coordinators.cpu/n)
+		r.PartyKernel, r.CoordinatorKernel = round(parties.kernel/n), round(coordinators.kernel/n)
+		r.Switches, r.Written = (parties.switches+coordinators.switches)/float64(r.Signatures), round(parties.written/float64(r.Signatures))
 		r.CPU = round(r.Party + r.Coordinator)
 		r.V, r.Refill = round(r.CPU/r.Verify), round(float64(made)/float64(max(released, 1)))
 	}

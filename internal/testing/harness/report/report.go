@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/testing/harness/callers"
 	"keelway.example/oncesig/internal/testing/harness/capture"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
 	"keelway.example/oncesig/internal/testing/harness/load"
@@ -57,6 +58,7 @@ type Evidence struct {
 	Waits        *waits.Result
 	Leaks        *leaks.Result
 	Races        *races.Result
+	Callers      []callers.Result
 }
 
 // Report is the outcome of a run. docs/harness.md explains its fields.
@@ -102,6 +104,7 @@ type Report struct {
 	Waits        *waits.Result    `json:"receipts,omitempty"`
 	Leaks        *leaks.Result    `json:"secret_search,omitempty"`
 	Races        *races.Result    `json:"races,omitempty"`
+	Callers      []callers.Result `json:"sdk_callers,omitempty"`
 	Faults       []stage.Done     `json:"faults"`
 	Streams      []Stream         `json:"streams"`
 	Windows      []Window         `json:"windows_10s"`
@@ -173,7 +176,7 @@ func New(e *Evidence) *Report {
 		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Left: rec.Left, LongCalls: rec.LongCalls, Network: e.Workload.Cluster.Network,
 		OutcomeUnknown: rec.OutcomeUnknown, Unsigned: rec.Unsigned.Count, Again: rec.Again, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
-		LostCaptures: e.LostCaptures, Hosts: e.Hosts,
+		LostCaptures: e.LostCaptures, Hosts: e.Hosts, Callers: e.Callers,
 		Capture: e.Capture, Waits: e.Waits, Leaks: e.Leaks, Races: e.Races, Faults: append([]stage.Done{}, e.Faults...),
 	}
 	slices.SortStableFunc(r.Faults, func(a, b stage.Done) int { return cmp.Compare(a.Planned, b.Planned) })

@@ -40,6 +40,7 @@ type Options struct {
 	Connections int
 	Keep        string // a new directory to work in and leave behind
 	Profiles    string // a directory for CPU profiles
+	Callers     []Caller
 	Progress    io.Writer
 }
 
@@ -48,6 +49,7 @@ type trial struct {
 	stage    *stage.Stage
 	evidence report.Evidence
 	began    time.Time
+	keys     []client.KeyID
 }
 
 // Run returns an error only if the workload could not be run to its end.
@@ -84,6 +86,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	searchPages()
 	if err == nil {
 		t.perform(ctx, driver)
+		err = t.runCallers(ctx)
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -113,8 +116,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 		return nil, err
 	}
 	t.say("making %d keys in %s", w.Cluster.Keys, layout.Dir)
-	keys, err := t.makeKeys(ctx, user)
-	if err != nil {
+	if t.keys, err = t.makeKeys(ctx, user); err != nil {
 		return nil, fmt.Errorf("making keys: %w", err)
 	}
 	t.stage.BeginLoss()
@@ -129,7 +131,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	return load.Connect(ctx, load.Config{
-		Workload: w, Part: load.Part{Of: 1}, Keys: keys, Coordinators: t.stage.Coordinators(),
+		Workload: w, Part: load.Part{Of: 1}, Keys: t.keys, Coordinators: t.stage.Coordinators(),
 		Connections: t.Connections, API: t.API, Clients: clients, Down: t.stage.Down,
 	})
 }
