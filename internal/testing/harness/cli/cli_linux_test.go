@@ -158,11 +158,10 @@ func (f *loopbackFleet) do(ctx context.Context, args ...string) {
 
 func TestFleetOnLoopback(t *testing.T) {
 	f := startFleet(t)
-	start := fmt.Sprint(time.Now().Unix() + 4)
 	var drivers sync.WaitGroup
 	for part, near := range fleetHosts[1:] {
 		drivers.Go(func() {
-			f.do(t.Context(), "drive", f.dir, f.workload, "--part", fmt.Sprint(part+1), "--of", "2", "--start", start, "--near", near)
+			f.do(t.Context(), "drive", f.dir, f.workload, "--part", fmt.Sprint(part+1), "--of", "2", "--in", "5s", "--near", near)
 		})
 	}
 	drivers.Wait()

@@ -110,7 +110,7 @@ func newDriveCmd() *cobra.Command {
 		start         int64
 	)
 	cmd := &cobra.Command{
-		Use:   "drive DIR WORKLOAD.json --start UNIX_SECONDS",
+		Use:   "drive DIR WORKLOAD.json",
 		Short: "Many machines, step 4: send one part of the load",
 		Args:  cobra.ExactArgs(2),
 		RunE: withFleet(func(cmd *cobra.Command, f *fleet.Fleet, w *workload.Workload) error {
@@ -122,8 +122,8 @@ func newDriveCmd() *cobra.Command {
 			}
 			if start != 0 {
 				d.Start = time.Unix(start, 0)
-			} else if d.Part.Of > 1 {
-				return errors.New("give every part the same --start, such as $(($(date +%s) + 20)) worked out once")
+			} else if d.Part.Of > 1 && d.In <= 0 {
+				return errors.New("give every part --in 20s, or the same --start")
 			}
 			d.Workload, d.Scale, d.Part.Index, d.API, d.Connections = w, float64(factor), part-1, senders.api, senders.connections
 			r, err := f.Drive(cmd.Context(), d)
@@ -139,6 +139,8 @@ func newDriveCmd() *cobra.Command {
 	cmd.Flags().IntVar(&part, "part", 1, "which part this is, from 1")
 	cmd.Flags().IntVar(&d.Part.Of, "of", 1, "the number of equal parts")
 	cmd.Flags().Int64Var(&start, "start", 0, "time zero, in seconds since 1970 (default for a single part: once it has connected)")
+	cmd.Flags().DurationVar(&d.In, "in", 0, "start this long after the first part was launched, such as 20s")
+	cmd.MarkFlagsMutuallyExclusive("start", "in")
 	cmd.Flags().StringSliceVar(&d.Near, "near", nil, "keep this part's sessions on these hosts' coordinators")
 	return cmd
 }

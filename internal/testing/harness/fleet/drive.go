@@ -72,8 +72,9 @@ type Drive struct {
 	Workload    *workload.Workload // scaled already
 	Scale       float64
 	Part        load.Part
-	Start       time.Time // zero means once the sessions have connected
-	Near        []string  // hosts whose coordinators get this part's sessions; none means all
+	Start       time.Time     // zero means once the sessions have connected
+	In          time.Duration // unless zero, the parts agree on a Start this long after the first of them began
+	Near        []string      // hosts whose coordinators get this part's sessions; none means all
 	API         workload.API
 	Connections int
 }
@@ -83,6 +84,11 @@ type Drive struct {
 func (f *Fleet) Drive(ctx context.Context, d Drive) (*report.Report, error) {
 	for _, name := range d.Near {
 		if _, err := f.host(name); err != nil {
+			return nil, err
+		}
+	}
+	if d.In > 0 {
+		if err := f.callAny(ctx, "Agree", time.Now().Add(d.In).Round(time.Second), &d.Start); err != nil {
 			return nil, err
 		}
 	}

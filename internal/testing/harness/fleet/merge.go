@@ -98,7 +98,7 @@ func (f *Fleet) records(ctx context.Context, w *workload.Workload) (*report.Evid
 	var records []*load.Record
 	for i, d := range deposits {
 		if d.Part != (load.Part{Index: i, Of: len(deposits)}) {
-			return nil, fmt.Errorf("%d records have come for %d parts; every driver needs its own --part and the same --start, and must have finished", len(deposits), d.Part.Of)
+			return nil, fmt.Errorf("%d records have come for %d parts; every driver needs its own --part and the same start, and must have finished", len(deposits), d.Part.Of)
 		}
 		if d.Workload != w.Name || d.Scale != first.Scale {
 			return nil, fmt.Errorf("part %d ran %q at scale %v, not %q at scale %v", i+1, d.Workload, d.Scale, w.Name, first.Scale)

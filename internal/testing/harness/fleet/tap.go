@@ -44,6 +44,7 @@ type Tap struct {
 	mu          sync.Mutex
 	commitments *keyring.Commitments
 	deposits    []Deposit
+	start       time.Time // of the next load
 }
 
 // None is the argument or reply of a call that has none.
@@ -263,6 +264,17 @@ func (t *Tap) Learnt(points bool, out *keyring.Commitments) error {
 	if out.Keys = t.commitments.Keys; points {
 		out.Points = t.commitments.Points
 	}
+	return nil
+}
+
+// Agree gives every driver the start that the first of them proposed.
+func (t *Tap) Agree(proposed time.Time, out *time.Time) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Now().After(t.start) {
+		t.start = proposed
+	}
+	*out = t.start
 	return nil
 }
 

@@ -125,7 +125,7 @@ func (r *Report) Summarize(w io.Writer) {
 	busiest := slices.SortedFunc(slices.Values(r.Hosts), func(a, b meter.Strain) int {
 		return cmp.Compare(b.BusyCores*float64(a.Cores), a.BusyCores*float64(b.Cores))
 	})
-	for _, host := range busiest[:min(len(busiest), 4)] {
+	for _, host := range busiest[:min(len(busiest), 24)] {
 		line("busiest", "%s", strain(host))
 	}
 	line("held", "pool %d to %d, %.2f nonces made a share; peak RSS party %.0f MiB, coordinator %.0f MiB; disk %.0f MiB",
