@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -127,6 +128,13 @@ func TestVaultsClientsGetVaultsShapes(t *testing.T) {
 		{"GET", "keys/none"}, {"GET", "keys"}, {"LIST", "keys/"}, {"POST", "keys/go", `{"type":"ed25519"}`}, {"POST", "nothing/go", "{}"},
 		{"POST", "sign/none", `{"input":""}`}, {"POST", "sign/go", `{"input":""}`}, {"POST", "sign/go", `{"input":"!"}`},
 		{"POST", "sign/go/sha2-512", `{"input":""}`}, {"POST", "sign/go", `{"input":"","prehashed":true}`},
+		{"POST", "sign/go/sha3-512", `{"input":"","name":"go","prehashed":"False","signature_algorithm":"pkcs1v15","salt_length":20}`},
+		{"POST", "sign/go", `{"input":"","algorithm":"sha2-256","context":"","hash_algorithm":"sha2-256","key_version":0,"marshaling_algorithm":"asn1",
+			"prehashed":false,"salt_length":"auto","signature_algorithm":"pss","signature_context":"","batch_input":null}`},
+		{"POST", "verify/go", `{"input":"","signature":"vault:v1:aGk=","hmac":"","cmac":"","mac_length":0,"salt_length":"auto"}`},
+		{"POST", "keys/defaults", `{"type":"ed25519","key_size":0,"context":"","managed_key_id":"","managed_key_name":"","exportable":"False"}`},
+		{"POST", "sign/go", `{"input":"","signature_context":"aGk="}`}, {"POST", "sign/go", `{"input":"","hash_algorithm":"none"}`},
+		{"POST", "sign/go", `{"input":"","batch_input":[{"input":""},{"input":7}]}`},
 		{"POST", "sign/go", `{"batch_input":[]}`}, {"POST", "sign/go", `{"batch_input":[{"input":"!"}]}`},
 		{"PUT", "sign/go", `{"batch_input":[{},{"input":"aGk=","reference":"a"},{"input":"!"}]}`},
 		{"POST", "verify/none", `{"input":"","signature":"vault:v1:"}`}, {"POST", "verify/go", `{"input":""}`},
@@ -135,11 +143,44 @@ func TestVaultsClientsGetVaultsShapes(t *testing.T) {
 	} {
 		status, got := ours.call(c[0], "transit/"+c[1], c[2])
 		wantStatus, want := theirs.call(c[0], "transit/"+c[1], c[2])
-		if status != wantStatus || !slices.Equal(shapes(got), shapes(want)) {
+		if want = warnings.ReplaceAllString(want, `"warnings":null`); status != wantStatus || !slices.Equal(shapes(got), shapes(want)) {
 			t.Errorf("%q got %d %s, and from Vault %d %s", c, status, got, wantStatus, want)
 		}
 	}
+	for _, path := range []string{"sys/health", "sys/health?activecode=299", "sys/seal-status", "sys/leader", "sys/init", "auth/token/lookup-self"} {
+		status, got := ours.call("GET", path, "")
+		wantStatus, want := theirs.call("GET", path, "")
+		if status != wantStatus || !slices.Equal(shapes(got), shapes(want)) {
+			t.Errorf("%s got %d %s, and from Vault %d %s", path, status, got, wantStatus, want)
+		}
+	}
 }
+
+// warnings matches Vault's note that it took a name from the path in place of the body.
+var warnings = regexp.MustCompile(`"warnings":\["Endpoint replaced[^"]*"\]`)
+
+// Each program checks the server and its token, and prints the signature of "hi" that it got and verified.
+func TestVaultsClientsCheckAndSignInTheirOwnWays(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	key := cluster.Keys[0]
+	s := newShell(t, cluster)
+	s.needProgram("vault")
+	_, err := s.try("", debianPython, "-c", "import hvac")
+	s.need("install python3-hvac", err)
+	v, program := newTransitServer(s, cluster.Coordinators[0].URL(), cluster.Token), filepath.Join(s.dir, "sigstore")
+	s.run("", "go", "build", "-C", "../../bench/vault", "-o", program, "./sigstore")
+	s.wantValid(key.ID, "hi", v.run("", program, key.Label))
+	s.wantValid(key.ID, "hi", v.run("", debianPython, "vault.py", key.Label))
+	if out := v.run("", "vault", "status") + v.run("", "vault", "token", "lookup") + v.run(cluster.Token, "vault", "login", "-"); !strings.Contains(out, `"sealed": false`) {
+		t.Error(out)
+	}
+	if stored := s.read(filepath.Join(s.dir, ".vault-token")); string(stored) != cluster.Token {
+		t.Error("vault login stored another token")
+	}
+}
+
+// debianPython is the one that Debian's hvac is for.
+const debianPython = "/usr/bin/python3"
 
 func TestTransitSignsBatchesAndRefusesByName(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
@@ -183,9 +224,12 @@ func TestTransitSignsBatchesAndRefusesByName(t *testing.T) {
 		"sys/mounts":        {"sys/mounts/transit", ""},
 		"context":           {sign, `{"input":"","context":"aGk="}`},
 		"key_version":       {sign, `{"input":"","key_version":2}`},
-		"salt_length":       {sign, `{"input":"","salt_length":"auto"}`},
+		"signature_context": {sign, `{"input":"","signature_context":"aGk="}`},
+		"sha2-512":          {sign, `{"input":"","hash_algorithm":"sha2-512"}`},
+		"name=other":        {sign, `{"input":"","name":"other"}`},
+		"request_id":        {sign, `{"input":"","request_id":"a"}`},
 		"missing input":     {sign, `{}`},
-		"beside":            {sign, `{"input":"","batch_input":[{"input":""}]}`},
+		"beside":            {sign, `{"input":"aGk=","batch_input":[{"input":""}]}`},
 		"1024 items":        {sign, `{"batch_input":[` + strings.Repeat(`{"input":""},`, 1024) + `{}]}`},
 		"65536 bytes":       {sign, `{"input":"` + strings.Repeat("A", 90000) + `"}`},
 		"prehashed":         {sign + "?prehashed=true", `{"input":""}`},

@@ -1,6 +1,7 @@
 package apiserver_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -203,5 +204,27 @@ func TestHalfSentInputDoesNotEndItsCallersStream(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestVaultsHealthSaysSealedWhileNothingCanBeSigned(t *testing.T) {
+	r := newRig(t)
+	r.auth = ""
+	for _, sealed := range []bool{false, true} {
+		r.Unready.Store(sealed)
+		for path, statuses := range map[string][2]int{"health": {200, 503}, "health?activecode=201&sealedcode=299": {201, 299}, "seal-status": {200, 200}} {
+			got, want := r.get("/v1/sys/"+path), statuses[0]
+			if sealed {
+				want = statuses[1]
+			}
+			if got.status != want || !bytes.Contains(got.body, fmt.Appendf(nil, `"sealed":%v`, sealed)) {
+				t.Errorf("%s, sealed %v: %d %s", path, sealed, got.status, got.body)
+			}
+		}
+	}
+	for _, call := range [][2]string{{"GET", "auth/token/lookup-self"}, {"PUT", "sys/init"}} {
+		if got := r.do(call[0], "/v1/"+call[1], ""); got.status != 403 {
+			t.Errorf("%s with no token: %d %s", call, got.status, got.body)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"keelway.example/oncesig/internal/node/apiserver/connections"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
@@ -34,12 +35,24 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 		}
 		s.crew.Go(func() {
 			r := x.Request
-			reply := transit.Serve(x.Pass.Into(context.Background()), s.api.Transit(), &transit.Request{Method: r.Method, URL: r.URL, Header: r.Header, Body: body})
+			_, token, _ := strings.Cut(vault.Authorization(r.Header), " ")
+			reply := transit.Serve(x.Pass.Into(context.Background()), s.api.Transit(), &transit.Request{
+				Method: r.Method, URL: r.URL, Header: r.Header, Body: body, Token: strings.TrimSpace(token), Client: x.Pass.Client,
+			})
 			x.Pass.Post(func() {
 				writeTransit(x.Reply(), reply)
 				x.Finish(nil)
 			})
 		})
+	}
+	for path, probe := range transit.Probes {
+		answer := func(x *connections.Exchange, _ []byte) {
+			writeTransit(x.Reply(), probe(s.api.TransitState(), x.Request.URL.Query()))
+			x.Finish(nil)
+		}
+		for _, method := range []string{http.MethodGet, http.MethodHead} {
+			routes = append(routes, connections.Route{Method: method, Path: path, Public: true, Dialect: vault, Serve: answer})
+		}
 	}
 	for _, path := range transit.Prefixes {
 		routes = append(routes, connections.Route{Path: path, Prefix: true, Dialect: vault, Serve: serve})

@@ -38,10 +38,12 @@ type keyData struct {
 	Type                 string             `json:"type"`
 }
 
-// describe gives the start of Unix time as the key's creation, which nobody records.
+// unrecorded stands for the time at which a key or a token was made, which nobody records.
+const unrecorded = "1970-01-01T00:00:00Z"
+
 func describe(name string, key ident.Key) (Reply, error) {
 	return succeed("", keyData{
-		Keys:          map[int]keyVersion{1: {CreationTime: "1970-01-01T00:00:00Z", Name: keyType, PublicKey: key[:]}},
+		Keys:          map[int]keyVersion{1: {CreationTime: unrecorded, Name: keyType, PublicKey: key[:]}},
 		LatestVersion: 1, MinDecryptionVersion: 1, Name: name, SupportsSigning: true, Type: keyType,
 	})
 }
@@ -54,6 +56,15 @@ func create(ctx context.Context, c Cluster, name string, body []byte) (Reply, er
 		AllowPlaintextBackup option `json:"allow_plaintext_backup"`
 		ConvergentEncryption option `json:"convergent_encryption"`
 		AutoRotatePeriod     option `json:"auto_rotate_period"`
+		Name                 option `json:"name"`
+		KeySize              option `json:"key_size"`
+		// These are for derived keys, or those of other types.
+		Context        ignored `json:"context"`
+		ManagedKeyID   ignored `json:"managed_key_id"`
+		ManagedKeyName ignored `json:"managed_key_name"`
+		ParameterSet   ignored `json:"parameter_set"`
+		HybridEC       ignored `json:"hybrid_key_type_ec"`
+		HybridPQC      ignored `json:"hybrid_key_type_pqc"`
 	}
 	if err := decode(body, &p); err != nil {
 		return Reply{}, err
@@ -62,9 +73,9 @@ func create(ctx context.Context, c Cluster, name string, body []byte) (Reply, er
 		return Reply{}, badRequest("type=%.64s is not supported; send type=%s", cmp.Or(p.Type, "aes256-gcm96"), keyType)
 	}
 	if err := cmp.Or(
-		p.Derived.only("derived", "false"), p.Exportable.only("exportable", "false"),
-		p.AllowPlaintextBackup.only("allow_plaintext_backup", "false"),
-		p.ConvergentEncryption.only("convergent_encryption", "false"), p.AutoRotatePeriod.only("auto_rotate_period", "0", "0s"),
+		p.Derived.off("derived"), p.Exportable.off("exportable"), p.Name.only("name", option(name)), p.KeySize.only("key_size", "0"),
+		p.AllowPlaintextBackup.off("allow_plaintext_backup"),
+		p.ConvergentEncryption.off("convergent_encryption"), p.AutoRotatePeriod.only("auto_rotate_period", "0", "0s", "0m", "0h"),
 	); err != nil {
 		return Reply{}, err
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"strings"
 )
 
 // envelope is what Vault wraps every reply in.
@@ -37,7 +36,8 @@ type option string
 // UnmarshalJSON implements json.Unmarshaler.
 func (o *option) UnmarshalJSON(text []byte) error {
 	if string(text) != "null" {
-		*o = option(strings.Trim(string(text), `"`))
+		*o = option(text)
+		_ = json.Unmarshal(text, (*string)(o)) // anything but a string stays as it is written
 	}
 	return nil
 }
@@ -50,7 +50,19 @@ func (o option) only(name string, values ...option) error {
 	return badRequest("%s=%.64s is not supported", name, o)
 }
 
-// decode refuses the parameters that it does not know. Vault only warns of them.
+// off refuses a switch that is on.
+func (o option) off(name string) error {
+	return o.only(name, "false", "False", "FALSE", "f", "F", "0")
+}
+
+// ignored is a parameter that means nothing for an Ed25519 key, whatever its value.
+type ignored struct{}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (*ignored) UnmarshalJSON([]byte) error { return nil }
+
+// decode refuses the parameters that it does not know. Vault only warns of them, but
+// the sender may count on one, and a later Vault may sign differently for it.
 func decode[Parameters any](body []byte, into *Parameters) error {
 	if len(bytes.TrimSpace(body)) == 0 {
 		return nil

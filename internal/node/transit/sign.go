@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/json"
 	"strings"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -22,9 +23,24 @@ type item struct {
 	Signature string  `json:"signature"`
 	Context   option  `json:"context"`
 	Reference string  `json:"reference"`
+	// SignatureContext would make it Ed25519ctx, and the last two are for keys of other types.
+	SignatureContext option  `json:"signature_context"`
+	HMAC             option  `json:"hmac"`
+	CMAC             option  `json:"cmac"`
+	MACLength        ignored `json:"mac_length"`
+
+	unreadable error
+}
+
+// plain refuses what would make it anything but plain Ed25519 under the named key.
+func (it *item) plain() error {
+	return cmp.Or(it.Context.only("context"), it.SignatureContext.only("signature_context"), it.HMAC.only("hmac"), it.CMAC.only("cmac"))
 }
 
 func (it *item) message() ([]byte, error) {
+	if it.unreadable != nil {
+		return nil, it.unreadable
+	}
 	if it.Input == nil {
 		return nil, badRequest("missing input")
 	}
@@ -35,29 +51,37 @@ func (it *item) message() ([]byte, error) {
 	case len(message) > ident.MaxMessage:
 		return nil, badRequest("input: the limit is %d bytes, and this one has %d", ident.MaxMessage, len(message))
 	}
-	return message, it.Context.only("context")
+	return message, it.plain()
 }
 
 // parameters are those of sign and of verify.
 type parameters struct {
 	item
-	Batch      []item `json:"batch_input"`
-	KeyVersion option `json:"key_version"`
-	Hash       option `json:"hash_algorithm"`
-	Prehashed  option `json:"prehashed"`
-	Marshaling option `json:"marshaling_algorithm"`
+	Batch      []json.RawMessage `json:"batch_input"`
+	Name       option            `json:"name"`
+	KeyVersion option            `json:"key_version"`
+	Hash       option            `json:"hash_algorithm"`
+	Prehashed  option            `json:"prehashed"`
+	Marshaling option            `json:"marshaling_algorithm"`
+	// Vault reads neither of these other names for the hash from a body, and the last two are for RSA.
+	OldHash    ignored `json:"algorithm"`
+	PathHash   ignored `json:"urlalgorithm"`
+	Padding    ignored `json:"signature_algorithm"`
+	SaltLength ignored `json:"salt_length"`
 }
 
-// parse returns the call's items and the encoding of its signatures. For Ed25519,
-// Vault's default of sha2-256 means that the input is signed as it is.
-func (p *parameters) parse(hashInPath []string, body []byte) ([]item, *base64.Encoding, error) {
+// ignoredHashes are those with which Vault signs the input as it is. With sha2-512 it may sign as Ed25519ph.
+var ignoredHashes = []option{"sha1", "sha2-224", "sha2-256", "sha2-384", "sha3-224", "sha3-256", "sha3-384", "sha3-512"}
+
+// parse returns the call's items and the encoding of its signatures.
+func (p *parameters) parse(name string, hashInPath []string, body []byte) ([]item, *base64.Encoding, error) {
 	if err := decode(body, p); err != nil {
 		return nil, nil, err
 	}
 	if err := cmp.Or(
-		p.KeyVersion.only("key_version", "0", "1"), p.Prehashed.only("prehashed", "false"),
-		p.Hash.only("hash_algorithm", "sha2-256"), option(strings.Join(hashInPath, "")).only("hash_algorithm", "sha2-256"),
-		p.Marshaling.only("marshaling_algorithm", "asn1", "jws"), p.Context.only("context"),
+		p.KeyVersion.only("key_version", "0", "1"), p.Prehashed.off("prehashed"), p.Name.only("name", option(name)),
+		p.Hash.only("hash_algorithm", ignoredHashes...), option(strings.Join(hashInPath, "")).only("hash_algorithm", ignoredHashes...),
+		p.Marshaling.only("marshaling_algorithm", "asn1", "jws"), p.plain(),
 	); err != nil {
 		return nil, nil, err
 	}
@@ -68,14 +92,18 @@ func (p *parameters) parse(hashInPath []string, body []byte) ([]item, *base64.En
 	switch {
 	case p.Batch == nil:
 		return []item{p.item}, encoding, nil
-	case p.item != item{}:
+	case p.Input != nil && *p.Input != "", p.Signature != "", p.Reference != "":
 		return nil, nil, badRequest("input, signature and reference are not supported beside batch_input")
 	case len(p.Batch) == 0:
 		return nil, nil, badRequest("missing batch input to process")
 	case len(p.Batch) > MaxBatch:
 		return nil, nil, badRequest("batch_input: the limit is %d items, and this one has %d", MaxBatch, len(p.Batch))
 	}
-	return p.Batch, encoding, nil
+	items := make([]item, len(p.Batch))
+	for i, text := range p.Batch {
+		items[i].unreadable = decode(text, &items[i])
+	}
+	return items, encoding, nil
 }
 
 // outcome is what each result of a batch has, besides its answer.
@@ -102,7 +130,7 @@ type signature struct {
 
 func sign(ctx context.Context, c Cluster, name string, hashInPath []string, body []byte) (Reply, error) {
 	var p parameters
-	items, encoding, err := p.parse(hashInPath, body)
+	items, encoding, err := p.parse(name, hashInPath, body)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -152,7 +180,7 @@ type verdict struct {
 
 func verify(ctx context.Context, c Cluster, name string, hashInPath []string, body []byte) (Reply, error) {
 	var p parameters
-	items, encoding, err := p.parse(hashInPath, body)
+	items, encoding, err := p.parse(name, hashInPath, body)
 	if err != nil {
 		return Reply{}, err
 	}

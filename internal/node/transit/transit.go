@@ -4,6 +4,7 @@
 package transit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type Request struct {
 	URL    *url.URL
 	Header http.Header
 	Body   []byte
+	Token  string
+	Client ident.Client // in whose name the token signs
 }
 
 // Reply is an HTTP status and a JSON body.
@@ -54,7 +57,8 @@ const mount = "/v1/transit/"
 // TokenHeader carries a Vault client's token.
 const TokenHeader = "X-Vault-Token"
 
-// Prefixes begin the paths that are Vault's. Only those under the mount are served.
+// Prefixes begin the paths that are Vault's. Outside the mount, only the
+// token's own calls and the [Probes] are served.
 var Prefixes = []string{mount, "/v1/sys/", "/v1/auth/"}
 
 // Serve answers a request for a path under one of the [Prefixes].
@@ -66,12 +70,24 @@ func Serve(ctx context.Context, c Cluster, r *Request) Reply {
 	return reply
 }
 
-func route(ctx context.Context, c Cluster, r *Request) (Reply, error) {
-	for _, name := range []string{"X-Vault-Namespace", "X-Vault-Wrap-TTL", "Idempotency-Key", "X-Idempotency-Key"} {
-		// An empty namespace is Vault's root, but an empty ID still shows that its sender counts on one.
-		if values := r.Header.Values(name); len(values) > 0 && (values[0] != "" || strings.HasSuffix(name, "Key")) {
-			return Reply{}, badRequest("the header %s is not supported", name)
+func checkHeaders(h http.Header) error {
+	for _, name := range []string{"Idempotency-Key", "X-Idempotency-Key"} {
+		if len(h.Values(name)) > 0 { // even an empty one shows that its sender counts on it
+			return badRequest("the header %s is not supported", name)
 		}
+	}
+	return cmp.Or(
+		option(strings.Trim(h.Get("X-Vault-Namespace"), "/")).only("X-Vault-Namespace", "root"),
+		option(h.Get("X-Vault-Wrap-TTL")).only("X-Vault-Wrap-TTL"),
+	)
+}
+
+func route(ctx context.Context, c Cluster, r *Request) (Reply, error) {
+	if err := checkHeaders(r.Header); err != nil {
+		return Reply{}, err
+	}
+	if reply, ok := tokenCalls[r.URL.Path]; ok {
+		return reply(r)
 	}
 	query, method := r.URL.Query(), r.Method
 	if list := query.Get("list"); method == http.MethodGet && (list == "true" || list == "1") {

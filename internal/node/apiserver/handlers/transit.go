@@ -13,6 +13,12 @@ import (
 // Transit is the API in the terms of package transit.
 func (a *API) Transit() transit.Cluster { return forTransit{a} }
 
+// TransitState is how the coordinator is, in the terms of package transit.
+func (a *API) TransitState() transit.State {
+	m := a.manifest.Load()
+	return transit.State{CanSign: a.news().ready, Cluster: a.identity.Cluster, Threshold: m.Threshold, Parties: len(m.Parties)}
+}
+
 type forTransit struct{ *API }
 
 func (a forTransit) Create(ctx context.Context, name string) (ident.Key, error) {
