@@ -20,7 +20,7 @@ import (
 // BenchmarkJobs sets SignJob on PostgreSQL beside Sign. Run it with a -benchtime such as 2000x.
 func BenchmarkJobs(b *testing.B) {
 	cluster := testcluster.Start(b, testcluster.Options{Pool: 200_000})
-	store, c, key, message := sqlstore.New(postgres(b, cluster)), cluster.Client(), cluster.Keys[0].ID, make([]byte, 256)
+	store, c, key, message := sqlstore.New(postgres(b)), cluster.Client(), cluster.Keys[0].ID, make([]byte, 256)
 	done := client.Job{ID: "done", Key: key, Message: message}
 	for _, way := range []struct {
 		name string

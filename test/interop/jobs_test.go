@@ -7,14 +7,8 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"sync"
-	"syscall"
 	"testing"
-
-	_ "github.com/lib/pq"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/client/sqlstore"
@@ -22,38 +16,9 @@ import (
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-// postgres starts a server of its own, which listens on a Unix socket only.
-func postgres(s testing.TB, cluster *testcluster.Cluster) *sql.DB {
-	servers, _ := filepath.Glob("/usr/lib/postgresql/*/bin/postgres")
-	if len(servers) == 0 {
-		need(s, "install Debian's postgresql", exec.ErrNotFound)
-	}
-	dir, err := os.MkdirTemp("", "postgres")
-	cluster.Must(err)
-	s.Cleanup(func() { os.RemoveAll(dir) })
-	var owner *syscall.Credential
-	if os.Geteuid() == 0 { // which it refuses to run as
-		owner = &syscall.Credential{Uid: 65534, Gid: 65534}
-		cluster.Must(os.Chown(dir, int(owner.Uid), int(owner.Gid)))
-	}
-	command := func(name string, args ...string) *exec.Cmd {
-		cmd := exec.Command(filepath.Join(filepath.Dir(servers[0]), name), append(args, "-D", dir+"/data")...)
-		cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Credential: owner}
-		return cmd
-	}
-	if out, err := command("initdb", "--no-sync", "-E", "UTF8", "--locale", "C", "-U", "test").CombinedOutput(); err != nil {
-		s.Fatalf("%v: %s", err, out)
-	}
-	server := command("postgres", "-h", "", "-k", dir)
-	cluster.Must(server.Start())
-	s.Cleanup(func() { _, _ = server.Process.Signal(os.Interrupt), server.Wait() })
-	db, err := sql.Open("postgres", "user=test dbname=postgres sslmode=disable host="+dir)
-	cluster.Must(err)
-	s.Cleanup(func() { db.Close() })
-	db.SetMaxOpenConns(16)
-	db.SetMaxIdleConns(16)
-	cluster.Await(func() error { _, err := db.Exec(sqlstore.Schema); return err })
-	return db
+// postgres is for a test that needs a database with the default settings.
+func postgres(s testing.TB) *sql.DB {
+	return startPostgres(s).open("postgres", postgresPort)
 }
 
 // dying is a worker's view of the store, if that worker dies just before it stores a signature.
@@ -73,7 +38,7 @@ func (d *dying) Swap(ctx context.Context, job string, was client.RequestID, next
 
 func TestAJobGetsOneSignature(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	db := postgres(t, cluster)
+	db := postgres(t)
 	store, c, key, ctx := sqlstore.New(db), cluster.Client(), cluster.Keys[0].ID, t.Context()
 	job := func(id string) client.Job { return client.Job{ID: id, Key: key, Message: []byte("pay " + id)} }
 	sign := func(t *testing.T, c *client.Client, j client.Job) []byte {
@@ -127,6 +92,17 @@ func TestAJobGetsOneSignature(t *testing.T) {
 		first := sign(t, c, j)
 		if age(j); !bytes.Equal(first, sign(t, c, j)) {
 			t.Error("it was signed again")
+		}
+	})
+	t.Run("and keeps its earlier IDs", func(t *testing.T) {
+		j := job("audited")
+		crash(t, j)
+		age(j)
+		sign(t, c, j)
+		var earlier string
+		cluster.Must(db.QueryRow("SELECT array_to_string(earlier_request_ids, ' ') FROM oncesig_jobs WHERE job = 'audited'").Scan(&earlier))
+		if client.RequestID(earlier).Name() != "old" {
+			t.Errorf("the earlier IDs are %q", earlier)
 		}
 	})
 	t.Run("and never one of another request", func(t *testing.T) {
