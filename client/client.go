@@ -2,8 +2,8 @@
 //
 // Make one [Client] and share it. For each job, get an ID from
 // [Client.NewRequestID], store it with the job, and pass it to [Client.Sign] on
-// every try. Concurrent calls are batched, resent to another coordinator when
-// one fails, and verified before they return.
+// every try. Concurrent calls are batched, moved to another coordinator when
+// one fails or is slow, and verified before they return.
 //
 // [Stream] is the layer below, with no retries and no verification.
 package client
@@ -14,69 +14,81 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller"
 )
 
 // Defaults for Config.
 const (
 	DefaultTimeout  = 2 * time.Second
-	DefaultFailover = 100 * time.Millisecond
+	DefaultFailover = 70 * time.Millisecond
 )
 
-// maxFresh is how many calls may be on their first try. More would only queue at the
-// coordinator, where they look like its failure and are sent to the others too.
-const maxFresh = 8192
-
-// detour is how much further a standby may be than the best, and still share its calls.
-const detour = 25 * time.Millisecond
-
-// Bounds on the turn of a call that has been given a stamp.
-const minHold, maxHold = 25 * time.Millisecond, 250 * time.Millisecond
+// closeTimeout is the longest that Close spends on what the coordinators are owed.
+const closeTimeout = time.Second
 
 // Config is what New needs.
 type Config struct {
-	// Coordinators are URLs, in order of preference: the first healthy one gets
-	// all the traffic, and the next few stand by, sharing only long lists of new keys.
+	// Coordinators are URLs, in order of preference: the first gets all the traffic while
+	// it keeps up, and the next few stand by, sharing only long lists of new keys.
 	// To spread many clients, give each a different order.
 	Coordinators []string
 	Access
 	// Timeout is how long a call keeps trying if its context has no deadline.
 	Timeout time.Duration
 	// Failover is the silence, beyond a round trip, after which a coordinator's
-	// requests go to another too.
+	// calls move to another.
 	Failover time.Duration
 	// Linger is as in StreamConfig.
 	Linger time.Duration
-	// ColdStandbys saves the extra connections that a busy client holds to each distant
-	// standby. A failover to one then takes longer.
+	// ColdStandbys saves the extra connections, up to 31, that a busy client holds to each
+	// distant standby. It is off because a failover to such a standby then waits for TCP to
+	// open its window, which made several times as many calls late. Turn it on only where
+	// connections are scarce, as behind a small NAT. See journal/sdk-failover.md.
 	ColdStandbys bool
 	// OnTry, if set, is told of each try's end, even after its call has returned.
 	// It runs on many goroutines, and must not block.
 	OnTry func(Try)
 }
 
+// Try is one sending of a request to one coordinator. A call may make several.
+type Try struct {
+	ID RequestID
+	// Coordinator is its URL, or empty if the call ended without any try.
+	Coordinator string
+	// Began is when it was sent, or for a call's first try when the call began.
+	Began time.Time
+	// Answered is false if the connection ended first.
+	Answered bool
+	// Err is nil if a signature came, which has yet to be verified.
+	Err error
+}
+
 // Client signs through several coordinators. It is safe for concurrent use.
 type Client struct {
-	cfg          Config
-	links        []*link
-	closed       context.Context
-	close        context.CancelFunc
-	keepers      sync.WaitGroup
-	busy         atomic.Bool
-	turn         atomic.Uint32                 // of spread
-	calls, bytes atomic.Int64                  // since tend last looked
-	change       atomic.Pointer[chan struct{}] // closed when a link's health may have changed
+	cfg     Config
+	closed  context.Context
+	close   context.CancelFunc
+	stop    sync.Once
+	streams sync.WaitGroup
 
-	fresh     backlog // of calls on their first try
-	refused   backlog // of calls that need another try
-	unstamped backlog // of calls that wait for a stamp
+	mu        sync.Mutex // taken by lock
+	machine   *caller.Machine
+	clock     clock
+	timer     *time.Timer   // for the machine's next tick
+	due       time.Duration // when that is set for
+	change    chan struct{} // closed when a link's grade changes
+	settled   chan struct{} // set by Close, and closed when it may go on
+	stopped   bool
+	finished  []*call // whose callers are woken once the lock is free
+	ended     []Try   // likewise for OnTry
+	unchecked []*call // whose signatures wait for a verifier
+	verifiers int
 }
 
 // New starts connecting in the background. It fails only for a bad Config.
@@ -89,35 +101,48 @@ func New(cfg Config) (*Client, error) {
 	}
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
-	c := &Client{cfg: cfg}
-	c.change.Store(new(make(chan struct{})))
-	c.fresh = backlog{ready: func() bool { return true }, least: 3 * cfg.Failover, per: math.MaxInt, floor: maxFresh}
-	c.refused = backlog{ready: c.ready, least: 3 * cfg.Failover, per: 8, floor: 256}
-	c.unstamped = backlog{ready: func() bool { return c.stamp() != "" }, least: 3 * cfg.Failover, per: 48, floor: 64}
-	for _, url := range cfg.Coordinators {
+	cfg.Coordinators = slices.Clone(cfg.Coordinators)
+	for i, url := range cfg.Coordinators {
 		if _, _, err := parseURL(url); err != nil {
 			return nil, err
 		}
-		c.links = append(c.links, newLink(strings.TrimSpace(url), &c.cfg, c.changed))
+		cfg.Coordinators[i] = strings.TrimSpace(url)
 	}
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
+	c := &Client{cfg: cfg, clock: clock{last: time.Now()}, change: make(chan struct{})}
 	c.closed, c.close = context.WithCancel(context.Background())
-	c.keepers.Go(c.tend)
+	c.machine = caller.New(caller.Config{
+		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: randomID(),
+	}, (*driver)(c), 0)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.timer = time.AfterFunc(0, c.tick)
 	return c, nil
 }
 
-// Close ends the connections. Calls under way return ErrClosed.
+// Close ends the connections, and calls under way return ErrClosed. First it tells the
+// coordinators which signatures were taken, so that the parties store those at once.
+// That takes a round trip, and a second at most.
 func (c *Client) Close() {
-	c.close()
-	c.keepers.Wait()
-	for _, l := range c.links {
-		l.down(ErrClosed)
-	}
+	c.stop.Do(func() {
+		c.close()
+		settled := make(chan struct{})
+		c.machine.Close(c.lock())
+		c.settled = settled
+		c.unlock()
+		select {
+		case <-settled:
+		case <-time.After(closeTimeout):
+		}
+		c.lock()
+		c.machine.Stop()
+		c.stopped = true
+		c.unlock()
+		c.streams.Wait()
+	})
 }
-
-func (c *Client) changed() { close(*c.change.Swap(new(make(chan struct{})))) }
 
 // bound gives a context a timeout, unless it has a deadline.
 func bound(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
@@ -125,43 +150,6 @@ func bound(ctx context.Context, timeout time.Duration) (context.Context, context
 		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, timeout)
-}
-
-// best is the healthiest link outside a list, or nil.
-func (c *Client) best(except []*link) (best *link, top health) {
-	for _, l := range c.links {
-		if slices.Contains(except, l) {
-			continue
-		}
-		h, _ := l.health()
-		if h == healthy && l.comeback.due() {
-			return l, h
-		}
-		if h > top || h == late && top == late && l.arrears() < best.arrears() {
-			best, top = l, h
-		}
-	}
-	return best, top
-}
-
-// spread stands in for the best link when that is a busy client's standby. Those that
-// are about as near then take turns, since a coordinator is stocked for the load that it had.
-func (c *Client) spread(best *link, h health, except []*link) *link {
-	if best == c.links[0] || h != healthy || !c.busy.Load() {
-		return best
-	}
-	peers := append(make([]*link, 0, busyLinks), best)
-	for _, l := range c.links[slices.Index(c.links, best)+1:] {
-		if h, _ := l.health(); h == healthy && l.trip() < best.trip()+detour && !slices.Contains(except, l) && l.comeback.due() {
-			peers = append(peers, l)
-		}
-	}
-	return peers[c.turn.Add(1)%uint32(len(peers))]
-}
-
-func (c *Client) ready() bool {
-	_, top := c.best(nil)
-	return top >= suspected
 }
 
 // NewRequestID stamps a name, which should be unique to the job; an empty name
@@ -174,90 +162,39 @@ func (c *Client) NewRequestID(ctx context.Context, name string) (RequestID, erro
 	if err := ident.CheckName(name); err != nil {
 		return "", invalid("name", err)
 	}
-	if stamp := c.stamp(); stamp != "" {
-		return stamp.ID(name), nil
+	stamp := c.stamp()
+	if stamp == "" {
+		var cancel context.CancelFunc
+		ctx, cancel = bound(ctx, c.cfg.Timeout)
+		defer cancel()
 	}
-	ctx, cancel := bound(ctx, c.cfg.Timeout)
-	defer cancel()
-	stamp, err := c.stampInTurn(ctx)
-	if err != nil {
-		return "", err
+	for ; stamp == ""; stamp = c.stamp() {
+		if err := c.run(ctx, &call{Call: caller.Call{Kind: caller.Stamp}}); err != nil {
+			return "", err
+		}
 	}
 	return stamp.ID(name), nil
 }
 
-// stampInTurn waits for a stamp. A caller that has sat out an outage will seem
-// new to Sign, so its turn lasts until the cluster has had time to serve it.
-func (c *Client) stampInTurn(ctx context.Context) (Stamp, error) {
-	deadline, _ := ctx.Deadline()
-	t := c.unstamped.join(deadline)
-	select {
-	case <-t.begun:
-	case <-ctx.Done():
-		t.leave()
-		if c.stamp() != "" {
-			return "", gaveUp(ctx, errCatchingUp)
-		}
-		return "", gaveUp(ctx, c.trouble())
-	}
-	stamp, err := c.awaitStamp(ctx)
-	l, _ := c.best(nil)
-	if err != nil || l == nil || time.Since(t.joined) < c.unstamped.least {
-		t.leave()
-	} else {
-		time.AfterFunc(min(minHold+l.latency(), maxHold), t.leave)
-	}
-	return stamp, err
+func (c *Client) stamp() Stamp {
+	now := c.lock()
+	defer c.unlock()
+	return Stamp(c.machine.Stamp(now))
 }
 
-func (c *Client) awaitStamp(ctx context.Context) (Stamp, error) {
-	for {
-		change := *c.change.Load()
-		if stamp := c.stamp(); stamp != "" {
-			return stamp, nil
-		}
-		err := c.trouble()
-		if !errors.Is(err, ErrRetry) {
-			return "", err
-		}
-		select {
-		case <-change:
-		case <-ctx.Done():
-			return "", gaveUp(ctx, err)
-		}
-	}
-}
-
-// stamp is that of the healthiest coordinator that has one.
-func (c *Client) stamp() (best Stamp) {
-	top := broken
-	for _, l := range c.links {
-		h, stamp := l.health()
-		if h == healthy && stamp != "" && l.comeback.due() {
-			return stamp
-		}
-		if h > top && stamp != "" {
-			best, top = stamp, h
-		}
-	}
-	return best
-}
-
-// trouble says why the client cannot sign. It is final only if no link has hope.
+// trouble says why no coordinator can be tried. It is final only if none gives hope. It needs the lock.
 func (c *Client) trouble() error {
 	var final, passing error
-	for _, l := range c.links {
-		state := l.state.Load()
-		connected, err := state.stream != nil, state.err
-		switch {
-		case connected:
-			return l.unready
-		case err == nil:
-			passing = cmp.Or[error](passing, retry(l.url, errors.New("no answer")))
-		case errors.Is(err, ErrRetry):
-			passing = cmp.Or(passing, err)
+	for i, url := range c.cfg.Coordinators {
+		switch l := c.machine.Link(i); {
+		case l.Grade > caller.Silent:
+			return retry(url, errors.New("it cannot sign now, because too few parties are ready"))
+		case l.Err == nil:
+			passing = cmp.Or[error](passing, retry(url, caller.ErrNoAnswer))
+		case errors.Is(blame(url, l.Err), ErrRetry):
+			passing = cmp.Or(passing, blame(url, l.Err))
 		default:
-			final = cmp.Or(final, err)
+			final = cmp.Or(final, l.Err)
 		}
 	}
 	if final != nil && passing != nil {
@@ -266,10 +203,18 @@ func (c *Client) trouble() error {
 	return cmp.Or(final, passing)
 }
 
-// gaveUp is the error of a call whose context has ended: the last refusal, which
-// also matches the context's error.
-func gaveUp(ctx context.Context, last error) error {
-	r := Refusal{Code: ErrRetry, Message: last.Error(), cause: errors.Join(ctx.Err(), last)}
+// blame makes a failure that was found on this side into a refusal that names its coordinator.
+func blame(url string, err error) error {
+	if _, refused := errors.AsType[*Refusal](err); err == nil || refused {
+		return err
+	}
+	return retry(url, err)
+}
+
+// gaveUp is the error of a call whose time is up: the last refusal, which
+// also matches why, the context's error.
+func gaveUp(why, last error) error {
+	r := Refusal{Code: ErrRetry, Message: last.Error(), cause: errors.Join(why, last)}
 	if refusal, ok := errors.AsType[*Refusal](last); ok && refusal.Code == ErrRetry {
 		r.Message = refusal.Message
 	}

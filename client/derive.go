@@ -52,5 +52,5 @@ func (c *Client) SignDerived(ctx context.Context, id RequestID, parent KeyID, pa
 	if path == "" { // which would sign with the parent
 		return nil, checkPath(path)
 	}
-	return c.sign(ctx, Request{ID: id, Key: parent, Path: path, Message: message})
+	return c.SignRequest(ctx, Request{ID: id, Key: parent, Path: path, Message: message})
 }

@@ -10,6 +10,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller"
 	"keelway.example/oncesig/internal/trust/credential"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -139,15 +140,14 @@ func (c *conn) follow(ctx context.Context) error {
 
 // learn takes a batch's news. A stamp is handed out only once the identity could
 // approve its IDs, so a move to the next epoch costs no request a refusal.
-func (s *Stream) learn(now news) error {
-	old := s.news.Load()
-	if old != nil && now == *old {
-		return nil
-	}
-	var err error
-	if !s.cfg.Identity.knows(now.stamp) {
+func (s *Stream) learn(batch *pb.AnswerBatch) (err error) {
+	if old := s.news.Load(); (old == nil || old.Stamp != batch.Stamp) && !s.cfg.Identity.knows(Stamp(batch.Stamp)) {
 		err = s.conn.follow(s.ctx)
 	}
-	s.news.Store(new(now))
+	s.news.Store(&caller.News{
+		Stamp: batch.Stamp, Ready: batch.Ready, Behind: batch.Behind,
+		Expected: time.Duration(batch.ExpectedMicros) * time.Microsecond,
+		Slack:    min(time.Duration(batch.SlackMillis)*time.Millisecond, pb.MaxSlack),
+	})
 	return err
 }

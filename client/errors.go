@@ -37,6 +37,12 @@ const (
 	// ErrMessageDropped means that a lookup found a signature whose message is no
 	// longer kept. Sign again, with the same ID, to get it.
 	ErrMessageDropped = Code(service.MessageDropped)
+	// ErrMessageNeeded means that too few parties vouch for a signature by its ID alone.
+	// Ask again with LookupMessage.
+	ErrMessageNeeded = Code("message_needed")
+	// ErrCancelled means that the ID or the job was cancelled, and gives no new signature.
+	// Cancel says whether it has given one.
+	ErrCancelled = Code(service.Cancelled)
 )
 
 var (
@@ -45,8 +51,7 @@ var (
 	// ErrBadSignature means that a coordinator returned a signature that does not verify.
 	ErrBadSignature = errors.New("the coordinator returned an invalid signature")
 
-	errOtherKeys  = errors.New("the coordinator returned other keys than those asked for")
-	errCatchingUp = errors.New("the cluster is back, and this call's turn has not come")
+	errOtherKeys = errors.New("the coordinator returned other keys than those asked for")
 )
 
 // Refusal is an explicit no. A coordinator that cannot be reached counts as a
@@ -92,6 +97,9 @@ func explain(address string, err error) error {
 		if r, ok := detail.(*pb.Refusal); ok {
 			return refusalOf(r)
 		}
+	}
+	if s.Code() == codes.Unimplemented {
+		return retry(address, fmt.Errorf("it lacks this call, so it may be of an earlier release: %s", s.Message()))
 	}
 	if s.Code() == codes.Unavailable {
 		return retry(address, fmt.Errorf("unreachable: %s", s.Message()))

@@ -9,6 +9,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/credential"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -90,7 +91,7 @@ func (id *Identity) approve(digest func(ident.ClusterID) ident.Digest) ([]byte, 
 }
 
 // appendRequestTags adds nothing for a malformed ID, which the coordinator will explain.
-func (id *Identity) appendRequestTags(dst []byte, r *Request) []byte {
+func (id *Identity) appendRequestTags(dst []byte, op service.Op, r *Request) []byte {
 	if id == nil {
 		return dst
 	}
@@ -100,8 +101,12 @@ func (id *Identity) appendRequestTags(dst []byte, r *Request) []byte {
 	}
 	epoch := id.chain.Load().EpochOf(request.Stamp.Cell)
 	cluster := epoch.Cluster().ID
-	if r.Lookup {
+	if op == service.Lookup || op == service.Match {
 		return id.tagger.AppendTags(dst, epoch, approval.Lookup(cluster, request))
 	}
-	return id.tagger.AppendTags(dst, epoch, approval.Sign(cluster, request, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message)))
+	digest := approval.Sign(cluster, request, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message))
+	if op == service.Cancel {
+		digest = approval.Cancel(digest)
+	}
+	return id.tagger.AppendTags(dst, epoch, digest)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller"
 	"keelway.example/oncesig/internal/trust/credential"
 )
 
@@ -28,18 +30,26 @@ const (
 	maxIDBytes   = 1024
 	// ampleBytes make a batch that gains little by waiting for more.
 	ampleBytes = 64 << 10
+	// maxApproval is more than the tags of any cluster take.
+	maxApproval = 1024
 )
 
-var errBacklog = errors.New("too many requests are waiting to be sent")
+var errEnded = errors.New("it has ended the stream")
 
-// Request is one call on a Stream.
+// Request is one call on a Stream, or what one of the Client's calls is about.
 type Request struct {
-	Ref     uint64 // any number; the answer repeats it
+	Ref     uint64 // on a Stream, any number; the answer repeats it
 	ID      RequestID
 	Key     KeyID
 	Message []byte // not copied, so leave it unchanged
-	Lookup  bool   // look ID up instead of signing
+	Lookup  bool   // on a Stream, look ID up instead of signing
 	Path    string // if set, sign with Key's child at this path
+	// Approval is what the approver gave for this ID, key, path and message, if the
+	// operators' policies name an approver for this client and key.
+	Approval []byte
+
+	try       ident.Try
+	signature []byte // to hand over
 }
 
 // Answer is the outcome of one Request. Nobody has verified it.
@@ -48,6 +58,8 @@ type Answer struct {
 	// Result has only its Signature, unless the request was a lookup.
 	Result
 	Refusal *Refusal // nil if there is a signature
+
+	hint []byte
 }
 
 // StreamConfig is what OpenStream needs.
@@ -59,10 +71,16 @@ type StreamConfig struct {
 	OnAnswers func([]Answer)
 	// Linger is the least time between batches while requests are unanswered.
 	// If zero it is DefaultLinger, or follows the pace of a busy coordinator.
-	// Negative never waits.
+	// Negative never waits, which saves a call a millisecond or so under load. That is
+	// not the default because both ends then wake for almost every call. Choose it
+	// where latency matters more than CPU. See journal/batching.md.
 	Linger time.Duration
 	// Heartbeat asks for a batch at least every 50 ms while requests are unanswered,
 	// or up to 750 ms later from a coordinator at which hundreds of streams wait.
+	// It lets a caller tell a dead coordinator from a slow one in under 100 ms. It is off
+	// because those batches cost the coordinator a write each, and are of no use unless
+	// the caller watches for silence and has somewhere else to go, as a Client does.
+	// See journal/sdk-failover.md.
 	Heartbeat bool
 }
 
@@ -80,26 +98,29 @@ type Stream struct {
 	proofs *credential.Stream // nil with a token
 	pace   *pacer             // nil if the linger is fixed
 
-	news       atomic.Pointer[news]
-	slack      atomic.Int64 // the delay that the latest batch announced for heartbeats
+	features   []string
+	hinted     bool // it asks for hints when busy
+	news       atomic.Pointer[caller.News]
 	unanswered atomic.Int64
-	pinging    atomic.Bool
 
 	answering sync.Mutex // held for OnAnswers
 
-	mu    sync.Mutex
-	queue []Request
-	bytes int // of the queue
-}
-
-type news struct {
-	stamp Stamp
-	ready bool
+	mu     sync.Mutex
+	outbox outbox
 }
 
 // OpenStream connects to the coordinator at a URL, and returns once that has
 // accepted the caller. ctx bounds only the opening.
 func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, error) {
+	s, err := connect(ctx, url, cfg)
+	if err == nil {
+		go s.run()
+	}
+	return s, err
+}
+
+// connect returns a stream that has yet to be run.
+func connect(ctx context.Context, url string, cfg StreamConfig) (*Stream, error) {
 	c, err := dial(url, cfg.Access)
 	if err != nil {
 		return nil, err
@@ -120,7 +141,6 @@ func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, err
 		_ = c.grpc.Close()
 		return nil, err
 	}
-	go s.run()
 	return s, nil
 }
 
@@ -145,14 +165,15 @@ func (s *Stream) open() error {
 	if id := s.cfg.Identity; id != nil {
 		s.proofs = id.chain.Load().maker.Stream(uint16(first.Coordinator), first.Challenge)
 	}
-	return cmp.Or(s.learn(news{Stamp(first.Stamp), first.Ready}), s.cfg.Identity.stopped())
+	s.features = first.Features
+	return cmp.Or(s.learn(first), s.cfg.Identity.stopped())
 }
 
 // Stamp is the coordinator's stamp for new IDs, or empty while it has none.
-func (s *Stream) Stamp() Stamp { return s.news.Load().stamp }
+func (s *Stream) Stamp() Stamp { return Stamp(s.news.Load().Stamp) }
 
 // Ready reports whether the coordinator last said that it could sign.
-func (s *Stream) Ready() bool { return s.news.Load().ready }
+func (s *Stream) Ready() bool { return s.news.Load().Ready }
 
 // Done is closed when the stream has ended and OnAnswers has run for the last
 // time. Requests still unanswered then may or may not have been signed.
@@ -169,46 +190,12 @@ func (s *Stream) Send(r Request) error {
 	if no := r.check(); no != nil {
 		return no
 	}
-	if err := s.cfg.Identity.stopped(); err != nil {
-		s.end(err)
-	}
-	select {
-	case <-s.ctx.Done():
-		return s.Err()
-	default:
-	}
-	s.mu.Lock()
-	queued := len(s.queue)
-	if queued < maxQueued {
-		s.queue = append(s.queue, r)
-		if s.bytes += r.size(); s.bytes >= ampleBytes && s.bytes-r.size() < ampleBytes {
-			signal(s.full)
-		}
-	}
-	s.mu.Unlock()
-	switch queued {
-	case maxQueued:
-		return retry(s.conn.url, errBacklog)
-	case 0:
-		signal(s.wake)
-	}
-	return nil
+	return s.send(&r)
 }
 
-// ping makes the coordinator send a batch, if it is alive.
-func (s *Stream) ping() {
-	s.pinging.Store(true)
-	signal(s.wake)
+func (r *Request) size() int {
+	return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) + len(r.Approval) + len(r.signature)
 }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-func (r *Request) size() int { return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) }
 
 // check refuses what would break the whole stream. The coordinator judges the rest.
 func (r *Request) check() *Refusal {
@@ -217,75 +204,13 @@ func (r *Request) check() *Refusal {
 		return invalid("message", fmt.Errorf("the limit is %d bytes, and this one has %d", MaxMessage, len(r.Message)))
 	case len(r.ID) > maxIDBytes || !utf8.ValidString(string(r.ID)):
 		return invalid("request_id", fmt.Errorf("a name is 1 to %d bytes of UTF-8 text", ident.MaxName))
+	case len(r.Approval) > maxApproval:
+		return invalid("approval", errors.New("it is 16 bytes for each party"))
 	case r.Path != "":
 		r.Path = pb.Label(r.Path)
 		return checkPath(r.Path)
 	}
 	return nil
-}
-
-func (s *Stream) write() {
-	var requests []Request
-	var sent time.Time
-	var b batcher
-	for {
-		select {
-		case <-s.wake:
-		case <-s.ctx.Done():
-			return
-		}
-		if s.pinging.Swap(false) && s.wire.Send(s.proofs.Prove(&pb.CallBatch{})) != nil {
-			return // the reader learns why
-		}
-		meant := s.pace.micros(s.linger(sent))
-		sent = time.Now()
-		s.mu.Lock()
-		requests, s.queue, s.bytes = s.queue, requests[:0], 0
-		select {
-		case <-s.full:
-		default:
-		}
-		s.mu.Unlock()
-		s.unanswered.Add(int64(len(requests)))
-		for rest := requests; len(rest) > 0; {
-			calls := b.fill(rest, s.cfg.Identity)
-			if s.wire.Send(s.proofs.Prove(&pb.CallBatch{Calls: calls, Heartbeat: s.cfg.Heartbeat, SentMicros: meant})) != nil {
-				return
-			}
-			if rest = rest[len(calls):]; len(rest) > 0 && time.Since(sent) > maxDraining {
-				s.shed(rest)
-				break
-			}
-		}
-		clear(requests)
-	}
-}
-
-// linger waits for more requests, and returns the time at which it meant to stop.
-func (s *Stream) linger(sent time.Time) time.Time {
-	// With nothing unanswered the stream is idle, and there is no load to wait for.
-	if s.unanswered.Load() <= 0 {
-		return time.Now()
-	}
-	if slot, ok := s.pace.slot(time.Now(), sent); ok {
-		timer := time.NewTimer(time.Until(slot))
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-			return slot
-		case <-s.full:
-		}
-	}
-	time.Sleep(s.cfg.Linger - time.Since(sent))
-	return time.Now()
-}
-
-func (s *Stream) shed(requests []Request) {
-	answers, why := make([]Answer, len(requests)), retry(s.conn.url, errBacklog)
-	for i := range requests {
-		answers[i] = Answer{Ref: requests[i].Ref, Refusal: why}
-	}
-	s.deliver(answers)
 }
 
 func (s *Stream) deliver(answers []Answer) {
@@ -297,44 +222,19 @@ func (s *Stream) deliver(answers []Answer) {
 	}
 }
 
-// batcher holds the memory of a batch, which gRPC has copied when Send returns.
-type batcher struct {
-	calls []*pb.Call
-}
-
-// fill encodes as many of the requests as one batch holds.
-func (b *batcher) fill(requests []Request, identity *Identity) []*pb.Call {
-	size := 0
-	for i := range requests {
-		r := &requests[i]
-		size += r.size()
-		if i == pb.MaxBatchCalls || size > pb.MaxRequestBytes {
-			return b.calls[:i]
-		}
-		if i == len(b.calls) {
-			b.calls = append(b.calls, &pb.Call{})
-		}
-		call := b.calls[i]
-		call.Ref, call.RequestId, call.Lookup = r.Ref, string(r.ID), r.Lookup
-		call.Key, call.Path, call.Message = r.Key.String(), nil, r.Message
-		if r.Path != "" {
-			call.Path = &r.Path
-		}
-		call.Tags = identity.appendRequestTags(call.Tags[:0], r)
-	}
-	return b.calls[:len(requests)]
-}
-
 func (s *Stream) read() {
 	var answers []Answer
 	for {
 		batch, err := s.wire.Recv()
+		if errors.Is(err, io.EOF) {
+			s.end(retry(s.conn.url, errEnded))
+			return
+		}
 		if err != nil {
 			s.end(explain(s.conn.url, err))
 			return
 		}
-		err = s.learn(news{Stamp(batch.Stamp), batch.Ready})
-		s.slack.Store(int64(min(time.Duration(batch.SlackMillis)*time.Millisecond, pb.MaxSlack)))
+		err = s.learn(batch)
 		s.pace.learn(batch.DueMicros, batch.PeriodMicros)
 		answers = answers[:0]
 		for _, in := range batch.Answers {
@@ -350,7 +250,7 @@ func (s *Stream) read() {
 }
 
 func answerOf(in *pb.Answer) Answer {
-	a := Answer{Ref: in.Ref, Result: Result{Path: in.Path, Message: in.Message, Signature: in.Signature}}
+	a := Answer{Ref: in.Ref, Result: Result{Path: in.Path, Message: in.Message, Signature: in.Signature}, hint: in.Hint}
 	if in.Refusal != nil {
 		a.Refusal = refusalOf(in.Refusal)
 	} else if in.Key != "" {

@@ -5,12 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/caller"
 	"keelway.example/oncesig/internal/trust/credential"
 )
 
@@ -20,6 +20,9 @@ const (
 	createTry = time.Minute
 )
 
+// The pauses between the rounds of a unary call.
+const minBackoff, maxBackoff = 10 * time.Millisecond, 250 * time.Millisecond
+
 // unary makes a call that is safe to repeat, at one coordinator after another,
 // until it has a reply or a final refusal. Each try may take up to perTry.
 func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
@@ -28,13 +31,26 @@ func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
 	return unaryInTurn(ctx, c, 0, perTry, call)
 }
 
-// inTurn is the best link at turn 0. Later turns go round those that are healthy.
-func (c *Client) inTurn(turn int) (*link, health) {
-	sound := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { h, _ := l.health(); return h != healthy })
-	if len(sound) == 0 || turn%len(sound) == 0 {
-		return c.best(nil)
+// order lists the coordinators that are connected, best first, with a signal for when that
+// may have changed. Later turns begin at later ones of those that are sound.
+func (c *Client) order(turn int) (links []int, change <-chan struct{}) {
+	c.lock()
+	defer c.unlock()
+	sound := 0
+	for grade := caller.Sound; grade > caller.Down; grade-- {
+		for i := range c.cfg.Coordinators {
+			if c.machine.Link(i).Grade == grade {
+				links = append(links, i)
+			}
+		}
+		if grade == caller.Sound {
+			sound = len(links)
+		}
 	}
-	return sound[turn%len(sound)], healthy
+	if sound > 0 {
+		links[0], links[turn%sound] = links[turn%sound], links[0]
+	}
+	return links, c.change
 }
 
 // unaryInTurn is unary for one of a series of large calls.
@@ -42,28 +58,32 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 	call func(context.Context, pb.SignerClient) (*Reply, error),
 ) (reply *Reply, _ error) {
 	var last error
+	var change <-chan struct{}
 	round := func() error {
-		var tried []*link
-		for l, health := c.inTurn(turn); health > broken; l, health = c.best(tried) {
-			tried = append(tried, l)
-			err := c.try(ctx, l, perTry, func(ctx context.Context, api pb.SignerClient) (err error) {
+		if c.closed.Err() != nil {
+			return ErrClosed
+		}
+		var links []int
+		links, change = c.order(turn)
+		for _, link := range links {
+			err := c.try(ctx, link, perTry, func(ctx context.Context, api pb.SignerClient) (err error) {
 				reply, err = call(ctx, api)
 				return err
 			})
 			if !errors.Is(err, ErrRetry) {
 				return err
 			}
-			l.refuse()
 			if last == nil || !expired(ctx) && !errors.Is(err, errAbandoned) {
 				last = err
 			}
 		}
+		c.lock()
+		defer c.unlock()
 		if err := c.trouble(); last == nil || !errors.Is(err, ErrRetry) {
 			return err
 		}
 		return last
 	}
-	change := *c.change.Load()
 	err := round()
 	// The timeout starts now and cuts no try short, since making keys is slow.
 	retrying, cancel := bound(ctx, c.cfg.Timeout)
@@ -74,10 +94,9 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 		case <-time.After(backoff):
 		case <-retrying.Done():
 		}
-		if retrying.Err() != nil {
-			return nil, gaveUp(retrying, err)
+		if retrying.Err() != nil && c.closed.Err() == nil {
+			return nil, gaveUp(retrying.Err(), err)
 		}
-		change = *c.change.Load()
 		err = round()
 	}
 	return reply, err
@@ -87,44 +106,56 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 var errAbandoned = errors.New("the coordinator fell silent")
 
 // try makes one call, and abandons it if the coordinator falls silent while another answers.
-func (c *Client) try(ctx context.Context, l *link, timeout time.Duration, call func(context.Context, pb.SignerClient) error) error {
+func (c *Client) try(ctx context.Context, link int, timeout time.Duration, call func(context.Context, pb.SignerClient) error) (err error) {
 	if err := c.cfg.Identity.stopped(); err != nil {
 		return err
 	}
-	l.calls.Add(1)
-	defer l.calls.Add(-1)
-	conn, err := l.conn()
-	if err != nil {
-		return retry(l.url, err)
+	url := c.cfg.Coordinators[link]
+	c.machine.Hold(c.lock(), link)
+	held := c.machine.Link(link).Conn
+	c.unlock()
+	defer func() {
+		c.machine.Unhold(c.lock(), link, errors.Is(err, ErrRetry))
+		c.unlock()
+	}()
+	if held == nil {
+		return retry(url, errAbandoned)
 	}
+	conn := lineOf(held).stream.conn
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	go func() {
-		ticker := time.NewTicker(c.cfg.Failover / 4)
-		defer ticker.Stop()
-		for {
+		for ctx.Err() == nil {
+			left, change := c.outdone(link)
+			if left {
+				abandon(errAbandoned)
+			}
 			select {
 			case <-ctx.Done():
-				return
-			case <-ticker.C:
-			}
-			if l.ping(0); l.state.Load().silent {
-				if _, other := c.best([]*link{l}); other > silent {
-					abandon(errAbandoned)
-				}
+			case <-change:
 			}
 		}
 	}()
-	err = explain(l.url, call(ctx, conn.api))
+	err = explain(url, call(ctx, conn.api))
 	if errors.Is(err, ErrRetry) && errors.Is(context.Cause(ctx), errAbandoned) {
-		return retry(l.url, errAbandoned)
+		return retry(url, errAbandoned)
 	}
 	if refusal, _ := errors.AsType[*Refusal](err); outdated(refusal) {
 		return cmp.Or(conn.follow(ctx), err)
 	}
 	return err
+}
+
+// outdone reports whether a coordinator is silent while another is not.
+func (c *Client) outdone(link int) (yes bool, change <-chan struct{}) {
+	c.lock()
+	defer c.unlock()
+	for i := range c.cfg.Coordinators {
+		yes = yes || c.machine.Link(i).Grade > caller.Silent
+	}
+	return yes && c.machine.Link(link).Grade == caller.Silent, c.change
 }
 
 // Status returns one coordinator's account of the cluster, as JSON.

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/credential"
+)
+
+// Outcome is what became of a request ID or a job that was cancelled.
+type Outcome string
+
+// The outcomes.
+const (
+	// Signed means that the cancellation came too late. The signature is returned.
+	Signed Outcome = pb.OutcomeSigned
+	// NeverSigned means that no signature exists, and none will.
+	NeverSigned Outcome = pb.OutcomeNeverSigned
+	// OutcomeUnknown means that a signature may exist, and that no new one will be made.
+	OutcomeUnknown Outcome = pb.OutcomeUnknown
+)
+
+// Cancellation is the answer to Cancel and CancelJob.
+type Cancellation struct {
+	Outcome   Outcome
+	Signature []byte // verified, and set only if the outcome is Signed
+}
+
+// Cancel stops a request's ID from ever giving a new signature, and says whether it has
+// given one. It needs the request's key, path and message, but no approval. It never
+// signs. After ErrRetry the ID may or may not be cancelled, so call it again.
+func (c *Client) Cancel(ctx context.Context, r Request) (Cancellation, error) {
+	if no := r.check(); no != nil {
+		return Cancellation{}, no
+	}
+	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.CancelResponse, error) {
+		call := c.about(service.Cancel, &r)
+		reply, err := api.Cancel(ctx, &pb.CancelRequest{
+			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,
+		}, covering{subject: credential.Cancel(call)})
+		if err != nil {
+			return nil, err
+		}
+		switch Outcome(reply.Outcome) {
+		case Signed:
+			return reply, r.verify(reply.Signature)
+		case NeverSigned, OutcomeUnknown:
+			reply.Signature = nil
+			return reply, nil
+		}
+		return nil, fmt.Errorf("it gave the unknown outcome %.40q", reply.Outcome)
+	})
+	if err != nil {
+		return Cancellation{}, err
+	}
+	return Cancellation{Outcome: Outcome(reply.Outcome), Signature: reply.Signature}, nil
+}
+
+// LookupMessage returns the verified signature that a request's ID has given for its key,
+// path and message, or ErrNotFound. It never signs. One party that holds the signature is
+// enough, where Lookup needs a threshold of them.
+func (c *Client) LookupMessage(ctx context.Context, r Request) ([]byte, error) {
+	if no := r.check(); no != nil {
+		return nil, no
+	}
+	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.LookupResponse, error) {
+		call := c.about(service.Match, &r)
+		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{
+			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,
+		}, covering{subject: credential.LookupMessage(call)})
+		if err != nil {
+			return nil, err
+		}
+		return reply, r.verify(reply.Signature)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Signature, nil
+}
+
+// about is the part of a unary call that names a request. Its message is never nil, which would mean none.
+func (c *Client) about(op service.Op, r *Request) *pb.Call {
+	call := &pb.Call{
+		RequestId: string(r.ID), Key: r.Key.String(), Message: append([]byte{}, r.Message...),
+		Tags: c.cfg.Identity.appendRequestTags(nil, op, r),
+	}
+	if r.Path != "" {
+		call.Path = &r.Path
+	}
+	return call
+}
+
+func (r *Request) verify(signature []byte) error {
+	if !(Result{Key: r.Key, Path: r.Path, Message: r.Message, Signature: signature}).Valid() {
+		return ErrBadSignature
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/caller"
+)
+
+// clock is the machine's time. Unlike Go's monotonic clock, it counts a suspension of the system.
+type clock struct {
+	last time.Time
+	now  time.Duration
+}
+
+func (c *clock) advance(t time.Time) time.Duration {
+	passed := t.Sub(c.last)
+	if wall := t.Round(0).Sub(c.last.Round(0)); wall > passed+caller.Frozen {
+		passed = wall
+	}
+	c.last, c.now = t, c.now+passed
+	return c.now
+}
+
+func (c *clock) timeOf(d time.Duration) time.Time { return c.last.Add(d - c.now) }
+
+// lock gives sole use of the machine, and the time to tell it.
+func (c *Client) lock() time.Duration {
+	c.mu.Lock()
+	return c.clock.advance(time.Now())
+}
+
+// unlock sets the timer for the machine's next tick, and then tells others what the machine did.
+func (c *Client) unlock() {
+	if due := c.machine.Due(); c.stopped {
+		c.timer.Stop()
+	} else if due != c.due {
+		c.due = due
+		c.timer.Reset(due - c.clock.now)
+	}
+	if c.settled != nil && c.machine.Settled() {
+		close(c.settled)
+		c.settled = nil
+	}
+	finished, ended := c.finished, c.ended
+	c.finished, c.ended = nil, nil
+	c.mu.Unlock()
+	for _, call := range finished {
+		call.done <- struct{}{}
+	}
+	for _, try := range ended {
+		c.cfg.OnTry(try)
+	}
+}
+
+func (c *Client) tick() {
+	now := c.lock()
+	defer c.unlock()
+	if !c.stopped {
+		c.machine.Tick(now)
+		c.due = -1
+	}
+}
+
+// line is one of the machine's connections.
+type line struct {
+	hangUp   context.CancelFunc
+	stream   *Stream // set before the machine hears that it is open
+	draining bool
+}
+
+func lineOf(conn *caller.Conn) *line {
+	l, _ := conn.Owner.(*line)
+	return l
+}
+
+func callOf(c *caller.Call) *call {
+	call, _ := c.Owner.(*call)
+	return call
+}
+
+// redials spaces the redials of all this process's clients. Thousands that find no room
+// at a coordinator would otherwise take the cores from those that did.
+var redials struct {
+	sync.Mutex
+	next time.Time
+}
+
+const redialGap = 2 * time.Millisecond
+
+func awaitRedial(ctx context.Context) {
+	redials.Lock()
+	wait := max(time.Until(redials.next), 0)
+	redials.next = time.Now().Add(wait + redialGap)
+	redials.Unlock()
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
+}
+
+// serve holds one stream, from its dial to its end.
+func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
+	if again {
+		awaitRedial(ctx)
+	}
+	line, began := lineOf(conn), time.Now()
+	opening, cancel := context.WithTimeout(ctx, dialTimeout)
+	stream, err := connect(opening, c.cfg.Coordinators[conn.Link], StreamConfig{
+		Access: c.cfg.Access, Linger: c.cfg.Linger, Heartbeat: true,
+		OnAnswers: func(answers []Answer) { c.receive(conn, answers) },
+	})
+	if cancel(); err == nil {
+		defer context.AfterFunc(ctx, stream.Close)()
+		stream.hinted, line.stream = true, stream
+		c.machine.Opened(c.lock(), conn, caller.Greeting{
+			News: *stream.news.Load(), Took: time.Since(began), Concludes: slices.Contains(stream.features, pb.FeatureTries),
+		})
+		c.unlock()
+		stream.run()
+		err = stream.Err()
+	}
+	now := c.lock()
+	defer c.unlock()
+	if line.draining && errors.Is(err, errEnded) {
+		err = nil
+	}
+	c.machine.Closed(now, conn, err, err != nil && !errors.Is(err, ErrRetry))
+}
+
+// receive takes a batch from one of the streams.
+func (c *Client) receive(conn *caller.Conn, answers []Answer) {
+	c.machine.Heard(c.lock(), conn, *lineOf(conn).stream.news.Load())
+	defer c.unlock()
+	for i := range answers {
+		a := &answers[i]
+		switch {
+		case a.Refusal == nil:
+			if signed := c.machine.Answered(conn, a.Ref, caller.Signed, nil); signed != nil {
+				c.check(callOf(signed), a)
+			}
+		case a.Refusal.Code == ErrRetry:
+			c.machine.Answered(conn, a.Ref, caller.Retry, a.Refusal)
+		default:
+			c.machine.Answered(conn, a.Ref, caller.Refused, a.Refusal)
+		}
+	}
+}
+
+// driver is the client as its machine sees it. Each method runs under the lock.
+type driver Client
+
+func (d *driver) Dial(conn *caller.Conn) {
+	if d.stopped {
+		return
+	}
+	ctx, hangUp := context.WithCancel(context.Background())
+	conn.Owner = &line{hangUp: hangUp}
+	again := d.machine.Link(conn.Link).Grade == caller.Down
+	d.streams.Go(func() { (*Client)(d).serve(ctx, conn, again) })
+}
+
+func (*driver) HangUp(conn *caller.Conn) {
+	if line := lineOf(conn); line != nil {
+		line.hangUp()
+	}
+}
+
+func (*driver) Drain(conn *caller.Conn) {
+	lineOf(conn).draining = true
+	lineOf(conn).stream.drain()
+}
+
+func (*driver) Ping(conn *caller.Conn) { lineOf(conn).stream.ping() }
+
+func (*driver) Send(t *caller.Try) {
+	call := callOf(t.Call)
+	r := call.request
+	if r.Ref, r.try = t.Ref, t.ID(); call.Kind == caller.HandOver {
+		r.signature = call.signature[:]
+	}
+	// If the stream has ended, the machine is about to hear so. If it is full, it falls silent.
+	_ = lineOf(t.Conn).stream.send(&r)
+}
+
+func (*driver) Conclude(t *caller.Try, taken bool) { lineOf(t.Conn).stream.conclude(t.ID(), taken) }
+
+func (d *driver) Ended(t *caller.Try, answered bool, err error) {
+	call, began := callOf(t.Call), t.Sent
+	if d.cfg.OnTry == nil || call.Kind == caller.HandOver {
+		return
+	}
+	if t.Number == 1 {
+		began = call.began
+	}
+	url := d.cfg.Coordinators[t.Conn.Link]
+	d.ended = append(d.ended, Try{ID: call.request.ID, Coordinator: url, Began: d.clock.timeOf(began), Answered: answered, Err: blame(url, err)})
+}
+
+func (d *driver) Finish(c *caller.Call, err error) {
+	call := callOf(c)
+	call.err = err
+	(*Client)(d).reportUntried(call, err)
+	d.finished = append(d.finished, call)
+}
+
+func (d *driver) Changed() {
+	close(d.change)
+	d.change = make(chan struct{})
+}

@@ -1,0 +1,239 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+const (
+	// batchBytes leaves a batch room for full lists of taken and abandoned tries.
+	batchBytes = pb.MaxRequestBytes - 2*pb.MaxBatchCalls*32
+	// leastHinted is the number of unanswered calls from which their answers are likely to come
+	// together, so that the hints for a batch check are worth their 128 bytes each.
+	leastHinted = 8
+)
+
+// outbox is what a stream has yet to send.
+type outbox struct {
+	requests         []Request
+	bytes            int // of the requests
+	taken, abandoned []ident.Try
+	ping, last       bool
+}
+
+func (o *outbox) empty() bool { return len(o.requests)+len(o.taken)+len(o.abandoned) == 0 }
+
+// send queues a request that has been checked.
+func (s *Stream) send(r *Request) error {
+	if err := s.cfg.Identity.stopped(); err != nil {
+		s.end(err)
+	}
+	if s.ctx.Err() != nil {
+		return s.Err()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.outbox
+	switch len(o.requests) {
+	case maxQueued:
+		return retry(s.conn.url, caller.ErrBacklog)
+	case 0:
+		signal(s.wake)
+	}
+	o.requests = append(o.requests, *r)
+	if o.bytes += r.size(); o.bytes >= ampleBytes && o.bytes-r.size() < ampleBytes {
+		signal(s.full)
+	}
+	return nil
+}
+
+// conclude queues the word that a try's answer was taken, or never will be.
+func (s *Stream) conclude(try ident.Try, taken bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.outbox.empty() {
+		signal(s.wake)
+	}
+	if taken {
+		s.outbox.taken = append(s.outbox.taken, try)
+	} else {
+		s.outbox.abandoned = append(s.outbox.abandoned, try)
+	}
+}
+
+// ping makes the coordinator send a batch, if it is alive.
+func (s *Stream) ping() { s.raise(&s.outbox.ping) }
+
+// drain has the coordinator end the stream, once it has dealt with all that is queued.
+func (s *Stream) drain() { s.raise(&s.outbox.last) }
+
+func (s *Stream) raise(flag *bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	*flag = true
+	signal(s.wake)
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func quiet(c chan struct{}) {
+	select {
+	case <-c:
+	default:
+	}
+}
+
+// write sends batches until the stream ends. If it fails, the reader learns why.
+func (s *Stream) write() {
+	b := batcher{identity: s.cfg.Identity, approvals: slices.Contains(s.features, pb.FeatureApprovals)}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var out outbox
+	for sent := (time.Time{}); !out.last; {
+		select {
+		case <-s.wake:
+		case <-s.ctx.Done():
+			return
+		}
+		meant := s.pace.micros(s.linger(sent, timer))
+		sent = time.Now()
+		s.mu.Lock()
+		out, s.outbox = s.outbox, outbox{requests: out.requests[:0], taken: out.taken[:0], abandoned: out.abandoned[:0]}
+		quiet(s.wake)
+		quiet(s.full)
+		s.mu.Unlock()
+		hints := s.unanswered.Add(int64(len(out.requests))) >= leastHinted && s.hinted
+		if out.ping && s.wire.Send(s.proofs.Prove(&pb.CallBatch{})) != nil {
+			return
+		}
+		for rest := out; !rest.empty(); {
+			batch := b.fill(&rest)
+			batch.Heartbeat, batch.SentMicros, batch.Hints = s.cfg.Heartbeat, meant, hints
+			if s.wire.Send(s.proofs.Prove(batch)) != nil {
+				return
+			}
+			if len(rest.requests) > 0 && time.Since(sent) > maxDraining {
+				s.shed(rest.requests)
+				rest.requests = nil
+			}
+		}
+		clear(out.requests)
+	}
+	_ = s.wire.CloseSend() // which never fails
+}
+
+// linger waits for more to send, and returns the time at which it meant to stop.
+func (s *Stream) linger(sent time.Time, timer *time.Timer) time.Time {
+	s.mu.Lock()
+	urgent, requests := s.outbox.ping || s.outbox.last, len(s.outbox.requests)
+	s.mu.Unlock()
+	idle := s.unanswered.Load() <= 0
+	// With nothing unanswered there is no load to wait for.
+	if urgent || idle && requests > 0 {
+		return time.Now()
+	}
+	// A caller that waits for each answer is about to send its next call, which can carry its word.
+	if idle {
+		timer.Reset(s.cfg.Linger)
+		select {
+		case <-timer.C:
+		case <-s.wake:
+		}
+		return time.Now()
+	}
+	if slot, ok := s.pace.slot(time.Now(), sent); ok {
+		timer.Reset(time.Until(slot))
+		select {
+		case <-timer.C:
+			return slot
+		case <-s.full:
+		}
+	}
+	time.Sleep(s.cfg.Linger - time.Since(sent))
+	return time.Now()
+}
+
+func (s *Stream) shed(requests []Request) {
+	answers, why := make([]Answer, len(requests)), retry(s.conn.url, caller.ErrBacklog)
+	for i := range requests {
+		answers[i] = Answer{Ref: requests[i].Ref, Refusal: why}
+	}
+	s.deliver(answers)
+}
+
+// batcher holds the memory of a batch, which gRPC has copied when Send returns.
+type batcher struct {
+	identity  *Identity
+	approvals bool // the coordinator knows of them; an older one would find the batch's proof wrong
+
+	batch pb.CallBatch
+	calls []*pb.Call
+}
+
+// fill moves as much of an outbox as fits into a batch. A try is never concluded before it is sent.
+func (b *batcher) fill(o *outbox) *pb.CallBatch {
+	batch := &b.batch
+	batch.Calls, batch.HandOvers, batch.Proof = batch.Calls[:0], nil, nil
+	for i, size := 0, 0; len(o.requests) > 0; i++ {
+		r := &o.requests[0]
+		if size += r.size(); i == pb.MaxBatchCalls || size > batchBytes {
+			break
+		}
+		if i == len(b.calls) {
+			b.calls = append(b.calls, &pb.Call{})
+		}
+		if call := b.encode(b.calls[i], r); r.signature != nil {
+			batch.HandOvers = append(batch.HandOvers, &pb.HandOver{Call: call, Signature: r.signature})
+		} else {
+			batch.Calls = append(batch.Calls, call)
+		}
+		o.requests = o.requests[1:]
+	}
+	batch.Taken, batch.Abandoned = encodeTries(batch.Taken, &o.taken), batch.Abandoned[:0]
+	if len(o.requests) == 0 {
+		batch.Abandoned = encodeTries(batch.Abandoned, &o.abandoned)
+	}
+	return batch
+}
+
+func (b *batcher) encode(call *pb.Call, r *Request) *pb.Call {
+	call.Ref, call.RequestId, call.Lookup = r.Ref, string(r.ID), r.Lookup
+	call.Key, call.Path, call.Message = r.Key.String(), nil, r.Message
+	call.CallId, call.Try, call.Approval = r.try.Call, r.try.Number, nil
+	if r.Path != "" {
+		call.Path = &r.Path
+	}
+	if b.approvals {
+		call.Approval = r.Approval
+	}
+	op := service.Sign
+	if r.Lookup {
+		op = service.Lookup
+	}
+	call.Tags = b.identity.appendRequestTags(call.Tags[:0], op, r)
+	return call
+}
+
+// encodeTries takes as many tries as a batch holds, and uses the room of an earlier list again.
+func encodeTries(room []*pb.Try, tries *[]ident.Try) []*pb.Try {
+	n := min(len(*tries), pb.MaxBatchCalls)
+	room = slices.Grow(room[:0], n)[:n]
+	for i, try := range (*tries)[:n] {
+		if room[i] == nil {
+			room[i] = &pb.Try{}
+		}
+		room[i].CallId, room[i].Number = try.Call, try.Number
+	}
+	*tries = (*tries)[n:]
+	return room
+}

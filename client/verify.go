@@ -1,0 +1,85 @@
+package client
+
+import (
+	"crypto/rand"
+	"runtime"
+
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
+)
+
+const (
+	// A batch check pays from leastTogether signatures. Past mostTogether it only delays them.
+	leastTogether, mostTogether = 3, 256
+	// hintBytes are a signature's R and then its key, each as a curve.Eighth.
+	hintBytes = 2 * len(curve.Eighth{})
+)
+
+// check queues a call's signature for a verifier. It needs the lock. The verifiers are
+// not the streams' readers, whose delay would look like a coordinator's silence.
+func (c *Client) check(call *call, a *Answer) {
+	call.answer, call.hint = a.Result, a.hint
+	if r := &call.request; !r.Lookup {
+		call.answer.Key, call.answer.Path, call.answer.Message = r.Key, r.Path, r.Message
+	}
+	copy(call.signature[:], a.Signature)
+	if c.unchecked = append(c.unchecked, call); len(c.unchecked) > c.verifiers*mostTogether && c.verifiers < runtime.GOMAXPROCS(0) {
+		c.verifiers++
+		go c.verify()
+	}
+}
+
+// verify runs until no signature waits.
+func (c *Client) verify() {
+	var calls []*call
+	var valid []bool
+	for {
+		now := c.lock()
+		for i, call := range calls {
+			if call.hint = nil; valid[i] {
+				c.machine.Checked(now, &call.Call, nil)
+			} else {
+				c.machine.Checked(now, &call.Call, ErrBadSignature)
+			}
+		}
+		n := min(len(c.unchecked), mostTogether)
+		if calls, c.unchecked = c.unchecked[:n], c.unchecked[n:]; n == 0 {
+			c.unchecked = nil
+			c.verifiers--
+			c.unlock()
+			return
+		}
+		c.unlock()
+		valid = verifyAll(calls)
+	}
+}
+
+// verifyAll accepts exactly the signatures that crypto/ed25519 does.
+//
+// The usual batch check would not, since it cannot see a component of small order in R or the
+// key. Here the coordinator's hints prove that there is none (rule 18), and nothing else about
+// them is believed. Whatever the batch does not accept is left to crypto/ed25519.
+func verifyAll(calls []*call) []bool {
+	valid := make([]bool, len(calls))
+	hinted, candidates := make([]int, 0, len(calls)), make([]frost.Candidate, 0, len(calls))
+	for i, call := range calls {
+		if a := &call.answer; len(call.hint) == hintBytes && len(a.Signature) == len(call.signature) && !call.request.Lookup {
+			hinted, candidates = append(hinted, i), append(candidates, frost.Candidate{
+				Key: curve.Encoded(a.Key), Path: a.Path, Message: a.Message, Z: frost.Share(a.Signature[32:]),
+				R: curve.Eighth(call.hint), KeyPoint: curve.Eighth(call.hint[hintBytes/2:]),
+			})
+		}
+	}
+	if len(hinted) >= leastTogether {
+		var entropy [32]byte
+		rand.Read(entropy[:])
+		signatures, proved := frost.Finish(candidates, entropy)
+		for j, i := range hinted {
+			valid[i] = proved[j] && signatures[j] == frost.Signature(calls[i].signature)
+		}
+	}
+	for i, call := range calls {
+		valid[i] = valid[i] || call.answer.Valid()
+	}
+	return valid
+}

@@ -1,0 +1,238 @@
+package caller
+
+import (
+	"math"
+	"time"
+)
+
+// never is later than any time, and longAgo earlier.
+const never, longAgo = time.Duration(math.MaxInt64 / 2), time.Duration(math.MinInt64 / 2)
+
+// Grade ranks a link for a new try. Higher is better.
+type Grade uint8
+
+// The grades.
+const (
+	Opening Grade = iota // it cannot be tried yet
+	Down                 // its connection has failed
+	Silent               // it owes a batch, and sends none
+	Unready              // it says that it cannot sign
+	Failing              // it has lately failed a call, and signed nothing since
+	Slow                 // answers are overdue, or another coordinator would be much quicker
+	Sound
+)
+
+// News is what a coordinator says of itself in each batch.
+type News struct {
+	Stamp    string
+	Ready    bool
+	Behind   bool          // it is too slow, and its parties are not
+	Expected time.Duration // for a new request; zero if unknown
+	Slack    time.Duration // how much longer than usual its crowd of callers should wait
+}
+
+// link is all that the machine knows of one coordinator.
+type link struct {
+	number int
+	news   News
+	wiring
+
+	grade Grade
+	cost  time.Duration // what a new call would likely take
+
+	roundTrip, usual   time.Duration // moving averages of the time to a pong, and to a signature
+	pongs              int           // on this connection
+	arrears            time.Duration // by how much a pong, or the bulk of the answers, is overdue
+	silent             bool
+	answers, late      float64       // recent first tries, and those of them that missed the promise
+	readyAt, signedAt  time.Duration // its last batch that said ready, and its last signature or final refusal
+	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
+
+	// After a setback it is away, and then gets its calls back over a ramp.
+	away                 bool
+	awayAt, backAt, ramp time.Duration
+
+	kept   fifo[*Call]   // the answers taken from it, oldest first
+	owedAt time.Duration // when it was last told of an abandoned try
+}
+
+func newLink(number int) *link {
+	return &link{
+		number: number, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, owedAt: longAgo,
+		wiring: wiring{pause: minRedial, hopedAt: longAgo, dialAt: longAgo, restUntil: longAgo, widenAt: longAgo},
+	}
+}
+
+// Heard takes the news of a batch, before its answers.
+func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
+	if m.advance(now); conn.closed {
+		return
+	}
+	l, old := m.links[conn.Link], m.links[conn.Link].news
+	if conn.pinged && conn == l.conns[0] {
+		// A freeze or a lost packet must not pass for distance.
+		l.pongs = min(l.pongs+1, 4)
+		l.roundTrip += min(now-conn.pingedAt-l.roundTrip, margin) / time.Duration(l.pongs)
+		l.arrears = 0
+	}
+	conn.pinged, conn.fresh, conn.quietFrom = false, false, now
+	if conn == l.conns[0] {
+		l.news = news
+	}
+	if news.Ready {
+		l.readyAt = now
+	}
+	if l.silent || l.grade == Slow && conn.open == 0 || old.Ready != l.news.Ready || old.Stamp != l.news.Stamp || old.Behind != l.news.Behind {
+		l.silent = false
+		m.regrade()
+		m.giveStamps()
+		m.pump()
+	}
+}
+
+// silence is how far a connection's silence is past the limit, and negative if it is not.
+func (m *Machine) silence(conn *Conn) time.Duration {
+	if !conn.owes() {
+		return longAgo
+	}
+	l := m.links[conn.Link]
+	return m.now - conn.quietFrom - m.cfg.Failover - l.roundTrip - l.news.Slack
+}
+
+// watch measures how late a link is with what it owes.
+func (m *Machine) watch(l *link, fading float64) {
+	l.answers, l.late = l.answers*fading, l.late*fading
+	l.arrears = 0
+	if !l.connected() {
+		return
+	}
+	if main := l.conns[0]; main.pinged {
+		l.arrears = max(m.now-main.pingedAt-l.roundTrip*5/4-margin-l.news.Slack, 0)
+	}
+	// A few answers may be slow anywhere, and a coordinator that is cut off still answers
+	// repeats. So this goes by the bulk of the first tries.
+	due := m.now - l.cost*5/4 - margin - l.news.Slack
+	open, late, by := 0, 0, time.Duration(0)
+	heard, silent := longAgo, false
+	for _, conn := range l.conns {
+		for _, t := range conn.tries.all() {
+			if t == nil {
+				continue
+			}
+			if t.Sent >= due {
+				break
+			}
+			if t.Number == 1 && t.Call.Kind == Sign && t.awaited() {
+				late, by = late+1, by+due-t.Sent
+			}
+		}
+		open, heard, silent = open+conn.open, max(heard, conn.heardOrIdle()), silent || m.silence(conn) >= 0
+	}
+	if late > 0 && float64(4*late) > max(float64(open), m.calls*l.cost.Seconds()) {
+		l.arrears = max(l.arrears, by/time.Duration(late))
+	}
+	l.silent = silent && m.now-heard >= m.cfg.Failover
+}
+
+// score learns from the answer to a try that was still awaited.
+func (m *Machine) score(l *link, t *Try, verdict Verdict) {
+	took, idle := m.now-t.Sent, m.now-l.signedAt
+	if verdict == Retry {
+		if m.crowded(l) || t.Call.Kind == HandOver {
+			return
+		}
+		// One that keeps up with other calls is only overloaded, and a later try's refusal may be the ID's own.
+		if m.tally(l, t, true); idle > m.cfg.Failover || l.arrears > 0 {
+			if l.refuseAt = m.now; t.Number == 1 {
+				m.blame(l)
+			}
+		}
+		return
+	}
+	if l.signedAt = m.now; t.Call.Kind == Sign && verdict == Signed && t.Number == 1 {
+		// A quiet caller's few answers must each count for more.
+		l.usual += (took - l.usual) / (16 - min(idle/margin, 15))
+		m.tally(l, t, took > promise)
+	}
+}
+
+// tally counts a first try, and sets the link back if too many have missed the promise.
+func (m *Machine) tally(l *link, t *Try, late bool) {
+	if t.Number > 1 || t.Call.Kind != Sign || l.away || t.Sent < l.backAt {
+		return
+	}
+	if l.answers++; !late {
+		return
+	}
+	if l.late++; l.late > tolerated*l.answers {
+		l.setAway(true, m.now)
+		l.setAway(false, m.now)
+	}
+}
+
+// crowded reports whether refusals are a crowd's, and so no reason to go to another coordinator.
+func (m *Machine) crowded(l *link) bool { return l.news.Slack > 0 && m.now-l.signedAt < 2*memory }
+
+// blame notes that a coordinator has failed a call by its own fault.
+func (m *Machine) blame(l *link) {
+	if l.blamedAt, l.refuseAt = m.now, m.now; l.grade > Failing {
+		m.regrade()
+	}
+}
+
+// regrade is the one judge of the links. All else reads their grades and costs.
+func (m *Machine) regrade() {
+	cheapest := never
+	for _, l := range m.links {
+		if l.cost = l.roundTrip + l.news.Expected; l.news.Expected == 0 {
+			l.cost += guess
+		}
+		if m.now-l.signedAt < memory {
+			l.cost = max(l.usual, l.roundTrip+l.news.Expected)
+		}
+		if l.connected() && !l.silent && l.news.Ready && !l.news.Behind && l.arrears == 0 {
+			cheapest = min(cheapest, l.cost)
+		}
+	}
+	changed := false
+	for _, l := range m.links {
+		grade, dear := Sound, l.news.Behind || l.cost > comfortable && l.cost > cheapest+cheapest/4+margin
+		switch {
+		case !l.connected() && l.err == nil:
+			grade = Opening
+		case !l.connected():
+			grade = Down
+		case l.silent:
+			grade = Silent
+		case !l.news.Ready:
+			grade = Unready
+		case l.blamedAt >= l.signedAt && m.now-l.blamedAt < memory:
+			grade = Failing
+		case dear || l.arrears > 0:
+			grade = Slow
+		}
+		if grade != Opening {
+			l.setAway(grade <= Failing || dear, m.now)
+		}
+		changed, l.grade = changed || grade != l.grade, grade
+	}
+	if changed {
+		m.soon()
+		m.driver.Changed()
+	}
+}
+
+// setAway begins or ends a setback.
+func (l *link) setAway(away bool, now time.Duration) {
+	switch {
+	case away == l.away:
+	case !away:
+		l.backAt, l.ramp = now, max(l.ramp, min(now-l.awayAt, restock))
+		l.answers, l.late = 0, 0
+	case now-l.backAt < 2*l.ramp:
+		l.awayAt, l.ramp = now, min(2*l.ramp, maxRamp)
+	default:
+		l.awayAt, l.ramp = now, minRamp
+	}
+	l.away = away
+}

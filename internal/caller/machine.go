@@ -1,0 +1,207 @@
+// Package caller is the SDK's call path: which coordinator gets a call, when the call
+// moves, and which answer it takes (rules 11 and 12).
+//
+// A [Machine] has no clock, socket or goroutine. Its driver tells it what has happened
+// and when, one thing at a time, and calls [Machine.Tick] whenever [Machine.Due] says.
+// The machine acts through the [Driver]. Package client drives it over gRPC, and the
+// simulator drives it on its own clock.
+package caller
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+)
+
+// The failures that the machine finds by itself.
+var (
+	ErrNoAnswer = errors.New("no answer")
+	ErrSilent   = errors.New("it has stopped answering")
+	ErrHungUp   = errors.New("its connection was given up")
+	ErrBacklog  = errors.New("too many requests are waiting to be sent")
+)
+
+// Driver does what a machine has decided. No method may block or call the machine.
+type Driver interface {
+	// Dial is answered by Opened, if it succeeds, and in the end by Closed.
+	Dial(*Conn)
+	HangUp(*Conn)
+	// Drain sends what is queued, and has the coordinator close the connection once it has read that.
+	Drain(*Conn)
+	// Ping has the coordinator send a batch.
+	Ping(*Conn)
+	Send(*Try)
+	// Conclude tells a try's coordinator that its answer was taken, or else never will be.
+	Conclude(t *Try, taken bool)
+	// Ended reports the end of a try, which may come after its call's.
+	Ended(t *Try, answered bool, err error)
+	// Finish ends a call, with the answer that was last checked or else a final refusal.
+	Finish(c *Call, err error)
+	// Changed says that a link has another grade.
+	Changed()
+}
+
+// Config is what New needs.
+type Config struct {
+	// Links is the number of coordinators. They are numbered from 0, in order of preference.
+	Links int
+	// Failover is the silence, beyond a round trip, after which a connection's calls move.
+	Failover time.Duration
+	// ColdStandbys leaves a link with one connection unless it is in use.
+	ColdStandbys bool
+	Seed         uint64
+}
+
+// Machine is one caller. It is not safe for concurrent use.
+type Machine struct {
+	cfg    Config
+	driver Driver
+	random *rand.Rand
+	links  []*link
+
+	now, ticked, due time.Duration
+	excused          bool // the last tick was put off for a stall
+	closing          bool
+
+	fresh, retries, handOvers, stampless queue
+	paused                               []*Call
+	active                               int // calls whose callers wait
+
+	// These fade over about a second, so each is also a rate.
+	calls, bytes, moves float64
+	turn                int // among the standbys that share the calls
+}
+
+// New returns a machine whose first tick is due at once.
+func New(cfg Config, driver Driver, now time.Duration) *Machine {
+	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now}
+	for i := range cfg.Links {
+		m.links = append(m.links, newLink(i))
+	}
+	return m
+}
+
+// Due is when Tick should next be called. Any other method may bring it forward.
+func (m *Machine) Due() time.Duration { return m.due }
+
+// advance begins every method that is given the time.
+func (m *Machine) advance(now time.Duration) {
+	frozen := now-max(m.due, m.now) > Frozen
+	if m.now = now; !frozen {
+		return
+	}
+	// What waits in the sockets is as old as the freeze, and would pass for news.
+	for _, l := range m.links {
+		m.release(l)
+	}
+	m.regrade()
+	m.due = now
+}
+
+// soon has the next tick come while it matters.
+func (m *Machine) soon() { m.due = min(m.due, m.now+m.period()) }
+
+// period is longer for a quiet caller, since thousands of them may share a machine.
+func (m *Machine) period() time.Duration {
+	if m.busy() {
+		return tick
+	}
+	return margin
+}
+
+func (m *Machine) busy() bool { return m.calls >= busyRate }
+
+// Tick does all that depends on the passing of time.
+func (m *Machine) Tick(now time.Duration) {
+	m.advance(now)
+	// If this process stalled, its links' silence says nothing until it has read them. That
+	// excuses one tick in a row, or a program that is always late would never fail over.
+	if m.excused = !m.excused && now-m.due > m.cfg.Failover/2; m.excused {
+		m.due = now + min(m.cfg.Failover/2, idleTick)
+		return
+	}
+	fading := 1 / (1 + float64(now-m.ticked)/float64(memory))
+	m.calls, m.bytes, m.moves, m.ticked = m.calls*fading, m.bytes*fading, m.moves*fading, now
+	m.due = now + idleTick
+	for _, l := range m.links {
+		m.watch(l, fading)
+	}
+	m.regrade()
+	for _, l := range m.links {
+		m.rescue(l)
+		m.expire(l)
+	}
+	m.resume()
+	m.giveStamps()
+	m.pump()
+	m.tend()
+	if m.active > 0 || m.handOvers.len() > 0 || m.closing {
+		m.soon()
+	}
+}
+
+// Start takes up a call. It ends with Driver.Finish, unless the driver quits it first.
+func (m *Machine) Start(now time.Duration, c *Call) {
+	m.advance(now)
+	c.on(start)
+	c.since, c.backoff = now, firstPause
+	m.active++
+	m.soon()
+	if c.Kind == Stamp {
+		m.stampless.push(c)
+		return
+	}
+	m.calls, m.bytes = m.calls+1, m.bytes+float64(c.Size)
+	m.fresh.push(c)
+	m.pump()
+}
+
+// Quit ends a call that is not over, because its caller has gone. It returns why the call
+// had no answer, which is nothing if no coordinator could be tried.
+func (m *Machine) Quit(now time.Duration, c *Call) Failure {
+	m.advance(now)
+	why := c.failure
+	switch {
+	case why.Err != nil:
+	case c.state == sent || c.state == checking:
+		why = Failure{c.latest.Conn.Link, ErrNoAnswer}
+	case m.serving():
+		why.Err = ErrBacklog
+	}
+	if c.state == sent || c.state == checking {
+		m.abandon(c.latest)
+	}
+	c.on(finish)
+	m.leave(c)
+	m.pump()
+	return why
+}
+
+// Tried reports whether the call has been sent anywhere.
+func (c *Call) Tried() bool { return c.latest != nil }
+
+// Close begins a planned stop. The driver quits the calls, and goes on until Settled.
+func (m *Machine) Close(now time.Duration) {
+	m.advance(now)
+	m.closing, m.due = true, now
+}
+
+// Settled reports whether the coordinators have been sent all that they are owed, or cannot be.
+func (m *Machine) Settled() bool {
+	reachable := false
+	for _, l := range m.links {
+		if l.kept.len() > 0 || len(l.conns) > 0 && l.owedAt > m.now-promise {
+			return false
+		}
+		reachable = reachable || l.grade != Down
+	}
+	return m.active == 0 && (m.handOvers.len()+m.handOvers.running == 0 || !reachable)
+}
+
+// Stop hangs up every connection. The machine must not be used again.
+func (m *Machine) Stop() {
+	for _, l := range m.links {
+		l.kept = fifo[*Call]{}
+		m.release(l)
+	}
+}

@@ -1,0 +1,219 @@
+package caller
+
+import (
+	"testing"
+	"time"
+)
+
+// rate is one machine's seventh of the peak.
+const rate = 4300
+
+// sites has three coordinators in the caller's site, two 20 ms away, and two 70 ms away.
+func sites(seed uint64) *model {
+	w := newModel(seed, ms, ms, ms, 20*ms, 20*ms, 70*ms, 70*ms)
+	w.run(2*time.Second, rate)
+	return w
+}
+
+// Each bar is in milliseconds of one caller's traffic, over ten seconds. A seventh of all calls go
+// through one machine, so 1% of all is 700 ms of its own, and 0.3% is 70 ms at each of three.
+func TestAFaultAtHomeMakesFewCallsLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(w *model, home *place)
+		bar   int
+	}{
+		"it is 150 ms away":       {func(_ *model, p *place) { p.roundTrip, p.takes, p.news.Expected = 150*ms, 190*ms, 190*ms }, 100},
+		"it is slow and hides it": {func(_ *model, p *place) { p.takes = 280 * ms }, 300},
+		"it says it is behind":    {func(_ *model, p *place) { p.takes, p.news.Expected, p.news.Behind = 400*ms, 400*ms, true }, 20},
+		"it loses packets":        {func(_ *model, p *place) { p.loss = 0.15 }, 50},
+		"it signs only repeats":   {func(_ *model, p *place) { p.signs = func(t *Try) bool { return t.Ref%50 == 0 } }, 300},
+		"it refuses":              {func(_ *model, p *place) { p.refuses = true }, 10},
+		"it is killed":            {func(w *model, p *place) { p.dead = true; w.reset(p) }, 0},
+		"its site loses power": {func(w *model, _ *place) {
+			for i, p := range w.places {
+				p.dead, p.takes = i < 3, 80*ms
+			}
+		}, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tenSeeds(t, func(t *testing.T, seed uint64) {
+				const rate = rate / 3 // to be quick; the bars do not depend on it
+				w := sites(seed)
+				w.run(time.Second, rate)
+				from := len(w.calls) - rate/10
+				c.fault(w, w.places[0])
+				w.run(10*time.Second, rate)
+				w.run(time.Second, 0)
+				if lost := late(w.calls[from:]) * 1000 / rate; lost > c.bar {
+					t.Errorf("seed %d: %d ms of calls were late", seed, lost)
+				} else {
+					t.Logf("seed %d: %d ms", seed, lost)
+				}
+			})
+		})
+	}
+}
+
+func TestCallsStayWhereTheyAreInTime(t *testing.T) {
+	for name, change := range map[string]func(w *model){
+		"nothing happens": func(*model) {},
+		"a few are slow":  func(w *model) { w.places[0].signs = func(t *Try) bool { return t.Ref%100 != 0 } },
+		"another is a little quicker": func(w *model) {
+			w.places[1].takes, w.places[1].news.Expected = 10*ms, 10*ms
+		},
+	} {
+		w := sites(1)
+		change(w)
+		before := w.places[0].tries
+		if calls := w.run(time.Second, rate); w.places[0].tries-before != len(calls) {
+			t.Errorf("%s: the first got %d of %d calls", name, w.places[0].tries-before, len(calls))
+		}
+	}
+}
+
+func TestAnOverloadIsNotDoubled(t *testing.T) {
+	for name, c := range map[string]struct {
+		overload func(*place)
+		most     float64
+	}{
+		"all are slow":    {func(p *place) { p.takes, p.news.Expected = 600*ms, 600*ms }, 1.15},
+		"all are stalled": {func(p *place) { p.loss = 0.05 }, 1.4},
+	} {
+		tenSeeds(t, func(t *testing.T, seed uint64) {
+			w := sites(seed)
+			for _, p := range w.places {
+				c.overload(p)
+			}
+			before := w.tries
+			if calls := w.run(5*time.Second, rate); float64(w.tries-before) > c.most*float64(len(calls)) {
+				t.Errorf("%s, seed %d: %d calls made %d tries", name, seed, len(calls), w.tries-before)
+			}
+		})
+	}
+}
+
+func TestWhenALoneCallMoves(t *testing.T) {
+	for name, c := range map[string]struct {
+		roundTrip time.Duration
+		fault     func(*place)
+		from, to  time.Duration
+	}{
+		"silent":             {2 * ms, func(p *place) { p.dead = true }, 70 * ms, 100 * ms},
+		"silent and far":     {70 * ms, func(p *place) { p.dead = true }, 140 * ms, 170 * ms},
+		"silent and crowded": {2 * ms, func(p *place) { p.dead = true }, 570 * ms, 600 * ms},
+		"signs nothing":      {2 * ms, func(p *place) { p.signs = func(*Try) bool { return false } }, 300 * ms, 330 * ms},
+		"has been slow":      {2 * ms, func(p *place) { p.signs = func(*Try) bool { return false } }, 800 * ms, 840 * ms},
+	} {
+		w := newModel(1, c.roundTrip, c.roundTrip)
+		if name == "silent and crowded" {
+			w.places[0].news.Slack = 500 * ms
+		}
+		for _, p := range w.places {
+			if name == "has been slow" {
+				p.news.Expected = 400 * ms
+			}
+		}
+		w.run(time.Second, 0)
+		c.fault(w.places[0])
+		e := w.begin(Sign, time.Minute)
+		if w.run(2*time.Second, 0); e.latest.Number != 2 || e.latest.Sent-e.began < c.from || e.latest.Sent-e.began > c.to {
+			t.Errorf("%s: try %d was sent after %v", name, e.latest.Number, e.latest.Sent-e.began)
+		}
+	}
+}
+
+func TestNewCallsLeaveBeforeOldOnesMove(t *testing.T) {
+	w := sites(1)
+	w.places[0].signs = func(t *Try) bool { return t.Ref%20 == 0 }
+	w.run(120*ms, rate)
+	before, tries := w.places[0].tries, w.tries
+	if calls := w.run(100*ms, rate); w.places[0].tries != before || w.tries-tries != len(calls) {
+		t.Errorf("of %d calls and %d tries, %d went to the first", len(calls), w.tries-tries, w.places[0].tries-before)
+	}
+}
+
+func TestStandbysShareTheCallsAndGiveThemBackGradually(t *testing.T) {
+	w := sites(1)
+	home := w.places[0]
+	home.news.Ready = false
+	w.run(5*time.Second, rate)
+	if a, b := w.places[1].tries, w.places[2].tries; a < rate || b < rate || w.places[5].tries > 0 {
+		t.Errorf("the near standbys got %d and %d calls, and a far one %d", a, b, w.places[5].tries)
+	}
+	home.news.Ready = true
+	for second, share := range [][2]float64{{0, 0.1}, {0.15, 0.4}, {0.55, 0.85}, {0.95, 1}} {
+		before := home.tries
+		calls := w.run(time.Second, rate)
+		if got := float64(home.tries-before) / float64(len(calls)); got < share[0] || got > share[1] {
+			t.Errorf("in second %d it got %.2f of the calls", second, got)
+		}
+	}
+}
+
+func TestADistantLinkStripesItsCallsAndOutlivesAStripe(t *testing.T) {
+	w := newModel(1, 70*ms)
+	w.run(4*time.Second, rate)
+	stripes := w.links[0].conns
+	if len(stripes) < 10 || stripes[3].open == 0 || stripes[3].open > rate/len(stripes)/4 {
+		t.Fatalf("of %d connections, one has %d calls", len(stripes), stripes[3].open)
+	}
+	lost, from, tries := stripes[3].open, len(w.calls)-rate, w.tries
+	w.Closed(w.time, stripes[3], errReset, false)
+	if w.run(20*time.Second, 0); w.tries-tries != lost || late(w.calls[from:]) > 0 || len(w.links[0].conns) != 1 {
+		t.Errorf("%d calls were lost and %d sent again, and %d connections are left", lost, w.tries-tries, len(w.links[0].conns))
+	}
+}
+
+func TestALinkIsNotReleasedWhileAnAnswerMayCome(t *testing.T) {
+	w := newModel(1, 2*ms, 2*ms, 2*ms)
+	w.run(time.Second, 0)
+	w.places[0].takes, w.places[0].news.Slack = time.Second, time.Second
+	w.run(4*time.Second, 0)
+	e := w.begin(Sign, time.Minute)
+	w.links[0].restUntil = never
+	if w.run(4*time.Second, 0); e.ended == never || e.latest.Number != 1 {
+		t.Errorf("the call made %d tries", e.latest.Number)
+	}
+	if w.run(4*time.Second, 0); len(w.links[0].conns) != 0 {
+		t.Error("the link was never released")
+	}
+}
+
+func TestSlackDoesNotExcuseACoordinatorThatSignsNothing(t *testing.T) {
+	w := newModel(1, 2*ms, 2*ms, 2*ms)
+	for _, p := range w.places {
+		p.news.Slack = 500 * ms
+	}
+	w.run(time.Second, 10)
+	w.places[0].refuses = true
+	if w.run(time.Second, 10); !w.hopeful(w.links[0]) {
+		t.Error("a crowd's refusals were held against it")
+	}
+	if w.run(3*time.Second, 10); w.hopeful(w.links[0]) {
+		t.Error("it is still hoped for")
+	}
+}
+
+func TestAStallOfItsOwnIsNotBlamedOnACoordinator(t *testing.T) {
+	w := sites(1)
+	tries := w.tries
+	w.Tick(w.time + 200*ms)
+	if w.tries != tries {
+		t.Errorf("%d calls moved", w.tries-tries)
+	}
+}
+
+func TestAStampFromBeforeAFreezeIsNotUsed(t *testing.T) {
+	w := newModel(1, 2*ms)
+	w.run(time.Second, 0)
+	stale := w.links[0].conns[0]
+	w.time, w.places[0].news.Stamp = time.Hour, "new"
+	w.Heard(w.time, stale, News{Stamp: "s", Ready: true})
+	if stamp := w.Stamp(w.time); stamp != "" {
+		t.Errorf("on waking it gave the stamp %q", stamp)
+	}
+	if w.run(20*ms, 0); w.Stamp(w.time) != "new" {
+		t.Error("it got no new stamp")
+	}
+}

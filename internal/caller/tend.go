@@ -1,0 +1,164 @@
+package caller
+
+import (
+	"slices"
+	"time"
+)
+
+// tend opens, pings and closes connections.
+func (m *Machine) tend() {
+	m.choose()
+	every, serving := maxPing, m.serving()
+	if m.busy() {
+		every = max(minPing, time.Duration(callsPerPing/m.calls*float64(time.Second)))
+		// By the time that calls must move, it should be known which standbys have failed too.
+		if slices.ContainsFunc(m.links, m.faltering) {
+			every = margin
+		}
+	}
+	for _, l := range m.links {
+		if len(l.conns) == 0 && l.wanted {
+			m.redial(l, serving)
+		}
+		for _, conn := range slices.Backward(slices.Clone(l.conns)) {
+			m.mind(l, conn, every)
+		}
+		if l.connected() {
+			m.widen(l)
+		}
+		if m.closing && m.active == 0 && l.connected() && (l.kept.len() > 0 || l.owedAt > m.now-promise) {
+			m.drain(l)
+		}
+	}
+}
+
+// faltering reports whether a link that has many calls has begun to keep them waiting.
+func (m *Machine) faltering(l *link) bool {
+	return l.grade >= Slow && l.conns[0].open > 1 && m.now-l.readyAt > margin+l.news.Slack && !l.conns[0].fresh
+}
+
+func (m *Machine) redial(l *link, serving bool) {
+	if !serving {
+		l.dialAt = min(l.dialAt, m.now+m.jitter(idleTick))
+	}
+	if m.now < l.dialAt {
+		m.due = min(m.due, l.dialAt)
+		return
+	}
+	l.dialedAt = m.now
+	m.dial(l)
+}
+
+// mind pings a link's main connection when it is idle, and replaces any that is dead.
+func (m *Machine) mind(l *link, conn *Conn, every time.Duration) {
+	limit := deadAfter
+	if conn.draining {
+		limit = stuck
+	}
+	switch dead := m.silence(conn) >= 0 && m.now-conn.quietFrom >= limit; {
+	case !conn.opened || conn.closed:
+	case dead && conn == l.conns[0]:
+		m.fall(l, ErrSilent, false)
+	case dead:
+		m.drop(l, ErrSilent, conn)
+	case conn.owes():
+		m.soon()
+	case conn == l.conns[0]:
+		if l.held > 0 {
+			every = margin
+		}
+		if m.now-conn.quietFrom >= every {
+			m.ping(conn)
+		} else {
+			m.due = min(m.due, max(conn.quietFrom+every, m.now+tick))
+		}
+	}
+}
+
+// widen opens or closes stripes to suit the load.
+func (m *Machine) widen(l *link) {
+	need := 1 + min(int(m.bytes*l.roundTrip.Seconds()/firstWindow), maxStripes-1)
+	if m.cfg.ColdStandbys && m.now-l.signedAt > lingerFor {
+		need = 1
+	}
+	if need > l.width || 2*need <= l.width {
+		l.width = need
+	}
+	for len(l.conns) < l.width && l.grade > Silent && m.now >= l.widenAt && !m.closing {
+		m.dial(l)
+	}
+	// By now it has been answered, and its acknowledgements have arrived.
+	if last := l.conns[len(l.conns)-1]; len(l.conns) > l.width && !last.owes() && m.now-last.quietFrom > lingerFor {
+		m.drop(l, nil, last)
+	}
+}
+
+func (m *Machine) drain(l *link) {
+	for _, conn := range slices.Clone(l.conns) {
+		if !conn.opened {
+			m.drop(l, nil, conn)
+			continue
+		}
+		m.owe(conn)
+		conn.draining, conn.pinged, conn.pingedAt = true, true, m.now
+		m.driver.Drain(conn)
+	}
+	m.regrade()
+}
+
+// hopeful reports whether a coordinator serves, or has had too little time to show it.
+func (m *Machine) hopeful(l *link) bool {
+	if l.grade == Opening {
+		return len(l.conns) == 0 || m.now-l.dialedAt < stuck
+	}
+	return l.grade > Failing && !l.away && (l.refuseAt < l.signedAt || m.now-l.refuseAt > maxRamp)
+}
+
+// choose wants links in order of preference until enough of them are hopeful.
+func (m *Machine) choose() {
+	// One hiccup must not make thousands of quiet callers dial at once, which would cause the next.
+	target, doubt := quietLinks, deadAfter
+	if m.busy() {
+		target, doubt = busyLinks, promise
+	}
+	if !slices.ContainsFunc(m.links, func(l *link) bool { return l.wanted && m.hopeful(l) }) {
+		doubt = 0
+	}
+	hopeful, held := 0, 0
+	var worst *link // of those held in vain, the one that has been so for longest
+	for _, l := range m.links {
+		switch {
+		case m.now < l.restUntil:
+		case hopeful < target && held < target+spareLinks:
+			l.wanted, l.wantedAt = true, m.now
+			switch {
+			case m.hopeful(l):
+				hopeful, l.hopedAt = hopeful+1, m.now
+			case !l.connected():
+				continue
+			case m.now-l.hopedAt < doubt:
+				hopeful++
+			case worst == nil || l.hopedAt < worst.hopedAt:
+				worst = l
+			}
+			held++
+			continue
+		case hopeful == 0 && worst != nil && m.now-worst.hopedAt > deadAfter:
+			worst.restUntil, worst = m.now+restFor, nil
+			m.soon()
+			fallthrough
+		default:
+			if m.now-l.wantedAt < lingerFor {
+				continue
+			}
+		}
+		if l.wanted && l.held == 0 && l.kept.len() == 0 && !slices.ContainsFunc(l.conns, func(c *Conn) bool { return c.open > 0 }) {
+			m.release(l)
+		}
+	}
+	if hopeful == 0 && held < target+spareLinks {
+		for _, l := range m.links { // nothing else is left to try
+			l.restUntil = longAgo
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package caller
+
+import (
+	"slices"
+	"time"
+)
+
+// Verdict is the kind of an answer.
+type Verdict uint8
+
+// The kinds of answer.
+const (
+	Signed  Verdict = iota // with a signature that nobody has verified
+	Retry                  // the same ID may be sent again
+	Refused                // for good
+)
+
+// send makes the call's next try. From now on no earlier one is awaited.
+func (m *Machine) send(c *Call, to *link) {
+	if c.Kind == HandOver && !to.conns[0].concludes { // a coordinator of another release has other parties
+		c.on(finish)
+		c.yield()
+		return
+	}
+	t, number := &c.first, uint32(1)
+	if c.latest != nil {
+		t, number = new(Try), c.latest.Number+1
+	}
+	conn := to.stripe(c.Size)
+	m.owe(conn)
+	*t = Try{Call: c, Conn: conn, Ref: conn.base + uint64(conn.tries.len()), Number: number, Sent: m.now}
+	conn.tries.push(t)
+	conn.open++
+	c.on(send)
+	c.latest = t
+	m.driver.Send(t)
+}
+
+// Answered takes one answer of a batch, after Heard. If it returns a call, the driver must
+// verify the signature against that call's request, and report to Checked.
+func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal error) *Call {
+	t := conn.remove(ref)
+	if t == nil {
+		return nil
+	}
+	m.driver.Ended(t, true, refusal)
+	c, l := t.Call, m.links[conn.Link]
+	if !t.awaited() { // rule 12: it was abandoned, and a later try may be signed
+		return nil
+	}
+	m.score(l, t, verdict)
+	switch {
+	case verdict == Signed && c.Kind != HandOver:
+		c.on(arrive)
+		return c
+	case verdict == Retry:
+		m.fail(c, refusal)
+	default:
+		m.finish(c, refusal)
+	}
+	m.pump()
+	return nil
+}
+
+// Checked says what is wrong with the signature that Answered asked about, if anything.
+func (m *Machine) Checked(now time.Duration, c *Call, flaw error) {
+	if m.advance(now); c.state != checking {
+		return
+	}
+	t := c.latest
+	switch l := m.links[t.Conn.Link]; {
+	case flaw != nil:
+		m.abandon(t)
+		m.blame(l)
+		m.fail(c, flaw)
+	case t.ID().Number == 0:
+		m.finish(c, nil)
+	default:
+		c.on(take)
+		m.leave(c)
+		m.driver.Finish(c, nil)
+		m.keep(l, c)
+	}
+	m.pump()
+}
+
+// abandon tells a try's coordinator that its answer will never be taken.
+func (m *Machine) abandon(t *Try) {
+	if t.ID().Number != 0 && !t.Conn.closed {
+		m.links[t.Conn.Link].owedAt = m.now
+		m.driver.Conclude(t, false)
+	}
+}
+
+// fail follows a try that has ended without an answer to take. The call goes on at once if
+// its coordinator has failed and a better one is untried. Otherwise it needs a turn among the
+// retries, which it keeps through its next try and pause. So the tries that an overloaded
+// cluster refuses are few, however quickly it refuses them.
+func (m *Machine) fail(c *Call, err error) {
+	from := m.links[c.latest.Conn.Link]
+	c.on(fail)
+	c.failure, c.tried = Failure{from.number, err}, append(c.tried, from)
+	if to := m.pick(c.tried); from.grade <= Failing && to != nil && to.grade >= Failing && to.grade > from.grade {
+		m.send(c, to)
+		return
+	}
+	// The crowd that was refused with this call must not move on to the next coordinator at once.
+	pause := from.news.Slack
+	if c.latest.Number > 1 || c.turn != &m.fresh {
+		pause, c.backoff = max(pause, c.backoff), min(2*c.backoff, maxPause)
+	}
+	if pause == 0 {
+		m.requeue(c)
+		return
+	}
+	c.wake = m.now + m.jitter(pause)
+	m.paused = append(m.paused, c)
+	m.soon()
+}
+
+// jitter is half to all of a pause. It keeps those who failed together from returning together.
+func (m *Machine) jitter(pause time.Duration) time.Duration {
+	return pause/2 + time.Duration(m.random.Int64N(int64(pause/2)+1))
+}
+
+// rescue moves the calls that another coordinator would likely finish sooner. A coordinator
+// that talks and signs keeps its calls until they are long overdue: when parties fail, its own
+// hedge is as quick as a move, and a move would throw that hedge away.
+func (m *Machine) rescue(l *link) {
+	slack, patience := l.news.Slack, max(overdue, 3*m.cfg.Failover)
+	stalled := max(stuck, 3*m.cfg.Failover, 2*l.cost) + slack
+	reported := l.roundTrip + l.news.Expected
+	for _, conn := range l.conns {
+		silence := m.silence(conn)
+		gone, doomed := silence > stuck || l.grade == Unready, l.grade == Slow && reported > promise
+		for _, t := range conn.tries.all() {
+			if t == nil {
+				continue
+			}
+			switch age := m.now - t.Sent; {
+			case age > 2*patience:
+				conn.tries.all()[t.Ref-conn.base] = nil
+				conn.open--
+				m.lose(t, ErrNoAnswer)
+			case !t.awaited():
+			case gone || silence >= 0 && m.mayMove():
+				m.move(t, Failing, never)
+			case min(age, m.now-l.signedAt) > stalled && !m.crowded(l):
+				// Each move waits longer, or a takeover might never have the time to finish.
+				if m.blame(l); age > patience || age > stalled*time.Duration(t.Number) && m.mayMove() {
+					m.move(t, Failing, never)
+				}
+			case age > patience:
+				m.move(t, Failing, never)
+			case doomed && m.mayMove():
+				m.move(t, Sound, promise-(m.now-t.Call.since))
+			}
+		}
+		conn.trim()
+	}
+}
+
+func (m *Machine) mayMove() bool { return m.moves < freeMoves+movedShare*m.calls }
+
+// move sends a call to another coordinator, if one has the grade and would take under the time.
+func (m *Machine) move(t *Try, least Grade, within time.Duration) {
+	c, from := t.Call, m.links[t.Conn.Link]
+	to := m.pick(append(c.tried, from))
+	if to == nil || to.grade < least {
+		to = m.pick([]*link{from})
+	}
+	if to == nil || to.grade < least || to.cost >= within {
+		return
+	}
+	if !slices.Contains(c.tried, from) {
+		c.tried = append(c.tried, from)
+	}
+	m.moves++
+	m.tally(from, t, true)
+	m.abandon(t)
+	m.send(c, to)
+}
+
+// lose ends a try whose answer will not come.
+func (m *Machine) lose(t *Try, err error) {
+	if m.driver.Ended(t, false, err); t.awaited() {
+		m.abandon(t)
+		m.fail(t.Call, err)
+	}
+}

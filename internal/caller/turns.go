@@ -1,0 +1,123 @@
+package caller
+
+import "slices"
+
+// queue makes calls take turns, oldest first. A turn ends only with an answer, or with
+// the pause after a refusal, so the slower the cluster is, the less it is sent.
+type queue struct {
+	fifo[*Call]
+	running int // calls that hold a turn
+}
+
+// waiting reports whether a call waits, which is then at the front.
+func (q *queue) waiting() bool {
+	for q.len() > 0 && q.front().state != queued {
+		q.pop()
+	}
+	return q.len() > 0
+}
+
+// pump sends the calls whose turn has come.
+func (m *Machine) pump() {
+	retries := max(minRetries, m.retries.len()/retryPer)
+	if !m.serving() {
+		retries = probes
+	}
+	m.serve(&m.fresh, maxFresh)
+	m.serve(&m.retries, retries)
+	m.serve(&m.handOvers, min(retries, maxHandOvers))
+}
+
+func (m *Machine) serve(q *queue, turns int) {
+	for q.running < turns && q.waiting() {
+		c := q.front()
+		if c.Kind == HandOver && (m.now > c.Deadline || m.denial() != nil) {
+			q.pop().on(finish)
+			continue
+		}
+		// The cluster would do its work for a caller who has gone. Such a call waits to be quit.
+		if q.len() > turns && c.Kind != HandOver && c.Deadline-m.now < min(stuck, m.now-c.since) {
+			q.pop()
+			continue
+		}
+		to := m.next(c)
+		switch denial := m.denial(); {
+		case to != nil:
+			q.running, c.turn = q.running+1, q
+			m.send(q.pop(), to)
+		case denial != nil:
+			m.finish(q.pop(), denial)
+		case q == &m.fresh && m.now-c.since > promise:
+			// An outage leaves as many calls as arrive within their timeout. They come back in turns.
+			m.retries.push(q.pop())
+		default:
+			return
+		}
+	}
+}
+
+// denial is why no coordinator will have this caller. What one thinks is final only if all agree.
+func (m *Machine) denial() error {
+	if slices.ContainsFunc(m.links, func(l *link) bool { return l.grade != Down || !l.denied }) {
+		return nil
+	}
+	return m.links[0].err
+}
+
+// giveStamps ends the calls that wait for a stamp. Those who have sat out an outage
+// will seem new when they come to sign, so they are let go a few at a time.
+func (m *Machine) giveStamps() {
+	q, denial := &m.stampless, m.denial()
+	if !q.waiting() || denial == nil && m.Stamp(m.now) == "" {
+		return
+	}
+	for n := max(minStamps, q.len()/stampPer); n > 0 && q.waiting(); {
+		if denial == nil && m.now-q.front().since > stuck {
+			n--
+		}
+		m.finish(q.pop(), denial)
+	}
+}
+
+// resume ends the pauses that are over.
+func (m *Machine) resume() {
+	m.paused = slices.DeleteFunc(m.paused, func(c *Call) bool {
+		if c.state == paused && c.wake <= m.now {
+			m.requeue(c)
+		}
+		return c.state != paused
+	})
+}
+
+func (m *Machine) requeue(c *Call) {
+	c.on(resume)
+	c.yield()
+	if c.Kind == HandOver {
+		m.handOvers.push(c)
+	} else {
+		m.retries.push(c)
+	}
+}
+
+// yield gives up the call's turn.
+func (c *Call) yield() {
+	if c.turn != nil {
+		c.turn.running--
+		c.turn = nil
+	}
+}
+
+// leave follows the end of a call, as its caller sees it.
+func (m *Machine) leave(c *Call) {
+	if c.yield(); c.Kind != HandOver {
+		m.active--
+	}
+}
+
+// finish ends a call that leaves nothing to keep.
+func (m *Machine) finish(c *Call, err error) {
+	c.on(finish)
+	if m.leave(c); c.Kind != HandOver {
+		m.driver.Finish(c, err)
+	}
+}

@@ -1,0 +1,105 @@
+package caller
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRefusedCallsReturnInProportionAndInOrder(t *testing.T) {
+	const herd = 8000
+	w := newModel(1, 2*ms)
+	home := w.places[0]
+	home.news.Ready, home.refuses = false, true
+	w.run(time.Second, 0)
+	for range herd {
+		w.begin(Sign, time.Minute)
+	}
+	if w.run(time.Second, 0); w.retries.running != probes {
+		t.Fatalf("%d calls have a turn in an outage", w.retries.running)
+	}
+	home.news.Ready, home.refuses = true, false
+	next := w.retries.front()
+	for w.retries.running <= probes {
+		w.run(ms, 0)
+	}
+	if n := w.retries.running; n < herd/(retryPer+2) || n > herd/retryPer || next.state == queued {
+		t.Errorf("%d calls have a turn, and the oldest is in state %d", n, next.state)
+	}
+	if w.run(3*time.Second, 0); w.active != 0 || w.retries.running != 0 || w.fresh.running != 0 {
+		t.Errorf("%d calls are left, with %d turns", w.active, w.retries.running+w.fresh.running)
+	}
+}
+
+func TestACallWithLittleTimeLeftYieldsOnlyToACrowd(t *testing.T) {
+	for _, crowd := range []int{0, 2 * maxFresh} {
+		w := newModel(1, 2*ms)
+		w.places[0].takes = 200 * ms
+		w.run(time.Second, 0)
+		for range maxFresh {
+			w.begin(Sign, time.Minute)
+		}
+		hurried := w.begin(Sign, 300*ms)
+		for range crowd {
+			w.begin(Sign, time.Minute)
+		}
+		if w.run(time.Second, 0); hurried.Tried() != (crowd == 0) {
+			t.Errorf("before %d others, it was sent: %v", crowd, hurried.Tried())
+		}
+	}
+}
+
+func TestThoseWhoSatOutAnOutageGetTheirStampsAFewAtATime(t *testing.T) {
+	const herd = 20000
+	for outage, atOnce := range map[time.Duration]bool{100 * ms: true, time.Second: false} {
+		w := newModel(1, 2*ms)
+		w.places[0].news.Stamp = ""
+		w.run(time.Second, 0)
+		for range herd {
+			w.begin(Stamp, time.Minute)
+		}
+		w.run(outage, 0)
+		w.places[0].news.Stamp = "s"
+		w.batch(w.links[0].conns[0], func() {})
+		if w.run(100*ms, 0); atOnce && w.active > 0 || !atOnce && w.active < herd*9/10 {
+			t.Errorf("after an outage of %v, %d still wait", outage, w.active)
+		}
+		if w.run(10*time.Second, 0); w.active > 0 {
+			t.Errorf("%d never got a stamp", w.active)
+		}
+	}
+}
+
+func TestTheLastSecondsAnswersAreHandedOver(t *testing.T) {
+	for name, fail := range map[string]func(*model, *place){
+		"killed":  func(w *model, p *place) { p.dead = true; w.reset(p) },
+		"frozen":  func(_ *model, p *place) { p.dead = true },
+		"cut off": func(_ *model, p *place) { p.news.Ready = false },
+	} {
+		w := sites(1)
+		calls, at := w.calls, w.time
+		fail(w, w.places[0])
+		w.run(3*time.Second, rate)
+		for _, e := range calls {
+			if age := at - e.ended; age > 0 && age < keepFor-5*ms && !w.handedOver[&e.Call] || age > keepFor+2*tick && w.handedOver[&e.Call] {
+				t.Fatalf("%s: an answer taken %v before was handed over: %v", name, age, w.handedOver[&e.Call])
+			}
+		}
+	}
+}
+
+func TestAPlannedStopWaitsForWhatIsOwed(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		w := newModel(1, 20*ms, 20*ms)
+		w.run(time.Second, 0)
+		e := w.begin(Sign, time.Minute)
+		w.run(100*ms, 0)
+		w.places[0].dead = dead
+		began := w.time
+		for w.Close(w.time); !w.Settled() && w.time < time.Minute; {
+			w.run(ms, 0)
+		}
+		if took := w.time - began; took < 20*ms || took > 900*ms || w.handedOver[&e.Call] != dead {
+			t.Errorf("with its coordinator dead (%v) it took %v, and handed over: %v", dead, took, w.handedOver[&e.Call])
+		}
+	}
+}
