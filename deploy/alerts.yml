@@ -44,11 +44,18 @@ groups:
           summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has no room for more signatures"
           runbook: docs/runbook.md#storage_full
 
+      - alert: OncesigStorageDamaged
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="storage_damaged"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "Something changed the stored signatures or the journal of party {{ $labels.peer }} of cell {{ $labels.cell }}"
+          runbook: docs/runbook.md#storage_damaged
+
       - alert: OncesigShortRetention
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="short_retention"}) < 60
         labels: {severity: ticket}
         annotations:
-          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} deletes signatures before their time"
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} deletes signatures before their time, or soon will"
           runbook: docs/runbook.md#short_retention
 
       - alert: OncesigExportOverdue

@@ -90,7 +90,7 @@ type Volume struct {
 //
 // Calls block, so they belong in jobs or before the machine starts; they are
 // safe for concurrent use. Names are slash-separated and directories appear as
-// needed. A file is only ever appended to, replaced whole or removed. A missing
+// needed. A file is only ever added to, replaced whole or removed. A missing
 // file gives an error that wraps fs.ErrNotExist.
 type Disk interface {
 	// Read returns a whole file.
@@ -102,6 +102,12 @@ type Disk interface {
 	// Append adds to a file, creating it if need be. With sync, the file is
 	// durable on return. After an error, any prefix of data may be there.
 	Append(name string, data []byte, sync bool) error
+	// Extend is a durable Append that costs less, for a file with one writer, whose data so far
+	// ends at offset. It may leave zeros after the data, up to about the file's expected size, and
+	// write over them later. After an error, any of the sectors of data may be there.
+	Extend(name string, offset int64, data []byte, expected int64) error
+	// Uncache says that a file will hardly be read before an offset, and need not stay in memory.
+	Uncache(name string, before int64)
 	// Remove deletes a file, if it exists.
 	Remove(name string) error
 	// List returns a directory's files by name; a missing directory has none.

@@ -139,6 +139,27 @@ func (d *Dir) Append(name string, data []byte, sync bool) error {
 	})
 }
 
+// Extend implements host.Disk.
+func (d *Dir) Extend(name string, offset int64, data []byte, expected int64) error {
+	return d.with(name, func(f *file) error {
+		return d.inDir(filepath.Dir(f.path), func() error { return f.extend(offset, data, expected) })
+	})
+}
+
+// Uncache implements host.Disk. The kernel drops what is on the disk already, and starts
+// writing the rest. New writes then reuse those pages, which costs a third of what fresh ones do.
+func (d *Dir) Uncache(name string, before int64) {
+	_ = d.with(name, func(f *file) error { // it is only advice
+		f.name.RLock()
+		defer f.name.RUnlock()
+		fd, err := f.open(&f.reader, os.O_RDONLY)
+		if err == nil && before > 0 {
+			uncache(fd, before)
+		}
+		return err
+	})
+}
+
 // Replace implements host.Disk.
 func (d *Dir) Replace(name string, data []byte) error {
 	return d.with(name, func(f *file) error {

@@ -25,6 +25,8 @@ type file struct {
 
 	opening        sync.Mutex
 	reader, writer *os.File
+
+	inPlace inPlace
 }
 
 func (f *file) open(fd **os.File, flags int) (*os.File, error) {
@@ -57,6 +59,10 @@ func (f *file) append(data []byte, sync bool) error {
 	if _, err := fd.Write(data); err != nil || !sync {
 		return err
 	}
+	return f.sync(fd)
+}
+
+func (f *file) sync(fd *os.File) error {
 	if err := syncData(fd); err != nil || f.listed.Load() {
 		return err
 	}
@@ -81,6 +87,7 @@ func (f *file) close() {
 	f.reader.Close()
 	f.writer.Close()
 	f.reader, f.writer = nil, nil
+	f.inPlace.close()
 }
 
 // cache keeps the files in use and those used most recently.

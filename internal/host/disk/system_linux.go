@@ -15,3 +15,8 @@ func syncData(f *os.File) error {
 
 // blockSize is the unit of a volume's counts. Bsize is only the best size for a transfer, which some set to a megabyte.
 func blockSize(space *unix.Statfs_t) uint64 { return uint64(cmp.Or(space.Frsize, space.Bsize)) }
+
+// direct opens a file for writes that pass the page cache by.
+const direct = unix.O_DIRECT
+
+func uncache(f *os.File, before int64) { _ = unix.Fadvise(int(f.Fd()), 0, before, unix.FADV_DONTNEED) }

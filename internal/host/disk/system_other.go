@@ -11,3 +11,7 @@ import (
 func syncData(f *os.File) error { return f.Sync() }
 
 func blockSize(space *unix.Statfs_t) uint64 { return uint64(space.Bsize) }
+
+const direct = 0
+
+func uncache(*os.File, int64) {}

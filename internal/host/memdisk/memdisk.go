@@ -28,6 +28,7 @@ type file struct {
 	synced  int
 	durable bool // the name itself would survive a power cut
 	written time.Time
+	padding int // zeros that Extend has left, which show only after a power cut
 }
 
 // Disk implements host.Disk.
@@ -105,6 +106,27 @@ func (d *Disk) Replace(name string, data []byte) error {
 func (d *Disk) Append(name string, data []byte, sync bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.append(name, data, sync)
+}
+
+// Extend implements host.Disk.
+func (d *Disk) Extend(name string, offset int64, data []byte, expected int64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f := d.files[name]
+	if int(offset) != len(f.data) { // it was padded or tampered with
+		resized := make([]byte, offset)
+		f.data, f.synced = resized, min(f.synced, copy(resized, f.data))
+	}
+	f.padding = int(min(max(expected-offset-int64(len(data)), 0), 100))
+	d.put(name, f)
+	return d.append(name, data, true)
+}
+
+// Uncache implements host.Disk.
+func (*Disk) Uncache(string, int64) {}
+
+func (d *Disk) append(name string, data []byte, sync bool) error {
 	f, exists := d.files[name]
 	fits := min(int64(len(data)), max(d.capacity-d.used, 0))
 	f.data = append(f.data, data[:fits]...)
@@ -206,7 +228,8 @@ func (d *Disk) LoseUnsynced(keep func(n int) int) {
 			d.drop(name)
 			continue
 		}
-		f.data, f.durable = slices.Clip(f.data[:f.synced]), true
+		f.data = append(slices.Clip(f.data[:f.synced]), make([]byte, f.padding)...)
+		f.synced, f.durable, f.padding = len(f.data), true, 0
 		d.put(name, f)
 	}
 }

@@ -222,7 +222,7 @@ func TestDamageIsAGap(t *testing.T) {
 	}
 	name := journal.Segment{}.Name()
 	data := must(w.parties[2].disk.Read(name))
-	data[len(data)/2] ^= 1
+	data[len(bytes.TrimRight(data, "\x00"))/2] ^= 1
 	must(0, w.parties[2].disk.Replace(name, data))
 	w.expect("?gap:2 ?unseen-claim:2", w.exportAll()...)
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"crypto/ed25519"
@@ -147,23 +148,27 @@ func (f segmentFile) ReadAt(_ string, b []byte, offset int64) error {
 	return err
 }
 
-// open returns the durable part of a segment. Were a group exported and then
-// lost to a power cut, that crash would look like a rollback.
 func (x *exporter) open(s journal.Segment) (segmentFile, error) {
 	file, err := os.Open(filepath.Join(x.DataDir, s.Name()))
 	if err != nil {
 		return segmentFile{}, err
 	}
 	info, err := file.Stat()
-	if err == nil {
-		err = file.Sync()
-	}
-	// A read-only file system cannot sync, and has nothing to.
-	if err != nil && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+	if err != nil {
 		file.Close()
 		return segmentFile{}, err
 	}
 	return segmentFile{file, info.Size()}, nil
+}
+
+// sync makes durable what has been read. Were a group exported and then lost to a
+// power cut, that crash would look like a rollback.
+func (f segmentFile) sync() error {
+	// A read-only file system cannot sync, and has nothing to.
+	if err := f.file.Sync(); !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	return nil
 }
 
 // holds reports whether the last group of an earlier export is still in its place.
@@ -187,7 +192,8 @@ func (x *exporter) readSegment(ctx context.Context, s journal.Segment, offset in
 		return err
 	}
 	defer f.file.Close()
-	skipped, err := x.reader.Scan(f, s.File(x.box), f.size, offset, func(offset int64, page []byte) error {
+	s.Size = f.size
+	scanned, err := s.Scan(f, x.box, offset, func(offset int64, page []byte) error {
 		g, err := journal.DecodeGroup(bytes.Clone(page))
 		if err != nil {
 			return fmt.Errorf("%s was written by a newer release: %w", s.Name(), err)
@@ -200,6 +206,6 @@ func (x *exporter) readSegment(ctx context.Context, s journal.Segment, offset in
 		x.end = end{Groups: g.Number + 1, Head: head, Segment: s.Number, Offset: offset}
 		return errors.Join(x.out.err, ctx.Err())
 	})
-	x.SkippedBytes += skipped
-	return err
+	x.SkippedBytes += scanned.Inside + scanned.Tail
+	return cmp.Or(err, f.sync())
 }

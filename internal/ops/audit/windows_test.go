@@ -193,3 +193,30 @@ func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
 	try("/look", false, false, false)
 	try("/kept", true, false, true)
 }
+
+func TestExportsOfAJournalThatIsBeingWrittenMissNothing(t *testing.T) {
+	w := newWorld(t)
+	n, done := w.parties[1], make(chan struct{})
+	go func() {
+		defer close(done)
+		for i := range 500 {
+			e := &journal.Entry{Claim: ident.Digest{byte(i), byte(i >> 8)}, Nonces: ident.Span{Block: ident.Block{Party: 1, Index: uint32(i)}}}
+			for k := range i % 90 {
+				e.Items = append(e.Items, journal.Item{Subject: wire.Subject{Name: fmt.Sprint(i, "-", k)}})
+			}
+			n.journal.Append(e, func(_ uint64, err error) { must(0, err) })
+			n.host.Run()
+		}
+	}()
+	w.compress = true
+	chain := []string{w.export(1, "")}
+	for writing := true; writing; {
+		select {
+		case <-done:
+			writing = false
+		default:
+		}
+		chain = append(chain, w.export(1, chain[len(chain)-1]))
+	}
+	contains(t, w.expect("", append(w.exportAll()[1:], chain...)...), " 500 claims")
+}

@@ -39,6 +39,8 @@ type files struct {
 	bytes      int64
 	tip        tip    // counts the unsaved group
 	tipSegment uint64 // holds the last group that is surely durable
+	firstOwn   uint64 // the first segment of this run
+	damaged    string // a file in which load found more than a crash can leave
 
 	// A group whose write failed may be on the disk or not. It stays here and is
 	// written again as it is, so that the chain does not branch either way.
@@ -59,8 +61,9 @@ func (f *files) load() error {
 		f.current.Number = s.Number + 1
 	}
 	var searched int64
-	for _, s := range slices.Backward(f.older) {
-		found, err := f.loadTip(s)
+	f.firstOwn = f.current.Number
+	for i, s := range slices.Backward(f.older) {
+		found, err := f.loadTip(&f.older[i])
 		if err != nil {
 			return err
 		}
@@ -72,18 +75,26 @@ func (f *files) load() error {
 	return nil
 }
 
-func (f *files) loadTip(s Segment) (found bool, err error) {
-	var reader pages.Reader
+func (f *files) loadTip(s *Segment) (found bool, err error) {
 	var last []byte
-	skipped, err := reader.Scan(f.disk, s.File(f.box), s.Size, 0, func(_ int64, page []byte) error {
+	scanned, err := s.Scan(f.disk, f.box, 0, func(_ int64, page []byte) error {
 		last = append(last[:0], page...)
 		return nil
 	})
 	if err != nil {
 		return false, err
 	}
-	if skipped > 0 {
+	if skipped := scanned.Inside + scanned.Tail; skipped > 0 {
 		f.log.Warn("journal has a torn write or damage; continuing in a new file", "file", s.Name(), "bytes", skipped)
+		tail, err := new(pages.Reader).Probe(f.disk, s.File(f.box), s.Size, scanned.End)
+		if err != nil {
+			return false, err
+		}
+		if scanned.Inside > 0 || tail == pages.Altered {
+			f.damaged = s.Name()
+		}
+	} else if last != nil { // the zeros after it are nothing to export
+		f.bytes, s.Size = f.bytes-s.Size+scanned.End, scanned.End
 	}
 	g, undecodable := DecodeGroup(last)
 	if undecodable != nil {
@@ -102,13 +113,15 @@ func (f *files) add(g *Group, room int64) error {
 	g.UnixMS = max(f.disk.Time().UnixMilli(), 0)
 	f.unsaved = g.Append(f.unsaved[:0])
 	f.tip = tipAfter(g, f.unsaved)
-	if f.current.Size >= min(maxSegmentBytes, max(room/8, 1)) {
+	full := min(maxSegmentBytes, max(room/8, 1))
+	if f.current.Size >= full {
 		f.rotate()
 	}
 	f.page = f.current.File(f.box).Append(f.page[:0], f.current.Size, f.unsaved)
-	err := f.disk.Append(f.current.Name(), f.page, true)
+	err := f.disk.Extend(f.current.Name(), f.current.Size, f.page, full)
 	f.wrote()
 	if err != nil {
+		f.current.failed = true
 		f.rotate()
 		return err
 	}

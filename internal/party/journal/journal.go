@@ -51,6 +51,7 @@ type Journal struct {
 	room                    Room
 	roomChanged             bool
 	bytes, unexported, lost int64
+	view                    view
 
 	writing      bool // a job has the files
 	gathering    bool
@@ -226,7 +227,7 @@ func split[T any](s []T, n int) (head, tail []T) {
 
 // settle takes in the outcome of a job on the files.
 func (j *Journal) settle(err error) {
-	j.bytes = j.files.bytes
+	j.look()
 	if err == nil {
 		if j.err != nil {
 			j.host.Log().Info("journal is writable again")

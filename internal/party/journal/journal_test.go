@@ -116,9 +116,10 @@ func TestClaimsThatArriveDuringAWriteShareTheNext(t *testing.T) {
 		r.append(3)
 	}
 	r.host.Run()
+	used := r.disk.Used()
 	r.disk.LoseUnsynced(nil)
 	groups := r.chain()
-	if len(groups) != 2 || r.journal.Length() != 100 || r.highest != 100 || r.journal.Bytes() != r.disk.Used() {
+	if len(groups) != 2 || r.journal.Length() != 100 || r.highest != 100 || r.journal.Bytes() != used {
 		t.Fatalf("%d groups, length %d, %d confirmed", len(groups), r.journal.Length(), r.highest)
 	}
 	if !reflect.DeepEqual(groups[0].Entries[0], entry(1, 3)) {

@@ -93,7 +93,8 @@ func (j *Journal) trim() {
 		j.lost += mark.unexported(s)
 	}
 	excess := f.older[:n:n]
-	f.older, j.bytes = f.older[n:], f.bytes
+	f.older = f.older[n:]
+	j.look()
 	if j.roomChanged {
 		j.unexported, j.roomChanged = mark.Unexported(append(f.older, f.current)), false
 	}

@@ -20,6 +20,7 @@ type room struct {
 	detailed [logKind][]*part
 	// When the newest signature, and details, that went before their time would have expired.
 	signaturesCut, detailsCut time.Duration
+	filling                   filling
 }
 
 // Bytes is the store's size on disk.
@@ -57,14 +58,6 @@ func (s *Store) Full() string {
 	return ""
 }
 
-// Retention is how far back the store has every signature, and every message
-// but large ones. Each is the configured time unless room ran short.
-func (s *Store) Retention() (signatures, messages time.Duration) {
-	now := s.age()
-	signatures = s.retention - max(s.signaturesCut-now, 0)
-	return max(signatures, 0), max(min(signatures, s.retention-max(s.detailsCut-now, 0)), 0)
-}
-
 // resize notes the size of one of p's files.
 func (s *Store) resize(p *part, k kind, size int64) {
 	grown := size - p.size[k]
@@ -85,7 +78,7 @@ func (s *Store) evict() {
 	}
 	for s.Bytes() > s.limit {
 		if p := s.oldestClosed(); p != nil && s.detailBytes() <= s.limit/detailsShare {
-			s.signaturesCut = max(s.signaturesCut, p.expires)
+			s.signaturesCut = max(s.signaturesCut, s.due(p))
 			s.remove(p)
 		} else if !s.dropOldestDetails() {
 			break
@@ -113,7 +106,7 @@ func (s *Store) dropOldestDetails() bool {
 	}
 	p := s.detailed[k][0]
 	if k == detailsKind {
-		s.detailsCut = max(s.detailsCut, p.expires)
+		s.detailsCut = max(s.detailsCut, s.due(p))
 		s.drop(p, largeKind) // only the details say where they are
 	}
 	s.drop(p, k)

@@ -58,6 +58,7 @@ type part struct {
 	good    int64         // of the log: what follows is from a failed write
 	expires time.Duration // by the store's age
 	pinned  bool          // its stamp is open
+	failed  bool          // a write to it did, so its files may be shorter than their sizes
 
 	// What the writer learned, kept until the index is written.
 	first   uint32 // ordinal of the first record
@@ -84,6 +85,7 @@ type Store struct {
 	box       *seal.Box
 	retention time.Duration
 	ageAtZero time.Duration // of the host's clock
+	openedAt  time.Duration // its age then
 
 	tables   map[ident.PanelID]*Table // open, or closed with records still to write
 	byStamp  map[ident.PanelID][]*part
@@ -121,7 +123,8 @@ func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention t
 			s.resize(p, k, min(f.Size, maxLogBytes))
 		}
 	}
-	s.ageAtZero = time.Duration(s.next)*time.Millisecond - h.Now()
+	s.openedAt = time.Duration(s.next) * time.Millisecond
+	s.ageAtZero = s.openedAt - h.Now()
 	for _, p := range slices.Clone(s.parts) {
 		if p.good = p.size[logKind]; p.good == 0 {
 			s.remove(p)

@@ -182,6 +182,10 @@ func (s *Store) endWrite(writes []write) {
 func (s *Store) written(w *write) {
 	t, p := w.table, w.part
 	s.forget(t, len(w.batches))
+	s.filling.now.signatures += w.size[logKind] - p.good + int64(len(w.entries)-len(p.entries))*int64(bucketBytes)/bucketLoad
+	if !p.dropped[detailsKind] {
+		s.filling.now.details += w.size[detailsKind] - p.size[detailsKind]
+	}
 	s.grown(w)
 	p.good, p.marks, p.entries = w.size[logKind], w.marks, w.entries
 	p.expires = s.age() + s.retention
@@ -226,6 +230,7 @@ func (s *Store) failed(w *write) {
 		s.remove(p)
 		return
 	}
+	p.failed = true
 	s.grown(w)
 	s.finish(p)
 }

@@ -46,7 +46,11 @@ func (p *party) Volume(string) (host.Volume, error) {
 }
 
 func (v *volume) start(retention time.Duration) *party {
-	p, box := &party{Disk: memdisk.New(v.host.Time), volume: v, alarms: map[status.AlarmKind]string{}}, seal.NewBox(&seal.Key{}, 1, 0)
+	return v.startOn(memdisk.New(v.host.Time), retention)
+}
+
+func (v *volume) startOn(d *memdisk.Disk, retention time.Duration) *party {
+	p, box := &party{Disk: d, volume: v, alarms: map[status.AlarmKind]string{}}, seal.NewBox(&seal.Key{}, 1, 0)
 	v.parties = append(v.parties, p)
 	p.Keeper = space.Keep(space.Config{
 		Host: v.host, Disk: p, JournalQuota: space.NoQuota, Retention: retention,
@@ -138,6 +142,57 @@ func TestAShortRetentionIsShown(t *testing.T) {
 	v.run(400, true)
 	if kept, said := p.kept(), int(p.Status().RetentionSeconds); kept < 120 || said < kept-2 || said > kept+2 || p.alarms[status.ShortRetention] == "" {
 		t.Fatalf("%d s are kept and %d s reported, with alarms %v", kept, said, p.alarms)
+	}
+}
+
+func TestAShortRetentionIsForetold(t *testing.T) {
+	v := newVolume(t, 4<<20)
+	p := v.start(24 * time.Hour)
+	v.run(20, true)
+	early := p.Status()
+	if len(p.alarms) > 0 {
+		t.Errorf("a burst on an empty disk raises %v", p.alarms)
+	}
+	if v.run(50, true); p.kept() != 70 || p.alarms[status.ShortRetention] == "" {
+		t.Errorf("%d s are kept, with alarms %v", p.kept(), p.alarms)
+	}
+	v.run(300, true)
+	if kept := float64(p.kept()); early.RetentionSeconds < kept*0.85 || early.RetentionSeconds > kept*1.15 || early.MessageRetentionSeconds > kept/4 {
+		t.Errorf("%v s are kept, and it foretold %+v", kept, early)
+	}
+}
+
+func TestARestartDoesNotShortenTheStatedRetention(t *testing.T) {
+	v := newVolume(t, 6<<20)
+	v.start(24 * time.Hour)
+	v.run(300, true)
+	signed := v.parties[0].signed
+	p := v.restart(24 * time.Hour)
+	p.signed = signed
+	v.run(20, true)
+	if kept, said := p.kept(), int(p.Status().RetentionSeconds); said > kept+2 || said < kept-35 {
+		t.Errorf("%d s are kept and %d s reported", kept, said)
+	}
+}
+
+func TestPartiesNeverFillAVolumeThatTheirReservesShare(t *testing.T) {
+	for _, parties := range []int{7, 14} {
+		v := newVolume(t, 48<<20)
+		v.stranger = v.size * 6 / 10
+		for range parties {
+			v.start(time.Hour)
+		}
+		v.run(60, false) // which fails if any stops
+	}
+}
+
+func TestPartiesOnAFullVolumeMakeWayForWhatElseGrowsThere(t *testing.T) {
+	v := newVolume(t, 24<<20)
+	for range 7 {
+		v.start(time.Hour)
+	}
+	for v.run(50, false); v.stranger < v.size*4/10; v.stranger += v.size / 200 {
+		v.run(1, false)
 	}
 }
 

@@ -2,14 +2,15 @@ package status
 
 // The alarms about a party's own storage.
 const (
-	ShortRetention AlarmKind = "short_retention" // signatures go before the configured time
+	ShortRetention AlarmKind = "short_retention" // signatures go before the configured time, or soon will
 	ExportOverdue  AlarmKind = "export_overdue"  // records that no audit export has fill half their room
 	StorageFull    AlarmKind = "storage_full"    // a party has no room for more, and stands aside
+	StorageDamaged AlarmKind = "storage_damaged" // stored results or journal records were changed
 )
 
 // Storage is the state of a party's journal and results. Room is what the disk and the quotas allow.
 type Storage struct {
-	// RetentionSeconds is how far back every signature is kept: the target, unless room ran short.
+	// RetentionSeconds is how long every signature is kept: the target, unless room ran short, or will at the present rate.
 	RetentionSeconds        float64 `json:"retention_seconds"`
 	RetentionTargetSeconds  float64 `json:"retention_target_seconds"`
 	MessageRetentionSeconds float64 `json:"message_retention_seconds"` // the same for lookups, of all but large messages

@@ -1,0 +1,25 @@
+package results
+
+import (
+	"slices"
+
+	"keelway.example/oncesig/internal/host/pages"
+)
+
+// Samples returns the files of the oldest part, the newest, and one that differs from turn to turn.
+func (s *Store) Samples(turn int) (samples []pages.Sample) {
+	n := len(s.parts)
+	if n == 0 {
+		return nil
+	}
+	for _, p := range slices.Compact([]*part{s.parts[0], s.parts[turn%n], s.parts[n-1]}) {
+		for _, k := range []kind{logKind, detailsKind} {
+			if p.good > 0 && p.size[k] > 0 && !p.failed {
+				samples = append(samples, pages.Sample{
+					File: p.file(s.box, k), Size: p.size[k], Own: !s.inherited(p), Kept: func() bool { return !p.dropped[k] },
+				})
+			}
+		}
+	}
+	return samples
+}

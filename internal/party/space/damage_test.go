@@ -1,0 +1,76 @@
+package space_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// restart kills the volume's one party, and starts it on what its disk then holds.
+func (v *volume) restart(retention time.Duration) *party {
+	disk := v.parties[0].Disk
+	v.host, v.parties = hosttest.New(uint64(v.host.Now())), nil
+	p := v.startOn(disk, retention)
+	v.host.Run()
+	return p
+}
+
+func TestOverwrittenFilesRaiseAnAlarm(t *testing.T) {
+	for how, spoil := range map[string]func(old []byte) []byte{
+		"noise": func(old []byte) []byte { _, _ = rand.NewChaCha8([32]byte{}).Read(old); return old },
+		"zeros": func(old []byte) []byte { return make([]byte, len(old)) },
+		"text":  func([]byte) []byte { return []byte("hello\n") },
+		"a bit": func(old []byte) []byte { old[20] ^= 1; return old },
+		"moved": func(old []byte) []byte { return append(bytes.Repeat([]byte{1}, 7), old...) },
+	} {
+		for _, dir := range []string{journal.Dir, results.Dir} {
+			for _, running := range []bool{true, false} {
+				v := newVolume(t, 1<<30)
+				p := v.start(time.Hour)
+				v.run(5, false)
+				for _, f := range p.Files() {
+					if old, _ := p.Read(f.Name); strings.HasPrefix(f.Name, dir) && len(old) > 0 {
+						_ = p.Replace(f.Name, spoil(old))
+					}
+				}
+				if running {
+					v.host.Advance(6 * time.Second)
+				} else {
+					p = v.restart(time.Hour)
+				}
+				if !strings.HasPrefix(p.alarms[status.StorageDamaged], dir) {
+					t.Errorf("%s in %s, while running is %v: alarms %v", how, dir, running, p.alarms)
+				}
+			}
+		}
+	}
+}
+
+func TestNoCrashOrEvictionIsTakenForDamage(t *testing.T) {
+	for seed := range uint64(10) {
+		v, random := newVolume(t, 2<<20), rand.New(rand.NewPCG(seed, 0))
+		p := v.start(time.Hour)
+		for range 8 {
+			v.run(1+random.IntN(12), false)
+			p.SetCapacity(p.Used() + random.Int64N(100<<10))
+			p.sign()
+			v.host.Advance(time.Duration(random.IntN(7000)) * time.Millisecond)
+			p.SetCapacity(memdisk.Unlimited)
+			p.sign()
+			v.host.Advance(time.Duration(random.IntN(30)) * time.Millisecond)
+			if detail := p.alarms[status.StorageDamaged]; detail != "" {
+				t.Fatalf("seed %d: %s", seed, detail)
+			}
+			p.LoseUnsynced(func(n int) int { return random.IntN(n+1) >> random.IntN(12) })
+			p = v.restart(time.Hour)
+		}
+	}
+}
