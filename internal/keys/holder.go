@@ -121,8 +121,11 @@ func (k *Holder) Unknown(key ident.Key) bool { return k.copier.Unknown(key) }
 // Missed notes that a request named a key which the party lacks. It is a step.
 func (k *Holder) Missed() { k.copier.Missed() }
 
-// InStep reports whether the party has every key that any linked party lists, and t-1 peers at least. It is a step.
-func (k *Holder) InStep() bool { return k.copier.Assurance() == wire.Certain }
+// InStep reports whether the party has on disk every key that any linked party lists, and t-1 peers at least. It is a step.
+func (k *Holder) InStep() bool { return k.copier.InStep() }
+
+// Transcripts is the number of certified transcripts held.
+func (k *Holder) Transcripts() int { return len(k.store.Runs()) }
 
 // Awaiting reports whether the party's epoch still waits for its predecessor's keys. It is a step.
 func (k *Holder) Awaiting() bool { return k.succession.Awaiting() }

@@ -44,6 +44,7 @@ type node struct {
 	courier *handover.Courier
 	cells   []ident.Cell // that a courier links to
 	alarms  []status.AlarmKind
+	paused  bool     // it takes no step, and its packets wait
 	stalled bool     // its disk never answers
 	stuck   []func() // the jobs that wait for it
 }
@@ -103,12 +104,16 @@ func (n *network) startCell(cell ident.Cell) {
 	}
 }
 
-func (n *network) addCell(cell ident.Cell) {
+func (n *network) newCell(cell ident.Cell) manifest.Cell {
 	addresses := slices.Clone(n.Manifest.Cells[0].Addresses)
 	for i := range addresses {
 		addresses[i] = fmt.Sprintf("cell%d.invalid:%d", cell, i+1)
 	}
-	if err := n.SetCells(append(slices.Clone(n.Manifest.Cells), manifest.Cell{Number: cell, Addresses: addresses})...); err != nil {
+	return manifest.Cell{Number: cell, Addresses: addresses}
+}
+
+func (n *network) addCell(cell ident.Cell) {
+	if err := n.SetCells(append(slices.Clone(n.Manifest.Cells), n.newCell(cell))...); err != nil {
 		n.t.Fatal(err)
 	}
 	for _, p := range n.parties() {
@@ -233,12 +238,15 @@ func (n *network) step() bool {
 	}
 	for _, i := range n.rng.Perm(len(n.nodes) + len(n.flying)) {
 		if i < len(n.nodes) {
-			if n.nodes[i].Step() {
+			if !n.nodes[i].paused && n.nodes[i].Step() {
 				return true
 			}
 			continue
 		}
 		p := n.flying[i-len(n.nodes)]
+		if p.to.paused && slices.Contains(n.nodes, p.to) {
+			continue
+		}
 		n.flying = slices.Delete(n.flying, i-len(n.nodes), i-len(n.nodes)+1)
 		if slices.Contains(n.nodes, p.to) {
 			p.to.machine.Receive(p.from.peer, p.m)

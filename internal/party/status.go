@@ -37,7 +37,7 @@ func (p *Party) Status() status.Party {
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.PoliciesHeld = p.acknowledgePolicies()
-	s.KeysInStep = p.keys.InStep()
+	s.KeysInStep, s.KeyTranscripts = p.keys.InStep(), p.keys.Transcripts()
 	s.Stamps, s.Names = p.book.Size()
 	return s
 }

@@ -105,3 +105,26 @@ func TestOneBackupRestoresEveryKey(t *testing.T) {
 	c.Must(os.Remove(files[0]))
 	c.backup("verify", c.Party(6), dir, "the backup is not whole")
 }
+
+func TestABackupIsComparedWithWhatTheOtherPartiesHold(t *testing.T) {
+	c, dir := start(t, testcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	old, keyDir := t.TempDir(), filepath.Join(c.Party(1).DataDir, "keys")
+	c.backup("export", c.Party(1), dir, "1 transcripts written")
+	c.Must(os.CopyFS(old, os.DirFS(keyDir)))
+	_, err := c.api.CreateKeys(t.Context(), "", []string{"newer"}, nil)
+	c.Must(err)
+	c.backup("verify", c.Party(2), dir, "the backup lacks keys")
+
+	c.Kill(c.Party(1))
+	c.Must(os.RemoveAll(keyDir))
+	c.Must(os.CopyFS(keyDir, os.DirFS(old)))
+	c.backup("export", c.Party(1), dir, "the backup may lack keys")
+	c.backup("verify", c.Party(1), dir, "the backup may lack keys")
+	_, err = c.Run("backup", "verify", "--offline", "--config", c.Party(1).Config, dir)
+	c.Must(err)
+
+	c.Start(c.Party(1))
+	c.AwaitReady(c.Party(1))
+	c.backup("export", c.Party(1), dir, "1 transcripts written")
+	c.backup("verify", c.Party(2), dir, fmt.Sprintf("%d keys in", len(c.Keys)+1))
+}

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -23,7 +22,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -65,6 +63,8 @@ type Report struct {
 	Written     int // transcripts that were added or mended
 	// Held describes the keys, except after an export.
 	Held []service.KeyInfo
+	// Ending is the certificate of the end of the handover to this epoch, or nil (rule 24).
+	Ending []byte
 	// Exporter made the last export, at Exported. Both are zero without a sound index.
 	Exporter ident.Party
 	Exported time.Time
@@ -80,18 +80,11 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if len(own) == 0 {
 		return nil, cmp.Or(unread, ErrNoKeys)
 	}
-	if err := os.MkdirAll(filepath.Join(dir, transcriptDir), 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := disk.Lock(dir)
+	to, err := openDirectory(dir)
 	if err != nil {
 		return nil, err
 	}
-	defer lock.Close()
 	backup, report := os.DirFS(dir), &Report{Exporter: o.Secret.Number, Exported: now}
-	if unread != nil {
-		report.Problems = append(report.Problems, unread)
-	}
 	x, err := o.readIndex(backup)
 	switch {
 	case errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion):
@@ -104,15 +97,19 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 		return nil, err
 	}
 	roster := keys.NewRoster(o.Manifest)
-	err = report.each(ctx, ids, func(id ident.Digest) outcome { return o.exportOne(reader, roster, dir, id) })
+	err = report.each(ctx, ids, func(id ident.Digest) outcome { return o.exportOne(reader, roster, to, id) })
 	if err != nil {
 		return nil, err
 	}
+	// A log that cannot be read matters only until the party has fetched its keys again.
+	if unread != nil && (len(report.Problems) > 0 || reader.Known == 0) {
+		report.Problems = append(report.Problems, unread)
+	}
 	// The index goes last, so that an interrupted export leaves a sound backup.
-	return report, o.writeFile(dir, indexName, o.newIndex(ids, now))
+	return report, o.writeFile(to, indexName, o.newIndex(ids, now))
 }
 
-func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, dir string, id ident.Digest) outcome {
+func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, to directory, id ident.Digest) outcome {
 	count := func(rec *dkg.Record, err error) outcome {
 		var t *dkg.Transcript
 		if err == nil {
@@ -121,10 +118,11 @@ func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, dir string
 		if err != nil {
 			return outcome{problem: err}
 		}
-		return outcome{keys: len(t.Labels)}
+		return outcome{keys: len(t.Labels), ending: endingOf(rec, len(t.Labels))}
 	}
-	old := count(o.readRecord(os.DirFS(dir), roster, id))
+	old := count(o.readRecord(os.DirFS(to.path), roster, id))
 	if old.problem == nil {
+		to.share(store.FileName(transcriptDir, id))
 		return old
 	}
 	rec, err := reader.Read(id)
@@ -132,7 +130,7 @@ func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, dir string
 	if fresh.problem != nil {
 		return outcome{problem: fmt.Errorf("%w; and on the party's disk: %w", old.problem, fresh.problem)}
 	}
-	fresh.written, fresh.fatal = true, o.writeFile(dir, store.FileName(transcriptDir, id), codec.Append(nil, rec.Fields))
+	fresh.written, fresh.fatal = true, o.writeFile(to, store.FileName(transcriptDir, id), codec.Append(nil, rec.Fields))
 	return fresh
 }
 
@@ -155,12 +153,14 @@ func (o Operator) Lacking(data, backup fs.FS) (n int, _ error) {
 }
 
 // Restore is Verify, and also writes to the disk of a stopped party each sound
-// transcript that it lacks.
+// transcript that it lacks. It is also the operator's word that those keys were confirmed,
+// and, if the backup is whole, that the cell now has every key (rule 29).
 func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Report, error) {
 	files := keys.NewFiles(d, o.Manifest, o.Secret, o.Cell)
 	_, _ = files.List() // what cannot be read is written again
 	var mu sync.Mutex
 	var group []*store.Recovered
+	var added []ident.Digest
 	waiting := 0
 	report, err := o.recoverAll(ctx, backup, files, func(id ident.Digest, got *store.Recovered) (bool, error) {
 		if _, err := files.Read(id); err == nil {
@@ -168,6 +168,7 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Repo
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		added = append(added, id)
 		if group, waiting = append(group, got), waiting+got.Len(); waiting < dkg.MaxKeys {
 			return true, nil
 		}
@@ -178,7 +179,15 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Repo
 	if err != nil {
 		return report, err
 	}
-	return report, files.Save(group...)
+	if err := files.Save(group...); err != nil {
+		return report, err
+	}
+	var wholeAt uint64
+	if _, is := o.Manifest.KeyCell(o.Cell); is && len(report.Problems) == 0 {
+		wholeAt = o.Manifest.Revision
+	}
+	_, err = files.Confirm(wholeAt, added)
+	return report, err
 }
 
 func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Files,
@@ -209,7 +218,7 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Fil
 			return outcome{problem: fmt.Errorf("%s: %w", store.FileName(transcriptDir, id), err)}
 		}
 		written, err := keep(id, got)
-		return outcome{keys: got.Len(), held: got.Keys(), written: written, fatal: err}
+		return outcome{keys: got.Len(), held: got.Keys(), ending: endingOf(rec, got.Len()), written: written, fatal: err}
 	})
 }
 
@@ -225,9 +234,18 @@ func withFiles(backup fs.FS, ids []ident.Digest) ([]ident.Digest, error) {
 type outcome struct {
 	keys    int
 	held    []service.KeyInfo
+	ending  []byte
 	written bool
 	problem error // with this transcript alone
 	fatal   error
+}
+
+// endingOf encodes a sound record if it ends a handover, as the one with no keys does.
+func endingOf(rec *dkg.Record, keys int) []byte {
+	if keys > 0 {
+		return nil
+	}
+	return codec.Append(nil, rec.Fields)
 }
 
 // each handles transcripts on all cores, and adds up their outcomes in order.
@@ -253,7 +271,9 @@ func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident
 			continue
 		}
 		r.Keys, r.Held = r.Keys+o.keys, append(r.Held, o.held...)
-		r.Transcripts++
+		if r.Transcripts++; o.ending != nil {
+			r.Ending = o.ending
+		}
 		if o.written {
 			r.Written++
 		}
@@ -292,10 +312,10 @@ func (o Operator) readFile(backup fs.FS, name string) ([]byte, error) {
 	return plain, nil
 }
 
-func (o Operator) writeFile(dir, name string, plain []byte) error {
+func (o Operator) writeFile(to directory, name string, plain []byte) error {
 	file, err := enclose(o.Manifest, name, plain)
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(filepath.Join(dir, name), file)
+	return to.write(name, file)
 }

@@ -70,11 +70,16 @@ func (s *site) makeKeys(labels ...string) (*dkg.Record, string) {
 	for i, m := range members {
 		rec.Endorsements, s.shares[i] = append(rec.Endorsements, m.Endorse(dkg.Stored, t.ID)), append(s.shares[i], must(m.Open(t))...)
 	}
+	s.save(rec)
+	return rec, store.FileName(transcriptDir, t.ID)
+}
+
+// save writes a run to a new log of party 1's.
+func (s *site) save(rec *dkg.Record) {
 	d := must(disk.Open(s.data))
 	defer d.Close()
 	files := keys.NewFiles(d, s.Manifest, s.Parties[0], 0)
 	s.check(files.Save(must(files.Recover(rec))))
-	return rec, store.FileName(transcriptDir, t.ID)
 }
 
 func (s *site) export() *Report {
@@ -177,6 +182,55 @@ func TestAnExportNamesWhatADamagedLogHasLostAndCarriesOn(t *testing.T) {
 		if lacking, _ := s.operator(1).Lacking(data, os.DirFS(s.dir)); lacking != 1 || len(s.verify().Problems) != 1 {
 			t.Errorf("%s: the backup is said to lack %d transcripts, and verifies as %+v", what, lacking, s.verify())
 		}
+	}
+}
+
+func TestALogWhoseKeysWereFetchedAgainFailsNoExport(t *testing.T) {
+	s := newSite(t, 1)
+	rec, _ := s.makeKeys("a")
+	s.save(rec)
+	r := must(s.operator(1).Export(t.Context(), unreadable{os.DirFS(s.data), "keys/transcripts/0000000001.v2.log"}, s.dir, noon))
+	if r.Keys != 1 || len(r.Problems) > 0 {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestAnExportNamesAConfirmedRunOfWhichNothingElseIsLeft(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	s.makeKeys("b")
+	s.export()
+	s.data = t.TempDir()
+	d := must(disk.Open(s.data))
+	must(s.operator(1).Restore(t.Context(), os.DirFS(s.dir), d))
+	s.check(d.Close())
+	s.makeKeys("c")
+	s.check(errors.Join(os.RemoveAll(s.dir), os.RemoveAll(filepath.Join(s.data, "keys/shares")), os.Remove(filepath.Join(s.data, "keys/transcripts/0000000001.v2.log"))))
+	if r := s.export(); r.Keys != 1 || len(r.Problems) != 2 || len(s.verify().Problems) != 2 {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestFilesTakeThePermissionsOfTheBackupsDirectory(t *testing.T) {
+	s := newSite(t, 1)
+	_, first := s.makeKeys("a")
+	mode := func(name string) fs.FileMode { return must(os.Stat(filepath.Join(s.dir, name))).Mode().Perm() }
+	if s.export(); mode(".") != 0o700 || mode(first) != 0o600 {
+		t.Errorf("a new directory has mode %v, and its file %v", mode("."), mode(first))
+	}
+	s.check(os.Chmod(s.dir, 0o770))
+	_, second := s.makeKeys("b")
+	if s.export(); mode(transcriptDir) != 0o770 || mode(first) != 0o640 || mode(second) != 0o640 || mode(indexName) != 0o640 {
+		t.Errorf("in a group's directory the modes are %v, %v, %v and %v", mode(transcriptDir), mode(first), mode(second), mode(indexName))
+	}
+}
+
+func TestOnlyADirectoryThatCannotBeSyncedIsExcused(t *testing.T) {
+	failure := func(path string, err error) bool {
+		return cannotSync("dir", &fs.PathError{Op: "sync", Path: path, Err: err})
+	}
+	if !failure("dir", syscall.EINVAL) || !failure("dir", syscall.ENOTSUP) || failure("dir", syscall.EIO) || failure("dir/file", syscall.EINVAL) {
+		t.Error("a share that syncs no directory is refused, or a lost write is not")
 	}
 }
 

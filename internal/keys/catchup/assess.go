@@ -14,8 +14,18 @@ func (c *Copier) Usable() bool { return c.usable.Load() }
 // That is never so outside the cell that makes keys. It is safe in jobs.
 func (c *Copier) Certain() bool { return c.certain.Load() }
 
-// Assurance is how far the party has caught up with what it has heard. See [Copier.Assure] for more.
-func (c *Copier) Assurance() wire.Assurance { return c.assurance }
+// InStep reports whether the party has on disk all that every linked party lists, and is linked
+// to t-1 peers and to the cell that makes keys.
+func (c *Copier) InStep() bool {
+	var peers ident.PartySet
+	maker := c.Makes()
+	for _, s := range c.sources {
+		if maker = maker || s.peer.Cell == c.Maker(); !c.isTwin(s) {
+			peers = peers.With(s.peer.Party)
+		}
+	}
+	return c.assurance == wire.Certain && c.store.Saved() && maker && peers.Len() >= c.cluster.Threshold-1
+}
 
 // Fetched reports whether the party has heard from a peer, and has all that its sources could deliver.
 func (c *Copier) Fetched() bool { return c.fetched }

@@ -143,9 +143,6 @@ type Recovered struct {
 // ID is that of the transcript.
 func (r *Recovered) ID() ident.Digest { return r.shares.id }
 
-// Revision is that of the manifest under which the keys were made, or zero.
-func (r *Recovered) Revision() uint64 { return r.shares.revision }
-
 // Len is the number of keys.
 func (r *Recovered) Len() int { return len(r.shares.keys) }
 

@@ -14,7 +14,11 @@ import (
 
 // Reader reads the certified transcripts in a party's data directory. It takes
 // no lock and writes nothing, so the party may be running.
-type Reader struct{ certified *transcripts }
+type Reader struct {
+	certified *transcripts
+	// Known is how many runs the party's other logs name. Each of those is among the IDs, even if it is lost.
+	Known int
+}
 
 // OpenReader finds the transcripts that a party keeps in dir for one cell, and returns their IDs.
 // Those include any that the party is known to have held and its logs have lost, which Read then names.
@@ -22,7 +26,7 @@ type Reader struct{ certified *transcripts }
 func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []ident.Digest, error) {
 	from, box := readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell)
 	held := knownRuns(from, box) // first, since a running party writes them last
-	r := &Reader{newTranscripts(from, box, transcriptDir)}
+	r := &Reader{certified: newTranscripts(from, box, transcriptDir), Known: len(held)}
 	found, err := r.certified.load()
 	for _, id := range held {
 		if _, known := r.certified.places[id]; !known {

@@ -13,6 +13,8 @@ import (
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/doctor"
+	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/protocol/status"
 )
 
 func init() { register("", newBackupCmd) }
@@ -64,6 +66,10 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 	cmd := &cobra.Command{Use: verb + " --config PARTY.toml DIR", Short: short, Args: cobra.ExactArgs(1)}
 	path := cmd.Flags().String("config", "", "the party's configuration file")
 	_ = cmd.MarkFlagRequired("config")
+	offline := verb != "export" && verb != "verify"
+	if !offline {
+		cmd.Flags().BoolVar(&offline, "offline", false, "do not compare the backup with the keys that the cluster holds")
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var cfg config.Party
 		if err := config.Load(*path, &cfg); err != nil {
@@ -73,6 +79,11 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		var party *status.Party
+		var unasked error
+		if !offline { // first, so that keys made meanwhile do not count against the backup
+			party, unasked = oncall.KeysHeld(cmd.Context(), oncall.Admin(cfg.Admin), o.Manifest)
+		}
 		report, err := act(cmd, o, cfg.DataDir, args[0])
 		if errors.Is(err, backup.ErrNoBackup) {
 			return fmt.Errorf("%s: %w", args[0], err)
@@ -80,9 +91,28 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printBackupReport(cmd, verb, report)
+		if err := printBackupReport(cmd, verb, report); err != nil || offline {
+			return err
+		}
+		return compareBackup(cmd, report, party, unasked)
 	}
 	return cmd
+}
+
+// compareBackup fails unless a backup has as much as the party had when it was in step with the others.
+func compareBackup(cmd *cobra.Command, r *backup.Report, party *status.Party, unasked error) error {
+	switch {
+	case errors.Is(unasked, oncall.ErrClusterDown):
+		fmt.Fprintf(cmd.ErrOrStderr(), "not compared with the cluster's keys: %v\n", unasked)
+	case unasked != nil:
+		return fmt.Errorf("the backup may lack keys: %w; mend that, or pass --offline to accept it as it is", unasked)
+	case r.Transcripts < party.KeyTranscripts || r.Keys < party.Keys:
+		return fmt.Errorf("the backup lacks keys: the cluster holds %d in %d transcripts; export again, "+
+			"after restarting the party if its files were damaged", party.Keys, party.KeyTranscripts)
+	default:
+		fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that the cluster holds\n", party.Keys)
+	}
+	return nil
 }
 
 func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"crypto/ed25519"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -53,7 +54,8 @@ func (r VouchKeys) Check() *Refusal {
 		return invalid("keys: one call takes 1 to %d, and this one has %d", MaxLabels, len(r.Keys))
 	}
 	for i, key := range r.Keys {
-		if refusal := (FindKey{Group: key.Group, Label: key.Label}).Check(); refusal != nil {
+		// An inherited key may have no label (rule 23).
+		if refusal := (FindKey{Group: key.Group, Label: cmp.Or(key.Label, "none")}).Check(); refusal != nil {
 			return invalid("keys[%d].%s", i, refusal.Message)
 		}
 	}

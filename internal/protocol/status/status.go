@@ -47,19 +47,20 @@ type Reserve struct {
 
 // Party is one party's account of itself. Totals count from its start.
 type Party struct {
-	Party         int     `json:"party"`
-	Cell          int     `json:"cell"`
-	Incarnation   string  `json:"incarnation"`
-	Version       string  `json:"version"`
-	UptimeSeconds float64 `json:"uptime_seconds"`
-	Ready         bool    `json:"ready"`
-	Reason        string  `json:"reason,omitempty"` // why it is not ready
-	Draining      bool    `json:"draining"`
-	Keys          int     `json:"keys"`
-	KeysInStep    bool    `json:"keys_in_step"` // it has every key that the parties it can reach list
-	PolicyVersion uint64  `json:"policy_version"`
-	PoliciesHeld  []byte  `json:"policies_held"` // a signed policy.Holding
-	Links         []Link  `json:"links"`
+	Party          int     `json:"party"`
+	Cell           int     `json:"cell"`
+	Incarnation    string  `json:"incarnation"`
+	Version        string  `json:"version"`
+	UptimeSeconds  float64 `json:"uptime_seconds"`
+	Ready          bool    `json:"ready"`
+	Reason         string  `json:"reason,omitempty"` // why it is not ready
+	Draining       bool    `json:"draining"`
+	Keys           int     `json:"keys"`
+	KeyTranscripts int     `json:"key_transcripts"`
+	KeysInStep     bool    `json:"keys_in_step"` // it has every key that the parties it can reach list
+	PolicyVersion  uint64  `json:"policy_version"`
+	PoliciesHeld   []byte  `json:"policies_held"` // a signed policy.Holding
+	Links          []Link  `json:"links"`
 
 	Lanes           int     `json:"lanes"`
 	LaneNonces      int     `json:"lane_nonces"` // unspent, leased ones included
