@@ -81,16 +81,32 @@ func (c *Copier) confirm() {
 	if !c.Makes() {
 		return
 	}
-	whole, current := c.Whole(), c.Current()
+	whole, current, unanimous := c.Whole(), c.Current(), c.unanimous()
 	for _, r := range c.store.Unconfirmed() {
-		// A run that has only turned up may have a rival, which a peer is about to deliver.
-		timely := current || r.Own && r.Revision == c.manifest.Revision
-		if r.Standing() == store.Unconfirmed && timely && (whole || r.Claimed) &&
+		// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
+		unrivalled := unanimous || current && r.Claimed || whole && r.Revision == c.manifest.Revision && (r.Own || current)
+		if r.Standing() == store.Unconfirmed && unrivalled &&
 			c.second(func(s *source) bool { return s.listed[r.ID] != nil && s.listed[r.ID].backed }) &&
 			!c.store.Outranked(r) && len(c.store.Blockers(r)) == 0 {
 			c.store.Confirm(r)
 		}
 	}
+}
+
+// ready reports whether the party is whole, and has all that its twin in the second cell lists.
+func (c *Copier) ready() bool {
+	return c.Whole() && c.second(func(s *source) bool { return c.backs(s.state) && c.has(s, s.total) })
+}
+
+// unanimous reports whether every party of the cell is ready under this revision, and this one has all that they list.
+func (c *Copier) unanimous() bool {
+	var ready ident.PartySet
+	for _, s := range c.sources {
+		if !c.isTwin(s) && c.has(s, s.total) && s.state.Ready && s.state.Revision == c.manifest.Revision {
+			ready = ready.With(s.peer.Party)
+		}
+	}
+	return ready.Len() == c.cluster.Parties-1 && c.ready() && !c.store.Rebuilding()
 }
 
 // Whole reports whether the party is in one of the two lowest cells, and has been given every
@@ -146,17 +162,19 @@ func (c *Copier) MayMake() error {
 	if err := c.Unfilled(); err != nil {
 		return err
 	}
-	if !c.second(func(s *source) bool { return c.backs(s.state) && c.has(s, s.total) }) {
+	if !c.ready() {
 		return c.errSecond()
 	}
 	return nil
 }
 
 // WhyUnconfirmed says what an unconfirmed run waits for.
-func (c *Copier) WhyUnconfirmed() error {
+func (c *Copier) WhyUnconfirmed(r *store.Run) error {
 	switch {
 	case !c.Whole():
 		return c.Unfilled()
+	case r.Revision != c.manifest.Revision && !c.unanimous():
+		return errors.New("a key that was left unconfirmed under an earlier revision needs every party of the two lowest cells up, on this revision")
 	case len(c.manifest.Cells) > 1:
 		return c.errSecond()
 	}

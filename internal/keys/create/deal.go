@@ -137,7 +137,7 @@ func (k *Maker) survey(request *service.CreateKeys) (answer wire.RunReply, free 
 		case !r.OnDisk():
 			return answer, nil, wire.KeyLater, errors.New("it does not have the keys on disk yet")
 		case r.Standing() != store.Confirmed && obstacle == nil:
-			obstacle = k.Copier.WhyUnconfirmed()
+			obstacle = k.Copier.WhyUnconfirmed(r)
 		}
 		answer.Keys[i] = share.Key()
 	}

@@ -198,6 +198,7 @@ type KeyState struct {
 	Maker    ident.Cell // the cell that makes keys, by that revision
 	Second   bool       // its own cell is the next, which must copy each new key
 	WholeAt  uint64     // the last revision under which its cell had every key; zero if none
+	Ready    bool       // it is whole, and has all that its twin in the second cell lists
 
 	// Every run at a position below Judged is confirmed, but for those in Unconfirmed.
 	Judged      int
@@ -222,6 +223,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 	codec.Uint(c, &s.Maker)
 	c.Bool(&s.Second)
 	codec.Uint(c, &s.WholeAt)
+	c.Bool(&s.Ready)
 	codec.Uint(c, &s.Judged)
 	codec.List(c, &s.Unconfirmed, MaxCatalogPage, func(u *UnconfirmedRun, c *codec.Codec) {
 		codec.Uint(c, &u.Position)
