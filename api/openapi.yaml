@@ -226,6 +226,25 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Signs up to 1,024 messages. Each is signed or refused by itself.
+  /v1/signed-state:
+    post:
+      operationId: GetSignedState
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/GetSignedStateRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/SignedState'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Has the parties sign which policies and manifests they hold, for operators' commands.
   /v1/stamp:
     get:
       operationId: GetStamp
@@ -386,6 +405,27 @@ components:
         - keys
         - vouchers
       type: object
+    GetSignedStateRequest:
+      description: A challenge to the parties of one epoch.
+      properties:
+        challenge:
+          description: 32 random bytes, which each party's answer covers. Required.
+          format: byte
+          type: string
+        epoch:
+          description: The epoch's ID, of 32 bytes. Required.
+          format: byte
+          type: string
+        policies:
+          description: Whether to return the policies too. The credential must then be of an operator's admin key.
+          type: boolean
+        successor:
+          description: The text of a signed successor's manifest, if that operator is one of its own.
+          type: string
+      required:
+        - epoch
+        - challenge
+      type: object
     GetStampResponse:
       description: The stamp for new request IDs.
       properties:
@@ -490,6 +530,24 @@ components:
           type: string
       required:
         - text
+      type: object
+    PartyFile:
+      description: Something that a party or its operator has signed.
+      properties:
+        cell:
+          description: The party's cell; unset for a policy.
+          type: integer
+        party:
+          description: The party's number.
+          type: integer
+        signed:
+          description: The bytes, which end in the signature.
+          format: byte
+          type: string
+      required:
+        - cell
+        - party
+        - signed
       type: object
     Refusal:
       description: An explicit no.
@@ -614,6 +672,29 @@ components:
         - request_id
         - signature
         - key
+      type: object
+    SignedState:
+      description: The parties' answers, and the files that the coordinator has. Check every signature.
+      properties:
+        acknowledgements:
+          description: Each party's signed list of the files on its disk.
+          items:
+            $ref: '#/components/schemas/PartyFile'
+          type: array
+        manifests:
+          description: The texts of the manifest's latest revision, and of any rival that removes more.
+          items:
+            type: string
+          type: array
+        policies:
+          description: Each operator's latest policy.
+          items:
+            $ref: '#/components/schemas/PartyFile'
+          type: array
+      required:
+        - acknowledgements
+        - policies
+        - manifests
       type: object
     VouchKeysRequest:
       description: A request for the parties' word on some keys.

@@ -1,9 +1,6 @@
 package keys
 
 import (
-	"crypto/ecdh"
-	"crypto/ed25519"
-
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
@@ -13,14 +10,7 @@ import (
 )
 
 // NewRoster returns what key generation needs of a manifest.
-func NewRoster(m *manifest.Manifest) *dkg.Roster {
-	var identities []ed25519.PublicKey
-	var encryption []*ecdh.PublicKey
-	for _, card := range m.Parties {
-		identities, encryption = append(identities, card.Identity), append(encryption, card.Encryption)
-	}
-	return dkg.NewRoster(m.Cluster(), identities, encryption)
-}
+func NewRoster(m *manifest.Manifest) *dkg.Roster { return m.Roster() }
 
 // NewMember returns a party's side of key generation.
 func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member {

@@ -42,6 +42,8 @@ type Config struct {
 	Incarnation *safety.Incarnation
 	Policy      *policy.Signed
 	Tuning      Tuning
+	// Revised, if set, is called in a step when [Party.Manifest] may have changed.
+	Revised func()
 }
 
 // Identity describes a party to package safety.
@@ -91,7 +93,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
 	p.keepSpace(d)
 	p.keys = keys.Open(h, d, keys.Config{
-		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate,
+		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
 	p.watch = watch{journalStart: unread, known: map[ident.Peer]*incarnation{}}
@@ -108,6 +110,8 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	})
 	host.Every(h, presence.Period, p.tick)
 	host.Every(h, 500*time.Millisecond, p.book.Expire)
+	p.loadManifests()
+	p.awaitEnding()
 	return p
 }
 
@@ -297,6 +301,3 @@ func (p *Party) dispensable() bool {
 	}
 	return staying >= p.cluster.Threshold
 }
-
-// SetManifest adopts a later revision of the manifest.
-func (p *Party) SetManifest(m *manifest.Manifest) { p.keys.SetManifest(m) }

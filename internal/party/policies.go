@@ -16,21 +16,50 @@ import (
 
 const policyKind = "policy copy v1"
 
-// policies is the newest signed policy seen for every party. Keeping the
-// others' is what lets a party that was handed an old one be caught and healed.
+// policies is the signed files that the party holds (rule 27). Keeping every operator's
+// policy is what lets a party that was handed an old one be caught and healed.
 type policies struct {
 	*relay.Relay
 	refusals
-	disk   host.Disk
-	box    *seal.Box
-	given  uint64 // the version of its own that the host last gave
-	saving ident.PartySet
-	gate   atomic.Pointer[policy.Gate]
-	// vouched is the peers that have been heard and remembered no newer policy of ours.
-	vouched ident.PartySet
+	disk    host.Disk
+	box     *seal.Box
+	given   uint64 // the version of its own that the host last gave
+	applied [ident.MaxParties + 1]*policy.Signed
+	gate    atomic.Pointer[policy.Gate]
 
-	synced       policy.Holding
-	acknowledged []byte // synced, once it has been signed
+	copies    [ident.MaxParties + 1]keeping
+	manifests keeping
+	synced    policy.Holding
+	ending    []byte // the certificate of the handover to this epoch
+}
+
+// keeping is the state of one file that follows something in memory.
+type keeping struct{ busy, behind bool }
+
+// snapshot is what a file should hold now. A job calls text, and a step calls synced once that is on disk.
+type snapshot struct {
+	text   func() []byte
+	synced func()
+}
+
+// keep brings a file up to date, with one write under way at a time.
+func (p *Party) keep(k *keeping, name string, take func() snapshot) {
+	if k.behind = k.busy; k.busy {
+		return
+	}
+	k.busy = true
+	now, disk := take(), p.policies.disk
+	var err error
+	p.host.Work(host.IO, func() { err = disk.Replace(name, now.text()) }, func() {
+		if k.busy = false; err != nil {
+			p.host.Log().Warn("a copy of a signed file cannot be written", "file", name, "error", err)
+			p.host.After(5*time.Second, func() { p.keep(k, name, take) })
+			return
+		}
+		if now.synced(); k.behind {
+			p.keep(k, name, take)
+		}
+	})
 }
 
 func policyFile(p ident.Party) string { return fmt.Sprintf("policies/%d", p) }
@@ -38,8 +67,8 @@ func policyFile(p ident.Party) string { return fmt.Sprintf("policies/%d", p) }
 // loadPolicies writes each copy again, since the last incarnation may have died before it synced.
 func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 	ps := &p.policies
-	ps.Relay, ps.disk, ps.box = relay.New(p.host, p.cfg.Manifest, p.adoptPolicy), d, box
-	ps.log = p.host.Log()
+	ps.Relay, ps.disk, ps.box, ps.log = relay.New(p.host, p.cfg.Manifest, p.adoptPolicy), d, box, p.host.Log()
+	ps.Acknowledge = p.Acknowledge
 	host.Every(p.host, time.Second, ps.nextSecond)
 	for party := range p.cluster.Everyone().All() {
 		// A copy that is missing or damaged comes back from a peer.
@@ -64,74 +93,61 @@ func (p *Party) SetPolicy(signed *policy.Signed) {
 }
 
 func (p *Party) raiseStale(party ident.Party, has, known uint64) {
-	p.alarms.Raise(status.StalePolicy, party, fmt.Sprintf("it was given policy version %d after version %d, which stays in force", has, known))
+	detail := fmt.Sprintf("it was given policy version %d after version %d, which stays in force", has, known)
+	if has == known {
+		detail = fmt.Sprintf("its operator has signed two policies of version %d, and should sign the next to say which it means", has)
+	}
+	p.alarms.Raise(status.StalePolicy, party, detail)
 }
 
 func (p *Party) adoptPolicy(signed *policy.Signed) {
-	ps := &p.policies
+	ps, party := &p.policies, signed.Party()
 	gate := ps.gate.Load()
-	if signed.Party() == p.self.Party {
+	if party == p.self.Party {
 		gate = policy.NewGate(signed, p.cfg.Secret)
 		p.host.Log().Info("policy in force", "version", signed.Version())
-		if p.lanes != nil {
-			p.lanes.Abandon()
-		}
+	}
+	if err := signed.Unreadable(); err != nil {
+		p.host.Log().Warn("a policy cannot be read, and counts as forbidding everything; upgrade this party", "of_party", int(party), "cause", err)
 	}
 	if gate != nil {
 		ps.gate.Store(gate.Among(p.cfg.Manifest, ps.All()))
 	}
-	p.savePolicy(signed.Party())
-}
-
-func (p *Party) savePolicy(party ident.Party) {
-	ps := &p.policies
-	if ps.saving.Has(party) {
-		return
+	if p.lanes != nil && signed.Narrows(ps.applied[party]) {
+		p.lanes.Abandon()
 	}
-	ps.saving = ps.saving.With(party)
-	signed, disk, box := ps.Newest(party), ps.disk, ps.box
-	var err error
-	p.host.Work(host.IO, func() {
-		err = disk.Replace(policyFile(party), box.Seal(nil, policyKind, []byte{byte(party)}, signed.Bytes()))
-	}, func() {
-		ps.saving = ps.saving.Without(party)
-		if err != nil {
-			p.host.Log().Warn("a copy of a policy cannot be written", "of_party", int(party), "error", err)
-			p.host.After(5*time.Second, func() { p.savePolicy(party) })
-			return
-		}
-		if ps.synced[party], ps.acknowledged = signed.Edition(), nil; ps.Newest(party) != signed {
-			p.savePolicy(party)
+	ps.applied[party] = signed
+	p.keep(&ps.copies[party], policyFile(party), func() snapshot {
+		signed, box := ps.Newest(party), ps.box
+		return snapshot{
+			text:   func() []byte { return box.Seal(nil, policyKind, []byte{byte(party)}, signed.Bytes()) },
+			synced: func() { ps.synced.Policies[party] = signed.Edition() },
 		}
 	})
 }
 
-// acknowledgePolicies is the party's word for the policies that outlast its restart.
-func (p *Party) acknowledgePolicies() []byte {
-	ps := &p.policies
-	if ps.acknowledged == nil {
-		ps.acknowledged = ps.synced.Acknowledge(p.cfg.Secret, p.self.Cell)
-	}
-	return ps.acknowledged
+// Acknowledge is the party's signed word for the files that outlast its restart.
+func (p *Party) Acknowledge(fresh policy.Challenge) []byte {
+	return p.policies.synced.Acknowledge(p.cfg.Secret, p.self.Cell, fresh)
 }
 
-// comparePolicies takes from a beat which policy the peer obeys, and which of ours it knows.
+// comparePolicies takes from a beat which policy the peer obeys.
 func (p *Party) comparePolicies(link *presence.Link, r *incarnation, first bool) {
 	ps, peer := &p.policies, link.Peer
 	r.policy = link.Beat.Policy
-	if link.Beat.YourPolicy <= ps.Version(p.self.Party) {
-		ps.vouched = ps.vouched.With(peer.Party)
-	}
 	if given := link.Beat.GivenPolicy; first && given < ps.Version(peer.Party) {
 		p.raiseStale(peer.Party, given, ps.Version(peer.Party))
 	}
 }
 
-func (p *Party) vouchedFor() bool { return p.policies.vouched.Len() >= p.cluster.Threshold-1 }
+// caughtUp reports whether the party has every signed file that t-1 peers have listed since it started.
+func (p *Party) caughtUp() bool {
+	return p.policies.Level(p.self.Cell).Without(p.self.Party).Len() >= p.cluster.Threshold-1
+}
 
-// trustedGate is the party's policy, or nil while that may be an old one.
+// trustedGate is the party's policy, or nil while that may be an old one or the party serves nobody.
 func (p *Party) trustedGate() *policy.Gate {
-	if !p.vouchedFor() || p.quarantined(p.self) {
+	if !p.caughtUp() || p.quarantined(p.self) || p.retired() {
 		return nil
 	}
 	return p.policies.gate.Load()
@@ -139,7 +155,7 @@ func (p *Party) trustedGate() *policy.Gate {
 
 func (p *Party) stale(peer ident.Peer) bool {
 	r := p.watch.known[peer]
-	return r == nil || r.policy < p.policies.Version(peer.Party)
+	return r == nil || r.policy < p.policies.Version(peer.Party) || p.policies.Outbid(peer)
 }
 
 // quarantined reports whether the incarnation's own operator has disowned it.

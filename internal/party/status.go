@@ -5,12 +5,14 @@ import "keelway.example/oncesig/internal/protocol/status"
 // unready says why the party serves no spend or inquiry, or nothing if it does.
 func (p *Party) unready() string {
 	switch {
+	case p.retired():
+		return "its epoch is retired, for good: end this process and destroy its secret"
 	case p.quarantined(p.self):
 		return "its operator has quarantined this incarnation"
 	case p.journal.Err() != nil:
 		return "its journal cannot be written: " + p.journal.Err().Error()
-	case !p.vouchedFor():
-		return "too few peers have confirmed its policy"
+	case !p.caughtUp():
+		return "too few peers have confirmed its policies and manifest"
 	case p.keys.Awaiting():
 		return "it awaits the keys of the last epoch"
 	case !p.keys.Usable():
@@ -36,8 +38,9 @@ func (p *Party) Status() status.Party {
 		GeneratedTotal: p.stocking.generated, DrawnTotal: p.stocking.drawn, Alarms: p.alarms.Status(),
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
-	s.PoliciesHeld = p.acknowledgePolicies()
 	s.KeysInStep, s.KeyTranscripts = p.keys.InStep(), p.keys.Transcripts()
+	s.ManifestRevision = p.policies.History().Latest().Revision
+	s.HandoverEnd = p.policies.ending
 	s.Stamps, s.Names = p.book.Size()
 	return s
 }

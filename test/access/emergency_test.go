@@ -1,12 +1,15 @@
 package access
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -154,10 +157,49 @@ func TestAwaitCountsTheWeakestCell(t *testing.T) {
 		c.says(withstands > 0, fmt.Sprint("withstands: ", withstands))(c.await(4, "--card", card, "--wait", "0s"))
 	}
 
-	// An operator who builds on an old working copy signs a version that its party will not take.
-	c.Must(c.operators.Amend(1, func(r *policy.Rules) { r.Clients = nil }))
-	c.Must(os.WriteFile(c.PolicyPath(1), c.operators.Policies[0].Text(), 0o600))
-	c.says(false, "not in force")(c.await(4, "--card", card))
+	// The files that revoked the client count for nothing once an operator has let it back in.
+	var stale []string
+	for p := range ident.Party(4) {
+		stale = append(stale, filepath.Join(t.TempDir(), "policy.toml"))
+		c.copyFile(c.PolicyPath(p+1), stale[p])
+	}
+	c.says(true, "signed version")(c.operator(1, "add-client", "guest", card))
+	c.Await(func() error {
+		out, _ := c.await(0, append(stale, "--card", card, "--wait", "0s")...)
+		if !strings.Contains(out, "NOT in force") {
+			return errors.New(out)
+		}
+		return nil
+	})
+}
+
+func TestARemovedCellThatIsDeadHoldsNothingUp(t *testing.T) {
+	c := start(t, dev.Plan{Cells: 2})
+	c.Kill(c.Parties[7:]...)
+	c.Must(c.operators.SetCells(c.operators.Manifest.Cells[0]))
+	c.Must(c.operators.Manifest.Save(c.ManifestPath()))
+	c.fourOperators("disable-key", "--offline", c.Keys[0].ID.String())
+	c.says(true, "withstands: 3")(c.await(0, "--key", c.Keys[0].Label, "--hosts", "3", "--wait", "1m"))
+	c.says(true, "safe to restart")(c.Run("status", "--safe-to-restart", "--wait", "2m"))
+}
+
+func TestOnlyOperatorsAreShownThePolicies(t *testing.T) {
+	c := start(t, dev.Plan{})
+	id := c.operators.Manifest.Cluster().ID
+	foreign, err := fixture.Seeded(2).Succeed(rand.NewChaCha8([32]byte{}), 4, 7, c.operators.Manifest.Cluster().Everyone())
+	c.Must(err)
+	for _, ask := range []struct {
+		api       *client.Client
+		successor []byte
+	}{{c.Client(), nil}, {c.as(c.operators.Client, c.Coordinators[0]), nil}, {c.as(c.operators.Client, c.Coordinators[0]), foreign.Manifest.Bytes()}} {
+		request := &pb.GetSignedStateRequest{Epoch: id[:], Challenge: make([]byte, 32), Successor: string(ask.successor)}
+		if state, err := ask.api.SignedState(t.Context(), request); err != nil || len(state.Policies) > 0 || len(state.Manifests) != 1 {
+			t.Errorf("unasked: %v, %v", state, err)
+		}
+		request.Policies = true
+		_, err := ask.api.SignedState(t.Context(), request)
+		c.denied("the policies", err)
+	}
 }
 
 func TestAPolicyReachesACellWhoseHostsKeepItBack(t *testing.T) {

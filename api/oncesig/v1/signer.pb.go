@@ -2324,6 +2324,207 @@ func (x *Manifest) GetText() string {
 	return ""
 }
 
+// A challenge to the parties of one epoch.
+type GetSignedStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch's ID, of 32 bytes. Required.
+	Epoch []byte `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// 32 random bytes, which each party's answer covers. Required.
+	Challenge []byte `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Whether to return the policies too. The credential must then be of an operator's admin key.
+	Policies bool `protobuf:"varint,3,opt,name=policies,proto3" json:"policies,omitempty"`
+	// The text of a signed successor's manifest, if that operator is one of its own.
+	Successor     string `protobuf:"bytes,4,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSignedStateRequest) Reset() {
+	*x = GetSignedStateRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSignedStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSignedStateRequest) ProtoMessage() {}
+
+func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSignedStateRequest.ProtoReflect.Descriptor instead.
+func (*GetSignedStateRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetSignedStateRequest) GetEpoch() []byte {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *GetSignedStateRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *GetSignedStateRequest) GetPolicies() bool {
+	if x != nil {
+		return x.Policies
+	}
+	return false
+}
+
+func (x *GetSignedStateRequest) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
+// The parties' answers, and the files that the coordinator has. Check every signature.
+type SignedState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each party's signed list of the files on its disk.
+	Acknowledgements []*PartyFile `protobuf:"bytes,1,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	// Each operator's latest policy.
+	Policies []*PartyFile `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	// The texts of the manifest's latest revision, and of any rival that removes more.
+	Manifests     []string `protobuf:"bytes,3,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedState) Reset() {
+	*x = SignedState{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedState) ProtoMessage() {}
+
+func (x *SignedState) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedState.ProtoReflect.Descriptor instead.
+func (*SignedState) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SignedState) GetAcknowledgements() []*PartyFile {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
+}
+
+func (x *SignedState) GetPolicies() []*PartyFile {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *SignedState) GetManifests() []string {
+	if x != nil {
+		return x.Manifests
+	}
+	return nil
+}
+
+// Something that a party or its operator has signed.
+type PartyFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The party's cell; unset for a policy.
+	Cell uint32 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The party's number.
+	Party uint32 `protobuf:"varint,2,opt,name=party,proto3" json:"party,omitempty"`
+	// The bytes, which end in the signature.
+	Signed        []byte `protobuf:"bytes,3,opt,name=signed,proto3" json:"signed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartyFile) Reset() {
+	*x = PartyFile{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartyFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartyFile) ProtoMessage() {}
+
+func (x *PartyFile) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartyFile.ProtoReflect.Descriptor instead.
+func (*PartyFile) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PartyFile) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *PartyFile) GetParty() uint32 {
+	if x != nil {
+		return x.Party
+	}
+	return 0
+}
+
+func (x *PartyFile) GetSigned() []byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
 var File_oncesig_v1_signer_proto protoreflect.FileDescriptor
 
 const file_oncesig_v1_signer_proto_rawDesc = "" +
@@ -2525,7 +2726,20 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"\x14\n" +
 	"\x12GetManifestRequest\"\x1e\n" +
 	"\bManifest\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text2\x80\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"\x85\x01\n" +
+	"\x15GetSignedStateRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\fR\x05epoch\x12\x1c\n" +
+	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x1a\n" +
+	"\bpolicies\x18\x03 \x01(\bR\bpolicies\x12\x1c\n" +
+	"\tsuccessor\x18\x04 \x01(\tR\tsuccessor\"\xa1\x01\n" +
+	"\vSignedState\x12A\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x15.oncesig.v1.PartyFileR\x10acknowledgements\x121\n" +
+	"\bpolicies\x18\x02 \x03(\v2\x15.oncesig.v1.PartyFileR\bpolicies\x12\x1c\n" +
+	"\tmanifests\x18\x03 \x03(\tR\tmanifests\"M\n" +
+	"\tPartyFile\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05party\x18\x02 \x01(\rR\x05party\x12\x16\n" +
+	"\x06signed\x18\x03 \x01(\fR\x06signed2\xeb\n" +
 	"\n" +
 	"\x06Signer\x12N\n" +
 	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12c\n" +
@@ -2547,7 +2761,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\tGetStatus\x12\x1c.oncesig.v1.GetStatusRequest\x1a\x17.google.protobuf.Struct\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12e\n" +
 	"\x0eGetCoordinator\x12!.oncesig.v1.GetCoordinatorRequest\x1a\x17.oncesig.v1.Coordinator\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/coordinator\x12Y\n" +
-	"\vGetManifest\x12\x1e.oncesig.v1.GetManifestRequest\x1a\x14.oncesig.v1.Manifest\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/manifestB2Z0keelway.example/oncesig/api/oncesig/v1;oncesigv1b\x06proto3"
+	"\vGetManifest\x12\x1e.oncesig.v1.GetManifestRequest\x1a\x14.oncesig.v1.Manifest\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/manifest\x12i\n" +
+	"\x0eGetSignedState\x12!.oncesig.v1.GetSignedStateRequest\x1a\x17.oncesig.v1.SignedState\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/signed-stateB2Z0keelway.example/oncesig/api/oncesig/v1;oncesigv1b\x06proto3"
 
 var (
 	file_oncesig_v1_signer_proto_rawDescOnce sync.Once
@@ -2561,7 +2776,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -2596,7 +2811,10 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Coordinator)(nil),           // 30: oncesig.v1.Coordinator
 	(*GetManifestRequest)(nil),    // 31: oncesig.v1.GetManifestRequest
 	(*Manifest)(nil),              // 32: oncesig.v1.Manifest
-	(*structpb.Struct)(nil),       // 33: google.protobuf.Struct
+	(*GetSignedStateRequest)(nil), // 33: oncesig.v1.GetSignedStateRequest
+	(*SignedState)(nil),           // 34: oncesig.v1.SignedState
+	(*PartyFile)(nil),             // 35: oncesig.v1.PartyFile
+	(*structpb.Struct)(nil),       // 36: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
@@ -2614,39 +2832,43 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	19, // 12: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
 	19, // 13: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
 	27, // 14: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	1,  // 15: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 16: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	14, // 17: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 18: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	8,  // 19: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
-	9,  // 20: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
-	17, // 21: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	20, // 22: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	22, // 23: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	24, // 24: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	25, // 25: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	28, // 26: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	29, // 27: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	31, // 28: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	2,  // 29: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 30: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	16, // 31: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 32: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	7,  // 33: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
-	10, // 34: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
-	18, // 35: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	21, // 36: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	23, // 37: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	19, // 38: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	26, // 39: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	33, // 40: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	30, // 41: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	32, // 42: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	29, // [29:43] is the sub-list for method output_type
-	15, // [15:29] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	35, // 15: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
+	35, // 16: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
+	1,  // 17: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 18: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	14, // 19: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 20: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 21: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 22: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	17, // 23: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	20, // 24: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	22, // 25: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	24, // 26: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	25, // 27: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	28, // 28: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	29, // 29: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	31, // 30: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	33, // 31: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
+	2,  // 32: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 33: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	16, // 34: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 35: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 36: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 37: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	18, // 38: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	21, // 39: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	23, // 40: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	19, // 41: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	26, // 42: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	36, // 43: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	30, // 44: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	32, // 45: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	34, // 46: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
+	32, // [32:47] is the sub-list for method output_type
+	17, // [17:32] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -2667,7 +2889,7 @@ func file_oncesig_v1_signer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

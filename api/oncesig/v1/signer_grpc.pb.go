@@ -34,6 +34,7 @@ const (
 	Signer_GetStatus_FullMethodName      = "/oncesig.v1.Signer/GetStatus"
 	Signer_GetCoordinator_FullMethodName = "/oncesig.v1.Signer/GetCoordinator"
 	Signer_GetManifest_FullMethodName    = "/oncesig.v1.Signer/GetManifest"
+	Signer_GetSignedState_FullMethodName = "/oncesig.v1.Signer/GetSignedState"
 )
 
 // SignerClient is the client API for Signer service.
@@ -78,6 +79,8 @@ type SignerClient interface {
 	GetCoordinator(ctx context.Context, in *GetCoordinatorRequest, opts ...grpc.CallOption) (*Coordinator, error)
 	// Returns the coordinator's manifest, from which a client learns of a successor.
 	GetManifest(ctx context.Context, in *GetManifestRequest, opts ...grpc.CallOption) (*Manifest, error)
+	// Has the parties sign which policies and manifests they hold, for operators' commands.
+	GetSignedState(ctx context.Context, in *GetSignedStateRequest, opts ...grpc.CallOption) (*SignedState, error)
 }
 
 type signerClient struct {
@@ -231,6 +234,16 @@ func (c *signerClient) GetManifest(ctx context.Context, in *GetManifestRequest, 
 	return out, nil
 }
 
+func (c *signerClient) GetSignedState(ctx context.Context, in *GetSignedStateRequest, opts ...grpc.CallOption) (*SignedState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignedState)
+	err := c.cc.Invoke(ctx, Signer_GetSignedState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SignerServer is the server API for Signer service.
 // All implementations must embed UnimplementedSignerServer
 // for forward compatibility.
@@ -273,6 +286,8 @@ type SignerServer interface {
 	GetCoordinator(context.Context, *GetCoordinatorRequest) (*Coordinator, error)
 	// Returns the coordinator's manifest, from which a client learns of a successor.
 	GetManifest(context.Context, *GetManifestRequest) (*Manifest, error)
+	// Has the parties sign which policies and manifests they hold, for operators' commands.
+	GetSignedState(context.Context, *GetSignedStateRequest) (*SignedState, error)
 	mustEmbedUnimplementedSignerServer()
 }
 
@@ -324,6 +339,9 @@ func (UnimplementedSignerServer) GetCoordinator(context.Context, *GetCoordinator
 }
 func (UnimplementedSignerServer) GetManifest(context.Context, *GetManifestRequest) (*Manifest, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetManifest not implemented")
+}
+func (UnimplementedSignerServer) GetSignedState(context.Context, *GetSignedStateRequest) (*SignedState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSignedState not implemented")
 }
 func (UnimplementedSignerServer) mustEmbedUnimplementedSignerServer() {}
 func (UnimplementedSignerServer) testEmbeddedByValue()                {}
@@ -587,6 +605,24 @@ func _Signer_GetManifest_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Signer_GetSignedState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSignedStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).GetSignedState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_GetSignedState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).GetSignedState(ctx, req.(*GetSignedStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Signer_ServiceDesc is the grpc.ServiceDesc for Signer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -645,6 +681,10 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetManifest",
 			Handler:    _Signer_GetManifest_Handler,
+		},
+		{
+			MethodName: "GetSignedState",
+			Handler:    _Signer_GetSignedState_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -48,11 +48,12 @@ type cell struct {
 
 // view is the cells at one moment. It never changes.
 type view struct {
-	cluster ident.Cluster
-	all     []*cell // by number
-	stamps  []*cell // those that may give stamps, best first
-	usual   []*cell // those that are settled, as they rank without a detour
-	maker   *cell   // of keys
+	manifest *manifest.Manifest
+	cluster  ident.Cluster
+	all      []*cell // by number
+	stamps   []*cell // those that may give stamps, best first
+	usual    []*cell // those that are settled, as they rank without a detour
+	maker    *cell   // of keys
 }
 
 func (v *view) find(number ident.Cell) *cell {
@@ -98,6 +99,7 @@ func (r *Router) Adopt(m *manifest.Manifest) {
 			c.Log().Info("retiring the cell: it gets no new request IDs")
 		}
 		c.Follow(m)
+		c.Step(func() { c.machine.Relay().AdoptManifest(m) })
 	}
 	slices.SortFunc(all, func(a, b *cell) int { return cmp.Compare(a.number, b.number) })
 	r.publish(all, now)
@@ -138,7 +140,7 @@ func (r *Router) home() int {
 // coordinator of one home starts the others elsewhere, to share out its load.
 // A retired cell comes last, for when no listed one can sign yet.
 func (r *Router) publish(all []*cell, now time.Time) {
-	v := &view{cluster: r.manifest.Cluster(), all: all}
+	v := &view{manifest: r.manifest, cluster: r.manifest.Cluster(), all: all}
 	v.maker = v.find(r.manifest.Cells[0].Number)
 	listed, home := r.manifest.Cells, r.home()
 	others := slices.Concat(listed[home+1:], listed[:home])

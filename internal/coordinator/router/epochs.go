@@ -34,6 +34,7 @@ type epoch struct {
 type chain struct {
 	epochs   []*epoch // newest first
 	stamping *epoch
+	lookouts []*lookout
 	next     ident.Cell // the first of a successor to them all
 }
 
@@ -48,17 +49,17 @@ func NewEpochs(cfg Config) *Epochs {
 func (e *Epochs) Adopt(m *manifest.Manifest) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	old, next, own := e.chain.Load(), &chain{next: m.NextCell()}, m.Coordinator(e.cfg.Number).Fingerprint()
+	old, next := e.chain.Load(), &chain{next: m.NextCell()}
 	for _, living := range m.Living() {
 		i := slices.IndexFunc(old.epochs, func(x *epoch) bool { return x.id == living.Cluster().ID })
-		if card := living.Coordinator(e.cfg.Number); i < 0 && (card == nil || card.Fingerprint() != own) {
+		if i < 0 && !e.listedIn(living, m) {
 			continue
 		}
 		x := &epoch{Router: New(e.cfg), id: living.Cluster().ID, firstCell: living.FirstCell, unready: time.Now(), known: old.stamping == nil}
 		if i >= 0 {
 			x = old.epochs[i]
 		}
-		if i < 0 || living.Revision > x.manifest.Revision {
+		if i < 0 || living.Edition().Compare(x.manifest.Edition()) > 0 {
 			x.Adopt(living)
 		}
 		next.epochs = append(next.epochs, x)
@@ -66,12 +67,19 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 	if next.stamping = old.stamping; !slices.Contains(next.epochs, next.stamping) {
 		next.stamping = next.epochs[len(next.epochs)-1]
 	}
+	next.lookouts = e.post(m, old.lookouts)
 	e.chain.Store(next)
 	for _, x := range old.epochs {
 		if !slices.Contains(next.epochs, x) {
 			x.dismiss()
 		}
 	}
+}
+
+// listedIn reports whether an earlier epoch has the card that m has for this coordinator.
+func (e *Epochs) listedIn(earlier, m *manifest.Manifest) bool {
+	card := earlier.Coordinator(e.cfg.Number)
+	return card != nil && card.Fingerprint() == m.Coordinator(e.cfg.Number).Fingerprint()
 }
 
 // dismiss gives each cell's machine the time to refuse what it still holds.
@@ -108,7 +116,7 @@ func (e *Epochs) tendOnce(now time.Time) {
 		if !x.Ready() {
 			x.unready = now
 		} else if x.known || now.Sub(x.unready) > settling || !c.stamping.Ready() {
-			e.chain.Store(&chain{epochs: c.epochs, stamping: x, next: c.next})
+			e.chain.Store(&chain{epochs: c.epochs, stamping: x, lookouts: c.lookouts, next: c.next})
 			e.cfg.Log.Info("new request IDs now go to the successor", "first_cell", x.firstCell)
 			return
 		}
@@ -174,7 +182,12 @@ func (e *Epochs) Unready() string { return e.chain.Load().stamping.Unready() }
 
 // Status implements service.Signer, for the epoch that gets new IDs.
 func (e *Epochs) Status(ctx context.Context) (*status.Cluster, error) {
-	return e.chain.Load().stamping.Status(ctx)
+	c := e.chain.Load()
+	cluster, err := c.stamping.Status(ctx)
+	if err == nil {
+		cluster.Survivors = c.survivors()
+	}
+	return cluster, err
 }
 
 // Local is [Router.Local] for every epoch, oldest first.
@@ -201,6 +214,9 @@ func (e *Epochs) Drain() {
 func (e *Epochs) Close() {
 	for _, x := range e.chain.Load().epochs {
 		x.Close()
+	}
+	for _, l := range e.chain.Load().lookouts {
+		l.close()
 	}
 }
 

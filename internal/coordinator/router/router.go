@@ -136,21 +136,14 @@ func (r *Router) Unready() string {
 // Status implements service.Signer.
 func (r *Router) Status(ctx context.Context) (*status.Cluster, error) {
 	v := r.view.Load()
-	answers := make([]chan status.Cell, len(v.all))
+	cells, err := gather(ctx, v.all, func(c *cell, answer func(status.Cell)) { c.machine.Status(answer) })
+	if err != nil {
+		return nil, err
+	}
 	for i, c := range v.all {
-		answers[i] = make(chan status.Cell, 1)
-		c.Step(func() { c.machine.Status(func(s status.Cell) { answers[i] <- s }) })
+		cells[i].Removed = v.manifest.Cell(c.number) == nil
 	}
-	cluster := &status.Cluster{Threshold: v.cluster.Threshold, Parties: v.cluster.Parties}
-	for _, answer := range answers {
-		select {
-		case s := <-answer:
-			cluster.Cells = append(cluster.Cells, s)
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	return cluster, nil
+	return &status.Cluster{Threshold: v.cluster.Threshold, Parties: v.cluster.Parties, Cells: cells}, nil
 }
 
 // Local is each cell's coordinator's account of itself.

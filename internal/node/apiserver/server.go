@@ -40,6 +40,7 @@ type Config struct {
 	Manifest *manifest.Manifest
 	Signer   service.Signer
 	Keys     service.Keys
+	Poller   service.Poller
 	Secret   *secret.Coordinator
 	// Client and Token are a Bearer, which SetBearers replaces.
 	Client *secret.Client
@@ -63,7 +64,7 @@ func New(cfg Config) *Server {
 	s := &Server{control: admission.New(cfg.Manifest, cfg.Secret, cmp.Or(cfg.Limits, admission.DefaultLimits), cfg.TLS != nil)}
 	var closing context.Context
 	closing, s.close = context.WithCancel(context.Background())
-	s.api = handlers.New(closing, &s.crew, handlers.Config{Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Log: cfg.Log})
+	s.api = handlers.New(closing, &s.crew, handlers.Config{Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Log: cfg.Log})
 	s.port = connections.New(closing, connections.Config{
 		Admission: s.control, Crew: &s.crew, TLS: cfg.TLS, Dialect: native, Stamped: s.api.Stamped,
 		Routes: slices.Concat(s.schemaRoutes(), s.probeRoutes(), s.transitRoutes()),

@@ -65,7 +65,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	r, latency := newRouter(cfg, api.Secret.Number, credentials, log), metrics.NewLatency()
 	r.Adopt(api.Manifest)
 	defer r.Close()
-	api.Signer, api.Keys = timedSigner{r, latency}, r.Keys()
+	api.Signer, api.Keys, api.Poller = timedSigner{r, latency}, r.Keys(), r
 	server := apiserver.New(api)
 	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, func(m *manifest.Manifest) {
 		r.Adopt(m)

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -58,7 +57,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	log := newLogger(&cfg.Node)
 	defer endSoonAfter(ctx, os.Exit)()
 	tuneRuntime(ctx, &cfg.Node, partyRole)
-	setup, err := loadParty(cfg, hooks.Start)
+	setup, file, err := loadParty(cfg, hooks.Start)
 	if err != nil {
 		return err
 	}
@@ -80,14 +79,16 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 
-	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, log)}
+	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, log), revised: make(chan struct{}, 1)}
+	p.cell, setup.Revised = m.Cell(self.Cell), p.noteRevised
 	defer p.close()
 	p.Step(func() {
 		p.party = party.New(hook[host.Host](hooks.Host, p.Process), hook[host.Disk](hooks.Disk, dir), setup)
+		p.party.SetManifest(file)
 	})
 	p.start(hook[host.Machine](hooks.Machine, p.party))
 	p.net.Serve(listener)
-	p.follow(m)
+	p.followParty(ctx)
 
 	watchers := p.watchers(cfg, setup)
 	stopAdmin, err := admin[status.Party]{
@@ -121,27 +122,28 @@ func listen(address string) (*net.TCPListener, error) {
 	}
 }
 
-func loadParty(cfg *config.Party, start func(safety.Config) *safety.Incarnation) (setup party.Config, err error) {
-	if setup.Manifest, err = manifest.Load(cfg.Manifest); err != nil {
-		return setup, err
+// loadParty also returns what the manifest's file holds, which may be this epoch's retirement.
+func loadParty(cfg *config.Party, start func(safety.Config) *safety.Incarnation) (setup party.Config, file *manifest.Manifest, err error) {
+	if file, err = manifest.Load(cfg.Manifest); err != nil {
+		return setup, nil, err
 	}
 	if setup.Secret, err = secret.LoadParty(cfg.Secret); err != nil {
-		return setup, err
+		return setup, nil, err
 	}
-	if err := setup.Secret.Check(setup.Manifest); err != nil {
-		return setup, fmt.Errorf("%s: %w", cfg.Secret, err)
+	if setup.Manifest, err = ownEpoch(file, setup.Secret); err != nil {
+		return setup, nil, fmt.Errorf("%s: %w", cfg.Secret, err)
 	}
 	if setup.Manifest.Cell(cfg.Cell) == nil {
-		return setup, fmt.Errorf("%s lists no cell %d", cfg.Manifest, cfg.Cell)
+		return setup, nil, fmt.Errorf("%s lists no cell %d", cfg.Manifest, cfg.Cell)
 	}
 	if setup.Policy, err = policy.Load(setup.Manifest, setup.Secret.Number, cfg.Policy); err != nil {
-		return setup, err
+		return setup, nil, err
 	}
 	if start == nil {
 		start = safety.Start
 	}
 	setup.Incarnation, setup.Tuning = start(party.Identity(setup.Manifest, setup.Secret, cfg.Cell)), Tuning(cfg)
-	return setup, nil
+	return setup, file, nil
 }
 
 // Tuning is the defaults with what cfg sets.
@@ -160,7 +162,8 @@ func Tuning(cfg *config.Party) party.Tuning {
 
 type partyDaemon struct {
 	*station
-	party *party.Party
+	party   *party.Party
+	revised chan struct{}
 }
 
 func (p *partyDaemon) status() status.Party { return ask(p.station, p.party.Status) }
@@ -180,32 +183,4 @@ func (p *partyDaemon) drain() <-chan struct{} {
 	drained := make(chan struct{})
 	p.Step(func() { p.party.Drain(func() { close(drained) }) })
 	return drained
-}
-
-func (p *partyDaemon) watchers(cfg *config.Party, setup party.Config) []*watcher {
-	current := setup.Policy
-	adoptPolicy := func(text []byte) error {
-		next, err := policy.ParseText(setup.Manifest, p.self.Party, text)
-		if err != nil || bytes.Equal(next.Bytes(), current.Bytes()) {
-			return err
-		}
-		if next.Version() <= current.Version() {
-			return fmt.Errorf("%w: version %d is not later than %d", policy.ErrInvalid, next.Version(), current.Version())
-		}
-		current = next
-		p.Step(func() { p.party.SetPolicy(next) })
-		p.Log().Info("reloaded the policy", "version", next.Version())
-		return nil
-	}
-	adoptManifest := func(m *manifest.Manifest) {
-		p.Step(func() { p.party.SetManifest(m) })
-		p.follow(m)
-		if m.Cell(p.self.Cell) == nil {
-			p.Log().Warn("this cell is retired: stop the party once its request IDs are no longer needed")
-		}
-	}
-	return []*watcher{
-		watchManifest(cfg.Manifest, setup.Manifest, p.Log(), setup.Secret.Check, adoptManifest),
-		{path: cfg.Policy, apply: adoptPolicy},
-	}
 }

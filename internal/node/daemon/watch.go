@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -101,19 +102,33 @@ func watchManifest(path string, current *manifest.Manifest, log *slog.Logger,
 		switch {
 		case err != nil:
 			return err
-		case m.Digest() == current.Digest():
+		case m.Digest() == current.Digest() && m.Givers() == current.Givers():
 			return nil
+		case m.Digest() == current.Digest(): // old operators have added signatures, which clients need
 		case !m.Descends(current):
 			return fmt.Errorf("%w: it describes another cluster", manifest.ErrInvalid)
-		case m.Cluster() == current.Cluster() && m.Revision <= current.Revision:
-			return fmt.Errorf("%w: revision %d is not later than %d", manifest.ErrInvalid, m.Revision, current.Revision)
+		case m.Cluster() == current.Cluster():
+			err = checkLater(m, current)
+		default:
+			err = m.Follows(current)
 		}
-		if err := check(m); err != nil {
+		if err := cmp.Or(err, check(m)); err != nil {
 			return err
 		}
 		current = m
 		adopt(m)
-		log.Info("reloaded the manifest", "epoch", m.Epoch(), "revision", m.Revision, "cells", len(m.Cells), "coordinators", len(m.Coordinators))
+		logManifest(log, m)
 		return nil
 	}}
+}
+
+func checkLater(m, current *manifest.Manifest) error {
+	if m.Edition().Compare(current.Edition()) <= 0 {
+		return fmt.Errorf("%w: revision %d is not later than %d", manifest.ErrInvalid, m.Revision, current.Revision)
+	}
+	return nil
+}
+
+func logManifest(log *slog.Logger, m *manifest.Manifest) {
+	log.Info("reloaded the manifest", "epoch", m.Epoch(), "revision", m.Revision, "cells", len(m.Cells), "coordinators", len(m.Coordinators))
 }

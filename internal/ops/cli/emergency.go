@@ -1,23 +1,17 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/ops/oncall"
-	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
-	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // These commands are typed in a hurry. Each checks with the cluster that what it
@@ -34,6 +28,7 @@ type operatorLink struct {
 	cmd     *cobra.Command
 	route   *connectFlags
 	offline bool
+	visitor bool // it asks as nobody
 	client  *client.Client
 }
 
@@ -47,6 +42,9 @@ func (l *operatorLink) open() (_ *client.Client, err error) {
 	if l.client == nil {
 		flag := func(name string) string { return l.cmd.Flag(name).Value.String() }
 		l.client, err = l.route.openAs(func(string) (client.Access, error) {
+			if l.visitor {
+				return visit(flag("manifest"))
+			}
 			identity, err := client.LoadOperator(flag("manifest"), flag("admin-key"))
 			return client.Access{Identity: identity}, err
 		})
@@ -187,121 +185,4 @@ func setListed[T comparable](list *[]T, args []string, listed bool, parse func(s
 		}
 	}
 	return nil
-}
-
-// awaitFlags say what was revoked, and what is good enough.
-type awaitFlags struct {
-	*keyFlags
-	card, key string
-	hosts     int
-	wait      time.Duration
-}
-
-func newAwaitCmd() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "await (--card FILE | --key KEY) POLICY...",
-		Short: "Wait until a revocation is on the parties' disks, and say how many hostile hosts it withstands",
-		Long: `Check that each of the operators' policy files stops a client or a key. Then wait for every
-party of every cell to acknowledge them, and say how many hostile hosts could not undo that.`,
-		Example: `  oncesig policy await --card payments.card policy[1-4].toml
-  oncesig policy await --card payments.card --group retail policy[1-4].toml
-  oncesig policy await --key treasury policy[1-4].toml`,
-		Args: positional(1),
-	}
-	f, manifestPath := awaitFlags{keyFlags: addKeyFlags(cmd)}, manifestFileFlag(cmd)
-	adminKeyFlag(cmd)
-	cmd.Flags().StringVar(&f.card, "card", "", "the revoked client's card `FILE`; with --group, it was denied only that")
-	cmd.Flags().StringVar(&f.key, "key", "", "the disabled key's ID or label")
-	cmd.Flags().IntVar(&f.hosts, "hosts", 1, "fail unless it withstands this many hostile hosts")
-	cmd.Flags().DurationVar(&f.wait, "wait", 10*time.Second, "how long to wait for the last acknowledgement")
-	cobra.CheckErr(cmd.Flags().MarkHidden("offline"))
-	cmd.MarkFlagsOneRequired("card", "key")
-	cmd.MarkFlagsMutuallyExclusive("card", "key")
-	cmd.MarkFlagsMutuallyExclusive("card", "path")
-	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		defer f.close()
-		m, err := manifest.Load(*manifestPath)
-		if err != nil {
-			return err
-		}
-		if f.hosts < 0 || f.hosts >= m.Threshold {
-			return fmt.Errorf("--hosts is 0 to %d, since %d hostile hosts can undo any revocation", m.Threshold-1, m.Threshold)
-		}
-		revocation, err := f.load(m, paths)
-		if err != nil {
-			return err
-		}
-		if err := f.gather(cmd.Context(), revocation, m.Threshold-1); err != nil {
-			return err
-		}
-		if fmt.Fprintln(cmd.OutOrStdout(), revocation); revocation.Withstands() < f.hosts {
-			return fmt.Errorf("it does not withstand %d yet; install the policies, bring the parties above back, and run this again", f.hosts)
-		}
-		return nil
-	}
-	return cmd
-}
-
-func (f *awaitFlags) load(m *manifest.Manifest, paths []string) (*oncall.Revocation, error) {
-	stops, err := f.stops()
-	if err != nil {
-		return nil, err
-	}
-	policies := make([]*policy.Signed, len(paths))
-	for i, path := range paths {
-		if policies[i], err = policy.LoadAny(m, path); err != nil {
-			return nil, err
-		}
-		if !stops(policies[i]) {
-			return nil, fmt.Errorf("%s: version %d of party %d's policy still allows it", path, policies[i].Version(), policies[i].Party())
-		}
-	}
-	return oncall.NewRevocation(m, policies)
-}
-
-// stops tells whether a policy forbids what the flags name.
-func (f *awaitFlags) stops() (func(*policy.Signed) bool, error) {
-	if f.card == "" {
-		key, err := f.resolve(f.key, func(ident.Key) bool { return false })
-		return func(s *policy.Signed) bool { return s.Disables(key) }, err
-	}
-	key, err := secret.LoadClientCard(f.card)
-	group, onlyGroup := pb.Group(strings.TrimSpace(f.group)), f.cmd.Flags().Changed("group")
-	if err == nil && onlyGroup {
-		err = f.checkGroup(group)
-	}
-	return func(s *policy.Signed) bool {
-		return !slices.ContainsFunc(s.Rules().Clients, func(c policy.Client) bool {
-			return c.Key == key && (!onlyGroup || c.Has(group))
-		})
-	}, err
-}
-
-// checkGroup refuses a misspelt group, which every policy would deny.
-func (f *awaitFlags) checkGroup(group string) error {
-	c, err := f.open()
-	if err != nil {
-		return err
-	}
-	page, err := c.ListKeys(f.cmd.Context(), group, "", 1)
-	if err == nil && len(page.Keys) == 0 {
-		err = fmt.Errorf("no key is in group %q; check its spelling", group)
-	}
-	return err
-}
-
-func (f *awaitFlags) gather(ctx context.Context, r *oncall.Revocation, best int) error {
-	c, err := f.open()
-	if err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(f.wait); ; time.Sleep(200 * time.Millisecond) {
-		cluster, err := oncall.Fetch(ctx, c)
-		if err == nil {
-			err = r.Take(cluster)
-		}
-		if err != nil || r.Withstands() == best || time.Now().After(deadline) {
-			return err
-		}
-	}
 }

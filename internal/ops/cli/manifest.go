@@ -112,21 +112,23 @@ func newManifestReviseCmd() *cobra.Command {
 gives an existing one new addresses. As many operators as the threshold must sign the draft.`,
 		Args: cobra.NoArgs,
 	}
-	path, cellSpecs := manifestFileFlag(cmd), cellsFlag(cmd)
+	path, cellSpecs, link := manifestFileFlag(cmd), cellsFlag(cmd), addVisitorLink(cmd)
 	out := cmd.Flags().String("out", "", "the new `file` for the draft")
 	cards := cmd.Flags().StringArray("add-coordinator", nil, "a coordinator's `card` file; may be repeated")
 	oldCoordinators := cmd.Flags().IntSlice("remove-coordinator", nil, "coordinators' `numbers`")
 	oldCells := cmd.Flags().IntSlice("remove-cell", nil, "cells' `numbers`")
-	retired := cmd.Flags().Bool("retire", false, "in a successor: say that earlier epochs are gone, so that coordinators forget them")
+	retired := cmd.Flags().Bool("retire", false, "in a successor: stop the parties of earlier epochs for good, and make coordinators forget them")
 	earlier := cmd.Flags().String("predecessor", "", "in a successor: the `file` of a later revision of the epoch before")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *out == "" || len(*cellSpecs)+len(*cards)+len(*oldCoordinators)+len(*oldCells)+len(*earlier) == 0 && !*retired {
 			return errors.New("give --out, and at least one of --cell, --remove-cell, --add-coordinator, --remove-coordinator, --retire and --predecessor")
 		}
-		m, err := manifest.Load(*path)
+		defer link.close()
+		history, err := loadLatest(link, *path)
 		if err != nil {
 			return err
 		}
+		m := history.InForce()
 		parties, added, cardsErr := loadCards(*cards)
 		cells, cellsErr := parseCells(*cellSpecs)
 		keptCoordinators, err := withoutNumbers(m.Coordinators, *oldCoordinators, "coordinator", func(c manifest.Card) int { return int(c.Number) })
@@ -146,8 +148,14 @@ gives an existing one new addresses. As many operators as the threshold must sig
 				return err
 			}
 		}
+		ending := m.Ending
+		if *retired && ending == "" {
+			if ending, err = link.ending(m); err != nil {
+				return err
+			}
+		}
 		next, err := m.Revise(func(c *manifest.Contents) {
-			c.Predecessor, c.Retired = predecessor, c.Retired || *retired
+			c.Predecessor, c.Retired, c.Ending = predecessor, c.Retired || *retired, ending
 			c.Coordinators, c.Cells = append(keptCoordinators, added...), append(keptCells, cells...)
 		})
 		if err == nil {
@@ -188,16 +196,22 @@ func onDraft(cmd *cobra.Command, change func(m *manifest.Manifest, args []string
 
 func newManifestSignCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign", Short: "Add an operator's signature, if its own card is there unchanged", Args: cobra.NoArgs}
-	adminPath, handOver := adminKeyFlag(cmd), addHandOverFlags(cmd)
+	adminPath, handOver, link := adminKeyFlag(cmd), addHandOverFlags(cmd), addOperatorLink(cmd)
 	return onDraft(cmd, func(m *manifest.Manifest, _ []string) error {
 		admin, err := secret.LoadAdmin(*adminPath)
 		if err != nil {
 			return err
 		}
 		if admin.Gives(m) || handOver.to != "" {
-			return handOver.sign(m, admin)
+			err = handOver.sign(m, admin)
+		} else {
+			err = admin.Sign(m)
 		}
-		return admin.Sign(m)
+		if err != nil {
+			return err
+		}
+		defer link.close()
+		return link.vet(m, admin.Gives(m))
 	})
 }
 

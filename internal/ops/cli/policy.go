@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,7 @@ func init() {
 	register("", func() *cobra.Command { return commandGroup("policy", "Say which clients may use this party's shares") })
 	for _, build := range []func() *cobra.Command{
 		newPolicyInitCmd, newPolicyShowCmd, newAddClientCmd, newAddClientsCmd, newRevokeClientCmd,
-		newAllowGroupCmd, newDenyGroupCmd,
+		newAllowGroupCmd, newDenyGroupCmd, newRequireApproverCmd, newDropApproverCmd,
 	} {
 		register("policy", build)
 	}
@@ -101,8 +102,13 @@ func positional(count int) cobra.PositionalArgs {
 
 func newPolicyInitCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "init", Short: "Sign a first policy, which allows nothing", Args: cobra.NoArgs}
-	version := cmd.Flags().Uint64("version", 1, "the version to start at; to replace a lost policy, go above the one that status shows")
+	version := cmd.Flags().Uint64("version", 1, "the version to start at")
+	lost := cmd.Flags().Bool("lost", false, "replace a lost policy: take the version from the clock, so that it is above every earlier one")
+	cmd.MarkFlagsMutuallyExclusive("version", "lost")
 	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, _ []string) error {
+		if *lost { // never from the cluster, where a liar could name the highest that there is (rule 27)
+			*version = uint64(time.Now().UnixMilli())
+		}
 		first, err := policy.Sign(m, admin, *version, policy.Rules{})
 		if err != nil {
 			return err
@@ -136,6 +142,9 @@ func printPolicy(w io.Writer, s *policy.Signed) {
 	}
 	for _, c := range rules.Clients {
 		fmt.Fprintf(w, "client       %v %q use=%q create=%q\n", c.Key.ID(), c.Name, c.Use, c.Create)
+		for _, a := range c.Approvers {
+			fmt.Fprintf(w, "  approver   %v for group %q\n", a.Key.ID(), a.Group)
+		}
 	}
 	for _, key := range rules.Disabled {
 		fmt.Fprintf(w, "disabled     %v\n", key)
@@ -218,12 +227,49 @@ func newDenyGroupCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		groups := args[1:]
-		for i, group := range groups {
-			if !slices.Contains(client.Use, group) {
-				groups[i] = pb.Label(group)
+		return client.Deny(spellGroups(args[1:], client.Use), *createOnly)
+	})
+}
+
+// spellGroups normalizes what was typed, but for names that a policy lists exactly so.
+func spellGroups(typed, listed []string) []string {
+	for i, group := range typed {
+		if !slices.Contains(listed, group) {
+			typed[i] = pb.Label(group)
+		}
+	}
+	return typed
+}
+
+func newRequireApproverCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "require-approver CLIENT CARD GROUP...", Args: positional(3),
+		Short: "Make a client need a second client's approval to sign with the keys of groups, or of all with '*'",
+	}
+	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
+		client, err := rules.Find(args[0])
+		if err != nil {
+			return err
+		}
+		groups := spellGroups(args[2:], client.Use)
+		for _, group := range groups {
+			if group = strings.TrimSpace(group); group != policy.AnyGroup && !client.Uses(group) {
+				return fmt.Errorf("client %q may not use group %.140q, so an approver would guard nothing; check its spelling, or give '*'", client.Name, group)
 			}
 		}
-		return client.Deny(groups, *createOnly)
+		approver, err := secret.LoadClientCard(args[1])
+		client.Guard(groups, approver)
+		return err
+	})
+}
+
+func newDropApproverCmd() *cobra.Command {
+	cmd := &cobra.Command{Use: "drop-approver CLIENT GROUP...", Short: "Undo require-approver", Args: positional(2)}
+	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
+		client, err := rules.Find(args[0])
+		if err != nil {
+			return err
+		}
+		return client.Unguard(spellGroups(args[1:], client.Use))
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/ops/retire"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -37,17 +38,20 @@ func newSuccessionDraftCmd() *cobra.Command {
 binding and the coordinators, and numbers its cells from the next hundred.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	path := manifestFileFlag(cmd)
+	path, link := manifestFileFlag(cmd), addVisitorLink(cmd)
 	out := cmd.Flags().String("out", "", "the new `file` for the draft")
 	cells := cmd.Flags().StringArray("addresses", nil, "a cell's `HOST:PORT,...` with an address for each party in order; may be repeated")
 	threshold := cmd.Flags().Int("threshold", 0, "how many parties sign: over half, and not all (default: the least such number)")
 	unfinished := cmd.Flags().Bool("unfinished", false, "the handover to --manifest's parties cannot end, so take the keys from the epoch before")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("out"), cmd.MarkFlagRequired("addresses")))
 	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
-		old, err := manifest.Load(*path)
+		defer link.close()
+		link.offline = link.offline || *unfinished // no coordinator serves an epoch that never had keys
+		history, err := loadLatest(link, *path)
 		if err != nil {
 			return err
 		}
+		old := history.InForce()
 		parties, coordinators, err := loadCards(cards)
 		if err != nil {
 			return err
@@ -55,14 +59,14 @@ binding and the coordinators, and numbers its cells from the next hundred.`,
 		c := manifest.Contents{
 			Threshold: *threshold, Binding: old.Binding, Parties: parties, Coordinators: slices.Concat(old.Coordinators, coordinators),
 		}
-		c.Unfinished = *unfinished
+		c.Unfinished, c.Removed = *unfinished, old.Removed
 		if !cmd.Flags().Changed("threshold") {
 			c.Threshold = len(parties)/2 + 1
 		}
 		for i, list := range *cells {
 			c.Cells = append(c.Cells, manifest.Cell{Number: old.NextCell() + ident.Cell(i), Addresses: splitAddresses(list)})
 		}
-		next, err := old.Succeed(c)
+		next, err := history.Latest().Succeed(c)
 		if err != nil {
 			return err
 		}
@@ -102,13 +106,17 @@ func (f *handOverFlags) sign(m *manifest.Manifest, admin *secret.Admin) error {
 
 func newSuccessionPolicyCmd() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "policy OLD_POLICY OTHERS...",
-		Short: "Sign a first policy with the clients and disabled keys of one from the last epoch",
-		Long: `Sign a first policy with the clients and disabled keys of one from the last epoch.
-Give the other old operators' policies too: it allows only what t of them all do.`,
-		Args: cobra.MinimumNArgs(1),
+		Use:   "policy (--like N | OLD_POLICY...)",
+		Short: "Sign a first policy with the clients, approvers and disabled keys of one from the last epoch",
+		Long: `Sign a first policy like that of one old operator, allowing only what t old operators do.
+It asks the old parties for the latest policies. A file counts only if it is later still,
+and the first file's party stands for --like.`,
 	}
+	link := addOperatorLink(cmd)
+	like := cmd.Flags().Uint8("like", 0, "the `number` of the old party whose policy to start from")
+	cobra.CheckErr(cmd.Flags().MarkHidden("offline"))
 	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, args []string) error {
+		defer link.close()
 		if m.Predecessor == nil {
 			return errors.New("the manifest is not a successor's")
 		}
@@ -118,9 +126,19 @@ Give the other old operators' policies too: it allows only what t of them all do
 			if err != nil {
 				return err
 			}
-			old = append(old, signed)
+			old, *like = append(old, signed), cmp.Or(*like, uint8(signed.Party()))
 		}
-		rules, err := policy.Carry(m.Source().Cluster(), old[0], old[1:]...)
+		if *like == 0 {
+			return errors.New("give --like, with the number of the old party whose policy to start from")
+		}
+		state, err := askSource(link, m)
+		if err != nil {
+			return fmt.Errorf("the old parties must show their latest policies, since files may be from before a revocation: %w", err)
+		}
+		if err := checkBuiltOn(m, state.History); err != nil {
+			return err
+		}
+		rules, err := policy.Carry(m.Source().Cluster(), ident.Party(*like), append(old, state.Policies...)...)
 		if err != nil {
 			return err
 		}
@@ -131,6 +149,14 @@ Give the other old operators' policies too: it allows only what t of them all do
 		printPolicy(cmd.OutOrStdout(), first)
 		return announcePolicy(cmd, path, first, first.Create(path))
 	})
+}
+
+func askSource(link *operatorLink, successor *manifest.Manifest) (*oncall.State, error) {
+	c, err := link.open()
+	if err != nil {
+		return nil, err
+	}
+	return oncall.Latest(link.cmd.Context(), c, oncall.Question{Epoch: successor.Source(), Policies: true, Successor: successor})
 }
 
 func newSuccessionRunCmd() *cobra.Command {

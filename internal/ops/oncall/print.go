@@ -23,7 +23,9 @@ func Print(w io.Writer, c *status.Cluster) error {
 			out.WriteString("\n")
 		}
 		verdict := "can sign"
-		if !cell.Coordinator.Ready {
+		if cell.Removed {
+			verdict = "is removed, and only answers for old request IDs"
+		} else if !cell.Coordinator.Ready {
 			verdict = "CANNOT SIGN"
 		}
 		fmt.Fprintf(&out, "Cell %d %s: %d of %d parties ready (%d needed), %d lanes usable; coordinator version %s\n\n",
@@ -32,7 +34,10 @@ func Print(w io.Writer, c *status.Cluster) error {
 			fmt.Fprintf(&out, "Requests are being refused: %s.\n\n", plain(why))
 		}
 		printParties(&out, cell, c.Parties)
-		printAlarms(&out, cell)
+		printAlarms(&out, cell, len(c.Survivors) > 0)
+	}
+	for _, s := range c.Survivors {
+		fmt.Fprintf(&out, "ALARM old_party_answers: epoch %d is retired, but its party %d in cell %d still runs; end it and destroy its secret\n", s.Epoch, s.Party, s.Cell)
 	}
 	_, err := io.WriteString(w, out.String())
 	return err
@@ -141,9 +146,9 @@ func Alarms(cell status.Cell) (all []Sighting) {
 	return all
 }
 
-func printAlarms(out *strings.Builder, cell status.Cell) {
+func printAlarms(out *strings.Builder, cell status.Cell, moreFollow bool) {
 	alarms := Alarms(cell)
-	if len(alarms) == 0 {
+	if len(alarms) == 0 && !moreFollow {
 		out.WriteString("\nNo alarms.\n")
 		return
 	}

@@ -18,6 +18,9 @@ func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
 		reasons = append(reasons, fmt.Sprintf("only %d parties would be left to sign, and it takes %d", left, c.Threshold))
 	}
 	for _, cell := range c.Cells {
+		if cell.Removed {
+			continue
+		}
 		note := func(format string, args ...any) {
 			reasons = append(reasons, fmt.Sprintf("cell %d: ", cell.Coordinator.Cell)+fmt.Sprintf(format, args...))
 		}

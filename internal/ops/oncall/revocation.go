@@ -1,97 +1,97 @@
 package oncall
 
 import (
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/protocol/status"
-	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
-// ErrSuperseded means that a policy is not the one that the parties obey.
-var ErrSuperseded = errors.New("that policy is not in force")
-
-// Revocation gathers the parties' acknowledgements of some operators' policies.
-// It believes only what they signed, so a coordinator can hold it up and no more.
+// Revocation is how firmly something is forbidden (rule 16). It rests only on what
+// operators and parties have signed, so a coordinator can hold it up and no more.
 type Revocation struct {
-	manifest *manifest.Manifest
-	policies []*policy.Signed
-	holds    map[ident.Cell]map[ident.Party]ident.PartySet
+	cluster  ident.Cluster
+	revokers ident.PartySet
+	cells    []cellCount
 }
 
-// NewRevocation takes one revoking policy from each of enough operators.
-func NewRevocation(m *manifest.Manifest, policies []*policy.Signed) (*Revocation, error) {
-	r := &Revocation{manifest: m, policies: policies, holds: map[ident.Cell]map[ident.Party]ident.PartySet{}}
-	if c, operators := m.Cluster(), r.operators(); operators.Len() != len(policies) {
-		return nil, errors.New("two of the policies are one operator's")
-	} else if needed := policy.Revokers(c); len(policies) < needed {
-		return nil, fmt.Errorf("it takes the policies of %d operators, and these are of %d: the other %d can still sign", needed, len(policies), c.Parties-len(policies))
+// cellCount gives, for each party that answered, the revokers whose policies it has synced.
+type cellCount struct {
+	number ident.Cell
+	holds  map[ident.Party]ident.PartySet
+}
+
+// Revocation counts the operators whose latest policies forbid something, and the parties
+// that hold them. Some policies may be given that the cluster has yet to see.
+func (s *State) Revocation(forbids func(*policy.Signed) bool, given ...*policy.Signed) *Revocation {
+	m := s.History.InForce()
+	r := &Revocation{cluster: m.Cluster()}
+	revoking := slices.DeleteFunc(policy.Latest(slices.Concat(s.Policies, given)), func(p *policy.Signed) bool { return !forbids(p) })
+	for _, signed := range revoking {
+		r.revokers = r.revokers.With(signed.Party())
 	}
+	numbers := slices.Collect(maps.Keys(s.Held))
+	// A removed cell counts for as long as enough of its parties answer to sign.
+	numbers = slices.DeleteFunc(numbers, func(cell ident.Cell) bool { return m.Cell(cell) != nil || len(s.Held[cell]) < m.Threshold })
 	for _, cell := range m.Cells {
-		r.holds[cell.Number] = map[ident.Party]ident.PartySet{}
+		numbers = append(numbers, cell.Number)
 	}
-	return r, nil
-}
-
-func (r *Revocation) operators() (set ident.PartySet) {
-	for _, s := range r.policies {
-		set = set.With(s.Party())
-	}
-	return set
-}
-
-// Take adds the acknowledgements in a status.
-func (r *Revocation) Take(c *status.Cluster) error {
-	for _, cell := range c.Cells {
-		number := ident.Cell(cell.Coordinator.Cell)
-		if r.holds[number] == nil {
-			return fmt.Errorf("the coordinator serves cell %d, which this manifest lacks; get the latest, or stop a retired cell", number)
-		}
-		for _, p := range cell.Parties {
-			party := ident.Party(p.Party)
-			held, err := policy.ParseHolding(r.manifest, number, party, p.PoliciesHeld)
-			if err != nil {
-				continue
-			}
-			for _, s := range r.policies {
-				switch has := held[s.Party()]; {
-				case has == s.Edition():
-					r.holds[number][party] = r.holds[number][party].With(s.Party())
-				case has.Version >= s.Version() && party == s.Party(): // no other party's word can veto
-					return fmt.Errorf("%w: party %d obeys a policy of version %d that is not the version %d given here", ErrSuperseded, party, has.Version, s.Version())
+	slices.Sort(numbers)
+	for _, number := range numbers {
+		count := cellCount{number, map[ident.Party]ident.PartySet{}}
+		for party, held := range s.Held[number] {
+			var holds ident.PartySet
+			for _, signed := range revoking {
+				if held.Policies[signed.Party()] == signed.Edition() {
+					holds = holds.With(signed.Party())
 				}
 			}
+			count.holds[party] = holds
+		}
+		r.cells = append(r.cells, count)
+	}
+	return r
+}
+
+// holders counts the parties that refuse by themselves.
+func (r *Revocation) holders(c cellCount) (count int) {
+	for _, holds := range c.holds {
+		if holds.Len() >= policy.Revokers(r.cluster) {
+			count++
 		}
 	}
-	return nil
+	return count
 }
 
-// Withstands is how many hostile hosts cannot undo the revocation, or -1 if it is not in force.
+// Withstands is how many hostile hosts cannot undo the revocation, or -1 if it is not done.
 func (r *Revocation) Withstands() int {
-	hosts := r.manifest.Threshold
-	for _, holds := range r.holds {
-		hosts = min(hosts, policy.HostsToUndo(r.manifest.Cluster(), holds))
+	fewest := r.cluster.Parties
+	for _, c := range r.cells {
+		fewest = min(fewest, r.holders(c))
 	}
-	return hosts - 1
+	return max(policy.Withstands(r.cluster, fewest), -1)
 }
 
-// String says, for each cell, who has not acknowledged what, and then the verdict.
+// String says who has revoked, which parties of each cell fall short, and then the verdict.
 func (r *Revocation) String() string {
-	var lines []string
-	everyone := r.manifest.Cluster().Everyone()
-	for _, cell := range r.manifest.Cells {
-		var lacks []string
-		for party := range everyone.All() {
-			if missing := r.operators() &^ r.holds[cell.Number][party]; missing != 0 {
-				lacks = append(lacks, fmt.Sprintf("  party %d has not acknowledged the policies of %v", party, missing))
+	needed := policy.Revokers(r.cluster)
+	lines := []string{fmt.Sprintf("the latest policies of %d operators %v forbid it, and it takes %d", r.revokers.Len(), r.revokers, needed)}
+	for _, c := range r.cells {
+		if r.revokers.Len() < needed {
+			break
+		}
+		lines = append(lines, fmt.Sprintf("cell %d: %d of %d parties hold at least %d of them on disk", c.number, r.holders(c), r.cluster.Parties, needed))
+		for party := range r.cluster.Everyone().All() {
+			switch holds, answered := c.holds[party]; {
+			case !answered:
+				lines = append(lines, fmt.Sprintf("  party %d has not answered", party))
+			case holds.Len() < needed:
+				lines = append(lines, fmt.Sprintf("  party %d has not acknowledged the policies of %v", party, r.revokers&^holds))
 			}
 		}
-		lines = slices.Concat(lines, []string{fmt.Sprintf("cell %d: %d of %d parties hold all %d policies on disk",
-			cell.Number, everyone.Len()-len(lacks), everyone.Len(), len(r.policies))}, lacks)
 	}
 	verdict := fmt.Sprintf("hostile hosts that the revocation withstands: %d", r.Withstands())
 	if r.Withstands() < 0 {

@@ -1,8 +1,10 @@
-// Package relay spreads every operator's newest policy to every node (rule 16),
-// so that a host cannot hide one by cutting its own party's links.
+// Package relay spreads every operator's newest policy, and the manifest's revisions
+// and retirement, to every node (rule 27), so that a host cannot hide one by cutting
+// its own party's links or by restoring its disk.
 //
-// Nodes tell each other which versions they have, and fetch a later one from one
-// peer at a time. A policy is signed, so it does not matter which peer that is.
+// Nodes list what they have to each other, and fetch what they lack from one peer at a
+// time. The files are signed, so it does not matter which peer that is. Only a whole
+// file counts: what a peer merely lists is kept with that peer, and goes with its link.
 package relay
 
 import (
@@ -19,62 +21,74 @@ import (
 const (
 	// patience is how long a peer has to send a copy before the next is asked.
 	patience = 500 * time.Millisecond
-	// repeatEvery makes up for lost announcements.
+	// repeatEvery makes up for lost listings.
 	repeatEvery = 2 * time.Second
 )
 
+// manifests is the topic of the manifests. Every other is a party's number, for its policy.
+const manifests ident.Party = 0
+
 // Relay is one node's copies.
 type Relay struct {
-	host     host.Host
-	manifest *manifest.Manifest
-	adopted  func(*policy.Signed)
-	topics   []topic // by party, less one
-	peers    []*peer
+	// Revised, if set, is called when the history has changed.
+	Revised func()
+	// Acknowledge, if set, answers a challenge.
+	Acknowledge func(policy.Challenge) []byte
+
+	host    host.Host
+	epoch   *manifest.Manifest
+	adopted func(*policy.Signed)
+
+	policies [ident.MaxParties + 1]*policy.Signed
+	history  manifest.History
+	examined map[ident.Edition]bool // valid manifests, kept or not
+	has      policy.Holding
+
+	topics [ident.MaxParties + 1]topic
+	peers  []*peer
+	level  map[ident.Cell]ident.PartySet
+	polls  polls
 }
 
-// topic is one operator's policy.
 type topic struct {
-	newest *policy.Signed
-	askAt  time.Duration
-	asks   int
+	askAt time.Duration
+	asks  int
 }
 
 type peer struct {
 	ident.Peer
-	has    []uint64
-	owes   ident.PartySet // copies that it was asked for
+	has    *policy.Holding // nil until it has said
 	tellAt time.Duration
+	owes   [ident.MaxParties + 1]bool // by topic
 	sent   [ident.MaxParties + 1]delivery
 }
 
 type delivery struct {
-	version uint64
+	edition ident.Edition
 	at      time.Duration
 }
 
-// New starts a relay, which calls adopted with each policy later than it had.
+// New starts a relay, which calls adopted, unless that is nil, with each policy later than it had.
 func New(h host.Host, m *manifest.Manifest, adopted func(*policy.Signed)) *Relay {
-	r := &Relay{host: h, manifest: m, adopted: adopted, topics: make([]topic, m.Cluster().Parties)}
+	r := &Relay{
+		host: h, epoch: m, adopted: adopted, history: manifest.NewHistory(m), level: map[ident.Cell]ident.PartySet{},
+		has: policy.Holding{Manifests: []ident.Edition{m.Edition()}}, examined: map[ident.Edition]bool{m.Edition(): true},
+	}
 	host.Every(h, patience, r.tend)
 	return r
 }
 
 // Newest is the latest policy seen of a party's operator, or nil.
 func (r *Relay) Newest(p ident.Party) *policy.Signed {
-	if p < 1 || int(p) > len(r.topics) {
+	if int(p) >= len(r.policies) {
 		return nil
 	}
-	return r.topics[p-1].newest
+	return r.policies[p]
 }
 
 // All is the latest policy of every operator that has been heard of.
-func (r *Relay) All() (held []*policy.Signed) {
-	for _, t := range r.topics {
-		if t.newest != nil {
-			held = append(held, t.newest)
-		}
-	}
-	return held
+func (r *Relay) All() []*policy.Signed {
+	return slices.DeleteFunc(slices.Clone(r.policies[:]), func(s *policy.Signed) bool { return s == nil })
 }
 
 // Version is that of Newest, or zero.
@@ -85,24 +99,73 @@ func (r *Relay) Version(p ident.Party) uint64 {
 	return 0
 }
 
+// History is what has been seen of the manifest.
+func (r *Relay) History() manifest.History { return r.history }
+
+// Examined reports whether the relay has had that manifest.
+func (r *Relay) Examined(e ident.Edition) bool { return r.examined[e] }
+
+// Level is the parties of a cell that have given a listing of which the relay has every file.
+// Links do not outlive a process, so each gave it after the relay started.
+func (r *Relay) Level(cell ident.Cell) ident.PartySet { return r.level[cell] }
+
+// Outbid reports whether a party lists a policy of its own that has lost to a rival of the same version.
+func (r *Relay) Outbid(id ident.Peer) bool {
+	p := r.find(id)
+	if p == nil || p.has == nil {
+		return false
+	}
+	listed, known := p.has.Policies[id.Party], r.has.Policies[id.Party]
+	return listed.Version == known.Version && listed.Compare(known) < 0
+}
+
 // Adopt keeps a policy and passes it on, if it is later than any seen.
 func (r *Relay) Adopt(s *policy.Signed) {
-	if s.Version() <= r.Version(s.Party()) {
+	party := s.Party()
+	if s.Edition().Compare(r.has.Policies[party]) <= 0 {
 		return
 	}
-	t := &r.topics[s.Party()-1]
-	t.newest, t.askAt = s, 0
-	r.adopted(s)
-	for _, p := range r.peers {
-		r.tell(p, 0)
+	r.policies[party], r.has.Policies[party], r.topics[party].askAt = s, s.Edition(), 0
+	if r.adopted != nil {
+		r.adopted(s)
 	}
+	r.announce()
+}
+
+// AdoptManifest keeps a signed manifest and passes it on, if it adds to the history.
+func (r *Relay) AdoptManifest(m *manifest.Manifest) {
+	if !r.history.Concerns(m) {
+		return
+	}
+	var kept bool
+	r.examined[m.Edition()], r.topics[manifests].askAt = true, 0
+	if r.history, kept = r.history.With(m); !kept {
+		return
+	}
+	if r.has.Manifests = manifest.Editions(r.history.Files()); r.Revised != nil {
+		r.Revised()
+	}
+	r.announce()
+}
+
+func (r *Relay) announce() {
+	for _, p := range r.peers {
+		r.tell(p, wire.Listing{})
+	}
+}
+
+func (r *Relay) find(id ident.Peer) *peer {
+	if i := slices.IndexFunc(r.peers, func(p *peer) bool { return p.Peer == id }); i >= 0 {
+		return r.peers[i]
+	}
+	return nil
 }
 
 // LinkUp takes any peer, of any cell.
 func (r *Relay) LinkUp(id ident.Peer) {
 	r.LinkDown(id)
 	r.peers = append(r.peers, &peer{Peer: id})
-	r.tell(r.peers[len(r.peers)-1], 0)
+	r.tell(r.peers[len(r.peers)-1], wire.Listing{})
 }
 
 // LinkDown forgets a peer.
@@ -112,82 +175,148 @@ func (r *Relay) LinkDown(id ident.Peer) {
 
 // Receive reports whether the message was one of the relay's.
 func (r *Relay) Receive(from ident.Peer, message wire.Message) bool {
-	if t := message.Type(); t != wire.TypePolicies && t != wire.TypePolicyCopy {
+	switch m := message.(type) {
+	case *wire.Listing:
+		if p := r.find(from); p != nil {
+			r.takeListing(p, m)
+		}
+	case *wire.PolicyCopy:
+		if m.Party != manifests && r.collect(from, m.Party) {
+			examine(r, func() (*policy.Signed, error) { return policy.Parse(r.epoch, m.Party, m.Signed) }, r.Adopt)
+		}
+	case *wire.ManifestCopy:
+		if r.collect(from, manifests) {
+			examine(r, func() (*manifest.Manifest, error) { return manifest.Parse(m.Text) }, r.AdoptManifest)
+		}
+	case *wire.Challenge:
+		if r.Acknowledge != nil {
+			r.host.Send(from, &wire.Acknowledgement{Ticket: m.Ticket, Signed: r.Acknowledge(m.Fresh)})
+		}
+	case *wire.Acknowledgement:
+		r.takeAcknowledgement(from, m)
+	default:
 		return false
 	}
-	i := slices.IndexFunc(r.peers, func(p *peer) bool { return p.Peer == from })
-	if i < 0 {
-		return true
-	}
-	switch p := r.peers[i]; m := message.(type) {
-	case *wire.Policies:
-		p.has = m.Versions
-		r.give(p, m.Wanted)
-		r.fetch()
-	case *wire.PolicyCopy:
-		r.take(p, m)
-	}
 	return true
+}
+
+func (r *Relay) takeListing(p *peer, m *wire.Listing) {
+	if p.has = &m.Has; m.Ask {
+		r.tell(p, wire.Listing{})
+	}
+	r.give(p, m)
+	r.noteLevel(p)
+	r.fetch()
+}
+
+// collect reports whether a peer was asked for a copy, and takes that as given.
+func (r *Relay) collect(from ident.Peer, topic ident.Party) (owed bool) {
+	if p := r.find(from); p != nil && int(topic) < len(p.owes) {
+		owed, p.owes[topic] = p.owes[topic], false
+	}
+	return owed
+}
+
+// examine checks a copy outside the step, since a large one takes tens of milliseconds.
+func examine[File any](r *Relay, parse func() (File, error), adopt func(File)) {
+	var file File
+	var err error
+	r.host.Work(host.Refill, func() { file, err = parse() }, func() {
+		if err != nil {
+			return
+		}
+		adopt(file)
+		for _, p := range r.peers {
+			r.noteLevel(p)
+		}
+		r.fetch()
+	})
 }
 
 func (r *Relay) tend() {
 	r.fetch()
 	for _, p := range r.peers {
-		if r.host.Now() >= p.tellAt {
-			r.tell(p, 0)
+		if r.noteLevel(p); p.has == nil || r.host.Now() >= p.tellAt {
+			r.tell(p, wire.Listing{})
 		}
 	}
 }
 
-func (r *Relay) tell(p *peer, wanted ident.PartySet) {
-	m := &wire.Policies{Versions: make([]uint64, len(r.topics)), Wanted: wanted}
-	for i := range m.Versions {
-		m.Versions[i] = r.Version(ident.Party(i + 1))
-	}
-	p.tellAt, p.owes = r.host.Now()+repeatEvery, p.owes|wanted
-	r.host.Send(p.Peer, m)
+// tell sends the listing, with what m asks for.
+func (r *Relay) tell(p *peer, m wire.Listing) {
+	m.Has, m.Ask, p.tellAt = r.has, p.has == nil, r.host.Now()+repeatEvery
+	r.host.Send(p.Peer, &m)
 }
 
-// fetch goes round the peers that claim a later version, so a liar costs one turn.
+// lacks returns a file of one topic that a peer lists and the relay has not had, or zero.
+func (r *Relay) lacks(p *peer, topic ident.Party) ident.Edition {
+	switch {
+	case p.has == nil:
+	case topic == manifests:
+		if i := slices.IndexFunc(p.has.Manifests, func(e ident.Edition) bool { return !r.examined[e] }); i >= 0 {
+			return p.has.Manifests[i]
+		}
+	case p.has.Policies[topic].Compare(r.has.Policies[topic]) > 0:
+		return p.has.Policies[topic]
+	}
+	return ident.Edition{}
+}
+
+func (r *Relay) noteLevel(p *peer) {
+	if p.has == nil || !p.IsParty() {
+		return
+	}
+	for topic := range ident.Party(len(r.epoch.Parties) + 1) {
+		if r.lacks(p, topic).Version != 0 {
+			return
+		}
+	}
+	r.level[p.Cell] = r.level[p.Cell].With(p.Party)
+}
+
+// fetch goes round the peers that list a file, so a liar costs one turn.
 func (r *Relay) fetch() {
-	for i := range r.topics {
-		t, party := &r.topics[i], ident.Party(i+1)
+	for topic := range ident.Party(len(r.epoch.Parties) + 1) {
+		t := &r.topics[topic]
 		if r.host.Now() < t.askAt {
 			continue
 		}
 		var ahead []*peer
 		for _, p := range r.peers {
-			if i < len(p.has) && p.has[i] > r.Version(party) {
+			if r.lacks(p, topic).Version != 0 {
 				ahead = append(ahead, p)
 			}
 		}
-		if len(ahead) > 0 {
-			r.tell(ahead[t.asks%len(ahead)], ident.PartySet(0).With(party))
-			t.askAt, t.asks = r.host.Now()+patience, t.asks+1
+		if len(ahead) == 0 {
+			continue
+		}
+		p := ahead[t.asks%len(ahead)]
+		t.askAt, t.asks, p.owes[topic] = r.host.Now()+patience, t.asks+1, true
+		if topic == manifests {
+			r.tell(p, wire.Listing{WantedManifest: r.lacks(p, topic)})
+		} else {
+			r.tell(p, wire.Listing{Wanted: ident.PartySet(0).With(topic)})
 		}
 	}
 }
 
-func (r *Relay) give(p *peer, wanted ident.PartySet) {
-	for party := range (wanted & r.manifest.Cluster().Everyone()).All() {
-		s, last := r.Newest(party), &p.sent[party]
-		if s != nil && (s.Version() > last.version || r.host.Now()-last.at >= patience/2) {
-			*last = delivery{s.Version(), r.host.Now()}
+func (r *Relay) give(p *peer, asked *wire.Listing) {
+	for party := range (asked.Wanted & r.epoch.Cluster().Everyone()).All() {
+		if s := r.policies[party]; s != nil && r.due(&p.sent[party], s.Edition()) {
 			r.host.Send(p.Peer, &wire.PolicyCopy{Party: party, Signed: s.Bytes()})
 		}
 	}
+	// Manifests have no order in which a peer must ask, so each one waits its turn.
+	if i := slices.Index(r.has.Manifests, asked.WantedManifest); i >= 0 && r.due(&p.sent[manifests], r.has.Manifests[0]) {
+		r.host.Send(p.Peer, &wire.ManifestCopy{Text: r.history.Files()[i].Bytes()})
+	}
 }
 
-// take checks a copy outside the step, since a large one takes tens of milliseconds.
-func (r *Relay) take(p *peer, m *wire.PolicyCopy) {
-	if !p.owes.Has(m.Party) {
-		return
+// due keeps a peer from drawing the same large file again and again.
+func (r *Relay) due(last *delivery, e ident.Edition) bool {
+	if e == last.edition && r.host.Now()-last.at < patience/2 {
+		return false
 	}
-	p.owes = p.owes.Without(m.Party)
-	var signed *policy.Signed
-	r.host.Work(host.Refill, func() { signed, _ = policy.Parse(r.manifest, m.Party, m.Signed) }, func() {
-		if signed != nil {
-			r.Adopt(signed)
-		}
-	})
+	*last = delivery{e, r.host.Now()}
+	return true
 }

@@ -12,6 +12,7 @@ const (
 	RolledBack  AlarmKind = "rolled_back"  // a party came back with a shorter journal
 	Forked      AlarmKind = "forked"       // two incarnations of a party were alive at once
 	StalePolicy AlarmKind = "stale_policy" // a party started with an old policy
+	HandingOver AlarmKind = "handing_over" // a party is dealing its shares to a successor
 	BadShare    AlarmKind = "bad_share"    // a party sent a wrong share or point
 	DiskFailing AlarmKind = "disk_failing" // a party cannot write its journal, and stands aside
 )
@@ -59,8 +60,11 @@ type Party struct {
 	KeyTranscripts int     `json:"key_transcripts"`
 	KeysInStep     bool    `json:"keys_in_step"` // it has every key that the parties it can reach list
 	PolicyVersion  uint64  `json:"policy_version"`
-	PoliciesHeld   []byte  `json:"policies_held"` // a signed policy.Holding
-	Links          []Link  `json:"links"`
+	// ManifestRevision is the latest that it has, from its host or from a peer.
+	ManifestRevision uint64 `json:"manifest_revision"`
+	// HandoverEnd is, in a successor, the certificate that the handover to it has ended.
+	HandoverEnd []byte `json:"handover_end,omitempty"`
+	Links       []Link `json:"links"`
 
 	Lanes           int     `json:"lanes"`
 	LaneNonces      int     `json:"lane_nonces"` // unspent, leased ones included
@@ -110,11 +114,21 @@ type Coordinator struct {
 type Cell struct {
 	Coordinator Coordinator `json:"coordinator"`
 	Parties     []Party     `json:"parties"`
+	// Removed means that the manifest no longer lists it, and it only answers for its old request IDs.
+	Removed bool `json:"removed,omitempty"`
+}
+
+// Survivor is a party of a retired epoch that still answers.
+type Survivor struct {
+	Epoch int `json:"epoch"`
+	Cell  int `json:"cell"`
+	Party int `json:"party"`
 }
 
 // Cluster is everything that a coordinator can see.
 type Cluster struct {
-	Threshold int    `json:"threshold"`
-	Parties   int    `json:"parties"`
-	Cells     []Cell `json:"cells"`
+	Threshold int        `json:"threshold"`
+	Parties   int        `json:"parties"`
+	Cells     []Cell     `json:"cells"`
+	Survivors []Survivor `json:"survivors,omitempty"`
 }

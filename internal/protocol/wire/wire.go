@@ -49,6 +49,10 @@ const (
 	TypeStatusQuery
 	TypeStatusReply
 	TypePolicies
+	TypeListing
+	TypeManifestCopy
+	TypeChallenge
+	TypeAcknowledgement
 )
 
 type kind struct {
@@ -70,7 +74,10 @@ func register[T any, P interface {
 func init() {
 	register[Beat](false)
 	register[PolicyCopy](true)
-	register[Policies](false)
+	register[Listing](false)
+	register[ManifestCopy](true)
+	register[Challenge](false)
+	register[Acknowledgement](false)
 	register[Offers](false)
 	register[Lanes](false)
 	register[Lease](false)

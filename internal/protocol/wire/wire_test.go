@@ -29,7 +29,11 @@ func fill(v reflect.Value, next *uint64) {
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 		fill(v.Index(0), next)
 	case reflect.Array:
-		v.Index(0).SetUint(1 + *next%255)
+		if v.Index(0).CanUint() {
+			v.Index(0).SetUint(1 + *next%255)
+		} else {
+			fill(v.Index(0), next)
+		}
 	case reflect.String:
 		v.SetString(fmt.Sprint("s", *next))
 	case reflect.Bool:

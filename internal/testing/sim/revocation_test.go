@@ -33,17 +33,19 @@ func (w *world) revoke(edit func(*policy.Rules), operators ident.PartySet) {
 
 // hostsToUndo works from the parties' acknowledgements, as `policy await` does.
 func (w *world) hostsToUndo() int {
-	holds := map[ident.Party]ident.PartySet{}
+	holders := 0
 	for _, p := range w.parties() {
-		held, err := policy.ParseHolding(w.fixture.Manifest, 0, p.peer.Party, p.party.Status().PoliciesHeld)
-		w.require(err == nil, "%v: %v", p, err)
+		held, revoking := w.synced(p), 0
 		for operator := range w.cluster.Everyone().All() {
-			if err == nil && held[operator].Version > 1 {
-				holds[p.peer.Party] = holds[p.peer.Party].With(operator)
+			if held.Policies[operator].Version > 1 {
+				revoking++
 			}
 		}
+		if revoking >= policy.Revokers(w.cluster) {
+			holders++
+		}
 	}
-	return policy.HostsToUndo(w.cluster, holds)
+	return max(policy.Withstands(w.cluster, holders)+1, 0)
 }
 
 func (w *world) signsAny(via *process) (signed bool) {

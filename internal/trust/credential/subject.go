@@ -25,6 +25,15 @@ func KeyCall(digest ident.Digest, tags []byte) Subject {
 	return sha256.Sum256(append(append([]byte("keys"), digest[:]...), tags...))
 }
 
+// SignedState is the subject of a challenge to the parties.
+func SignedState(in *pb.GetSignedStateRequest) Subject {
+	b := appendField(appendField(appendField([]byte("state"), in.Epoch), in.Challenge), in.Successor)
+	if in.Policies {
+		b = append(b, 1)
+	}
+	return sha256.Sum256(b)
+}
+
 // The first byte of a call as it is hashed.
 const (
 	kindSign byte = iota

@@ -6,6 +6,18 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 )
 
+// MaxFiles bounds [History.Files]. It takes t operators to sign each.
+const MaxFiles = 256
+
+// Editions names some manifests.
+func Editions(files []*Manifest) []ident.Edition {
+	editions := make([]ident.Edition, len(files))
+	for i, m := range files {
+		editions[i] = m.Edition()
+	}
+	return editions
+}
+
 // History is what has been seen of one epoch's signed revisions (rule 27). The highest
 // wins, but a card or an epoch that any of them removes stays removed. It is a value,
 // and what it comes to does not depend on the order in which the files were seen.
@@ -34,7 +46,7 @@ func (h History) With(m *Manifest) (_ History, kept bool) {
 	slices.SortStableFunc(all, func(a, b *Manifest) int { return b.Edition().Compare(a.Edition()) })
 	revisions := all[:1:1]
 	for _, lower := range all[1:] {
-		if lower.removesMore(revisions) {
+		if lower.removesMore(revisions) && len(revisions) < MaxFiles-1 {
 			revisions = append(revisions, lower)
 		}
 	}

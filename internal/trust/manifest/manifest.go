@@ -26,6 +26,7 @@ const DefaultBinding = frost.FROST3
 
 // Limits on a manifest.
 const (
+	MaxBytes        = 2 << 20 // of its file
 	MaxCells        = 256
 	MaxCoordinators = 1024
 )
@@ -92,7 +93,13 @@ func New(c Contents) (*Manifest, error) {
 		codec.Uint(out, &c.Binding)
 		codec.List(out, &c.Parties, ident.MaxParties, (*Card).appendTo)
 	}))
-	return &Manifest{Contents: c, cluster: ident.Cluster{ID: id, Threshold: c.Threshold, Parties: len(c.Parties)}}, nil
+	m := &Manifest{Contents: c, cluster: ident.Cluster{ID: id, Threshold: c.Threshold, Parties: len(c.Parties)}}
+	if c.Ending != "" {
+		if err := m.CheckEnding(c.Ending); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	return m, nil
 }
 
 func compareDigests(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) }
@@ -150,6 +157,8 @@ func (m *Manifest) Revises(earlier *Manifest) error {
 		why = fmt.Sprintf("revision %d is not later than revision %d", m.Revision, earlier.Revision)
 	case earlier.removesMore([]*Manifest{m}):
 		why = fmt.Sprintf("it undoes a removal or retirement of revision %d", earlier.Revision)
+	case m.Retired && !earlier.Retired && m.Ending == "":
+		why = "it retires an epoch without the certificate that the handover from it has ended"
 	case !slices.ContainsFunc(earlier.keyCells(), func(c Cell) bool { return m.Cell(c.Number) != nil }):
 		why = "it keeps neither of the lowest two cells, which have every key; add the new cell, wait until status shows its keys, and then remove the old"
 	default:

@@ -3,25 +3,30 @@ package policy
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-// Carry returns the rules that an operator of a successor starts with: what like
-// allows, if t of the old operators do. An operator whose policy is not given
-// counts as denying, since a revocation may have rested on it (rule 16).
-func Carry(old ident.Cluster, like *Signed, others ...*Signed) (Rules, error) {
-	latest := map[ident.Party]*Signed{like.party: like}
-	for _, s := range others {
-		if known := latest[s.party]; known == nil || known.version < s.version {
-			latest[s.party] = s
-		}
+// Carry returns the rules that an operator of a successor starts with: what the latest
+// policy of like allows, if t of the old operators do. An operator whose policy is not
+// given counts as denying, since a revocation may have rested on it (rule 16).
+func Carry(old ident.Cluster, like ident.Party, policies ...*Signed) (Rules, error) {
+	latest := Latest(policies)
+	own := slices.IndexFunc(latest, func(s *Signed) bool { return s.party == like })
+	switch {
+	case len(latest) < old.Threshold:
+		return Rules{}, fmt.Errorf("it takes the policies of at least %d old operators, not %d, so that no revocation is undone", old.Threshold, len(latest))
+	case own < 0:
+		return Rules{}, fmt.Errorf("no policy of old party %d is known; start from another's", like)
+	case latest[own].unreadable != nil:
+		return Rules{}, fmt.Errorf("old party %d's: %w", like, latest[own].unreadable)
 	}
-	if len(latest) < old.Threshold {
-		return Rules{}, fmt.Errorf("give the policies of at least %d old operators, not %d, so that no revocation is undone", old.Threshold, len(latest))
-	}
-	rules := Rules{Disabled: slices.Clone(like.rules.Disabled)}
+	latest = slices.Concat(latest[own:own+1], latest[:own], latest[own+1:])
+	latest = slices.DeleteFunc(latest, func(s *Signed) bool { return s.unreadable != nil })
+	model := latest[0].Rules()
+	rules := Rules{Disabled: model.Disabled}
 	entries, disablers := map[secret.ClientKey][]Client{}, map[ident.Key]int{}
 	for _, s := range latest {
 		for _, c := range s.rules.Clients {
@@ -33,10 +38,13 @@ func Carry(old ident.Cluster, like *Signed, others ...*Signed) (Rules, error) {
 			}
 		}
 	}
-	for _, c := range like.rules.Clients {
+	for _, c := range model.Clients {
 		if all := entries[c.Key]; len(all) >= old.Threshold {
 			c.Use = agreed(c, all, old.Threshold, func(c Client) []string { return c.Use })
 			c.Create = agreed(c, all, old.Threshold, func(c Client) []string { return c.Create })
+			if err := c.carryApprovers(all, old.Threshold); err != nil {
+				return Rules{}, err
+			}
 			rules.Clients = append(rules.Clients, c)
 		}
 	}
@@ -60,5 +68,43 @@ func agreed(own Client, all []Client, t int, list func(Client) []string) (kept [
 			named = append(named, list(c)...)
 		}
 	}
-	return slices.DeleteFunc(named, func(group string) bool { return !stands(group) })
+	return sortedSet(slices.DeleteFunc(named, func(group string) bool { return !stands(group) }), strings.Compare)
+}
+
+// carryApprovers leaves each of the client's groups with an approver, or with none,
+// only if t of all would sign with just that one's approval (rule 28).
+func (c *Client) carryApprovers(all []Client, t int) error {
+	groups := []string{AnyGroup} // first, since it is the others' default
+	for i := range all {
+		groups = append(groups, all[i].named()...)
+	}
+	for _, group := range groups {
+		if !c.Uses(group) || c.suffices(group, all, t) {
+			continue
+		}
+		i := slices.IndexFunc(all, func(other Client) bool { return other.suffices(group, all, t) && other.needsApprover(group) })
+		if i < 0 {
+			return fmt.Errorf("the old operators name different approvers for client %q and group %q, so that it can sign with none; they must first agree", c.Name, group)
+		}
+		approver, _ := all[i].ApproverFor(group)
+		c.Guard([]string{group}, approver)
+	}
+	return nil
+}
+
+func (c *Client) needsApprover(group string) bool {
+	_, needed := c.ApproverFor(group)
+	return needed
+}
+
+// suffices reports whether t of all would sign with no more approval than c asks for.
+func (c *Client) suffices(group string, all []Client, t int) bool {
+	given, approved := c.ApproverFor(group)
+	content := 0
+	for i := range all {
+		if wanted, needed := all[i].ApproverFor(group); all[i].Uses(group) && (!needed || approved && wanted == given) {
+			content++
+		}
+	}
+	return content >= t
 }

@@ -2,11 +2,13 @@ package policy_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Operators 1 to 4 take something away. Then 4 leaves, and its replacement starts from 7's policy.
@@ -29,7 +31,7 @@ func TestARevocationOutlastsARevokersDeparture(t *testing.T) {
 		}
 		expect := func(like ident.Party, why string) {
 			p := c.Policies
-			rules, err := policy.Carry(c.Manifest.Cluster(), p[6], p[0], p[1], p[2], p[4], p[5], p[6])
+			rules, err := policy.Carry(c.Manifest.Cluster(), 7, p[0], p[1], p[2], p[4], p[5], p[6])
 			if err != nil || !reflect.DeepEqual(rules, p[like-1].Rules()) {
 				t.Errorf("%s %s: carried %+v, %v", why, what, rules, err)
 			}
@@ -48,7 +50,50 @@ func TestARevocationOutlastsARevokersDeparture(t *testing.T) {
 
 func TestCarryingNeedsThePoliciesOfFourOperators(t *testing.T) {
 	p := cluster.Policies
-	if _, err := policy.Carry(cluster.Manifest.Cluster(), p[0], p[0], p[1], p[1], p[2]); err == nil {
+	if _, err := policy.Carry(cluster.Manifest.Cluster(), 1, p[0], p[0], p[1], p[1], p[2]); err == nil {
 		t.Error("three were enough")
+	}
+}
+
+func TestCarryingTakesEachOperatorsLatestPolicy(t *testing.T) {
+	c := amended(t, revoke, revoke, revoke, revoke)
+	stale := fixture.Seeded(1).Policies
+	for _, policies := range [][]*policy.Signed{slices.Concat(stale, c.Policies), slices.Concat(c.Policies, stale)} {
+		if rules, err := policy.Carry(c.Manifest.Cluster(), 7, policies...); err != nil || len(rules.Clients) > 0 {
+			t.Errorf("carried %+v, %v", rules, err)
+		}
+	}
+}
+
+func TestASuccessorDropsAnApproverOnlyIfFourPoliciesDo(t *testing.T) {
+	risk, second := stranger.Client, fixture.Seeded(3).Client
+	all, retail, rival := guard(policy.AnyGroup, risk), guard("retail", risk), guard("retail", second)
+	for name, x := range map[string]struct {
+		edits         []edit
+		like          ident.Party
+		retail, cards *secret.Client
+	}{
+		"three name one":               {[]edit{retail, retail, retail}, 7, nil, nil},
+		"its model names one":          {[]edit{retail}, 1, risk, nil},
+		"four name one":                {[]edit{retail, retail, retail, retail}, 7, risk, nil},
+		"four name one for all":        {[]edit{all, all, all, all}, 7, risk, risk},
+		"four name one in two ways":    {[]edit{all, all, retail, retail}, 7, risk, nil},
+		"three name one, and one left": {[]edit{retail, retail, retail, revoke}, 7, risk, nil},
+		"its model names another":      {[]edit{retail, retail, retail, retail, rival}, 5, risk, nil},
+	} {
+		c := amended(t, x.edits...)
+		rules, err := policy.Carry(c.Manifest.Cluster(), x.like, c.Policies...)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		for group, want := range map[string]*secret.Client{"retail": x.retail, "cards": x.cards} {
+			if got, needed := rules.Clients[0].ApproverFor(group); needed != (want != nil) || needed && got != want.Public() {
+				t.Errorf("%s: for %s it carried %+v", name, group, rules.Clients[0].Approvers)
+			}
+		}
+	}
+	c := amended(t, retail, retail, retail, rival, rival, rival, revoke)
+	if rules, err := policy.Carry(c.Manifest.Cluster(), 1, c.Policies...); err == nil {
+		t.Errorf("where nothing could sign it carried %+v", rules)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Reasons why a change is refused. Taking away what was never given is an
@@ -75,4 +77,38 @@ func (c *Client) Deny(groups []string, createOnly bool) error {
 		}
 	}
 	return nil
+}
+
+// Guard makes the client need an approver for the groups' keys, in place of any that it needed.
+func (c *Client) Guard(groups []string, approver secret.ClientKey) {
+	for _, group := range groups {
+		group = strings.TrimSpace(group)
+		c.Approvers = slices.DeleteFunc(c.Approvers, func(a Approver) bool { return a.Group == group })
+		c.Approvers = append(c.Approvers, Approver{group, approver})
+	}
+}
+
+// Unguard undoes [Client.Guard].
+func (c *Client) Unguard(groups []string) error {
+	for _, group := range groups {
+		i := slices.IndexFunc(c.Approvers, func(a Approver) bool { return a.Group == strings.TrimSpace(group) })
+		if i < 0 {
+			return fmt.Errorf("client %q has no approver of its own for %.140q; `oncesig policy show` lists them", c.Name, group)
+		}
+		c.Approvers = slices.Delete(c.Approvers, i, i+1)
+	}
+	return nil
+}
+
+// SignsWithout reports whether the client may sign without that approver, with
+// a group's keys or, for [AnyGroup], with any keys.
+func (c *Client) SignsWithout(group string, approver secret.ClientKey) bool {
+	groups := []string{group}
+	if group == AnyGroup {
+		groups = append(groups, c.named()...)
+	}
+	return slices.ContainsFunc(groups, func(group string) bool {
+		wanted, needed := c.ApproverFor(group)
+		return c.Uses(group) && (!needed || wanted != approver)
+	})
 }

@@ -1,8 +1,10 @@
 package policy
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -10,70 +12,61 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-const holdingDomain = "oncesig policies held v1\x00"
+const holdingDomain = "oncesig files held v1\x00"
 
 // ErrHolding means that a party did not sign what was passed on in its name.
-var ErrHolding = errors.New("the acknowledgement is not signed by that party of that cell")
+var ErrHolding = errors.New("the acknowledgement is not that party's answer, in that cell, to this challenge")
 
-// Edition names one signed policy. The digest tells apart two of one version.
-type Edition struct {
-	Version uint64
-	Digest  ident.Digest
+// Holding is the signed files that a node has.
+type Holding struct {
+	Policies  [ident.MaxParties + 1]ident.Edition // by party number
+	Manifests []ident.Edition
 }
 
-// Holding is the policies that a party has synced to its disk, by party number.
-type Holding [ident.MaxParties + 1]Edition
+// Challenge is random bytes that a command draws, so that no earlier answer can be shown to it.
+type Challenge [32]byte
 
-func (h *Holding) fields(c *codec.Codec) {
-	for i := 1; i < len(h); i++ {
-		if codec.Uint(c, &h[i].Version); h[i].Version != 0 {
-			c.Fixed(h[i].Digest[:])
-		}
+// Fields codes the holding.
+func (h *Holding) Fields(c *codec.Codec) {
+	for i := range h.Policies {
+		h.Policies[i].Fields(c)
 	}
+	codec.List(c, &h.Manifests, manifest.MaxFiles, (*ident.Edition).Fields)
 }
 
-func holdingStatement(cluster ident.ClusterID, cell ident.Cell, body []byte) []byte {
+func holdingStatement(cluster ident.ClusterID, cell ident.Cell, fresh Challenge, body []byte) []byte {
 	return append(codec.Append([]byte(holdingDomain), func(c *codec.Codec) {
 		c.Fixed(cluster[:])
 		codec.Uint(c, &cell)
+		c.Fixed(fresh[:])
 	}), body...)
 }
 
-// Acknowledge signs h, so that a coordinator can pass it on and cannot make it up.
-func (h *Holding) Acknowledge(self *secret.Party, cell ident.Cell) []byte {
-	body := codec.Append(nil, h.fields)
-	return append(body, ed25519.Sign(self.Identity(), holdingStatement(self.Cluster(), cell, body))...)
+// Acknowledge signs h in answer to a challenge, so that a coordinator can pass it on and cannot make it up.
+func (h *Holding) Acknowledge(self *secret.Party, cell ident.Cell, fresh Challenge) []byte {
+	body := codec.Append(nil, h.Fields)
+	return append(body, ed25519.Sign(self.Identity(), holdingStatement(self.Cluster(), cell, fresh, body))...)
 }
 
 // ParseHolding reads what [Holding.Acknowledge] returns.
-func ParseHolding(m *manifest.Manifest, cell ident.Cell, party ident.Party, signed []byte) (*Holding, error) {
+func ParseHolding(m *manifest.Manifest, cell ident.Cell, party ident.Party, fresh Challenge, signed []byte) (*Holding, error) {
 	card, end := m.Party(party), len(signed)-ed25519.SignatureSize
-	if card == nil || end < 0 || !ed25519.Verify(card.Identity, holdingStatement(m.Cluster().ID, cell, signed[:end]), signed[end:]) {
+	if card == nil || end < 0 || !ed25519.Verify(card.Identity, holdingStatement(m.Cluster().ID, cell, fresh, signed[:end]), signed[end:]) {
 		return nil, ErrHolding
 	}
 	h := new(Holding)
-	return h, codec.Decode(signed[:end], h.fields)
+	return h, codec.Decode(signed[:end], h.Fields)
 }
 
-// HostsToUndo is the fewest hostile hosts that can undo a revocation in one cell.
-// holds gives, for each party, the operators whose revoking policy it has synced.
-//
-// A party signs with no member whose policy is older than one that it holds. So
-// in some lane, every member that holds a revoking policy of a member must be
-// rolled back. Zero means that the revocation is not in force.
-func HostsToUndo(c ident.Cluster, holds map[ident.Party]ident.PartySet) int {
-	fewest := c.Threshold
-	for lane := ident.PartySet(0); lane <= c.Everyone(); lane += 2 {
-		if lane.Len() != c.Threshold {
-			continue
-		}
-		hosts := 0
-		for member := range lane.All() {
-			if holds[member]&lane != 0 {
-				hosts++
-			}
-		}
-		fewest = min(fewest, hosts)
-	}
-	return fewest
+// Withstands is how many broken parties or hostile hosts cannot undo a revocation in
+// one cell, where so many parties have synced [Revokers] of its policies (rule 16).
+// Each of those refuses what the policies forbid. It is negative if a lane lacks them all.
+func Withstands(c ident.Cluster, holders int) int { return holders - Revokers(c) }
+
+// Latest keeps each operator's latest policy, in order of party.
+func Latest(policies []*Signed) []*Signed {
+	policies = slices.SortedFunc(slices.Values(policies), func(a, b *Signed) int {
+		return cmp.Or(cmp.Compare(a.party, b.party), b.Edition().Compare(a.Edition()))
+	})
+	return slices.CompactFunc(policies, func(a, b *Signed) bool { return a.party == b.party })
 }

@@ -143,8 +143,8 @@ func (s *Signed) Narrows(earlier *Signed) bool {
 // Version rises with each change.
 func (s *Signed) Version() uint64 { return s.version }
 
-// Edition names the policy in an acknowledgement.
-func (s *Signed) Edition() Edition { return Edition{s.version, s.digest} }
+// Edition orders one operator's policies.
+func (s *Signed) Edition() ident.Edition { return ident.Edition{Version: s.version, Digest: s.digest} }
 
 // Party is the party whose policy this is.
 func (s *Signed) Party() ident.Party { return s.party }

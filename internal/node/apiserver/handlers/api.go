@@ -41,6 +41,7 @@ type API struct {
 	manifest  atomic.Pointer[published]
 	signer    service.Signer
 	keys      service.Keys
+	poller    service.Poller
 	closing   context.Context // ends when the server begins to stop
 	crew      *paced.Crew
 	intake    intake
@@ -61,12 +62,13 @@ type Config struct {
 	Number   uint16 // the coordinator's
 	Signer   service.Signer
 	Keys     service.Keys
+	Poller   service.Poller
 	Log      *slog.Logger // for refusals; nil: none
 }
 
 // New returns the methods of a server that begins to stop when closing ends.
 func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
-	a := &API{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, closing: closing, crew: crew}
+	a := &API{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, poller: cfg.Poller, closing: closing, crew: crew}
 	a.intake.signer, a.intake.crew = cfg.Signer, crew
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.identity = &pb.Coordinator{
@@ -136,13 +138,18 @@ func (a *API) GetStamp(ctx context.Context, _ *pb.GetStampRequest) (*pb.GetStamp
 	return &pb.GetStampResponse{Stamp: stamp}, nil
 }
 
+// surveyCost is for a call that asks every party.
+func surveyCost(p *admission.Pass) int {
+	if p.Stranger() {
+		return min(strangersStatusCost, p.WorkingRoom()/8)
+	}
+	return statusCost
+}
+
 // GetStatus implements pb.SignerServer.
 func (a *API) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.Struct, error) {
-	p, cost := admission.PassOf(ctx), statusCost
-	if p.Stranger() {
-		cost = min(strangersStatusCost, p.WorkingRoom()/8)
-	}
-	if no := cmp.Or(p.Covers(func() credential.Subject { return credential.GetStatus }), p.Work(cost)); no != nil {
+	p := admission.PassOf(ctx)
+	if no := cmp.Or(p.Covers(func() credential.Subject { return credential.GetStatus }), p.Work(surveyCost(p))); no != nil {
 		return nil, no
 	}
 	cluster, err := a.signer.Status(ctx)

@@ -1,0 +1,97 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/party"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// ownEpoch is the party's own revision in a manifest file, which may be a later epoch's if that retires it.
+func ownEpoch(file *manifest.Manifest, self *secret.Party) (*manifest.Manifest, error) {
+	own := file.Find(self.Cluster())
+	switch {
+	case own == nil:
+		return nil, self.Check(file)
+	case own != file && !file.Retires(own):
+		return nil, fmt.Errorf("%w: the manifest is a successor's, and does not stop this party: that takes a retirement "+
+			"with the certificate of the handover's end, and the old parties' signatures", secret.ErrCluster)
+	}
+	return own, self.Check(own)
+}
+
+// followParty keeps the links to the manifest that the party has in force, which may have come from a peer.
+func (p *partyDaemon) followParty(ctx context.Context) {
+	follow := func() {
+		m := ask(p.station, p.party.Manifest)
+		if m == nil { // the process has stopped
+			return
+		}
+		if p.follow(m); m.Cell(p.self.Cell) == nil {
+			p.Log().Warn("this cell is retired: stop the party once its request IDs are no longer needed")
+		}
+	}
+	follow()
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-p.revised:
+				follow()
+			}
+		}
+	}()
+}
+
+func (p *partyDaemon) noteRevised() {
+	select {
+	case p.revised <- struct{}{}:
+	default:
+	}
+}
+
+func (p *partyDaemon) watchers(cfg *config.Party, setup party.Config) []*watcher {
+	current := setup.Policy
+	adoptPolicy := func(text []byte) error {
+		next, err := policy.ParseText(setup.Manifest, p.self.Party, text)
+		if err != nil || next.Edition() == current.Edition() {
+			return err
+		}
+		if next.Version() >= current.Version() { // the party raises an alarm for a rival
+			p.Step(func() { p.party.SetPolicy(next) })
+		}
+		if next.Edition().Compare(current.Edition()) < 0 {
+			return fmt.Errorf("%w: version %d is not later than %d", policy.ErrInvalid, next.Version(), current.Version())
+		}
+		current = next
+		p.Log().Info("reloaded the policy", "version", next.Version())
+		return nil
+	}
+	given := setup.Manifest
+	adoptManifest := func(text []byte) error {
+		file, err := manifest.Parse(text)
+		if err != nil {
+			return err
+		}
+		own, err := ownEpoch(file, setup.Secret)
+		if err != nil {
+			return err
+		}
+		p.Step(func() { p.party.SetManifest(file) }) // even a losing revision may remove something
+		if own != file || own.Edition() == given.Edition() {
+			return nil
+		}
+		if err := checkLater(own, given); err != nil {
+			return err
+		}
+		given = own
+		logManifest(p.Log(), own)
+		return nil
+	}
+	return []*watcher{{path: cfg.Manifest, apply: adoptManifest}, {path: cfg.Policy, apply: adoptPolicy}}
+}

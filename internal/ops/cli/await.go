@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// awaitFlags say what was revoked, and what is good enough.
+type awaitFlags struct {
+	*keyFlags
+	card, key, approver string
+	hosts               int
+	wait                time.Duration
+}
+
+func newAwaitCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "await (--card FILE | --key KEY) [POLICY...]",
+		Short: "Wait until a revocation is on the parties' disks, and say how many hostile hosts it withstands",
+		Long: `Ask the parties for every operator's latest policy, and count those that stop a client or
+a key. Wait for the parties of every cell to acknowledge them, and say how many hostile hosts
+could not undo that. Any policy files that are given must stop it too, and are waited for.`,
+		Example: `  oncesig policy await --card payments.card
+  oncesig policy await --card payments.card --group retail
+  oncesig policy await --card payments.card --group retail --approver risk.card
+  oncesig policy await --key treasury`,
+	}
+	f, manifestPath := awaitFlags{keyFlags: addKeyFlags(cmd)}, manifestFileFlag(cmd)
+	adminKeyFlag(cmd)
+	cmd.Flags().StringVar(&f.card, "card", "", "the revoked client's card `FILE`; with --group, it was denied only that")
+	cmd.Flags().StringVar(&f.key, "key", "", "the disabled key's ID or label")
+	cmd.Flags().StringVar(&f.approver, "approver", "", "with --card: it is stopped only without the approval of the client with this card `FILE`")
+	cmd.Flags().IntVar(&f.hosts, "hosts", 1, "fail unless it withstands this many hostile hosts")
+	cmd.Flags().DurationVar(&f.wait, "wait", 10*time.Second, "how long to wait for the last acknowledgement")
+	cobra.CheckErr(cmd.Flags().MarkHidden("offline"))
+	cmd.MarkFlagsOneRequired("card", "key")
+	cmd.MarkFlagsMutuallyExclusive("card", "key")
+	cmd.MarkFlagsMutuallyExclusive("card", "path")
+	cmd.MarkFlagsMutuallyExclusive("approver", "key")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		defer f.close()
+		m, err := manifest.Load(*manifestPath)
+		if err != nil {
+			return err
+		}
+		if f.hosts < 0 || f.hosts >= m.Threshold {
+			return fmt.Errorf("--hosts is 0 to %d, since %d hostile hosts can undo any revocation", m.Threshold-1, m.Threshold)
+		}
+		stops, err := f.stops()
+		if err != nil {
+			return err
+		}
+		given, err := loadRevoking(m, paths, stops)
+		if err != nil {
+			return err
+		}
+		revocation, err := f.gather(cmd.Context(), m, stops, given)
+		if err != nil {
+			return err
+		}
+		if fmt.Fprintln(cmd.OutOrStdout(), revocation); revocation.Withstands() < f.hosts {
+			return fmt.Errorf("it does not withstand %d yet; sign and install the policies, bring the parties above back, and run this again", f.hosts)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func loadRevoking(m *manifest.Manifest, paths []string, stops func(*policy.Signed) bool) (given []*policy.Signed, _ error) {
+	for _, path := range paths {
+		signed, err := policy.LoadAny(m, path)
+		if err != nil {
+			return nil, err
+		}
+		if !stops(signed) {
+			return nil, fmt.Errorf("%s: version %d of party %d's policy still allows it", path, signed.Version(), signed.Party())
+		}
+		given = append(given, signed)
+	}
+	if have, needed := len(policy.Latest(given)), policy.Revokers(m.Cluster()); have > 0 && have < needed {
+		return nil, fmt.Errorf("it takes the policies of %d operators, and these are of %d; give more, or none", needed, have)
+	}
+	return given, nil
+}
+
+// stops tells whether a policy forbids what the flags name. One that cannot be read
+// does not count, since a party of a later release may read it otherwise.
+func (f *awaitFlags) stops() (func(*policy.Signed) bool, error) {
+	if f.card == "" {
+		key, err := f.resolve(f.key, func(ident.Key) bool { return false })
+		return func(s *policy.Signed) bool { return s.Disables(key) }, err
+	}
+	key, err := secret.LoadClientCard(f.card)
+	group, onlyGroup := pb.Group(strings.TrimSpace(f.group)), f.cmd.Flags().Changed("group")
+	if err == nil && onlyGroup && group != policy.AnyGroup {
+		err = f.checkGroup(group)
+	}
+	if !onlyGroup {
+		group = policy.AnyGroup
+	}
+	allows := func(c *policy.Client) bool { return group == policy.AnyGroup || c.Has(group) }
+	if err == nil && f.approver != "" {
+		var approver secret.ClientKey
+		approver, err = secret.LoadClientCard(f.approver)
+		allows = func(c *policy.Client) bool { return c.SignsWithout(group, approver) }
+	}
+	return func(s *policy.Signed) bool {
+		c := s.Client(key.ID())
+		return s.Unreadable() == nil && (c == nil && f.approver == "" || c != nil && !allows(c))
+	}, err
+}
+
+// checkGroup refuses a misspelt group, which every policy would deny.
+func (f *awaitFlags) checkGroup(group string) error {
+	c, err := f.open()
+	if err != nil {
+		return err
+	}
+	page, err := c.ListKeys(f.cmd.Context(), group, "", 1)
+	if err == nil && len(page.Keys) == 0 {
+		err = fmt.Errorf("no key is in group %q; check its spelling", group)
+	}
+	return err
+}
+
+func (f *awaitFlags) gather(ctx context.Context, m *manifest.Manifest, stops func(*policy.Signed) bool, given []*policy.Signed) (*oncall.Revocation, error) {
+	c, err := f.open()
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(f.wait); ; time.Sleep(200 * time.Millisecond) {
+		state, err := oncall.Latest(ctx, c, oncall.Question{Epoch: m, Policies: true})
+		late := time.Now().After(deadline)
+		if errors.Is(err, oncall.ErrUnconfirmed) && !late {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		// The operator's own manifest may list a cell that the parties have yet to hear of.
+		state.History, _ = state.History.With(m)
+		if r := state.Revocation(stops, given...); late || r.Withstands() == m.Threshold-1 {
+			return r, nil
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// A manifest from a shared folder may be an old one, so the commands that build on one
+// ask the parties (rule 27). They must also work with no coordinator left, and can: the
+// parties let no revision undo a removal, and `succession policy` always asks.
+
+// addVisitorLink is [addOperatorLink] for a command that has --manifest and no admin key.
+func addVisitorLink(cmd *cobra.Command) *operatorLink {
+	l := addOperatorLink(cmd)
+	l.visitor = true
+	return l
+}
+
+// consults reports whether the command can ask the cluster, and says so if it cannot.
+func (l *operatorLink) consults() bool {
+	located := len(l.route.urls) > 0 || l.route.dev != "" || os.Getenv("ONCESIG_URL") != "" || os.Getenv("ONCESIG_DEV") != ""
+	if !located && !l.offline {
+		fmt.Fprintln(l.cmd.ErrOrStderr(), "note: with no --url or ONCESIG_URL, the parties were not asked for their latest manifest")
+	}
+	return located && !l.offline
+}
+
+// history asks the parties of an epoch what they have seen of its manifest.
+func (l *operatorLink) history(epoch *manifest.Manifest) (manifest.History, error) {
+	c, err := l.open()
+	var state *oncall.State
+	if err == nil {
+		state, err = oncall.Latest(l.cmd.Context(), c, oncall.Question{Epoch: epoch})
+	}
+	if err != nil {
+		return manifest.History{}, fmt.Errorf("the parties could not be asked for their latest manifest: %w\nIf the cluster is out of reach, add --offline", err)
+	}
+	return state.History, nil
+}
+
+// loadLatest is the history of a file's epoch, from the file and, if they can be asked, from the parties.
+func loadLatest(l *operatorLink, path string) (manifest.History, error) {
+	m, err := manifest.Load(path)
+	if err != nil {
+		return manifest.History{}, err
+	}
+	if !l.consults() {
+		return manifest.NewHistory(m), nil
+	}
+	history, err := l.history(m)
+	if err != nil {
+		return history, err
+	}
+	if history, _ = history.With(m); history.Latest().Edition() != m.Edition() {
+		fmt.Fprintf(l.cmd.ErrOrStderr(), "note: the file is out of date, so this builds on the parties' revision %d\n", history.Latest().Revision)
+	}
+	return history, nil
+}
+
+// vet refuses a draft that was built on an old manifest.
+func (l *operatorLink) vet(draft *manifest.Manifest, gives bool) error {
+	if !gives && draft.Revision == 1 || !l.consults() {
+		return nil
+	}
+	if gives {
+		history, err := l.history(draft.Source())
+		if err != nil {
+			return err
+		}
+		return checkBuiltOn(draft, history)
+	}
+	history, err := l.history(draft)
+	if err != nil || history.Latest().Edition() == draft.Edition() {
+		return err
+	}
+	if err := draft.Revises(history.InForce()); err != nil {
+		return fmt.Errorf("%w, which the parties have; have the draft made again", err)
+	}
+	return nil
+}
+
+// checkBuiltOn refuses a successor that would bring back a coordinator which its source has removed.
+func checkBuiltOn(successor *manifest.Manifest, source manifest.History) error {
+	source, _ = source.With(successor.Source())
+	now := source.InForce()
+	for _, card := range successor.Coordinators {
+		same := func(other manifest.Card) bool { return other.Fingerprint() == card.Fingerprint() }
+		if now.Removes(card.Fingerprint()) || slices.ContainsFunc(successor.Source().Coordinators, same) && !slices.ContainsFunc(now.Coordinators, same) {
+			return fmt.Errorf("the successor lists %v, which the old parties' revision %d has removed; draft it again, or once it is signed, revise it", &card, now.Revision)
+		}
+	}
+	return nil
+}
+
+// ending gets from the parties the certificate that the handover to m's epoch has ended.
+func (l *operatorLink) ending(m *manifest.Manifest) (string, error) {
+	if m.Predecessor == nil {
+		return "", errors.New("the first epoch has no predecessor to retire")
+	}
+	c, err := l.open()
+	if err != nil {
+		return "", fmt.Errorf("a retirement carries the certificate of the handover's end, which the new parties have: %w", err)
+	}
+	cluster, err := oncall.Fetch(l.cmd.Context(), c)
+	if err != nil {
+		return "", err
+	}
+	for _, cell := range cluster.Cells {
+		for _, p := range cell.Parties {
+			if m.CheckEnding(string(p.HandoverEnd)) == nil {
+				return string(p.HandoverEnd), nil
+			}
+		}
+	}
+	return "", errors.New("no party shows that the handover to this epoch has ended, so the epoch before may be the last that has every key; " +
+		"finish `oncesig succession run`, and install this manifest on the coordinator")
+}

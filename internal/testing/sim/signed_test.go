@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// synced is what a party acknowledges.
+func (w *world) synced(p *process) *policy.Holding {
+	held, err := policy.ParseHolding(w.fixture.Manifest, 0, p.peer.Party, policy.Challenge{}, p.party.Acknowledge(policy.Challenge{}))
+	if w.require(err == nil, "%v: %v", p, err); err != nil {
+		return new(policy.Holding)
+	}
+	return held
+}
+
+// revision is a signed revision of m, which the world's hosts never put in a file.
+func (w *world) revision(m *manifest.Manifest, edit func(*manifest.Contents)) *manifest.Manifest {
+	operators := *w.fixture
+	operators.Manifest = m
+	w.require(operators.Revise(edit) == nil, "the manifest cannot be revised")
+	return operators.Manifest
+}
+
+func withoutCoordinator2(c *manifest.Contents) {
+	c.Coordinators = slices.DeleteFunc(c.Coordinators, func(card manifest.Card) bool { return card.Number == 2 })
+}
+
+// Party 5 has revoked nothing itself. Its host restores its disk, and holds the others' policies back.
+func TestOneHostCannotShowResultsToARevokedClient(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		r := w.fresh(c1)
+		w.mustSign(c1, r)
+		w.run(12000 * ms)
+		old := w.snapshot(5).snapshot()
+		w.revoke(func(r *policy.Rules) { r.Clients = nil }, set(1, 2, 3, 4))
+		w.run(3000 * ms)
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypePolicyCopy }
+		restored := w.replace(5, old)
+		w.run(5000 * ms)
+		replies := tap[*wire.Findings](w)
+		w.require(!w.ask(c1, r).signed() && !w.ask(c1, lookupOf(r)).signed(), "the client read its signature")
+		for _, s := range *replies {
+			w.require(!slices.ContainsFunc(s.m.Findings, func(f wire.Finding) bool { return f.Result != nil }), "%v disclosed a result", s.from)
+		}
+		w.require(!restored.party.Status().Ready, "party 5 serves without the policies that its peers list")
+		w.filter = nil
+		w.settle()
+		w.require(restored.party.Status().Ready, "party 5 has not recovered")
+	})
+}
+
+func TestAFileThatIsMerelyClaimedCostsOnlyItsClaimantsAnswer(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.kill(w.first(5))
+		w.kill(w.first(6))
+		liar, claimed := w.first(7), ident.Edition{Version: 99}
+		lie := &wire.Listing{Has: policy.Holding{Manifests: []ident.Edition{claimed}}}
+		for p := range lie.Has.Policies {
+			lie.Has.Policies[p] = claimed
+		}
+		w.filter = func(pc parcel) bool {
+			return pc.from() != liar || pc.kind != wire.TypeListing || slices.Equal(pc.encoded, wire.Append(nil, lie))
+		}
+		w.every(50*ms, func() {
+			for _, p := range w.processes {
+				if p != liar {
+					w.send(liar, p.peer, lie)
+				}
+			}
+		})
+		listings := tap[*wire.Listing](w)
+		for p := range set(1, 2, 3, 4).All() {
+			w.restart(w.first(p))
+		}
+		w.run(5000 * ms)
+		w.kill(liar)
+		w.settle()
+		w.mustCarry(2, c1)
+		for _, s := range *listings {
+			w.require(s.from == liar || s.m.Has.Policies[1].Version == 1 && !slices.Contains(s.m.Has.Manifests, claimed), "%v passed the claim on", s.from)
+		}
+	})
+}
+
+func TestFourPartiesStartByThemselves(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		for _, p := range slices.Clone(w.processes) {
+			w.kill(p)
+		}
+		for p := range set(1, 2, 3).All() {
+			w.startParty(p, w.disks[p])
+		}
+		w.settle()
+		w.require(!w.first(1).party.Status().Ready, "three parties serve")
+		w.startParty(4, w.disks[4])
+		w.settle()
+		for _, p := range w.parties() {
+			w.require(p.party.Status().Ready, "%v: %s", p, p.party.Status().Reason)
+		}
+	})
+}
+
+func TestHostsCannotRollTheManifestBack(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		old, first := w.snapshot(5).snapshot(), w.fixture.Manifest
+		removal := w.revision(first, withoutCoordinator2)
+		higher := w.revision(w.revision(first, func(*manifest.Contents) {}), func(*manifest.Contents) {})
+		w.first(1).step(func(p *process) { p.party.SetManifest(removal) })
+		w.first(7).step(func(p *process) { p.party.SetManifest(higher) })
+		w.run(3000 * ms)
+		inForce := func(when string, parties ...*process) {
+			for _, p := range parties {
+				m := p.party.Manifest()
+				w.require(m.Revision == higher.Revision && m.Coordinator(2) == nil, "%s, %v has revision %d with %d coordinators", when, p, m.Revision, len(m.Coordinators))
+			}
+		}
+		inForce("after rival revisions", w.parties()...)
+
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeManifestCopy }
+		for _, p := range w.parties() {
+			w.cutPower(p)
+		}
+		for p := range set(1, 2, 3, 4, 6, 7).All() {
+			inForce("after a restart", w.startParty(p, w.disks[p]))
+		}
+		restored := w.replace(5, old)
+		w.run(3000 * ms)
+		w.require(!restored.party.Status().Ready, "party 5 serves under an old manifest")
+		w.filter = nil
+		w.run(3000 * ms)
+		inForce("after a restore", restored)
+		w.require(restored.party.Status().Ready, "party 5 has not recovered")
+	})
+}
+
+func TestOfTwoPoliciesOfOneVersionEveryPartyKeepsTheSame(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		var rivals []*policy.Signed
+		for i := range byte(2) {
+			rules := w.fixture.Policies[0].Rules()
+			rules.Disabled = []ident.Key{{i}}
+			signed, err := policy.Sign(w.fixture.Manifest, w.fixture.Admins[0], 2, rules)
+			w.require(err == nil, "%v", err)
+			rivals = append(rivals, signed)
+		}
+		slices.SortFunc(rivals, func(a, b *policy.Signed) int { return a.Edition().Compare(b.Edition()) })
+		for _, signed := range rivals {
+			w.first(1).step(func(p *process) { p.party.SetPolicy(signed) })
+			w.settle()
+		}
+		w.first(1).step(func(p *process) { p.party.SetPolicy(rivals[0]) })
+		w.settle()
+		for _, p := range w.parties() {
+			w.require(w.synced(p).Policies[1] == rivals[1].Edition(), "%v keeps the lower digest", p)
+		}
+		w.mustCarry(2, c1)
+	})
+}
+
+func TestAPolicyThatCannotBeReadIsRelayedAndStopsNoOtherParty(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.referee.Threat.Dishonest = true // or it would call party 1's denials untrue
+		body := slices.Concat([]byte("oncesig policy v9\x00"), w.cluster.ID[:], []byte{1, 5}, []byte("rules of a later release"))
+		future, err := policy.Parse(w.fixture.Manifest, 1, append(body, ed25519.Sign(w.fixture.Admins[0].Key(), body)...))
+		if w.require(err == nil, "%v", err); err != nil {
+			return
+		}
+		w.first(1).step(func(p *process) { p.party.SetPolicy(future) })
+		w.settle()
+		for p := range set(1, 6, 7).All() {
+			w.kill(w.first(p))
+		}
+		w.replace(5, w.snapshots[5][0])
+		w.run(5000 * ms)
+		for _, p := range w.parties() {
+			w.require(w.synced(p).Policies[1] == future.Edition(), "%v has not kept it", p)
+		}
+		w.mustCarry(2, c1)
+	})
+}
