@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -167,8 +168,47 @@ func (p *signaturePrinter) print(w io.Writer, id client.RequestID, r client.Resu
 	return err
 }
 
+// requestFlags name a request: its key, path and message.
+type requestFlags struct {
+	conn       *connectFlags
+	input      *messageFlags
+	path       *pathFlag
+	key, group string
+}
+
+func addRequestFlags(cmd *cobra.Command) *requestFlags {
+	f := &requestFlags{conn: addConnectFlags(cmd), input: addMessageFlags(cmd), path: addPathFlag(cmd)}
+	cmd.Flags().StringVar(&f.key, "key", "", "the key's ID or label")
+	cmd.Flags().StringVar(&f.group, "group", client.DefaultGroup, "where to look for a label")
+	return f
+}
+
+// use connects, and calls do with the request.
+func (f *requestFlags) use(cmd *cobra.Command, id string, do func(*client.Client, client.Request) error) (err error) {
+	if id, err = pasted(id); err != nil {
+		return err
+	}
+	r := client.Request{ID: client.RequestID(id), Path: string(*f.path)}
+	if r.Message, err = f.input.read(cmd); err != nil {
+		return err
+	}
+	c, err := f.conn.open()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if r.Key, err = resolveKey(cmd.Context(), c, f.group, f.key); err != nil {
+		return err
+	}
+	return do(c, r)
+}
+
+func resultOf(r client.Request, signature []byte) client.Result {
+	return client.Result{Key: r.Key, Path: r.Path, Message: r.Message, Signature: signature}
+}
+
 func newSignCmd() *cobra.Command {
-	var key, group, given string
+	var given, approval string
 	cmd := &cobra.Command{
 		Use:   "sign --key KEY (--message TEXT | --in FILE)",
 		Short: "Sign a message, and print the signature in base64",
@@ -176,47 +216,34 @@ func newSignCmd() *cobra.Command {
   oncesig sign --key treasury --request-id "$id" --in payout.bin --out payout.sig`,
 		Args: flagsOnly,
 	}
-	conn, input, printer, path := addConnectFlags(cmd), addMessageFlags(cmd), addSignaturePrinter(cmd), addPathFlag(cmd)
-	cmd.Flags().StringVar(&key, "key", "", "the key's ID or label")
-	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
+	request, printer := addRequestFlags(cmd), addSignaturePrinter(cmd)
 	cmd.Flags().StringVar(&given, "request-id", "", "an `ID` from 'oncesig request-id'; without it a new one is made and shown")
+	cmd.Flags().StringVar(&approval, "approval", "", "the approver's tags for this request ID and message, in `BASE64`")
 	_ = cmd.MarkFlagRequired("key")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if given, err = pasted(given); err != nil {
-			return err
-		}
-		id, ctx := client.RequestID(given), cmd.Context()
-		if id == "" && cmd.Flags().Changed("request-id") {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		tags, err := base64.StdEncoding.DecodeString(strings.TrimSpace(approval))
+		switch {
+		case strings.TrimRight(given, "\r\n") == "" && cmd.Flags().Changed("request-id"):
 			return errors.New("--request-id is empty; leave it out to sign under a new ID")
+		case err != nil || len(tags) == 0 && cmd.Flags().Changed("approval"):
+			return errors.New("--approval must be the approver's tags in base64")
+		case len(tags) > 0 && given == "":
+			return errors.New("an approval is for one request ID; give that with --request-id")
 		}
-		result := client.Result{Path: string(*path)}
-		if result.Message, err = input.read(cmd); err != nil {
-			return err
-		}
-		c, err := conn.open()
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		if result.Key, err = resolveKey(ctx, c, group, key); err != nil {
-			return err
-		}
-		if id == "" {
-			if id, err = c.NewRequestID(ctx, ""); err != nil {
-				return err
+		return request.use(cmd, given, func(c *client.Client, r client.Request) (err error) {
+			if r.Approval = tags; r.ID == "" {
+				if r.ID, err = c.NewRequestID(cmd.Context(), ""); err != nil {
+					return err
+				}
+				// Before signing, so that a lost reply can be asked for again.
+				fmt.Fprintln(cmd.ErrOrStderr(), "request ID:", r.ID)
 			}
-			// Before signing, so that a lost reply can be asked for again.
-			fmt.Fprintln(cmd.ErrOrStderr(), "request ID:", id)
-		}
-		if result.Path == "" {
-			result.Signature, err = c.Sign(ctx, id, result.Key, result.Message)
-		} else {
-			result.Signature, err = c.SignDerived(ctx, id, result.Key, result.Path, result.Message)
-		}
-		if err != nil {
-			return withNextStep(err)
-		}
-		return printer.print(cmd.OutOrStdout(), id, result)
+			signature, err := c.SignRequest(cmd.Context(), r)
+			if err != nil {
+				return withNextStep(err)
+			}
+			return printer.print(cmd.OutOrStdout(), r.ID, resultOf(r, signature))
+		})
 	}
 	return cmd
 }
@@ -230,29 +257,46 @@ func withNextStep(err error) error {
 		return fmt.Errorf("%w\n`oncesig lookup` shows what this ID signed. Another message needs a new ID", err)
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return fmt.Errorf("%w\nSign the same message under a new ID from `oncesig request-id`", err)
+	case errors.Is(err, client.ErrCancelled):
+		return fmt.Errorf("%w\n`oncesig cancel` says whether it was signed first", err)
 	}
 	return err
 }
 
 func newLookupCmd() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "lookup REQUEST_ID",
+		Use:   "lookup REQUEST_ID [--key KEY (--message TEXT | --in FILE)]",
 		Short: "Print the signature stored for a request ID, without signing",
-		Args:  oneArg("a request ID"),
+		Long: `Print the signature stored for a request ID, without signing.
+
+By ID alone, a threshold of parties must hold it. With the key and the message, one is enough.`,
+		Args: oneArg("a request ID"),
 	}
-	conn, printer := addConnectFlags(cmd), addSignaturePrinter(cmd)
+	request, printer := addRequestFlags(cmd), addSignaturePrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if slices.ContainsFunc([]string{"key", "path", "message", "in"}, cmd.Flags().Changed) {
+			return request.use(cmd, args[0], func(c *client.Client, r client.Request) error {
+				signature, err := c.LookupMessage(cmd.Context(), r)
+				if err != nil {
+					return err
+				}
+				return printer.print(cmd.OutOrStdout(), r.ID, resultOf(r, signature))
+			})
+		}
 		given, err := pasted(args[0])
 		if err != nil {
 			return err
 		}
-		c, err := conn.open()
+		c, err := request.conn.open()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
 		id := client.RequestID(given)
 		result, err := c.Lookup(cmd.Context(), id)
+		if errors.Is(err, client.ErrMessageNeeded) || errors.Is(err, client.ErrMessageDropped) {
+			return fmt.Errorf("%w\nAsk again with --key, and --message or --in", err)
+		}
 		if err != nil {
 			return err
 		}

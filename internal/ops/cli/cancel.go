@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/client"
+)
+
+func init() { register("", newCancelCmd) }
+
+// The statuses of a cancel that leaves a signature possible. Only never_signed succeeds, so
+// that a script which goes on to build another payment does so only when that is safe.
+const statusSigned, statusOutcomeUnknown = 3, 4
+
+func newCancelCmd() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "cancel REQUEST_ID --key KEY (--message TEXT | --in FILE)",
+		Short: "Stop a request ID from being signed, and print what became of it",
+		Long: `Stop a request ID from ever giving a new signature, and print the outcome.
+
+  never_signed      status 0: no signature exists, and none will
+  signed            status 3: it came too late, and the signature follows in base64
+  outcome_unknown   status 4: a signature may exist
+
+After any other failure the ID may or may not be cancelled, so run it again.`,
+		Args: oneArg("a request ID"),
+	}
+	request := addRequestFlags(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print request ID, outcome and signature as JSON")
+	_ = cmd.MarkFlagRequired("key")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return request.use(cmd, args[0], func(c *client.Client, r client.Request) error {
+			end, err := c.Cancel(cmd.Context(), r)
+			switch out := cmd.OutOrStdout(); {
+			case err != nil:
+			case asJSON:
+				err = json.NewEncoder(out).Encode(struct {
+					ID        client.RequestID `json:"request_id"`
+					Outcome   client.Outcome   `json:"outcome"`
+					Signature []byte           `json:"signature,omitempty"`
+				}{r.ID, end.Outcome, end.Signature})
+			case end.Outcome == client.Signed:
+				_, err = fmt.Fprintln(out, end.Outcome, base64.StdEncoding.EncodeToString(end.Signature))
+			default:
+				_, err = fmt.Fprintln(out, end.Outcome)
+			}
+			switch {
+			case err != nil || end.Outcome == client.NeverSigned:
+				return err
+			case end.Outcome == client.Signed:
+				return exitStatus{errors.New("it was already signed"), statusSigned}
+			}
+			return exitStatus{errors.New("a signature may exist, though no new one will be made"), statusOutcomeUnknown}
+		})
+	}
+	return cmd
+}
