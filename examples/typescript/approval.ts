@@ -21,6 +21,10 @@ export interface Call {
   key?: string;
   path?: string;
   message?: Buffer;
+  // With a key, the call may be a cancel or a lookup in place of a request to sign.
+  op?: "cancel" | "lookup";
+  // The second approver's tags, if the policies ask for them.
+  approval?: Buffer;
 }
 
 type Bytes = Buffer | string; // a string stands for its UTF-8
@@ -49,7 +53,7 @@ function stampAndName(id: string): Buffer {
   return join(Buffer.from(bits.match(/.{8}/g)!.map((byte) => parseInt(byte, 2))), match[2]);
 }
 
-export class Approver {
+export class Tagger {
   readonly publicKey: Buffer;
   readonly #cluster: Buffer;
   readonly #origin: Buffer;
@@ -72,18 +76,33 @@ export class Approver {
   }
 
   // Returns the call's `tags`, which tell each party that this client asked for it.
-  tags({ request_id, key, path, message = Buffer.alloc(0) }: Call): Buffer {
-    const id = stampAndName(request_id);
-    const digest = key
-      ? sha256(path ? join("oncesig1 path", f(path.normalize("NFC"))) : "oncesig1 sign", this.#cluster, hex(key), sha256(message), id)
-      : sha256("oncesig1 look", this.#cluster, id);
+  tags(call: Call): Buffer {
+    if (!call.key || call.op === "lookup") return this.#tags(sha256("oncesig1 look", this.#cluster, stampAndName(call.request_id)));
+    return this.#tags(call.op === "cancel" ? sha256("oncesig1 stop", this.#toSign(call)) : this.#toSign(call));
+  }
+
+  // Returns the `approval` with which this client lets another, known by its ID in hex, make a request to sign.
+  approve(client: string, call: Call): Buffer {
+    return this.#tags(sha256("oncesig1 okay", hex(client), this.#toSign(call)));
+  }
+
+  #toSign({ request_id, key = "", path, message = Buffer.alloc(0) }: Call): Buffer {
+    const domain = path ? join("oncesig1 path", f(path.normalize("NFC"))) : "oncesig1 sign";
+    return sha256(domain, this.#cluster, hex(key), sha256(message), stampAndName(request_id));
+  }
+
+  #tags(digest: Buffer): Buffer {
     const prefix = this.#cluster.equals(this.#origin) ? "" : this.#cluster.subarray(0, 4);
     return join(prefix, ...this.#parties.map((party) => tag(party, digest)));
   }
 
   // Returns the Authorization header for one try of these calls or, given none, of GET /v1/stamp.
   authorization(calls: Call[], seconds = Math.floor(Date.now() / 1000), random = randomBytes(8)): string {
-    const encode = (call: Call) => join(uint(8, call.key ? 0 : 1), g(call.request_id), g(call.key), g(call.path), g(this.tags(call)), g(call.message));
+    const encode = (call: Call) => {
+      const kind = call.key ? { sign: 0, lookup: 2, cancel: 3 }[call.op ?? "sign"] : 1;
+      const fields = join(g(call.request_id), g(call.key), g(call.path), g(this.tags(call)), g(call.message));
+      return call.approval?.length ? join(uint(8, kind + 128), fields, Buffer.alloc(12), g(call.approval)) : join(uint(8, kind), fields);
+    };
     const subject = calls.length ? sha256("calls", ...calls.map(encode)) : sha256("GetStamp");
     const claim = join(subject, uint(64, seconds), random);
     const digest = sha256("oncesig1 misc", this.#origin, sha256(claim), "call credential");

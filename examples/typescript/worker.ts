@@ -12,7 +12,7 @@ import { createPublicKey, randomUUID, verify } from "node:crypto";
 import * as fs from "node:fs";
 import { basename, dirname } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Approver, type Call } from "./approval.js";
+import { Tagger, type Call } from "./approval.js";
 
 class Refusal extends Error {
   constructor(
@@ -23,42 +23,70 @@ class Refusal extends Error {
   }
 }
 
+type Request = Required<Pick<Call, "request_id" | "key" | "message">>;
+
 const urls = (process.env.ONCESIG_URL ?? "").split(",");
 const deadline = Date.now() + 30_000;
-const approver = loadApprover();
+const tagger = loadTagger();
 
-function loadApprover(): Approver | undefined {
+function loadTagger(): Tagger | undefined {
   const { ONCESIG_CLIENT: secret, ONCESIG_MANIFEST_JSON: manifest } = process.env;
   if (!secret) return undefined;
   if (!manifest) throw new Error("ONCESIG_CLIENT needs ONCESIG_MANIFEST_JSON, the output of `oncesig manifest verify --json`");
   const root = /^root *= *['"](\w+)['"]/m.exec(fs.readFileSync(secret, "utf8"))?.[1] ?? "";
-  return new Approver(root, JSON.parse(fs.readFileSync(manifest, "utf8")));
+  return new Tagger(root, JSON.parse(fs.readFileSync(manifest, "utf8")));
 }
 
-// Sends the very same request to one coordinator after another, until there is a
-// reply or a final refusal. A lost connection is treated like the code "retry".
-async function call<Reply>(path: string, request?: Required<Omit<Call, "path">>): Promise<Reply> {
-  const body = request && { ...request, message: request.message.toString("base64"), tags: approver?.tags(request).toString("base64") };
-  for (let tries = 1; ; tries++) {
-    const url = new URL(path, urls[(tries - 1) % urls.length]);
-    const Authorization = approver?.authorization(request ? [request] : []) ?? `Bearer ${process.env.ONCESIG_TOKEN}`;
-    let pause = 1;
-    try {
-      const response = await fetch(url, {
-        method: body ? "POST" : "GET",
-        headers: { Authorization, "Content-Type": "application/json" },
-        body: JSON.stringify(body),
-        signal: AbortSignal.timeout(2000),
-      });
-      if (response.ok) return (await response.json()) as Reply;
-      pause = Number(response.headers.get("Retry-After") ?? pause);
-      const { code, message } = (await response.json()) as { code: string; message: string };
-      throw new Refusal(code, message);
-    } catch (error) {
-      if ((error instanceof Refusal && error.code !== "retry") || Date.now() > deadline) throw error;
+// Makes one try. A lost connection is treated like the code "retry".
+async function send<Reply>(url: URL, request: Request | undefined, signal: AbortSignal): Promise<Reply> {
+  const body = request && { ...request, message: request.message.toString("base64"), tags: tagger?.tags(request).toString("base64") };
+  const Authorization = tagger?.authorization(request ? [request] : []) ?? `Bearer ${process.env.ONCESIG_TOKEN}`;
+  const response = await fetch(url, {
+    method: body ? "POST" : "GET",
+    headers: { Authorization, "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+    signal,
+  });
+  if (response.ok) return (await response.json()) as Reply;
+  const { code, message } = (await response.json()) as { code: string; message: string };
+  throw new Refusal(code, message);
+}
+
+// How long to wait for a coordinator before asking the next as well. It should be
+// well above the usual time of a signature, and leave time for one more within 250 ms.
+const patience = 120;
+// A coordinator answers within a second. One that has not by this time never will.
+const timeout = 2000;
+// The coordinator that answered last. Calls begin there, so a frozen one delays only the first.
+let favourite = 0;
+
+// Sends the very same request to one coordinator after another, until there is a reply
+// or a final refusal. Slow tries are left running, since one ID gives one signature.
+function call<Reply>(path: string, request?: Request): Promise<Reply> {
+  const ended = new AbortController();
+  const outcome = new Promise<Reply>(async (resolve, reject) => {
+    let cause: unknown = new Error("no coordinator answered");
+    for (let tries = 0, first = favourite; !ended.signal.aborted && Date.now() < deadline; tries++) {
+      const index = (first + tries) % urls.length;
+      const failed = send<Reply>(new URL(path, urls[index]), request, AbortSignal.any([ended.signal, AbortSignal.timeout(timeout)])).then(
+        (reply) => {
+          favourite = index;
+          resolve(reply);
+        },
+        (error) => {
+          cause = error;
+          if (error instanceof Refusal && error.code !== "retry") reject(error);
+        },
+      );
+      // Each round waits twice as long, or the tries would add to an overload. A failure cuts
+      // the wait short, unless every coordinator has now had its turn.
+      const wait = Math.min(patience * 2 ** Math.floor(tries / urls.length), timeout);
+      const waited = sleep(wait, undefined, { signal: ended.signal }).catch(() => {});
+      await ((tries + 1) % urls.length === 0 ? waited : Promise.race([waited, failed.then(() => sleep(0))]));
     }
-    if (tries % urls.length === 0) await sleep(pause * 1000);
-  }
+    reject(cause);
+  });
+  return outcome.finally(() => ended.abort());
 }
 
 // Returns the value stored at path, first storing one if there is none. Of two

@@ -5,26 +5,27 @@
 import { readFileSync } from 'node:fs';
 
 const [dir, mode, ...args] = process.argv.slice(2);
-const { Approver } = await import(`${dir}/approval.js`);
+const { Tagger } = await import(`${dir}/approval.js`);
 const load = (file) => JSON.parse(readFileSync(file, 'utf8'));
 
 if (mode === 'vectors') {
-  const { root, manifest, seconds, calls } = load(args[0]);
-  const approver = new Approver(root, manifest);
+  const { root, manifest, seconds, calls, client, approver_root: second } = load(args[0]);
+  const tagger = new Tagger(root, manifest);
   for (const vector of calls) {
     const call = { ...vector, message: Buffer.from(vector.message, 'hex') };
-    console.log(approver.tags(call).toString('hex'), approver.authorization([call], seconds, Buffer.from(vector.random, 'hex')));
+    if (vector.approval) call.approval = new Tagger(second, manifest).approve(client, call);
+    console.log(tagger.tags(call).toString('hex'), tagger.authorization([call], seconds, Buffer.from(vector.random, 'hex')));
   }
 } else {
   const [root, key] = args;
-  const approver = new Approver(root, load(process.env.ONCESIG_MANIFEST_JSON));
-  const tags = (call) => approver.tags(call).toString('base64');
+  const tagger = new Tagger(root, load(process.env.ONCESIG_MANIFEST_JSON));
+  const tags = (call) => tagger.tags(call).toString('base64');
   const json = (call) => ({ ...call, message: call.message.toString('base64'), tags: tags(call) });
   const send = async (path, calls, body) => {
     for (;;) {
       const response = await fetch(process.env.ONCESIG_URL + path, {
         method: body ? 'POST' : 'GET',
-        headers: { Authorization: approver.authorization(calls) },
+        headers: { Authorization: tagger.authorization(calls) },
         body: JSON.stringify(body),
       });
       const reply = await response.json();

@@ -19,7 +19,8 @@ func TestTypeScriptMatchesTheApprovalVectors(t *testing.T) {
 	s := shell{t, os.Environ(), t.TempDir()}
 	workers["typescript"](s)
 	var vectors struct {
-		Calls []struct{ Tags, Header string }
+		Calls  []struct{ Tags, Header string }
+		Stream struct{ Batches []struct{ Proof string } }
 	}
 	if err := json.Unmarshal(s.read(file), &vectors); err != nil || len(vectors.Calls) == 0 {
 		t.Fatal("no vectors:", err)
@@ -30,6 +31,13 @@ func TestTypeScriptMatchesTheApprovalVectors(t *testing.T) {
 	}
 	if got := s.run("", "node", "approvals.js", s.dir, "vectors", file); got != want.String() {
 		t.Errorf("got\n%swant\n%s", got, &want)
+	}
+	want.Reset()
+	for _, batch := range vectors.Stream.Batches {
+		fmt.Fprintln(&want, batch.Proof)
+	}
+	if got := s.run("", "node", "stream.js", file); got == "" || got != want.String() {
+		t.Errorf("the stream's proofs: got\n%swant\n%s", got, &want)
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -29,12 +32,15 @@ const vectorsPath = "../../../api/approval-vectors.json"
 
 // vectors has bytes in hex.
 type vectors struct {
-	Manifest manifest.ForClients `json:"manifest"`
-	Root     string              `json:"root"`
-	Private  string              `json:"private"`
-	Public   string              `json:"public"`
-	Seconds  int64               `json:"seconds"`
-	Calls    [3]vector           `json:"calls"`
+	Manifest     manifest.ForClients `json:"manifest"`
+	Root         string              `json:"root"`
+	Private      string              `json:"private"`
+	Public       string              `json:"public"`
+	Client       string              `json:"client"`
+	ApproverRoot string              `json:"approver_root"`
+	Seconds      int64               `json:"seconds"`
+	Calls        [6]vector           `json:"calls"`
+	Stream       streamVector        `json:"stream"`
 }
 
 type vector struct {
@@ -48,6 +54,40 @@ type vector struct {
 	Subject   string `json:"subject"`
 	Random    string `json:"random"`
 	Header    string `json:"header"`
+	Op        string `json:"op,omitempty"`
+	Approval  string `json:"approval,omitempty"`
+}
+
+// streamVector is a stream to one coordinator, with its batches in order.
+type streamVector struct {
+	Coordinator uint16        `json:"coordinator"`
+	Challenge   string        `json:"challenge"`
+	Batches     []batchVector `json:"batches"`
+}
+
+type batchVector struct {
+	// Batch is in protobuf's JSON form, so its bytes are in base64.
+	Batch   json.RawMessage `json:"batch"`
+	Subject string          `json:"subject"`
+	Proof   string          `json:"proof"`
+}
+
+func streamOf(maker *credential.Maker, call *pb.Call) streamVector {
+	challenge := []byte("a coordinator's random bytes")
+	v, proofs := streamVector{Coordinator: 2, Challenge: hex.EncodeToString(challenge)}, maker.Stream(2, challenge)
+	tried := proto.CloneOf(call)
+	tried.Ref, tried.CallId, tried.Try = 5, 0x0102030405060708, 2
+	for _, batch := range []*pb.CallBatch{
+		{},
+		{Calls: []*pb.Call{call, tried}},
+		{Taken: []*pb.Try{{CallId: tried.CallId, Number: 2}}, Abandoned: []*pb.Try{{CallId: 9, Number: 1}, {CallId: 10, Number: 3}}},
+		{HandOvers: []*pb.HandOver{{Call: call, Signature: bytes.Repeat([]byte{6}, 64)}}},
+	} {
+		text, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(batch)
+		subject := credential.Batch(batch)
+		v.Batches = append(v.Batches, batchVector{text, hex.EncodeToString(subject[:]), hex.EncodeToString(proofs.Prove(batch).Proof)})
+	}
+	return v
 }
 
 // Callers in other languages depend on these bytes.
@@ -64,18 +104,33 @@ func TestThePublishedVectors(t *testing.T) {
 	digests := []ident.Digest{
 		approval.Sign(epoch, id, key, "", sha256.Sum256(message)), approval.Sign(epoch, id, key, "Zoë", sha256.Sum256(message)), approval.Lookup(epoch, id),
 	}
+	digests = append(digests, digests[2], approval.Cancel(digests[0]), digests[0])
+	secondRoot := bytes.Repeat([]byte{8}, 32)
+	second, _ := secret.NewClient(bytes.NewReader(secondRoot))
+	approved := approval.NewTagger(second, m).AppendTags(nil, m, approval.Second(client.ID(), digests[0]))
 
 	var stored vectors
 	text, _ := os.ReadFile(vectorsPath)
 	_ = json.Unmarshal(text, &stored) // the comparison below fails
 	v := vectors{
 		Manifest: m.ForClients(), Root: hex.EncodeToString(root), Private: hex.EncodeToString(client.Approval().Bytes()),
-		Public: client.Public().String(), Seconds: 1_800_000_000,
+		Public: client.Public().String(), Seconds: 1_800_000_000, Client: client.ID().String(), ApproverRoot: hex.EncodeToString(secondRoot),
 	}
-	for i, call := range []*pb.Call{{Key: key.String(), Message: message}, {Key: key.String(), Path: new("Zoë"), Message: message}, {Lookup: true}} {
+	for i, call := range []*pb.Call{
+		{Key: key.String(), Message: message}, {Key: key.String(), Path: new("Zoë"), Message: message}, {Lookup: true},
+		{Key: key.String(), Message: message}, {Key: key.String(), Message: message}, {Key: key.String(), Message: message, Approval: approved},
+	} {
 		call.RequestId, call.Tags = id.String(), tagger.AppendTags(nil, m, digests[i])
-		subject, header := credential.Calls(call), stored.Calls[i].Header
-		if *update {
+		subject, header, op := credential.Calls(call), stored.Calls[i].Header, ""
+		switch i {
+		case 0:
+			v.Stream = streamOf(credential.NewMaker(m, tagger), call)
+		case 3:
+			subject, op = credential.LookupMessage(call), "lookup"
+		case 4:
+			subject, op = credential.Cancel(call), "cancel"
+		}
+		if *update && header == "" {
 			header = credential.NewMaker(m, tagger).Header(subject, time.Unix(v.Seconds, 0))
 		}
 		encoded := strings.TrimPrefix(header, credential.Scheme+" ")
@@ -88,7 +143,7 @@ func TestThePublishedVectors(t *testing.T) {
 		raw, _ := base64.RawURLEncoding.DecodeString(encoded)
 		v.Calls[i] = vector{
 			call.Lookup, call.RequestId, call.Key, call.GetPath(), hex.EncodeToString(call.Message), hex.EncodeToString(digests[i][:]),
-			hex.EncodeToString(call.Tags), hex.EncodeToString(subject[:]), hex.EncodeToString(raw[72:80]), header,
+			hex.EncodeToString(call.Tags), hex.EncodeToString(subject[:]), hex.EncodeToString(raw[72:80]), header, op, hex.EncodeToString(call.Approval),
 		}
 	}
 	want, _ := json.MarshalIndent(v, "", "  ")

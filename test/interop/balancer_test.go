@@ -1,0 +1,201 @@
+package interop_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+// balanced is three gateways under TLS, behind HAProxy with the shipped configuration.
+type balanced struct {
+	*testcluster.Cluster
+	address string
+	trust   *tls.Config
+	stamp   client.Stamp
+	delay   atomic.Int64 // of each request to the first gateway, if it has a detour
+}
+
+// newBalanced can put a detour before the first gateway, which stands for its network.
+func newBalanced(t testing.TB, pool int, detour bool) *balanced {
+	_, err := exec.LookPath("haproxy")
+	need(t, "install it", err)
+	b := &balanced{Cluster: testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Coordinators: 3}, Pool: pool})}
+	b.AwaitSeated(b.Parties...)
+	id, err := b.Client().NewRequestID(t.Context(), "x")
+	b.Must(err)
+	b.stamp = client.Stamp(strings.TrimSuffix(string(id), ".x"))
+
+	// Everything serves the detour's certificate, which is for loopback.
+	proxy := &httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+		time.Sleep(time.Duration(b.delay.Load()))
+		r.Out.URL.Scheme, r.Out.URL.Host = "https", b.Coordinators[0].Address
+	}}
+	between := httptest.NewUnstartedServer(proxy)
+	between.Config.ErrorLog = proxy.ErrorLog
+	between.StartTLS()
+	t.Cleanup(between.Close)
+	b.trust = between.Client().Transport.(*http.Transport).TLSClientConfig
+	proxy.Transport = &http.Transport{TLSClientConfig: b.trust, MaxIdleConnsPerHost: 1000}
+	key, err := x509.MarshalPKCS8PrivateKey(between.TLS.Certificates[0].PrivateKey)
+	b.Must(err)
+	pair := filepath.Join(b.Dir, "pair.pem")
+	b.Must(os.WriteFile(pair, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: between.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+
+	b.address = fmt.Sprint("127.0.0.1:", testcluster.Ports(t))
+	edits := []string{"bind :443", "bind " + b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair}
+	for i, n := range b.Coordinators {
+		var cfg config.Coordinator
+		b.Must(config.Load(n.Config, &cfg))
+		cfg.TLSCert, cfg.TLSKey = pair, pair
+		b.Must(config.Save(n.Config, &cfg))
+		address := n.Address
+		if i == 0 && detour {
+			address = between.Listener.Addr().String()
+		}
+		edits = append(edits, n.Name+".example.com:8443", address)
+	}
+	b.Restart(b.Coordinators...)
+	b.AwaitReady(b.Coordinators...)
+	shipped, err := os.ReadFile("../../deploy/haproxy.cfg")
+	b.Must(err)
+	haproxy := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", filepath.Join(b.Dir, "haproxy.cfg"))
+	b.Must(os.WriteFile(haproxy.Args[3], []byte("global\n nbthread 4\n"+strings.NewReplacer(edits...).Replace(string(shipped))), 0o600))
+	haproxy.Stderr = t.Output()
+	b.Must(haproxy.Start())
+	t.Cleanup(func() { _ = haproxy.Wait() })
+	first := b.caller()
+	b.Await(func() error { return b.sign(first, "first") })
+	return b
+}
+
+// caller has one connection.
+func (b *balanced) caller() *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: b.trust}, Timeout: testcluster.Patience}
+}
+
+// sign makes one try.
+func (b *balanced) sign(caller *http.Client, name string) error {
+	body := fmt.Sprintf(`{"key":"%s","request_id":"%s","message":"aGk="}`, b.Keys[0].ID, b.stamp.ID(name))
+	request, _ := http.NewRequest(http.MethodPost, "https://"+b.address+"/v1/sign", strings.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+b.Token)
+	response, err := caller.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	var reply struct{ Signature []byte }
+	if _ = json.Unmarshal(text, &reply); !(client.Result{Key: b.Keys[0].ID, Message: []byte("hi"), Signature: reply.Signature}).Valid() {
+		return fmt.Errorf("%s: %s", response.Status, text)
+	}
+	return nil
+}
+
+func TestTheBalancerHidesAFrozenAndADeadGateway(t *testing.T) {
+	b := newBalanced(t, 0, false)
+	caller := b.caller()
+	for i, fault := range []func(...*dev.Node){func(n ...*dev.Node) { b.Signal(syscall.SIGSTOP, n...) }, b.Kill} {
+		fault(b.Coordinators[i])
+		for j := range 6 { // enough to meet each gateway
+			var err error
+			persist(func() string {
+				// On a slow machine a gateway may say to retry. The balancer must not give up waiting.
+				if err = b.sign(caller, fmt.Sprint(i, "-", j)); strings.Contains(fmt.Sprint(err), "balancer in time") {
+					return ""
+				}
+				return fmt.Sprint(err)
+			})
+			if err != nil {
+				t.Errorf("call %d after fault %d: %v", j, i, err)
+			}
+		}
+	}
+	b.Signal(syscall.SIGCONT, b.Coordinators[0])
+}
+
+// BenchmarkBalancer gives the share of first tries that were signed within 250 ms of when they were
+// due: before a fault of one gateway, in the ten seconds around it, and from a second after it.
+// Run it with -benchtime 1x. It needs 20,000 descriptors and about 16 cores.
+func BenchmarkBalancer(t *testing.B) {
+	const conns, perSecond, half, after = 9500, 10_000, 5 * time.Second, 10 * time.Second
+	for name, fault := range map[string]func(*balanced){
+		"dies":    func(b *balanced) { b.Kill(b.Coordinators[0]) },
+		"stops":   func(b *balanced) { b.Stop(b.Coordinators[0]) },
+		"freezes": func(b *balanced) { b.Signal(syscall.SIGSTOP, b.Coordinators[0]) },
+		"slow":    func(b *balanced) { b.delay.Store(int64(300 * time.Millisecond)) },
+		"limps": func(b *balanced) {
+			for end := time.Now().Add(after + time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				b.Signal(syscall.SIGSTOP, b.Coordinators[0])
+				time.Sleep(150 * time.Millisecond)
+				b.Signal(syscall.SIGCONT, b.Coordinators[0])
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.B) {
+			b := newBalanced(t, 400_000, name == "slow")
+			defer b.Kill(b.Coordinators[0])
+			var calling sync.WaitGroup
+			callers := make([]*http.Client, conns)
+			for i := range callers {
+				callers[i] = b.caller()
+				defer callers[i].CloseIdleConnections()
+				calling.Go(func() { _ = b.sign(callers[i], fmt.Sprint("open-", i)) })
+				if i%50 == 0 {
+					calling.Wait()
+				}
+			}
+			calling.Wait()
+			time.Sleep(3 * time.Second) // for any gateway that the handshakes put out
+
+			good, failed := make([]bool, perSecond*int((half+time.Second+after).Seconds())), atomic.Int64{}
+			began := time.Now()
+			for c, caller := range callers {
+				calling.Go(func() {
+					for i := c; i < len(good); i += conns {
+						due := began.Add(time.Duration(i) * time.Second / perSecond)
+						time.Sleep(time.Until(due))
+						err := b.sign(caller, fmt.Sprint(i))
+						if good[i] = err == nil && time.Since(due) <= 250*time.Millisecond; err != nil {
+							failed.Add(1)
+						}
+					}
+				})
+			}
+			time.Sleep(half)
+			fault(b)
+			calling.Wait()
+			share := func(from, to time.Duration) float64 {
+				part := good[int(from.Seconds())*perSecond : int(to.Seconds())*perSecond]
+				return 100 * float64(len(slices.DeleteFunc(slices.Clone(part), func(ok bool) bool { return !ok }))) / float64(len(part))
+			}
+			t.ReportMetric(0, "ns/op")
+			t.ReportMetric(share(0, half), "%before")
+			t.ReportMetric(share(0, 2*half), "%around")
+			t.ReportMetric(share(half+time.Second, half+time.Second+after), "%after")
+			t.ReportMetric(float64(failed.Load()), "unsigned")
+		})
+	}
+}
