@@ -9,8 +9,8 @@ type backend interface {
 	validate(s span, points []Eighth) error
 	encode(s span, out []Encoded, points []Eighth) error
 	evaluate(s span, out []Eighth, coefficients [][]Eighth, x uint8) error
-	combine(s span, out []Eighth, encoded []Encoded, points [][]Eighth, scalars [][]Plain) error
-	check(base *Plain, scalars []Plain, points []Eighth) (bool, error)
+	combine(s span, out []Eighth, encoded []Encoded, points [][]Eighth, scalars [][]Scalar) error
+	check(base *Scalar, scalars []Scalar, points []Eighth) (bool, error)
 	unpack(s span, src []byte, point func(int) *Eighth) // s counts groups
 }
 
@@ -98,9 +98,9 @@ func Evaluate(out []Eighth, coefficients [][]Eighth, x uint8) error {
 }
 
 // VarTimeCombine sets out[i] and encoded[i] to points[0][i] plus the sum of
-// factors[k][i]·points[k+1][i] over all k.
-func VarTimeCombine[S Scalar | Plain](out []Eighth, encoded []Encoded, points [][]Eighth, factors [][]S) error {
-	n, scalars := len(out), plainRows(factors)
+// scalars[k][i]·points[k+1][i] over all k.
+func VarTimeCombine(out []Eighth, encoded []Encoded, points [][]Eighth, scalars [][]Scalar) error {
+	n := len(out)
 	sameLength(n, len(encoded))
 	sameLength(len(points), len(scalars)+1)
 	sameLengths(n, points)
@@ -118,13 +118,13 @@ func VarTimeCombine[S Scalar | Plain](out []Eighth, encoded []Encoded, points []
 
 // VarTimeCheck reports whether base·B plus the sum of scalars[i]·points[i] is
 // the identity. Short scalars cost less, so negate base and not the [Weights].
-func VarTimeCheck[S Scalar | Plain](base *S, scalars []S, points []Eighth) (bool, error) {
+func VarTimeCheck(base *Scalar, scalars []Scalar, points []Eighth) (bool, error) {
 	sameLength(len(scalars), len(points))
 	// The portable back end shares its doublings, so it keeps up for longer.
-	return backendFor(len(points)/3).check(&plains([]S{*base})[0], plains(scalars), points)
+	return backendFor(len(points)/3).check(base, scalars, points)
 }
 
-func sameLengths[T Eighth | Plain](want int, rows [][]T) {
+func sameLengths[T Eighth | Scalar](want int, rows [][]T) {
 	for _, row := range rows {
 		sameLength(want, len(row))
 	}

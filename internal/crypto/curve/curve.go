@@ -80,23 +80,27 @@ const shortMask = 0x0f
 // The order is 2^252 plus a 125-bit number, so uniform bytes give a scalar
 // within 2^-127 of uniform.
 func ShortScalar(b *[32]byte) Scalar {
-	short := Short(b)
+	short := *b
 	defer clear(short[:])
-	return short.Scalar()
+	short[31] &= shortMask
+	var s Scalar
+	if _, err := s.SetCanonicalBytes(short[:]); err != nil {
+		panic(err)
+	}
+	return s
+}
+
+// WideScalar reduces a 512-bit little-endian integer, in constant time.
+func WideScalar(b *[64]byte) (s Scalar) {
+	if _, err := s.SetUniformBytes(b[:]); err != nil {
+		panic(err)
+	}
+	return s
 }
 
 // Weights fills out with 128-bit scalars for a randomised batch check. Whoever
 // chose the equations must have been unable to predict seed.
 func Weights(out []Scalar, seed [32]byte) {
-	weights := make([]Plain, len(out))
-	PlainWeights(weights, seed)
-	for i := range out {
-		out[i] = weights[i].Scalar()
-	}
-}
-
-// PlainWeights is [Weights] in the other form.
-func PlainWeights(out []Plain, seed [32]byte) {
 	const perHash = sha512.Size / 16
 	var in [40]byte
 	var stream [sha512.Size]byte
@@ -106,8 +110,9 @@ func PlainWeights(out []Plain, seed [32]byte) {
 			binary.LittleEndian.PutUint64(in[32:], uint64(i))
 			stream = sha512.Sum512(in[:])
 		}
-		out[i] = Plain{}
-		copy(out[i][:16], stream[i%perHash*16:])
+		var weight [32]byte
+		copy(weight[:16], stream[i%perHash*16:])
+		out[i] = ShortScalar(&weight)
 	}
 }
 

@@ -40,11 +40,11 @@ func (exported) evaluate(_ span, out []Eighth, coefficients [][]Eighth, x uint8)
 	return Evaluate(out, coefficients, x)
 }
 
-func (exported) combine(_ span, out []Eighth, encoded []Encoded, points [][]Eighth, scalars [][]Plain) error {
+func (exported) combine(_ span, out []Eighth, encoded []Encoded, points [][]Eighth, scalars [][]Scalar) error {
 	return VarTimeCombine(out, encoded, points, scalars)
 }
 
-func (exported) check(base *Plain, scalars []Plain, points []Eighth) (bool, error) {
+func (exported) check(base *Scalar, scalars []Scalar, points []Eighth) (bool, error) {
 	return VarTimeCheck(base, scalars, points)
 }
 
@@ -184,7 +184,7 @@ func checkEvaluate(t *testing.T, b backend, rows [][]Eighth, x uint8) {
 func checkCombine(t *testing.T, b backend, points [][]Eighth, scalars [][]Scalar) {
 	t.Helper()
 	out, encoded := make([]Eighth, len(points[0])), make([]Encoded, len(points[0]))
-	must(0, b.combine(span{0, len(out)}, out, encoded, points, plainRows(scalars)))
+	must(0, b.combine(span{0, len(out)}, out, encoded, points, scalars))
 	for i := range out {
 		want := must(parse(points[0][i]))
 		for k := range scalars {
@@ -207,7 +207,7 @@ func checkCheck(t *testing.T, b backend, r *source, scalars []Scalar) {
 		points[i] = affine(p.Add(p, must(parse(smallOrder[r.IntN(8)]))))
 		base.Subtract(&base, log.Multiply(&log, &scalars[i]))
 	}
-	if !must(b.check(new(PlainOf(&base)), plains(scalars), points)) {
+	if !must(b.check(&base, scalars, points)) {
 		t.Fatalf("a true equation of %d terms failed", len(points))
 	}
 	targets := []*Scalar{&base}
@@ -216,7 +216,7 @@ func checkCheck(t *testing.T, b backend, r *source, scalars []Scalar) {
 	}
 	for _, s := range targets {
 		s.Add(s, new(ScalarOf(1)))
-		if must(b.check(new(PlainOf(&base)), plains(scalars), points)) {
+		if must(b.check(&base, scalars, points)) {
 			t.Fatalf("a false equation of %d terms passed", len(points))
 		}
 		s.Subtract(s, new(ScalarOf(1)))
@@ -311,8 +311,8 @@ func TestInvalidPointsAreLocated(t *testing.T) {
 			want(0, b.validate(all, bad))
 			want(0, b.encode(all, encoded, bad))
 			want(k%2, b.evaluate(all, out, rows, 3))
-			want(k%2, b.combine(all, out, encoded, rows, [][]Plain{plains(scalars)}))
-			_, err := b.check(new(Plain), plains(scalars), bad)
+			want(k%2, b.combine(all, out, encoded, rows, [][]Scalar{scalars}))
+			_, err := b.check(new(Scalar), scalars, bad)
 			want(0, err)
 		}
 	})

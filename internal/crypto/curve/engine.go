@@ -64,7 +64,7 @@ type registers[E any, P element[E]] struct {
 	value         E
 	xs, ys        laneBytes
 	points        [maxLanes]Eighth
-	scalars       [maxLanes]Plain
+	scalars       [maxLanes]Scalar
 }
 
 func newEngine[E any, P element[E]](l lanes[E]) *engine[E, P] {

@@ -13,20 +13,13 @@ const maxPadding = sha512.BlockSize + 16
 // buffers for reuse.
 type Hasher struct {
 	inputs  [maxLanes][]byte
-	results [maxLanes]*Plain
-	scalars [maxLanes]*Scalar // in place of a result
+	results [maxLanes]*Scalar
 	queued  int
 }
 
 // Add queues the hash of the parts, joined. The result is in dst once Flush has
 // returned, or sooner.
 func (h *Hasher) Add(dst *Scalar, parts ...[]byte) {
-	h.scalars[h.queued] = dst
-	h.AddPlain(nil, parts...)
-}
-
-// AddPlain is Add for a result in the other form.
-func (h *Hasher) AddPlain(dst *Plain, parts ...[]byte) {
 	input := h.inputs[h.queued][:0]
 	for _, part := range parts {
 		input = append(input, part...)
@@ -47,13 +40,8 @@ func (h *Hasher) Flush() {
 		}
 	}
 	for i := range inputs {
-		if result := widePlain(&digests[i]); h.scalars[i] != nil {
-			*h.scalars[i] = result.Scalar()
-		} else {
-			*h.results[i] = result
-		}
+		*h.results[i] = WideScalar(&digests[i])
 	}
 	clear(h.results[:])
-	clear(h.scalars[:])
 	h.queued = 0
 }

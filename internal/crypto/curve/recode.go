@@ -18,7 +18,7 @@ func magnitude(digit int8) int { return int(digit^digit>>7) - int(digit>>7) }
 // scalarWords is a scalar with a spare word, so that any window can be read.
 type scalarWords [5]uint64
 
-func (k *scalarWords) set(s *Plain) { k[0], k[1], k[2], k[3] = wordsOf((*[32]byte)(s)) }
+func (k *scalarWords) set(s *Scalar) { k[0], k[1], k[2], k[3] = wordsOf((*[32]byte)(s.Bytes())) }
 
 // from returns the 64 bits that start at a position below 256.
 func (k *scalarWords) from(position int) uint64 {

@@ -33,7 +33,7 @@ func (w *worker[E, P]) newStraus(terms, window int) straus {
 }
 
 // setTerm makes a term of the scalars and of the points in s, one for each lane.
-func (w *worker[E, P]) setTerm(s *straus, term int, scalars []Plain, points []Eighth, row int, items span) error {
+func (w *worker[E, P]) setTerm(s *straus, term int, scalars []Scalar, points []Eighth, row int, items span) error {
 	p, step := &w.loaded, &w.term
 	if err := w.read(p, points, row, items); err != nil {
 		return err
@@ -61,7 +61,7 @@ func (w *worker[E, P]) setTerm(s *straus, term int, scalars []Plain, points []Ei
 }
 
 // recode sets a term's digits. Those of spare lanes are zero.
-func (w *worker[E, P]) recode(s *straus, term int, scalars []Plain) {
+func (w *worker[E, P]) recode(s *straus, term int, scalars []Scalar) {
 	var k scalarWords
 	if w.size.lanes == 1 {
 		k.set(&scalars[0])
@@ -97,7 +97,7 @@ func (w *worker[E, P]) sum(p *point[E], s *straus) {
 	}
 }
 
-func (e *engine[E, P]) combine(s span, out []Eighth, encoded []Encoded, points [][]Eighth, scalars [][]Plain) error {
+func (e *engine[E, P]) combine(s span, out []Eighth, encoded []Encoded, points [][]Eighth, scalars [][]Scalar) error {
 	return e.produce(s, out, encoded, func(w *worker[E, P], p *point[E], items span) error {
 		terms := w.newStraus(len(scalars), w.size.window)
 		for k := range scalars {
@@ -114,7 +114,7 @@ func (e *engine[E, P]) combine(s span, out []Eighth, encoded []Encoded, points [
 	})
 }
 
-func (e *engine[E, P]) check(base *Plain, scalars []Plain, points []Eighth) (bool, error) {
+func (e *engine[E, P]) check(base *Scalar, scalars []Scalar, points []Eighth) (bool, error) {
 	w := e.worker()
 	defer e.workers.Put(w)
 	// Each lane sums its own share of the terms. The base point is one more, and

@@ -113,12 +113,13 @@ func (r *Round) checkCombined(own []Commitment) error {
 
 // checkShare tests z·B = D + ρ·E + c·λ·(PK + tweak·B) for the first signature.
 func (r *Round) checkShare(s int, own *Commitment, verification *curve.Eighth, share *Share) (bool, error) {
-	if !share.plain().Canonical() {
+	z, canonical := share.scalar()
+	if !canonical {
 		return false, nil
 	}
-	z, weight, tweak := share.plain().Scalar(), r.challenges[0].Scalar(), r.tweak(0)
+	weight, tweak := r.challenges[0], r.tweak(0)
 	weight.Multiply(&weight, &r.lambdas[s])
 	return curve.VarTimeCheck(z.MultiplyAdd(&weight, &tweak, z.Negate(&z)),
-		[]curve.Scalar{curve.ScalarOf(1), r.factor(0, s).Scalar(), weight},
+		[]curve.Scalar{curve.ScalarOf(1), *r.factor(0, s), weight},
 		[]curve.Eighth{own.D, own.E, *verification})
 }

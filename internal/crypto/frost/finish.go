@@ -6,20 +6,23 @@ import (
 	"keelway.example/oncesig/internal/crypto/curve"
 )
 
-// plain is not to be used unless it is canonical.
-func (s *Share) plain() *curve.Plain { return (*curve.Plain)(s) }
+func (s *Share) scalar() (z curve.Scalar, canonical bool) {
+	_, err := z.SetCanonicalBytes(s[:])
+	return z, err == nil
+}
 
 // Sum adds the shares of one signature. It reports false if there are none, or
 // if one is not a canonical scalar.
 func Sum(shares []Share) (Share, bool) {
-	var sum curve.Plain
+	var sum curve.Scalar
 	for i := range shares {
-		if !shares[i].plain().Canonical() {
+		z, canonical := shares[i].scalar()
+		if !canonical {
 			return Share{}, false
 		}
-		sum = sum.Plus(shares[i].plain())
+		sum.Add(&sum, &z)
 	}
-	return Share(sum), len(shares) > 0
+	return Share(sum.Bytes()), len(shares) > 0
 }
 
 // Candidate is a signature that has yet to be verified.
@@ -91,9 +94,9 @@ func childrenOf(cands []Candidate, points []curve.Eighth) []Child {
 // of a parent's children share one term.
 type equations struct {
 	cands   []Candidate
-	owners  []int         // positions among the candidates
-	w, c, z []curve.Plain // by equation; c and z are multiplied by w once weighed
-	scalars []curve.Plain // room for the terms of a check
+	owners  []int          // positions among the candidates
+	w, c, z []curve.Scalar // by equation; c and z are multiplied by w once weighed
+	scalars []curve.Scalar // room for the terms of a check
 	points  []curve.Eighth
 	terms   map[curve.Encoded]int // each key's place among them
 }
@@ -101,7 +104,7 @@ type equations struct {
 // newEquations takes each candidate's encoded R and key in turn.
 func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded, children []Child) equations {
 	n := len(cands)
-	room := resize(&work.plains, 5*n)
+	room := resize(&work.scalars, 5*n)
 	e := equations{
 		cands: cands, owners: make([]int, 0, n), terms: work.terms,
 		w: room[:n], c: room[n:], z: room[2*n:], scalars: room[3*n:], points: resize(&work.points, 2*n),
@@ -117,19 +120,19 @@ func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded, chi
 		if cands[i].Path != "" {
 			child, children = &children[0], children[1:]
 		}
-		if z := cands[i].Z.plain(); z.Canonical() && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
+		if z, canonical := cands[i].Z.scalar(); canonical && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
 			if child != nil {
 				key, tweaks = &child.Key, append(tweaks, tweaked{len(e.owners), &child.Tweak})
 			}
 			challenge(&work.hasher, &e.c[len(e.owners)], r, key, cands[i].Message)
-			e.z[len(e.owners)] = *z
+			e.z[len(e.owners)] = z
 			e.owners = append(e.owners, i)
 		}
 	}
 	work.hasher.Flush()
 	for _, t := range tweaks {
-		product := e.c[t.equation].Times(new(curve.PlainOf(t.by)))
-		e.z[t.equation] = e.z[t.equation].Plus(new(product.Negated()))
+		z := &e.z[t.equation]
+		z.Subtract(z, new(curve.Scalar).Multiply(&e.c[t.equation], t.by))
 	}
 	return e
 }
@@ -140,29 +143,32 @@ func (e *equations) weigh(entropy [32]byte) {
 	transcript := sha256.New()
 	transcript.Write([]byte("oncesig batch verification v1"))
 	transcript.Write(entropy[:])
+	var c [32]byte
 	for j, i := range e.owners {
-		transcript.Write(e.c[j][:]) // covers R, key and message
+		c = [32]byte(e.c[j].Bytes()) // covers R, key and message
+		transcript.Write(c[:])
 		transcript.Write(e.cands[i].Z[:])
 	}
 	var seed [32]byte
 	transcript.Sum(seed[:0])
-	curve.PlainWeights(e.w[:len(e.owners)], seed)
+	curve.Weights(e.w[:len(e.owners)], seed)
 	for j := range e.owners {
-		e.c[j], e.z[j] = e.c[j].Times(&e.w[j]), e.z[j].Times(&e.w[j])
+		e.c[j].Multiply(&e.c[j], &e.w[j])
+		e.z[j].Multiply(&e.z[j], &e.w[j])
 	}
 }
 
 // hold reports whether the equations from lo up to hi hold in sum. Those with one
 // key share its term, which is two thirds of an equation's cost.
 func (e *equations) hold(lo, hi int) bool {
-	var sum curve.Plain
+	var sum curve.Scalar
 	scalars, points := e.scalars[:0], e.points[:0]
 	clear(e.terms)
 	for j := lo; j < hi; j++ {
 		cand := &e.cands[e.owners[j]]
-		sum = sum.Plus(&e.z[j])
+		sum.Add(&sum, &e.z[j])
 		if at, seen := e.terms[cand.Key]; seen {
-			scalars[at] = scalars[at].Plus(&e.c[j])
+			scalars[at].Add(&scalars[at], &e.c[j])
 		} else {
 			e.terms[cand.Key] = len(scalars)
 			scalars, points = append(scalars, e.c[j]), append(points, cand.KeyPoint)
@@ -171,7 +177,7 @@ func (e *equations) hold(lo, hi int) bool {
 	for _, i := range e.owners[lo:hi] {
 		points = append(points, e.cands[i].R)
 	}
-	ok, err := curve.VarTimeCheck(new(sum.Negated()), append(scalars, e.w[lo:hi]...), points)
+	ok, err := curve.VarTimeCheck(sum.Negate(&sum), append(scalars, e.w[lo:hi]...), points)
 	return ok && err == nil
 }
 

@@ -22,24 +22,24 @@ func hash(parts ...[]byte) (digest [sha512.Size]byte) {
 }
 
 // challenge queues that of RFC 8032.
-func challenge(h *curve.Hasher, dst *curve.Plain, r, key *curve.Encoded, message []byte) {
-	h.AddPlain(dst, r[:], key[:], message)
+func challenge(h *curve.Hasher, dst *curve.Scalar, r, key *curve.Encoded, message []byte) {
+	h.Add(dst, r[:], key[:], message)
 }
 
 // frost3Factor queues the binding factor of docs/frost3.md.
-func frost3Factor(h *curve.Hasher, dst *curve.Plain, signers []identifier, sums []curve.Encoded, req *Request) {
+func frost3Factor(h *curve.Hasher, dst *curve.Scalar, signers []identifier, sums []curve.Encoded, req *Request) {
 	var room [64]byte
 	head := append(room[:0], frost3Context...)
 	head = append(head, byte(len(signers)))
 	for _, id := range signers {
 		head = append(head, byte(id))
 	}
-	h.AddPlain(dst, head, sums[0][:], sums[1][:], req.Key[:], req.MessageHash[:])
+	h.Add(dst, head, sums[0][:], sums[1][:], req.Key[:], req.MessageHash[:])
 }
 
 // rfcFactors queues signer s's binding factor for out[s][i] (RFC 9591, section
 // 4.4). The list holds each signer's D and E in turn.
-func rfcFactors(h *curve.Hasher, out [][]curve.Plain, i int, signers []identifier, list []curve.Encoded, req *Request) {
+func rfcFactors(h *curve.Hasher, out [][]curve.Scalar, i int, signers []identifier, list []curve.Encoded, req *Request) {
 	const entry = 3 * 32
 	var room [9 * entry]byte
 	encoded := room[:0]
@@ -53,6 +53,6 @@ func rfcFactors(h *curve.Hasher, out [][]curve.Plain, i int, signers []identifie
 	commitments := hash([]byte(rfcContext+"com"), encoded)
 	for s, id := range signers {
 		name := id.bytes()
-		h.AddPlain(&out[s][i], []byte(rfcContext+"rho"), req.Key[:], message[:], commitments[:], name[:])
+		h.Add(&out[s][i], []byte(rfcContext+"rho"), req.Key[:], message[:], commitments[:], name[:])
 	}
 }

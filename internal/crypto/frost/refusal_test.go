@@ -184,7 +184,7 @@ func TestPairsAreThoseOfPair(t *testing.T) {
 }
 
 func TestNoncesDependOnSeedSerialAndOffset(t *testing.T) {
-	seen := map[curve.Plain]bool{}
+	seen := map[curve.Scalar]bool{}
 	for _, seed := range []Seed{{}, {31: 1}} {
 		for _, serial := range []string{"", "\x00", "a"} {
 			for _, offset := range []int{0, 1, 1 << 8, 1 << 16, 1 << 24} {

@@ -12,12 +12,12 @@ import (
 type Round struct {
 	binding    Binding
 	signers    []identifier
-	lambdas    []curve.Scalar  // by signer
-	listed     []curve.Encoded // by signature: D and E of each commitment
-	factors    [][]curve.Plain // by commitment, then signature
-	group      []curve.Encoded // by signature, as are the rest
+	lambdas    []curve.Scalar   // by signer
+	listed     []curve.Encoded  // by signature: D and E of each commitment
+	factors    [][]curve.Scalar // by commitment, then signature
+	group      []curve.Encoded  // by signature, as are the rest
 	groupPoint []curve.Eighth
-	challenges []curve.Plain
+	challenges []curve.Scalar
 	tweaks     []curve.Scalar // nil if all are zero
 }
 
@@ -37,7 +37,7 @@ func (b Binding) Prepare(signers []uint8, reqs []Request) (*Round, error) {
 
 func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 	n, width := len(reqs), b.Width(len(signers))
-	scalars := make([]curve.Plain, n+width*n)
+	scalars := make([]curve.Scalar, n+width*n)
 	encoded := make([]curve.Encoded, n+2*width*n)
 	r := &Round{
 		binding:    b,
@@ -126,7 +126,7 @@ func (r *Round) list(i int) []curve.Encoded {
 }
 
 // factor returns the binding factor of the signer at position s.
-func (r *Round) factor(i, s int) *curve.Plain {
+func (r *Round) factor(i, s int) *curve.Scalar {
 	if r.binding == FROST3 {
 		s = 0
 	}
@@ -176,9 +176,11 @@ func (r *Round) sign(i int, self identifier, key *KeyShare, nonce *Nonce) Share 
 	if s < 0 || !nonce.live {
 		panic(fmt.Sprintf("frost: signer %d of %v, nonce live=%t", self, r.signers, nonce.live))
 	}
-	secret := r.tweak(i)
-	weighted := curve.PlainOf(secret.Multiply(secret.Add(&secret, &key.s), &r.lambdas[s]))
-	z := nonce.d.PlusProducts(r.factor(i, s), &nonce.e, &r.challenges[i], &weighted)
+	// One variable holds each secret step in turn, and in the end only the share.
+	z := r.tweak(i)
+	z.Multiply(z.Add(&z, &key.s), &r.lambdas[s])
+	z.MultiplyAdd(&z, &r.challenges[i], &nonce.d)
+	z.MultiplyAdd(r.factor(i, s), &nonce.e, &z)
 	nonce.Wipe()
-	return Share(z)
+	return Share(z.Bytes())
 }

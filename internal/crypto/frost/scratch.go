@@ -12,7 +12,6 @@ type scratch struct {
 	points   []curve.Eighth
 	secrets  [][32]byte
 	scalars  []curve.Scalar
-	plains   []curve.Plain
 	terms    map[curve.Encoded]int
 	hasher   curve.Hasher
 	digester curve.Digester
@@ -32,13 +31,13 @@ func (s *scratch) release() {
 }
 
 // resize makes *s hold n values, which are whatever it held before.
-func resize[T curve.Scalar | curve.Plain | curve.Eighth | [32]byte](s *[]T, n int) []T {
+func resize[T curve.Scalar | curve.Eighth | [32]byte](s *[]T, n int) []T {
 	*s = slices.Grow((*s)[:0], n)[:n]
 	return *s
 }
 
 // rows cuts flat into count slices of one length.
-func rows[T curve.Plain | curve.Eighth](flat []T, count int) [][]T {
+func rows[T curve.Scalar | curve.Eighth](flat []T, count int) [][]T {
 	out, n := make([][]T, count), len(flat)/count
 	for k := range out {
 		out[k] = flat[k*n:][:n:n]

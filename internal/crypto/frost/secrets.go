@@ -47,7 +47,7 @@ func (Seed) LogValue() slog.Value { return redacted{}.LogValue() }
 // Nonce is a pair of secret scalars that may yield one share.
 type Nonce struct {
 	redacted
-	d, e curve.Plain
+	d, e curve.Scalar
 	live bool
 }
 
@@ -102,7 +102,7 @@ func (n *Nonces) Pairs(out []Nonce, first int) {
 }
 
 func newNonce(raw [][32]byte) Nonce {
-	return Nonce{d: curve.Short(&raw[0]), e: curve.Short(&raw[1]), live: true}
+	return Nonce{d: curve.ShortScalar(&raw[0]), e: curve.ShortScalar(&raw[1]), live: true}
 }
 
 // nonceInput is hashed to give one half of a pair. That is a PRF: one SHA-256

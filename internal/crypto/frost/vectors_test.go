@@ -101,11 +101,11 @@ func checkVector(t *testing.T, v *vectorFile) {
 	round := must(RFC9591.prepare(signers, []Request{req}))
 	shares := make([]Share, len(signers))
 	for s, one := range v.RoundOne.Outputs {
-		nonce := Nonce{d: curve.Plain(one.Hiding), e: curve.Plain(one.Binding), live: true}
-		d, e := encode(baseMult(nonce.d.Scalar())), encode(baseMult(nonce.e.Scalar()))
+		nonce := Nonce{d: curve.WideScalar(widen(one.Hiding)), e: curve.WideScalar(widen(one.Binding)), live: true}
+		d, e := encode(baseMult(nonce.d)), encode(baseMult(nonce.e))
 		checkBytes(t, "D", d[:], one.D)
 		checkBytes(t, "E", e[:], one.E)
-		checkBytes(t, "binding factor", round.factor(0, s)[:], one.Factor)
+		checkBytes(t, "binding factor", round.factor(0, s).Bytes(), one.Factor)
 		shares[s] = round.sign(0, one.Identifier, &KeyShare{s: secrets[one.Identifier].scalar()}, &nonce)
 		checkBytes(t, "share", shares[s][:], v.RoundTwo.Outputs[s].Share)
 	}
@@ -139,16 +139,16 @@ func TestFROST3Vector(t *testing.T) {
 		x.nonces[s].Commit(x.bySigner[s])
 		nonce := x.nonces[s].Pair(0)
 		line(fmt.Sprint("s_", id), x.keys[0].shares[id].s.Bytes())
-		line(fmt.Sprint("d_", id), nonce.d[:])
-		line(fmt.Sprint("e_", id), nonce.e[:])
+		line(fmt.Sprint("d_", id), nonce.d.Bytes())
+		line(fmt.Sprint("e_", id), nonce.e.Bytes())
 	}
 	req.Commitments = must(FROST3.Combine(x.bySigner))
 	round := must(FROST3.Prepare(x.signers, x.reqs))
 	point("D", req.Commitments[0].D)
 	point("E", req.Commitments[0].E)
-	line("b", round.factor(0, 0)[:])
+	line("b", round.factor(0, 0).Bytes())
 	line("R", round.group[0][:])
-	line("c", round.challenges[0][:])
+	line("c", round.challenges[0].Bytes())
 	shares := x.shares(round, 0)
 	for s, id := range x.signers {
 		line(fmt.Sprint("z_", id), shares[s][:])
@@ -157,4 +157,10 @@ func TestFROST3Vector(t *testing.T) {
 	if doc := must(os.ReadFile("../../../docs/frost3.md")); !bytes.Contains(doc, []byte(text.String())) {
 		t.Errorf("docs/frost3.md does not hold this vector:\n%s", &text)
 	}
+}
+
+func widen(scalar []byte) *[64]byte {
+	var wide [64]byte
+	copy(wide[:], scalar)
+	return &wide
 }
