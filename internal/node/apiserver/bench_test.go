@@ -78,6 +78,10 @@ func (*clocked) Stamp() (ident.Stamp, bool) { return ident.Stamp{}, true }
 
 func (*clocked) Ready() bool { return true }
 
+func (*clocked) Outlook() service.Outlook { return service.Outlook{Expected: 2 * period} }
+
+func (*clocked) Conclude(ident.Client, []ident.Try, []ident.Try) {}
+
 func (*clocked) Pace() (next, every time.Duration) {
 	return period - time.Duration(time.Now().UnixNano())%period, period
 }
@@ -141,12 +145,15 @@ func measure(b *testing.B, load, rate, linger string) {
 	// Nor does it fault in fresh pages for ever.
 	runtime.KeepAlive(bytes.Repeat(loadMessage, len(ballast)/len(loadMessage)))
 	runtime.GC()
+	var heapBefore, heap runtime.MemStats
+	runtime.ReadMemStats(&heapBefore)
 	before := cpuTime()
 	out, err := cmd.Output()
 	if err != nil {
 		b.Fatal(err)
 	}
 	spent := float64((cpuTime() - before).Microseconds())
+	runtime.ReadMemStats(&heap)
 	var p50, p99 float64
 	if _, err := fmt.Sscan(string(out), &p50, &p99); err != nil {
 		b.Fatal(err)
@@ -157,6 +164,8 @@ func measure(b *testing.B, load, rate, linger string) {
 	b.ReportMetric(p50, "p50-ms")
 	b.ReportMetric(p99, "p99-ms")
 	b.ReportMetric(float64(signer.calls)/float64(signer.batches), "calls/batch")
+	b.ReportMetric(float64(heap.Mallocs-heapBefore.Mallocs)/float64(signer.calls), "allocs/call")
+	b.ReportMetric(float64(heap.TotalAlloc-heapBefore.TotalAlloc)/float64(signer.calls), "B/call")
 	b.ReportMetric(spent/float64(signer.calls), "server-us/call")
 }
 
