@@ -36,6 +36,7 @@ pid_of() { awk -v name="\"$1\"," '$2 == name { getline; print $2 + 0 }' cluster/
 copy_disk() { rm -rf old-disk && cp -R cluster/p1 old-disk; }
 gone() { ! kill -0 "$1"; }
 caught() { [[ $(oncesig status) == *"ALARM rolled_back: party 1"* ]]; }
+can_sign() { [[ $(oncesig status) == "Cell 0 can sign"* && $(oncesig status) != *"being refused"* ]]; }
 sign() { oncesig sign --key treasury "$@"; }
 
 say "Start seven parties and two coordinators"
@@ -79,10 +80,12 @@ kill -KILL "$p1" && await gone "$p1"
 rm -rf cluster/p1 && mv old-disk cluster/p1
 oncesig party --config cluster/p1.toml 2>>cluster/logs/p1.log &
 await caught
+await sign --message "warm-up"
+await can_sign
+echo "Its peers have noticed, as they should. Parties 5 to 7 are still down."
 show oncesig status
 
 say "It signs again, with new nonces only"
-await sign --message "warm-up"
 second=$(show oncesig sign --key treasury --message "pay Bob 20")
 echo "$second"
 show oncesig verify --key treasury --message "pay Bob 20" --signature "$second"

@@ -58,7 +58,7 @@ func TestCreatingSurvivesCrashesWithNoOrphanOrDuplicate(t *testing.T) {
 func TestKeysMadeOneAtATime(t *testing.T) {
 	c := startLarge(t, dev.Plan{}, 1000)
 	api := c.sdk(c.ManifestPath())
-	stop := c.peak(c.sdk(c.ManifestPath()), c.Keys)
+	stop := c.peak(c.sdk(c.ManifestPath()))
 	time.Sleep(2 * time.Second)
 	c.createEach(api, func(int) string { return "" })
 	c.timeRecovery()

@@ -1,21 +1,14 @@
 package e2e
 
 import (
-	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/ops/dev"
@@ -109,21 +102,10 @@ func (c *cluster) burnedReserve(n *dev.Node) (burned int) {
 	return burned
 }
 
-// steadyLoad sends requests at a fixed rate, as long as a session is free.
+// steadyLoad is load of which every request must get a signature.
 type steadyLoad struct {
-	load
-	answers []*answer
-	took    time.Duration
-}
-
-// answer is what became of a request, whose message is its ID.
-type answer struct {
-	id        client.RequestID
-	key       *client.Key
-	signature []byte
-	err       error
-	late      time.Duration // from when it was due until it was sent
-	latency   time.Duration // from when it was due until it was answered
+	*testcluster.Steady
+	c *cluster
 }
 
 func (c *cluster) startSteadyLoad(rate, sessions int, deadline time.Duration) *steadyLoad {
@@ -135,74 +117,28 @@ func (c *cluster) startSteadyLoad(rate, sessions int, deadline time.Duration) *s
 		c.newID(api) // waits for the connection
 		clients = append(clients, api)
 	}
-	l, stopped := &steadyLoad{load: load{c: c, signed: make([]atomic.Int64, 1)}}, make(chan struct{})
-	var sender sync.WaitGroup
-	sender.Go(func() {
-		var requests errgroup.Group
-		requests.SetLimit(sessions)
-		defer requests.Wait() //nolint:errcheck // the answers hold the errors
-		for i, began := 0, time.Now(); ; i++ {
-			due := began.Add(time.Duration(i) * time.Second / time.Duration(rate))
-			select {
-			case <-stopped:
-				l.took = time.Since(began)
-				return
-			case <-time.After(time.Until(due)):
-				a := &answer{key: &c.Keys[i%len(c.Keys)]}
-				l.answers = append(l.answers, a)
-				requests.Go(func() error { l.send(clients[i%len(clients)], a, due); return nil })
-			}
-		}
-	})
-	l.stop = sync.OnceFunc(func() { close(stopped); sender.Wait() })
-	c.t.Cleanup(l.stop)
+	l := &steadyLoad{c.StartSteady(&testcluster.Steady{Clients: clients, Rate: rate, Sessions: sessions}), c}
 	l.advance()
 	return l
 }
 
-// send shares no lock with other requests, not even a context's.
-func (l *steadyLoad) send(api *client.Client, a *answer, due time.Time) {
-	ctx := context.Background()
-	a.late = time.Since(due)
-	if a.id, a.err = api.NewRequestID(ctx, ""); a.err == nil {
-		a.signature, a.err = api.Sign(ctx, a.id, a.key.ID, []byte(a.id))
-	}
-	a.latency = time.Since(due)
-	l.signed[0].Add(1)
+// advance waits for a hundred more answers.
+func (l *steadyLoad) advance() {
+	goal := l.Ended.Load() + 101
+	l.c.Await(func() error {
+		if missing := goal - l.Ended.Load(); missing > 0 && !l.c.t.Failed() {
+			return fmt.Errorf("the load has stalled %d signatures short", missing)
+		}
+		return nil
+	})
 }
 
-// finish fails the test unless every request got a signature that crypto/ed25519 accepts.
 func (l *steadyLoad) finish() (summary string) {
-	l.stop()
-	var checkers errgroup.Group
-	checkers.SetLimit(runtime.GOMAXPROCS(0))
-	for some := range slices.Chunk(l.answers, 1000) {
-		checkers.Go(func() error {
-			for _, a := range some {
-				if a.err == nil && !ed25519.Verify(a.key.ID.PublicKey(), []byte(a.id), a.signature) {
-					a.err = client.ErrBadSignature
-				}
-			}
-			return nil
-		})
+	failures, summary := l.Finish()
+	if len(failures) > 0 {
+		l.c.t.Errorf("%d requests failed, among them: %v", len(failures), failures[:min(5, len(failures))])
 	}
-	l.c.Must(checkers.Wait())
-
-	var latencies []time.Duration
-	var latest time.Duration
-	failed := 0
-	for _, a := range l.answers {
-		latest = max(latest, a.late.Round(time.Millisecond))
-		if latencies = append(latencies, a.latency.Round(time.Millisecond)); a.err != nil {
-			if failed++; failed <= 5 {
-				l.c.t.Errorf("a request failed: %s: %v", a.id, a.err)
-			}
-		}
-	}
-	slices.Sort(latencies)
-	sent := len(latencies)
-	return fmt.Sprintf("%d requests in %v, %d signatures verified, %d failed, %d refusals retried by the SDK, p99 %v, slowest %v, sent up to %v late",
-		sent, l.took.Round(time.Second/10), sent-failed, failed, l.c.refusals(), latencies[sent*99/100], latencies[sent-1], latest)
+	return fmt.Sprintf("%s; %d refusals retried by the SDK", summary, l.c.refusals())
 }
 
 // refusals counts what the coordinators have refused since they started.

@@ -197,7 +197,7 @@ func TestHandoverAtThePeak(t *testing.T) {
 	}
 	sdk := c.sdk(c.clientManifest())
 	c.newID(sdk)
-	stop := c.peak(sdk, c.Keys)
+	stop := c.peak(sdk)
 	time.Sleep(3 * time.Second)
 	began := time.Now()
 	c.handOver(next)

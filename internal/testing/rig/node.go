@@ -19,19 +19,20 @@ type Node struct {
 	Disk *Disk // nil for a coordinator
 	// WatchSyncs sends the syncs of later processes through Disk.
 	WatchSyncs bool
-	// Ended, if set, is told of each process's end before Kill or Stop returns. The
-	// error says that nobody asked for that end, and quotes the log.
-	Ended func(p *Process, crash error)
+	// Ended, if set, is told of each process's end before Kill or Stop returns.
+	Ended func(*Process)
 
+	crashed func(error)
 	process atomic.Pointer[Process]
 	paused  bool
 	mourned chan struct{} // closed once Ended has returned
 }
 
 // NewNode takes charge of a node that is not running, and of its disk as that stands.
-func NewNode(n *dev.Node) (_ *Node, err error) {
-	node := &Node{Node: n}
-	if n.Peer.IsParty() {
+// crashed is told, with the end of the log, if a process ends although nobody asked it to.
+func NewNode(n *dev.Node, crashed func(error)) (_ *Node, err error) {
+	node := &Node{Node: n, crashed: crashed}
+	if n.DataDir != "" {
 		node.Disk, err = NewDisk(n.DataDir)
 	}
 	return node, err
@@ -67,12 +68,11 @@ func (n *Node) Start(argv []string) error {
 	go func() {
 		defer close(mourned)
 		<-p.Done()
-		crash := p.Crash()
-		if crash != nil {
-			crash = fmt.Errorf("%s ended by itself (%w); its log ends with:\n%s", n.Name, crash, n.LogTail(60))
-		}
 		if n.Ended != nil {
-			n.Ended(p, crash)
+			n.Ended(p)
+		}
+		if crash := p.Crash(); crash != nil {
+			n.crashed(fmt.Errorf("%s ended by itself (%w); its log ends with:\n%s", n.Name, crash, n.LogTail(60)))
 		}
 	}()
 	return nil
@@ -163,9 +163,9 @@ func rewrite[T any, File interface {
 	return config.Save(to, cfg)
 }
 
-// Fork prepares a second node with this one's identity and settings, on an empty
+// Fork prepares a second node with another's identity and settings, on an empty
 // disk. Its files lie beside the original's, under the given name.
-func (n *Node) Fork(name, address, admin string) (*Node, error) {
+func (h *Hosts) Fork(n *dev.Node, name, address, admin string) (*Node, error) {
 	base := filepath.Join(filepath.Dir(n.Config), name)
 	twin := &dev.Node{
 		Name: name, Peer: n.Peer, Address: address, Admin: admin,
@@ -181,5 +181,5 @@ func (n *Node) Fork(name, address, admin string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewNode(twin)
+	return h.Of(twin)
 }

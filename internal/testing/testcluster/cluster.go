@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math"
 	"os/exec"
 	"slices"
@@ -50,8 +49,8 @@ type Cluster struct {
 	// Binary, if set, is the oncesig that nodes start with in place of the one under test.
 	Binary string
 
-	t      testing.TB
-	hosted map[*dev.Node]*rig.Node
+	t   testing.TB
+	rig *rig.Hosts
 }
 
 func (o Options) plan() dev.Plan {
@@ -89,25 +88,23 @@ func Start(t testing.TB, o Options) *Cluster {
 // keeps the secrets and disks that dir holds.
 func Open(t testing.TB, dir string, plan dev.Plan) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, hosted: map[*dev.Node]*rig.Node{}}
-	first, used := Ports(t), 0
-	plan.Address = func() string {
+	c, first, used := &Cluster{t: t}, Ports(t), 0
+	var err error
+	c.rig, err = rig.LayOut(dir, plan, func() (string, error) {
 		if used++; used > BlockPorts {
 			t.Fatal("the cluster is too large for its block of ports")
 		}
-		return fmt.Sprint("127.0.0.1:", first+used-1)
-	}
-	var err error
-	c.Layout, err = dev.Write(dir, plan)
+		return fmt.Sprint("127.0.0.1:", first+used-1), nil
+	}, func(crash error) { t.Error(crash) })
 	c.Must(err)
+	c.Layout = c.rig.Layout
 	t.Cleanup(c.finish)
 	return c
 }
 
 func (c *Cluster) finish() {
-	nodes := slices.SortedFunc(maps.Values(c.hosted), func(a, b *rig.Node) int { return cmp.Compare(a.Name, b.Name) })
-	rig.Kill(nodes...)
-	for _, n := range nodes {
+	c.rig.Close()
+	for _, n := range c.rig.All() {
 		if _, report, raced := strings.Cut(n.LogTail(math.MaxInt), "DATA RACE"); raced {
 			c.t.Errorf("%s has a data race:%.8000s", n.Name, report)
 		} else if c.t.Failed() {
@@ -130,21 +127,9 @@ func (c *Cluster) Party(number int) *dev.Node { return c.Parties[number-1] }
 // Host is the rig under a node.
 func (c *Cluster) Host(n *dev.Node) *rig.Node {
 	c.t.Helper()
-	if c.hosted[n] == nil {
-		node, err := rig.NewNode(n)
-		c.Must(err)
-		c.adopt(node)
-	}
-	return c.hosted[n]
-}
-
-// adopt fails the test if the node ever crashes.
-func (c *Cluster) adopt(n *rig.Node) {
-	c.hosted[n.Node], n.Ended = n, func(_ *rig.Process, crash error) {
-		if crash != nil {
-			c.t.Error(crash)
-		}
-	}
+	host, err := c.rig.Of(n)
+	c.Must(err)
+	return host
 }
 
 func (c *Cluster) hosts(nodes []*dev.Node) (hosts []*rig.Node) {
@@ -226,9 +211,8 @@ func (c *Cluster) Restore(n *dev.Node, s Snapshot) {
 // Fork prepares a second process with a party's identity, on a copy of its disk.
 func (c *Cluster) Fork(n *dev.Node, name, address, admin string) *dev.Node {
 	c.t.Helper()
-	twin, err := c.Host(n).Fork(name, address, admin)
+	twin, err := c.rig.Fork(n, name, address, admin)
 	c.Must(err)
-	c.adopt(twin)
 	c.copyDisk(n, twin.Disk)
 	return twin.Node
 }

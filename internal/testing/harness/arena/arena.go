@@ -58,6 +58,7 @@ type Arena struct {
 
 	cfg      Config
 	layout   *dev.Layout
+	hosts    *rig.Hosts
 	user     *load.Client
 	keys     []client.KeyID
 	fail     context.CancelCauseFunc
@@ -77,6 +78,9 @@ func Run(ctx context.Context, cfg Config, script func(context.Context, *Arena) e
 	a := &Arena{cfg: cfg, scratch: scratch}
 	ctx, a.fail = context.WithCancelCause(ctx)
 	defer func() {
+		if a.hosts != nil {
+			a.hosts.Close()
+		}
 		for _, cleanup := range slices.Backward(a.cleanups) {
 			cleanup()
 		}
@@ -118,21 +122,22 @@ func (a *Arena) newPath(prefix string) string {
 
 func (a *Arena) layOut(dir string) (err error) {
 	a.nowhere = a.address()
-	a.layout, err = dev.Write(dir, dev.Plan{
-		Coordinators: coordinators, Binding: a.cfg.Binding, Address: a.address,
+	a.hosts, err = rig.LayOut(dir, dev.Plan{
+		Coordinators: coordinators, Binding: a.cfg.Binding,
 		Party: func(_ *dev.Node, cfg *config.Party) {
 			cfg.Pool, cfg.BlockSize, cfg.Cores = pool, blockSize, 1
 		},
 		Coordinator: func(_ *dev.Node, cfg *config.Coordinator) {
 			cfg.Client, cfg.TokenFile, cfg.Cores = "", "", 1
 		},
-	})
+	}, a.scratch.Address, a.fail)
 	if err != nil {
 		return err
 	}
+	a.layout = a.hosts.Layout
 	a.Record = newRecord(a.layout.Cluster.Manifest)
 	for _, n := range a.layout.Parties {
-		node, err := rig.NewNode(n)
+		node, err := a.hosts.Of(n)
 		if err != nil {
 			return err
 		}

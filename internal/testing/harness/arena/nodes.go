@@ -58,12 +58,6 @@ func (a *Arena) routes(reached []*Party) []config.Route {
 
 // spawn starts a node that reaches these parties. If it ends by itself, so does the script.
 func (a *Arena) spawn(n *rig.Node, argv []string, reached []*Party) error {
-	n.Ended = func(_ *rig.Process, crash error) {
-		if crash != nil {
-			a.fail(crash)
-		}
-	}
-	a.onClose(func() { rig.Kill(n) })
 	if err := n.Route(a.routes(reached)); err != nil {
 		return err
 	}
@@ -115,7 +109,7 @@ func (a *Arena) Snapshot(parties ...*Party) (snapshots []*rig.Snapshot, err erro
 
 // Fork prepares another process with the party's identity, on a copy of a snapshot.
 func (a *Arena) Fork(of *Party, from *rig.Snapshot) (*Party, error) {
-	twin, err := of.node.Fork(a.newPath(of.node.Name+"-fork"), a.address(), a.address())
+	twin, err := a.hosts.Fork(of.node.Node, a.newPath(of.node.Name+"-fork"), a.address(), a.address())
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +131,7 @@ type Coordinator struct {
 // Coordinator starts the honest coordinator with this number, 1 or 2. It reaches
 // only the given parties.
 func (a *Arena) Coordinator(number int, reached ...*Party) (*Coordinator, error) {
-	n, err := rig.NewNode(a.layout.Coordinators[number-1])
+	n, err := a.hosts.Of(a.layout.Coordinators[number-1])
 	if err != nil {
 		return nil, err
 	}

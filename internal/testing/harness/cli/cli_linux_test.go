@@ -115,6 +115,17 @@ func TestRunFailsWhenNothingIsServed(t *testing.T) {
 	}
 }
 
+func TestCallersAreServedOverTLSAmidEveryNuisance(t *testing.T) {
+	var faults []string
+	for i, by := range strings.Fields("half-grpc half-grpc-keyed half-http half-http-keyed vouch strangers disabled-key unknown-keys") {
+		faults = append(faults, fmt.Sprintf(`{"at_s": %d, "do": "pester", "on": ["c1"], "by": %q, "for_s": 3}`, i/2, by))
+	}
+	workload := small(t, `"tls": true, "coordinator_memory_mib": 512,`, strings.Join(faults, ","), `{"from_s": 0, "to_s": 10}`)
+	if r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--api", "json-h2", "--scale", "0.05"); r.Signatures == 0 {
+		t.Errorf("got %+v", r)
+	}
+}
+
 func TestNodeThatCannotStartEndsTheRun(t *testing.T) {
 	if err := execute(t.Context(), "run", small(t, "", "", ""), "--oncesig", "/bin/false"); err == nil || !strings.Contains(err.Error(), "ended by itself") {
 		t.Fatalf("got %v", err)

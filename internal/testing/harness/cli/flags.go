@@ -95,7 +95,7 @@ type clients struct {
 }
 
 func (c *clients) attach(cmd *cobra.Command) {
-	cmd.Flags().StringVar((*string)(&c.api), "api", string(workload.Batches), "stream; sdk, which also retries and fails over; or one call for each signature: grpc or json")
+	cmd.Flags().StringVar((*string)(&c.api), "api", string(workload.Batches), "stream; sdk, which also retries and fails over; or one call for each signature: grpc, json or json-h2")
 	attachConnections(cmd, &c.connections)
 }
 

@@ -31,6 +31,9 @@ func newRooflineCmd() *cobra.Command {
 			if err := errors.Join(err, selfErr, within("sdk-seconds", sdkSeconds, 0, 3600)); err != nil {
 				return err
 			}
+			if o.Workload.Cluster.TLS && sdkSeconds > 0 {
+				return errors.New("the calls through the SDK are measured without TLS; give --sdk-seconds 0")
+			}
 			units, err := roofline.Measure(os.TempDir())
 			if err != nil {
 				return err

@@ -10,7 +10,6 @@ package fleet
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,6 +22,7 @@ import (
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/stage"
+	"keelway.example/oncesig/internal/testing/rig"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -92,7 +92,8 @@ func Open(dir string) (*Fleet, error) {
 	if f.cluster.Manifest, err = manifest.Load(f.layout().ManifestPath()); err != nil {
 		return nil, err
 	}
-	errs := []error{f.loadTLS()}
+	f.tls, err = rig.Trust(filepath.Join(dir, certFile), filepath.Join(dir, keyFile))
+	errs := []error{err}
 	for _, card := range f.cluster.Manifest.Parties {
 		s, err := secret.LoadParty(f.layout().SecretPath(ident.Peer{Party: ident.Party(card.Number)}))
 		f.cluster.Parties, errs = append(f.cluster.Parties, s), append(errs, err)
@@ -102,21 +103,6 @@ func Open(dir string) (*Fleet, error) {
 		f.cluster.Coordinators, errs = append(f.cluster.Coordinators, s), append(errs, err)
 	}
 	return f, errors.Join(errs...)
-}
-
-// loadTLS trusts only those who hold the directory's one certificate key.
-func (f *Fleet) loadTLS() error {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(f.dir, certFile), filepath.Join(f.dir, keyFile))
-	if err != nil {
-		return err
-	}
-	roots := x509.NewCertPool()
-	roots.AddCert(pair.Leaf)
-	f.tls = &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair},
-		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
-	}
-	return nil
 }
 
 func (f *Fleet) host(name string) (*Host, error) {

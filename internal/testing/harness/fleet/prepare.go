@@ -1,12 +1,7 @@
 package fleet
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/x509"
-	"crypto/x509/pkix"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -16,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -26,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/stage"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/rig"
 )
 
 // Plan says which host runs what. A host may be named any number of times.
@@ -117,8 +112,9 @@ func Prepare(dir string, plan Plan) (lastPort int, err error) {
 	if p.Port > 1<<16 || plan.Port < 1 {
 		return 0, fmt.Errorf("ports %d to %d do not all exist", plan.Port, p.Port-1)
 	}
+	hosts := slices.Compact(slices.Sorted(slices.Values(slices.Concat(plan.Coordinators, plan.Parties))))
 	text, err := json.MarshalIndent(p.Fleet, "", " ")
-	return p.Port - 1, errors.Join(err, p.writeCertificate(), os.Remove(filepath.Join(dir, "logs")), os.WriteFile(filepath.Join(dir, fleetFile), text, 0o600))
+	return p.Port - 1, errors.Join(err, rig.Certify(filepath.Join(dir, certFile), filepath.Join(dir, keyFile), hosts...), os.Remove(filepath.Join(dir, "logs")), os.WriteFile(filepath.Join(dir, fleetFile), text, 0o600))
 }
 
 // place writes a node's configuration into its host's folder, with paths that
@@ -157,27 +153,4 @@ func (p *preparer) place(layout *dev.Layout, n *dev.Node) error {
 	return config.Save(p.configPath(h, &node), &config.Coordinator{
 		Node: common, Cell: home, Listen: listenOn(n.Address), TLSCert: filepath.Join("..", certFile), TLSKey: filepath.Join("..", keyFile),
 	})
-}
-
-func (p *preparer) writeCertificate() error {
-	public, private, err := ed25519.GenerateKey(rand.Reader)
-	if err != nil {
-		return err
-	}
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "oncesig-harness"}, NotBefore: time.Now().AddDate(-1, 0, 0), NotAfter: time.Now().AddDate(1, 0, 0),
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	for _, h := range p.Hosts {
-		if ip := net.ParseIP(h.Name); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
-			template.DNSNames = append(template.DNSNames, h.Name)
-		}
-	}
-	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, public, private)
-	key, keyErr := x509.MarshalPKCS8PrivateKey(private)
-	return errors.Join(certificateErr, keyErr,
-		os.WriteFile(filepath.Join(p.dir, certFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600),
-		os.WriteFile(filepath.Join(p.dir, keyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 }

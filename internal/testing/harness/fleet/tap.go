@@ -95,12 +95,8 @@ func (f *Fleet) RunTap(ctx context.Context, name, binary string, log io.Writer) 
 func (t *Tap) startNodes(binary string, log io.Writer) (nodes []*rig.Node, err error) {
 	for _, n := range t.host.Nodes {
 		path := t.fleet.configPath(t.host, &n)
-		node := &rig.Node{Node: &dev.Node{Name: n.Name, Peer: n.peer(), Config: path, Log: strings.TrimSuffix(path, "toml") + "log"}}
-		node.Ended = func(_ *rig.Process, crash error) {
-			if crash != nil {
-				fmt.Fprintln(log, crash)
-			}
-		}
+		files := &dev.Node{Name: n.Name, Peer: n.peer(), Config: path, Log: strings.TrimSuffix(path, "toml") + "log"}
+		node, _ := rig.NewNode(files, func(crash error) { fmt.Fprintln(log, crash) }) // only a disk can fail, and the tap takes none
 		nodes, err = append(nodes, node), errors.Join(err, node.Start(node.Argv(binary)))
 	}
 	return nodes, err

@@ -77,7 +77,7 @@ func (c *Client) Dial(ctx context.Context, to Coordinator, answers func([]client
 		return c.dialSDK(ctx, to, answers)
 	case to.API == workload.GRPC:
 		return c.dialUnary(ctx, to, c.dialGRPC, answers)
-	case to.API == workload.JSON:
+	case to.API == workload.JSON || to.API == workload.JSON2:
 		return c.dialUnary(ctx, to, c.dialJSON, answers)
 	case to.Session:
 		return c.dialSession(ctx, to, answers)
@@ -92,7 +92,7 @@ func (c *Client) Probe(ctx context.Context, to Coordinator) error {
 	if err != nil {
 		return err
 	}
-	kept, _ := c.probes.LoadOrStore(to.URL, &jsonCaller{c, address, make(chan net.Conn, 1)})
+	kept, _ := c.probes.LoadOrStore(to.URL, &jsonCaller{client: c, address: address, idle: make(chan net.Conn, 1)})
 	_, err = kept.(*jsonCaller).stamp(ctx)
 	return err
 }

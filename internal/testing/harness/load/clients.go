@@ -36,11 +36,14 @@ func Enrol(l *dev.Layout, n int) error {
 	if len(added) == 0 {
 		return nil
 	}
+	return Amend(l, func(r *policy.Rules) { r.Clients = append(r.Clients, added...) })
+}
+
+// Amend changes every party's policy.
+func Amend(l *dev.Layout, change func(*policy.Rules)) error {
 	var errs []error
 	for p := range l.Cluster.Manifest.Cluster().Everyone().All() {
-		errs = append(errs,
-			l.Cluster.Amend(p, func(r *policy.Rules) { r.Clients = append(r.Clients, added...) }),
-			l.Cluster.Policies[p-1].Save(l.PolicyPath(p)))
+		errs = append(errs, l.Cluster.Amend(p, change), l.Cluster.Policies[p-1].Save(l.PolicyPath(p)))
 	}
 	return errors.Join(errs...)
 }

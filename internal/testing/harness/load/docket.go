@@ -168,7 +168,7 @@ func (d *docket) judge(verdict *Record, e *ended) {
 	}
 	for i, r := range e.retries {
 		inTime := served[i]-r.due <= verdict.Within
-		at(&verdict.Streams, e.stream).Retries.add(r.due, inTime)
+		at(&verdict.Streams, e.stream).Retries.Add(r.due, inTime)
 		verdict.serve(pass, workload.Retries, r.due, coordinator(r.first), stream, inTime)
 	}
 	if verdict.Requests++; signedAt != never {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,9 +10,11 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/trust/credential"
 )
 
@@ -21,6 +24,7 @@ type jsonCaller struct {
 	client  *Client
 	address *url.URL
 	idle    chan net.Conn
+	h2      *http.Transport // if set, it speaks HTTP/2 instead, as Go's default client and curl do
 }
 
 var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
@@ -30,7 +34,13 @@ func (c *Client) dialJSON(_ context.Context, to Coordinator, address *url.URL) (
 	if to.Session {
 		kept = 1
 	}
-	return &jsonCaller{c, address, make(chan net.Conn, kept)}, nil
+	j := &jsonCaller{client: c, address: address, idle: make(chan net.Conn, kept)}
+	if to.API == workload.JSON2 {
+		j.h2 = &http.Transport{TLSClientConfig: c.Access.TLS.Clone(), Protocols: new(http.Protocols), MaxConnsPerHost: 1}
+		j.h2.Protocols.SetHTTP2(true)
+		j.h2.Protocols.SetUnencryptedHTTP2(true)
+	}
+	return j, nil
 }
 
 func (j *jsonCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
@@ -53,6 +63,9 @@ func (j *jsonCaller) stamp(ctx context.Context) (answer, error) {
 }
 
 func (j *jsonCaller) close() {
+	if j.h2 != nil {
+		j.h2.CloseIdleConnections()
+	}
 	for len(j.idle) > 0 {
 		(<-j.idle).Close()
 	}
@@ -60,6 +73,9 @@ func (j *jsonCaller) close() {
 
 // do tries a connection that was idle, and if that has been closed meanwhile, a new one.
 func (j *jsonCaller) do(ctx context.Context, route string, subject credential.Subject, body []byte) (answer, error) {
+	if j.h2 != nil {
+		return j.roundTrip(ctx, route, subject, body)
+	}
 	select {
 	case conn := <-j.idle:
 		if a, err := j.exchange(ctx, conn, route, subject, body); err == nil {
@@ -97,6 +113,24 @@ func (j *jsonCaller) exchange(ctx context.Context, conn net.Conn, route string, 
 	if response, err = http.ReadResponse(in, nil); err != nil {
 		return a, err
 	}
+	return answerIn(response, route)
+}
+
+func (j *jsonCaller) roundTrip(ctx context.Context, route string, subject credential.Subject, body []byte) (answer, error) {
+	method, path, _ := strings.Cut(route, " ")
+	request, err := http.NewRequestWithContext(ctx, method, j.address.String()+path, bytes.NewReader(body))
+	if err != nil {
+		return answer{}, err
+	}
+	request.Header = http.Header{"Authorization": {j.client.authorization(subject)}, "Content-Type": {"application/json"}}
+	response, err := j.h2.RoundTrip(request)
+	if err != nil {
+		return answer{}, err
+	}
+	return answerIn(response, route)
+}
+
+func answerIn(response *http.Response, route string) (a answer, err error) {
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	if err == nil {

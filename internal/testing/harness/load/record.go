@@ -76,7 +76,8 @@ func (s Served) Fraction() float64 {
 // Series counts requests by the second in which they were due.
 type Series []Served
 
-func (s *Series) add(due time.Duration, inTime bool) { at(s, int(due/time.Second)).add(inTime) }
+// Add counts one request.
+func (s *Series) Add(due time.Duration, inTime bool) { at(s, int(due/time.Second)).add(inTime) }
 
 func (s *Series) merge(o Series) {
 	for i := range o {
@@ -216,13 +217,13 @@ func (r *Record) judge(stream int, due, signed time.Duration, inTime bool) {
 	r.Due.set(due)
 	r.second(due).add(due, signed, inTime)
 	at(&r.Streams, stream).add(due, signed, inTime)
-	r.Streams[stream].Firsts.add(due, inTime)
+	r.Streams[stream].Firsts.Add(due, inTime)
 }
 
 func (r *Record) serve(pass *workload.Pass, of workload.Subject, due time.Duration, via workload.Node, s *workload.Stream, inTime bool) {
 	for i := range pass.Serve {
 		if pass.Serve[i].Takes(of, due, via, s) {
-			r.Windows[i].add(due, inTime)
+			r.Windows[i].Add(due, inTime)
 		}
 	}
 }

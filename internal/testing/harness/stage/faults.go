@@ -77,6 +77,7 @@ func (s *Stage) queue(e *event, n *node, operation func() error) {
 func (s *Stage) dispatch(e *event) {
 	hit := slices.DeleteFunc(slices.Clone(s.originals), func(n *node) bool { return !e.On.Has(n.end.Node) })
 	switch {
+	case e.Do == workload.Pester: // callers play it, and not hosts
 	case e.Do.OnLinks() && e.Undo:
 		s.net.Lift(e.Occurrence)
 	case e.Do.OnLinks():

@@ -33,11 +33,7 @@ func (n *node) reading(p *rig.Process) meter.Reading {
 // adopt puts a node's ends on record, and gives it routes that lead through the harness.
 func (s *Stage) adopt(n *node) error {
 	n.WatchSyncs = n.end.Fork == nil && s.cfg.Workload.WatchesSyncs(n.end.Node)
-	n.Ended = func(p *rig.Process, crash error) {
-		if s.keep(n.reading(p)); crash != nil {
-			s.trouble(crash)
-		}
-	}
+	n.Ended = func(p *rig.Process) { s.keep(n.reading(p)) }
 	var routes []config.Route
 	for _, t := range links.Targets(s.Layout.Cluster.Manifest, n.Peer) {
 		route, err := s.net.Listen(n.end, config.Route{Cell: t.Cell, Party: t.Party, Address: "127.0.0.1:0"})
@@ -125,7 +121,7 @@ func (s *Stage) newClone(of *node, fork *workload.Occurrence) (*node, error) {
 	if err := errors.Join(addressErr, adminErr); err != nil {
 		return nil, err
 	}
-	twin, err := of.Fork(s.newPath(of.Name+"-clone"), address, admin)
+	twin, err := s.hosts.Fork(of.Node.Node, s.newPath(of.Name+"-clone"), address, admin)
 	if err != nil {
 		return nil, err
 	}

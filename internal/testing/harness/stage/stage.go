@@ -4,6 +4,7 @@ package stage
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"os"
 	"path/filepath"
@@ -42,8 +43,10 @@ type Config struct {
 type Stage struct {
 	Layout *dev.Layout
 	Watch  *watch.Watch
+	Trust  *tls.Config // nil unless the coordinators serve TLS
 
 	cfg       Config
+	hosts     *rig.Hosts
 	net       *links.Net
 	packets   *packets.Network // nil unless the workload has a network
 	spill     *os.File
@@ -115,31 +118,37 @@ func Stock(cfg *config.Party, c *workload.Cluster) {
 	cfg.Pool, cfg.PoolStart = int(c.Pool), max(1, int(*c.PoolStart))
 }
 
-func (s *Stage) layOut() error {
-	var errs []error
-	layout, err := dev.Write(s.cfg.Scratch.Dir, dev.Plan{
+func (s *Stage) layOut() (err error) {
+	var cert, key string
+	cluster, dir := &s.cfg.Workload.Cluster, s.cfg.Scratch.Dir
+	if cluster.TLS {
+		cert, key = filepath.Join(dir, "api.crt"), filepath.Join(dir, "api.key")
+		if err := rig.Certify(cert, key, "127.0.0.1"); err != nil {
+			return err
+		}
+		if s.Trust, err = rig.Trust(cert, key); err != nil {
+			return err
+		}
+	}
+	s.hosts, err = rig.LayOut(dir, dev.Plan{
 		Cells: s.cfg.Cells, Coordinators: s.cfg.Cells * workload.Parties, Binding: s.cfg.Binding,
-		Address: func() string {
-			address, err := s.cfg.Scratch.Address()
-			errs = append(errs, err)
-			return address
-		},
-		Party: func(_ *dev.Node, cfg *config.Party) { Stock(cfg, &s.cfg.Workload.Cluster) },
+		Party: func(_ *dev.Node, cfg *config.Party) { Stock(cfg, cluster) },
 		Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
 			cfg.Client, cfg.TokenFile, cfg.Cell = "", "", new(ident.Cell((n.Peer.Coordinator-1)/workload.Parties))
+			cfg.TLSCert, cfg.TLSKey, cfg.Memory = cert, key, config.Size(cluster.CoordinatorMemory)<<20
 		},
-	})
-	if err := errors.Join(append(errs, err)...); err != nil {
+	}, s.cfg.Scratch.Address, s.trouble)
+	if err != nil {
 		return err
 	}
-	for _, n := range layout.Nodes() {
-		hosted, err := rig.NewNode(n)
+	for _, n := range s.hosts.Layout.Nodes() {
+		hosted, err := s.hosts.Of(n)
 		if err != nil {
 			return err
 		}
 		s.originals = append(s.originals, &node{Node: hosted, end: &links.End{Node: NameOf(n.Peer), Address: n.Address}})
 	}
-	s.Layout, s.nodes = layout, slices.Clone(s.originals)
+	s.Layout, s.nodes = s.hosts.Layout, slices.Clone(s.originals)
 	return nil
 }
 
@@ -162,7 +171,11 @@ func (s *Stage) BeginLoss() { s.net.BeginLoss() }
 // Coordinators lists where clients connect.
 func (s *Stage) Coordinators() (list []load.Coordinator) {
 	for _, n := range s.Layout.Coordinators {
-		list = append(list, load.Coordinator{Name: NameOf(n.Peer), Number: n.Peer.Coordinator, URL: n.URL()})
+		url := n.URL()
+		if s.Trust != nil {
+			url = "https://" + n.Address
+		}
+		list = append(list, load.Coordinator{Name: NameOf(n.Peer), Number: n.Peer.Coordinator, URL: url})
 	}
 	return list
 }
@@ -247,11 +260,7 @@ func (s *Stage) Close() {
 // Stop kills every node and closes the links. It may be called again.
 func (s *Stage) Stop() Outcome {
 	s.busy.Wait()
-	var all []*rig.Node
-	for _, n := range s.all() {
-		all = append(all, n.Node)
-	}
-	rig.Kill(all...)
+	s.hosts.Close()
 	s.net.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -21,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/leaks"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/meter"
+	"keelway.example/oncesig/internal/testing/harness/nuisance"
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/harness/stage"
 	"keelway.example/oncesig/internal/testing/harness/waits"
@@ -50,6 +51,7 @@ type trial struct {
 	evidence report.Evidence
 	began    time.Time
 	keys     []client.KeyID
+	pests    nuisance.Target
 }
 
 // Run returns an error only if the workload could not be run to its end.
@@ -107,17 +109,20 @@ func (t *trial) say(format string, args ...any) {
 // prepare brings the cluster to the state that time zero starts from.
 func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	layout, w := t.stage.Layout, t.Workload
-	user, err := load.LoadClient(layout.ManifestPath(), layout.ClientPath(), nil)
+	user, err := load.LoadClient(layout.ManifestPath(), layout.ClientPath(), t.stage.Trust)
 	if err != nil {
 		return nil, err
 	}
-	clients, err := load.Dialers(layout, w.Clients(), nil)
+	clients, err := load.Dialers(layout, w.Clients(), t.stage.Trust)
 	if err != nil {
 		return nil, err
 	}
 	t.say("making %d keys in %s", w.Cluster.Keys, layout.Dir)
 	if t.keys, err = t.makeKeys(ctx, user); err != nil {
 		return nil, fmt.Errorf("making keys: %w", err)
+	}
+	if err := t.disableKey(ctx, user); err != nil {
+		return nil, err
 	}
 	t.stage.BeginLoss()
 	t.say("filling the pools to %d", *w.Cluster.PoolStart)
@@ -187,6 +192,7 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 	before := t.stage.Traffic()
 	var aside sync.WaitGroup
 	aside.Go(func() { t.stage.Play(ctx, zero) })
+	aside.Go(func() { t.evidence.Troubles = t.pester(ctx, zero) })
 	over := make(chan struct{})
 	aside.Go(func() {
 		var err error
@@ -215,7 +221,7 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 func (t *trial) examine() error {
 	t.say("checking")
 	outcome, e, watch := t.stage.Stop(), &t.evidence, t.stage.Watch
-	e.Readings, e.Faults, e.Troubles, e.Waits = outcome.Readings, outcome.Faults, outcome.Troubles, new(watch.Waits.Result())
+	e.Readings, e.Faults, e.Troubles, e.Waits = outcome.Readings, outcome.Faults, append(e.Troubles, outcome.Troubles...), new(watch.Waits.Result())
 	e.Races = new(watch.Races.Result())
 	var checks errgroup.Group
 	checks.Go(watch.Err)

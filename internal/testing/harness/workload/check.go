@@ -57,6 +57,7 @@ func (w *Workload) check() error {
 	}
 	for i := range w.Faults {
 		w.Faults[i].check(p.in("faults[%d]", i))
+		p.in("faults[%d]", i).need(w.Faults[i].Do != Pester || w.Cluster.TLS, "pester needs cluster.tls")
 	}
 	w.Pass.check(p.in("pass"))
 	for i, window := range w.Pass.Serve {
@@ -176,7 +177,7 @@ func (r *Retry) check(p problems) {
 }
 
 func (f *Fault) check(p problems) {
-	verbs := []Verb{Kill, Pause, Snapshot, Restore, Wipe, Fork, Clone, Partition, SlowLink, SlowDisk, BlockUDP}
+	verbs := []Verb{Kill, Pause, Snapshot, Restore, Wipe, Fork, Clone, Partition, SlowLink, SlowDisk, BlockUDP, Pester}
 	p.need(slices.Contains(verbs, f.Do), "do is one of %v, not %q", verbs, f.Do)
 	if p.need(f.At != nil, "at_s is missing") {
 		between(p, "at_s", *f.At, 0, maxSeconds)
@@ -203,9 +204,11 @@ func (f *Fault) check(p problems) {
 	belongs("one_way", f.OneWay, Partition)
 	belongs("delay_ms", f.Delay != 0, SlowLink)
 	belongs("loss", f.Loss != nil, SlowLink, BlockUDP)
+	belongs("by", f.By != "", Pester)
 	belongs("sync_ms", f.Sync != 0, SlowDisk)
 
 	p.need(f.Do != Snapshot || f.As != "", "a snapshot needs as")
+	p.need(f.Do != Pester || slices.Contains(nuisances, f.By) && len(f.On.Coordinators()) > 0, "pester is on coordinators, by one of %v", nuisances)
 	p.need(f.Do != Restore || f.From != "", "a restore needs from")
 	p.need(f.Do != Partition || len(f.Sides) >= 2, "a partition needs two or more sides")
 	isCoordinator := func(n Node) bool { return n.Coordinator }

@@ -24,7 +24,25 @@ const (
 	SlowLink  Verb = "slow_link"
 	SlowDisk  Verb = "slow_disk"
 	BlockUDP  Verb = "block_udp"
+	Pester    Verb = "pester"
 )
+
+// Nuisance is a way in which callers misbehave. Those that are keyed have a client key that no party knows.
+type Nuisance string
+
+// The nuisances.
+const (
+	HalfGRPC      Nuisance = "half-grpc"
+	HalfGRPCKeyed Nuisance = "half-grpc-keyed"
+	HalfHTTP      Nuisance = "half-http"
+	HalfHTTPKeyed Nuisance = "half-http-keyed"
+	Vouch         Nuisance = "vouch"
+	Strangers     Nuisance = "strangers"
+	DisabledKey   Nuisance = "disabled-key"
+	UnknownKeys   Nuisance = "unknown-keys"
+)
+
+var nuisances = []Nuisance{HalfGRPC, HalfGRPCKeyed, HalfHTTP, HalfHTTPKeyed, Vouch, Strangers, DisabledKey, UnknownKeys}
 
 // OnLinks reports whether the verb acts on the network, and not on processes or disks.
 func (v Verb) OnLinks() bool { return v == Partition || v == SlowLink || v == BlockUDP }
@@ -48,6 +66,7 @@ type Fault struct {
 	Delay        Millis   `json:"delay_ms"`
 	Loss         *float64 `json:"loss"`
 	Sync         Millis   `json:"sync_ms"`
+	By           Nuisance `json:"by"`
 }
 
 func (f *Fault) String() string {

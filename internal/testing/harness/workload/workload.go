@@ -66,12 +66,14 @@ func (c *Count) UnmarshalJSON(data []byte) error {
 
 // Cluster is what exists when the load starts.
 type Cluster struct {
-	Keys       Count             `json:"keys"`
-	Pool       Count             `json:"pool"`
-	PoolStart  *Count            `json:"pool_start"`
-	Sites      map[string]Nodes  `json:"sites"`
-	RoundTrips map[string]Millis `json:"rtt_ms"`
-	Network    *Network          `json:"network"` // nil means no real packets
+	Keys              Count             `json:"keys"`
+	Pool              Count             `json:"pool"`
+	PoolStart         *Count            `json:"pool_start"`
+	Sites             map[string]Nodes  `json:"sites"`
+	RoundTrips        map[string]Millis `json:"rtt_ms"`
+	Network           *Network          `json:"network"`                // nil means no real packets
+	TLS               bool              `json:"tls"`                    // between callers and coordinators
+	CoordinatorMemory Count             `json:"coordinator_memory_mib"` // zero means the default
 }
 
 // Network says that the links between nodes are real packets.
@@ -86,14 +88,15 @@ type API string
 
 // The APIs.
 const (
-	Batches API = "stream" // batches on a gRPC stream
-	SDK     API = "sdk"    // the whole SDK, with its retries and failover
-	GRPC    API = "grpc"   // one gRPC call for each signature
-	JSON    API = "json"   // one HTTP call for each signature
+	Batches API = "stream"  // batches on a gRPC stream
+	SDK     API = "sdk"     // the whole SDK, with its retries and failover
+	GRPC    API = "grpc"    // one gRPC call for each signature
+	JSON    API = "json"    // one HTTP call for each signature
+	JSON2   API = "json-h2" // the same over HTTP/2
 )
 
 // APIs lists them all.
-var APIs = []API{Batches, SDK, GRPC, JSON}
+var APIs = []API{Batches, SDK, GRPC, JSON, JSON2}
 
 // Stream is one population of clients.
 type Stream struct {
