@@ -40,7 +40,7 @@ can_sign() { [[ $(oncesig status) == "Cell 0 can sign"* && $(oncesig status) != 
 sign() { oncesig sign --key treasury "$@"; }
 
 say "Start seven parties and two coordinators"
-oncesig dev --dir cluster --port "${PORT:-7450}" --keys 0 --pool 20000 &
+oncesig dev --dir cluster --port "${PORT:-7450}" --keys 0 --pool 20000 >dev.log &
 dev=$!
 await test -e cluster/dev.json
 
@@ -72,7 +72,7 @@ again=$(sign --request-id "$id" --message "pay Ada 10")
 echo "$again"
 [[ $again == "$first" ]] || fail "the retry got another signature"
 if refusal=$(sign --request-id "$id" --message "pay Eve 99" 2>&1); then fail "one ID signed two messages"; fi
-echo "$refusal"
+echo "Refused, as it should be. ${refusal#oncesig: }"
 
 say "The host kills party 1 and starts it on the old disk, which knows nothing of that signature"
 sleep 0.3 # let its peers hear how long its journal is
@@ -82,7 +82,7 @@ oncesig party --config cluster/p1.toml 2>>cluster/logs/p1.log &
 await caught
 await sign --message "warm-up"
 await can_sign
-echo "Its peers have noticed, as they should. Parties 5 to 7 are still down."
+echo "Parties 5 to 7 are still down. The alarm below shows that party 1's peers caught the old disk."
 show oncesig status
 
 say "It signs again, with new nonces only"

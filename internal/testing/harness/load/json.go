@@ -24,7 +24,7 @@ type jsonCaller struct {
 	client  *Client
 	address *url.URL
 	idle    chan net.Conn
-	h2      *http.Transport // if set, it speaks HTTP/2 instead, as Go's default client and curl do
+	h2      *http.Transport // if set, the calls go through it; it offers HTTP/2 as well, as curl does
 }
 
 var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
@@ -36,9 +36,7 @@ func (c *Client) dialJSON(_ context.Context, to Coordinator, address *url.URL) (
 	}
 	j := &jsonCaller{client: c, address: address, idle: make(chan net.Conn, kept)}
 	if to.API == workload.JSON2 {
-		j.h2 = &http.Transport{TLSClientConfig: c.Access.TLS.Clone(), Protocols: new(http.Protocols), MaxConnsPerHost: 1}
-		j.h2.Protocols.SetHTTP2(true)
-		j.h2.Protocols.SetUnencryptedHTTP2(true)
+		j.h2 = &http.Transport{TLSClientConfig: c.Access.TLS.Clone(), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: kept}
 	}
 	return j, nil
 }

@@ -1,5 +1,5 @@
 // Package workload reads the files that describe a test run: a cluster, load,
-// faults and what counts as passing. docs/harness.md defines the format.
+// faults and what counts as passing. workloads/README.md defines the format.
 package workload
 
 import (
@@ -92,7 +92,7 @@ const (
 	SDK     API = "sdk"     // the whole SDK, with its retries and failover
 	GRPC    API = "grpc"    // one gRPC call for each signature
 	JSON    API = "json"    // one HTTP call for each signature
-	JSON2   API = "json-h2" // the same over HTTP/2
+	JSON2   API = "json-h2" // the same from Go's own HTTP client, which offers HTTP/2 as well
 )
 
 // APIs lists them all.
