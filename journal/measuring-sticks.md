@@ -28,11 +28,12 @@ Seven 4-core machines in three sites, 1,500-byte packets, 0.1% loss, 30,000 a se
 
 | Run | Build | First tries | Retries | JSON |
 |---|---|---|---|---|
+| `overtaking-retries`, 20 s, from this round's SDK | `f6f2fef` | 99.96% | 96.5% | 99.97% |
 | `slow-machine` | `f6f2fef` | 83.4% | 85.4% | 96.6% |
 | `udp-shut`, whose worst part is 30% loss of UDP | `564c56a` | 3.8% | 5.8% | 5.7% |
 | `machines-lose-power`, BBR | `564c56a`, before any work on failover | 2.8% | 6.5% | 6.9% |
 
-The load machines fell up to 0.6 s behind in `udp-shut`, as the SDKs retried. In the last run, the first failure cost under 2%. The second failure left four machines, three of which had restarted 20 s before and were still refilling their pools. They were 83 to 92% busy, and the cell did not recover before the load ended. We did not profile it.
+The median with no fault was 80 ms, where an earlier check on other machines had 47; we did not find out why. The load machines fell up to 0.6 s behind in `udp-shut`, as the SDKs retried. In the last run, the first failure cost under 2%. The second failure left four machines, three of which had restarted 20 s before and were still refilling their pools. They were 83 to 92% busy, and the cell did not recover before the load ended. We did not profile it.
 
 ## What was folded in
 

@@ -189,8 +189,10 @@ func (b *bench) loop(size int) func() {
 	self := conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	return func() {
 		left, err := conn.WriteToUDPAddrPort(b.in[:size], self)
-		for n := 0; err == nil && left > 0; left -= n {
+		for err == nil && left > 0 {
+			var n int
 			n, err = conn.Read(b.out)
+			left -= n
 		}
 		b.check(nil, err)
 	}
