@@ -1,14 +1,22 @@
 package keys
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/succession"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
 // A coordinator stalls with a certificate in its hands, and a whole handover passes.
@@ -67,4 +75,184 @@ func TestARetiredEpochHandsNothingOver(t *testing.T) {
 			t.Errorf("the handover came to %+v", p)
 		}
 	}
+}
+
+// stallBeforeCertifying leaves label "a" stored by every party, with its certificate in a coordinator's hands.
+func stallBeforeCertifying(t *testing.T, seed uint64) (*network, *puppet) {
+	n := newNetwork(t, 4, 7, seed)
+	n.create("b")
+	stalled := n.newPuppet()
+	stalled.all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore)
+	return n, stalled
+}
+
+// at has a client call the first cell of another epoch.
+func (n *network) at(e *fixture.Cluster, calls func(desk *node)) {
+	old, tagger, desk := n.Cluster, n.tagger, n.startDesk(e.Manifest.Cells[0].Number, 3)
+	n.later[0] = n.epochOf(0)
+	n.Cluster, n.tagger = e, approval.NewTagger(e.Client, e.Manifest)
+	n.pass(time.Second)
+	calls(desk)
+	n.kill(desk)
+	n.Cluster, n.tagger = old, tagger
+}
+
+func (n *network) createAt(e *fixture.Cluster, label string) (o *outcome[[]service.KeyInfo]) {
+	n.at(e, func(desk *node) { o = call(n, desk.create, wanting(label)) })
+	return o
+}
+
+func TestASecondHandoverMovesNoLabel(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		n, stalled := stallBeforeCertifying(t, seed+1)
+		next := n.succeed(n.Cluster, 4, 7, partySet(1, 2, 3, 4))
+		n.handOver(next)
+		stalled.all(wire.TypeCertify)
+		first := n.createAt(next, "a")
+		n.handOver(next)
+		again := n.createAt(next, "a")
+		if first.refusal != nil || first.value[0].ID != n.party(1).store.Named("g", "a").Key() || !slices.Equal(again.value, first.value) {
+			t.Fatalf("seed %d: the successor gave %v, and then %v", seed+1, first, again)
+		}
+	}
+}
+
+func TestALabelThatTheHandoverCannotFinishIsHeldBack(t *testing.T) {
+	for _, retire := range []bool{false, true} {
+		n, _ := stallBeforeCertifying(t, 1)
+		absent := n.party(7)
+		n.kill(absent)
+		next := n.succeed(n.Cluster, 2, 3, partySet(1, 2, 3, 4))
+		n.handOver(next)
+		for _, x := range n.partiesOf(next) {
+			n.restart(x)
+		}
+		n.at(next, func(desk *node) {
+			made, found := call(n, desk.create, wanting("a")), call(n, desk.desk.Find, service.FindKey{Group: "g", Label: "a"})
+			if made.code() != service.Retry || !strings.Contains(made.refusal.Message, "until that epoch is retired") || found.code() != service.Retry ||
+				call(n, desk.create, wanting("c")).refusal != nil {
+				t.Fatalf("the successor gave %v and %v, or makes no other key", made, found)
+			}
+		})
+		if retire {
+			if err := next.Revise(func(c *manifest.Contents) { c.Retired = true }); err != nil {
+				t.Fatal(err)
+			}
+			for _, x := range n.partiesOf(next) {
+				x.SetManifest(next.Manifest)
+			}
+		} else {
+			n.startParty(0, 7, absent.disk)
+			n.pass(time.Second)
+			n.handOver(next)
+		}
+		o := n.createAt(next, "a")
+		if old := n.party(1).store.Named("g", "a"); o.refusal != nil || !retire && o.value[0].ID != old.Key() {
+			t.Errorf("with the old epoch retired %t: got %v, %v", retire, o.value, o.refusal)
+		}
+	}
+}
+
+func TestACourierCannotDropALabelThatIsHeldBack(t *testing.T) {
+	n, _ := stallBeforeCertifying(t, 1)
+	n.kill(n.party(7))
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2, 3, 4))
+	n.meddle = func(p *packet) bool {
+		if m, ok := p.m.(*wire.Close); ok {
+			m.HeldBack = nil
+		}
+		return true
+	}
+	courier := n.startCourier(next.Manifest).courier
+	if n.pass(3 * time.Second); courier.Progress().Ended || courier.Progress().Handed != 1 {
+		t.Errorf("the handover came to %+v", courier.Progress())
+	}
+}
+
+// Every old party had lost the key, which then comes back from a backup.
+func TestAnInheritedKeyWhoseLabelIsTakenGetsNone(t *testing.T) {
+	for seed := range uint64(6) {
+		n := newNetwork(t, 2, 3, seed)
+		lost := n.create("a", "b")
+		backup := n.party(3).disk.Snapshot()
+		for _, x := range n.parties() {
+			n.kill(x)
+		}
+		n.startCell(0)
+		next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+		n.handOver(next)
+		keys := append(n.createAt(next, "a").value, lost[1])
+		n.restartOn(n.party(3), backup)
+		n.pass(time.Second)
+		n.handOver(next)
+		desk := n.retire(next)
+		n.wipe(n.parties()[0])
+		n.pass(time.Second)
+		n.checkNamed(next.Manifest.Cells[0].Number, keys)
+		nameless := call(n, desk.Get, service.GetKey{ID: lost[0].ID}).value
+		if nameless != (service.KeyInfo{ID: lost[0].ID, Group: "g"}) || call(n, desk.Vouch, service.VouchKeys{Keys: []service.KeyInfo{nameless}}).refusal != nil {
+			t.Fatalf("the key is described as %v, or is not vouched for", nameless)
+		}
+		n.checkShares(lost[0].ID)
+	}
+}
+
+func (n *network) ending(x *node) (certificate []byte) {
+	x.Ending(func(b []byte) { certificate = b })
+	n.pass(0)
+	return certificate
+}
+
+func TestAFurtherSuccessorTakesTheKeysWhenANewPartyIsLost(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.someKeys()
+	unfinished := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeClose }
+	courier := n.startCourier(unfinished.Manifest)
+	n.until("the keys are handed over", func() bool { return courier.courier.Progress().Handed == len(keys) })
+	n.kill(n.partiesOf(unfinished)[2])
+	n.meddle = nil
+	survivor := n.partiesOf(unfinished)[0]
+	n.pass(succession.StallAfter - time.Second)
+	early := len(survivor.alarms)
+	if n.pass(2 * time.Second); early > 0 || !slices.Contains(survivor.alarms, status.HandoverStalled) || n.ending(survivor) != nil {
+		t.Fatalf("the alarms are %v, or the handover has a certificate", survivor.alarms)
+	}
+	n.kill(courier)
+
+	further := must(unfinished.Rescue(rand.NewChaCha8([32]byte{7}), 2, 3, partySet(1, 2), n.Cluster))
+	n.later[further.Manifest.Cells[0].Number] = further
+	n.startCell(further.Manifest.Cells[0].Number)
+	n.handOver(further)
+	certificate := n.ending(n.partiesOf(further)[0])
+	run := codec.Append(nil, must(n.partiesOf(further)[0].store.Files.Read(n.partiesOf(further)[0].store.Runs()[0].ID)).Fields)
+	if CheckEnding(further.Manifest, certificate) != nil || CheckEnding(unfinished.Manifest, certificate) == nil || CheckEnding(further.Manifest, run) == nil {
+		t.Error("the certificate of the end is refused, or another passes for it")
+	}
+
+	n.startParty(unfinished.Manifest.Cells[0].Number, 3, memdisk.New(nil))
+	courier = n.startCourier(unfinished.Manifest)
+	if n.pass(5 * time.Second); !strings.Contains(courier.courier.Progress().Trouble, "further successor") {
+		t.Errorf("the skipped handover came to %+v", courier.courier.Progress())
+	}
+	n.checkInherited(further, keys)
+	n.create("new")
+}
+
+func TestNoShareIsDealtUntilTheHandoverIsRecorded(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	failure := errors.New("the audit record cannot be written")
+	for _, x := range n.parties() {
+		x.succession.BeforeDealing = func(_ *manifest.Manifest, done func(error)) { done(failure) }
+	}
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2, 3))
+	courier := n.startCourier(next.Manifest)
+	if n.pass(3 * time.Second); !strings.Contains(courier.courier.Progress().Trouble, failure.Error()) || n.partiesOf(next)[0].Count() > 0 {
+		t.Fatalf("the handover came to %+v", courier.courier.Progress())
+	}
+	failure = nil
+	n.awaitEnd(courier)
+	n.checkInherited(next, keys)
 }

@@ -152,7 +152,7 @@ func (n *network) startDesk(cell ident.Cell, number uint16) *node {
 
 func (n *network) startCourier(successor *manifest.Manifest) *node {
 	x := n.newNode(ident.Peer{Cell: successor.Cells[0].Number, Coordinator: 9})
-	x.courier, x.cells = handover.New(x.Host, successor), []ident.Cell{successor.Predecessor.Cells[0].Number, x.peer.Cell}
+	x.courier, x.cells = handover.New(x.Host, successor), []ident.Cell{successor.Source().Cells[0].Number, x.peer.Cell}
 	x.machine = x.courier
 	return n.join(x)
 }

@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -259,6 +260,9 @@ func TestRollbackOfEveryoneKeepsBothKeysOfALabel(t *testing.T) {
 	slices.SortFunc(keys, func(a, b service.KeyInfo) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	if got := n.create("a"); got[0] != keys[0] || !strings.Contains(n.party(2).Logged(), "two keys") {
 		t.Errorf("got %v, want %v and an error in the log", got, keys[0])
+	}
+	if slices.ContainsFunc(n.parties(), func(x *node) bool { return !slices.Contains(x.alarms, status.LabelClash) }) {
+		t.Error("some party has raised no alarm")
 	}
 }
 

@@ -265,7 +265,6 @@ func (st *Store) Certify(id ident.Digest, stored []dkg.Endorsement, done func(er
 		}
 		r := st.Install(got)
 		r.Own = true
-		st.events.Changed()
 		st.WhenSaved(r, done)
 	})
 }

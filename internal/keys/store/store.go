@@ -121,6 +121,9 @@ func (st *Store) Err() error { return st.saveErr }
 // OnDisk reports whether a run is synced and not known to be damaged.
 func (r *Run) OnDisk() bool { return r != nil && r.unsaved == nil && !r.lost }
 
+// Saving reports whether a run still waits for a disk that works.
+func (st *Store) Saving(r *Run) bool { return r.unsaved != nil && st.saveErr == nil }
+
 // Bytes is about how much of the disk the keys take.
 func (st *Store) Bytes() int64 { return st.diskBytes }
 
@@ -265,20 +268,20 @@ func (st *Store) saved(runs []*Run, w written, err error) {
 		if err == nil {
 			st.unsavedBytes -= r.unsaved.size()
 			r.unsaved = nil
-			r.wake(nil)
 		}
 	}
 	if err != nil {
 		st.unsaved, st.saveAfter = append(runs, st.unsaved...), st.host.Now()+SaveRetry
-		for _, r := range st.unsaved {
-			r.wake(err)
-		}
+		runs = slices.Clone(st.unsaved)
 	}
 	if st.save(); !st.events.Busy() {
 		st.sweepLocks()
 	}
 	st.version++
 	st.events.Changed()
+	for _, r := range runs {
+		r.wake(err)
+	}
 }
 
 // ErrDisk wraps every failure to write.

@@ -129,7 +129,13 @@ func (p *Party) readSuccessor(text []byte, reply create.Responder, then func(*dk
 
 // declare says which keys the party leaves to a successor, and which labels may yet get one.
 func (p *Party) declare(m *wire.Will, reply replier) {
-	p.forSuccessor(m.Successor, reply.run(), func(successor *dkg.Roster) {
+	// A party that will not deal must still help to finish the runs that it has stored.
+	refuse := func(refusal wire.RunReply) {
+		p.uncertified(func(answer wire.HandoverReply) {
+			reply(wire.HandoverReply{RunReply: refusal, Uncertified: answer.Uncertified})
+		})
+	}
+	p.forSuccessor(m.Successor, refuse, func(successor *dkg.Roster) {
 		if m.List {
 			reply(p.lots(m.From))
 			return
