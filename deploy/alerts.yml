@@ -51,6 +51,20 @@ groups:
           summary: "Something changed the stored signatures or the journal of party {{ $labels.peer }} of cell {{ $labels.cell }}"
           runbook: docs/runbook.md#storage_damaged
 
+      - alert: OncesigLabelClash
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="label_clash"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} holds two confirmed keys for one label"
+          runbook: docs/runbook.md#label_clash
+
+      - alert: OncesigHandoverStalled
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="handover_stalled"}) < 60
+        labels: {severity: ticket}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} still awaits the last epoch's keys"
+          runbook: docs/runbook.md#handover_stalled
+
       - alert: OncesigShortRetention
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="short_retention"}) < 60
         labels: {severity: ticket}

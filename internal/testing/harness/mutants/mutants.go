@@ -19,7 +19,7 @@ import (
 )
 
 // Rules is how many rules docs/protocol.md numbers.
-const Rules = 26
+const Rules = 29
 
 // The ways in which a list of breaks fails.
 var (

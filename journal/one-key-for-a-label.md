@@ -1,0 +1,49 @@
+# One key for a label, across cells and epochs
+
+## The problem
+
+At `f6f2fef` a confirmed label could name another key, with no liar and no rollback.
+
+| Case | Seen |
+|---|---|
+| A removed cell's machine boots again, with keys that it certified and never copied | 9 of 12 labels moved |
+| A second handover brings a key that was certified late | 4 of 12 seeds |
+| The only cell is replaced while it stalls for 2 s | Labels got second keys |
+| A third cell stalls | A confirmed key was unknown, and left out of listings |
+
+There were two causes. A party could not tell a key that a client knew from one that was only certified, so it gave the label to the lower ID. And a timer or a live link stood for "I have every key".
+
+## Options for the first cause
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| The first key seen wins | Parties disagree, and a wiped one may see either first. |
+| The key of the higher cell wins | A removed cell can be listed again, and then makes keys. |
+| The key of the later revision wins, and nothing else | Cell 0 strands T and cell 1 strands U. Cell 0 returns and confirms T. Cell 1 returns, and U wins. |
+| The second cell locks the labels before a certificate can form | One more round for every run, and locks must pass between cells. Keys stranded by `f6f2fef` would still need a rank. |
+| Each run is unconfirmed, confirmed or void, and the revision only orders the unconfirmed | Chosen. |
+
+A void run loses all its labels, not only the contested one. That keeps a standing to one fact for each run, which a twin can pass on in a list of the exceptions. It would be wrong for a run restored from a backup, so a restore confirms what it adds, and a peer's claim makes a void run unconfirmed again.
+
+The standings must be on disk. In RAM alone, a restart with the second cell down would hide every label. That costs each run one more sync, after its certificate's, shared by all runs that end together.
+
+## Options for the second cause
+
+The first draft had a party carry "whole" from one revision to the next. It could not tell a skipped revision that changed nothing from one that had removed the party's cell, and either guess was wrong somewhere. It also could not tell a new cluster's cell 0 from an empty cell 0 that was listed again. So the manifest now records since when each of the two lowest cells has been one, and the rule is one comparison. The price is a new field in any revision that changes those two cells.
+
+A cell that is left alone before it is whole makes no key for good. The way out is to start the removed cell, or to restore a backup.
+
+## What the simulation found
+
+`TestALabelKeepsItsKeyWhileCellsComeAndGo` adds, removes, relists, pauses and kills four cells, with late revisions, lost messages and up to t-1 liars. It found two faults in the first version of the design.
+
+- Seed 12: one operator of cell 1 had confirmed U when cell 0 came back, and the other operators confirmed the older T. U then spread, and won as the later. We had dropped a guard for this, reasoning that U would be void. A run from an earlier revision is now confirmed only once every party has compared its list.
+- Seeds 281 and 775: a key was confirmed and shown from RAM, to save a sync. After a power cut at every party only its locks were left, and it was called unknown. It is now confirmed once it is on disk.
+
+## What is left
+
+- Two keys that `f6f2fef` made for one label record no revision. If both disks are upgraded, both count as confirmed, the lower ID wins as before, and the alarm is raised.
+- Standings are counted by operator. We can construct a history that still moves a label, with the alarm: one operator's parties are away through two changes of the making cell, and each of those cells strands a key for that label. The simulation has not reached it.
+- A cell that has not been given the latest manifest may ask a former making cell, and call a new key unknown.
