@@ -250,6 +250,27 @@ func TestALabelThatExistsNeedsOnlyTheThreshold(t *testing.T) {
 	}
 }
 
+func TestThreeLiarsCannotDenyALabelThatExists(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	keys := n.create("a")
+	n.meddle = func(p *packet) bool {
+		switch m := p.m.(type) {
+		case *wire.RunReply:
+			if p.from.peer.Party <= 3 {
+				m.Verdict = wire.KeyDenied
+			}
+		case *wire.KeyAnswer:
+			if p.from.peer.Party <= 3 {
+				m.Verdict = wire.KeyDenied
+			}
+		}
+		return true
+	}
+	if o := n.tryCreate("a"); !slices.Equal(o.value, keys) {
+		t.Errorf("got %v, %v", o.value, o.refusal)
+	}
+}
+
 func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	ask := func(prefix string) (calls []*outcome[[]service.KeyInfo]) {

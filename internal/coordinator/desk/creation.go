@@ -205,10 +205,11 @@ func (d *Desk) finish(c *creation, refusal *service.Refusal) {
 	d.dispatch()
 }
 
-// deny refuses an order, or else tries each by itself, so that a wrong tag on one costs the others nothing.
+// deny refuses an order that needs a new key, which any one party may forbid. If there are several it
+// tries each by itself, so that a wrong tag on one costs the others nothing.
 func (d *Desk) deny(c *creation, refusal *service.Refusal) {
 	if len(c.orders) == 1 {
-		d.finish(c, refusal)
+		d.giveUp(c, refusal)
 		return
 	}
 	for _, o := range d.end(c) {
