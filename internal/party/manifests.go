@@ -58,7 +58,7 @@ func (p *Party) applyManifests() {
 	m := p.Manifest()
 	p.keys.SetManifest(m)
 	if p.retired() {
-		p.lanes.Abandon()
+		p.spends.Abandon()
 		p.host.Log().Warn("this epoch is retired, and the party serves nobody again: end it, and destroy its secret")
 	} else {
 		p.host.Log().Info("manifest in force", "revision", m.Revision, "cells", len(m.Cells), "coordinators", len(m.Coordinators))

@@ -4,7 +4,6 @@ package party
 
 import (
 	"encoding/json"
-	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -16,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
+	"keelway.example/oncesig/internal/party/spend"
 	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -23,15 +23,6 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
-)
-
-const (
-	// drainQuiet is how long a draining party waits after its last spend.
-	drainQuiet = 400 * time.Millisecond
-	// drainStragglers is how long it serves the few requests that no other lane can.
-	drainStragglers = 2 * time.Second
-	// drainRetries is how long after a share it waits for the retry of a request that has no result.
-	drainRetries = 10 * time.Second
 )
 
 // Config is what a party is built from. The caller has checked the manifest
@@ -67,13 +58,14 @@ type Party struct {
 	seats   *safety.Seats
 	book    *requests.Book
 	lanes   *lane.Lanes
+	spends  *spend.Spends
 	reserve *reserve.Reserve
 	journal *journal.Journal
 	results *results.Store
 	space   *space.Keeper
 	keys    *keys.Holder
 
-	draining bool
+	draining, finishing bool
 }
 
 // New opens the party's disk and starts it. It blocks, and must be the first step.
@@ -97,19 +89,12 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
 	p.watch = watch{journalStart: unread, known: map[ident.Peer]*incarnation{}}
-	p.book = requests.NewBook(h, p.seats, p.results, new(cfg.Secret.Sealing().Derive("name fingerprint")),
-		requests.Limits{Life: t.StampLife, Memory: t.NamesMemory})
-	p.lanes = lane.New(lane.Config{
-		Host: h, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,
-		Book: p.book, Journal: p.journal, Authorizer: authorizer{p}, BlockSize: t.BlockSize, OffloadRate: t.OffloadRate,
-		Stocked: p.stocking.plan.lanePairs / 2,
-	})
+	p.serveRequests()
 	p.reserve = reserve.Open(reserve.Config{
 		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
 		BlockSize: t.BlockSize, ChunkBlocks: p.stocking.plan.chunkBlocks,
 	})
 	host.Every(h, presence.Period, p.tick)
-	host.Every(h, 500*time.Millisecond, p.book.Expire)
 	p.loadManifests()
 	p.awaitEnding()
 	return p
@@ -120,7 +105,9 @@ func (p *Party) tick() {
 		p.alarms.Raise(status.DiskFailing, p.self.Party, err.Error())
 	}
 	p.reviewMembers()
+	p.spends.Tick()
 	p.lanes.Tick()
+	p.book.Tick()
 	p.reserve.Tick()
 	p.pump()
 	p.listLanes()
@@ -141,6 +128,7 @@ func (p *Party) LinkDown(peer ident.Peer) {
 	p.keys.LinkDown(peer)
 	p.policies.LinkDown(peer)
 	p.links.Down(peer)
+	p.spends.Forget(peer)
 	p.lanes.Forget(peer)
 }
 
@@ -176,6 +164,8 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 		p.takeReceipt(from, m)
 	case *wire.Offers:
 		p.takeOffers(from, m)
+	case *wire.Orphans:
+		p.book.Orphans(from, m)
 	case *wire.Withdrawal:
 		if !p.quarantined(from) {
 			p.host.Send(from, p.cfg.Incarnation.Witness(from, m))
@@ -194,14 +184,9 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Spend:
-		p.keys.Expect(len(m.Items), true, func(i int) *ident.Key { return &m.Items[i].Key })
-		p.lanes.Spend(from, m)
+		p.spends.Spend(from, m)
 	case *wire.Publish:
-		p.keys.Expect(len(m.Outcomes), false, func(i int) *ident.Key { return &m.Outcomes[i].Key })
-		p.book.Settle(from.Coordinator, m.Outcomes, authorizer{p})
-		for i := range m.Sums {
-			p.book.Record(from.Coordinator, p.lanes.Complete(from, &m.Sums[i]))
-		}
+		p.book.Publish(from, m)
 	case *wire.Lease:
 		p.lanes.Lease(from, m)
 		p.pump()
@@ -221,7 +206,7 @@ func (p *Party) takeReceipt(from ident.Peer, m *wire.Receipt) {
 	case verified == nil:
 	case m.Kind == wire.ClaimSpend:
 		p.noteLength(from, m.JournalLength)
-		p.lanes.Receipt(from, m, verified)
+		p.spends.Receipt(from, m, verified)
 	default:
 		p.reserve.Receipt(m.Ticket, verified)
 	}
@@ -246,58 +231,9 @@ func (p *Party) join(from ident.Peer, m *wire.Join) {
 }
 
 func (p *Party) answer(from ident.Peer, m *wire.Inquiry) {
-	reply := func(findings []wire.Finding) {
-		for i := range findings {
-			findings[i].Index = uint16(i)
-		}
-		p.host.Send(from, &wire.Findings{Ticket: m.Ticket, Findings: findings})
-	}
 	if p.unready() != "" {
-		reply(nil)
+		p.host.Send(from, &wire.Findings{Ticket: m.Ticket})
 		return
 	}
-	p.book.Answer(from, m.Questions, authorizer{p}, reply)
-}
-
-// Drain asks coordinators to go elsewhere, and calls done once they have and
-// the disk is up to date. The party goes on serving whoever still needs it.
-func (p *Party) Drain(done func()) {
-	p.draining = true
-	for _, l := range p.links.All() {
-		p.links.Beat(l)
-	}
-	giveUpAt := p.host.Now() + drainStragglers
-	var check func()
-	check = func() {
-		early := p.host.Now() < giveUpAt
-		if early && !p.reserve.Saved() || !p.lanes.Idle(drainQuiet) && (early || !p.dispensable()) {
-			p.host.After(presence.Period, check)
-			return
-		}
-		p.flush(func() { p.awaitRetries(p.host.Now(), done) })
-	}
-	p.host.After(drainQuiet, check)
-}
-
-// awaitRetries waits for requests that were left unfinished by a given time. A takeover
-// that could not ask this member would find their last attempts in doubt (rule 13).
-func (p *Party) awaitRetries(by time.Duration, done func()) {
-	if !p.book.Unfinished(p.host.Now()-drainRetries, by) {
-		p.flush(done)
-		return
-	}
-	p.host.After(presence.Period, func() { p.awaitRetries(by, done) })
-}
-
-func (p *Party) flush(done func()) { p.journal.Flush(func() { p.results.Flush(done) }) }
-
-// dispensable reports whether enough other parties are serving, and mean to stay.
-func (p *Party) dispensable() bool {
-	staying := 0
-	for other := range p.cluster.Everyone().All() {
-		if l := p.links.Best(other); l != nil && l.Beat.Ready && !l.Beat.Leaving {
-			staying++
-		}
-	}
-	return staying >= p.cluster.Threshold
+	p.book.Answer(from, m)
 }

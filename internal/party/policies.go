@@ -113,8 +113,8 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 	if gate != nil {
 		ps.gate.Store(gate.Among(p.cfg.Manifest, ps.All()))
 	}
-	if p.lanes != nil && signed.Narrows(ps.applied[party]) {
-		p.lanes.Abandon()
+	if p.spends != nil && signed.Narrows(ps.applied[party]) {
+		p.spends.Abandon()
 	}
 	ps.applied[party] = signed
 	p.keep(&ps.copies[party], policyFile(party), func() snapshot {

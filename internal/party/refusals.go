@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -18,22 +17,11 @@ type refusals struct {
 	lately [policy.Unapproved + 1]atomic.Int64
 }
 
-// Explain logs a refusal, unless there have been too many, and returns its verdict. It is safe in jobs.
-func (r *refusals) Explain(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID) wire.Verdict {
+// Explain logs a refusal, unless there have been too many. It is safe in jobs.
+func (r *refusals) Explain(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID) {
 	if r.lately[cause].Add(1) <= explainedPerSecond {
 		r.log.Info("refused a request", "request_id", id.String(), "client", client.String(), "key", key.String(), "cause", cause.String())
 	}
-	return verdictOf(cause)
-}
-
-func verdictOf(cause policy.Cause) wire.Verdict {
-	switch cause {
-	case policy.Disabled:
-		return wire.Disabled
-	case policy.Unapproved:
-		return wire.Unapproved
-	}
-	return wire.Denied
 }
 
 // nextSecond says how many refusals got no line.

@@ -34,7 +34,7 @@ func (p *Party) Status() status.Party {
 		JournalLength: p.journal.Length(), Storage: p.space.Status(),
 		DiskBytes: p.journal.Bytes() + p.results.Bytes() + p.keys.Bytes() + p.reserve.Bytes(),
 
-		SpendsTotal: p.lanes.Totals.Spends, SharesTotal: p.lanes.Totals.Shares, BurnedTotal: p.lanes.Totals.Burned,
+		SpendsTotal: p.spends.Totals.Spends, SharesTotal: p.spends.Totals.Shares, BurnedTotal: p.spends.Totals.Burned + p.lanes.Burned,
 		GeneratedTotal: p.stocking.generated, DrawnTotal: p.stocking.drawn, Alarms: p.alarms.Status(),
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces

@@ -19,5 +19,8 @@ func (p *Party) notSigning() string {
 	if why := p.unready(); why != "" {
 		return why
 	}
+	if p.finishing {
+		return "it is stopping"
+	}
 	return p.space.Full()
 }

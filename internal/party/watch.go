@@ -71,7 +71,7 @@ func (p *Party) journalStart() uint64 {
 
 func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
-		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.lanes.Delay(), DiskDelay: p.lanes.DiskDelay(),
+		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.spends.Delay(), DiskDelay: p.spends.DiskDelay(),
 		Rate: uint32(p.lanes.Rate()), JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
 		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given, YourPolicy: p.policies.Version(to.Peer.Party),
 	}
@@ -79,7 +79,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		return b
 	}
 	now := p.host.Now()
-	b.Awaited = p.lanes.Awaited(to.Peer)
+	b.Awaited = p.spends.Awaited(to.Peer)
 	b.Reach = make([]wire.Reach, 0, len(p.watch.members))
 	for _, m := range p.watch.members {
 		if l := p.links.Find(m.Peer); l.Alive(now) {

@@ -39,7 +39,7 @@ func Prepare(spends ...*Spend) (job func(), done func() error) {
 				signer := s.Signer(i)
 				reqs = append(reqs, frost.Request{
 					Key: signer.Key, Tweak: signer.Tweak, Commitments: s.commitments(i),
-					Message: s.batch.Items[i].Message, MessageHash: s.inputs[i].messageHash,
+					Message: s.inputs[i].message, MessageHash: s.inputs[i].messageHash,
 				})
 			}
 		}

@@ -27,7 +27,8 @@ type Spend struct {
 	in          *Incarnation
 	lane        *Seat
 	block       *Block
-	batch       wire.Spend
+	batch       wire.Spend // its items are the caller's, and are let go once examined
+	key         func(item int) Key
 	coordinator ident.Incarnation
 	inputs      []input
 
@@ -40,10 +41,14 @@ type Spend struct {
 	released bool
 }
 
-// input is what a share takes from outside its batch.
+// input is all that a share reads of an item, out of the caller's reach, so that
+// what is hashed and what is signed cannot differ.
 type input struct {
 	key         Key
-	secret      frost.KeyShare // as it was at the claim
+	secret      frost.KeyShare
+	id          ident.Key
+	path        string
+	message     []byte
 	messageHash ident.Digest
 }
 
@@ -75,34 +80,30 @@ func (in *Incarnation) Burn(lane *Seat, block *Block, m *wire.Spend) bool {
 }
 
 // Claim is Burn for a batch that is to be signed. It returns nil unless the seat
-// grants it.
+// grants it. Examine reads the items, and calls key.
 func (in *Incarnation) Claim(lane *Seat, block *Block, coordinator ident.Peer, m *wire.Spend, key func(item int) Key) *Spend {
 	if !in.Burn(lane, block, m) {
 		return nil
 	}
-	s := &Spend{in: in, lane: lane, block: block, batch: copyBatch(m), coordinator: coordinator.Incarnation, inputs: make([]input, len(m.Items))}
-	for i := range s.inputs {
-		if s.inputs[i].key = key(i); s.inputs[i].key.Secret != nil {
-			s.inputs[i].secret = *s.inputs[i].key.Secret
-		}
-	}
-	return s
+	batch := wire.Spend{Ticket: m.Ticket, Blocks: slices.Clone(m.Blocks), Offset: m.Offset, Items: m.Items, Commitments: m.Commitments}
+	return &Spend{in: in, lane: lane, block: block, batch: batch, key: key, coordinator: coordinator.Incarnation}
 }
 
-// copyBatch takes all that a claim or a share reads of a batch out of the caller's
-// reach, so that what is granted, what is hashed and what is signed cannot differ.
-func copyBatch(m *wire.Spend) wire.Spend {
-	size := 0
-	for i := range m.Items {
-		size += len(m.Items[i].Message)
-	}
-	items, messages := slices.Clone(m.Items), make([]byte, 0, size)
+func (s *Spend) copyInputs() {
+	items, size := s.batch.Items, 0
 	for i := range items {
-		start := len(messages)
-		messages = append(messages, items[i].Message...)
-		items[i].Message = messages[start:]
+		size += len(items[i].Message)
 	}
-	return wire.Spend{Ticket: m.Ticket, Blocks: slices.Clone(m.Blocks), Offset: m.Offset, Items: items, Commitments: slices.Clone(m.Commitments)}
+	s.inputs, s.batch.Commitments = make([]input, len(items)), slices.Clone(s.batch.Commitments)
+	messages := make([]byte, 0, size)
+	for i := range s.inputs {
+		in, start := &s.inputs[i], len(messages)
+		messages = append(messages, items[i].Message...)
+		in.id, in.path, in.message = items[i].Key, items[i].Path, messages[start:]
+		if in.key = s.key(i); in.key.Secret != nil {
+			in.secret = *in.key.Secret
+		}
+	}
 }
 
 // scratch is room for a job.
@@ -120,20 +121,22 @@ func borrow() *scratch {
 	return work
 }
 
-// Examine hashes the messages, works out any derived keys (rule 25), and then makes
+// Examine copies the inputs, hashes the messages, works out any derived keys (rule 25), and then makes
 // the claim's digest, once. It suits a job, during which the spend is left alone.
 func (s *Spend) Examine() (err error) {
 	s.examined.Do(func() {
 		work := borrow()
 		defer scratches.Put(work)
+		s.copyInputs()
 		for i := range s.inputs {
-			work.digester.Add((*[sha256.Size]byte)(&s.inputs[i].messageHash), s.batch.Items[i].Message)
+			work.digester.Add((*[sha256.Size]byte)(&s.inputs[i].messageHash), s.inputs[i].message)
 		}
 		work.digester.Flush()
 		if err = s.derive(); err == nil {
 			work.text = s.appendClaim(work.text[:0])
 			s.digest = sha256.Sum256(work.text)
 		}
+		s.batch.Items = nil
 	})
 	return err
 }
@@ -141,7 +144,7 @@ func (s *Spend) Examine() (err error) {
 // appendClaim covers every input of every share. The lane's ID covers the signers.
 func (s *Spend) appendClaim(text []byte) []byte {
 	m := &s.batch
-	text = append(append(text, "oncesig spend v2"...), s.in.cluster.ID[:]...)
+	text = append(append(text, "oncesig spend v3"...), s.in.cluster.ID[:]...)
 	text = append(append(text, byte(s.in.binding)), s.lane.id[:]...)
 	text = append(text, s.coordinator[:]...)
 	for _, block := range m.Blocks {
@@ -149,8 +152,8 @@ func (s *Spend) appendClaim(text []byte) []byte {
 	}
 	text = binary.BigEndian.AppendUint32(text, m.Offset)
 	for i := range m.Items {
-		it, public := &m.Items[i], ident.Digest{}
-		if key := &s.inputs[i].key; key.Secret != nil {
+		it, in, public := &m.Items[i], &s.inputs[i], ident.Digest{}
+		if key := &in.key; key.Secret != nil {
 			public = *key.Public
 		}
 		if i > 0 && it.Client == m.Items[i-1].Client && it.Stamp == m.Items[i-1].Stamp {
@@ -158,9 +161,9 @@ func (s *Spend) appendClaim(text []byte) []byte {
 		} else {
 			text = append(append(append(text, 1), it.Client[:]...), it.Stamp[:]...)
 		}
-		text = appendText(appendText(text, it.Name), it.Path)
-		text = append(append(text, it.Key[:]...), public[:]...)
-		if it.Path != "" {
+		text = appendText(appendText(text, it.Name), in.path)
+		text = append(append(text, in.id[:]...), public[:]...)
+		if in.path != "" {
 			child := s.Signer(i)
 			text = append(text, child.Key[:]...)
 		}
@@ -168,6 +171,7 @@ func (s *Spend) appendClaim(text []byte) []byte {
 		text = binary.AppendUvarint(text, uint64(it.Turn.Round))
 		text = binary.AppendUvarint(text, it.Turn.Serial)
 		text = binary.AppendUvarint(text, uint64(it.Attempt))
+		text = binary.BigEndian.AppendUint64(binary.AppendUvarint(text, uint64(it.Try.Number)), it.Try.Call)
 		commitments := s.commitments(i)
 		for k := range commitments {
 			text = append(append(text, commitments[k].D[:]...), commitments[k].E[:]...)
@@ -195,8 +199,8 @@ func (s *Spend) derive() error {
 	var from []frost.Lineage
 	var items []int
 	for i := range s.inputs {
-		if it, parent := &s.batch.Items[i], &s.inputs[i].key; it.Path != "" && parent.Secret != nil {
-			from, items = append(from, frost.Lineage{Parent: curve.Encoded(it.Key), Point: *parent.Point, Path: it.Path}), append(items, i)
+		if in := &s.inputs[i]; in.path != "" && in.key.Secret != nil {
+			from, items = append(from, frost.Lineage{Parent: curve.Encoded(in.id), Point: *in.key.Point, Path: in.path}), append(items, i)
 		}
 	}
 	if from == nil {
@@ -213,9 +217,9 @@ func (s *Spend) derive() error {
 // Signer is the key that an item's signature verifies under. It is zero for a
 // child whose parent is unknown.
 func (s *Spend) Signer(item int) frost.Child {
-	switch it := &s.batch.Items[item]; {
-	case it.Path == "":
-		return frost.Child{Key: curve.Encoded(it.Key)}
+	switch in := &s.inputs[item]; {
+	case in.path == "":
+		return frost.Child{Key: curve.Encoded(in.id)}
 	case s.children == nil:
 		return frost.Child{}
 	}

@@ -26,7 +26,7 @@ import (
 
 const (
 	partyMemory = config.PartyMemory
-	// stopWait bounds the drain at shutdown. Cutting it short is no worse than a crash.
+	// stopWait bounds the drain at shutdown. A party then finishes what it has signed.
 	stopWait = 3 * time.Second
 )
 
@@ -105,9 +105,16 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	watch(ctx, p.Log(), watchers...)
 	select {
 	case <-p.drain(): // anew, since coordinators may have fallen back on a drained party
-		p.Log().Info("party stopped")
 	case <-time.After(stopWait):
-		p.Log().Warn("party stopped before it had drained")
+		p.Log().Warn("party is stopping while coordinators still use it")
+	}
+	finished := make(chan struct{})
+	p.Step(func() { p.party.Finish(func() { close(finished) }) })
+	select {
+	case <-finished:
+		p.Log().Info("party stopped")
+	case <-time.After(party.FinishWithin + time.Second):
+		p.Log().Warn("party stopped before its disk was up to date")
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func (ls *Lanes) Resting() bool {
 }
 
 // Mint returns the nonces of a block that is born in the lane.
-func (ls *Lanes) Mint(l *Lane) *safety.Block { return ls.Incarnation.NewBlock(l.seat, l.BlockSize()) }
+func (ls *Lanes) Mint(l *Lane) *safety.Block { return ls.Incarnation.NewBlock(l.Seat, l.BlockSize()) }
 
 // Expect notes that pairs are on their way to the lane. The returned function
 // takes the blocks that arrive, or none, and must be called once.

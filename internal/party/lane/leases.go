@@ -14,22 +14,19 @@ import (
 // once; any others come out of a slowly refilled allowance, so that it cannot
 // drain the pool by leasing and dropping, or by repeating a request.
 const (
-	maxLeaseBlocks     = 64
-	allowanceBlocks    = 512
+	maxLeaseBlocks = 64
+	// Allowance is in blocks.
+	Allowance          = 512
 	allowancePerSecond = 40 // blocks
-	// An empty lease gets a block every trickle whatever the allowance, which
+	// Trickle is how often an empty lease gets a block whatever the allowance, which
 	// lanes that keep failing could otherwise take for themselves.
-	trickle = 500 * time.Millisecond
+	Trickle = 500 * time.Millisecond
 )
 
 // account is one coordinator's use of this party, across its restarts.
 type account struct {
-	debt      float64 // blocks taken from the allowance
-	at        time.Duration
-	preparing int // requests waiting for a core
-	spends    int
-	spentAt   time.Duration
-	gathered  uint64 // the gathering that its last batch joined, counting from 1
+	debt float64 // blocks taken from the allowance
+	at   time.Duration
 }
 
 // lease is the blocks that one coordinator holds in one lane.
@@ -89,14 +86,31 @@ func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) {
 	ls.serve(l)
 }
 
-// Forget burns the leases and the spends of a coordinator that has gone. A share
-// that nobody can receive would only hold its name against the next coordinator.
-func (ls *Lanes) Forget(coordinator ident.Peer) {
-	for _, s := range ls.flying {
-		if s.coordinator == coordinator {
-			ls.finish(s, 0)
-		}
+// Leased returns this party's block for a batch, if every block that it names is leased to its sender.
+func (ls *Lanes) Leased(l *Lane, from ident.Peer, m *wire.Spend) (*Block, wire.Fault) {
+	held := l.leaseOf(from)
+	if held == nil {
+		return nil, wire.FaultNonces
 	}
+	if !ls.tagsHold(l, held, m) {
+		return nil, wire.FaultInvalid
+	}
+	i := slices.IndexFunc(held.blocks, func(b *Block) bool { return b.Nonces.ID() == m.Blocks[l.Self] })
+	if i < 0 {
+		return nil, wire.FaultNonces
+	}
+	return held.blocks[i], wire.NoFault
+}
+
+// Earn credits a coordinator's lease with requests that are new.
+func (l *Lane) Earn(coordinator ident.Peer, pairs int) {
+	if held := l.leaseOf(coordinator); held != nil {
+		held.earned = min(held.earned+pairs, maxLeaseBlocks*l.BlockSize())
+	}
+}
+
+// Forget burns the leases of a coordinator that has gone.
+func (ls *Lanes) Forget(coordinator ident.Peer) {
 	for l := range ls.all {
 		if held := l.leaseOf(coordinator); held != nil {
 			ls.cancel(l, held)
@@ -118,8 +132,8 @@ func (ls *Lanes) owed(l *Lane, held *lease) int {
 	if wanted == 0 {
 		return 0
 	}
-	allowed := held.earned/l.BlockSize() + int(allowanceBlocks-ls.accountOf(held.holder).debt)
-	if len(held.blocks) == 0 && ls.Host.Now()-held.servedAt >= trickle && !l.superseded(held) {
+	allowed := held.earned/l.BlockSize() + int(Allowance-ls.accountOf(held.holder).debt)
+	if len(held.blocks) == 0 && ls.Host.Now()-held.servedAt >= Trickle && !l.superseded(held) {
 		allowed = max(allowed, 1)
 	}
 	return min(wanted, allowed)
@@ -141,23 +155,23 @@ func (ls *Lanes) serve(l *Lane) {
 			poorest.earned -= l.BlockSize()
 		} else {
 			a := ls.accountOf(poorest.holder)
-			a.debt = min(a.debt+1, allowanceBlocks)
+			a.debt = min(a.debt+1, Allowance)
 		}
 		b := l.shelf[0]
 		l.shelf = slices.Delete(l.shelf, 0, 1)
 		b.number, poorest.blocks = poorest.sent, append(poorest.blocks, b)
 		poorest.sent, poorest.servedAt = poorest.sent+1, ls.Host.Now()
 		ls.Host.Send(poorest.holder, &wire.Leased{
-			Lane: l.ID(), Number: b.number, Block: b.nonces.ID(), LeaseTags: ls.leaseTags(l, b.nonces.ID(), poorest.holder), Commitments: b.commitments,
+			Lane: l.ID(), Number: b.number, Block: b.Nonces.ID(), LeaseTags: ls.leaseTags(l, b.Nonces.ID(), poorest.holder), Commitments: b.Commitments,
 		})
 		if ls.Binding == frost.FROST3 {
-			b.commitments = nil // a signer sees only sums, so it has no list to find them in
+			b.Commitments = nil // a signer sees only sums, so it has no list to find them in
 		}
 	}
 }
 
-// leaseFields says that one block of a lane is in the hands of one coordinator.
-func leaseFields(lane ident.PanelID, block ident.Block, holder ident.Peer) func(*codec.Codec) {
+// LeaseFields says that one block of a lane is in the hands of one coordinator.
+func LeaseFields(lane ident.PanelID, block ident.Block, holder ident.Peer) func(*codec.Codec) {
 	return func(c *codec.Codec) {
 		c.Fixed(lane[:])
 		wire.BlockFields(&block, c)
@@ -167,10 +181,10 @@ func leaseFields(lane ident.PanelID, block ident.Block, holder ident.Peer) func(
 }
 
 func (ls *Lanes) leaseTags(l *Lane, block ident.Block, holder ident.Peer) []ident.Tag {
-	tags := make([]ident.Tag, len(l.panel.Seats))
+	tags := make([]ident.Tag, len(l.Panel.Seats))
 	for i := range tags {
-		if i != l.self {
-			tags[i] = ls.Incarnation.Tag(l.panel.Peer(i), leaseFields(l.ID(), block, holder))
+		if i != l.Self {
+			tags[i] = ls.Incarnation.Tag(l.Panel.Peer(i), LeaseFields(l.ID(), block, holder))
 		}
 	}
 	return tags
@@ -184,8 +198,8 @@ func (ls *Lanes) tagsHold(l *Lane, held *lease, m *wire.Spend) bool {
 		return true
 	}
 	for i, block := range m.Blocks {
-		lease := leaseFields(l.ID(), block, held.holder)
-		if i != l.self && !ls.Incarnation.Tagged(l.panel.Peer(i), lease, m.LeaseTags[i]) {
+		lease := LeaseFields(l.ID(), block, held.holder)
+		if i != l.Self && !ls.Incarnation.Tagged(l.Panel.Peer(i), lease, m.LeaseTags[i]) {
 			return false
 		}
 	}

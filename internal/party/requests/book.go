@@ -1,5 +1,7 @@
-// Package requests is a party's memory of request names: who holds each, the
-// last share released for it, and its result (rules 11 to 14).
+// Package requests is a party's seats in stamps. It takes spends' names, results and
+// questions to the right seat, where package names applies the rules, and does what needs
+// a clock, a disk or a peer: it holds questions, reads and verifies results, rebuilds
+// orphans, and closes stamps.
 package requests
 
 import (
@@ -7,172 +9,146 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/names"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
-	"keelway.example/oncesig/internal/trust/approval"
 )
 
-// entryBytes is roughly what an unsettled name costs besides its message.
-const entryBytes = 320
+const (
+	// reviewEvery is how often stamps' ages and memory are looked at.
+	reviewEvery = 500 * time.Millisecond
+	// tidyFor is the longest that a stamp which is due to close waits for its orphans.
+	tidyFor = 5 * time.Second
+)
 
-// maxSpare bounds the entries that are kept for reuse.
-const maxSpare = 1 << 15
+// Config is what a book is built from.
+type Config struct {
+	Host    host.Host
+	Self    ident.Party
+	Seats   *safety.Seats
+	Store   *results.Store
+	Checker *check.Checker
+	// Alive reports whether a peer answers.
+	Alive func(ident.Peer) bool
+	// Crowded reports whether steps should leave what they can to jobs.
+	Crowded func() bool
 
-// Limits say when a stamp's seat is dropped.
-type Limits struct {
+	// A stamp's seat is dropped at this age, or when all take this many bytes.
 	Life   time.Duration
 	Memory int64
 }
 
 // Book holds the names of every stamp that this incarnation sits in.
 type Book struct {
-	host   host.Host
-	seats  *safety.Seats
-	store  *results.Store
-	key    seal.Key
-	tagger *approval.Key // makes requests' fingerprints
-	limits Limits
-	stamps map[ident.PanelID]*stamp
-	last   *stamp          // found most recently, since a batch's requests mostly share one
-	order  []*stamp        // oldest first
-	barred map[uint16]bool // coordinators that may add nothing until there is room
-	reads  reads
-	rivals map[uint16]int // results being checked, by the coordinator that raised the doubt
+	Config
+	stamps     map[ident.PanelID]*stamp
+	order      []*stamp        // oldest first
+	barred     map[uint16]bool // coordinators that may add nothing until there is room
+	reviewedAt time.Duration
 
-	spare     []*entry // removed, and wiped
-	prints    []Print
-	published []Published
-	taken     taken
+	unpaid   unpaid
+	checking map[uint16]int // published results that are in jobs, by coordinator
+	holding  holding
+	reads    reads
+	rivals   map[uint16]int // results being verified, by the coordinator that raised the doubt
+	orphans  orphans
 }
 
 type stamp struct {
-	seat     *safety.Seat
-	openedAt time.Duration
-	pending  pending
-	tallies  []*tally
-	settled  *results.Table // nil until the first result
-	lane     ident.PanelID  // the last lane found to sit wholly in the panel
-	unstored []results.Record
-	owners   owners
+	*names.Stamp
+	seat              *safety.Seat
+	openedAt, woundAt time.Duration
 }
 
-// entry is a name without a result, or one that has had an invalid result.
-type entry struct {
-	name     results.Name
-	digest   ident.Digest // of the first request seen, for good
-	payer    *tally
-	admitted bool
-	ticket   wire.Ticket // of the last batch admitted
-	holder   ident.Ballot
-	kept     wire.Kept
-	message  []byte // once a share was released, so that the result can be looked up
-
-	admittedAt time.Duration // last
-	// wary is set once a result has proved invalid. The next is verified first, and sets settled.
-	wary, settled bool
-	stamp         *stamp // nil once it is removed, after which it may serve another name
-}
-
-// NewBook returns an empty book. The key must outlive restarts: it keys the
-// fingerprints under which results are stored.
-func NewBook(h host.Host, seats *safety.Seats, store *results.Store, key *seal.Key, limits Limits) *Book {
+// NewBook returns an empty book.
+func NewBook(cfg Config) *Book {
 	return &Book{
-		host: h, seats: seats, store: store, key: *key, tagger: approval.NewKey(key.Derive("request fingerprints")), limits: limits,
-		stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{}, rivals: map[uint16]int{}, reads: reads{by: map[uint16]int{}},
+		Config: cfg, stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{},
+		unpaid: unpaid{byID: map[batchID]*names.Batch{}}, checking: map[uint16]int{},
+		holding: holding{on: map[*names.Entry][]*held{}, by: map[uint16]int{}},
+		reads:   reads{by: map[ident.Peer]int{}}, rivals: map[uint16]int{},
 	}
 }
 
 // Begin starts keeping names for a seat that has just joined a stamp.
 func (b *Book) Begin(seat *safety.Seat) {
-	s := &stamp{seat: seat, openedAt: b.host.Now()}
+	s := &stamp{seat: seat, openedAt: b.Host.Now(), Stamp: names.New(names.Config{
+		Panel: seat.Panel(), Self: b.Self, Table: b.Store.Begin(seat.ID()), Barred: b.barred, Changed: b.holding.changed,
+	})}
 	b.stamps[seat.ID()], b.order = s, append(b.order, s)
 	seat.OnDrop = func() {
 		delete(b.stamps, seat.ID())
-		b.last = nil
 		b.order = slices.DeleteFunc(b.order, func(o *stamp) bool { return o == s })
-		if s.settled != nil {
-			s.settled.Close()
-		}
+		s.Close()
 	}
 }
 
-// open returns the stamp, or nil if this incarnation has no seat in it.
-func (b *Book) open(id ident.PanelID) *stamp {
-	if b.last == nil || b.last.seat.ID() != id {
-		b.last = b.stamps[id]
+// seat returns the stamp, or nil if this incarnation has no seat in it.
+func (b *Book) seat(id ident.PanelID) *names.Stamp {
+	if s := b.stamps[id]; s != nil {
+		return s.Stamp
 	}
-	return b.last
+	return nil
 }
 
 // Panel is the panel of an open stamp, or an empty one.
 func (b *Book) Panel(id ident.PanelID) ident.Panel {
-	if s := b.open(id); s != nil {
+	if s := b.stamps[id]; s != nil && s.Open() {
 		return s.seat.Panel()
 	}
 	return ident.Panel{}
 }
 
-// Expire drops seats, whole, while they are too old or the book is too large
-// (rule 14).
+// Tick sees to orphans, and to the stamps' ages and memory.
+func (b *Book) Tick() {
+	b.adopt()
+	b.askAboutOrphans()
+	if b.Host.Now()-b.reviewedAt >= reviewEvery {
+		b.Expire()
+	}
+}
+
+// Expire closes stamps, whole, while they are too old or the book is too large (rule 14).
+// Each stops serving at once, and its seat is dropped when it has no orphan left.
 func (b *Book) Expire() {
-	for len(b.order) > 0 && b.host.Now()-b.order[0].openedAt > b.limits.Life {
-		b.seats.Drop(b.order[0].seat)
+	now := b.Host.Now()
+	b.reviewedAt = now
+	for _, s := range b.order {
+		if s.Open() && now-s.openedAt > b.Life {
+			b.wind(s)
+		}
 	}
 	b.makeRoom()
+	for _, s := range slices.Clone(b.order) {
+		if !s.Open() && (!s.Untidy() || now-s.woundAt >= tidyFor) {
+			b.Seats.Drop(s.seat)
+		}
+	}
+}
+
+func (b *Book) wind(s *stamp) {
+	s.woundAt = b.Host.Now()
+	s.Wind()
 }
 
 // Size counts open stamps and their names.
 func (b *Book) Size() (stamps, names int) {
 	for _, s := range b.order {
-		names += s.pending.count
-		if s.settled != nil {
-			names += s.settled.Len()
+		if s.Open() {
+			stamps, names = stamps+1, names+s.Table.Len()
 		}
 	}
-	return len(b.order), names
+	return stamps, names
 }
 
 // Unfinished reports whether a name that was admitted between two times has a share here and no result.
 func (b *Book) Unfinished(from, to time.Duration) bool {
-	for _, s := range b.order {
-		for _, slot := range s.pending.slots {
-			if e := slot.entry; e != nil && e.kept.Members != 0 && !e.settled && e.admittedAt >= from && e.admittedAt <= to {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(b.order, func(s *stamp) bool { return s.Unfinished(from, to) })
 }
 
-// add starts an entry for a name that the stamp has none for.
-func (b *Book) add(s *stamp, name results.Name, digest ident.Digest, payer uint16) *entry {
-	if len(b.spare) == 0 {
-		b.spare = append(b.spare, new(entry))
-	}
-	e := b.spare[len(b.spare)-1]
-	b.spare = b.spare[:len(b.spare)-1]
-	e.stamp, e.name, e.digest, e.payer = s, name, digest, s.tallyOf(payer)
-	e.payer.unsettled += entryBytes
-	s.pending.add(e)
-	return e
-}
-
-// remove ends an entry. Only a Bid may still refer to it.
-func (b *Book) remove(e *entry) {
-	e.payer.unsettled -= entryBytes + int64(len(e.message))
-	e.stamp.pending.remove(e)
-	if *e = (entry{}); len(b.spare) < maxSpare {
-		b.spare = append(b.spare, e)
-	}
-}
-
-// hasResult reports whether a name, whose entry is e if it has one, has a result that stands.
-func (s *stamp) hasResult(name results.Name, e *entry) bool {
-	if e != nil {
-		return e.settled
-	}
-	return s.settled != nil && s.settled.Has(name)
+// Tidy reports whether every signature that this party may have helped to make is with its store.
+func (b *Book) Tidy() bool {
+	return len(b.checking) == 0 && !slices.ContainsFunc(b.order, func(s *stamp) bool { return s.Untidy() })
 }

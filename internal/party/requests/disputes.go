@@ -1,132 +1,116 @@
 package requests
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/names"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // To verify every result at every party would cost more than signing does. So a
-// seat stores a result unverified, and beside it all that it knew of the name
-// (undo.go). It verifies only when the result is disputed, or a different one is
-// published. An invalid result is then undone, as though it had never come.
+// seat stores a result unverified, and beside it all that it knew of the name. It
+// verifies only when the result is disputed, or a different one is published. An
+// invalid result is then undone, as though it had never come.
 
 // maxRivals bounds one coordinator's results that wait to be checked.
 const maxRivals = 2 * wire.MaxBatch
 
-// verify checks a signature on cores that signing does not need.
-func (b *Book) verify(p *Published, message []byte, then func(valid bool)) {
+// verify checks a signature outside the step.
+func (b *Book) verify(class host.Class, key ident.Key, path string, message []byte, signature frost.Signature, then func(valid bool)) {
 	var valid bool
-	b.host.Work(host.Background, func() {
-		key, err := service.SigningKey(p.Key, p.Path)
-		valid = err == nil && ed25519.Verify(key[:], message, p.Signature[:])
-	}, func() { then(valid) })
+	b.Host.Work(class, func() {
+		signer, err := service.SigningKey(key, path)
+		valid = err == nil && ed25519.Verify(signer[:], message, signature[:])
+	}, func() {
+		then(valid)
+		b.wake()
+	})
 }
 
 // stored reads a name's result, and gives nil unless it is p's request's and can be undone.
-func (b *Book) stored(asker uint16, p *Published, then func(*results.Record)) {
-	reading := b.read(asker, []results.Query{{Stamp: p.Stamp, Name: p.Name}}, func(found []*results.Record) {
-		if r := found[0]; r != nil && !r.UndoLost && r.Request == b.fingerprint(p.Digest) {
+func (b *Book) stored(asker uint16, s *names.Stamp, p *names.Published, then func(*results.Record)) {
+	b.read(ident.Peer{Coordinator: asker}, []results.Query{{Stamp: s.ID(), Name: p.Name}}, func(found []*results.Record) {
+		if r := found[0]; r != nil && !r.UndoLost && r.Request == p.Request {
 			then(r)
 		} else {
 			then(nil)
 		}
 	})
-	if !reading {
-		then(nil)
-	}
 }
 
 // review verifies a stored result of p's request, and undoes it if it is invalid.
-// The entry then stays in memory, so that no older record can be undone in its turn.
-func (b *Book) review(payer uint16, s *stamp, p Published, stored *results.Record, message []byte, done func()) {
-	p.Signature = stored.Result.Signature
-	b.verify(&p, message, func(valid bool) {
-		if !valid && !s.seat.Dropped() && s.pending.find(p.Name) == nil {
-			e := &entry{stamp: s, name: p.Name, digest: p.Digest, payer: s.tallyOf(payer), admitted: true, message: bytes.Clone(message), wary: true}
-			if s.restore(e, stored.Undo, &p.Signature) {
-				s.pending.add(e)
-				e.payer.unsettled += entryBytes + int64(len(message))
+func (b *Book) review(payer uint16, s *names.Stamp, p *names.Published, stored *results.Record, message []byte, done func()) {
+	b.verify(host.Background, p.Subject.Key, p.Subject.Path, message, stored.Result.Signature, func(valid bool) {
+		if !valid {
+			if e := s.Undo(payer, &p.Row, p.Subject, message, stored); e != nil && e.List() {
+				b.orphans.list = append(b.orphans.list, e)
 			}
 		}
 		done()
 	})
 }
 
-// hearDisputes reviews the results that approved questions dispute, and then calls done.
-func (b *Book) hearDisputes(asker uint16, questions []wire.Question, w Authorizer, done func()) {
-	waiting := 1
-	heard := func() {
-		if waiting--; waiting == 0 {
-			done()
-		}
+// hearDispute reports whether it has taken a question up, to review the result that it disputes and then serve it.
+func (b *Book) hearDispute(in *inquiry, i int) bool {
+	q, row, asker := &in.Questions[i], &in.Rows[i], in.asker.Coordinator
+	s := b.seat(q.Stamp)
+	if !q.Disputes || !row.Allowed || q.Purpose == wire.Lookup || s == nil || b.barred[asker] || b.rivals[asker] >= maxRivals ||
+		sha256.Sum256(q.Message) != q.MessageHash || !s.Undoable(row.Name) {
+		return false
 	}
-	for i := range questions {
-		q := &questions[i]
-		s := b.open(q.Stamp)
-		if !q.Disputes || s == nil || b.barred[asker] || b.rivals[asker] >= maxRivals || sha256.Sum256(q.Message) != q.MessageHash {
-			continue
-		}
-		known := b.Prints(w, 1, func(int) (*wire.Subject, *ident.Digest) { return &q.Subject, &q.MessageHash })[0]
-		p := Published{Stamp: q.Stamp, Name: known.Name(), Digest: known.Digest, Key: q.Key, Path: q.Path}
-		if s.pending.find(p.Name) != nil || !s.hasResult(p.Name, nil) || !authorized(w, &q.Subject, p.Digest, q.Tag) {
-			continue
-		}
-		waiting++
-		b.rivals[asker]++
-		reviewed := func() {
-			b.rivals[asker]--
-			heard()
-		}
-		b.stored(asker, &p, func(stored *results.Record) {
-			if stored == nil {
-				reviewed()
-				return
-			}
-			b.review(asker, s, p, stored, q.Message, reviewed)
-		})
+	b.rivals[asker]++
+	p := &names.Published{Row: *row, Subject: &q.Subject}
+	reviewed := func() {
+		b.rivals[asker]--
+		in.ready = append(in.ready, i)
+		b.serve(in)
+		b.wake()
 	}
-	heard()
+	b.stored(asker, s, p, func(stored *results.Record) {
+		if stored == nil {
+			reviewed()
+			return
+		}
+		b.review(asker, s, p, stored, q.Message, reviewed)
+	})
+	return true
 }
 
 // weighRival lets a result replace an invalid one, at a seat that has the message.
-func (b *Book) weighRival(sender uint16, s *stamp, p Published) {
-	if b.rivals[sender] >= maxRivals || b.barred[sender] {
+func (b *Book) weighRival(sender uint16, s *names.Stamp, p *names.Published) {
+	recent := b.Store.Recent(results.Query{Stamp: s.ID(), Name: p.Name, Bare: true})
+	if recent != nil && recent.Result.Signature == p.Signature || b.rivals[sender] >= maxRivals || b.barred[sender] {
 		return
 	}
 	b.rivals[sender]++
-	b.stored(sender, &p, func(stored *results.Record) {
+	b.stored(sender, s, p, func(stored *results.Record) {
 		if stored == nil || !stored.Result.HasMessage || stored.Result.Signature == p.Signature {
 			b.rivals[sender]--
 			return
 		}
 		b.review(sender, s, p, stored, stored.Result.Message, func() {
-			b.rivals[sender]--
-			if e := s.pending.find(p.Name); e != nil {
-				b.verifyFirst(sender, s, e, p)
+			if b.rivals[sender]--; !s.Undoable(p.Name) {
+				b.publish(sender, s, p)
 			}
 		})
 	})
 }
 
 // verifyFirst settles a name that has had an invalid result, if this one is valid.
-func (b *Book) verifyFirst(sender uint16, s *stamp, e *entry, p Published) {
+func (b *Book) verifyFirst(sender uint16, e *names.Entry, signature frost.Signature) {
 	if b.rivals[sender] >= maxRivals {
 		return
 	}
 	b.rivals[sender]++
-	b.verify(&p, e.message, func(valid bool) {
-		if b.rivals[sender]--; !valid || e.settled || s.seat.Dropped() {
-			return
+	b.verify(host.Background, e.Request.Key, e.Request.Path, e.Request.Message, signature, func(valid bool) {
+		if b.rivals[sender]--; valid {
+			e.Verified(signature)
 		}
-		record := b.recordOf(&p)
-		record.Result.HasMessage, record.Result.Message, e.settled = true, e.message, true
-		b.put(sender, s, []results.Record{record})
 	})
 }

@@ -1,7 +1,6 @@
-package requests_test
+package requests
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"math/rand/v2"
 	"testing"
@@ -9,79 +8,48 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/host/memdisk"
-	"keelway.example/oncesig/internal/party/requests"
+	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/names"
+	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/approval"
 )
 
-var (
-	signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	payment    = []byte("pay")
-	valid      = frost.Signature(ed25519.Sign(signingKey, payment))
-)
-
-// lawsuit is one real request at a seat.
-type lawsuit struct {
-	*clerk
-	subject wire.Subject
-}
-
-func newLawsuit(t *testing.T) lawsuit {
-	c := newClerk(t, memdisk.New(nil))
-	return lawsuit{c, c.subject()}
-}
-
-func (l lawsuit) bid(ballot ident.Ballot, attempt uint32) *requests.Bid {
-	p := l.PrintOf(doorman{}, l.subject, sha256.Sum256(payment))
-	return &requests.Bid{Sender: 1, Stamp: l.stamp, Name: p.Name(), Digest: p.Digest, Ballot: ballot, Attempt: attempt}
-}
-
-func (l lawsuit) publish(signature frost.Signature) {
-	l.Settle(1, []wire.Outcome{{Subject: l.subject, MessageHash: sha256.Sum256(payment), Signature: signature, Tag: goodTag}}, doorman{})
-	l.host.Advance(time.Second)
-}
-
-func (l lawsuit) ask(purpose wire.Purpose, change func(*wire.Question)) wire.Finding {
-	return l.clerk.ask(purpose, func(q *wire.Question) {
-		q.Subject, q.MessageHash, q.Disputes, q.Message = l.subject, sha256.Sum256(payment), true, payment
-		if change != nil {
-			change(q)
-		}
-	})
-}
+func disputing(q *wire.Question) { q.Disputes, q.Message = true, payment }
 
 // A seat that has undone a result is compared with one that never got it.
 func TestAnInvalidResultIsUndoneWhole(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
-	ballot := func() ident.Ballot {
-		return ident.Ballot{Round: dice.Uint32N(3), Serial: 1 + dice.Uint64N(2)<<60, Owner: ident.Incarnation{byte(dice.IntN(2))}}
-	}
 	for range 300 {
-		poisoned, clean := newLawsuit(t), newLawsuit(t)
+		poisoned, clean := newClerk(t), newClerk(t)
+		var last *spent
 		step := func() {
-			b, attempt, seize, r := ballot(), dice.Uint32N(3), dice.IntN(2) == 0, byte(dice.IntN(2))
+			from := ident.Peer{Coordinator: 1, Incarnation: ident.Incarnation{byte(dice.IntN(2))}}
+			bid, seize, r := clean.bid(dice.Uint32N(3), dice.Uint32N(3)), dice.IntN(2) == 0, byte(dice.IntN(2))
+			bid.Turn.Serial += dice.Uint64N(2) << 60
 			var findings [2]wire.Finding
-			for i, l := range []lawsuit{poisoned, clean} {
-				bid := l.bid(b, attempt)
-				if seize {
-					findings[i] = l.Seize(bid)
-				} else if admission, verdict, ok := l.Admit(bid, l.lane); ok {
-					kept := keptFor(bid)
-					kept.R[0], kept.Share[0] = r, byte(attempt)
-					admission.Keep(kept, payment)
-				} else {
-					findings[i] = wire.Finding{Verdict: verdict, Round: 1}
+			for i, c := range []*clerk{clean, poisoned} {
+				if last = nil; seize {
+					findings[i] = c.put(from, c.question(wire.Takeover, about(bid)))[0]
+					continue
 				}
+				last = c.admitFrom(from, bid)
+				last.shares[0].R = [32]byte{r}
+				findings[i].Verdict = last.release()
 			}
 			if findings[0] != findings[1] {
-				t.Fatalf("the seat says %+v, and without the result it would say %+v", findings[0], findings[1])
+				t.Fatalf("the seat says %+v, and without the result it would say %+v", findings[1], findings[0])
 			}
 		}
 		for range dice.IntN(4) {
 			step()
 		}
-		poisoned.publish(frost.Signature{1})
-		poisoned.ask(wire.Recall, nil)
+		if last != nil && last.Verdicts[0] == wire.Released && dice.IntN(2) == 0 {
+			last.sum(0) // which is invalid, with that R
+		} else {
+			poisoned.publish(frost.Signature{1})
+		}
+		poisoned.ask(wire.Recall, disputing)
 		poisoned.publish(frost.Signature{2})
 		for range 6 {
 			step()
@@ -89,58 +57,60 @@ func TestAnInvalidResultIsUndoneWhole(t *testing.T) {
 	}
 }
 
+func TestACancellationOutlastsAnInvalidResult(t *testing.T) {
+	c := newClerk(t)
+	c.publish(frost.Signature{1})
+	c.expect("a cancel", c.ask(wire.Cancel).Verdict, wire.Settled)
+	c.expect("a takeover that undoes the result", c.ask(wire.Takeover, disputing).Verdict, wire.Cancelled)
+}
+
 func TestAValidResultWithstandsADispute(t *testing.T) {
-	l := newLawsuit(t)
-	l.release(l.bid(ident.Ballot{Serial: 1}, 1), payment)
-	l.publish(valid)
-	l.publish(frost.Signature{1})
+	c := newClerk(t)
+	c.release(c.bid(0, 1))
+	c.publish(valid)
+	c.publish(frost.Signature{1})
 	for what, change := range map[string]func(*wire.Question){
-		"its message":     nil,
+		"its message":     disputing,
 		"another message": func(q *wire.Question) { q.Message = []byte("other") },
 		"another request": func(q *wire.Question) { q.Message, q.MessageHash = nil, sha256.Sum256(nil) },
 		"another key":     func(q *wire.Question) { q.Key[0]++ },
 	} {
-		l.ask(wire.Takeover, change)
-		if f := l.ask(wire.Recall, func(q *wire.Question) { q.Disputes = false }); f.Result == nil || f.Result.Signature != valid {
-			t.Errorf("after a dispute with %s, a recall got %+v", what, f)
-		}
+		c.ask(wire.Takeover, disputing, change)
+		c.expectResult("after a dispute with "+what+", a recall", c.ask(wire.Recall), valid)
 	}
 }
 
 func TestAValidResultReplacesAnInvalidOneForGood(t *testing.T) {
-	l := newLawsuit(t)
-	l.release(l.bid(ident.Ballot{Serial: 1}, 1), payment)
+	c := newClerk(t)
+	c.release(c.bid(0, 1))
 	for _, signature := range []frost.Signature{{1}, {2}, valid, {3}} {
-		l.publish(signature)
+		c.publish(signature)
 	}
-	l.expect("a spend", l.release(l.bid(ident.Ballot{Serial: 1}, 2), payment), wire.Settled)
-	if f := l.ask(wire.Takeover, nil); f.Result == nil || f.Result.Signature != valid {
-		t.Errorf("a takeover got %+v", f)
-	}
-	l.host.Advance(2 * time.Minute)
-	l.Expire()
-	if f := l.ask(wire.Lookup, nil); f.Result == nil || f.Result.Signature != valid {
-		t.Errorf("once the stamp had closed, a lookup got %+v", f)
-	}
+	c.expect("a spend", c.release(c.bid(0, 2)), wire.Settled)
+	c.expectResult("a takeover", c.ask(wire.Takeover, disputing), valid)
+	c.host.Advance(2 * time.Minute)
+	c.Expire()
+	c.expectResult("once the stamp had closed, a lookup", c.ask(wire.Lookup), valid)
 }
 
 func TestAResultForAnotherMessageDisplacesNothing(t *testing.T) {
-	l := newLawsuit(t)
-	l.release(l.bid(ident.Ballot{Serial: 1}, 1), payment)
-	l.Settle(1, []wire.Outcome{{Subject: l.subject, Tag: goodTag}}, doorman{})
-	if f := l.Seize(l.bid(ident.Ballot{Round: 1}, 0)); f.Kept.Members == 0 {
+	c := newClerk(t)
+	c.release(c.bid(0, 1))
+	c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{{Subject: c.subject()}}})
+	if f := c.ask(wire.Takeover); f.Kept.Members == 0 {
 		t.Errorf("a takeover got %+v", f)
 	}
 }
 
 // A client could find two requests for one ID whose digests begin alike, in 2^48 hashes.
 func TestAResultIsNotUndoneByARequestWithANearDigest(t *testing.T) {
-	l, other := newLawsuit(t), []byte("pay more")
-	near := l.PrintOf(doorman{}, l.subject, sha256.Sum256(other))
+	c, other := newClerk(t), []byte("pay more")
+	s := c.subject()
+	near := check.Row{Name: c.Checker.Name(s.Name), Allowed: true}
+	near.Digest = approval.Sign(c.Checker.Cluster, ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}, s.Key, "", sha256.Sum256(other))
 	near.Digest[len(near.Digest)-1]++
-	l.Record(1, []requests.Published{{Stamp: l.stamp, Name: near.Name(), Digest: near.Digest, Key: l.subject.Key, Signature: valid}})
-	f := l.ask(wire.Takeover, func(q *wire.Question) { q.Message, q.MessageHash = other, sha256.Sum256(other) })
-	if f.Verdict != wire.Conflict {
-		t.Errorf("a takeover for a second message got %+v", f)
-	}
+	near.Request = results.Fingerprint(near.Digest[:]) // as it would be, were it not keyed
+	c.seat(c.stamp).Publish(1, &names.Published{Row: near, Subject: &s, Signature: valid})
+	f := c.ask(wire.Takeover, disputing, func(q *wire.Question) { q.Message, q.MessageHash = other, sha256.Sum256(other) })
+	c.expect("a takeover for a second message", f.Verdict, wire.Conflict)
 }

@@ -5,23 +5,6 @@ import (
 	"slices"
 )
 
-// tally is what one coordinator's messages have added to a stamp.
-type tally struct {
-	coordinator uint16
-	unsettled   int64 // bytes
-	settled     int64 // names
-}
-
-func (s *stamp) tallyOf(coordinator uint16) *tally {
-	for _, t := range s.tallies {
-		if t.coordinator == coordinator {
-			return t
-		}
-	}
-	s.tallies = append(s.tallies, &tally{coordinator: coordinator})
-	return s.tallies[len(s.tallies)-1]
-}
-
 func (s *stamp) opener() uint16 { return s.seat.Requester().Coordinator }
 
 // usage is one coordinator's part in the book's memory, in bytes.
@@ -39,22 +22,28 @@ type ledger struct {
 
 // count adds a stamp, or with sign -1 takes it away.
 func (l *ledger) count(s *stamp, sign int64) {
-	for _, t := range s.tallies {
-		bytes := t.unsettled
-		if t.settled > 0 {
-			bytes += s.settled.Memory() * t.settled / int64(max(s.settled.Len(), 1))
-		}
-		l.total += sign * bytes
-		sender := l.by[t.coordinator]
-		sender.added += sign * bytes
-		l.by[t.coordinator] = sender
+	for coordinator, u := range s.Usage() {
+		l.total += sign * u.Total
+		sender := l.by[coordinator]
+		sender.added += sign * u.Total
+		l.by[coordinator] = sender
 
 		opener := l.by[s.opener()]
-		if opener.held += sign * bytes; t.coordinator == s.opener() {
-			opener.unsettled += sign * t.unsettled
+		if opener.held += sign * u.Total; coordinator == s.opener() {
+			opener.unsettled += sign * u.Unsettled
 		}
 		l.by[s.opener()] = opener
 	}
+}
+
+// unsettled is what the stamp's opener has added to it in names without a result.
+func (s *stamp) unsettled() int64 {
+	for coordinator, u := range s.Usage() {
+		if coordinator == s.opener() {
+			return u.Unsettled
+		}
+	}
+	return 0
 }
 
 // weight is how much of the memory is surely the doing of a stamp's opener.
@@ -72,21 +61,22 @@ func (l *ledger) victim(order []*stamp) *stamp {
 		return oldest
 	}
 	own := slices.DeleteFunc(slices.Clone(order), func(s *stamp) bool { return s.opener() != opener })
-	return slices.MaxFunc(own, func(x, y *stamp) int { return cmp.Compare(x.tallyOf(opener).unsettled, y.tallyOf(opener).unsettled) })
+	return slices.MaxFunc(own, func(x, y *stamp) int { return cmp.Compare(x.unsettled(), y.unsettled()) })
 }
 
-// makeRoom drops stamps while the book is too large, but none of a coordinator
+// makeRoom closes stamps while the book is too large, but none of a coordinator
 // that uses no more than half an even share (rule 15). If only such stamps are
 // left, others have filled them, and those may add nothing until there is room.
 func (b *Book) makeRoom() {
 	clear(b.barred)
 	l := ledger{by: map[uint16]usage{}}
-	for _, s := range b.order {
+	open := slices.DeleteFunc(slices.Clone(b.order), func(s *stamp) bool { return !s.Open() })
+	for _, s := range open {
 		l.count(s, 1)
 	}
-	assured := b.limits.Memory / int64(2*max(len(l.by), 1))
-	for l.total > b.limits.Memory {
-		s := l.victim(b.order)
+	assured := b.Memory / int64(2*max(len(l.by), 1))
+	for l.total > b.Memory {
+		s := l.victim(open)
 		if l.weight(s) <= assured {
 			for coordinator, u := range l.by {
 				b.barred[coordinator] = u.added > assured
@@ -94,6 +84,7 @@ func (b *Book) makeRoom() {
 			return
 		}
 		l.count(s, -1)
-		b.seats.Drop(s.seat)
+		b.wind(s)
+		open = slices.DeleteFunc(open, func(o *stamp) bool { return o == s })
 	}
 }

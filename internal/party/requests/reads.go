@@ -3,20 +3,20 @@ package requests
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/results"
 )
 
-// Questions travel together, and most need no disk. So that those are answered
-// whatever the disk does, nothing more waits for one that is far behind.
+// Nothing more waits for a disk that is far behind. The party then says that it did not look.
 const (
-	maxReads = 256 // of one coordinator
+	maxReads = 256 // of one asker
 	hungAt   = time.Second
 )
 
 // reads is the reads of stored results under way.
 type reads struct {
-	by    map[uint16]int // coordinator
-	order []*read        // oldest first; that one is not done
+	by    map[ident.Peer]int // asker, without its incarnation
+	order []*read            // oldest first; that one is not done
 }
 
 type read struct {
@@ -24,20 +24,24 @@ type read struct {
 	done  bool
 }
 
-// read looks results up for a coordinator, or reports false and never calls done.
-func (b *Book) read(asker uint16, queries []results.Query, done func([]*results.Record)) bool {
-	rs, r := &b.reads, &read{begun: b.host.Now()}
-	if rs.by[asker] >= maxReads || len(rs.order) > 0 && r.begun-rs.order[0].begun > hungAt {
-		return false
+// read looks results up for a peer, and calls done in a later step. If it may not, they are all unread.
+func (b *Book) read(asker ident.Peer, queries []results.Query, done func([]*results.Record)) {
+	rs, r := &b.reads, &read{begun: b.Host.Now()}
+	who := ident.Peer{Party: asker.Party, Coordinator: asker.Coordinator}
+	if rs.by[who] >= maxReads || len(rs.order) > 0 && r.begun-rs.order[0].begun > hungAt {
+		for i := range queries {
+			queries[i].Unread = true
+		}
+		b.Host.After(0, func() { done(make([]*results.Record, len(queries))) })
+		return
 	}
-	rs.by[asker]++
+	rs.by[who]++
 	rs.order = append(rs.order, r)
-	b.store.Get(queries, func(found []*results.Record) {
-		rs.by[asker]--
+	b.Store.Get(queries, func(found []*results.Record) {
+		rs.by[who]--
 		for r.done = true; len(rs.order) > 0 && rs.order[0].done; {
 			rs.order = rs.order[1:]
 		}
 		done(found)
 	})
-	return true
 }

@@ -1,233 +1,302 @@
 package requests
 
 import (
-	"crypto/ed25519"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/host/hosttest"
-	"keelway.example/oncesig/internal/host/memdisk"
-	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/safety"
 )
 
-// seated is party 1's book, with a seat in one stamp of parties 1 to 5.
-type seated struct {
-	*Book
-	t     *testing.T
-	clock *hosttest.Host
-	stamp ident.PanelID
-	lane  *safety.Seat
-}
-
-func panelOf(kind ident.Kind, parties ...ident.Party) ident.Panel {
-	panel := ident.Panel{Kind: kind}
-	for _, p := range parties {
-		panel.Seats = append(panel.Seats, ident.Seat{Party: p, Number: 1})
+// Rules 11 and 13, against a seat that keeps its whole history.
+func TestASeatAgreesWithItsHistory(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for range 300 {
+		c := newClerk(t)
+		var holders []ident.Ballot
+		kept := []wire.Kept{{}}
+		for range 20 {
+			bid := c.bid(dice.Uint32N(4), 1+dice.Uint32N(4))
+			ballot := bid.Turn.Ballot(first.Incarnation)
+			last, holder := kept[len(kept)-1], ballot
+			if len(holders) > 0 {
+				holder = holders[len(holders)-1]
+			}
+			switch move := dice.IntN(4); {
+			case move == 0:
+				c.admit(bid) // a receipt alone takes no hold
+				c.host.Skip(refereeWait)
+			case move == 1 && holder.Compare(ballot) > 0:
+				if f := c.seize(bid); f.Verdict != wire.Held || f.Round != holder.Round {
+					t.Fatalf("a lower ballot got %+v", f)
+				}
+			case move == 1:
+				if f := c.seize(bid); f.Verdict != wire.Seized || f.Kept != last {
+					t.Fatalf("a takeover got %+v, not %+v", f, last)
+				}
+				holders = append(holders, ballot)
+			case holder != ballot:
+				c.expect("another ballot", c.release(bid), wire.Held)
+			case last.Ballot == ballot && last.Number >= bid.Attempt:
+				c.expect("an old attempt", c.release(bid), wire.Withheld)
+			default:
+				c.expect("the holder", c.release(bid), wire.Released)
+				holders, kept = append(holders, ballot), append(kept, c.keptFor(bid))
+			}
+		}
 	}
-	return panel
-}
-
-func laneOf(parties ...ident.Party) *safety.Seat { return seatIn(panelOf(ident.KindLane, parties...)) }
-
-func seatIn(lane ident.Panel) *safety.Seat {
-	seats := safety.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
-	seats.Open(ident.Peer{}, ident.KindLane)
-	return seats.Join(ident.Peer{}, lane)
-}
-
-func sit(t *testing.T) *seated {
-	h, opener := hosttest.New(1), ident.Peer{Coordinator: 1}
-	seats := safety.NewSeats(ident.Peer{Party: 1}, ident.Cluster{Threshold: 4, Parties: 7})
-	store := results.Open(h, memdisk.New(h.Time), seal.NewBox(&seal.Key{}, 1, 0), 1<<30, time.Hour)
-	book := NewBook(h, seats, store, &seal.Key{}, Limits{Life: time.Minute, Memory: 1 << 30})
-	seats.Open(opener, ident.KindStamp)
-	seat := seats.Join(opener, panelOf(ident.KindStamp, 1, 2, 3, 4, 5))
-	book.Begin(seat)
-	return &seated{Book: book, t: t, clock: h, stamp: seat.ID(), lane: laneOf(1, 2, 3, 4)}
-}
-
-func (s *seated) bid(round, attempt uint32) *Bid {
-	p := s.PrintOf(doorman{}, wire.Subject{Name: "job"}, ident.Digest{})
-	return &Bid{Stamp: s.stamp, Name: p.Name(), Digest: p.Digest, Ballot: ident.Ballot{Round: round, Serial: 1}, Attempt: attempt}
-}
-
-func (s *seated) admits(bid *Bid) bool {
-	_, _, ok := s.Admit(bid, s.lane)
-	return ok
-}
-
-func (s *seated) release(bid *Bid) wire.Kept {
-	s.t.Helper()
-	admission, verdict, ok := s.Admit(bid, s.lane)
-	if !ok {
-		s.t.Fatalf("attempt %d of round %d got verdict %d", bid.Attempt, bid.Ballot.Round, verdict)
-	}
-	kept := wire.Kept{Attempt: wire.Attempt{Ballot: bid.Ballot, Number: bid.Attempt, Members: 0b11110}, Share: frost.Share{byte(bid.Attempt)}}
-	admission.Keep(kept, []byte("message"))
-	return kept
-}
-
-// doorman approves the zero tag, and lets the zero client use every key.
-type doorman struct{}
-
-func (doorman) Statement(dst []byte, _ *wire.Subject, hash ident.Digest) []byte {
-	return append(dst, hash[:]...)
-}
-
-func (doorman) Approved(_ ident.Client, _ ident.Digest, tag ident.Tag) bool {
-	return tag == ident.Tag{}
-}
-
-func (doorman) ApprovedLookup(_ *wire.Subject, tag ident.Tag) bool { return tag == ident.Tag{} }
-
-func (doorman) MayUse(client ident.Client, _ ident.Key, _ string) (wire.Verdict, bool) {
-	return wire.Denied, client == ident.Client{}
-}
-
-func (s *seated) subject() wire.Subject { return wire.Subject{Stamp: s.stamp, Name: "job"} }
-
-func (s *seated) publish(signature byte, tag ident.Tag) {
-	s.Settle(1, []wire.Outcome{{Subject: s.subject(), Signature: frost.Signature{signature}, Tag: tag}}, doorman{})
-	s.clock.Advance(time.Second)
-}
-
-func (s *seated) ask(q wire.Question) (finding wire.Finding) {
-	s.Answer(ident.Peer{Coordinator: 1}, []wire.Question{q}, doorman{}, func(all []wire.Finding) { finding = all[0] })
-	s.clock.Advance(time.Second)
-	return finding
 }
 
 func TestANameKeepsItsFirstMessage(t *testing.T) {
-	s := sit(t)
-	other := s.bid(0, 2)
-	other.Digest[0]++
-	if !s.admits(s.bid(0, 1)) || s.admits(other) || s.Seize(other).Verdict != wire.Conflict {
-		t.Error("the name was not bound by the first request alone")
+	for fate, end := range map[string]func(*spent){"under way": func(*spent) {}, "given up": func(s *spent) { s.c.GiveUp(s.Batch) }} {
+		c := newClerk(t)
+		c.expect("a recall of another message", c.ask(wire.Recall, otherMessage).Verdict, wire.Vacant)
+		end(c.admit(c.bid(0, 1)))
+		other := c.bid(5, 1)
+		other.Message = nil
+		c.expect(fate+", a spend", c.release(other), wire.Conflict)
+		for _, purpose := range []wire.Purpose{wire.Takeover, wire.Recall, wire.Match, wire.Cancel} {
+			c.expect(fate+", a question", c.ask(purpose, otherMessage, waiting).Verdict, wire.Conflict)
+		}
+		c.expect("the first request", c.release(c.bid(0, 1)), wire.Released)
+		other.Stamp = c.newStamp()
+		c.expect("under another stamp", c.release(other), wire.Released)
 	}
 }
 
 func TestAReleaseShutsOutOtherBallotsAndOlderAttempts(t *testing.T) {
-	s := sit(t)
-	s.release(s.bid(1, 2))
-	for what, bid := range map[string]*Bid{
-		"a lower ballot": s.bid(0, 3), "a higher ballot": s.bid(2, 3), "the same attempt": s.bid(1, 2), "an earlier attempt": s.bid(1, 1),
+	c := newClerk(t)
+	c.release(c.bid(1, 2))
+	for what, bid := range map[string]wire.Item{
+		"a lower ballot": c.bid(0, 3), "a higher ballot": c.bid(2, 3), "the same attempt": c.bid(1, 2), "an earlier attempt": c.bid(1, 1),
 	} {
-		if s.admits(bid) {
+		if c.admits(bid) {
 			t.Errorf("%s was admitted", what)
 		}
 	}
-	if hedge := s.release(s.bid(1, 3)); s.Seize(s.bid(2, 0)).Kept != hedge {
+	c.release(c.bid(1, 3))
+	if c.admits(c.bid(2, 1)) || c.seize(c.bid(2, 0)).Kept != c.keptFor(c.bid(1, 3)) {
 		t.Error("the later share did not replace the one kept")
 	}
 }
 
 func TestALaneMustSitWhollyInTheStamp(t *testing.T) {
-	s := sit(t)
-	s.release(s.bid(0, 1))
-	restarted := panelOf(ident.KindLane, 1, 2, 3, 4)
+	restarted := panelOf(ident.KindLane, 1, 1, 2, 3, 4)
 	restarted.Seats[3].Incarnation[0]++
-	for _, s.lane = range []*safety.Seat{laneOf(1, 2, 3, 6), seatIn(restarted)} {
-		if s.admits(s.bid(0, 2)) {
-			t.Errorf("admitted on %v", s.lane.Panel().Seats)
-		}
+	for _, outside := range []ident.Panel{panelOf(ident.KindLane, 1, 1, 2, 3, 6), restarted} {
+		c := newClerk(t)
+		c.stamp = c.newStamp()
+		c.expect("a lane inside", c.release(c.bid(0, 1)), wire.Released)
+		fresh := c.bid(0, 1)
+		c.lane, fresh.Name = outside, "new"
+		c.expect("a hedge", c.release(c.bid(0, 2)), wire.Withheld)
+		c.expect("a new name", c.release(fresh), wire.Withheld)
 	}
 }
 
 func TestATakeoverFencesLowerBallots(t *testing.T) {
-	s := sit(t)
-	kept := s.release(s.bid(1, 1))
-	if f := s.Seize(s.bid(3, 0)); f.Verdict != wire.Seized || f.Kept != kept {
+	c := newClerk(t)
+	c.release(c.bid(1, 1))
+	if f := c.seize(c.bid(3, 0)); f.Verdict != wire.Seized || f.Kept != c.keptFor(c.bid(1, 1)) {
 		t.Fatalf("the takeover found %+v", f)
 	}
-	if s.admits(s.bid(1, 2)) {
-		t.Error("the old holder may still sign")
-	}
-	if f := s.Seize(s.bid(2, 0)); f.Verdict != wire.Held {
-		t.Errorf("a lower takeover got verdict %d", f.Verdict)
-	}
-	s.release(s.bid(3, 1))
+	c.expect("the old holder", c.release(c.bid(1, 2)), wire.Held)
+	c.expect("a lower takeover", c.seize(c.bid(2, 0)).Verdict, wire.Held)
+	c.expect("the new holder", c.release(c.bid(3, 1)), wire.Released)
 }
 
-func TestAResultEndsAllBidding(t *testing.T) {
-	s := sit(t)
-	s.release(s.bid(0, 1))
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	first := wire.Outcome{Subject: s.subject(), Signature: frost.Signature(ed25519.Sign(key, []byte("message")))}
-	first.Key = ident.Key(key[ed25519.SeedSize:])
-	second := first
-	second.Signature = frost.Signature{2}
-	for _, o := range []wire.Outcome{first, second} {
-		s.Settle(1, []wire.Outcome{o}, doorman{})
-		s.clock.Advance(time.Second)
-	}
-	if s.admits(s.bid(0, 2)) || s.admits(s.bid(1, 1)) {
-		t.Error("a settled name was admitted")
-	}
-	f := s.ask(wire.Question{Subject: s.subject(), Purpose: wire.Takeover, Turn: wire.Turn{Round: 9}})
-	if f.Verdict != wire.Settled || f.Kept != (wire.Kept{}) || f.Result == nil || f.Result.Signature != first.Signature {
+func TestOnlyALaterTryOfTheSameCallSucceedsAHolder(t *testing.T) {
+	c := newClerk(t)
+	holder := c.try(7, 2)
+	c.release(holder)
+	c.expect("the same try, at another coordinator", c.release(c.try(7, 2)), wire.Held)
+	c.expect("an earlier try", c.release(c.try(7, 1)), wire.Superseded)
+	c.expect("another call", c.release(c.try(8, 3)), wire.Held)
+	c.expect("no call", c.release(c.try(0, 0)), wire.Held)
+	later := c.try(7, 3)
+	c.expect("a later try", c.release(later), wire.Released)
+	holder.Attempt++
+	c.expect("the old holder's hedge", c.release(holder), wire.Superseded)
+	if f := c.seize(c.bid(1, 0)); f.Kept != c.keptFor(later) {
 		t.Errorf("a takeover found %+v", f)
 	}
 }
 
-func TestAStampClosesWholeAndForGood(t *testing.T) {
-	for why, press := range map[string]func(*seated){
-		"age":    func(s *seated) { s.clock.Advance(2 * time.Minute) },
-		"memory": func(s *seated) { s.limits.Memory = 1 },
-	} {
-		s := sit(t)
-		s.release(s.bid(0, 1))
-		s.publish(1, ident.Tag{})
-		unsettled := s.bid(0, 1)
-		unsettled.Name = s.PrintOf(doorman{}, wire.Subject{Name: "another job"}, ident.Digest{}).Name()
-		s.release(unsettled)
-		press(s)
-		s.Expire()
-		if s.admits(unsettled) || s.Seize(unsettled).Verdict != wire.Closed {
-			t.Errorf("%s: the stamp is still open", why)
-		}
-		if f := s.ask(wire.Question{Subject: s.subject()}); f.Result == nil {
-			t.Errorf("%s: the stored result is gone", why)
-		}
+func TestATryOvertakenAfterItsAdmissionReleasesNothing(t *testing.T) {
+	c := newClerk(t)
+	earlier := c.admit(c.try(7, 1))
+	c.expect("the later try", c.release(c.try(7, 2)), wire.Released)
+	c.expect("the earlier", earlier.release(), wire.Superseded)
+}
+
+func TestALaterTryInheritsNoSeatOfATakeover(t *testing.T) {
+	c := newClerk(t)
+	c.release(c.try(7, 1))
+	taker := c.try(7, 2)
+	taker.Turn.Round = 1
+	c.seize(taker)
+	c.expect("after the takeover", c.release(c.try(7, 3)), wire.Held)
+	c.expect("the takeover's spend", c.release(taker), wire.Released)
+	c.expect("after that", c.release(c.try(7, 3)), wire.Held)
+	taker.Turn.Round, taker.Try.Number = 2, 4
+	c.expect("a later try under a higher ballot", c.release(taker), wire.Held)
+}
+
+func TestTheLowestSharedMemberRefereesTwoCalls(t *testing.T) {
+	lanes := [2]ident.Panel{panelOf(ident.KindLane, 1, 1, 3, 4, 5), panelOf(ident.KindLane, 1, 2, 3, 4, 6)}
+	begin := func(self ident.Party) (*clerk, *spent) {
+		c := clerkOf(t, self, newClerk(t).disk)
+		c.lane = lanes[0]
+		s := c.admit(c.try(7, 1))
+		c.lane = lanes[1]
+		return c, s
+	}
+	if c, _ := begin(4); !c.admits(c.try(8, 1)) {
+		t.Error("a member that is not the referee refused a call")
+	}
+	c, _ := begin(3)
+	c.expect("another call", c.admit(c.try(8, 1)).Verdicts[0], wire.Held)
+	if !c.admits(c.try(7, 2)) {
+		t.Error("the referee refused the same call")
+	}
+	if c.host.Skip(refereeWait); !c.admits(c.try(8, 1)) {
+		t.Error("the referee's wait has no bound")
+	}
+	c, s := begin(3)
+	if c.GiveUp(s.Batch); !c.admits(c.try(8, 1)) {
+		t.Error("the referee waits for a spend that it gave up")
+	}
+	c, _ = begin(3)
+	if c.seize(c.bid(1, 0)); !c.admits(c.bid(1, 1)) {
+		t.Error("the referee refused the holder")
+	}
+}
+
+func TestACancelledNameAdmitsNothing(t *testing.T) {
+	c := newClerk(t)
+	underWay := c.admit(c.try(7, 1))
+	if f := c.ask(wire.Cancel); f.Verdict != wire.Cancelled || f.Kept != (wire.Kept{}) {
+		t.Errorf("a cancel got %+v", f)
+	}
+	c.expect("the spend under way", underWay.release(), wire.Cancelled)
+	c.expect("a later try", c.release(c.try(7, 2)), wire.Cancelled)
+	for _, purpose := range []wire.Purpose{wire.Takeover, wire.Recall, wire.Match, wire.Lookup, wire.Cancel} {
+		c.expect("a question", c.ask(purpose, waiting).Verdict, wire.Cancelled)
+	}
+	c.expect("the takeover's spend", c.release(c.bid(9, 1)), wire.Cancelled)
+	unseen := c.bid(0, 1)
+	unseen.Name = "new"
+	c.ask(wire.Cancel, about(unseen))
+	c.expect("a name that was cancelled first", c.release(unseen), wire.Cancelled)
+}
+
+func TestACancelLearnsTheShareOrTheResult(t *testing.T) {
+	c := newClerk(t)
+	s := c.admit(c.bid(0, 1))
+	s.release()
+	if f := c.ask(wire.Cancel); f.Verdict != wire.Cancelled || f.Kept != c.keptFor(c.bid(0, 1)) {
+		t.Errorf("a cancel got %+v", f)
+	}
+	if f := c.ask(wire.Recall); f.Kept.Members == 0 || f.Kept.Share != (frost.Share{}) {
+		t.Errorf("a recall got %+v", f)
+	}
+	s.sum(0)
+	for _, purpose := range []wire.Purpose{wire.Cancel, wire.Takeover, wire.Recall, wire.Match, wire.Lookup} {
+		c.expectResult("once the result has come, a question", c.ask(purpose), valid)
+	}
+}
+
+func TestAResultEndsAllBidding(t *testing.T) {
+	c := newClerk(t)
+	c.release(c.bid(0, 1))
+	hedge := c.admit(c.bid(0, 2))
+	c.publish(valid)
+	c.publish(frost.Signature{2})
+	c.expect("a hedge that was under way", hedge.release(), wire.Settled)
+	c.expect("a spend", c.release(c.bid(0, 3)), wire.Settled)
+	c.expect("another ballot", c.release(c.bid(1, 1)), wire.Settled)
+	if f := c.ask(wire.Takeover); f.Result == nil || f.Result.HasMessage {
+		t.Errorf("a takeover got %+v", f.Result)
+	}
+	c.expectResult("a takeover", c.ask(wire.Takeover), valid)
+	if f := c.ask(wire.Lookup); f.Result == nil || string(f.Result.Message) != "pay" {
+		t.Errorf("a lookup got %+v", f.Result)
+	}
+	if f := c.ask(wire.Recall, func(q *wire.Question) { q.Key[0]++ }); f.Verdict != wire.Conflict || f.Result != nil {
+		t.Errorf("a recall for another key got %+v", f)
 	}
 }
 
 func TestNothingUnapprovedTouchesAName(t *testing.T) {
-	s := sit(t)
-	stranger := s.subject()
-	stranger.Client[0]++
-	for _, q := range []wire.Question{{Subject: s.subject(), Tag: ident.Tag{1}}, {Subject: stranger}} {
-		if q.Purpose, q.Turn.Round = wire.Takeover, 9; s.ask(q).Verdict != wire.Denied {
-			t.Errorf("the takeover %+v was not denied", q)
+	c := newClerk(t)
+	forgeries := []func(*wire.Question){func(q *wire.Question) { q.Tag = badTag }, func(q *wire.Question) { q.Client = checktest.Stranger }}
+	for _, purpose := range []wire.Purpose{wire.Recall, wire.Takeover, wire.Match, wire.Cancel} {
+		for _, forge := range forgeries {
+			c.expect("a forged question", c.ask(purpose, forge).Verdict, wire.Denied)
 		}
 	}
-	s.publish(1, ident.Tag{1})
-	s.release(s.bid(0, 1))
-	s.publish(1, ident.Tag{})
-	for _, q := range []wire.Question{{Subject: s.subject(), Tag: ident.Tag{1}}, {Subject: stranger}} {
-		if q.Purpose = wire.Lookup; s.ask(q).Result != nil {
-			t.Errorf("the lookup %+v saw the result", q)
+	c.expect("a forged lookup", c.ask(wire.Lookup, forgeries[0]).Verdict, wire.Denied)
+	forged, stranger, spend := c.outcome(valid), c.outcome(valid), c.bid(0, 1)
+	forged.Tag, stranger.Client, spend.Client = badTag, checktest.Stranger, checktest.Stranger
+	c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{forged, stranger}})
+	c.expect("a stranger's spend", c.release(spend), wire.Denied)
+	if _, names := c.Size(); names != 0 {
+		t.Errorf("the book has %d names", names)
+	}
+	c.publish(valid)
+	for _, forge := range forgeries {
+		if f := c.ask(wire.Lookup, forge); f.Verdict != wire.Denied || f.Result != nil {
+			t.Errorf("a forged lookup got %+v", f)
 		}
 	}
 }
 
-// Entries are reused, and a bid keeps its own between the two times that it is admitted.
-func TestASettledNamesBidDoesNotReachTheNextUserOfItsEntry(t *testing.T) {
-	s := sit(t)
-	late := s.bid(0, 2)
-	if s.release(s.bid(0, 1)); !s.admits(late) {
-		t.Fatal("a hedge was refused")
+func TestAStampClosesWholeAndForGood(t *testing.T) {
+	for why, press := range map[string]func(*clerk){
+		"age":    func(c *clerk) { c.host.Advance(2 * time.Minute) },
+		"memory": func(c *clerk) { c.Memory = 1 },
+	} {
+		c := newClerk(t)
+		c.release(c.bid(0, 1))
+		c.publish(valid)
+		unsettled, underWay := c.bid(0, 1), c.bid(0, 1)
+		unsettled.Name, underWay.Name = "another job", "a third"
+		c.release(unsettled)
+		s := c.admit(underWay)
+		press(c)
+		c.Expire()
+		unsettled.Attempt++
+		c.expect(why+", a hedge", c.release(unsettled), wire.Closed)
+		c.expect(why+", a spend under way", s.release(), wire.Closed)
+		c.expect(why+", a cancel", c.ask(wire.Cancel, about(underWay)).Verdict, wire.Closed)
+		c.expect(why+", a lookup", c.ask(wire.Lookup, about(underWay)).Verdict, wire.Closed)
+		c.expect(why+", a takeover of an orphan", c.seize(unsettled).Verdict, wire.Unread)
+		c.host.Advance(tidyFor)
+		c.Expire()
+		c.expect(why+", a spend", c.release(unsettled), wire.Closed)
+		c.expect(why+", a takeover", c.seize(unsettled).Verdict, wire.Closed)
+		c.expectResult(why+", a recall", c.ask(wire.Recall), valid)
 	}
-	s.publish(1, ident.Tag{})
-	next := s.bid(0, 1)
-	if next.Name[0]++; !s.admits(next) || next.admittedAs != late.admittedAs {
-		t.Fatal("the entry was not reused")
+}
+
+func TestAClosedStampYieldsAResultOrARefusal(t *testing.T) {
+	c := newClerk(t)
+	c.publish(valid)
+	c.host.Advance(time.Minute - time.Second)
+	if c.Expire(); c.Panel(c.stamp).Seats == nil {
+		t.Error("the stamp closed early")
 	}
-	if _, verdict, ok := s.Admit(late, s.lane); ok || verdict != wire.Settled {
-		t.Errorf("a bid for a settled name got verdict %d", verdict)
+	c.host.Advance(time.Second)
+	c.Expire()
+	heir := clerkOf(t, 1, c.disk)
+	heir.host.Advance(2 * time.Minute)
+	heir.Expire()
+	for _, c := range []*clerk{c, heir} {
+		c.expect("a spend", c.release(c.bid(0, 1)), wire.Closed)
+		c.expect("a new name", c.ask(wire.Takeover, func(q *wire.Question) { q.Name = "new" }).Verdict, wire.Closed)
+		c.expectResult("a recall", c.ask(wire.Recall), valid)
 	}
 }

@@ -101,6 +101,16 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 	s.read(ready)
 }
 
+// Recent answers a query from memory, or returns nil. That says nothing of what is on the disk.
+func (s *Store) Recent(q Query) *Record {
+	if t := s.tables[q.Stamp]; t != nil {
+		if ordinal, ok := t.ordinal(q.Name); ok {
+			return t.findUnwritten(q.Name, ordinal)
+		}
+	}
+	return nil
+}
+
 // findUnwritten looks among the records that have yet to reach the disk.
 func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 	i := sort.Search(len(t.unwritten), func(i int) bool { return t.unwritten[i].first > ordinal })
@@ -110,6 +120,9 @@ func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 	b := t.unwritten[i-1]
 	if n := int(ordinal - b.first); n < b.size {
 		if r := new(Record); b.rows.Record(n, r) && r.Name == name {
+			if !r.Result.HasMessage {
+				r.Result.MessageHash = ident.Digest{}
+			}
 			return r
 		}
 	}

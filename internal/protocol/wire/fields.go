@@ -61,6 +61,9 @@ func NewBits(n int) Bits { return make(Bits, (n+7)/8) }
 // Set adds i, which must be in range.
 func (b Bits) Set(i int) { b[i/8] |= 1 << (i % 8) }
 
+// Clear removes i, which must be in range.
+func (b Bits) Clear(i int) { b[i/8] &^= 1 << (i % 8) }
+
 // Has reports whether i is in the set.
 func (b Bits) Has(i int) bool { return i/8 < len(b) && b[i/8]>>(i%8)&1 == 1 }
 

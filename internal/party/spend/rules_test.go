@@ -1,4 +1,4 @@
-package lane
+package spend
 
 import (
 	"crypto/sha256"
@@ -13,13 +13,14 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
-	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
-	"keelway.example/oncesig/internal/trust/approval"
 )
 
 const testBlockSize = 8
@@ -44,15 +45,15 @@ func peerOf(p ident.Party) ident.Peer { return peers[p] }
 // member is party 1, with one leased block in the lane of parties 1 to 4. The
 // test plays the coordinator and the other members.
 type member struct {
-	*Lanes
+	*Spends
 	t           testing.TB
 	h           *hosttest.Host
 	disk        *memdisk.Disk
 	coordinator ident.Peer
 	stamp       ident.PanelID
-	lane        *Lane
+	lane        *lane.Lane
 	leased      *wire.Leased
-	key         keys.Share
+	party       *checktest.Party
 	busy        bool
 	slow        slowDisk
 }
@@ -80,27 +81,22 @@ func (d *slowDisk) resume() {
 	d.Run()
 }
 
-func (m *member) Serving(*ident.Panel) bool { return !m.busy }
-
-func (m *member) Statement(dst []byte, s *wire.Subject, hash ident.Digest) []byte {
-	return approval.AppendSign(dst, fourOfSeven.ID, ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}, s.Key, s.Path, hash)
-}
-
-func (m *member) Share(ident.Key) *keys.Share { return &m.key }
-
-func (m *member) Vet(_ *wire.Subject, _ *keys.Share, _ ident.Key, _ ident.Digest, tag ident.Tag) (wire.Verdict, bool) {
-	return wire.Denied, tag == ident.Tag{}
-}
+func (m *member) laneAt(i int) *lane.Lane { return m.Lanes.Find(m.Lanes.List().Panels[i].ID()) }
 
 func newMember(t testing.TB) *member {
 	h, self, in := hosttest.New(1), peerOf(1), incarnationOf(1)
 	m := &member{t: t, h: h, disk: memdisk.New(h.Time), coordinator: ident.Peer{Coordinator: 1}}
 	m.slow.Host = h
 	seats, box := in.Seats(), seal.NewBox(&seal.Key{}, 1, 0)
-	book := requests.NewBook(h, seats, results.Open(h, m.disk, box, 1<<30, time.Hour), &seal.Key{}, requests.Limits{})
-	m.Lanes = New(Config{
-		Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, Book: book,
-		Journal: journal.Open(&m.slow, m.disk, box, self, 1<<30), Authorizer: m, BlockSize: testBlockSize,
+	var checker *check.Checker
+	m.party, checker = checktest.New()
+	crowded := func() bool { return true }
+	book := requests.NewBook(requests.Config{Host: h, Self: 1, Seats: seats, Store: results.Open(h, m.disk, box, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
+	m.Spends = New(Config{
+		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Crowded: crowded,
+		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: testBlockSize}),
+		Journal: journal.Open(&m.slow, m.disk, box, self, 1<<30), RoundTrip: func(*ident.Panel) time.Duration { return 0 },
+		Serving: func(*ident.Panel) bool { return !m.busy },
 	})
 	stamp, number := ident.Panel{Kind: ident.KindStamp}, seats.Open(m.coordinator, ident.KindStamp).Number()
 	for p := range fourOfSeven.Everyone().All() {
@@ -108,9 +104,9 @@ func newMember(t testing.TB) *member {
 	}
 	book.Begin(seats.Join(m.coordinator, stamp))
 	m.stamp = stamp.ID()
-	m.SetMembers([]Member{{Peer: peerOf(2)}, {Peer: peerOf(3)}, {Peer: peerOf(4)}, {Peer: peerOf(5)}})
+	m.Lanes.SetMembers([]lane.Member{{Peer: peerOf(2)}, {Peer: peerOf(3)}, {Peer: peerOf(4)}, {Peer: peerOf(5)}})
 	m.offer(0)
-	m.lane = m.pending[0].lane
+	m.lane = m.laneAt(0)
 	m.stockUp(m.lane)
 	m.leased = m.leaseFrom(m.lane, 1)[0]
 	return m
@@ -119,24 +115,24 @@ func newMember(t testing.TB) *member {
 // offer has every peer offer a seat of one generation for each lane.
 func (m *member) offer(generation uint32) {
 	for _, p := range []ident.Party{2, 3, 4, 5} {
-		offers := m.Offers(peerOf(p))
+		offers := m.Lanes.Offers(peerOf(p))
 		for i := range offers.Offers {
 			o := &offers.Offers[i]
 			o.Generation, o.Members.Seats = generation, slices.Clone(o.Members.Seats)
 			o.Members.Seats[o.Members.Index(peerOf(p))].Number = 100 + uint64(generation)
 		}
-		m.Offered(peerOf(p), offers)
+		m.Lanes.Offered(peerOf(p), offers)
 	}
 }
 
-func (m *member) stockUp(l *Lane) {
-	nonces := m.Mint(l)
-	m.Expect(l, l.BlockSize())([]*Block{NewBlock(nonces, nonces.Commit())})
+func (m *member) stockUp(l *lane.Lane) {
+	nonces := m.Lanes.Mint(l)
+	m.Lanes.Expect(l, l.BlockSize())([]*lane.Block{lane.NewBlock(nonces, nonces.Commit())})
 }
 
-func (m *member) leaseFrom(l *Lane, want uint64) []*wire.Leased {
+func (m *member) leaseFrom(l *lane.Lane, want uint64) []*wire.Leased {
 	m.h.Outbox = nil
-	m.Lease(m.coordinator, &wire.Lease{Lane: l.ID(), Want: want})
+	m.Lanes.Lease(m.coordinator, &wire.Lease{Lane: l.ID(), Want: want})
 	return sent[*wire.Leased](m)
 }
 
@@ -166,7 +162,7 @@ func (m *member) batch(ticket wire.Ticket) *wire.Spend {
 func leasedTo(holder ident.Peer, s *wire.Spend) *wire.Spend {
 	s.LeaseTags = nil
 	for _, block := range s.Blocks {
-		s.LeaseTags = append(s.LeaseTags, incarnationOf(block.Party).Tag(peerOf(1), leaseFields(s.Lane, block, holder)))
+		s.LeaseTags = append(s.LeaseTags, incarnationOf(block.Party).Tag(peerOf(1), lane.LeaseFields(s.Lane, block, holder)))
 	}
 	return s
 }
@@ -216,7 +212,7 @@ func (m *member) wantShares(want int, when string) {
 
 func TestABlockBelongsToOneLane(t *testing.T) {
 	m := newMember(t)
-	other := m.pending[1].lane
+	other := m.laneAt(1)
 	m.stockUp(other)
 	if m.leaseFrom(other, 1)[0].Block == m.leased.Block {
 		t.Error("two lanes gave one name to their blocks")
@@ -233,9 +229,9 @@ func TestStockIsBurnedWithItsLane(t *testing.T) {
 	m.stockUp(m.lane)
 	m.offer(1)
 	m.stockUp(m.lane) // it was on its way
-	next := m.pending[0].lane
-	if next == m.lane || m.Stock() != 0 || m.leaseFrom(next, 4) != nil || m.spend(m.batch(1)) != nil {
-		t.Errorf("%d nonces outlived their lane", m.Stock())
+	next := m.laneAt(0)
+	if next == m.lane || m.Lanes.Stock() != 0 || m.leaseFrom(next, 4) != nil || m.spend(m.batch(1)) != nil {
+		t.Errorf("%d nonces outlived their lane", m.Lanes.Stock())
 	}
 }
 
@@ -276,7 +272,7 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 	for input, change := range map[string]func(*member, *wire.Spend){
 		"nothing":             func(*member, *wire.Spend) {},
 		"key":                 func(_ *member, s *wire.Spend) { s.Items[1].Key[0]++ },
-		"verification shares": func(m *member, _ *wire.Spend) { m.key.Public = sha256.Sum256(nil) },
+		"verification shares": func(m *member, _ *wire.Spend) { m.party.Share.Public = sha256.Sum256(nil) },
 		"path":                func(_ *member, s *wire.Spend) { s.Items[1].Path = "child" },
 		"stamp":               func(_ *member, s *wire.Spend) { s.Items[1].Stamp[0]++ },
 		"client":              func(_ *member, s *wire.Spend) { s.Items[1].Client[0]++ },
@@ -290,10 +286,12 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 		"round":               func(_ *member, s *wire.Spend) { s.Items[1].Turn.Round++ },
 		"ballot":              func(_ *member, s *wire.Spend) { s.Items[1].Turn.Serial++ },
 		"attempt":             func(_ *member, s *wire.Spend) { s.Items[1].Attempt++ },
+		"try":                 func(_ *member, s *wire.Spend) { s.Items[1].Try.Number++ },
+		"call":                func(_ *member, s *wire.Spend) { s.Items[1].Try = ident.Try{Call: 1, Number: 1} },
 	} {
 		m := newMember(t)
 		s := m.batch(1)
-		m.key.Point = s.Commitments[0].D
+		m.party.Share.Point = s.Commitments[0].D
 		change(m, s)
 		claim := m.spend(s).Claim
 		if twin, known := claims[claim]; known {
@@ -370,10 +368,10 @@ func TestAShareNeedsEveryMembersAdmission(t *testing.T) {
 }
 
 func (m *member) seize(it *wire.Item) wire.Finding {
-	p := &m.Book.Prints(m, 1, func(int) (*wire.Subject, *ident.Digest) {
-		return &it.Subject, new(ident.Digest(sha256.Sum256(it.Message)))
-	})[0]
-	return m.Book.Seize(&requests.Bid{Stamp: m.stamp, Name: p.Name(), Digest: p.Digest, Ballot: ident.Ballot{Round: 1}})
+	q := wire.Question{Subject: it.Subject, Purpose: wire.Takeover, MessageHash: sha256.Sum256(it.Message), Turn: wire.Turn{Round: 1}}
+	m.Book.Answer(m.coordinator, &wire.Inquiry{Questions: []wire.Question{q}})
+	findings := sent[*wire.Findings](m)
+	return findings[len(findings)-1].Findings[0]
 }
 
 func TestATakeoverOvertakesASpend(t *testing.T) {
@@ -401,18 +399,42 @@ func TestATakeoverOvertakesSharesThatAreBeingComputed(t *testing.T) {
 	}
 	m.h.Run()
 	m.wantShares(1, "with one name seized meanwhile")
+	if reply := sent[*wire.Shares](m)[0]; !slices.Equal(reply.Verdicts, []wire.Verdict{wire.Released, wire.Held}) || len(reply.Points) != 1 {
+		t.Errorf("the answer is %+v", reply)
+	}
+}
+
+func TestASpendThatFailsLeavesItsNamesFreeAndUnsigned(t *testing.T) {
+	m := newMember(t)
+	s := m.batch(1)
+	m.spend(s)
+	m.Forget(m.coordinator)
+	rival := m.batch(1)
+	rival.Ticket, rival.Offset, rival.Items[0].Turn.Serial, rival.Items[1].Turn.Serial = 2, 2, 2, 2
+	m.vouch(m.spend(rival), 2, 3, 4)
+	m.wantShares(2, "for another ballot, after the first spend was given up")
+}
+
+func TestASpendIsCheckedAgainUnderAPolicyThatCameMeanwhile(t *testing.T) {
+	m := newMember(t)
+	m.Spend(m.coordinator, leasedTo(m.coordinator, m.batch(1)))
+	m.h.Step() // the job
+	m.party.Gate = &checktest.Gate{}
+	if m.h.Run(); sent[*wire.Receipt](m)[0].Granted.Has(0) {
+		t.Error("a revoked client's request was admitted")
+	}
 }
 
 func TestLeasingAndDroppingCannotDrainThePool(t *testing.T) {
 	m := newMember(t)
 	leased := 1
-	for range 2 * allowanceBlocks {
+	for range 2 * lane.Allowance {
 		m.h.Outbox = nil
 		m.stockUp(m.lane)
-		m.Lease(m.coordinator, &wire.Lease{Lane: m.lane.ID(), Done: uint64(leased), Want: uint64(leased) + 1})
+		m.Lanes.Lease(m.coordinator, &wire.Lease{Lane: m.lane.ID(), Done: uint64(leased), Want: uint64(leased) + 1})
 		leased += len(sent[*wire.Leased](m))
 	}
-	if leased != allowanceBlocks {
+	if leased != lane.Allowance {
 		t.Errorf("a coordinator that signed nothing was leased %d blocks", leased)
 	}
 }
@@ -444,7 +466,7 @@ func TestACoordinatorCannotBurnBlocksLeasedToOthers(t *testing.T) {
 func TestOneApprovalEarnsOneNonce(t *testing.T) {
 	m := newMember(t)
 	leased := 1
-	for ticket := range wire.Ticket(2 * allowanceBlocks) {
+	for ticket := range wire.Ticket(2 * lane.Allowance) {
 		s := m.batch(0)
 		s.Ticket, s.Commitments, s.Tags = ticket, m.leased.Commitments, make([]ident.Tag, testBlockSize)
 		s.Items = slices.Repeat(s.Items[:1], testBlockSize)
@@ -454,12 +476,12 @@ func TestOneApprovalEarnsOneNonce(t *testing.T) {
 		m.spend(leasedTo(m.coordinator, s))
 		m.h.Outbox = nil
 		m.stockUp(m.lane)
-		m.Lease(m.coordinator, &wire.Lease{Lane: m.lane.ID(), Done: uint64(leased), Want: uint64(leased) + 1})
+		m.Lanes.Lease(m.coordinator, &wire.Lease{Lane: m.lane.ID(), Done: uint64(leased), Want: uint64(leased) + 1})
 		for _, m.leased = range sent[*wire.Leased](m) {
 			leased++
 		}
 	}
-	if leased != allowanceBlocks {
+	if leased != lane.Allowance {
 		t.Errorf("a coordinator that repeated one request was leased %d blocks", leased)
 	}
 }
@@ -467,10 +489,15 @@ func TestOneApprovalEarnsOneNonce(t *testing.T) {
 func TestACoordinatorsIncarnationsShareOneTrickle(t *testing.T) {
 	m := newMember(t)
 	for i := range byte(8) {
-		m.Lease(ident.Peer{Coordinator: 2, Incarnation: ident.Incarnation{i}}, &wire.Lease{Lane: m.lane.ID(), Want: 1})
+		m.Lanes.Lease(ident.Peer{Coordinator: 2, Incarnation: ident.Incarnation{i}}, &wire.Lease{Lane: m.lane.ID(), Want: 1})
 	}
-	m.h.Advance(trickle)
-	m.accountOf(ident.Peer{Coordinator: 2}).debt, m.h.Outbox = allowanceBlocks, nil
+	m.h.Advance(lane.Trickle)
+	other := m.laneAt(1)
+	for done := range uint64(lane.Allowance) {
+		m.stockUp(other)
+		m.Lanes.Lease(ident.Peer{Coordinator: 2}, &wire.Lease{Lane: other.ID(), Done: done, Want: done + 1})
+	}
+	m.h.Outbox = nil
 	for range 8 {
 		m.stockUp(m.lane)
 	}

@@ -1,11 +1,10 @@
-package lane
+package spend
 
 import (
 	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 )
@@ -24,41 +23,39 @@ const (
 	jobTime = 2500 * time.Microsecond
 )
 
-// vetted is a spend that has yet to be recorded and prepared.
-type vetted struct {
+// waiter is a spend that has yet to be recorded and prepared.
+type waiter struct {
 	spend *spend
-	claim *safety.Spend // which the spend lets go of if it ends meanwhile
-	entry *journal.Entry
-	size  int // of its admitted requests
+	*work // which the spend lets go of if it ends meanwhile
 }
 
 // gathering is the spends that wait for company.
 type gathering struct {
-	spends []vetted
+	spends []waiter
 	number uint64        // of gatherings that have ended
 	pace   time.Duration // of the curve work, for each request
 }
 
-func (ls *Lanes) gather(v vetted) {
-	g, a := &ls.gathering, ls.accountOf(v.spend.coordinator)
-	a.preparing, a.gathered, a.spentAt = a.preparing+v.size, g.number+1, ls.Host.Now()
-	g.spends = append(g.spends, v)
-	if ls.Rate() < gatherRate || !ls.expectsMore() {
-		ls.proceed()
+func (ss *Spends) gather(s *spend) {
+	g, a := &ss.gathering, ss.account(s.coordinator)
+	a.preparing, a.gathered, a.spentAt = a.preparing+len(s.admitted), g.number+1, ss.Host.Now()
+	g.spends = append(g.spends, waiter{s, s.work})
+	if ss.Lanes.Rate() < gatherRate || !ss.expectsMore() {
+		ss.proceed()
 	} else if number := g.number; len(g.spends) == 1 {
-		ls.Host.After(gatherFor, func() {
+		ss.Host.After(gatherFor, func() {
 			if g.number == number {
-				ls.proceed()
+				ss.proceed()
 			}
 		})
 	}
 }
 
 // expectsMore reports whether some regular coordinator has no batch in the gathering.
-func (ls *Lanes) expectsMore() bool {
-	now := ls.Host.Now()
-	for _, a := range ls.accounts {
-		if a.gathered != 0 && a.gathered <= ls.gathering.number && now-a.spentAt <= regularFor {
+func (ss *Spends) expectsMore() bool {
+	now := ss.Host.Now()
+	for _, a := range ss.accounts {
+		if a.gathered != 0 && a.gathered <= ss.gathering.number && now-a.spentAt <= regularFor {
 			return true
 		}
 	}
@@ -66,52 +63,53 @@ func (ls *Lanes) expectsMore() bool {
 }
 
 // proceed ends the gathering: the disk and the cores start on it together.
-func (ls *Lanes) proceed() {
-	g := &ls.gathering
+func (ss *Spends) proceed() {
+	g := &ss.gathering
 	spends := g.spends
-	g.spends, g.number = make([]vetted, 0, len(spends)), g.number+1
-	ls.Journal.Together(func() {
+	g.spends, g.number = make([]waiter, 0, len(spends)), g.number+1
+	ss.Journal.Together(func() {
 		for _, v := range spends {
-			ls.record(v.spend, v.entry)
+			v.spend.stage = max(v.spend.stage, preparing)
+			ss.record(v.spend, v.entry)
 		}
 	})
 	for len(spends) > 0 {
-		n, size := 1, spends[0].size
-		for n < len(spends) && spends[n].spend.lane == spends[0].spend.lane && time.Duration(size+spends[n].size)*g.pace <= jobTime {
-			n, size = n+1, size+spends[n].size
+		n, size := 1, len(spends[0].admitted)
+		for n < len(spends) && spends[n].spend.lane == spends[0].spend.lane && time.Duration(size+len(spends[n].admitted))*g.pace <= jobTime {
+			n, size = n+1, size+len(spends[n].admitted)
 		}
-		ls.prepare(spends[:n])
+		ss.prepare(spends[:n])
 		spends = spends[n:]
 	}
 }
 
 // prepare does the public curve work of some spends of one lane, while the disk
 // and the peers are busy.
-func (ls *Lanes) prepare(spends []vetted) {
-	claims, size, begun := make([]*safety.Spend, len(spends)), 0, ls.Host.Now()
+func (ss *Spends) prepare(spends []waiter) {
+	claims, size, begun := make([]*safety.Spend, len(spends)), 0, ss.Host.Now()
 	for i, v := range spends {
-		claims[i], size = v.claim, size+v.size
+		claims[i], size = v.claim, size+len(v.admitted)
 	}
 	job, done := safety.Prepare(claims...)
-	ls.Host.Work(host.Sign, job, func() {
+	ss.Host.Work(host.Sign, job, func() {
 		err := done()
 		if err != nil && len(spends) > 1 {
 			for alone := range slices.Chunk(spends, 1) { // one bad batch must not fail the rest
-				ls.prepare(alone)
+				ss.prepare(alone)
 			}
 			return
 		}
-		now := ls.Host.Now()
-		ls.gathering.pace += ((now-begun)/time.Duration(max(size, 1)) - ls.gathering.pace) / 8
+		now := ss.Host.Now()
+		ss.gathering.pace += ((now-begun)/time.Duration(max(size, 1)) - ss.gathering.pace) / 8
 		for _, v := range spends {
 			s := v.spend
-			ls.workDelay.Toward(now, float64(now-s.startedAt))
-			ls.accountOf(s.coordinator).preparing -= v.size
+			ss.workDelay.Toward(now, float64(now-s.startedAt))
+			ss.account(s.coordinator).preparing -= len(v.admitted)
 			if err != nil {
-				ls.abort(s, wire.FaultInvalid)
+				ss.abort(s, wire.FaultInvalid)
 			}
-			s.prepared = true
-			ls.release(s)
+			s.stage = max(s.stage, prepared)
+			ss.release(s)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package requests
+package names
 
 import (
 	"encoding/binary"
@@ -7,6 +7,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // An undo is a name's holder and kept share, stored beside its result. It is read
@@ -16,8 +17,6 @@ const (
 	hasShare    // whose ballot is the holder, and whose R the result's, unless:
 	otherBallot // the share's follows
 	otherR
-
-	usualUndo = 42 // bytes
 )
 
 // owners numbers the coordinators' incarnations that a stamp's undos name.
@@ -41,13 +40,19 @@ func (o *owners) number(owner *ident.Incarnation) uint64 {
 	return o.last
 }
 
-func (s *stamp) appendBallot(dst []byte, b *ident.Ballot) []byte {
-	dst = binary.AppendUvarint(dst, s.owners.number(&b.Owner))
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Round)), b.Serial)
+func appendBallot(dst []byte, owner uint64, t wire.Turn) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, owner), uint64(t.Round)), t.Serial)
 }
 
-// appendUndo is on the path of every signature, so it does without a codec.
-func (s *stamp) appendUndo(dst []byte, e *entry, result *frost.Signature) []byte {
+func appendShare(dst []byte, attempt uint32, members ident.PartySet, share *frost.Share) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(attempt)), uint64(members)), share[:]...)
+}
+
+func (s *Stamp) appendBallot(dst []byte, b *ident.Ballot) []byte {
+	return appendBallot(dst, s.owners.number(&b.Owner), wire.Turn{Round: b.Round, Serial: b.Serial})
+}
+
+func (s *Stamp) appendUndo(dst []byte, e *Entry, result *frost.Signature) []byte {
 	if e.holder == (ident.Ballot{}) && e.kept.Members == 0 {
 		return dst
 	}
@@ -57,8 +62,7 @@ func (s *stamp) appendUndo(dst []byte, e *entry, result *frost.Signature) []byte
 		return dst
 	}
 	dst[flags] |= hasShare
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.kept.Number)), uint64(e.kept.Members))
-	dst = append(dst, e.kept.Share[:]...)
+	dst = appendShare(dst, e.kept.Number, e.kept.Members, &e.kept.Share)
 	if e.kept.Ballot != e.holder {
 		dst[flags] |= otherBallot
 		dst = s.appendBallot(dst, &e.kept.Ballot)
@@ -71,7 +75,7 @@ func (s *stamp) appendUndo(dst []byte, e *entry, result *frost.Signature) []byte
 }
 
 // restore fills in the holder and the share that appendUndo wrote.
-func (s *stamp) restore(e *entry, undo []byte, result *frost.Signature) bool {
+func (s *Stamp) restore(e *Entry, undo []byte, result *frost.Signature) bool {
 	ballot := func(b *ident.Ballot, c *codec.Codec) {
 		var owner uint64
 		codec.Uint(c, &owner)

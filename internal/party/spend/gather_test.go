@@ -1,4 +1,4 @@
-package lane
+package spend
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -14,8 +15,8 @@ import (
 func sharesOf(t *testing.T, loaded bool, change func(*wire.Spend)) (shares [3][]frost.Share) {
 	m := newMember(t)
 	if loaded {
-		m.claimed.Add(m.h.Now(), 100*gatherRate)
-		m.gathering.number, m.accountOf(ident.Peer{Coordinator: 2}).gathered = 1, 1
+		m.Lanes.Deduct(m.laneAt(1), new(lane.Block), 100*gatherRate)
+		m.gathering.number, m.account(ident.Peer{Coordinator: 2}).gathered = 1, 1
 	}
 	for ticket := range wire.Ticket(len(shares)) {
 		s := leasedTo(m.coordinator, m.batch(ticket))

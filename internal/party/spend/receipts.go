@@ -1,4 +1,4 @@
-package lane
+package spend
 
 import (
 	"slices"
@@ -28,83 +28,83 @@ const (
 
 // record appends a claim to the journal. Its receipts leave once it is synced,
 // and also before that if the disk is late.
-func (ls *Lanes) record(s *spend, entry *journal.Entry) {
-	if ls.Journal.Err() != nil || ls.Journal.Full() {
-		ls.abort(s, wire.FaultJournal)
+func (ss *Spends) record(s *spend, entry *journal.Entry) {
+	if ss.Journal.Err() != nil || ss.Journal.Full() {
+		ss.abort(s, wire.FaultJournal)
 		return
 	}
-	s.recordedAt = ls.Host.Now()
-	ls.Journal.Append(entry, func(length uint64, err error) {
+	s.recordedAt = ss.Host.Now()
+	ss.Journal.Append(entry, func(length uint64, err error) {
 		if err != nil {
-			ls.abort(s, wire.FaultJournal)
+			ss.abort(s, wire.FaultJournal)
 		}
-		s.lengths[s.lane.self] = length
-		ls.syncDelay.Toward(ls.Host.Now(), float64(min(ls.Host.Now()-s.recordedAt, longestSync)))
-		ls.sendReceipts(s)
+		s.lengths[s.lane.Self] = length
+		ss.syncDelay.Toward(ss.Host.Now(), float64(min(ss.Host.Now()-s.recordedAt, longestSync)))
+		ss.sendReceipts(s)
 	})
-	if ls.syncing = append(ls.syncing, s); len(ls.syncing) == 1 {
-		ls.Host.After(syncPatience, ls.losePatience)
+	if ss.syncing = append(ss.syncing, s); len(ss.syncing) == 1 {
+		ss.Host.After(syncPatience, ss.losePatience)
 	}
 }
 
 // losePatience sends unsynced receipts for the claims that have waited long enough.
-func (ls *Lanes) losePatience() {
-	for i, s := range ls.syncing {
-		if s.receipted || s.over {
+func (ss *Spends) losePatience() {
+	for i, s := range ss.syncing {
+		if s.receipted || s.stage == over {
 			continue
 		}
-		if wait := s.recordedAt + syncPatience - ls.Host.Now(); wait > 0 {
-			ls.syncing = slices.Delete(ls.syncing, 0, i)
-			ls.Host.After(min(wait, syncPatience), ls.losePatience)
+		if wait := s.recordedAt + syncPatience - ss.Host.Now(); wait > 0 {
+			ss.syncing = slices.Delete(ss.syncing, 0, i)
+			ss.Host.After(min(wait, syncPatience), ss.losePatience)
 			return
 		}
-		ls.sendReceipts(s)
+		ss.sendReceipts(s)
 	}
-	ls.syncing = slices.Delete(ls.syncing, 0, len(ls.syncing))
+	ss.syncing = slices.Delete(ss.syncing, 0, len(ss.syncing))
 }
 
-func (ls *Lanes) sendReceipts(s *spend) {
-	if s.over {
+func (ss *Spends) sendReceipts(s *spend) {
+	if s.stage == over {
 		return
 	}
-	if now := ls.Host.Now(); !s.receipted {
+	if now := ss.Host.Now(); !s.receipted {
 		// Any more is a pause of this process, which must not be held against it for long.
-		ls.diskDelay.Toward(now, float64(min(now-s.recordedAt, syncPatience)))
+		ss.diskDelay.Toward(now, float64(min(now-s.recordedAt, syncPatience)))
 	}
 	s.receipted = true
-	s.claim.Receipts(s.lengths[s.lane.self], func(member ident.Peer, m *wire.Receipt) { ls.Host.Send(member, m) })
-	ls.release(s)
+	s.claim.Receipts(s.lengths[s.lane.Self], func(member ident.Peer, m *wire.Receipt) { ss.Host.Send(member, m) })
+	ss.release(s)
 }
 
 // Receipt takes another member's receipt, as it came and as it was verified.
-func (ls *Lanes) Receipt(from ident.Peer, m *wire.Receipt, verified *safety.Receipt) {
-	l := ls.byID[m.Panel]
+func (ss *Spends) Receipt(from ident.Peer, m *wire.Receipt, verified *safety.Receipt) {
+	l := ss.ledger(m.Panel)
 	if l == nil {
 		return
 	}
-	i := l.panel.Index(from)
+	i := l.Panel.Index(from)
 	_, finished := l.straggling[m.Ticket]
-	if i < 0 || i == l.self || l.spends[m.Ticket] == nil && (finished || l.orphans >= maxOrphans) {
+	if i < 0 || i == l.Self || l.spends[m.Ticket] == nil && (finished || l.awaited >= maxAwaited) {
 		return
 	}
 	// A synced receipt replaces an unsynced one, so a length counts only for the claim that it came with.
-	if s := ls.spendOf(l, m.Ticket); !s.signing && (s.receipts[i] == nil || s.lengths[i] == 0 && m.JournalLength != 0) {
+	if s := ss.spendOf(l, m.Ticket); s.stage < signing && (s.receipts[i] == nil || s.lengths[i] == 0 && m.JournalLength != 0) {
 		s.receipts[i], s.lengths[i] = verified, m.JournalLength
-		ls.release(s)
+		ss.release(s)
 	}
 }
 
 // Awaited is the parties whose receipts a coordinator's spends have lacked for longer than any trip.
-func (ls *Lanes) Awaited(coordinator ident.Peer) (parties ident.PartySet) {
-	for _, s := range ls.flying {
-		if ls.Host.Now()-s.startedAt < receiptPatience {
+func (ss *Spends) Awaited(coordinator ident.Peer) (parties ident.PartySet) {
+	for _, s := range ss.flying {
+		if ss.Host.Now()-s.startedAt < receiptPatience {
 			break
 		}
-		if s.over || s.coordinator != coordinator {
+		if s.stage == over || s.coordinator != coordinator {
 			continue
 		}
-		for i, seat := range s.lane.panel.Seats {
-			if i != s.lane.self && s.receipts[i] == nil {
+		for i, seat := range s.lane.Panel.Seats {
+			if i != s.lane.Self && s.receipts[i] == nil {
 				parties = parties.With(seat.Party)
 			}
 		}
@@ -123,8 +123,8 @@ func (s *spend) synced() (n int) {
 }
 
 // awaitStragglers keeps a second receipt for a finished spend from passing for the first of a new one.
-func (l *Lane) awaitStragglers(s *spend) {
-	if s.synced() == len(l.panel.Seats) {
+func (l *ledger) awaitStragglers(s *spend) {
+	if s.synced() == len(l.Panel.Seats) {
 		return
 	}
 	if len(l.straggling) == maxStraggling {

@@ -1,4 +1,4 @@
-package lane
+package spend
 
 import (
 	"errors"
@@ -73,7 +73,7 @@ func TestSharesWaitForTwoMembersToSync(t *testing.T) {
 		m.wantShares(0, "with one member synced")
 		sync(m)
 		m.wantShares(2, "once "+second+" has synced too")
-		if m.vouch(synced, 4); m.lane.orphans != 0 {
+		if m.vouch(synced, 4); m.ledger(m.lane.ID()).awaited != 0 {
 			t.Error("a second receipt passed for a new spend's")
 		}
 	}

@@ -1,0 +1,254 @@
+// Package check judges requests by their tags, the party's policies and its keys
+// (rules 16 and 28), and works out the hashes by which a seat knows them. One
+// function does so for spends, questions and results, and it suits a job.
+package check
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// Gate is the policies in force at one time, as in [policy.Gate].
+type Gate interface {
+	Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool
+	Untagged(client ident.Client) policy.Cause
+	MayRead(client ident.Client, key, child ident.Key, group string) policy.Cause
+	MaySign(client ident.Client, key, child ident.Key, group string, request ident.Digest, second *ident.Tag) policy.Cause
+	DisablesAny() bool
+}
+
+// Keys is the party's key shares, as in [keys.Holder]. It is used in jobs.
+type Keys interface {
+	Expect(n int, signing bool, id func(int) *ident.Key)
+	Find(key ident.Key) *keys.Share
+	Group(share *keys.Share) string
+}
+
+// Config is what a checker is built from.
+type Config struct {
+	Cluster ident.ClusterID
+	Cell    ident.Cell
+	// Secret must outlive restarts: it keys the fingerprints under which results are stored.
+	Secret seal.Key
+	Keys   Keys
+	// Unknown reports whether a key that the party lacks does not exist. It is a step.
+	Unknown func(ident.Key) bool
+	// Gate and Explain, which logs a refusal, are called in jobs.
+	Gate    func() Gate
+	Explain func(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID)
+}
+
+// Checker checks one party's requests.
+type Checker struct {
+	Config
+	fingerprinter *approval.Key
+}
+
+// New returns a checker.
+func New(cfg Config) *Checker {
+	return &Checker{Config: cfg, fingerprinter: approval.NewKey(cfg.Secret.Derive("request fingerprints"))}
+}
+
+// Deed is what a request would have the party do.
+type Deed uint8
+
+// The deeds.
+const (
+	Sign   Deed = iota // a spend, or a question that may lead to one
+	Store              // a published result, under the tag of the request to sign
+	Cancel             // under a cancel's tag
+	Match              // show the result for a key and message, under a lookup's tag
+	Lookup             // show whatever the ID yielded, once MayRead has judged its key
+)
+
+// Request is one request, with this party's tags.
+type Request struct {
+	*wire.Subject
+	Deed        Deed
+	MessageHash *ident.Digest
+	Tag         *ident.Tag
+	Approval    *ident.Tag // or nil
+
+	// Claimed says that a spend has already looked for the key, and has found Share
+	// and the key that is to sign.
+	Claimed bool
+	Share   *keys.Share
+	Signer  ident.Key
+}
+
+// Row is what a check makes of one request.
+type Row struct {
+	Digest      ident.Digest // of the request to sign, which covers ID, key, path and message
+	MessageHash ident.Digest
+	// Name and Request are keyed, so that no client can make two names collide, or find
+	// two messages that share a fingerprint and have the second undo the first's result.
+	Name    results.Name
+	Request results.Fingerprint
+	Allowed bool
+	Verdict wire.Verdict // if not
+}
+
+// Checked is the rows of some requests. They count only in a step that has called Confirm.
+type Checked struct {
+	Rows []Row
+
+	checker *Checker
+	request func(int) Request
+	gate    Gate
+	missing bool // some key was not found
+}
+
+// scratch is room for hashing requests.
+type scratch struct {
+	digester curve.Digester
+	text     []byte
+	names    [][sha256.Size]byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// Check fills in a row for each request.
+func (c *Checker) Check(rows []Row, request func(int) Request) *Checked {
+	work, _ := scratches.Get().(*scratch)
+	defer scratches.Put(work)
+	for i := range rows {
+		r := request(i)
+		rows[i].MessageHash = *r.MessageHash
+		work.text = approval.AppendSign(work.text[:0], c.Cluster, c.id(r.Subject), r.Key, r.Path, *r.MessageHash)
+		work.digester.Add((*[sha256.Size]byte)(&rows[i].Digest), work.text)
+	}
+	work.digester.Flush() // inputs of like length share a pass best
+	work.names = slices.Grow(work.names[:0], len(rows))[:len(rows)]
+	for i := range rows {
+		work.text = append(append(work.text[:0], c.Secret[:]...), request(i).Name...)
+		work.digester.Add(&work.names[i], work.text)
+	}
+	work.digester.Flush()
+	for i := range rows {
+		tag := c.fingerprinter.Tag(rows[i].Digest)
+		rows[i].Name, rows[i].Request = results.Name(work.names[i][:]), results.Fingerprint(tag[:])
+	}
+	k := &Checked{Rows: rows, checker: c, request: request}
+	if len(rows) > 0 && !request(0).Claimed {
+		c.Keys.Expect(len(rows), false, func(i int) *ident.Key { return &request(i).Key })
+	}
+	k.judge()
+	return k
+}
+
+func (c *Checker) id(s *wire.Subject) ident.RequestID {
+	return ident.RequestID{Stamp: ident.Stamp{Cell: c.Cell, Panel: s.Stamp}, Name: s.Name}
+}
+
+func (k *Checked) judge() {
+	k.gate = k.checker.Gate()
+	for i := range k.Rows {
+		r, row := k.request(i), &k.Rows[i]
+		row.Verdict, row.Allowed = k.checker.judge(k.gate, &r, &row.Digest)
+		k.missing = k.missing || row.Verdict == wire.Unsure
+	}
+}
+
+// Confirm is a step. It checks again if the policies have changed since the check,
+// and tells keys that do not exist from those that the party may yet be given.
+func (k *Checked) Confirm() {
+	if k.gate != k.checker.Gate() {
+		k.judge()
+	}
+	for i := 0; k.missing && i < len(k.Rows); i++ {
+		if row := &k.Rows[i]; row.Verdict == wire.Unsure {
+			row.Verdict = k.checker.missing(k.request(i).Key)
+		}
+	}
+	k.missing = false
+}
+
+func (c *Checker) missing(key ident.Key) wire.Verdict {
+	if c.Keys.Find(key) == nil && c.Unknown(key) {
+		return wire.UnknownKey
+	}
+	return wire.Unsure
+}
+
+func (c *Checker) judge(gate Gate, r *Request, digest *ident.Digest) (wire.Verdict, bool) {
+	tagged := *digest
+	switch r.Deed {
+	case Cancel:
+		tagged = approval.Cancel(tagged)
+	case Match, Lookup:
+		tagged = approval.Lookup(c.Cluster, c.id(r.Subject))
+	}
+	switch {
+	case !gate.Approved(r.Client, tagged, *r.Tag):
+		return c.refuse(r, gate.Untagged(r.Client)), false
+	case r.Deed == Lookup:
+		return wire.Withheld, true
+	}
+	return c.judgeKey(gate, r, digest)
+}
+
+func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Verdict, bool) {
+	if !r.Claimed {
+		r.Share, r.Signer = c.Keys.Find(r.Key), r.Key
+	}
+	if r.Share == nil {
+		return wire.Unsure, false
+	}
+	// A disabled child's result is stored, and shown to nobody.
+	if !r.Claimed && r.Path != "" && r.Deed != Store && gate.DisablesAny() {
+		var err error
+		if r.Signer, err = service.SigningKey(r.Key, r.Path); err != nil {
+			return wire.Denied, false
+		}
+	}
+	var cause policy.Cause
+	if group := c.Keys.Group(r.Share); r.Deed == Sign {
+		cause = gate.MaySign(r.Client, r.Key, r.Signer, group, *digest, r.Approval)
+	} else {
+		cause = gate.MayRead(r.Client, r.Key, r.Signer, group)
+	}
+	if cause != policy.Allowed {
+		return c.refuse(r, cause), false
+	}
+	return wire.Withheld, true
+}
+
+// MayRead is the rest of a Lookup's check, once its result has named the key. It is a step.
+func (c *Checker) MayRead(s wire.Subject, result *wire.Result) (wire.Verdict, bool) {
+	s.Key, s.Path = result.Key, result.Path
+	verdict, ok := c.judgeKey(c.Gate(), &Request{Subject: &s, Deed: Match}, nil)
+	if verdict == wire.Unsure {
+		verdict = c.missing(s.Key)
+	}
+	return verdict, ok
+}
+
+// Name is the fingerprint of one name.
+func (c *Checker) Name(name string) results.Name {
+	sum := sha256.Sum256(append(c.Secret[:len(c.Secret):len(c.Secret)], name...))
+	return results.Name(sum[:])
+}
+
+func (c *Checker) refuse(r *Request, cause policy.Cause) wire.Verdict {
+	if r.Deed != Store {
+		c.Explain(cause, r.Client, r.Key, c.id(r.Subject))
+	}
+	switch cause {
+	case policy.Disabled:
+		return wire.Disabled
+	case policy.Unapproved:
+		return wire.Unapproved
+	}
+	return wire.Denied
+}

@@ -1,0 +1,108 @@
+package check_test
+
+import (
+	"crypto/sha256"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/check/checktest"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// Results on disk are found by their fingerprints, so those may never change.
+func TestPrintsMadeTogetherAreThePlainHashes(t *testing.T) {
+	_, c := checktest.New()
+	subjects, hashes := make([]wire.Subject, ident.MaxName), make([]ident.Digest, ident.MaxName)
+	for i := range subjects {
+		subjects[i], hashes[i] = wire.Subject{Stamp: ident.PanelID{byte(i / 5)}, Name: strings.Repeat("n", i+1)}, ident.Digest{byte(i)}
+	}
+	checked := c.Check(make([]check.Row, len(subjects)), func(i int) check.Request {
+		return check.Request{Subject: &subjects[i], MessageHash: &hashes[i], Tag: new(ident.Tag)}
+	})
+	for i, row := range checked.Rows {
+		s := &subjects[i]
+		name, digest := sha256.Sum256(append(c.Secret[:], s.Name...)), approval.Sign(c.Cluster, idOf(s), s.Key, "", hashes[i])
+		request := approval.NewKey(c.Secret.Derive("request fingerprints")).Tag(digest)
+		if row.Name != results.Name(name[:]) || row.Name != c.Name(s.Name) || row.Digest != digest || row.Request != results.Fingerprint(request[:]) {
+			t.Fatalf("request %d has the row %+v", i, row)
+		}
+	}
+}
+
+func idOf(s *wire.Subject) ident.RequestID {
+	return ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name}
+}
+
+// strict takes the start of a digest for its tag, and demands the approver's tag {1}.
+type strict struct{ checktest.Gate }
+
+func (*strict) Approved(_ ident.Client, d ident.Digest, tag ident.Tag) bool {
+	return tag == ident.Tag(d[:])
+}
+
+func (*strict) MaySign(_ ident.Client, _, _ ident.Key, _ string, _ ident.Digest, second *ident.Tag) policy.Cause {
+	if second == nil || *second != (ident.Tag{1}) {
+		return policy.Unapproved
+	}
+	return policy.Allowed
+}
+
+func one(c *check.Checker, r check.Request) *check.Checked {
+	r.MessageHash = new(ident.Digest)
+	return c.Check(make([]check.Row, 1), func(int) check.Request { return r })
+}
+
+func TestEachDeedTakesOnlyItsOwnTag(t *testing.T) {
+	p, c := checktest.New()
+	p.Gate = &strict{checktest.Gate{Barred: checktest.Stranger}}
+	s := &wire.Subject{Name: "job"}
+	sign := approval.Sign(c.Cluster, idOf(s), s.Key, "", ident.Digest{})
+	digests := map[check.Deed]ident.Digest{
+		check.Sign: sign, check.Store: sign, check.Cancel: approval.Cancel(sign),
+		check.Match: approval.Lookup(c.Cluster, idOf(s)), check.Lookup: approval.Lookup(c.Cluster, idOf(s)),
+	}
+	for deed, own := range digests {
+		for other, digest := range digests {
+			row := one(c, check.Request{Subject: s, Deed: deed, Tag: new(ident.Tag(digest[:])), Approval: &ident.Tag{1}}).Rows[0]
+			if row.Allowed != (digest == own) {
+				t.Errorf("deed %d under the tag of deed %d: allowed is %v", deed, other, row.Allowed)
+			}
+		}
+		row := one(c, check.Request{Subject: s, Deed: deed, Tag: new(ident.Tag(own[:]))}).Rows[0]
+		if needed := deed == check.Sign; row.Allowed == needed || needed && row.Verdict != wire.Unapproved {
+			t.Errorf("deed %d with no approval has the row %+v", deed, row)
+		}
+	}
+}
+
+func TestACheckUnderAnOldPolicyIsMadeAgain(t *testing.T) {
+	p, c := checktest.New()
+	checked := one(c, check.Request{Subject: &wire.Subject{}, Tag: new(ident.Tag)})
+	if checked.Confirm(); !checked.Rows[0].Allowed {
+		t.Fatal("a client was refused")
+	}
+	p.Gate = &checktest.Gate{}
+	if checked.Confirm(); checked.Rows[0].Allowed || checked.Rows[0].Verdict != wire.Denied {
+		t.Errorf("after its revocation the client has the row %+v", checked.Rows[0])
+	}
+}
+
+func TestAKeyIsUnknownOnlyOnTheHoldersWord(t *testing.T) {
+	_, c := checktest.New()
+	for unknown, want := range map[bool]wire.Verdict{true: wire.UnknownKey, false: wire.Unsure} {
+		c.Unknown = func(ident.Key) bool { return unknown }
+		checked := one(c, check.Request{Subject: &wire.Subject{Key: checktest.Missing}, Tag: new(ident.Tag)})
+		if checked.Confirm(); checked.Rows[0].Allowed || checked.Rows[0].Verdict != want {
+			t.Errorf("a missing key has the row %+v, not the verdict %d", checked.Rows[0], want)
+		}
+	}
+	arrived := one(c, check.Request{Subject: &wire.Subject{}, Tag: new(ident.Tag), Claimed: true})
+	if arrived.Confirm(); arrived.Rows[0].Verdict != wire.Unsure {
+		t.Errorf("a key that came after the claim has the row %+v", arrived.Rows[0])
+	}
+}

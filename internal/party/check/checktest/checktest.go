@@ -1,0 +1,71 @@
+// Package checktest is a policy and a set of keys, for testing what a checker serves.
+package checktest
+
+import (
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// Gate approves the zero tag, and lets every client but one use every key.
+type Gate struct{ Barred ident.Client }
+
+// Approved implements check.Gate.
+func (*Gate) Approved(_ ident.Client, _ ident.Digest, tag ident.Tag) bool { return tag == ident.Tag{} }
+
+// Untagged implements check.Gate.
+func (*Gate) Untagged(ident.Client) policy.Cause { return policy.BadTag }
+
+// MayRead implements check.Gate.
+func (g *Gate) MayRead(client ident.Client, _, _ ident.Key, _ string) policy.Cause {
+	if client == g.Barred {
+		return policy.NoGroup
+	}
+	return policy.Allowed
+}
+
+// MaySign implements check.Gate.
+func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, _ ident.Digest, _ *ident.Tag) policy.Cause {
+	return g.MayRead(client, key, child, group)
+}
+
+// DisablesAny implements check.Gate.
+func (*Gate) DisablesAny() bool { return false }
+
+// Stranger is the client that a new party bars, and Missing the key that it lacks.
+var (
+	Stranger = ident.Client{9}
+	Missing  = ident.Key{0xff}
+)
+
+// Party has one share, which serves for every key.
+type Party struct {
+	Gate  check.Gate
+	Share keys.Share
+}
+
+// New returns a party and its checker. The test may replace the gate.
+func New() (*Party, *check.Checker) {
+	p := &Party{Gate: &Gate{Stranger}}
+	return p, check.New(check.Config{
+		Secret: seal.Key{2}, Keys: p, Gate: func() check.Gate { return p.Gate },
+		Unknown: func(ident.Key) bool { return true },
+		Explain: func(policy.Cause, ident.Client, ident.Key, ident.RequestID) {},
+	})
+}
+
+// Expect implements check.Keys.
+func (*Party) Expect(int, bool, func(int) *ident.Key) {}
+
+// Find implements check.Keys.
+func (p *Party) Find(key ident.Key) *keys.Share {
+	if key == Missing {
+		return nil
+	}
+	return &p.Share
+}
+
+// Group implements check.Keys.
+func (*Party) Group(*keys.Share) string { return "default" }

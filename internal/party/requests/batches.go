@@ -1,0 +1,108 @@
+package requests
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/names"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	// sumsLife is how long a member can be told a batch's signatures by reference. Its
+	// shares that have then had no result are orphans.
+	sumsLife = 3 * time.Second
+	// maxChecking bounds one coordinator's results in jobs. Any more are checked in the step.
+	maxChecking = 16 * wire.MaxBatch
+)
+
+type batchID struct {
+	coordinator ident.Incarnation
+	ticket      wire.Ticket
+}
+
+// unpaid is the batches whose sums may yet come.
+type unpaid struct {
+	byID  map[batchID]*names.Batch
+	order []release // oldest first
+}
+
+type release struct {
+	id batchID
+	at time.Duration
+}
+
+// Admit has the seats admit a batch's names for a lane, as in [names.Batch.Admit].
+func (b *Book) Admit(batch *names.Batch, lane *names.Lane) (admitted []int, first int) {
+	return batch.Admit(b.seat, lane, b.Host.Now())
+}
+
+// Release has the seats keep a batch's shares, as in [names.Batch.Release], and awaits its sums.
+func (b *Book) Release(from ident.Peer, ticket wire.Ticket, batch *names.Batch, shares []names.Share, made wire.Bits) (released wire.Bits) {
+	defer b.wake()
+	if released = batch.Release(shares, made); !batch.Paid() {
+		u, id := &b.unpaid, batchID{from.Incarnation, ticket}
+		b.abandon(id)
+		u.byID[id], u.order = batch, append(u.order, release{id, b.Host.Now()})
+	}
+	return released
+}
+
+// GiveUp ends an admitted batch that releases nothing.
+func (b *Book) GiveUp(batch *names.Batch) {
+	batch.GiveUp()
+	b.wake()
+}
+
+// Publish takes a coordinator's results.
+func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
+	defer b.wake()
+	sender := from.Coordinator
+	publish := func(s *names.Stamp, p *names.Published) { b.publish(sender, s, p) }
+	for i := range m.Sums {
+		id := batchID{from.Incarnation, m.Sums[i].Ticket}
+		if batch := b.unpaid.byID[id]; batch != nil {
+			if batch.Complete(&m.Sums[i], publish); batch.Paid() {
+				delete(b.unpaid.byID, id)
+			}
+		}
+	}
+	n := len(m.Outcomes)
+	if n == 0 {
+		return
+	}
+	var checked *check.Checked
+	var outcomes *names.Outcomes
+	job := func() {
+		checked = b.Checker.Check(make([]check.Row, n), func(i int) check.Request {
+			o := &m.Outcomes[i]
+			return check.Request{Subject: &o.Subject, Deed: check.Store, MessageHash: &o.MessageHash, Tag: &o.Tag}
+		})
+		outcomes = names.NewOutcomes(m.Outcomes, checked.Rows)
+	}
+	done := func() {
+		if b.checking[sender] -= n; b.checking[sender] == 0 {
+			delete(b.checking, sender)
+		}
+		checked.Confirm()
+		outcomes.Store(sender, b.seat, publish)
+		b.wake()
+	}
+	if b.checking[sender] += n; b.Crowded() && b.checking[sender] <= maxChecking {
+		b.Host.Work(host.Sign, job, done)
+		return
+	}
+	job()
+	done()
+}
+
+func (b *Book) publish(sender uint16, s *names.Stamp, p *names.Published) {
+	switch e, doubt := s.Publish(sender, p); doubt {
+	case names.Rival:
+		b.weighRival(sender, s, p)
+	case names.Suspect:
+		b.verifyFirst(sender, e, p.Signature)
+	}
+}

@@ -1,0 +1,124 @@
+package requests
+
+import (
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// inquiry is a coordinator's questions. Each is answered once, as soon as it can be.
+type inquiry struct {
+	*wire.Inquiry
+	*check.Checked
+	asker ident.Peer
+	ready []int // questions to look at, now or again
+}
+
+var deeds = [...]check.Deed{
+	wire.Recall: check.Sign, wire.Takeover: check.Sign, wire.Lookup: check.Lookup, wire.Match: check.Match, wire.Cancel: check.Cancel,
+}
+
+// Answer serves an inquiry, with any number of messages.
+func (b *Book) Answer(asker ident.Peer, m *wire.Inquiry) {
+	in := &inquiry{Inquiry: m, asker: asker, ready: make([]int, 0, len(m.Questions))}
+	in.Checked = b.Checker.Check(make([]check.Row, len(m.Questions)), func(i int) check.Request {
+		q := &m.Questions[i]
+		return check.Request{Subject: &q.Subject, Deed: deeds[q.Purpose], MessageHash: &q.MessageHash, Tag: &q.Tag, Approval: &q.Approval}
+	})
+	in.Confirm()
+	for i := range m.Questions {
+		if !b.hearDispute(in, i) {
+			in.ready = append(in.ready, i)
+		}
+	}
+	b.serve(in)
+	b.wake()
+}
+
+// serve answers those of the ready questions that it does not hold. Any that need the disk follow the rest.
+func (b *Book) serve(in *inquiry) {
+	in.Confirm()
+	ready, findings := in.ready, make([]wire.Finding, 0, len(in.ready))
+	in.ready = nil
+	var unread []wire.Finding
+	var queries []results.Query
+	for _, i := range ready {
+		f, held := b.find(in, i)
+		q, name := &in.Questions[i], in.Rows[i].Name
+		query := results.Query{Stamp: q.Stamp, Name: name, Bare: q.Purpose != wire.Lookup}
+		switch f.Index = uint16(i); {
+		case held:
+		case f.Verdict != wire.Settled && f.Verdict != wire.Closed:
+			findings = append(findings, f)
+		default:
+			if stored := b.Store.Recent(query); stored != nil {
+				findings = append(findings, b.disclose(in, i, stored))
+			} else {
+				unread, queries = append(unread, f), append(queries, query)
+			}
+		}
+	}
+	b.reply(in, findings)
+	if len(queries) == 0 {
+		return
+	}
+	b.read(in.asker, queries, func(stored []*results.Record) {
+		in.Confirm()
+		for j, f := range unread {
+			if stored[j] != nil {
+				unread[j] = b.disclose(in, int(f.Index), stored[j])
+			} else if queries[j].Unread {
+				unread[j].Verdict = wire.Unread
+			}
+		}
+		b.reply(in, unread)
+	})
+}
+
+func (b *Book) reply(in *inquiry, findings []wire.Finding) {
+	if len(findings) > 0 {
+		b.Host.Send(in.asker, &wire.Findings{Ticket: in.Ticket, Findings: findings})
+	}
+}
+
+// find puts a question to its seat.
+func (b *Book) find(in *inquiry, i int) (_ wire.Finding, held bool) {
+	q, row, now := &in.Questions[i], &in.Rows[i], b.Host.Now()
+	s := b.seat(q.Stamp)
+	switch {
+	case !row.Allowed:
+		return wire.Finding{Verdict: row.Verdict}, false
+	case s == nil:
+		return wire.Finding{Verdict: wire.Closed}, false
+	case q.Purpose == wire.Takeover:
+		return s.Seize(in.asker.Coordinator, row, q.Turn.Ballot(in.asker.Incarnation), now), false
+	case q.Purpose == wire.Cancel:
+		return s.Cancel(in.asker.Coordinator, row), false
+	}
+	q.Wait = min(q.Wait, maxWait)
+	f, e, until := s.Peek(in.asker.Incarnation, q, row, now)
+	return f, e != nil && until > now && b.hold(in, i, e, until)
+}
+
+// disclose decides what of a stored result the asker may see.
+func (b *Book) disclose(in *inquiry, i int, stored *results.Record) wire.Finding {
+	q, row, result := &in.Questions[i], &in.Rows[i], stored.Result
+	f := wire.Finding{Index: uint16(i), Verdict: wire.Settled}
+	switch {
+	case !row.Allowed:
+		f.Verdict = row.Verdict
+	case q.Purpose == wire.Lookup && stored.Bare: // nothing says any more whose key it was
+	case q.Purpose == wire.Lookup:
+		if verdict, ok := b.Checker.MayRead(q.Subject, &result); ok {
+			f.Result = &result
+		} else {
+			f.Verdict = verdict
+		}
+	case !stored.Answers(row.Request, &q.Subject, q.MessageHash):
+		f.Verdict = wire.Conflict
+	default:
+		f.Result = &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: result.Signature}
+	}
+	return f
+}

@@ -1,0 +1,109 @@
+package requests
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+func (c *clerk) large(size int) wire.Item {
+	it := c.bid(0, 1)
+	it.Message = make([]byte, size)
+	return it
+}
+
+func TestMemoryPressureDropsTheOldestStampWhole(t *testing.T) {
+	c := newClerk(t)
+	old := c.large(600 << 10)
+	c.release(old)
+	c.stamp = c.newStamp()
+	young := c.large(600 << 10)
+	c.release(young)
+	c.Expire()
+	old.Name, young.Turn.Round = "new", 1
+	c.expect("the old stamp", c.release(old), wire.Closed)
+	c.expect("the new stamp", c.release(young), wire.Held)
+}
+
+func TestUnsettledNamesCloseTheirOwnStampFirst(t *testing.T) {
+	c := newClerk(t)
+	older := c.stamp
+	c.release(c.bid(0, 1))
+	c.stamp = c.newStamp()
+	c.release(c.large(1 << 20))
+	c.Expire()
+	if c.Panel(older).Seats == nil || c.Panel(c.stamp).Seats != nil {
+		t.Errorf("the modest stamp has %d seats, and the greedy one %d", len(c.Panel(older).Seats), len(c.Panel(c.stamp).Seats))
+	}
+}
+
+// fill has a coordinator take over n new names under a stamp, and returns how many it got.
+func (c *clerk) fill(sender uint16, stamp ident.PanelID, n int) (seized int) {
+	for range n {
+		c.names++
+		q := wire.Question{Subject: wire.Subject{Stamp: stamp, Name: fmt.Sprint(c.names)}, Purpose: wire.Takeover}
+		if c.put(ident.Peer{Coordinator: sender}, q)[0].Verdict == wire.Seized {
+			seized++
+		}
+	}
+	return seized
+}
+
+func (c *clerk) outcomes(stamp ident.PanelID, n int) []wire.Outcome {
+	outcomes := make([]wire.Outcome, n)
+	for i := range outcomes {
+		c.names++
+		outcomes[i].Subject = wire.Subject{Stamp: stamp, Name: fmt.Sprint(c.names)}
+	}
+	return outcomes
+}
+
+// publishMany has a coordinator publish results for n new names under a stamp.
+func (c *clerk) publishMany(sender uint16, stamp ident.PanelID, n int) {
+	for outcomes := range slices.Chunk(c.outcomes(stamp, n), wire.MaxBatch) {
+		c.Publish(ident.Peer{Coordinator: sender}, &wire.Publish{Outcomes: outcomes})
+	}
+	c.host.Run()
+}
+
+func TestOneCoordinatorCannotCloseAnothersStamp(t *testing.T) {
+	for name, flood := range map[string]func(c *clerk, victim ident.PanelID){
+		"with results under its own stamps": func(c *clerk, _ ident.PanelID) { c.publishMany(2, c.stampOf(2), 10000) },
+		"with names under its own stamps":   func(c *clerk, _ ident.PanelID) { c.fill(2, c.stampOf(2), 400) },
+		"with results under that stamp":     func(c *clerk, victim ident.PanelID) { c.publishMany(2, victim, 10000) },
+		"with names under that stamp":       func(c *clerk, victim ident.PanelID) { c.fill(2, victim, 400) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClerk(t)
+			c.fill(1, c.stamp, 500)
+			for range 30 {
+				flood(c, c.stamp)
+				c.Expire()
+			}
+			if _, names := c.Size(); c.fill(1, c.stamp, 1) != 1 || names > 100000 || names > 4000 && strings.Contains(name, "names") {
+				t.Errorf("the stamp has %d seats, and the book %d names", len(c.Panel(c.stamp).Seats), names)
+			}
+		})
+	}
+}
+
+func TestCoordinatorsThatShareStampsAreNotRefusedUnderPressure(t *testing.T) {
+	c := newClerk(t)
+	for range 100 {
+		for _, stamp := range []ident.PanelID{c.stampOf(1), c.stampOf(2)} {
+			if got := c.fill(1, stamp, 70) + c.fill(2, stamp, 30); got != 100 {
+				t.Fatalf("%d of 100 names were taken", got)
+			}
+			if c.Expire(); c.Panel(stamp).Seats == nil {
+				t.Fatal("a new stamp was closed")
+			}
+		}
+	}
+	if stamps, _ := c.Size(); stamps < 30 || stamps > 33 {
+		t.Errorf("%d stamps are open, where 32 fit", stamps)
+	}
+}

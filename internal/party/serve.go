@@ -1,0 +1,57 @@
+package party
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/lane"
+	"keelway.example/oncesig/internal/party/requests"
+	"keelway.example/oncesig/internal/party/spend"
+)
+
+// serveRequests builds the path that a request takes through the party.
+func (p *Party) serveRequests() {
+	cfg, t := &p.cfg, &p.cfg.Tuning
+	checker := check.New(check.Config{
+		Cluster: p.cluster.ID, Cell: p.self.Cell, Secret: cfg.Secret.Sealing().Derive("name fingerprint"),
+		Keys: p.keys, Gate: func() check.Gate { return p.policies.gate.Load() }, Explain: p.policies.Explain,
+		Unknown: p.keys.Unknown,
+	})
+	p.lanes = lane.New(lane.Config{
+		Host: p.host, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,
+		BlockSize: t.BlockSize, Stocked: p.stocking.plan.lanePairs / 2,
+	})
+	crowded := func() bool { return p.lanes.Rate() >= t.OffloadRate }
+	p.book = requests.NewBook(requests.Config{
+		Host: p.host, Self: p.self.Party, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
+		Alive: func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
+		Life:  t.StampLife, Memory: t.NamesMemory,
+	})
+	p.spends = spend.New(spend.Config{
+		Host: p.host, Incarnation: cfg.Incarnation, Binding: cfg.Manifest.Binding, Lanes: p.lanes, Book: p.book,
+		Journal: p.journal, Checker: checker, Serving: p.serving, RoundTrip: p.roundTrip, Crowded: crowded,
+	})
+}
+
+// roundTrip is the longest from this party to another member of a lane.
+func (p *Party) roundTrip(lane *ident.Panel) (longest time.Duration) {
+	for i := range lane.Seats {
+		if l := p.links.Find(lane.Peer(i)); l != nil {
+			longest = max(longest, l.RoundTrip)
+		}
+	}
+	return longest
+}
+
+// serving withholds this party's receipt from a member whose policy is older
+// than one it has shown before, so that an old policy signs nothing.
+func (p *Party) serving(lane *ident.Panel) bool {
+	for i := range lane.Seats {
+		peer := lane.Peer(i)
+		if peer != p.self && (p.stale(peer) || p.quarantined(peer)) {
+			return false
+		}
+	}
+	return p.notSigning() == ""
+}
