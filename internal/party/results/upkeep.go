@@ -19,7 +19,7 @@ const (
 	partLife = 30 * time.Second
 )
 
-// upkeep is the state of the indexer, and of the sweeper, which syncs and deletes.
+// upkeep is the state of the indexer, and of the sweeper, which syncs, uncaches and deletes.
 type upkeep struct {
 	ticking bool
 	live    []*part // may include some finished since the last tick
@@ -29,6 +29,7 @@ type upkeep struct {
 	dirty      []*part
 	doomed     []partFile
 	afterSweep []func()
+	cache      cache
 
 	noted   *note
 	noteDue bool
@@ -107,7 +108,8 @@ func (s *Store) startSweep() {
 		}
 		s.dirty, s.afterSweep, s.syncDue = nil, nil, false
 	}
-	if s.strays, s.noteDue = nil, false; len(syncs)+len(removals)+len(after) == 0 {
+	cooled := s.takeCold()
+	if s.strays, s.noteDue = nil, false; len(syncs)+len(removals)+len(after)+len(cooled) == 0 {
 		return
 	}
 	s.sweeping = true
@@ -119,6 +121,9 @@ func (s *Store) startSweep() {
 		}
 		for _, name := range syncs {
 			err = errors.Join(err, s.disk.Append(name, nil, true))
+		}
+		for _, c := range cooled {
+			s.disk.Uncache(c.name, c.before)
 		}
 		if err != nil {
 			log.Warn("cannot sync or delete stored results", "error", err)
@@ -221,6 +226,7 @@ func (s *Store) endIndex(p *part, index image, partial bool, err error) {
 	default:
 		p.marks, p.entries = nil, nil
 		s.resize(p, indexKind, int64(len(index)))
+		s.cache.wrote(p, int64(len(index)))
 	}
 	waiting := p.waiting
 	p.waiting = nil

@@ -200,6 +200,7 @@ func (s *Store) written(w *write) {
 func (s *Store) grown(w *write) {
 	for k := range indexKind {
 		if !w.part.dropped[k] {
+			s.cache.wrote(w.part, w.size[k]-w.part.size[k])
 			s.resize(w.part, k, w.size[k])
 		}
 	}
