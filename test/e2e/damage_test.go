@@ -63,6 +63,9 @@ func (c *cluster) damage(n *dev.Node, change func([]byte) []byte, kinds ...strin
 		}
 		for _, path := range paths {
 			data, err := os.ReadFile(path)
+			if kind == journalFiles { // so that the damage is to its records, and not to the zeros after them
+				data = bytes.TrimRight(data, "\x00")
+			}
 			if c.Must(err); len(data) > 0 {
 				was[path] = data
 				c.Must(os.WriteFile(path, change(bytes.Clone(data)), 0o600))
@@ -204,6 +207,9 @@ func TestDamagedPartiesHeal(t *testing.T) {
 					return nil
 				})
 				c.awaitMended(n, policyCopies, was)
+			}
+			if name == "first bit flipped" {
+				c.awaitLog(c.Party(1), "storage_damaged")
 			}
 			c.awaitLog(c.Party(1), "a chunk of the reserve is damaged")
 			c.awaitLog(c.Party(2), "deed is damaged")

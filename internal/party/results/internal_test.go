@@ -154,3 +154,6 @@ func BenchmarkNames(b *testing.B) {
 		}
 	}
 }
+
+// Backlog is how many records wait for the disk.
+func Backlog(s *Store) int64 { return s.backlog.records }

@@ -6,7 +6,7 @@ import (
 	"keelway.example/oncesig/internal/host/prefetch"
 )
 
-// buffers turn records into pages. They belong to the writer's job.
+// buffers turn records into pages. They belong to one of the writer's jobs.
 type buffers struct {
 	page    []byte
 	undo    uint32

@@ -7,7 +7,7 @@
 // closed or the process has restarted. Keys and messages go to files beside
 // the log. Nothing is ever rewritten: room is made by deleting files (room.go).
 //
-// All methods are steps. Four kinds of job do the I/O: the writer (write.go),
+// All methods are steps. Four kinds of job do the I/O: writers (write.go),
 // the indexer and the sweeper (upkeep.go), one of each at a time, and reads
 // (get.go).
 package results

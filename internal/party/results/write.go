@@ -14,6 +14,11 @@ const (
 	// After a failure it pauses this long, and the records wait in memory.
 	failurePause = time.Second
 
+	// Each further job costs a wake, so one joins in only for every so many records that wait.
+	// That is from about 200,000 a second.
+	recordsPerWriter = 2 << 10
+	maxWriters       = 4
+
 	// What may wait for a disk that hangs: half a minute of 30,000 records a
 	// second, and 20 s of their messages. Large messages are given up sooner.
 	maxBacklogRecords = 1 << 20
@@ -27,7 +32,7 @@ const (
 	maxLogBytes  = 1<<32 - 1
 )
 
-// writer is the state of the one job that appends to logs.
+// writer is the state of the jobs that append to logs. They start together, and no two have the same stamp.
 type writer struct {
 	queue   []*Table // those with records that no job has taken
 	backlog struct{ records, bytes int64 }
@@ -37,7 +42,7 @@ type writer struct {
 	dropped int
 	flushes []func()
 
-	buffers buffers // the job's
+	buffers [maxWriters]buffers // each job's
 }
 
 // write is some batches on their way into a part.
@@ -113,16 +118,37 @@ func (s *Store) startWrite() {
 	flushes := s.flushes
 	clear(s.queue)
 	s.queue, s.flushes, s.writing = s.queue[:0], nil, true
-	s.host.Work(host.IO, func() {
-		for i := range writes {
-			writes[i].err = s.buffers.appendPages(s, &writes[i])
+	shares := share(writes, min(1+int(s.backlog.records/recordsPerWriter), maxWriters))
+	left := len(shares)
+	for n, own := range shares {
+		s.host.Work(host.IO, func() {
+			for _, w := range own {
+				w.err = s.buffers[n].appendPages(s, w)
+			}
+		}, func() {
+			if left--; left > 0 {
+				return
+			}
+			s.endWrite(writes)
+			s.afterSweep = append(s.afterSweep, flushes...)
+			s.evict()
+			s.startWrite()
+		})
+	}
+}
+
+// share deals the writes out to at least one job and at most so many, each to the job that has least.
+func share(writes []write, jobs int) [][]*write {
+	var records [maxWriters]int
+	shares := make([][]*write, max(min(jobs, len(writes)), 1))
+	for i := range writes {
+		n := slices.Index(records[:], slices.Min(records[:len(shares)]))
+		shares[n] = append(shares[n], &writes[i])
+		for _, b := range writes[i].batches {
+			records[n] += b.size
 		}
-	}, func() {
-		s.endWrite(writes)
-		s.afterSweep = append(s.afterSweep, flushes...)
-		s.evict()
-		s.startWrite()
-	})
+	}
+	return shares
 }
 
 // livePart is the part that t's next records go to.
