@@ -153,7 +153,7 @@ func (c *cluster) handshake(party *dev.Node, with transport.Secret, number uint1
 	defer raw.Close()
 	c.Must(raw.SetDeadline(time.Now().Add(testcluster.Patience)))
 	self := ident.Peer{Coordinator: number, Incarnation: ident.Incarnation{1}}
-	_, err = credentials.Connect(raw, c.operators.Manifest, self, false, transport.Target{Party: party.Peer.Party})
+	_, err = credentials.Connect(raw, c.operators.Manifest, self, transport.Urgent, transport.Target{Party: party.Peer.Party})
 	return err
 }
 

@@ -55,23 +55,31 @@ func (o *offers) id() ID {
 // packet, and is also the IV. No nonce is chosen, so two clones of a process that
 // reach the same packet number reveal only whether their packets are equal.
 type box struct {
-	id           ID
-	hash, stream cipher.AEAD
-	finish       cipher.Block
-	sum, zero    [tagSize]byte
+	tagger
+	id     ID
+	stream cipher.AEAD
+	marker *marker
 }
 
 func newBox(o *offers, from Side) *box {
-	block := func(purpose string) cipher.Block {
-		key := o.derive(purpose, from)
-		return must(aes.NewCipher(key[:]))
-	}
 	return &box{
-		id: o.id(), finish: block("tag"),
-		hash:   must(cipher.NewGCM(block("hash"))),
-		stream: must(cipher.NewGCMWithNonceSize(block("stream"), tagSize)),
+		tagger: newTagger(o.derive("hash", from), o.derive("tag", from)), id: o.id(), marker: newMarker(o[from]),
+		stream: must(cipher.NewGCMWithNonceSize(newBlock(o.derive("stream", from)), tagSize)),
 	}
 }
+
+// tagger is a keyed function that takes no nonce.
+type tagger struct {
+	hash      cipher.AEAD
+	finish    cipher.Block
+	sum, zero [tagSize]byte
+}
+
+func newTagger(hash, finish seal.Key) tagger {
+	return tagger{hash: must(cipher.NewGCM(newBlock(hash))), finish: newBlock(finish)}
+}
+
+func newBlock(key seal.Key) cipher.Block { return must(aes.NewCipher(key[:])) }
 
 // must is for calls that fail only if a constant is wrong.
 func must[T any](v T, err error) T {
@@ -83,7 +91,7 @@ func must[T any](v T, err error) T {
 
 // tag is valid until the next call. GMAC under a fixed nonce is GHASH plus a
 // constant, and nobody sees it before it is encrypted.
-func (b *box) tag(packet []byte) []byte {
+func (b *tagger) tag(packet []byte) []byte {
 	sum := b.hash.Seal(b.sum[:0], b.zero[:b.hash.NonceSize()], nil, packet)
 	b.finish.Encrypt(sum, sum)
 	return sum

@@ -5,15 +5,15 @@ import (
 	"errors"
 )
 
-// A control frame travels over TLS, among the frames that hold messages. It is a
+// A control frame travels over TLS. It is a
 // zero, which starts no message, then a verb, a number and a body.
 type verb uint8
 
 const (
 	verbOffer verb = iota + 1 // the body is this side's secret, and the number its Room
-	verbAsk                   // for an answer with this number, once all before it is delivered
+	verbAsk                   // for an answer with this number
 	verbAnswer
-	verbSpill // the body is the whole group with this number
+	verbPacket // the body is a sealed packet, as a datagram would be
 )
 
 const (
@@ -24,11 +24,19 @@ const (
 // Reasons why a session ends.
 var (
 	ErrProtocol  = errors.New("the peer broke the datagram protocol")
+	ErrSpliced   = errors.New("a message is not as its sender wrote it: the peer may have been cloned")
 	ErrExhausted = errors.New("the session has used all its packet numbers")
 )
 
-// IsControl reports whether a frame's payload is for a Session and not a message.
-func IsControl(frame []byte) bool { return len(frame) > 0 && frame[0] == 0 }
+// isControl reports whether a frame's payload is a control frame and not a message.
+func isControl(frame []byte) bool { return len(frame) > 0 && frame[0] == 0 }
+
+// IsProbe reports whether a frame is part of a comparison of TCP with UDP. All
+// datagrams that have arrived must be received before it, or UDP would seem to be shut.
+func IsProbe(frame []byte) bool {
+	c, ok := parseControl(frame)
+	return ok && (c.verb == verbAsk || c.verb == verbAnswer)
+}
 
 type control struct {
 	verb   verb
@@ -51,8 +59,8 @@ func parseControl(frame []byte) (c control, ok bool) {
 		ok = len(c.body) == len(offers{}[0])
 	case verbAsk, verbAnswer:
 		ok = len(c.body) == 0
-	case verbSpill:
-		ok = len(c.body) > 0 && len(c.body) <= maxGroup
+	case verbPacket:
+		ok = len(c.body) <= MaxRun
 	}
 	return c, ok && zero == 0 && !r.short
 }

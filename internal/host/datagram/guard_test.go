@@ -142,7 +142,7 @@ func FuzzSession(f *testing.F) {
 		all = append(append(all, byte(len(b))), b...)
 	}
 	f.Add(all)
-	for _, c := range []control{{verbAsk, 1, nil}, {verbAnswer, 2, nil}, {verbSpill, 0, []byte{0, 0, 0, 1, 9}}} {
+	for _, c := range []control{{verbAsk, 1, nil}, {verbAnswer, 2, nil}, {verbPacket, 0, []byte{0, 0, 0, 1, 9}}} {
 		b := c.appendFrame(nil)[frameHeader:]
 		f.Add(append(append([]byte{0x80 | byte(len(b))}, b...), all...))
 	}

@@ -13,12 +13,17 @@ const (
 
 	groupBytes = 48 << 10 // of the stream in one group, unless datagrams are larger
 	maxData    = 48       // shards in a group
-	maxParity  = 8
-	maxGroup   = 512 << 10 // bytes of all its shards
-	maxSpan    = 4096      // groups between the oldest that is incomplete and the newest
-	maxHeld    = 2 * maxWindow
-	maxGaps    = 100 // in one report
-	maxPongs   = 2 * len(probeSizes)
+	maxParity  = 16
+	lossyData  = 16 // shards in a group under heavy loss, which maxParity can still cover
+	// pipeSize is a packet that fills three TCP segments.
+	pipeSize = 4200
+	// maxReady is the bytes of messages that may wait for their taker. More shards are dropped, and so resent.
+	maxReady = 2 * MaxFrame
+	maxGroup = 512 << 10 // bytes of all its shards
+	maxSpan  = 4096      // groups between the oldest that is incomplete and the newest
+	maxHeld  = 2 * maxWindow
+	maxGaps  = 100 // in one report
+	maxPongs = 2 * len(probeSizes)
 )
 
 // Timing.
@@ -30,12 +35,19 @@ const (
 	// maxNudgePause bounds the backoff while nothing is acknowledged.
 	maxNudgePause = 250 * time.Millisecond
 
+	// tlsNudgePause is for packets that TLS carries, and does not lose.
+	tlsNudgePause = time.Second
+
 	minPingPause = 50 * time.Millisecond
 	maxPingPause = 2 * time.Second
 	probeRounds  = 3
 
 	// minStall is the least time without progress that casts doubt on datagrams.
 	minStall = 250 * time.Millisecond
+	// staleAfter is how long pings go unanswered before another port is tried.
+	staleAfter    = 4 * time.Second
+	minTrialPause = time.Second
+	maxTrialPause = 16 * time.Second
 	// After a fallback datagrams rest, twice as long each time, unless they had worked for maxRest.
 	minRest = 500 * time.Millisecond
 	maxRest = time.Minute

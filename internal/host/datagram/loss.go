@@ -18,6 +18,12 @@ const (
 	referenceMiss = 1.0 / 6000
 	// maxCovered keeps parity from feeding a path that loses because it is full.
 	maxCovered = 0.05
+	// maxSteadyLoss is the most that is put down to a path itself.
+	maxSteadyLoss = 0.35
+	// From doubtfulLoss, TCP is tried too.
+	doubtfulLoss = 0.08
+	// From frequentLoss, even a short path needs parity: the loss of a last packet takes ackDelay to notice.
+	frequentLoss = 0.03
 )
 
 // reorderTime is how long a missing packet may be merely late.
@@ -68,6 +74,12 @@ func (m *lossMeter) add(now time.Duration, packets, lost int) {
 // recent is the share of packets lost in the last few seconds.
 func (m *lossMeter) recent() float64 { return min(1, m.short.lost/max(m.short.packets, 100)) }
 
+// above reports whether more than a share was lately lost, by more than chance.
+func (m *lossMeter) above(share float64) bool {
+	expected := share * m.short.packets
+	return m.short.lost > expected+2*math.Sqrt(expected)+1
+}
+
 // expected rises as soon as loss begins, and falls slowly.
 func (m *lossMeter) expected() float64 {
 	return max((m.long.lost+doubt)/(m.long.packets+10), (m.short.lost-1)/(m.short.packets+10))
@@ -75,8 +87,11 @@ func (m *lossMeter) expected() float64 {
 
 // parityFor is the fewest parity shards that make a resend rare enough.
 func parityFor(data int, loss float64, roundTrip time.Duration) int {
+	if loss >= frequentLoss {
+		roundTrip = max(roundTrip, ackDelay)
+	}
 	shortness := float64(referenceTrip) / float64(max(roundTrip, time.Microsecond))
-	allowed, loss := referenceMiss*shortness*shortness, min(loss, maxCovered)
+	allowed := referenceMiss * shortness * shortness
 	// The group is complete after exactly data+parity shards with a negative binomial chance.
 	chance := math.Pow(1-loss, float64(data))
 	parity := 0

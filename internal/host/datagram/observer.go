@@ -31,16 +31,26 @@ func (o *Observer) Session() (ID, bool) {
 	return o.offers.id(), o.offered == [2]bool{true, true}
 }
 
-// Frame reads a control frame, and emits the messages that it completes.
+// Frame reads a frame that passed over TLS, and emits the messages that it completes.
+// One that no Session would send is emitted as it is, so that nothing passes unseen.
 func (o *Observer) Frame(from Side, frame []byte, emit func(message []byte)) {
 	switch c, ok := parseControl(frame); {
-	case ok && c.verb == verbOffer:
+	case !ok:
+		emit(frame)
+	case c.verb == verbOffer:
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.offers[from], o.offered[from] = seal.Key(c.body), true
-	case ok && c.verb == verbSpill:
-		o.read(from, emit, func(in *receiver) { in.spill(c.number, c.body) })
+	case c.verb == verbPacket:
+		o.Datagram(from, c.body, emit)
 	}
+}
+
+// Forge returns a frame for TLS, which the other side takes for a message from this one.
+func (o *Observer) Forge(from Side, message []byte) []byte {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return newMarker(o.offers[from]).appendFrame(nil, message)
 }
 
 // Datagram reads a datagram, and emits the messages that it completes. It reports

@@ -22,7 +22,9 @@ type departure struct {
 type output struct {
 	box           *box
 	sink          Sink
-	ack           ack // for the packets of this poll
+	pipes         func(packet []byte) // nil while TCP means TLS alone
+	control       []byte              // frames for TLS
+	ack           ack                 // for the packets of this poll
 	number, pings uint64
 
 	room  *[]byte // borrowed while there is a burst
@@ -36,14 +38,14 @@ type output struct {
 	loss       lossMeter
 }
 
-func (o *output) send(now time.Duration, p *packet) {
+func (o *output) send(now time.Duration, p *packet, by way) {
 	numbers := &o.number
-	if p.kind == kindPing {
+	if p.kind.probes() {
 		numbers = &o.pings
 	}
 	*numbers++
 	p.number, p.ack = *numbers, o.ack
-	if p.kind != kindShard && p.kind != kindEagerShard || overhead+len(p.bytes) != o.size || len(o.burst)+o.size > MaxRun {
+	if by == overTCP || p.kind != kindShard && p.kind != kindEagerShard || overhead+len(p.bytes) != o.size || len(o.burst)+o.size > MaxRun {
 		o.flush()
 	}
 	if o.room == nil {
@@ -51,11 +53,13 @@ func (o *output) send(now time.Duration, p *packet) {
 		o.burst = (*o.room)[:0]
 	}
 	start := len(o.burst)
-	o.burst = slices.Grow(p.appendTo(append(o.burst, make([]byte, sealSize)...)), tagSize)
-	o.box.seal(o.burst[start:])
-	o.size = len(o.burst) - start
+	o.burst = o.appendSealed(o.burst, p)
+	if o.size = len(o.burst) - start; by == overTCP {
+		o.sendByTCP(o.burst)
+		o.burst = o.burst[:0]
+	}
 
-	if p.kind == kindPing {
+	if p.kind.probes() {
 		return
 	}
 	if n := len(o.departures); n > 0 && o.departures[n-1].at == now {
@@ -67,9 +71,26 @@ func (o *output) send(now time.Duration, p *packet) {
 	o.departures = append(o.departures, departure{o.number, now})
 }
 
+func (o *output) appendSealed(dst []byte, p *packet) []byte {
+	start := len(dst)
+	dst = slices.Grow(p.appendTo(append(dst, make([]byte, sealSize)...)), tagSize)
+	o.box.seal(dst[start:])
+	return dst
+}
+
+func (o *output) sendByTCP(packet []byte) {
+	if o.pipes != nil {
+		o.pipes(packet)
+	} else {
+		o.control = control{verb: verbPacket, body: packet}.appendFrame(o.control)
+	}
+}
+
 func (o *output) flush() {
 	if len(o.burst) > 0 {
 		o.sink(o.burst, o.size)
+	}
+	if o.room != nil {
 		*o.room = o.burst
 		rooms.Put(o.room)
 		o.room, o.burst = nil, nil

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A packet is a header and a body. Numbers are big-endian. Pings, of which the
-// large ones are meant to be lost, are numbered apart from the rest.
+// A packet is a header and a body. Numbers are big-endian. Pings and pongs, which
+// try a way that may not be in use, are numbered apart from the rest.
 //
 //	header  kind 1, number 5, newest 5, lost 4, held 3, next 5
 //	shard   group 5, data 1, parity 1, padding 1, index 1, bytes
@@ -35,6 +35,8 @@ const (
 	kindPing
 	kindPong
 )
+
+func (k kind) probes() bool { return k == kindPing || k == kindPong }
 
 // ack is in every packet.
 type ack struct {

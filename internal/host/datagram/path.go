@@ -9,16 +9,18 @@ import (
 // Until the peer has echoed a token that was sent to its address alone, that
 // address gets nothing but small pings and pongs.
 type path struct {
-	token  token
-	proven bool
-	size   int // the largest that was echoed
-	tries  int // since the last change of stage
-	pingAt time.Duration
+	token   token
+	proven  bool
+	size    int // the largest that was echoed
+	tries   int // since the last change of stage
+	pingAt  time.Duration
+	aimedAt time.Duration
 }
 
-func (p *path) pong(now time.Duration, pong *packet, t *trip) {
+// pong reports whether it echoes a ping of this path.
+func (p *path) pong(now time.Duration, pong *packet, t *trip) bool {
 	if pong.token != p.token || pong.time < 0 || pong.time > now {
-		return
+		return false
 	}
 	t.add(now, now-pong.time)
 	if !p.proven {
@@ -26,6 +28,7 @@ func (p *path) pong(now time.Duration, pong *packet, t *trip) {
 	} else if slices.Contains(probeSizes[:], pong.size) {
 		p.size = max(p.size, pong.size)
 	}
+	return true
 }
 
 func (p *path) poll(now time.Duration, out *output) {
@@ -39,11 +42,11 @@ func (p *path) poll(now time.Duration, out *output) {
 		return
 	}
 	if !p.proven {
-		out.send(now, &packet{kind: kindPing, token: p.token, time: now})
+		out.send(now, &packet{kind: kindPing, token: p.token, time: now}, overUDP)
 	}
 	for _, size := range probeSizes {
 		if p.proven && size > p.size {
-			out.send(now, &packet{kind: kindPing, token: p.token, time: now, size: size})
+			out.send(now, &packet{kind: kindPing, token: p.token, time: now, size: size}, overUDP)
 		}
 	}
 	p.pingAt = now + min(max(minPingPause<<min(p.tries, 6), 2*out.trip.smooth), maxPingPause)

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-
-	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // receiver turns one direction's datagrams back into messages, in order.
@@ -37,7 +35,7 @@ func (r *receiver) open(room *[]byte, datagram []byte) *packet {
 		return nil
 	}
 	numbers := &r.seen
-	if r.packet.kind == kindPing {
+	if r.packet.kind.probes() {
 		numbers = &r.pings
 	}
 	if !numbers.admit(r.packet.number) {
@@ -80,15 +78,6 @@ func (r *receiver) shard(number uint64, s shape, index int, bytes []byte) {
 	}
 }
 
-// spill takes in a whole group. The sender gives all that it has not seen acknowledged, in order.
-func (r *receiver) spill(number uint64, content []byte) {
-	if number > r.next {
-		r.err = ErrProtocol
-	} else if number == r.next {
-		r.deliver(content)
-	}
-}
-
 // deliver reads the content of the next group, and of the complete ones after it.
 func (r *receiver) deliver(content []byte) {
 	for {
@@ -120,7 +109,7 @@ func (r *receiver) split(stream []byte) {
 			return
 		}
 		size := binary.BigEndian.Uint32(r.header)
-		if size > wire.MaxMessage {
+		if size > MaxFrame {
 			r.err = ErrProtocol
 			return
 		}
@@ -135,9 +124,18 @@ func (r *receiver) split(stream []byte) {
 			return
 		}
 		if size > 0 {
-			r.messages, r.ready = append(r.messages, r.message), r.ready+len(r.message)
+			r.accept(r.message)
 		}
 		r.header, r.message = r.header[:0], nil
+	}
+}
+
+// accept takes in the payload of a whole frame.
+func (r *receiver) accept(payload []byte) {
+	if message, ok := r.box.marker.check(payload); ok {
+		r.messages, r.ready = append(r.messages, message), r.ready+len(message)
+	} else {
+		r.err = ErrSpliced
 	}
 }
 

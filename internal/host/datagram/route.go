@@ -2,74 +2,113 @@ package datagram
 
 import "time"
 
-// route is where frames go.
-type route uint8
+// way is how packets travel.
+type way uint8
 
 const (
-	waiting route = iota // for a first verdict on datagrams: a new TCP connection is slow, and they could not overtake
-	overTLS
-	draining      // they wait until the peer has read all that went over TLS
-	overDatagrams // and once those stall, the peer is asked over TLS whether it is there
+	waiting way = iota // for a first verdict on UDP, since a new TCP connection is slow
+	overUDP
+	overTCP
 )
 
-// steer chooses the route, and returns when to look again. A stall alone does not
-// end datagrams: a paused peer or a dead path would stall TLS too, and leave the
-// frames on a connection that is slow to recover.
+// route chooses the way. It leaves UDP only for a trial's verdict, and never for
+// a stall alone: a paused peer or a dead path would stall TCP too.
+type route struct {
+	way       way
+	since     time.Duration
+	waitUntil time.Duration
+	rest      time.Duration // of UDP, when it was last left
+	trial     trial
+	trialAt   time.Duration // the earliest for the next, unless UDP stalls
+	pause     time.Duration // between trials that change nothing
+}
+
+// steer chooses the way, and returns when to look again.
 func (s *Session) steer(now time.Duration) time.Duration {
-	doubtAt := s.sender.progressAt + max(minStall, 2*s.out.trip.overdue()+ackDelay)
+	r := &s.route
 	switch {
-	case s.route == waiting && s.path.size > 0:
-		s.open(now)
-	case s.route == waiting && now < s.waitUntil:
-		return s.waitUntil
-	case s.route == waiting:
-		s.route, s.control = overTLS, append(s.control, s.sender.unsent.Next(s.Backlog())...)
-	case s.route == overTLS && s.path.size > 0:
-		s.route = draining
-		s.ask()
-	case s.route != overDatagrams:
-	case now >= s.giveUpAt:
-		s.fallBack(now)
-	case s.asking:
-		return s.giveUpAt
-	case len(s.sender.flights) == 0:
-	case now >= doubtAt:
-		s.ask()
-	default:
-		return doubtAt
+	case r.way == waiting && s.path.size > 0:
+		s.take(now, overUDP)
+	case r.way == waiting && now < r.waitUntil:
+		return r.waitUntil
+	case r.way == waiting:
+		s.take(now, overTCP)
 	}
-	return Never
+	stallAt := Never
+	if r.way == overUDP && len(s.sender.flights) > 0 {
+		stallAt = s.sender.progressAt + max(minStall, 2*s.out.trip.overdue()+ackDelay)
+	}
+	stalled := now >= stallAt
+	doubtful := r.way == overTCP && s.path.size > 0 || r.way == overUDP && s.lossy()
+	switch {
+	case r.trial.underWay() && (stalled || doubtful):
+		return s.try(now, stalled)
+	case stalled || doubtful && now >= r.trialAt:
+		r.trial.begin(s.ask())
+		return Never
+	}
+	r.trial.end()
+	if doubtful {
+		return min(stallAt, r.trialAt)
+	}
+	return stallAt
 }
 
-func (s *Session) open(now time.Duration) {
-	s.route, s.routeSince, s.asking = overDatagrams, now, false
-	s.sender.window.open(now, &s.out.trip)
+// lossy reports whether UDP loses enough that TCP might do better, and not because this session fills the path.
+func (s *Session) lossy() bool {
+	return !s.sender.window.pressed(&s.out.trip) && s.out.loss.above(doubtfulLoss)
 }
 
-func (s *Session) ask() {
-	s.asked, s.asking = s.asked+1, true
-	s.control = control{verb: verbAsk, number: s.asked}.appendFrame(s.control)
+// try carries a trial on, and acts on its verdict.
+func (s *Session) try(now time.Duration, stalled bool) time.Duration {
+	r, t := &s.route, &s.route.trial
+	if t.probeDue(now) {
+		size := probeSizes[0]
+		if stalled { // perhaps the MTU has shrunk
+			size = min(s.sender.flights[0].size+overhead, s.path.size)
+		}
+		s.ask()
+		s.out.send(now, &packet{kind: kindPing, token: s.path.token, time: now, size: size}, overUDP)
+	}
+	dead := stalled && t.udpIsDead(s.sender.gainedAt)
+	if next := t.next(&s.out.trip); now < next && !dead {
+		return next
+	}
+	best := t.better(r.way)
+	switch {
+	case dead || r.way == overUDP && best == overTCP:
+		s.fallBack(now)
+	case best != r.way:
+		s.take(now, best)
+	default:
+		r.pause = min(max(2*r.pause, minTrialPause), maxTrialPause)
+		if r.trialAt = now + r.pause; r.way == overTCP && len(t.udp) == 0 {
+			s.Aim(r.trialAt)
+		}
+	}
+	t.end()
+	return s.steer(now)
+}
+
+func (s *Session) ask() uint64 {
+	s.asked++
+	s.out.control = control{verb: verbAsk, number: s.asked}.appendFrame(s.out.control)
+	return s.asked
 }
 
 func (s *Session) fallBack(now time.Duration) {
-	if now-s.routeSince > maxRest {
-		s.rest = 0
+	r := &s.route
+	if now-r.since > maxRest {
+		r.rest = 0
 	}
-	s.rest = min(max(2*s.rest, minRest), maxRest)
-	s.route, s.asking, s.giveUpAt = overTLS, false, Never
-	s.control = s.sender.spill(s.control)
-	s.Aim(now + s.rest)
+	r.rest = min(max(2*r.rest, minRest), maxRest)
+	s.take(now, overTCP)
+	s.Aim(now + r.rest)
 }
 
-// answered takes in the answer to an ask.
-func (s *Session) answered(now time.Duration, number uint64) {
-	switch {
-	case !s.asking || number != s.asked:
-	case s.route == draining:
-		s.open(now)
-	case s.giveUpAt == Never:
-		// The peer is there and TLS gets through. Datagrams get a last chance.
-		s.giveUpAt = now + 3*s.out.trip.overdue() + 2*ackDelay
-		s.sender.sentAt, s.sender.nudges = 0, 0
-	}
+// take changes the way. What was learned about the other says nothing about this one.
+func (s *Session) take(now time.Duration, w way) {
+	s.route.way, s.route.since, s.route.pause, s.route.trialAt = w, now, 0, now
+	s.out.loss, s.inLoss = lossMeter{}, lossMeter{}
+	s.sender.reroute(now, w)
 }

@@ -18,6 +18,8 @@ func (f *flight) cost() int { return f.shards() * (f.size + overhead) }
 // sender cuts a stream into groups, and sees that each arrives.
 type sender struct {
 	out    *output
+	way    way
+	size   int // the largest datagram
 	window window
 	coder  coder
 	unsent bytes.Buffer
@@ -27,14 +29,36 @@ type sender struct {
 	inFlight int    // bytes
 	unasked  int    // bytes since the receiver was asked to acknowledge at once
 
+	taken, arrived uint64        // bytes of the stream that have been cut, and acknowledged
+	heldUp         time.Duration // the longest that the oldest group has been overdue
+	repairs        lossMeter     // of groups, and those that were resent
+
 	resendAt   time.Duration // the earliest of the flights'
 	sentAt     time.Duration
 	nudges     int           // since the last acknowledgement
 	progressAt time.Duration // when flights[0] became the oldest
+	gainedAt   time.Duration // when any shard was last found to have arrived
 }
 
 // maxKeptUnsent is the largest buffer that is kept while it is empty.
 const maxKeptUnsent = 2 << 20
+
+// onTLS reports whether packets take one connection, which loses none and keeps their order.
+func (s *sender) onTLS() bool { return s.way == overTCP && s.out.pipes == nil }
+
+// reroute starts afresh on a way. What is in flight is sent again if it might never arrive.
+func (s *sender) reroute(now time.Duration, w way) {
+	if len(s.flights) > 0 {
+		s.heldUp = max(s.heldUp, now-s.progressAt)
+	}
+	s.way, s.repairs, s.progressAt, s.nudges = w, lossMeter{}, now, 0
+	s.window = window{class: s.window.class, room: s.window.room, size: minWindow, beneathTCP: w == overTCP}
+	if s.window.open(now, &s.out.trip); w == overTCP {
+		for i := range s.flights {
+			s.flights[i].owed, s.flights[i].resendAt, s.resendAt = 0, now, now
+		}
+	}
+}
 
 // acknowledge takes in what the receiver says that it has.
 func (s *sender) acknowledge(now time.Duration, p *packet) error {
@@ -43,7 +67,9 @@ func (s *sender) acknowledge(now time.Duration, p *packet) error {
 		return ErrProtocol
 	}
 	for ; s.base < p.next; s.base++ {
-		s.land(&s.flights[0])
+		s.land(now, &s.flights[0])
+		s.arrived += uint64(s.flights[0].length())
+		s.heldUp = max(s.heldUp, now-s.progressAt-s.out.trip.least()-ackDelay)
 		s.flights, s.progressAt, s.nudges = s.flights[1:], now, 0
 	}
 	if p.kind == kindReport {
@@ -52,11 +78,12 @@ func (s *sender) acknowledge(now time.Duration, p *packet) error {
 	return nil
 }
 
-func (s *sender) land(f *flight) {
+func (s *sender) land(now time.Duration, f *flight) {
 	if f.buffer != nil {
 		s.inFlight -= f.cost()
 		s.window.round.delivered += f.cost()
 		f.release()
+		s.gainedAt = now
 	}
 }
 
@@ -70,15 +97,17 @@ func (s *sender) review(now time.Duration, report *packet) {
 			gaps = gaps[1:]
 		}
 		if len(gaps) == 0 || gaps[0].group != number {
-			s.land(f)
+			s.land(now, f)
 			continue
 		}
-		f.have = gaps[0].have
+		if f.have != gaps[0].have {
+			f.have, s.gainedAt = gaps[0].have, now
+		}
 		switch {
 		case f.owed > 0:
 		case report.newest >= f.last:
 			f.resendAt = min(f.resendAt, now+trip/16) // a little longer, for reordering
-		case report.newest >= f.first:
+		case report.newest >= f.first && !s.onTLS():
 			f.resendAt = now + trip/4 + 2*gapDelay // the rest may be on its way
 		}
 		s.resendAt = min(s.resendAt, f.resendAt)
@@ -91,6 +120,9 @@ func (s *sender) nudgeAt() time.Duration {
 		return Never
 	}
 	wait := s.out.trip.late() + ackDelay
+	if s.onTLS() {
+		wait += tlsNudgePause
+	}
 	return s.sentAt + max(wait, min(wait<<min(s.nudges, 4), maxNudgePause))
 }
 
@@ -108,6 +140,7 @@ func (s *sender) deadline() time.Duration {
 
 // poll sends what is due, in datagrams of at most size bytes.
 func (s *sender) poll(now time.Duration, size int) error {
+	s.size = size
 	if now >= s.resendAt {
 		s.resendAt = Never
 		for i := range s.flights {
@@ -120,7 +153,7 @@ func (s *sender) poll(now time.Duration, size int) error {
 		}
 	}
 	for s.mayCut() && now >= s.window.freeAt {
-		if err := s.cut(now, size); err != nil {
+		if err := s.cut(now); err != nil {
 			return err
 		}
 	}
@@ -144,28 +177,45 @@ func (s *sender) nudge(now time.Duration) {
 	}
 }
 
-// cut sends the next group.
-func (s *sender) cut(now time.Duration, size int) error {
-	room := size - overhead
-	length := min(s.unsent.Len(), max(room, min(max(groupBytes, 2*room), s.window.burst())/room*room))
+// plan is the shape of the next group.
+func (s *sender) plan() shape {
+	room, loss := s.size-overhead, min(s.out.loss.expected(), s.window.covered(&s.out.trip))
+	mostData, mostParity := maxData, maxParity
+	switch {
+	case s.onTLS():
+		room, mostParity = probeSizes[len(probeSizes)-1]-overhead, 0
+	case s.way == overTCP: // one pipe at a time is held up by a loss
+		room, mostParity = pipeSize-overhead, 1
+	case loss > maxCovered:
+		mostData = lossyData
+	}
+	length := min(s.unsent.Len(), max(1, min(min(max(groupBytes, 2*room), s.window.burst())/room, mostData))*room)
 	sh := shape{data: (length + room - 1) / room}
 	sh.size = (length + sh.data - 1) / sh.data
 	sh.padding = sh.data*sh.size - length
 	if !s.window.crowded() { // where messages wait for room, parity only takes it
-		sh.parity = min(parityFor(sh.data, s.out.loss.expected(), s.out.trip.least()), maxGroup/sh.size-sh.data)
+		sh.parity = min(parityFor(sh.data, loss, s.out.trip.least()), mostParity, maxGroup/sh.size-sh.data)
 	}
+	return sh
+}
+
+// cut sends the next group.
+func (s *sender) cut(now time.Duration) error {
+	sh := s.plan()
+	s.repairs.add(now, 1, 0)
 	if len(s.flights) == 0 {
 		s.progressAt = now
 	}
 	s.flights = append(s.flights, flight{group: newGroup(sh)})
 	i := len(s.flights) - 1
 	f := &s.flights[i]
-	if err := s.coder.encode(&f.group, s.unsent.Next(length)); err != nil {
+	if err := s.coder.encode(&f.group, s.unsent.Next(sh.length())); err != nil {
 		return err
 	}
 	if s.unsent.Len() == 0 && s.unsent.Cap() > maxKeptUnsent {
 		s.unsent = bytes.Buffer{}
 	}
+	s.taken += uint64(sh.length())
 	s.inFlight += f.cost()
 	s.unasked += f.cost()
 	f.first, f.owed = s.out.number+1, f.shards()
@@ -179,6 +229,7 @@ func (s *sender) resend(now time.Duration, i, needed int) {
 	f := &s.flights[i]
 	if f.owed == 0 {
 		f.first, f.owed, f.index = s.out.number+1, needed+min(f.parity, 1), 0
+		s.repairs.add(now, 0, 1)
 	}
 	count := min(f.owed, s.window.burst()/f.size+1)
 	s.send(now, i, count, count == f.owed)
@@ -193,6 +244,10 @@ func (s *sender) send(now time.Duration, i, count int, eager bool) {
 	}
 	s.window.spend(now, &s.out.trip, count*(f.size+overhead))
 	p := packet{kind: kindShard, group: s.base + uint64(i), shape: f.shape, index: f.index}
+	by := s.way
+	if f.size+overhead > s.size { // it was cut for TCP, or for a larger MTU
+		by = overTCP
+	}
 	for ; count > 0 && p.index < f.shards(); p.index++ {
 		if f.holds(p.index) {
 			continue
@@ -201,23 +256,7 @@ func (s *sender) send(now time.Duration, i, count int, eager bool) {
 			p.kind, s.unasked = kindEagerShard, 0
 		}
 		p.bytes = f.shard(p.index)
-		s.out.send(now, &p)
+		s.out.send(now, &p, by)
 	}
 	f.last, f.index = s.out.number, p.index
-}
-
-// spill appends, as control frames, all of the stream that is not known to have arrived.
-func (s *sender) spill(dst []byte) []byte {
-	for i := range s.flights {
-		if f := &s.flights[i]; f.buffer != nil {
-			dst = control{verbSpill, s.base, f.content()}.appendFrame(dst)
-			s.land(f)
-		}
-		s.base++
-	}
-	for ; s.unsent.Len() > 0; s.base++ {
-		dst = control{verbSpill, s.base, s.unsent.Next(maxGroup)}.appendFrame(dst)
-	}
-	s.flights, s.unsent, s.resendAt = nil, bytes.Buffer{}, Never
-	return dst
 }

@@ -1,6 +1,6 @@
-// Package datagram moves the frames of one TLS connection onto datagrams, where
-// a lost packet costs no time, and back when datagrams do not pass. Messages
-// arrive once and in order throughout.
+// Package datagram carries the messages of one TLS connection in sealed packets:
+// by UDP, where a lost packet costs no time, or by TCP when trials show that to
+// be better. Messages arrive once and in order throughout.
 //
 // The stream is cut into groups of equal shards, with as much Reed-Solomon
 // parity as the measured loss calls for. What parity cannot restore is resent.
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
 )
 
 // Session is one end. Each call may leave it with something for Poll to send,
@@ -23,20 +24,16 @@ type Session struct {
 	offers  offers
 	in      *receiver // nil until the peer's offer
 	out     output
+	marker  *marker
 	sender  sender
 	path    path
+	route   route
 	private seal.Key
 	tokens  uint64
+	asked   uint64
 
-	route      route
-	waitUntil  time.Duration
-	routeSince time.Duration
-	rest       time.Duration
-	control    []byte
-	asked      uint64
-	asking     bool
-	giveUpAt   time.Duration
-
+	polledAt time.Duration
+	cameBy   way // the newest shard
 	census   census
 	newestAt time.Duration
 	inLoss   lossMeter
@@ -54,7 +51,7 @@ type Config struct {
 	Class  Class
 	Secret seal.Key // fresh and random
 	Sink   Sink
-	// WaitUntil is when frames go over TLS, if datagrams have not yet passed.
+	// WaitUntil is when packets go over TCP, if datagrams have not yet passed.
 	WaitUntil time.Duration
 	// Room is the bytes that this end's socket holds. Zero means plenty.
 	Room int
@@ -62,10 +59,11 @@ type Config struct {
 
 // New returns a session with its offer ready to send.
 func New(c Config) *Session {
-	s := &Session{side: c.Side, waitUntil: c.WaitUntil, out: output{sink: c.Sink}, path: path{pingAt: Never}, ackAt: Never, reportAt: Never, giveUpAt: Never}
+	s := &Session{side: c.Side, route: route{waitUntil: c.WaitUntil}, out: output{sink: c.Sink}, path: path{pingAt: Never}, ackAt: Never, reportAt: Never}
 	s.sender = sender{out: &s.out, window: window{class: c.Class, size: minWindow}, resendAt: Never}
 	s.private, s.offers[c.Side] = c.Secret, c.Secret.Derive("offer")
-	s.control = control{verbOffer, uint64(c.Room), s.offers[c.Side][:]}.appendFrame(nil)
+	s.marker = newMarker(s.offers[c.Side])
+	s.out.control = control{verbOffer, uint64(c.Room), s.offers[c.Side][:]}.appendFrame(nil)
 	return s
 }
 
@@ -83,35 +81,65 @@ func (s *Session) Aim(at time.Duration) {
 	s.tokens++
 	// The peer knows both offers, but must not be able to guess a token.
 	key := s.private.Derive("token", binary.BigEndian.AppendUint64(nil, s.tokens))
-	s.path = path{token: token(key[:]), pingAt: at}
+	s.path = path{token: token(key[:]), pingAt: at, aimedAt: at}
+	s.route.trial.end()
 }
 
-// Carrying reports whether frames go by datagram.
-func (s *Session) Carrying() bool { return s.route == draining || s.route == overDatagrams }
+// Stale reports whether pings have gone unanswered for so long that the sink should
+// send from another port. A NAT or firewall may hold a dead entry for this one, which they keep alive.
+func (s *Session) Stale(now time.Duration) bool {
+	return s.in != nil && s.route.way == overTCP && !s.path.proven && now >= s.path.aimedAt+staleAfter
+}
 
-// Write takes whole frames, and returns what must be written to TLS now: control
-// frames, and these too unless they go by datagram.
+// Carrying reports whether packets go by UDP.
+func (s *Session) Carrying() bool { return s.route.way == overUDP }
+
+// OnTCP reports whether they go by TCP. A new session waits before it uses either.
+func (s *Session) OnTCP() bool { return s.route.way == overTCP }
+
+// Knock returns a packet that the peer can take once, to prove that a new pipe is this session's.
+func (s *Session) Knock() []byte {
+	s.out.pings++
+	return s.out.appendSealed(nil, &packet{kind: kindPing, number: s.out.pings})
+}
+
+// UsePipes has the packets that go by TCP given to send, which may lose or reorder
+// them as it spreads them over many connections. With nil they go over TLS again.
+func (s *Session) UsePipes(now time.Duration, send func(packet []byte)) {
+	if s.out.pipes = send; s.route.way == overTCP {
+		s.sender.reroute(now, overTCP)
+	}
+}
+
+// Queue takes whole frames for Poll to send.
+func (s *Session) Queue(frames []byte) {
+	for unsent := &s.sender.unsent; len(frames) > 0; {
+		size := int(binary.BigEndian.Uint32(frames))
+		unsent.Grow(frameHeader + size + tagSize)
+		unsent.Write(s.marker.appendFrame(unsent.AvailableBuffer(), frames[frameHeader:][:size]))
+		frames = frames[frameHeader+size:]
+	}
+}
+
+// Write is Queue, and also returns the control frames that must be written to TLS now.
 func (s *Session) Write(frames []byte) (tls []byte) {
-	if s.route != overTLS {
-		s.sender.unsent.Write(frames)
-		frames = nil
-	}
-	if s.control != nil {
-		frames, s.control = append(s.control, frames...), nil
-	}
-	return frames
+	s.Queue(frames)
+	tls, s.out.control = s.out.control, nil
+	return tls
 }
 
 // HasControl reports whether Write has control frames to return.
-func (s *Session) HasControl() bool { return s.control != nil }
+func (s *Session) HasControl() bool { return s.out.control != nil }
 
-// Backlog is the bytes that wait for room in the window.
-func (s *Session) Backlog() int { return s.sender.unsent.Len() }
+// Backlog is the bytes that wait for room in the window, or for TLS.
+func (s *Session) Backlog() int { return s.sender.unsent.Len() + len(s.out.control) }
 
-// Control takes in a control frame. All messages that came before it over TLS must have been delivered.
+// Control takes in the payload of a frame that came over TLS, which it may keep.
 func (s *Session) Control(now time.Duration, frame []byte) {
 	c, ok := parseControl(frame)
 	switch {
+	case s.in != nil && !isControl(frame): // see Observer.Forge
+		s.in.accept(frame)
 	case !ok || (c.verb == verbOffer) != (s.in == nil):
 		s.err = ErrProtocol
 	case c.verb == verbOffer:
@@ -120,23 +148,32 @@ func (s *Session) Control(now time.Duration, frame []byte) {
 			s.sender.window.room = int(min(max(c.number, minWindow), maxWindow))
 		}
 		s.in, s.out.box = newReceiver(newBox(&s.offers, s.side.Other())), newBox(&s.offers, s.side)
-	case c.verb == verbSpill:
-		s.in.spill(c.number, c.body)
+	case c.verb == verbPacket:
+		s.receive(now, c.body, overTCP)
 	case c.verb == verbAsk:
-		s.control = control{verb: verbAnswer, number: c.number}.appendFrame(s.control)
+		s.out.control = control{verb: verbAnswer, number: c.number}.appendFrame(s.out.control)
 	default:
-		s.answered(now, c.number)
+		s.route.trial.answered(now, c.number)
 	}
 }
 
 // Receive takes in a datagram, and reports whether it was authentic and new.
 func (s *Session) Receive(now time.Duration, datagram []byte) bool {
+	return s.receive(now, datagram, overUDP)
+}
+
+// ReceivePiped is Receive for a packet that came through a pipe.
+func (s *Session) ReceivePiped(now time.Duration, packet []byte) bool {
+	return s.receive(now, packet, overTCP)
+}
+
+func (s *Session) receive(now time.Duration, sealed []byte, by way) bool {
 	if s.in == nil || s.Err() != nil {
 		return false
 	}
 	before, room := s.in.seen.newest, borrowRoom()
 	defer rooms.Put(room)
-	p := s.in.open(room, datagram)
+	p := s.in.open(room, sealed)
 	if p == nil {
 		return false
 	}
@@ -144,16 +181,20 @@ func (s *Session) Receive(now time.Duration, datagram []byte) bool {
 		s.newestAt = now
 		s.acknowledge(now, p)
 	}
-	switch p.kind {
-	case kindShard, kindEagerShard:
-		s.in.shard(p.group, p.shape, p.index, p.bytes)
-		s.owe(now, p.kind == kindEagerShard)
-	case kindPing:
+	switch {
+	case p.kind == kindReport, p.kind.probes() && by != overUDP:
+	case p.kind == kindPing:
 		if len(s.pongs) < maxPongs {
 			s.pongs = append(s.pongs, packet{kind: kindPong, token: p.token, time: p.time, size: p.size})
 		}
-	case kindPong:
-		s.path.pong(now, p, &s.out.trip)
+	case p.kind == kindPong:
+		if s.path.pong(now, p, &s.out.trip) {
+			s.route.trial.ponged(now, p.time)
+		}
+	case by == overTCP || s.in.ready <= maxReady:
+		s.in.shard(p.group, p.shape, p.index, p.bytes)
+		s.cameBy = by
+		s.owe(now, p.kind == kindEagerShard)
 	}
 	return true
 }
@@ -163,21 +204,17 @@ func (s *Session) acknowledge(now time.Duration, p *packet) {
 		s.err = ErrProtocol
 		return
 	}
-	oldest := s.sender.base
 	if err := s.sender.acknowledge(now, p); err != nil {
 		s.err = err
 	}
-	if sample, packets, lost, ok := s.out.measure(now, p.ack); ok && s.route == overDatagrams {
+	if sample, packets, lost, ok := s.out.measure(now, p.ack); ok && s.route.way != waiting {
 		s.sender.window.acknowledged(now, &s.out.trip, sample, packets, lost)
-	}
-	if s.sender.base > oldest {
-		s.asking, s.giveUpAt = false, Never
 	}
 }
 
 // owe plans the acknowledgement of a shard.
 func (s *Session) owe(now time.Duration, eager bool) {
-	s.ackAt = min(s.ackAt, now+ackDelay)
+	s.ackAt = min(s.ackAt, (now+ackDelay)/host.Phase*host.Phase) // when the process wakes anyway
 	switch {
 	case eager:
 		s.reportAt, s.eager = now, true
@@ -216,23 +253,20 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	if s.out.number > maxCounter/2 {
 		s.err = ErrExhausted
 	}
-	if s.Err() != nil {
+	if s.polledAt = now; s.Err() != nil || s.in == nil {
 		return Never
-	}
-	if s.in == nil {
-		return s.steer(now)
 	}
 	packets, lost := s.census.update(now, &s.in.seen)
 	s.inLoss.add(now, packets, lost)
 	s.out.ack = ack{s.in.seen.newest, s.census.lost, now - s.newestAt, s.in.next}
 	before := s.out.number
 	for i := range s.pongs {
-		s.out.send(now, &s.pongs[i])
+		s.out.send(now, &s.pongs[i], overUDP)
 	}
 	s.pongs = s.pongs[:0]
 	deadline = s.steer(now)
 	s.path.poll(now, &s.out)
-	if s.route == overDatagrams {
+	if s.route.way != waiting {
 		if err := s.sender.poll(now, s.path.size); err != nil {
 			s.err = err
 		}
@@ -241,7 +275,7 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	if now >= s.reportAt || now >= s.ackAt && s.out.number == before {
 		report := packet{kind: kindReport}
 		report.gaps, report.group = s.in.report(s.gaps[:0])
-		s.out.send(now, &report)
+		s.out.send(now, &report, max(s.route.way, s.cameBy)) // by TCP if either end has reason to use it
 		s.gaps, s.reportAt, s.eager = report.gaps, Never, false
 	}
 	if s.out.number > before {
@@ -249,21 +283,4 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	}
 	s.out.flush()
 	return min(deadline, s.path.pingAt, s.reportAt, s.ackAt)
-}
-
-// Stats describes a session's path.
-type Stats struct {
-	Size      int     // of a datagram; zero while frames go over TLS
-	Loss      float64 // the share of packets lately lost, in the worse direction
-	RoundTrip time.Duration
-	Window    int
-	Unsent    int
-}
-
-// Stats describes the path now.
-func (s *Session) Stats() Stats {
-	if !s.Carrying() {
-		return Stats{}
-	}
-	return Stats{s.path.size, max(s.out.loss.recent(), s.inLoss.recent()), s.out.trip.smooth, s.sender.window.size, s.sender.unsent.Len()}
 }

@@ -31,6 +31,7 @@ const (
 	longShare  = 320 << 10
 
 	stillRounds = 2
+	maxFilled   = 16 // rounds, which are enough to work off a backlog
 )
 
 // Class is the kind of traffic that a session carries.
@@ -53,13 +54,20 @@ var (
 // TCP does, and so shares with TCP; while there is none it grows fast. Idleness
 // never shrinks it.
 type window struct {
-	class Class
-	room  int  // in the peer's socket
-	size  int  // bytes that may be unacknowledged
-	full  bool // it was cut, and has not grown warm again
-	calm  int  // rounds without a queue since then
-	uncut int  // rounds with one
-	still int  // rounds in which a queue has not moved
+	class  Class
+	room   int  // in the peer's socket
+	size   int  // bytes that may be unacknowledged
+	full   bool // it was cut, and has not grown warm again
+	calm   int  // rounds without a queue since then
+	uncut  int  // rounds with one
+	filled int  // rounds in a row without room
+	still  int  // rounds in which a queue has not moved
+
+	beneathTCP bool // packets go over TCP, where only too much load makes them late
+	// steady is the heavy loss that went on when the rate fell, and so is the path's own.
+	steady float64
+	// gotThrough is the rate, in packets a second, at the first of the cuts that heavy loss is causing.
+	gotThrough float64
 
 	usual       tally // of the loss while the window has room
 	round, last round
@@ -121,16 +129,31 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 	} else if w.still >= stillRounds {
 		t.restart(low)
 	}
-	if !r.limited && !w.last.limited && !r.loses(heavyLoss, 2) {
+	// Only traffic that fits its window may go on through heavy loss.
+	if w.filled++; !r.limited {
+		w.filled = 0
+	} else if w.filled > maxFilled && w.steady > 0 {
+		w.steady, w.usual = 0, tally{}
+	}
+	heavy := w.steady + heavyLoss
+	if !r.limited && !w.last.limited && !r.loses(heavy, 2) {
 		w.usual.add(max(0, 1-float64(r.packets)/usualMemory), r.packets, r.lost)
 	}
-	unusual := r.loses(min(w.usual.lost/max(w.usual.packets, 1), maxUsualLoss), 3)
+	usual := w.usual.lost / max(w.usual.packets, 1)
+	w.steady = min(w.steady, 1.25*usual)
+	unusual := r.loses(min(usual, max(maxUsualLoss, w.steady)), 3)
+	if !r.recovering && !r.loses(heavy/2, 0) {
+		w.gotThrough = 0
+	}
 	switch {
 	case r.recovering:
-	case r.loses(heavyLoss, 2) && w.last.loses(heavyLoss, 2) && min(r.lost, w.last.lost) >= heavyCount:
+	case r.loses(heavy, 2) && w.last.loses(heavy, 2) && min(r.lost, w.last.lost) >= heavyCount || w.gotThrough > 0 && r.loses(heavy, 1):
+		if w.isSteady(now, t, queue) {
+			return false
+		}
 		w.size = min(w.size, r.peak) * max(r.packets-r.lost, 0) / max(r.packets, 1) // what got through
 		fallthrough
-	case rate > float64(w.class.keptRate) && unusual && (queued > shortShare || w.crowded() && r.loses(crowdedLoss, 2)),
+	case rate > float64(w.class.keptRate) && unusual && (queued > shortShare || w.crowded() && r.loses(w.steady+crowdedLoss, 2)),
 		queue > longQueue && queued > longShare:
 		w.size, w.full, w.calm, w.uncut = max(w.size*3/4, minWindow), true, 0, 0
 		return true
@@ -146,11 +169,46 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 	case r.limited || w.size < w.warm(t):
 		w.calm++
 		w.size += max(probeSizes[0], w.size*min(w.calm*w.calm, 128)/512)
-	default:
+	case queue < longQueue/2:
 		w.full = false
 	}
-	w.size = min(w.size, maxWindow)
+	if w.size = min(w.size, maxWindow); w.steady > maxCovered { // loss is then a poor sign of a full path
+		w.size = min(w.size, w.warm(t))
+	}
 	return false
+}
+
+// isSteady tells a path that loses heavily by itself from one that is full, and
+// reopens the window on the first kind. A full path stops losing once much less
+// is sent than got through it before.
+func (w *window) isSteady(now time.Duration, t *trip, queue time.Duration) bool {
+	r := &w.round
+	seconds := (now - r.start).Seconds()
+	if w.gotThrough == 0 {
+		w.gotThrough = max(float64(r.packets-r.lost)/seconds, 1)
+		return false
+	}
+	both := tally{float64(r.packets + w.last.packets), float64(r.lost + w.last.lost)}
+	loss := both.lost / both.packets
+	if w.beneathTCP || queue > calmDelay || loss > maxSteadyLoss+heavyLoss || both.packets/(now-w.last.start).Seconds() > w.gotThrough*3/4 && w.size > minWindow {
+		return false
+	}
+	w.steady, w.usual, w.gotThrough, w.filled = min(loss, maxSteadyLoss), both, 0, 0
+	w.size, w.full = max(w.size, w.warm(t)), false
+	return true
+}
+
+// covered is the most loss that parity may make up for.
+func (w *window) covered(t *trip) float64 {
+	if w.pressed(t) {
+		return maxCovered
+	}
+	return maxSteadyLoss
+}
+
+// pressed reports whether loss may be this session's own doing.
+func (w *window) pressed(t *trip) bool {
+	return w.steady <= maxCovered && (w.full || w.round.limited || w.last.limited || t.smooth > t.least()+4*calmDelay)
 }
 
 // crowded reports whether the path, and not the traffic, sets the rate.

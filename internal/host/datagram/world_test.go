@@ -123,16 +123,19 @@ func (r *road) carry(size int, arrive func()) {
 	}
 }
 
-// end is a session on a road, beside a TLS connection that loses nothing.
+// end is a session on a road, beside a TLS connection.
 type end struct {
 	*Session
 	*world
-	peer     *end
-	road     *road
-	observer *Observer
-	alarm    time.Duration
-	frozen   []func() // what waits while the process is paused
-	tlsBytes int
+	peer      *end
+	road      *road
+	observer  *Observer
+	alarm     time.Duration
+	frozen    []func() // what waits while the process is paused
+	tlsBytes  int
+	tlsLoss   float64 // of its segments, each of which then holds up all behind it
+	full      bool    // it takes no messages
+	tlsFreeAt time.Duration
 
 	sentAt             []time.Duration
 	sizes              []int
@@ -192,7 +195,9 @@ func (e *end) freeze(d time.Duration) {
 }
 
 func (e *end) settle() {
-	e.Take(e.deliver)
+	if !e.full {
+		e.Take(e.deliver)
+	}
 	if at := e.Poll(e.now); at < e.alarm {
 		if at <= e.now {
 			e.t.Fatalf("the deadline %v is not after %v", at, e.now)
@@ -216,20 +221,19 @@ func (e *end) writeTLS(frames []byte) {
 	for len(frames) > 0 {
 		frame := frames[frameHeader:][:binary.BigEndian.Uint32(frames)]
 		frames = frames[frameHeader+len(frame):]
-		if IsControl(frame) {
-			e.observer.Frame(e.side, frame, e.observe)
-		} else {
-			e.observe(frame)
+		e.observer.Frame(e.side, frame, e.observe)
+		wait := e.road.delay
+		for range len(frame)/1448 + 1 {
+			if e.road.chance(e.tlsLoss) {
+				wait += 2*e.road.delay + 20*ms
+			}
 		}
-		e.after(e.road.delay, func() { e.peer.do(func() { e.peer.readTLS(frame) }) })
+		e.tlsFreeAt = max(e.tlsFreeAt, e.now+wait)
+		e.after(e.tlsFreeAt-e.now, func() { e.peer.do(func() { e.peer.readTLS(frame) }) })
 	}
 }
 
 func (e *end) readTLS(frame []byte) {
-	if !IsControl(frame) {
-		e.deliver(frame)
-		return
-	}
 	_, known := e.ID()
 	if e.Control(e.now, frame); !known {
 		e.Aim(e.now)

@@ -2,6 +2,7 @@ package process
 
 import (
 	"sync"
+	"time"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/console"
@@ -16,6 +17,7 @@ var startOrder = [...]host.Class{host.Sign, host.IO, host.Refill, host.Backgroun
 type job struct {
 	class     host.Class
 	run, done func()
+	due       time.Duration // when its step ended
 }
 
 // queue is the jobs of one class, oldest first.
@@ -31,6 +33,9 @@ type jobs struct {
 	// idle is a stack, so that the worker woken is the one with the warmest cache.
 	idle    []*worker
 	workers sync.WaitGroup
+	// lodger stands for the loop, which runs a brief job itself.
+	lodger    worker
+	signTakes time.Duration // about the longest of the recent Sign jobs
 }
 
 // worker is a goroutine that outlives its jobs, because curve arithmetic needs
@@ -53,13 +58,14 @@ func (p *Process) SetCores(cores int) {
 
 // Work implements host.Host.
 func (p *Process) Work(class host.Class, run, done func()) {
-	p.asked = append(p.asked, job{class, run, done})
+	p.asked = append(p.asked, job{class: class, run: run, done: done})
 }
 
 // queueJobs lets a step's jobs start, now that it has ended.
-func (p *Process) queueJobs() {
+func (p *Process) queueJobs(now time.Duration) {
 	for _, j := range p.asked {
 		q := &p.jobs.queues[j.class]
+		j.due = now
 		q.waiting = append(q.waiting, j)
 	}
 	clear(p.asked)
@@ -137,14 +143,23 @@ func (p *Process) work(w *worker) {
 	defer console.EndOnPanic()
 	for range w.signal {
 		adoptSlack()
-		w.job.run()
-		p.mu.Lock()
-		p.jobs.queues[w.job.class].running--
-		if w.job.done != nil {
-			p.waiting = append(p.waiting, step{run: w.job.done, due: p.Clock()})
-		}
-		w.job = job{}
+		p.runJob(w)
 		p.takeTurn(w)
+	}
+}
+
+// runJob runs a worker's job, asks for its step, and locks the mutex.
+func (p *Process) runJob(w *worker) {
+	j, began := w.job, p.Clock()
+	j.run()
+	now := p.Clock()
+	p.mu.Lock()
+	p.jobs.queues[j.class].running--
+	if p.strain.worked(j, began, now); j.class == host.Sign {
+		p.jobs.signTakes = max(now-began, p.jobs.signTakes-p.jobs.signTakes/8)
+	}
+	if w.job = (job{}); j.done != nil {
+		p.waiting = append(p.waiting, step{run: j.done, due: now})
 	}
 }
 

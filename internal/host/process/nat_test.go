@@ -14,6 +14,8 @@ import (
 type nat struct {
 	// era counts the times that it has forgotten its ports.
 	era atomic.Int32
+	// With stale, the entries that it has forgotten stay and swallow their packets.
+	stale bool
 }
 
 func (n *nat) relay(inside *net.UDPConn, to string) {
@@ -28,6 +30,9 @@ func (n *nat) relay(inside *net.UDPConn, to string) {
 			return
 		}
 		m := mapping{from, n.era.Load()}
+		if n.stale && m.era > 0 && ports[mapping{from, 0}] != nil {
+			continue
+		}
 		if ports[m] == nil {
 			outside := must(net.Dial("udp", to))
 			defer outside.Close()
@@ -43,7 +48,11 @@ func (n *nat) relay(inside *net.UDPConn, to string) {
 	}
 }
 
-func TestAListenerFollowsADialerToANewPort(t *testing.T) {
+func TestAListenerFollowsADialerToANewPort(t *testing.T) { crossNAT(t, new(nat)) }
+
+func TestADialerGetsPastAStaleNATEntry(t *testing.T) { crossNAT(t, &nat{stale: true}) }
+
+func crossNAT(t *testing.T, n *nat) {
 	t.Parallel()
 	c := newCluster()
 	a, b := startNode(t, c, ident.Peer{Coordinator: 1}), startNode(t, c, ident.Peer{Party: 2})
@@ -53,7 +62,6 @@ func TestAListenerFollowsADialerToANewPort(t *testing.T) {
 		inside, _ = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(address)))
 	}
 	defer inside.Close()
-	var n nat
 	go n.relay(inside, b.address)
 	a.dial(b, address)
 	linked(t, a, b)

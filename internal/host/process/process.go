@@ -1,7 +1,7 @@
 // Package process is the real host.Host.
 //
-// There is no event loop. Whichever goroutine has an event (a connection's
-// reader, a worker, a timer, an API handler) takes the machine's turn if that is
+// Whichever goroutine has an event (the loop that reads datagrams and keeps time, a
+// reader of TCP, a worker, an API handler) takes the machine's turn if that is
 // free, and runs every step that waits. Then it lets go, and writes the messages
 // that they sent. If the turn is taken it leaves its step behind, so no worker
 // ever stands idle for the turn, and the turn never waits for a core.
@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -24,24 +25,28 @@ import (
 // maxTurn is how long a goroutine goes on to run steps that others have left meanwhile.
 const maxTurn = 2 * time.Millisecond
 
+// jobDelay is how long a job may wait for the steps behind its own, so that its worker need not be woken.
+const jobDelay = 100 * time.Microsecond
+
 // Process runs one machine.
 type Process struct {
-	log   *slog.Logger
-	net   *transport.Network
-	start time.Time
+	log  *slog.Logger
+	net  *transport.Network
+	loop *loop.Loop
 
 	mu      sync.Mutex // never held during a step
 	taken   bool       // the machine's turn
 	waiting []step
 	stopped bool // changed only on the turn
 	jobs    jobs
+	strain  strain
 
 	// These belong to whoever has the turn.
 	now    time.Duration // when the current step began
 	timers timers
 	asked  []job // by the current step
 	spare  []step
-	strain strain
+	waits  waits
 }
 
 type step struct {
@@ -54,12 +59,30 @@ var _ host.Host = (*Process)(nil)
 
 // New returns a process that sends through net.
 func New(net *transport.Network, log *slog.Logger) *Process {
-	now := time.Now()
-	p := &Process{log: log, net: net, start: now.Add(-time.Duration(now.UnixNano()) % host.Phase)}
+	p := &Process{log: log, net: net}
 	p.SetCores(runtime.GOMAXPROCS(0))
-	p.timers.alarm, p.timers.stop = time.NewTimer(time.Hour), make(chan struct{})
-	go p.keepTime()
+	p.loop = loop.New()
+	p.timers.fire = p.fireTimers
+	p.timers.alarm = p.loop.NewAlarm(func() { p.Post(p.timers.fire) })
+	p.loop.Start((*rounds)(p))
 	return p
+}
+
+// Loop implements transport.Turn.
+func (p *Process) Loop() *loop.Loop { return p.loop }
+
+// Leave implements transport.Turn.
+func (p *Process) Leave(f func()) {
+	now := p.Clock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.waiting = append(p.waiting, step{run: f, due: now})
+}
+
+// Run implements transport.Turn.
+func (p *Process) Run() {
+	p.mu.Lock()
+	p.takeTurn(nil)
 }
 
 // Step runs f on the machine's turn, perhaps on another goroutine, and waits for
@@ -91,15 +114,12 @@ func (p *Process) Post(f func()) (pending <-chan struct{}) {
 func (p *Process) takeTurn(caller *worker) {
 	defer console.EndOnPanic()
 	var outbox transport.Outbox
-	for begun := time.Now(); !p.taken && len(p.waiting) > 0; {
+	for begun := p.Clock(); !p.taken && len(p.waiting) > 0; {
 		if outbox = p.runSteps(); len(p.waiting) == 0 {
 			break
 		}
-		if time.Since(begun) > maxTurn { // the caller has work of its own to get back to
-			go func() {
-				p.mu.Lock()
-				p.takeTurn(nil)
-			}()
+		if p.Clock()-begun > maxTurn { // the caller has work of its own to get back to
+			go p.Run()
 			break
 		}
 		p.wakeWorkers()
@@ -107,7 +127,9 @@ func (p *Process) takeTurn(caller *worker) {
 		outbox = transport.Outbox{}
 		p.mu.Lock()
 	}
-	if caller != nil {
+	if caller == &p.jobs.lodger {
+		p.jobs.lodge()
+	} else if caller != nil {
 		p.rest(caller)
 	}
 	p.wakeWorkers()
@@ -118,22 +140,27 @@ func (p *Process) takeTurn(caller *worker) {
 func (p *Process) runSteps() transport.Outbox {
 	steps := p.waiting
 	p.taken, p.waiting = true, p.spare
-	for i, s := range steps {
-		if i == 0 {
+	now := p.Clock()
+	woken := now
+	for _, s := range steps {
+		if p.strain.begin(now); now-woken < jobDelay {
 			p.mu.Unlock()
 		} else {
+			woken = now
 			p.wakeWorkers()
 		}
 		if !p.stopped {
-			p.now = p.Clock()
-			p.strain.waited(p.now, p.now-s.due)
+			p.now = max(p.now, now)
+			p.waits.add(now, now-s.due)
 			s.run()
 		}
 		if s.over != nil {
 			close(s.over)
 		}
 		p.mu.Lock()
-		p.queueJobs()
+		now = p.Clock()
+		p.strain.stepped(s, now)
+		p.queueJobs(now)
 	}
 	clear(steps)
 	p.taken, p.spare = false, steps[:0]
@@ -143,12 +170,12 @@ func (p *Process) runSteps() transport.Outbox {
 // Stop runs no more steps, and waits for the jobs that have begun.
 func (p *Process) Stop() {
 	p.Step(func() {
-		close(p.timers.stop)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.stopped = true
 		p.jobs.stop()
 	})
+	p.loop.Close()
 	p.jobs.workers.Wait()
 }
 
@@ -156,7 +183,7 @@ func (p *Process) Stop() {
 func (p *Process) Now() time.Duration { return p.now }
 
 // Clock is what Now would be in a step that began now. Any goroutine may call it.
-func (p *Process) Clock() time.Duration { return time.Since(p.start) }
+func (p *Process) Clock() time.Duration { return p.loop.Clock() }
 
 // Random implements host.Host.
 func (*Process) Random(b []byte) { rand.Read(b) }

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"container/heap"
 	"time"
+
+	"keelway.example/oncesig/internal/host/loop"
 )
 
 // timers share one alarm, so that those due together cost one wake-up and run
 // in the order of their deadlines.
 type timers struct {
-	alarm   *time.Timer
-	stop    chan struct{}
+	alarm   *loop.Alarm
+	fire    func() // fireTimers, bound once
 	pending timerHeap
 	made    uint64
 }
@@ -31,19 +33,6 @@ func (p *Process) After(d time.Duration, f func()) {
 	}
 }
 
-// keepTime is one goroutine for all alarms, since a new one for each would have
-// to grow its stack for the curve arithmetic of a dispatch.
-func (p *Process) keepTime() {
-	for {
-		select {
-		case <-p.timers.alarm.C:
-			p.Step(p.fireTimers)
-		case <-p.timers.stop:
-			return
-		}
-	}
-}
-
 // fireTimers leaves timers that are set meanwhile for a later turn, so that one
 // which keeps setting itself cannot shut out other events.
 func (p *Process) fireTimers() {
@@ -57,7 +46,7 @@ func (p *Process) fireTimers() {
 	}
 }
 
-func (p *Process) setAlarm() { p.timers.alarm.Reset(p.timers.pending[0].due - p.Clock()) }
+func (p *Process) setAlarm() { p.timers.alarm.Set(p.timers.pending[0].due) }
 
 type timerHeap []*timer
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"sync"
@@ -19,26 +20,27 @@ var (
 
 // conn is one authenticated connection.
 type conn struct {
-	peer   ident.Peer
-	class  class
-	dialed bool
-	socket *socket
-	tls    *tls.Conn
-	link   *link // set in the step that attaches it
+	network  *Network
+	peer     ident.Peer
+	class    Class
+	dialed   bool
+	socket   *socket
+	tls      *tls.Conn
+	link     *link // set in the step that attaches it
+	attached bool  // used in steps
 
 	silent atomic.Int32 // ticks spent waiting for bytes; notWaiting while the reader is busy
 	quiet  int          // ticks since something was sent; used in steps
 
 	datagrams *datagrams
-	// deliver hands messages to the machine, and returns the slice emptied. It is set before reading starts.
-	deliver func([]wire.Message) []wire.Message
+	inbox     inbox
 
-	failOnce sync.Once
-	failed   chan struct{}
-	cause    error
+	live context.Context // until it fails
+	end  context.CancelCauseFunc
 
 	mu       sync.Mutex
 	backlog  []byte // frames
+	prodded  bool   // the session has frames for TLS
 	flushing bool   // someone is bound to flush the backlog, and owns the fields below
 	spare    []byte
 	next     *conn // in an Outbox
@@ -46,15 +48,10 @@ type conn struct {
 
 const notWaiting = -1 << 30
 
-// fail closes the connection with a reset, so that the kernel does not go on to
-// deliver old messages after newer ones have taken another connection.
+// fail ends the connection. The first cause is the one that counts.
 func (c *conn) fail(cause error) {
-	c.failOnce.Do(func() {
-		c.cause = cause
-		close(c.failed)
-		_ = c.socket.SetLinger(0) // fails only if the socket is closed already
-		c.socket.Close()
-	})
+	c.end(cause)
+	c.socket.reset()
 }
 
 // queue adds a frame, and reports whether the caller must see to a flush.
@@ -73,9 +70,20 @@ func (c *conn) queue(m wire.Message) (mustFlush bool, err error) {
 
 // prod causes a flush, which carries the session's control frames.
 func (c *conn) prod() {
-	if mustFlush, _ := c.queue(nil); mustFlush { // with a full backlog a flush is under way
+	c.mu.Lock()
+	mustFlush := !c.flushing
+	c.flushing, c.prodded = true, true
+	c.mu.Unlock()
+	if mustFlush {
 		c.flush()
 	}
+}
+
+// flushDue reports whether frames have yet to reach the session.
+func (c *conn) flushDue() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.flushing && c.live.Err() == nil
 }
 
 // heard notes a sign of life that did not come over TCP.
@@ -89,11 +97,11 @@ func (c *conn) heard() {
 func (c *conn) take() (frames []byte, more bool) {
 	c.mu.Lock()
 	frames = c.backlog
-	if c.flushing = len(frames) > 0; !c.flushing {
+	if c.flushing = len(frames) > 0 || c.prodded; !c.flushing {
 		c.mu.Unlock()
 		return nil, false
 	}
-	c.backlog, c.spare = c.spare, reusable(frames, maxKeptBacklog[c.class])
+	c.backlog, c.spare, c.prodded = c.spare, reusable(frames, maxKeptBacklog[c.class]), false
 	c.mu.Unlock()
 	return c.datagrams.route(frames), true
 }
@@ -152,49 +160,37 @@ func (c *conn) write(frames []byte) (sent bool, err error) {
 	return c.socket.trySend()
 }
 
-// read decodes messages until the connection fails. All that arrived together
-// are handed over together, just before it goes back to the kernel for more.
+// read gives the session its frames until the connection fails. The messages of all that
+// arrived together are handed over together, just before it goes back to the kernel for more.
 func (c *conn) read() error {
-	var batch []wire.Message
 	c.socket.afterRead = func() { c.silent.Store(notWaiting) }
 	c.socket.beforeRead = func() {
-		batch = c.deliver(batch)
+		c.datagrams.catchUp()
 		c.silent.Store(0)
 	}
-	defer c.socket.beforeRead()
 	r, header := bufio.NewReaderSize(c.tls, readBuffer), new([headerSize]byte)
 	for {
-		payload, err := readFrame(r, header, wire.MaxMessage)
+		payload, err := readFrame(r, header, datagram.MaxFrame)
 		if err != nil {
 			return err
 		}
-		if len(payload) == 0 {
-			continue
-		}
-		if datagram.IsControl(payload) {
-			batch = c.deliver(batch)
+		if len(payload) > 0 {
 			c.datagrams.control(payload)
-			continue
 		}
-		m, err := wire.Decode(payload)
-		if err != nil {
-			return err
-		}
-		batch = append(batch, m)
 	}
 }
 
 // Outbox is the connections that a step wrote to.
 type Outbox struct{ first, last *conn }
 
-// add puts urgent connections ahead of bulk ones, and otherwise keeps the order of sending.
+// add puts urgent connections ahead of the others, and otherwise keeps the order of sending.
 func (o *Outbox) add(c *conn) {
 	if o.last == nil {
 		c.next, o.first = o.first, c
 	} else {
 		c.next, o.last.next = o.last.next, c
 	}
-	if c.class == urgent {
+	if c.class == Urgent {
 		o.last = c
 	}
 }

@@ -6,41 +6,34 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/datagram"
-	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/host/loop"
 )
 
-var datagramClasses = [classes]datagram.Class{urgent: datagram.Urgent, bulk: datagram.Bulk}
+var datagramClasses = [classes]datagram.Class{Urgent: datagram.Urgent, Bulk: datagram.Bulk, Results: datagram.Urgent}
 
-// datagrams gives a connection's datagram.Session its socket, clock and locks.
+// datagrams gives a connection's datagram.Session its sockets, clock and lock.
 type datagrams struct {
-	network *Network
-	conn    *conn
-	start   time.Time
-	due     atomic.Int64 // by the clock of the network's alarms
+	conn  *conn
+	loop  *loop.Loop
+	alarm *loop.Alarm
 
 	mu      sync.Mutex // never held while waiting for a step
 	session *datagram.Session
 	socket  *udpSocket // nil until there is an address
 	remote  netip.AddrPort
+	pipes   pipes
+	onTCP   bool // as last logged
 	closed  bool
-	helped  bool // a goroutine is delivering for the reader
-
-	// delivering keeps messages in order between the readers of TCP and UDP.
-	delivering sync.Mutex
-	payloads   [][]byte
-	batch      []wire.Message
 }
 
 // newDatagrams is told how long the handshake took, which is one or two round trips.
-func newDatagrams(n *Network, c *conn, handshake time.Duration) *datagrams {
-	d := &datagrams{network: n, conn: c, start: time.Now()}
-	d.due.Store(int64(datagram.Never))
+func newDatagrams(c *conn, handshake time.Duration) *datagrams {
+	d := &datagrams{conn: c, loop: c.network.turn.Loop()}
 	side := datagram.Listener
 	if c.dialed {
 		side = datagram.Dialer
@@ -49,86 +42,105 @@ func newDatagrams(n *Network, c *conn, handshake time.Duration) *datagrams {
 	rand.Read(secret[:])
 	d.session = datagram.New(datagram.Config{
 		Side: side, Class: datagramClasses[c.class], Secret: secret, Room: socketRoom(),
-		WaitUntil: min(4*handshake+minDatagramWait, maxDatagramWait),
+		WaitUntil: d.loop.Clock() + min(4*handshake+minDatagramWait, maxDatagramWait),
 		Sink: func(datagrams []byte, size int) {
 			if d.socket != nil {
 				d.socket.send(datagrams, size)
 			}
 		},
 	})
+	d.alarm = d.loop.NewAlarm(func() { d.use(func(time.Duration) {}) })
 	return d
 }
 
 // use runs f under the lock, and then does whatever the session has left to do.
 func (d *datagrams) use(f func(now time.Duration)) {
-	defer console.EndOnPanic()
-	d.mu.Lock()
-	if d.closed {
-		d.mu.Unlock()
-		return
-	}
-	now, carried := time.Since(d.start), d.session.Carrying()
-	f(now)
-	d.network.alarms.set(d, d.session.Poll(now))
-	err, control, fellBack := d.session.Err(), d.session.HasControl(), carried && !d.session.Carrying()
-	if d.session.Backlog() > maxBacklog {
-		err = errBacklog
-	}
-	d.mu.Unlock()
-	if fellBack {
-		d.network.log.Warn("datagrams no longer pass: the link falls back to TCP", "peer", d.conn.peer.String(), "peer_cell", d.conn.peer.Cell)
-	}
-	if err != nil {
-		d.conn.fail(err)
-	} else if control {
+	if d.poll(f) {
 		d.conn.prod()
 	}
 }
 
+// poll is use, except that it only reports whether there are frames for TLS.
+func (d *datagrams) poll(f func(now time.Duration)) (control bool) {
+	defer console.EndOnPanic()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return false
+	}
+	now := d.loop.Clock()
+	f(now)
+	d.alarm.Set(d.session.Poll(now))
+	if err := d.session.Err(); err != nil {
+		go d.conn.fail(err)
+	} else if d.session.Backlog() > maxBacklog {
+		go d.conn.fail(errBacklog)
+	}
+	return d.session.HasControl()
+}
+
 // route takes frames from the connection's flusher, and returns what is for TLS.
 func (d *datagrams) route(frames []byte) (tls []byte) {
-	d.use(func(time.Duration) { tls = d.session.Write(frames) })
+	if d.poll(func(time.Duration) { d.session.Queue(frames) }) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		tls = d.session.Write(nil)
+		d.carried(d.loop.Clock(), len(tls))
+	}
 	return tls
 }
 
-// control takes a control frame from the connection's reader.
+// control takes a frame from the connection's reader.
 func (d *datagrams) control(frame []byte) {
+	if datagram.IsProbe(frame) {
+		d.drain()
+	}
 	d.use(func(now time.Duration) {
 		_, known := d.session.ID()
 		d.session.Control(now, frame)
+		d.carried(now, len(frame))
 		switch id, ok := d.session.ID(); {
 		case known || !ok:
 		case d.conn.dialed:
 			d.aim(now, netip.AddrPort{}, addrPort(d.conn.socket.RemoteAddr()))
 		default:
-			d.network.sessions.Store(id, d)
+			d.conn.network.sessions.Store(id, d)
 		}
 	})
-	d.deliver()
 }
 
-// aim points the session at an address. Without a socket, frames stay on TCP.
+// aim points the session at an address, from a new socket. Without one, packets stay on TCP.
 func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
-	socket, err := dialUDP(from, to)
-	if err != nil {
+	socket, err := dialUDP(from, to, d.loop, func() bool {
+		more := d.read()
+		d.conn.inbox.deliver(true)
+		return more
+	})
+	if d.session.Aim(now); err != nil {
 		return
 	}
-	if old := d.socket; old != nil {
-		d.network.running.Go(func() { old.Close() })
+	if d.socket != nil {
+		d.socket.close()
 	}
 	d.socket, d.remote = socket, to
-	d.session.Aim(now)
-	d.network.running.Go(func() { socket.read(d.receive, d.deliverSoon) })
 }
 
-func (d *datagrams) receive(datagrams [][]byte) {
+// read takes in some datagrams, and reports whether more may wait.
+func (d *datagrams) read() (more bool) {
 	d.use(func(now time.Duration) {
-		for _, b := range datagrams {
+		more = d.socket != nil && d.socket.read(func(b []byte) {
 			if d.session.Receive(now, b) {
 				d.conn.heard()
 			}
-		}
+		})
 	})
+	return more
+}
+
+// drain takes in the datagrams that have arrived, for a caller that cannot count on the loop to have done so.
+func (d *datagrams) drain() {
+	for i := 0; i < maxDrainReads && d.read(); i++ {
+	}
 }
 
 // receiveFrom takes a datagram that came to the listener from an address with no socket of its own.
@@ -138,50 +150,27 @@ func (d *datagrams) receiveFrom(from netip.AddrPort, b []byte) {
 			d.aim(now, addrPort(d.conn.socket.LocalAddr()), from)
 		}
 	})
-	d.deliver()
+	d.conn.inbox.deliver(false)
 }
 
-// deliverSoon is for the socket's reader. A socket drops what it cannot hold, so
-// under load the reader leaves the steps to a goroutine, unless that is far behind.
-func (d *datagrams) deliverSoon() {
-	d.mu.Lock()
-	ready, helped := d.session.Ready(), d.helped
-	d.helped = helped || ready >= handOverBytes
-	d.mu.Unlock()
-	switch {
-	case ready == 0 || helped && ready < maxUndelivered:
-	case helped || ready < handOverBytes:
-		d.deliver()
-	default:
-		d.network.running.Go(func() {
-			for more := true; more; {
-				d.deliver()
-				d.mu.Lock()
-				more = d.session.Ready() > 0
-				d.helped = more
-				d.mu.Unlock()
-			}
-		})
+// catchUp is for a reader of TCP, before it reads more. It waits while the machine is far behind.
+func (d *datagrams) catchUp() {
+	for d.conn.inbox.deliver(false); d.ready() >= maxReady && pause(d.conn.live, time.Millisecond); {
 	}
 }
 
-// deliver hands the machine the messages that have become whole.
-func (d *datagrams) deliver() {
-	d.delivering.Lock()
-	defer d.delivering.Unlock()
+func (d *datagrams) ready() int {
 	d.mu.Lock()
-	d.session.Take(func(payload []byte) { d.payloads = append(d.payloads, payload) })
-	d.mu.Unlock()
-	for _, payload := range d.payloads {
-		m, err := wire.Decode(payload)
-		if err != nil {
-			d.conn.fail(err)
-			break
-		}
-		d.batch = append(d.batch, m)
-	}
-	clear(d.payloads)
-	d.payloads, d.batch = d.payloads[:0], d.conn.deliver(d.batch)
+	defer d.mu.Unlock()
+	return d.session.Ready()
+}
+
+// take appends the messages that have become whole.
+func (d *datagrams) take(payloads [][]byte) [][]byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.session.Take(func(payload []byte) { payloads = append(payloads, payload) })
+	return payloads
 }
 
 func (d *datagrams) stats() datagram.Stats {
@@ -190,17 +179,47 @@ func (d *datagrams) stats() datagram.Stats {
 	return d.session.Stats()
 }
 
-// close returns once the socket's reader has delivered its last. It is not for steps.
+// tend is called at each tick. It returns how long messages were last held up, if they now get through again.
+func (d *datagrams) tend(now time.Duration) (heldUp time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c := d.conn
+	d.retirePipes()
+	if c.dialed && d.session.Stale(now) {
+		go d.use(func(now time.Duration) { d.aim(now, netip.AddrPort{}, addrPort(c.socket.RemoteAddr())) })
+	}
+	if onTCP := d.session.OnTCP(); onTCP != d.onTCP && c.class == Urgent {
+		if d.onTCP = onTCP; onTCP {
+			c.network.log.Warn("datagrams no longer pass, or UDP loses too many: the link uses TCP", "peer", c.peer.String(), "peer_cell", c.peer.Cell)
+		} else {
+			c.network.log.Info("datagrams pass again: the link uses UDP", "peer", c.peer.String(), "peer_cell", c.peer.Cell)
+		}
+	}
+	return d.session.TakeHoldUp()
+}
+
+// sent returns a test of whether the peer has all that has been written by now.
+func (d *datagrams) sent() (arrived func() bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	written := d.session.Written()
+	return func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.closed || d.session.Arrived() >= written
+	}
+}
+
 func (d *datagrams) close() {
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.closed = true
-	d.network.alarms.remove(d)
+	d.alarm.Remove()
 	if id, ok := d.session.ID(); ok {
-		d.network.sessions.CompareAndDelete(id, d)
+		d.conn.network.sessions.CompareAndDelete(id, d)
 	}
-	d.mu.Unlock()
 	if d.socket != nil {
-		d.socket.Close()
+		d.socket.close()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,14 +31,14 @@ func (n *Network) keepDialing(ctx context.Context, t Target) {
 	}
 }
 
-// dial serves a pair of connections until either fails. Its error is nil if
+// dial serves one connection of each class until any fails. Its error is nil if
 // they were made.
 func (n *Network) dial(ctx context.Context, t Target) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var both sync.WaitGroup
-	for class := range classes {
-		both.Go(func() {
+	var all sync.WaitGroup
+	for class := range classesBetween(n.self, ident.Peer{Party: t.Party}) {
+		all.Go(func() {
 			c, err := n.connect(ctx, t, class)
 			if err == nil {
 				_ = n.run(ctx, c) // the link's end is logged with its cause
@@ -46,49 +47,72 @@ func (n *Network) dial(ctx context.Context, t Target) error {
 			cancel(err)
 		})
 	}
-	both.Wait()
+	all.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, errLinkDown) {
 		return err
 	}
 	return nil
 }
 
-func (n *Network) connect(ctx context.Context, t Target, class class) (*conn, error) {
-	tcp, err := connectTCP(ctx, t.Address)
+func (n *Network) connect(ctx context.Context, t Target, class Class) (*conn, error) {
+	tcp, err := ConnectTCP(ctx, t.Address)
 	if err != nil {
 		return nil, err
 	}
-	return n.handshake(ctx, tcp, func(s *socket) (*Session, error) {
-		return n.credentials.Connect(s, n.manifest.Load(), n.self, class == bulk, t)
+	var session *Session
+	began := time.Now()
+	s, err := greet(ctx, tcp, func(s *socket) (err error) {
+		session, err = n.credentials.Connect(s, n.manifest.Load(), n.self, class, t)
+		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return n.newConn(s, session, time.Since(began)), nil
 }
 
-// connectTCP starts a fresh attempt now and then without giving up on earlier
-// ones, so a healed path is found quickly however long its round trip is.
-func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+// lookUp is a variable for tests.
+var lookUp = net.DefaultResolver.LookupHost
+
+// ConnectTCP tries each of a name's addresses in turn, and starts a fresh attempt
+// now and then without giving up on earlier ones. So a dead address hides no other,
+// and a healed path is found quickly however long its round trip is.
+func ConnectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type outcome struct {
-		conn net.Conn
-		err  error
+	name, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
 	}
-	outcomes := make(chan outcome)
-	for {
-		go func() {
-			dialer := net.Dialer{Timeout: connectTimeout}
-			conn, err := dialer.DialContext(ctx, "tcp", address)
-			select {
-			case outcomes <- outcome{conn, err}:
-			case <-ctx.Done():
-				if err == nil {
-					conn.Close()
+	addresses, err := lookUp(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	type outcome struct {
+		address string
+		conn    net.Conn
+		err     error
+	}
+	outcomes, failed := make(chan outcome), map[string]bool{}
+	for i := 0; ; i++ {
+		if next := addresses[i%len(addresses)]; !failed[next] {
+			go func() {
+				conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", net.JoinHostPort(next, port))
+				select {
+				case outcomes <- outcome{next, conn, err}:
+				case <-ctx.Done():
+					if err == nil {
+						conn.Close()
+					}
 				}
-			}
-		}()
+			}()
+		}
 		select {
 		case o := <-outcomes:
-			tcp, _ := o.conn.(*net.TCPConn)
-			return tcp, o.err
+			if failed[o.address] = true; o.err == nil || !slices.ContainsFunc(addresses, func(a string) bool { return !failed[a] }) {
+				tcp, _ := o.conn.(*net.TCPConn)
+				return tcp, o.err
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-time.After(connectStagger):
@@ -126,15 +150,28 @@ func (n *Network) Serve(l *net.TCPListener) {
 }
 
 func (n *Network) accept(handshaking context.Context, tcp *net.TCPConn) {
-	c, err := n.handshake(handshaking, tcp, func(s *socket) (*Session, error) {
-		return n.credentials.Accept(s, n.manifest.Load(), func(Hello) (ident.Peer, error) { return n.self, nil })
-	})
-	if err == nil {
-		if err = n.run(n.ctx, c); !errors.Is(err, errTooMany) {
-			return
+	var session *Session
+	var piped *datagrams
+	began := time.Now()
+	s, err := greet(handshaking, tcp, func(s *socket) error {
+		first, err := s.peek()
+		switch {
+		case err != nil:
+		case IsPipe(first):
+			piped, err = n.admitPipe(s)
+		default:
+			session, err = n.credentials.Accept(s, n.manifest.Load(), func(Hello) (ident.Peer, error) { return n.self, nil })
 		}
+		return err
+	})
+	switch {
+	case err != nil:
+		n.complain(tcp.RemoteAddr(), err)
+	case piped != nil:
+		piped.servePipe(s)
+	case errors.Is(n.run(n.ctx, n.newConn(s, session, time.Since(began))), errTooMany):
+		n.complain(tcp.RemoteAddr(), errTooMany)
 	}
-	n.complain(tcp.RemoteAddr(), err)
 }
 
 func (n *Network) complain(from net.Addr, err error) {
@@ -146,16 +183,14 @@ func (n *Network) complain(from net.Addr, err error) {
 
 var errSlowHandshake = errors.New("the handshake did not finish in time")
 
-// handshake closes tcp if it fails.
-func (n *Network) handshake(ctx context.Context, tcp *net.TCPConn, shake func(*socket) (*Session, error)) (*conn, error) {
+// greet bounds the time of a connection's first exchange, and closes it if that fails.
+func greet(ctx context.Context, tcp *net.TCPConn, exchange func(*socket) error) (*socket, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	disarm := context.AfterFunc(ctx, func() { tcp.Close() })
-	var session *Session
-	began := time.Now()
 	s, err := newSocket(tcp)
 	if err == nil {
-		session, err = shake(s)
+		err = exchange(s)
 	}
 	if !disarm() {
 		err = errSlowHandshake
@@ -164,13 +199,17 @@ func (n *Network) handshake(ctx context.Context, tcp *net.TCPConn, shake func(*s
 		tcp.Close()
 		return nil, err
 	}
+	return s, nil
+}
+
+// newConn returns a connection that must be given to run.
+func (n *Network) newConn(s *socket, session *Session, handshake time.Duration) *conn {
 	s.gathering = true
-	c := &conn{peer: session.Hello.Peer, dialed: session.dialed, socket: s, tls: session.Conn, failed: make(chan struct{})}
-	if session.Hello.Bulk {
-		c.class = bulk
-	}
-	c.datagrams = newDatagrams(n, c, time.Since(began))
-	return c, nil
+	c := &conn{network: n, peer: session.Hello.Peer, class: session.Hello.Class, dialed: session.dialed, socket: s, tls: session.Conn}
+	c.live, c.end = context.WithCancelCause(context.Background())
+	c.inbox.conn, c.inbox.step = c, c.inbox.receive
+	c.datagrams = newDatagrams(c, handshake)
+	return c
 }
 
 // admit checks a connection against the current manifest.

@@ -8,8 +8,9 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// A frame is a big-endian length and that many bytes. After the hellos, each
-// holds one wire message, or nothing if it only keeps the connection alive.
+// A frame is a big-endian length and that many bytes. After the hellos, those on TLS
+// belong to the connection's session. Those given to the session each hold one
+// wire message, or nothing if they only keep the connection alive.
 const headerSize = 4
 
 // ErrFrameTooLong means that a frame's length is past the limit.

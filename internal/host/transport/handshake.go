@@ -67,12 +67,12 @@ type Session struct {
 }
 
 // Connect shakes hands as the dialing end. The caller bounds the time it may take.
-func (c *Credentials) Connect(raw net.Conn, m *manifest.Manifest, self ident.Peer, bulk bool, to Target) (*Session, error) {
+func (c *Credentials) Connect(raw net.Conn, m *manifest.Manifest, self ident.Peer, class Class, to Target) (*Session, error) {
 	conn := tls.Client(raw, c.TLS(m))
 	if err := conn.Handshake(); err != nil {
 		return nil, err
 	}
-	ours := newHello(m, self, bulk)
+	ours := newHello(m, self, class)
 	if err := c.writeHello(conn, ours, dialerLabel); err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (c *Credentials) Connect(raw net.Conn, m *manifest.Manifest, self ident.Pee
 	if err != nil {
 		return nil, err
 	}
-	if peer := theirs.Peer; peer.Party != to.Party || peer.Cell != to.Cell || theirs.Bulk != bulk {
+	if peer := theirs.Peer; peer.Party != to.Party || peer.Cell != to.Cell || theirs.Class != class {
 		return nil, fmt.Errorf("party %d of cell %d answers there: %w", peer.Party, peer.Cell, ErrStranger)
 	}
 	return &Session{Conn: conn, Hello: theirs, dialed: true}, ours.agree(theirs)
@@ -102,7 +102,7 @@ func (c *Credentials) Accept(raw net.Conn, m *manifest.Manifest, answer func(Hel
 		return nil, err
 	}
 	// Answering even a hello that will be refused lets the dialer say what is wrong.
-	ours := newHello(m, self, theirs.Bulk)
+	ours := newHello(m, self, theirs.Class)
 	if err := c.writeHello(conn, ours, listenerLabel); err != nil {
 		return nil, err
 	}

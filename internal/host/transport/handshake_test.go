@@ -63,7 +63,7 @@ func TestWhomAPartyAccepts(t *testing.T) {
 		go func() {
 			raw := must(net.Dial("tcp", l.Addr().String()))
 			defer raw.Close()
-			_, err := must(NewCredentials(d.secret)).Connect(raw, d.manifest, d.self, false, Target{Party: 1})
+			_, err := must(NewCredentials(d.secret)).Connect(raw, d.manifest, d.self, Urgent, Target{Party: 1})
 			dialed <- err
 		}()
 		raw := must(l.Accept())

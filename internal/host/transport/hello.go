@@ -36,11 +36,11 @@ type Hello struct {
 	Oldest, Newest uint16 // wire versions
 	Cluster        ident.ClusterID
 	Peer           ident.Peer
-	Bulk           bool
+	Class          Class
 }
 
-func newHello(m *manifest.Manifest, self ident.Peer, bulk bool) Hello {
-	return Hello{Oldest: oldestVersion, Newest: wire.Version, Cluster: m.Cluster().ID, Peer: self, Bulk: bulk}
+func newHello(m *manifest.Manifest, self ident.Peer, class Class) Hello {
+	return Hello{Oldest: oldestVersion, Newest: wire.Version, Cluster: m.Cluster().ID, Peer: self, Class: class}
 }
 
 func (h *Hello) fields(c *codec.Codec) {
@@ -51,7 +51,8 @@ func (h *Hello) fields(c *codec.Codec) {
 	codec.Uint(c, &h.Peer.Party)
 	codec.Uint(c, &h.Peer.Coordinator)
 	c.Fixed(h.Peer.Incarnation[:])
-	c.Bool(&h.Bulk)
+	codec.Uint(c, &h.Class)
+	c.Require(h.Class < classes)
 	c.Require(h.Peer.IsParty() != (h.Peer.Coordinator != 0))
 }
 
@@ -63,7 +64,7 @@ func (h *Hello) agree(theirs Hello) error {
 		return ErrCluster
 	case max(h.Oldest, theirs.Oldest) > min(h.Newest, theirs.Newest):
 		return fmt.Errorf("%w: we speak %d to %d and %v speaks %d to %d", ErrVersion, h.Oldest, h.Newest, them, theirs.Oldest, theirs.Newest)
-	case !related(us, them):
+	case !related(us, them) || theirs.Class >= classesBetween(us, them):
 		return fmt.Errorf("%w: %v of cell %d and %v of cell %d", ErrCell, us, us.Cell, them, them.Cell)
 	}
 	return nil

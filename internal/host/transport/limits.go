@@ -3,19 +3,23 @@ package transport
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Timing. Silence is counted in ticks and not read off a clock, so a process
 // that was paused does not blame its peers.
 const (
-	tick        = 250 * time.Millisecond
+	tick        = 5 * host.Phase
 	quietTicks  = 2 // without sending, before a keep-alive
 	silentTicks = 6 // without hearing, before the connection is given up
 
 	// A new connection holds its frames back this long, to see whether datagrams pass.
 	minDatagramWait = 150 * time.Millisecond
 	maxDatagramWait = 3 * tick
+
+	// lastWords is how long Close waits for peers to acknowledge what was sent before it.
+	lastWords = 400 * time.Millisecond
 
 	redialPause      = 100 * time.Millisecond
 	connectStagger   = 200 * time.Millisecond // between SYNs; the kernel would wait a second, then two
@@ -26,17 +30,30 @@ const (
 
 // Sizes.
 const (
-	maxBacklog     = 4 * wire.MaxMessage // bytes waiting for one connection
-	maxInline      = 256 << 10           // bytes that a step's own goroutine will encrypt
-	handOverBytes  = 64 << 10            // of messages at once, from which a reader of datagrams runs no step
-	maxUndelivered = wire.MaxMessage
-	maxHello       = 1 << 10
-	readBuffer     = 16 << 10 // one TLS record
+	maxBacklog    = 4 * wire.MaxMessage // bytes waiting for one connection
+	maxInline     = 256 << 10           // bytes that a step's own goroutine will encrypt
+	handOverBytes = 64 << 10            // of messages at once, from which the loop leaves them to a goroutine
+	maxArrived    = 1 << 20             // bytes of decoded messages that wait for their step
+	maxReady      = wire.MaxMessage     // bytes behind those, from which TCP is not read
+	maxDrainReads = 256
+	maxHello      = 1 << 10
+	readBuffer    = 16 << 10 // one TLS record
 
-	maxHandshakes  = 256 // in progress; one more ends the oldest
-	maxPerIdentity = 16  // accepted connections, so eight incarnations
+	maxHandshakes   = 256 // in progress; one more ends the oldest
+	maxIncarnations = 8   // of one identity, whose connections are accepted
+)
+
+// Pipes. Each carries about 6 Mbit/s under CUBIC at 70 ms and 0.1% loss, and 2 at 1%.
+const (
+	maxPipes = 16
+	minPipes = 4 // for them to be used
+	// They are opened once TCP carries pipesFromBytes in a tick, on a path long enough for loss to matter.
+	pipesFromBytes = 16 << 10
+	pipesFromTrip  = 2 * time.Millisecond
+	pipePause      = 10 * time.Second // between tries
+	pipeIdleTicks  = 40               // unused beside UDP, before they are closed
 )
 
 // maxKeptBacklog is the largest buffer that a connection keeps between writes. The
 // urgent one holds a flooded coordinator's batches, or it would be grown again for each.
-var maxKeptBacklog = [classes]int{urgent: 2 << 20, bulk: 512 << 10}
+var maxKeptBacklog = [classes]int{Urgent: 2 << 20, Bulk: 512 << 10, Results: 512 << 10}

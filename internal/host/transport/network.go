@@ -1,11 +1,11 @@
 // Package transport carries wire messages between processes, over mutual
 // TLS 1.3 that is pinned to the manifest.
 //
-// A dial is two connections, one for urgent messages and one for bulk, and both
-// ends send on them. A link is all the connections to one incarnation of a peer.
-// It sends each class on its oldest connection, so order is kept within a class;
-// when a connection breaks, what was in it is lost. Wherever UDP passes, a
-// connection's frames go by datagram instead: see package datagram.
+// A dial is one connection for each class of message, and both ends send on them.
+// A link is all the connections to one incarnation of a peer. It sends each class
+// on its oldest connection, so order is kept within a class; when a connection
+// breaks, what was in it is lost. A connection's messages travel in the packets of
+// package datagram: by UDP, or else by TLS and, once that is busy, by pipes.
 package transport
 
 import (
@@ -20,26 +20,19 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-type class uint8
-
-const (
-	urgent class = iota
-	bulk
-	classes
-)
-
 var (
-	errLinkDown = errors.New("the link's other connection is gone")
+	errLinkDown = errors.New("another of the link's connections is gone")
 	errTooMany  = errors.New("too many connections from one identity")
 )
 
 // link is the connections to one peer, oldest first in each class.
 type link struct {
-	conns [classes][]*conn
+	conns [][]*conn // by class
 	up    bool
 	ready chan struct{} // closed once up
 }
@@ -49,8 +42,12 @@ type link struct {
 type Turn interface {
 	// Step returns once f has run.
 	Step(f func())
-	// Post may return sooner, with a channel that is closed once it has.
-	Post(f func()) (pending <-chan struct{})
+	// Leave only asks for f. Its caller is the loop, or goes on to call Run.
+	Leave(f func())
+	// Run runs the steps that wait, unless somebody else is doing so.
+	Run()
+	// Loop is what wakes for the machine's sockets and timers.
+	Loop() *loop.Loop
 }
 
 // Network is one process's links within one cell.
@@ -60,9 +57,9 @@ type Network struct {
 	log         *slog.Logger
 	manifest    atomic.Pointer[manifest.Manifest]
 	complained  atomic.Int64 // when a refused handshake was last logged
+	holdUp      atomic.Pointer[holdUp]
 
 	sessions sync.Map // datagram.ID to *datagrams, for accepted connections
-	alarms   *alarms
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -76,12 +73,13 @@ type Network struct {
 	accepted map[ident.Peer]int // by identity
 	dialers  map[Target]context.CancelFunc
 	outbox   Outbox
+	ticker   *loop.Alarm
 }
 
 // New returns a network that has no links until Start.
 func New(self ident.Peer, credentials *Credentials, m *manifest.Manifest, log *slog.Logger) *Network {
 	n := &Network{
-		self: self, credentials: credentials, log: log, alarms: newAlarms(),
+		self: self, credentials: credentials, log: log,
 		links: map[ident.Peer]*link{}, accepted: map[ident.Peer]int{}, dialers: map[Target]context.CancelFunc{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -92,11 +90,9 @@ func New(self ident.Peer, credentials *Credentials, m *manifest.Manifest, log *s
 // Start names the machine and the way to take its turn. It precedes Serve and Update.
 func (n *Network) Start(turn Turn, machine host.Machine) {
 	n.turn, n.machine = turn, machine
-	n.running.Go(func() {
-		for pause(n.ctx, tick) {
-			n.turn.Step(n.sweep)
-		}
-	})
+	sweep := n.sweep
+	n.ticker = turn.Loop().NewAlarm(func() { turn.Leave(sweep); turn.Run() })
+	n.ticker.Set(0)
 }
 
 // Update sets whom to accept and whom to dial. Links to processes that m no
@@ -125,8 +121,24 @@ func (n *Network) Update(m *manifest.Manifest, targets []Target) {
 	})
 }
 
-// Close ends every connection and waits for the network's goroutines.
+// Close gives what was sent a moment to arrive, ends every connection and waits for the network's goroutines.
 func (n *Network) Close() {
+	var conns []*conn
+	if n.turn != nil && n.ctx.Err() == nil {
+		n.turn.Step(func() { n.eachConn(func(c *conn) { conns = append(conns, c) }) })
+	}
+	patience, giveUp := context.WithTimeout(n.ctx, lastWords)
+	defer giveUp()
+	var checks []func() bool
+	for _, c := range conns {
+		for c.flushDue() && pause(patience, time.Millisecond) {
+		}
+		checks = append(checks, c.datagrams.sent())
+	}
+	for _, arrived := range checks {
+		for !arrived() && pause(patience, time.Millisecond) {
+		}
+	}
 	n.cancel()
 	n.running.Wait()
 }
@@ -137,11 +149,7 @@ func (n *Network) Send(to ident.Peer, m wire.Message) {
 	if l == nil || !l.up {
 		return
 	}
-	if m.Type().Bulk() {
-		n.sendOn(l.conns[bulk][0], m)
-	} else {
-		n.sendOn(l.conns[urgent][0], m)
-	}
+	n.sendOn(l.conns[classOf(m.Type(), Class(len(l.conns)))][0], m)
 }
 
 func (n *Network) sendOn(c *conn, m wire.Message) {
@@ -162,8 +170,8 @@ func (n *Network) Path(to ident.Peer) host.Path {
 	if l == nil || !l.up {
 		return host.Path{}
 	}
-	stats := l.conns[urgent][0].datagrams.stats()
-	return host.Path{Datagram: stats.Size, Loss: stats.Loss, Unsent: stats.Unsent}
+	stats := l.conns[Urgent][0].datagrams.stats()
+	return host.Path{Datagram: stats.Size, Loss: stats.Loss, Unsent: stats.Unsent, Delay: stats.Delay}
 }
 
 // TakeOutbox returns what the current step has sent.
@@ -183,8 +191,28 @@ func (n *Network) eachConn(f func(*conn)) {
 	}
 }
 
+// HoldUp returns the longest that urgent messages to a peer were held up since the last call. Any goroutine may call it.
+func (n *Network) HoldUp() (ident.Peer, time.Duration) {
+	if h := n.holdUp.Swap(nil); h != nil {
+		return h.peer, h.took
+	}
+	return ident.Peer{}, 0
+}
+
+type holdUp struct {
+	peer ident.Peer
+	took time.Duration
+}
+
 func (n *Network) sweep() {
+	now := n.turn.Loop().Clock()
+	if n.ctx.Err() == nil {
+		n.ticker.Set(host.Next(now, tick))
+	}
 	n.eachConn(func(c *conn) {
+		if took, worst := c.datagrams.tend(now), n.holdUp.Load(); c.class == Urgent && took > 0 && (worst == nil || took > worst.took) {
+			n.holdUp.Store(&holdUp{c.peer, took})
+		}
 		if c.silent.Add(1) >= silentTicks {
 			c.fail(errSilent)
 		} else if c.quiet++; c.quiet >= quietTicks {
@@ -197,51 +225,23 @@ func (n *Network) sweep() {
 func (n *Network) run(ctx context.Context, c *conn) error {
 	defer console.EndOnPanic()
 	defer context.AfterFunc(ctx, func() { c.fail(context.Cause(ctx)) })()
-	n.alarms.add(c.datagrams)
 	defer c.datagrams.close()
 	n.turn.Step(func() { n.attach(c) })
 	if c.link == nil {
 		c.fail(errTooMany)
-		return c.cause
+		return context.Cause(c.live)
 	}
-	// Nothing is read before LinkUp. If the other connection never comes, sweep ends the wait.
+	// Nothing is read before LinkUp. If the other connections never come, sweep ends the wait.
 	select {
 	case <-c.link.ready:
-		c.deliver = n.deliverer(c)
 		c.prod()
 		c.fail(c.read())
-	case <-c.failed:
+		c.datagrams.drain() // the peer's last words
+		c.inbox.deliver(false)
+	case <-c.live.Done():
 	}
 	n.turn.Step(func() { n.detach(c) })
-	return c.cause
-}
-
-// deliverer makes a connection's deliver. That waits for the step of the batch
-// before, which has mostly ended, so no thread is woken just to let a reader go on.
-func (n *Network) deliverer(c *conn) func([]wire.Message) []wire.Message {
-	var mu sync.Mutex
-	var arrived []wire.Message
-	var pending <-chan struct{}
-	receive := func() {
-		for _, m := range arrived {
-			if c.link.up {
-				n.machine.Receive(c.peer, m)
-			}
-		}
-		clear(arrived)
-	}
-	return func(batch []wire.Message) []wire.Message {
-		if len(batch) > 0 {
-			mu.Lock()
-			defer mu.Unlock()
-			if pending != nil {
-				<-pending
-			}
-			arrived, batch = batch, arrived
-			pending = n.turn.Post(receive)
-		}
-		return batch[:0]
-	}
+	return context.Cause(c.live)
 }
 
 func (n *Network) attach(c *conn) {
@@ -250,19 +250,20 @@ func (n *Network) attach(c *conn) {
 		c.fail(err)
 		return
 	}
+	among := classesBetween(n.self, c.peer)
 	if !c.dialed {
-		if n.accepted[c.peer.Identity()] == maxPerIdentity {
+		if n.accepted[c.peer.Identity()] == maxIncarnations*int(among) {
 			return
 		}
 		n.accepted[c.peer.Identity()]++
 	}
 	l := n.links[c.peer]
 	if l == nil {
-		l = &link{ready: make(chan struct{})}
+		l = &link{conns: make([][]*conn, among), ready: make(chan struct{})}
 		n.links[c.peer] = l
 	}
-	c.link, l.conns[c.class] = l, append(l.conns[c.class], c)
-	if !l.up && len(l.conns[urgent]) > 0 && len(l.conns[bulk]) > 0 {
+	c.link, c.attached, l.conns[c.class] = l, true, append(l.conns[c.class], c)
+	if !l.up && !slices.ContainsFunc(l.conns, func(conns []*conn) bool { return len(conns) == 0 }) {
 		l.up = true
 		close(l.ready)
 		n.log.Info("link up", "peer", c.peer.String(), "peer_cell", c.peer.Cell)
@@ -275,18 +276,19 @@ func (n *Network) detach(c *conn) {
 		n.accepted[c.peer.Identity()]--
 	}
 	l := c.link
+	c.attached = false
 	l.conns[c.class] = slices.DeleteFunc(l.conns[c.class], func(o *conn) bool { return o == c })
 	if len(l.conns[c.class]) > 0 || n.links[c.peer] != l {
 		return
 	}
 	delete(n.links, c.peer)
-	for _, other := range l.conns[bulk-c.class] {
+	for _, other := range slices.Concat(l.conns...) {
 		other.fail(errLinkDown)
 	}
 	if l.up {
 		l.up = false
 		if n.ctx.Err() == nil {
-			n.log.Warn("link down", "peer", c.peer.String(), "peer_cell", c.peer.Cell, "cause", c.cause)
+			n.log.Warn("link down", "peer", c.peer.String(), "peer_cell", c.peer.Cell, "cause", context.Cause(c.live))
 		}
 		n.machine.LinkDown(c.peer)
 	}

@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"net"
 	"sync"
+	"syscall"
 
 	"keelway.example/oncesig/internal/host/rawconn"
 )
@@ -34,6 +38,26 @@ func (s *socket) Read(b []byte) (int, error) {
 	s.beforeRead()
 	defer s.afterRead()
 	return s.Conn.Read(b)
+}
+
+// peek waits for a byte, and leaves it unread.
+func (s *socket) peek() (first byte, err error) {
+	var b [1]byte
+	closed := s.Raw.Read(func(fd uintptr) bool {
+		var n int
+		if n, _, err = syscall.Recvfrom(int(fd), b[:], syscall.MSG_PEEK); n == 0 && err == nil {
+			err = io.EOF
+		}
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	return b[0], cmp.Or(closed, err)
+}
+
+// reset closes the connection so that the kernel does not go on to deliver old
+// messages after newer ones have taken another.
+func (s *socket) reset() {
+	_ = s.SetLinger(0) // fails only if it is closed already
+	s.Close()
 }
 
 func (s *socket) Write(b []byte) (int, error) {

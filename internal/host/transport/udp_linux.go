@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"keelway.example/oncesig/internal/host/loop"
 )
 
 const (
@@ -19,17 +22,15 @@ const (
 	readsAtOnce = 16
 )
 
-// udpSocket is connected to one peer. Like rawconn, it makes its calls without telling the runtime.
+// udpSocket is connected to one peer, and used by one goroutine at a time. The
+// runtime knows nothing of it: the loop watches it, and its calls never block.
 type udpSocket struct {
-	*net.UDPConn
-	raw syscall.RawConn
+	fd   int
+	loop *loop.Loop
 
-	// Used by one sender at a time.
 	message unix.Msghdr
 	vector  unix.Iovec
 	segment segmentOption
-	errno   syscall.Errno
-	write   func(fd uintptr)
 }
 
 // segmentOption is the control message that says how large each datagram of a run is.
@@ -53,8 +54,8 @@ func listenUDP(at netip.AddrPort) (*net.UDPConn, error) {
 }
 
 // dialUDP connects from any port or, at a listener, from the listener's own.
-// Each peer then has its own buffer and reader, which strangers cannot fill.
-func dialUDP(from, to netip.AddrPort) (*udpSocket, error) {
+// Each peer then has its own buffer, which strangers cannot fill.
+func dialUDP(from, to netip.AddrPort, l *loop.Loop, readable func() (more bool)) (*udpSocket, error) {
 	var dialer net.Dialer
 	if from.IsValid() {
 		dialer = net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(from), Control: sharePort}
@@ -63,22 +64,25 @@ func dialUDP(from, to netip.AddrPort) (*udpSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &udpSocket{UDPConn: conn.(*net.UDPConn)}
-	if s.raw, err = s.SyscallConn(); err == nil {
-		err = s.tune(to.Addr().Is4())
-	}
-	if err != nil {
-		conn.Close()
+	defer conn.Close()
+	s := &udpSocket{loop: l}
+	if s.fd, err = takeOver(conn.(*net.UDPConn), to.Addr().Is4()); err != nil {
 		return nil, err
 	}
 	s.message.Iov, s.message.Iovlen = &s.vector, 1
 	s.segment.Level, s.segment.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	s.segment.SetLen(unix.CmsgLen(2))
 	s.message.Control = (*byte)(unsafe.Pointer(&s.segment))
-	s.write = func(fd uintptr) {
-		_, _, s.errno = syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&s.message)), 0)
+	if err := l.Watch(s.fd, readable); err != nil {
+		s.close()
+		return nil, err
 	}
 	return s, nil
+}
+
+func (s *udpSocket) close() {
+	s.loop.Forget(s.fd)
+	unix.Close(s.fd)
 }
 
 // socketRoom is the buffer that the kernel grants, by default 416 KiB on many. It is zero if unknown.
@@ -91,19 +95,27 @@ var socketRoom = sync.OnceValue(func() (room int) {
 	return max(room, 0)
 })
 
-// tune forbids fragments, so that probes find the true MTU. The rest only saves time.
-func (s *udpSocket) tune(ipv4 bool) (err error) {
-	_, _ = s.SetReadBuffer(udpBuffer), s.SetWriteBuffer(udpBuffer)
-	_ = sharePort("", "", s.raw) // a chance port must not keep a party from listening on it
-	_ = s.raw.Control(func(fd uintptr) {
+// takeOver returns a second descriptor of the socket. It forbids fragments, so
+// that probes find the true MTU. The other settings only save time.
+func takeOver(conn *net.UDPConn, ipv4 bool) (own int, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	_, _ = conn.SetReadBuffer(udpBuffer), conn.SetWriteBuffer(udpBuffer)
+	_ = sharePort("", "", raw) // a chance port must not keep a party from listening on it
+	closed := raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
 		if ipv4 {
 			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 		} else {
 			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
 		}
+		if err == nil {
+			own, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+		}
 	})
-	return err
+	return own, errors.Join(closed, err)
 }
 
 // send is a datagram.Sink. What the kernel refuses is lost, like any other packet.
@@ -126,71 +138,52 @@ func (s *udpSocket) sendRun(run []byte, size int) syscall.Errno {
 		binary.NativeEndian.PutUint16(s.segment.size[:], uint16(size))
 		s.message.SetControllen(unix.CmsgSpace(2))
 	}
-	_ = s.raw.Control(s.write)
-	return s.errno
+	_, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.message)), 0)
+	return errno
 }
 
-// inbox is the memory for one recvmmsg.
-type inbox struct {
+// lot is the memory for one recvmmsg.
+type lot struct {
 	messages [readsAtOnce]struct {
 		unix.Msghdr
 		length uint32
 	}
-	vectors   [readsAtOnce]unix.Iovec
-	segments  [readsAtOnce]segmentOption
-	datagrams [][]byte
-	buffers   *[readsAtOnce][1 << 16]byte
+	vectors  [readsAtOnce]unix.Iovec
+	segments [readsAtOnce]segmentOption
+	buffers  *[readsAtOnce][1 << 16]byte
 }
 
-var inboxes = sync.Pool{New: func() any {
-	in := &inbox{buffers: new([readsAtOnce][1 << 16]byte)}
+var lots = sync.Pool{New: func() any {
+	in := &lot{buffers: new([readsAtOnce][1 << 16]byte)}
 	for i := range in.messages {
 		m := &in.messages[i]
 		m.Iov, m.Iovlen, m.Control = &in.vectors[i], 1, (*byte)(unsafe.Pointer(&in.segments[i]))
 		m.Iov.Base = &in.buffers[i][0]
 		m.Iov.SetLen(len(in.buffers[i]))
+		m.SetControllen(unix.CmsgSpace(4))
 	}
 	return in
 }}
 
-// fill reports whether the socket may hold more. An error is news of an earlier
-// datagram's fate, which the session learns in its own way.
-func (in *inbox) fill(fd uintptr) (more bool) {
-	in.datagrams = in.datagrams[:0]
-	for i := range in.messages {
-		in.messages[i].SetControllen(unix.CmsgSpace(4))
-	}
-	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&in.messages)), readsAtOnce, 0, 0, 0)
+// read lends receive some datagrams, and reports whether the socket may hold more. An
+// error is news of an earlier datagram's fate, which the session learns in its own way.
+func (s *udpSocket) read(receive func(datagram []byte)) (more bool) {
+	in := lots.Get().(*lot)
+	defer lots.Put(in)
+	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&in.messages)), readsAtOnce, 0, 0, 0)
 	if errno != 0 {
 		return errno != unix.EAGAIN
 	}
-	for i, m := range in.messages[:n] {
+	for i := range n {
+		m := &in.messages[i]
 		size := int(m.length)
 		if m.Controllen > 0 { // the kernel joined a run
 			size = int(binary.NativeEndian.Uint32(in.segments[i].size[:]))
 		}
-		in.datagrams = slices.AppendSeq(in.datagrams, slices.Chunk(in.buffers[i][:m.length], max(size, 1)))
+		for datagram := range slices.Chunk(in.buffers[i][:m.length], max(size, 1)) {
+			receive(datagram)
+		}
+		m.SetControllen(unix.CmsgSpace(4))
 	}
 	return n == readsAtOnce
-}
-
-// read runs until the socket is closed. It lends each lot of datagrams to
-// receive, and then calls deliver, which may take long. Close waits for both.
-func (s *udpSocket) read(receive func(datagrams [][]byte), deliver func()) {
-	// Waiting inside one call of Read keeps the poller's word that more has come,
-	// and so saves a system call that would find nothing.
-	lot := func(fd uintptr) (more bool) {
-		in := inboxes.Get().(*inbox)
-		more = in.fill(fd)
-		some := len(in.datagrams) > 0
-		if some {
-			receive(in.datagrams)
-		}
-		if inboxes.Put(in); some {
-			deliver()
-		}
-		return more
-	}
-	for s.raw.Read(lot) == nil {
-	}
 }

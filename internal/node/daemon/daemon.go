@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/host/process"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/holdup"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -64,7 +65,7 @@ func tuneRuntime(ctx context.Context, cfg *config.Node, r role) {
 	debug.SetGCPercent(r.gcPercent)
 	debug.SetMemoryLimit(int64(float64(cmp.Or(cfg.Memory, r.memory)) * config.HeapShare))
 	process.SlackenTimers(r.timerSlack) //nolint:forbidigo // nothing has used the disk yet
-	go fitThreads(ctx, r)
+	go tendRuntime(ctx, r)
 }
 
 // station is one machine's host and links.
@@ -87,9 +88,17 @@ func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest
 
 // start lets events reach the machine. Its first step, which may be long, is over.
 func (s *station) start(m host.Machine) {
+	s.TakeWorst()
 	s.net.Start(s, m)
-	s.stopPulse = startPulse(s.Step)
+	stopPulse, unwatch := startPulse(s.Step), holdup.Process.Add(s)
+	s.stopPulse = func() { stopPulse(); unwatch() }
 }
+
+// Cell implements holdup.Station.
+func (s *station) Cell() ident.Cell { return s.self.Cell }
+
+// LinkHoldUp implements holdup.Station.
+func (s *station) LinkHoldUp() (ident.Peer, time.Duration) { return s.net.HoldUp() }
 
 // follow dials and accepts as m says.
 func (s *station) follow(m *manifest.Manifest) {

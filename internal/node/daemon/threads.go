@@ -2,12 +2,15 @@ package daemon
 
 import (
 	"context"
+	"log/slog"
 	"runtime"
+	"runtime/metrics"
 	"syscall"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/process"
+	"keelway.example/oncesig/internal/node/holdup"
 )
 
 const (
@@ -53,17 +56,20 @@ func (g *gearbox) look(load float64) {
 	g.looks, g.sum = 0, 0
 }
 
-// fitThreads runs the process on no more threads than its load needs. With
-// threads to spare, each hand-off between goroutines wakes one, which on a
-// virtual machine takes longer than the work handed over.
-func fitThreads(ctx context.Context, r role) {
+// tendRuntime looks for hold-ups, and runs the process on no more threads than its
+// load needs. With threads to spare, each hand-off between goroutines wakes one,
+// which on a virtual machine takes longer than the work handed over.
+func tendRuntime(ctx context.Context, r role) {
 	full := runtime.GOMAXPROCS(0)
 	box := gearbox{gear: gear{threads: full}, least: r.threads, full: full}
-	then, used := time.Now(), cpuTime()
+	began, used, collected := time.Now(), cpuTime(), collectorTime{}
+	then := began
 	for ctx.Err() == nil {
-		time.Sleep(host.Phase - time.Duration(time.Now().UnixNano())%host.Phase)
+		nap := host.Phase - time.Duration(then.UnixNano())%host.Phase
+		time.Sleep(nap - time.Since(then))
 		now, total, before := time.Now(), cpuTime(), box.gear
 		box.look(float64(total-used) / float64(max(now.Sub(then), host.Phase)))
+		holdup.Process.Look(slog.Default(), holdup.Look{Now: now.Sub(began), Overslept: now.Sub(then) - nap, Collecting: collected.since(before.threads)})
 		then, used = now, total
 		runtime.GOMAXPROCS(box.threads)
 		if box.hurry && !before.hurry {
@@ -72,6 +78,22 @@ func fitThreads(ctx context.Context, r role) {
 			process.SetWorkerSlack(r.timerSlack)
 		}
 	}
+}
+
+// collectorTime follows the runtime's own account, which it brings up to date as each collection ends.
+type collectorTime struct {
+	samples         [2]metrics.Sample
+	paused, helping float64 // CPU seconds
+}
+
+// since returns for how long the collector has stopped the program, or made it help, since the last call.
+func (c *collectorTime) since(threads int) time.Duration {
+	c.samples[0].Name, c.samples[1].Name = "/cpu/classes/gc/pause:cpu-seconds", "/cpu/classes/gc/mark/assist:cpu-seconds"
+	metrics.Read(c.samples[:])
+	paused, helping := c.samples[0].Value.Float64(), c.samples[1].Value.Float64()
+	seconds := (paused-c.paused)/float64(threads) + helping - c.helping
+	c.paused, c.helping = paused, helping
+	return time.Duration(seconds * float64(time.Second))
 }
 
 func cpuTime() time.Duration {

@@ -13,6 +13,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/node/holdup"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 )
@@ -42,6 +43,7 @@ func handler(reloadFailed func() bool, own ...prometheus.Collector) http.Handler
 			scrape{out: out}.gauge("reload_failed", "Whether a manifest, policy or certificate file is refused.", flag(reloadFailed()))
 			scrape{out: out}.with("version", status.Version).gauge("build_info", "Always 1, with the node's release.", 1)
 			scrape{out: out}.counter("log_lines_lost", "Lines that the log's reader was too slow for.", console.LostLines())
+			scrape{out: out}.strain(&holdup.Process)
 		}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

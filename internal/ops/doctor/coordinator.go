@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -48,6 +50,12 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 		e.add(Fail, "process", fmt.Sprintf("it runs but is not ready: %.200s", reason), "mend any failed link below, then see docs/runbook.md")
 	default:
 		e.silentNode(cfg.Admin, cfg.Listen)
+	}
+	var cells []status.Coordinator
+	if text, err := e.askAdmin(ctx, cfg.Admin, "/status"); err == nil && json.Unmarshal(text, &cells) == nil {
+		for _, c := range cells {
+			e.ways(c.Cell, c.Links)
+		}
 	}
 	var selves []ident.Peer
 	for _, cell := range m.Cells {

@@ -64,7 +64,7 @@ func Examine(ctx context.Context, path string, options Options) []Finding {
 	} else if cfg := new(config.Coordinator); e.check("config", config.Load(path, cfg), "a coordinator") {
 		e.coordinator(ctx, cfg)
 	}
-	return e.findings
+	return append(e.findings, thisBuild().finding())
 }
 
 func (e *exam) add(verdict Verdict, subject, detail, fix string) {

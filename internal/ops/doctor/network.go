@@ -89,7 +89,7 @@ func (e *exam) links(ctx context.Context, m *manifest.Manifest, self transport.S
 		for i, target := range targets {
 			probes.Go(func() {
 				findings[i] = linkFinding(target, e.probe(ctx, target.Address, func(raw net.Conn) error {
-					_, err := credentials.Connect(raw, m, peer, false, target)
+					_, err := credentials.Connect(raw, m, peer, transport.Urgent, target)
 					return err
 				}))
 			})
@@ -106,7 +106,9 @@ type probeResult struct {
 
 func (e *exam) probe(ctx context.Context, address string, handshake func(net.Conn) error) probeResult {
 	start := time.Now()
-	raw, err := (&net.Dialer{Timeout: e.Timeout}).DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+	defer cancel()
+	raw, err := transport.ConnectTCP(ctx, address)
 	if err != nil {
 		return probeResult{err: err}
 	}

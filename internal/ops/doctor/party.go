@@ -97,6 +97,7 @@ func (e *exam) runningParty(text []byte, number ident.Party, signed *policy.Sign
 		e.add(Warn, "policy", fmt.Sprintf("version %d is in force, and the file holds %d", s.PolicyVersion, signed.Version()),
 			"install the operator's latest policy file")
 	}
+	e.ways(s.Cell, s.Links)
 	e.retention(s.Storage)
 	for _, alarm := range s.Alarms {
 		e.add(Warn, "alarm", fmt.Sprintf("%s in party %d: %s", alarm.Kind, alarm.Party, alarm.Detail), "see docs/runbook.md")

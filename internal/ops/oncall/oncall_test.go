@@ -15,7 +15,7 @@ func healthy() *status.Cluster {
 		p := status.Party{Party: number, Incarnation: fmt.Sprint("run", number), Ready: true, Pool: 9000, Reserve: status.Reserve{Witnesses: 2, Whole: true}}
 		for other := 1; other <= 3; other++ {
 			if other != number {
-				p.Links = append(p.Links, status.Link{Party: other, Incarnation: fmt.Sprint("run", other), Alive: true})
+				p.Links = append(p.Links, status.Link{Party: other, Incarnation: fmt.Sprint("run", other), Alive: true, DatagramBytes: 1452})
 			}
 		}
 		cell.Parties = append(cell.Parties, p)

@@ -34,6 +34,7 @@ func Print(w io.Writer, c *status.Cluster) error {
 			fmt.Fprintf(&out, "Requests are being refused: %s.\n\n", plain(why))
 		}
 		printParties(&out, cell, c.Parties)
+		printSlowLinks(&out, cell)
 		printAlarms(&out, cell, len(c.Survivors) > 0)
 	}
 	for _, s := range c.Survivors {

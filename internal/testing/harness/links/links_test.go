@@ -79,7 +79,7 @@ func (w *wiring) listen() (*End, chan *transport.Session) {
 func (w *wiring) dial(accepted chan *transport.Session) (coordinator, party *transport.Session) {
 	self := ident.Peer{Coordinator: 1, Incarnation: ident.Incarnation{2}}
 	credentials := must(transport.NewCredentials(w.cluster.Coordinators[0]))
-	coordinator = must(credentials.Connect(must(net.Dial("tcp", w.route.Address)), w.cluster.Manifest, self, false, transport.Target{Party: 1}))
+	coordinator = must(credentials.Connect(must(net.Dial("tcp", w.route.Address)), w.cluster.Manifest, self, transport.Urgent, transport.Target{Party: 1}))
 	party = <-accepted
 	w.t.Cleanup(func() { coordinator.Conn.Close(); party.Conn.Close() })
 	if party.Hello.Peer != self || coordinator.Hello.Peer != partyOne {

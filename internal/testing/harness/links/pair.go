@@ -29,6 +29,11 @@ type pair struct {
 
 func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
 	defer accepted.Close()
+	accepted, piped := n.sniff(accepted)
+	if piped {
+		n.servePipe(accepted)
+		return
+	}
 	p := n.open(dialer, party)
 	if p == nil {
 		return
@@ -127,7 +132,7 @@ func (n *Net) shakeHands(p *pair, party ident.Peer, near, far *socket) bool {
 	near.session, err = n.credentials[ident.Peer{Party: party.Party}].Accept(near, n.manifest, func(hello transport.Hello) (ident.Peer, error) {
 		var err error
 		own := n.credentials[ident.Peer{Party: hello.Peer.Party, Coordinator: hello.Peer.Coordinator}]
-		far.session, err = own.Connect(far, n.manifest, hello.Peer, hello.Bulk, transport.Target{Cell: party.Cell, Party: party.Party})
+		far.session, err = own.Connect(far, n.manifest, hello.Peer, hello.Class, transport.Target{Cell: party.Cell, Party: party.Party})
 		if err != nil {
 			return ident.Peer{}, err
 		}
@@ -178,7 +183,7 @@ func (s *socket) send(frames []byte) {
 // hangUp tells the process that its peer is gone, and leaves the socket
 // readable, so that whatever the process has already sent is still observed.
 func (s *socket) hangUp() {
-	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+	if tcp, ok := s.Conn.(interface{ CloseWrite() error }); ok {
 		_ = tcp.CloseWrite() // fails only if it is closed already
 	}
 	_ = s.SetWriteDeadline(time.Now())

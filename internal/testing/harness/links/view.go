@@ -1,7 +1,6 @@
 package links
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"keelway.example/oncesig/internal/host/datagram"
@@ -23,7 +22,7 @@ func (p *pair) watch(dialer, listener *socket, keyed func(datagram.ID)) {
 		from, to := source.session.Hello.Peer, sink.session.Hello.Peer
 		deliver := func(m []byte) {
 			if o.Delivered(from, to, m); pipe.cfg.Forge != nil {
-				source.tell(pipe.cfg.Forge(from, m))
+				source.tell(leaving, side.Other(), pipe.cfg.Forge(from, m))
 			}
 		}
 		pipe.sent = &view{leaving, side, func(m []byte) {
@@ -39,18 +38,14 @@ func (p *pair) watch(dialer, listener *socket, keyed func(datagram.ID)) {
 	set(p.back, datagram.Listener, listener, dialer)
 }
 
-// tell sends a message of the harness's own, if there is one.
-func (s *socket) tell(message []byte) {
+// tell sends a message of the harness's own, if there is one, in the name of a side.
+func (s *socket) tell(session *datagram.Observer, from datagram.Side, message []byte) {
 	if message != nil {
-		s.send(append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...))
+		s.send(session.Forge(from, message))
 	}
 }
 
 func (v *view) frame(payload []byte) {
-	if !datagram.IsControl(payload) {
-		v.see(payload)
-		return
-	}
 	v.session.Frame(v.side, payload, v.see)
 	if id, known := v.session.Session(); known && v.keyed != nil {
 		v.keyed(id)

@@ -1,0 +1,136 @@
+package datagram
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// overSeeds runs a case on ten seeds, in a room and across sites.
+func overSeeds(t *testing.T, run func(t *testing.T, a, b *end)) {
+	for _, delay := range []time.Duration{ms / 10, 35 * ms} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(10) {
+				a, b := newWorld(t, seed).connect(Urgent, road{delay: delay})
+				a.run(time.Second)
+				if run(t, a, b); t.Failed() {
+					t.Fatalf("seed %d: %+v and %+v", seed, a.Stats(), b.Stats())
+				}
+			}
+		})
+	}
+}
+
+func lastHalf(delays []time.Duration) []time.Duration { return delays[len(delays)/2:] }
+
+func TestLossyUDPIsLeftForSoundTCP(t *testing.T) {
+	overSeeds(t, func(t *testing.T, a, b *end) {
+		a.road.loss, b.road.loss = 0.3, 0.3
+		converse(a, b, 10*time.Second)
+		slowest := max(quantile(lastHalf(a.delays), 1), quantile(lastHalf(b.delays), 1))
+		if a.Carrying() || b.Carrying() || slowest > a.road.delay {
+			t.Errorf("in the end a message took %v", slowest)
+		}
+		a.road.loss, b.road.loss = 0, 0
+		if a.run(maxTrialPause + 5*time.Second); !a.Carrying() || !b.Carrying() {
+			t.Error("it did not return to UDP")
+		}
+	})
+}
+
+func TestHeavyLossOfAllPacketsIsCoveredByParity(t *testing.T) {
+	overSeeds(t, func(t *testing.T, a, b *end) {
+		a.road.loss, b.road.loss, a.tlsLoss, b.tlsLoss = 0.15, 0.15, 0.15, 0.15
+		converse(a, b, 10*time.Second)
+		p99 := max(quantile(lastHalf(a.delays), 0.99), quantile(lastHalf(b.delays), 0.99))
+		if !a.Carrying() || !b.Carrying() || p99 > 3*a.road.delay+10*ms {
+			t.Errorf("in the end the p99 was %v", p99)
+		}
+	})
+}
+
+// A peer that takes no messages still answers probes on both ways.
+func TestAPeerThatCannotKeepUpCausesNoFallback(t *testing.T) {
+	a, b := newWorld(t, 1).connect(Urgent, road{delay: ms, mtu: 60_000})
+	a.run(time.Second)
+	b.full = true
+	for range 40 {
+		a.send(900_000)
+	}
+	a.every(10*ms, 5*time.Second, func() {
+		if !a.Carrying() || b.Ready() > maxReady+MaxFrame {
+			t.Fatalf("at %v, with %d bytes ready: %+v", a.now, b.Ready(), a.Stats())
+		}
+	})
+	a.run(5 * time.Second)
+	b.full = false
+	converse(a, b, time.Second)
+}
+
+func TestRepeatedPausesCauseNoFallback(t *testing.T) {
+	overSeeds(t, func(t *testing.T, a, b *end) {
+		a.every(700*ms, 6*time.Second, func() { []*end{a, b}[a.rand.IntN(2)].freeze(time.Duration(200+a.rand.IntN(480)) * ms) })
+		a.every(10*ms, 7*time.Second, func() {
+			if !a.Carrying() || !b.Carrying() {
+				t.Errorf("at %v it had left UDP", a.now)
+			}
+		})
+		converse(a, b, 6*time.Second)
+	})
+}
+
+func TestUnansweredPingsCallForAnotherPort(t *testing.T) {
+	a, b := newWorld(t, 1).connect(Urgent, road{delay: ms})
+	if converse(a, b, time.Second); a.Stale(a.now) {
+		t.Error("a sound path is stale")
+	}
+	a.road.mtu = 0
+	if converse(a, b, time.Second); !a.Stale(a.now) {
+		t.Error("a dead path is not")
+	}
+}
+
+func TestDelayIsZeroOnlyOnASoundPath(t *testing.T) {
+	for name, c := range map[string]struct {
+		road        road
+		least, most time.Duration
+	}{
+		"sound":   {road{loss: 0.01}, 0, 0},
+		"bursts":  {road{loss: 0.003, burst: 10}, 70 * ms, time.Second},
+		"too low": {road{rate: 500_000, buffer: 100_000}, 500 * ms, time.Minute},
+		"no UDP":  {road{mtu: 1}, 70 * ms, 80 * ms},
+	} {
+		c.road.delay = 35 * ms
+		a, b := newWorld(t, 1).connect(Urgent, c.road)
+		a.after(4*time.Second, func() {
+			if delay := a.Stats().Delay; delay < c.least || delay > c.most {
+				t.Errorf("%s: %v", name, delay)
+			}
+			a.road.rate = 0
+		})
+		converse(a, b, 5*time.Second)
+	}
+}
+
+// Pipes reorder and may break, and then their packets are resent.
+func TestPipesComeAndGo(t *testing.T) {
+	overSeeds(t, func(t *testing.T, a, b *end) {
+		a.road.mtu, b.road.mtu = 0, 0
+		pipes, piped := &road{world: a.world, delay: a.road.delay, jitter: 30 * ms, loss: 0.05, mtu: MaxRun}, false
+		a.every(400*ms, 4*time.Second, func() {
+			var send func([]byte)
+			if piped = !piped; piped {
+				send = func(packet []byte) {
+					packet = append([]byte(nil), packet...)
+					a.observer.Datagram(a.side, packet, a.observe)
+					pipes.carry(len(packet), func() { b.do(func() { b.ReceivePiped(b.now, packet) }) })
+				}
+			}
+			a.do(func() { a.UsePipes(a.now, send) })
+		})
+		if converse(a, b, 4*time.Second); pipes.bytes < 500_000 {
+			t.Errorf("the pipes carried %d bytes", pipes.bytes)
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package datagram
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	trialProbes = 40
+	probeGap    = 20 * time.Millisecond
+	// deadProbes is how many in a row must pass by TCP and not by UDP, for UDP to count as shut.
+	deadProbes = 6
+	// UDP is left if it misses leaveAt of a trial's probes and TCP misses a quarter as many.
+	// It is taken again if it misses returnAt or fewer, or no more than TCP.
+	leaveAt  = 8
+	returnAt = 4
+)
+
+// trial compares the two ways, by sending a probe on each at the same moments.
+// Whatever delays both, such as a busy peer, favours neither. Probes start once
+// the peer has answered a first ask, so it is awake and has emptied its socket.
+type trial struct {
+	first    uint64 // that ask; zero between trials
+	awake    bool
+	sentAt   []time.Duration
+	udp, tcp []time.Duration // the round trips of the probes that came back
+	echoed   time.Duration   // when the newest that came back by UDP was sent
+}
+
+func (t *trial) underWay() bool { return t.first != 0 }
+func (t *trial) end()           { t.first = 0 }
+
+func (t *trial) begin(ask uint64) {
+	*t = trial{first: ask, sentAt: t.sentAt[:0], udp: t.udp[:0], tcp: t.tcp[:0]}
+}
+
+// probeDue reports whether a pair of probes is to be sent now, and if so counts it as sent.
+func (t *trial) probeDue(now time.Duration) bool {
+	n := len(t.sentAt)
+	due := t.awake && n < trialProbes && (n == 0 || now >= t.sentAt[n-1]+probeGap)
+	if due {
+		t.sentAt = append(t.sentAt, now)
+	}
+	return due
+}
+
+// next is the time of the next probe, or of the verdict.
+func (t *trial) next(trip *trip) time.Duration {
+	switch n := len(t.sentAt); n {
+	case 0:
+		return Never
+	case trialProbes:
+		return t.sentAt[n-1] + trip.overdue() + probeGap
+	default:
+		return t.sentAt[n-1] + probeGap
+	}
+}
+
+// answered takes in the answer to an ask. Answers come in order.
+func (t *trial) answered(now time.Duration, number uint64) {
+	switch n := len(t.tcp); {
+	case !t.underWay():
+	case number == t.first:
+		t.awake = true
+	case n < len(t.sentAt) && number == t.first+1+uint64(n):
+		t.tcp = append(t.tcp, now-t.sentAt[n])
+	}
+}
+
+// ponged takes in the echo of a ping that was sent at some time.
+func (t *trial) ponged(now, sentAt time.Duration) {
+	if t.underWay() && len(t.udp) < len(t.sentAt) && slices.Contains(t.sentAt, sentAt) {
+		t.udp, t.echoed = append(t.udp, now-sentAt), max(t.echoed, sentAt)
+	}
+}
+
+// udpIsDead is told when UDP was last seen to carry data.
+func (t *trial) udpIsDead(gainedAt time.Duration) bool {
+	n := len(t.tcp)
+	return n >= deadProbes && t.sentAt[n-deadProbes] > max(t.echoed, gainedAt)
+}
+
+// better is the way to take after a whole trial. A probe is missed if it came much later than the quickest.
+func (t *trial) better(current way) way {
+	all := slices.Concat(t.udp, t.tcp)
+	if len(all) == 0 {
+		return current
+	}
+	quickest := slices.Min(all)
+	missed := func(trips []time.Duration) int {
+		n := trialProbes
+		for _, trip := range trips {
+			if trip <= quickest+max(quickest/2, probeGap/2) {
+				n--
+			}
+		}
+		return n
+	}
+	switch udp, tcp := missed(t.udp), missed(t.tcp); {
+	case udp >= leaveAt && 4*tcp <= udp:
+		return overTCP
+	case udp <= returnAt || udp <= tcp && udp < trialProbes*3/4:
+		return overUDP
+	}
+	return current
+}

@@ -1,0 +1,36 @@
+package transport
+
+import (
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Class is what a connection carries. No class waits behind another.
+type Class uint8
+
+// The classes.
+const (
+	Urgent Class = iota
+	Bulk
+	// Results are a steady stream that only repeats wait for. Only coordinators' links have this class.
+	Results
+	classes
+)
+
+// classesBetween is how many connections make one dial.
+func classesBetween(a, b ident.Peer) Class {
+	if a.IsParty() && b.IsParty() {
+		return Results
+	}
+	return classes
+}
+
+func classOf(t wire.Type, among Class) Class {
+	switch {
+	case !t.Bulk():
+		return Urgent
+	case t == wire.TypePublish && Results < among:
+		return Results
+	}
+	return Bulk
+}
