@@ -7,7 +7,7 @@ import (
 )
 
 // briefJob is the longest that the loop expects to stay away from its sockets for a job.
-const briefJob = 500 * time.Microsecond
+const briefJob = time.Millisecond
 
 // rounds is a process as its loop sees it.
 type rounds Process

@@ -111,7 +111,7 @@ func (d *datagrams) control(frame []byte) {
 
 // aim points the session at an address, from a new socket. Without one, packets stay on TCP.
 func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
-	socket, err := dialUDP(from, to, d.loop, func() bool {
+	socket, err := dialUDP(from, to, d.loop, d.conn.class == Results, func() bool {
 		more := d.read()
 		d.conn.inbox.deliver(true)
 		return more

@@ -55,7 +55,7 @@ func listenUDP(at netip.AddrPort) (*net.UDPConn, error) {
 
 // dialUDP connects from any port or, at a listener, from the listener's own.
 // Each peer then has its own buffer, which strangers cannot fill.
-func dialUDP(from, to netip.AddrPort, l *loop.Loop, readable func() (more bool)) (*udpSocket, error) {
+func dialUDP(from, to netip.AddrPort, l *loop.Loop, lazy bool, readable func() (more bool)) (*udpSocket, error) {
 	var dialer net.Dialer
 	if from.IsValid() {
 		dialer = net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(from), Control: sharePort}
@@ -73,7 +73,7 @@ func dialUDP(from, to netip.AddrPort, l *loop.Loop, readable func() (more bool))
 	s.segment.Level, s.segment.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	s.segment.SetLen(unix.CmsgLen(2))
 	s.message.Control = (*byte)(unsafe.Pointer(&s.segment))
-	if err := l.Watch(s.fd, readable); err != nil {
+	if err := l.Watch(s.fd, lazy, readable); err != nil {
 		s.close()
 		return nil, err
 	}

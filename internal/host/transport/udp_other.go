@@ -17,7 +17,7 @@ func socketRoom() int { return 0 }
 
 func listenUDP(netip.AddrPort) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 
-func dialUDP(_, _ netip.AddrPort, _ *loop.Loop, _ func() bool) (*udpSocket, error) {
+func dialUDP(_, _ netip.AddrPort, _ *loop.Loop, _ bool, _ func() bool) (*udpSocket, error) {
 	return nil, errors.ErrUnsupported
 }
 

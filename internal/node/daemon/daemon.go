@@ -45,9 +45,9 @@ type role struct {
 
 var (
 	// A party's heap is mostly free of pointers, so collecting it often costs little.
-	// No timer of its own is urgent, and it keeps a thread beside its curve work for the disk and the network.
-	partyRole = role{memory: partyMemory, gcPercent: 100, timerSlack: time.Millisecond, threads: 2}
-	// A coordinator's timer starts each batch, and its API makes much garbage.
+	// Slack does not delay its loop's timer, and it keeps a thread beside its curve work for the disk and the network.
+	partyRole = role{memory: partyMemory, gcPercent: 100, timerSlack: 4 * time.Millisecond, threads: 2}
+	// A coordinator's API has short timers of the runtime's, and makes much garbage.
 	coordinatorRole = role{gcPercent: 400, timerSlack: 300 * time.Microsecond, threads: 1}
 )
 
