@@ -1,26 +1,25 @@
 // Package coordinator is the state machine that turns clients' requests into
 // signatures in one cell. It holds no share and nothing durable, and the
-// parties do not trust it; its duties are rules 12, 13 and 15.
+// parties do not trust it; its duties are rules 12 to 15.
 //
-// A request is queued (door.go), sent in a batch on the best lane (dispatch.go)
-// and answered from the shares (batch.go). One that a seat did not admit goes
-// on to recall its result or take the name over (recall.go, takeover.go).
+// This package only wires the parts together. Package call holds each request's
+// state, flight carries requests to the parties in batches, stamp knows the
+// stamps, and judge says how the parties stand.
 package coordinator
 
 import (
-	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/coordinator/admit"
-	"keelway.example/oncesig/internal/coordinator/ballot"
+	"keelway.example/oncesig/internal/coordinator/call"
 	"keelway.example/oncesig/internal/coordinator/desk"
-	"keelway.example/oncesig/internal/coordinator/pick"
-	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/coordinator/flight"
+	"keelway.example/oncesig/internal/coordinator/judge"
+	"keelway.example/oncesig/internal/coordinator/stamp"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/peers/relay"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -38,55 +37,44 @@ type Config struct {
 
 // Coordinator serves one cell.
 type Coordinator struct {
-	host    host.Host
-	self    ident.Peer
-	cluster ident.Cluster
-	binding frost.Binding
-	standby bool
+	host host.Host
+	self ident.Peer
 
 	links  *presence.Links
 	alarms *presence.Alarms
 	desk   *desk.Desk
 	relay  *relay.Relay
 
-	door      door
-	lanes     lanes
-	picker    pick.Picker
-	stamps    stamps
-	flights   flights
-	inquiries inquiries
-	outbox    outbox
-	poll      poll
-	absences  [ident.MaxParties + 1]absence
+	judge      *judge.Judge
+	stamps     *stamp.Book
+	calls      *call.Table
+	dispatcher *flight.Dispatcher
 
-	ballots ballot.Issuer
-	lapses  lapses
-	cause   cause
-	blaming bool
-	wakeAt  time.Duration // of the earliest timer set, or zero
-	sweepAt time.Duration
-	// stalledUntil follows a timer that ran late.
-	stalledUntil time.Duration
-	cutOffAt     time.Duration // when it began to seem so, or zero
-	totals       status.Coordinator
-
-	ready  atomic.Bool
-	strain atomic.Uint32
+	poll   poll
+	totals status.Coordinator
 }
 
 // New starts a coordinator.
 func New(h host.Host, cfg Config) *Coordinator {
 	c := &Coordinator{
-		self: cfg.Self, cluster: cfg.Manifest.Cluster(), binding: cfg.Manifest.Binding, standby: cfg.Standby,
-		alarms: presence.NewAlarms(h), desk: desk.New(h, cfg.Manifest, cfg.Self.Cell),
-		lanes: newLanes(), picker: pick.New(), flights: newFlights(), lapses: newLapses(),
-		inquiries: inquiries{sent: map[wire.Ticket]*sentInquiry{}},
-		totals:    status.Coordinator{RefusedTotal: map[string]uint64{}},
+		self: cfg.Self, alarms: presence.NewAlarms(h), desk: desk.New(h, cfg.Manifest, cfg.Self.Cell),
+		totals: status.Coordinator{RefusedTotal: map[string]uint64{}},
 	}
-	c.door = newDoor(c.desk.Clients)
-	c.links = presence.NewLinks(h, func(l *presence.Link) wire.Beat { return wire.Beat{Lanes: c.lanes.versions[l.Peer]} })
+	cluster, d := cfg.Manifest.Cluster(), flight.New()
+	c.links = presence.NewLinks(h, d.Beat)
 	c.host, c.relay = c.links.Host(), relay.New(h, cfg.Manifest, func(*policy.Signed) {})
-	c.stamps.byID, c.stamps.opener.Host = map[ident.PanelID]*stamp{}, h
+	c.judge = judge.New(h, c.links, cluster)
+	c.stamps = stamp.New(stamp.Config{
+		Host: c.host, Cell: cfg.Self.Cell, Cluster: cluster, Links: c.links, Judge: c.judge, Ready: d.Ready, Renewed: d.Review,
+	})
+	c.calls = call.New(call.Config{
+		Host: c.host, Cluster: cluster, Links: c.links, Judge: c.judge, Stamps: c.stamps, Lanes: d,
+		Roll: c.desk.Clients, Totals: &c.totals, Advance: d.Advance,
+	})
+	c.dispatcher, d.Config = d, flight.Config{
+		Host: c.host, Cluster: cluster, Binding: cfg.Manifest.Binding, Links: c.links, Alarms: c.alarms, Judge: c.judge,
+		Stamps: c.stamps, Calls: c.calls, Desk: c.desk, Totals: &c.totals, Standby: cfg.Standby,
+	}
 	host.Every(h, presence.Period, c.tick)
 	return c
 }
@@ -95,52 +83,43 @@ func New(h host.Host, cfg Config) *Coordinator {
 func (c *Coordinator) Desk() *desk.Desk { return c.desk }
 
 // SetStandby changes Config.Standby.
-func (c *Coordinator) SetStandby(standby bool) { c.standby = standby }
+func (c *Coordinator) SetStandby(standby bool) { c.dispatcher.Standby = standby }
 
-// Spacing is the period on whose multiples batches go out, or zero if they go at once.
-func (c *Coordinator) Spacing() time.Duration { return c.flights.spacing }
+// Spacing is the period with which callers do best to send, or zero if they should not wait.
+func (c *Coordinator) Spacing() time.Duration { return c.dispatcher.Spacing() }
 
 // Ready reports whether a signature would succeed now. Any goroutine may call it.
-func (c *Coordinator) Ready() bool { return c.ready.Load() }
+func (c *Coordinator) Ready() bool { return c.dispatcher.Ready() }
+
+// Outlook is how this coordinator is doing. Any goroutine may call it.
+func (c *Coordinator) Outlook() service.Outlook { return c.dispatcher.Outlook() }
+
+// Strain is how hard the cell's parties are working. Any goroutine may call it.
+func (c *Coordinator) Strain() flight.Strain { return c.dispatcher.Strain() }
+
+// Stamp is the stamp for new request IDs. Any goroutine may call it.
+func (c *Coordinator) Stamp() (ident.Stamp, bool) { return c.stamps.Handed() }
+
+// Submit starts the calls, each of which is answered once, within a second.
+func (c *Coordinator) Submit(calls []*service.Call) {
+	c.calls.Submit(calls)
+	c.dispatcher.Advance()
+}
+
+// Conclude hears which tries a client has taken and abandoned.
+func (c *Coordinator) Conclude(client ident.Client, taken, abandoned []ident.Try) {
+	c.calls.Conclude(client, taken, abandoned)
+	c.dispatcher.Advance()
+}
+
+// Flush sends the parties all that is owed to them.
+func (c *Coordinator) Flush() { c.calls.Flush() }
 
 func (c *Coordinator) tick() {
-	c.picker.Balance(c.queues())
-	c.review()
-	c.strain.Store(uint32(c.gauge(c.host.Now())))
-	c.tendStamps()
-	c.door.queue.Tidy(c.host.Now())
+	c.dispatcher.Tick()
+	c.stamps.Tend()
+	c.calls.Tidy()
 	c.links.Tick()
-}
-
-// review takes stock after the parties or lanes have changed.
-func (c *Coordinator) review() {
-	c.rateLanes()
-	c.tendLeases()
-	c.hand()
-	s := c.stamps.current
-	c.ready.Store(s != nil && c.bestLane(s, c.cluster.Everyone()) != nil)
-}
-
-// alive is the parties that answer.
-func (c *Coordinator) alive() ident.PartySet {
-	var set ident.PartySet
-	now := c.host.Now()
-	for _, l := range c.links.All() {
-		if l.Alive(now) {
-			set = set.With(l.Peer.Party)
-		}
-	}
-	return set
-}
-
-// readyParties is those that also say that they will sign.
-func (c *Coordinator) readyParties() (set ident.PartySet) {
-	for p := range c.cluster.Everyone().All() {
-		if l := c.links.Best(p); l != nil && l.Beat.Ready {
-			set = set.With(p)
-		}
-	}
-	return set
 }
 
 // LinkUp implements host.Machine.
@@ -156,12 +135,12 @@ func (c *Coordinator) LinkUp(peer ident.Peer) {
 func (c *Coordinator) LinkDown(peer ident.Peer) {
 	c.desk.LinkDown(peer)
 	c.relay.LinkDown(peer)
-	c.noteAbsence(c.links.Find(peer))
+	c.judge.Lost(c.links.Find(peer))
 	c.links.Down(peer)
-	c.forgetMember(peer)
-	c.review()
-	c.sweepAt = 0
-	c.advance()
+	c.dispatcher.Forget(peer)
+	c.dispatcher.Review()
+	c.dispatcher.Hurry()
+	c.dispatcher.Advance()
 }
 
 // Receive implements host.Machine.
@@ -172,79 +151,27 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Shares:
-		c.takeShares(from, m)
+		c.dispatcher.Shares(from, m)
 	case *wire.Beat:
-		if c.links.Take(link, m) && lagging(m) {
-			c.rateSilences()
-		}
+		c.links.Take(link, m)
 		return
 	case *wire.Leased:
-		c.takeLeased(from, m)
+		c.dispatcher.Leased(from, m)
 	case *wire.Findings:
-		c.takeFindings(from, m)
+		c.calls.Findings(from, m)
 	case *wire.Lanes:
-		c.takeLanes(link, m)
+		c.dispatcher.Lanes(link, m)
 	case *wire.Described:
-		c.takeDescribed(from, m)
+		c.stamps.Described(from, m)
+		c.dispatcher.Hurry() // requests may be waiting for it
 	case *wire.SeatOpened:
-		c.stamps.opener.Opened(from, m)
+		c.stamps.Opener().Opened(from, m)
 	case *wire.Joined:
-		c.stamps.opener.Joined(from, m)
+		c.stamps.Opener().Joined(from, m)
 	case *wire.StatusReply:
 		c.takeStatus(from, m)
 	default:
 		c.desk.Receive(from, m)
 	}
-	c.advance()
-}
-
-// advance does whatever is due, and sets a timer if more will be. Every step
-// that moves a request ends with it.
-func (c *Coordinator) advance() {
-	now := c.host.Now()
-	if c.wakeAt != 0 && now >= c.wakeAt {
-		if now-c.wakeAt > timing.Slack {
-			c.stalledUntil = now + timing.Slack
-		}
-		c.wakeAt = 0
-	}
-	if now >= c.sweepAt {
-		c.sweepAt = host.Next(now, timing.Spacing)
-		c.sweep(now)
-	}
-	if now >= c.flights.nextAt || c.door.queue.Len() >= fullBatch {
-		c.dispatch(now)
-		c.sendInquiries()
-		c.publish(c.flights.spacing * 3 / 2)
-	}
-	switch {
-	case now < c.flights.nextAt && (c.door.queue.Len() > 0 || len(c.door.again) > 0 || c.inquiries.unsent()):
-		c.wake(c.flights.nextAt)
-	case c.door.calls.Used() > 0 || len(c.flights.list) > 0 || c.outbox.count > 0:
-		c.wake(max(c.sweepAt, c.flights.nextAt))
-	}
-}
-
-func (c *Coordinator) sweep(now time.Duration) {
-	c.turnAway(now)
-	c.expireRequests(now)
-	c.lapses.trim(now)
-	c.picker.Load(now, c.door.rate.PerSecond(now), c.cellRate(), c.level(now) >= admit.Crowded)
-	c.listen(now)
-	c.hedge(now, now < c.stalledUntil)
-	c.expireInquiries(now)
-	c.wakeSleepers(now)
-}
-
-func (c *Coordinator) wake(at time.Duration) {
-	if c.wakeAt != 0 && c.wakeAt <= at {
-		return
-	}
-	c.wakeAt = at
-	c.host.After(at-c.host.Now(), func() {
-		if c.wakeAt == at {
-			c.wakeAt = min(at, c.host.Now()) // a clock may have been set back
-			c.advance()
-		}
-	})
+	c.dispatcher.Advance()
 }

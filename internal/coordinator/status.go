@@ -34,14 +34,10 @@ type poll struct {
 func (c *Coordinator) Local() status.Coordinator {
 	s := c.totals
 	s.Version, s.RefusedTotal = status.Version, maps.Clone(s.RefusedTotal)
-	s.Cell, s.Ready, s.InFlight = int(c.self.Cell), c.Ready(), c.door.calls.Used()
-	s.Hindrance, s.Unseated = c.cause.lately(c.host.Now()), c.unseated()
+	s.Cell, s.Ready, s.InFlight = int(c.self.Cell), c.Ready(), c.calls.InFlight()
+	s.Hindrance, s.Unseated = c.dispatcher.Lately(), c.stamps.Unseated()
 	s.Links, s.Alarms = c.links.Status(), c.alarms.Status()
-	for _, l := range c.lanes.list {
-		if l.usable(c.host.Now()) {
-			s.Lanes++
-		}
-	}
+	s.Lanes = c.dispatcher.Usable()
 	return s
 }
 

@@ -79,13 +79,14 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		return b
 	}
 	now := p.host.Now()
-	b.Awaited = p.spends.Awaited(to.Peer)
+	b.Awaited, b.Felt = p.spends.Awaited(to.Peer), p.links.Felt()
 	b.Reach = make([]wire.Reach, 0, len(p.watch.members))
 	for _, m := range p.watch.members {
 		if l := p.links.Find(m.Peer); l.Alive(now) {
+			path := p.host.Path(m.Peer)
 			b.Reach = append(b.Reach, wire.Reach{
 				Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation),
-				RoundTrip: l.RoundTrip, Distance: l.Distance, Lag: l.Lag(now), LossPermille: uint16(1000 * p.host.Path(m.Peer).Loss),
+				RoundTrip: l.RoundTrip, Distance: l.Distance, Lag: l.Lag(now), Repair: path.Delay, LossPermille: uint16(1000 * path.Loss),
 			})
 		}
 	}

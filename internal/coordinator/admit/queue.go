@@ -158,6 +158,18 @@ func (q *Queue[T]) Shed(now, longest time.Duration, refuse func(T)) {
 	q.turns = slices.DeleteFunc(q.turns, (*client[T]).idle)
 }
 
+// Wait is how long the call whose turn is next has waited.
+func (q *Queue[T]) Wait(now time.Duration) time.Duration {
+	if q.waiting == 0 {
+		return 0
+	}
+	c := q.turns[q.turn%len(q.turns)]
+	if len(c.fresh.entries) == 0 {
+		return 0
+	}
+	return now - c.fresh.entries[0].At
+}
+
 // Level is the one measure of overload.
 func (q *Queue[T]) Level(now time.Duration) Level {
 	switch {

@@ -75,12 +75,8 @@ func Decide(f *Findings, threshold int) Decision {
 		if !attempt.Members.Has(p) || attempt.Members.Len() != threshold {
 			continue // it keeps none
 		}
-		dead := false
-		for member := range (attempt.Members & seized).All() {
-			dead = dead || f[member].Kept.Attempt != *attempt
-		}
 		switch {
-		case dead:
+		case f.dead(attempt, seized):
 		case seized.Covers(attempt.Members):
 			return Decision{Complete: attempt}
 		default:
@@ -90,12 +86,39 @@ func Decide(f *Findings, threshold int) Decision {
 	return d
 }
 
+// Remains is what the replies to a cancel show: an attempt of which they hold every
+// share, if there is one, and whether any seat keeps a share at all. A dead attempt
+// counts, since it may once have been complete.
+func Remains(f *Findings, threshold int) (complete *wire.Attempt, shared bool) {
+	marked := f.With(wire.Cancelled)
+	for p := range marked.All() {
+		attempt := &f[p].Kept.Attempt
+		if attempt.Members == 0 {
+			continue
+		}
+		if shared = true; attempt.Members.Len() == threshold && marked.Covers(attempt.Members) && !f.dead(attempt, marked) {
+			return attempt, true
+		}
+	}
+	return nil, shared
+}
+
+// dead reports whether one of an attempt's members has replied without a share for it.
+func (f *Findings) dead(attempt *wire.Attempt, replied ident.PartySet) bool {
+	for member := range (attempt.Members & replied).All() {
+		if f[member].Kept.Attempt != *attempt {
+			return true
+		}
+	}
+	return false
+}
+
 // Seats is how the seats of a request's stamp stand.
 type Seats struct {
 	Viable    ident.PartySet // may still exist
 	Reachable ident.PartySet
 	Objectors ident.PartySet // have refused the request for good
-	Rivals    ident.PartySet // the objectors that know the name under another message
+	Rivals    ident.PartySet // the objectors that know the name under another message, or have cancelled it
 }
 
 // Impasse is why the replies to a takeover allowed nothing.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/judge"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/peers/presence"
 )
@@ -56,11 +57,10 @@ func (r Rank) Compare(o Rank) int {
 // Lane is what is known of a lane. The caller keeps the exported fields current.
 type Lane struct {
 	Parties ident.PartySet
-	Network time.Duration // for a batch's three trips
-	Latency time.Duration // the same with the members' own delays
-	Lag     time.Duration // how overdue the most overdue member is
-	Shunned bool          // using it would waste nonces, or hold up a member that is leaving
-	Young   bool          // a member has yet to stock it
+	judge.Forecast
+	judge.Lateness
+	Shunned bool // using it would waste nonces, or hold up a member that is leaving
+	Young   bool // a member has yet to stock it
 
 	penalty  presence.Fading
 	failures int // in a row
@@ -80,12 +80,10 @@ type party struct {
 
 // Picker is one coordinator's choice in one cell.
 type Picker struct {
-	parties [ident.MaxParties + 1]party
-	inUse   *Lane
-	queue   time.Duration // on the lane that last ranked best
-	// crowded says that this coordinator's own load may be what delays its lane.
-	crowded     bool
-	outage      bool // several parties are late at once
+	parties     [ident.MaxParties + 1]party
+	inUse       *Lane
+	queue       time.Duration // on the lane that last ranked best
+	ownDoing    time.Duration // the delay that this coordinator's own load may be causing
 	spreadUntil time.Duration
 	spreading   bool
 }
@@ -99,9 +97,9 @@ func New() Picker {
 	return p
 }
 
-// Load takes the requests that arrive in a second, here and in the whole cell, and whether they wait for room.
-func (p *Picker) Load(now time.Duration, rate, cellRate float64, crowded bool) {
-	p.crowded = crowded
+// Load takes the requests that arrive in a second, here and in the whole cell, and the delay that those here may be causing.
+func (p *Picker) Load(now time.Duration, rate, cellRate float64, ownDoing time.Duration) {
+	p.ownDoing = ownDoing
 	if p.queue > timing.QueueTarget/2 || rate > heavyRate && p.queue > timing.Busy || p.spreading && cellRate > heavyCell {
 		p.spreadUntil = now + timing.Calm
 	}
@@ -131,32 +129,6 @@ func (p *Picker) Balance(parties ident.PartySet, waits Waits) {
 	}
 }
 
-// Outage says whether several parties are late at once. One has likely stalled,
-// and is worth waiting for. Several have likely died together, unless load explains it.
-func (p *Picker) Outage(outage bool) { p.outage = outage && !p.crowded }
-
-// InOutage reports whether several parties have likely just died.
-func (p *Picker) InOutage() bool { return p.outage }
-
-// Silent reports whether a lag is more than load explains.
-func (p *Picker) Silent(lag time.Duration) bool {
-	if p.outage {
-		lag *= 2
-	}
-	return lag > timing.Silence+p.ownDoing()
-}
-
-// Slow reports whether a delay at a lane's members is more than load explains.
-func (p *Picker) Slow(delay time.Duration) bool { return delay > timing.Grace+2*p.ownDoing() }
-
-// ownDoing is the delay that this coordinator's load may be causing.
-func (p *Picker) ownDoing() time.Duration {
-	if p.crowded {
-		return timing.QueueTarget
-	}
-	return 0
-}
-
 // Rank judges a lane. Lateness counts at once, so traffic leaves a dead party
 // long before it is declared gone.
 func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
@@ -164,7 +136,7 @@ func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
 	if l.Shunned {
 		r.Cost += lastResort
 	}
-	if p.Silent(l.Lag) || p.outage && l.Lag > timing.Slack {
+	if l.State >= judge.Doubtful {
 		r.Tier = Silent
 	}
 	for who := range l.Parties.All() {
@@ -186,7 +158,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 		if patient && l.Young {
 			r.Tier = excluded
 		}
-		if l == p.inUse && !p.spreading && l.Lag <= timing.Slack {
+		if l == p.inUse && !p.spreading && l.State == judge.Prompt {
 			r.Cost -= r.Cost/10 + timing.SameCost/2
 		}
 		if ranks = append(ranks, r); r.Compare(lowest) < 0 {
@@ -198,7 +170,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 	spread := p.spreading && lowest.Tier != Silent // the least used parties may be the dead ones
 	if lowest.Cost += timing.SameCost; spread {
 		// Delays are known late. Shunning a lane for one would send all coordinators to and fro together.
-		lowest.Cost += timing.Detour + p.ownDoing()
+		lowest.Cost += timing.Detour + p.ownDoing
 		for i := range p.parties {
 			burdens[i] = p.parties[i].received.Value(now) * math.Exp(p.parties[i].weakness+p.parties[i].excess/2)
 		}
@@ -248,7 +220,7 @@ func (p *Picker) Use(l *Lane) { p.inUse = l }
 // Failed counts against a lane, and a little against its members: the one at
 // fault is in every lane that fails. Silence needs no penalty, and may be nobody's fault.
 func (p *Picker) Failed(l *Lane, now time.Duration) {
-	if now-l.failedAt < timing.Heartbeat || p.Silent(l.Lag) {
+	if now-l.failedAt < timing.Heartbeat || l.State == judge.Silent {
 		return
 	}
 	l.penalty.HalfLife = timing.Forgiveness

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/judge"
 	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
@@ -15,11 +16,15 @@ const (
 )
 
 func lane(latency time.Duration, parties ...ident.Party) *Lane {
-	l := &Lane{Latency: latency}
+	l := &Lane{Forecast: judge.Forecast{Latency: latency}}
 	for _, p := range parties {
 		l.Parties = l.Parties.With(p)
 	}
 	return l
+}
+
+func late(lag time.Duration, state judge.State) judge.Lateness {
+	return judge.Lateness{Lag: lag, State: state}
 }
 
 func failOften(p *Picker, l *Lane) {
@@ -38,12 +43,12 @@ func TestBest(t *testing.T) {
 		{"the first of those that are about as quick", func(*Picker, []*Lane) {}, first},
 		{"the one in use stays", func(p *Picker, ls []*Lane) { ls[first].Latency = 26 * ms; p.Use(ls[twin]) }, twin},
 		{"but not if it is much slower", func(p *Picker, ls []*Lane) { p.Use(ls[distant]) }, first},
-		{"a beat that is a little late", func(_ *Picker, ls []*Lane) { ls[first].Lag = timing.Slack }, first},
-		{"a later one", func(_ *Picker, ls []*Lane) { ls[first].Lag = 2 * timing.Slack }, twin},
+		{"a beat that is a little late", func(_ *Picker, ls []*Lane) { ls[first].Lateness = late(timing.Slack, judge.Prompt) }, first},
+		{"a later one", func(_ *Picker, ls []*Lane) { ls[first].Lateness = late(2*timing.Slack, judge.Late) }, twin},
 		{"young lanes wait", func(_ *Picker, ls []*Lane) { ls[first].Young, ls[twin].Young = true, true }, distant},
 		{"unless all are young", func(_ *Picker, ls []*Lane) { ls[first].Young, ls[twin].Young, ls[distant].Young = true, true, true }, first},
 		{"or the stocked one is silent", func(_ *Picker, ls []*Lane) {
-			ls[first].Young, ls[twin].Young, ls[distant].Lag = true, true, 2*timing.Silence
+			ls[first].Young, ls[twin].Young, ls[distant].Lateness = true, true, late(2*timing.Silence, judge.Silent)
 		}, first},
 		{"or keeps failing", func(p *Picker, ls []*Lane) { ls[first].Young, ls[twin].Young = true, true; failOften(p, ls[distant]) }, first},
 		{"or is too far to keep the promise", func(_ *Picker, ls []*Lane) {
@@ -52,25 +57,24 @@ func TestBest(t *testing.T) {
 		{"a failure", func(p *Picker, ls []*Lane) { p.Failed(ls[first], now) }, twin},
 		{"a failure long ago", func(p *Picker, ls []*Lane) { p.Failed(ls[first], time.Second) }, first},
 		{"a failure that silence explains", func(p *Picker, ls []*Lane) {
-			ls[first].Lag = time.Second
+			ls[first].Lateness = late(time.Second, judge.Silent)
 			p.Failed(ls[first], now)
-			ls[first].Lag = 0
+			ls[first].Lateness = judge.Lateness{}
 		}, first},
 		{"a member that is leaving", func(_ *Picker, ls []*Lane) { ls[first].Shunned, ls[twin].Shunned = true, true }, distant},
 		{"silence outweighs any penalty", func(p *Picker, ls []*Lane) {
 			failOften(p, ls[distant])
-			ls[first].Lag, ls[twin].Lag = timing.Silence+1, timing.Silence+1
+			ls[first].Lateness, ls[twin].Lateness = late(timing.Silence+1, judge.Silent), late(timing.Silence+1, judge.Silent)
 		}, distant},
 		{"a stall is waited out", func(p *Picker, ls []*Lane) {
 			failOften(p, ls[distant])
-			ls[first].Lag, ls[twin].Lag = timing.Silence, timing.Silence
+			ls[first].Lateness, ls[twin].Lateness = late(timing.Silence, judge.Late), late(timing.Silence, judge.Late)
 		}, first},
 		{"but not when several parties are late", func(p *Picker, ls []*Lane) {
 			failOften(p, ls[distant])
-			p.Outage(true)
-			ls[first].Lag, ls[twin].Lag = timing.Silence, timing.Silence
+			ls[first].Lateness, ls[twin].Lateness = late(2*timing.Slack, judge.Doubtful), late(2*timing.Slack, judge.Doubtful)
 		}, distant},
-		{"a conviction outweighs silence", func(p *Picker, ls []*Lane) { p.Convict(1, now); ls[distant].Lag = time.Second }, distant},
+		{"a conviction outweighs silence", func(p *Picker, ls []*Lane) { p.Convict(1, now); ls[distant].Lateness = late(time.Second, judge.Silent) }, distant},
 		{"a sentence ends", func(p *Picker, _ []*Lane) { p.Convict(1, now-timing.Sentence) }, first},
 		{"a convict is used if all lanes have it", func(p *Picker, _ []*Lane) { p.Convict(2, now) }, first},
 	} {
@@ -86,24 +90,24 @@ func TestBest(t *testing.T) {
 
 func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 	for _, c := range []struct {
-		what    string
-		rate    float64
-		delay   time.Duration
-		crowded bool
-		far     time.Duration // the latency of lanes with party 6 or 7
-		want    int           // parties that get an even share
+		what     string
+		rate     float64
+		delay    time.Duration
+		ownDoing time.Duration
+		far      time.Duration // the latency of lanes with party 6 or 7
+		want     int           // parties that get an even share
 	}{
-		{"a light load on busy parties", heavyRate / 2, 30 * ms, false, 70 * ms, 4},
-		{"a heavy load on parties with room", 2 * heavyRate, 3 * ms, false, 70 * ms, 4},
-		{"a heavy load on busy parties", 2 * heavyRate, 30 * ms, false, 70 * ms, 7},
-		{"a light load on weak parties", heavyRate / 2, 60 * ms, false, 70 * ms, 7},
-		{"two parties are very far", 2 * heavyRate, 30 * ms, false, 200 * ms, 5},
-		{"too far to queue and keep the promise", 2 * heavyRate, 30 * ms, true, 150 * ms, 5},
+		{"a light load on busy parties", heavyRate / 2, 30 * ms, 0, 70 * ms, 4},
+		{"a heavy load on parties with room", 2 * heavyRate, 3 * ms, 0, 70 * ms, 4},
+		{"a heavy load on busy parties", 2 * heavyRate, 30 * ms, 0, 70 * ms, 7},
+		{"a light load on weak parties", heavyRate / 2, 60 * ms, 0, 70 * ms, 7},
+		{"two parties are very far", 2 * heavyRate, 30 * ms, 0, 200 * ms, 5},
+		{"too far to queue and keep the promise", 2 * heavyRate, 30 * ms, timing.QueueTarget, 150 * ms, 5},
 	} {
 		p := New()
 		var ls []*Lane
 		for set := range ident.PartySet(256) {
-			if l := (&Lane{Parties: set, Network: 20 * ms, Latency: 20*ms + c.delay}); set.Len() == 4 && !set.Has(0) {
+			if l := (&Lane{Parties: set, Forecast: judge.Forecast{Network: 20 * ms, Latency: 20*ms + c.delay}}); set.Len() == 4 && !set.Has(0) {
 				if ls = append(ls, l); set.Has(6) || set.Has(7) {
 					l.Network, l.Latency = c.far, c.far+c.delay
 				}
@@ -113,7 +117,7 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		var got [8]int
 		for i := range batches {
 			at := now + time.Duration(i)*5*ms
-			p.Load(at, c.rate, 7*c.rate, c.crowded)
+			p.Load(at, c.rate, 7*c.rate, c.ownDoing)
 			l := ls[p.Best(ls, at)]
 			p.Use(l)
 			p.Sent(l, 100, at)
@@ -135,7 +139,7 @@ func TestASlowerMachineIsGivenLessUntilItsQueueIsLikeTheOthers(t *testing.T) {
 	for i := range 400 * perBeat {
 		at := now + time.Duration(i)*timing.Heartbeat/perBeat
 		if i%perBeat == 0 {
-			p.Load(at, 2*heavyRate, 2*heavyCell, true)
+			p.Load(at, 2*heavyRate, 2*heavyCell, timing.QueueTarget)
 			p.Balance(ls[0].Parties|ls[1].Parties, waits)
 		}
 		// Party 4 can take a third of the batches, and party 5 all.
@@ -157,10 +161,9 @@ func TestASlowerMachineIsGivenLessUntilItsQueueIsLikeTheOthers(t *testing.T) {
 func TestAHeavyLoadIsNotSharedWithTheSilent(t *testing.T) {
 	p, ls := New(), []*Lane{lane(60*ms, 2, 5, 6, 7), lane(100*ms, 1, 3, 4, 6)}
 	p.queue = timing.QueueTarget
-	p.Load(now, 2*heavyRate, 2*heavyCell, false)
+	p.Load(now, 2*heavyRate, 2*heavyCell, 0)
 	p.Sent(ls[1], 500, now)
-	p.Outage(true)
-	if ls[0].Lag, ls[1].Lag = 70*ms, 20*ms; p.Best(ls, now) != 1 {
+	if ls[0].Lateness, ls[1].Lateness = late(70*ms, judge.Silent), late(20*ms, judge.Doubtful); p.Best(ls, now) != 1 {
 		t.Error("a batch goes to the lane that has been silent for longer")
 	}
 }
@@ -170,7 +173,7 @@ func TestSharingOutEndsWithTheQueueUnlessTheCellIsBusy(t *testing.T) {
 		p := New()
 		p.queue = timing.QueueTarget
 		for at := now; at < now+2*timing.Calm; at += timing.Heartbeat {
-			p.Load(at, 2*heavyRate, cellRate, false)
+			p.Load(at, 2*heavyRate, cellRate, 0)
 			p.queue = 0
 		}
 		if p.spreading != goesOn {

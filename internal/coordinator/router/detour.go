@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/coordinator"
+	"keelway.example/oncesig/internal/coordinator/flight"
 )
 
 const (
@@ -20,10 +20,10 @@ const (
 // option is a settled cell.
 type option struct {
 	cell   ident.Cell
-	strain coordinator.Strain
+	strain flight.Strain
 }
 
-func (o option) easy() bool { return o.strain == coordinator.Easy }
+func (o option) easy() bool { return o.strain == flight.Easy }
 
 // detour sends new request IDs to another cell, since the usual one was swamped.
 type detour struct {
@@ -38,7 +38,7 @@ type detour struct {
 func (d *detour) steer(options []option, calls int64, lucky bool) {
 	d.load += (calls - d.load) / 4
 	serving := slices.IndexFunc(options, func(o option) bool { return !d.on || o.cell == d.to })
-	swamped := serving >= 0 && options[serving].strain == coordinator.Swamped
+	swamped := serving >= 0 && options[serving].strain == flight.Swamped
 	if swamped {
 		d.swamped = min(d.swamped+1, patientLooks)
 	} else {

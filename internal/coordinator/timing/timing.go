@@ -98,6 +98,6 @@ const (
 	// besides a random part of HoldSpread.
 	LongestHold = Promise * 6 / 5
 	HoldSpread  = Heartbeat * 4 / 5
-	// LookupPatience is how long a lookup waits for a request that is under way.
-	LookupPatience = Deadline * 2 / 3
+	// Offer is how long a caller has to take a signature (rule 12).
+	Offer = time.Second
 )

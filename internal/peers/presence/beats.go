@@ -16,8 +16,10 @@ const (
 	rideAfter = 15 * time.Millisecond
 	// To fail over, a coordinator must know at once which parties died, and which
 	// cannot hear one another. So a party that serves beats briskly to everyone.
-	brisk      = 30 * time.Millisecond
-	leisurely  = 200 * time.Millisecond
+	brisk     = 30 * time.Millisecond
+	leisurely = 200 * time.Millisecond
+	// level is the difference between two round trips that no queue explains.
+	level      = 5 * time.Millisecond
 	maxPromise = time.Second
 )
 
@@ -70,16 +72,10 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 	if b.Sent <= l.Beat.Sent || b.Echo > l.lastSent {
 		return false
 	}
-	now, first := ls.host.Now(), !l.Heard()
+	now, first, surprised := ls.host.Now(), !l.Heard(), false
 	if b.Echo > l.Beat.Echo {
 		sample := max(0, now-b.Echo-min(b.Held, now))
-		if l.Beat.Echo == 0 {
-			l.RoundTrip = min(sample, silence)
-			l.shortest[0] = l.RoundTrip
-		} else {
-			// The cap keeps one pause from passing for a long distance.
-			l.RoundTrip += (min(sample, 2*l.RoundTrip+Period) - l.RoundTrip) / 4
-		}
+		surprised = l.measure(now, sample)
 		if now >= l.spanEnd {
 			l.shortest, l.spanEnd = [2]time.Duration{sample, l.shortest[0]}, now+distanceSpan
 		}
@@ -91,8 +87,30 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 	if len(l.unechoed) > 0 {
 		l.unheard = now - l.unechoed[0] - l.RoundTrip
 	}
-	if first {
+	if first || surprised {
 		ls.Beat(l)
 	}
 	return true
+}
+
+// measure takes a round trip, and reports whether it wants another soon. One that is far off
+// may be a pause, and counts for little. Two in a row are the new distance.
+func (l *Link) measure(now, sample time.Duration) (surprised bool) {
+	last := l.sample
+	switch l.sample = sample; {
+	case l.Beat.Echo == 0:
+		l.RoundTrip = min(sample, silence)
+		l.shortest[0] = l.RoundTrip
+	case min(sample, last) > l.RoundTrip+Period:
+		// A queue grows or drains from one trip to the next. A longer route does neither.
+		if l.RoundTrip = min(sample, last, silence); (sample - last).Abs() < level {
+			l.shortest, l.Rerouted = [2]time.Duration{l.RoundTrip, l.RoundTrip}, now
+		}
+	case max(sample, last) < l.RoundTrip-Period:
+		l.RoundTrip = max(sample, last)
+	default:
+		surprised = (sample - l.RoundTrip).Abs() > Period
+		l.RoundTrip += (min(sample, 2*l.RoundTrip+Period) - l.RoundTrip) / 4
+	}
+	return surprised
 }

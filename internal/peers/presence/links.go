@@ -32,9 +32,11 @@ type Link struct {
 	Beat      wire.Beat     // the newest received
 	RoundTrip time.Duration // smoothed
 	Distance  time.Duration // the shortest round trip of the last second or two
+	Rerouted  time.Duration // when Distance last leapt
 	Down      bool
 
 	shortest [2]time.Duration // in this span of distanceSpan, and the one before
+	sample   time.Duration    // the last round trip
 	spanEnd  time.Duration
 	beatAt   time.Duration
 	dueAt    time.Duration   // of the peer's next beat
@@ -134,6 +136,21 @@ func (ls *Links) Live(parties ident.PartySet) iter.Seq[ident.Peer] {
 // answers for the party. It has then most likely ended.
 func (ls *Links) Replaced(peer ident.Peer) bool {
 	return !ls.byPeer[peer].Alive(ls.host.Now()) && ls.Best(peer.Party) != nil
+}
+
+// Felt is what the quicker coordinators say that their callers wait: the least but for a third
+// of them, so that one cannot make all the others seem slow. It is zero if none says.
+func (ls *Links) Felt() time.Duration {
+	felt := make([]time.Duration, 0, 32)
+	for _, l := range ls.list {
+		if !l.Peer.IsParty() && l.Beat.Felt != 0 && l.Alive(ls.host.Now()) {
+			felt = append(felt, l.Beat.Felt)
+		}
+	}
+	if slices.Sort(felt); len(felt) == 0 {
+		return 0
+	}
+	return felt[(len(felt)-1)/3]
 }
 
 // Status describes the links to parties.

@@ -24,6 +24,7 @@ const (
 	Invalid        Code = "invalid"
 	NotFound       Code = "not_found"       // a lookup found no signature
 	MessageDropped Code = "message_dropped" // a lookup found a signature but not its message; send the request again
+	MessageNeeded  Code = "message_needed"  // too few parties can vouch for a result by its ID alone; look it up with key and message
 	Cancelled      Code = "cancelled"       // the ID yields no new signature; a cancel tells whether it had one
 	NeverSigned    Code = "never_signed"    // the answer to a cancel: the ID has no signature, and never will
 )

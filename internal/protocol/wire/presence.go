@@ -16,9 +16,13 @@ type Beat struct {
 	Next time.Duration
 	// Lanes is the version of the party's lane list that the sender has.
 	Lanes uint64
+	// Felt is, from a coordinator, how long its callers wait. From a party to a coordinator,
+	// it is what the quicker of the coordinators say. Zero is no word.
+	Felt time.Duration
+	// Ready says that a party will serve spends and inquiries, or that a coordinator has traffic.
+	Ready bool
 
 	// The rest is from parties only.
-	Ready         bool // it will serve spends and inquiries
 	Leaving       bool // it asks to be used only as a last resort
 	JournalStart  uint64
 	JournalLength uint64
@@ -39,6 +43,7 @@ type Reach struct {
 	RoundTrip    time.Duration
 	Distance     time.Duration // the shortest of recent round trips
 	Lag          time.Duration // how overdue the peer is
+	Repair       time.Duration // what loss and queues add to a slow message
 	LossPermille uint16
 }
 
@@ -52,6 +57,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Held)
 	codec.Uint(c, &m.Next)
 	codec.Uint(c, &m.Lanes)
+	codec.Uint(c, &m.Felt)
 	c.Bool(&m.Ready)
 	c.Bool(&m.Leaving)
 	codec.Uint(c, &m.JournalStart)
@@ -69,6 +75,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 		codec.Uint(c, &r.RoundTrip)
 		codec.Uint(c, &r.Distance)
 		codec.Uint(c, &r.Lag)
+		codec.Uint(c, &r.Repair)
 		codec.Uint(c, &r.LossPermille)
 	})
 }

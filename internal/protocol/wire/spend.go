@@ -74,6 +74,8 @@ type Spend struct {
 	LeaseTags []ident.Tag // one for each block
 	Tags      []ident.Tag // one for each item
 	Approvals []ident.Tag // none, or one for each item (rule 28)
+
+	frozen []byte
 }
 
 // Type implements Message.
@@ -81,8 +83,14 @@ func (*Spend) Type() Type { return TypeSpend }
 
 // Fields implements Message.
 func (m *Spend) Fields(c *codec.Codec) {
-	m.body(c)
-	m.trailer(c)
+	if m.frozen != nil {
+		c.Fixed(m.frozen)
+	} else {
+		m.body(c)
+	}
+	codec.List(c, &m.LeaseTags, ident.MaxParties, tagFields)
+	codec.List(c, &m.Tags, MaxBatch, tagFields)
+	codec.List(c, &m.Approvals, MaxBatch, tagFields)
 }
 
 func (m *Spend) body(c *codec.Codec) {
@@ -99,29 +107,11 @@ func (m *Spend) body(c *codec.Codec) {
 	commitmentList(c, &m.Commitments, MaxBatch*ident.MaxParties)
 }
 
-func (m *Spend) trailer(c *codec.Codec) {
-	codec.List(c, &m.LeaseTags, ident.MaxParties, tagFields)
-	codec.List(c, &m.Tags, MaxBatch, tagFields)
-	codec.List(c, &m.Approvals, MaxBatch, tagFields)
-}
-
-// SharedSpend sends a Spend to several members, and encodes what they share only once.
-// They receive a plain Spend.
-type SharedSpend struct {
-	*Spend
-	body []byte
-}
-
-// Share encodes m's body into buf. Only the recipient's own fields may change afterwards.
-func Share(m *Spend, buf *[]byte) SharedSpend {
+// Freeze encodes what all the recipients share, once, into buf. Only the recipient's own
+// fields may change afterwards, and buf not at all while m is being sent.
+func (m *Spend) Freeze(buf *[]byte) {
 	*buf = codec.Append((*buf)[:0], m.body)
-	return SharedSpend{m, *buf}
-}
-
-// Fields implements Message, for writing.
-func (m SharedSpend) Fields(c *codec.Codec) {
-	c.Fixed(m.body)
-	m.trailer(c)
+	m.frozen = *buf
 }
 
 // Verdict is what a party made of one request.

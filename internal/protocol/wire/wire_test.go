@@ -20,7 +20,9 @@ func fill(v reflect.Value, next *uint64) {
 	switch *next++; v.Kind() {
 	case reflect.Struct:
 		for _, field := range v.Fields() {
-			fill(field, next)
+			if field.CanSet() {
+				fill(field, next)
+			}
 		}
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
@@ -103,6 +105,17 @@ func TestCutOrPaddedMessagesAreRefused(t *testing.T) {
 				t.Errorf("%T with %d of %d bytes: %v", m, len(input), len(encoded), err)
 			}
 		}
+	}
+}
+
+func TestAFrozenSpendKeepsItsBodyAndTakesEachRecipientsTags(t *testing.T) {
+	plain, frozen := mixedSpend(6, 1), mixedSpend(6, 1)
+	frozen.Freeze(new([]byte))
+	for _, m := range []*Spend{plain, frozen} {
+		m.Tags, m.Approvals = []ident.Tag{{1}}, []ident.Tag{{2}}
+	}
+	if !bytes.Equal(Append(nil, plain), Append(nil, frozen)) {
+		t.Error("the encodings differ")
 	}
 }
 

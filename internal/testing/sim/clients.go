@@ -38,7 +38,7 @@ type request struct {
 	key     ident.Key
 	path    string
 	message string
-	lookup  bool
+	op      service.Op
 	forged  bool // its tags are for another message
 }
 
@@ -92,32 +92,41 @@ func (w *world) newRequest(via *process, key ident.Key) (request, bool) {
 }
 
 func (w *world) newCall(via *process, r request) *call {
-	c := &call{request: r, via: via, madeAt: w.now, Call: service.Call{Client: w.tagger.Client(), ID: r.id}}
-	c.Caller = c
-	if r.lookup {
-		c.Op = service.Lookup
-		w.tagger.Tags(approval.Lookup(w.cluster.ID, r.id), &c.Tags)
-		return c
+	c := &call{request: r, via: via, madeAt: w.now, Call: service.Call{Client: w.tagger.Client(), ID: r.id, Op: r.op}}
+	if c.Caller = c; r.op != service.Lookup {
+		c.Key, c.Path, c.Message, c.MessageHash = r.key, r.path, []byte(r.message), sha256.Sum256([]byte(r.message))
 	}
-	c.Key, c.Path, c.Message, c.MessageHash = r.key, r.path, []byte(r.message), sha256.Sum256([]byte(r.message))
-	if r.forged {
-		w.tagger.Tags(approval.Sign(w.cluster.ID, r.id, r.key, r.path, ident.Digest{}), &c.Tags)
-		return c
+	digest := approval.Sign(w.cluster.ID, r.id, r.key, r.path, c.MessageHash)
+	switch {
+	case r.op == service.Lookup || r.op == service.Match:
+		digest = approval.Lookup(w.cluster.ID, r.id)
+	case r.forged:
+		digest = approval.Sign(w.cluster.ID, r.id, r.key, r.path, ident.Digest{})
+	case r.op == service.Cancel:
+		digest = approval.Cancel(digest)
+		w.referee.Cancel(&c.Call)
+	default:
+		w.referee.Approve(&c.Call)
 	}
-	w.tagger.Tags(approval.Sign(w.cluster.ID, r.id, r.key, r.path, c.MessageHash), &c.Tags)
-	w.referee.Approve(&c.Call)
+	w.tagger.Tags(digest, &c.Tags)
 	return c
 }
 
 // submit gives a coordinator some requests at once.
 func (w *world) submit(via *process, requests ...request) []*call {
 	var calls []*call
-	var inner []*service.Call
 	for _, r := range requests {
-		c := w.newCall(via, r)
-		c.asked = w.referee.Ask(&c.Call)
-		w.say("ask %v for %.4s.%s: key %.4s, %q, lookup %v", via, r.id.Stamp.Panel, r.id.Name, r.key, r.message, r.lookup)
-		calls, inner = append(calls, c), append(inner, &c.Call)
+		calls = append(calls, w.newCall(via, r))
+	}
+	return w.deliverCalls(via, calls...)
+}
+
+func (w *world) deliverCalls(via *process, calls ...*call) []*call {
+	var inner []*service.Call
+	for _, c := range calls {
+		r := c.request
+		c.asked, inner = w.referee.Ask(&c.Call), append(inner, &c.Call)
+		w.say("ask %v for %.4s.%s: key %.4s, %q, op %d, try %d", via, r.id.Stamp.Panel, r.id.Name, r.key, r.message, r.op, c.Try.Number)
 	}
 	w.waiting = append(w.waiting, calls...)
 	via.step(func(p *process) {
@@ -209,7 +218,11 @@ func (s *storm) traffic(meanGap time.Duration) {
 			requests = append(requests, r)
 		}
 	}
-	s.persist(via, 2, requests...)
+	if len(requests) == 1 && requests[0].op == service.Sign && s.chance(0.5) {
+		s.wander(via, requests[0], ident.Try{Call: s.rand.Uint64(), Number: 1})
+	} else {
+		s.persist(via, 2, requests...)
+	}
 	for _, r := range requests {
 		if s.chance(0.35) {
 			rival := s.vary(r)
@@ -234,13 +247,17 @@ func (s *storm) nextRequest(via *process) (request, bool) {
 
 // vary is mostly the same request, and sometimes another with its ID.
 func (s *storm) vary(r request) request {
-	switch s.rand.IntN(12) {
+	switch s.rand.IntN(14) {
 	case 0, 1:
 		r.message += " again"
 	case 2:
 		r.key = pick(s.world, s.confirmed...)
 	case 3:
-		r.lookup = true
+		r.op = service.Lookup
+	case 4:
+		r.op = service.Match
+	case 5:
+		r.op = service.Cancel
 	}
 	return r
 }

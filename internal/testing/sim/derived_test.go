@@ -28,7 +28,7 @@ func TestAnIDIsBoundToItsPath(t *testing.T) {
 			other.path = path
 			w.mustRefuse(c2, other, service.Conflict)
 		}
-		r.lookup = true
+		r.op = service.Lookup
 		found := w.ask(c2, r)
 		w.require(found.signed() && found.Key == r.key && found.Path == "alice", "a lookup gave path %q: %v", found.Path, found.Refusal)
 	})
@@ -83,7 +83,7 @@ func TestDisablingAChildOrItsParentDeniesIt(t *testing.T) {
 				again.key, sibling.key = signed.key, signed.key
 				w.mustRefuse(c1, again, service.Denied)
 				w.mustRefuse(c1, signed, service.Denied)
-				signed.lookup = true
+				signed.op = service.Lookup
 				w.mustRefuse(c1, signed, service.Denied)
 				w.require(w.ask(c1, sibling).signed() == (path != ""), "the child's sibling fared wrongly")
 			})

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -48,7 +49,7 @@ func TestAnInvalidResultBlocksNoRequest(t *testing.T) {
 		w.poison(c1, r)
 		w.mustSign(c2, r)
 		w.settle()
-		r.lookup = true
+		r.op = service.Lookup
 		w.mustSign(c1, r)
 	})
 }

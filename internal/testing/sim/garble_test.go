@@ -23,7 +23,9 @@ func (w *world) garble(v reflect.Value) {
 			w.garble(v.Elem())
 		}
 	case reflect.Struct:
-		w.garble(v.Field(w.rand.IntN(v.NumField())))
+		if field := v.Field(w.rand.IntN(v.NumField())); field.CanSet() {
+			w.garble(field)
+		}
 	case reflect.Array:
 		if w.garble(v.Index(w.rand.IntN(v.Len()))); w.chance(0.3) {
 			v.SetZero()

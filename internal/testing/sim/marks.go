@@ -31,6 +31,11 @@ const (
 	Conflicted       Mark = "changed message refused"
 	Denied           Mark = "unapproved request denied"
 	LookedUp         Mark = "lookup found a signature"
+	CallMoved        Mark = "call went on to its next try"
+	TrySuperseded    Mark = "try met a later one"
+	HandedOver       Mark = "signature handed over"
+	NeverSigned      Mark = "cancelled before it was signed"
+	CancelledLate    Mark = "cancel found the signature"
 	Drawn            Mark = "draw granted"
 	DrawRefused      Mark = "draw refused"
 	Moved            Mark = "reserve moved"
@@ -56,7 +61,8 @@ const (
 // Marks lists every mark.
 var Marks = []Mark{
 	Hedged, TakeoverAfresh, TakeoverRevived, TakeoverResult, TakeoverOutbid, TakeoverInDoubt, StampClosed, ResultFromDisk,
-	Conflicted, Denied, LookedUp, Drawn, DrawRefused, Moved, MoveRefused, ReserveBurned, ReserveTrimmed,
+	Conflicted, Denied, LookedUp, CallMoved, TrySuperseded, HandedOver, NeverSigned, CancelledLate,
+	Drawn, DrawRefused, Moved, MoveRefused, ReserveBurned, ReserveTrimmed,
 	OverlapRefused, ReceiptsFailed, JournalFailed, ReceiptMisrouted, RollbackAlarm, ForkAlarm, BadShareAlarm,
 	KeyMade, KeyFetched, MemoryCloned, ClonesSigned, Split, AllRestored, AllForked,
 }
@@ -172,6 +178,7 @@ func (w *world) sightedSpend(from *process, m *wire.Spend) {
 
 func (w *world) sightedShares(from *process, m *wire.Shares) {
 	w.markIf(m.Fault == wire.FaultReceipts, ReceiptsFailed)
+	w.markIf(slices.Contains(m.Verdicts, wire.Superseded), TrySuperseded)
 	w.markIf(m.Fault == wire.FaultJournal, JournalFailed)
 	w.markIf(from.copy != 0 && len(m.Shares) > 0, ClonesSigned)
 	if b := w.batches[m.Ticket]; b != nil && m.Fault == wire.FaultNonces {
@@ -213,6 +220,8 @@ func (w *world) answered(c *call) {
 	switch {
 	case c.Refusal == nil:
 		w.markIf(c.Op == service.Lookup, LookedUp)
+		w.markIf(c.Op == service.HandOver, HandedOver)
+		w.markIf(c.Op == service.Cancel, CancelledLate)
 	case c.Refusal.Code == service.OutcomeUnknown:
 		doubt := strings.Contains(c.Refusal.Message, "may have been made")
 		w.markIf(doubt, TakeoverInDoubt)
@@ -220,6 +229,7 @@ func (w *world) answered(c *call) {
 	default:
 		w.markIf(c.Refusal.Code == service.Conflict, Conflicted)
 		w.markIf(c.Refusal.Code == service.Denied, Denied)
+		w.markIf(c.Refusal.Code == service.NeverSigned, NeverSigned)
 	}
 }
 

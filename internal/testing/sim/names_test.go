@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -23,7 +24,7 @@ func TestTheSameIDThroughAnotherCoordinator(t *testing.T) {
 			w.mustSign(c2, r)
 			r.message += " changed"
 			w.mustRefuse(c2, r, service.Conflict)
-			r.lookup = true
+			r.op = service.Lookup
 			w.mustSign(c2, r)
 		}
 	})
@@ -59,27 +60,40 @@ func TestAMemberAndTheCoordinatorBothDie(t *testing.T) {
 // If the taker let go of the slow member's seat, that would complete the first
 // attempt after the second had been returned.
 func TestADelayedSpendMeetsATakenSeat(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		spends, r := tap[*wire.Spend](w), w.fresh(c1)
-		w.eaten = 1 << wire.TypePublish
-		release := w.hold(func(pc parcel) bool {
-			m, _ := wire.Decode(pc.encoded)
-			receipt, ok := m.(*wire.Receipt)
-			return ok && len(*spends) > 0 && receipt.Ticket == (*spends)[0].m.Ticket && pc.to.owner.peer == (*spends)[0].to
+	for name, byTakeover := range map[string]bool{"by a takeover": true, "by a spend on the four free seats": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, c2 := w.open()
+				r := w.fresh(c1)
+				w.eaten = 1 << wire.TypePublish
+				slow, outsider, release := w.stallOneMember(c1, r)
+				if byTakeover {
+					w.kill(outsider)
+				}
+				w.mustSign(c2, r)
+				w.require(w.marks[TakeoverAfresh] > 0 == byTakeover, "there were %d takeovers", w.marks[TakeoverAfresh])
+				replies := tap[*wire.Shares](w)
+				release()
+				w.run(20 * ms)
+				w.require(len(*replies) == 1 && sharesIn(replies) == 0, "%d late replies held %d shares", len(*replies), sharesIn(replies))
+				c1.resume()
+				w.await(slow)
+			})
 		})
-		w.shortly(wire.TypeSpend, c1.pause)
-		slow := w.submit(c1, r)[0]
-		w.run(20 * ms)
-		w.mustSign(c2, r)
-		w.reached(TakeoverAfresh)
-		replies := tap[*wire.Shares](w)
-		release()
-		w.run(20 * ms)
-		w.require(len(*replies) == 1 && sharesIn(replies) == 0, "%d late replies held %d shares", len(*replies), sharesIn(replies))
-		c1.resume()
-		w.await(slow)
-	})
+	}
+}
+
+// stallOneMember has a coordinator send a request and pause. One member's receipts are held,
+// so only the other three release. It returns a party outside the lane too.
+func (w *world) stallOneMember(via *process, r request) (_ *call, outsider *process, release func()) {
+	spends := tap[*wire.Spend](w)
+	release = w.hold(func(pc parcel) bool { return isReceiptOf(pc, via, *spends) && pc.to.owner.peer == (*spends)[0].to })
+	w.shortly(wire.TypeSpend, via.pause)
+	c := w.submit(via, r)[0]
+	w.run(20 * ms)
+	return c, w.all(func(p *process) bool {
+		return p.peer.IsParty() && !slices.ContainsFunc(*spends, func(s sighting[*wire.Spend]) bool { return s.to == p.peer })
+	})[0], release
 }
 
 // With the old ballot, a spend still on its way would be admitted after the

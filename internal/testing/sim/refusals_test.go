@@ -55,7 +55,12 @@ func (w *world) narrow(via *process) request {
 }
 
 func lookupOf(r request) request {
-	r.lookup = true
+	r.op = service.Lookup
+	return r
+}
+
+func matchOf(r request) request {
+	r.op = service.Match
 	return r
 }
 
@@ -70,7 +75,10 @@ func TestThreePartiesCannotAnswerALookup(t *testing.T) {
 			Key: ident.Key(own[ed25519.SeedSize:]), MessageHash: sha256.Sum256(message),
 			Signature: frost.Signature(ed25519.Sign(own, message)), HasMessage: true, Message: message,
 		}}))
-		w.mustRefuse(c1, lookupOf(w.fresh(c1)), service.NotFound)
+		// By the ID alone, this looks just like one liar who hides a signature that three others hold.
+		unsigned := w.fresh(c1)
+		w.mustRefuse(c1, lookupOf(unsigned), service.MessageNeeded)
+		w.mustRefuse(c1, matchOf(unsigned), service.NotFound)
 		w.require(w.mustSign(c1, lookupOf(signed)) == signature, "a lookup gave the liars' signature")
 	})
 }
@@ -115,6 +123,7 @@ func TestALookupSaysHowToGetAResultThatItCannotGive(t *testing.T) {
 			w.settle()
 		},
 	}
+	advice := map[string]service.Code{"it was never published": service.Retry, "its signers have lost it": service.MessageNeeded}
 	for name, cause := range causes {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
@@ -122,7 +131,7 @@ func TestALookupSaysHowToGetAResultThatItCannotGive(t *testing.T) {
 				r := w.fresh(c1)
 				cause(w, c1, r)
 				why := w.ask(c2, lookupOf(r)).Refusal
-				w.require(why != nil && why.Code == service.Retry && strings.Contains(why.Message, "whole request"), "the lookup got %v", why)
+				w.require(why != nil && why.Code == advice[name] && strings.Contains(why.Message, "whole request"), "the lookup got %v", why)
 				w.mustSign(c2, r)
 			})
 		})

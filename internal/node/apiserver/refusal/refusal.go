@@ -29,6 +29,7 @@ var verdicts = map[service.Code]verdict{
 	service.UnknownKey:     {http.StatusNotFound, codes.NotFound},
 	service.Invalid:        {http.StatusBadRequest, codes.InvalidArgument},
 	service.MessageDropped: {http.StatusGone, codes.FailedPrecondition},
+	service.MessageNeeded:  {http.StatusGone, codes.FailedPrecondition},
 	service.NotFound:       {http.StatusNotFound, codes.NotFound},
 	service.Cancelled:      {http.StatusGone, codes.FailedPrecondition},
 	service.NeverSigned:    {http.StatusGone, codes.FailedPrecondition},

@@ -15,10 +15,13 @@ const Patience = time.Second
 
 // history is what clients have asked and been told about one ID.
 type history struct {
-	requests  int // different ones approved
+	requests  int // different ones tagged
 	signed    bool
 	request   request
 	signature [64]byte
+	made      bool // a coordinator has answered with a signature, taken or not
+	cancelled bool // a client has asked for that
+	never     bool // and has been told that there is no signature
 }
 
 // Asked is a call that a coordinator has been given.
@@ -43,8 +46,19 @@ func (r *Referee) historyOf(id ident.RequestID) *history {
 
 // Approve notes that a client has tagged a request to sign.
 func (r *Referee) Approve(call *service.Call) {
-	if req := requestOf(call); !r.approved[req] {
-		r.approved[req] = true
+	r.approved[requestOf(call)] = true
+	r.mention(call)
+}
+
+// Cancel notes that a client has tagged a request to cancel, which binds the ID as one to sign does.
+func (r *Referee) Cancel(call *service.Call) {
+	r.historyOf(call.ID).cancelled = true
+	r.mention(call)
+}
+
+func (r *Referee) mention(call *service.Call) {
+	if req := requestOf(call); !r.mentioned[req] {
+		r.mentioned[req] = true
 		r.historyOf(call.ID).requests++
 	}
 }
@@ -73,38 +87,60 @@ func (r *Referee) Answer(a *Asked) {
 		return
 	}
 	req, h := requestOf(call), r.historyOf(call.ID)
-	repeat := h.signed && h.request == req && h.signature == call.Signature
-	signer := solver.Child(call.Key, call.Path)
-	switch {
-	case repeat:
+	if h.signed && h.request == req && h.signature == call.Signature {
 		return
+	}
+	switch signer := solver.Child(call.Key, call.Path); {
 	case !ed25519.Verify(signer[:], call.Message, call.Signature[:]):
 		r.fault(ErrInvalid, "for %q", call.ID.Name)
 	case r.Threat.Broken != 0:
 	case !r.approved[req]:
 		r.fault(ErrUnapproved, "%q returned a signature of %q", call.ID.Name, call.Message)
-	case h.signed && h.request != req:
+	case h.made && h.request != req:
 		r.fault(ErrTwoMessages, "%q returned signatures of two", call.ID.Name)
-	case h.signed && !r.Threat.Dishonest:
+	case h.never:
+		r.fault(ErrFalseRefusal, "%q has a signature after never_signed", call.ID.Name)
+	}
+	if h.made, h.request = true, req; call.Try.Number == 0 {
+		r.Take(a)
+	}
+}
+
+// Take notes that a caller has made an answered signature its own. One that brought no try always does.
+func (r *Referee) Take(a *Asked) {
+	call, h := a.call, r.historyOf(a.call.ID)
+	if h.signed && h.signature != call.Signature && r.Threat.Broken == 0 && !r.Threat.Dishonest {
 		r.fault(ErrTwoSignatures, "%q", call.ID.Name)
 	}
-	h.signed, h.request, h.signature = true, req, call.Signature
+	h.signed, h.signature = true, call.Signature
 }
 
 // refused checks the refusals that tell a caller to give up. Hosts may cost time,
 // but they cannot make one of these untrue.
 func (r *Referee) refused(a *Asked) {
 	call := a.call
-	if r.Threat.Broken != 0 || r.Threat.Dishonest || call.Op != service.Lookup && !r.approved[requestOf(call)] {
+	h, reads := r.historyOf(call.ID), call.Op == service.Lookup || call.Op == service.Match
+	if r.Threat.Broken != 0 || r.Threat.Dishonest || !reads && !r.mentioned[requestOf(call)] {
 		return
 	}
 	var untrue bool
 	switch call.Refusal.Code {
 	case service.Retry, service.OutcomeUnknown:
 	case service.Conflict:
-		untrue = r.historyOf(call.ID).requests < 2
+		others := h.requests
+		if r.mentioned[requestOf(call)] {
+			others--
+		}
+		untrue = others == 0 || call.Op == service.Lookup && h.requests < 2
 	case service.NotFound:
-		untrue = call.Op != service.Lookup || a.wasSigned
+		untrue = !reads || a.wasSigned
+	case service.MessageNeeded:
+		_, shared := r.shared[name{call.ID.Stamp.Panel, call.ID.Name}]
+		untrue = call.Op != service.Lookup || !shared
+	case service.Cancelled:
+		untrue = !h.cancelled
+	case service.NeverSigned:
+		untrue, h.never = call.Op != service.Cancel || h.made, true
 	case service.UnknownKey:
 		// Nobody can tell a key that never was from one that every party in reach has lost.
 		untrue = r.Threat.Tampered.Len() < r.cluster.Threshold || r.Threat.Tampered|r.Threat.Lost != r.cluster.Everyone()

@@ -53,13 +53,14 @@ type Referee struct {
 	waits   *waits.Checker
 	err     error
 
-	lanes    map[curve.Eighth]ident.PanelID // by a block's first commitment
-	spends   map[spendKey]*wire.Spend       // that a party is working on
-	arriving *spendKey
-	issued   map[issue]bool
-	approved map[request]bool
-	shared   map[name]request // what honest parties have released shares for
-	history  map[name]*history
+	lanes     map[curve.Eighth]ident.PanelID // by a block's first commitment
+	spends    map[spendKey]*wire.Spend       // that a party is working on
+	arriving  *spendKey
+	issued    map[issue]bool
+	approved  map[request]bool
+	mentioned map[request]bool // approved or cancelled
+	shared    map[name]request // what honest parties have released shares for
+	history   map[name]*history
 }
 
 type name struct {
@@ -91,7 +92,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 	return &Referee{
 		cluster: cluster, public: cfg.Public, capture: capture.New(cfg), waits: waits.New(cluster), issued: map[issue]bool{},
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
-		approved: map[request]bool{}, shared: map[name]request{}, history: map[name]*history{},
+		approved: map[request]bool{}, mentioned: map[request]bool{}, shared: map[name]request{}, history: map[name]*history{},
 	}
 }
 

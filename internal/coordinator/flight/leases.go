@@ -1,4 +1,4 @@
-package coordinator
+package flight
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/call"
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -54,8 +55,9 @@ func (s *supply) drop() {
 	s.blocks, s.next = nil, max(s.next, s.want)
 }
 
-func (c *Coordinator) takeLeased(from ident.Peer, m *wire.Leased) {
-	l := c.lanes.byID[m.Lane]
+// Leased takes a block of a member's commitments.
+func (d *Dispatcher) Leased(from ident.Peer, m *wire.Leased) {
+	l := d.lanes.byID[m.Lane]
 	if l == nil || l.member(from) < 0 {
 		return
 	}
@@ -63,50 +65,51 @@ func (c *Coordinator) takeLeased(from ident.Peer, m *wire.Leased) {
 	if m.Number < s.next || m.Number >= s.want || m.Block.Party != from.Party || len(m.Commitments) == 0 || len(m.LeaseTags) != len(l.members) {
 		return
 	}
-	s.blocks, s.size, s.next, s.movedAt = append(s.blocks, m), len(m.Commitments), m.Number+1, c.host.Now()
-	c.lanes.blockSize = s.size
+	s.blocks, s.size, s.next, s.movedAt = append(s.blocks, m), len(m.Commitments), m.Number+1, d.Host.Now()
+	d.lanes.blockSize = s.size
 	if len(s.blocks) == 1 {
-		c.sweepAt = 0 // requests may be waiting for a lane
-		if !c.Ready() {
-			c.review()
+		d.Hurry() // requests may be waiting for a lane
+		if !d.Ready() {
+			d.Review()
 		}
 	}
 }
 
-func (c *Coordinator) tendLeases() {
-	now := c.host.Now()
-	frugal := c.standby && c.flights.rate.PerSecond(now) < standbyRate
+func (d *Dispatcher) tendLeases() {
+	now := d.Host.Now()
+	frugal := d.Standby && d.flights.rate.PerSecond(now) < standbyRate
 	var spare *lane
 	if frugal {
-		spare = c.spareLane(now)
+		spare = d.spareLane(now)
 	}
 	var short []*lane
 	room := stockingAtOnce
-	for _, l := range c.lanes.list {
+	for _, l := range d.lanes.list {
 		switch {
 		case l.active(now) || l == spare:
-			c.lease(l, now, maxBlocks)
+			d.lease(l, now, maxBlocks)
 		case !frugal:
-			if c.lease(l, now, 0); l.stocking(now) {
+			if d.lease(l, now, 0); l.stocking(now) {
 				room--
-			} else if c.short(l, now) {
+			} else if d.short(l, now) {
 				short = append(short, l)
+				d.refresh(l)
 			}
 		case l.usedAt == 0 || now-l.usedAt > standbyKeep:
-			c.surrender(l)
+			d.surrender(l)
 		}
 	}
 	// Every lane gets a full block before any gets a second.
 	slices.SortStableFunc(short, func(a, b *lane) int {
-		return cmp.Or(cmp.Compare(a.asked(), b.asked()), c.rank(a, now).Compare(c.rank(b, now)))
+		return cmp.Or(cmp.Compare(a.asked(), b.asked()), d.picker.Rank(&a.Lane, now).Compare(d.picker.Rank(&b.Lane, now)))
 	})
-	ls := &c.lanes
+	ls := &d.lanes
 	for _, l := range short[:max(0, min(room, len(short)))] {
 		if now < ls.idleAt {
 			return
 		}
 		before := l.asked()
-		c.lease(l, now, uint64(ident.MaxBlockSize/max(ls.blockSize, 1)))
+		d.lease(l, now, uint64(ident.MaxBlockSize/max(ls.blockSize, 1)))
 		pairs := int(l.asked()-before) * ls.blockSize
 		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/idleRate
 	}
@@ -127,8 +130,8 @@ func (l *lane) stocking(now time.Duration) bool {
 }
 
 // short reports whether a lane should be asked for more blocks.
-func (c *Coordinator) short(l *lane, now time.Duration) bool {
-	return l.formed(now) && slices.ContainsFunc(l.members, func(m *member) bool { return m.want < m.oldest()+c.target(l, m, now) })
+func (d *Dispatcher) short(l *lane, now time.Duration) bool {
+	return l.formed(now) && slices.ContainsFunc(l.members, func(m *member) bool { return m.want < m.oldest()+d.target(l, m, now) })
 }
 
 // oldest is the number of the first block that is still of use.
@@ -140,27 +143,27 @@ func (s *supply) oldest() uint64 {
 }
 
 // target is how many blocks to hold from a member.
-func (c *Coordinator) target(l *lane, m *member, now time.Duration) uint64 {
+func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
 	switch {
 	case m.size == 0:
 		return minIdle
 	case l.active(now):
 		return uint64(min(minActive+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
 	}
-	pairs := min(inherited*c.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
+	pairs := min(inherited*d.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
 	return uint64(min(max(minIdle, 1+int(pairs)/m.size), maxBlocks))
 }
 
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
 // Commitments for all lanes of all cells would not fit in its memory.
-func (c *Coordinator) spareLane(now time.Duration) (spare *lane) {
+func (d *Dispatcher) spareLane(now time.Duration) (spare *lane) {
 	var lowest pick.Rank
-	for _, l := range c.lanes.list {
-		if s := c.stamps.current; s == nil || !l.serving(now) || !s.holds(l) {
+	for _, l := range d.lanes.list {
+		if s := d.Stamps.Current(); s == nil || !l.serving(now) || !l.sitsIn(s) {
 			continue
 		}
 		// A stocked lane is kept unless it has been failing.
-		rank := c.rank(l, now)
+		rank := d.rank(l, now)
 		if !l.usable(now) {
 			rank.Cost += restockPrice
 		}
@@ -173,39 +176,39 @@ func (c *Coordinator) spareLane(now time.Duration) (spare *lane) {
 
 // laneFor is the lane on which to try a request now, or nil. A batch on a silent lane
 // is likely lost, so it is quicker to wait for the commitments of a better one.
-func (c *Coordinator) laneFor(r *request) *lane {
-	now, among := c.host.Now(), r.allowed&^r.objectors
-	stocked := c.bestLane(r.stamp, among)
+func (d *Dispatcher) laneFor(r *call.Request) *lane {
+	now, among := d.Host.Now(), r.Among()
+	stocked := d.bestLane(r.Stamp, among)
 	var toBeat pick.Rank
 	if stocked != nil {
-		if toBeat = c.rank(stocked, now); toBeat.Tier != pick.Silent {
+		if toBeat = d.rank(stocked, now); toBeat.Tier != pick.Silent {
 			return stocked
 		}
 	}
-	bare := slices.DeleteFunc(slices.Clone(c.lanes.list), func(l *lane) bool {
-		return !among.Covers(l.Parties) || !l.serving(now) || l.usable(now) || !r.stamp.holds(l) ||
-			stocked != nil && c.rank(l, now).Compare(toBeat) >= 0
+	bare := slices.DeleteFunc(slices.Clone(d.lanes.list), func(l *lane) bool {
+		return !among.Covers(l.Parties) || !l.serving(now) || l.usable(now) || !l.sitsIn(r.Stamp) ||
+			stocked != nil && d.rank(l, now).Compare(toBeat) >= 0
 	})
 	if len(bare) == 0 {
 		return stocked
 	}
 	// The active ones have been asked already.
 	bare = slices.DeleteFunc(bare, func(l *lane) bool { return l.active(now) })
-	if len(bare) > 0 && now >= c.lanes.stockAt {
-		l := slices.MinFunc(bare, func(a, b *lane) int { return c.rank(a, now).Compare(c.rank(b, now)) })
-		l.usedAt, c.lanes.stockAt = now+1, now+stockPause
-		c.lease(l, now, maxBlocks)
+	if len(bare) > 0 && now >= d.lanes.stockAt {
+		l := slices.MinFunc(bare, func(a, b *lane) int { return d.rank(a, now).Compare(d.rank(b, now)) })
+		l.usedAt, d.lanes.stockAt = now+1, now+stockPause
+		d.lease(l, now, maxBlocks)
 	}
 	return nil
 }
 
 // surrender gives up a lane's blocks, which its members then burn.
-func (c *Coordinator) surrender(l *lane) {
-	for _, m := range l.members {
-		if m.link != nil && m.done < m.want {
+func (d *Dispatcher) surrender(l *lane) {
+	for i, m := range l.members {
+		if l.links[i] != nil && m.done < m.want {
 			m.drop()
 			m.done, m.want = m.next, m.next
-			c.host.Send(m.peer, &wire.Lease{Lane: l.id, Done: m.done, Want: m.want})
+			d.Host.Send(m.peer, &wire.Lease{Lane: l.id, Done: m.done, Want: m.want})
 		}
 	}
 }
@@ -214,7 +217,7 @@ func (l *lane) active(now time.Duration) bool { return l.usedAt != 0 && now-l.us
 
 // lease tells each member what this coordinator has finished with and wants.
 // It asks for at most more blocks that it has not asked for before.
-func (c *Coordinator) lease(l *lane, now time.Duration, more uint64) {
+func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 	if !l.formed(now) {
 		return
 	}
@@ -231,10 +234,10 @@ func (c *Coordinator) lease(l *lane, now time.Duration, more uint64) {
 		}
 		done := m.oldest()
 		want := max(m.want, done)
-		want = min(max(want, done+c.target(l, m, now)), want+more)
+		want = min(max(want, done+d.target(l, m, now)), want+more)
 		if done != m.done || want != m.want || m.next < want && now-m.askedAt > askAgainAfter {
 			m.done, m.want, m.askedAt = done, want, now
-			c.host.Send(m.peer, &wire.Lease{Lane: l.id, Done: done, Want: want})
+			d.Host.Send(m.peer, &wire.Lease{Lane: l.id, Done: done, Want: want})
 		}
 	}
 }

@@ -1,11 +1,10 @@
-package coordinator
+package flight
 
 import (
 	"slices"
-	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/coordinator/call"
 	"keelway.example/oncesig/internal/coordinator/window"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -18,7 +17,7 @@ type batch struct {
 	window.Batch
 	ticket   wire.Ticket
 	lane     *lane
-	requests []*request
+	requests []*call.Request
 	nonces   nonces
 	combined []frost.Commitment
 	attempts uint32 // the highest among its requests
@@ -32,6 +31,7 @@ type batch struct {
 type signing struct {
 	index  int
 	shares []frost.Share
+	points *wire.Points
 }
 
 func (b *batch) missing() ident.PartySet {
@@ -44,8 +44,9 @@ func (b *batch) missing() ident.PartySet {
 	return set
 }
 
-func (c *Coordinator) takeShares(from ident.Peer, m *wire.Shares) {
-	b := c.flights.byTicket[m.Ticket]
+// Shares takes a member's reply to a batch.
+func (d *Dispatcher) Shares(from ident.Peer, m *wire.Shares) {
+	b := d.flights.byTicket[m.Ticket]
 	if b == nil {
 		return
 	}
@@ -65,12 +66,12 @@ func (c *Coordinator) takeShares(from ident.Peer, m *wire.Shares) {
 			}
 		}
 	case m.Fault != wire.NoFault || !b.wellFormed(i):
-		c.faulted(b, i)
+		d.faulted(b, i)
 		return
 	}
 	if b.replied == len(b.replies) {
-		c.flights.remove(b)
-		c.collect(b)
+		d.flights.remove(b)
+		d.collect(b)
 	}
 }
 
@@ -85,7 +86,7 @@ func (b *batch) wellFormed(member int) bool {
 }
 
 // faulted handles a member's refusal of a whole batch.
-func (c *Coordinator) faulted(b *batch, i int) {
+func (d *Dispatcher) faulted(b *batch, i int) {
 	m := b.lane.members[i]
 	if b.replies[i].Fault == wire.FaultNonces && len(m.blocks) > 0 && m.blocks[0].Block == b.nonces.blocks[i] {
 		for _, m := range b.lane.members {
@@ -93,21 +94,20 @@ func (c *Coordinator) faulted(b *batch, i int) {
 		}
 	}
 	if b.replies[i].Fault == wire.FaultBusy {
-		c.flights.window.Refused(b.Batch, c.host.Now())
+		d.flights.window.Refused(b.Batch, d.Host.Now())
 	}
-	c.fail(b.lane)
-	c.picker.Suspect(ident.PartySet(0).With(m.peer.Party), c.host.Now())
-	c.flights.remove(b)
-	c.flights.window.End(b.Batch)
+	d.fail(b.lane)
+	d.picker.Suspect(ident.PartySet(0).With(m.peer.Party), d.Host.Now())
+	d.flights.remove(b)
+	d.flights.window.End(b.Batch)
 	for _, r := range b.requests {
-		// The pause keeps a party that refuses at once from burning nonces as fast.
-		c.sleep(r, time.Duration(r.ballot.Attempt-1)*timing.Spacing, (*Coordinator).again)
+		d.Calls.BackOff(r)
 	}
 }
 
 // collect sorts a batch's requests by what the members said, and verifies the
 // signatures of those that all of them signed.
-func (c *Coordinator) collect(b *batch) {
+func (d *Dispatcher) collect(b *batch) {
 	t := len(b.replies)
 	signings := make([]signing, 0, len(b.requests))
 	candidates := make([]frost.Candidate, 0, len(b.requests))
@@ -122,103 +122,60 @@ func (c *Coordinator) collect(b *batch) {
 			}
 		}
 		if len(shares)-start < t {
-			c.unsigned(b, i)
+			d.unsigned(b, i)
 			continue
 		}
 		points := &b.replies[0].Points[next[0]-1]
-		signings = append(signings, signing{index: i, shares: shares[start:]})
-		candidates = append(candidates, frost.Candidate{Key: curve.Encoded(r.call.Key), Path: r.call.Path, KeyPoint: points.Key, R: points.R, Message: r.call.Message})
+		signings = append(signings, signing{index: i, shares: shares[start:], points: points})
+		candidates = append(candidates, frost.Candidate{Key: curve.Encoded(r.Call.Key), Path: r.Call.Path, KeyPoint: points.Key, R: points.R, Message: r.Call.Message})
 	}
 	if len(signings) == 0 {
-		c.conclude(b, nil, nil, nil)
+		d.conclude(b, nil, nil, nil)
 		return
 	}
 	var entropy [32]byte
-	c.host.Random(entropy[:])
+	d.Host.Random(entropy[:])
 	var signatures []frost.Signature
 	var valid []bool
-	c.host.Work(host.Sign, func() {
+	d.Host.Work(host.Sign, func() {
 		for i := range signings {
 			candidates[i].Z, _ = frost.Sum(signings[i].shares) // a bad sum fails verification
 		}
 		signatures, valid = frost.Finish(candidates, entropy)
 	}, func() {
-		c.conclude(b, signings, signatures, valid)
-		c.publish(0)
-		c.advance()
+		d.conclude(b, signings, signatures, valid)
+		d.Advance()
 	})
 }
 
 // conclude answers and publishes the verified signatures (rule 12).
-func (c *Coordinator) conclude(b *batch, signings []signing, signatures []frost.Signature, valid []bool) {
-	c.flights.window.End(b.Batch)
-	c.observe(b, c.host.Now())
+func (d *Dispatcher) conclude(b *batch, signings []signing, signatures []frost.Signature, valid []bool) {
+	d.flights.window.End(b.Batch)
+	d.observe(b, d.Host.Now())
 	if bad := slices.Index(valid, false); bad >= 0 {
-		c.blame(b, signings[bad])
+		d.blame(b, signings[bad])
 	} else if len(signings) > 0 {
 		b.lane.Worked()
-		c.flights.window.Signed(b.Batch, c.host.Now())
+		d.flights.window.Signed(b.Batch, d.Host.Now())
 	}
-	var doubted ident.PartySet // refused a request that others have now signed
-	signed := newParcel(b, len(signings))
+	parcel := call.NewParcel(b.ticket, b.lane.peers, len(b.requests))
 	for i, s := range signings {
-		r := b.requests[s.index]
-		if !valid[i] {
-			c.again(r)
-			continue
+		if r := b.requests[s.index]; valid[i] {
+			parcel.Put(s.index, r, signatures[i], s.points)
+		} else {
+			d.Calls.Again(r)
 		}
-		if r.lapse != nil && !r.lapse.end() {
-			continue // a later try has abandoned this attempt
-		}
-		c.totals.SignedTotal++
-		c.door.learn(r, false)
-		doubted |= r.doubted
-		signed.put(s.index, r, signatures[i])
-		c.succeed(r, signatures[i])
 	}
-	c.outbox.add(signed)
-	c.picker.Suspect(doubted&^b.lane.Parties, c.host.Now())
+	d.picker.Suspect(d.Calls.Signed(parcel)&^b.lane.Parties, d.Host.Now())
 }
 
 // unsigned moves on a request that some member gave no share for.
-func (c *Coordinator) unsigned(b *batch, i int) {
-	r := b.requests[i]
-	var settled *member
-	held, explained := false, false
-	for j, reply := range b.replies {
-		m, verdict := b.lane.members[j], reply.Verdicts[i]
-		r.object(m.peer.Party, verdict)
-		switch verdict {
-		case wire.Withheld, wire.Released:
-			continue
-		case wire.Settled:
-			if settled == nil || m.nearer(settled) {
-				settled = m
-			}
-		case wire.Held, wire.Superseded:
-			held = true
-		case wire.Closed:
-			c.noteClosed(r.stamp, m.peer)
-		default:
-		}
-		r.doubted, explained = r.doubted.With(m.peer.Party), true
+func (d *Dispatcher) unsigned(b *batch, i int) {
+	verdicts := make([]wire.Verdict, 0, ident.MaxParties)
+	for _, reply := range b.replies {
+		verdicts = append(verdicts, reply.Verdicts[i])
 	}
-	switch {
-	case r.answered:
-	case settled != nil:
-		c.recallFrom(r, settled.peer)
-	case held:
-		c.recall(r)
-	case r.barrers().Len() > 1 && !r.canvassed:
-		c.canvass(r)
-	case explained:
-		c.again(r)
-	default:
-		c.fail(b.lane)
-		c.sleep(r, time.Duration(r.ballot.Attempt-1)*timing.Spacing, (*Coordinator).again)
+	if !d.Calls.Unsigned(b.requests[i], b.lane.peers, verdicts) {
+		d.fail(b.lane)
 	}
-}
-
-func (m *member) nearer(o *member) bool {
-	return m.link != nil && (o.link == nil || m.link.RoundTrip < o.link.RoundTrip)
 }

@@ -1,4 +1,4 @@
-package coordinator
+package call
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 // Package admit shares the door out by these weights.
 func TestARequestWeighsAsMuchAsItsMessage(t *testing.T) {
 	for length, want := range map[int]int{0: 1, 300: 1, 4 << 10: 5, ident.MaxMessage: 65} {
-		if got := (&request{call: &service.Call{Message: make([]byte, length)}}).weight(); got != want {
+		if got := (&Request{Call: &service.Call{Message: make([]byte, length)}}).Weight(); got != want {
 			t.Errorf("a message of %d bytes weighs %d, not %d", length, got, want)
 		}
 	}

@@ -1,4 +1,4 @@
-package coordinator
+package judge
 
 import (
 	"time"
@@ -19,23 +19,24 @@ type absence struct {
 	hungUp bool // the link closed while it was in good health, as when a process ends
 }
 
-func (c *Coordinator) noteAbsence(l *presence.Link) {
-	if now := c.host.Now(); l != nil {
-		c.absences[l.Peer.Party] = absence{since: now, hungUp: l.Alive(now)}
+// Lost notes that a link is about to be removed.
+func (j *Judge) Lost(l *presence.Link) {
+	if now := j.host.Now(); l != nil {
+		j.absences[l.Peer.Party] = absence{since: now, hungUp: l.Alive(now)}
 	}
 }
 
-// ended reports whether an incarnation's seats are not worth waiting for.
-func (c *Coordinator) ended(peer ident.Peer) bool {
-	a := c.absences[peer.Party]
-	return c.links.Replaced(peer) ||
-		c.links.Find(peer) == nil && (a.hungUp || c.host.Now()-a.since > hopeFor) && !c.heardOf(peer)
+// Ended reports whether an incarnation's seats are not worth waiting for.
+func (j *Judge) Ended(peer ident.Peer) bool {
+	a := j.absences[peer.Party]
+	return j.links.Replaced(peer) ||
+		j.links.Find(peer) == nil && (a.hungUp || j.host.Now()-a.since > hopeFor) && !j.heardOf(peer)
 }
 
 // heardOf reports whether another party still reaches the peer.
-func (c *Coordinator) heardOf(peer ident.Peer) bool {
-	for _, l := range c.links.All() {
-		if l.Alive(c.host.Now()) && reach(l, peer) != nil {
+func (j *Judge) heardOf(peer ident.Peer) bool {
+	for _, l := range j.links.All() {
+		if l.Alive(j.host.Now()) && reach(l, peer) != nil {
 			return true
 		}
 	}

@@ -1,4 +1,4 @@
-package coordinator
+package flight
 
 import (
 	"slices"
@@ -21,22 +21,22 @@ const (
 const easyDelay, swampedDelay = 8 * time.Millisecond, 20 * time.Millisecond
 
 // Strain may be called from any goroutine.
-func (c *Coordinator) Strain() Strain { return Strain(c.strain.Load()) }
+func (d *Dispatcher) Strain() Strain { return Strain(d.strain.Load()) }
 
-func (c *Coordinator) gauge(now time.Duration) Strain {
+func (d *Dispatcher) gauge() Strain {
 	var delays []time.Duration
-	for peer := range c.links.Live(c.cluster.Everyone()) {
-		delays = append(delays, c.links.Find(peer).Beat.Delay)
+	for peer := range d.Links.Live(d.Cluster.Everyone()) {
+		delays = append(delays, d.Links.Find(peer).Beat.Delay)
 	}
-	if len(delays) < c.cluster.Threshold {
+	if len(delays) < d.Cluster.Threshold {
 		return Busy
 	}
 	// The slowest may just have a bad disk, and lanes avoid it.
 	slices.Sort(delays)
-	switch delay, level := delays[len(delays)-2], c.level(now); {
+	switch delay, level := delays[len(delays)-2], d.Calls.Level(); {
 	case delay > swampedDelay && level == admit.Shedding:
 		return Swamped
-	case delay < easyDelay && level == admit.Calm && c.Ready():
+	case delay < easyDelay && level == admit.Calm && d.Ready():
 		return Easy
 	}
 	return Busy

@@ -1,4 +1,4 @@
-package coordinator
+package flight
 
 import (
 	"keelway.example/oncesig/internal/base/ident"
@@ -8,29 +8,29 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-func (c *Coordinator) convict(p ident.Party, detail string) {
-	c.alarms.Raise(status.BadShare, p, detail)
-	c.picker.Convict(p, c.host.Now())
+func (d *Dispatcher) convict(p ident.Party, detail string) {
+	d.Alarms.Raise(status.BadShare, p, detail)
+	d.picker.Convict(p, d.Host.Now())
 }
 
 // blame finds out who spoiled a signature, by checking each share against the
 // key's verification shares.
-func (c *Coordinator) blame(b *batch, s signing) {
-	c.fail(b.lane)
-	if c.blaming {
+func (d *Dispatcher) blame(b *batch, s signing) {
+	d.fail(b.lane)
+	if d.blaming {
 		return
 	}
-	c.blaming = true
-	call, binding := b.requests[s.index].call, c.binding
+	d.blaming = true
+	asked, binding := b.requests[s.index].Call, d.Binding
 	width := binding.Width(len(b.replies))
-	signer, _ := frost.ChildOf(curve.Encoded(call.Key), call.Path) // a key that is no point has no verification shares
+	signer, _ := frost.ChildOf(curve.Encoded(asked.Key), asked.Path) // a key that is no point has no verification shares
 	req := frost.Request{
-		Key: signer.Key, Tweak: signer.Tweak, Message: call.Message, MessageHash: call.MessageHash,
+		Key: signer.Key, Tweak: signer.Tweak, Message: asked.Message, MessageHash: asked.MessageHash,
 		Commitments: b.combined[s.index*width : (s.index+1)*width],
 	}
-	c.desk.VerificationShares(call.Key, func(byParty []curve.Eighth) {
+	d.Desk.VerificationShares(asked.Key, func(byParty []curve.Eighth) {
 		if byParty == nil {
-			c.blaming = false
+			d.blaming = false
 			return
 		}
 		var signers, bad []uint8
@@ -41,13 +41,13 @@ func (c *Coordinator) blame(b *batch, s signing) {
 			verification = append(verification, byParty[m.peer.Party-1])
 		}
 		var err error
-		c.host.Work(host.Sign, func() { bad, _, err = binding.Blame(signers, req, own, verification, s.shares) }, func() {
-			c.blaming = false
+		d.Host.Work(host.Sign, func() { bad, _, err = binding.Blame(signers, req, own, verification, s.shares) }, func() {
+			d.blaming = false
 			for _, p := range bad {
-				c.convict(ident.Party(p), "it sent a share that fails its check")
+				d.convict(ident.Party(p), "it sent a share that fails its check")
 			}
 			if err == nil && len(bad) == 0 {
-				c.convict(ident.Party(signers[0]), "it sent a wrong group commitment or key with good shares")
+				d.convict(ident.Party(signers[0]), "it sent a wrong group commitment or key with good shares")
 			}
 		})
 	})

@@ -1,0 +1,108 @@
+package call
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// Bounds on what is let in (rule 15).
+const (
+	maxLive  = 1 << 17
+	maxBytes = 128 << 20
+
+	// A denied request burns nonces as a signed one does. After maxDenials in a row, a
+	// client has likely been revoked, and the parties are asked before it burns more.
+	maxDenials = 256
+)
+
+// client is what is known of the requests that take one share of the queue.
+type client struct {
+	share    ident.Client
+	evidence int // that its requests with other coordinators' stamps are repeats
+	denials  int // since its last request that was not denied
+}
+
+// door decides which calls are let in, and whose turn it is.
+type door struct {
+	clients     map[ident.Client]*client
+	queue       admit.Queue[*Request] // of new requests
+	live, bytes admit.Pool
+	recent      *recent
+	rate        presence.Fading
+	turns       turns
+}
+
+func newDoor() door {
+	return door{
+		clients: map[ident.Client]*client{}, live: admit.Pool{Size: maxLive}, bytes: admit.Pool{Size: maxBytes},
+		recent: new(recent), rate: presence.Fading{HalfLife: 100 * time.Millisecond},
+	}
+}
+
+// enter gives a call room in its client's share, or returns nil.
+func (t *Table) enter(call *service.Call) *client {
+	share := admit.Strangers
+	if !call.Unproven {
+		share = t.Roll.Share(call.Client)
+	}
+	cl := t.clients[share]
+	if cl == nil {
+		cl = &client{share: share}
+		t.clients[share] = cl
+	}
+	if !t.live.Take(share, 1) {
+		return nil
+	}
+	if !t.bytes.Take(share, len(call.Message)) {
+		t.live.Give(share, 1)
+		return nil
+	}
+	return cl
+}
+
+func (d *door) leave(r *Request) {
+	d.live.Give(r.client.share, 1)
+	if r.Call.Op != service.Lookup { // which came without a message
+		d.bytes.Give(r.client.share, len(r.Call.Message))
+	}
+}
+
+// tally counts a client's denials.
+func (t *Table) tally(cl *client, why *service.Refusal) {
+	switch {
+	case why == nil:
+		cl.denials = 0
+	case why.Code == service.Denied:
+		if cl.denials++; cl.denials == maxDenials && cl.share != admit.Strangers {
+			cl.denials = 0
+			delete(t.Roll, cl.share)
+		}
+	}
+}
+
+// trusts reports whether a request may burn a nonce before the parties have been asked.
+// An unproven one may until many strangers' calls have been denied in a row.
+func (t *Table) trusts(r *Request) bool {
+	return t.Roll.Share(r.Call.Client) != admit.Strangers && (!r.Call.Unproven || r.client.denials < maxDenials)
+}
+
+// Level is how overloaded the cell is, as this coordinator sees it.
+func (t *Table) Level() admit.Level { return t.queue.Level(t.Host.Now()) }
+
+// DoorWait is about how long a new request waits for room.
+func (t *Table) DoorWait() time.Duration {
+	if t.Level() == admit.Calm {
+		return 0
+	}
+	return t.queue.Wait(t.Host.Now())
+}
+
+// Rate is the calls that arrive in a second.
+func (t *Table) Rate() float64 { return t.rate.PerSecond(t.Host.Now()) }
+
+// Tidy forgets idle clients.
+func (t *Table) Tidy() { t.queue.Tidy(t.Host.Now()) }

@@ -1,0 +1,231 @@
+package call
+
+import (
+	"crypto/ed25519"
+	"iter"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/ballot"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// inquiry is one question about one request, put to some parties.
+type inquiry struct {
+	request  *Request
+	question wire.Question // less the recipient's tags
+	until    time.Duration
+	checking bool // a signature is being verified
+	over     bool
+
+	waiting  ident.PartySet
+	answered ident.PartySet
+	invalid  ident.PartySet // their results did not verify
+	findings ballot.Findings
+
+	// quiet says that only silent parties have yet to reply, so a request may move on.
+	// last says that all have replied or the time is up, so it may be refused for good.
+	quiet, last bool
+}
+
+// sentInquiry is the questions of one message.
+type sentInquiry struct {
+	ticket    wire.Ticket
+	at        time.Duration
+	peer      ident.Peer
+	inquiries []*inquiry
+}
+
+type inquiries struct {
+	outgoing []*sentInquiry // one for each peer
+	sent     map[wire.Ticket]*sentInquiry
+	order    []*sentInquiry // oldest first
+	list     []*inquiry
+	open     int
+}
+
+func newInquiries() inquiries { return inquiries{sent: map[wire.Ticket]*sentInquiry{}} }
+
+// ask starts an inquiry. A seat with the name under way may hold it for the wait.
+func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers iter.Seq[ident.Peer]) {
+	is, now := &t.inquiries, t.Host.Now()
+	q := &inquiry{request: r, until: now, question: wire.Question{
+		Subject: r.subject(), Purpose: purpose, MessageHash: r.Call.MessageHash, Turn: r.ballot.Turn, Try: r.try, Wait: wait,
+	}}
+	if r.state = asking; r.disputes && purpose == wire.Takeover {
+		q.question.Disputes, q.question.Message = true, r.Call.Message
+	}
+	for peer := range peers {
+		link := t.Links.Find(peer)
+		if !link.Alive(now) {
+			continue
+		}
+		q.waiting, q.until = q.waiting.With(peer.Party), max(q.until, now+min(link.RoundTrip, timing.LongestTrip)+max(wait, timing.Straggler))
+		i := slices.IndexFunc(is.outgoing, func(s *sentInquiry) bool { return s.peer == peer })
+		if i < 0 {
+			i, is.outgoing = len(is.outgoing), append(is.outgoing, &sentInquiry{peer: peer})
+		}
+		is.outgoing[i].inquiries = append(is.outgoing[i].inquiries, q)
+	}
+	is.list = append(is.list, q)
+	is.open++
+}
+
+// everyone is one live incarnation of each party.
+func (t *Table) everyone() iter.Seq[ident.Peer] { return t.Links.Live(t.Cluster.Everyone()) }
+
+// SendQuestions sends those that wait. Questions to one party travel together.
+func (t *Table) SendQuestions() {
+	is := &t.inquiries
+	for _, out := range is.outgoing {
+		for group := range slices.Chunk(out.inquiries, wire.MaxQuestions) {
+			m := &wire.Inquiry{Ticket: host.NewTicket(t.Host), Questions: make([]wire.Question, len(group))}
+			for i, q := range group {
+				call, question := q.request.Call, &m.Questions[i]
+				*question = q.question
+				if question.Tag = call.Tags[out.peer.Party-1]; call.Approval != nil {
+					question.Approval = call.Approval[out.peer.Party-1]
+				}
+			}
+			sent := &sentInquiry{ticket: m.Ticket, at: t.Host.Now(), peer: out.peer, inquiries: group}
+			is.sent[m.Ticket], is.order = sent, append(is.order, sent)
+			t.Host.Send(out.peer, m)
+		}
+	}
+	is.outgoing = nil
+}
+
+// Findings takes a party's replies to some questions.
+func (t *Table) Findings(from ident.Peer, m *wire.Findings) {
+	sent := t.inquiries.sent[m.Ticket]
+	if sent == nil || sent.peer != from {
+		return
+	}
+	punctual := t.Judge.Punctual()
+	if len(m.Findings) == 0 { // the party is not ready
+		for _, q := range sent.inquiries {
+			q.waiting = q.waiting.Without(from.Party)
+			t.consider(q, punctual)
+		}
+	}
+	for i := range m.Findings {
+		f := &m.Findings[i]
+		if int(f.Index) >= len(sent.inquiries) || f.Verdict == wire.Unread {
+			continue
+		}
+		q := sent.inquiries[f.Index]
+		if q.over || !q.waiting.Has(from.Party) {
+			continue
+		}
+		q.findings[from.Party], q.answered, q.waiting = f, q.answered.With(from.Party), q.waiting.Without(from.Party)
+		if q.request.hear(from.Party, f.Verdict); f.Verdict == wire.Closed && q.request.Stamp != nil {
+			q.request.Stamp.NoteClosed(from)
+		}
+		t.consider(q, punctual)
+	}
+}
+
+// consider lets the question's own function decide on the replies so far. That
+// ends the inquiry by moving the request on, or leaves it to hear more.
+func (t *Table) consider(q *inquiry, punctual ident.PartySet) {
+	if q.over || q.checking {
+		return
+	}
+	q.last = q.waiting == 0 || t.Host.Now() >= q.until
+	q.quiet = q.last || q.waiting&punctual == 0
+	if q.request.answered() || t.decide(q) {
+		q.over = true
+		t.inquiries.open--
+	}
+}
+
+func (t *Table) decide(q *inquiry) (moved bool) {
+	switch q.question.Purpose {
+	case wire.Recall:
+		return t.recalled(q)
+	case wire.Takeover:
+		return t.seized(q)
+	case wire.Cancel:
+		return t.cancelled(q)
+	default:
+		return t.found(q)
+	}
+}
+
+// reconsider looks again at the inquiries whose time is up, or whose parties have fallen silent.
+func (t *Table) reconsider(now time.Duration) {
+	is, punctual := &t.inquiries, t.Judge.Punctual()
+	for _, q := range is.list { // which may grow
+		if now >= q.until || q.request.answered() || !q.quiet && q.waiting&punctual == 0 {
+			t.consider(q, punctual)
+		}
+	}
+	is.list = slices.DeleteFunc(is.list, func(q *inquiry) bool { return q.over })
+	for len(is.order) > 0 && now-is.order[0].at > timing.ContestedDeadline {
+		delete(is.sent, is.order[0].ticket)
+		is.order[0], is.order = nil, is.order[1:]
+	}
+}
+
+// with is the parties whose finding has the verdict.
+func (q *inquiry) with(verdict wire.Verdict) ident.PartySet { return q.findings.With(verdict) }
+
+// incomplete reports whether a party that did not answer might have had the result.
+func (q *inquiry) incomplete(threshold int) bool {
+	return q.waiting != 0 || q.answered.Len() < threshold
+}
+
+// verify checks a signature outside the step, holding the inquiry meanwhile.
+func (t *Table) verify(q *inquiry, key ident.Key, path string, message []byte, signature frost.Signature, then func(valid bool)) {
+	var ok bool
+	q.checking = true
+	t.Host.Work(host.Sign, func() { ok = valid(key, path, message, signature) }, func() {
+		q.checking = false
+		then(ok)
+		t.consider(q, t.Judge.Punctual())
+		t.Advance()
+	})
+}
+
+func valid(key ident.Key, path string, message []byte, signature frost.Signature) bool {
+	signer, err := service.SigningKey(key, path)
+	return err == nil && ed25519.Verify(signer[:], message, signature[:])
+}
+
+// untried is the parties whose stored results have yet to be verified.
+func (q *inquiry) untried() (set ident.PartySet) {
+	for p := range (q.with(wire.Settled) &^ q.invalid).All() {
+		if q.findings[p].Result != nil {
+			set = set.With(p)
+		}
+	}
+	return set
+}
+
+// tryResult verifies a stored result against the request, and answers with it (rule 14),
+// once t parties have let the client use the key (rule 16). It reports whether it found one to try.
+func (t *Table) tryResult(q *inquiry) bool {
+	r := q.request
+	if r.permitters.Len() < t.Cluster.Threshold {
+		return false
+	}
+	for p := range q.untried().All() {
+		signature := q.findings[p].Result.Signature
+		t.verify(q, r.Call.Key, r.Call.Path, r.Call.Message, signature, func(valid bool) {
+			if !valid {
+				q.invalid, r.disputes = q.invalid.With(p), true
+				return
+			}
+			t.Totals.RecalledTotal++
+			r.learn(true)
+			t.succeed(r, signature)
+		})
+		return true
+	}
+	return false
+}

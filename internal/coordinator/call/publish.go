@@ -1,0 +1,235 @@
+package call
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// A signature is published once it is taken (rule 12). The members that made it need
+// only its sum, and repeats wait at their seats, so they are told at once. The other
+// parties may have nothing else to wake for, so they get several batches' news together.
+const (
+	// newsBatches is how many batches' news travels together under load.
+	newsBatches = 4
+	// maxUnsent is the most bytes waiting for a link that one dispatch explains.
+	maxUnsent = 512 << 10
+)
+
+type result struct {
+	request   *Request
+	signature frost.Signature
+}
+
+// Parcel is the verified signatures of one batch.
+type Parcel struct {
+	ticket  wire.Ticket
+	members []ident.Peer
+	size    int // of the batch
+	entries []entry
+
+	madeAt  time.Duration
+	open    int           // entries that are offered to their callers
+	taken   int           // entries that the members have yet to be told of
+	takenAt time.Duration // of the first of those
+}
+
+type entry struct {
+	result
+	index int // in the batch
+	taken bool
+}
+
+// news is a signature for the parties that did not make it.
+type news struct {
+	result
+	members []ident.Peer
+}
+
+type outbox struct {
+	parcels []*Parcel // with entries that are open or taken; oldest first
+	taken   int       // of all of them
+	news    []news
+	newsAt  time.Duration
+	sums    []told         // scratch
+	whole   []wire.Outcome // scratch
+}
+
+// told is some of a batch's sums, on their way to its members.
+type told struct {
+	sums    wire.Sums
+	members []ident.Peer
+}
+
+// NewParcel begins the parcel of a batch of the given size.
+func NewParcel(ticket wire.Ticket, members []ident.Peer, size int) *Parcel {
+	return &Parcel{ticket: ticket, members: members, size: size, entries: make([]entry, 0, size)}
+}
+
+// Put adds the verified signature of the batch's request at the index. Indexes must rise.
+func (p *Parcel) Put(index int, r *Request, signature frost.Signature, hint *wire.Points) {
+	if p.entries = append(p.entries, entry{result: result{r, signature}, index: index}); !r.answered() {
+		r.Call.Hint = hint
+	}
+}
+
+// Signed answers a parcel's requests, and returns the parties that had refused any of them.
+func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
+	o, now := &t.outbox, t.Host.Now()
+	p.madeAt, o.parcels = now, append(o.parcels, p)
+	for i := range p.entries {
+		// This coordinator takes what no caller can try again: also a signature that has come
+		// too late, unless a retry has become the call's next try.
+		if r := p.entries[i].request; !r.callerDecides() && (r.lapse == nil || t.lapses.end(r.lapse)) {
+			o.take(p, i, now)
+		}
+	}
+	if p.taken > 0 {
+		t.sendSums(func(other *Parcel) bool { return other == p }) // no later than the answers
+	}
+	for i := range p.entries {
+		r := p.entries[i].request
+		if r.answered() {
+			continue
+		}
+		t.Totals.SignedTotal++
+		r.learn(false)
+		if doubted |= r.doubted; r.callerDecides() {
+			t.answer(r, p.entries[i].signature, nil)
+			r.state, r.offer, r.place = offered, p, i
+			p.open++
+		} else {
+			t.succeed(r, p.entries[i].signature)
+		}
+	}
+	return doubted
+}
+
+func (o *outbox) take(p *Parcel, place int, now time.Duration) {
+	if p.taken == 0 {
+		p.takenAt = now
+	}
+	e := &p.entries[place]
+	e.taken, p.taken, o.taken = true, p.taken+1, o.taken+1
+	o.news = append(o.news, news{e.result, p.members})
+}
+
+// announce publishes a signature that no batch of this coordinator's made.
+func (t *Table) announce(r *Request, signature frost.Signature) {
+	o := &t.outbox
+	if o.news = append(o.news, news{result: result{r, signature}}); r.contested {
+		o.newsAt = 0 // others may be waiting for it too
+	}
+}
+
+// expireOffers drops the tries whose callers have said nothing for too long.
+func (t *Table) expireOffers(now time.Duration) {
+	o := &t.outbox
+	for _, p := range o.parcels {
+		if now-p.madeAt < timing.Offer {
+			break
+		}
+		for i := range p.entries {
+			if r := p.entries[i].request; r.offer == p {
+				t.abandon(r)
+			}
+		}
+	}
+	o.parcels = slices.DeleteFunc(o.parcels, func(p *Parcel) bool { return p.open+p.taken == 0 })
+}
+
+// Publish sends what is due, where batches go out with the given spacing. A batch's callers take
+// their answers at different times, and a member does least work if it hears of them all at once.
+func (t *Table) Publish(spacing time.Duration) {
+	o, now := &t.outbox, t.Host.Now()
+	if o.taken > 0 {
+		t.sendSums(func(p *Parcel) bool { return p.open == 0 || now-p.takenAt >= spacing })
+	}
+	if len(o.news) > 0 && (now >= o.newsAt || len(o.news) >= wire.MaxBatch/2) {
+		if spacing > 0 {
+			o.newsAt = host.Next(now, newsBatches*spacing)
+		}
+		t.sendNews(now)
+	}
+}
+
+// Flush sends all that the parties are owed.
+func (t *Table) Flush() {
+	t.outbox.newsAt = 0
+	t.Publish(0)
+}
+
+// sendSums tells the members of the parcels that are due what has been taken since they were last told.
+func (t *Table) sendSums(due func(*Parcel) bool) {
+	o := &t.outbox
+	for _, p := range o.parcels {
+		if p.taken == 0 || !due(p) {
+			continue
+		}
+		sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.taken)}
+		for i := range p.entries {
+			if e := &p.entries[i]; e.taken {
+				sums.Signed.Set(e.index)
+				sums.Sums, e.taken = append(sums.Sums, frost.Share(e.signature[len(frost.Share{}):])), false
+			}
+		}
+		o.sums, o.taken, p.taken = append(o.sums, told{sums, p.members}), o.taken-p.taken, 0
+	}
+	for group := range slices.Chunk(o.sums, wire.MaxBatch/8) {
+		for _, l := range t.Links.All() {
+			var m wire.Publish
+			for i := range group {
+				if slices.Contains(group[i].members, l.Peer) {
+					m.Sums = append(m.Sums, group[i].sums)
+				}
+			}
+			if m.Sums != nil {
+				t.Host.Send(l.Peer, &wire.Publish{Sums: m.Sums})
+			}
+		}
+	}
+	clear(o.sums)
+	o.sums = o.sums[:0]
+}
+
+// sendNews tells every party of the signatures that it did not make. One without the seat ignores them.
+// A party that has likely died, or whose link is behind, is spared those that other parties have.
+// Otherwise, the less it were used the more it would be sent, and it would never catch up.
+func (t *Table) sendNews(now time.Duration) {
+	o, punctual := &t.outbox, t.Judge.Punctual()
+	for group := range slices.Chunk(o.news, wire.MaxBatch) {
+		for _, l := range t.Links.All() {
+			if !l.Alive(now) {
+				continue
+			}
+			behind := t.Judge.Outage() && !punctual.Has(l.Peer.Party) || t.Host.Path(l.Peer).Unsent > maxUnsent
+			if o.whole = outcomes(o.whole[:0], group, l.Peer, behind); len(o.whole) > 0 {
+				t.Host.Send(l.Peer, &wire.Publish{Outcomes: o.whole})
+			}
+		}
+	}
+	clear(o.news)
+	o.news = o.news[:0]
+}
+
+func outcomes(dst []wire.Outcome, all []news, to ident.Peer, behind bool) []wire.Outcome {
+	var members *ident.Peer // of the run of news that skip is for
+	skip := false
+	for i := range all {
+		n := &all[i]
+		if n.members == nil {
+			members, skip = nil, false
+		} else if members != &n.members[0] {
+			members, skip = &n.members[0], behind || slices.Contains(n.members, to)
+		}
+		if call := n.request.Call; !skip {
+			dst = append(dst, wire.Outcome{Subject: n.request.subject(), MessageHash: call.MessageHash, Signature: n.signature, Tag: call.Tags[to.Party-1]})
+		}
+	}
+	return dst
+}

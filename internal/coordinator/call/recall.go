@@ -1,0 +1,219 @@
+package call
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/stamp"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Unsigned moves on a request that some member of a lane gave no share for. It
+// reports whether any of them gave a reason.
+func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdict) (explained bool) {
+	ask := false
+	for i, verdict := range verdicts {
+		p := members[i].Party
+		switch r.hear(p, verdict); verdict {
+		case wire.Withheld, wire.Released:
+			continue
+		case wire.Held, wire.Settled:
+			r.blockers, r.contested, ask = r.blockers.With(p), true, true
+		case wire.Conflict, wire.Cancelled, wire.Superseded:
+			ask = true
+		case wire.Closed:
+			r.Stamp.NoteClosed(members[i])
+		default:
+		}
+		r.doubted, explained = r.doubted.With(p), true
+	}
+	switch why := t.objection(r, nil); {
+	case r.answered():
+	case why != nil:
+		t.object(r, why)
+	case ask || (r.deniers|r.keyless).Len() > 1:
+		// Trying lane after lane would burn nonces in each, and would never hear
+		// the parties that have no seat in the stamp.
+		t.recall(r)
+	case explained:
+		t.Again(r)
+	default:
+		t.BackOff(r)
+	}
+	return explained
+}
+
+// Standing is how the parties stand for the requests of one stamp. Thousands may wait
+// for a lane, and if each worked it out, no time would be left to read the messages that bring one.
+type Standing struct{ alive, ready, viable, reachable ident.PartySet }
+
+// Standing is valid within the step.
+func (t *Table) Standing(s *stamp.Stamp) Standing {
+	viable, reachable := t.Stamps.Seats(s)
+	return Standing{alive: t.Judge.Alive(), ready: t.Judge.Ready(), viable: viable, reachable: reachable}
+}
+
+// Stranded moves on a request for which no lane can be used.
+func (t *Table) Stranded(r *Request, s Standing) {
+	switch why := t.obstacle(r, s); {
+	case why == errTooFew:
+		t.object(r, why)
+	case why != nil:
+		t.recall(r) // a party that cannot sign it may have its result
+	case !r.Stamp.Described():
+		t.Stamps.Describe(r.Stamp)
+		t.Rest(r, 0)
+	case r.shunned != 0:
+		r.shunned = 0
+		t.Again(r)
+	case (s.reachable & r.Among()).Len() < t.Cluster.Threshold:
+		t.takeOver(r) // the seats that it took over are too few now
+	default:
+		t.Rest(r, 0)
+	}
+}
+
+// obstacle says why waiting for a lane would not help a request, if it would not.
+func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
+	switch quorum := t.Cluster.Threshold; {
+	case s.alive.Len() < quorum:
+		return errTooFew
+	case s.viable.Len() < quorum:
+		return errClosed
+	case !r.Stamp.Described():
+		return nil
+	case (s.viable &^ r.stoppers).Len() < quorum:
+		return errCancelled
+	case s.reachable.Len() < quorum:
+		return errStampApart
+	case (s.viable &^ r.rivals).Len() < quorum:
+		return errSplit
+	case (s.reachable &^ r.objectors).Len() < quorum:
+		return errDivided
+	case (s.reachable&s.ready).Len() < quorum && r.Age(t.Host.Now()) > timing.Heartbeat:
+		return errUnready
+	}
+	return nil
+}
+
+// recall asks every party about a request, which costs no nonce. A seat that has the
+// name under way replies once it has the result, or once its holder has had its time:
+// that of a hedge, or of its caller's next try (rule 13).
+func (t *Table) recall(r *Request) {
+	spread := time.Duration(host.Uint64(t.Host) % uint64(timing.HoldSpread))
+	t.ask(r, wire.Recall, t.holderTime()+spread, t.everyone())
+}
+
+func (t *Table) holderTime() time.Duration {
+	return min(timing.Straggler+2*t.Lanes.Latency(), timing.LongestHold)
+}
+
+func (t *Table) recalled(q *inquiry) (moved bool) {
+	r, quorum := q.request, t.Cluster.Threshold
+	// It takes t parties to accept a client, or a liar could have a queue opened for every key that it makes up.
+	if r.Stamp == nil && (q.answered&^r.deniers).Len() >= quorum {
+		if t.Roll.Accept(r.Call.Client); !t.findStamp(r) {
+			return true
+		}
+	}
+	if t.tryResult(q) {
+		return false
+	}
+	held, vacant := q.with(wire.Held), q.with(wire.Vacant)&^r.objectors
+	r.ballot.Meet(&q.findings)
+	// A reply that is overdue is being held.
+	r.contested = r.contested || held != 0 || q.last && q.waiting != 0 && q.with(wire.Vacant) != 0
+	switch why := t.objection(r, nil); {
+	case why != nil:
+		t.object(r, why)
+	case r.Stamp == nil && q.last && r.deniers != 0:
+		t.refuse(r, errDivided)
+	case r.Stamp == nil && q.last:
+		t.Rest(r, timing.Poll)
+	case r.Stamp == nil:
+		return false
+	case vacant.Len() >= quorum && r.allowed == t.Cluster.Everyone() && !t.outwaited(r):
+		t.spendOn(r, q.answered&^vacant)
+	case !q.quiet:
+		return false
+	case r.overtaken != 0 && r.callerDecides() && held|q.with(wire.Settled) == 0:
+		t.refuse(r, errAbandoned)
+	default:
+		return t.blocked(q)
+	}
+	return true
+}
+
+// outwaited reports whether a request's spends have been refused for so long, by seats that then
+// say that they know of nothing, that only a takeover will settle it.
+func (t *Table) outwaited(r *Request) bool {
+	return r.blockers != 0 && r.Age(t.Host.Now()) > timing.LongestHold
+}
+
+// spendOn queues a request for a spend, without the parties that are in its way if a lane allows.
+func (t *Table) spendOn(r *Request, inTheWay ident.PartySet) {
+	r.askFirst, r.shunned = false, 0
+	for _, shun := range [...]ident.PartySet{inTheWay | r.blockers, inTheWay} {
+		if shun != 0 && t.Lanes.Has(r.Stamp, r.Among()&^shun) {
+			r.shunned = shun
+			break
+		}
+	}
+	if r.blockers != 0 {
+		t.BackOff(r)
+	} else {
+		t.Again(r)
+	}
+}
+
+// blocked decides on a request that has no result in reach, and too few free seats.
+func (t *Table) blocked(q *inquiry) (moved bool) {
+	r := q.request
+	switch why := t.obstacle(r, t.Standing(r.Stamp)); {
+	case why != nil && !q.last:
+		return false
+	case why != nil:
+		t.giveUp(q, why)
+	case q.with(wire.Held)|q.with(wire.Settled) != 0 || t.outwaited(r):
+		t.takeOver(r)
+	case q.last && q.waiting&t.Judge.Punctual() != 0 && r.contested:
+		t.recall(r) // the holder has gone on to another attempt
+	default:
+		t.spendOn(r, 0)
+	}
+	return true
+}
+
+// giveUp refuses a request for which every party was asked, and none gave a result.
+func (t *Table) giveUp(q *inquiry, why *service.Refusal) {
+	r := q.request
+	switch {
+	case q.untried() != 0: // too few have let the client see it
+		why = errDivided
+	case why.Code == service.Retry && why != errSplit:
+	case q.incomplete(t.Cluster.Threshold):
+		why = errDeadline
+	case q.rivalSigned():
+		// The ID is lost either way, and one party may hold the last copy of its result.
+		// To say that there is none would invite a signature on the changed message.
+		why = errConflict
+	case r.stoppers != 0 && r.Call.Op == service.Sign:
+		why = errCancelled // and not a reason to sign under a new ID
+	case why == errSplit && q.with(wire.Conflict) != 0:
+		why = errInDoubt
+	}
+	t.object(r, t.objection(r, why))
+}
+
+// rivalSigned reports whether a party has a share or a result for another message.
+func (q *inquiry) rivalSigned() bool {
+	for p := range q.with(wire.Conflict).All() {
+		if !q.findings[p].Unsigned {
+			return true
+		}
+	}
+	return false
+}

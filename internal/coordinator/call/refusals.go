@@ -1,0 +1,134 @@
+package call
+
+import (
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+func refusal(code service.Code, message string) *service.Refusal {
+	return &service.Refusal{Code: code, Message: message}
+}
+
+var (
+	errTooFew     = refusal(service.Retry, "too few parties are reachable")
+	errStampApart = refusal(service.Retry, "too few of the parties that know this ID's stamp are reachable")
+	errUnready    = refusal(service.Retry, "too few parties are ready to sign; `oncesig status` gives their reasons")
+	errSeatAway   = refusal(service.Retry, "an earlier try of this ID is unfinished, and a party that knows how it ended is unreachable")
+	errOverloaded = refusal(service.Retry, "the cluster is overloaded")
+	errDeadline   = refusal(service.Retry, "no answer could be had in time")
+	errCatchingUp = refusal(service.Retry, "a party is catching up on keys")
+	errDivided    = refusal(service.Retry, "some parties refuse this request or are catching up, and too few others can be reached")
+	errSplit      = refusal(service.Retry, "some parties know this ID under another key or message, and too few others can be reached")
+	errUnderWay   = refusal(service.Retry, "a request with this ID is unfinished; ask again, or send the whole request again")
+	errAbandoned  = refusal(service.Retry, "this try was abandoned, or a later try of its call has been sent")
+	errCallInUse  = refusal(service.Retry, "another request under way has this call ID; draw a new one for each call")
+
+	errDropped     = refusal(service.MessageDropped, "this ID has a signature, but its message is no longer kept; look it up with key and message, or send the whole request again")
+	errUnvouched   = refusal(service.MessageNeeded, "too few parties can vouch for a result by this ID alone; look it up with key and message, or send the whole request again")
+	errConflict    = refusal(service.Conflict, "this request ID is bound to another key or message")
+	errClosed      = refusal(service.OutcomeUnknown, "this ID's stamp has closed and no result is stored; send the same message under a new ID")
+	errInDoubt     = refusal(service.OutcomeUnknown, "a signature may have been made and can no longer be found; send the same message under a new ID")
+	errUnclear     = refusal(service.OutcomeUnknown, "this ID will yield no new signature, but one may have been made and can no longer be found")
+	errCancelled   = refusal(service.Cancelled, "this ID was cancelled and yields no new signature; cancel it again to learn whether it had one")
+	errNeverSigned = refusal(service.NeverSigned, "this ID has no signature, and never will")
+	errDenied      = refusal(service.Denied, "the parties' policies do not let this client use this key")
+	errDisabled    = refusal(service.Denied, "the operators have disabled this key")
+	errUnapproved  = refusal(service.Denied, "this client's requests for this key need a second client's approval, which is missing or is for another request")
+	errUnknownKey  = refusal(service.UnknownKey, "the cluster has no such key")
+	errNotFound    = refusal(service.NotFound, "nothing has been signed under this request ID")
+	errBadHandOver = refusal(service.Invalid, "the signature that was handed over is not valid for this key and message")
+)
+
+// votes is what the parties have said of a request, in spends and in replies to questions.
+type votes struct {
+	objectors ident.PartySet // will not sign it; the next six say why
+	rivals    ident.PartySet // know the ID under another message, and always will
+	deniers   ident.PartySet
+	keyless   ident.PartySet
+	unsure    ident.PartySet
+	stoppers  ident.PartySet // have cancelled the name
+	overtaken ident.PartySet // are held by a later try of its call
+
+	disablers, demanders ident.PartySet // deniers that blame the key, and the approval
+
+	permitters ident.PartySet // let the client use the key (rule 16)
+	blockers   ident.PartySet // refused a spend because of another ballot
+	doubted    ident.PartySet // said anything against it
+}
+
+// hear notes a party's verdict.
+func (r *Request) hear(p ident.Party, verdict wire.Verdict) {
+	who := ident.PartySet(0).With(p)
+	object := func(reason *ident.PartySet) {
+		*reason, r.objectors, r.doubted = *reason|who, r.objectors|who, r.doubted|who
+	}
+	switch verdict {
+	case wire.Denied:
+		object(&r.deniers)
+	case wire.Disabled:
+		object(&r.deniers)
+		r.disablers |= who
+	case wire.Unapproved:
+		object(&r.deniers)
+		r.demanders |= who
+	case wire.UnknownKey:
+		object(&r.keyless)
+	case wire.Unsure:
+		object(&r.unsure)
+	case wire.Conflict:
+		object(&r.rivals)
+		r.permitters |= who
+	case wire.Cancelled:
+		object(&r.stoppers)
+		r.permitters |= who
+	case wire.Superseded:
+		object(&r.overtaken)
+		r.permitters |= who
+	case wire.Released, wire.Seized, wire.Held, wire.Settled, wire.Vacant, wire.Closed:
+		r.permitters |= who
+	case wire.Withheld, wire.Unread:
+	}
+}
+
+// objection is the refusal on which t parties agree, or else the fallback. Fewer
+// might all be lying. A denial tells the caller nothing false about the request,
+// so most of the parties that are up are enough for one.
+func (t *Table) objection(r *Request, fallback *service.Refusal) *service.Refusal {
+	quorum, denials := t.Cluster.Threshold, r.deniers.Len()
+	switch {
+	case r.rivals.Len() >= quorum:
+		return errConflict
+	case denials >= quorum || denials > 1 && denials > t.Judge.Alive().Len()/2:
+		return r.denial()
+	case r.keyless.Len() >= quorum:
+		return errUnknownKey
+	case r.unsure.Len() >= quorum:
+		return errCatchingUp
+	}
+	return fallback
+}
+
+// denial gives the cause that most of the deniers give.
+func (v *votes) denial() *service.Refusal {
+	switch half := v.deniers.Len() / 2; {
+	case v.disablers.Len() > half:
+		return errDisabled
+	case v.demanders.Len() > half:
+		return errUnapproved
+	}
+	return errDenied
+}
+
+// object refuses a request for what the parties have said. Those that were unsure of
+// its key have gone to find out, so they are asked again while there is time.
+func (t *Table) object(r *Request, why *service.Refusal) {
+	if why != errCatchingUp && why != errDivided || r.unsure == 0 || r.Age(t.Host.Now()) > timing.Deadline/2 {
+		t.refuse(r, why)
+		return
+	}
+	r.unsure, r.askFirst = 0, true
+	r.objectors = r.rivals | r.deniers | r.keyless | r.stoppers | r.overtaken
+	t.Rest(r, timing.Poll)
+}

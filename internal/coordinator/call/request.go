@@ -1,0 +1,105 @@
+// Package call takes a coordinator's requests from their arrival to their answer
+// (rules 12 to 15). Package flight carries those that are to be signed.
+//
+//	             +------- pause -------+
+//	             v                     |
+//	arrives -> Queued -> Flying ---> Resting         Flying: in a batch
+//	             |  ^      |  |        ^             Asking: a question is with the seats
+//	             |  |      |  +-> Offered -> Done    Offered: signed, until its try is taken
+//	             v  |      v           |
+//	            Asking <---+-----------+
+//
+// A request is refused, and so Done, from any state. Asking is one of four
+// questions, each with a function that decides on the replies so far:
+//
+//	recalled   is a repeat signed, under way, or unknown?   recall.go
+//	seized     what do the seats keep of it?                takeover.go
+//	cancelled  the same, for a name that yields no more     takeover.go
+//	found      what did an ID yield?                        lookup.go
+package call
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/ballot"
+	"keelway.example/oncesig/internal/coordinator/stamp"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+type state uint8
+
+const (
+	queued state = iota
+	flying
+	asking
+	resting
+	offered
+	done
+)
+
+// Request is a call under way.
+type Request struct {
+	Call  *service.Call
+	Stamp *stamp.Stamp // nil until the client is vetted, and for a lookup
+
+	client    *client
+	arrivedAt time.Duration
+	restUntil time.Duration
+	arrival   int // its number among all that came
+	state     state
+	askFirst  bool // it is likely a repeat, or has been blocked
+	foreign   bool // another coordinator opened its stamp
+	contested bool // it has met another ballot
+	disputes  bool // a party has stored an invalid result for it
+
+	ballot  ballot.Ballot
+	try     ident.Try      // that its spends carry; zero under a takeover's ballot
+	allowed ident.PartySet // all, or after a takeover the seats held
+	shunned ident.PartySet // better left out of its next attempt
+	votes
+	lapse *lapse  // its try, kept for a retry once it has been refused
+	offer *Parcel // while it is offered
+	place int     // in that
+}
+
+// Weight is the work that a request makes, in short requests.
+func (r *Request) Weight() int { return 1 + len(r.Call.Message)/1024 }
+
+// Among is the parties that may sign its next attempt.
+func (r *Request) Among() ident.PartySet { return r.allowed &^ r.objectors &^ r.shunned }
+
+// Attempts is how many its ballot has made.
+func (r *Request) Attempts() uint32 { return r.ballot.Attempt }
+
+// Age is the time since it arrived.
+func (r *Request) Age(now time.Duration) time.Duration { return now - r.arrivedAt }
+
+// Deadline is the age at which it is refused (rule 15).
+func (r *Request) Deadline() time.Duration {
+	if r.contested {
+		return timing.ContestedDeadline
+	}
+	return timing.Deadline
+}
+
+// Fly writes the item for a new attempt, which abandons the ballot's earlier ones (rule 12).
+func (r *Request) Fly(it *wire.Item) {
+	r.state = flying
+	r.ballot.Attempt++
+	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Message: r.Call.Message}
+}
+
+// answered reports whether its caller has been told.
+func (r *Request) answered() bool { return r.state >= offered }
+
+// callerDecides reports whether its signature waits for the caller to take it. A
+// later try of the caller's could otherwise be signed too.
+func (r *Request) callerDecides() bool { return r.try.Number != 0 && r.try == r.Call.Try }
+
+func (r *Request) subject() wire.Subject {
+	c := r.Call
+	return wire.Subject{Client: c.Client, Stamp: c.ID.Stamp.Panel, Name: c.ID.Name, Key: c.Key, Path: c.Path}
+}

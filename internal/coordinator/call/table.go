@@ -1,0 +1,271 @@
+package call
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/ballot"
+	"keelway.example/oncesig/internal/coordinator/judge"
+	"keelway.example/oncesig/internal/coordinator/stamp"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// Lanes is what a table needs to know of the lanes.
+type Lanes interface {
+	// Has reports whether a lane with nonces sits in the stamp and among the parties.
+	Has(s *stamp.Stamp, among ident.PartySet) bool
+	// Hindrance is the refusal that names what holds up every lane, or else the fallback.
+	Hindrance(fallback *service.Refusal) *service.Refusal
+	// Latency is the time that batches have lately taken.
+	Latency() time.Duration
+}
+
+// Config is what a table is built from.
+type Config struct {
+	Host    host.Host
+	Cluster ident.Cluster
+	Links   *presence.Links
+	Judge   *judge.Judge
+	Stamps  *stamp.Book
+	Lanes   Lanes
+	Roll    admit.Roll
+	Totals  *status.Coordinator
+	// Advance ends every step that a table's job begins.
+	Advance func()
+}
+
+// Table holds the requests under way in one cell.
+type Table struct {
+	Config
+	door
+
+	arrivals []*Request // oldest first; nil once answered, or a flood would fill the memory
+	expired  int        // how many have left arrivals
+	again    []*Request // queued, and already let in
+	spare    []*Request // the last again, to be used again
+	resting  []*Request
+	tries    map[uint64]*Request // by call ID, those whose callers gave one
+
+	ballots   ballot.Issuer
+	calls     uint64 // the last call ID drawn here
+	lapses    lapses
+	inquiries inquiries
+	outbox    outbox
+	handed    []*Request // hand-overs that wait for a job
+	checking  bool       // one such job is under way
+}
+
+// New returns an empty table.
+func New(cfg Config) *Table {
+	return &Table{Config: cfg, door: newDoor(), tries: map[uint64]*Request{}, lapses: newLapses(), inquiries: newInquiries()}
+}
+
+// Submit starts the calls, each of which is answered once, within a second.
+func (t *Table) Submit(calls []*service.Call) {
+	now, enough := t.Host.Now(), t.Judge.Alive().Len() >= t.Cluster.Threshold
+	t.rate.Add(now, float64(len(calls)))
+	t.turns.arrive(now, len(calls), t.live.Used() == 0)
+	requests := make([]Request, len(calls))
+	for i, call := range calls {
+		why := errTooFew
+		if enough {
+			why = t.admit(&requests[i], call, now)
+		}
+		if why != nil {
+			t.reply(call, frost.Signature{}, why)
+		}
+	}
+}
+
+func (t *Table) admit(r *Request, call *service.Call, now time.Duration) *service.Refusal {
+	if call.Op == service.Lookup {
+		call.Message = nil
+	}
+	if call.Op != service.Sign {
+		call.Try = ident.Try{}
+	}
+	if why := t.meetTry(call); why != nil {
+		return why
+	}
+	cl := t.enter(call)
+	if cl == nil {
+		return errOverloaded
+	}
+	*r = Request{Call: call, client: cl, arrivedAt: now, arrival: t.expired + len(t.arrivals), allowed: t.Cluster.Everyone()}
+	if call.Op == service.Sign {
+		t.takeUp(r)
+	}
+	t.arrivals = append(t.arrivals, r)
+	t.queue.Push(cl.share, admit.Entry[*Request]{Call: r, Weight: r.Weight(), Repeat: r.askFirst || call.Op == service.HandOver, At: now})
+	return nil
+}
+
+// Waiting is how many requests wait at the door.
+func (t *Table) Waiting() int { return t.queue.Len() }
+
+// Next takes the request at the door whose turn it is. One must be waiting.
+func (t *Table) Next() *Request { return t.queue.Next() }
+
+// Due takes the requests that are past the door and due their next step, until the next call.
+func (t *Table) Due() []*Request {
+	clear(t.spare)
+	t.again, t.spare = t.spare[:0], t.again
+	return t.spare
+}
+
+// Pending reports whether the next dispatch has anything to send.
+func (t *Table) Pending() bool {
+	return t.queue.Len() > 0 || len(t.again) > 0 || len(t.inquiries.outgoing) > 0 || t.outbox.taken > 0
+}
+
+// Busy reports whether anything here has a time to keep.
+func (t *Table) Busy() bool { return t.live.Used() > 0 || len(t.outbox.news) > 0 }
+
+// InFlight is how many calls are under way.
+func (t *Table) InFlight() int { return t.live.Used() }
+
+// Aside is the room to leave for requests that are in no batch, and soon may be.
+func (t *Table) Aside() int { return len(t.resting)/2 + t.inquiries.open }
+
+// Begin takes a queued request's next step, unless that is a spend: then it reports
+// true, and the caller must see to Fly, Stranded or Late.
+func (t *Table) Begin(r *Request) (spend bool) {
+	switch op := r.Call.Op; {
+	case r.answered():
+	case op == service.Lookup || op == service.Match:
+		t.lookUp(r)
+	case op == service.Cancel:
+		t.cancel(r)
+	case op == service.HandOver:
+		t.handOver(r)
+	case r.Stamp == nil && t.trusts(r) && !t.findStamp(r):
+	case r.Stamp == nil || r.askFirst:
+		t.recall(r)
+	default:
+		return true
+	}
+	return false
+}
+
+// findStamp refuses the request if there is no room to know of its stamp.
+func (t *Table) findStamp(r *Request) bool {
+	if r.Stamp = t.Stamps.Of(r.Call.ID.Stamp.Panel); r.Stamp == nil {
+		t.refuse(r, errOverloaded)
+	}
+	return r.Stamp != nil
+}
+
+// Again queues a request that is past the door for its next step.
+func (t *Table) Again(r *Request) {
+	if !r.answered() {
+		r.state, t.again = queued, append(t.again, r)
+	}
+}
+
+// Rest is Again after a pause, which lasts until the next sweep at least.
+func (t *Table) Rest(r *Request, pause time.Duration) {
+	if !r.answered() {
+		r.state, r.restUntil, t.resting = resting, t.Host.Now()+pause, append(t.resting, r)
+	}
+}
+
+// BackOff keeps a party that refuses at once from burning nonces as fast.
+func (t *Table) BackOff(r *Request) {
+	t.Rest(r, time.Duration(max(r.ballot.Attempt, 1)-1)*timing.Spacing)
+}
+
+// Late refuses a request for which there is no time left.
+func (t *Table) Late(r *Request) { t.refuse(r, t.Lanes.Hindrance(errDeadline)) }
+
+// Shed refuses the requests that have waited too long for room, before any nonce is claimed for them.
+func (t *Table) Shed(longest time.Duration) {
+	t.queue.Shed(t.Host.Now(), longest, func(r *Request) { t.refuse(r, t.Lanes.Hindrance(errOverloaded)) })
+}
+
+// Sweep does whatever time has made due.
+func (t *Table) Sweep() {
+	now := t.Host.Now()
+	t.expire(now, t.Judge.CutOff())
+	t.lapses.trim(now)
+	t.expireOffers(now)
+	t.reconsider(now)
+	waiting := t.resting[:0]
+	for _, r := range t.resting {
+		if now >= r.restUntil {
+			t.Again(r)
+		} else if !r.answered() {
+			waiting = append(waiting, r)
+		}
+	}
+	clear(t.resting[len(waiting):])
+	t.resting = waiting
+}
+
+// expire refuses whatever has run out of time (rule 15). A coordinator that is cut
+// off refuses everything, so that its callers try another.
+func (t *Table) expire(now time.Duration, cutOff bool) {
+	for _, r := range t.arrivals {
+		if r == nil {
+			continue
+		}
+		if cutOff {
+			t.refuse(r, errTooFew)
+		} else if r.Age(now) < timing.Deadline {
+			break
+		} else if r.Age(now) >= r.Deadline() {
+			t.Late(r)
+		}
+	}
+	for len(t.arrivals) > 0 && t.arrivals[0] == nil {
+		t.arrivals, t.expired = t.arrivals[1:], t.expired+1
+	}
+}
+
+func (t *Table) succeed(r *Request, signature frost.Signature) {
+	if !r.answered() {
+		t.answer(r, signature, nil)
+		t.finish(r)
+	}
+}
+
+func (t *Table) refuse(r *Request, why *service.Refusal) {
+	if r.answered() {
+		return
+	}
+	if why.Code == service.Retry {
+		t.lapses.keep(r, t.Host.Now())
+		t.recent.forget(r)
+	}
+	t.answer(r, frost.Signature{}, why)
+	t.finish(r)
+}
+
+func (t *Table) answer(r *Request, signature frost.Signature, why *service.Refusal) {
+	t.arrivals[r.arrival-t.expired] = nil
+	t.tally(r.client, why)
+	t.reply(r.Call, signature, why)
+}
+
+func (t *Table) reply(call *service.Call, signature frost.Signature, why *service.Refusal) {
+	if why != nil && why != errAbandoned {
+		t.Totals.RefusedTotal[string(why.Code)]++
+	}
+	t.turns.answer(t.Host.Now())
+	call.Signature, call.Refusal = signature, why
+	call.Caller.Answer(call)
+}
+
+// finish frees what a request held.
+func (t *Table) finish(r *Request) {
+	r.state, r.offer = done, nil
+	t.leave(r)
+	if r.Call.Try.Number != 0 {
+		delete(t.tries, r.Call.Try.Call)
+	}
+}

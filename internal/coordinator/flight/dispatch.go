@@ -1,0 +1,211 @@
+package flight
+
+import (
+	"errors"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/call"
+	"keelway.example/oncesig/internal/coordinator/stamp"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	// Batches are spaced in proportion to the load: not at all when idle, and by
+	// timing.Spacing from 3,200 requests a second. A full batch never waits.
+	spacingPerRate = 5 * time.Microsecond
+	minSpacing     = timing.Spacing / 8
+	fullBatch      = maxBatch
+	maxBatch       = 512
+	maxBatchBytes  = 1 << 20
+)
+
+// route is the requests of one dispatch that will go on one lane.
+type route struct {
+	lane     *lane
+	requests []*call.Request
+}
+
+// choice remembers the lane for requests that are alike.
+type choice struct {
+	stamp *stamp.Stamp
+	among ident.PartySet
+	route *route // nil if there is no lane
+
+	standing call.Standing // why there is none
+}
+
+// sorter sorts the requests of one dispatch by lane.
+type sorter struct {
+	choices []choice
+	routes  []*route
+}
+
+func (d *Dispatcher) choose(rt *sorter, r *call.Request) choice {
+	among := r.Among()
+	for _, ch := range rt.choices {
+		if ch.stamp == r.Stamp && ch.among == among {
+			return ch
+		}
+	}
+	ch := choice{stamp: r.Stamp, among: among}
+	if l := d.laneFor(r); l != nil {
+		for _, known := range rt.routes {
+			if known.lane == l {
+				ch.route = known
+			}
+		}
+		if ch.route == nil {
+			ch.route = &route{lane: l}
+			rt.routes = append(rt.routes, ch.route)
+		}
+	} else {
+		ch.standing = d.Calls.Standing(r.Stamp)
+	}
+	rt.choices = append(rt.choices, ch)
+	return ch
+}
+
+// dispatch sends as many requests as the window has room for, old ones first.
+func (d *Dispatcher) dispatch(now time.Duration) {
+	calls, f, due := d.Calls, &d.flights, d.Calls.Due()
+	if calls.Waiting() == 0 && len(due) == 0 {
+		return
+	}
+	room := f.window.Room() - calls.Aside()
+	var rt sorter
+	for _, r := range due {
+		room -= d.place(&rt, r)
+	}
+	// A nearly full window waits for room, or batches would shrink to nothing.
+	if room >= min(calls.Waiting(), f.window.Size()/8, maxBatch/2) && !d.backedUp(now) {
+		for room > 0 && calls.Waiting() > 0 {
+			room -= max(1, d.place(&rt, calls.Next()))
+		}
+	}
+	calls.Shed(timing.Deadline - f.window.Longest())
+	d.launch(&rt, now)
+}
+
+func (d *Dispatcher) launch(rt *sorter, now time.Duration) {
+	f, busiest := &d.flights, 0
+	for _, route := range rt.routes {
+		if len(route.requests) > busiest {
+			busiest = len(route.requests)
+			d.picker.Use(&route.lane.Lane)
+		}
+		d.fly(route.lane, route.requests, now)
+	}
+	if len(rt.routes) > 0 {
+		f.pace = spacing(d.Calls.Rate(), rt.routes[0].lane.Network/2)
+		if f.spacing = f.pace; !d.Calls.InTurn() {
+			f.spacing = spacing(d.Calls.Rate(), timing.Spacing)
+		}
+		if f.nextAt = now; f.spacing > 0 {
+			f.nextAt = host.Next(now, f.spacing)
+		}
+	}
+}
+
+// spacing divides host.Phase, so that all coordinators' batches reach a party together.
+// A wait that is harmless is worth it as soon as requests share it: one that is short beside
+// the trips, or that holds up no caller's next call (journal/quiet-cluster.md).
+func spacing(rate float64, harmless time.Duration) time.Duration {
+	for s := timing.Spacing; s >= minSpacing; s /= 2 {
+		if s <= time.Duration(rate)*spacingPerRate || s <= harmless && rate*s.Seconds() >= 1 {
+			return s
+		}
+	}
+	return 0
+}
+
+// place puts a request on a route, and returns the room that it takes.
+func (d *Dispatcher) place(rt *sorter, r *call.Request) int {
+	if !d.Calls.Begin(r) {
+		return 0
+	}
+	ch := d.choose(rt, r)
+	if ch.route == nil {
+		d.Calls.Stranded(r, ch.standing)
+		return 0
+	}
+	// The freshest go whatever the lane is said to take, since only traffic can show that it has recovered.
+	if r.Age(d.Host.Now()) > max(r.Deadline()-ch.route.lane.Latency, 2*timing.OverloadWait) && d.Calls.Level() == admit.Shedding {
+		d.Calls.Late(r) // its nonces and the parties' time would be wasted
+		return 0
+	}
+	ch.route.requests = append(ch.route.requests, r)
+	return r.Weight()
+}
+
+// fly sends the requests in as few batches as the limits allow.
+func (d *Dispatcher) fly(l *lane, requests []*call.Request, now time.Duration) {
+	l.usedAt = now + 1
+	for len(requests) > 0 && l.usable(now) {
+		n, bytes := 0, 0
+		for n < min(len(requests), maxBatch) && bytes < maxBatchBytes {
+			n, bytes = n+1, bytes+len(requests[n].Call.Message)
+		}
+		taken := l.take(n)
+		n = len(taken.commitments[0])
+		d.send(l, requests[:n:n], taken, now)
+		if requests = requests[n:]; l.uneven() {
+			break // another lane may now be better
+		}
+	}
+	for _, r := range requests {
+		d.Calls.Again(r)
+	}
+	if l.offset < maxBatch {
+		d.lease(l, now, maxBlocks)
+	}
+}
+
+func (d *Dispatcher) send(l *lane, requests []*call.Request, taken nonces, now time.Duration) {
+	commitments, err := d.Binding.Combine(taken.commitments)
+	if err != nil {
+		if culprit, ok := errors.AsType[*frost.CulpritError](err); ok {
+			d.convict(l.members[culprit.Index].peer.Party, "it published an invalid nonce commitment")
+			l.members[culprit.Index].drop()
+		}
+		d.fail(l)
+		for _, r := range requests {
+			d.Calls.Rest(r, 0)
+		}
+		return
+	}
+	b := &batch{ticket: host.NewTicket(d.Host), lane: l, requests: requests, nonces: taken, combined: commitments}
+	b.replies = make([]*wire.Shares, len(l.members))
+	m := &wire.Spend{
+		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Offset: uint32(taken.offset), Commitments: commitments,
+		Items: make([]wire.Item, len(requests)), Tags: make([]ident.Tag, len(requests)), LeaseTags: make([]ident.Tag, len(l.members)),
+	}
+	weight := 0
+	for i, r := range requests {
+		r.Fly(&m.Items[i])
+		b.attempts, weight = max(b.attempts, r.Attempts()), weight+r.Weight()
+		if r.Call.Approval != nil && m.Approvals == nil {
+			m.Approvals = make([]ident.Tag, len(requests))
+		}
+	}
+	m.Freeze(&d.encoded)
+	for seat, peer := range l.peers {
+		for owner, tags := range taken.leaseTags {
+			m.LeaseTags[owner] = tags[seat]
+		}
+		for i, r := range requests {
+			if m.Tags[i] = r.Call.Tags[peer.Party-1]; r.Call.Approval != nil {
+				m.Approvals[i] = r.Call.Approval[peer.Party-1]
+			}
+		}
+		d.Host.Send(peer, m)
+	}
+	d.flights.add(b, weight, now)
+	d.picker.Sent(&l.Lane, len(requests), now)
+	l.rate.Add(now, float64(len(requests)))
+	d.Totals.BatchesTotal++
+}

@@ -1,0 +1,175 @@
+// Package flight carries a coordinator's requests to the parties: it leases
+// commitments, chooses lanes, sends batches within a window, hedges the late
+// ones, and makes signatures of the shares.
+package flight
+
+import (
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/call"
+	"keelway.example/oncesig/internal/coordinator/desk"
+	"keelway.example/oncesig/internal/coordinator/judge"
+	"keelway.example/oncesig/internal/coordinator/pick"
+	"keelway.example/oncesig/internal/coordinator/stamp"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// briskRate is the requests a second from which a coordinator beats briskly, so that it
+// knows the trips to the parties that it is not using as well as to those that it is.
+const briskRate = 50
+
+// Config is what a dispatcher is built from.
+type Config struct {
+	Host    host.Host
+	Cluster ident.Cluster
+	Binding frost.Binding
+	Links   *presence.Links
+	Alarms  *presence.Alarms
+	Judge   *judge.Judge
+	Stamps  *stamp.Book
+	Calls   *call.Table
+	Desk    *desk.Desk
+	Totals  *status.Coordinator
+	// Standby is for a cell that gets little of this process's traffic.
+	Standby bool
+}
+
+// Dispatcher is one coordinator's lanes and batches in one cell.
+type Dispatcher struct {
+	Config
+	lanes   lanes
+	picker  pick.Picker
+	flights flights
+	cause   cause
+	blaming bool
+	encoded []byte // scratch
+
+	wakeAt  time.Duration // of the earliest timer set, or zero
+	sweepAt time.Duration
+
+	ready    atomic.Bool
+	strain   atomic.Uint32
+	expected atomic.Int64
+	behind   atomic.Bool
+}
+
+// New returns a dispatcher that knows of no lane. The parts that it needs need it too,
+// so its Config is set afterwards, before the first step.
+func New() *Dispatcher {
+	return &Dispatcher{lanes: newLanes(), picker: pick.New(), flights: newFlights()}
+}
+
+// Spacing is the period with which callers do best to send, or zero if they should not wait.
+func (d *Dispatcher) Spacing() time.Duration { return d.flights.pace }
+
+// Ready reports whether a signature would succeed now. Any goroutine may call it.
+func (d *Dispatcher) Ready() bool { return d.ready.Load() }
+
+// Outlook is how this coordinator is doing. Any goroutine may call it.
+func (d *Dispatcher) Outlook() service.Outlook {
+	return service.Outlook{Expected: time.Duration(d.expected.Load()), Behind: d.behind.Load()}
+}
+
+// Has implements call.Lanes.
+func (d *Dispatcher) Has(s *stamp.Stamp, among ident.PartySet) bool {
+	return d.bestLane(s, among) != nil
+}
+
+// Latency implements call.Lanes.
+func (d *Dispatcher) Latency() time.Duration { return d.flights.window.Latency() }
+
+// Usable counts the lanes that could sign now.
+func (d *Dispatcher) Usable() (n int) {
+	for _, l := range d.lanes.list {
+		if l.usable(d.Host.Now()) {
+			n++
+		}
+	}
+	return n
+}
+
+// Beat is the heartbeat for a link, less its clock fields.
+func (d *Dispatcher) Beat(l *presence.Link) wire.Beat {
+	return wire.Beat{Lanes: d.lanes.versions[l.Peer], Felt: d.Judge.Felt(), Ready: d.Calls.Rate() >= briskRate}
+}
+
+// Tick is to be called at every heartbeat.
+func (d *Dispatcher) Tick() {
+	d.picker.Balance(d.queues())
+	d.Review()
+	d.strain.Store(uint32(d.gauge()))
+}
+
+// Review takes stock after the parties or lanes have changed.
+func (d *Dispatcher) Review() {
+	d.rateLanes()
+	d.tendLeases()
+	d.Stamps.Hand()
+	var latency, expected time.Duration
+	if s := d.Stamps.Current(); s != nil {
+		if l := d.bestLane(s, d.Cluster.Everyone()); l != nil {
+			latency = max(l.Latency+l.Lag, 1)
+			expected = latency + d.Calls.DoorWait() + d.flights.spacing/2 + d.Host.Wait()
+		}
+	}
+	d.ready.Store(latency != 0)
+	d.expected.Store(int64(expected))
+	d.behind.Store(d.Judge.Look(latency))
+}
+
+// Hurry has the next Advance look at everything that waits.
+func (d *Dispatcher) Hurry() { d.sweepAt = 0 }
+
+// Advance does whatever is due, and sets a timer if more will be. Every step
+// that moves a request ends with it.
+func (d *Dispatcher) Advance() {
+	now, f := d.Host.Now(), &d.flights
+	if d.wakeAt != 0 && now >= d.wakeAt {
+		d.Judge.Overslept(now - d.wakeAt)
+		d.wakeAt = 0
+	}
+	if now >= d.sweepAt {
+		d.sweepAt = host.Next(now, timing.Spacing)
+		d.sweep(now)
+	}
+	if now >= f.nextAt || d.Calls.Waiting() >= fullBatch {
+		d.dispatch(now)
+		d.Calls.SendQuestions()
+		d.Calls.CheckHandOvers()
+		d.Calls.Publish(f.spacing)
+	}
+	switch {
+	case now < f.nextAt && d.Calls.Pending():
+		d.wake(f.nextAt)
+	case d.Calls.Busy() || d.Calls.Pending() || len(f.list) > 0:
+		d.wake(max(d.sweepAt, f.nextAt))
+	}
+}
+
+func (d *Dispatcher) sweep(now time.Duration) {
+	d.Judge.Listen(d.Calls.Level())
+	d.picker.Load(now, d.Calls.Rate(), d.cellRate(), d.Judge.OwnDoing())
+	d.hedge(now, d.Judge.Stalled())
+	d.Calls.Sweep()
+}
+
+func (d *Dispatcher) wake(at time.Duration) {
+	if d.wakeAt != 0 && d.wakeAt <= at {
+		return
+	}
+	d.wakeAt = at
+	d.Host.After(at-d.Host.Now(), func() {
+		if d.wakeAt == at {
+			d.wakeAt = min(at, d.Host.Now()) // a clock may have been set back
+			d.Advance()
+		}
+	})
+}

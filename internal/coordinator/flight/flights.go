@@ -1,0 +1,148 @@
+package flight
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/judge"
+	"keelway.example/oncesig/internal/coordinator/pick"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/coordinator/window"
+	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// flights is the batches that are with the parties.
+type flights struct {
+	byTicket map[wire.Ticket]*batch
+	list     []*batch      // oldest first
+	spacing  time.Duration // of batches
+	pace     time.Duration // the part of that which load and distance call for
+	nextAt   time.Duration
+	rate     presence.Fading
+	window   window.Window // also counts the batches that are being verified
+}
+
+func newFlights() flights {
+	return flights{byTicket: map[wire.Ticket]*batch{}, window: window.New(), rate: presence.Fading{HalfLife: timing.Promise}}
+}
+
+func (f *flights) add(b *batch, weight int, now time.Duration) {
+	f.byTicket[b.ticket], f.list = b, append(f.list, b)
+	b.Batch = f.window.Send(now, b.lane.Network+b.lane.Disk, weight)
+	f.rate.Add(now, float64(len(b.requests)))
+}
+
+// remove stops listening for a batch's shares.
+func (f *flights) remove(b *batch) {
+	delete(f.byTicket, b.ticket)
+	f.list = slices.DeleteFunc(f.list, func(o *batch) bool { return o == b })
+}
+
+// observe tells the window of a batch's time. A queue that another lane avoids is no overload.
+func (d *Dispatcher) observe(b *batch, now time.Duration) {
+	queued := b.lane.Queue > timing.QueueTarget
+	if queued {
+		l := d.quickestLane(now)
+		queued = l == nil || l.Queue > timing.QueueTarget
+	}
+	d.flights.window.Observe(b.Batch, now, queued)
+}
+
+// backedUp reports whether even the quickest lane says that it is far behind. The
+// window would learn that only once the late batches are back, a backlog later.
+func (d *Dispatcher) backedUp(now time.Duration) bool {
+	if list := d.flights.list; len(list) == 0 || now-list[0].SentAt <= list[0].lane.Network+timing.QueueTarget {
+		return false
+	}
+	l := d.quickestLane(now)
+	return l != nil && l.Queue > timing.QueueTarget*3/2
+}
+
+// hedge abandons the batches that another attempt would finish sooner (rule 12).
+// After a stall of this process, every link looks late until it has been read.
+func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
+	f := &d.flights
+	for _, b := range slices.Clone(f.list) {
+		switch age := now - b.SentAt; {
+		case b.bereft(now):
+		case age >= timing.ContestedDeadline:
+			d.overdue(b, now)
+		case stalled || !d.outrun(b, now) || !f.window.MayHedge(now):
+			continue
+		}
+		d.Totals.HedgesTotal += uint64(len(b.requests))
+		f.window.Hedged(b.Batch, now)
+		d.abandon(b)
+	}
+}
+
+// outrun reports whether a new attempt would end sooner than the batch.
+func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
+	if d.Judge.Lateness(b.lane.links, b.missing()).State == judge.Silent {
+		other := d.otherLane(b)
+		return other != nil && d.rank(other, now).Tier == pick.Sound
+	}
+	if d.outlasted(b, now-b.SentAt) {
+		d.overdue(b, now)
+		b.lane.stuckAt = now
+		return true
+	}
+	// Links keep order, so what was sent after a late batch is held up too.
+	if b.lane.stuckAt != now || d.Calls.Level() != admit.Calm {
+		return false
+	}
+	other := d.otherLane(b)
+	return other != nil && other != b.lane
+}
+
+// otherLane is where a batch's requests would go now, or nil.
+func (d *Dispatcher) otherLane(b *batch) *lane { return d.laneFor(b.requests[0]) }
+
+// outlasted reports whether a batch has taken much longer than a new attempt
+// would. Patience doubles with each attempt, and one that could not end in time is not made.
+func (d *Dispatcher) outlasted(b *batch, age time.Duration) bool {
+	patience := func(usual time.Duration) time.Duration { return (usual + timing.Grace) << min(b.attempts-1, 2) }
+	if age <= patience(d.flights.window.Longest()) && !d.Judge.Slow(&b.lane.Forecast) {
+		return false
+	}
+	other := d.otherLane(b)
+	return other != nil && age > patience(other.Latency*3/2) && age+other.Latency < timing.Deadline
+}
+
+// overdue learns from a late batch, once, whether or not it is hedged.
+func (d *Dispatcher) overdue(b *batch, now time.Duration) {
+	if b.late {
+		return
+	}
+	b.late = true
+	d.observe(b, now)
+	d.fail(b.lane)
+	if b.lane.State == judge.Silent {
+		return
+	}
+	if b.replied > 0 {
+		d.picker.Suspect(b.missing(), now)
+	}
+	d.picker.Suspect(d.Judge.Withholding(b.lane.links, b.missing()), now)
+}
+
+// bereft reports whether a member that has yet to reply is gone.
+func (b *batch) bereft(now time.Duration) bool {
+	for i, link := range b.lane.links {
+		if b.replies[i] == nil && !link.Alive(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// abandon gives a batch up, and tries its requests again.
+func (d *Dispatcher) abandon(b *batch) {
+	d.flights.remove(b)
+	d.flights.window.End(b.Batch)
+	for _, r := range b.requests {
+		d.Calls.Again(r)
+	}
+}

@@ -1,0 +1,87 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/hindrance"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// far bounds what a party's word can add to the time of a lane.
+const far = time.Second
+
+// Forecast is how long a batch should take on a lane.
+type Forecast struct {
+	Network  time.Duration // for its three trips: batch, receipt and shares
+	Latency  time.Duration // the same with queues, repairs and the members' own delays
+	Disk     time.Duration // the part of Latency that is spent on slow disks
+	Queue    time.Duration // the longest that a member says a batch waits for its cores
+	Rerouted bool          // Network has just leapt, as no queue would make it
+	Severed  bool          // one member has given up hearing another
+}
+
+// Forecast is for a lane whose members are all alive.
+func (j *Judge) Forecast(members []*presence.Link) (f Forecast) {
+	disks, trips := make([]time.Duration, 0, ident.MaxParties), make([]time.Duration, 0, ident.MaxParties)
+	for _, l := range members {
+		disks, trips = append(disks, min(l.Beat.DiskDelay, far)), append(trips, l.RoundTrip+j.host.Path(l.Peer).Delay)
+	}
+	for i, from := range members {
+		f.Queue = max(f.Queue, from.Beat.Delay)
+		f.Rerouted = f.Rerouted || from.Rerouted != 0 && j.host.Now()-from.Rerouted < timing.Promise
+		for k, to := range members {
+			across, heard := between(from, to)
+			f.Severed = f.Severed || !heard
+			f.Network = max(f.Network, (from.Distance+min(across.Distance, 2*far)+to.Distance)/2)
+			f.Latency = max(f.Latency, (trips[i]+min(across.RoundTrip, 2*far)+min(across.Repair, far)+trips[k])/2+min(from.Beat.Delay, far))
+		}
+	}
+	// The members' delays already hold a short wait for the disk.
+	f.Disk = max(0, hindrance.DiskWait(disks)-timing.Slack)
+	f.Latency += f.Disk
+	return f
+}
+
+// between is the link between two parties, as the receiver sees it.
+func between(from, to *presence.Link) (_ wire.Reach, heard bool) {
+	if from == to {
+		return wire.Reach{}, true
+	}
+	if r := reach(to, from.Peer); r != nil {
+		return *r, true
+	}
+	return wire.Reach{Distance: 2 * far, RoundTrip: 2 * far}, false
+}
+
+// WaitAt is how long a batch waits at a link's party, or on the way to it.
+func WaitAt(l *presence.Link) time.Duration { return l.Beat.Delay + l.RoundTrip - l.Distance }
+
+// Slow reports whether a lane's members delay a batch by more than load explains.
+func (j *Judge) Slow(f *Forecast) bool { return f.Latency-f.Network > timing.Grace+2*j.OwnDoing() }
+
+// Hindrance names what holds up a lane whose members are all alive, or nothing. The dry ones have no
+// nonces leased here. A bad link between two members is held against the one whose other links are bad too.
+func (j *Judge) Hindrance(members []*presence.Link, dry ident.PartySet) string {
+	known := make([]hindrance.Member, len(members))
+	for i, l := range members {
+		losses, trips := []float64{0}, []time.Duration{0}
+		for _, other := range members {
+			if r := reach(l, other.Peer); r != nil {
+				losses, trips = append(losses, float64(r.LossPermille)/1000), append(trips, min(r.RoundTrip, far)+min(r.Lag, far))
+			}
+		}
+		slices.Sort(losses)
+		slices.Sort(trips)
+		path := j.host.Path(l.Peer)
+		known[i] = hindrance.Member{
+			Party: l.Peer.Party, Delay: min(l.Beat.Delay, far), Disk: l.Beat.DiskDelay, Dry: dry.Has(l.Peer.Party),
+			Loss: max(path.Loss, min(losses[len(losses)/2], 1)), TCP: path.Datagram == 0,
+			RoundTrip: max(l.RoundTrip+l.Lag(j.host.Now()), trips[len(trips)/2]),
+		}
+	}
+	return hindrance.Name(known)
+}

@@ -1,0 +1,219 @@
+// Package judge is the one place that says how late the parties of a cell are, and how
+// long a lane of them will take. It reads heartbeats, and all else reads only it. What it
+// says steers requests and chooses between refusals; no safety rule rests on it.
+//
+// A party that is overdue passes through these states, and is Prompt again with its next beat:
+//
+//	Prompt --Slack--> Late --Silence--> Silent --600 ms--> no longer alive
+//	                   |                  ^
+//	                   +--> Doubtful -----+   while several are late at once, in half the time
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/presence"
+)
+
+// State is what a lateness most likely means.
+type State uint8
+
+// The states, best first.
+const (
+	Prompt   State = iota
+	Late           // it has likely stalled, and is worth waiting for
+	Doubtful       // it may have died with the others that are late, so it gets nothing new
+	Silent         // what waits for it is better sent elsewhere
+)
+
+// Lateness is how overdue a party is, or the most overdue of several.
+type Lateness struct {
+	Lag   time.Duration
+	State State
+}
+
+// Judge is one coordinator's view of one cell.
+type Judge struct {
+	host    host.Host
+	links   *presence.Links
+	cluster ident.Cluster
+
+	absences [ident.MaxParties + 1]absence
+	lateAt   [ident.MaxParties + 1]time.Duration // when each party's own beats were last late here
+	outage   bool
+	load     admit.Level
+
+	stalledUntil time.Duration // follows a timer that ran late
+	cutOffAt     time.Duration // when it began to seem so, or zero
+	outlook      outlook
+}
+
+// New returns a judge of the parties on some links.
+func New(h host.Host, links *presence.Links, cluster ident.Cluster) *Judge {
+	return &Judge{host: h, links: links, cluster: cluster, outlook: outlook{leastNear: far}}
+}
+
+func (j *Judge) parties(test func(*presence.Link) bool) (set ident.PartySet) {
+	for _, l := range j.links.All() {
+		if l.Alive(j.host.Now()) && test(l) {
+			set = set.With(l.Peer.Party)
+		}
+	}
+	return set
+}
+
+// Alive is the parties that answer.
+func (j *Judge) Alive() ident.PartySet { return j.parties(func(*presence.Link) bool { return true }) }
+
+// Ready is those that also say that they will sign.
+func (j *Judge) Ready() ident.PartySet {
+	return j.parties(func(l *presence.Link) bool { return l.Beat.Ready })
+}
+
+// Punctual is those that are worth waiting for.
+func (j *Judge) Punctual() ident.PartySet {
+	return j.parties(func(l *presence.Link) bool { return j.Of(l.Lag(j.host.Now())).State != Silent })
+}
+
+// Listen takes stock of silences, under this coordinator's present load. They are an outage if
+// enough parties are late for it to be no chance, and enough are prompt for it not to be this
+// process's own doing.
+func (j *Judge) Listen(load admit.Level) {
+	now, late, prompt := j.host.Now(), 0, 0
+	for _, l := range j.links.All() {
+		if l.Lag(now) <= timing.Slack {
+			prompt++
+		} else if l.Alive(now) {
+			late, j.lateAt[l.Peer.Party] = late+1, now
+		}
+	}
+	// The links of processes that are killed together close at very different times.
+	for _, a := range j.absences {
+		if a.hungUp && now-a.since < timing.Promise {
+			late++
+		}
+	}
+	j.load = load
+	j.outage = late >= max(2, j.cluster.Parties-j.cluster.Threshold) && prompt >= j.cluster.Threshold && load == admit.Calm
+}
+
+// Outage reports whether several parties have likely just died.
+func (j *Judge) Outage() bool { return j.outage }
+
+// OwnDoing is the delay that this coordinator's load may be causing.
+func (j *Judge) OwnDoing() time.Duration {
+	if j.load >= admit.Crowded {
+		return timing.QueueTarget
+	}
+	return 0
+}
+
+// Of says what a lag means.
+func (j *Judge) Of(lag time.Duration) Lateness {
+	limit := timing.Silence + j.OwnDoing()
+	if j.outage {
+		limit /= 2
+	}
+	switch {
+	case lag > limit:
+		return Lateness{lag, Silent}
+	case lag <= timing.Slack:
+		return Lateness{lag, Prompt}
+	case j.outage:
+		return Lateness{lag, Doubtful}
+	}
+	return Lateness{lag, Late}
+}
+
+// Lateness is that of the awaited members of a lane, here and at one another.
+// A member that the coordinator has no link to is nil.
+func (j *Judge) Lateness(members []*presence.Link, awaited ident.PartySet) Lateness {
+	now, lag := j.host.Now(), time.Duration(0)
+	for _, to := range members {
+		if to == nil || !awaited.Has(to.Peer.Party) {
+			continue
+		}
+		lag = max(lag, to.Lag(now))
+		for _, from := range members {
+			if from != nil && from != to {
+				lag = max(lag, j.unheard(from, to, now))
+			}
+		}
+	}
+	return j.Of(lag)
+}
+
+// unheard takes one party's word on how overdue another is. If either was late here too,
+// its own link says sooner when that has ended. Any other silence is taken to have gone
+// on since it was reported, unless load explains it.
+func (j *Judge) unheard(from, to *presence.Link, now time.Duration) time.Duration {
+	switch r := reach(to, from.Peer); {
+	case r == nil:
+		return far // a link that was given up is no longer reported
+	case r.Lag <= timing.Slack || now-max(j.lateAt[to.Peer.Party], j.lateAt[from.Peer.Party]) <= timing.Promise/2:
+		return min(r.Lag, timing.Slack)
+	case j.load == admit.Calm:
+		return min(r.Lag, far) + to.Age(now)
+	default:
+		return min(r.Lag, far)
+	}
+}
+
+// Withholding is the members that the awaited ones blame for a late batch. One that withholds its
+// receipts is the only one that can reply, so their word counts, between parties that have no excuse.
+func (j *Judge) Withholding(members []*presence.Link, awaited ident.PartySet) (named ident.PartySet) {
+	var unexcused ident.PartySet
+	for _, l := range members {
+		if l != nil && j.host.Now()-j.lateAt[l.Peer.Party] > timing.Promise && WaitAt(l) < timing.QueueTarget/2 {
+			if unexcused = unexcused.With(l.Peer.Party); awaited.Has(l.Peer.Party) {
+				named |= l.Beat.Awaited
+			}
+		}
+	}
+	return named & unexcused
+}
+
+// Overslept notes how late a timer ran.
+func (j *Judge) Overslept(by time.Duration) {
+	if by > timing.Slack {
+		j.stalledUntil = j.host.Now() + timing.Slack
+	}
+}
+
+// Stalled reports whether this process has just been held up. Every link then
+// looks late until it has been read.
+func (j *Judge) Stalled() bool { return j.host.Now() < j.stalledUntil }
+
+// CutOff reports whether this coordinator seems cut off from its quorum, which is
+// known before the links are given up. One silent party has more likely stalled.
+func (j *Judge) CutOff() bool {
+	now := j.host.Now()
+	heard := j.parties(func(l *presence.Link) bool { return l.Quiet(now) <= timing.CutOff })
+	if heard.Len() >= j.cluster.Threshold || (j.Alive()&^heard).Len() < 2 || j.Stalled() {
+		j.cutOffAt = 0
+		return false
+	}
+	if j.cutOffAt == 0 {
+		j.cutOffAt = now
+	}
+	return now-j.cutOffAt > timing.Slack
+}
+
+// ranked returns the measure that comes at a place, counting from 0, among those of the parties that are alive.
+func (j *Judge) ranked(place func(alive int) int, measure func(*presence.Link) time.Duration) time.Duration {
+	all := make([]time.Duration, 0, 2*ident.MaxParties)
+	for _, l := range j.links.All() {
+		if l.Alive(j.host.Now()) {
+			all = append(all, measure(l))
+		}
+	}
+	if slices.Sort(all); len(all) == 0 {
+		return 0
+	}
+	return all[min(place(len(all)), len(all)-1)]
+}

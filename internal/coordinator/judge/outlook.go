@@ -1,0 +1,58 @@
+package judge
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/peers/presence"
+)
+
+// A coordinator is behind if its callers would miss the promise, and would clearly do better
+// at others. Each tells the parties how long its callers wait, and the parties tell each what
+// the quicker coordinators say. So if all are slow, none is behind.
+const (
+	// A coordinator falls behind at the first of these waits, and has caught up at the second.
+	behindFrom = timing.Promise * 4 / 5
+	caughtUpAt = timing.Promise * 3 / 5
+	// clearlyBetter is how much sooner others must answer.
+	clearlyBetter = 75 * time.Millisecond
+	// A stall that is over before a balancer could act on it changes nothing.
+	fallsWithin    = 100 * time.Millisecond
+	recoversWithin = time.Second
+)
+
+type outlook struct {
+	leastNear time.Duration // the shortest that the trip to a near party has ever been
+	felt      time.Duration
+	behind    bool
+	agreedAt  time.Duration // when the measurements last bore behind out
+}
+
+// Look takes the latency of the lane that a request would get now, or zero if there is
+// none, and reports whether this coordinator is behind.
+func (j *Judge) Look(latency time.Duration) (behind bool) {
+	o, now := &j.outlook, j.host.Now()
+	if o.felt = 0; latency == 0 {
+		return false // it is not ready, which says more
+	}
+	// A delay that even the near parties have gained is this machine's own, and its callers suffer it
+	// once more. The nearest may be on the same machine.
+	near := j.ranked(func(int) int { return 1 }, func(l *presence.Link) time.Duration { return l.RoundTrip + j.host.Path(l.Peer).Delay })
+	o.leastNear = min(o.leastNear, near)
+	o.felt = latency + near - o.leastNear
+
+	others := j.ranked(func(alive int) int { return alive / 2 }, func(l *presence.Link) time.Duration { return l.Beat.Felt })
+	limit, patience := behindFrom, fallsWithin
+	if o.behind {
+		limit, patience = caughtUpAt, recoversWithin
+	}
+	if seems := o.felt > limit && others != 0 && others < min(behindFrom, o.felt-clearlyBetter); seems == o.behind {
+		o.agreedAt = now
+	} else if now-o.agreedAt > patience {
+		o.behind, o.agreedAt = seems, now
+	}
+	return o.behind
+}
+
+// Felt is how long this coordinator's callers likely wait, less their own distance and its queue, or zero if it cannot sign.
+func (j *Judge) Felt() time.Duration { return j.outlook.felt }

@@ -1,0 +1,269 @@
+// Package stamp is what a coordinator knows of stamps: it opens its own, and learns the seats of others.
+package stamp
+
+import (
+	"iter"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/judge"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/panels"
+	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	// renewAfter keeps nearly all of a stamp's life ahead of whoever is handed it.
+	renewAfter = 20 * time.Second
+	// renewBy is the age from which a stamp gives way even to one with fewer seats.
+	renewBy = renewAfter + 2*reopenPause
+	// reopenPause follows an opening that left out a party which is up.
+	reopenPause = 2 * time.Second
+
+	maxStamps     = 8192
+	stampIdle     = time.Minute
+	unknownIdle   = time.Second
+	describePause = 200 * time.Millisecond
+)
+
+// Stamp is what this coordinator knows of a stamp's panel.
+type Stamp struct {
+	id     ident.PanelID
+	panel  ident.Panel    // empty until described
+	closed ident.PartySet // parties that said they have no seat in it
+	own    bool           // this coordinator opened it
+	usedAt time.Duration
+	askAt  time.Duration
+}
+
+// Config is what a book is built from.
+type Config struct {
+	Host    host.Host
+	Cell    ident.Cell
+	Cluster ident.Cluster
+	Links   *presence.Links
+	Judge   *judge.Judge
+	// Ready reports whether a new ID could be signed now.
+	Ready func() bool
+	// Renewed is called when there is a new stamp for new IDs.
+	Renewed func()
+}
+
+// Book is the stamps that one coordinator has lately met in one cell.
+type Book struct {
+	Config
+	byID   map[ident.PanelID]*Stamp
+	list   []*Stamp
+	tidyAt time.Duration
+
+	opener   panels.Opener
+	current  *Stamp
+	openedAt time.Duration
+	tried    ident.Panel // the candidates of the last opening
+	triedAt  time.Duration
+	handed   atomic.Pointer[ident.Stamp]
+}
+
+// Handed is the stamp for new request IDs. Any goroutine may call it.
+func (b *Book) Handed() (ident.Stamp, bool) {
+	if s := b.handed.Load(); s != nil {
+		return *s, true
+	}
+	return ident.Stamp{}, false
+}
+
+// New returns a book with no stamp.
+func New(cfg Config) *Book {
+	return &Book{Config: cfg, byID: map[ident.PanelID]*Stamp{}, opener: panels.Opener{Host: cfg.Host}}
+}
+
+// Opener takes the parties' replies about a stamp that is being opened.
+func (b *Book) Opener() *panels.Opener { return &b.opener }
+
+// Current is this coordinator's newest stamp, or nil.
+func (b *Book) Current() *Stamp { return b.current }
+
+func (b *Book) find(id ident.PanelID) *Stamp {
+	if b.current != nil && b.current.id == id {
+		return b.current
+	}
+	return b.byID[id]
+}
+
+// Own reports whether this coordinator opened a stamp.
+func (b *Book) Own(id ident.PanelID) bool {
+	s := b.find(id)
+	return s != nil && s.own
+}
+
+// Of returns the stamp with an ID, or nil if it is new and the book is full.
+func (b *Book) Of(id ident.PanelID) *Stamp {
+	s := b.find(id)
+	if s == nil {
+		if len(b.list) >= maxStamps {
+			return nil
+		}
+		s = b.add(id)
+		b.Describe(s) // before it is needed, which may be in a failover
+	}
+	s.usedAt = b.Host.Now()
+	return s
+}
+
+func (b *Book) add(id ident.PanelID) *Stamp {
+	s := &Stamp{id: id}
+	b.byID[id], b.list = s, append(b.list, s)
+	return s
+}
+
+// Tend opens a new stamp when the present one is old, or lacks a party that is up.
+func (b *Book) Tend() {
+	now := b.Host.Now()
+	if now >= b.tidyAt {
+		b.tidyAt = now + unknownIdle
+		b.list = slices.DeleteFunc(b.list, func(s *Stamp) bool {
+			idle := s != b.current && (now-s.usedAt > stampIdle || s.panel.Seats == nil && now-s.usedAt > unknownIdle)
+			if idle {
+				delete(b.byID, s.id)
+			}
+			return idle
+		})
+	}
+	candidates := ident.Panel{Kind: ident.KindStamp, Cell: b.Cell}
+	due, newcomer := b.current == nil || now-b.openedAt > renewAfter, false
+	for peer := range b.Links.Live(b.Cluster.Everyone()) {
+		candidates.Seats = append(candidates.Seats, ident.Seat{Party: peer.Party, Incarnation: peer.Incarnation})
+		due = due || b.current.panel.Index(peer) < 0 || b.current.closed.Has(peer.Party)
+		newcomer = newcomer || b.tried.Index(peer) < 0
+	}
+	pause := reopenPause
+	if newcomer || !b.Ready() {
+		pause = presence.Period
+	}
+	if due && len(candidates.Seats) >= b.Cluster.Threshold && !b.opener.Busy() && now-b.triedAt >= pause {
+		b.tried, b.triedAt = candidates, now
+		b.opener.Open(candidates, b.Cluster.Threshold, b.opened)
+	}
+}
+
+func (b *Book) opened(panel *ident.Panel) {
+	if panel == nil || b.Ready() && b.Host.Now()-b.openedAt < renewBy && b.narrows(panel) {
+		return
+	}
+	b.current, b.openedAt = b.add(panel.ID()), b.Host.Now()
+	b.current.panel, b.current.own, b.current.usedAt = *panel, true, b.openedAt+renewAfter
+	b.Renewed()
+}
+
+// narrows reports whether a panel gains no party on the present stamp, and loses one
+// that may only have been slow. Its IDs would outlast fewer crashes.
+func (b *Book) narrows(panel *ident.Panel) bool {
+	viable, reachable := b.Seats(b.current)
+	return reachable.Covers(panel.Parties()) && viable != panel.Parties()
+}
+
+// Unseated is the parties that are up and have no seat in the present stamp.
+func (b *Book) Unseated() (parties []int) {
+	for p := range (b.Judge.Alive() &^ b.seated()).All() {
+		parties = append(parties, int(p))
+	}
+	return parties
+}
+
+// seated is the seats of the present stamp that can be reached.
+func (b *Book) seated() (reachable ident.PartySet) {
+	if s := b.current; s != nil {
+		_, reachable = b.Seats(s)
+	}
+	return reachable
+}
+
+// Hand offers the present stamp only while enough of its seats can be reached:
+// an ID is never restamped, so one made now would be refused for long.
+func (b *Book) Hand() {
+	if b.current == nil {
+		return
+	}
+	stamp := ident.Stamp{Cell: b.Cell, Panel: b.current.id}
+	if b.seated().Len() < b.Cluster.Threshold {
+		b.handed.Store(nil)
+	} else if old := b.handed.Load(); old == nil || *old != stamp {
+		b.handed.Store(&stamp)
+	}
+}
+
+// Describe asks the parties for a stamp that another coordinator opened.
+func (b *Book) Describe(s *Stamp) {
+	if now := b.Host.Now(); now >= s.askAt {
+		s.askAt = now + describePause
+		for _, l := range b.Links.All() {
+			b.Host.Send(l.Peer, &wire.Describe{Stamp: s.id})
+		}
+	}
+}
+
+// Described takes a party's word on a stamp.
+func (b *Book) Described(from ident.Peer, m *wire.Described) {
+	s := b.byID[m.Stamp]
+	switch {
+	case s == nil:
+	case m.Panel.Seats == nil:
+		s.NoteClosed(from)
+	case s.panel.Seats == nil && m.Panel.Kind == ident.KindStamp && m.Panel.Cell == b.Cell &&
+		m.Panel.Valid(b.Cluster) && m.Panel.ID() == s.id:
+		s.panel, s.closed = m.Panel, 0 // some that said no were other incarnations
+	}
+}
+
+// NoteClosed notes that a peer has no seat in the stamp.
+func (s *Stamp) NoteClosed(from ident.Peer) {
+	if s.panel.Seats == nil || s.panel.Index(from) >= 0 {
+		s.closed = s.closed.With(from.Party)
+	}
+}
+
+// Seats returns the parties whose seats in the stamp may still exist, and
+// those of them that can be reached now.
+func (b *Book) Seats(s *Stamp) (viable, reachable ident.PartySet) {
+	if s.panel.Seats == nil {
+		return b.Cluster.Everyone() &^ s.closed, b.Judge.Alive() &^ s.closed
+	}
+	now := b.Host.Now()
+	for i, seat := range s.panel.Seats {
+		peer := s.panel.Peer(i)
+		if s.closed.Has(seat.Party) || b.Judge.Ended(peer) {
+			continue
+		}
+		if viable = viable.With(seat.Party); b.Links.Find(peer).Alive(now) {
+			reachable = reachable.With(seat.Party)
+		}
+	}
+	return viable, reachable
+}
+
+// Described reports whether the stamp's seats are known.
+func (s *Stamp) Described() bool { return s.panel.Seats != nil }
+
+// Closed is the parties that have said that they have no seat in the stamp.
+func (s *Stamp) Closed() ident.PartySet { return s.closed }
+
+// Includes reports whether a peer was given a seat in the stamp.
+func (s *Stamp) Includes(peer ident.Peer) bool { return s.panel.Index(peer) >= 0 }
+
+// Reach yields one incarnation of each party that can be reached: the one with the seat, or else any.
+func (b *Book) Reach(s *Stamp) iter.Seq[ident.Peer] {
+	return func(yield func(ident.Peer) bool) {
+		others := b.Cluster.Everyone()
+		for i := range s.panel.Seats {
+			if peer := s.panel.Peer(i); b.Links.Find(peer).Alive(b.Host.Now()) {
+				if others = others.Without(peer.Party); !yield(peer) {
+					return
+				}
+			}
+		}
+		b.Links.Live(others)(yield)
+	}
+}
