@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Follows docs/setup.md and then docs/access.md word for word, with an OS user for
 # each operator, the assembler, the coordinator's owner and the client.
-# Usage: test/guide.sh [FIRST_PORT], after make build. It uses 40 loopback ports.
-# With SUCCESSION=1 it goes on to docs/succession.md.
+# Usage: test/guide.sh [FIRST_PORT], after make build. It uses 60 loopback ports.
+# With SUCCESSION=1 it goes on to docs/succession.md, and follows it three times.
 # With SYSTEMD=1, which is for test/systemd/vm.sh, it goes on to install the units.
 set -euo pipefail
 cd "$(dirname "$0")/.."

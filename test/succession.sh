@@ -1,33 +1,36 @@
 # Sourced by test/guide.sh, for `make succession`. Operator 7 vanishes with its
-# secrets, the rest and a newcomer follow docs/succession.md word for word, and
-# the result is put to the test.
+# secrets, and the rest and a newcomer follow docs/succession.md word for word. Then all
+# seven follow it again, and a third time with a new party lost on the way. The shared folder keeps every leftover, and the result is put to the test.
 
 stayers=(1 2 3 4 5 6)
+joiners=(newcomer)
 heirs=("${stayers[@]}" newcomer)
 guests+=(newcomer)
+old=1 new=2
 
 fail() { echo "FAILED: $*" && exit 1; }
 
 # succession_names WHO N prints the variables of the page's first step.
 succession_names() {
-	local who=$1 n=$2 id= like=$2
-	[ "$who" != newcomer ] || like=1
-	[ ! -f "$top/share/next-draft.toml" ] ||
-		id=$(bin/oncesig manifest show --manifest "$top/share/next-draft.toml" | awk '$1 == "cluster" { print $2 }')
-	echo "NEXT=$id CELL=100 LIKE=$like KEEP=2s OFFSITE=$top/$who/offsite NEXT_ETC=$top/$who/next-etc NEXT_DATA=$top/$who/next-data" \
-		"NEXT_ADMIN=127.0.0.1:$((port + 30 + n)) NEXT_ADDRESSES=$(for i in "${operators[@]}"; do echo "127.0.0.1:$((port + 20 + i))"; done | paste -sd,)"
+	local who=$1 n=$2 id= like=$2 base=$((port + 20 * ((new - 1) % 3)))
+	[[ $who != newcomer || $old != 1 ]] || like=1
+	[ ! -f "$top/share/epoch$new-draft.toml" ] ||
+		id=$(bin/oncesig manifest show --manifest "$top/share/epoch$new-draft.toml" | awk '$1 == "cluster" { print $2 }')
+	[[ $old = 1 || $n = 0 ]] || echo -n "ETC=$top/$who/etc$old DATA=$top/$who/data$old ADMIN=127.0.0.1:$((port + 20 * ((old - 1) % 3) + 10 + n)) "
+	echo "OLD=$old NEW=$new NEXT=$id CELL=$((new - 1))00 LIKE=$like KEEP=2s OFFSITE=$top/$who/offsite NEXT_ETC=$top/$who/etc$new NEXT_DATA=$top/$who/data$new" \
+		"NEXT_ADMIN=127.0.0.1:$((base + 10 + n)) NEXT_ADDRESSES=$(for i in "${operators[@]}"; do echo "127.0.0.1:$((base + i))"; done | paste -sd,)"
 }
 
 succession_people() {
 	case $1 in
 	"# Each new operator") people=("${heirs[@]}") ;;
 	"# Each old operator" | "# Each operator who stays") people=("${stayers[@]}") ;;
-	"# Each operator who joins") people=(newcomer) ;;
+	"# Each operator who joins") people=("${joiners[@]}") ;;
 	*) return 1 ;;
 	esac
 }
 
-next_pid() { cat "$top/${heirs[$1 - 1]}/home/next/node.pid"; }
+next_pid() { cat "$top/${heirs[$1 - 1]}/home/node.pid"; }
 
 # signs_with_every_key checks each signature against the public key saved before the succession.
 signs_with_every_key() {
@@ -44,27 +47,41 @@ end_process() {
 	timeout 10 tail --pid "$1" -s 0.05 -f /dev/null
 }
 
-before_succession() {
-	local who
+lose_an_operator() {
 	as client '. ./client.env
 		oncesig keys create first second third > keys.tsv
 		for label in second third; do oncesig keys show $label --pem > $label.pem; done'
-	sed -n 's/^root = .\(.*\).$/\1/p' "$top"/[1-7]/home/{party.secret,admin.key} >"$top/old-roots"
-	[ "$(wc -l <"$top/old-roots")" = 14 ] || fail "the old secrets were not noted"
+	sed -n 's/^root = .\(.*\).$/\1/p' "$top"/7/home/{party.secret,admin.key} >"$top/old-roots"
 	end_process "$(cat "$top/7/home/node.pid")"
 	rm -r "$top/7"
-	for who in "${heirs[@]}"; do
-		install -d -m 700 -o "$(user "$who")" "$top/$who"/{next-etc,next-data,offsite}
-	done
 	as 1 '. ./status.env; ! oncesig status --safe-to-restart 2>/dev/null && oncesig status --safe-to-restart --gone 7 --wait 1m' ||
 		fail "the restart check with a party gone"
+}
+
+# before_succession has the last four operators revoke a client, and leaves everyone's policy from before that in the shared folder.
+before_succession() {
+	local who
+	as client 'oncesig client init --dir "stolen$NEW" && cp "stolen$NEW/client.card" "$SHARE/stolen$NEW.card"' >/dev/null
+	for who in "${stayers[@]}"; do
+		sed -n 's/^root = .\(.*\).$/\1/p' "$top/$who"/home/{party.secret,admin.key} >>"$top/old-roots"
+		as "$who" 'oncesig policy add-client "stolen$NEW" "$SHARE/stolen$NEW.card" --group default
+			install -m 644 policy.toml "$ETC/" && cp policy.toml "$SHARE/policy$N.toml"' >/dev/null
+	done
+	[ "$(sort -u "$top/old-roots" | wc -l)" = $((14 * old)) ] || fail "the old secrets were not noted"
+	for who in "${stayers[@]: -4}"; do
+		as "$who" 'oncesig policy revoke-client "stolen$NEW" && install -m 644 policy.toml "$ETC/"' >/dev/null
+	done
+	as 1 '. ./status.env; oncesig policy await --card "$SHARE/stolen$NEW.card" --hosts 2' || fail "the revocation"
+	for who in "${heirs[@]}"; do
+		install -d -m 700 -o "$(user "$who")" "$top/$who"/{"etc$new","data$new",offsite}
+	done
 }
 
 # before_check goes before the client pins the successor, which it must first find by itself.
 before_check() {
 	local patience=$((SECONDS + 30)) early='oncesig succession check --config "$NEXT_ETC/party.toml" --old-config "$ETC/party.toml"'
 	signs_with_every_key "during the move"
-	until [ -f "$top/client/home/manifest.toml.newest" ]; do
+	until grep -qs "^first_cell = $((new - 1))00" "$top/client/home/manifest.toml.newest"; do
 		((SECONDS < patience)) || fail "the client did not store the successor"
 		signs_with_every_key "during the move"
 	done
@@ -72,9 +89,29 @@ before_check() {
 	sleep 3
 }
 
+# awaits WHAT COMMANDS repeats them as operator 1 until they succeed.
+awaits() {
+	local patience=$((SECONDS + 30))
+	until as 1 ". ./status.env; $2" >"$top/output" 2>&1; do
+		((SECONDS < patience)) || fail "$1: $(cat "$top/output")"
+		sleep 0.2
+	done
+}
+
+before_destroying() {
+	awaits "the old party goes on serving" 'curl -s "http://$ADMIN/readyz" | grep retired'
+	awaits "status does not name the old parties" "test \$(oncesig status | grep -c old_party_answers) = ${#stayers[@]}"
+}
+
+after_each_succession() {
+	! grep -rlFf "$top/old-roots" --exclude old-roots "$top" || fail "an old secret survives in the files above"
+	! grep -l stolen "$top"/*/home/policy.toml || fail "the policies above let a revoked client back in"
+	awaits "status still names an old party" 'oncesig status > status.txt && ! grep old_party_answers status.txt'
+	signs_with_every_key "after succession $old"
+}
+
 after_succession() {
 	local a b c who
-	! grep -rlFf "$top/old-roots" --exclude old-roots "$top" || fail "an old secret survives in the files above"
 	for a in 1 2 3 4 5; do for b in $(seq $((a + 1)) 6); do for c in $(seq $((b + 1)) 7); do
 		kill -STOP "$(next_pid "$a")" "$(next_pid "$b")" "$(next_pid "$c")"
 		signs_with_every_key "without parties $a, $b and $c"
@@ -83,10 +120,10 @@ after_succession() {
 	echo "every key signs on any four of the new parties"
 
 	for a in "${operators[@]}"; do end_process "$(next_pid "$a")"; done
-	rm -r "$top"/*/next-data/*
-	as newcomer 'oncesig backup restore --config "$NEXT_ETC/party.toml" "$OFFSITE/next"'
+	rm -r "$top"/*/"data$new"/*
+	as newcomer 'oncesig backup restore --config "$NEXT_ETC/party.toml" "$OFFSITE/epoch$NEW"'
 	for who in "${heirs[@]}"; do
-		as "$who" 'oncesig party --config "$NEXT_ETC/party.toml" >> next/node.log 2>&1 & echo $! > next/node.pid'
+		as "$who" 'oncesig party --config "$NEXT_ETC/party.toml" >> node.log 2>&1 & echo $! > node.pid'
 	done
 	signs_with_every_key "after the restore"
 	as client '. ./client.env; oncesig keys create --timeout 60s first second third fourth | head -n 3 | cmp - keys.tsv' ||
@@ -94,13 +131,56 @@ after_succession() {
 	echo "the new backup restores"
 }
 
-follow_succession() {
+# abandon destroys a new party before the handover, which then cannot end, and must leave the old epoch alone.
+abandon() {
+	local who
+	end_process "$(cat "$top/newcomer/home/next/node.pid")"
+	rm -r "$top/newcomer/home/next" "$top/newcomer/etc$new"
+	as coordinator '! oncesig succession run --config "$ETC/coordinator.toml" --manifest "$SHARE/epoch$NEW.toml" --timeout 3s' ||
+		fail "the handover ended without a party"
+	as assembler '. ./status.env; ! oncesig manifest revise --manifest next.toml --retire --out early.toml' ||
+		fail "the last whole epoch can be retired"
+	signs_with_every_key "with a new party lost"
+	for who in "${operators[@]::6}"; do
+		end_process "$(cat "$top/$who/home/next/node.pid")"
+		as "$who" 'mv next unfinished'
+	done
+}
+
+# rescuing BLOCK runs a block with the changes that the page's last section gives.
+rescuing() {
+	local who
+	run_block "${1/succession draft/succession draft --unfinished --manifest next.toml}"
+	[[ $1 = *hand-over-to* ]] || return 0
+	for who in 1 2 3 4; do
+		as "$who" '. ./status.env
+			oncesig manifest sign --manifest given.toml --hand-over-to "$NEXT" --admin-key unfinished/admin.key --secret unfinished/party.secret
+			cp given.toml "$SHARE/epoch$NEW-given$LIKE.toml"' >"$top/output" 2>&1 || fail "signing for the unfinished epoch: $(cat "$top/output")"
+	done
+}
+
+# follow_page [abandon | rescuing]
+follow_page() {
 	local block
 	before_succession
 	while IFS= read -r -d '' block; do
+		[[ ${1:-} != abandon || $block != *"succession run"* ]] || { abandon; return; }
 		[[ $block != "# The client"* ]] || before_check
-		run_block "$block"
+		[[ $block != *shred* ]] || before_destroying
+		if [ "${1:-}" = rescuing ]; then rescuing "$block"; else run_block "$block"; fi
 	done < <(blocks sh docs/succession.md)
+	after_each_succession
+}
+
+follow_succession() {
+	lose_an_operator
+	follow_page
+	stayers=("${heirs[@]}") joiners=() old=2 new=3
+	follow_page
+	old=3 new=4
+	follow_page abandon
+	new=5
+	follow_page rescuing
 	after_succession
 	echo "the succession works"
 }

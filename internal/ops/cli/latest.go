@@ -86,17 +86,48 @@ func (l *operatorLink) vet(draft *manifest.Manifest, gives bool) error {
 	return nil
 }
 
+// dropped returns a test for the coordinators that an epoch has removed, by its
+// history, since the revision that a successor holds of it.
+func dropped(held *manifest.Manifest, history manifest.History) func(manifest.Card) bool {
+	history, _ = history.With(held)
+	now := history.InForce()
+	return func(card manifest.Card) bool {
+		same := func(other manifest.Card) bool { return other.Fingerprint() == card.Fingerprint() }
+		return now.Removes(card.Fingerprint()) || slices.ContainsFunc(held.Coordinators, same) && !slices.ContainsFunc(now.Coordinators, same)
+	}
+}
+
 // checkBuiltOn refuses a successor that would bring back a coordinator which its source has removed.
 func checkBuiltOn(successor *manifest.Manifest, source manifest.History) error {
-	source, _ = source.With(successor.Source())
-	now := source.InForce()
-	for _, card := range successor.Coordinators {
-		same := func(other manifest.Card) bool { return other.Fingerprint() == card.Fingerprint() }
-		if now.Removes(card.Fingerprint()) || slices.ContainsFunc(successor.Source().Coordinators, same) && !slices.ContainsFunc(now.Coordinators, same) {
-			return fmt.Errorf("the successor lists %v, which the old parties' revision %d has removed; draft it again, or once it is signed, revise it", &card, now.Revision)
-		}
+	if i := slices.IndexFunc(successor.Coordinators, dropped(successor.Source(), source)); i >= 0 {
+		return fmt.Errorf("the successor lists %v, which the old parties have removed; draft it again, or once it is signed, revise it", &successor.Coordinators[i])
 	}
 	return nil
+}
+
+// loadPredecessor returns what a successor's draft builds on: the latest signed revision, and what is in force.
+func loadPredecessor(l *operatorLink, path string, unfinished bool) (signed *manifest.Manifest, now manifest.Contents, _ error) {
+	if !unfinished {
+		history, err := loadLatest(l, path)
+		if err != nil {
+			return nil, now, err
+		}
+		return history.Latest(), history.InForce().Contents, nil
+	}
+	m, err := manifest.Load(path)
+	if err != nil {
+		return nil, now, err
+	}
+	// No coordinator serves an epoch that never had the keys, so ask the one that has them.
+	if now = m.Contents; m.Source() != nil && l.consults() {
+		history, err := l.history(m.Source())
+		if err != nil {
+			return nil, now, err
+		}
+		now.Coordinators = slices.DeleteFunc(slices.Clone(m.Coordinators), dropped(m.Source(), history))
+		now.Removed = slices.Concat(m.Removed, history.InForce().Removed)
+	}
+	return m, now, nil
 }
 
 // ending gets from the parties the certificate that the handover to m's epoch has ended.

@@ -46,12 +46,10 @@ binding and the coordinators, and numbers its cells from the next hundred.`,
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("out"), cmd.MarkFlagRequired("addresses")))
 	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
 		defer link.close()
-		link.offline = link.offline || *unfinished // no coordinator serves an epoch that never had keys
-		history, err := loadLatest(link, *path)
+		predecessor, old, err := loadPredecessor(link, *path, *unfinished)
 		if err != nil {
 			return err
 		}
-		old := history.InForce()
 		parties, coordinators, err := loadCards(cards)
 		if err != nil {
 			return err
@@ -64,9 +62,9 @@ binding and the coordinators, and numbers its cells from the next hundred.`,
 			c.Threshold = len(parties)/2 + 1
 		}
 		for i, list := range *cells {
-			c.Cells = append(c.Cells, manifest.Cell{Number: old.NextCell() + ident.Cell(i), Addresses: splitAddresses(list)})
+			c.Cells = append(c.Cells, manifest.Cell{Number: predecessor.NextCell() + ident.Cell(i), Addresses: splitAddresses(list)})
 		}
-		next, err := history.Latest().Succeed(c)
+		next, err := predecessor.Succeed(c)
 		if err != nil {
 			return err
 		}

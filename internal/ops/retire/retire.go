@@ -95,6 +95,11 @@ func Check(ctx context.Context, x Evidence, now time.Time) (items []Item, _ erro
 		held[key.ID] = key
 	}
 	if old != nil {
+		for i, key := range left {
+			if held[key.ID].Label == "" { // it has lost a label that was never confirmed (rule 23)
+				left[i].Label = ""
+			}
+		}
 		add(fmt.Sprintf("it has the %d keys of the old backup", len(left)), cmp.Or(leftErr, holds(held, left)))
 	}
 	if len(x.Lists) == 0 {
@@ -187,24 +192,53 @@ func (s *side) quiet(keep *time.Duration, now time.Time) error {
 	if keep == nil {
 		keep = new(cmp.Or(s.cfg.Retention.Duration, party.DefaultTuning(config.DefaultPool).Retention))
 	}
-	var last time.Time
-	for _, dir := range []string{journal.Dir, results.Dir} {
-		err := filepath.WalkDir(filepath.Join(s.cfg.DataDir, dir), func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || path == filepath.Join(s.cfg.DataDir, journal.MarkName) {
-				return err
-			}
-			if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
-				last = info.ModTime()
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	var last write
+	if err := cmp.Or(s.seek(&last, journal.Dir, 0), s.seek(&last, results.Dir, 0)); err != nil {
+		return fmt.Errorf("when it last signed cannot be told: %w", err)
 	}
-	if until := last.Add(*keep); until.After(now) {
-		return fmt.Errorf("it last signed at %s, so wait until %s; every coordinator must have the successor's manifest",
-			last.UTC().Format(time.RFC3339), until.UTC().Format(time.RFC3339))
+	if until := last.at.Add(*keep); until.After(now) {
+		return fmt.Errorf("it last signed at %s, by %s, so wait until %s; every coordinator must have the successor's manifest",
+			last.at.UTC().Format(time.RFC3339), last.name, until.UTC().Format(time.RFC3339))
 	}
 	return nil
+}
+
+// write is when a file was last written.
+type write struct {
+	name string
+	at   time.Time
+}
+
+// maxDepth is more than a party makes, and ends a loop of links.
+const maxDepth = 4
+
+// seek finds the last write under a name. It follows links, since any directory or file may
+// be on another volume. A link that leads nowhere is an error: its volume may only be unmounted.
+func (s *side) seek(last *write, name string, depth int) error {
+	path := filepath.Join(s.cfg.DataDir, name)
+	info, err := os.Stat(path)
+	switch _, linkErr := os.Lstat(path); {
+	case errors.Is(linkErr, fs.ErrNotExist): // it was never written, or has just expired
+		_, err := os.Stat(s.cfg.DataDir)
+		return err
+	case err != nil:
+		return err
+	case !info.IsDir():
+		if !upkeep(name) && info.ModTime().After(last.at) {
+			*last = write{name, info.ModTime()}
+		}
+		return nil
+	case depth == maxDepth:
+		return fmt.Errorf("%s is nested too deep", path)
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		err = cmp.Or(err, s.seek(last, filepath.Join(name, entry.Name()), depth+1))
+	}
+	return err
+}
+
+// upkeep reports whether a party writes that file while it signs nothing.
+func upkeep(name string) bool {
+	return name == journal.MarkName || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
 }

@@ -1,10 +1,12 @@
 package retire
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -32,6 +34,42 @@ func TestAListIsComparedWithWhatIsHeld(t *testing.T) {
 		}
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestARecentSignatureIsSeenThroughLinks(t *testing.T) {
+	must := func(errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, link := range []string{"journal", "results", "results/1.log"} {
+		s, volume, keep := new(side), t.TempDir(), time.Hour
+		s.cfg.DataDir = t.TempDir()
+		file, target := filepath.Join(volume, "1.log"), volume
+		if filepath.Ext(link) != "" {
+			target = file
+		}
+		at := filepath.Join(s.cfg.DataDir, link)
+		must(os.WriteFile(file, nil, 0o600), os.MkdirAll(filepath.Dir(at), 0o700), os.Symlink(target, at))
+		// The link is two hours old by then, and the file was written that moment.
+		now := time.Now().Add(2 * time.Hour)
+		must(os.Chtimes(file, now, now))
+		if err := s.quiet(&keep, now); err == nil || !strings.Contains(err.Error(), "wait until") {
+			t.Errorf("%s, just written: %v", link, err)
+		}
+		note := filepath.Join(filepath.Dir(file), "000000000001-0-0.age")
+		must(os.WriteFile(note, nil, 0o600), os.Chtimes(note, now.Add(2*keep), now.Add(2*keep)))
+		if err := s.quiet(&keep, now.Add(2*keep)); err != nil {
+			t.Errorf("%s, long after: %v", link, err)
+		}
+		if must(os.RemoveAll(volume)); s.quiet(&keep, now.Add(2*keep)) == nil {
+			t.Errorf("%s passed with its volume gone", link)
+		}
+		if must(os.RemoveAll(s.cfg.DataDir)); s.quiet(&keep, now.Add(2*keep)) == nil {
+			t.Error("it passed with no data directory")
 		}
 	}
 }
