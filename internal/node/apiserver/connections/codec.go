@@ -45,7 +45,7 @@ func decode(receive func(any) error, into proto.Message) (int, error) {
 
 func (codec) Unmarshal(data mem.BufferSlice, target any) error {
 	d := target.(*decoding)
-	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	whole := data.MaterializeToBuffer(&joined)
 	defer whole.Free()
 	if d.size = whole.Len(); d.size > 2*maxItems {
 		if d.no = checkLists(whole.ReadOnlyData(), d.into); d.no != nil {
@@ -57,6 +57,24 @@ func (codec) Unmarshal(data mem.BufferSlice, target any) error {
 	}
 	return nil
 }
+
+// joined has the buffers in which a message of several frames is put together. gRPC's
+// own pool would first clear a whole megabyte for any message over 32 KiB.
+var joined unclearedPool
+
+// unclearedPool is a mem.BufferPool for buffers that are filled before they are read.
+type unclearedPool struct{ pool sync.Pool }
+
+func (p *unclearedPool) Get(size int) *[]byte {
+	buffer, _ := p.pool.Get().(*[]byte)
+	if buffer == nil {
+		buffer = new([]byte)
+	}
+	*buffer = slices.Grow((*buffer)[:0], max(size, leastBuffer))[:size]
+	return buffer
+}
+
+func (p *unclearedPool) Put(buffer *[]byte) { p.pool.Put(buffer) }
 
 // Marshal takes a parcel as well as a message.
 func (c codec) Marshal(source any) (mem.BufferSlice, error) {
@@ -88,14 +106,12 @@ const (
 // leastBuffer is large enough that gRPC gives it back.
 const leastBuffer = 2 << 10
 
-var parcelBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var parcelBuffers unclearedPool
 
 // Get implements mem.BufferPool.
 func (p *Parcel) Get(size int) *[]byte {
 	p.state.Store(parcelAway)
-	buffer := parcelBuffers.Get().(*[]byte)
-	*buffer = slices.Grow((*buffer)[:0], max(size, leastBuffer))[:size]
-	return buffer
+	return parcelBuffers.Get(size)
 }
 
 // Put implements mem.BufferPool.
