@@ -10,20 +10,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
-
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 )
+
+var endOfHead = []byte("\r\n\r\n")
 
 // exchange begins a request. Package net/http parses it, but its Server is not
 // used: that takes two goroutines for each.
 func (w *session) exchange(now time.Time) {
 	w.busy = true
 	x := &Exchange{session: w, dialect: &w.port.cfg.Dialect, deadline: now.Add(ReadTimeout)}
-	if held, _ := w.in.Peek(w.in.Buffered()); !bytes.Contains(held, []byte("\r\n\r\n")) {
-		w.aside(x.deadline, x.begin)
-	} else if x.begin(); !w.busy { // it has been answered already, and another may be waiting
+	held, _ := w.in.Peek(w.in.Buffered())
+	if end := bytes.Index(held, endOfHead); end < 0 {
+		w.aside(x.deadline, func() { x.begin(nil) })
+	} else if x.begin(held[:end+len(endOfHead)]); !w.busy { // it has been answered already, and another may be waiting
 		w.link.Wake()
 	}
 }
@@ -31,19 +32,19 @@ func (w *session) exchange(now time.Time) {
 // Exchange is one request and its reply.
 type Exchange struct {
 	session  *session
-	deadline time.Time // for the request to arrive
-	Request  *http.Request
+	deadline time.Time     // for the request to arrive
+	Request  *http.Request // shared, so never changed, and its Body is not used
 	body     body
 	dialect  *Dialect
 	Pass     *admission.Pass
 	out      *reply
 }
 
-// begin reads the request's headers, which have all come unless it may wait.
-func (x *Exchange) begin() {
+// begin reads the request's first line and headers. If it is not shown them, it may wait.
+func (x *Exchange) begin(head []byte) {
 	w := x.session
 	w.in.limit.N = int64(maxHeaderBytes - w.in.Buffered())
-	r, err := http.ReadRequest(w.in.Reader)
+	r, body, err := w.port.heads.read(w.in.Reader, head)
 	tooLong := w.in.limit.N <= 0
 	w.in.limit.N = unlimited
 	switch x.Request = r; {
@@ -51,12 +52,12 @@ func (x *Exchange) begin() {
 		x.Finish(headersTooLarge())
 	case err != nil && cutShort(err):
 		x.Finish(ErrCutShort())
-	case err != nil || !wellFormed(r):
-		x.Finish(refusal.Invalid("request", "not well-formed HTTP/1.1"))
+	case err != nil:
+		x.Finish(refusal.Invalid("request", "%v", errMalformed))
 	case isGRPC(r):
 		w.aside(time.Time{}, func() { w.end(w.tunnel(r), false) }) // the call has its own deadlines
 	default:
-		x.body.Reader, r.Body = r.Body, &x.body
+		x.body.Reader = body
 		if x.body.done.Store(r.ContentLength == 0); x.hasCome() {
 			x.serve()
 			return
@@ -117,17 +118,6 @@ func (w *session) end(keep, unread bool) {
 	if w.link.Spilled() {
 		w.weigh()
 	}
-}
-
-// wellFormed makes the check that http.ReadRequest leaves to its caller. A proxy
-// might take "Content-Length : 5" for a length, and so disagree on where a request ends.
-func wellFormed(r *http.Request) bool {
-	for name := range r.Header {
-		if !httpguts.ValidHeaderFieldName(name) {
-			return false
-		}
-	}
-	return r.ProtoMajor == 1
 }
 
 // body notes whether a request was read to its end.

@@ -50,6 +50,7 @@ type Port struct {
 	admission *admission.Control
 	secure    *secure // nil: plain
 	grpc      *grpc.Server
+	heads     heads
 	toGRPC    *handoff
 
 	accepting sync.Mutex     // held by Serve

@@ -48,7 +48,7 @@ func (s *Port) dispatch(x *Exchange) {
 	x.Pass.IdempotencyKey = first(r.Header, "Idempotency-Key", "X-Idempotency-Key")
 	var body []byte
 	if !to.Public {
-		if body, no = readBody(x.Pass, r); no != nil {
+		if body, no = x.readBody(); no != nil {
 			x.Finish(s.cfg.Stamped(no))
 			return
 		}
@@ -57,7 +57,8 @@ func (s *Port) dispatch(x *Exchange) {
 }
 
 // readBody takes room for the whole body before it reads any.
-func readBody(p *admission.Pass, r *http.Request) ([]byte, *refusal.Refusal) {
+func (x *Exchange) readBody() ([]byte, *refusal.Refusal) {
+	p, r := x.Pass, x.Request
 	if r.ContentLength > pb.MaxRequestBytes {
 		return nil, tooLarge()
 	}
@@ -68,7 +69,7 @@ func readBody(p *admission.Pass, r *http.Request) ([]byte, *refusal.Refusal) {
 			return nil, no
 		}
 		for body = append(make([]byte, 0, size), body...); len(body) < size; {
-			n, err := r.Body.Read(body[len(body):size])
+			n, err := x.body.Read(body[len(body):size])
 			switch body = body[:len(body)+n]; {
 			case err == io.EOF && len(body) <= pb.MaxRequestBytes:
 				return body, nil
