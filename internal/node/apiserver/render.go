@@ -21,6 +21,21 @@ func appendJSON(b []byte, reply proto.Message) []byte {
 		text, _ := json.Marshal(free.AsMap()) // it was made from JSON
 		return append(b, text...)
 	}
+	if signed, ok := reply.(*pb.SignResponse); ok {
+		return appendSigned(b, signed)
+	}
+	return appendFields(b, reply)
+}
+
+// appendSigned is appendFields for the commonest reply, without reflection.
+func appendSigned(b []byte, r *pb.SignResponse) []byte {
+	b, _ = jsontext.AppendQuote(append(b, `{"request_id":`...), r.RequestId) // it replaces what is not UTF-8
+	b = base64.StdEncoding.AppendEncode(append(b, `,"signature":"`...), r.Signature)
+	// Stamps and keys have only letters and digits.
+	return append(append(append(append(append(b, `","stamp":"`...), r.Stamp...), `","key":"`...), r.Key...), `"}`...)
+}
+
+func appendFields(b []byte, reply proto.Message) []byte {
 	_, terse := reply.(*pb.Refusal)
 	m := reply.ProtoReflect()
 	fields, start := m.Descriptor().Fields(), len(b)+1

@@ -81,7 +81,7 @@ func (s *Server) probeRoutes() []connections.Route {
 	return []connections.Route{probe("/healthz", func() string { return "" }), probe("/readyz", s.api.Unready)}
 }
 
-func writeRefusal(w http.ResponseWriter, no *refusal.Refusal) {
+func writeRefusal(w *connections.Reply, no *refusal.Refusal) {
 	switch no.HTTP {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
@@ -93,9 +93,9 @@ func writeRefusal(w http.ResponseWriter, no *refusal.Refusal) {
 
 var jsonType, noStore = []string{"application/json"}, []string{"no-store"}
 
-func writeJSON(w http.ResponseWriter, status int, reply proto.Message) {
+func writeJSON(w *connections.Reply, status int, reply proto.Message) {
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = jsonType, noStore
 	w.WriteHeader(status)
-	_, _ = w.Write(append(appendJSON(make([]byte, 0, 384), reply), '\n')) // the client has gone, and will ask again
+	_, _ = w.Write(append(appendJSON(w.AvailableBuffer(), reply), '\n')) // the client has gone, and will ask again
 }

@@ -20,7 +20,7 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 			}
 			return h.Get("Authorization")
 		},
-		Refuse: func(w http.ResponseWriter, no *refusal.Refusal) {
+		Refuse: func(w *connections.Reply, no *refusal.Refusal) {
 			reply := transit.Refuse(no.Cause())
 			if no.HTTP == http.StatusRequestEntityTooLarge {
 				reply.Status = no.HTTP
@@ -60,7 +60,7 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 	return routes
 }
 
-func writeTransit(w http.ResponseWriter, reply transit.Reply) {
+func writeTransit(w *connections.Reply, reply transit.Reply) {
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = jsonType, noStore
 	w.WriteHeader(reply.Status)

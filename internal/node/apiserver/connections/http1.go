@@ -37,7 +37,7 @@ type Exchange struct {
 	body     body
 	dialect  *Dialect
 	Pass     *admission.Pass
-	out      *reply
+	out      *Reply
 }
 
 // begin reads the request's first line and headers. If it is not shown them, it may wait.
@@ -81,9 +81,9 @@ func (x *Exchange) serve() {
 }
 
 // Reply is where the reply is written.
-func (x *Exchange) Reply() *reply {
+func (x *Exchange) Reply() *Reply {
 	if x.out == nil {
-		x.out = replies.Get().(*reply)
+		x.out = replies.Get().(*Reply)
 	}
 	return x.out
 }
@@ -141,35 +141,44 @@ func (b *body) Read(p []byte) (int, error) {
 
 func (*body) Close() error { return nil }
 
-// reply is an http.ResponseWriter that gathers the whole reply for one write.
-type reply struct {
+// Reply is an http.ResponseWriter that gathers the whole reply for one write.
+type Reply struct {
 	status      int
 	header      http.Header
 	body, whole bytes.Buffer
 }
 
-var replies = sync.Pool{New: func() any { return &reply{header: http.Header{}, status: http.StatusOK} }}
+var replies = sync.Pool{New: func() any { return &Reply{header: http.Header{}, status: http.StatusOK} }}
 
-func (r *reply) Header() http.Header         { return r.header }
-func (r *reply) WriteHeader(status int)      { r.status = status }
-func (r *reply) Write(p []byte) (int, error) { return r.body.Write(p) }
+// Header takes one value for each name, and none that a caller chose.
+func (r *Reply) Header() http.Header { return r.header }
 
-func (r *reply) encode(keep, headOnly bool) []byte {
+// WriteHeader sets the status.
+func (r *Reply) WriteHeader(status int) { r.status = status }
+
+func (r *Reply) Write(p []byte) (int, error) { return r.body.Write(p) }
+
+// AvailableBuffer is room to append to, and then to Write.
+func (r *Reply) AvailableBuffer() []byte { return r.body.AvailableBuffer() }
+
+func (r *Reply) encode(keep, headOnly bool) []byte {
 	b := strconv.AppendInt(append(r.whole.AvailableBuffer(), "HTTP/1.1 "...), int64(r.status), 10)
 	b = append(append(append(b, ' '), http.StatusText(r.status)...), "\r\nContent-Length: "...)
-	b = time.Now().UTC().AppendFormat(append(strconv.AppendInt(b, int64(r.body.Len()), 10), "\r\nDate: "...), http.TimeFormat)
-	r.whole.Write(append(b, "\r\n"...))
+	b = append(append(strconv.AppendInt(b, int64(r.body.Len()), 10), "\r\nDate: "...), date()...)
 	if !keep {
-		r.header.Set("Connection", "close")
+		b = append(b, "\r\nConnection: close"...)
 	}
-	_ = r.header.Write(&r.whole) // a buffer cannot fail
-	if r.whole.WriteString("\r\n"); !headOnly {
+	// Every value is one of the server's own, so none needs the cleaning that Header.Write does.
+	for name, values := range r.header {
+		b = append(append(append(append(b, "\r\n"...), name...), ": "...), values[0]...)
+	}
+	if r.whole.Write(append(b, "\r\n\r\n"...)); !headOnly {
 		r.whole.Write(r.body.Bytes())
 	}
 	return r.whole.Bytes()
 }
 
-func (r *reply) release() {
+func (r *Reply) release() {
 	if r.whole.Cap() > 4*admission.FreeBytes {
 		return
 	}
@@ -178,4 +187,21 @@ func (r *reply) release() {
 	r.body.Reset()
 	r.whole.Reset()
 	replies.Put(r)
+}
+
+type spelledSecond struct {
+	unix int64
+	text string
+}
+
+var lastDate atomic.Pointer[spelledSecond]
+
+// date is the time as HTTP writes it.
+func date() string {
+	now, last := time.Now(), lastDate.Load()
+	if last == nil || last.unix != now.Unix() {
+		last = &spelledSecond{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(last)
+	}
+	return last.text
 }

@@ -30,7 +30,7 @@ type Route struct {
 // Dialect is how a family of routes is told who calls, and how it says no.
 type Dialect struct {
 	Authorization func(http.Header) string
-	Refuse        func(http.ResponseWriter, *refusal.Refusal)
+	Refuse        func(*Reply, *refusal.Refusal)
 }
 
 // dispatch admits a request and gives it to its route. It may wait only for the request's body.
