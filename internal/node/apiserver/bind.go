@@ -121,13 +121,13 @@ func (b *binder) object(m protoreflect.Message) (first *refusal.Refusal) {
 	}
 	_, _ = b.ReadToken() // it has been peeked
 	for seen := uint64(0); b.PeekKind() != '}'; {
-		name, err := b.ReadToken()
+		name, err := b.ReadValue()
 		if err != nil {
 			return b.stop(err)
 		}
 		if first != nil {
 			_ = b.skip(nil) // broken says whether it failed
-		} else if field, no := fieldOf(m, name.String()); no != nil {
+		} else if field, no := b.fieldNamed(m, name); no != nil {
 			first = b.skip(no)
 		} else if seen&(1<<field.Index()) != 0 {
 			first = b.skip(refusal.Invalid("body", "%s is given more than once", field.Name()))
@@ -141,6 +141,18 @@ func (b *binder) object(m protoreflect.Message) (first *refusal.Refusal) {
 	}
 	_, _ = b.ReadToken() // it has been peeked
 	return first
+}
+
+// fieldNamed takes a name as it is written, in quotes. It makes no string of one that is spelt as in the schema.
+func (b *binder) fieldNamed(m protoreflect.Message, quoted []byte) (protoreflect.FieldDescriptor, *refusal.Refusal) {
+	known := m.Descriptor().Fields()
+	for i := range known.Len() {
+		if field := known.Get(i); string(field.Name()) == string(quoted[1:len(quoted)-1]) {
+			return field, nil
+		}
+	}
+	b.quoted, _ = jsontext.AppendUnquote(b.quoted[:0], quoted) // it replaces what is not UTF-8
+	return fieldOf(m, string(b.quoted))
 }
 
 // fieldOf refuses unknown fields: a misspelt request_id must not sign under a new ID.
@@ -171,9 +183,24 @@ func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescripto
 	}
 	value, no := b.scalar(field)
 	if no == nil {
-		m.Set(field, value)
+		set(m, field, value)
 	}
 	return no
+}
+
+// set is m.Set, which costs more than reading the value, with a short cut for the fields of nearly every request.
+func set(m protoreflect.Message, field protoreflect.FieldDescriptor, value protoreflect.Value) {
+	r, signs := m.Interface().(*pb.SignRequest)
+	switch name := field.Name(); {
+	case signs && name == "key":
+		r.Key = value.String()
+	case signs && name == "request_id":
+		r.RequestId = new(value.String())
+	case signs && name == "message":
+		r.Message = value.Bytes()
+	default:
+		m.Set(field, value)
+	}
 }
 
 // nullIsEmpty are the fields that do something when they are left out. Null must not do it by accident.
