@@ -71,9 +71,9 @@ func (x *Exchange) readBody() ([]byte, *refusal.Refusal) {
 		for body = append(make([]byte, 0, size), body...); len(body) < size; {
 			n, err := x.body.Read(body[len(body):size])
 			switch body = body[:len(body)+n]; {
-			case err == io.EOF && len(body) <= pb.MaxRequestBytes:
+			case errors.Is(err, io.EOF) && len(body) <= pb.MaxRequestBytes:
 				return body, nil
-			case err != nil && err != io.EOF:
+			case err != nil && !errors.Is(err, io.EOF):
 				return nil, ErrCutShort()
 			}
 		}
