@@ -227,7 +227,7 @@ func TestAFurtherSuccessorTakesTheKeysWhenANewPartyIsLost(t *testing.T) {
 	n.handOver(further)
 	certificate := n.ending(n.partiesOf(further)[0])
 	run := codec.Append(nil, must(n.partiesOf(further)[0].store.Files.Read(n.partiesOf(further)[0].store.Runs()[0].ID)).Fields)
-	if CheckEnding(further.Manifest, certificate) != nil || CheckEnding(unfinished.Manifest, certificate) == nil || CheckEnding(further.Manifest, run) == nil {
+	if further.Manifest.CheckEnding(string(certificate)) != nil || unfinished.Manifest.CheckEnding(string(certificate)) == nil || further.Manifest.CheckEnding(string(run)) == nil {
 		t.Error("the certificate of the end is refused, or another passes for it")
 	}
 

@@ -23,7 +23,6 @@ import (
 const (
 	transcriptDir = "keys/transcripts"
 	pendingDir    = "keys/pending"
-	confirmedDir  = "keys/confirmed"
 	firstLog      = transcriptDir + "/0000000001.v2.log"
 )
 

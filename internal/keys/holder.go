@@ -110,16 +110,9 @@ func (k *Holder) Group(s *Share) string { return k.store.Group(s) }
 // started, and so may sign. It is safe in jobs.
 func (k *Holder) Usable() bool { return k.copier.Usable() }
 
-// Certain reports whether a key that the party lacks does not exist. It is safe in jobs, and
-// always false outside the cell that makes keys, where only Unknown can tell.
-func (k *Holder) Certain() bool { return k.copier.Certain() }
-
 // Unknown reports whether a key does not exist. If it takes word from other parties to tell,
 // it reports false and asks them, so that it can say so when the request comes again. It is a step.
 func (k *Holder) Unknown(key ident.Key) bool { return k.copier.Unknown(key) }
-
-// Missed notes that a request named a key which the party lacks. It is a step.
-func (k *Holder) Missed() { k.copier.Missed() }
 
 // InStep reports whether the party has on disk every key that any linked party lists, and t-1 peers at least. It is a step.
 func (k *Holder) InStep() bool { return k.copier.InStep() }

@@ -258,11 +258,11 @@ func TestForgedTranscriptsFromAPeerAreRefused(t *testing.T) {
 			return true
 		}
 		x := n.wipe(n.party(1))
-		if n.pass(5 * time.Second); x.Count() > 0 || x.Certain() || !strings.Contains(x.Logged(), "false key transcript") {
+		if n.pass(5 * time.Second); x.Count() > 0 || x.copier.Certain() || !strings.Contains(x.Logged(), "false key transcript") {
 			t.Fatalf("%s: the party took it, or said nothing", name)
 		}
 		n.startParty(0, 3, honest.disk)
-		n.until("recovery from the honest peer", x.Certain)
+		n.until("recovery from the honest peer", x.copier.Certain)
 		n.checkShares(keys[0].ID)
 	}
 }

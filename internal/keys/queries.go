@@ -73,7 +73,7 @@ func (k *Holder) lookUp(answer answerer, look func(sure bool) wire.KeyAnswer) {
 	}
 	k.copier.Assure(func(a wire.Assurance) {
 		if a != wire.Certain {
-			k.Missed()
+			k.copier.Missed()
 		}
 		answer(look(a == wire.Certain))
 	})

@@ -84,12 +84,12 @@ func TestUsableNeedsThresholdAndCertainNeedsAll(t *testing.T) {
 	}
 	for p := ident.Party(1); p <= 7; p++ {
 		n.startParty(0, p, memdisk.New(nil))
-		if n.pass(0); n.party(1).Usable() != (p >= 4) || n.party(1).Certain() != (p == 7) {
-			t.Fatalf("with %d up: usable %t, certain %t", p, n.party(1).Usable(), n.party(1).Certain())
+		if n.pass(0); n.party(1).Usable() != (p >= 4) || n.party(1).copier.Certain() != (p == 7) {
+			t.Fatalf("with %d up: usable %t, certain %t", p, n.party(1).Usable(), n.party(1).copier.Certain())
 		}
 	}
 	n.kill(n.party(7))
-	if n.pass(time.Second); !n.party(1).Certain() {
+	if n.pass(time.Second); !n.party(1).copier.Certain() {
 		t.Error("a peer that has gone can have made no key")
 	}
 }
@@ -120,6 +120,28 @@ func TestAnyDamagedFileIsMended(t *testing.T) {
 			n.checkSettled(keys)
 			n.kill(x)
 		}
+	}
+}
+
+func TestALabelIsFoundAgainFromAnyOneKindOfFile(t *testing.T) {
+	for _, spared := range []string{transcriptDir, "keys/shares"} {
+		n := newNetwork(t, 2, 3, 1)
+		keys := n.create("a")
+		n.pass(time.Second)
+		var disks []*memdisk.Disk
+		for _, x := range n.parties() {
+			d := memdisk.New(nil)
+			for _, f := range must(x.disk.List(spared)) {
+				_ = d.Replace(spared+"/"+f.Name, must(x.disk.Read(spared+"/"+f.Name)))
+			}
+			n.kill(x)
+			disks = append(disks, d)
+		}
+		for i, d := range disks {
+			n.startParty(0, ident.Party(i+1), d)
+		}
+		n.pass(2 * time.Second)
+		n.checkNamed(0, keys)
 	}
 }
 
@@ -158,7 +180,7 @@ func TestTranscriptThatNobodyCanReadDoesNotStopSigning(t *testing.T) {
 	}
 	x := n.wipe(n.party(1))
 	n.until("the party is usable", x.Usable)
-	if n.checkHeld(x, kept); x.Certain() {
+	if n.checkHeld(x, kept); x.copier.Certain() {
 		t.Error("the party would call an existing key unknown")
 	}
 }
@@ -224,12 +246,12 @@ func TestOtherCellIsUncertainWhileItMayLag(t *testing.T) {
 		return !certified || p.to.peer.Cell != 2
 	}
 	keys := n.create("a")
-	if twin.Certain() {
+	if twin.copier.Certain() {
 		t.Error("a confirmed key is unknown in a cell that has not heard of it yet")
 	}
 	n.meddle = nil
 	n.untilCertain(twin, keys)
-	if n.kill(n.party(1)); twin.Certain() {
+	if n.kill(n.party(1)); twin.copier.Certain() {
 		t.Error("a party is certain although it is cut off from the cell that makes keys")
 	}
 }
@@ -241,7 +263,7 @@ func TestEmptyCloneDoesNotVouchForItsTwin(t *testing.T) {
 	x := n.wipe(n.party(1))
 	n.wipe(n.party(3))
 	n.startParty(0, 2, memdisk.New(nil))
-	if n.pass(time.Second); x.Certain() {
+	if n.pass(time.Second); x.copier.Certain() {
 		t.Error("a party is certain although one incarnation of a peer lists a key that it lacks")
 	}
 }

@@ -21,8 +21,3 @@ func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member {
 func NewFiles(d host.Disk, m *manifest.Manifest, self *secret.Party, cell ident.Cell) *store.Files {
 	return store.NewFiles(d, NewMember(m, self), self, cell)
 }
-
-// CheckEnding returns an error unless it is given the certificate of the end of a handover to that epoch (rule 24).
-func CheckEnding(successor *manifest.Manifest, certificate []byte) error {
-	return NewRoster(successor).CheckEnding(certificate)
-}

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -216,6 +217,9 @@ func TestOnlyASignedSuccessorIsDealtTo(t *testing.T) {
 	} {
 		if got := dealers(text); got != 0 {
 			t.Errorf("%s: %v dealt", name, got)
+		}
+		if _, err := manifest.Parse(text); strings.Contains(name, "operator") && !errors.Is(err, manifest.ErrUnsigned) {
+			t.Errorf("%s: reading it gave %v", name, err)
 		}
 	}
 	n.create("b") // none of them has stopped the making of keys

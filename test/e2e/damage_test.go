@@ -31,12 +31,13 @@ const (
 	resultAge     = "results/*.age" // empty, so only its name can be wrong
 	transcripts   = "keys/transcripts/*"
 	shareLogs     = "keys/shares/*"
+	confirmedLogs = "keys/confirmed/*"
 	reserveDeed   = "reserve/deed"
 	reserveChunks = "reserve/????????????????????????????????"
 	policyCopies  = "policies/*"
 )
 
-var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, reserveDeed, reserveChunks, policyCopies}
+var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies}
 
 var damages = map[string]func(data []byte) []byte{
 	"first bit flipped":  func(data []byte) []byte { data[0] ^= 0x80; return data },

@@ -63,8 +63,6 @@ type Report struct {
 	Written     int // transcripts that were added or mended
 	// Held describes the keys, except after an export.
 	Held []service.KeyInfo
-	// Ending is the certificate of the end of the handover to this epoch, or nil (rule 24).
-	Ending []byte
 	// Exporter made the last export, at Exported. Both are zero without a sound index.
 	Exporter ident.Party
 	Exported time.Time
@@ -118,7 +116,7 @@ func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, to directo
 		if err != nil {
 			return outcome{problem: err}
 		}
-		return outcome{keys: len(t.Labels), ending: endingOf(rec, len(t.Labels))}
+		return outcome{keys: len(t.Labels)}
 	}
 	old := count(o.readRecord(os.DirFS(to.path), roster, id))
 	if old.problem == nil {
@@ -218,7 +216,7 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Fil
 			return outcome{problem: fmt.Errorf("%s: %w", store.FileName(transcriptDir, id), err)}
 		}
 		written, err := keep(id, got)
-		return outcome{keys: got.Len(), held: got.Keys(), ending: endingOf(rec, got.Len()), written: written, fatal: err}
+		return outcome{keys: got.Len(), held: got.Keys(), written: written, fatal: err}
 	})
 }
 
@@ -234,18 +232,9 @@ func withFiles(backup fs.FS, ids []ident.Digest) ([]ident.Digest, error) {
 type outcome struct {
 	keys    int
 	held    []service.KeyInfo
-	ending  []byte
 	written bool
 	problem error // with this transcript alone
 	fatal   error
-}
-
-// endingOf encodes a sound record if it ends a handover, as the one with no keys does.
-func endingOf(rec *dkg.Record, keys int) []byte {
-	if keys > 0 {
-		return nil
-	}
-	return codec.Append(nil, rec.Fields)
 }
 
 // each handles transcripts on all cores, and adds up their outcomes in order.
@@ -271,9 +260,7 @@ func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident
 			continue
 		}
 		r.Keys, r.Held = r.Keys+o.keys, append(r.Held, o.held...)
-		if r.Transcripts++; o.ending != nil {
-			r.Ending = o.ending
-		}
+		r.Transcripts++
 		if o.written {
 			r.Written++
 		}

@@ -11,8 +11,10 @@ import (
 func (c *Copier) Usable() bool { return c.usable.Load() }
 
 // Certain reports whether a key that the party lacks does not exist, without its asking anyone.
-// That is never so outside the cell that makes keys. It is safe in jobs.
-func (c *Copier) Certain() bool { return c.certain.Load() }
+// That is never so outside the cell that makes keys.
+func (c *Copier) Certain() bool {
+	return c.assurance == wire.Certain && c.Makes() && c.store.Unfinished() == 0
+}
 
 // InStep reports whether the party has on disk all that every linked party lists, and is linked
 // to t-1 peers and to the cell that makes keys.
@@ -90,7 +92,6 @@ func (c *Copier) assess() {
 	default:
 		c.assurance = wire.Listable
 	}
-	c.certain.Store(c.assurance == wire.Certain && c.Makes() && c.store.Unfinished() == 0)
 }
 
 // census counts the peers that the party has caught up with, and reports whether it has with all peers and twins.

@@ -51,11 +51,11 @@ type Copier struct {
 	remindAfter time.Duration
 	missedAfter time.Duration
 
-	filled          bool // it is not of a new cell that has yet to copy the keys
-	newcomer        bool // it started with no keys, and has not been usable since
-	fetched         bool
-	assurance       wire.Assurance
-	usable, certain atomic.Bool
+	filled    bool // it is not of a new cell that has yet to copy the keys
+	newcomer  bool // it started with no keys, and has not been usable since
+	fetched   bool
+	assurance wire.Assurance
+	usable    atomic.Bool
 
 	asking
 }

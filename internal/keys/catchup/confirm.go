@@ -85,7 +85,7 @@ func (c *Copier) confirm() {
 	for _, r := range c.store.Unconfirmed() {
 		// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
 		unrivalled := unanimous || current && r.Claimed || whole && r.Revision == c.manifest.Revision && (r.Own || current)
-		if r.Standing() == store.Unconfirmed && unrivalled && !c.store.Saving(r) && (r.OnDisk() || r.Claimed) &&
+		if r.Standing() == store.Unconfirmed && unrivalled && c.store.Kept(r) &&
 			c.second(func(s *source) bool { return s.listed[r.ID] != nil && s.listed[r.ID].backed }) &&
 			!c.store.Outranked(r) && len(c.store.Blockers(r)) == 0 {
 			c.store.Confirm(r)

@@ -121,8 +121,8 @@ func (st *Store) Err() error { return st.saveErr }
 // OnDisk reports whether a run is synced and not known to be damaged.
 func (r *Run) OnDisk() bool { return r != nil && r.unsaved == nil && !r.lost }
 
-// Saving reports whether a run still waits for a disk that works.
-func (st *Store) Saving(r *Run) bool { return r.unsaved != nil && st.saveErr == nil }
+// Kept reports whether a run has reached a disk: this one, or if this one fails, that of a peer that confirms it.
+func (st *Store) Kept(r *Run) bool { return r.unsaved == nil || st.saveErr != nil && r.Claimed }
 
 // Bytes is about how much of the disk the keys take.
 func (st *Store) Bytes() int64 { return st.diskBytes }
