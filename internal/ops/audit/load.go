@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -176,10 +177,10 @@ func (c *claim) findPacked(file io.Reader, m *manifest.Manifest, i int) (r *requ
 }
 
 func findLine(file io.Reader, number int) *requestLine {
-	in, err := openInput(file)
+	in, err := files.Open(file)
 	var text []byte
-	for err == nil && in.lines < number {
-		text, err = in.line()
+	for err == nil && in.Lines < number {
+		text, err = in.Line()
 	}
 	var l line
 	if err != nil || json.Unmarshal(text, &l) != nil {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -20,24 +21,24 @@ import (
 // several exports hold is written once, and a share counts as released if any of them says so.
 // Nothing is written until all have been checked. It returns their gaps, and the files that it skipped.
 func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []string) ([]Note, error) {
-	found, err := find(paths)
+	found, err := files.Find(paths)
 	if err != nil {
 		return nil, err
 	}
 	p := &printer{manifest: m, trails: map[member]*trail{}, piped: map[string][]byte{}}
-	for _, path := range found.exports {
+	for _, path := range found.Exports {
 		if err := p.survey(ctx, path); err != nil {
 			return nil, err
 		}
 	}
 	missing := newNotes()
-	found.note(&missing)
+	missing.addSkipped(found)
 	for _, who := range slices.SortedFunc(maps.Keys(p.trails), member.compare) {
 		for _, gap := range p.trails[who].lay() {
 			missing.addf(Gap, who, gapFormat, gap.first, gap.last)
 		}
 	}
-	for _, path := range found.exports {
+	for _, path := range found.Exports {
 		if err := p.print(ctx, out, path); err != nil {
 			return nil, err
 		}

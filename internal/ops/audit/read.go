@@ -11,18 +11,13 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-// ErrBadExport means that a file is not a whole export signed by a party of the cluster.
-var ErrBadExport = errors.New("not a valid export")
-
-var (
-	errCutShort = fmt.Errorf("%w: it stops before its signature, so it was cut short", ErrBadExport)
-	errPacking  = fmt.Errorf("%w: its packed groups are malformed", ErrBadExport)
-)
+var errPacking = fmt.Errorf("%w: its packed groups are malformed", files.ErrBadExport)
 
 // Cursor is where an export ended.
 type Cursor struct {
@@ -65,24 +60,24 @@ type parser struct {
 }
 
 func (p *parser) read(r io.Reader) error {
-	in, err := openInput(r)
+	in, err := files.Open(r)
 	if err != nil {
 		return err
 	}
 	for p.hash = sha256.New(); ; {
-		text, err := in.line()
+		text, err := in.Line()
 		switch {
 		case err != nil, len(text) == 0 && p.signed:
 			return err
 		case len(text) == 0:
-			return errCutShort
+			return files.ErrCutShort
 		}
 		first := !p.begun
-		p.lines = in.lines
+		p.lines = in.Lines
 		if err := p.decode(text); p.stopped != nil {
 			return p.stopped
 		} else if err != nil {
-			return fmt.Errorf("%w: line %d: %w", ErrBadExport, p.lines, err)
+			return fmt.Errorf("%w: line %d: %w", files.ErrBadExport, p.lines, err)
 		}
 		p.hash.Write(text)
 		p.hash.Write([]byte{'\n'})
@@ -182,7 +177,7 @@ func (p *parser) takeGroup(g *journal.Group, hash ident.Digest, line int) error 
 	if g.V1 && g.HandsOver() || g.V1 && slices.ContainsFunc(g.Entries, func(e *journal.Entry) bool {
 		return len(e.Blocks) > 0 || slices.ContainsFunc(e.Items, func(it journal.Item) bool { return it.Path != "" })
 	}) {
-		return fmt.Errorf("%w: group %d has fields that its format lacks", ErrBadExport, g.Number)
+		return fmt.Errorf("%w: group %d has fields that its format lacks", files.ErrBadExport, g.Number)
 	}
 	p.reached = end{Groups: g.Number + 1, Head: hex32(hash)}
 	return p.visit(g, hash, line)

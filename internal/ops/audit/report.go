@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/files"
 )
 
 // Kind is a stable name for what a note is about.
@@ -100,6 +101,12 @@ func (n *notes) add(kind Kind, who member, detail func() string) {
 
 func (n *notes) addf(kind Kind, who member, format string, args ...any) {
 	n.add(kind, who, func() string { return fmt.Sprintf(format, args...) })
+}
+
+func (n *notes) addSkipped(found *files.Found) {
+	for _, detail := range found.Skipped {
+		n.addf(SkippedFile, member{}, "%s", detail)
+	}
 }
 
 // WriteText writes the report for people.

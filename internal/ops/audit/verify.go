@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -47,13 +48,13 @@ type verifier struct {
 // Verify checks exports, or directories of them, of any parties, from any times and in any
 // order. A file that is no valid export is a finding; one that cannot be read is an error.
 func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*Report, error) {
-	found, err := find(paths)
+	found, err := files.Find(paths)
 	if err != nil {
 		return nil, err
 	}
 	v := &verifier{manifest: m, byMember: map[member]*history{}, findings: newNotes(), unproven: newNotes()}
-	found.note(&v.unproven)
-	if err := v.loadAll(ctx, m, found.exports); err != nil {
+	v.unproven.addSkipped(found)
+	if err := v.loadAll(ctx, m, found.Exports); err != nil {
 		return nil, err
 	}
 	report := &Report{Parties: []Coverage{}}
@@ -80,7 +81,7 @@ func (v *verifier) loadAll(ctx context.Context, m *manifest.Manifest, paths []st
 	loaders.SetLimit(runtime.GOMAXPROCS(0))
 	for i, path := range paths {
 		loaders.Go(func() error {
-			if exports[i], errs[i] = load(ctx, path, m, shared); errors.Is(errs[i], ErrBadExport) {
+			if exports[i], errs[i] = load(ctx, path, m, shared); errors.Is(errs[i], files.ErrBadExport) {
 				return ctx.Err()
 			}
 			return errs[i]

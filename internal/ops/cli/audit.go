@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
+	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -135,7 +136,7 @@ func nextInSeries(dir string, src audit.Source, now time.Time, compress bool) (l
 	prefix := fmt.Sprintf("cell%d-party%d-", src.Cell, src.Secret.Number)
 	for _, entry := range entries {
 		rest, ours := strings.CutPrefix(entry.Name(), prefix)
-		if !ours || !audit.NamedAsExport(rest) {
+		if !ours || !files.NamedAsExport(rest) {
 			continue
 		}
 		last = filepath.Join(dir, entry.Name())
@@ -143,9 +144,9 @@ func nextInSeries(dir string, src audit.Source, now time.Time, compress bool) (l
 			now = at.Add(time.Millisecond)
 		}
 	}
-	suffix := audit.LinesSuffix
+	suffix := files.LinesSuffix
 	if compress {
-		suffix = audit.PackedSuffix
+		suffix = files.PackedSuffix
 	}
 	return last, filepath.Join(dir, prefix+now.UTC().Format(seriesTime)+suffix), err
 }

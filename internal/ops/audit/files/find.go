@@ -1,4 +1,4 @@
-package audit
+package files
 
 import (
 	"bytes"
@@ -25,34 +25,34 @@ func NamedAsExport(name string) bool {
 // unfinished is how an export is named until it is whole.
 var unfinished = regexp.MustCompile(`^\..+\.\d+$`)
 
-// found accounts for everything under some paths: each file is an export, or is said not to be.
-type found struct {
-	exports []string
-	skipped []string // each with its reason
+// Found accounts for everything under some paths: each file is an export, or is said not to be.
+type Found struct {
+	Exports []string
+	Skipped []string // each with its reason
 	visited map[string]bool
 }
 
-// find replaces each directory with the exports under it, whatever their names, and follows links.
-func find(paths []string) (*found, error) {
-	f := &found{visited: map[string]bool{}}
+// Find replaces each directory with the exports under it, whatever their names, and follows links.
+func Find(paths []string) (*Found, error) {
+	f := &Found{visited: map[string]bool{}}
 	for _, path := range paths {
 		if info, err := os.Stat(path); err != nil || !info.IsDir() {
-			f.exports = append(f.exports, path)
+			f.Exports = append(f.Exports, path)
 			continue
 		}
 		clear(f.visited)
-		before := len(f.exports)
+		before := len(f.Exports)
 		if err := f.walk(path); err != nil {
 			return nil, err
 		}
-		if len(f.exports) == before {
+		if len(f.Exports) == before {
 			return nil, fmt.Errorf("%s holds no export", path)
 		}
 	}
 	return f, nil
 }
 
-func (f *found) walk(dir string) error {
+func (f *Found) walk(dir string) error {
 	target, err := filepath.EvalSymlinks(dir)
 	if err != nil || f.visited[target] {
 		return err
@@ -65,7 +65,7 @@ func (f *found) walk(dir string) error {
 	return err
 }
 
-func (f *found) visit(path string) error {
+func (f *Found) visit(path string) error {
 	name := filepath.Base(path)
 	info, err := os.Stat(path)
 	switch {
@@ -78,7 +78,7 @@ func (f *found) visit(path string) error {
 	case !info.Mode().IsRegular():
 		f.skip(path, "it is not a plain file")
 	case NamedAsExport(name):
-		f.exports = append(f.exports, path)
+		f.Exports = append(f.Exports, path)
 	default:
 		return f.sniff(path, unfinished.MatchString(name))
 	}
@@ -86,16 +86,16 @@ func (f *found) visit(path string) error {
 }
 
 // sniff goes by a file's content. One that a running or killed exporter has yet to finish accuses nobody.
-func (f *found) sniff(path string, mayBeUnfinished bool) error {
+func (f *Found) sniff(path string, mayBeUnfinished bool) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	var first []byte
-	in, err := openInput(file)
+	in, err := Open(file)
 	if err == nil {
-		first, err = in.line()
+		first, err = in.Line()
 	}
 	switch {
 	case err != nil && !errors.Is(err, ErrBadExport):
@@ -105,15 +105,9 @@ func (f *found) sniff(path string, mayBeUnfinished bool) error {
 	case !bytes.HasPrefix(first, []byte(`{"export":`)):
 		f.skip(path, "it does not start as an export does")
 	default:
-		f.exports = append(f.exports, path)
+		f.Exports = append(f.Exports, path)
 	}
 	return nil
 }
 
-func (f *found) skip(path, why string) { f.skipped = append(f.skipped, path+": "+why) }
-
-func (f *found) note(unproven *notes) {
-	for _, detail := range f.skipped {
-		unproven.addf(SkippedFile, member{}, "%s", detail)
-	}
-}
+func (f *Found) skip(path, why string) { f.Skipped = append(f.Skipped, path+": "+why) }
