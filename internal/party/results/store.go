@@ -13,6 +13,7 @@
 package results
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -21,6 +22,17 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
+
+// Name is a keyed fingerprint of a request's name, computed by the caller.
+type Name [16]byte
+
+// key shortens the name to 64 bits and is never zero. Two of a table's n names
+// share a key with probability n/2^64 for each new name.
+func (n Name) key() uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	k := binary.LittleEndian.Uint64(n[:8]) * odd
+	return max((k^k>>32^binary.LittleEndian.Uint64(n[8:]))*odd, 1)
+}
 
 // Fingerprint stands for a request's statement. It is too short to be an unkeyed hash.
 type Fingerprint [12]byte

@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/prefetch"
+	"keelway.example/oncesig/internal/party/results/ordinals"
 )
 
 // Table is the names of one open stamp, and their results.
@@ -18,7 +19,7 @@ type Table struct {
 	stamp  ident.PanelID
 	closed bool
 
-	names        names
+	names        ordinals.Map
 	known        int           // names
 	numbers      uint32        // given out, and so the next name's
 	reservations []reservation // by first number
@@ -88,14 +89,14 @@ func (t *Table) Reserve(n int, name func(position int) *Name, known func(positio
 			group[i] = 0
 			if name := name(start + i); name != nil {
 				group[i] = name.key()
-				t.names.expect(&soon, group[i])
+				t.names.Expect(&soon, group[i])
 			}
 		}
 		soon.Fetch()
 		for i, key := range group {
 			switch {
 			case key == 0:
-			case t.names.insert(key, t.numbers+uint32(start+i), known == nil):
+			case t.names.Insert(key, t.numbers+uint32(start+i), known == nil):
 				t.known++
 			case known != nil:
 				known(start + i)
@@ -114,7 +115,7 @@ func (t *Table) Move(n int, name func(position int) *Name) Reservation {
 
 // Find says, from memory, where a name was last reserved.
 func (t *Table) Find(name Name) (r Reservation, position int, ok bool) {
-	number, ok := t.names.find(name.key())
+	number, ok := t.names.Find(name.key())
 	if !ok {
 		return 0, 0, false
 	}
@@ -153,7 +154,7 @@ func (t *Table) Put(recs []Record) {
 
 // Has reports whether the table is open and knows the name.
 func (t *Table) Has(name Name) bool {
-	_, ok := t.names.find(name.key())
+	_, ok := t.names.Find(name.key())
 	return ok && !t.closed
 }
 
@@ -170,7 +171,7 @@ func (t *Table) ordinal(name Name) (uint32, bool) {
 func (t *Table) Len() int { return t.known }
 
 // Memory is the size of the table's index, in bytes.
-func (t *Table) Memory() int64 { return t.names.bytes + int64(cap(t.reservations))*reservationBytes }
+func (t *Table) Memory() int64 { return t.names.Bytes() + int64(cap(t.reservations))*reservationBytes }
 
 // Close frees the table's memory, as soon as its records are written. Get still
 // serves its results, until they expire or their room is needed.
@@ -188,7 +189,7 @@ func (t *Table) retire() {
 		p.pinned = false
 		t.store.pinned -= p.size[logKind] + p.size[indexKind]
 	}
-	t.names, t.reservations, t.parts = names{}, nil, nil
+	t.names, t.reservations, t.parts = ordinals.Map{}, nil, nil
 	t.store.finish(t.live)
 	if t.store.tables[t.stamp] == t {
 		delete(t.store.tables, t.stamp)

@@ -1,23 +1,13 @@
-package results
+// Package ordinals is a compact hash table from evenly spread keys, which are not zero, to small
+// numbers. It holds tens of millions, which the garbage collector need not scan.
+package ordinals
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 
 	"keelway.example/oncesig/internal/host/prefetch"
 )
-
-// Name is a keyed fingerprint of a request's name, computed by the caller.
-type Name [16]byte
-
-// key shortens the name to 64 bits and is never zero. Two of a table's n names
-// share a key with probability n/2^64 for each new name.
-func (n Name) key() uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	k := binary.LittleEndian.Uint64(n[:8]) * odd
-	return max((k^k>>32^binary.LittleEndian.Uint64(n[8:]))*odd, 1)
-}
 
 // slot takes 12 bytes, and is empty if its key is zero.
 type slot struct{ high, low, ordinal uint32 }
@@ -99,15 +89,16 @@ func newShard(ordered []slot, count uint64, depth int) *shard {
 	return s
 }
 
-// names maps keys to ordinals by extendible hashing. Only the directory holds
+// Map maps keys to ordinals by extendible hashing. Only the directory holds
 // pointers, one for some thousands of names. The zero value is empty.
-type names struct {
+type Map struct {
 	directory []*shard // by the key's leading depth bits
 	depth     int
 	bytes     int64
 }
 
-func (n *names) find(key uint64) (ordinal uint32, ok bool) {
+// Find returns a key's ordinal.
+func (n *Map) Find(key uint64) (ordinal uint32, ok bool) {
 	if n.directory == nil {
 		return 0, false
 	}
@@ -118,8 +109,8 @@ func (n *names) find(key uint64) (ordinal uint32, ok bool) {
 	return 0, false
 }
 
-// expect adds the first cache lines of a search for key, in which most runs end.
-func (n *names) expect(soon *prefetch.List, key uint64) {
+// Expect adds the first cache lines of a search for key, in which most runs end.
+func (n *Map) Expect(soon *prefetch.List, key uint64) {
 	if n.directory == nil {
 		return
 	}
@@ -129,8 +120,8 @@ func (n *names) expect(soon *prefetch.List, key uint64) {
 	}
 }
 
-// insert adds a key. One that is there keeps its ordinal, unless replace is set.
-func (n *names) insert(key uint64, ordinal uint32, replace bool) (added bool) {
+// Insert adds a key. One that is there keeps its ordinal, unless replace is set.
+func (n *Map) Insert(key uint64, ordinal uint32, replace bool) (added bool) {
 	if n.directory == nil {
 		n.directory = []*shard{{}}
 	}
@@ -145,8 +136,11 @@ func (n *names) insert(key uint64, ordinal uint32, replace bool) (added bool) {
 	return added
 }
 
+// Bytes is the memory that the keys take.
+func (n *Map) Bytes() int64 { return n.bytes }
+
 // grow makes room in s, which is where key belongs.
-func (n *names) grow(s *shard, key uint64) {
+func (n *Map) grow(s *shard, key uint64) {
 	n.bytes -= int64(cap(s.slots)) * slotBytes
 	var cut int
 	var below uint64
@@ -174,7 +168,7 @@ func (n *names) grow(s *shard, key uint64) {
 }
 
 // place makes s the shard for key and for all keys that start as it does.
-func (n *names) place(s *shard, key uint64) {
+func (n *Map) place(s *shard, key uint64) {
 	width := 1 << (n.depth - s.depth)
 	first := int(key>>(64-n.depth)) &^ (width - 1)
 	for i := range width {
