@@ -37,13 +37,15 @@ A cell that is left alone before it is whole makes no key for good. The way out 
 
 ## What the simulation found
 
-`TestALabelKeepsItsKeyWhileCellsComeAndGo` adds, removes, relists, pauses and kills four cells, with late revisions, lost messages and up to t-1 liars. It found two faults in the first version of the design.
+`TestALabelKeepsItsKeyWhileCellsComeAndGo` adds, removes, relists, pauses and kills four cells, with late revisions, lost messages and up to t-1 liars. It found three faults in the first version of the design.
 
 - Seed 12: one operator of cell 1 had confirmed U when cell 0 came back, and the other operators confirmed the older T. U then spread, and won as the later. We had dropped a guard for this, reasoning that U would be void. A run from an earlier revision is now confirmed only once every party has compared its list.
 - Seeds 281 and 775: a key was confirmed and shown from RAM, to save a sync. After a power cut at every party only its locks were left, and it was called unknown. It is now confirmed once it is on disk.
+- Seeds 199 and 3571: comparing lists was not enough. A party said that it was ready, was then handed the later key, and confirmed that while its peers confirmed the earlier. Each party now names the runs that it puts first, and one that has confirmed a run never names its rival.
 
 ## What is left
 
 - Two keys that `f6f2fef` made for one label record no revision. If both disks are upgraded, both count as confirmed, the lower ID wins as before, and the alarm is raised.
 - Standings are counted by operator. We can construct a history that still moves a label, with the alarm: one operator's parties are away through two changes of the making cell, and each of those cells strands a key for that label. The simulation has not reached it.
+- A lying peer can call a void run confirmed. That raises the alarm falsely. It moves a label only if the void run is the later of two that were stranded for that label.
 - A cell that has not been given the latest manifest may ask a former making cell, and call a new key unknown.

@@ -409,3 +409,42 @@ func TestConfirmedKeysAreFoundAfterARestartWithTheSecondCellDown(t *testing.T) {
 	n.pass(time.Second)
 	n.checkNamed(0, keys)
 }
+
+// Two parties confirm the earlier of two stranded keys. The third has not yet, when the later one reaches it.
+func TestPartiesCannotConfirmRivalStrandedKeys(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.pass(time.Second)
+	revive := n.strand(0, "a")
+	n.settle(1)
+	var certificate *packet
+	n.meddle = func(p *packet) bool {
+		if p.m.Type() == wire.TypeCertify && p.to.peer.Party == 1 {
+			certificate = p
+		}
+		return p.m.Type() != wire.TypeCertify
+	}
+	desk := n.startDesk(1, 3)
+	begin(n, desk.create, wanting("a"))
+	n.pass(0)
+	n.kill(desk)
+	n.settle(0, 1)
+	// Party 1 cannot confirm the earlier key, since its twin is not given it.
+	n.meddle = func(p *packet) bool {
+		return p.m.Type() != wire.TypeFetched || p.to.peer.Party != 1 || p.to.peer.Cell != 1
+	}
+	revive()
+	shown := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"})
+	n.meddle = func(p *packet) bool {
+		return p.m.Type() != wire.TypeFetched || p.to.peer.Party == 1 && p.from.peer.Party == 1
+	}
+	n.flying = append(n.flying, *certificate)
+	n.pass(2 * catchup.FetchTimeout)
+	n.meddle = nil
+	n.pass(2 * catchup.FetchTimeout)
+	if shown.refusal != nil {
+		t.Fatal(shown.refusal)
+	}
+	n.checkNamed(0, []service.KeyInfo{shown.value})
+	n.checkNamed(1, []service.KeyInfo{shown.value})
+}

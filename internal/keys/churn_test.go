@@ -52,6 +52,14 @@ func (c *churn) notef(format string, args ...any) {
 }
 
 func (c *churn) failf(format string, args ...any) {
+	for _, x := range c.parties() {
+		var runs []string
+		for _, r := range x.store.Runs() {
+			key := x.store.Entry(x.store.ShareOf(r, 0))
+			runs = append(runs, fmt.Sprintf("%s=%.4v/revision %d/%s", key.Label, key.ID, r.Revision, []string{"void", "unconfirmed", "confirmed"}[r.Standing()]))
+		}
+		c.notef("%v, on revision %d, whole at %d, has %d locks and %v", x.peer.Identity(), x.copier.Revision(), x.store.WholeAt(), x.store.Unfinished(), runs)
+	}
 	c.t.Fatalf("%s, after:\n%s", fmt.Sprintf(format, args...), strings.Join(c.history, "\n"))
 }
 
@@ -142,7 +150,7 @@ func (c *churn) revise(number ident.Cell) {
 func (c *churn) told(via ident.Cell, keys ...service.KeyInfo) {
 	for _, key := range keys {
 		if was, known := c.confirmed[key.Label]; !known {
-			c.notef("cell %d confirms %s", via, key.Label)
+			c.notef("cell %d confirms %s=%.4v", via, key.Label, key.ID)
 			c.reached.confirmed.Add(1)
 		} else if was != key.ID {
 			c.failf("cell %d gives label %s a second key", via, key.Label)

@@ -212,7 +212,9 @@ func (c *Copier) catalog(from int) *wire.Catalog {
 			m.State.Judged = r.Position
 			break
 		}
-		m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{Position: r.Position, OnDisk: r.OnDisk()})
+		m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{
+			Position: r.Position, OnDisk: r.OnDisk(), Leads: c.Makes() && r.Revision != c.manifest.Revision && c.store.Leads(r),
+		})
 	}
 	return m
 }

@@ -20,7 +20,8 @@ type listing struct {
 	id        ident.Digest
 	position  int
 	confirmed bool
-	backed    bool // the source had it on disk, while it took itself for this cell's second
+	backed    bool   // the source had it on disk, while it took itself for this cell's second
+	ledAt     uint64 // the revision under which the source was ready, and put it before any rival
 }
 
 func (c *Copier) noteListed(s *source, id ident.Digest, position int) {
@@ -39,14 +40,17 @@ func (c *Copier) readStandings(s *source, state *wire.KeyState) {
 	if len(s.listings) == 0 {
 		return
 	}
-	onDisk := make(map[int]bool, len(state.Unconfirmed))
+	said := make(map[int]wire.UnconfirmedRun, len(state.Unconfirmed))
 	for _, u := range state.Unconfirmed {
-		onDisk[u.Position] = u.OnDisk
+		said[u.Position] = u
 	}
 	for _, l := range s.listings {
-		if saved, unconfirmed := onDisk[l.position]; l.position < state.Judged {
+		if u, unconfirmed := said[l.position]; l.position < state.Judged {
 			l.confirmed = l.confirmed || !unconfirmed
-			l.backed = l.backed || saved && c.backs(state)
+			l.backed = l.backed || u.OnDisk && c.backs(state)
+			if u.Leads && state.Ready {
+				l.ledAt = max(l.ledAt, state.Revision)
+			}
 		}
 	}
 }
@@ -81,13 +85,13 @@ func (c *Copier) confirm() {
 	if !c.Makes() {
 		return
 	}
-	whole, current, unanimous := c.Whole(), c.Current(), c.unanimous()
+	whole, current := c.Whole(), c.Current()
 	for _, r := range c.store.Unconfirmed() {
 		// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
-		unrivalled := unanimous || current && r.Claimed || whole && r.Revision == c.manifest.Revision && (r.Own || current)
-		if r.Standing() == store.Unconfirmed && unrivalled && c.store.Kept(r) &&
+		unrivalled := current && r.Claimed || whole && r.Revision == c.manifest.Revision && (r.Own || current) || c.unanimous(r)
+		if unrivalled && c.store.Kept(r) &&
 			c.second(func(s *source) bool { return s.listed[r.ID] != nil && s.listed[r.ID].backed }) &&
-			!c.store.Outranked(r) && len(c.store.Blockers(r)) == 0 {
+			c.store.Leads(r) {
 			c.store.Confirm(r)
 		}
 	}
@@ -98,11 +102,12 @@ func (c *Copier) ready() bool {
 	return c.Whole() && c.second(func(s *source) bool { return c.backs(s.state) && c.has(s, s.total) })
 }
 
-// unanimous reports whether every party of the cell is ready under this revision, and this one has all that they list.
-func (c *Copier) unanimous() bool {
+// unanimous reports whether every party of the cell is ready under this revision, and puts a run before any rival.
+// Whoever confirms the run will never say that of a rival, so no two are confirmed in this way.
+func (c *Copier) unanimous(r *store.Run) bool {
 	var ready ident.PartySet
 	for _, s := range c.sources {
-		if !c.isTwin(s) && c.has(s, s.total) && s.state.Ready && s.state.Revision == c.manifest.Revision {
+		if l := s.listed[r.ID]; l != nil && !c.isTwin(s) && l.ledAt == c.manifest.Revision {
 			ready = ready.With(s.peer.Party)
 		}
 	}
@@ -173,7 +178,7 @@ func (c *Copier) WhyUnconfirmed(r *store.Run) error {
 	switch {
 	case !c.Whole():
 		return c.Unfilled()
-	case r.Revision != c.manifest.Revision && !c.unanimous():
+	case r.Revision != c.manifest.Revision && !c.unanimous(r):
 		return errors.New("a key that was left unconfirmed under an earlier revision needs every party of the two lowest cells up, on this revision")
 	case len(c.manifest.Cells) > 1:
 		return c.errSecond()

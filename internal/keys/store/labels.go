@@ -88,10 +88,18 @@ func (t *Table) enter(position uint32, name Name) {
 	}
 }
 
+// backing puts an unconfirmed run that a peer has confirmed before one that none has.
+func (r *Run) backing() int {
+	if r.Claimed && r.Standing() == Unconfirmed {
+		return 1
+	}
+	return 0
+}
+
 // precedence puts first the key that gets a label. Two are confirmed only after every party has lost one.
 func (t *Table) precedence(a, b uint32) int {
 	x, y := t.RunOf(t.at(a)), t.RunOf(t.at(b))
-	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(y.Revision, x.Revision), bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
+	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(y.backing(), x.backing()), cmp.Compare(y.Revision, x.Revision), bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
 }
 
 // decide gives out the contested labels of a run, and returns those that have two confirmed keys.
@@ -115,8 +123,8 @@ func (t *Table) decide(r *Run) (clashes []Name) {
 	return clashes
 }
 
-// Outranked reports whether an unconfirmed key comes before one of a run's, and so must be settled first.
-func (t *Table) Outranked(r *Run) bool {
+// outranked reports whether an unconfirmed key comes before one of a run's, and so must be settled first.
+func (t *Table) outranked(r *Run) bool {
 	return slices.ContainsFunc(r.contests, func(c *contest) bool {
 		winner := t.RunOf(t.at(slices.MinFunc(c.positions, t.precedence)))
 		return winner != r && winner.Standing() == Unconfirmed

@@ -156,6 +156,11 @@ func (st *Store) Blockers(r *Run) (found []*Lock) {
 	return found
 }
 
+// Leads reports whether a run is unconfirmed, and no other run or lock must be settled before it.
+func (st *Store) Leads(r *Run) bool {
+	return r.Standing() == Unconfirmed && !st.outranked(r) && len(st.Blockers(r)) == 0
+}
+
 // release ends a run's own lock, and those that must give way to it.
 func (st *Store) release(r *Run) {
 	if l := st.locks[r.ID]; l != nil {

@@ -120,7 +120,11 @@ func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error 
 	if verb == "list" {
 		lines := bufio.NewWriter(out) // it keeps the first error for Flush
 		for _, key := range r.Held {
-			fmt.Fprintf(lines, "%v\t%s\t%s\n", key.ID, key.Group, key.Label)
+			if key.Label == "" { // it was inherited without one
+				fmt.Fprintln(lines, key.ID)
+			} else {
+				fmt.Fprintf(lines, "%v\t%s\t%s\n", key.ID, key.Group, key.Label)
+			}
 		}
 		if err := lines.Flush(); err != nil {
 			return err

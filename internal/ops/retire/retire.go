@@ -100,7 +100,7 @@ func Check(ctx context.Context, x Evidence, now time.Time) (items []Item, _ erro
 				left[i].Label = ""
 			}
 		}
-		add(fmt.Sprintf("it has the %d keys of the old backup", len(left)), cmp.Or(leftErr, holds(held, left)))
+		add(fmt.Sprintf("it has the %d keys of the old backup", len(left)), cmp.Or(leftErr, holds(held, unlabel(left, held))))
 	}
 	if len(x.Lists) == 0 {
 		add("it has the keys that clients know", errors.New("give each client's list with --keys"))
@@ -125,6 +125,18 @@ func (s *side) verify(ctx context.Context, dir, flag string) ([]service.KeyInfo,
 		err = fmt.Errorf("it lacks %d transcripts; run `oncesig backup export`", lacking)
 	}
 	return report.Held, cmp.Or(errors.Join(report.Problems...), err)
+}
+
+// unlabel drops the label of each old key that was handed over without one, since another key had it (rule 23).
+// A client's list is not treated so: a label that a client knows must not have moved.
+func unlabel(left []service.KeyInfo, held map[ident.Key]service.KeyInfo) []service.KeyInfo {
+	left = slices.Clone(left)
+	for i := range left {
+		if held[left[i].ID].Label == "" {
+			left[i].Label = ""
+		}
+	}
+	return left
 }
 
 // holds compares a group and label only where the list gives them.

@@ -73,3 +73,16 @@ func TestARecentSignatureIsSeenThroughLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldKeyMayHaveLostItsLabelButNotGainedAnother(t *testing.T) {
+	old := []service.KeyInfo{{ID: ident.Key{1}, Group: "g", Label: "a"}}
+	for label, passes := range map[string]bool{"a": true, "": true, "b": false} {
+		held := map[ident.Key]service.KeyInfo{{1}: {ID: ident.Key{1}, Group: "g", Label: label}}
+		if (holds(held, unlabel(old, held)) == nil) != passes || (holds(held, old) == nil) != (label == "a") {
+			t.Errorf("a key that is now labelled %q is misjudged", label)
+		}
+	}
+	if holds(nil, unlabel(old, nil)) == nil {
+		t.Error("a key that is absent passes")
+	}
+}

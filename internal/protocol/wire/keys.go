@@ -213,6 +213,7 @@ type KeyState struct {
 type UnconfirmedRun struct {
 	Position int
 	OnDisk   bool
+	Leads    bool // it is of an earlier revision, and the party knows of no rival that comes before it
 }
 
 func (s *KeyState) fields(c *codec.Codec) {
@@ -228,6 +229,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 	codec.List(c, &s.Unconfirmed, MaxCatalogPage, func(u *UnconfirmedRun, c *codec.Codec) {
 		codec.Uint(c, &u.Position)
 		c.Bool(&u.OnDisk)
+		c.Bool(&u.Leads)
 	})
 	codec.Uint(c, &s.Echo)
 	codec.Uint(c, &s.Assurance)
