@@ -39,7 +39,7 @@ const (
 	ErrMessageDropped = Code(service.MessageDropped)
 	// ErrMessageNeeded means that too few parties vouch for a signature by its ID alone.
 	// Ask again with LookupMessage.
-	ErrMessageNeeded = Code("message_needed")
+	ErrMessageNeeded = Code(service.MessageNeeded)
 	// ErrCancelled means that the ID or the job was cancelled, and gives no new signature.
 	// Cancel says whether it has given one.
 	ErrCancelled = Code(service.Cancelled)

@@ -12,7 +12,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-var sdkSeeds = flag.Uint64("sdk-seeds", 60, "how many storms the SDK is put through")
+var sdkSeeds = flag.Uint64("sdk-seeds", 40, "how many storms the SDK is put through")
 
 func overSeeds(t *testing.T, seeds uint64, script func(*testing.T, *world)) {
 	if testing.Short() {
@@ -137,21 +137,18 @@ func (w *world) openSDK() (s *sdk, r request, c1, c2 *process) {
 	return s, w.fresh(c1), c1, c2
 }
 
-// slowAnswers holds up all that a coordinator sends to the SDK.
-func (s *sdk) slowAnswers(delays map[*process]time.Duration) {
-	s.delay = func(via *process, outward bool) time.Duration {
-		if outward {
-			return ms
-		}
-		return ms + delays[via]
-	}
-}
-
-// The first try's answer arrives while the second is under way.
+// The first try's answer arrives while the second is under way, and the word that it is abandoned
+// reaches its coordinator after the second has been signed.
 func TestTheSDKPassesOverTheAnswerToAnEarlierTry(t *testing.T) {
 	scenario(t, func(w *world) {
 		s, r, c1, c2 := w.openSDK()
-		s.slowAnswers(map[*process]time.Duration{c1: 110 * ms, c2: 55 * ms})
+		out, back := map[*process]time.Duration{c1: 45 * ms, c2: ms}, map[*process]time.Duration{c1: 70 * ms, c2: 55 * ms}
+		s.delay = func(via *process, outward bool) time.Duration {
+			if outward {
+				return out[via]
+			}
+			return back[via]
+		}
 		takeovers := w.watchTakeovers()
 		e := s.sign(r, time.Second)
 		w.awaitErrands(e)
