@@ -28,6 +28,10 @@ func TestScripts(t *testing.T) {
 			"keep": func(ts *testscript.TestScript, _ bool, args []string) {
 				ts.Setenv(args[0], strings.TrimSpace(ts.ReadFile("stdout")))
 			},
+			// id NAME sets a variable to the cluster's ID in what the last command printed.
+			"id": func(ts *testscript.TestScript, _ bool, args []string) {
+				ts.Setenv(args[0], strings.Fields(ts.ReadFile("stdout"))[1])
+			},
 			// retype FILE OLD NEW edits a file as a person would.
 			"retype": func(ts *testscript.TestScript, _ bool, args []string) {
 				text := ts.ReadFile(args[0])

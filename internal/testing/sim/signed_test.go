@@ -2,12 +2,19 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -190,4 +197,93 @@ func TestAPolicyThatCannotBeReadIsRelayedAndStopsNoOtherParty(t *testing.T) {
 		}
 		w.mustCarry(2, c1)
 	})
+}
+
+// successor is signed by the first four operators.
+func (w *world) successor() *fixture.Cluster {
+	next, err := w.fixture.Succeed(rand.NewChaCha8([32]byte{1}), 4, 7, set(1, 2, 3, 4))
+	if err != nil {
+		panic(err)
+	}
+	return next
+}
+
+// ending is what some of a successor's parties would certify at the end of a handover.
+func ending(next *fixture.Cluster, parties int) string {
+	closing := next.Manifest.Roster().Closing(dkg.Estate{})
+	record := dkg.Record{Transcript: closing.Bytes}
+	for _, party := range next.Parties[:parties] {
+		record.Endorsements = append(record.Endorsements, keys.NewMember(next.Manifest, party).Endorse(dkg.Stored, closing.ID))
+	}
+	return string(codec.Append(nil, record.Fields))
+}
+
+func TestARetirementWithItsCertificateStopsTheOldPartiesForGood(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		old, next := w.snapshot(5).snapshot(), w.successor()
+		retire := func(certificate string) error {
+			return next.Revise(func(c *manifest.Contents) { c.Retired, c.Ending = true, certificate })
+		}
+		show := func(m *manifest.Manifest) {
+			w.first(1).step(func(p *process) { p.party.SetManifest(m) })
+			w.settle()
+		}
+		w.require(retire(ending(next, 6)) != nil, "six parties made a certificate")
+		w.require(retire("") == nil, "no retirement can be signed")
+		show(next.Manifest)
+		w.require(retire(ending(next, 7)) == nil, "the certificate is refused")
+		unsealed, _ := manifest.New(next.Manifest.Contents)
+		for _, admin := range slices.Concat(w.fixture.Admins, next.Admins) {
+			w.require(admin.Sign(unsealed) == nil, "an operator cannot sign")
+		}
+		show(unsealed)
+		w.mustCarry(2, c1)
+
+		stopped := func(when string) {
+			for _, p := range w.parties() {
+				w.require(strings.Contains(p.party.Status().Reason, "retired"), "%s, %v says %q", when, p, p.party.Status().Reason)
+			}
+		}
+		r, shares := w.fresh(c1), tap[*wire.Shares](w)
+		show(next.Manifest)
+		stopped("once one was told")
+		w.require(!w.ask(c1, r).signed() && sharesIn(shares) == 0, "a retired party signed")
+		for _, p := range slices.Clone(w.processes) {
+			w.kill(p)
+		}
+		for p := range set(1, 2, 3, 4).All() {
+			w.startParty(p, w.disks[p])
+		}
+		stopped("after a restart")
+		w.replace(5, old)
+		w.settle()
+		stopped("after a restore")
+	})
+}
+
+func TestAPartyDealsOnlyAfterAnAlarmAndASyncedRecord(t *testing.T) {
+	for _, hung := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, _ := w.open()
+				text, dealer, replies := w.successor().Manifest.Bytes(), w.first(1), tap[*wire.HandoverReply](w)
+				alarmed := func() bool {
+					return slices.ContainsFunc(dealer.party.Status().Alarms, func(a status.Alarm) bool { return a.Kind == status.HandingOver })
+				}
+				w.send(c1, dealer.peer, &wire.Will{Successor: text, List: true})
+				w.settle()
+				if w.require(len(*replies) == 1 && len((*replies)[0].m.Lots) > 0 && !alarmed(), "the party listed no keys"); w.failed() {
+					return
+				}
+				if hung {
+					w.hangDisks(1)
+				}
+				w.send(c1, dealer.peer, &wire.Bequeath{Successor: text, Dealers: set(1, 2, 3, 4), Sources: []ident.Digest{(*replies)[0].m.Lots[0].ID}})
+				w.settle()
+				dealt := len(*replies) > 1 && len((*replies)[1].m.Dealing) > 0
+				w.require(alarmed() && dealt != hung, "alarm: %t, dealt: %t", alarmed(), dealt)
+			})
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -160,5 +161,21 @@ func TestASuccessorOfAnUnfinishedEpochNeedsBothEarlierOnes(t *testing.T) {
 	}
 	if _, err := whole.Rescue(rand.NewChaCha8([32]byte{5}), 4, 7, four, whole); !errors.Is(err, manifest.ErrInvalid) {
 		t.Errorf("the first epoch as unfinished: %v", err)
+	}
+}
+
+// An earlier release wrote this: a revision that drops a coordinator without listing it, a
+// successor that admin keys alone signed, and a retirement with no certificate.
+func TestAStoredChainStillOpensAndStopsNoParty(t *testing.T) {
+	const path = "testdata/v1-retired.toml"
+	m := must(manifest.Load(path))
+	if !bytes.Equal(m.Bytes(), must(os.ReadFile(path))) || m.Founded() != nil || len(m.Living()) != 1 || m.Predecessor.Revision != 2 {
+		t.Fatalf("got\n%s", m.Bytes())
+	}
+	if m.Retires(m.Predecessor) || !errors.Is(m.Follows(m.Predecessor), manifest.ErrUnsealed) {
+		t.Error("admin keys alone lead the old parties on")
+	}
+	if err := must(m.Revise(nothing)).Revises(m); err != nil {
+		t.Errorf("it cannot be revised: %v", err)
 	}
 }
