@@ -23,6 +23,13 @@ groups:
           summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} started with an old policy"
           runbook: docs/runbook.md#stale_policy
 
+      - alert: OncesigHandingOver
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="handing_over"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} is dealing its shares to a successor"
+          runbook: docs/runbook.md#handing_over
+
       - alert: OncesigBadShare
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="bad_share"}) < 900
         labels: {severity: page}

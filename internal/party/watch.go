@@ -73,7 +73,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.spends.Delay(), DiskDelay: p.spends.DiskDelay(),
 		Rate: uint32(p.lanes.Rate()), JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
-		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given, YourPolicy: p.policies.Version(to.Peer.Party),
+		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given,
 	}
 	if to.Peer.IsParty() {
 		return b

@@ -28,7 +28,6 @@ type Beat struct {
 	JournalLength uint64
 	Policy        uint64         // version of its own policy
 	GivenPolicy   uint64         // version that its host last gave it, which a peer's copy may have replaced
-	YourPolicy    uint64         // newest version of the recipient's that it remembers
 	Delay         time.Duration  // its recent time from spend to receipt
 	DiskDelay     time.Duration  // its recent time for one sync of the journal
 	Rate          uint32         // the requests that it has lately claimed in a second
@@ -64,7 +63,6 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.Policy)
 	codec.Uint(c, &m.GivenPolicy)
-	codec.Uint(c, &m.YourPolicy)
 	codec.Uint(c, &m.Delay)
 	codec.Uint(c, &m.DiskDelay)
 	codec.Uint(c, &m.Rate)
@@ -78,21 +76,6 @@ func (m *Beat) Fields(c *codec.Codec) {
 		codec.Uint(c, &r.Repair)
 		codec.Uint(c, &r.LossPermille)
 	})
-}
-
-// Policies says which version of each party's policy the sender has, and asks for copies.
-type Policies struct {
-	Versions []uint64 // from party 1 up
-	Wanted   ident.PartySet
-}
-
-// Type implements Message.
-func (*Policies) Type() Type { return TypePolicies }
-
-// Fields implements Message.
-func (m *Policies) Fields(c *codec.Codec) {
-	codec.List(c, &m.Versions, ident.MaxParties, func(v *uint64, c *codec.Codec) { codec.Uint(c, v) })
-	codec.Uint(c, &m.Wanted)
 }
 
 // PolicyCopy hands a party's signed policy to a peer that asked for it.

@@ -48,7 +48,6 @@ const (
 	TypePublish
 	TypeStatusQuery
 	TypeStatusReply
-	TypePolicies
 	TypeListing
 	TypeManifestCopy
 	TypeChallenge
