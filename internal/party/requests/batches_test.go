@@ -98,7 +98,7 @@ func TestSumsMayComeInParts(t *testing.T) {
 	items := c.batch(4)
 	s := c.admit(items...)
 	s.release()
-	s.sum(0, 2)
+	s.sum(2, 3)
 	c.host.Advance(sumsLife)
 	c.Tick()
 	s.sum(0, 3)

@@ -96,7 +96,7 @@ func TestAHungDiskHoldsUpNoOtherQuestion(t *testing.T) {
 	c.host.Advance(10 * time.Second)
 	fresh := c.question(wire.Takeover, func(q *wire.Question) { q.Name = "new" })
 	for range 2 {
-		c.Answer(first, &wire.Inquiry{Questions: []wire.Question{c.question(wire.Recall), fresh}})
+		c.Answer(first, &wire.Inquiry{Questions: []wire.Question{c.question(wire.Lookup), fresh}})
 		if f := c.findings(); len(f) != 1 || f[0].Index != 1 || f[0].Verdict != wire.Seized {
 			t.Errorf("while the disk hangs: %+v", f)
 		}

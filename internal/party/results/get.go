@@ -101,16 +101,6 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 	s.read(ready)
 }
 
-// Recent answers a query from memory, or returns nil. That says nothing of what is on the disk.
-func (s *Store) Recent(q Query) *Record {
-	if t := s.tables[q.Stamp]; t != nil {
-		if ordinal, ok := t.ordinal(q.Name); ok {
-			return t.findUnwritten(q.Name, ordinal)
-		}
-	}
-	return nil
-}
-
 // findUnwritten looks among the records that have yet to reach the disk.
 func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 	i := sort.Search(len(t.unwritten), func(i int) bool { return t.unwritten[i].first > ordinal })

@@ -114,3 +114,23 @@ func TestReservationsMayBePlacedInAnyOrderAndInPart(t *testing.T) {
 		}
 	}
 }
+
+func TestRecentSignaturesAreServedWithNoRead(t *testing.T) {
+	const each = 50_000
+	r := newRig(t, 1<<30)
+	recent := func(s, i int) bool {
+		got, want := r.store.Recent(results.Query{Stamp: stamp(s), Name: record(s, i).Name, Bare: true}), record(s, i)
+		if got != nil && (got.Request != want.Request || got.Result.Signature != want.Result.Signature) {
+			t.Fatalf("record %d of stamp %d is %+v", i, s, got)
+		}
+		return got != nil
+	}
+	for s := range 4 { // each has the same names, and together they go round the ring
+		table := r.store.Begin(stamp(s))
+		table.Place(table.Move(each, func(i int) *results.Name { return new(record(s, i).Name) }), evens{s, 0}, 0)
+		r.host.Advance(time.Second)
+		if !recent(s, 0) || !recent(s, each-2) || recent(s, 1) || recent(0, 2) != (s < 2) {
+			t.Errorf("the wrong records are recent once stamp %d is written", s)
+		}
+	}
+}

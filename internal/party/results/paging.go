@@ -26,9 +26,13 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 	b.page, b.details = b.page[:0], b.details[:0]
 	for _, batch := range w.batches {
 		for i := range batch.size {
-			if r := &b.records[len(b.details)]; batch.rows.Record(i, r) {
-				b.add(w, r, batch.first+uint32(i))
+			r, ordinal := &b.records[len(b.details)], batch.first+uint32(i)
+			if batch.rows.Record(i, r) {
+				b.add(w, r, ordinal)
+			} else {
+				r = nil
 			}
+			s.ring.put(w.recent, ordinal, r)
 			if len(b.details) < pageRows {
 				continue
 			}

@@ -105,6 +105,8 @@ type Store struct {
 	next     uint64
 	unlisted bool // the files of earlier runs are unknown
 
+	ring ring
+
 	room
 	writer
 	upkeep

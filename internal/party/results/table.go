@@ -26,7 +26,8 @@ type Table struct {
 	count        uint32        // ordinals given out, and so the next record's
 
 	unwritten []batch // the first of these may be with the writer
-	queued    bool    // listed in writer.queue
+	recent    []stretch
+	queued    bool // listed in writer.queue
 	live      *part
 	parts     []*part // its own, by first ordinal
 }

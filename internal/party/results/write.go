@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// A busy writer pauses this long, so that a stream of small Puts shares
-	// pages and write calls.
+	// A writer pauses until the next multiple of host.Phase, when the party is awake anyway, so
+	// that each stamp's records share pages and write calls. After a large write it pauses this long.
 	writePause = 10 * time.Millisecond
+	largeWrite = 4096 // records
 	// After a failure it pauses this long, and the records wait in memory.
 	failurePause = time.Second
 
@@ -50,6 +51,7 @@ type write struct {
 	table   *Table
 	part    *part
 	batches []batch
+	recent  stretch
 
 	// The job extends copies of the part's fields, which steps go on reading.
 	size    [kinds]int64
@@ -113,7 +115,7 @@ func (s *Store) startWrite() {
 		p := s.livePart(t)
 		p.jobs++
 		t.queued = false
-		writes[i] = write{table: t, part: p, batches: t.unwritten, size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
+		writes[i] = write{table: t, part: p, batches: t.unwritten, recent: s.ring.setAside(t.unwritten), size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
 	}
 	flushes := s.flushes
 	clear(s.queue)
@@ -175,6 +177,7 @@ func (s *Store) livePart(t *Table) *part {
 
 func (s *Store) endWrite(writes []write) {
 	var failure error
+	waited := s.backlog.records
 	for i := range writes {
 		w := &writes[i]
 		w.part.jobs--
@@ -194,9 +197,11 @@ func (s *Store) endWrite(writes []write) {
 	if s.pausing {
 		return
 	}
-	pause := writePause
+	pause := host.Next(s.host.Now(), host.Phase) - s.host.Now()
 	if s.failing {
 		pause = failurePause
+	} else if waited > largeWrite {
+		pause = writePause
 	}
 	s.pausing = true
 	s.host.After(pause, func() {
@@ -208,6 +213,7 @@ func (s *Store) endWrite(writes []write) {
 func (s *Store) written(w *write) {
 	t, p := w.table, w.part
 	s.forget(t, len(w.batches))
+	t.remember(w.recent)
 	s.filling.now.signatures += w.size[logKind] - p.good + int64(len(w.entries)-len(p.entries))*int64(bucketBytes)/bucketLoad
 	if !p.dropped[detailsKind] {
 		s.filling.now.details += w.size[detailsKind] - p.size[detailsKind]

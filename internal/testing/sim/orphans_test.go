@@ -57,3 +57,23 @@ func TestStoppingEveryPartyLosesNoSignature(t *testing.T) {
 		w.mustKeep(c2, r, signature)
 	})
 }
+
+// Nobody can rebuild the signature meanwhile, nor afterwards without the party that drains.
+func TestADrainWaitsForAMemberThatIsAway(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		shares := tap[*wire.Shares](w)
+		r, signature := w.unpublished(c1)
+		leaving, away := (*shares)[0].from, (*shares)[1].from
+		w.kill(c1)
+		away.pause()
+		drained := w.drain(leaving)
+		if w.runUntil(2*time.Second, drained) {
+			w.kill(leaving)
+		}
+		away.resume()
+		w.require(w.runUntil(5*time.Second, drained), "the drain has not ended")
+		w.settle()
+		w.require(w.mustSign(c2, r) == signature, "a retry got another signature")
+	})
+}
