@@ -37,11 +37,12 @@ A cell that is left alone before it is whole makes no key for good. The way out 
 
 ## What the simulation found
 
-`TestALabelKeepsItsKeyWhileCellsComeAndGo` adds, removes, relists, pauses and kills four cells, with late revisions, lost messages and up to t-1 liars. It found three faults in the first version of the design.
+`TestALabelKeepsItsKeyWhileCellsComeAndGo` adds, removes, relists, pauses and kills four cells, with late revisions, lost messages and up to t-1 liars. It found four faults in the first version of the design.
 
 - Seed 12: one operator of cell 1 had confirmed U when cell 0 came back, and the other operators confirmed the older T. U then spread, and won as the later. We had dropped a guard for this, reasoning that U would be void. A run from an earlier revision is now confirmed only once every party has compared its list.
 - Seeds 281 and 775: a key was confirmed and shown from RAM, to save a sync. After a power cut at every party only its locks were left, and it was called unknown. It is now confirmed once it is on disk.
 - Seeds 199 and 3571: comparing lists was not enough. A party said that it was ready, was then handed the later key, and confirmed that while its peers confirmed the earlier. Each party now names the runs that it puts first, and one that has confirmed a run never names its rival.
+- Seed 1087: to spare wiped parties a restore, one whole peer was enough if all peers were present. That peer's twin lacked a key that the other operators had confirmed. It now takes t peers. So a lone cell that is not the cluster's first, and has lost four disks, signs and finds keys as before but needs a restore before it makes or lists any.
 
 ## What is left
 

@@ -436,7 +436,7 @@ func TestPartiesCannotConfirmRivalStrandedKeys(t *testing.T) {
 	revive()
 	shown := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"})
 	n.meddle = func(p *packet) bool {
-		return p.m.Type() != wire.TypeFetched || p.to.peer.Party == 1 && p.from.peer.Party == 1
+		return p.m.Type() != wire.TypeFetched || p.to == n.party(1)
 	}
 	n.flying = append(n.flying, *certificate)
 	n.pass(2 * catchup.FetchTimeout)
@@ -447,4 +447,33 @@ func TestPartiesCannotConfirmRivalStrandedKeys(t *testing.T) {
 	}
 	n.checkNamed(0, []service.KeyInfo{shown.value})
 	n.checkNamed(1, []service.KeyInfo{shown.value})
+}
+
+func TestOneOperatorsTwinDoesNotFillACell(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.create("other")
+	// Parties 2 and 3 confirm a key that party 1 has only stored.
+	late := n.newPuppet()
+	late.all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore)
+	n.meddle = func(p *packet) bool {
+		return p.m.Type() != wire.TypeFetched || p.to.peer.Cell == 1 && (p.from.peer.Cell == 1 || p.from.peer.Party == 1)
+	}
+	for p := ident.Party(2); p <= 3; p++ {
+		n.coordinator(2).Send(n.party(p).peer, late.message(wire.TypeCertify, p))
+	}
+	n.pass(0)
+	find := service.FindKey{Group: "g", Label: "a"}
+	if o := call(n, n.coordinator(1).desk.Find, find); o.refusal != nil {
+		t.Fatal(o.refusal)
+	}
+	n.addCell(1)
+	n.pass(5 * time.Second)
+	for _, x := range n.cell(0) {
+		n.kill(x)
+	}
+	n.settle(1)
+	desk := n.startDesk(1, 3)
+	if made, found := call(n, desk.create, wanting("a")), call(n, desk.desk.Find, find); made.code() != service.Retry || found.code() != service.Retry {
+		t.Errorf("creating gave %v, and finding %v", made, found.refusal)
+	}
 }

@@ -83,8 +83,8 @@ type source struct {
 
 // news is what makes a KeyState worth sending, when it changes.
 type news struct {
-	version, revision         uint64
-	rebuilding, filled, ready bool
+	version, revision, wholeAt uint64
+	rebuilding, filled, ready  bool
 }
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
@@ -192,7 +192,7 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 }
 
 func (c *Copier) news() news {
-	return news{c.store.Version(), c.manifest.Revision, c.store.Rebuilding(), c.filled, c.ready()}
+	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(), c.store.Rebuilding(), c.filled, c.ready()}
 }
 
 // catalog is a page of the party's catalog, with its present state.
@@ -201,7 +201,7 @@ func (c *Copier) catalog(from int) *wire.Catalog {
 	c.serial++
 	m := &wire.Catalog{Total: len(runs), From: min(from, len(runs)), State: &wire.KeyState{
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Revision: c.manifest.Revision,
-		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.store.WholeAt(),
+		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(),
 		Ready: c.ready(), Judged: len(runs),
 	}}
 	for _, r := range runs[m.From:min(m.From+wire.MaxCatalogPage, len(runs))] {

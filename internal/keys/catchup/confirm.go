@@ -126,13 +126,21 @@ func (c *Copier) reviewWhole() {
 	c.filled = c.filled || c.Whole()
 }
 
+// offeredWhole is the WholeAt that others may copy from. A party that has not caught up may have lost keys since.
+func (c *Copier) offeredWhole() uint64 {
+	if !c.Usable() {
+		return 0
+	}
+	return c.store.WholeAt()
+}
+
 // copiedAll reports whether the party has all that was listed by sources that were whole up to a revision.
-// One twin will do, since it is the same operator's. Of peers it takes t, or one if all are there.
+// One twin will do, since it is the same operator's. Of peers it takes t, since any one operator may lack a key.
 func (c *Copier) copiedAll(since uint64) bool {
 	if since == 0 {
 		since = c.manifest.Revision
 	}
-	var copied, whole ident.PartySet
+	var whole ident.PartySet
 	for _, s := range c.sources {
 		if !c.has(s, s.total) {
 			continue
@@ -142,15 +150,11 @@ func (c *Copier) copiedAll(since uint64) bool {
 		switch {
 		case c.isTwin(s) && hadAll:
 			return true
-		case c.isTwin(s):
-		case s.state.WholeAt >= since:
+		case !c.isTwin(s) && s.state.WholeAt >= since:
 			whole = whole.With(s.peer.Party)
-			fallthrough
-		default:
-			copied = copied.With(s.peer.Party)
 		}
 	}
-	return whole.Len() >= c.cluster.Threshold || whole != 0 && copied.Len() == c.cluster.Parties-1
+	return whole.Len() >= c.cluster.Threshold
 }
 
 // Unfilled is an error unless the party is whole.
