@@ -177,7 +177,10 @@ func (t *Table) Memory() int64 { return t.names.Bytes() + int64(cap(t.reservatio
 // Close frees the table's memory, as soon as its records are written. Get still
 // serves its results, until they expire or their room is needed.
 func (t *Table) Close() {
-	t.closed = true
+	if t.closed = true; t.queued && !t.store.failing { // no more will come to share its pages
+		t.store.pausing = false
+		t.store.startWrite()
+	}
 	t.retire()
 }
 
@@ -190,7 +193,7 @@ func (t *Table) retire() {
 		p.pinned = false
 		t.store.pinned -= p.size[logKind] + p.size[indexKind]
 	}
-	t.names, t.reservations, t.parts = ordinals.Map{}, nil, nil
+	t.names, t.reservations, t.recent, t.parts = ordinals.Map{}, nil, nil, nil
 	t.store.finish(t.live)
 	if t.store.tables[t.stamp] == t {
 		delete(t.store.tables, t.stamp)
