@@ -162,9 +162,15 @@ func BenchmarkBalancer(t *testing.B) {
 			for i := range callers {
 				callers[i] = b.caller()
 				defer callers[i].CloseIdleConnections()
-				calling.Go(func() { _ = b.sign(callers[i], fmt.Sprint("open-", i)) })
+				calling.Go(func() {
+					if err := b.sign(callers[i], fmt.Sprint("open-", i)); err != nil {
+						t.Errorf("opening connection %d: %v", i, err)
+					}
+				})
 				if i%50 == 0 {
-					calling.Wait()
+					if calling.Wait(); t.Failed() {
+						return
+					}
 				}
 			}
 			calling.Wait()
@@ -178,8 +184,8 @@ func BenchmarkBalancer(t *testing.B) {
 						due := began.Add(time.Duration(i) * time.Second / perSecond)
 						time.Sleep(time.Until(due))
 						err := b.sign(caller, fmt.Sprint(i))
-						if good[i] = err == nil && time.Since(due) <= 250*time.Millisecond; err != nil {
-							failed.Add(1)
+						if good[i] = err == nil && time.Since(due) <= 250*time.Millisecond; err != nil && failed.Add(1) == 1 {
+							t.Logf("the first call that was not signed, due at %v: %v", due.Sub(began), err)
 						}
 					}
 				})
