@@ -7,10 +7,9 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
-	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,7 +33,7 @@ type balanced struct {
 	address string
 	trust   *tls.Config
 	stamp   client.Stamp
-	delay   atomic.Int64 // of each request to the first gateway, if it has a detour
+	delay   atomic.Int64 // of all that the first gateway sends, if it has a detour
 }
 
 // newBalanced can put a detour before the first gateway, which stands for its network.
@@ -47,21 +46,14 @@ func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 	b.Must(err)
 	b.stamp = client.Stamp(strings.TrimSuffix(string(id), ".x"))
 
-	// Everything serves the detour's certificate, which is for loopback.
-	proxy := &httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
-		time.Sleep(time.Duration(b.delay.Load()))
-		r.Out.URL.Scheme, r.Out.URL.Host = "https", b.Coordinators[0].Address
-	}}
-	between := httptest.NewUnstartedServer(proxy)
-	between.Config.ErrorLog = proxy.ErrorLog
-	between.StartTLS()
-	t.Cleanup(between.Close)
-	b.trust = between.Client().Transport.(*http.Transport).TLSClientConfig
-	proxy.Transport = &http.Transport{TLSClientConfig: b.trust, MaxIdleConnsPerHost: 1000}
-	key, err := x509.MarshalPKCS8PrivateKey(between.TLS.Certificates[0].PrivateKey)
+	// Everything serves this server's certificate, which is for loopback.
+	donor := httptest.NewTLSServer(nil)
+	defer donor.Close()
+	b.trust = donor.Client().Transport.(*http.Transport).TLSClientConfig
+	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
 	b.Must(err)
 	pair := filepath.Join(b.Dir, "pair.pem")
-	b.Must(os.WriteFile(pair, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: between.Certificate().Raw}),
+	b.Must(os.WriteFile(pair, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 
 	b.address = fmt.Sprint("127.0.0.1:", testcluster.Ports(t))
@@ -73,7 +65,7 @@ func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 		b.Must(config.Save(n.Config, &cfg))
 		address := n.Address
 		if i == 0 && detour {
-			address = between.Listener.Addr().String()
+			address = b.detour(t, address)
 		}
 		edits = append(edits, n.Name+".example.com:8443", address)
 	}
@@ -89,6 +81,34 @@ func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 	first := b.caller()
 	b.Await(func() error { return b.sign(first, "first") })
 	return b
+}
+
+// detour returns an address that leads to another, and holds up what comes back.
+func (b *balanced) detour(t testing.TB, to string) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	b.Must(err)
+	t.Cleanup(func() { _ = l.Close() })
+	carry := func(dst, src net.Conn, delay *atomic.Int64) {
+		defer dst.Close()
+		for buffer := make([]byte, 8<<10); ; {
+			n, err := src.Read(buffer)
+			time.Sleep(time.Duration(delay.Load()))
+			if _, failed := dst.Write(buffer[:n]); err != nil || failed != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			if far, err := net.Dial("tcp", to); err != nil {
+				_ = near.Close()
+			} else {
+				go carry(far, near, new(atomic.Int64))
+				go carry(near, far, &b.delay)
+			}
+		}
+	}()
+	return l.Addr().String()
 }
 
 // caller has one connection.
@@ -145,7 +165,7 @@ func BenchmarkBalancer(t *testing.B) {
 		"dies":    func(b *balanced) { b.Kill(b.Coordinators[0]) },
 		"stops":   func(b *balanced) { b.Stop(b.Coordinators[0]) },
 		"freezes": func(b *balanced) { b.Signal(syscall.SIGSTOP, b.Coordinators[0]) },
-		"slow":    func(b *balanced) { b.delay.Store(int64(300 * time.Millisecond)) },
+		"slow":    func(b *balanced) { b.delay.Store(int64(150 * time.Millisecond)) },
 		"limps": func(b *balanced) {
 			for end := time.Now().Add(after + time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 				b.Signal(syscall.SIGSTOP, b.Coordinators[0])

@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // secureRig calls hook where a handshake computes.
@@ -72,5 +74,23 @@ func TestAPeerThatStopsInItsHandshakeHoldsNobodyUp(t *testing.T) {
 	_ = stopped[0].SetReadDeadline(time.Now().Add(50 * time.Millisecond))
 	if _, err := io.Copy(io.Discard, stopped[0].Conn); err == nil {
 		t.Error("the first was closed")
+	}
+}
+
+func TestOnlyProbesAreAnsweredWithoutTLS(t *testing.T) {
+	r, _ := secureRig(t, func() { t.Error("a probe cost a handshake") })
+	const get = "GET %s HTTP/1.1\r\nHost: x\r\nAuthorization: %s\r\n\r\n"
+	c := r.connect()
+	if first, second := c.ask(get, "/readyz", ""), c.stamp(r.auth); first.status != 200 || second.status != 0 {
+		t.Errorf("a probe got %d, and a call behind it %d", first.status, second.status)
+	}
+	r.Behind.Store(true)
+	r.wantRefusal(r.connect().ask(get, "/readyz", ""), 503, service.Retry, "")
+	for _, path := range []string{"/v1/stamp", "/v1/coordinator", "/v1/sys/health", "/readyz/../v1/stamp"} {
+		r.wantRefusal(r.connect().ask(get, path, r.auth), 400, service.Invalid, "request")
+	}
+	ctx, api := r.dial()
+	if _, err := api.GetStamp(ctx, &pb.GetStampRequest{}); err == nil {
+		t.Error("gRPC was served without TLS")
 	}
 }

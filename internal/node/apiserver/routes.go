@@ -68,7 +68,7 @@ func asJSON(a *handlers.API, start unary, path, field string) func(*connections.
 // probeRoutes answer any method, since balancers probe with HEAD and OPTIONS too.
 func (s *Server) probeRoutes() []connections.Route {
 	probe := func(path string, trouble func() string) connections.Route {
-		return connections.Route{Path: path, Public: true, Dialect: native, Serve: func(x *connections.Exchange, _ []byte) {
+		return connections.Route{Path: path, Public: true, Probe: true, Dialect: native, Serve: func(x *connections.Exchange, _ []byte) {
 			if why := trouble(); why != "" {
 				x.Finish(refusal.New(service.Retry, why))
 				return

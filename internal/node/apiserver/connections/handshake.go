@@ -1,11 +1,16 @@
 package connections
 
 import (
+	"bytes"
 	"crypto/tls"
 	"net"
+	"net/http"
+	"net/url"
 	"runtime"
+	"strings"
 
 	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/paced"
 )
 
@@ -35,6 +40,8 @@ type records struct {
 	session   *session
 	secure    *secure
 	computing bool
+	begun     bool
+	plain     []byte // what came first, if that was not TLS
 }
 
 func (r *records) beginComputing() error {
@@ -67,5 +74,34 @@ func (r *records) Read(p []byte) (int, error) {
 	if r.endComputing(); len(p) > admission.LightBuffer {
 		r.session.weigh()
 	}
-	return r.Conn.Read(p)
+	n, err := r.Conn.Read(p)
+	if !r.begun && n > 0 {
+		if r.begun = true; p[0] != handshakeRecord {
+			r.plain = bytes.Clone(p[:n])
+			return 0, http.ErrSchemeMismatch
+		}
+	}
+	return n, err
+}
+
+// handshakeRecord is the first byte of every TLS connection.
+const handshakeRecord = 22
+
+// answerPlain answers a probe that came to a TLS port without TLS, and refuses anything else. A balancer's
+// check would otherwise wait behind the handshakes of a failover, and so put a sound coordinator out.
+func (w *session) answerPlain(start []byte) {
+	w.Conn, w.busy = w.link, true
+	line, _, _ := bytes.Cut(start, []byte("\r\n"))
+	words := strings.Fields(string(line))
+	if len(words) != 3 || !strings.HasPrefix(words[2], "HTTP/1.") {
+		w.close()
+		return
+	}
+	// It is never admitted, and as its body counts as unread, the connection ends with the reply.
+	x := &Exchange{session: w, dialect: &w.port.cfg.Dialect, Request: &http.Request{Method: words[0], URL: &url.URL{Path: words[1]}}}
+	if to, _ := w.port.find(x); to != nil && to.Probe {
+		to.Serve(x, nil)
+	} else {
+		x.Finish(refusal.Invalid("request", "this port needs TLS, so use https; if a token was sent, replace it"))
+	}
 }

@@ -21,6 +21,7 @@ type Route struct {
 	Path   string
 	Prefix bool // it takes every path that begins so
 	Public bool // it needs no caller
+	Probe  bool // it needs no TLS either, and answers at once
 	Dialect
 	// Serve is called once the caller is admitted and the body read, and must not wait.
 	// In some turn of the connection it calls x.finish.

@@ -61,7 +61,11 @@ func (w *session) shakeHands() {
 	_ = w.SetDeadline(w.idleUntil)
 	w.conn.Shaking.Store(true)
 	defer w.conn.Shaking.Store(false)
-	if w.port.closing.Err() != nil || secured.Handshake() != nil {
+	switch {
+	case w.port.closing.Err() == nil && secured.Handshake() == nil:
+	case under.plain != nil:
+		w.answerPlain(under.plain)
+	default:
 		w.close()
 	}
 }
