@@ -50,6 +50,7 @@ func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 	donor := httptest.NewTLSServer(nil)
 	defer donor.Close()
 	b.trust = donor.Client().Transport.(*http.Transport).TLSClientConfig
+	b.trust.ClientSessionCache = tls.NewLRUClientSessionCache(1) // to open thousands of connections sooner
 	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
 	b.Must(err)
 	pair := filepath.Join(b.Dir, "pair.pem")
@@ -187,7 +188,7 @@ func BenchmarkBalancer(t *testing.B) {
 						t.Errorf("opening connection %d: %v", i, err)
 					}
 				})
-				if i%50 == 0 {
+				if i%100 == 0 {
 					if calling.Wait(); t.Failed() {
 						return
 					}
