@@ -25,6 +25,7 @@ type Class uint8
 // The classes of job.
 const (
 	Sign       Class = iota // a client is waiting
+	Brief                   // a short stage before or after a Sign job; it goes first, so that a batch queues for cores only once
 	Refill                  // replaces nonces that load uses up; at most half the cores
 	Background              // runs only while no Sign job waits; at most a quarter of the cores
 	IO                      // waits for the disk, and counts against no core

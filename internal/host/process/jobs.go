@@ -12,7 +12,7 @@ import (
 const maxIO = 64
 
 // startOrder is the order in which waiting jobs get workers.
-var startOrder = [...]host.Class{host.Sign, host.IO, host.Refill, host.Background}
+var startOrder = [...]host.Class{host.Brief, host.Sign, host.IO, host.Refill, host.Background}
 
 type job struct {
 	class     host.Class
@@ -50,7 +50,7 @@ type worker struct {
 func (p *Process) SetCores(cores int) {
 	j := &p.jobs
 	j.cores = cores
-	j.queues[host.Sign].limit = cores
+	j.queues[host.Sign].limit, j.queues[host.Brief].limit = cores, cores
 	j.queues[host.Refill].limit = max(1, cores/2)
 	j.queues[host.Background].limit = max(1, cores/4)
 	j.queues[host.IO].limit = maxIO
@@ -94,13 +94,13 @@ func (j *jobs) take() (job, bool) {
 
 func (j *jobs) mayStart(class host.Class) bool {
 	q, sign, refill := &j.queues[class], &j.queues[host.Sign], &j.queues[host.Refill]
-	free := j.cores - sign.running - refill.running - j.queues[host.Background].running
+	free := j.cores - sign.running - j.queues[host.Brief].running - refill.running - j.queues[host.Background].running
 	switch {
 	case len(q.waiting) == 0 || q.running == q.limit:
 		return false
 	case class == host.IO:
 		return true
-	case class == host.Sign && len(refill.waiting) > 0 && refill.running == 0:
+	case class <= host.Brief && len(refill.waiting) > 0 && refill.running == 0:
 		return free > 1 // or an overload would keep refill off every core, and drain the pool
 	case class == host.Background && len(sign.waiting) > 0:
 		return false

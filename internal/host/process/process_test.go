@@ -43,6 +43,19 @@ func TestJobsRunInOrderUpToTheirLimit(t *testing.T) {
 	}
 }
 
+func TestABriefJobGoesBeforeThoseThatWait(t *testing.T) {
+	n := startAlone(t, 1)
+	started, finish := make(chan host.Class, 10), make(chan bool)
+	work := func(class host.Class) { n.Work(class, func() { started <- class; <-finish }, func() {}) }
+	n.Step(func() { work(host.Sign); work(host.Sign) })
+	next(t, started)
+	n.Step(func() { work(host.Brief) })
+	close(finish)
+	if a, b := next(t, started), next(t, started); a != host.Brief || b != host.Sign {
+		t.Errorf("classes %d and %d started, in that order", a, b)
+	}
+}
+
 func TestWhoGetsAFreeCore(t *testing.T) {
 	n := startAlone(t, 2)
 	started, finishSign, finishRefill := make(chan host.Class, 10), make(chan bool), make(chan bool)

@@ -78,7 +78,7 @@ func (s *strain) worked(j job, began, now time.Duration) {
 	switch j.class { //nolint:exhaustive // the others are meant to wait
 	case host.IO:
 		s.worst.Disk.note(now-began, j.run)
-	case host.Sign:
+	case host.Sign, host.Brief:
 		s.worst.Core.note(began-j.due, j.run)
 	}
 }

@@ -91,7 +91,7 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 		b.wake()
 	}
 	if b.checking[sender] += n; b.Crowded() && b.checking[sender] <= maxChecking {
-		b.Host.Work(host.Sign, job, done)
+		b.Host.Work(host.Brief, job, done)
 		return
 	}
 	job()

@@ -104,7 +104,7 @@ func (ss *Spends) Spend(from ident.Peer, m *wire.Spend) {
 // compute runs a job and then done: at once, or with offload on another core.
 func (ss *Spends) compute(offload bool, job, done func()) {
 	if offload {
-		ss.Host.Work(host.Sign, job, done)
+		ss.Host.Work(host.Brief, job, done)
 		return
 	}
 	job()
