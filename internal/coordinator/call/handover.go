@@ -23,7 +23,7 @@ func (t *Table) CheckHandOvers() {
 		results[i] = result{r, r.Call.Signature} // a refusal would overwrite the call's
 	}
 	t.handed, t.checking = t.handed[n:], true
-	t.Host.Work(host.Refill, func() {
+	t.Host.Work(host.Background, func() {
 		for i, h := range results {
 			call := h.request.Call
 			good[i] = valid(call.Key, call.Path, call.Message, h.signature)

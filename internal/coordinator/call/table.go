@@ -102,7 +102,9 @@ func (t *Table) admit(r *Request, call *service.Call, now time.Duration) *servic
 		t.takeUp(r)
 	}
 	t.arrivals = append(t.arrivals, r)
-	t.queue.Push(cl.share, admit.Entry[*Request]{Call: r, Weight: r.Weight(), Repeat: r.askFirst || call.Op == service.HandOver, At: now})
+	// A call on its third try is late already, and must not make new ones late too.
+	yields := r.askFirst || call.Op == service.HandOver || call.Try.Number > 2
+	t.queue.Push(cl.share, admit.Entry[*Request]{Call: r, Weight: r.Weight(), Repeat: yields, At: now})
 	return nil
 }
 

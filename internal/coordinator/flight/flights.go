@@ -125,7 +125,11 @@ func (d *Dispatcher) overdue(b *batch, now time.Duration) {
 	if b.replied > 0 {
 		d.picker.Suspect(b.missing(), now)
 	}
-	d.picker.Suspect(d.Judge.Withholding(b.lane.links, b.missing()), now)
+	for i, link := range b.lane.links {
+		if b.replies[i] == nil {
+			d.picker.Suspect(d.Judge.Withholding(b.lane.links, link), now)
+		}
+	}
 }
 
 // bereft reports whether a member that has yet to reply is gone.

@@ -20,7 +20,7 @@ type Forecast struct {
 	Latency  time.Duration // the same with queues, repairs and the members' own delays
 	Disk     time.Duration // the part of Latency that is spent on slow disks
 	Queue    time.Duration // the longest that a member says a batch waits for its cores
-	Rerouted bool          // Network has just leapt, as no queue would make it
+	Rerouted bool          // Network has just leapt, before any overload and as no queue would make it
 	Severed  bool          // one member has given up hearing another
 }
 
@@ -32,7 +32,7 @@ func (j *Judge) Forecast(members []*presence.Link) (f Forecast) {
 	}
 	for i, from := range members {
 		f.Queue = max(f.Queue, from.Beat.Delay)
-		f.Rerouted = f.Rerouted || from.Rerouted != 0 && j.host.Now()-from.Rerouted < timing.Promise
+		f.Rerouted = f.Rerouted || from.Rerouted != 0 && from.Rerouted <= j.calmAt+timing.Heartbeat && j.host.Now()-from.Rerouted < timing.Promise
 		for k, to := range members {
 			across, heard := between(from, to)
 			f.Severed = f.Severed || !heard

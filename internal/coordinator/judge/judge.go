@@ -47,6 +47,7 @@ type Judge struct {
 	lateAt   [ident.MaxParties + 1]time.Duration // when each party's own beats were last late here
 	outage   bool
 	load     admit.Level
+	calmAt   time.Duration
 
 	stalledUntil time.Duration // follows a timer that ran late
 	cutOffAt     time.Duration // when it began to seem so, or zero
@@ -98,7 +99,9 @@ func (j *Judge) Listen(load admit.Level) {
 			late++
 		}
 	}
-	j.load = load
+	if j.load = load; load == admit.Calm {
+		j.calmAt = now
+	}
 	j.outage = late >= max(2, j.cluster.Parties-j.cluster.Threshold) && prompt >= j.cluster.Threshold && load == admit.Calm
 }
 
@@ -164,18 +167,19 @@ func (j *Judge) unheard(from, to *presence.Link, now time.Duration) time.Duratio
 	}
 }
 
-// Withholding is the members that the awaited ones blame for a late batch. One that withholds its
-// receipts is the only one that can reply, so their word counts, between parties that have no excuse.
-func (j *Judge) Withholding(members []*presence.Link, awaited ident.PartySet) (named ident.PartySet) {
+// Withholding is the members that one blames for holding a batch up. One that withholds its receipts
+// is the only one that can reply, so the others' word counts, between parties that have no excuse.
+func (j *Judge) Withholding(members []*presence.Link, accuser *presence.Link) ident.PartySet {
 	var unexcused ident.PartySet
 	for _, l := range members {
 		if l != nil && j.host.Now()-j.lateAt[l.Peer.Party] > timing.Promise && WaitAt(l) < timing.QueueTarget/2 {
-			if unexcused = unexcused.With(l.Peer.Party); awaited.Has(l.Peer.Party) {
-				named |= l.Beat.Awaited
-			}
+			unexcused = unexcused.With(l.Peer.Party)
 		}
 	}
-	return named & unexcused
+	if accuser == nil || !unexcused.Has(accuser.Peer.Party) {
+		return 0
+	}
+	return accuser.Beat.Awaited & unexcused
 }
 
 // Overslept notes how late a timer ran.

@@ -24,20 +24,8 @@ type figures struct {
 // knownMisses lists the bars that some of the ten seeds miss. Such a bar gives way to the worst
 // seed's figure, so that the case cannot get worse unnoticed. Remove an entry once its bar is met.
 var knownMisses = map[string]figures{
-	"jitter":                    {inTime: 0.968},
-	"lost-spends":               {inTime: 0.987},
-	"three-lose-power":          {inTime: 0.982},
-	"three-machines-lose-power": {inTime: 0.983},
-	"three-freeze":              {inTime: 0.985},
-	"three-cut-off":             {inTime: 0.971},
-	"one-slows":                 {inTime: 0.974},
-	"one-machine-sends-late":    {inTime: 0.726},
-	"repeats-overtake":          {repeatsInTime: 0.995},
-	"rising":                    {worstSecond: 24500},
-	"flood":                     {worstSecond: 21400},
-	"flood-one-weak":            {worstSecond: 17800},
-	"unlike-machines":           {worstSecond: 22900},
-	"flood-full-links":          {worstSecond: 17200},
+	"one-machine-sends-late": {inTime: 0.967},
+	"flood-full-links":       {worstSecond: 17200},
 }
 
 func (l *loaded) figures(c *loadCase) figures {
