@@ -72,8 +72,6 @@ type Try struct {
 // Client signs through several coordinators. It is safe for concurrent use.
 type Client struct {
 	cfg     Config
-	closed  context.Context
-	close   context.CancelFunc
 	stop    sync.Once
 	streams sync.WaitGroup
 
@@ -84,10 +82,13 @@ type Client struct {
 	due       time.Duration // when that is set for
 	change    chan struct{} // closed when a link's grade changes
 	settled   chan struct{} // set by Close, and closed when it may go on
-	stopped   bool
-	finished  []*call // whose callers are woken once the lock is free
-	ended     []Try   // likewise for OnTry
-	unchecked []*call // whose signatures wait for a verifier
+	closed    bool          // Close has begun
+	stopped   bool          // and has hung up
+	timed     roll          // calls that end after Timeout
+	untimed   roll          // calls whose contexts have deadlines
+	finished  []*call       // whose callers are woken once the lock is free
+	ended     []Try         // likewise for OnTry
+	unchecked []*call       // whose signatures wait for a verifier
 	verifiers int
 }
 
@@ -112,7 +113,6 @@ func New(cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{cfg: cfg, clock: clock{last: time.Now()}, change: make(chan struct{})}
-	c.closed, c.close = context.WithCancel(context.Background())
 	c.machine = caller.New(caller.Config{
 		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: randomID(),
 	}, (*driver)(c), 0)
@@ -127,10 +127,14 @@ func New(cfg Config) (*Client, error) {
 // That takes a round trip, and a second at most.
 func (c *Client) Close() {
 	c.stop.Do(func() {
-		c.close()
-		settled := make(chan struct{})
-		c.machine.Close(c.lock())
-		c.settled = settled
+		now, settled := c.lock(), make(chan struct{})
+		c.machine.Close(now)
+		for _, calls := range []*roll{&c.timed, &c.untimed} {
+			for calls.first != nil {
+				c.quit(now, calls.first, ErrClosed)
+			}
+		}
+		c.closed, c.settled = true, settled
 		c.unlock()
 		select {
 		case <-settled:
@@ -184,6 +188,9 @@ func (c *Client) stamp() Stamp {
 
 // trouble says why no coordinator can be tried. It is final only if none gives hope. It needs the lock.
 func (c *Client) trouble() error {
+	if c.closed {
+		return ErrClosed
+	}
 	var final, passing error
 	for i, url := range c.cfg.Coordinators {
 		switch l := c.machine.Link(i); {

@@ -60,10 +60,14 @@ func (c *Client) unlock() {
 func (c *Client) tick() {
 	now := c.lock()
 	defer c.unlock()
-	if !c.stopped {
-		c.machine.Tick(now)
-		c.due = -1
+	if c.stopped {
+		return
 	}
+	for c.timed.first != nil && c.timed.first.Deadline <= now {
+		c.quit(now, c.timed.first, context.DeadlineExceeded)
+	}
+	c.machine.Tick(now)
+	c.due = -1
 }
 
 // line is one of the machine's connections.
@@ -201,12 +205,7 @@ func (d *driver) Ended(t *caller.Try, answered bool, err error) {
 	d.ended = append(d.ended, Try{ID: call.request.ID, Coordinator: url, Began: d.clock.timeOf(began), Answered: answered, Err: blame(url, err)})
 }
 
-func (d *driver) Finish(c *caller.Call, err error) {
-	call := callOf(c)
-	call.err = err
-	(*Client)(d).reportUntried(call, err)
-	d.finished = append(d.finished, call)
-}
+func (d *driver) Finish(c *caller.Call, err error) { (*Client)(d).finish(callOf(c), err) }
 
 func (d *driver) Changed() {
 	close(d.change)

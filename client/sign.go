@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -63,67 +64,76 @@ type call struct {
 	began   time.Duration
 	done    chan struct{}
 
+	roll           *roll
+	earlier, later *call
+
 	answer    Result // the latest, with the request's fields unless that is a lookup
 	hint      []byte
 	signature [64]byte // a copy for a hand-over, since the caller may change its own
 	err       error
 }
 
-// waiter is what a call blocks on. They are pooled.
-type waiter struct {
-	done  chan struct{}
-	timer *time.Timer
+// roll is a list of calls under way, oldest first. It spares each call a timer, and a
+// wait on the channel that Close closes.
+type roll struct{ first, last *call }
+
+func (r *roll) add(c *call) {
+	if c.roll, c.earlier = r, r.last; r.last == nil {
+		r.first = c
+	} else {
+		r.last.later = c
+	}
+	r.last = c
 }
 
-var waiters = sync.Pool{New: func() any { return &waiter{make(chan struct{}, 1), time.NewTimer(time.Hour)} }}
+func (r *roll) remove(c *call) {
+	next, previous := &r.first, &r.last
+	if c.earlier != nil {
+		next = &c.earlier.later
+	}
+	if c.later != nil {
+		previous = &c.later.earlier
+	}
+	*next, *previous, c.earlier, c.later = c.later, c.earlier, nil, nil
+}
+
+var doneChannels = sync.Pool{New: func() any { return make(chan struct{}, 1) }}
 
 // run has the machine see a call through.
 func (c *Client) run(ctx context.Context, call *call) error {
 	if err := ctx.Err(); err != nil {
 		return gaveUp(err, err)
 	}
-	w, _ := waiters.Get().(*waiter)
-	defer waiters.Put(w)
-	call.Owner, call.Size, call.done = call, call.request.size(), w.done
-	timeout := c.cfg.Timeout
-	var timedOut <-chan time.Time
+	done, _ := doneChannels.Get().(chan struct{})
+	defer doneChannels.Put(done)
+	call.Owner, call.Size, call.done = call, call.request.size(), done
+	timeout, roll := c.cfg.Timeout, &c.timed
 	if deadline, ok := ctx.Deadline(); ok {
-		timeout = time.Until(deadline)
-	} else {
-		w.timer.Reset(timeout)
-		defer w.timer.Stop()
-		timedOut = w.timer.C
+		timeout, roll = time.Until(deadline), &c.untimed
 	}
 	call.began = c.lock()
-	call.Deadline = call.began + min(timeout, 24*time.Hour)
-	if c.closed.Err() != nil {
-		defer c.unlock()
-		c.reportUntried(call, ErrClosed)
-		return ErrClosed
+	call.Deadline = call.began + min(timeout, math.MaxInt64/2)
+	if roll.add(call); c.closed {
+		c.finish(call, ErrClosed)
+	} else {
+		c.machine.Start(call.began, &call.Call)
 	}
-	c.machine.Start(call.began, &call.Call)
 	c.unlock()
 	select {
-	case <-w.done:
-		return call.err
+	case <-done:
 	case <-ctx.Done():
-		return c.quit(call, ctx.Err())
-	case <-timedOut:
-		return c.quit(call, context.DeadlineExceeded)
-	case <-c.closed.Done():
-		return c.quit(call, ErrClosed)
+		// A signature that was taken first is returned after all.
+		if now := c.lock(); !call.Over() {
+			c.quit(now, call, ctx.Err())
+		}
+		c.unlock()
+		<-done
 	}
+	return call.err
 }
 
-// quit ends a call whose caller has gone. A signature that was taken first is returned after all.
-func (c *Client) quit(call *call, why error) error {
-	now := c.lock()
-	if call.Over() {
-		c.unlock()
-		<-call.done
-		return call.err
-	}
-	defer c.unlock()
+// quit ends a call that can wait no longer. It needs the lock.
+func (c *Client) quit(now time.Duration, call *call, why error) {
 	switch failure := c.machine.Quit(now, &call.Call); {
 	case errors.Is(why, ErrClosed):
 	case failure.Err == nil:
@@ -133,12 +143,13 @@ func (c *Client) quit(call *call, why error) error {
 	default:
 		why = gaveUp(why, blame(c.cfg.Coordinators[failure.Link], failure.Err))
 	}
-	c.reportUntried(call, why)
-	return why
+	c.finish(call, why)
 }
 
-// reportUntried needs the lock.
-func (c *Client) reportUntried(call *call, err error) {
+// finish has a call's caller woken. It needs the lock.
+func (c *Client) finish(call *call, err error) {
+	call.roll.remove(call)
+	call.err, c.finished = err, append(c.finished, call)
 	if c.cfg.OnTry != nil && !call.Tried() && call.Kind != caller.Stamp {
 		c.ended = append(c.ended, Try{ID: call.request.ID, Began: c.clock.timeOf(call.began), Err: err})
 	}

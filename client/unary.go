@@ -37,7 +37,7 @@ func (c *Client) order(turn int) (links []int, change <-chan struct{}) {
 	c.lock()
 	defer c.unlock()
 	sound := 0
-	for grade := caller.Sound; grade > caller.Down; grade-- {
+	for grade := caller.Sound; grade > caller.Down && !c.closed; grade-- {
 		for i := range c.cfg.Coordinators {
 			if c.machine.Link(i).Grade == grade {
 				links = append(links, i)
@@ -60,9 +60,6 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 	var last error
 	var change <-chan struct{}
 	round := func() error {
-		if c.closed.Err() != nil {
-			return ErrClosed
-		}
 		var links []int
 		links, change = c.order(turn)
 		for _, link := range links {
@@ -94,7 +91,7 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 		case <-time.After(backoff):
 		case <-retrying.Done():
 		}
-		if retrying.Err() != nil && c.closed.Err() == nil {
+		if retrying.Err() != nil {
 			return nil, gaveUp(retrying.Err(), err)
 		}
 		err = round()

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"runtime"
+	"sync"
 
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -54,14 +55,18 @@ func (c *Client) verify() {
 	}
 }
 
+var rooms = sync.Pool{New: func() any { return new([mostTogether]frost.Candidate) }}
+
 // verifyAll accepts exactly the signatures that crypto/ed25519 does.
 //
 // The usual batch check would not, since it cannot see a component of small order in R or the
 // key. Here the coordinator's hints prove that there is none (rule 18), and nothing else about
 // them is believed. Whatever the batch does not accept is left to crypto/ed25519.
 func verifyAll(calls []*call) []bool {
-	valid := make([]bool, len(calls))
-	hinted, candidates := make([]int, 0, len(calls)), make([]frost.Candidate, 0, len(calls))
+	room, _ := rooms.Get().(*[mostTogether]frost.Candidate)
+	defer rooms.Put(room)
+	defer clear(room[:len(calls)])
+	valid, hinted, candidates := make([]bool, len(calls)), make([]int, 0, mostTogether), room[:0]
 	for i, call := range calls {
 		if a := &call.answer; len(call.hint) == hintBytes && len(a.Signature) == len(call.signature) && !call.request.Lookup {
 			hinted, candidates = append(hinted, i), append(candidates, frost.Candidate{

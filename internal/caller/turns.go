@@ -23,8 +23,10 @@ func (m *Machine) pump() {
 	if !m.serving() {
 		retries = probes
 	}
-	m.serve(&m.fresh, maxFresh)
-	m.serve(&m.retries, retries)
+	if !m.closing {
+		m.serve(&m.fresh, maxFresh)
+		m.serve(&m.retries, retries)
+	}
 	m.serve(&m.handOvers, min(retries, maxHandOvers))
 }
 
