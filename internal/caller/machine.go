@@ -68,13 +68,17 @@ type Machine struct {
 	active                               int // calls whose callers wait
 
 	// These fade over about a second, so each is also a rate.
-	calls, bytes, moves float64
-	turn                int // among the standbys that share the calls
+	calls, bytes float64
+
+	// How many further tries, and how many hand-overs, may be sent.
+	budget, handOverBudget float64
+
+	turn int // among the standbys that share the calls
 }
 
 // New returns a machine whose first tick is due at once.
 func New(cfg Config, driver Driver, now time.Duration) *Machine {
-	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now}
+	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, budget: minSavings}
 	for i := range cfg.Links {
 		m.links = append(m.links, newLink(i))
 	}
@@ -121,7 +125,8 @@ func (m *Machine) Tick(now time.Duration) {
 		return
 	}
 	fading := 1 / (1 + float64(now-m.ticked)/float64(memory))
-	m.calls, m.bytes, m.moves, m.ticked = m.calls*fading, m.bytes*fading, m.moves*fading, now
+	m.earn((now - m.ticked).Seconds())
+	m.calls, m.bytes, m.ticked = m.calls*fading, m.bytes*fading, now
 	m.due = now + idleTick
 	for _, l := range m.links {
 		m.watch(l, fading)
@@ -151,7 +156,7 @@ func (m *Machine) Start(now time.Duration, c *Call) {
 		m.stampless.push(c)
 		return
 	}
-	m.calls, m.bytes = m.calls+1, m.bytes+float64(c.Size)
+	m.calls, m.bytes, m.budget = m.calls+1, m.bytes+float64(c.Size), m.budget+earning
 	m.fresh.push(c)
 	m.pump()
 }

@@ -34,6 +34,7 @@ type place struct {
 	loss             float64         // of packets, each of which holds its connection up for 200 ms
 	signs            func(*Try) bool // nil for all
 	refuses          bool
+	sheds            float64 // the share of tries that it refuses
 	tries            int
 	conns            []*Conn
 }
@@ -156,7 +157,7 @@ func (w *model) Send(t *Try) {
 	}
 	w.tries, p.tries = w.tries+1, p.tries+1
 	w.carry(conn, 0, func() {
-		if p.refuses {
+		if p.refuses || p.sheds > 0 && w.random.Float64() < p.sheds {
 			w.batch(conn, func() { w.Answered(conn, t.Ref, Retry, errRefused) })
 			return
 		}

@@ -217,3 +217,26 @@ func TestAStampFromBeforeAFreezeIsNotUsed(t *testing.T) {
 		t.Error("it got no new stamp")
 	}
 }
+
+// Each of many small callers must hold back by itself, since none has enough calls to fill its turns.
+func TestACoordinatorThatRefusesMostCallsIsSentLittleMore(t *testing.T) {
+	tenSeeds(t, func(t *testing.T, seed uint64) {
+		const rate = 300
+		w := newModel(seed, ms, ms, 20*ms, 20*ms)
+		w.run(3*time.Second, rate)
+		for _, p := range w.places {
+			p.sheds, p.loss = 0.75, 0.01
+		}
+		w.run(time.Second, rate)
+		before := w.tries
+		if calls := w.run(10*time.Second, rate); float64(w.tries-before) > 1.25*float64(len(calls)) {
+			t.Errorf("seed %d: %d calls made %d tries", seed, len(calls), w.tries-before)
+		}
+		for _, p := range w.places {
+			p.sheds, p.loss = 0, 0
+		}
+		if w.run(time.Second, rate); w.retries.waiting() {
+			t.Errorf("seed %d: a second after the overload, %d calls still wait", seed, w.retries.len())
+		}
+	})
+}

@@ -48,7 +48,9 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 	if !t.awaited() { // rule 12: it was abandoned, and a later try may be signed
 		return nil
 	}
-	m.score(l, t, verdict)
+	if m.score(l, t, verdict); verdict != Retry && c.turn == &m.retries {
+		m.budget += refund
+	}
 	switch {
 	case verdict == Signed && c.Kind != HandOver:
 		c.on(arrive)
@@ -100,7 +102,8 @@ func (m *Machine) fail(c *Call, err error) {
 	from := m.links[c.latest.Conn.Link]
 	c.on(fail)
 	c.failure, c.tried = Failure{from.number, err}, append(c.tried, from)
-	if to := m.pick(c.tried); from.grade <= Failing && to != nil && to.grade >= Failing && to.grade > from.grade {
+	to := m.pick(c.tried)
+	if from.grade <= Failing && to != nil && to.grade >= Failing && to.grade > from.grade && c.Kind != HandOver && m.pay(c, from.grade <= Unready) {
 		m.send(c, to)
 		return
 	}
@@ -143,27 +146,44 @@ func (m *Machine) rescue(l *link) {
 				conn.open--
 				m.lose(t, ErrNoAnswer)
 			case !t.awaited():
-			case gone || silence >= 0 && m.mayMove():
-				m.move(t, Failing, never)
+			case gone || silence >= 0:
+				m.move(t, gone, Failing, never)
 			case min(age, m.now-l.signedAt) > stalled && !m.crowded(l):
 				// Each move waits longer, or a takeover might never have the time to finish.
-				if m.blame(l); age > patience || age > stalled*time.Duration(t.Number) && m.mayMove() {
-					m.move(t, Failing, never)
+				if m.blame(l); age > min(patience, stalled*time.Duration(t.Number)) {
+					m.move(t, false, Failing, never)
 				}
 			case age > patience:
-				m.move(t, Failing, never)
-			case doomed && m.mayMove():
-				m.move(t, Sound, promise-(m.now-t.Call.since))
+				m.move(t, false, Failing, never)
+			case doomed:
+				m.move(t, false, Sound, promise-(m.now-t.Call.since))
 			}
 		}
 		conn.trim()
 	}
 }
 
-func (m *Machine) mayMove() bool { return m.moves < freeMoves+movedShare*m.calls }
+// affords reports whether a call may have another try at once. A first try whose coordinator
+// is surely gone is replaced for nothing.
+func (m *Machine) affords(c *Call, gone bool) bool {
+	return m.budget >= 1 || gone && c.latest.Number == 1
+}
+
+func (m *Machine) pay(c *Call, gone bool) bool {
+	if !m.affords(c, gone) {
+		return false
+	}
+	if !gone || c.latest.Number > 1 {
+		m.budget--
+	}
+	return true
+}
 
 // move sends a call to another coordinator, if one has the grade and would take under the time.
-func (m *Machine) move(t *Try, least Grade, within time.Duration) {
+func (m *Machine) move(t *Try, gone bool, least Grade, within time.Duration) {
+	if !m.affords(t.Call, gone) {
+		return
+	}
 	c, from := t.Call, m.links[t.Conn.Link]
 	to := m.pick(append(c.tried, from))
 	if to == nil || to.grade < least {
@@ -175,7 +195,7 @@ func (m *Machine) move(t *Try, least Grade, within time.Duration) {
 	if !slices.Contains(c.tried, from) {
 		c.tried = append(c.tried, from)
 	}
-	m.moves++
+	m.pay(c, gone)
 	m.tally(from, t, true)
 	m.abandon(t)
 	m.send(c, to)

@@ -28,16 +28,13 @@ const (
 	stuck = 300 * time.Millisecond
 	// overdue is longer than an honest coordinator takes to answer.
 	overdue = 1200 * time.Millisecond
-	// Calls that might yet be answered move only while they are fewer than freeMoves
-	// and movedShare of the last second's calls, so that moving cannot double an overload.
-	freeMoves, movedShare = 256, 0.3
 	// The pauses between a call's tries, after its second.
 	firstPause, maxPause = 100 * time.Millisecond, 500 * time.Millisecond
 	// keepFor is how long a coordinator may take to publish an answer that was taken (rule 12).
 	keepFor = time.Second
 	// handOverFor is how long an answer is offered to other coordinators. By then the
-	// parties have rebuilt it themselves.
-	handOverFor = 10 * time.Second
+	// parties have long rebuilt it themselves.
+	handOverFor = 30 * time.Second
 )
 
 // Taking turns.
@@ -49,8 +46,19 @@ const (
 	retryPer, minRetries, probes = 8, 256, 16
 	// After an outage, each tick gives a stamp to one in stampPer of those who wait for one, and at least minStamps.
 	stampPer, minStamps = 256, 64
-	// maxHandOvers are under way at once, so that they leave room for the calls that moved.
-	maxHandOvers = 128
+)
+
+// Holding back. A try after a call's first is paid for, so that a cluster in trouble gets little more than
+// the load that its callers offer, however many they are.
+const (
+	// Each new call earns a part of a try, and each second earns trickle tries.
+	earning, trickle = 0.1, 5
+	// A retry that is signed earns more than it cost, so that a sound cluster soon clears a backlog.
+	refund = 1.5
+	// A caller saves up to minSavings tries and as many as it makes in savedFor, which is what a failure catches in flight.
+	minSavings, savedFor = 32, 400 * time.Millisecond
+	// The answers of a second are handed over in about handOverSpan, to leave room for the calls that moved.
+	handOverSpan = 4 * time.Second
 )
 
 // Keeping connections.

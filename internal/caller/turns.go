@@ -17,6 +17,27 @@ func (q *queue) waiting() bool {
 	return q.len() > 0
 }
 
+// earn adds to the budgets for the time that has passed.
+func (m *Machine) earn(seconds float64) {
+	// A backlog may keep what it has earned, since that shows the cluster to be sound.
+	m.budget = min(m.budget+trickle*seconds, minSavings+max(m.calls*savedFor.Seconds(), float64(m.retries.len()/retryPer)))
+	// The first few go at once. They are the newest, which alone are likely to be needed.
+	pace := minSavings + max(m.calls, float64(m.handOvers.len()))/handOverSpan.Seconds()
+	m.handOverBudget = min(m.handOverBudget+pace*seconds, minSavings+pace*savedFor.Seconds())
+}
+
+// purse is the budget that pays for a waiting call's next try, or nil if that is free. Probes
+// are free, since they are few and no cluster that could sign is troubled by them.
+func (m *Machine) purse(c *Call) *float64 {
+	switch {
+	case c.latest == nil || m.closing || !m.serving():
+		return nil
+	case c.Kind == HandOver:
+		return &m.handOverBudget
+	}
+	return &m.budget
+}
+
 // pump sends the calls whose turn has come.
 func (m *Machine) pump() {
 	retries := max(minRetries, m.retries.len()/retryPer)
@@ -27,7 +48,7 @@ func (m *Machine) pump() {
 		m.serve(&m.fresh, maxFresh)
 		m.serve(&m.retries, retries)
 	}
-	m.serve(&m.handOvers, min(retries, maxHandOvers))
+	m.serve(&m.handOvers, retries)
 }
 
 func (m *Machine) serve(q *queue, turns int) {
@@ -37,15 +58,21 @@ func (m *Machine) serve(q *queue, turns int) {
 			q.pop().on(finish)
 			continue
 		}
+		purse := m.purse(c)
+		if purse != nil && *purse < 1 {
+			return
+		}
 		// The cluster would do its work for a caller who has gone. Such a call waits to be quit.
-		if q.len() > turns && c.Kind != HandOver && c.Deadline-m.now < min(stuck, m.now-c.since) {
+		if (q.len() > turns || purse != nil && float64(q.len()) > *purse) && c.Kind != HandOver && c.Deadline-m.now < min(stuck, m.now-c.since) {
 			q.pop()
 			continue
 		}
 		to := m.next(c)
 		switch denial := m.denial(); {
 		case to != nil:
-			q.running, c.turn = q.running+1, q
+			if q.running, c.turn = q.running+1, q; purse != nil {
+				*purse--
+			}
 			m.send(q.pop(), to)
 		case denial != nil:
 			m.finish(q.pop(), denial)

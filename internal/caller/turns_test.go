@@ -78,7 +78,7 @@ func TestTheLastSecondsAnswersAreHandedOver(t *testing.T) {
 		w := sites(1)
 		calls, at := w.calls, w.time
 		fail(w, w.places[0])
-		w.run(3*time.Second, rate)
+		w.run(handOverSpan+2*time.Second, rate)
 		for _, e := range calls {
 			if age := at - e.ended; age > 0 && age < keepFor-5*ms && !w.handedOver[&e.Call] || age > keepFor+2*tick && w.handedOver[&e.Call] {
 				t.Fatalf("%s: an answer taken %v before was handed over: %v", name, age, w.handedOver[&e.Call])
