@@ -51,14 +51,18 @@ func loadLatest(l *operatorLink, path string) (manifest.History, error) {
 	if err != nil {
 		return manifest.History{}, err
 	}
+	history := manifest.NewHistory(m) // first, since this copy may have more signatures than the parties'
 	if !l.consults() {
-		return manifest.NewHistory(m), nil
+		return history, nil
 	}
-	history, err := l.history(m)
+	theirs, err := l.history(m)
 	if err != nil {
 		return history, err
 	}
-	if history, _ = history.With(m); history.Latest().Edition() != m.Edition() {
+	for _, revision := range theirs.Revisions() {
+		history, _ = history.With(revision)
+	}
+	if history.Latest() != m {
 		fmt.Fprintf(l.cmd.ErrOrStderr(), "note: the file is out of date, so this builds on the parties' revision %d\n", history.Latest().Revision)
 	}
 	return history, nil

@@ -164,6 +164,9 @@ gives an existing one new addresses. As many operators as the threshold must sig
 		if err != nil {
 			return err
 		}
+		if *retired && !next.Retires(next.Predecessor) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "note: this stops no old party until enough old operators have also signed it with --hand-over-to and --secret")
+		}
 		return showManifestOnce(cmd, next, next.Create(*out))
 	}
 	return cmd

@@ -123,6 +123,7 @@ func TestAPolicyIsNotAcknowledgedUntilItIsOnDisk(t *testing.T) {
 		w.run(100 * ms)
 		w.revoke(func(r *policy.Rules) { r.Clients = nil }, set(1, 2, 3, 4))
 		w.require(w.hostsToUndo() == 0, "a policy was acknowledged before it was written")
+		w.require(w.synced(w.first(1)).Policies[1].Version == 1, "party 1 acknowledged its own before it was written")
 		w.settle()
 		w.require(w.hostsToUndo() == 4, "the policies did not spread")
 	})

@@ -89,6 +89,9 @@ func TestAFileThatIsMerelyClaimedCostsOnlyItsClaimantsAnswer(t *testing.T) {
 			w.restart(w.first(p))
 		}
 		w.run(5000 * ms)
+		for p := range set(1, 2, 3, 4).All() {
+			w.require(w.first(p).party.Status().Ready, "party %d waits for what the liar claims", p)
+		}
 		w.kill(liar)
 		w.settle()
 		w.mustCarry(2, c1)
