@@ -68,9 +68,20 @@ func loadLatest(l *operatorLink, path string) (manifest.History, error) {
 	return history, nil
 }
 
-// vet refuses a draft that was built on an old manifest.
+// vet refuses a draft that was built on an old manifest, or may retire the last epoch that has every key.
 func (l *operatorLink) vet(draft *manifest.Manifest, gives bool) error {
-	if !gives && draft.Revision == 1 || !l.consults() {
+	// Only a cluster that an earlier release retired may go on without the certificate, and only its parties can tell.
+	uncertified := !gives && draft.Retired && draft.Ending == ""
+	switch {
+	case draft.Retired && draft.Revision == 1:
+		return errors.New("a successor's first revision cannot retire the epoch that has the keys; have the draft made again")
+	case !gives && draft.Revision == 1:
+		return nil
+	case l.consults():
+	case uncertified && !l.offline:
+		return errors.New("the draft retires an epoch without the certificate that the handover from it has ended; " +
+			"if that epoch was retired before, give the cluster's URL, or add --offline")
+	default:
 		return nil
 	}
 	if gives {
