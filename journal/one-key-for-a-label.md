@@ -50,3 +50,9 @@ A cell that is left alone before it is whole makes no key for good. The way out 
 - Standings are counted by operator. We can construct a history that still moves a label, with the alarm: one operator's parties are away through two changes of the making cell, and each of those cells strands a key for that label. The simulation has not reached it.
 - A lying peer can call a void run confirmed. That raises the alarm falsely. It moves a label only if the void run is the later of two that were stranded for that label.
 - A cell that has not been given the latest manifest may ask a former making cell, and call a new key unknown.
+
+## Figures
+
+After those fixes, seeds 0 to 9,999 pass. They confirm 60,939 labels, list a removed cell again 10,177 times, and end with a void run in 3,177 histories.
+
+Making keys one to a run, from 64 callers, gave 241 and 169 keys a second, against 286 and 200 before. Those are two pairs of runs on a crowded machine, and other changes lie between the two commits. The extra sync is the likely cause of the 15%; we did not isolate it.

@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/transcripts"
 )
 
 const (
@@ -27,7 +28,7 @@ func (x *confirmation) fields(c *codec.Codec) {
 	codec.List(c, &x.runs, maxConfirmed, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
 }
 
-func readConfirmations(log *frames, from readable, each func(*confirmation)) (bytes int64, _ error) {
+func readConfirmations(log *frames, from transcripts.Source, each func(*confirmation)) (bytes int64, _ error) {
 	return log.read(from, func(_ ident.Digest, plain []byte) error {
 		var c confirmation
 		err := codec.Decode(plain, c.fields)

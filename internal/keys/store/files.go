@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/transcripts"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -33,7 +34,7 @@ type Files struct {
 	box    *seal.Box
 	member *dkg.Member
 
-	certified, pending *transcripts
+	certified, pending *transcripts.Dir
 	shares, confirmed  *frames
 }
 
@@ -42,7 +43,7 @@ func NewFiles(d host.Disk, member *dkg.Member, self *secret.Party, cell ident.Ce
 	box := seal.NewBox(self.Sealing(), self.Number, cell)
 	return &Files{
 		disk: d, box: box, member: member,
-		certified: newTranscripts(d, box, transcriptDir), pending: newTranscripts(d, box, pendingDir),
+		certified: transcripts.New(d, box, transcriptDir), pending: transcripts.New(d, box, pendingDir),
 		shares: &frames{box: box, dir: shareDir}, confirmed: &frames{box: box, dir: confirmedDir},
 	}
 }
@@ -50,23 +51,15 @@ func NewFiles(d host.Disk, member *dkg.Member, self *secret.Party, cell ident.Ce
 // FileName is the name of the file in dir that holds a transcript.
 func FileName(dir string, id ident.Digest) string { return dir + "/" + hex.EncodeToString(id[:]) }
 
-func parseName(name string) (ident.Digest, bool) {
-	id, err := hex.DecodeString(name)
-	if err != nil || len(id) != len(ident.Digest{}) {
-		return ident.Digest{}, false
-	}
-	return ident.Digest(id), true
-}
-
 // List returns the IDs of the certified transcripts. It comes before any Read.
 func (fs *Files) List() ([]ident.Digest, error) {
-	found, err := fs.certified.load()
-	return found.ids, err
+	found, err := fs.certified.Load()
+	return found.IDs, err
 }
 
 // Read returns a certified transcript.
 func (fs *Files) Read(id ident.Digest) (*dkg.Record, error) {
-	rec, _, err := fs.certified.read(id)
+	rec, _, err := fs.certified.Read(id)
 	return rec, err
 }
 
@@ -127,7 +120,7 @@ func keyFields(k *dkg.Key, c *codec.Codec) {
 
 // writes is what saving one run writes. Any part may be missing.
 type writes struct {
-	transcript entry
+	transcript transcripts.Entry
 	found      string // where the transcript was found instead; its writer may have died before it synced
 	frame      []byte // for the share log, sealed
 }
@@ -176,7 +169,7 @@ func (fs *Files) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Ke
 	}}
 	plain := codec.Append(make([]byte, 0, (len(keys)+1)*(162+ident.MaxName)+32*len(t.Sources)), r.shares.fields)
 	r.writes = writes{
-		transcript: newEntry(t.ID, &dkg.Record{Endorsements: stored, Transcript: t.Bytes}),
+		transcript: transcripts.NewEntry(t.ID, &dkg.Record{Endorsements: stored, Transcript: t.Bytes}),
 		frame:      fs.shares.frame(t.ID, plain),
 	}
 	clear(plain)
@@ -186,7 +179,7 @@ func (fs *Files) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Ke
 // Save writes runs durably, with one sync for many. Calls must take turns.
 func (fs *Files) Save(runs ...*Recovered) error {
 	for len(runs) > 0 {
-		group := make([]*writes, groupSize(len(runs), func(i int) int { return runs[i].writes.size() }))
+		group := make([]*writes, transcripts.GroupSize(len(runs), func(i int) int { return runs[i].writes.size() }))
 		for i := range group {
 			group[i] = &runs[i].writes
 		}
@@ -206,14 +199,14 @@ type written struct {
 
 // save writes shares last, so that one in their log shows that its transcript was synced.
 func (fs *Files) save(group []*writes) (written, error) {
-	var entries []entry
+	var entries []transcripts.Entry
 	var frames []byte
 	var synced []string
 	for _, f := range group {
 		if f.transcript != nil {
 			entries = append(entries, f.transcript)
 		}
-		if strings.HasSuffix(f.found, logSuffix) && !slices.Contains(synced, f.found) {
+		if strings.HasSuffix(f.found, transcripts.LogSuffix) && !slices.Contains(synced, f.found) {
 			if err := fs.disk.Append(f.found, nil, true); err != nil {
 				return written{}, err
 			}
@@ -221,7 +214,7 @@ func (fs *Files) save(group []*writes) (written, error) {
 		}
 		frames = append(frames, f.frame...)
 	}
-	size, err := fs.certified.write(fs.disk, entries)
+	size, err := fs.certified.Write(fs.disk, entries)
 	if err != nil {
 		return written{}, err
 	}
@@ -236,7 +229,7 @@ func (fs *Files) save(group []*writes) (written, error) {
 }
 
 // readShares calls each for every sound record of the share log.
-func readShares(log *frames, from readable, each func(*shareSet)) (bytes int64, _ error) {
+func readShares(log *frames, from transcripts.Source, each func(*shareSet)) (bytes int64, _ error) {
 	return log.read(from, func(id ident.Digest, plain []byte) error {
 		set := shareSet{id: id}
 		err := codec.Decode(plain, set.fields)

@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/keys/transcripts"
 )
 
 const (
@@ -57,7 +58,7 @@ func (f *frames) append(d host.Disk, data []byte, sync bool) error {
 }
 
 // read calls each for every sound record. Its error names the segments that had anything else.
-func (f *frames) read(from readable, each func(id ident.Digest, plain []byte) error) (bytes int64, _ error) {
+func (f *frames) read(from transcripts.Source, each func(id ident.Digest, plain []byte) error) (bytes int64, _ error) {
 	segments, failed := from.List(f.dir)
 	for _, file := range segments {
 		name := f.dir + "/" + file.Name

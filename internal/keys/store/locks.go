@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/transcripts"
 )
 
 const (
@@ -54,13 +55,13 @@ type locking struct {
 
 // loadLocks takes the newest first: the older of two that share a label had been given up.
 func (st *Store) loadLocks() {
-	found, err := st.Files.pending.load()
+	found, err := st.Files.pending.Load()
 	if err != nil {
 		st.host.Log().Warn("cannot list unfinished key transcripts", "err", err)
 	}
-	for _, id := range slices.Backward(found.ids) {
+	for _, id := range slices.Backward(found.IDs) {
 		var t *dkg.Transcript
-		rec, _, err := st.Files.pending.read(id)
+		rec, _, err := st.Files.pending.Read(id)
 		if err == nil {
 			t, err = st.Files.member.Parse(rec.Transcript)
 		}
@@ -191,16 +192,16 @@ func (st *Store) writeLocks() {
 	if st.writing || len(st.unwritten) == 0 {
 		return
 	}
-	n := groupSize(len(st.unwritten), func(i int) int { return len(st.unwritten[i].Transcript.Bytes) })
+	n := transcripts.GroupSize(len(st.unwritten), func(i int) int { return len(st.unwritten[i].Transcript.Bytes) })
 	group := slices.Clone(st.unwritten[:n])
 	st.writing, st.unwritten = true, slices.Delete(st.unwritten, 0, n)
 	var err error
 	st.host.Work(host.IO, func() {
-		entries := make([]entry, len(group))
+		entries := make([]transcripts.Entry, len(group))
 		for i, l := range group {
-			entries[i] = newEntry(l.Transcript.ID, &dkg.Record{Endorsements: l.Checked, Transcript: l.Transcript.Bytes})
+			entries[i] = transcripts.NewEntry(l.Transcript.ID, &dkg.Record{Endorsements: l.Checked, Transcript: l.Transcript.Bytes})
 		}
-		_, err = st.Files.pending.write(st.Files.disk, entries)
+		_, err = st.Files.pending.Write(st.Files.disk, entries)
 	}, func() {
 		if st.writing = false; err != nil {
 			st.host.Log().Error("cannot write a key transcript; refusing to make keys", "err", err)
@@ -228,13 +229,13 @@ func (st *Store) sweepLocks() {
 	if st.writing {
 		return
 	}
-	idle := st.Files.pending.idle(st.awaited)
+	idle := st.Files.pending.Idle(st.awaited)
 	if len(idle) == 0 {
 		return
 	}
 	var err error
 	st.writing = true
-	st.host.Work(host.IO, func() { err = st.Files.pending.sweep(st.Files.disk, idle) }, func() {
+	st.host.Work(host.IO, func() { err = st.Files.pending.Sweep(st.Files.disk, idle) }, func() {
 		if st.writing = false; err != nil {
 			st.host.Log().Warn("cannot remove a superseded key transcript", "err", err)
 		}

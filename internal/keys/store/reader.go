@@ -9,13 +9,14 @@ import (
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/transcripts"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Reader reads the certified transcripts in a party's data directory. It takes
 // no lock and writes nothing, so the party may be running.
 type Reader struct {
-	certified *transcripts
+	certified *transcripts.Dir
 	// Known is how many runs the party's other logs name. Each of those is among the IDs, even if it is lost.
 	Known int
 }
@@ -26,18 +27,22 @@ type Reader struct {
 func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []ident.Digest, error) {
 	from, box := readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell)
 	held := knownRuns(from, box) // first, since a running party writes them last
-	r := &Reader{certified: newTranscripts(from, box, transcriptDir), Known: len(held)}
-	found, err := r.certified.load()
+	r := &Reader{certified: transcripts.New(from, box, transcriptDir), Known: len(held)}
+	found, err := r.certified.Load()
+	listed := map[ident.Digest]bool{}
+	for _, id := range found.IDs {
+		listed[id] = true
+	}
 	for _, id := range held {
-		if _, known := r.certified.places[id]; !known {
-			r.certified.places[id], found.ids = nil, append(found.ids, id)
+		if !listed[id] {
+			listed[id], found.IDs = true, append(found.IDs, id)
 		}
 	}
-	return r, found.ids, err
+	return r, found.IDs, err
 }
 
 // knownRuns is the runs in as much of the other two logs as can be read.
-func knownRuns(from readable, box *seal.Box) (ids []ident.Digest) {
+func knownRuns(from transcripts.Source, box *seal.Box) (ids []ident.Digest) {
 	_, _ = readConfirmations(&frames{box: box, dir: confirmedDir}, from, func(c *confirmation) { ids = append(ids, c.runs...) })
 	_, _ = readShares(&frames{box: box, dir: shareDir}, from, func(s *shareSet) { ids = append(ids, s.id) })
 	return ids
@@ -45,7 +50,7 @@ func knownRuns(from readable, box *seal.Box) (ids []ident.Digest) {
 
 // Read returns a transcript with its certificate.
 func (r *Reader) Read(id ident.Digest) (*dkg.Record, error) {
-	rec, _, err := r.certified.read(id)
+	rec, _, err := r.certified.Read(id)
 	return rec, err
 }
 
@@ -87,7 +92,7 @@ func (d readOnly) List(dir string) (files []host.File, _ error) {
 func ListIDs(root fs.FS, dir string) (ids []ident.Digest, err error) {
 	files, err := readOnly{root}.List(dir)
 	for _, f := range files {
-		if id, ok := parseName(f.Name); ok {
+		if id, ok := transcripts.ParseName(f.Name); ok {
 			ids = append(ids, id)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/transcripts"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -161,20 +162,20 @@ func (st *Store) loadShares() {
 }
 
 func (st *Store) loadTranscripts() {
-	found, err := st.Files.certified.load()
+	found, err := st.Files.certified.Load()
 	if err != nil {
 		st.host.Log().Warn("cannot list key transcripts", "err", err)
 	}
-	st.diskBytes += found.bytes
-	for _, id := range found.ids {
+	st.diskBytes += found.Bytes
+	for _, id := range found.IDs {
 		if r := st.byID[id]; r != nil {
 			r.lost = false
 		} else {
 			st.toRebuild, st.rebuilds[id] = append(st.toRebuild, id), true
 		}
 	}
-	if len(found.damaged) > 0 || slices.ContainsFunc(st.Runs(), func(r *Run) bool { return r.lost }) {
-		st.host.Log().Warn("a key transcript is damaged, missing or half written; peers will be asked for what is lacking", "files", found.damaged)
+	if len(found.Damaged) > 0 || slices.ContainsFunc(st.Runs(), func(r *Run) bool { return r.lost }) {
+		st.host.Log().Warn("a key transcript is damaged, missing or half written; peers will be asked for what is lacking", "files", found.Damaged)
 	}
 }
 
@@ -241,7 +242,7 @@ func (st *Store) save() {
 	if st.saving || len(st.unsaved) == 0 || st.host.Now() < st.saveAfter {
 		return
 	}
-	runs := slices.Clone(st.unsaved[:groupSize(len(st.unsaved), func(i int) int { return st.unsaved[i].unsaved.size() })])
+	runs := slices.Clone(st.unsaved[:transcripts.GroupSize(len(st.unsaved), func(i int) int { return st.unsaved[i].unsaved.size() })])
 	st.saving, st.unsaved = true, st.unsaved[len(runs):]
 	group := make([]*writes, len(runs))
 	for i, r := range runs {
@@ -307,7 +308,7 @@ func (st *Store) rebuild() {
 		var err error
 		st.host.Work(host.Refill, func() {
 			var rec *dkg.Record
-			if rec, file, err = st.Files.certified.read(id); err == nil {
+			if rec, file, err = st.Files.certified.Read(id); err == nil {
 				got, err = st.Files.Recover(rec)
 			}
 		}, func() {
@@ -327,7 +328,7 @@ func (st *Store) rebuild() {
 
 // Read passes done the record of each run, or nil where the disk has lost it.
 func (st *Store) Read(runs []*Run, done func([]*dkg.Record)) {
-	records, errs, inRAM := make([]*dkg.Record, len(runs)), make([]error, len(runs)), make([]entry, len(runs))
+	records, errs, inRAM := make([]*dkg.Record, len(runs)), make([]error, len(runs)), make([]transcripts.Entry, len(runs))
 	for i, r := range runs {
 		if r.unsaved != nil {
 			inRAM[i] = r.unsaved.transcript
@@ -336,7 +337,7 @@ func (st *Store) Read(runs []*Run, done func([]*dkg.Record)) {
 	st.UseDisk(func() {
 		for i, r := range runs {
 			if inRAM[i] != nil {
-				records[i], errs[i] = inRAM[i].record()
+				records[i], errs[i] = inRAM[i].Record()
 			} else {
 				records[i], errs[i] = st.Files.Read(r.ID)
 			}
@@ -370,7 +371,7 @@ func (st *Store) scrub() {
 	st.scrubbing = true
 	read := func() { st.Read(batch, func([]*dkg.Record) { st.scrubbing = false }) }
 	if st.scrubAfter > 0 {
-		st.UseDisk(st.Files.certified.notice, read)
+		st.UseDisk(st.Files.certified.Notice, read)
 	} else {
 		read()
 	}

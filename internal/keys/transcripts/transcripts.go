@@ -1,7 +1,9 @@
-package store
+// Package transcripts keeps sealed key transcripts in a directory of logs, with one sync for a group of them.
+package transcripts
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,11 +21,13 @@ import (
 	"keelway.example/oncesig/internal/host/pages"
 )
 
+// LogSuffix ends the name of every log.
+const LogSuffix = ".v2.log"
+
 // A log is groups of pages, each written with one sync: a page of contents, then a
 // page for each transcript. The contents only spare a start from reading the rest.
 const (
-	logSuffix = ".v2.log"
-	logBytes  = 16 << 20 // past which a new log is begun
+	logBytes = 16 << 20 // past which a new log is begun
 
 	pageContents   = 1
 	pageTranscript = 2
@@ -32,23 +36,25 @@ const (
 	groupEntries = 4096
 )
 
-// entry is a transcript with its endorsements, as a page holds it.
-type entry []byte
+// Entry is a transcript with its endorsements, as a page holds it.
+type Entry []byte
 
-func newEntry(id ident.Digest, rec *dkg.Record) entry {
+// NewEntry encodes a record.
+func NewEntry(id ident.Digest, rec *dkg.Record) Entry {
 	return codec.Append(append(append(make([]byte, 0, len(rec.Transcript)+1024), pageTranscript), id[:]...), rec.Fields)
 }
 
-func (e entry) sound() bool      { return len(e) > len(ident.Digest{}) && e[0] == pageTranscript }
-func (e entry) id() ident.Digest { return ident.Digest(e[1:]) }
+func (e Entry) sound() bool      { return len(e) > len(ident.Digest{}) && e[0] == pageTranscript }
+func (e Entry) id() ident.Digest { return ident.Digest(e[1:]) }
 
-func (e entry) record() (*dkg.Record, error) {
+// Record decodes the entry.
+func (e Entry) Record() (*dkg.Record, error) {
 	rec := new(dkg.Record)
 	return rec, codec.Decode(e[1+len(ident.Digest{}):], rec.Fields)
 }
 
-// groupSize is how many of n waiting items make the next group.
-func groupSize(n int, size func(i int) int) (count int) {
+// GroupSize is how many of n waiting items make the next group.
+func GroupSize(n int, size func(i int) int) (count int) {
 	for bytes := 0; count < min(n, groupEntries) && bytes < groupBytes; count++ {
 		bytes += size(count)
 	}
@@ -82,17 +88,17 @@ type place struct {
 	size   int
 }
 
-// readable is the part of host.Disk that reading a directory of logs needs.
-type readable interface {
+// Source is the part of host.Disk that reading a directory of logs needs.
+type Source interface {
 	pages.Source
 	Read(name string) ([]byte, error)
 	List(dir string) ([]host.File, error)
 }
 
-// transcripts is a directory of them. Its methods block, except for idle. Any may run
-// at once, but for write and sweep, which take turns.
-type transcripts struct {
-	from readable
+// Dir is a directory of transcripts. Its methods block, except for Idle. Any may run
+// at once, but for Write and Sweep, which take turns.
+type Dir struct {
+	from Source
 	box  *seal.Box
 	dir  string // which is also the sealed kind
 
@@ -106,54 +112,55 @@ type transcripts struct {
 	size int64 // of open
 }
 
-func newTranscripts(from readable, box *seal.Box, dir string) *transcripts {
-	return &transcripts{from: from, box: box, dir: dir, places: map[ident.Digest][]place{}, files: map[string]bool{}}
+// New returns a directory that has not been loaded yet.
+func New(from Source, box *seal.Box, dir string) *Dir {
+	return &Dir{from: from, box: box, dir: dir, places: map[ident.Digest][]place{}, files: map[string]bool{}}
 }
 
-func (r *transcripts) pages(file string) pages.File {
+func (r *Dir) pages(file string) pages.File {
 	return pages.File{Box: r.box, Kind: r.dir, Name: file}
 }
 
 func logNumber(name string) (uint64, bool) {
-	digits, ok := strings.CutSuffix(name, logSuffix)
+	digits, ok := strings.CutSuffix(name, LogSuffix)
 	n, err := strconv.ParseUint(digits, 10, 63)
 	return n, ok && err == nil
 }
 
-// survey is what load found.
-type survey struct {
-	ids     []ident.Digest // oldest first
-	bytes   int64
-	damaged []string // files with parts that are of no use, as after a power cut
+// Survey is what Load found.
+type Survey struct {
+	IDs     []ident.Digest // oldest first
+	Bytes   int64
+	Damaged []string // files with parts that are of no use, as after a power cut
 }
 
-// load finds the transcripts. No other call may be under way. After an error, the
-// survey has what the other files hold.
-func (r *transcripts) load() (s survey, err error) {
+// Load finds the transcripts. No other call may be under way. After an error, the
+// Survey has what the other files hold.
+func (r *Dir) Load() (s Survey, err error) {
 	clear(r.places)
 	files, err := r.from.List(r.dir)
 	found := func(id ident.Digest, at place) {
 		if r.places[id] = append(r.places[id], at); len(r.places[id]) == 1 {
-			s.ids = append(s.ids, id)
+			s.IDs = append(s.IDs, id)
 		}
 	}
 	for _, f := range files {
-		if id, ok := parseName(f.Name); ok {
+		if id, ok := ParseName(f.Name); ok {
 			file := r.dir + "/" + f.Name
 			found(id, place{file: file})
-			r.files[file], s.bytes = true, s.bytes+f.Size
+			r.files[file], s.Bytes = true, s.Bytes+f.Size
 		}
 	}
 	for _, f := range files {
 		if _, ok := logNumber(f.Name); ok {
 			file := r.dir + "/" + f.Name
 			whole, failed := r.index(file, f.Size, found)
-			if s.bytes += f.Size; failed != nil {
+			if s.Bytes += f.Size; failed != nil {
 				err = errors.Join(err, failed)
 				continue
 			}
 			if r.files[file] = true; !whole {
-				s.damaged = append(s.damaged, file)
+				s.Damaged = append(s.Damaged, file)
 			}
 		}
 	}
@@ -161,7 +168,7 @@ func (r *transcripts) load() (s survey, err error) {
 }
 
 // index goes from one page of contents to the next. Where that fails, it reads every page.
-func (r *transcripts) index(file string, size int64, found func(ident.Digest, place)) (whole bool, _ error) {
+func (r *Dir) index(file string, size int64, found func(ident.Digest, place)) (whole bool, _ error) {
 	var reader pages.Reader
 	offset := int64(0)
 	for offset < size {
@@ -169,8 +176,8 @@ func (r *transcripts) index(file string, size int64, found func(ident.Digest, pl
 		page, err := reader.Read(r.from, r.pages(file), size, offset, 256)
 		if errors.Is(err, pages.ErrDamaged) || err == nil && codec.Decode(page, group.fields) != nil {
 			_, err = reader.Scan(r.from, r.pages(file), size, offset, func(offset int64, page []byte) error {
-				if entry(page).sound() {
-					found(entry(page).id(), place{file, offset, len(page) + pages.Overhead})
+				if Entry(page).sound() {
+					found(Entry(page).id(), place{file, offset, len(page) + pages.Overhead})
 				}
 				return nil
 			})
@@ -190,8 +197,8 @@ func (r *transcripts) index(file string, size int64, found func(ident.Digest, pl
 	return offset == size, nil
 }
 
-// read returns the newest sound copy of a transcript, and the file that it is in.
-func (r *transcripts) read(id ident.Digest) (rec *dkg.Record, file string, err error) {
+// Read returns the newest sound copy of a transcript, and the file that it is in.
+func (r *Dir) Read(id ident.Digest) (rec *dkg.Record, file string, err error) {
 	r.mu.Lock()
 	places := r.places[id]
 	r.mu.Unlock()
@@ -203,10 +210,10 @@ func (r *transcripts) read(id ident.Digest) (rec *dkg.Record, file string, err e
 		file = at.file
 		r.end(file)
 	}
-	return nil, "", fmt.Errorf("%s: transcript %s: %w", file, Short(id), err)
+	return nil, "", fmt.Errorf("%s: transcript %x: %w", file, id[:8], err)
 }
 
-func (r *transcripts) readAt(id ident.Digest, at place) (*dkg.Record, error) {
+func (r *Dir) readAt(id ident.Digest, at place) (*dkg.Record, error) {
 	if at.size == 0 {
 		sealed, err := r.from.Read(at.file)
 		if err != nil {
@@ -223,14 +230,14 @@ func (r *transcripts) readAt(id ident.Digest, at place) (*dkg.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if e := entry(page); e.sound() && e.id() == id {
-		return e.record()
+	if e := Entry(page); e.sound() && e.id() == id {
+		return e.Record()
 	}
 	return nil, pages.ErrDamaged
 }
 
 // end sees to it that nothing more is written to a file.
-func (r *transcripts) end(file string) {
+func (r *Dir) end(file string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.open == file {
@@ -238,8 +245,8 @@ func (r *transcripts) end(file string) {
 	}
 }
 
-// write adds a group of transcripts durably, and returns the bytes that they take.
-func (r *transcripts) write(d host.Disk, entries []entry) (int, error) {
+// Write adds a group of transcripts durably, and returns the bytes that they take.
+func (r *Dir) Write(d host.Disk, entries []Entry) (int, error) {
 	if len(entries) == 0 {
 		return 0, nil
 	}
@@ -282,7 +289,7 @@ func (r *transcripts) write(d host.Disk, entries []entry) (int, error) {
 }
 
 // log returns the open log, and begins one if need be.
-func (r *transcripts) log() (string, error) {
+func (r *Dir) log() (string, error) {
 	r.mu.Lock()
 	open := r.open
 	r.mu.Unlock()
@@ -301,13 +308,13 @@ func (r *transcripts) log() (string, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.open, r.size = fmt.Sprintf("%s/%010d%s", r.dir, last+1, logSuffix), 0
+	r.open, r.size = fmt.Sprintf("%s/%010d%s", r.dir, last+1, LogSuffix), 0
 	return r.open, nil
 }
 
-// idle forgets the transcripts that are not wanted, and returns the files that are
+// Idle forgets the transcripts that are not wanted, and returns the files that are
 // then left with none. It is for a step, while nothing is being written.
-func (r *transcripts) idle(wanted func(ident.Digest) bool) []string {
+func (r *Dir) Idle(wanted func(ident.Digest) bool) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.places, func(id ident.Digest, _ []place) bool { return !wanted(id) })
@@ -320,8 +327,8 @@ func (r *transcripts) idle(wanted func(ident.Digest) bool) []string {
 	return slices.Sorted(maps.Keys(idle))
 }
 
-// sweep removes files that idle returned.
-func (r *transcripts) sweep(d host.Disk, files []string) (err error) {
+// Sweep removes files that Idle returned.
+func (r *Dir) Sweep(d host.Disk, files []string) (err error) {
 	for _, file := range files {
 		r.forget(file)
 		err = errors.Join(err, d.Remove(file))
@@ -329,15 +336,15 @@ func (r *transcripts) sweep(d host.Disk, files []string) (err error) {
 	return err
 }
 
-func (r *transcripts) forget(file string) {
+func (r *Dir) forget(file string) {
 	r.end(file)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.files, file)
 }
 
-// notice forgets what lay in files that have gone. Reading would not show that, while they are open.
-func (r *transcripts) notice() {
+// Notice forgets what lay in files that have gone. Reading would not show that, while they are open.
+func (r *Dir) Notice() {
 	r.mu.Lock()
 	gone := maps.Clone(r.files)
 	r.mu.Unlock()
@@ -356,4 +363,13 @@ func (r *transcripts) notice() {
 	for id, places := range r.places {
 		r.places[id] = slices.DeleteFunc(slices.Clone(places), func(at place) bool { return gone[at.file] })
 	}
+}
+
+// ParseName returns the ID that a file is named after, if any.
+func ParseName(name string) (ident.Digest, bool) {
+	id, err := hex.DecodeString(name)
+	if err != nil || len(id) != len(ident.Digest{}) {
+		return ident.Digest{}, false
+	}
+	return ident.Digest(id), true
 }
