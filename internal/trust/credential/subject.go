@@ -3,6 +3,8 @@ package credential
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
+	"sync"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -45,21 +47,35 @@ const (
 )
 
 // Calls is the subject of some requests to sign or to look up, as they were sent.
-func Calls(calls ...*pb.Call) (subject Subject) {
-	h := sha256.New()
-	b := append(make([]byte, 0, 1024), "calls"...)
+func Calls(calls ...*pb.Call) Subject {
+	h := hashers.Get().(*hasher)
+	defer hashers.Put(h)
+	return h.calls(calls...)
+}
+
+// hasher is the memory for working out a subject. A stream needs one for each message.
+type hasher struct {
+	hash.Hash
+	text, batch []byte
+	sum         Subject
+}
+
+var hashers = sync.Pool{New: func() any { return &hasher{Hash: sha256.New()} }}
+
+func (h *hasher) calls(calls ...*pb.Call) Subject {
+	h.Reset()
+	h.text = append(h.text[:0], "calls"...)
 	for _, call := range calls {
 		kind := kindSign
 		if call.GetLookup() {
 			kind = kindLookup
 		}
-		b = appendCall(b, kind, call)
-		h.Write(b)
-		b = b[:0]
+		h.Write(h.text)
+		h.text = appendCall(h.text[:0], kind, call)
 	}
-	h.Write(b)
-	h.Sum(subject[:0])
-	return subject
+	h.Write(h.text)
+	h.Sum(h.sum[:0])
+	return h.sum
 }
 
 // LookupMessage is the subject of a lookup that gives key and message.
@@ -74,11 +90,13 @@ func Cancel(call *pb.Call) Subject {
 
 // Batch is the subject of a batch on a stream: its calls, and what it says of earlier tries.
 func Batch(batch *pb.CallBatch) Subject {
-	calls := Calls(batch.Calls...)
+	h := hashers.Get().(*hasher)
+	defer hashers.Put(h)
+	calls := h.calls(batch.Calls...)
 	if !batch.Concludes() {
 		return calls
 	}
-	b := append(append(make([]byte, 0, 1024), "batch"...), calls[:]...)
+	b := append(append(h.batch[:0], "batch"...), calls[:]...)
 	for _, tries := range [][]*pb.Try{batch.Taken, batch.Abandoned} {
 		b = binary.BigEndian.AppendUint32(b, uint32(len(tries)))
 		for _, try := range tries {
@@ -86,9 +104,10 @@ func Batch(batch *pb.CallBatch) Subject {
 		}
 	}
 	for _, over := range batch.HandOvers {
-		call := Calls(over.GetCall())
+		call := h.calls(over.GetCall())
 		b = appendField(append(b, call[:]...), over.GetSignature())
 	}
+	h.batch = b
 	return sha256.Sum256(b)
 }
 
@@ -128,7 +147,8 @@ func NewStream(cluster ident.ClusterID, key *approval.Key, challenge []byte) *St
 func (s *Stream) next(batch *pb.CallBatch) ident.Digest {
 	s.batches++
 	subject := Batch(batch)
-	return approval.Other(s.cluster, "batch proof", append(binary.BigEndian.AppendUint64(subject[:], s.batches), s.challenge...))
+	text := binary.BigEndian.AppendUint64(append(make([]byte, 0, 128), subject[:]...), s.batches)
+	return approval.Other(s.cluster, "batch proof", append(text, s.challenge...))
 }
 
 // Prove sets the proof of the next batch, and returns that batch. A nil stream has no proofs.

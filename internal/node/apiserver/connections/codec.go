@@ -52,6 +52,9 @@ func (codec) Unmarshal(data mem.BufferSlice, target any) error {
 			return nil
 		}
 	}
+	if batch, ok := d.into.(*Batch); ok && batch.read(whole.ReadOnlyData()) {
+		return nil
+	}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(whole.ReadOnlyData(), d.into); err != nil {
 		d.no = refusal.Invalid("body", "not the protobuf message that this call takes, or its text is not UTF-8")
 	}

@@ -204,10 +204,12 @@ func (s *stream) read() bool {
 	if !room && (!s.lasted(&s.crowded, burst) || s.owedCalls >= 2*maxOwedCalls) {
 		return false
 	}
-	var batch *pb.CallBatch
-	if batch, s.last = s.wire.Recv(); s.last != nil {
+	received := connections.NewBatch()
+	defer received.Release()
+	if s.last = s.wire.RecvMsg(received); s.last != nil {
 		return false
 	}
+	batch := &received.CallBatch
 	s.starved = time.Time{}
 	if no := s.take(batch, room); no != nil {
 		s.last = no
@@ -377,7 +379,10 @@ func (s *stream) write() (sent bool, _ error) {
 	}
 	batch := s.greeting
 	if batch == nil {
-		batch = &pb.AnswerBatch{Answers: s.settle(), PeriodMicros: s.pace.period, DueMicros: s.pace.due}
+		out := outgoings.Get().(*outgoing)
+		defer out.release() // SendMsg has encoded it by then
+		batch = &out.batch
+		batch.Answers, batch.PeriodMicros, batch.DueMicros = s.settle(out), s.pace.period, s.pace.due
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
 	batch.Stamp, batch.Ready, batch.Behind = now.stamp, now.ready, now.behind
@@ -389,29 +394,47 @@ func (s *stream) write() (sent bool, _ error) {
 
 const hintSize = 2 * len(curve.Eighth{})
 
+// outgoing is the memory of one batch of answers, which is used again.
+type outgoing struct {
+	batch   pb.AnswerBatch
+	slab    []pb.Answer
+	hints   []byte
+	cause   *service.Refusal // the last that was sent
+	refusal *pb.Refusal
+}
+
+var outgoings = sync.Pool{New: func() any { return new(outgoing) }}
+
+func (out *outgoing) release() {
+	clear(out.slab)
+	clear(out.batch.Answers)
+	out.batch, out.slab = pb.AnswerBatch{Answers: out.batch.Answers[:0]}, out.slab[:0]
+	outgoings.Put(out)
+}
+
 // settle takes one batch of answers out of what the stream owes.
-func (s *stream) settle() []*pb.Answer {
+func (s *stream) settle(out *outgoing) []*pb.Answer {
 	n := min(len(s.rejected), pb.MaxBatchCalls)
-	slab := make([]pb.Answer, min(len(s.ready), pb.MaxBatchCalls-n))
-	answers := append(make([]*pb.Answer, 0, n+len(slab)), s.rejected[:n]...)
+	most := min(len(s.ready), pb.MaxBatchCalls-n)
+	out.slab, out.hints = slices.Grow(out.slab, most)[:most], slices.Grow(out.hints, most*hintSize)
+	slab, hints, answers := out.slab, out.hints, append(out.batch.Answers, s.rejected[:n]...)
 	crowded, weighed, size := 0, 0, 0
 	for _, answer := range answers {
 		if answer.Refusal == errCrowded.Body || answer.Refusal == errStopping.Body {
 			crowded++
 		}
 	}
-	var hints []byte
 	offered := false
 	for i := 0; i < len(slab) && size < pb.MaxRequestBytes; i++ {
 		call := s.ready[i]
-		if fillAnswer(&slab[i], call); call.Refusal != nil {
+		if out.fill(&slab[i], call); call.Refusal != nil {
 			s.api.refusals.note(s.pass.Caller, call, "", slab[i].Refusal)
 		} else {
 			s.pass.Served()
 			offered = offered || call.Try != ident.Try{}
 		}
 		if s.hints && call.Hint != nil && call.Refusal == nil {
-			hints = append(append(slices.Grow(hints, (len(slab)-i)*hintSize), call.Hint.R[:]...), call.Hint.Key[:]...)
+			hints = append(append(hints, call.Hint.R[:]...), call.Hint.Key[:]...)
 			slab[i].Hint = hints[len(hints)-hintSize:]
 		}
 		answers, weighed, size = append(answers, &slab[i]), weighed+weight(call), size+len(slab[i].Message)
@@ -435,10 +458,14 @@ func rest[T any](queue []T, n int) []T {
 	return queue[n:]
 }
 
-func fillAnswer(answer *pb.Answer, call *service.Call) {
+func (out *outgoing) fill(answer *pb.Answer, call *service.Call) {
 	answer.Ref = call.Ref
 	if call.Refusal != nil {
-		answer.Refusal = refusal.Of(call.Refusal).Body
+		// In an overload nearly every call gets the same one.
+		if call.Refusal != out.cause {
+			out.cause, out.refusal = call.Refusal, refusal.Of(call.Refusal).Body
+		}
+		answer.Refusal = out.refusal
 		return
 	}
 	answer.Signature = call.Signature[:]
