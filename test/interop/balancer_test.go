@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -157,11 +158,17 @@ func TestTheBalancerHidesAFrozenAndADeadGateway(t *testing.T) {
 	b.Signal(syscall.SIGCONT, b.Coordinators[0])
 }
 
+var (
+	balancerConns = flag.Int("balancer-conns", 9500, "connections in BenchmarkBalancer")
+	balancerRate  = flag.Int("balancer-rate", 10_000, "calls a second in BenchmarkBalancer")
+)
+
 // BenchmarkBalancer gives the share of first tries that were signed within 250 ms of when they were
 // due: before a fault of one gateway, in the ten seconds around it, and from a second after it.
-// Run it with -benchtime 1x. It needs 20,000 descriptors and about 16 cores.
+// Run it with -benchtime 1x. By default it needs 20,000 descriptors and about 16 cores.
 func BenchmarkBalancer(t *testing.B) {
-	const conns, perSecond, half, after = 9500, 10_000, 5 * time.Second, 10 * time.Second
+	conns, perSecond := *balancerConns, *balancerRate
+	const half, after = 5 * time.Second, 10 * time.Second
 	for name, fault := range map[string]func(*balanced){
 		"dies":    func(b *balanced) { b.Kill(b.Coordinators[0]) },
 		"stops":   func(b *balanced) { b.Stop(b.Coordinators[0]) },
@@ -202,7 +209,7 @@ func BenchmarkBalancer(t *testing.B) {
 			for c, caller := range callers {
 				calling.Go(func() {
 					for i := c; i < len(good); i += conns {
-						due := began.Add(time.Duration(i) * time.Second / perSecond)
+						due := began.Add(time.Duration(i) * time.Second / time.Duration(perSecond))
 						time.Sleep(time.Until(due))
 						err := b.sign(caller, fmt.Sprint(i))
 						if good[i] = err == nil && time.Since(due) <= 250*time.Millisecond; err != nil && failed.Add(1) == 1 {
