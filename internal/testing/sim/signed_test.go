@@ -101,6 +101,22 @@ func TestAFileThatIsMerelyClaimedCostsOnlyItsClaimantsAnswer(t *testing.T) {
 	})
 }
 
+// Operator 7 could otherwise stop the rest, by showing each a policy that the others lack.
+func TestPartiesThatHoldDifferentPoliciesOfAnotherStillSign(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypePolicyCopy || pc.to.owner.peer.Party != 4 }
+		w.revoke(func(r *policy.Rules) { r.Disabled = []ident.Key{{1}} }, set(7))
+		w.settle()
+		w.lastFour()
+		w.restart(w.first(1))
+		w.run(5000 * ms)
+		w.require(w.synced(w.first(1)).Policies[7] != w.synced(w.first(4)).Policies[7], "the parties hold the same")
+		w.require(w.first(1).party.Status().Ready, "party 1 does not count a peer that is behind")
+		w.mustCarry(2, c1)
+	})
+}
+
 func TestFourPartiesStartByThemselves(t *testing.T) {
 	scenario(t, func(w *world) {
 		w.open()
