@@ -70,12 +70,20 @@ func (s *sender) acknowledge(now time.Duration, p *packet) error {
 		s.land(now, &s.flights[0])
 		s.arrived += uint64(s.flights[0].length())
 		s.heldUp = max(s.heldUp, now-s.progressAt-s.out.trip.least()-ackDelay)
-		s.flights, s.progressAt, s.nudges = s.flights[1:], now, 0
+		s.flights, s.progressAt, s.nudges = rest(s.flights), now, 0
 	}
 	if p.kind == kindReport {
 		s.review(now, p)
 	}
 	return nil
+}
+
+// rest drops a queue's first item. In the usual case of one at a time, it keeps the array.
+func rest[T any](queue []T) []T {
+	if len(queue) == 1 {
+		return queue[:0]
+	}
+	return queue[1:]
 }
 
 func (s *sender) land(now time.Duration, f *flight) {
