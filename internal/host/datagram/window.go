@@ -63,7 +63,7 @@ type window struct {
 	filled int  // rounds in a row without room
 	still  int  // rounds in which a queue has not moved
 
-	beneathTCP bool // packets go over TCP, where only too much load makes them late
+	beneathTCP bool
 	// steady is the heavy loss that went on when the rate fell, and so is the path's own.
 	steady float64
 	// gotThrough is the rate, in packets a second, at the first of the cuts that heavy loss is causing.
@@ -106,6 +106,9 @@ func (w *window) open(now time.Duration, t *trip) {
 
 // acknowledged notes a round trip, and the fate of the packets since the last one.
 func (w *window) acknowledged(now time.Duration, t *trip, sample time.Duration, packets, lost int) {
+	if w.beneathTCP { // a packet that counts as lost is only late, and each connection has slowed down for it
+		lost = 0
+	}
 	r := &w.round
 	r.low, r.packets, r.lost = min(r.low, sample), r.packets+packets, r.lost+lost
 	if now-r.start >= max(t.smooth, minRound) {
@@ -190,7 +193,7 @@ func (w *window) isSteady(now time.Duration, t *trip, queue time.Duration) bool 
 	}
 	both := tally{float64(r.packets + w.last.packets), float64(r.lost + w.last.lost)}
 	loss := both.lost / both.packets
-	if w.beneathTCP || queue > calmDelay || loss > maxSteadyLoss+heavyLoss || both.packets/(now-w.last.start).Seconds() > w.gotThrough*3/4 && w.size > minWindow {
+	if queue > calmDelay || loss > maxSteadyLoss+heavyLoss || both.packets/(now-w.last.start).Seconds() > w.gotThrough*3/4 && w.size > minWindow {
 		return false
 	}
 	w.steady, w.usual, w.gotThrough, w.filled = min(loss, maxSteadyLoss), both, 0, 0

@@ -44,7 +44,7 @@ func newDatagrams(c *conn, handshake time.Duration) *datagrams {
 		Side: side, Class: datagramClasses[c.class], Secret: secret, Room: socketRoom(),
 		WaitUntil: d.loop.Clock() + min(4*handshake+minDatagramWait, maxDatagramWait),
 		Sink: func(datagrams []byte, size int) {
-			if d.socket != nil {
+			if d.pipes.beside[0] += len(datagrams); d.socket != nil {
 				d.socket.send(datagrams, size)
 			}
 		},
@@ -92,13 +92,16 @@ func (d *datagrams) route(frames []byte) (tls []byte) {
 
 // control takes a frame from the connection's reader.
 func (d *datagrams) control(frame []byte) {
-	if datagram.IsProbe(frame) {
+	probe := datagram.IsProbe(frame)
+	if probe {
 		d.drain()
 	}
 	d.use(func(now time.Duration) {
 		_, known := d.session.ID()
 		d.session.Control(now, frame)
-		d.carried(now, len(frame))
+		if d.carried(now, len(frame)); probe {
+			d.probed(now)
+		}
 		switch id, ok := d.session.ID(); {
 		case known || !ok:
 		case d.conn.dialed:
@@ -130,6 +133,7 @@ func (d *datagrams) read() (more bool) {
 	d.use(func(now time.Duration) {
 		more = d.socket != nil && d.socket.read(func(b []byte) {
 			if d.session.Receive(now, b) {
+				d.pipes.beside[0] += len(b)
 				d.conn.heard()
 			}
 		})

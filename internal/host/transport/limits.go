@@ -48,10 +48,11 @@ const (
 	maxPipes = 16
 	minPipes = 4 // for them to be used
 	// They are opened once TCP carries pipesFromBytes in a tick, on a path long enough for loss to matter.
-	pipesFromBytes = 16 << 10
-	pipesFromTrip  = 2 * time.Millisecond
-	pipePause      = 10 * time.Second // between tries
-	pipeIdleTicks  = 40               // unused beside UDP, before they are closed
+	pipesFromBytes  = 16 << 10
+	pipesFromTrip   = 2 * time.Millisecond
+	pipesFromProbes = 3                // in a tick; a peer that was only paused causes one each way
+	pipePause       = 10 * time.Second // between tries
+	pipeIdleTicks   = 40               // unused beside UDP, before they are closed
 )
 
 // maxKeptBacklog is the largest buffer that a connection keeps between writes. The

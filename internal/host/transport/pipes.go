@@ -40,6 +40,8 @@ type pipes struct {
 	dialAt    time.Duration // the earliest for more
 	bytes     int           // that TCP has carried in this tick, either way
 	idleTicks int
+	probes    int    // in this tick
+	beside    [3]int // bytes that UDP has carried in this tick and those before
 }
 
 // AppendPiped appends a packet as a pipe carries it.
@@ -99,9 +101,18 @@ func (d *datagrams) carried(now time.Duration, bytes int) {
 	}
 }
 
+// probed has pipes opened ahead of need while a busy link is on trial, so that its backlog need not start on TLS alone.
+func (d *datagrams) probed(now time.Duration) {
+	ps := &d.pipes
+	if ps.probes++; ps.probes == pipesFromProbes {
+		d.carried(now, slices.Max(ps.beside[:]))
+	}
+}
+
 // retirePipes is called at each tick.
 func (d *datagrams) retirePipes() {
 	ps := &d.pipes
+	ps.probes, ps.beside = 0, [...]int{0, ps.beside[0], ps.beside[1]}
 	if ps.idleTicks++; ps.bytes > 0 || !d.session.Carrying() {
 		ps.idleTicks = 0
 	}
