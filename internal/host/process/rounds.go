@@ -33,9 +33,9 @@ func (r *rounds) Spare() bool {
 	return true
 }
 
-// lodge gives the loop a Sign job, if those have lately been brief. Waking a worker would take as long as the job.
+// lodge gives the loop a Brief or Sign job, if Sign jobs have lately been brief. Waking a worker would take as long as the job.
 func (j *jobs) lodge() {
-	if j.signTakes > 0 && j.signTakes < briefJob && j.mayStart(host.Sign) {
+	if j.signTakes > 0 && j.signTakes < briefJob && (j.mayStart(host.Brief) || j.mayStart(host.Sign)) {
 		j.lodger.job, _ = j.take()
 	}
 }

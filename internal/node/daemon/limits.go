@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// keptDescriptors are for links to parties (28 for each cell), files and the admin listener.
+	// keptDescriptors are for links to parties (42 for each cell, and some hundreds if UDP is shut), files and the admin listener.
 	keptDescriptors = 1024
 	// maxGarbage is how far the heap may grow between collections, unless half of it is more.
 	maxGarbage = 512 << 20
