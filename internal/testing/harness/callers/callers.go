@@ -34,6 +34,7 @@ const warmUp = 500 * time.Millisecond
 // Job describes the program. Its calls come at Rate, or else from so many goroutines that each wait for their answer.
 type Job struct {
 	Manifest, Secret string
+	Approver         string // its secret, if the policies name one
 	Coordinators     []string
 	Keys             []client.KeyID
 	Rate             float64
@@ -79,6 +80,11 @@ func Serve(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if p.Approver != "" {
+		if p.approver, err = load.LoadApprover(p.Manifest, p.Approver, identity); err != nil {
+			return err
+		}
+	}
 	if p.sdk, err = client.New(client.Config{Access: client.Access{Identity: identity}, Coordinators: p.Coordinators}); err != nil {
 		return err
 	}
@@ -105,10 +111,11 @@ func Serve(ctx context.Context, in io.Reader, out io.Writer) error {
 
 type program struct {
 	Job
-	sdk    *client.Client
-	prefix string
-	draws  []uint32 // of keys
-	serial atomic.Int64
+	sdk      *client.Client
+	approver *client.Approver // or nil
+	prefix   string
+	draws    []uint32 // of keys
+	serial   atomic.Int64
 
 	mu      sync.Mutex
 	latency load.Histogram
@@ -119,8 +126,12 @@ var message = make([]byte, 250)
 func (p *program) sign(ctx context.Context) error {
 	n, began := p.serial.Add(1), time.Now()
 	id, err := p.sdk.NewRequestID(ctx, p.prefix+strconv.FormatInt(n, 36))
+	r := client.Request{ID: id, Key: p.Keys[p.draws[n%int64(len(p.draws))]], Message: message}
+	if err == nil && p.approver != nil {
+		r.Approval, err = p.approver.Approve(r)
+	}
 	if err == nil {
-		_, err = p.sdk.Sign(ctx, id, p.Keys[p.draws[n%int64(len(p.draws))]], message)
+		_, err = p.sdk.SignRequest(ctx, r)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -115,6 +115,18 @@ func TestRunFailsWhenNothingIsServed(t *testing.T) {
 	}
 }
 
+func TestEveryAPICarriesAnApproval(t *testing.T) {
+	for _, api := range []string{"stream", "grpc", "sdk"} { // the workload's second stream is JSON
+		workload := small(t, "", "", `{"from_s": 0, "to_s": 10, "client": 1}, {"from_s": 0, "to_s": 10, "client": 2}`)
+		keep := filepath.Join(t.TempDir(), "run")
+		r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--approver", "--keep", keep)
+		policies := must(filepath.Glob(keep + "/*/*policy*"))
+		if len(policies) == 0 || strings.Count(string(must(os.ReadFile(policies[0]))), "[[client.approver]]") != 2 || r.Refusals["denied"] > 0 {
+			t.Errorf("%s: both clients should need an approver in %v, and have it: %v", api, policies, r.Refusals)
+		}
+	}
+}
+
 func TestCallersAreServedOverTLSAmidEveryNuisance(t *testing.T) {
 	var faults []string
 	for i, by := range strings.Fields("half-grpc half-grpc-keyed half-http half-http-keyed vouch strangers disabled-key unknown-keys") {

@@ -127,7 +127,7 @@ func (f *Fleet) Drive(ctx context.Context, d Drive) (*report.Report, error) {
 
 func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
 	var known keyring.Commitments
-	clients, err := load.Dialers(f.layout(), d.Workload.Clients(), f.tls)
+	clients, err := load.Dialers(f.layout(), d.Workload.Clients(), f.tls, false)
 	if err := errors.Join(err, f.callAny(ctx, "Learnt", false, &known)); err != nil {
 		return nil, err
 	}

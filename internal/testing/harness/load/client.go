@@ -100,7 +100,7 @@ func (c *Client) Probe(ctx context.Context, to Coordinator) error {
 func (c *Client) authorization(of credential.Subject) string { return c.maker.Header(of, time.Now()) }
 
 func (c *Client) call(r *client.Request) *pb.Call {
-	call := &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: c.tags(r)}
+	call := &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: c.tags(r), Approval: r.Approval}
 	if r.Path != "" {
 		call.Path = &r.Path
 	}

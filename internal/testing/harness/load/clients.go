@@ -48,15 +48,21 @@ func Amend(l *dev.Layout, change func(*policy.Rules)) error {
 	return errors.Join(errs...)
 }
 
-// Dialers loads clients 1 to n. trust is for https URLs.
-func Dialers(l *dev.Layout, n int, trust *tls.Config) ([]Dialer, error) {
+// Dialers loads clients 1 to n. trust is for https URLs, and guarded for a layout after [Guard].
+func Dialers(l *dev.Layout, n int, trust *tls.Config, guarded bool) ([]Dialer, error) {
 	dialers := make([]Dialer, n)
 	for i := range dialers {
 		c, err := LoadClient(l.ManifestPath(), secretPath(l, i+1), trust)
 		if err != nil {
 			return nil, err
 		}
-		dialers[i] = c
+		if dialers[i] = c; guarded {
+			approver, err := LoadApprover(l.ManifestPath(), ApproverPath(l), c.Access.Identity)
+			if err != nil {
+				return nil, err
+			}
+			dialers[i] = approvedDialer{c, approver}
+		}
 	}
 	return dialers, nil
 }

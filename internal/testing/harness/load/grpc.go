@@ -77,7 +77,7 @@ func (g *grpcCaller) invoke(ctx context.Context, method string, subject credenti
 func (g *grpcCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
 	var reply pb.SignResponse
 	call := g.client.call(r)
-	request := &pb.SignRequest{Key: call.Key, Path: call.Path, RequestId: &call.RequestId, Message: call.Message, Tags: call.Tags}
+	request := &pb.SignRequest{Key: call.Key, Path: call.Path, RequestId: &call.RequestId, Message: call.Message, Tags: call.Tags, Approval: call.Approval}
 	no, err := g.invoke(ctx, pb.Signer_Sign_FullMethodName, credential.Calls(call), request, &reply)
 	return answer{Signature: reply.Signature, Code: no.GetCode(), Message: no.GetMessage()}, err
 }

@@ -44,12 +44,13 @@ func (c *Client) dialJSON(_ context.Context, to Coordinator, address *url.URL) (
 func (j *jsonCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
 	call := j.client.call(r)
 	body, err := json.Marshal(struct {
-		Key     string  `json:"key"`
-		Path    *string `json:"path,omitempty"`
-		ID      string  `json:"request_id"`
-		Message []byte  `json:"message"`
-		Tags    []byte  `json:"tags"`
-	}{call.Key, call.Path, call.RequestId, call.Message, call.Tags})
+		Key      string  `json:"key"`
+		Path     *string `json:"path,omitempty"`
+		ID       string  `json:"request_id"`
+		Message  []byte  `json:"message"`
+		Tags     []byte  `json:"tags"`
+		Approval []byte  `json:"approval,omitempty"`
+	}{call.Key, call.Path, call.RequestId, call.Message, call.Tags, call.Approval})
 	if err != nil {
 		return answer{}, err
 	}

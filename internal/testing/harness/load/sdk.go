@@ -71,13 +71,7 @@ func (l *sdkLink) Send(r client.Request) error {
 	l.open.Add(1)
 	l.calls.Go(func() {
 		defer l.open.Add(-1)
-		var signature []byte
-		var err error
-		if r.Path == "" {
-			signature, err = l.sdk.Sign(l.ctx, r.ID, r.Key, r.Message)
-		} else {
-			signature, err = l.sdk.SignDerived(l.ctx, r.ID, r.Key, r.Path, r.Message)
-		}
+		signature, err := l.sdk.SignRequest(l.ctx, r)
 		a := client.Answer{Ref: r.Ref, Result: client.Result{Signature: signature}}
 		if a.Refusal, _ = errors.AsType[*client.Refusal](err); err != nil && a.Refusal == nil {
 			a.Refusal = &client.Refusal{Code: client.ErrRetry, Message: err.Error()}

@@ -31,6 +31,7 @@ type Setup struct {
 	Binding   string       `json:"binding"`
 	Cells     int          `json:"cells"`
 	API       workload.API `json:"api"`
+	Approver  bool         `json:"approver,omitempty"`
 	Cores     int          `json:"cores,omitempty"`
 	KeygenS   float64      `json:"keygen_s,omitempty"`
 	KeygenCPU float64      `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted

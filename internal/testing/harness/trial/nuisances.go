@@ -21,6 +21,9 @@ func (t *trial) disableKey(ctx context.Context, user *load.Client) error {
 	if !slices.ContainsFunc(t.Workload.Faults, func(f workload.Fault) bool { return f.Do == workload.Pester }) {
 		return nil
 	}
+	if t.Approver {
+		return errors.New("nuisances carry no approvals, so they cannot be run with --approver")
+	}
 	keys, err := user.Keys(ctx, t.stage.Coordinators(), len(t.keys)+1)
 	if err != nil {
 		return err

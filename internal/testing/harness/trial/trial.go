@@ -39,6 +39,7 @@ type Options struct {
 	Cells       int
 	API         workload.API
 	Connections int
+	Approver    bool   // every request needs a second approver, and has its approval
 	Keep        string // a new directory to work in and leave behind
 	Profiles    string // a directory for CPU profiles
 	Callers     []Caller
@@ -69,9 +70,14 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	if err := load.Enrol(t.stage.Layout, o.Workload.Clients()); err != nil {
 		return nil, err
 	}
+	if o.Approver {
+		if err := load.Guard(t.stage.Layout); err != nil {
+			return nil, err
+		}
+	}
 	m, watch := t.stage.Layout.Cluster.Manifest, t.stage.Watch
 	t.evidence = report.Evidence{Workload: o.Workload, Setup: report.Setup{
-		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Cores: runtime.NumCPU(),
+		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Approver: o.Approver, Cores: runtime.NumCPU(),
 	}}
 	watch.Waits = waits.New(m.Cluster())
 	if slices.Contains(o.Workload.Pass.Always, workload.NoWholeKey) {
@@ -113,7 +119,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	clients, err := load.Dialers(layout, w.Clients(), t.stage.Trust)
+	clients, err := load.Dialers(layout, w.Clients(), t.stage.Trust, t.Approver)
 	if err != nil {
 		return nil, err
 	}

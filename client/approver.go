@@ -1,0 +1,77 @@
+package client
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// Approver is the second client whose word the operators' policies may demand for
+// another client's requests (rule 28). It needs no connection to the cluster, and its
+// secret gives no use of any key. It is safe for concurrent use.
+type Approver struct {
+	identity *Identity
+	client   ident.Client
+}
+
+// NewApprover approves with its own identity the requests of one client. That
+// client's ID is the `id` in its card, and what its [Identity.String] returns.
+func NewApprover(own *Identity, clientID string) (*Approver, error) {
+	id, err := hex.DecodeString(strings.TrimSpace(clientID))
+	switch {
+	case own == nil:
+		return nil, errors.New("an approver needs an identity of its own")
+	case err != nil || len(id) != len(ident.Client{}):
+		return nil, fmt.Errorf("a client's ID is the %d hex digits of `id` in its card", 2*len(ident.Client{}))
+	case ident.Client(id) == own.tagger.Client():
+		return nil, errors.New("a client cannot be its own approver; give the approver's secret and the other client's ID")
+	}
+	return &Approver{own, ident.Client(id)}, nil
+}
+
+// Approve returns the Approval for a request's ID, key, path and message. It judges nothing.
+//
+// An approval cannot be withdrawn. To enforce a limit, count the request durably
+// before handing this out, and give nothing back on the client's word.
+//
+// ErrRetry means that the ID is of a later epoch, whose manifest [Approver.Follow] needs.
+func (a *Approver) Approve(r Request) ([]byte, error) {
+	if no := r.check(); no != nil {
+		return nil, no
+	}
+	id, err := ident.ParseRequestID(string(r.ID))
+	if err != nil {
+		return nil, invalid("request_id", err)
+	}
+	known := a.identity.chain.Load()
+	if known.stopped != nil {
+		return nil, known.stopped
+	}
+	if id.Stamp.Cell >= known.NextCell() {
+		return nil, &Refusal{Code: ErrRetry, Field: "request_id", Message: "this request ID is of a later epoch; the approver needs the latest manifest"}
+	}
+	epoch := known.EpochOf(id.Stamp.Cell)
+	request := approval.Sign(epoch.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message))
+	return a.identity.tagger.AppendTags(make([]byte, 0, len(ident.Tags{})*len(ident.Tag{})), epoch, approval.Second(a.client, request)), nil
+}
+
+// Follow moves on to a manifest if it is a signed successor of the one in use, and never goes
+// back. So the text may come from anyone, such as the client's [Identity.Manifest]. An
+// approver whose identity also serves a connected [Client] follows by itself.
+func (a *Approver) Follow(manifestText []byte) error {
+	m, err := manifest.Parse(manifestText)
+	if err != nil {
+		return fmt.Errorf("manifest: %w", err)
+	}
+	a.identity.follow(m)
+	if known := a.identity.chain.Load(); known.stopped != nil || known.Find(m.Cluster().ID) != nil {
+		return known.stopped
+	}
+	return fmt.Errorf("the manifest of epoch %.8x is no signed successor of the approver's", m.Cluster().ID)
+}
