@@ -8,11 +8,12 @@
 // and ONCESIG_MANIFEST_JSON to a file with the output of `oncesig manifest verify --json`.
 //
 // Files beside JOB stand in for the columns of a job queue.
-import { createPublicKey, randomUUID, verify } from "node:crypto";
+import { createPublicKey, verify } from "node:crypto";
 import * as fs from "node:fs";
-import { basename, dirname } from "node:path";
+import { basename } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Tagger, type Call } from "./approval.js";
+import { once } from "./once.js";
 
 class Refusal extends Error {
   constructor(
@@ -87,27 +88,6 @@ function call<Reply>(path: string, request?: Request): Promise<Reply> {
     reject(cause);
   });
   return outcome.finally(() => ended.abort());
-}
-
-// Returns the value stored at path, first storing one if there is none. Of two
-// workers that race, both get the winner's. In SQL this is
-// UPDATE jobs SET id = COALESCE(id, $1) WHERE ... RETURNING id.
-async function once(path: string, makeValue: () => Promise<string>): Promise<string> {
-  if (!fs.existsSync(path)) {
-    const draft = `${path}.${randomUUID()}`;
-    fs.writeFileSync(draft, await makeValue(), { flush: true });
-    try {
-      fs.linkSync(draft, path);
-    } catch (error) {
-      if ((error as NodeJS.ErrnoException).code !== "EEXIST") throw error;
-    } finally {
-      fs.unlinkSync(draft);
-    }
-    const dir = fs.openSync(dirname(path), "r");
-    fs.fsyncSync(dir);
-    fs.closeSync(dir);
-  }
-  return fs.readFileSync(path, "utf8");
 }
 
 function check(key: string, message: Buffer, signature: string): string {

@@ -1,0 +1,22 @@
+// Times the approver's two dearest steps: the durable count, with a new file at the given path, and the parser.
+import { randomBytes } from "node:crypto";
+import * as kit from "@solana/kit";
+import { Ledger } from "./ledger.js";
+import { addressOf, build, parse } from "./payment.js";
+
+async function time(what: string, callers: number, step: (n: number) => unknown) {
+  let done = 0;
+  const end = Date.now() + 2000;
+  const caller = async () => {
+    while (Date.now() < end) await step(done++);
+  };
+  await Promise.all(Array.from({ length: callers }, caller));
+  console.log(`${what}, ${callers} at once: ${Math.round(done / 2)} a second`);
+}
+
+const ledger = new Ledger(process.argv[2]);
+for (const callers of [1, 300]) await time("count", callers, (n) => ledger.count(`${callers}/${n}`.padStart(44), 1n, 1n << 60n));
+
+const anyone = () => addressOf(randomBytes(32).toString("hex"));
+const message = build({ from: anyone(), to: anyone(), lamports: 1n, memo: "payout-1042", blockhash: kit.blockhash(anyone()) });
+await time("parse", 1, () => parse(message));
