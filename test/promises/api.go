@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/client"
 )
@@ -66,6 +67,7 @@ type reply struct {
 	Suggested string `json:"suggested_request_id"`
 	Stamp     string
 	Signature []byte
+	Outcome   outcome
 	Key       string
 	Path      string
 	Child     string `json:"id"`
@@ -128,6 +130,10 @@ func (c *call) pathAndBody(cursor string) (string, []byte) {
 	switch c.Kind {
 	case signCall:
 		return "/v1/sign", must(json.Marshal(c.request()))
+	case matchCall:
+		return "/v1/lookup", must(json.Marshal(c.request()))
+	case cancelCall:
+		return "/v1/cancel", must(json.Marshal(c.request()))
 	case childCall:
 		return "/v1/keys/" + c.Key + "?path=" + url.QueryEscape(c.Path), nil
 	case lookupCall:
@@ -176,7 +182,7 @@ func (a *api) viaHTTP(c *call, cursor string) error {
 
 func (c *call) take(r reply) {
 	c.Signature, c.GotID, c.GotKey, c.GotPath = r.Signature, r.ID, cmp.Or(r.Key, r.Child), r.Path
-	c.Stamped, c.Disabled = r.Stamp != "", c.Disabled || r.Disabled
+	c.Stamped, c.Disabled, c.Outcome = r.Stamp != "", c.Disabled || r.Disabled, r.Outcome
 	for _, k := range r.Keys {
 		c.Keys, c.Disabled = append(c.Keys, k.key), c.Disabled || k.Disabled
 	}
@@ -215,22 +221,37 @@ func (a *api) exchange(via node, header http.Header, path string, body []byte) (
 var sdkErrors = map[error]code{
 	client.ErrRetry: retry, client.ErrConflict: conflict, client.ErrOutcomeUnknown: outcomeUnknown, client.ErrDenied: denied,
 	client.ErrUnknownKey: unknownKey, client.ErrInvalid: invalid, client.ErrNotFound: notFound,
-	client.ErrMessageDropped: dropped,
+	client.ErrMessageDropped: dropped, client.ErrMessageNeeded: needed, client.ErrCancelled: cancelled,
 }
 
 func viaSDK(s *client.Client, c *call) {
 	var err error
 	ctx, id, key := context.Background(), client.RequestID(c.ID), must(client.ParseKeyID(c.Key))
-	if c.Path == "" {
-		c.Signature, err = s.Sign(ctx, id, key, c.Message.bytes())
-	} else {
-		c.Signature, err = s.SignDerived(ctx, id, key, c.Path, c.Message.bytes())
+	if c.Impatience > 0 {
+		var withdraw context.CancelFunc
+		ctx, withdraw = context.WithCancel(ctx)
+		defer withdraw()
+		defer time.AfterFunc(c.Impatience, withdraw).Stop()
+	}
+	request := client.Request{ID: id, Key: key, Path: c.Path, Message: c.Message.bytes()}
+	switch {
+	case c.Kind == matchCall:
+		c.Signature, err = s.LookupMessage(ctx, request)
+	case c.Kind == cancelCall:
+		var end client.Cancellation
+		end, err = s.Cancel(ctx, request)
+		c.Outcome, c.Signature = outcome(end.Outcome), end.Signature
+	case c.Path == "":
+		c.Signature, err = s.Sign(ctx, id, key, request.Message)
+	default:
+		c.Signature, err = s.SignDerived(ctx, id, key, c.Path, request.Message)
 	}
 	c.Code, c.GotID = served, c.ID
-	if err == nil {
-		return
+	if c.Impatience > 0 && errors.Is(err, context.Canceled) {
+		c.Code = withdrawn
+	} else if err != nil {
+		c.refuseAs(err)
 	}
-	c.refuseAs(err)
 }
 
 // refuseAs records an error of the SDK.

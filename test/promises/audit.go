@@ -89,6 +89,9 @@ func (c *cluster) audit(secrets *needles) {
 	for _, t := range c.trails {
 		exports = append(exports, t.exports...)
 	}
+	for _, other := range c.cells[1:] {
+		exports = append(exports, c.exportCell(other)...)
+	}
 	each([]func(){
 		func() { c.verify(exports) },
 		func() {

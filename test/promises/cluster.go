@@ -69,14 +69,18 @@ type cluster struct {
 	clones  []*process
 	network *network // nil unless links are to fail
 	pruning sync.WaitGroup
+	cells   []*cell
 	trails  [parties + 1]trail
 }
 
 func (c *cluster) open() {
 	dir := filepath.Join(c.dir, "dev")
 	c.dev = &process{Log: filepath.Join(c.dir, "dev.log")}
+	if c.hasCells() {
+		c.rec.Cells = coordinators
+	}
 	c.dev.spawn([]string{c.binary, "dev", "--dir", dir, "--port", strconv.Itoa(c.port), "--keys", strconv.Itoa(c.keys),
-		"--pool", strconv.Itoa(c.pool), "--coordinators", strconv.Itoa(coordinators)})
+		"--pool", strconv.Itoa(c.pool), "--coordinators", strconv.Itoa(coordinators), "--cells", strconv.Itoa(c.rec.Cells)})
 	var text []byte
 	await(func() bool {
 		text, _ = os.ReadFile(filepath.Join(dir, "dev.json")) // absent until the cluster signs
@@ -89,12 +93,11 @@ func (c *cluster) open() {
 	for _, p := range slices.Concat(c.Parties, c.Coordinators) {
 		p.running = must(os.FindProcess(p.PID))
 	}
+	c.findCells()
 	if slices.Contains(c.decks, "network") {
 		c.network = listen(c)
 	}
-	if c.network != nil || c.heavy() {
-		c.reconfigure()
-	}
+	c.reconfigure()
 }
 
 func (c *cluster) close() {
@@ -128,6 +131,19 @@ func (c *cluster) process(n node) *process {
 		return c.Parties[n-1]
 	}
 	return c.Coordinators[n-parties-1]
+}
+
+func (c *cluster) processes(nodes []node) (all []*process) {
+	for _, n := range nodes {
+		all = append(all, c.process(n))
+	}
+	return all
+}
+
+func send(to []*process, signal syscall.Signal) {
+	for _, p := range to {
+		_ = p.running.Signal(signal) // a death is recorded by end
+	}
 }
 
 // end signals a process and waits until it has gone.
@@ -172,12 +188,10 @@ func (c *cluster) startAs(n node, argv []string) {
 // frozen runs during while the nodes are paused.
 func (c *cluster) frozen(nodes []node, during func()) {
 	from := c.rec.now()
-	for _, n := range nodes {
-		_ = c.process(n).running.Signal(syscall.SIGSTOP) // a death is recorded by end
-	}
+	send(c.processes(nodes), syscall.SIGSTOP)
 	during()
+	send(c.processes(nodes), syscall.SIGCONT)
 	for _, n := range nodes {
-		_ = c.process(n).running.Signal(syscall.SIGCONT)
 		c.note(fault{Kind: paused, Node: n, Time: span{from, c.rec.now()}})
 	}
 }

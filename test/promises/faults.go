@@ -33,7 +33,8 @@ func allNodes() []node        { return append(allParties(), allCoordinators()...
 
 // deal gathers the chosen cards.
 func (h *host) deal() (deck []card) {
-	decks := map[string]func() []card{"nodes": h.nodeDeck, "network": h.networkDeck, "operator": h.operatorDeck}
+	decks := map[string]func() []card{"nodes": h.nodeDeck, "network": h.networkDeck, "operator": h.operatorDeck,
+		"stops": h.stopDeck, "cells": h.cellDeck}
 	for _, name := range h.decks {
 		if decks[name] == nil {
 			check(fmt.Errorf("there is no deck %q", name))

@@ -32,7 +32,7 @@ func childrenAsSpecified(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
 		if c.Kind == childCall && c.Code == served {
 			v.require(c.GotKey == hex.EncodeToString(derive(c.Key, c.Path)), "%s is no child %q of %s: %v", c.GotKey, c.Path, c.Key, c)
-		} else if c.Kind == signCall && c.Path != "" && c.signed() {
+		} else if c.Kind != lookupCall && c.Path != "" && c.signed() {
 			v.require(c.verifies(), "the child %q did not sign: %v", c.Path, c)
 		}
 	})

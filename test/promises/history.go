@@ -9,12 +9,13 @@ import (
 
 // The limits that the documents state.
 const (
-	fast     = 250 * time.Millisecond
-	prompt   = time.Second
-	recovery = 3 * time.Second
-	sdkLimit = 2 * time.Second
-	failover = 100 * time.Millisecond
-	window   = 10 * time.Second
+	fast       = 250 * time.Millisecond
+	prompt     = time.Second
+	recovery   = 3 * time.Second
+	sdkLimit   = 2 * time.Second
+	rebuilding = 10 * time.Second // of a signature that its coordinator never published
+	failover   = 70 * time.Millisecond
+	window     = 10 * time.Second
 )
 
 // subject is what a request ID gets bound to.
@@ -24,13 +25,19 @@ type subject struct {
 }
 
 func (c *call) subject() subject { return subject{c.Key, c.Path, c.Message} }
-func (c *call) signed() bool     { return c.Code == served && (c.Kind == signCall || c.Kind == lookupCall) }
+func (c *call) isLookup() bool   { return c.Kind == lookupCall || c.Kind == matchCall }
+
+// signed reports whether the answer gave a signature, in whatever way it was asked for.
+func (c *call) signed() bool {
+	return c.Code == served && (c.Kind == signCall || c.isLookup() || c.Outcome == wasSigned)
+}
 
 // history is a record, indexed for the checks.
 type history struct {
 	*record
 	byID      map[string][]*call
-	signature map[string]*call // the first signing call to be served, by ID
+	signature map[string]*call // the first call that named its message and got a signature, by ID
+	discarded map[digest]bool
 	confirmed map[string]sighting
 	stalls    []span // when the checker itself did not run
 }
@@ -48,13 +55,17 @@ func index(r *record) *history {
 			h.stalls = append(h.stalls, w.Time)
 		}
 	}
+	h.discarded = map[digest]bool{}
+	for _, id := range r.Discarded {
+		h.discarded[id] = true
+	}
 	slices.SortStableFunc(r.Calls, func(a, b *call) int { return cmp.Compare(a.Time.To, b.Time.To) })
 	h.eachCall(func(c *call) { c.owed = c.Fresh && h.owed(c.Via, span{c.Due, c.Time.To}) })
 	for _, c := range r.Calls {
 		if c.ID != "" {
 			h.byID[c.ID] = append(h.byID[c.ID], c)
 		}
-		if c.Kind == signCall && c.signed() && h.signature[c.ID] == nil {
+		if c.Kind != lookupCall && c.signed() && h.signature[c.ID] == nil {
 			h.signature[c.ID] = c
 		}
 		if c.Kind == lookupCall {
@@ -66,7 +77,22 @@ func index(r *record) *history {
 			}
 		}
 	}
+	h.eachCall(func(c *call) { c.repeat = c.Kind == signCall && h.sent(signCall, c.ID, c.Time.From) })
 	return h
+}
+
+// sent reports whether a call of that kind had been sent for the ID before a time.
+func (h *history) sent(kind callKind, id string, before time.Duration) bool {
+	return slices.ContainsFunc(h.byID[id], func(c *call) bool { return c.Kind == kind && c.Time.From < before })
+}
+
+// born is when the job that made an ID was due.
+func (h *history) born(id string) time.Duration {
+	made := never
+	for _, c := range h.byID[id] {
+		made = min(made, c.Due)
+	}
+	return made
 }
 
 // eachCall visits the calls on all cores.
@@ -109,7 +135,9 @@ func (h *history) owed(via node, s span) bool {
 	for _, f := range h.Faults {
 		switch {
 		case !f.Time.overlaps(s):
-		case f.isOutage():
+		case f.Kind == reshaped:
+			return false
+		case f.isOutage() || f.Kind == limping:
 			broken = append(broken, setOf(f.Node))
 		case f.Kind == severed || f.Kind == slowed:
 			broken = append(broken, setOf(f.Node, f.Peer))
@@ -204,28 +232,4 @@ func (h *history) mayBeScarce(lookup *call) bool {
 		}
 	}
 	return (lacking & setOf(allParties()...)).size() > parties-threshold
-}
-
-// stored reports whether one of the four that signed s must still have had the result when later ended.
-func (h *history) stored(s, later *call) bool {
-	// A crash may lose the last second's results, and clones' disks are thrown away.
-	around := span{s.Time.From, s.Time.To + time.Second}
-	lost := map[node]bool{}
-	for _, f := range h.Faults {
-		switch {
-		case f.Kind == squeezed || f.Kind == unmended:
-		case f.Kind == severed || f.Kind == slowed || f.Kind == outdated:
-			// The result travels from the coordinator to the parties.
-			if !f.Node.isParty() && f.Time.overlaps(around) && f.Time.From+f.Blur >= around.From {
-				lost[f.Peer] = true
-			}
-		case f.Kind == restored && f.Time.overlaps(around) && f.Time.To < later.Time.To,
-			f.Kind != restored && f.Time.overlaps(around) && (f.Time.From+f.Blur >= around.From || f.Kind == forked):
-			if !f.Node.isParty() {
-				return false
-			}
-			lost[f.Node] = true
-		}
-	}
-	return len(lost) < threshold
 }

@@ -27,6 +27,7 @@ type load struct {
 	known  map[string]bool
 	stamps map[node]string
 	sent   []call // first sends, for later retries
+	unmade []call // creations that were refused
 	open   []call // first sends that never got a final answer
 }
 
@@ -88,9 +89,15 @@ func (l *load) run(ctx context.Context) {
 		if n%formsEvery == 0 {
 			l.jobs.Go((&job{load: l, number: n, due: j.due, random: rand.New(rand.NewPCG(o.seed, 1<<61+uint64(n)))}).forms)
 		}
+		if n%cancelsEvery == 0 {
+			l.jobs.Go((&job{load: l, number: n, due: j.due, random: rand.New(rand.NewPCG(o.seed, 1<<60+uint64(n)))}).cancels)
+		}
 		if n%max(o.rate/2, 1) == 0 {
 			j := &job{load: l, number: n / max(o.rate/2, 1), random: rand.New(rand.NewPCG(^o.seed, uint64(n)))}
 			l.jobs.Go(j.create)
+			if o.hasCells() {
+				l.jobs.Go((&job{load: l, number: j.number / 2, random: rand.New(rand.NewPCG(o.seed, 1<<59+uint64(n)))}).createAgain)
+			}
 			l.jobs.Go(func() { l.status(nth(l.cluster.all(), j.number)) })
 			l.jobs.Go(func() { l.askReady(nth(l.cluster.nearby(), j.number)) })
 		}
@@ -225,10 +232,14 @@ func (j *job) again(kind callKind) {
 	}
 }
 
-// recall sends a call, and then the request itself if a lookup says that its message is gone.
+// recall sends a call, and then the one that a lookup's refusal advises.
 func (j *job) recall(c call) {
-	if j.do(c).Code == dropped {
+	switch j.do(c).Code {
+	case dropped:
 		c.Kind = signCall
+		j.do(c)
+	case needed:
+		c.Kind = matchCall
 		j.do(c)
 	}
 }
@@ -285,5 +296,17 @@ func (j *job) create() {
 	each([]call{
 		{Kind: createCall, Via: nth(all, via), Labels: []string{label(-1), label(0)}},
 		{Kind: createCall, Via: nth(all, via+1), Labels: []string{label(1), label(0)}},
-	}, func(c call) { j.learn(j.do(c)) })
+	}, func(c call) {
+		if !j.learn(j.do(c)) {
+			j.keep(&j.unmade, c)
+		}
+	})
+}
+
+// createAgain repeats a creation that was refused, whose keys a cell that has since gone may hold unconfirmed.
+func (j *job) createAgain() {
+	if c, ok := recent(j.load, &j.unmade, 10, j.random); ok {
+		c.Via = j.anyCoordinator()
+		j.learn(j.do(c))
+	}
 }

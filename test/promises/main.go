@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ import (
 type options struct {
 	binary, dir, replay  string
 	seed                 uint64
-	duration             time.Duration
+	duration, stampLife  time.Duration
 	rate, sdkRate, keys  int
 	port, pool, examples int
 	decks                []string
@@ -36,16 +37,20 @@ type options struct {
 // heavy reports whether the disks grow too fast to be copied, exported or deleted while the load runs.
 func (o options) heavy() bool { return o.sdkRate > 0 }
 
+// hasCells reports whether the cluster has several cells, which come and go.
+func (o options) hasCells() bool { return slices.Contains(o.decks, "cells") }
+
 func main() {
 	o := options{faults: regexp.MustCompile(""), decks: []string{"nodes"}}
 	flag.StringVar(&o.binary, "oncesig", "bin/oncesig", "the `binary` to check")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
 	flag.DurationVar(&o.duration, "duration", 4*time.Minute, "start no fault after this time")
+	flag.DurationVar(&o.stampLife, "stamp-life", 30*time.Second, "the parties' stamp_life; with -urls, what it is set to")
 	flag.IntVar(&o.rate, "rate", 500, "jobs a second")
 	flag.IntVar(&o.sdkRate, "sdk-rate", 0, "further signatures a second, through the Go SDK")
 	flag.IntVar(&o.keys, "keys", 200, "keys to make at the start")
 	flag.IntVar(&o.port, "port", 29000, "the first of 120 loopback ports")
-	flag.Func("decks", "the kinds of fault, a `list` of nodes, network and operator (default nodes)", func(s string) error {
+	flag.Func("decks", "the kinds of fault, a `list` of nodes, network, operator and stops, or cells alone (default nodes)", func(s string) error {
 		o.decks = strings.Split(s, ",")
 		return nil
 	})
@@ -74,6 +79,9 @@ func run(o options) (err error) {
 	defer catch(&err)
 	if o.rate < 1 || o.keys < 1 || o.sdkRate < 0 || o.examples < 0 || flag.NArg() > 0 {
 		return errors.New("-rate and -keys must be above zero, -sdk-rate and -examples not below, and there are no arguments")
+	}
+	if o.hasCells() && len(o.decks) > 1 {
+		return errors.New("the deck cells is played alone, since the others are judged as faults of a single cell")
 	}
 	var r *record
 	switch {
@@ -126,8 +134,11 @@ func drive(o options) *record {
 	})
 	l.sweep(2000)
 	l.settle()
+	l.visitCells()
+	fmt.Fprintf(os.Stderr, "%6.1fs asking again, as the stamps close\n", rec.now().Seconds())
+	l.askAfterClosing()
 	c.saveAdminPages()
-	c.stop(syscall.SIGTERM, allParties()...)
+	each(c.Parties, func(p *process) { c.end(p, syscall.SIGTERM) })
 	fmt.Fprintf(os.Stderr, "%6.1fs audit\n", rec.now().Seconds())
 	secrets := l.needles()
 	c.search(secrets)

@@ -4,12 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/pelletier/go-toml/v2"
 )
 
 const (
@@ -36,10 +33,6 @@ type era struct {
 }
 
 func listen(c *cluster) *network {
-	var manifest struct {
-		Cell []struct{ Addresses []string }
-	}
-	check(toml.Unmarshal(must(os.ReadFile(c.Manifest)), &manifest))
 	w := &network{port: c.port + relayPorts}
 	w.closed, w.close = context.WithCancel(context.Background())
 	w.reset()
@@ -48,10 +41,10 @@ func listen(c *cluster) *network {
 			if from != to {
 				l := must(net.Listen("tcp", w.address(from, to)))
 				context.AfterFunc(w.closed, func() { l.Close() })
-				go w.serve(l, from, to, manifest.Cell[0].Addresses[to-1])
+				go w.serve(l, from, to, c.cells[0].addresses[to-1])
 				u := must(net.ListenPacket("udp", w.address(from, to)))
 				context.AfterFunc(w.closed, func() { u.Close() })
-				go w.relay(u, from, to, manifest.Cell[0].Addresses[to-1])
+				go w.relay(u, from, to, c.cells[0].addresses[to-1])
 			}
 		}
 	}

@@ -151,9 +151,7 @@ func (h *host) squeeze(order []node) {
 	}
 	resize := func(quota string) {
 		for _, n := range order {
-			s := h.process(n).settings()
-			s.ResultsQuota = quota
-			s.save(h.process(n).config())
+			h.process(n).edit(func(s *settings) { s.ResultsQuota = quota })
 			h.stop(syscall.SIGTERM, n)
 			h.start(n)
 			time.Sleep(time.Second)

@@ -97,7 +97,7 @@ func (f *fake) lose(kind faultKind, ways ...way) time.Duration {
 func newFake() *fake {
 	f := &fake{private: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	f.Version, f.key = recordVersion, key{hex.EncodeToString(f.private[ed25519.SeedSize:]), "one"}
-	f.Coordinators, f.Failover = coordinators, failover
+	f.Coordinators, f.Failover, f.Cells = coordinators, failover, 1
 	f.Faults = []fault{
 		{Kind: restored, Node: 1, Time: seconds(8, 10), AlarmDue: true},
 		{Kind: forked, Node: 2, Time: seconds(20, 25), AlarmDue: true},
@@ -133,6 +133,7 @@ func newFake() *fake {
 	last := f.sign(f.fresh(quiet))
 	last.Key, last.Signature = second.ID, ed25519.Sign(other, last.Message.bytes())
 	f.addFeatures()
+	f.addAftermath()
 	return f
 }
 
@@ -325,7 +326,7 @@ func TestAnHonestRecordKeepsEveryPromise(t *testing.T) {
 
 func TestEveryCheckCanFail(t *testing.T) {
 	for _, p := range promises {
-		ways := slices.Concat(forgeries[p.name], featureForgeries[p.name])
+		ways := slices.Concat(forgeries[p.name], featureForgeries[p.name], aftermathForgeries[p.name])
 		if len(ways) == 0 {
 			t.Errorf("%s has no forgery", p.name)
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordVersion = 4
+	recordVersion = 5
 	parties       = 7
 	threshold     = 4
 	coordinators  = 3  // of a dev cluster
@@ -62,6 +62,8 @@ type callKind string
 const (
 	signCall   callKind = "sign"
 	lookupCall callKind = "lookup"
+	matchCall  callKind = "match" // a lookup with key and message
+	cancelCall callKind = "cancel"
 	stampCall  callKind = "stamp"
 	createCall callKind = "create"
 	findCall   callKind = "find"
@@ -83,12 +85,13 @@ const (
 
 func (f form) isTransit() bool { return f == transit || f == transitBatch }
 
-// code is a refusal's code, or one of the two other ways for a call to end.
+// code is a refusal's code, or one of the three other ways for a call to end.
 type code string
 
 const (
 	served         code = "ok"
 	unanswered     code = "no_answer"
+	withdrawn      code = "withdrawn" // the SDK's caller stopped waiting
 	retry          code = "retry"
 	conflict       code = "id_conflict"
 	outcomeUnknown code = "outcome_unknown"
@@ -97,10 +100,21 @@ const (
 	invalid        code = "invalid"
 	notFound       code = "not_found"
 	dropped        code = "message_dropped"
+	needed         code = "message_needed"
+	cancelled      code = "cancelled"
+)
+
+// outcome is the answer to a cancel.
+type outcome string
+
+const (
+	wasSigned   outcome = "signed"
+	neverSigned outcome = "never_signed"
+	inDoubt     outcome = "outcome_unknown"
 )
 
 // final reports whether the caller need not send the request again.
-func (c code) final() bool { return c != retry && c != unanswered }
+func (c code) final() bool { return c != retry && c != unanswered && c != withdrawn }
 
 type key struct {
 	ID    string `json:"id"`
@@ -130,21 +144,24 @@ type call struct {
 	Lag  time.Duration // how long after that the checker started it
 	Time span
 
-	ID       string
-	Fresh    bool // the only first send of a new ID
-	Key      string
-	Path     string
-	Label    string // of Key
-	Form     form
-	Message  message
-	Labels   []string
-	Earns    code   // the refusal that a request made bad on purpose deserves
-	Flaw     string // the field that such a request has wrong
-	Barred   bar    // why the parties' policies forbid it
-	Disputed bool   // only four do, so the others may admit it
-	Far      bool   // its coordinator is at another site, so its time is partly the client's network's
-	FollowUp bool   // sent to settle an ID, once all faults had healed
-	Final    bool   // the last such try
+	ID         string
+	Fresh      bool // the only first send of a new ID
+	Key        string
+	Path       string
+	Label      string // of Key
+	Form       form
+	Message    message
+	Labels     []string
+	Earns      code          // the refusal that a request made bad on purpose deserves
+	Flaw       string        // the field that such a request has wrong
+	Barred     bar           // why the parties' policies forbid it
+	Disputed   bool          // only four do, so the others may admit it
+	Far        bool          // its coordinator is at another site, so its time is partly the client's network's
+	FollowUp   bool          // sent to settle an ID, once all faults had healed
+	Final      bool          // the last such try
+	Probe      bool          // it is a new name, sent to learn whether an old stamp has closed
+	Closed     bool          // its stamp had been seen to refuse a new name
+	Impatience time.Duration // if not zero, the SDK's caller cancels its context after this long
 
 	Code       code
 	Status     int
@@ -154,6 +171,7 @@ type call struct {
 	Suggested  string
 	Stamped    bool // the answer carried a stamp
 	Signature  []byte
+	Outcome    outcome
 	GotID      string
 	GotKey     string
 	GotPath    string
@@ -165,12 +183,13 @@ type call struct {
 
 	// Set by index.
 	owed   bool // it is new, and was owed service
+	repeat bool // it asks to sign an ID that was sent before
 	scarce bool // it is a lookup, and faults may have left fewer than four parties with its result
 }
 
 func (c *call) String() string {
-	return fmt.Sprintf("%s %s %s%v via %v at %.3fs took %v: %s %q", c.Kind, c.Form, c.ID, c.Labels, c.Via,
-		c.Time.From.Seconds(), c.Time.length().Round(time.Millisecond), c.Code, c.Text)
+	return fmt.Sprintf("%s %s %s%v via %v at %.3fs took %v: %s %s %q", c.Kind, c.Form, c.ID, c.Labels, c.Via,
+		c.Time.From.Seconds(), c.Time.length().Round(time.Millisecond), c.Code, c.Outcome, c.Text)
 }
 
 type faultKind string
@@ -187,6 +206,8 @@ const (
 	squeezed   faultKind = "squeezed"   // it had too little room for the messages that it signed
 	severed    faultKind = "severed"    // the link to a peer was cut, in either direction or both
 	slowed     faultKind = "slowed"     // the link to a peer was too slow to sign over in time
+	limping    faultKind = "limping"    // it was alive, but too slow to sign in time
+	reshaped   faultKind = "reshaped"   // a whole cell was stopped or out of use, so it names no node
 )
 
 // fault is one thing done to one node.
@@ -279,6 +300,8 @@ type record struct {
 	Deaths       []string // of nodes that nobody killed
 	Findings     []auditNote
 	Shares       []share
+	Discarded    []digest // the IDs that were signed by cells whose disks were thrown away
+	Cells        int      // how many there were at the end, each the home of one coordinator
 	Probes       []probe
 	Loners       []loner
 	Commands     []command

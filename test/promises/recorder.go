@@ -36,7 +36,12 @@ func (s *spool) Write(b []byte) (int, error) {
 }
 
 func newRecorder(seed uint64) *recorder {
-	r := &recorder{record: record{Version: recordVersion, Seed: seed, Coordinators: coordinators, Failover: failover}}
+	r := &recorder{record: record{Version: recordVersion, Seed: seed, Coordinators: coordinators, Failover: failover, Cells: 1}}
+	r.open()
+	return r
+}
+
+func (r *recorder) open() {
 	r.calls, r.spooled = make(chan *call, 1<<18), make(chan *spool)
 	go func() {
 		var s spool
@@ -46,7 +51,6 @@ func newRecorder(seed uint64) *recorder {
 		}
 		r.spooled <- &s
 	}()
-	return r
 }
 
 func (r *recorder) now() time.Duration { return time.Since(r.Start) }
@@ -63,8 +67,14 @@ func (r *recorder) add(c *call) { r.calls <- c }
 // finish returns the record, once nothing adds to it.
 func (r *recorder) finish() *record {
 	close(r.calls)
-	r.Calls = must(decodeAll[*call](gob.NewDecoder(<-r.spooled)))
+	r.Calls = append(r.Calls, must(decodeAll[*call](gob.NewDecoder(<-r.spooled)))...)
 	return &r.record
+}
+
+// soFar returns the calls, at a time when none is under way.
+func (r *recorder) soFar() []*call {
+	defer r.open()
+	return r.finish().Calls
 }
 
 func decodeAll[T any](d *gob.Decoder) (all []T, err error) {

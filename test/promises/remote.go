@@ -59,6 +59,7 @@ func visit(o options) error {
 		rec.Start = rec.Start.Add(time.Until(time.Unix(o.start, 0))) // which keeps the monotonic clock
 	}
 	c := &cluster{options: o, rec: rec, Manifest: o.manifest, Client: o.secret, Token: strings.TrimSpace(string(must(os.ReadFile(o.tokenFile))))}
+	c.cells = []*cell{{}}
 	for _, url := range o.urls {
 		c.Coordinators = append(c.Coordinators, &process{URL: url})
 	}
@@ -78,6 +79,8 @@ func visit(o options) error {
 	}
 	l.sweep(1 + l.keyCount()/500) // at a distance, a few clients would take minutes
 	l.settle()
+	l.visitCells()
+	l.askAfterClosing()
 	return rec.finish().save(o.out)
 }
 
@@ -96,7 +99,8 @@ func parseNodes(list string) (nodes []node, err error) {
 }
 
 // addFaults reads a log of faults. Each line is "KIND NODES FROM TO BLUR", in Unix seconds, with "NODES/NODES" for
-// the two sides of a cut, and "alarm" at its end if peers must notice. The kind "died" is for a node that nobody stopped.
+// the two sides of a cut, and "alarm" at its end if peers must notice. The kind "stopped" is a planned stop,
+// and "died" is for a node that nobody stopped.
 func (r *record) addFaults(log string) error {
 	for line := range strings.Lines(log) {
 		if fields := strings.Fields(line); len(fields) > 0 {
@@ -124,8 +128,11 @@ func (r *record) addFault(fields []string) (err error) {
 	}
 	origin := time.Duration(r.Start.UnixNano())
 	f := fault{Kind: faultKind(fields[0]), Time: span{seconds(fields[2]) - origin, seconds(fields[3]) - origin}, Blur: seconds(fields[4]), AlarmDue: len(fields) == 6}
+	if f.Kind == "stopped" {
+		f.Kind, f.Drained = killed, true
+	}
 	near, far, cut := strings.Cut(fields[1], "/")
-	if !slices.Contains([]faultKind{killed, paused, restored, forked, dragged, severed}, f.Kind) || cut != (f.Kind == severed) || f.Time.length() < 0 {
+	if !slices.Contains([]faultKind{killed, paused, restored, forked, dragged, limping, severed}, f.Kind) || cut != (f.Kind == severed) || f.Time.length() < 0 {
 		return errors.New("no such kind, nodes that do not suit it, or an end before the start")
 	}
 	if cut {

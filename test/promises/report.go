@@ -22,11 +22,13 @@ func report(out io.Writer, r *record, timed bool, examples int) (broken []string
 	spread(judged, func(p promise) { p.judge(h, verdicts[p.name]) })
 
 	h.printEpisodes(out)
-	for _, t := range []traffic{viaJSON, viaBulk, repeats} {
+	for _, t := range []traffic{viaJSON, viaBulk, jsonRetries, sdkRetries, repeats} {
 		h.printMisses(out, t, examples)
 	}
 	h.printLag(out)
 	fmt.Fprintf(out, "\nseed %d: %d calls, %d IDs signed, %d keys\n", r.Seed, len(r.Calls), len(h.signature), len(h.confirmed))
+	allowed, lost := h.excusedLosses()
+	fmt.Fprintf(out, "the manual allowed the loss of %d signatures, and %d of those were lost\n", allowed, lost)
 	for _, p := range judged {
 		if verdicts[p.name].print(out, p.name) {
 			broken = append(broken, p.name)

@@ -40,7 +40,7 @@ func oneSignature(h *history, v *verdict) {
 
 func oneMessage(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if s := h.signature[c.ID]; c.Kind == signCall && s != nil && s.subject() != c.subject() {
+		if s := h.signature[c.ID]; c.Kind != lookupCall && s != nil && s.subject() != c.subject() {
 			v.require(!c.signed(), "%v, and another message in %v", c, s)
 		}
 	}
@@ -48,9 +48,14 @@ func oneMessage(h *history, v *verdict) {
 
 func lookupsNeverSign(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Kind == lookupCall {
+		switch c.Kind {
+		case lookupCall:
 			v.require(!c.signed() || slices.ContainsFunc(h.byID[c.ID], func(s *call) bool {
 				return s.Kind == signCall && s.Time.From < c.Time.To && s.Key == c.GotKey && s.Path == c.GotPath && bytes.Equal(s.Message.bytes(), c.GotMessage)
+			}), "nobody asked for this: %v", c)
+		case matchCall, cancelCall:
+			v.require(!c.signed() || slices.ContainsFunc(h.byID[c.ID], func(s *call) bool {
+				return s.Kind == signCall && s.Time.From < c.Time.To && s.subject() == c.subject()
 			}), "nobody asked for this: %v", c)
 		}
 	}
@@ -149,7 +154,7 @@ func allNeededForKeys(h *history, v *verdict) {
 
 func keysKept(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Kind == signCall && c.Earns == "" {
+		if (c.Kind == signCall || c.Kind == matchCall || c.Kind == cancelCall) && c.Earns == "" {
 			v.require(c.Code != unknownKey, "a confirmed key: %v", c)
 		}
 		if c.Kind != findCall || c.Code != served {
@@ -186,16 +191,16 @@ func auditHolds(h *history, v *verdict) {
 			v.require(flagged[f.Node], "no finding on %v, whose disk went back at %v", f.Node, f.Time.To)
 		}
 	}
-	signers, released := map[digest]set{}, map[digest]bool{}
+	signers, releasers := map[digest]set{}, map[digest]set{}
 	for _, c := range h.Calls {
-		if c.Disputed {
-			released[digestOf(c.ID)] = false
+		if c.Disputed || c.Outcome == neverSigned {
+			releasers[digestOf(c.ID)] = 0
 		}
 	}
 	for _, s := range h.Shares {
 		signers[s.ID] |= setOf(s.Party)
-		if _, asked := released[s.ID]; asked && s.Released {
-			released[s.ID] = true
+		if _, asked := releasers[s.ID]; asked && s.Released {
+			releasers[s.ID] |= setOf(s.Party)
 		}
 	}
 	for _, c := range h.Calls {
@@ -204,8 +209,10 @@ func auditHolds(h *history, v *verdict) {
 		}
 		if shown := signers[digestOf(c.ID)].size(); c.signed() {
 			v.require(shown >= threshold, "only %d exports show %v", shown, c)
+		} else if c.Outcome == neverSigned {
+			v.require(releasers[digestOf(c.ID)].size() < threshold, "four parties released shares: %v", c)
 		} else if c.Earns != "" && c.Disputed { // a party that admits it may never learn how its batch ended
-			v.require(shown <= parties-threshold && !released[digestOf(c.ID)], "a share was released for %v", c)
+			v.require(shown <= parties-threshold && releasers[digestOf(c.ID)] == 0, "a share was released for %v", c)
 		} else if c.Earns != "" && (c.Barred == "" || h.signedBefore(c) == nil) {
 			v.require(shown == 0, "a share was released for %v", c)
 		}

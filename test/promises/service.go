@@ -11,10 +11,10 @@ var statusOf = map[code][]int{
 	retry: {http.StatusServiceUnavailable}, conflict: {http.StatusConflict}, outcomeUnknown: {http.StatusGone},
 	denied: {http.StatusUnauthorized, http.StatusForbidden}, unknownKey: {http.StatusNotFound},
 	invalid: {http.StatusBadRequest, http.StatusRequestEntityTooLarge}, notFound: {http.StatusNotFound},
-	dropped: {http.StatusGone},
+	dropped: {http.StatusGone}, needed: {http.StatusGone}, cancelled: {http.StatusGone},
 }
 
-func (c *call) refused() bool { return c.Code != served && c.Code != unanswered }
+func (c *call) refused() bool { return c.Code != served && c.Code != unanswered && c.Code != withdrawn }
 
 func wellFormedRefusals(h *history, v *verdict) {
 	for _, c := range h.Calls {
@@ -52,8 +52,13 @@ func trueRefusals(h *history, v *verdict) {
 			v.require(rival && (s == nil || s.subject() != c.subject()), "the ID is not bound to another message: %v", c)
 		case outcomeUnknown:
 			v.require(!c.Fresh || !h.calm(c.Time), "nothing was wrong: %v", c)
-		case notFound, dropped:
-			v.require(c.Kind == lookupCall, "%v", c)
+		case notFound: // no fault excuses it
+			s := h.signedBefore(c)
+			v.require(c.isLookup() && (s == nil || c.Kind == matchCall && s.subject() != c.subject()), "%v, after %v", c, s)
+		case dropped, needed:
+			v.require(c.Kind == lookupCall && h.sent(signCall, c.ID, c.Time.To), "%v", c)
+		case cancelled:
+			v.require(h.sent(cancelCall, c.ID, c.Time.To), "nobody had cancelled it: %v", c)
 		default:
 			v.require(c.Code == retry || c.Code == unknownKey, "a good request: %v", c) // keysKept judges unknownKey
 		}
@@ -63,17 +68,15 @@ func trueRefusals(h *history, v *verdict) {
 // openIDsSign covers the sends that are not an ID's only first one: races, and retries of a request that is under way.
 func openIDsSign(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
-		if c.Kind != signCall || c.Fresh || c.Earns != "" || !c.Code.final() {
+		if c.Kind != signCall || c.Fresh || c.Earns != "" || c.Closed || c.Probe || !c.Code.final() || h.sent(cancelCall, c.ID, c.Time.To) {
 			return
 		}
-		made := c.Due
 		for _, o := range h.byID[c.ID] {
 			if o.Kind == signCall && o.Time.From < c.Time.To && o.subject() != c.subject() {
 				return
 			}
-			made = min(made, o.Due)
 		}
-		if life := (span{made, c.Time.To}); life.length() < recovery && h.calm(life) {
+		if life := (span{h.born(c.ID), c.Time.To}); life.length() < recovery && h.calm(life) {
 			v.require(c.signed(), "nothing was wrong, and it has no rival: %v", c)
 		}
 	})
@@ -83,21 +86,6 @@ func sdkPersists(h *history, v *verdict) {
 	for _, c := range h.Calls {
 		if c.Via == sdk && c.Code == retry {
 			v.require(c.Time.length() >= sdkLimit-3*h.Failover, "it gave up early: %v", c)
-		}
-	}
-}
-
-func resultsKept(h *history, v *verdict) {
-	for _, c := range h.Calls {
-		s := h.signedBefore(c)
-		if s == nil || c.Barred != "" || !c.Code.final() || !h.calm(c.Time) || !h.stored(s, c) {
-			continue
-		}
-		switch {
-		case c.Kind == signCall && c.subject() != s.subject():
-			v.require(c.Code == conflict, "%v, after %v", c, s)
-		case c.Kind == signCall || c.Time.From > s.Time.To+prompt: // a lookup may overtake the result on its way to the parties
-			v.require(c.signed() || c.Code == dropped && c.Kind == lookupCall && h.wasSqueezed(s, c), "%v, after %v", c, s)
 		}
 	}
 }

@@ -27,6 +27,8 @@ type settings struct {
 	Listen       string  `toml:"listen,omitempty"`
 	Policy       string  `toml:"policy,omitempty"`
 	DataDir      string  `toml:"data_dir,omitempty"`
+	Cell         int     `toml:"cell,omitempty"`
+	StampLife    string  `toml:"stamp_life,omitempty"`
 	Pool         int     `toml:"pool,omitempty"`
 	JournalQuota string  `toml:"journal_quota,omitempty"`
 	ResultsQuota string  `toml:"results_quota,omitempty"`
@@ -42,12 +44,19 @@ func (p *process) settings() (s settings) {
 
 func (s *settings) save(path string) { check(os.WriteFile(path, must(toml.Marshal(s)), 0o600)) }
 
+// edit changes a node's configuration, for its next start.
+func (p *process) edit(change func(*settings)) {
+	s := p.settings()
+	change(&s)
+	s.save(p.config())
+}
+
 func (s *settings) route(party node, address string) {
 	s.Routes = append(slices.DeleteFunc(s.Routes, func(r route) bool { return r.Party == party }), route{party, address})
 }
 
-// reconfigure restarts the cluster before a run, with its links through the checker if they are to fail,
-// and with quotas that keep all of a heavy run's results and journal. It returns once the pools are full.
+// reconfigure restarts the cluster before a run, with stamps that close during it, with its links through the checker
+// if they are to fail, and with quotas that keep all of a heavy run's results and journal. It returns once the pools are full.
 func (c *cluster) reconfigure() {
 	for _, n := range allNodes() {
 		p := c.process(n)
@@ -57,14 +66,17 @@ func (c *cluster) reconfigure() {
 				s.route(to, c.network.address(n, to))
 			}
 		}
-		if n.isParty() {
-			s.JournalQuota, s.ResultsQuota = "64 GiB", "256 GiB"
-		}
 		s.save(p.config())
-		c.end(p, syscall.SIGKILL)
 	}
-	for _, n := range allNodes() {
-		c.process(n).spawn(c.process(n).Argv)
+	for _, p := range c.Parties {
+		p.edit(func(s *settings) {
+			s.JournalQuota, s.ResultsQuota, s.StampLife = "64 GiB", "256 GiB", c.stampLife.String()
+		})
+	}
+	all := slices.Concat(c.Parties, c.Coordinators)
+	each(all, func(p *process) { c.end(p, syscall.SIGKILL) })
+	for _, p := range all {
+		p.spawn(p.Argv)
 	}
 	deadline := time.Now().Add(fillTime)
 	for _, p := range c.Parties {

@@ -15,6 +15,7 @@ type alarms []struct {
 
 type cellStatus struct {
 	Coordinator struct {
+		Cell   int
 		Ready  bool
 		Alarms alarms
 	}
@@ -27,19 +28,21 @@ type cellStatus struct {
 	}
 }
 
-// status asks one coordinator, and records the alarms that it shows. It is empty if there is no answer.
-func (a *api) status(via node) (cell cellStatus) {
+// status asks one coordinator, and records the alarms that it shows. It gives each cell by its number, or none if there is no answer.
+func (a *api) status(via node) map[int]cellStatus {
 	rec := a.cluster.rec
 	asked := rec.now()
 	_, text, err := a.exchange(via, a.bearer(), "/v1/status", nil)
 	var s struct{ Cells []cellStatus }
-	if err != nil || json.Unmarshal(text, &s) != nil || len(s.Cells) == 0 {
-		return cell
+	if err != nil || json.Unmarshal(text, &s) != nil {
+		return nil
 	}
-	cell = s.Cells[0]
-	shown := cell.Coordinator.Alarms
-	for _, p := range cell.Parties {
-		shown = append(shown, p.Alarms...)
+	cells, shown := map[int]cellStatus{}, alarms{}
+	for _, cell := range s.Cells {
+		cells[cell.Coordinator.Cell], shown = cell, append(shown, cell.Coordinator.Alarms...)
+		for _, p := range cell.Parties {
+			shown = append(shown, p.Alarms...)
+		}
 	}
 	rec.edit(func(r *record) {
 		for _, s := range shown {
@@ -47,7 +50,7 @@ func (a *api) status(via node) (cell cellStatus) {
 			r.addAlarm(alarm{s.Kind, s.Party, s.Detail, span{asked - age, rec.now() - age}})
 		}
 	})
-	return cell
+	return cells
 }
 
 // addAlarm keeps one entry for each raising, with the tightest bounds on its time.
@@ -63,7 +66,7 @@ func (r *record) addAlarm(a alarm) {
 
 func (a *api) journalLengths() map[node]uint64 {
 	lengths := map[node]uint64{}
-	for _, p := range a.status(coordinator(0)).Parties {
+	for _, p := range a.status(coordinator(0))[0].Parties {
 		lengths[p.Party] = uint64(p.JournalLength)
 	}
 	return lengths
@@ -72,13 +75,16 @@ func (a *api) journalLengths() map[node]uint64 {
 // unwell says why the cluster is not yet whole, with at least so many keys at each party.
 func (a *api) unwell(keys int) string {
 	for _, n := range a.cluster.all() {
-		cell := a.status(n)
-		if !cell.Coordinator.Ready || len(cell.Parties) != parties {
-			return fmt.Sprintf("%v is ready=%v and hears %d parties", n, cell.Coordinator.Ready, len(cell.Parties))
-		}
-		for _, p := range cell.Parties {
-			if !p.Ready || p.Keys < keys {
-				return fmt.Sprintf("%v is ready=%v with %d of %d keys", p.Party, p.Ready, p.Keys, keys)
+		shown := a.status(n)
+		for _, listed := range a.cluster.cells {
+			cell := shown[listed.number]
+			if !cell.Coordinator.Ready || len(cell.Parties) != parties {
+				return fmt.Sprintf("%v is ready=%v and hears %d parties of cell %d", n, cell.Coordinator.Ready, len(cell.Parties), listed.number)
+			}
+			for _, p := range cell.Parties {
+				if !p.Ready || p.Keys < keys {
+					return fmt.Sprintf("%v of cell %d is ready=%v with %d of %d keys", p.Party, listed.number, p.Ready, p.Keys, keys)
+				}
 			}
 		}
 	}

@@ -30,22 +30,37 @@ func (l *load) sweep(sweepShare int) {
 	})
 }
 
-// settle follows up the IDs that were left at "retry", as the documents tell a client to, until each has a final answer.
+// settle follows up the IDs that were left at "retry", as the documents tell a client to.
 func (l *load) settle() {
+	for i := range l.open {
+		l.open[i].Via, l.open[i].FollowUp = nth(l.cluster.all(), i), true
+	}
+	l.pursue(l.open, 32)
+}
+
+// pursue sends each call until it has a final answer, so many at a time. A request for an old ID goes round the coordinators.
+func (l *load) pursue(calls []call, clients int) {
 	deadline := time.Now().Add(patience)
-	each(slices.Collect(slices.Chunk(l.open, 1+len(l.open)/32)), func(open []call) {
-		for i, c := range open {
-			for try := i; ; try++ {
-				c.Via, c.FollowUp, c.Final = nth(l.cluster.all(), try), true, time.Now().After(deadline) && try > i+coordinators
-				answer := l.send(l.sdks[0], c)
+	each(slices.Collect(slices.Chunk(calls, 1+len(calls)/clients)), func(calls []call) {
+		stuck := 0
+		for i, c := range calls {
+			for try := 0; ; try++ {
+				c.Final = time.Now().After(deadline) && try > coordinators
+				answer := l.send(l.sdks[i%len(l.sdks)], c)
+				if !answer.Code.final() && answer.Final {
+					stuck++
+				}
 				answer.Final = answer.Final || answer.Code.final()
 				l.cluster.rec.add(answer)
 				if answer.Final {
 					break
 				}
+				if c.Via != sdk && c.Kind != findCall && c.Form != byLabel {
+					c.Via = nth(l.cluster.all(), i+try+1)
+				}
 				time.Sleep(100 * time.Millisecond)
 			}
-			if c.Final && time.Since(deadline) > patience {
+			if stuck > coordinators {
 				return // enough have been shown stuck
 			}
 		}

@@ -12,7 +12,7 @@ func promptAnswers(h *history, v *verdict) {
 		if c.Via == sdk {
 			limit = sdkLimit + fast
 		}
-		if c.Kind != createCall && c.Kind != findCall && !c.Far && h.steady(c.Via, c.Time) {
+		if c.Kind != createCall && c.Kind != findCall && !c.Far && h.steady(c.Via, c.Time) && !h.did(limping, c.Via, c.Time) {
 			v.require(c.Time.length() <= limit, "%v%v", c, stretch{h, c.Time})
 		}
 	}
@@ -22,16 +22,23 @@ func promptAnswers(h *history, v *verdict) {
 type traffic string
 
 const (
-	viaJSON traffic = "JSON"    // new IDs that were owed service
-	viaBulk traffic = "SDK"     // the same
-	repeats traffic = "repeats" // retries, races and lookups in a calm
+	viaJSON     traffic = "JSON"         // new IDs that were owed service
+	viaBulk     traffic = "SDK"          // the same
+	repeats     traffic = "repeats"      // retries, races and lookups in a calm
+	jsonRetries traffic = "JSON retries" // repeated requests to sign that were owed service, whatever else had failed
+	sdkRetries  traffic = "SDK retries"  // the same
 )
 
 func (t traffic) has(h *history, c *call) bool {
-	if t == repeats {
-		return !c.Fresh && !c.FollowUp && !c.Far && c.Earns == "" && (c.Kind == signCall || c.Kind == lookupCall) && h.faultless(span{c.Due, c.Time.To})
+	switch {
+	case t == viaJSON || t == viaBulk:
+		return c.owed && (c.Via == sdk) == (t == viaBulk)
+	case c.Fresh || c.FollowUp || c.Far || c.Earns != "" || c.Code == withdrawn:
+		return false
+	case t == repeats:
+		return (c.Kind == signCall || c.Kind == cancelCall || c.isLookup()) && h.faultless(span{c.Due, c.Time.To})
 	}
-	return c.owed && (c.Via == sdk) == (t == viaBulk)
+	return c.repeat && (c.Via == sdk) == (t == sdkRetries) && h.owed(c.Via, span{c.Due, c.Time.To})
 }
 
 func (c *call) wait() time.Duration { return c.Time.To - c.Due }

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+)
+
+// closed is a time at which every stamp of the made-up run has closed.
+const closed = 500 * time.Second
+
+func (f *fake) about(kind callKind, c *call, at time.Duration) *call {
+	asked := f.again(c, at)
+	asked.Kind, asked.Path = kind, c.Path
+	return asked
+}
+
+func (c *call) give(s *call) *call {
+	c.Code, c.GotID, c.Signature = served, c.ID, s.Signature
+	return c
+}
+
+func (f *fake) cancel(c *call, at time.Duration, end outcome) *call {
+	asked := f.about(cancelCall, c, at)
+	asked.Code, asked.Outcome = served, end
+	return asked
+}
+
+// unsent adds an ID that is cancelled before anyone asks to sign it.
+func (f *fake) unsent(at time.Duration, end outcome) *call {
+	c := f.fresh(at)
+	c.Kind, c.Fresh, c.Code, c.Outcome = cancelCall, false, served, end
+	return c
+}
+
+func (f *fake) afterClosing(s *call) *call {
+	c := f.about(signCall, s, closed).give(s)
+	c.FollowUp, c.Closed, c.Final = true, true, true
+	return c
+}
+
+func (f *fake) probe() *call {
+	c := f.fresh(closed)
+	c.Fresh, c.FollowUp, c.Probe, c.Final = false, true, true, true
+	return c
+}
+
+func (f *fake) find(k key) *call {
+	return f.add(call{Kind: findCall, Code: served, FollowUp: true, Labels: []string{k.Label}, Keys: []key{k}}, closed)
+}
+
+func (f *fake) addAftermath() {
+	f.again(f.unsent(quiet, neverSigned), quiet+time.Second).refuse(cancelled)
+	f.cancel(f.first(), quiet, wasSigned).give(f.first())
+	f.about(matchCall, f.first(), quiet).give(f.first())
+	f.again(f.first(), quiet).give(f.first()).Via = sdk
+	f.probe().refuse(outcomeUnknown)
+	h := index(&record{Calls: slices.Clone(f.Calls)})
+	for _, s := range h.signature {
+		f.afterClosing(s)
+	}
+	for label, s := range h.confirmed {
+		f.find(key{s.id, label})
+	}
+}
+
+// forget adds a signature that is returned just before the faults strike, and is unknown once its stamp has closed.
+func (f *fake) forget(via node, faults ...fault) {
+	s := f.sign(f.fresh(100*time.Second - 100*time.Millisecond))
+	s.Via, f.Faults = via, append(f.Faults, faults...)
+	f.afterClosing(s).refuse(outcomeUnknown).Signature = nil
+}
+
+func hit(kind faultKind, from, to time.Duration, nodes ...node) (faults []fault) {
+	for _, n := range nodes {
+		faults = append(faults, fault{Kind: kind, Node: n, Time: seconds(from, to)})
+	}
+	return faults
+}
+
+func planned(faults []fault) []fault {
+	for i := range faults {
+		faults[i].Drained = true
+	}
+	return faults
+}
+
+var aftermathForgeries = map[string][]func(*fake){
+	"valid": {
+		func(f *fake) { f.cancel(f.first(), quiet, wasSigned).GotID = f.first().ID },
+		func(f *fake) { f.about(matchCall, f.first(), quiet).give(f.sign(f.fresh(quiet))) },
+	},
+	"one-signature": {
+		func(f *fake) { f.cancel(f.first(), quiet, wasSigned).give(f.sign(f.fresh(quiet))) },
+		func(f *fake) { f.about(matchCall, f.first(), quiet).give(f.sign(f.fresh(quiet))).Via = sdk },
+		func(f *fake) { f.afterClosing(f.first()).give(f.sign(f.fresh(quiet))) },
+	},
+	"lookup-never-signs": {
+		func(f *fake) { f.sign(f.unsent(quiet, wasSigned)) },
+		func(f *fake) { f.sign(f.fresh(quiet)).Kind = matchCall },
+	},
+	"never-signed": {
+		func(f *fake) { f.cancel(f.first(), outage, neverSigned) },
+		func(f *fake) { f.afterClosing(f.unsent(outage, neverSigned)).give(f.first()) },
+		func(f *fake) { f.lookup(f.unsent(outage, neverSigned), quiet).give(f.first()) },
+	},
+	"cancel-final": {func(f *fake) { f.sign(f.again(f.unsent(outage, inDoubt), quiet)) }},
+	"cancel-answers": {
+		func(f *fake) { f.unsent(quiet, inDoubt) },
+		func(f *fake) { f.unsent(outage, "maybe") },
+		func(f *fake) { f.again(f.unsent(quiet, neverSigned), quiet+time.Second).refuse(outcomeUnknown) },
+	},
+	"audit": {func(f *fake) { f.sign(f.unsent(quiet, neverSigned)).Signature = nil }},
+	"refusal-true": {
+		func(f *fake) { f.fresh(outage).refuse(cancelled) },
+		func(f *fake) { f.about(matchCall, f.first(), outage).refuse(needed) },
+		func(f *fake) { f.about(matchCall, f.first(), outage).refuse(notFound) },
+		func(f *fake) { f.lookup(f.first(), outage).refuse(notFound) },
+	},
+	"refusal-form": {func(f *fake) { f.lookup(f.first(), outage).refuse(needed).Status = 404 }},
+	"results-kept": {
+		func(f *fake) { f.cancel(f.first(), quiet, inDoubt) },
+		func(f *fake) { f.again(f.first(), quiet).refuse(cancelled) },
+		func(f *fake) { f.about(matchCall, f.first(), quiet).refuse(outcomeUnknown) },
+		func(f *fake) { f.lookup(f.first(), quiet).refuse(needed) },
+	},
+	"results-outlive": {
+		func(f *fake) { f.sign(f.fresh(quiet)) }, // and never asked for again
+		func(f *fake) { f.forget(sdk) },
+		func(f *fake) { f.forget(coordinator(0), planned(hit(killed, 100, 101, allNodes()...))...) },
+		func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, allCoordinators()...)...) },
+		func(f *fake) { f.forget(coordinator(0), hit(paused, 100, 104, allNodes()...)...) },
+		func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, 1, 2, 3)...) },
+		func(f *fake) { f.forget(coordinator(0), hit(killed, 102, 103, allNodes()...)...) },
+		func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, 1, coordinator(1))...) },
+		func(f *fake) { f.forget(sdk, hit(killed, 100, 101, 1, coordinator(0))...) },
+		func(f *fake) { // the signers had the time to rebuild it
+			f.forget(coordinator(0), slices.Concat(hit(killed, 100, 101, coordinator(0)), hit(killed, 115, 116, 1))...)
+		},
+	},
+	"stamp-closes": {func(f *fake) { f.sign(f.probe()) }},
+	"every-cell": {
+		func(f *fake) { f.Calls[len(f.Calls)-1].Keys = nil },
+		func(f *fake) { f.Cells = 2 },
+		func(f *fake) { // the second finds the keys, and signs with none
+			f.Cells = 2
+			for _, k := range f.Calls[len(f.Calls)-2:] {
+				f.find(k.Keys[0]).Via = coordinator(1)
+			}
+		},
+	},
+	"retries-250-ms": {func(f *fake) { f.again(f.first(), f.lose(killed, way{from: 1})).refuse(retry) }},
+	"sdk-retries-250-ms": {
+		func(f *fake) { f.again(f.first(), f.lose(limping, way{from: coordinator(0)})).refuse(retry).Via = sdk },
+	},
+	"250-ms": {func(f *fake) { f.fresh(f.lose(limping, way{from: 1}, way{from: 2}, way{from: 3})).refuse(retry) }},
+}
+
+func TestTheManualsLossesAreAllowed(t *testing.T) {
+	for name, lose := range map[string]func(*fake){
+		"four signers crash":           func(f *fake) { f.forget(sdk, hit(killed, 100, 101, 1, 2, 3, 4)...) },
+		"four disks are put back":      func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 1, 2, 3, 4)...) },
+		"a gateway and a signer die":   func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, 1, coordinator(0))...) },
+		"there is nobody to hand to":   func(f *fake) { f.forget(sdk, hit(killed, 100, 101, append(allCoordinators(), 1)...)...) },
+		"its cell's disks are emptied": func(f *fake) { f.forget(sdk); f.Discarded = []digest{digestOf(f.Calls[len(f.Calls)-1].ID)} },
+	} {
+		f := newFake()
+		if lose(f); slices.Contains(report(io.Discard, &f.record, false, 0), "results-outlive") {
+			t.Errorf("%s: the loss was not allowed", name)
+		}
+	}
+}

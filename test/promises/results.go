@@ -1,0 +1,172 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+// askers is how many old IDs are asked for at once, for each thousand calls a second of the load.
+const askers = 100
+
+// askAfterClosing waits for each stamp to close, and then asks again for every signature that was returned under it,
+// and for every ID that was called never signed.
+func (l *load) askAfterClosing() {
+	o := l.cluster.options
+	byStamp, first, seen := map[string][]call{}, map[string]time.Duration{}, map[string]bool{}
+	for _, c := range l.cluster.rec.soFar() {
+		if seen[c.ID] || c.Kind == lookupCall || c.Form == transitBatch || !c.signed() && c.Outcome != neverSigned {
+			continue
+		}
+		stamp, _, _ := strings.Cut(c.ID, ".")
+		if byStamp[stamp] == nil {
+			first[stamp] = c.Time.To
+		}
+		seen[c.ID] = true
+		byStamp[stamp] = append(byStamp[stamp], call{Kind: signCall, ID: c.ID, Key: c.Key, Path: c.Path, Message: c.Message, FollowUp: true, Closed: true})
+	}
+	r := rand.New(rand.NewPCG(o.seed, 1<<58))
+	for _, stamp := range slices.SortedFunc(maps.Keys(first), func(a, b string) int { return int(first[a] - first[b]) }) {
+		calls := byStamp[stamp]
+		if !l.awaitClosing(stamp, calls[0], first[stamp]+o.stampLife+patience) {
+			continue
+		}
+		for i := range calls {
+			if calls[i].Via = sdk; r.IntN(2+o.sdkRate/o.rate) == 0 {
+				calls[i].Via = nth(l.cluster.nearby(), i)
+			}
+			if r.IntN(4) == 0 {
+				calls[i].Kind = matchCall
+			}
+		}
+		l.pursue(calls, 32+askers*o.sdkRate/1000)
+	}
+}
+
+// awaitClosing sends new names under a stamp until one gets outcome_unknown, or the time has come.
+func (l *load) awaitClosing(stamp string, like call, deadline time.Duration) bool {
+	for try := 0; ; try++ {
+		c := like
+		c.ID, c.Via, c.Closed, c.Probe = fmt.Sprint(stamp, ".", l.cluster.name, "probe-", try), nth(l.cluster.nearby(), try), false, true
+		answer := l.send(nil, c)
+		closed := answer.Code == outcomeUnknown
+		answer.Final = closed || answer.Time.From > deadline && try > 2*len(l.cluster.nearby())
+		l.cluster.rec.add(answer)
+		if answer.Final {
+			return closed
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+func stampsClose(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if c.Probe && c.Final {
+			v.require(c.Code == outcomeUnknown, "its stamp's life is long over: %v", c)
+		}
+	}
+}
+
+func resultsKept(h *history, v *verdict) {
+	h.eachCall(func(c *call) {
+		s := h.signedBefore(c)
+		if s == nil || c.Closed || c.Barred != "" || !c.Code.final() || !h.calm(c.Time) || h.mayBeLost(s, c.Time.To) {
+			return
+		}
+		switch {
+		case c.Kind == signCall && c.subject() != s.subject():
+			v.require(c.Code == conflict, "%v, after %v", c, s)
+		case c.Kind != lookupCall && c.subject() == s.subject():
+			// "cancelled" says to ask again, and may overtake the result on its way to the parties.
+			v.require(c.signed() || c.Code == cancelled && c.Time.From < s.Time.To+prompt, "%v, after %v", c, s)
+		case c.Kind == lookupCall && c.Time.From > s.Time.To+prompt: // so may a lookup
+			// It takes four parties, and a slow answer shows that one was waited for in vain.
+			few := c.Code == needed && (c.scarce || c.Time.length() > fast || !h.calm(span{h.born(c.ID), s.Time.To + prompt}))
+			v.require(c.signed() || few || c.Code == dropped && h.wasSqueezed(s, c), "%v, after %v", c, s)
+		}
+	})
+}
+
+// resultsOutliveStamps demands that every returned signature was asked for again once its stamp had closed, and was given.
+func resultsOutliveStamps(h *history, v *verdict) {
+	h.eachCall(func(s *call) {
+		if h.signature[s.ID] != s || s.Form == transitBatch || s.Probe {
+			return
+		}
+		i := slices.IndexFunc(h.byID[s.ID], func(c *call) bool { return c.Closed && c.Final })
+		if i < 0 {
+			v.require(false, "it was never asked for again: %v", s)
+		} else if c := h.byID[s.ID][i]; !h.mayBeLost(s, c.Time.To) {
+			v.require(c.signed(), "%v, after %v%v", c, s, stretch{h, s.Time})
+		}
+	})
+}
+
+// excusedLosses counts the signatures that the manual allowed to be lost, and those of them that were.
+func (h *history) excusedLosses() (allowed, lost int) {
+	for _, c := range h.Calls {
+		if s := h.signedBefore(c); c.Closed && c.Final && s != nil && h.mayBeLost(s, c.Time.To) {
+			if allowed++; !c.signed() {
+				lost++
+			}
+		}
+	}
+	return allowed, lost
+}
+
+// mayBeLost follows the manual's list of the ways to lose a signature that was returned. No planned stop is among them.
+func (h *history) mayBeLost(s *call, by time.Duration) bool {
+	if h.discarded[digestOf(s.ID)] {
+		return true
+	}
+	around := span{h.born(s.ID), s.Time.To + time.Second}
+	exposed := span{around.From, around.To + rebuilding}
+	var forgot, untold, restarted set
+	for _, f := range h.Faults { // they are noted as they end
+		if f.Time.overlaps(exposed) && f.Time.From+f.Blur >= around.From && f.Kind != restored && f.Kind != squeezed {
+			exposed.To = max(exposed.To, f.Time.To+rebuilding)
+		}
+	}
+	for _, f := range h.Faults {
+		struck := f.Time.overlaps(around) && f.Time.From+f.Blur >= around.From
+		if f.Kind == killed && f.Time.overlaps(exposed) && f.Time.From+f.Blur >= around.From && f.Time.From < by {
+			restarted |= setOf(f.Node)
+		}
+		switch {
+		case f.Drained, !f.Time.overlaps(around):
+		case f.Kind == reshaped && struck:
+			return true
+		case f.Kind == restored && f.Time.To < by, f.Kind == forked, f.Kind == unwritable, f.Kind == killed && struck:
+			forgot |= setOf(f.Node)
+		case f.Kind == paused && struck, f.Kind == limping:
+			untold |= setOf(f.Node)
+		case (f.Kind == severed && struck || f.Kind == slowed) && !f.Node.isParty():
+			untold |= setOf(f.Peer)
+		}
+	}
+	signers := setOf(allParties()...)
+	restarted &= signers
+	if h.unpublished(s, (forgot|untold)&^signers) && restarted != 0 {
+		return true
+	}
+	// A signer that was never told the result rebuilds it with the other three, unless one has restarted.
+	if restarted != 0 {
+		forgot |= untold
+	}
+	return (forgot & signers).size() >= threshold
+}
+
+// unpublished reports whether the failure of some coordinators can have kept a signature from the parties.
+func (h *history) unpublished(s *call, failed set) bool {
+	if s.Via == sdk { // it hands the signature over
+		return failed.size() == h.Coordinators
+	}
+	return failed&setOf(s.Via) != 0
+}
+
+func (h *history) anyFault(kind faultKind, s span) bool {
+	return slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Kind == kind && f.Time.overlaps(s) })
+}
