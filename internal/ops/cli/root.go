@@ -1,5 +1,4 @@
-// Package cli is the oncesig command line. Each command is a file that calls
-// register from its init function.
+// Package cli is the oncesig command line. The commands are in three packages, by who types them.
 package cli
 
 import (
@@ -11,45 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/host/console"
-	"keelway.example/oncesig/internal/protocol/status"
+	_ "keelway.example/oncesig/internal/ops/cli/admin"   // what operators sign
+	_ "keelway.example/oncesig/internal/ops/cli/callers" // signing and keys
+	"keelway.example/oncesig/internal/ops/cli/command"
+	_ "keelway.example/oncesig/internal/ops/cli/nodes" // running and tending a node
 )
-
-// builders holds each command's constructor under the name of its parent.
-var builders = map[string][]func() *cobra.Command{}
-
-// register adds a command under a parent: "" for the root, or a path such as
-// "party". The order of calls does not matter.
-func register(parent string, build func() *cobra.Command) {
-	builders[parent] = append(builders[parent], build)
-}
-
-func attach(cmd *cobra.Command, path string) {
-	for _, build := range builders[path] {
-		child := build()
-		cmd.AddCommand(child)
-		if path == "" {
-			attach(child, child.Name())
-		} else {
-			attach(child, path+" "+child.Name())
-		}
-	}
-}
-
-// Root builds a fresh tree of all commands.
-func Root() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "oncesig",
-		Short:         "Threshold Ed25519 signing that never reuses a nonce",
-		Version:       status.Version,
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w (see `%s --help`)", err, cmd.CommandPath())
-	})
-	attach(root, "")
-	return root
-}
 
 // Main runs the process's arguments and returns its exit status, unless a signal ends it.
 //
@@ -60,7 +25,7 @@ func Main() int {
 	}
 	defer console.Flush()
 	defer console.EndOnPanic()
-	root := Root()
+	root := command.Root()
 	ctx, end := catchSignals(runsNodes(root, os.Args[1:]))
 	defer end()
 	if err := root.ExecuteContext(ctx); err != nil {
@@ -75,16 +40,10 @@ func runsNodes(root *cobra.Command, args []string) bool {
 	return err == nil && cmd.Parent() == root && slices.Contains([]string{"party", "coordinator", "dev"}, cmd.Name())
 }
 
-// exitStatus is a failure that scripts can tell from the others, which give 1.
-type exitStatus struct {
-	error
-	status int
-}
-
 func fail(err error) int {
 	fmt.Fprintln(console.Stderr(), "oncesig:", err)
-	if special, ok := errors.AsType[exitStatus](err); ok {
-		return special.status
+	if special, ok := errors.AsType[command.ExitStatus](err); ok {
+		return special.Status
 	}
 	return 1
 }

@@ -1,20 +1,22 @@
-package cli
+// Package nodes holds the commands that run a node and look after it: party, coordinator, dev, status, doctor, backup and audit.
+package nodes
 
 import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
 func init() {
-	register("", newPartyCmd)
-	register("", newCoordinatorCmd)
+	command.Register("", newPartyCmd)
+	command.Register("", newCoordinatorCmd)
 }
 
 func newPartyCmd() *cobra.Command {
 	var cfg config.Party
-	return withConfig(&cfg, &cobra.Command{
+	return command.WithConfig(&cfg, &cobra.Command{
 		Use:   "party --config FILE",
 		Short: "Run a signer party, or set one up",
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -25,7 +27,7 @@ func newPartyCmd() *cobra.Command {
 
 func newCoordinatorCmd() *cobra.Command {
 	var cfg config.Coordinator
-	return withConfig(&cfg, &cobra.Command{
+	return command.WithConfig(&cfg, &cobra.Command{
 		Use:   "coordinator --config FILE",
 		Short: "Run a coordinator, or set one up",
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -1,4 +1,4 @@
-package cli
+package nodes
 
 import (
 	"errors"
@@ -9,10 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/doctor"
 )
 
-func init() { register("", newDoctorCmd) }
+func init() { command.Register("", newDoctorCmd) }
 
 func newDoctorCmd() *cobra.Command {
 	cmd := &cobra.Command{

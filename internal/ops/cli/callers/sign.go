@@ -1,4 +1,5 @@
-package cli
+// Package callers holds the commands of those who use keys: sign, lookup, cancel, approve, verify and keys.
+package callers
 
 import (
 	"context"
@@ -15,12 +16,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
 func init() {
-	register("", newRequestIDCmd)
-	register("", newSignCmd)
-	register("", newLookupCmd)
+	command.Register("", newRequestIDCmd)
+	command.Register("", newSignCmd)
+	command.Register("", newLookupCmd)
 }
 
 func newRequestIDCmd() *cobra.Command {
@@ -33,7 +35,7 @@ Make it once, store it with the job, and pass it to every try of 'oncesig sign'.
 A second run may print another ID for the same name.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	conn := addConnectFlags(cmd)
+	conn := command.AddConnectFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 && strings.TrimSpace(args[0]) == "" {
 			return errors.New("the name is empty; leave it out for a random one")
@@ -42,7 +44,7 @@ A second run may print another ID for the same name.`,
 		if err != nil {
 			return err
 		}
-		c, err := conn.open()
+		c, err := conn.Open()
 		if err != nil {
 			return err
 		}
@@ -106,32 +108,10 @@ func flagsOnly(_ *cobra.Command, args []string) error {
 	return nil
 }
 
-// findKey takes a key's ID, or else its label, which may be 64 hex digits too.
-func findKey(ctx context.Context, c *client.Client, group, arg string) (client.Key, error) {
-	if strings.TrimSpace(arg) == "" {
-		return client.Key{}, errors.New("the key is empty; give its ID or label")
-	}
-	id, notID := client.ParseKeyID(arg)
-	if notID != nil {
-		key, err := c.FindKey(ctx, group, arg)
-		if errors.Is(err, client.ErrUnknownKey) {
-			err = fmt.Errorf("%w, and that is not a key ID of 64 hex digits", err)
-		}
-		return key, err
-	}
-	key, err := c.GetKey(ctx, id)
-	if errors.Is(err, client.ErrUnknownKey) {
-		if labelled, err := c.FindKey(ctx, group, strings.TrimSpace(arg)); !errors.Is(err, client.ErrUnknownKey) && !errors.Is(err, client.ErrDenied) {
-			return labelled, err
-		}
-	}
-	return key, err
-}
-
-// resolveKey is findKey, but takes an ID as it is if the cluster cannot say: signing may still work.
+// resolveKey is command.FindKey, but takes an ID as it is if the cluster cannot say: signing may still work.
 func resolveKey(ctx context.Context, c *client.Client, group, arg string) (client.KeyID, error) {
-	key, err := findKey(ctx, c, group, arg)
-	if id, notID := client.ParseKeyID(arg); err != nil && notID == nil && possibleKey(id) {
+	key, err := command.FindKey(ctx, c, group, arg)
+	if id, notID := client.ParseKeyID(arg); err != nil && notID == nil && command.PossibleKey(id) {
 		return id, nil
 	}
 	return key.ID, err
@@ -170,14 +150,14 @@ func (p *signaturePrinter) print(w io.Writer, id client.RequestID, r client.Resu
 
 // requestFlags name a request: its key, path and message.
 type requestFlags struct {
-	conn       *connectFlags
+	conn       *command.ConnectFlags
 	input      *messageFlags
-	path       *pathFlag
+	path       *command.PathFlag
 	key, group string
 }
 
 func addRequestFlags(cmd *cobra.Command) *requestFlags {
-	f := &requestFlags{conn: addConnectFlags(cmd), input: addMessageFlags(cmd), path: addPathFlag(cmd)}
+	f := &requestFlags{conn: command.AddConnectFlags(cmd), input: addMessageFlags(cmd), path: command.AddPathFlag(cmd)}
 	cmd.Flags().StringVar(&f.key, "key", "", "the key's ID or label")
 	cmd.Flags().StringVar(&f.group, "group", client.DefaultGroup, "where to look for a label")
 	return f
@@ -192,7 +172,7 @@ func (f *requestFlags) use(cmd *cobra.Command, id string, do func(*client.Client
 	if r.Message, err = f.input.read(cmd); err != nil {
 		return err
 	}
-	c, err := f.conn.open()
+	c, err := f.conn.Open()
 	if err != nil {
 		return err
 	}
@@ -287,7 +267,7 @@ By ID alone, a threshold of parties must hold it. With the key and the message, 
 		if err != nil {
 			return err
 		}
-		c, err := request.conn.open()
+		c, err := request.conn.Open()
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package cli
+package nodes
 
 import (
 	"context"
@@ -14,12 +14,13 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
 )
 
 func init() {
-	register("", newStatusCmd)
-	register("party", newDrainCmd)
+	command.Register("", newStatusCmd)
+	command.Register("party", newDrainCmd)
 }
 
 func newStatusCmd() *cobra.Command {
@@ -34,8 +35,8 @@ func newStatusCmd() *cobra.Command {
   oncesig status --safe-to-restart --party 3 --wait 1m && systemctl restart oncesig-party`,
 		Args: cobra.NoArgs,
 	}
-	conn := addConnectFlags(cmd)
-	conn.public = true
+	conn := command.AddConnectFlags(cmd)
+	conn.Public = true
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print everything as JSON")
 	cmd.Flags().BoolVar(&safe, "safe-to-restart", false, "succeed only if one party can restart with no failed request and no reserve lost")
 	cmd.Flags().IntVar(&party, "party", 0, "with --safe-to-restart: the party in question, which may be drained already")
@@ -46,7 +47,7 @@ func newStatusCmd() *cobra.Command {
 		if !safe && (party != 0 || wait != 0 || len(gone) > 0) {
 			return errors.New("--party, --gone and --wait go with --safe-to-restart")
 		}
-		c, err := conn.open()
+		c, err := conn.Open()
 		if err != nil {
 			return err
 		}
@@ -93,7 +94,7 @@ func awaitSafeRestart(ctx context.Context, c *client.Client, out io.Writer, part
 
 func newDrainCmd() *cobra.Command {
 	var cfg config.Party
-	return withConfig(&cfg, &cobra.Command{
+	return command.WithConfig(&cfg, &cobra.Command{
 		Use:   "drain --config FILE",
 		Short: "Move a running party's work to the others, before it is stopped",
 		Long: `Ask the coordinators to sign without this party, and wait until its work is done and on disk.

@@ -1,4 +1,4 @@
-package cli
+package callers
 
 import (
 	"encoding/base64"
@@ -8,10 +8,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-func init() { register("", newApproveCmd) }
+func init() { command.Register("", newApproveCmd) }
 
 func newApproveCmd() *cobra.Command {
 	var own, manifest, card, key string
@@ -24,7 +25,7 @@ It asks nobody, and judges nothing: read the message first. An approval cannot b
 		Example: `  oncesig approve "$id" --client risk.secret --manifest manifest.toml --card payments.card --key "$key" --in payout.bin`,
 		Args:    oneArg("a request ID"),
 	}
-	input, path := addMessageFlags(cmd), addPathFlag(cmd)
+	input, path := addMessageFlags(cmd), command.AddPathFlag(cmd)
 	required := func(value *string, name, usage string) {
 		cmd.Flags().StringVar(value, name, "", usage)
 		_ = cmd.MarkFlagRequired(name)

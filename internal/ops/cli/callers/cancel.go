@@ -1,4 +1,4 @@
-package cli
+package callers
 
 import (
 	"encoding/base64"
@@ -9,9 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
-func init() { register("", newCancelCmd) }
+func init() { command.Register("", newCancelCmd) }
 
 // The statuses of a cancel that leaves a signature possible. Only never_signed succeeds, so
 // that a script which goes on to build another payment does so only when that is safe.
@@ -54,9 +55,9 @@ After any other failure the ID may or may not be cancelled, so run it again.`,
 			case err != nil || end.Outcome == client.NeverSigned:
 				return err
 			case end.Outcome == client.Signed:
-				return exitStatus{errors.New("it was already signed"), statusSigned}
+				return command.ExitStatus{Err: errors.New("it was already signed"), Status: statusSigned}
 			}
-			return exitStatus{errors.New("a signature may exist, though no new one will be made"), statusOutcomeUnknown}
+			return command.ExitStatus{Err: errors.New("a signature may exist, though no new one will be made"), Status: statusOutcomeUnknown}
 		})
 	}
 	return cmd

@@ -1,4 +1,4 @@
-package cli
+package admin
 
 import (
 	"cmp"
@@ -12,25 +12,17 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
 func init() {
-	register("party", newPartyInitCmd)
-	register("party", newPartyPinCmd)
-	register("coordinator", newCoordinatorInitCmd)
-	register("", func() *cobra.Command { return commandGroup("client", "Make a client's secret") })
-	register("client", newClientInitCmd)
-}
-
-// commandGroup is a command that only holds others. Left to itself, cobra
-// would answer a misspelt subcommand with help and success.
-func commandGroup(name, short string) *cobra.Command {
-	return &cobra.Command{
-		Use: name, Short: short, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+	command.Register("party", newPartyInitCmd)
+	command.Register("party", newPartyPinCmd)
+	command.Register("coordinator", newCoordinatorInitCmd)
+	command.Register("", func() *cobra.Command { return command.Group("client", "Make a client's secret") })
+	command.Register("client", newClientInitCmd)
 }
 
 // freshFile is one of the files that an init command writes.

@@ -1,9 +1,11 @@
-package cli
+package callers
 
 import (
 	"errors"
 	"strings"
 	"testing"
+
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
 func TestCancelSucceedsOnlyIfNothingWasSigned(t *testing.T) {
@@ -23,7 +25,7 @@ func TestCancelSucceedsOnlyIfNothingWasSigned(t *testing.T) {
 	u.cluster.NewStamp()
 	for id, want := range map[string]string{signed: "signed " + signature, old: "outcome_unknown"} {
 		out, _, err := u.try("", append([]string{"cancel", id}, request...)...)
-		if _, special := errors.AsType[exitStatus](err); out != want || !special {
+		if _, special := errors.AsType[command.ExitStatus](err); out != want || !special {
 			t.Errorf("want %q, got %q and %v", want, out, err)
 		}
 	}

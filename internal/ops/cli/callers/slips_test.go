@@ -1,4 +1,4 @@
-package cli
+package callers
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
 func TestSlipsMakeNoKey(t *testing.T) {
@@ -43,10 +44,10 @@ func TestALabelOf64HexDigitsCanBeUsed(t *testing.T) {
 	for i := 2; len(seen) < 2; i++ { // one that could be a key's ID, and one that could not
 		label := fmt.Sprintf("%02x%062d", i, 0)
 		id, _ := client.ParseKeyID(label)
-		if seen[possibleKey(id)] {
+		if seen[command.PossibleKey(id)] {
 			continue
 		}
-		seen[possibleKey(id)] = true
+		seen[command.PossibleKey(id)] = true
 		made := u.run("keys", "create", label)
 		if shown := u.run("keys", "show", label); shown != made {
 			t.Errorf("made %q and shown %q", made, shown)

@@ -1,4 +1,4 @@
-package cli
+package callers
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -40,7 +41,7 @@ func newAPIUser(t *testing.T, edits ...func(*apiserver.Config)) apiUser {
 
 func (u apiUser) try(stdin string, args ...string) (stdout, stderr string, err error) {
 	var out, log strings.Builder
-	root := Root()
+	root := command.Root()
 	root.SetArgs(args)
 	root.SetIn(strings.NewReader(stdin))
 	root.SetOut(&out)

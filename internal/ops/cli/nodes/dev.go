@@ -1,4 +1,4 @@
-package cli
+package nodes
 
 import (
 	"context"
@@ -11,11 +11,12 @@ import (
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-func init() { register("", newDevCmd) }
+func init() { command.Register("", newDevCmd) }
 
 type devFlags struct {
 	dir, binding                          string
@@ -52,8 +53,8 @@ func (f *devFlags) check(cmd *cobra.Command) error {
 	switch given := cmd.Flags().Changed; {
 	case f.dir == "":
 		return errors.New("--dir is empty")
-	case f.keys < 0 || f.keys > maxNewKeys:
-		return fmt.Errorf("--keys is 0 to %d", maxNewKeys)
+	case f.keys < 0 || f.keys > command.MaxNewKeys:
+		return fmt.Errorf("--keys is 0 to %d", command.MaxNewKeys)
 	case f.pool < 1:
 		return errors.New("--pool must be above zero")
 	case given("coordinators") && (f.coordinators < 1 || f.coordinators > most), given("cells") && (f.cells < 1 || f.cells > most):
@@ -78,11 +79,11 @@ func (f *devFlags) run(cmd *cobra.Command) (err error) {
 		if f.keys == 0 {
 			return nil, nil
 		}
-		labels, err := countLabels("key-", f.keys)
+		labels, err := command.CountLabels("key-", f.keys)
 		if err != nil {
 			return nil, err
 		}
-		return createKeysWithBar(ctx, c, cmd.ErrOrStderr(), client.DefaultGroup, labels)
+		return command.CreateKeysWithBar(ctx, c, cmd.ErrOrStderr(), client.DefaultGroup, labels)
 	}
 	if f.binding != "" {
 		if o.Plan.Binding, err = frost.ParseBinding(f.binding); err != nil {

@@ -1,4 +1,4 @@
-package cli
+package nodes
 
 import (
 	"bufio"
@@ -12,18 +12,19 @@ import (
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/doctor"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-func init() { register("", newBackupCmd) }
+func init() { command.Register("", newBackupCmd) }
 
 // backupAction does one thing with the backup in dir, for the party with the given data directory.
 type backupAction func(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error)
 
 func newBackupCmd() *cobra.Command {
-	cmd := commandGroup("backup", "Export, verify and restore the keys")
+	cmd := command.Group("backup", "Export, verify and restore the keys")
 	cmd.Long = "A backup is a directory that may be stored anywhere. Any one operator's backup\n" +
 		"restores every party, each with its own secret."
 	cmd.AddCommand(

@@ -1,4 +1,5 @@
-package cli
+// Package admin holds the commands that make and sign what a cluster trusts: identities, manifests, policies and successions.
+package admin
 
 import (
 	"cmp"
@@ -15,16 +16,17 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
 func init() {
-	register("", func() *cobra.Command { return commandGroup("manifest", "Agree on who is in the cluster") })
+	command.Register("", func() *cobra.Command { return command.Group("manifest", "Agree on who is in the cluster") })
 	for _, build := range []func() *cobra.Command{
 		newManifestAssembleCmd, newManifestReviseCmd, newManifestSignCmd, newManifestMergeCmd, newManifestVerifyCmd, newManifestShowCmd,
 	} {
-		register("manifest", build)
+		command.Register("manifest", build)
 	}
 }
 

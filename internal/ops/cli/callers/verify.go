@@ -1,4 +1,4 @@
-package cli
+package callers
 
 import (
 	"crypto/ed25519"
@@ -16,9 +16,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
-func init() { register("", newVerifyCmd) }
+func init() { command.Register("", newVerifyCmd) }
 
 var errNotSignature = errors.New("a signature is 64 bytes: in base64, in hex, or raw in a file")
 
@@ -30,7 +31,7 @@ func newVerifyCmd() *cobra.Command {
 		Long:  "Check a signature. The cluster is called only if the key is given by its label.",
 		Args:  flagsOnly,
 	}
-	conn, input, path := addConnectFlags(cmd), addMessageFlags(cmd), addPathFlag(cmd)
+	conn, input, path := command.AddConnectFlags(cmd), addMessageFlags(cmd), command.AddPathFlag(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "the key's ID, its PEM file, or its label")
 	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
 	cmd.Flags().StringVar(&signature, "signature", "", "the signature in base64 or hex, or a file with it")
@@ -45,7 +46,7 @@ func newVerifyCmd() *cobra.Command {
 			return fmt.Errorf("--signature: %w", err)
 		}
 		validFor := func(parent client.KeyID) bool {
-			child, err := path.of(parent)
+			child, err := path.Of(parent)
 			result.Key = child
 			return err == nil && result.Valid()
 		}
@@ -98,7 +99,7 @@ func parseSignature(text string) ([]byte, error) {
 	return nil, errNotSignature
 }
 
-func readPublicKey(cmd *cobra.Command, conn *connectFlags, group, arg string) (client.KeyID, error) {
+func readPublicKey(cmd *cobra.Command, conn *command.ConnectFlags, group, arg string) (client.KeyID, error) {
 	if id, err := client.ParseKeyID(arg); err == nil {
 		return id, nil
 	}
@@ -109,7 +110,7 @@ func readPublicKey(cmd *cobra.Command, conn *connectFlags, group, arg string) (c
 	case !errors.Is(err, fs.ErrNotExist):
 		return client.KeyID{}, err
 	}
-	c, err := conn.open()
+	c, err := conn.Open()
 	if err != nil {
 		return client.KeyID{}, fmt.Errorf("%q is neither 64 hex digits nor a file; to find it as a label, %w", arg, err)
 	}
@@ -118,16 +119,16 @@ func readPublicKey(cmd *cobra.Command, conn *connectFlags, group, arg string) (c
 }
 
 // keyOfHexLabel is the key whose label was taken for an ID, if there is a cluster to ask. Otherwise it is taken.
-func keyOfHexLabel(cmd *cobra.Command, conn *connectFlags, group, arg string, taken client.KeyID) client.KeyID {
+func keyOfHexLabel(cmd *cobra.Command, conn *command.ConnectFlags, group, arg string, taken client.KeyID) client.KeyID {
 	if _, err := client.ParseKeyID(arg); err != nil {
 		return taken
 	}
-	c, err := conn.open()
+	c, err := conn.Open()
 	if err != nil {
 		return taken
 	}
 	defer c.Close()
-	if key, err := findKey(cmd.Context(), c, group, arg); err == nil {
+	if key, err := command.FindKey(cmd.Context(), c, group, arg); err == nil {
 		return key.ID
 	}
 	return taken

@@ -1,30 +1,25 @@
-package cli
+package callers
 
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
-// maxNewKeys is the most keys that one `keys create` makes.
-const maxNewKeys = 10_000_000
-
 func init() {
-	register("", func() *cobra.Command { return commandGroup("keys", "Create, list and show signing keys") })
-	register("keys", newKeysCreateCmd)
-	register("keys", newKeysListCmd)
-	register("keys", newKeysShowCmd)
+	command.Register("", func() *cobra.Command { return command.Group("keys", "Create, list and show signing keys") })
+	command.Register("keys", newKeysCreateCmd)
+	command.Register("keys", newKeysListCmd)
+	command.Register("keys", newKeysShowCmd)
 }
 
 // keyPrinter writes keys as tab-separated lines, JSON lines or PEM.
@@ -71,7 +66,7 @@ command again. Every party must be up.`,
   oncesig keys create --labels customers.txt > keys.tsv
   oncesig keys create --count 60000 --prefix customer-`,
 	}
-	conn, printer := addConnectFlags(cmd), addKeyPrinter(cmd)
+	conn, printer := command.AddConnectFlags(cmd), addKeyPrinter(cmd)
 	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "the keys' group, which policies name")
 	cmd.Flags().StringVar(&file, "labels", "", "`FILE` with one label a line, or - for standard input")
 	cmd.Flags().IntVar(&count, "count", 0, "use the labels PREFIX1 to PREFIX`N`")
@@ -87,14 +82,14 @@ command again. Every party must be up.`,
 		case file != "":
 			labels, err = readLabelsFile(cmd, file)
 		case counted:
-			labels, err = countLabels(prefix, count)
+			labels, err = command.CountLabels(prefix, count)
 		default:
 			err = checkTypedLabels(labels, cmd.ArgsLenAtDash())
 		}
 		if err != nil {
 			return err
 		}
-		c, err := conn.open()
+		c, err := conn.Open()
 		if err != nil {
 			return err
 		}
@@ -102,24 +97,13 @@ command again. Every party must be up.`,
 		if dryRun {
 			return previewKeys(cmd, c, group, labels)
 		}
-		keys, err := createKeysWithBar(cmd.Context(), c, cmd.ErrOrStderr(), group, labels)
+		keys, err := command.CreateKeysWithBar(cmd.Context(), c, cmd.ErrOrStderr(), group, labels)
 		if err != nil {
 			return err
 		}
 		return printer.print(cmd.OutOrStdout(), keys...)
 	}
 	return cmd
-}
-
-func countLabels(prefix string, count int) ([]string, error) {
-	if count < 1 || count > maxNewKeys {
-		return nil, fmt.Errorf("--count is 1 to %d", maxNewKeys)
-	}
-	labels := make([]string, count)
-	for i := range labels {
-		labels[i] = fmt.Sprint(prefix, i+1)
-	}
-	return labels, nil
 }
 
 // previewKeys prints what `keys create` would, with "new" for each key that it would make.
@@ -150,22 +134,6 @@ func previewKeys(cmd *cobra.Command, c *client.Client, group string, labels []st
 	return out.Flush()
 }
 
-func createKeysWithBar(ctx context.Context, c *client.Client, out io.Writer, group string, labels []string) ([]client.Key, error) {
-	const worthABar = 100
-	bar := progressbar.NewOptions(len(labels),
-		progressbar.OptionSetWriter(out), progressbar.OptionSetVisibility(len(labels) >= worthABar),
-		progressbar.OptionSetDescription("creating keys"), progressbar.OptionShowCount(),
-		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetRenderBlankState(true))
-	keys, err := c.CreateKeys(ctx, group, labels, func(more int) { _ = bar.Add(more) })
-	if len(labels) >= worthABar {
-		fmt.Fprintln(out)
-	}
-	if errors.Is(err, client.ErrRetry) {
-		return nil, fmt.Errorf("%w\nRun the same command again: keys made so far are kept, and none is made twice", err)
-	}
-	return keys, err
-}
-
 func newKeysListCmd() *cobra.Command {
 	var group, cursor string
 	var limit int
@@ -174,12 +142,12 @@ func newKeysListCmd() *cobra.Command {
 		Short: "Print the ID, group and label of every key that you may use",
 		Args:  cobra.NoArgs,
 	}
-	conn, printer := addConnectFlags(cmd), addKeyPrinter(cmd)
+	conn, printer := command.AddConnectFlags(cmd), addKeyPrinter(cmd)
 	cmd.Flags().StringVar(&group, "group", "", "list this group only")
 	cmd.Flags().IntVar(&limit, "limit", 0, "print one page of at most `N` keys (up to 10000)")
 	cmd.Flags().StringVar(&cursor, "cursor", "", "start where an earlier page ended")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := conn.open()
+		c, err := conn.Open()
 		if err != nil {
 			return err
 		}
@@ -209,15 +177,15 @@ func newKeysShowCmd() *cobra.Command {
 		Example: "  oncesig keys show treasury --pem > treasury.pem",
 		Args:    oneArg("a key's ID or label"),
 	}
-	conn, printer, path := addConnectFlags(cmd), addKeyPrinter(cmd), addPathFlag(cmd)
+	conn, printer, path := command.AddConnectFlags(cmd), addKeyPrinter(cmd), command.AddPathFlag(cmd)
 	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := conn.open()
+		c, err := conn.Open()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		key, err := findKey(cmd.Context(), c, group, args[0])
+		key, err := command.FindKey(cmd.Context(), c, group, args[0])
 		if err == nil && *path != "" {
 			key, err = c.GetDerivedKey(cmd.Context(), key.ID, path.String())
 		}

@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"github.com/spf13/cobra"
@@ -6,8 +6,8 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 )
 
-// withConfig gives a command a required --config, which is loaded before it runs.
-func withConfig(into config.File, cmd *cobra.Command) *cobra.Command {
+// WithConfig gives a command a required --config, which is loaded before it runs.
+func WithConfig(into config.File, cmd *cobra.Command) *cobra.Command {
 	path := cmd.Flags().String("config", "", "the node's TOML `file`")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	run := cmd.RunE

@@ -1,4 +1,4 @@
-package cli
+package admin
 
 import (
 	"errors"
@@ -14,18 +14,19 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/host/disk"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
 func init() {
-	register("", func() *cobra.Command { return commandGroup("policy", "Say which clients may use this party's shares") })
+	command.Register("", func() *cobra.Command { return command.Group("policy", "Say which clients may use this party's shares") })
 	for _, build := range []func() *cobra.Command{
 		newPolicyInitCmd, newPolicyShowCmd, newAddClientCmd, newAddClientsCmd, newRevokeClientCmd,
 		newAllowGroupCmd, newDenyGroupCmd, newRequireApproverCmd, newDropApproverCmd,
 	} {
-		register("policy", build)
+		command.Register("policy", build)
 	}
 }
 

@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"cmp"
@@ -20,21 +20,21 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-// connectFlags says which coordinators a command calls, and as whom. Each flag
+// ConnectFlags says which coordinators a command calls, and as whom. Each flag
 // has an environment variable, which counts only where no flag settles the matter.
-type connectFlags struct {
+type ConnectFlags struct {
 	urls                    []string
 	dev, tokenFile          string
 	manifest, secret, roots string
 	timeout                 time.Duration
 	given                   func(flag string) bool
-	// public is set by a command that needs no rights, and so no secret.
-	public bool
+	// Public is set by a command that needs no rights, and so no secret.
+	Public bool
 }
 
-// addRouteFlags is for a command that knows who is asking.
-func addRouteFlags(cmd *cobra.Command) *connectFlags {
-	c, flags := &connectFlags{given: cmd.Flags().Changed}, cmd.Flags()
+// AddURLFlags is for a command that knows who is asking.
+func AddURLFlags(cmd *cobra.Command) *ConnectFlags {
+	c, flags := &ConnectFlags{given: cmd.Flags().Changed}, cmd.Flags()
 	flags.StringSliceVar(&c.urls, "url", nil, "coordinator `URL`s, in order of preference ($ONCESIG_URL)")
 	flags.StringVar(&c.dev, "dev", "", "take URLs and token from the `DIR` of a running 'oncesig dev' ($ONCESIG_DEV)")
 	flags.StringVar(&c.roots, "ca", "", "PEM `FILE` of the certificates to trust for https ($ONCESIG_CA)")
@@ -42,8 +42,9 @@ func addRouteFlags(cmd *cobra.Command) *connectFlags {
 	return c
 }
 
-func addConnectFlags(cmd *cobra.Command) *connectFlags {
-	c, flags := addRouteFlags(cmd), cmd.Flags()
+// AddConnectFlags adds the flags that say where the cluster is, and who is asking.
+func AddConnectFlags(cmd *cobra.Command) *ConnectFlags {
+	c, flags := AddURLFlags(cmd), cmd.Flags()
 	flags.StringVar(&c.tokenFile, "token-file", "", "`FILE` with a gateway's token (or the token itself in $ONCESIG_TOKEN)")
 	flags.StringVar(&c.secret, "client", "", "`FILE` with a client's secret, in place of a token ($ONCESIG_CLIENT)")
 	flags.StringVar(&c.manifest, "manifest", "", "the cluster's manifest `FILE`, if there is no token ($ONCESIG_MANIFEST)")
@@ -51,10 +52,11 @@ func addConnectFlags(cmd *cobra.Command) *connectFlags {
 	return c
 }
 
-// open returns a client, which the caller closes.
-func (c *connectFlags) open() (*client.Client, error) { return c.openAs(c.access) }
+// Open returns a client, which the caller closes.
+func (c *ConnectFlags) Open() (*client.Client, error) { return c.OpenAs(c.access) }
 
-func (c *connectFlags) openAs(who func(devToken string) (client.Access, error)) (*client.Client, error) {
+// OpenAs is [ConnectFlags.Open] for a command that knows who is asking.
+func (c *ConnectFlags) OpenAs(who func(devToken string) (client.Access, error)) (*client.Client, error) {
 	if text := strings.TrimSpace(os.Getenv("ONCESIG_TIMEOUT")); text != "" && !c.given("timeout") {
 		var err error
 		if c.timeout, err = time.ParseDuration(text); err != nil || c.timeout <= 0 {
@@ -78,7 +80,12 @@ func (c *connectFlags) openAs(who func(devToken string) (client.Access, error)) 
 	return client.New(client.Config{Coordinators: urls, Access: access, Timeout: c.timeout})
 }
 
-func (c *connectFlags) coordinators() (urls []string, devToken string, err error) {
+// Located reports whether a flag or the environment says where the cluster is.
+func (c *ConnectFlags) Located() bool {
+	return len(c.urls) > 0 || c.dev != "" || os.Getenv("ONCESIG_URL") != "" || os.Getenv("ONCESIG_DEV") != ""
+}
+
+func (c *ConnectFlags) coordinators() (urls []string, devToken string, err error) {
 	urls, dev := c.urls, c.dev
 	if len(urls) == 0 && dev == "" {
 		urls = strings.FieldsFunc(os.Getenv("ONCESIG_URL"), func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
@@ -119,7 +126,7 @@ func readDevFile(dir string) (urls []string, token string, err error) {
 	return urls, file.Token, nil
 }
 
-func (c *connectFlags) access(devToken string) (client.Access, error) {
+func (c *ConnectFlags) access(devToken string) (client.Access, error) {
 	if c.tokenFile != "" {
 		token, err := os.ReadFile(c.tokenFile)
 		text := strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff"))
@@ -139,8 +146,8 @@ func (c *connectFlags) access(devToken string) (client.Access, error) {
 			return client.Access{}, errors.New("both ONCESIG_TOKEN and ONCESIG_CLIENT are set; unset one")
 		case token != "":
 			return client.Access{Token: token}, nil
-		case secret == "" && c.public:
-			return visit(manifest)
+		case secret == "" && c.Public:
+			return Visit(manifest)
 		case secret == "":
 			return client.Access{}, errors.New("say who is asking: ONCESIG_TOKEN or --token-file for a gateway, or --client with --manifest")
 		}
@@ -152,7 +159,8 @@ func (c *connectFlags) access(devToken string) (client.Access, error) {
 	return client.Access{Identity: identity}, err
 }
 
-func visit(manifestPath string) (client.Access, error) {
+// Visit is the access of a caller who has the manifest and no secret.
+func Visit(manifestPath string) (client.Access, error) {
 	if manifestPath == "" {
 		return client.Access{}, errors.New("give the cluster's manifest with --manifest FILE, or a gateway's token")
 	}

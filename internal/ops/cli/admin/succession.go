@@ -1,4 +1,4 @@
-package cli
+package admin
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/ops/retire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -24,9 +25,9 @@ import (
 )
 
 func init() {
-	register("", func() *cobra.Command { return commandGroup("succession", "Hand every key to a new set of parties") })
+	command.Register("", func() *cobra.Command { return command.Group("succession", "Hand every key to a new set of parties") })
 	for _, build := range []func() *cobra.Command{newSuccessionDraftCmd, newSuccessionPolicyCmd, newSuccessionRunCmd, newSuccessionCheckCmd} {
-		register("succession", build)
+		command.Register("succession", build)
 	}
 }
 
@@ -193,7 +194,7 @@ and sees no share: after any failure, run it again.`,
 			last.Keys, time.Since(began).Round(100*time.Millisecond))
 		return err
 	}
-	return withConfig(&cfg, cmd)
+	return command.WithConfig(&cfg, cmd)
 }
 
 func describeProgress(p handover.Progress) string {

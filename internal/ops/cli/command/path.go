@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"errors"
@@ -11,30 +11,34 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// pathFlag names a key's child. It is never empty once given, or a script's
+// PathFlag names a key's child. It is never empty once given, or a script's
 // unset variable would stand for the parent.
-type pathFlag string
+type PathFlag string
 
-func addPathFlag(cmd *cobra.Command) *pathFlag {
-	p := new(pathFlag)
+// AddPathFlag adds --path.
+func AddPathFlag(cmd *cobra.Command) *PathFlag {
+	p := new(PathFlag)
 	cmd.Flags().Var(p, "path", "use the key's derived child at `PATH`")
 	return p
 }
 
-func (p *pathFlag) String() string { return string(*p) }
-func (p *pathFlag) Type() string   { return "string" }
+func (p *PathFlag) String() string { return string(*p) }
 
-func (p *pathFlag) Set(text string) error {
+// Type names the value in help.
+func (p *PathFlag) Type() string { return "string" }
+
+// Set refuses a text that is no path.
+func (p *PathFlag) Set(text string) error {
 	if no := service.CheckPath(text); no != nil {
 		return errors.New(no.Message)
 	}
-	*p = pathFlag(text)
+	*p = PathFlag(text)
 	return nil
 }
 
-// of returns the child of key, or key if the flag was not given. It is for checking a
+// Of returns the child of key, or key if the flag was not given. It is for checking a
 // signature, so it also takes a path whose address is not handed out.
-func (p *pathFlag) of(key client.KeyID) (client.KeyID, error) {
+func (p *PathFlag) Of(key client.KeyID) (client.KeyID, error) {
 	child, err := service.SigningKey(ident.Key(key), pb.Label(string(*p)))
 	return client.KeyID(child), err
 }

@@ -1,4 +1,4 @@
-package cli
+package callers
 
 import (
 	"bufio"
@@ -18,6 +18,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
 var (
@@ -92,8 +93,8 @@ func readLabels(r io.Reader) ([]string, error) {
 			return nil, fmt.Errorf("line %d: %w", n, err)
 		case firstAt[label] != 0:
 			return nil, fmt.Errorf("line %d: %q is also on line %d", n, label, firstAt[label])
-		case len(labels) == maxNewKeys:
-			return nil, fmt.Errorf("more than %d labels; split the file", maxNewKeys)
+		case len(labels) == command.MaxNewKeys:
+			return nil, fmt.Errorf("more than %d labels; split the file", command.MaxNewKeys)
 		}
 		firstAt[label], labels = n, append(labels, label)
 	}

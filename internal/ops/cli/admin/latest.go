@@ -1,9 +1,8 @@
-package cli
+package admin
 
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -25,7 +24,7 @@ func addVisitorLink(cmd *cobra.Command) *operatorLink {
 
 // consults reports whether the command can ask the cluster, and says so if it cannot.
 func (l *operatorLink) consults() bool {
-	located := len(l.route.urls) > 0 || l.route.dev != "" || os.Getenv("ONCESIG_URL") != "" || os.Getenv("ONCESIG_DEV") != ""
+	located := l.where.Located()
 	if !located && !l.offline {
 		fmt.Fprintln(l.cmd.ErrOrStderr(), "note: with no --url or ONCESIG_URL, the parties were not asked for their latest manifest")
 	}

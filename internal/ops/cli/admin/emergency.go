@@ -1,4 +1,4 @@
-package cli
+package admin
 
 import (
 	"errors"
@@ -9,7 +9,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/trust/policy"
 )
@@ -19,21 +19,21 @@ import (
 
 func init() {
 	for _, build := range []func() *cobra.Command{newDisableKeyCmd, newEnableKeyCmd, newQuarantineCmd, newAwaitCmd} {
-		register("policy", build)
+		command.Register("policy", build)
 	}
 }
 
 // operatorLink asks the cluster as the operator, whose --manifest and --admin-key the command has.
 type operatorLink struct {
 	cmd     *cobra.Command
-	route   *connectFlags
+	where   *command.ConnectFlags
 	offline bool
 	visitor bool // it asks as nobody
 	client  *client.Client
 }
 
 func addOperatorLink(cmd *cobra.Command) *operatorLink {
-	l := &operatorLink{cmd: cmd, route: addRouteFlags(cmd)}
+	l := &operatorLink{cmd: cmd, where: command.AddURLFlags(cmd)}
 	cmd.Flags().BoolVar(&l.offline, "offline", false, "do not check with the cluster; a slip may then go unnoticed")
 	return l
 }
@@ -41,9 +41,9 @@ func addOperatorLink(cmd *cobra.Command) *operatorLink {
 func (l *operatorLink) open() (_ *client.Client, err error) {
 	if l.client == nil {
 		flag := func(name string) string { return l.cmd.Flag(name).Value.String() }
-		l.client, err = l.route.openAs(func(string) (client.Access, error) {
+		l.client, err = l.where.OpenAs(func(string) (client.Access, error) {
 			if l.visitor {
-				return visit(flag("manifest"))
+				return command.Visit(flag("manifest"))
 			}
 			identity, err := client.LoadOperator(flag("manifest"), flag("admin-key"))
 			return client.Access{Identity: identity}, err
@@ -70,11 +70,11 @@ func unchecked(err error) error {
 type keyFlags struct {
 	*operatorLink
 	group string
-	path  *pathFlag
+	path  *command.PathFlag
 }
 
 func addKeyFlags(cmd *cobra.Command) *keyFlags {
-	f := &keyFlags{operatorLink: addOperatorLink(cmd), path: addPathFlag(cmd)}
+	f := &keyFlags{operatorLink: addOperatorLink(cmd), path: command.AddPathFlag(cmd)}
 	cmd.Flags().StringVar(&f.group, "group", client.DefaultGroup, "where to look for a label")
 	return f
 }
@@ -82,12 +82,12 @@ func addKeyFlags(cmd *cobra.Command) *keyFlags {
 // resolve needs no cluster for an ID that is listed.
 func (f *keyFlags) resolve(arg string, listed func(ident.Key) bool) (ident.Key, error) {
 	id, notID := client.ParseKeyID(arg)
-	switch child, err := f.path.of(id); {
+	switch child, err := f.path.Of(id); {
 	case notID == nil && err == nil && listed(ident.Key(child)):
 		return ident.Key(child), nil
 	case f.offline && notID != nil:
 		return ident.Key{}, fmt.Errorf("%w, and --offline finds no label", notID)
-	case f.offline && !possibleKey(id):
+	case f.offline && !command.PossibleKey(id):
 		return ident.Key{}, errors.New("no key can have that ID; check its digits")
 	case f.offline:
 		return ident.Key(child), err
@@ -96,18 +96,12 @@ func (f *keyFlags) resolve(arg string, listed func(ident.Key) bool) (ident.Key, 
 	if err != nil {
 		return ident.Key{}, unchecked(err)
 	}
-	key, err := findKey(f.cmd.Context(), c, f.group, arg)
+	key, err := command.FindKey(f.cmd.Context(), c, f.group, arg)
 	if err != nil {
 		return ident.Key{}, unchecked(err)
 	}
-	child, err := f.path.of(key.ID)
+	child, err := f.path.Of(key.ID)
 	return ident.Key(child), err
-}
-
-// possibleKey is false for fifteen in sixteen IDs with a wrong digit.
-func possibleKey(id client.KeyID) bool {
-	_, err := curve.Decode(curve.Encoded(id))
-	return err == nil
 }
 
 func newDisableKeyCmd() *cobra.Command {

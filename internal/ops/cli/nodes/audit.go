@@ -1,4 +1,4 @@
-package cli
+package nodes
 
 import (
 	"context"
@@ -17,17 +17,18 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/files"
+	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
 func init() {
-	register("", func() *cobra.Command {
-		return commandGroup("audit", "Export what a party released, and check exports offline")
+	command.Register("", func() *cobra.Command {
+		return command.Group("audit", "Export what a party released, and check exports offline")
 	})
-	register("audit", newAuditExportCmd)
-	register("audit", newAuditVerifyCmd)
-	register("audit", newAuditPrintCmd)
+	command.Register("audit", newAuditExportCmd)
+	command.Register("audit", newAuditVerifyCmd)
+	command.Register("audit", newAuditPrintCmd)
 }
 
 func newAuditExportCmd() *cobra.Command {
@@ -219,7 +220,7 @@ func newAuditVerifyCmd() *cobra.Command {
 				return errors.New("the audit has findings")
 			case err != nil || !strict || len(report.Unproven) == 0:
 			case report.WholeWindow():
-				return exitStatus{errors.New("the audit is whole between its first exports and its last, and proves nothing beyond them"), statusWholeWindow}
+				return command.ExitStatus{Err: errors.New("the audit is whole between its first exports and its last, and proves nothing beyond them"), Status: statusWholeWindow}
 			default:
 				return errors.New("the audit leaves things unproven")
 			}

@@ -1,0 +1,75 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/curve"
+)
+
+// MaxNewKeys is the most keys that one `keys create` makes.
+const MaxNewKeys = 10_000_000
+
+// FindKey takes a key's ID, or else its label, which may be 64 hex digits too.
+func FindKey(ctx context.Context, c *client.Client, group, arg string) (client.Key, error) {
+	if strings.TrimSpace(arg) == "" {
+		return client.Key{}, errors.New("the key is empty; give its ID or label")
+	}
+	id, notID := client.ParseKeyID(arg)
+	if notID != nil {
+		key, err := c.FindKey(ctx, group, arg)
+		if errors.Is(err, client.ErrUnknownKey) {
+			err = fmt.Errorf("%w, and that is not a key ID of 64 hex digits", err)
+		}
+		return key, err
+	}
+	key, err := c.GetKey(ctx, id)
+	if errors.Is(err, client.ErrUnknownKey) {
+		if labelled, err := c.FindKey(ctx, group, strings.TrimSpace(arg)); !errors.Is(err, client.ErrUnknownKey) && !errors.Is(err, client.ErrDenied) {
+			return labelled, err
+		}
+	}
+	return key, err
+}
+
+// PossibleKey is false for fifteen in sixteen IDs with a wrong digit.
+func PossibleKey(id client.KeyID) bool {
+	_, err := curve.Decode(curve.Encoded(id))
+	return err == nil
+}
+
+// CountLabels returns the labels prefix1, prefix2 and so on.
+func CountLabels(prefix string, count int) ([]string, error) {
+	if count < 1 || count > MaxNewKeys {
+		return nil, fmt.Errorf("--count is 1 to %d", MaxNewKeys)
+	}
+	labels := make([]string, count)
+	for i := range labels {
+		labels[i] = fmt.Sprint(prefix, i+1)
+	}
+	return labels, nil
+}
+
+// CreateKeysWithBar creates keys, and shows progress on out if they are many.
+func CreateKeysWithBar(ctx context.Context, c *client.Client, out io.Writer, group string, labels []string) ([]client.Key, error) {
+	const worthABar = 100
+	bar := progressbar.NewOptions(len(labels),
+		progressbar.OptionSetWriter(out), progressbar.OptionSetVisibility(len(labels) >= worthABar),
+		progressbar.OptionSetDescription("creating keys"), progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetRenderBlankState(true))
+	keys, err := c.CreateKeys(ctx, group, labels, func(more int) { _ = bar.Add(more) })
+	if len(labels) >= worthABar {
+		fmt.Fprintln(out)
+	}
+	if errors.Is(err, client.ErrRetry) {
+		return nil, fmt.Errorf("%w\nRun the same command again: keys made so far are kept, and none is made twice", err)
+	}
+	return keys, err
+}
