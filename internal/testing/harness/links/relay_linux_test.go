@@ -22,15 +22,27 @@ type speaker struct {
 	udp   *net.UDPConn
 	peer  netip.AddrPort
 	heard []string
+	// Frames are read with no deadline, since one that passes in mid-frame would lose its start.
+	frames chan []byte
 }
 
 func newSpeaker(t *testing.T, side datagram.Side, tls *transport.Session, udp *net.UDPConn) *speaker {
-	s := &speaker{tls: tls, udp: udp}
+	s := &speaker{tls: tls, udp: udp, frames: make(chan []byte)}
 	t.Cleanup(func() { s.udp.Close() })
-	s.Session = datagram.New(datagram.Config{Side: side, Class: datagram.Urgent, Secret: seal.Key{byte(side) + 1}, Sink: func(bytes []byte, size int) {
+	// A session that began on TCP would leave it only after a long trial, which a busy machine can make UDP lose.
+	s.Session = datagram.New(datagram.Config{Side: side, Class: datagram.Urgent, WaitUntil: datagram.Never, Secret: seal.Key{byte(side) + 1}, Sink: func(bytes []byte, size int) {
 		writeRun(s.udp, run{bytes, size}, s.peer)
 	}})
 	must(tls.Conn.Write(s.Write(nil)))
+	go func() {
+		for frame, err := transport.ReadFrame(tls.Conn); err == nil; frame, err = transport.ReadFrame(tls.Conn) {
+			select {
+			case s.frames <- frame:
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
 	return s
 }
 
@@ -51,9 +63,10 @@ func (s *speaker) step(now time.Duration, steering bool) {
 	s.Take(func(message []byte) { s.heard = append(s.heard, string(message)) })
 	if s.Poll(now); steering {
 		must(s.tls.Conn.Write(s.Write(nil)))
-		_ = s.tls.Conn.SetReadDeadline(time.Now().Add(time.Millisecond))
-		if frame, err := transport.ReadFrame(s.tls.Conn); err == nil {
+		select {
+		case frame := <-s.frames:
 			s.Control(now, frame)
+		case <-time.After(time.Millisecond):
 		}
 	}
 }
@@ -86,8 +99,8 @@ func cutDatagrams(t *testing.T, fault workload.Fault) {
 	w.net.cfg.Observer = seen
 	near, far := w.dial(accepted)
 	coordinator, party := newSpeaker(t, datagram.Dialer, near, must(net.ListenUDP("udp4", nil))), newSpeaker(t, datagram.Listener, far, w.udp)
-	coordinator.Control(0, must(transport.ReadFrame(near.Conn)))
-	party.Control(0, must(transport.ReadFrame(far.Conn)))
+	coordinator.Control(0, <-coordinator.frames)
+	party.Control(0, <-party.frames)
 	coordinator.peer = netip.MustParseAddrPort(w.route.Address)
 	coordinator.Aim(0)
 
