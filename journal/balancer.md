@@ -1,0 +1,33 @@
+# JSON callers behind HAProxy
+
+## The problem
+
+Callers without the SDK need something else to move them off a gateway that dies, freezes or is slow. The aim is 99% within 250 ms from one
+second after the fault. `BenchmarkBalancer` in `test/interop` runs the shipped configuration under HAProxy 2.6.12, with TLS on both sides.
+
+## What failed
+
+| Configuration | Result | Cause |
+|---|---|---|
+| Checks under TLS, and 300 ms to connect | 0 of 160,000 calls signed, before any fault (9,500 connections, 10,000/s) | Checks waited in the gateways' queue of handshakes, so every gateway was put out, and handshakes that timed out began again. |
+| Checks in plain HTTP, and 3 s to connect | 26,438 of 32,000 unsigned (3,000 connections, 2,000/s) | HAProxy pools no idle connection once a quarter of its descriptors are in use, callers' included. Each request then made a handshake. |
+| The same, with `tune.pool-low-fd-ratio` and `tune.pool-high-fd-ratio` raised | below | |
+
+The first guess was that a step in load made the crowd of handshakes. The pool's limit was probably the root of both failures, and the plain checks were
+not measured apart from it. They stay, since a failover makes such a crowd too. The admin listener would have served for checks, but it is on loopback only.
+
+## What it gives
+
+Each row is one run at 2,000 calls a second, on one 32-core machine that was busy with other work (load average 70 to 140). Figures are the share of first tries signed within 250 ms.
+
+| Fault | Connections | The 5 s before | The 10 s around it | 10 s from a second after | Unsigned |
+|---|---|---|---|---|---|
+| Freezes | 3,000 | 99.99% | 99.89% | 100% | 0 |
+| Its replies take 150 ms longer | 3,000 | 94.7% | 97.3% | 100% | 0 |
+| Runs for 10 ms in every 160 | 3,000 | 99.6% | 99.7% | 100% | 0 |
+| Is stopped by SIGTERM | 3,000 | 100% | 100% | 100% | 0 |
+| Is killed | 3,000 | 57.4% | 78.6% | 54.1% | 2,924 |
+| Freezes | 9,500 | 35.9% | 18.0% | 0.3% | 9,824 |
+
+The last two runs missed, and were already missing before their faults. They ran at the same time, as the load average rose to 143, so they cannot tell a starved machine from a collapse that
+the configuration feeds. Their callers saw connections closed with no reply. The aim is therefore not yet shown for a killed gateway, for 10,000 connections, or on separate machines.
