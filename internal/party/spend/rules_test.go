@@ -293,7 +293,8 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 		s := m.batch(1)
 		m.party.Share.Point = s.Commitments[0].D
 		change(m, s)
-		claim := m.spend(s).Claim
+		m.spend(s)
+		claim := m.flying[0].claim.Digest()
 		if twin, known := claims[claim]; known {
 			t.Errorf("changing %s gives the same claim as changing %s", input, twin)
 		}
