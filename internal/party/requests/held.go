@@ -10,8 +10,10 @@ import (
 // A question about a name that is under way waits for its result (rule 13).
 const (
 	maxWait = 2 * time.Second
-	// maxHeld bounds one coordinator's. Any more are answered as they stand.
-	maxHeld = 16384
+	// These bound one coordinator's, in all and about one name, since each change of a name has
+	// all of its questions looked at again. Any more are answered as they stand.
+	maxHeld      = 16384
+	maxHeldOnOne = 32
 	// holdGrain lets questions whose waits end at about the same time share a timer.
 	holdGrain = 4 * time.Millisecond
 )
@@ -35,7 +37,13 @@ type held struct {
 // hold keeps a question until its entry changes or the time comes, if there is room.
 func (b *Book) hold(in *inquiry, question int, e *names.Entry, until time.Duration) bool {
 	h := &b.holding
-	if h.by[in.asker.Coordinator] >= maxHeld {
+	own := 0
+	for _, q := range h.on[e] {
+		if q.in.asker.Coordinator == in.asker.Coordinator {
+			own++
+		}
+	}
+	if own >= maxHeldOnOne || h.by[in.asker.Coordinator] >= maxHeld {
 		return false
 	}
 	h.by[in.asker.Coordinator]++

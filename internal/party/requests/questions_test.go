@@ -78,13 +78,14 @@ func TestACallIsNotHeldUpByItself(t *testing.T) {
 
 func TestOneCoordinatorHoldsOnlySoManyQuestions(t *testing.T) {
 	c := newClerk(t)
-	c.release(c.bid(0, 1))
-	answered := 0
-	for range maxHeld/64 + 1 {
-		answered += len(c.put(first, slices.Repeat([]wire.Question{c.question(wire.Recall, waiting)}, 64)...))
+	items, answered := c.batch(maxHeld/maxHeldOnOne+1), 0
+	c.admit(append(items, c.bid(0, 1))...).release()
+	for _, it := range items {
+		q := c.question(wire.Recall, waiting, func(q *wire.Question) { q.Name = it.Name })
+		answered += len(c.put(first, slices.Repeat([]wire.Question{q}, maxHeldOnOne+1)...))
 	}
 	second := first
-	if second.Coordinator++; answered != 64 || c.put(second, c.question(wire.Recall, waiting)) != nil {
+	if second.Coordinator++; answered != len(items)+maxHeldOnOne || c.put(second, c.question(wire.Recall, waiting)) != nil {
 		t.Errorf("%d questions were answered at once, or another coordinator's was", answered)
 	}
 }
