@@ -1,0 +1,28 @@
+# Members rebuild what nobody published
+
+## The problem
+
+A coordinator returned a signature and then stopped or froze before it had published it. The four shares stayed in their seats until the stamp closed, and after that a retry got `outcome_unknown`. Three restarts under load lost 180 of 9,980 signatures. Stopping all seven parties lost 5 of 30,089, because a party that was still in use after three seconds of draining simply ended.
+
+## Options
+
+| Option | Why or why not |
+|---|---|
+| A coordinator sweeps for orphans | It would learn signatures with no client's request, and it is the part that fails. |
+| Members swap shares with no takeover | The caller may have abandoned that try. Its next try could then finish too, and the ID would have two signatures. |
+| A member takes over as a coordinator does | Most shares with no result belong to attempts that were never complete. Seizing those blocks the later try, and so brings doubt back. Four members would also outbid each other. |
+| Look, and then fence | Chosen. Only an attempt whose four shares all exist is seized. |
+
+The fence is the highest ballot of the holder's own round. A seat makes it by itself, so all four members can fence at once and none outbids another. A coordinator's takeover, which is of a later round, still succeeds, and finds the same share.
+
+Each member verifies the signature before it stores it, whoever added it up. That is four verifications for each orphan, at 5,000 orphans a second at most. The three other parties get no copy, since they have no client's tag for it. Four equal results are what a lookup by ID needs.
+
+A stamp that is due to close says `Closed` at once for every name but its orphans. For those it stays silent, or it would deny a signature that is stored a moment later.
+
+## Results
+
+With the first coordinator killed three times under load, none of 6,780 returned signatures was lost once the stamp had closed. With it frozen three times for 3 s, none of 13,140 was.
+
+## A test that stopped testing
+
+A drain waits up to ten seconds for requests that have a share and no result. Its planted break began to survive, because the orphan was now rebuilt before the drain ended. The wait still matters while another member is away, and `TestADrainWaitsForAMemberThatIsAway` shows that.
