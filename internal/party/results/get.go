@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Query asks for one result.
@@ -67,11 +68,8 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 	var ready, indexed []*probe
 	byPart := map[*part]*probe{}
 	for i, q := range queries {
-		ordinal, known := uint32(0), false
 		t := s.tables[q.Stamp]
-		if t != nil {
-			ordinal, known = t.ordinal(q.Name)
-		}
+		ordinal, known := t.ordinal(q.Name)
 		if known {
 			if g.found[i] = t.findUnwritten(q.Name, ordinal); g.found[i] != nil {
 				continue
@@ -99,6 +97,19 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 		}
 	}
 	s.read(ready)
+}
+
+// Recent answers a query from memory, or returns nil. That says nothing of what is on the disk.
+func (s *Store) Recent(q Query) *Record {
+	t := s.tables[q.Stamp]
+	ordinal, ok := t.ordinal(q.Name)
+	if !ok {
+		return nil
+	}
+	if row := t.recent.Find(&s.ring, ordinal, q.Name.key()); row != nil && q.Bare {
+		return &Record{Name: q.Name, Request: row.Request, Result: wire.Result{Signature: row.Signature}, Bare: true, UndoLost: true}
+	}
+	return t.findUnwritten(q.Name, ordinal)
 }
 
 // findUnwritten looks among the records that have yet to reach the disk.

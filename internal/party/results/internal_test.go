@@ -64,3 +64,9 @@ func FuzzPartID(f *testing.F) {
 
 // Backlog is how many records wait for the disk.
 func Backlog(s *Store) int64 { return s.backlog.records }
+
+// Has reports whether the table is open and knows the name.
+func (t *Table) Has(name Name) bool {
+	_, _, ok := t.Find(name)
+	return ok && !t.closed
+}

@@ -4,6 +4,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/host/prefetch"
+	"keelway.example/oncesig/internal/party/results/recent"
 )
 
 // buffers turn records into pages. They belong to one of the writer's jobs.
@@ -24,15 +25,13 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 		b.files[k], b.chunks[k] = w.part.file(s.box, k), b.chunks[k][:0]
 	}
 	b.page, b.details = b.page[:0], b.details[:0]
+	s.ring.Clear(w.recent)
 	for _, batch := range w.batches {
 		for i := range batch.size {
-			r, ordinal := &b.records[len(b.details)], batch.first+uint32(i)
-			if batch.rows.Record(i, r) {
+			if r, ordinal := &b.records[len(b.details)], batch.first+uint32(i); batch.rows.Record(i, r) {
 				b.add(w, r, ordinal)
-			} else {
-				r = nil
+				s.ring.Put(w.recent, ordinal, recent.Row{Key: r.Name.key(), Request: r.Request, Signature: r.Result.Signature})
 			}
-			s.ring.put(w.recent, ordinal, r)
 			if len(b.details) < pageRows {
 				continue
 			}

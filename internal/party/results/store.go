@@ -20,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/results/recent"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -105,7 +106,7 @@ type Store struct {
 	next     uint64
 	unlisted bool // the files of earlier runs are unknown
 
-	ring ring
+	ring recent.Ring
 
 	room
 	writer

@@ -7,6 +7,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/party/results/ordinals"
+	"keelway.example/oncesig/internal/party/results/recent"
 )
 
 // Table is the names of one open stamp, and their results.
@@ -26,7 +27,7 @@ type Table struct {
 	count        uint32        // ordinals given out, and so the next record's
 
 	unwritten []batch // the first of these may be with the writer
-	recent    []stretch
+	recent    recent.List
 	queued    bool // listed in writer.queue
 	live      *part
 	parts     []*part // its own, by first ordinal
@@ -153,14 +154,11 @@ func (t *Table) Put(recs []Record) {
 	t.Place(t.Move(len(recs), func(i int) *Name { return &recs[i].Name }), records(recs), bytes)
 }
 
-// Has reports whether the table is open and knows the name.
-func (t *Table) Has(name Name) bool {
-	_, ok := t.names.Find(name.key())
-	return ok && !t.closed
-}
-
-// ordinal is that of a name's record, if its reservation has been placed.
+// ordinal is that of a name's record, if there is a table and the name's reservation has been placed.
 func (t *Table) ordinal(name Name) (uint32, bool) {
+	if t == nil {
+		return 0, false
+	}
 	r, position, ok := t.Find(name)
 	if !ok || t.reservations[r].ordinal == unplaced {
 		return 0, false

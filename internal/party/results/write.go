@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/results/recent"
 )
 
 const (
@@ -51,7 +52,7 @@ type write struct {
 	table   *Table
 	part    *part
 	batches []batch
-	recent  stretch
+	recent  recent.Stretch
 
 	// The job extends copies of the part's fields, which steps go on reading.
 	size    [kinds]int64
@@ -115,7 +116,7 @@ func (s *Store) startWrite() {
 		p := s.livePart(t)
 		p.jobs++
 		t.queued = false
-		writes[i] = write{table: t, part: p, batches: t.unwritten, recent: s.ring.setAside(t.unwritten), size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
+		writes[i] = write{table: t, part: p, batches: t.unwritten, recent: s.ring.SetAside(t.unwritten[0].first, t.count), size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
 	}
 	flushes := s.flushes
 	clear(s.queue)
@@ -213,7 +214,7 @@ func (s *Store) endWrite(writes []write) {
 func (s *Store) written(w *write) {
 	t, p := w.table, w.part
 	s.forget(t, len(w.batches))
-	t.remember(w.recent)
+	t.recent.Add(&s.ring, w.recent)
 	s.filling.now.signatures += w.size[logKind] - p.good + int64(len(w.entries)-len(p.entries))*int64(bucketBytes)/bucketLoad
 	if !p.dropped[detailsKind] {
 		s.filling.now.details += w.size[detailsKind] - p.size[detailsKind]
