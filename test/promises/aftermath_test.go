@@ -139,6 +139,9 @@ var aftermathForgeries = map[string][]func(*fake){
 			f.forget(coordinator(0), slices.Concat(hit(killed, 100, 101, coordinator(0)), hit(killed, 115, 116, 1))...)
 		},
 	},
+	"alarm-true": {func(f *fake) { // its disk was old, but whole
+		f.Alarms = append(f.Alarms, alarm{Kind: "storage_damaged", Party: 1, Raised: seconds(10, 11)})
+	}},
 	"stamp-closes": {func(f *fake) { f.sign(f.probe()) }},
 	"every-cell": {
 		func(f *fake) { f.Calls[len(f.Calls)-1].Keys = nil },

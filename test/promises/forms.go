@@ -42,7 +42,7 @@ func (j *job) forms() {
 		c.Form, c.Fresh, c.Earns, c.Label = byLabel, false, unknownKey, c.Label+" never made"
 		j.do(c)
 	case 6:
-		j.batch(c)
+		j.batch(c, 5)
 	case 7:
 		j.transit(c, transit, 1)
 	case 8:
@@ -55,9 +55,9 @@ func (j *job) path() string {
 }
 
 // batch sends new requests, an old one and a malformed one in one call, and records each by itself.
-func (j *job) batch(first call) {
+func (j *job) batch(first call, size int) {
 	var calls []call
-	for i := range 5 {
+	for i := range size {
 		c := first
 		stamp, _, _ := strings.Cut(c.ID, ".")
 		c.ID, c.Message = fmt.Sprint(stamp, ".", j.cluster.name, "batch-", j.number, "-", i), message{j.random.Uint64(), 250}

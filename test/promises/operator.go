@@ -60,7 +60,7 @@ func (h *host) tamper(victims []node, change func(copies map[node]string)) {
 	change(copies)
 	for _, n := range victims {
 		h.replaceDisk(n, copies[n])
-		h.note(fault{Kind: restored, Node: n, Time: span{0, h.rec.now()}})
+		h.note(fault{Kind: restored, Node: n, Time: span{0, h.rec.now()}, Tampered: true})
 	}
 	h.start(victims...)
 	time.Sleep(hold)

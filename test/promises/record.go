@@ -218,6 +218,7 @@ type fault struct {
 	// AlarmDue means that a peer which stayed up was in a position to notice.
 	AlarmDue bool
 	Peer     node // the other end of a link
+	Tampered bool // its disk was damaged, or is another party's
 	Drained  bool // it was stopped by SIGTERM, so it ran on for much of the span
 	// Blur is how much later than the span's start the fault may have struck, and how much earlier it may have ended.
 	Blur time.Duration

@@ -251,6 +251,9 @@ func alarmsWhenDue(h *history, v *verdict) {
 func noFalseAlarms(h *history, v *verdict) {
 	for _, a := range h.Alarms {
 		v.require(slices.ContainsFunc(h.Faults, func(f fault) bool {
+			if a.Kind == "storage_damaged" { // a party reads its files in turn, so it may find the damage much later
+				return f.Tampered && a.Party == f.Node && a.Raised.To > f.Time.To
+			}
 			// A clone starts from a copy that has since fallen behind, so it is rolled back as well.
 			fits := a.Kind == alarmOf[f.Kind] || f.Kind == forked && a.Kind == alarmOf[restored]
 			return fits && a.Party == f.Node && a.Raised.overlaps(h.noticed(f))
