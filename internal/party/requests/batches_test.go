@@ -102,6 +102,8 @@ func TestSumsMayComeInParts(t *testing.T) {
 	c.host.Advance(sumsLife)
 	c.Tick()
 	s.sum(0, 3)
+	c.host.Run()
+	c.expectResult("an item of the first part", c.ask(wire.Lookup, about(items[2])), valid)
 	c.host.Advance(time.Minute / 2)
 	c.Tick()
 	s.sum(1)
