@@ -23,6 +23,7 @@ Figures are the change in CPU of a signer, and in brackets that of a party that 
 | A party on one thread while it is quiet | -17% (-7%) | | no: p99 13.3 ms against 9.0, with only half the signers changed |
 | Fewer threads at the peak | | -3% | no: [cpu.md](cpu.md) found that it costs 5 ms of p99 |
 | A party collects at four times its live heap, not two | | +1% | no |
+| A coordinator allows 96 MB of garbage, not 512 (on an overloaded machine) | | -1% of the coordinator | no: its cost under the JSON API was not measured |
 | Exact slack for workers, with 4 ms for the monitor alone (whole runs) | +9%, and the same latency | | no |
 
 Together, three runs each in turns. The new build also marks each message and has a third connection on a coordinator's links.

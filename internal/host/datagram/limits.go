@@ -1,6 +1,10 @@
 package datagram
 
-import "time"
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
+)
 
 // Sizes of a datagram's payload, in bytes. Each leaves room for IPv6 and UDP in
 // a common MTU: the least that IPv6 allows, a tunnel, Ethernet, jumbo frames, and
@@ -21,15 +25,14 @@ const (
 	maxReady = 2 * MaxFrame
 	maxGroup = 512 << 10 // bytes of all its shards
 	maxSpan  = 4096      // groups between the oldest that is incomplete and the newest
-	maxHeld  = 2 * maxWindow
+	maxHeld  = 2 * congestion.MaxWindow
 	maxGaps  = 100 // in one report
 	maxPongs = 2 * len(probeSizes)
 )
 
 // Timing.
 const (
-	// ackDelay is just over the time between beats, which carry acknowledgements for free.
-	ackDelay = 55 * time.Millisecond
+	ackDelay = congestion.AckDelay
 	// gapDelay is how long a gap may wait for parity or a late packet before it is reported.
 	gapDelay = 3 * time.Millisecond
 	// maxNudgePause bounds the backoff while nothing is acknowledged.

@@ -3,6 +3,8 @@ package datagram
 import (
 	"math"
 	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
 )
 
 const (
@@ -16,18 +18,11 @@ const (
 	// one. Shorter paths may resend much more often, and longer ones less.
 	referenceTrip = 70 * time.Millisecond
 	referenceMiss = 1.0 / 6000
-	// maxCovered keeps parity from feeding a path that loses because it is full.
-	maxCovered = 0.05
-	// maxSteadyLoss is the most that is put down to a path itself.
-	maxSteadyLoss = 0.35
 	// From doubtfulLoss, TCP is tried too.
 	doubtfulLoss = 0.08
 	// From frequentLoss, even a short path needs parity: the loss of a last packet takes ackDelay to notice.
 	frequentLoss = 0.03
 )
-
-// reorderTime is how long a missing packet may be merely late.
-const reorderTime = 20 * time.Millisecond
 
 // census counts the packets that never came.
 type census struct {
@@ -38,7 +33,7 @@ type census struct {
 
 // update returns what it has newly counted.
 func (c *census) update(now time.Duration, s *seen) (packets, lost int) {
-	if now-c.markedAt < reorderTime && s.newest-c.counted < replayWindow/2 {
+	if now-c.markedAt < congestion.ReorderTime && s.newest-c.counted < replayWindow/2 {
 		return 0, 0
 	}
 	packets = int(c.mark - c.counted)
@@ -52,37 +47,30 @@ func (c *census) update(now time.Duration, s *seen) (packets, lost int) {
 	return packets, lost
 }
 
-// tally is a fading count.
-type tally struct{ packets, lost float64 }
-
-func (t *tally) add(keep float64, packets, lost int) {
-	t.packets, t.lost = t.packets*keep+float64(packets), t.lost*keep+float64(lost)
-}
-
 // lossMeter measures one direction's loss, before any repair.
 type lossMeter struct {
-	long, short tally
+	long, short congestion.Tally
 	at          time.Duration
 }
 
 func (m *lossMeter) add(now time.Duration, packets, lost int) {
-	m.long.add(max(0, 1-float64(packets)/longMemory), packets, lost)
-	m.short.add(max(0, 1-float64(now-m.at)/float64(shortMemory)), packets, lost)
+	m.long.Add(max(0, 1-float64(packets)/longMemory), packets, lost)
+	m.short.Add(max(0, 1-float64(now-m.at)/float64(shortMemory)), packets, lost)
 	m.at = now
 }
 
 // recent is the share of packets lost in the last few seconds.
-func (m *lossMeter) recent() float64 { return min(1, m.short.lost/max(m.short.packets, 100)) }
+func (m *lossMeter) recent() float64 { return min(1, m.short.Lost/max(m.short.Packets, 100)) }
 
 // above reports whether more than a share was lately lost, by more than chance.
 func (m *lossMeter) above(share float64) bool {
-	expected := share * m.short.packets
-	return m.short.lost > expected+2*math.Sqrt(expected)+1
+	expected := share * m.short.Packets
+	return m.short.Lost > expected+2*math.Sqrt(expected)+1
 }
 
 // expected rises as soon as loss begins, and falls slowly.
 func (m *lossMeter) expected() float64 {
-	return max((m.long.lost+doubt)/(m.long.packets+10), (m.short.lost-1)/(m.short.packets+10))
+	return max((m.long.Lost+doubt)/(m.long.Packets+10), (m.short.Lost-1)/(m.short.Packets+10))
 }
 
 // parityFor is the fewest parity shards that make a resend rare enough.

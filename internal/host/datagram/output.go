@@ -3,6 +3,8 @@ package datagram
 import (
 	"slices"
 	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
 )
 
 // Sink sends datagrams that lie end to end, each of size bytes. It may lose them,
@@ -34,7 +36,7 @@ type output struct {
 	departures []departure
 	forgotten  uint64 // the newest packet that they no longer cover
 	answered   ack
-	trip       trip
+	trip       congestion.Trip
 	loss       lossMeter
 }
 
@@ -114,6 +116,6 @@ func (o *output) measure(now time.Duration, a ack) (sample time.Duration, packet
 		return 0, 0, 0, false
 	}
 	sample = max(now-o.departures[0].at-a.held, 10*time.Microsecond)
-	o.trip.add(now, sample)
+	o.trip.Add(now, sample)
 	return sample, packets, lost, true
 }

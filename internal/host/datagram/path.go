@@ -3,6 +3,8 @@ package datagram
 import (
 	"slices"
 	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
 )
 
 // path finds out whether datagrams reach the peer, and how large they may be.
@@ -18,11 +20,11 @@ type path struct {
 }
 
 // pong reports whether it echoes a ping of this path.
-func (p *path) pong(now time.Duration, pong *packet, t *trip) bool {
+func (p *path) pong(now time.Duration, pong *packet, t *congestion.Trip) bool {
 	if pong.token != p.token || pong.time < 0 || pong.time > now {
 		return false
 	}
-	t.add(now, now-pong.time)
+	t.Add(now, now-pong.time)
 	if !p.proven {
 		p.proven, p.tries, p.pingAt = true, 0, now
 	} else if slices.Contains(probeSizes[:], pong.size) {
@@ -49,6 +51,6 @@ func (p *path) poll(now time.Duration, out *output) {
 			out.send(now, &packet{kind: kindPing, token: p.token, time: now, size: size}, overUDP)
 		}
 	}
-	p.pingAt = now + min(max(minPingPause<<min(p.tries, 6), 2*out.trip.smooth), maxPingPause)
+	p.pingAt = now + min(max(minPingPause<<min(p.tries, 6), 2*out.trip.Smooth), maxPingPause)
 	p.tries++
 }

@@ -36,7 +36,7 @@ func (s *Session) steer(now time.Duration) time.Duration {
 	}
 	stallAt := Never
 	if r.way == overUDP && len(s.sender.flights) > 0 {
-		stallAt = s.sender.progressAt + max(minStall, 2*s.out.trip.overdue()+ackDelay)
+		stallAt = s.sender.progressAt + max(minStall, 2*s.out.trip.Overdue()+ackDelay)
 	}
 	stalled := now >= stallAt
 	doubtful := r.way == overTCP && s.path.size > 0 || r.way == overUDP && s.lossy()
@@ -56,7 +56,7 @@ func (s *Session) steer(now time.Duration) time.Duration {
 
 // lossy reports whether UDP loses enough that TCP might do better, and not because this session fills the path.
 func (s *Session) lossy() bool {
-	return !s.sender.window.pressed(&s.out.trip) && s.out.loss.above(doubtfulLoss)
+	return !s.sender.window.Pressed(&s.out.trip) && s.out.loss.above(doubtfulLoss)
 }
 
 // try carries a trial on, and acts on its verdict.

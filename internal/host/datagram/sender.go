@@ -3,6 +3,8 @@ package datagram
 import (
 	"bytes"
 	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
 )
 
 // flight is a group that has been sent.
@@ -20,7 +22,9 @@ type sender struct {
 	out    *output
 	way    way
 	size   int // the largest datagram
-	window window
+	window congestion.Window
+	class  Class
+	room   int // in the peer's socket
 	coder  coder
 	unsent bytes.Buffer
 
@@ -52,8 +56,8 @@ func (s *sender) reroute(now time.Duration, w way) {
 		s.heldUp = max(s.heldUp, now-s.progressAt)
 	}
 	s.way, s.repairs, s.progressAt, s.nudges = w, lossMeter{}, now, 0
-	s.window = window{class: s.window.class, room: s.window.room, size: minWindow, beneathTCP: w == overTCP}
-	if s.window.open(now, &s.out.trip); w == overTCP {
+	s.window = congestion.NewWindow(s.class, s.room, w == overTCP)
+	if s.window.Open(now, &s.out.trip); w == overTCP {
 		for i := range s.flights {
 			s.flights[i].owed, s.flights[i].resendAt, s.resendAt = 0, now, now
 		}
@@ -69,7 +73,7 @@ func (s *sender) acknowledge(now time.Duration, p *packet) error {
 	for ; s.base < p.next; s.base++ {
 		s.land(now, &s.flights[0])
 		s.arrived += uint64(s.flights[0].length())
-		s.heldUp = max(s.heldUp, now-s.progressAt-s.out.trip.least()-ackDelay)
+		s.heldUp = max(s.heldUp, now-s.progressAt-s.out.trip.Least()-ackDelay)
 		s.flights, s.progressAt, s.nudges = rest(s.flights), now, 0
 	}
 	if p.kind == kindReport {
@@ -89,7 +93,7 @@ func rest[T any](queue []T) []T {
 func (s *sender) land(now time.Duration, f *flight) {
 	if f.buffer != nil {
 		s.inFlight -= f.cost()
-		s.window.round.delivered += f.cost()
+		s.window.Delivered(f.cost())
 		f.release()
 		s.gainedAt = now
 	}
@@ -97,7 +101,7 @@ func (s *sender) land(now time.Duration, f *flight) {
 
 // review plans a resend for each gap that later packets have passed.
 func (s *sender) review(now time.Duration, report *packet) {
-	gaps, trip := report.gaps, s.out.trip.smooth
+	gaps, trip := report.gaps, s.out.trip.Smooth
 	s.nudges = 0
 	for number := max(s.base, report.next); number < report.group; number++ {
 		f := &s.flights[number-s.base]
@@ -127,7 +131,7 @@ func (s *sender) nudgeAt() time.Duration {
 	if s.inFlight == 0 {
 		return Never
 	}
-	wait := s.out.trip.late() + ackDelay
+	wait := s.out.trip.Late() + ackDelay
 	if s.onTLS() {
 		wait += tlsNudgePause
 	}
@@ -135,7 +139,7 @@ func (s *sender) nudgeAt() time.Duration {
 }
 
 func (s *sender) mayCut() bool {
-	return s.unsent.Len() > 0 && s.inFlight < s.window.size && len(s.flights) < maxSpan
+	return s.unsent.Len() > 0 && s.inFlight < s.window.Size() && len(s.flights) < maxSpan
 }
 
 func (s *sender) deadline() time.Duration {
@@ -143,7 +147,7 @@ func (s *sender) deadline() time.Duration {
 	if s.mayCut() {
 		at = 0
 	}
-	return min(max(at, s.window.freeAt), s.nudgeAt())
+	return min(max(at, s.window.FreeAt()), s.nudgeAt())
 }
 
 // poll sends what is due, in datagrams of at most size bytes.
@@ -153,20 +157,19 @@ func (s *sender) poll(now time.Duration, size int) error {
 		s.resendAt = Never
 		for i := range s.flights {
 			if f := &s.flights[i]; f.buffer != nil {
-				for now >= max(f.resendAt, s.window.freeAt) {
+				for now >= max(f.resendAt, s.window.FreeAt()) {
 					s.resend(now, i, max(1, f.lacks()))
 				}
 				s.resendAt = min(s.resendAt, f.resendAt)
 			}
 		}
 	}
-	for s.mayCut() && now >= s.window.freeAt {
+	for s.mayCut() && now >= s.window.FreeAt() {
 		if err := s.cut(now); err != nil {
 			return err
 		}
 	}
-	r := &s.window.round
-	r.peak, r.limited = max(r.peak, s.inFlight), r.limited || s.inFlight >= s.window.size || s.unsent.Len() > s.window.size/4
+	s.window.Sent(s.inFlight, s.unsent.Len())
 	if now >= s.nudgeAt() {
 		s.nudge(now)
 	}
@@ -187,22 +190,22 @@ func (s *sender) nudge(now time.Duration) {
 
 // plan is the shape of the next group.
 func (s *sender) plan() shape {
-	room, loss := s.size-overhead, min(s.out.loss.expected(), s.window.covered(&s.out.trip))
+	room, loss := s.size-overhead, min(s.out.loss.expected(), s.window.Covered(&s.out.trip))
 	mostData, mostParity := maxData, maxParity
 	switch {
 	case s.onTLS():
 		room, mostParity = probeSizes[len(probeSizes)-1]-overhead, 0
 	case s.way == overTCP: // one pipe at a time is held up by a loss
 		room, mostParity = pipeSize-overhead, 1
-	case loss > maxCovered:
+	case loss > congestion.MaxCovered:
 		mostData = lossyData
 	}
-	length := min(s.unsent.Len(), max(1, min(min(max(groupBytes, 2*room), s.window.burst())/room, mostData))*room)
+	length := min(s.unsent.Len(), max(1, min(min(max(groupBytes, 2*room), s.window.Burst())/room, mostData))*room)
 	sh := shape{data: (length + room - 1) / room}
 	sh.size = (length + sh.data - 1) / sh.data
 	sh.padding = sh.data*sh.size - length
-	if !s.window.crowded() { // where messages wait for room, parity only takes it
-		sh.parity = min(parityFor(sh.data, loss, s.out.trip.least()), mostParity, maxGroup/sh.size-sh.data)
+	if !s.window.Crowded() { // where messages wait for room, parity only takes it
+		sh.parity = min(parityFor(sh.data, loss, s.out.trip.Least()), mostParity, maxGroup/sh.size-sh.data)
 	}
 	return sh
 }
@@ -227,7 +230,7 @@ func (s *sender) cut(now time.Duration) error {
 	s.inFlight += f.cost()
 	s.unasked += f.cost()
 	f.first, f.owed = s.out.number+1, f.shards()
-	s.send(now, i, f.owed, s.unasked >= s.window.size/4 || s.inFlight >= s.window.size)
+	s.send(now, i, f.owed, s.unasked >= s.window.Size()/4 || s.inFlight >= s.window.Size())
 	return nil
 }
 
@@ -239,7 +242,7 @@ func (s *sender) resend(now time.Duration, i, needed int) {
 		f.first, f.owed, f.index = s.out.number+1, needed+min(f.parity, 1), 0
 		s.repairs.add(now, 0, 1)
 	}
-	count := min(f.owed, s.window.burst()/f.size+1)
+	count := min(f.owed, s.window.Burst()/f.size+1)
 	s.send(now, i, count, count == f.owed)
 }
 
@@ -250,7 +253,7 @@ func (s *sender) send(now time.Duration, i, count int, eager bool) {
 	if f.owed > 0 {
 		f.resendAt, s.resendAt = now, min(s.resendAt, now)
 	}
-	s.window.spend(now, &s.out.trip, count*(f.size+overhead))
+	s.window.Spend(now, &s.out.trip, count*(f.size+overhead))
 	p := packet{kind: kindShard, group: s.base + uint64(i), shape: f.shape, index: f.index}
 	by := s.way
 	if f.size+overhead > s.size { // it was cut for TCP, or for a larger MTU

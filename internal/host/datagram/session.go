@@ -15,6 +15,7 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/congestion"
 )
 
 // Session is one end. Each call may leave it with something for Poll to send,
@@ -45,6 +46,15 @@ type Session struct {
 	err      error
 }
 
+// Class is the kind of traffic that a session carries.
+type Class = congestion.Class
+
+// The classes.
+var (
+	Urgent = congestion.Urgent
+	Bulk   = congestion.Bulk
+)
+
 // Config describes one end.
 type Config struct {
 	Side   Side
@@ -60,7 +70,7 @@ type Config struct {
 // New returns a session with its offer ready to send.
 func New(c Config) *Session {
 	s := &Session{side: c.Side, route: route{waitUntil: c.WaitUntil}, out: output{sink: c.Sink}, path: path{pingAt: Never}, ackAt: Never, reportAt: Never}
-	s.sender = sender{out: &s.out, window: window{class: c.Class, size: minWindow}, resendAt: Never}
+	s.sender = sender{out: &s.out, class: c.Class, window: congestion.NewWindow(c.Class, 0, false), resendAt: Never}
 	s.private, s.offers[c.Side] = c.Secret, c.Secret.Derive("offer")
 	s.marker = newMarker(s.offers[c.Side])
 	s.out.control = control{verbOffer, uint64(c.Room), s.offers[c.Side][:]}.appendFrame(nil)
@@ -144,8 +154,8 @@ func (s *Session) Control(now time.Duration, frame []byte) {
 		s.err = ErrProtocol
 	case c.verb == verbOffer:
 		s.offers[s.side.Other()] = seal.Key(c.body)
-		if s.sender.window.room = maxWindow; c.number > 0 {
-			s.sender.window.room = int(min(max(c.number, minWindow), maxWindow))
+		if s.sender.room = congestion.MaxWindow; c.number > 0 {
+			s.sender.room = int(min(max(c.number, congestion.MinWindow), congestion.MaxWindow))
 		}
 		s.in, s.out.box = newReceiver(newBox(&s.offers, s.side.Other())), newBox(&s.offers, s.side)
 	case c.verb == verbPacket:
@@ -208,7 +218,7 @@ func (s *Session) acknowledge(now time.Duration, p *packet) {
 		s.err = err
 	}
 	if sample, packets, lost, ok := s.out.measure(now, p.ack); ok && s.route.way != waiting {
-		s.sender.window.acknowledged(now, &s.out.trip, sample, packets, lost)
+		s.sender.window.Acknowledged(now, &s.out.trip, sample, packets, lost)
 	}
 }
 

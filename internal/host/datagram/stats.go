@@ -1,10 +1,12 @@
 package datagram
 
-import "time"
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
+)
 
 const (
-	// calmDelay is how far a round trip wanders on a sound path between busy processes.
-	calmDelay = 10 * time.Millisecond
 	// rareRepair is the share of groups that may need a resend before messages must expect one.
 	rareRepair = 0.01
 )
@@ -22,7 +24,7 @@ type Stats struct {
 
 // Stats describes the path at the last Poll.
 func (s *Session) Stats() Stats {
-	stats := Stats{RoundTrip: s.out.trip.smooth, Delay: s.delay(), Window: s.sender.window.size, Unsent: s.Backlog()}
+	stats := Stats{RoundTrip: s.out.trip.Smooth, Delay: s.delay(), Window: s.sender.window.Size(), Unsent: s.Backlog()}
 	if s.Carrying() {
 		stats.Size, stats.Loss = s.path.size, max(s.out.loss.recent(), s.inLoss.recent())
 	}
@@ -31,16 +33,16 @@ func (s *Session) Stats() Stats {
 
 func (s *Session) delay() time.Duration {
 	t, w := &s.out.trip, &s.sender.window
-	delay := max(0, t.smooth+2*t.spread-t.least()-calmDelay)
-	delay += time.Duration(float64(t.smooth) * float64(s.Backlog()) / float64(w.size))
+	delay := max(0, t.Smooth+2*t.Spread-t.Least()-congestion.CalmDelay)
+	delay += time.Duration(float64(t.Smooth) * float64(s.Backlog()) / float64(w.Size()))
 	switch {
 	case s.sender.repairs.above(rareRepair):
-		delay += t.least() + gapDelay + ackDelay/2
+		delay += t.Least() + gapDelay + ackDelay/2
 	case s.route.way == overTCP: // even where it now does well, more load would meet slow start or a loss
-		delay += t.least()
+		delay += t.Least()
 	}
 	if len(s.sender.flights) > 0 {
-		delay = max(delay, s.polledAt-s.sender.progressAt-t.late()-ackDelay-calmDelay)
+		delay = max(delay, s.polledAt-s.sender.progressAt-t.Late()-ackDelay-congestion.CalmDelay)
 	}
 	return delay
 }

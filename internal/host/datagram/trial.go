@@ -3,6 +3,8 @@ package datagram
 import (
 	"slices"
 	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
 )
 
 const (
@@ -45,12 +47,12 @@ func (t *trial) probeDue(now time.Duration) bool {
 }
 
 // next is the time of the next probe, or of the verdict.
-func (t *trial) next(trip *trip) time.Duration {
+func (t *trial) next(trip *congestion.Trip) time.Duration {
 	switch n := len(t.sentAt); n {
 	case 0:
 		return Never
 	case trialProbes:
-		return t.sentAt[n-1] + trip.overdue() + probeGap
+		return t.sentAt[n-1] + trip.Overdue() + probeGap
 	default:
 		return t.sentAt[n-1] + probeGap
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
 )
 
 // flood keeps e's backlog from running dry.
@@ -186,7 +188,7 @@ func TestASmallSocketIsFilledSlowly(t *testing.T) {
 	}
 	for range 400 {
 		before := a.road.bytes
-		if a.run(readerAbsence / 2); a.road.bytes-before > room {
+		if a.run(congestion.ReaderAbsence / 2); a.road.bytes-before > room {
 			t.Fatalf("%d bytes left at once", a.road.bytes-before)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/datagram"
 	"keelway.example/oncesig/internal/host/loop"
+	"keelway.example/oncesig/internal/host/udp"
 )
 
 var datagramClasses = [classes]datagram.Class{Urgent: datagram.Urgent, Bulk: datagram.Bulk, Results: datagram.Urgent}
@@ -24,7 +25,7 @@ type datagrams struct {
 
 	mu      sync.Mutex // never held while waiting for a step
 	session *datagram.Session
-	socket  *udpSocket // nil until there is an address
+	socket  *udp.Socket // nil until there is an address
 	remote  netip.AddrPort
 	pipes   pipes
 	onTCP   bool // as last logged
@@ -41,11 +42,11 @@ func newDatagrams(c *conn, handshake time.Duration) *datagrams {
 	var secret seal.Key
 	rand.Read(secret[:])
 	d.session = datagram.New(datagram.Config{
-		Side: side, Class: datagramClasses[c.class], Secret: secret, Room: socketRoom(),
+		Side: side, Class: datagramClasses[c.class], Secret: secret, Room: udp.Room(),
 		WaitUntil: d.loop.Clock() + min(4*handshake+minDatagramWait, maxDatagramWait),
 		Sink: func(datagrams []byte, size int) {
 			if d.pipes.beside[0] += len(datagrams); d.socket != nil {
-				d.socket.send(datagrams, size)
+				d.socket.Send(datagrams, size)
 			}
 		},
 	})
@@ -114,7 +115,7 @@ func (d *datagrams) control(frame []byte) {
 
 // aim points the session at an address, from a new socket. Without one, packets stay on TCP.
 func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
-	socket, err := dialUDP(from, to, d.loop, d.conn.class == Results, func() bool {
+	socket, err := udp.Dial(from, to, d.loop, d.conn.class == Results, func() bool {
 		more := d.read()
 		d.conn.inbox.deliver(true)
 		return more
@@ -123,7 +124,7 @@ func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
 		return
 	}
 	if d.socket != nil {
-		d.socket.close()
+		d.socket.Close()
 	}
 	d.socket, d.remote = socket, to
 }
@@ -131,7 +132,7 @@ func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
 // read takes in some datagrams, and reports whether more may wait.
 func (d *datagrams) read() (more bool) {
 	d.use(func(now time.Duration) {
-		more = d.socket != nil && d.socket.read(func(b []byte) {
+		more = d.socket != nil && d.socket.Read(func(b []byte) {
 			if d.session.Receive(now, b) {
 				d.pipes.beside[0] += len(b)
 				d.conn.heard()
@@ -223,24 +224,24 @@ func (d *datagrams) close() {
 		d.conn.network.sessions.CompareAndDelete(id, d)
 	}
 	if d.socket != nil {
-		d.socket.close()
+		d.socket.Close()
 	}
 }
 
 // serveDatagrams finds the sessions of datagrams from new addresses. It answers no stranger.
 func (n *Network) serveDatagrams(at netip.AddrPort) {
-	udp, err := listenUDP(at)
+	strangers, err := udp.Listen(at)
 	if err != nil {
 		n.log.Warn("cannot listen for datagrams: links to this party stay on TCP", "cause", err)
 		return
 	}
 	n.running.Go(func() {
 		<-n.ctx.Done()
-		udp.Close()
+		strangers.Close()
 	})
 	n.running.Go(func() {
 		for b := make([]byte, datagram.MaxRun); ; {
-			size, from, err := udp.ReadFromUDPAddrPort(b)
+			size, from, err := strangers.ReadFromUDPAddrPort(b)
 			if errors.Is(err, net.ErrClosed) {
 				return
 			}

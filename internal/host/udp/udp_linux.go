@@ -1,4 +1,4 @@
-package transport
+package udp
 
 import (
 	"context"
@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	udpBuffer   = 4 << 20 // asked for; the kernel may grant less
+	buffer      = 4 << 20 // asked for; the kernel may grant less
 	maxSegments = 64      // that the kernel cuts from one write
 	readsAtOnce = 16
 )
 
-// udpSocket is connected to one peer, and used by one goroutine at a time. The
+// Socket is connected to one peer, and used by one goroutine at a time. The
 // runtime knows nothing of it: the loop watches it, and its calls never block.
-type udpSocket struct {
+type Socket struct {
 	fd   int
 	loop *loop.Loop
 
@@ -46,16 +46,16 @@ func sharePort(_, _ string, raw syscall.RawConn) (err error) {
 	return err
 }
 
-// listenUDP opens the socket that hears from addresses for which dialUDP has made none.
-func listenUDP(at netip.AddrPort) (*net.UDPConn, error) {
+// Listen opens the socket that hears from addresses for which Dial has made none.
+func Listen(at netip.AddrPort) (*net.UDPConn, error) {
 	conn, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(context.Background(), "udp", at.String())
-	udp, _ := conn.(*net.UDPConn)
-	return udp, err
+	socket, _ := conn.(*net.UDPConn)
+	return socket, err
 }
 
-// dialUDP connects from any port or, at a listener, from the listener's own.
+// Dial connects from any port or, at a listener, from the listener's own.
 // Each peer then has its own buffer, which strangers cannot fill.
-func dialUDP(from, to netip.AddrPort, l *loop.Loop, lazy bool, readable func() (more bool)) (*udpSocket, error) {
+func Dial(from, to netip.AddrPort, l *loop.Loop, lazy bool, readable func() (more bool)) (*Socket, error) {
 	var dialer net.Dialer
 	if from.IsValid() {
 		dialer = net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(from), Control: sharePort}
@@ -65,7 +65,7 @@ func dialUDP(from, to netip.AddrPort, l *loop.Loop, lazy bool, readable func() (
 		return nil, err
 	}
 	defer conn.Close()
-	s := &udpSocket{loop: l}
+	s := &Socket{loop: l}
 	if s.fd, err = takeOver(conn.(*net.UDPConn), to.Addr().Is4()); err != nil {
 		return nil, err
 	}
@@ -74,22 +74,23 @@ func dialUDP(from, to netip.AddrPort, l *loop.Loop, lazy bool, readable func() (
 	s.segment.SetLen(unix.CmsgLen(2))
 	s.message.Control = (*byte)(unsafe.Pointer(&s.segment))
 	if err := l.Watch(s.fd, lazy, readable); err != nil {
-		s.close()
+		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *udpSocket) close() {
+// Close ends the watch too.
+func (s *Socket) Close() {
 	s.loop.Forget(s.fd)
 	unix.Close(s.fd)
 }
 
-// socketRoom is the buffer that the kernel grants, by default 416 KiB on many. It is zero if unknown.
-var socketRoom = sync.OnceValue(func() (room int) {
+// Room is the buffer that the kernel grants, by default 416 KiB on many. It is zero if unknown.
+var Room = sync.OnceValue(func() (room int) {
 	if fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err == nil {
 		defer unix.Close(fd)
-		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, udpBuffer)
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, buffer)
 		room, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	}
 	return max(room, 0)
@@ -102,7 +103,7 @@ func takeOver(conn *net.UDPConn, ipv4 bool) (own int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	_, _ = conn.SetReadBuffer(udpBuffer), conn.SetWriteBuffer(udpBuffer)
+	_, _ = conn.SetReadBuffer(buffer), conn.SetWriteBuffer(buffer)
 	_ = sharePort("", "", raw) // a chance port must not keep a party from listening on it
 	closed := raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
@@ -118,8 +119,8 @@ func takeOver(conn *net.UDPConn, ipv4 bool) (own int, err error) {
 	return own, errors.Join(closed, err)
 }
 
-// send is a datagram.Sink. What the kernel refuses is lost, like any other packet.
-func (s *udpSocket) send(datagrams []byte, size int) {
+// Send is a datagram.Sink. What the kernel refuses is lost, like any other packet.
+func (s *Socket) Send(datagrams []byte, size int) {
 	for run := range slices.Chunk(datagrams, maxSegments*size) {
 		// Not every device lets the kernel cut a run.
 		if errno := s.sendRun(run, size); errno != 0 && errno != unix.EAGAIN && len(run) > size {
@@ -130,7 +131,7 @@ func (s *udpSocket) send(datagrams []byte, size int) {
 	}
 }
 
-func (s *udpSocket) sendRun(run []byte, size int) syscall.Errno {
+func (s *Socket) sendRun(run []byte, size int) syscall.Errno {
 	s.vector.Base = &run[0]
 	s.vector.SetLen(len(run))
 	s.message.SetControllen(0)
@@ -165,9 +166,9 @@ var lots = sync.Pool{New: func() any {
 	return in
 }}
 
-// read lends receive some datagrams, and reports whether the socket may hold more. An
+// Read lends receive some datagrams, and reports whether the socket may hold more. An
 // error is news of an earlier datagram's fate, which the session learns in its own way.
-func (s *udpSocket) read(receive func(datagram []byte)) (more bool) {
+func (s *Socket) Read(receive func(datagram []byte)) (more bool) {
 	in := lots.Get().(*lot)
 	defer lots.Put(in)
 	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&in.messages)), readsAtOnce, 0, 0, 0)

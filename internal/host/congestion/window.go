@@ -1,17 +1,38 @@
-package datagram
+// Package congestion decides how fast a link may send, from its round trips and its loss.
+package congestion
 
 import (
 	"math"
 	"time"
 )
 
+// What a link and its window must agree on.
 const (
-	minWindow = 16 << 10
-	maxWindow = 16 << 20
-	maxBurst  = 256 << 10 // more overflows the queues of devices
-	// readerAbsence is how long the peer may leave its socket unread without loss.
-	readerAbsence = 8 * time.Millisecond
-	minRound      = 2 * reorderTime
+	// AckDelay is just over the time between beats, which carry acknowledgements for free.
+	AckDelay = 55 * time.Millisecond
+	// ReorderTime is how long a missing packet may be merely late.
+	ReorderTime = 20 * time.Millisecond
+	// CalmDelay is how far a round trip wanders on a sound path between busy processes.
+	CalmDelay = 10 * time.Millisecond
+	// MaxCovered keeps parity from feeding a path that loses because it is full.
+	MaxCovered = 0.05
+	// ReaderAbsence is how long the peer may leave its socket unread without loss.
+	ReaderAbsence = 8 * time.Millisecond
+	// MinWindow is the fewest bytes that may be in flight.
+	MinWindow = 16 << 10
+	// MaxWindow is the most.
+	MaxWindow = 16 << 20
+)
+
+const (
+	never       = time.Duration(math.MaxInt64)
+	smallPacket = 1232
+	longestTrip = 16 * time.Second
+	// maxSteadyLoss is the most that is put down to a path itself.
+	maxSteadyLoss = 0.35
+
+	maxBurst = 256 << 10 // more overflows the queues of devices
+	minRound = 2 * ReorderTime
 
 	// heavyLoss, for two rounds, is congestion even without a queue: a policer, or a very short buffer.
 	heavyLoss  = 0.08
@@ -48,12 +69,12 @@ var (
 	Bulk   = Class{warmRate: 4 << 20}
 )
 
-// window is the congestion controller, after TCP Veno and YeAH. It judges once a
+// Window is the congestion controller, after TCP Veno and YeAH. It judges once a
 // round trip. More loss than usual means congestion if this session fills its
 // window and has its share waiting in a queue. While there is a queue it grows as
 // TCP does, and so shares with TCP; while there is none it grows fast. Idleness
 // never shrinks it.
-type window struct {
+type Window struct {
 	class  Class
 	room   int  // in the peer's socket
 	size   int  // bytes that may be unacknowledged
@@ -69,7 +90,7 @@ type window struct {
 	// gotThrough is the rate, in packets a second, at the first of the cuts that heavy loss is causing.
 	gotThrough float64
 
-	usual       tally // of the loss while the window has room
+	usual       Tally // of the loss while the window has room
 	round, last round
 	freeAt      time.Duration // when the pacer lets more leave
 }
@@ -92,36 +113,56 @@ func (r *round) loses(share, deviations float64) bool {
 }
 
 // warm is the window that carries the class's rate, with time for acknowledgements to gather.
-func (w *window) warm(t *trip) int {
-	return min(int(float64(w.class.warmRate)*(t.least()+ackDelay/2).Seconds()), maxWindow)
+func (w *Window) warm(t *Trip) int {
+	return min(int(float64(w.class.warmRate)*(t.Least()+AckDelay/2).Seconds()), MaxWindow)
 }
 
-// open readies the window for a path whose round trip has just been measured.
-func (w *window) open(now time.Duration, t *trip) {
+// NewWindow returns a window for a peer whose socket holds room bytes. It must be opened.
+func NewWindow(class Class, room int, beneathTCP bool) Window {
+	return Window{class: class, room: room, size: MinWindow, beneathTCP: beneathTCP}
+}
+
+// Size is the bytes that may be unacknowledged.
+func (w *Window) Size() int { return w.size }
+
+// FreeAt is when the pacer lets more leave.
+func (w *Window) FreeAt() time.Duration { return w.freeAt }
+
+// Delivered notes bytes that have been acknowledged.
+func (w *Window) Delivered(bytes int) { w.round.delivered += bytes }
+
+// Sent notes what is in flight and what waits, once all has been sent that may be.
+func (w *Window) Sent(inFlight, unsent int) {
+	r := &w.round
+	r.peak, r.limited = max(r.peak, inFlight), r.limited || inFlight >= w.size || unsent > w.size/4
+}
+
+// Open readies the window for a path whose round trip has just been measured.
+func (w *Window) Open(now time.Duration, t *Trip) {
 	if !w.full {
 		w.size = max(w.size, w.warm(t))
 	}
-	w.round, w.last = round{start: now, low: Never}, round{}
+	w.round, w.last = round{start: now, low: never}, round{}
 }
 
-// acknowledged notes a round trip, and the fate of the packets since the last one.
-func (w *window) acknowledged(now time.Duration, t *trip, sample time.Duration, packets, lost int) {
+// Acknowledged notes a round trip, and the fate of the packets since the last one.
+func (w *Window) Acknowledged(now time.Duration, t *Trip, sample time.Duration, packets, lost int) {
 	if w.beneathTCP { // a packet that counts as lost is only late, and each connection has slowed down for it
 		lost = 0
 	}
 	r := &w.round
 	r.low, r.packets, r.lost = min(r.low, sample), r.packets+packets, r.lost+lost
-	if now-r.start >= max(t.smooth, minRound) {
+	if now-r.start >= max(t.Smooth, minRound) {
 		recovering := w.judge(now, t)
-		w.last, w.round = w.round, round{start: now, low: Never, recovering: recovering}
+		w.last, w.round = w.round, round{start: now, low: never, recovering: recovering}
 	}
 }
 
-func (w *window) judge(now time.Duration, t *trip) (cut bool) {
+func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 	r := &w.round
 	// Only a delay that every packet of two rounds met is a queue, and not jitter or a busy peer.
 	low := min(r.low, w.last.low)
-	queue, queued := low-t.least(), 0
+	queue, queued := low-t.Least(), 0
 	rate := float64(r.delivered) / (now - r.start).Seconds()
 	if queue > shortQueue && r.limited {
 		queued = int(rate * queue.Seconds())
@@ -136,13 +177,13 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 	if w.filled++; !r.limited {
 		w.filled = 0
 	} else if w.filled > maxFilled && w.steady > 0 {
-		w.steady, w.usual = 0, tally{}
+		w.steady, w.usual = 0, Tally{}
 	}
 	heavy := w.steady + heavyLoss
 	if !r.limited && !w.last.limited && !r.loses(heavy, 2) {
-		w.usual.add(max(0, 1-float64(r.packets)/usualMemory), r.packets, r.lost)
+		w.usual.Add(max(0, 1-float64(r.packets)/usualMemory), r.packets, r.lost)
 	}
-	usual := w.usual.lost / max(w.usual.packets, 1)
+	usual := w.usual.Lost / max(w.usual.Packets, 1)
 	w.steady = min(w.steady, 1.25*usual)
 	unusual := r.loses(min(usual, max(maxUsualLoss, w.steady)), 3)
 	if !r.recovering && !r.loses(heavy/2, 0) {
@@ -156,26 +197,26 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 		}
 		w.size = min(w.size, r.peak) * max(r.packets-r.lost, 0) / max(r.packets, 1) // what got through
 		fallthrough
-	case rate > float64(w.class.keptRate) && unusual && (queued > shortShare || w.crowded() && r.loses(w.steady+crowdedLoss, 2)),
+	case rate > float64(w.class.keptRate) && unusual && (queued > shortShare || w.Crowded() && r.loses(w.steady+crowdedLoss, 2)),
 		queue > longQueue && queued > longShare:
-		w.size, w.full, w.calm, w.uncut = max(w.size*3/4, minWindow), true, 0, 0
+		w.size, w.full, w.calm, w.uncut = max(w.size*3/4, MinWindow), true, 0, 0
 		return true
 	case queued > shortShare/2 && !w.full:
 		w.size += w.size / 8
 	case queued > shortShare/2: // like CUBIC, this undoes a cut in about 50 rounds
 		w.calm, w.uncut = 0, w.uncut+1
-		w.size += max(probeSizes[0], w.size*min(w.uncut, 512)/4096)
+		w.size += max(smallPacket, w.size*min(w.uncut, 512)/4096)
 	case !w.full:
 		if w.size = max(w.size, w.warm(t)); r.limited {
 			w.size *= 2
 		}
 	case r.limited || w.size < w.warm(t):
 		w.calm++
-		w.size += max(probeSizes[0], w.size*min(w.calm*w.calm, 128)/512)
+		w.size += max(smallPacket, w.size*min(w.calm*w.calm, 128)/512)
 	case queue < longQueue/2:
 		w.full = false
 	}
-	if w.size = min(w.size, maxWindow); w.steady > maxCovered { // loss is then a poor sign of a full path
+	if w.size = min(w.size, MaxWindow); w.steady > MaxCovered { // loss is then a poor sign of a full path
 		w.size = min(w.size, w.warm(t))
 	}
 	return false
@@ -184,16 +225,16 @@ func (w *window) judge(now time.Duration, t *trip) (cut bool) {
 // isSteady tells a path that loses heavily by itself from one that is full, and
 // reopens the window on the first kind. A full path stops losing once much less
 // is sent than got through it before.
-func (w *window) isSteady(now time.Duration, t *trip, queue time.Duration) bool {
+func (w *Window) isSteady(now time.Duration, t *Trip, queue time.Duration) bool {
 	r := &w.round
 	seconds := (now - r.start).Seconds()
 	if w.gotThrough == 0 {
 		w.gotThrough = max(float64(r.packets-r.lost)/seconds, 1)
 		return false
 	}
-	both := tally{float64(r.packets + w.last.packets), float64(r.lost + w.last.lost)}
-	loss := both.lost / both.packets
-	if queue > calmDelay || loss > maxSteadyLoss+heavyLoss || both.packets/(now-w.last.start).Seconds() > w.gotThrough*3/4 && w.size > minWindow {
+	both := Tally{float64(r.packets + w.last.packets), float64(r.lost + w.last.lost)}
+	loss := both.Lost / both.Packets
+	if queue > CalmDelay || loss > maxSteadyLoss+heavyLoss || both.Packets/(now-w.last.start).Seconds() > w.gotThrough*3/4 && w.size > MinWindow {
 		return false
 	}
 	w.steady, w.usual, w.gotThrough, w.filled = min(loss, maxSteadyLoss), both, 0, 0
@@ -201,24 +242,24 @@ func (w *window) isSteady(now time.Duration, t *trip, queue time.Duration) bool 
 	return true
 }
 
-// covered is the most loss that parity may make up for.
-func (w *window) covered(t *trip) float64 {
-	if w.pressed(t) {
-		return maxCovered
+// Covered is the most loss that parity may make up for.
+func (w *Window) Covered(t *Trip) float64 {
+	if w.Pressed(t) {
+		return MaxCovered
 	}
 	return maxSteadyLoss
 }
 
-// pressed reports whether loss may be this session's own doing.
-func (w *window) pressed(t *trip) bool {
-	return w.steady <= maxCovered && (w.full || w.round.limited || w.last.limited || t.smooth > t.least()+4*calmDelay)
+// Pressed reports whether loss may be this session's own doing.
+func (w *Window) Pressed(t *Trip) bool {
+	return w.steady <= MaxCovered && (w.full || w.round.limited || w.last.limited || t.Smooth > t.Least()+4*CalmDelay)
 }
 
-// crowded reports whether the path, and not the traffic, sets the rate.
-func (w *window) crowded() bool { return w.full && w.last.limited }
+// Crowded reports whether the path, and not the traffic, sets the rate.
+func (w *Window) Crowded() bool { return w.full && w.last.limited }
 
-// burst is the most that leaves at once.
-func (w *window) burst() int {
+// Burst is the most that leaves at once.
+func (w *Window) Burst() int {
 	if w.full {
 		return min(w.size/32, maxBurst, w.room/4)
 	}
@@ -227,15 +268,15 @@ func (w *window) burst() int {
 
 // pace is the time for which some bytes hold up the next ones. It spreads a
 // window over half a round trip, or over nearly all of it if the path was full.
-func (w *window) pace(t *trip, bytes int) time.Duration {
+func (w *Window) pace(t *Trip, bytes int) time.Duration {
 	part := 0.5
 	if w.full {
 		part = 0.9
 	}
-	return time.Duration(float64(bytes) * max(part*float64(t.smooth)/float64(w.size), float64(readerAbsence)/float64(w.room)))
+	return time.Duration(float64(bytes) * max(part*float64(t.Smooth)/float64(w.size), float64(ReaderAbsence)/float64(w.room)))
 }
 
-// spend charges bytes to the pacer.
-func (w *window) spend(now time.Duration, t *trip, bytes int) {
-	w.freeAt = max(w.freeAt, now-w.pace(t, w.burst())) + w.pace(t, bytes)
+// Spend charges bytes to the pacer.
+func (w *Window) Spend(now time.Duration, t *Trip, bytes int) {
+	w.freeAt = max(w.freeAt, now-w.pace(t, w.Burst())) + w.pace(t, bytes)
 }

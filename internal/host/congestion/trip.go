@@ -1,0 +1,40 @@
+package congestion
+
+import "time"
+
+// tripMemory is how long the shortest round trip is believed, at least.
+const tripMemory = 10 * time.Second
+
+// Trip measures the round trip.
+type Trip struct {
+	Smooth, Spread time.Duration
+	lows           [2]time.Duration // the least in this period and in the last
+	since          time.Duration
+}
+
+// Add takes in a sample.
+func (t *Trip) Add(now, sample time.Duration) {
+	sample = min(max(sample, 10*time.Microsecond), longestTrip)
+	if t.Smooth == 0 {
+		*t = Trip{sample, sample / 4, [2]time.Duration{sample, sample}, now}
+	}
+	if now-t.since > tripMemory {
+		t.lows, t.since = [2]time.Duration{sample, t.lows[0]}, now
+	}
+	t.lows[0] = min(t.lows[0], sample)
+	t.Spread += ((sample - t.Smooth).Abs() - t.Spread) / 4
+	t.Smooth += (sample - t.Smooth) / 8
+}
+
+// restart forgets the round trips that were shorter than low.
+func (t *Trip) restart(low time.Duration) { t.lows = [2]time.Duration{low, low} }
+
+// Least is the round trip with empty queues.
+func (t *Trip) Least() time.Duration { return min(t.lows[0], t.lows[1]) }
+
+// Late is a time that few round trips exceed.
+func (t *Trip) Late() time.Duration { return t.Smooth + max(4*t.Spread, 2*time.Millisecond) }
+
+// Overdue is late, less what a pause has added to it. Datagrams that stop soon after one
+// must be given up before the link is taken for dead.
+func (t *Trip) Overdue() time.Duration { return min(t.Late(), t.Least()+3*longQueue) }
