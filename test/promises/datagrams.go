@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// relay passes one link's datagrams on, from a socket for each that the dialer uses, as a NAT would.
-func (w *network) relay(near net.PacketConn, from, to node, target string) {
+// forward passes one link's datagrams on, from a socket for each that the dialer uses, as a NAT would.
+func (w *network) forward(near net.PacketConn, from, to node, target string) {
 	fars := map[string]net.Conn{}
 	for buffer := make([]byte, 64<<10); ; {
 		n, sender, err := near.ReadFrom(buffer)
@@ -23,13 +23,13 @@ func (w *network) relay(near net.PacketConn, from, to node, target string) {
 			}
 			fars[sender.String()] = far
 			context.AfterFunc(w.closed, func() { far.Close() })
-			go w.relayBack(far, way{to, from}, func(b []byte) (int, error) { return near.WriteTo(b, sender) })
+			go w.forwardBack(far, way{to, from}, func(b []byte) (int, error) { return near.WriteTo(b, sender) })
 		}
 		w.pass(way{from, to}, buffer[:n], far.Write)
 	}
 }
 
-func (w *network) relayBack(far net.Conn, back way, send func([]byte) (int, error)) {
+func (w *network) forwardBack(far net.Conn, back way, send func([]byte) (int, error)) {
 	for buffer := make([]byte, 64<<10); ; {
 		if n, err := far.Read(buffer); err == nil {
 			w.pass(back, buffer[:n], send)

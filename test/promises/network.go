@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// Relays listen this far above the cluster's first port.
-	relayPorts = 50
+	// Forwarders listen this far above the cluster's first port.
+	forwardPorts = 50
 	// never is the delay of a cut link.
 	never = time.Duration(1<<63 - 1)
 )
 
-// network relays every link between nodes, both its stream and its datagrams, so that the host can cut, delay and reset them.
+// network forwards every link between nodes, both its stream and its datagrams, so that the host can cut, delay and reset them.
 type network struct {
 	port    int
 	delays  [parties + coordinators + 1][parties + coordinators + 1]atomic.Int64 // by sender and receiver
@@ -33,7 +33,7 @@ type era struct {
 }
 
 func listen(c *cluster) *network {
-	w := &network{port: c.port + relayPorts}
+	w := &network{port: c.port + forwardPorts}
 	w.closed, w.close = context.WithCancel(context.Background())
 	w.reset()
 	for _, from := range allNodes() {
@@ -44,7 +44,7 @@ func listen(c *cluster) *network {
 				go w.serve(l, from, to, c.cells[0].addresses[to-1])
 				u := must(net.ListenPacket("udp", w.address(from, to)))
 				context.AfterFunc(w.closed, func() { u.Close() })
-				go w.relay(u, from, to, c.cells[0].addresses[to-1])
+				go w.forward(u, from, to, c.cells[0].addresses[to-1])
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 var errReset, errForged = errors.New("the connection was reset"), errors.New("the signature is invalid")
 
-// sdk runs the SDK's own call path on the world's clock. It stands in for gRPC and the door.
+// sdk runs the SDK's own call path on the world's clock. It stands in for gRPC and the API server.
 type sdk struct {
 	*caller.Machine
 	w     *world
@@ -126,7 +126,7 @@ func (s *sdk) beat(conn *caller.Conn) {
 	s.fromDoor(conn, func(news caller.News) { s.Heard(s.w.now, conn, news) })
 }
 
-// mind plays the door's heartbeat and news, and the end of the connection.
+// mind plays the API server's heartbeat and news, and the end of the connection.
 func (s *sdk) mind(conn *caller.Conn, wasReady bool) {
 	st := streamOf(conn)
 	switch ready := st.via.coordinator.Ready(); {

@@ -104,7 +104,7 @@ func (a *Arena) runClone(c *Clones, one *clone, argv []string) error {
 		}
 	})
 	running.Go(func() {
-		readErr := c.relay(one, gob.NewDecoder(out))
+		readErr := c.forward(one, gob.NewDecoder(out))
 		out.Close()
 		if err := errors.Join(readErr, cmd.Wait()); err != nil {
 			a.fail(fmt.Errorf("memory clone %d failed: %w\n%s", one.name.Copy, err, &log))
@@ -117,9 +117,9 @@ func (a *Arena) runClone(c *Clones, one *clone, argv []string) error {
 	return nil
 }
 
-// relay records all that a clone sends. It passes on the first one's messages, and
+// forward records all that a clone sends. It passes on the first one's messages, and
 // after the split everyone's.
-func (c *Clones) relay(one *clone, in *gob.Decoder) error {
+func (c *Clones) forward(one *clone, in *gob.Decoder) error {
 	past, heard := sha256.New(), one.name.Copy == 0
 	for {
 		var outputs []hosted.Event

@@ -46,7 +46,7 @@ type Carried struct {
 // Carried returns the totals so far. Without a packet network, it knows only the datagrams' payload.
 func (n *Net) Carried() (total Carried) {
 	if n.cfg.Packets == nil {
-		return Carried{UDP: n.relayed.Load()}
+		return Carried{UDP: n.forwarded.Load()}
 	}
 	total.Errors = n.cfg.Packets.Errors()
 	n.mu.Lock()

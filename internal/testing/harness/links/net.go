@@ -66,8 +66,8 @@ type Net struct {
 	cfg         Config
 	manifest    *manifest.Manifest
 	credentials map[ident.Peer]*transport.Credentials // by party or coordinator number alone
-	relays      sync.Map                              // by datagram.ID
-	relayed     atomic.Int64                          // bytes of datagrams
+	forwarders  sync.Map                              // by datagram.ID
+	forwarded   atomic.Int64                          // bytes of datagrams
 
 	mu      sync.Mutex
 	parties map[ident.Peer]*End

@@ -60,20 +60,20 @@ func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
 		near.hangUp()
 		far.hangUp()
 	})
-	relay, err := n.newRelay(p, onward.RemoteAddr())
+	f, err := n.newForwarder(p, onward.RemoteAddr())
 	if err != nil {
 		return
 	}
-	p.watch(near, far, func(id datagram.ID) { n.relays.Store(id, relay) })
+	p.watch(near, far, func(id datagram.ID) { n.forwarders.Store(id, f) })
 	var listening, both sync.WaitGroup
-	listening.Go(relay.listen)
+	listening.Go(f.listen)
 	both.Go(func() { p.out.run(near, far) })
 	p.back.run(far, near)
 	both.Wait()
 	if id, known := p.out.sent.session.Session(); known {
-		n.relays.Delete(id)
+		n.forwarders.Delete(id)
 	}
-	relay.close()
+	f.close()
 	listening.Wait()
 }
 

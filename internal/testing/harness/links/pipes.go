@@ -28,14 +28,14 @@ func (*Net) sniff(accepted net.Conn) (_ net.Conn, piped bool) {
 	return s, err != nil || transport.IsPipe(first[0])
 }
 
-// servePipe relays a pipe, and shows its packets as it would datagrams. Where delay
+// servePipe forwards a pipe, and shows its packets as it would datagrams. Where delay
 // and loss are only imitated it hangs up, and the nodes keep to their TLS connection.
 func (n *Net) servePipe(near net.Conn) {
 	_ = near.SetReadDeadline(time.Now().Add(handshakeLimit))
 	knock, err := transport.ReadPiped(near, nil)
 	id, _ := datagram.IDOf(knock)
-	found, _ := n.relays.Load(id)
-	r, known := found.(*relay)
+	found, _ := n.forwarders.Load(id)
+	r, known := found.(*forwarder)
 	if err != nil || !known || !n.cfg.Direct || near.SetReadDeadline(time.Time{}) != nil {
 		return
 	}

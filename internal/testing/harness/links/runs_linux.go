@@ -55,7 +55,7 @@ func (r *room) read(udp *net.UDPConn) (run, netip.AddrPort, error) {
 	return d, from, err
 }
 
-// writeRun loses what the kernel refuses, as a router would. A connected socket takes no address.
+// writeRun loses what the kernel refuses, as a network would. A connected socket takes no address.
 func writeRun(udp *net.UDPConn, d run, to netip.AddrPort) {
 	if len(d.bytes) > d.size {
 		option := sizeOption{Cmsghdr: unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}}

@@ -1,4 +1,4 @@
-// Package nuisance plays callers that misbehave at a coordinator's front door, while a
+// Package nuisance plays callers that misbehave at a coordinator's public API, while a
 // workload's own callers must still be served.
 package nuisance
 

@@ -13,7 +13,7 @@ import (
 	"keelway.example/oncesig/internal/host/datagram"
 )
 
-// lastWords is how long a relay listens for what a party sent before its connection ended.
+// lastWords is how long a forwarder listens for what a party sent before its connection ended.
 const lastWords = 100 * time.Millisecond
 
 // run is datagrams of one size, of which the last may be shorter. The kernel
@@ -23,9 +23,9 @@ type run struct {
 	size  int
 }
 
-// relay carries a pair's datagrams as a router would. It reads them with the
+// forwarder carries a pair's datagrams as a network would. It reads them with the
 // secrets that passed over TLS, and never acknowledges, repeats or changes one.
-type relay struct {
+type forwarder struct {
 	onward    *net.UDPConn // to the party
 	dialer    atomic.Pointer[origin]
 	out, back chute
@@ -38,12 +38,12 @@ type origin struct {
 	front   *net.UDPConn
 }
 
-func (n *Net) newRelay(p *pair, party net.Addr) (*relay, error) {
+func (n *Net) newForwarder(p *pair, party net.Addr) (*forwarder, error) {
 	onward, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(party.String())))
 	if err != nil {
 		return nil, err
 	}
-	r := &relay{onward: onward}
+	r := &forwarder{onward: onward}
 	r.out = chute{pipe: p.out, net: n, send: func(d run) { writeRun(onward, d, netip.AddrPort{}) }}
 	r.back = chute{pipe: p.back, net: n, send: func(d run) {
 		if to := r.dialer.Load(); to != nil {
@@ -65,8 +65,8 @@ func (n *Net) serveDatagrams(front *net.UDPConn) {
 			return
 		}
 		id, _ := datagram.IDOf(d.bytes)
-		found, _ := n.relays.Load(id)
-		if r, known := found.(*relay); known {
+		found, _ := n.forwarders.Load(id)
+		if r, known := found.(*forwarder); known {
 			if now, last := (origin{from, front}), r.dialer.Load(); last == nil || *last != now {
 				r.dialer.Store(new(now))
 			}
@@ -76,27 +76,27 @@ func (n *Net) serveDatagrams(front *net.UDPConn) {
 }
 
 // listen passes on what the party sends, until it has been silent since close.
-func (r *relay) listen() {
-	defer r.onward.Close()
+func (f *forwarder) listen() {
+	defer f.onward.Close()
 	for room := newRoom(); ; {
-		if r.closing.Load() {
-			r.close()
+		if f.closing.Load() {
+			f.close()
 		}
-		switch d, _, err := room.read(r.onward); {
+		switch d, _, err := room.read(f.onward); {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return
 		case err == nil: // other errors are news of a datagram that found no party
-			r.back.pass(d)
+			f.back.pass(d)
 		}
 	}
 }
 
-func (r *relay) close() {
-	r.closing.Store(true)
-	_ = r.onward.SetReadDeadline(time.Now().Add(lastWords)) // fails only if listen has returned
+func (f *forwarder) close() {
+	f.closing.Store(true)
+	_ = f.onward.SetReadDeadline(time.Now().Add(lastWords)) // fails only if listen has returned
 }
 
-// chute is one direction of a relay. It has the path and the observers of the pipe beside it.
+// chute is one direction of a forwarder. It has the path and the observers of the pipe beside it.
 type chute struct {
 	*pipe
 	net  *Net
@@ -113,7 +113,7 @@ type flight struct {
 
 // pass is called by one goroutine at a time, and may change the run.
 func (c *chute) pass(d run) {
-	c.net.relayed.Add(int64(len(d.bytes)))
+	c.net.forwarded.Add(int64(len(d.bytes)))
 	if c.sent.datagrams(d); c.severed.Err() != nil {
 		return
 	}
