@@ -49,7 +49,7 @@ type Config struct {
 	// ColdStandbys saves the extra connections, up to 31, that a busy client holds to each
 	// distant standby. It is off because a failover to such a standby then waits for TCP to
 	// open its window, which made several times as many calls late. Turn it on only where
-	// connections are scarce, as behind a small NAT. See journal/sdk-failover.md.
+	// connections are scarce, as behind a small NAT. See journal/failover.md.
 	ColdStandbys bool
 	// OnTry, if set, is told of each try's end, even after its call has returned.
 	// It runs on many goroutines, and must not block.

@@ -73,14 +73,14 @@ type StreamConfig struct {
 	// If zero it is DefaultLinger, or follows the pace of a busy coordinator.
 	// Negative never waits, which saves a call a millisecond or so under load. That is
 	// not the default because both ends then wake for almost every call. Choose it
-	// where latency matters more than CPU. See journal/batching.md.
+	// where latency matters more than CPU. See journal/public-api.md.
 	Linger time.Duration
 	// Heartbeat asks for a batch at least every 50 ms while requests are unanswered,
 	// or up to 750 ms later from a coordinator at which hundreds of streams wait.
 	// It lets a caller tell a dead coordinator from a slow one in under 100 ms. It is off
 	// because those batches cost the coordinator a write each, and are of no use unless
 	// the caller watches for silence and has somewhere else to go, as a Client does.
-	// See journal/sdk-failover.md.
+	// See journal/failover.md.
 	Heartbeat bool
 }
 

@@ -124,7 +124,7 @@ allows 233. Two runs each, on a busy machine.
 
 We had argued that padding could not help under loss, since it brings a connection's first loss forward. It helped all the same, so all three
 are kept. It costs a quarter of the client's traffic for each distant standby, so it can be turned off. The last column still misses: one lossy TCP
-connection cannot carry that load 70 ms. [More connections](sdk-failover.md) later replaced the padding.
+connection cannot carry that load 70 ms. [More connections](failover.md#a-distant-standby) later replaced the padding.
 
 ## Results
 

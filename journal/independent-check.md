@@ -58,7 +58,7 @@ That points to a machine that was slower than its steal time of zero shows. Seed
 
 ## The repeat
 
-A [profile](restocking.md#resting-before-cores-are-short) showed the twelve cores four fifths full after `kill-everything`, mostly with restocking, though the failure itself could not be reproduced. `0270032` holds work for the reserve and idle lanes to a third of a core in each party while clients are served. The same 22 commands then ran once each, with the same checker, seeds, cores and order, again beside a long load. The shorthands are those of [promise-runs.md](promise-runs.md).
+A [profile](failover.md#resting-before-cores-are-short) showed the twelve cores four fifths full after `kill-everything`, mostly with restocking, though the failure itself could not be reproduced. `0270032` holds work for the reserve and idle lanes to a third of a core in each party while clients are served. The same 22 commands then ran once each, with the same checker, seeds, cores and order, again beside a long load. The shorthands are those of [promise-runs.md](promise-runs.md).
 
 | Flags | Cores | IDs signed at `5b3bd8e` | Missed | Worst window | Broken | Worst window at `0270032` | Broken |
 |---|---|---|---|---|---|---|---|

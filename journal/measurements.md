@@ -6,7 +6,7 @@ is. The latest runs come first. The figures of 0.1.0 are in that release's manua
 ## The latest runs, on seven machines
 
 One run each, at 30,000 a second. "Bare" is 10,000 connections, and "SDK" one SDK for each coordinator. Power losses were real: a partition, then the power cut.
-The freezes followed on the same processes. [failover-traced.md](failover-traced.md) has the runs that led here.
+The freezes followed on the same processes. [failover-runs.md](failover-runs.md#traced-on-separate-machines) has the runs that led here.
 
 | Commit | Run | TCP | Each 10 s window, in % |
 |---|---|---|---|
@@ -89,7 +89,7 @@ Derived keys cost 20% more CPU than stored ones over 600,000 paths, and 14% more
 
 At 247363c, on an AVX2 machine, with the harness's packet network, the worst windows were 99.19% for the example across three
 sites, 99.91% and 99.79% for slow disks, and 99.73% (CUBIC) and 99.69% (BBR) at 1% loss with three killed. Power losses have not passed on one
-machine ([coming-back.md](coming-back.md)).
+machine ([the runs](failover-runs.md#a-return-on-one-machine)).
 
 Of the safety workloads at the peak, six failed their time limits there, five of them while the host withheld a seventh of its cores. No
 safety check failed, and `split-brain` passed. At 21e4c08, with AVX-512, `racing-draws`, `memory-clones` and `changed-retries` passed whole.

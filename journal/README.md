@@ -1,0 +1,120 @@
+# The journal
+
+Each entry records one design decision: the problem, what was tried, what was chosen, and what we guessed wrongly. An entry describes the code at the commits that it names, so its paths and figures may be old. [The manual](../README.md#documentation) describes the product as it is.
+
+To read the figures:
+
+- **V** is the CPU time of one `crypto/ed25519.Verify` on the same machine. A cost in V is usually the whole cluster's, for one signature.
+- **The peak** is 30,000 signatures a second from 10,000 sessions, over 60,000 keys.
+- **In time** means within 250 ms. [The aims](failover.md#the-aims) for a failure are 99% in time in every ten seconds, and no gap of 300 ms.
+- The aims for CPU at the peak were 2.0 V with AVX-512 and 2.7 V with AVX2.
+- "Argued" means that the rival was rejected by reasoning, and never built.
+
+Older entries use two words in ways that the manual does not. "Front door" is the public API, and a "seat" there is room for a connection.
+
+## Never reusing a nonce
+
+| Decision | Rival | What decided it | Stands? |
+|---|---|---|---|
+| [Keep most nonces sealed on disk, with peers as witnesses](keeping-a-pool.md) | Memory only | A restart costs 62 to 83 s of CPU, against over 143 s | Yes |
+| [Put all that safety rests on in one package that distrusts its callers](trusted-core.md) | A proof across four packages | Reading found slips elsewhere that would each have reused a nonce | Yes |
+| [Copy a spend's inputs at the claim](planted-outside.md) | Share the caller's memory | One planted bug reused 3,360 nonces, and now reuses none | Yes |
+| [Members confirm their challenges, and compute each share twice](clones-and-faults.md) | Compute everything twice | That would repeat 42% of a signer's work | Yes |
+| [A block carries its owner's MAC for each peer](lease-titles.md) | Owners announce each lease | Argued: twelve more messages, which race the batch | Yes |
+| [Send an unsynced receipt after 10 ms, and release on two synced](slow-disk.md) | Wait for every disk | With two slow disks 100% were in time; one used to leave 0% | Yes |
+| [Write one journal page for whatever arrived during the last write](spend-journal.md) | A sync for each spend | 0.55 ms for 1,000 spends, and 0.16 ms for one | Yes |
+| [Give a party's host no traceback at all](tracebacks.md) | Remove only the profiles | A profile showed part of the key of 75 nonce blocks in 1,500, and a crash prints the same | Yes |
+
+## One signature for each request ID
+
+| Decision | Rival | What decided it | Stands? |
+|---|---|---|---|
+| [Releasing a share is the vote](request-ids.md) | Paxos on the signature | Paxos adds 20 to 50 ms, and had the higher median in all 15 pairs of runs | Yes |
+| [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
+| [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
+| [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
+| [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
+| [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
+| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the call | Argued | Yes |
+
+## Keys and trust
+
+| Decision | Rival | What decided it | Stands? |
+|---|---|---|---|
+| [One proof of possession for each key](key-generation.md) | One for each dealing | It costs 5.9 V a key against 2.9, but no proof of FROST covers the cheaper one | Yes |
+| [Deal keys ahead of time under load](key-generation.md#keys-dealt-ahead) | Deal for each call | Two runs of three then met the aim of 2,000 single keys a second | Yes |
+| [A key is unconfirmed, confirmed or void](one-key-for-a-label.md) | The lower ID takes the label | 9 of 12 labels moved when a removed cell came back | Yes |
+| [A request names a parent key and a path](derived-keys.md) | It names the child | Argued: every client would pay a base multiplication for each request | Yes |
+| [A successor is a plain new cluster](succession.md) | One process holds both epochs' secrets | Argued. 60,000 keys moved in 2.7 s at the peak, with no request late. | Yes |
+| [Pin the cluster's ID in the party's secret](setup-and-policy.md) | Trust any manifest that the operator signed | Argued: a host could choose its own witnesses | Yes |
+| [Parties pass on every operator's policy](revocation.md) | Each sends only its own | One host undid a revocation, and 10 of 10 requests were signed | Yes, as part of the next row |
+| [Relay all signed files, and have commands ask the parties](signed-state.md) | Believe the file at hand | Old files were believed in five places, each with a failing case | Yes |
+| [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
+| [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
+| [Only one named series of exports frees audit records](whole-audits.md) | A mark for each series | Argued: a mistake then only keeps records too long | Yes |
+
+## Speed
+
+| Decision | Rival | What decided it | Stands? |
+|---|---|---|---|
+| [FROST3 by default](binding.md) | RFC 9591 | 1.27 V of cryptography, against 2.31 | Yes. Both can be chosen. |
+| [Curve arithmetic of our own, on vectors](curve-backend.md) | filippo.io/edwards25519 | 0.7 V with AVX-512 and 1.8 V with AVX2, against 6.4 | Yes for points. Scalars went back to the library. |
+| [Use the standard library's AES](cpu.md#our-own-aes-code-built-and-removed) | Our own | Ours saved only 3% | Yes |
+| [All coordinators send on one beat of the clock](batching.md) | Each sends when it likes | 45,000 thread switches a second, against 80,000 | Yes |
+| [Whoever finds the state machine free runs every waiting step](the-turn.md) | A plain mutex | 210,000 signatures a second under overload, against 191,000 | Yes |
+| [One loop wakes for all datagrams and timers](wakes.md) | A goroutine for each | A quiet signer uses about a fifth less CPU | Yes |
+| [A seat keeps its names by batch](names-by-batch.md) | A lock for each stamp | The one step was 96% busy at 29% of what the cryptography allows. Locks saved no CPU. | Yes |
+| [Send four points in five coordinates, and results by reference](bytes.md) | Compressed points | They cost 2.3 µs a signature, against 10. Traffic fell from 4,270 bytes to 2,724. | Yes |
+| [Write the journal directly over zeros](disk-writes.md) | Append and sync | 103 µs of CPU for a write, against 277 | Yes |
+| [Keep within the cgroup's memory, and refuse too little](reading-the-machine.md) | Go by the setting alone | At 64 MiB a coordinator took seven times the CPU that it takes at 192 | Yes |
+
+## Networks, failures and overload
+
+| Decision | Rival | What decided it | Stands? |
+|---|---|---|---|
+| [Frames of our own between nodes](transport.md) | A gRPC stream | 5 µs a small message, against 32 | Yes |
+| [Datagrams with parity](links.md) | TCP with BBR; kcp-go | A p99 of 36 ms at 1% loss, against 212 and 48 | Yes. The next row replaced its way back to TCP. |
+| [Choose UDP or TCP by trial, and spread TCP over many connections](tcp.md) | Leave UDP only when nothing passes | With UDP shut and 0.1% loss, a p99 of 47 ms against 16 s | Yes |
+| [A window on what is with the parties](controllers.md) | About fifteen separate signals | 34,600 a second in the worst second of an overload, against 20,000 (simulated) | Yes |
+| [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](tries.md) |
+| [Hedge when a heartbeat is overdue and other links are punctual](failover.md#noticing-that-parties-have-failed) | Hedge whatever is late | A starved coordinator hedged twice as much as the others, and its window kept 98.06% | Yes |
+| [Reach a distant standby through many connections](failover.md#a-distant-standby) | Keep one warm with padding | 0.2 s of traffic was late, against 0.5 to 1.9 s | Yes |
+| [Hold the SDK's retries back by turns](failover.md#retries) | A budget | 4,700 tries for 2,000 calls, where there had been 22,000 | No. A budget was needed after all. |
+| [All but urgent refill shares one budget](failover.md#restocking) | Refill on every free core | On two cores none of 12,131 were late, against 2,230 of 12,694 | Yes |
+| [Lease idle lanes slowly when machines return](failover.md#when-three-machines-come-back) | Lease them at once | 99.99% in time, against 94.37% | Yes |
+| [Lease a standby cell's lanes only on need](cells.md) | Lease them all | Eight cells sign 930,000 a second, against 600,000 | Yes |
+
+## The public API
+
+| Decision | Rival | What decided it | Stands? |
+|---|---|---|---|
+| [Split one port between grpc-go and HTTP/1.1](public-api.md) | connect and vanguard | 37 µs for a unary gRPC call, against 128 | Yes |
+| [Keep grpc-go's HTTP/2](front-door.md#no-goroutine-for-a-connection) | Our own | Ours was 0.35 V cheaper, but nobody else would have found its flaws | Yes |
+| [Verify one signature at a time in the SDK](public-api.md#why-the-sdk-verifies-one-signature-at-a-time) | Verify in batches | Argued | No. It now verifies in batches. |
+| [An empty value is refused](api-input.md) | It means the default | A worker with an unset variable signed anew on each try | Yes |
+| [A balancer's checks use no TLS](balancer.md) | Checks under TLS | With 9,500 connections, none of 160,000 calls was signed | Yes, but that size has not passed yet |
+
+## Testing
+
+| Decision | Rival | What decided it | Stands? |
+|---|---|---|---|
+| [Simulate the real code from a seed](simulator.md) | A few thousand seeds | 46 of the first 100,000 seeds failed, none on safety | Yes |
+| [Judge each timing case over ten seeds](ten-seeds.md) | One seed | 14 of 29 cases missed their bars on some seed | Yes |
+| [Each attack must rob a build that lacks one protection](control.md) | A flag in the product | Argued: a hostile host sets flags. Each attack stole 3 to 12 key shares from that build. | Yes |
+| [Make the safety workloads race for the same nonces](races.md) | Workloads that could not fail | Broken builds reuse over 50,000 commitments, and the real one none | Yes |
+| [The harness keeps 16 bytes for each commitment](harness.md) | Keep every batch | That would write over 20 GB in half an hour | Yes |
+| [The harness carries real packets](network-harness.md) | Delay whole messages | It had passed a workload that kept 21.7% in time on real machines | Yes |
+| [The harness judges after the load](lighter-harness.md) | Judge as it goes | Verifying alone took 2.3 cores | Yes |
+| [The harness's sessions find failures for themselves](measuring-sticks.md) | Tell them | Argued: real callers have only silence to go by | Yes |
+| [Treat a test that fails on a slow machine as a finding](slow-machines.md) | Blame the machine | Several such failures were faults of the product | Yes |
+
+## Records of runs and reviews
+
+| Entry | Holds |
+|---|---|
+| [The baseline](baseline.md) | The first version that signed, and another FROST library, for comparison |
+| [Measurements](measurements.md) | The runs behind the manual's figures, with those that failed |
+| [Failover runs](failover-runs.md) | The runs behind the decisions on failover |
+| [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
+| [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
+| [Operating it](operating.md) | What went wrong when the manual was followed from start to end |
