@@ -30,12 +30,12 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | Decision | Rival | What decided it | Stands? |
 |---|---|---|---|
 | [Releasing a share is the vote](request-ids.md) | Paxos on the signature | Paxos adds 20 to 50 ms, and had the higher median in all 15 pairs of runs | Yes |
-| [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
+| [A caller numbers its tries, and a later one replaces the earlier](../docs/request-protocol.md#stamps-ballots-and-tries) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
 | [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
-| [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
+| [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](../docs/request-protocol.md#stamps-ballots-and-tries) added `message_needed` |
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
-| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the call | Argued | Yes |
+| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Yes |
 
 ## Keys and trust
 
@@ -51,7 +51,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Relay all signed files, and have commands ask the parties](signed-state.md) | Believe the file at hand | Old files were believed in five places, each with a failing case | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
-| [Only one named series of exports frees audit records](whole-audits.md) | A mark for each series | Argued: a mistake then only keeps records too long | Yes |
+| [Only one named series of exports frees audit records](whole-audits.md) | Every export does | One copy on the side let a party delete 8,606 records that the regular exports never got | Yes |
 
 ## Speed
 
@@ -76,7 +76,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Datagrams with parity](links.md) | TCP with BBR; kcp-go | A p99 of 36 ms at 1% loss, against 212 and 48 | Yes. The next row replaced its way back to TCP. |
 | [Choose UDP or TCP by trial, and spread TCP over many connections](tcp.md) | Leave UDP only when nothing passes | With UDP shut and 0.1% loss, a p99 of 47 ms against 16 s | Yes |
 | [A window on what is with the parties](controllers.md) | About fifteen separate signals | 34,600 a second in the worst second of an overload, against 20,000 (simulated) | Yes |
-| [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](tries.md) |
+| [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](../docs/request-protocol.md#stamps-ballots-and-tries) |
 | [Hedge when a heartbeat is overdue and other links are punctual](failover.md#noticing-that-parties-have-failed) | Hedge whatever is late | A starved coordinator hedged twice as much as the others, and its window kept 98.06% | Yes |
 | [Reach a distant standby through many connections](failover.md#a-distant-standby) | Keep one warm with padding | 0.2 s of traffic was late, against 0.5 to 1.9 s | Yes |
 | [Hold the SDK's retries back by turns](failover.md#retries) | A budget | 4,700 tries for 2,000 calls, where there had been 22,000 | No. A budget was needed after all. |
@@ -90,7 +90,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 |---|---|---|---|
 | [Split one port between grpc-go and HTTP/1.1](public-api.md) | connect and vanguard | 37 µs for a unary gRPC call, against 128 | Yes |
 | [Keep grpc-go's HTTP/2](front-door.md#no-goroutine-for-a-connection) | Our own | Ours was 0.35 V cheaper, but nobody else would have found its flaws | Yes |
-| [Verify one signature at a time in the SDK](public-api.md#why-the-sdk-verifies-one-signature-at-a-time) | Verify in batches | Argued | No. It now verifies in batches. |
+| [Verify one signature at a time in the SDK](public-api.md#why-the-sdk-verifies-one-signature-at-a-time) | Verify in batches | Argued: a batch can accept a signature that `crypto/ed25519` refuses | No. It now verifies in batches. |
 | [An empty value is refused](api-input.md) | It means the default | A worker with an unset variable signed anew on each try | Yes |
 | [A balancer's checks use no TLS](balancer.md) | Checks under TLS | With 9,500 connections, none of 160,000 calls was signed | Yes, but that size has not passed yet |
 
