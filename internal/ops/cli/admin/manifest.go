@@ -81,6 +81,8 @@ func newManifestAssembleCmd() *cobra.Command {
 	}
 	path, cells := manifestFileFlag(cmd), cellsFlag(cmd)
 	threshold := cmd.Flags().Int("threshold", 0, "how many parties sign: over half, and not all (default: the least such number)")
+	// RFC 9591 gains a published standard with outside implementations. It is not the default because its cryptography
+	// costs nearly twice FROST3's. Choose it where an auditor requires that standard. See journal/binding.md.
 	binding := cmd.Flags().String("binding", manifest.DefaultBinding.String(), fmt.Sprintf("%v or %v; fixed for good", frost.FROST3, frost.RFC9591))
 	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
 		if len(cards) == 0 || len(*cells) == 0 {
