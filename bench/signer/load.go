@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +33,21 @@ const (
 	spacing      = host.Phase / 3
 )
 
-type counts struct{ shares, refused atomic.Int64 }
+type counts struct {
+	shares, refused atomic.Int64
+
+	mu    sync.Mutex
+	times []time.Duration // from each spend to its shares
+}
+
+// takeTimes returns those since the last call, in order.
+func (c *counts) takeTimes() (times []time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	times, c.times = c.times, nil
+	slices.Sort(times)
+	return times
+}
 
 // feeder is a coordinator that has requests of its own, and talks to one party.
 type feeder struct {
@@ -51,7 +67,7 @@ type feeder struct {
 	stamps    []ident.PanelID
 	blocks    []*wire.Leased
 	offset    int
-	flying    map[wire.Ticket]bool
+	flying    map[wire.Ticket]time.Duration
 	serial    uint64
 	credit    float64
 }
@@ -67,7 +83,7 @@ func startLoad(layout *dev.Layout, keys []ident.Key) (*counts, error) {
 		f := &feeder{
 			counts: total, cluster: cluster.Manifest.Cluster(), client: tagger.Client(), tagKey: tagger.KeyFor(cluster.Manifest.Party(1)),
 			self: ident.Peer{Coordinator: secret.Number, Incarnation: ident.Incarnation{byte(secret.Number)}},
-			keys: keys, message: make([]byte, messageSize), flying: map[wire.Ticket]bool{},
+			keys: keys, message: make([]byte, messageSize), flying: map[wire.Ticket]time.Duration{},
 		}
 		network := transport.New(f.self, credentials, cluster.Manifest, log)
 		f.Process = process.New(network, log)
@@ -155,7 +171,7 @@ func (f *feeder) spend() {
 		if f.Send(f.party, m); inquiry.Questions != nil {
 			f.Send(f.party, inquiry)
 		}
-		f.flying[m.Ticket], f.credit = true, f.credit-float64(n)
+		f.flying[m.Ticket], f.credit = f.Clock(), f.credit-float64(n)
 		if f.offset += n; f.offset+n > len(block.Commitments) {
 			f.blocks, f.offset = f.blocks[1:], 0
 			f.Send(f.party, &wire.Lease{Lane: block.Lane, Done: block.Number + 1, Want: block.Number + 1 + leaseAhead})
@@ -165,6 +181,9 @@ func (f *feeder) spend() {
 
 // publish passes the party's own shares off as sums. It verifies no result that nobody disputes.
 func (f *feeder) publish(m *wire.Shares) {
+	f.mu.Lock()
+	f.times = append(f.times, (f.Clock() - f.flying[m.Ticket]).Round(10*time.Microsecond))
+	f.mu.Unlock()
 	delete(f.flying, m.Ticket)
 	if f.shares.Add(int64(len(m.Shares))); len(m.Shares) != *batch {
 		f.refused.Add(1)

@@ -42,6 +42,7 @@ var (
 	stamps  = flag.Int("stamps", 1, "how many stamps are mixed in each batch")
 	repeats = flag.Float64("repeats", 0.02, "the share of requests that are asked about while they are under way")
 	rate    = flag.Float64("rate", 0, "shares a second to offer; by default as many as the party takes")
+	trip    = flag.Duration("trip", 0, "how long the other members take to answer a receipt")
 	windows = flag.Int("windows", 5, "how many windows of two seconds to measure")
 	profile = flag.String("profile", "", "a file for the party's CPU profile, which needs a binary from `make profile`")
 	role    = flag.String("role", "", "for this program's own use")
@@ -94,7 +95,7 @@ func run() error {
 	}
 	var pid int
 	for i, node := range layout.Parties[:members] {
-		cmd := pinned(*rest, self, "-role", "witness", node.Config)
+		cmd := pinned(*rest, self, "-role", "witness", "-trip", trip.String(), node.Config)
 		if i == 0 {
 			cmd = pinned(*cores, node.Argv(*binary)...)
 		}
@@ -120,13 +121,19 @@ func run() error {
 	profiled := make(chan error, 1)
 	go func() { profiled <- fetchProfile(layout.Parties[0].Admin) }()
 	var rates, costs []float64
+	counts.takeTimes()
 	for range *windows {
 		begun, shares, cpu := time.Now(), counts.shares.Load(), cpuOf(pid)
 		time.Sleep(2 * time.Second)
 		made := float64(counts.shares.Load() - shares)
 		rates, costs = append(rates, made/time.Since(begun).Seconds()), append(costs, (cpuOf(pid)-cpu)/made)
 	}
-	fmt.Printf("windows: %.0f shares/s; %d batches refused\n", rates, counts.refused.Load())
+	times := counts.takeTimes()
+	if len(times) == 0 {
+		return errors.New("the party answered no batch; its log is " + layout.Parties[0].Log)
+	}
+	fmt.Printf("windows: %.0f shares/s; %d batches refused; a batch took %v, and one in a hundred %v\n",
+		rates, counts.refused.Load(), times[len(times)/2], times[len(times)*99/100])
 	fmt.Printf("cryptography alone: %.0f shares/s, %.2f us of CPU each\n", alone, aloneCPU)
 	fmt.Printf("party: %.0f shares/s, %.2f us of CPU each, %.1f%% of the cryptography alone\n", median(rates), median(costs), 100*median(rates)/alone)
 	return <-profiled

@@ -33,7 +33,7 @@ func (e *echo) Receive(from ident.Peer, m wire.Message) {
 	if receipt, ok := m.(*wire.Receipt); ok && receipt.Kind == wire.ClaimSpend {
 		receipt.JournalLength = 1
 		e.channels.Issue(e.self, from, receipt)
-		e.host.Send(from, receipt)
+		e.host.After(*trip, func() { e.host.Send(from, receipt) })
 		return
 	}
 	e.Machine.Receive(from, m)
