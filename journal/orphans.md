@@ -15,13 +15,19 @@ A coordinator returned a signature and then stopped or froze before it had publi
 
 The fence is the highest ballot of the holder's own round. A seat makes it by itself, so all four members can fence at once and none outbids another. A coordinator's takeover, which is of a later round, still succeeds, and finds the same share.
 
-Each member verifies the signature before it stores it, whoever added it up. That is four verifications for each orphan, at 5,000 orphans a second at most. The three other parties get no copy, since they have no client's tag for it. Four equal results are what a lookup by ID needs.
+Each member verifies the signature before it stores it, whoever added it up. The three other parties get no copy, since they have no client's tag for it. Four equal results are what a lookup by ID needs.
 
 A stamp that is due to close says `Closed` at once for every name but its orphans. For those it stays silent, or it would deny a signature that is stored a moment later.
 
 ## Results
 
 With the first coordinator killed three times under load, none of 6,780 returned signatures was lost once the stamp had closed. With it frozen three times for 3 s, none of 13,140 was.
+
+## The first pace was too fast
+
+It was 5,000 orphans a second, and a member verified each up to four times, once for every member that offered the sum. On seven 4-core machines, a triple failure left the last four with a tenth of their time to spare, and orphans then took a third of a party. Copies of results that callers handed over took a fifth of a core more, since each was compared with the disk.
+
+A member now verifies an orphan once. It asks about 500 a second, 40 while its spends wait for cores, and 5,000 only when a stamp or the party is about to close. Copies are compared with a ring of the last eight seconds' signatures in memory. The price is that a large backlog of orphans stays exposed to a member's crash for longer.
 
 ## A test that stopped testing
 

@@ -25,8 +25,9 @@ func (p *Party) serveRequests() {
 	crowded := func() bool { return p.lanes.Rate() >= t.OffloadRate }
 	p.book = requests.NewBook(requests.Config{
 		Host: p.host, Self: p.self.Party, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
-		Alive: func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
-		Life:  t.StampLife, Memory: t.NamesMemory,
+		Alive:    func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
+		Strained: func() bool { return p.spends.Strained() },
+		Life:     t.StampLife, Memory: t.NamesMemory,
 	})
 	p.spends = spend.New(spend.Config{
 		Host: p.host, Incarnation: cfg.Incarnation, Binding: cfg.Manifest.Binding, Lanes: p.lanes, Book: p.book,

@@ -26,9 +26,10 @@ var fence = ident.Incarnation(bytes.Repeat([]byte{0xff}, len(ident.Incarnation{}
 
 // orphan is what a seat has learned of the attempt whose share it keeps.
 type orphan struct {
-	listed bool // with whoever asks about it
-	dead   bool
-	asking *asking
+	listed   bool // with whoever asks about it
+	dead     bool
+	weighing bool // a signature is being verified
+	asking   *asking
 }
 
 // asking is one round of questions.
@@ -117,7 +118,7 @@ func (e *Entry) keeps(from ident.Peer, o *wire.Orphan) bool {
 }
 
 // Heard takes another seat's answer. It returns the entry if there is more to do: to verify
-// the signature and store it, or else, if that is nil, to send the others a Fence.
+// the signature, call Weighed and store it; or else, if that is nil, to send the others a Fence.
 func (s *Stamp) Heard(from ident.Peer, name results.Name, o *wire.Orphan) (*Entry, *frost.Signature) {
 	e, settled := s.find(name)
 	if e == nil || settled || s.Panel.Index(from) < 0 || !e.keeps(from, o) {
@@ -129,8 +130,9 @@ func (s *Stamp) Heard(from ident.Peer, name results.Name, o *wire.Orphan) (*Entr
 	switch a := e.orphan.asking; {
 	case o.Word == wire.Lacks:
 		e.orphan.dead = true
+	case e.orphan.weighing:
 	case o.Word == wire.Signed && !a.heard.Has(from.Party):
-		a.heard = a.heard.With(from.Party)
+		a.heard, e.orphan.weighing = a.heard.With(from.Party), true
 		return e, new(signature(o.R, &o.Value))
 	case o.Word == wire.Keeps && a.fenced == 0:
 		if a.keepers = a.keepers.With(from.Party); a.keepers == e.kept.Members {
@@ -140,12 +142,16 @@ func (s *Stamp) Heard(from ident.Peer, name results.Name, o *wire.Orphan) (*Entr
 		}
 	case o.Word == wire.Fenced && a.fenced != 0 && !a.fenced.Has(from.Party):
 		if a.fenced, a.shares = a.fenced.With(from.Party), append(a.shares, o.Value); a.fenced == e.kept.Members {
+			e.orphan.weighing = true
 			sum, _ := frost.Sum(a.shares) // a bad sum fails verification
 			return e, new(signature(o.R, &sum))
 		}
 	}
 	return nil, nil
 }
+
+// Weighed lets Heard return another signature. All four members may offer one at once.
+func (e *Entry) Weighed() { e.orphan.weighing = false }
 
 // Untidy reports whether some share may be part of a signature, and has no result.
 func (s *Stamp) Untidy() bool {

@@ -34,6 +34,8 @@ type Config struct {
 	Alive func(ident.Peer) bool
 	// Crowded reports whether steps should leave what they can to jobs.
 	Crowded func() bool
+	// Strained reports whether spends wait for cores.
+	Strained func() bool
 
 	// A stamp's seat is dropped at this age, or when all take this many bytes.
 	Life   time.Duration

@@ -84,13 +84,25 @@ func (b *Book) hearDispute(in *inquiry, i int) bool {
 
 // weighRival lets a result replace an invalid one, at a seat that has the message.
 func (b *Book) weighRival(sender uint16, s *names.Stamp, p *names.Published) {
-	recent := b.Store.Recent(results.Query{Stamp: s.ID(), Name: p.Name, Bare: true})
-	if recent != nil && recent.Result.Signature == p.Signature || b.rivals[sender] >= maxRivals || b.barred[sender] {
+	query := results.Query{Stamp: s.ID(), Name: p.Name, Bare: true}
+	same := func(stored *results.Record) bool { return stored != nil && stored.Result.Signature == p.Signature }
+	if same(b.Store.Recent(query)) || b.rivals[sender] >= maxRivals || b.barred[sender] {
 		return
 	}
 	b.rivals[sender]++
+	// Nearly all are copies, which the signature alone shows at a third of the cost.
+	b.read(ident.Peer{Coordinator: sender}, []results.Query{query}, func(found []*results.Record) {
+		if found[0] == nil || same(found[0]) {
+			b.rivals[sender]--
+		} else {
+			b.reviewRival(sender, s, p)
+		}
+	})
+}
+
+func (b *Book) reviewRival(sender uint16, s *names.Stamp, p *names.Published) {
 	b.stored(sender, s, p, func(stored *results.Record) {
-		if stored == nil || !stored.Result.HasMessage || stored.Result.Signature == p.Signature {
+		if stored == nil || !stored.Result.HasMessage {
 			b.rivals[sender]--
 			return
 		}

@@ -20,8 +20,11 @@ const (
 	// hurry takes the place of that and of sumsLife when the stamp or the party is about to
 	// close. It is longer than a sound request takes to be published.
 	hurry = 300 * time.Millisecond
-	// Each tick looks at this many orphans, and asks about wire.MaxOrphans at most: some 5,000 a second.
-	orphansPerTick = 8 * wire.MaxOrphans
+	// Each tick looks at this many orphans.
+	orphansPerTick = 2048
+	// It asks about this many at most: some 5,000, 500 and 40 a second. Each costs every member a
+	// verification, and orphans come just when the parties that are left have no time to spare.
+	hurriedPace, usualPace, strainedPace = wire.MaxOrphans, 24, 2
 	// maxVerifying bounds the signatures that wait for a core. None is asked for meanwhile.
 	maxVerifying = 4 * wire.MaxOrphans
 )
@@ -47,13 +50,18 @@ func (b *Book) hurried(id ident.PanelID) bool {
 	return b.orphans.hurried || s != nil && !s.Open()
 }
 
+// hurrying reports whether any stamp is hurried.
+func (b *Book) hurrying() bool {
+	return b.orphans.hurried || slices.ContainsFunc(b.order, func(s *stamp) bool { return !s.Open() })
+}
+
 // adopt lists the shares whose results are overdue.
 func (b *Book) adopt() {
 	u, now := &b.unpaid, b.Host.Now()
 	for ; len(u.order) > 0 && (now-u.order[0].at > sumsLife || u.byID[u.order[0].id] == nil); u.order = u.order[1:] {
 		b.abandon(u.order[0].id)
 	}
-	if !b.orphans.hurried && !slices.ContainsFunc(b.order, func(s *stamp) bool { return !s.Open() }) {
+	if !b.hurrying() {
 		return
 	}
 	for _, r := range u.order {
@@ -72,9 +80,13 @@ func (b *Book) abandon(id batchID) {
 }
 
 func (b *Book) askAboutOrphans() {
-	o, now, asked := &b.orphans, b.Host.Now(), 0
+	o, now, asked, pace := &b.orphans, b.Host.Now(), 0, usualPace
+	if len(o.list) > 0 && b.Strained() {
+		pace = strainedPace
+	}
+	hurrying := b.hurrying()
 	for range min(len(o.list), orphansPerTick) {
-		if asked == wire.MaxOrphans || o.verifying >= maxVerifying {
+		if asked == hurriedPace || asked >= pace && !hurrying || o.verifying >= maxVerifying {
 			break
 		}
 		e := o.list[0]
@@ -82,7 +94,7 @@ func (b *Book) askAboutOrphans() {
 			continue
 		}
 		o.list = append(o.list, e)
-		if waited := now - e.AskedAt(); waited < hurry || waited < askEvery && !b.hurried(e.Stamp.ID()) {
+		if waited := now - e.AskedAt(); waited < hurry || (waited < askEvery || asked >= pace) && !b.hurried(e.Stamp.ID()) {
 			continue
 		}
 		// With a member away nothing can be rebuilt, but another may have the result, or lack a share.
@@ -108,10 +120,13 @@ func (b *Book) Orphans(from ident.Peer, m *wire.Orphans) {
 		} else if s != nil {
 			answer, stored = s.Asked(from, name, o)
 		}
+		query := results.Query{Stamp: o.Stamp, Name: name, Bare: true}
 		if answer != nil {
 			b.tell(*answer, from)
+		} else if recent := b.Store.Recent(query); stored && recent != nil {
+			b.tell(signed(*o, recent), from)
 		} else if stored {
-			asked, queries = append(asked, o), append(queries, results.Query{Stamp: o.Stamp, Name: name, Bare: true})
+			asked, queries = append(asked, o), append(queries, query)
 		}
 	}
 	if b.post(); len(queries) == 0 {
@@ -119,16 +134,20 @@ func (b *Book) Orphans(from ident.Peer, m *wire.Orphans) {
 	}
 	b.read(from, queries, func(found []*results.Record) {
 		for j, o := range asked {
-			// Only one who knows R is told the rest.
-			if o.Word, o.Value = wire.Lacks, (frost.Share{}); found[j] != nil && curve.Encoded(found[j].Result.Signature[:]) == o.R {
-				o.Word, o.Value = wire.Signed, frost.Share(found[j].Result.Signature[len(o.R):])
-			}
 			if !queries[j].Unread {
-				b.tell(*o, from)
+				b.tell(signed(*o, found[j]), from)
 			}
 		}
 		b.post()
 	})
+}
+
+// signed answers a question from a name's result, if it has one. Only one who knows R is told the rest.
+func signed(o wire.Orphan, stored *results.Record) wire.Orphan {
+	if o.Word, o.Value = wire.Lacks, (frost.Share{}); stored != nil && curve.Encoded(stored.Result.Signature[:]) == o.R {
+		o.Word, o.Value = wire.Signed, frost.Share(stored.Result.Signature[len(o.R):])
+	}
+	return o
 }
 
 func (b *Book) hear(from ident.Peer, s *names.Stamp, name results.Name, o *wire.Orphan) {
@@ -143,17 +162,17 @@ func (b *Book) hear(from ident.Peer, s *names.Stamp, name results.Name, o *wire.
 		b.tell(e.Say(wire.Fence, frost.Share{}), e.Others()...)
 		return
 	}
-	class, others, signed := host.Background, e.Others(), e.Say(wire.Signed, frost.Share(signature[len(o.R):]))
+	class, others, news := host.Background, e.Others(), e.Say(wire.Signed, frost.Share(signature[len(o.R):]))
 	if b.hurried(o.Stamp) {
 		class = host.Sign
 	}
 	b.orphans.verifying++
 	b.verify(class, e.Request.Key, e.Request.Path, e.Request.Message, *signature, func(valid bool) {
-		if valid {
+		if e.Weighed(); valid {
 			e.Verified(*signature)
 		}
 		if valid && o.Word == wire.Fenced { // so that they need not ask a party that may have stopped by then
-			b.tell(signed, others...)
+			b.tell(news, others...)
 		}
 		if b.orphans.verifying--; b.orphans.verifying == 0 {
 			b.post()

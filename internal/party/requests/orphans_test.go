@@ -192,13 +192,45 @@ func TestAStampIsTidiedBeforeItCloses(t *testing.T) {
 }
 
 func TestOrphansAreRebuiltAtABoundedPace(t *testing.T) {
-	f := newFamily(t)
-	for _, c := range f.parties {
+	for pace, set := range map[int]func(*clerk){
+		usualPace:    func(*clerk) {},
+		strainedPace: func(c *clerk) { c.Strained = func() bool { return true } },
+		hurriedPace:  func(c *clerk) { c.Strained = func() bool { return true }; c.Hurry() },
+	} {
+		f := newFamily(t)
+		c := f.parties[0]
 		c.Memory = 1 << 30
-		c.Hurry()
+		set(c)
+		for f.sign(c.batch(4*wire.MaxOrphans), 1); len(f.words) == 0; {
+			f.run(tick)
+		}
+		if f.run(tick); f.words[wire.Look] != 2*3*pace {
+			t.Errorf("in two ticks at a pace of %d, one member asked three others %d questions", pace, f.words[wire.Look])
+		}
 	}
-	f.sign(f.parties[0].batch(4*wire.MaxOrphans), 1)
-	if f.run(hurry + 3*tick); f.words[wire.Look] != 2*3*wire.MaxOrphans {
-		t.Errorf("in two ticks, one member asked three others %d questions", f.words[wire.Look])
+}
+
+func TestAMemberVerifiesAnOrphanOnce(t *testing.T) {
+	f := newFamily(t)
+	f.sign(f.call(), 1, 2, 3, 4)
+	c := f.parties[0]
+	word := wire.Orphan{Stamp: c.stamp, Name: "job", R: [32]byte(valid[:]), Word: wire.Signed, Value: frost.Share(valid[32:])}
+	for from := range ident.Party(3) {
+		c.Orphans(ident.Peer{Party: from + 2}, &wire.Orphans{List: []wire.Orphan{word}})
+	}
+	if c.orphans.verifying != 1 {
+		t.Errorf("%d verifications are under way", c.orphans.verifying)
+	}
+	c.host.Run()
+	c.expectResult("a recall", c.ask(wire.Recall), valid)
+}
+
+func TestACopyOfARecentResultCostsNoRead(t *testing.T) {
+	c := newClerk(t)
+	c.release(c.bid(0, 1))
+	c.publish(valid)
+	c.host.Advance(10 * time.Second)
+	if c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcome(valid)}}); len(c.reads.order) != 0 {
+		t.Error("the disk was asked")
 	}
 }

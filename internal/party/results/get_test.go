@@ -116,7 +116,7 @@ func TestReservationsMayBePlacedInAnyOrderAndInPart(t *testing.T) {
 }
 
 func TestRecentSignaturesAreServedWithNoRead(t *testing.T) {
-	const each = 50_000
+	const each = 100_000
 	r := newRig(t, 1<<30)
 	recent := func(s, i int) bool {
 		got, want := r.store.Recent(results.Query{Stamp: stamp(s), Name: record(s, i).Name, Bare: true}), record(s, i)

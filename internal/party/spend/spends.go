@@ -123,6 +123,11 @@ func (ss *Spends) Delay() time.Duration {
 	return max(delay, ss.waiting(func(s *spend) bool { return !s.receipted || unprepared(s) }))
 }
 
+// Strained reports whether batches take several times as long to get a core as they should.
+func (ss *Spends) Strained() bool {
+	return max(time.Duration(ss.workDelay.Value(ss.Host.Now())), ss.waiting(unprepared)) > 8*jobTime
+}
+
 // DiskDelay is how long a claim should take to be synced.
 func (ss *Spends) DiskDelay() time.Duration {
 	unsynced := ss.waiting(func(s *spend) bool { return s.due && s.lengths[s.lane.Self] == 0 })

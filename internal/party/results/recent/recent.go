@@ -1,5 +1,5 @@
-// Package recent keeps a party's latest signatures in a ring in memory. Most repeats come
-// within a second or two, when a result has been written and has left the kernel's cache.
+// Package recent keeps a party's latest signatures in a ring in memory. Most repeats and
+// hand-overs come within seconds, when a result has been written and has left the kernel's cache.
 package recent
 
 import (
@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	ringRows  = 1 << 17 // four seconds of 30,000 a second, in 11 MiB
+	ringRows  = 1 << 18 // eight seconds of 30,000 a second, in 22 MiB
 	chunkRows = 256
 )
 
