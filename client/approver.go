@@ -1,14 +1,13 @@
 package client
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -16,7 +15,7 @@ import (
 // another client's requests (rule 28). It needs no connection to the cluster, and its
 // secret gives no use of any key. It is safe for concurrent use.
 type Approver struct {
-	identity *Identity
+	identity *line.Identity
 	client   ident.Client
 }
 
@@ -29,10 +28,10 @@ func NewApprover(own *Identity, clientID string) (*Approver, error) {
 		return nil, errors.New("an approver needs an identity of its own")
 	case err != nil || len(id) != len(ident.Client{}):
 		return nil, fmt.Errorf("a client's ID is the %d hex digits of `id` in its card", 2*len(ident.Client{}))
-	case ident.Client(id) == own.tagger.Client():
+	case ident.Client(id) == own.inner().Client():
 		return nil, errors.New("a client cannot be its own approver; give the approver's secret and the other client's ID")
 	}
-	return &Approver{own, ident.Client(id)}, nil
+	return &Approver{own.inner(), ident.Client(id)}, nil
 }
 
 // Approve returns the Approval for a request's ID, key, path and message. It judges nothing.
@@ -49,16 +48,7 @@ func (a *Approver) Approve(r Request) ([]byte, error) {
 	if err != nil {
 		return nil, invalid("request_id", err)
 	}
-	known := a.identity.chain.Load()
-	if known.stopped != nil {
-		return nil, known.stopped
-	}
-	if id.Stamp.Cell >= known.NextCell() {
-		return nil, &Refusal{Code: ErrRetry, Field: "request_id", Message: "this request ID is of a later epoch; the approver needs the latest manifest"}
-	}
-	epoch := known.EpochOf(id.Stamp.Cell)
-	request := approval.Sign(epoch.Cluster().ID, id, ident.Key(r.Key), r.Path, sha256.Sum256(r.Message))
-	return a.identity.tagger.AppendTags(make([]byte, 0, len(ident.Tags{})*len(ident.Tag{})), epoch, approval.Second(a.client, request)), nil
+	return a.identity.Second(a.client, id, ident.Key(r.Key), r.Path, r.Message)
 }
 
 // Follow moves on to a manifest if it is a signed successor of the one in use, and never goes
@@ -69,9 +59,5 @@ func (a *Approver) Follow(manifestText []byte) error {
 	if err != nil {
 		return fmt.Errorf("manifest: %w", err)
 	}
-	a.identity.follow(m)
-	if known := a.identity.chain.Load(); known.stopped != nil || known.Find(m.Cluster().ID) != nil {
-		return known.stopped
-	}
-	return fmt.Errorf("the manifest of epoch %.8x is no signed successor of the approver's", m.Cluster().ID)
+	return a.identity.Adopt(m)
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -15,7 +17,7 @@ import (
 var riskCheck = fixture.Seeded(200).Client
 
 func approverFor(tb testing.TB, c *fixture.Cluster) *Approver {
-	a, err := NewApprover(newIdentity(c.Manifest, riskCheck), c.Client.ID().String()+"\n")
+	a, err := NewApprover((*Identity)(line.NewIdentity(c.Manifest, riskCheck)), c.Client.ID().String()+"\n")
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -51,8 +53,14 @@ func convinces(t *testing.T, a *Approver, c *fixture.Cluster, r Request, path st
 
 func TestAnApproverFollowsOnlyItsOwnChain(t *testing.T) {
 	first := fixture.Seeded(1)
-	h, a := newHome(t, first), approverFor(t, first)
-	next, child := h.succeed(first, 1), requestIn(first)
+	a, succeed := approverFor(t, first), func(seed byte) *fixture.Cluster {
+		next, err := first.Succeed(rand.NewChaCha8([32]byte{9, seed}), 4, 7, first.Manifest.Cluster().Everyone())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return next
+	}
+	next, child := succeed(1), requestIn(first)
 	child.Path = "cafe\u0301"
 	convinces(t, a, first, child, "caf\u00e9")
 	if a.Follow(fixture.Seeded(2).Manifest.Bytes()) == nil {
@@ -61,11 +69,13 @@ func TestAnApproverFollowsOnlyItsOwnChain(t *testing.T) {
 	if _, err := a.Approve(requestIn(next)); !errors.Is(err, ErrRetry) {
 		t.Errorf("an ID of an unknown epoch: %v", err)
 	}
-	h.check(errors.Join(a.Follow(next.Manifest.Bytes()), a.Follow(first.Manifest.Bytes())))
+	if err := errors.Join(a.Follow(next.Manifest.Bytes()), a.Follow(first.Manifest.Bytes())); err != nil {
+		t.Fatal(err)
+	}
 	convinces(t, a, next, requestIn(next), "")
 	convinces(t, a, first, requestIn(first), "")
 
-	followed := a.Follow(h.succeed(first, 2).Manifest.Bytes())
+	followed := a.Follow(succeed(2).Manifest.Bytes())
 	if _, err := a.Approve(requestIn(next)); !errors.Is(followed, ErrDenied) || !errors.Is(err, ErrDenied) {
 		t.Errorf("after a rival successor: %v, then %v", followed, err)
 	}
@@ -74,7 +84,7 @@ func TestAnApproverFollowsOnlyItsOwnChain(t *testing.T) {
 func TestAnApproverRefusesWhatCouldNeverBeSigned(t *testing.T) {
 	c := fixture.Seeded(1)
 	for _, id := range []string{"", "payments", riskCheck.Public().String(), riskCheck.ID().String()} {
-		if _, err := NewApprover(newIdentity(c.Manifest, riskCheck), id); err == nil {
+		if _, err := NewApprover((*Identity)(line.NewIdentity(c.Manifest, riskCheck)), id); err == nil {
 			t.Errorf("%q passes for another client's ID", id)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
 )
@@ -39,7 +40,7 @@ func (c *Client) Cancel(ctx context.Context, r Request) (Cancellation, error) {
 		call := c.about(service.Cancel, &r)
 		reply, err := api.Cancel(ctx, &pb.CancelRequest{
 			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,
-		}, covering{subject: credential.Cancel(call)})
+		}, line.Covering{Subject: credential.Cancel(call)})
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +70,7 @@ func (c *Client) LookupMessage(ctx context.Context, r Request) ([]byte, error) {
 		call := c.about(service.Match, &r)
 		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{
 			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,
-		}, covering{subject: credential.LookupMessage(call)})
+		}, line.Covering{Subject: credential.LookupMessage(call)})
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +86,7 @@ func (c *Client) LookupMessage(ctx context.Context, r Request) ([]byte, error) {
 func (c *Client) about(op service.Op, r *Request) *pb.Call {
 	call := &pb.Call{
 		RequestId: string(r.ID), Key: r.Key.String(), Message: append([]byte{}, r.Message...),
-		Tags: c.cfg.Identity.appendRequestTags(nil, op, r),
+		Tags: c.cfg.Identity.inner().AppendRequestTags(nil, op, new(r.inner())),
 	}
 	if r.Path != "" {
 		call.Path = &r.Path

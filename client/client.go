@@ -21,6 +21,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/caller/line"
 )
 
 // Defaults for Config.
@@ -104,7 +105,7 @@ func New(cfg Config) (*Client, error) {
 	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
 	cfg.Coordinators = slices.Clone(cfg.Coordinators)
 	for i, url := range cfg.Coordinators {
-		if _, _, err := parseURL(url); err != nil {
+		if _, _, err := line.ParseURL(url); err != nil {
 			return nil, err
 		}
 		cfg.Coordinators[i] = strings.TrimSpace(url)
@@ -195,9 +196,9 @@ func (c *Client) trouble() error {
 	for i, url := range c.cfg.Coordinators {
 		switch l := c.machine.Link(i); {
 		case l.Grade > caller.Silent:
-			return retry(url, errors.New("it cannot sign now, because too few parties are ready"))
+			return line.Retry(url, errors.New("it cannot sign now, because too few parties are ready"))
 		case l.Err == nil:
-			passing = cmp.Or[error](passing, retry(url, caller.ErrNoAnswer))
+			passing = cmp.Or[error](passing, line.Retry(url, caller.ErrNoAnswer))
 		case errors.Is(blame(url, l.Err), ErrRetry):
 			passing = cmp.Or(passing, blame(url, l.Err))
 		default:
@@ -215,17 +216,7 @@ func blame(url string, err error) error {
 	if _, refused := errors.AsType[*Refusal](err); err == nil || refused {
 		return err
 	}
-	return retry(url, err)
-}
-
-// gaveUp is the error of a call whose time is up: the last refusal, which
-// also matches why, the context's error.
-func gaveUp(why, last error) error {
-	r := Refusal{Code: ErrRetry, Message: last.Error(), cause: errors.Join(why, last)}
-	if refusal, ok := errors.AsType[*Refusal](last); ok && refusal.Code == ErrRetry {
-		r.Message = refusal.Message
-	}
-	return &r
+	return line.Retry(url, err)
 }
 
 // expired reports whether ctx has ended or is due to. The server knows the

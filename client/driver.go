@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/caller/line"
 )
 
 // clock is the machine's time. Unlike Go's monotonic clock, it counts a suspension of the system.
@@ -70,15 +70,15 @@ func (c *Client) tick() {
 	c.due = -1
 }
 
-// line is one of the machine's connections.
-type line struct {
+// dialing is one of the machine's connections.
+type dialing struct {
 	hangUp   context.CancelFunc
-	stream   *Stream // set before the machine hears that it is open
+	stream   *line.Stream // set before the machine hears that it is open
 	draining bool
 }
 
-func lineOf(conn *caller.Conn) *line {
-	l, _ := conn.Owner.(*line)
+func lineOf(conn *caller.Conn) *dialing {
+	l, _ := conn.Owner.(*dialing)
 	return l
 }
 
@@ -112,45 +112,44 @@ func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 	if again {
 		awaitRedial(ctx)
 	}
-	line, began := lineOf(conn), time.Now()
-	opening, cancel := context.WithTimeout(ctx, dialTimeout)
-	stream, err := connect(opening, c.cfg.Coordinators[conn.Link], StreamConfig{
-		Access: c.cfg.Access, Linger: c.cfg.Linger, Heartbeat: true,
-		OnAnswers: func(answers []Answer) { c.receive(conn, answers) },
+	own, began := lineOf(conn), time.Now()
+	opening, cancel := context.WithTimeout(ctx, line.DialTimeout)
+	stream, err := line.Connect(opening, c.cfg.Coordinators[conn.Link], line.Config{
+		Access: c.cfg.inner(), Hints: true, Linger: c.cfg.Linger, Heartbeat: true,
+		OnAnswers: func(answers []*pb.Answer) { c.receive(conn, answers) },
 	})
 	if cancel(); err == nil {
 		defer context.AfterFunc(ctx, stream.Close)()
-		stream.hinted, line.stream = true, stream
+		own.stream = stream
 		c.machine.Opened(c.lock(), conn, caller.Greeting{
-			News: *stream.news.Load(), Took: time.Since(began), Concludes: slices.Contains(stream.features, pb.FeatureTries),
+			News: stream.News(), Took: time.Since(began), Concludes: stream.Serves(pb.FeatureTries),
 		})
 		c.unlock()
-		stream.run()
+		stream.Run()
 		err = stream.Err()
 	}
 	now := c.lock()
 	defer c.unlock()
-	if line.draining && errors.Is(err, errEnded) {
+	if own.draining && errors.Is(err, line.ErrEnded) {
 		err = nil
 	}
 	c.machine.Closed(now, conn, err, err != nil && !errors.Is(err, ErrRetry))
 }
 
 // receive takes a batch from one of the streams.
-func (c *Client) receive(conn *caller.Conn, answers []Answer) {
-	c.machine.Heard(c.lock(), conn, *lineOf(conn).stream.news.Load())
+func (c *Client) receive(conn *caller.Conn, answers []*pb.Answer) {
+	c.machine.Heard(c.lock(), conn, lineOf(conn).stream.News())
 	defer c.unlock()
-	for i := range answers {
-		a := &answers[i]
+	for _, a := range answers {
 		switch {
 		case a.Refusal == nil:
 			if signed := c.machine.Answered(conn, a.Ref, caller.Signed, nil); signed != nil {
 				c.check(callOf(signed), a)
 			}
-		case a.Refusal.Code == ErrRetry:
-			c.machine.Answered(conn, a.Ref, caller.Retry, a.Refusal)
+		case Code(a.Refusal.Code) == ErrRetry:
+			c.machine.Answered(conn, a.Ref, caller.Retry, line.RefusalOf(a.Refusal))
 		default:
-			c.machine.Answered(conn, a.Ref, caller.Refused, a.Refusal)
+			c.machine.Answered(conn, a.Ref, caller.Refused, line.RefusalOf(a.Refusal))
 		}
 	}
 }
@@ -163,35 +162,35 @@ func (d *driver) Dial(conn *caller.Conn) {
 		return
 	}
 	ctx, hangUp := context.WithCancel(context.Background())
-	conn.Owner = &line{hangUp: hangUp}
+	conn.Owner = &dialing{hangUp: hangUp}
 	again := d.machine.Link(conn.Link).Grade == caller.Down
 	d.streams.Go(func() { (*Client)(d).serve(ctx, conn, again) })
 }
 
 func (*driver) HangUp(conn *caller.Conn) {
-	if line := lineOf(conn); line != nil {
-		line.hangUp()
+	if own := lineOf(conn); own != nil {
+		own.hangUp()
 	}
 }
 
 func (*driver) Drain(conn *caller.Conn) {
 	lineOf(conn).draining = true
-	lineOf(conn).stream.drain()
+	lineOf(conn).stream.Drain()
 }
 
-func (*driver) Ping(conn *caller.Conn) { lineOf(conn).stream.ping() }
+func (*driver) Ping(conn *caller.Conn) { lineOf(conn).stream.Ping() }
 
 func (*driver) Send(t *caller.Try) {
 	call := callOf(t.Call)
-	r := call.request
-	if r.Ref, r.try = t.Ref, t.ID(); call.Kind == caller.HandOver {
-		r.signature = call.signature[:]
+	r := call.request.inner()
+	if r.Ref, r.Try = t.Ref, t.ID(); call.Kind == caller.HandOver {
+		r.Signature = call.signature[:]
 	}
 	// If the stream has ended, the machine is about to hear so. If it is full, it falls silent.
-	_ = lineOf(t.Conn).stream.send(&r)
+	_ = lineOf(t.Conn).stream.Send(&r)
 }
 
-func (*driver) Conclude(t *caller.Try, taken bool) { lineOf(t.Conn).stream.conclude(t.ID(), taken) }
+func (*driver) Conclude(t *caller.Try, taken bool) { lineOf(t.Conn).stream.Conclude(t.ID(), taken) }
 
 func (d *driver) Ended(t *caller.Try, answered bool, err error) {
 	call, began := callOf(t.Call), t.Sent

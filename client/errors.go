@@ -2,20 +2,14 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// Code tells a refused caller what to do. Test for one with errors.Is.
-type Code string
-
-func (c Code) Error() string { return string(c) }
+// Code tells a refused caller what to do. It is a string and an error: test for one with errors.Is.
+type Code = line.Code
 
 // The refusal codes.
 const (
@@ -47,64 +41,22 @@ const (
 
 var (
 	// ErrClosed means that Close was called.
-	ErrClosed = errors.New("the client is closed")
+	ErrClosed = line.ErrClosed
 	// ErrBadSignature means that a coordinator returned a signature that does not verify.
 	ErrBadSignature = errors.New("the coordinator returned an invalid signature")
-
-	errOtherKeys = errors.New("the coordinator returned other keys than those asked for")
 )
 
-// Refusal is an explicit no. A coordinator that cannot be reached counts as a
-// refusal with ErrRetry.
-type Refusal struct {
-	Code    Code
-	Message string
-	Field   string    // with ErrInvalid, the field at fault
-	Suggest RequestID // for an ID with no stamp, a stamped one to store and use
-	cause   error
-}
-
-func (r *Refusal) Error() string { return string(r.Code) + ": " + r.Message }
-
-// Is matches the refusal's code.
-func (r *Refusal) Is(target error) bool { return target == r.Code }
-
-// Unwrap returns the local failure behind an ErrRetry, if any.
-func (r *Refusal) Unwrap() error { return r.cause }
-
-func refusalOf(r *pb.Refusal) *Refusal {
-	return &Refusal{Code: Code(r.Code), Message: r.Message, Field: r.Field, Suggest: RequestID(r.SuggestedRequestId)}
-}
+// Refusal is an explicit no. A coordinator that cannot be reached counts as a refusal
+// with ErrRetry, and Unwrap then gives the local failure. Its fields are:
+//
+//	Code    Code
+//	Message string
+//	Field   string    // with ErrInvalid, the field at fault
+//	Suggest RequestID // for an ID with no stamp, a stamped one to store and use
+type Refusal = line.Refusal
 
 func invalid(field string, cause error) *Refusal {
 	return &Refusal{Code: ErrInvalid, Field: field, Message: field + ": " + cause.Error()}
-}
-
-func retry(address string, cause error) *Refusal {
-	return &Refusal{Code: ErrRetry, Message: fmt.Sprintf("%s: %v", address, cause), cause: cause}
-}
-
-// explain turns the failure of a gRPC call into a refusal.
-func explain(address string, err error) error {
-	if err == nil {
-		return nil
-	}
-	s, ok := status.FromError(err)
-	if !ok {
-		return retry(address, err)
-	}
-	for _, detail := range s.Details() {
-		if r, ok := detail.(*pb.Refusal); ok {
-			return refusalOf(r)
-		}
-	}
-	if s.Code() == codes.Unimplemented {
-		return retry(address, fmt.Errorf("it lacks this call, so it may be of an earlier release: %s", s.Message()))
-	}
-	if s.Code() == codes.Unavailable {
-		return retry(address, fmt.Errorf("unreachable: %s", s.Message()))
-	}
-	return retry(address, errors.New(s.Message()))
 }
 
 // local is the refusal that a coordinator would give, found without asking.

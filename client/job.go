@@ -12,6 +12,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/line"
 )
 
 // MaxJobID is the longest ID of a job, in bytes.
@@ -173,7 +174,7 @@ func (w *worker) sign(ctx context.Context, backoff time.Duration) (err error) {
 	case <-time.After(backoff):
 		return w.newID(ctx, "")
 	case <-ctx.Done():
-		return retry("job "+w.job.ID, ctx.Err())
+		return line.Retry("job "+w.job.ID, ctx.Err())
 	}
 }
 

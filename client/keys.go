@@ -11,6 +11,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -78,18 +79,18 @@ func CheckLabel(group, label string) error {
 // create shares a long list among the coordinators, each of which must carry 24 KB for a key.
 func (c *Client) create(ctx context.Context, turn int, r service.CreateKeys) ([]Key, error) {
 	reply, err := unaryInTurn(ctx, c, turn, createTry, func(ctx context.Context, api pb.SignerClient) (*pb.CreateKeysResponse, error) {
-		tags, cover := c.cfg.Identity.approve(r.Digest)
+		tags, cover := c.cfg.Identity.inner().Approve(r.Digest)
 		reply, err := api.CreateKeys(ctx, &pb.CreateKeysRequest{Group: &r.Group, Labels: r.Labels, Tags: tags}, cover)
 		if err != nil {
 			return nil, err
 		}
-		return reply, c.cfg.Identity.confirmWith(ctx, api, reply.Vouchers, r.Group, reply.Keys...)
+		return reply, c.cfg.Identity.inner().ConfirmWith(ctx, api, reply.Vouchers, r.Group, reply.Keys...)
 	})
 	if err != nil {
 		return nil, err
 	}
 	if !slices.EqualFunc(reply.Keys, r.Labels, func(k *pb.Key, label string) bool { return k.Label == label && !k.Disabled }) {
-		return nil, errOtherKeys
+		return nil, line.ErrOtherKeys
 	}
 	return keysOf(reply.Keys...)
 }
@@ -116,13 +117,13 @@ func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) 
 
 func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest func(ident.ClusterID) ident.Digest) (Page, error) {
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.ListKeysResponse, error) {
-		var cover covering
-		request.Tags, cover = c.cfg.Identity.approve(digest)
+		var cover line.Covering
+		request.Tags, cover = c.cfg.Identity.inner().Approve(digest)
 		reply, err := api.ListKeys(ctx, request, cover)
 		if err != nil {
 			return nil, err
 		}
-		return reply, c.cfg.Identity.confirm(ctx, api, request.GetGroup(), reply.Keys...)
+		return reply, c.cfg.Identity.inner().Confirm(ctx, api, request.GetGroup(), reply.Keys...)
 	})
 	if err != nil {
 		return Page{}, err
@@ -165,7 +166,7 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 	case len(page.Keys) == 0:
 		return Key{}, &Refusal{Code: ErrUnknownKey, Message: fmt.Sprintf("group %q has no key labelled %q", r.Group, label)}
 	case page.Keys[0].Label != r.Label:
-		return Key{}, errOtherKeys
+		return Key{}, line.ErrOtherKeys
 	}
 	return page.Keys[0], nil
 }
@@ -173,13 +174,13 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 // GetKey returns the label and group of a key, or ErrUnknownKey.
 func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
-		tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(id)}.Digest)
+		tags, cover := c.cfg.Identity.inner().Approve(service.GetKey{ID: ident.Key(id)}.Digest)
 		request := &pb.GetKeyRequest{Id: id.String(), Tags: tags}
 		reply, err := api.GetKey(ctx, request, cover)
 		if err != nil {
 			return nil, err
 		}
-		return reply, c.cfg.Identity.confirm(ctx, api, "", &pb.Key{Id: request.Id, Group: reply.Group, Label: reply.Label, Disabled: reply.Disabled})
+		return reply, c.cfg.Identity.inner().Confirm(ctx, api, "", &pb.Key{Id: request.Id, Group: reply.Group, Label: reply.Label, Disabled: reply.Disabled})
 	})
 	if err != nil {
 		return Key{}, err
@@ -197,7 +198,7 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 		return Key{}, err
 	}
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
-		tags, cover := c.cfg.Identity.approve(service.GetKey{ID: ident.Key(parent)}.Digest)
+		tags, cover := c.cfg.Identity.inner().Approve(service.GetKey{ID: ident.Key(parent)}.Digest)
 		return api.GetKey(ctx, &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: tags}, cover)
 	})
 	key.Disabled = key.Disabled || reply.GetDisabled()
@@ -209,7 +210,7 @@ func keysOf(in ...*pb.Key) ([]Key, error) {
 	for i, key := range in {
 		id, err := ParseKeyID(key.Id)
 		if err != nil {
-			return nil, errOtherKeys
+			return nil, line.ErrOtherKeys
 		}
 		keys[i] = Key{ID: id, Label: key.Label, Group: key.Group, Disabled: key.Disabled}
 	}

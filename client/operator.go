@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/trust/credential"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -25,7 +26,7 @@ func LoadOperator(manifestPath, adminKeyPath string) (*Identity, error) {
 	if err := admin.Check(m); err != nil && !admin.Gives(m) {
 		return nil, err
 	}
-	return newIdentity(m, admin.Observer()), nil
+	return (*Identity)(line.NewIdentity(m, admin.Observer())), nil
 }
 
 // maxSignedState has room for nine of the largest policies, and some manifests.
@@ -34,6 +35,6 @@ const maxSignedState = 32 << 20
 // SignedState passes a challenge to the parties, for operators' commands. It checks nothing in the reply.
 func (c *Client) SignedState(ctx context.Context, request *pb.GetSignedStateRequest) (*pb.SignedState, error) {
 	return unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.SignedState, error) {
-		return api.GetSignedState(ctx, request, covering{subject: credential.SignedState(request)}, grpc.MaxCallRecvMsgSize(maxSignedState))
+		return api.GetSignedState(ctx, request, line.Covering{Subject: credential.SignedState(request)}, grpc.MaxCallRecvMsgSize(maxSignedState))
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/caller/line"
 )
 
 // Sign returns the verified signature of a message. It sends the same ID until it
@@ -102,11 +103,11 @@ var doneChannels = sync.Pool{New: func() any { return make(chan struct{}, 1) }}
 // run has the machine see a call through.
 func (c *Client) run(ctx context.Context, call *call) error {
 	if err := ctx.Err(); err != nil {
-		return gaveUp(err, err)
+		return line.GaveUp(err, err)
 	}
 	done, _ := doneChannels.Get().(chan struct{})
 	defer doneChannels.Put(done)
-	call.Owner, call.Size, call.done = call, call.request.size(), done
+	call.Owner, call.Size, call.done = call, new(call.request.inner()).Size(), done
 	timeout, roll := c.cfg.Timeout, &c.timed
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout, roll = time.Until(deadline), &c.untimed
@@ -137,11 +138,11 @@ func (c *Client) quit(now time.Duration, call *call, why error) {
 	switch failure := c.machine.Quit(now, &call.Call); {
 	case errors.Is(why, ErrClosed):
 	case failure.Err == nil:
-		why = gaveUp(why, c.trouble())
+		why = line.GaveUp(why, c.trouble())
 	case errors.Is(failure.Err, caller.ErrBacklog):
-		why = gaveUp(why, failure.Err)
+		why = line.GaveUp(why, failure.Err)
 	default:
-		why = gaveUp(why, blame(c.cfg.Coordinators[failure.Link], failure.Err))
+		why = line.GaveUp(why, blame(c.cfg.Coordinators[failure.Link], failure.Err))
 	}
 	c.finish(call, why)
 }

@@ -1,40 +1,25 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"sync"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/caller"
-	"keelway.example/oncesig/internal/trust/credential"
+	"keelway.example/oncesig/internal/caller/line"
 )
 
 // DefaultLinger is the least time between batches while requests are unanswered.
-const DefaultLinger = 2 * time.Millisecond
+const DefaultLinger = line.DefaultLinger
 
 const (
-	maxQueued = 1 << 16
-	// maxDraining is how long the writer spends on what was queued at one moment.
-	// The rest is more than the link carries, and is refused rather than sent late.
-	maxDraining = 100 * time.Millisecond
-	// callOverhead is more than a call takes on the wire besides its ID and message.
-	callOverhead = 288
-	maxIDBytes   = 1024
-	// ampleBytes make a batch that gains little by waiting for more.
-	ampleBytes = 64 << 10
+	maxIDBytes = 1024
 	// maxApproval is more than the tags of any cluster take.
 	maxApproval = 1024
 )
-
-var errEnded = errors.New("it has ended the stream")
 
 // Request is one call on a Stream, or what one of the Client's calls is about.
 type Request struct {
@@ -47,9 +32,6 @@ type Request struct {
 	// Approval is what the approver gave for this ID, key, path and message, if the
 	// operators' policies name an approver for this client and key.
 	Approval []byte
-
-	try       ident.Try
-	signature []byte // to hand over
 }
 
 // Answer is the outcome of one Request. Nobody has verified it.
@@ -58,8 +40,6 @@ type Answer struct {
 	// Result has only its Signature, unless the request was a lookup.
 	Result
 	Refusal *Refusal // nil if there is a signature
-
-	hint []byte
 }
 
 // StreamConfig is what OpenStream needs.
@@ -86,115 +66,57 @@ type StreamConfig struct {
 
 // Stream sends batches to one coordinator. It neither retries nor verifies: it
 // is for load generators and for building clients. It is safe for concurrent use.
-type Stream struct {
-	conn   *conn
-	cfg    StreamConfig
-	wire   pb.Signer_SignStreamClient
-	ctx    context.Context
-	end    context.CancelCauseFunc
-	done   chan struct{}
-	wake   chan struct{}
-	full   chan struct{}      // the queue has reached ampleBytes
-	proofs *credential.Stream // nil with a token
-	pace   *pacer             // nil if the linger is fixed
-
-	features   []string
-	hinted     bool // it asks for hints when busy
-	news       atomic.Pointer[caller.News]
-	unanswered atomic.Int64
-
-	answering sync.Mutex // held for OnAnswers
-
-	mu     sync.Mutex
-	outbox outbox
-}
+type Stream struct{ inner *line.Stream }
 
 // OpenStream connects to the coordinator at a URL, and returns once that has
 // accepted the caller. ctx bounds only the opening.
 func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, error) {
-	s, err := connect(ctx, url, cfg)
-	if err == nil {
-		go s.run()
+	if err := cfg.check(); err != nil {
+		return nil, err
 	}
-	return s, err
-}
-
-// connect returns a stream that has yet to be run.
-func connect(ctx context.Context, url string, cfg StreamConfig) (*Stream, error) {
-	c, err := dial(url, cfg.Access)
+	var answers []Answer
+	s, err := line.Connect(ctx, url, line.Config{Access: cfg.inner(), Linger: cfg.Linger, Heartbeat: cfg.Heartbeat, OnAnswers: func(batch []*pb.Answer) {
+		answers = answers[:0]
+		for _, in := range batch {
+			answers = append(answers, answerOf(in))
+		}
+		if cfg.OnAnswers != nil {
+			cfg.OnAnswers(answers)
+		}
+	}})
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
-	if s.cfg.Linger = cmp.Or(cfg.Linger, DefaultLinger); cfg.Linger == 0 {
-		s.pace = &pacer{start: time.Now()}
-	}
-	s.ctx, s.end = context.WithCancelCause(context.Background())
-	stop := context.AfterFunc(ctx, func() { s.end(retry(c.url, fmt.Errorf("no answer: %w", ctx.Err()))) })
-	err = s.open()
-	if !stop() {
-		<-s.ctx.Done()
-		err = s.Err()
-	}
-	if err != nil {
-		s.end(err)
-		_ = c.grpc.Close()
-		return nil, err
-	}
-	return s, nil
-}
-
-func (s *Stream) run() {
-	defer close(s.done)
-	var writer sync.WaitGroup
-	writer.Go(s.write)
-	s.read()
-	_ = s.conn.grpc.Close()
-	writer.Wait()
-}
-
-func (s *Stream) open() error {
-	var err error
-	if s.wire, err = s.conn.api.SignStream(s.cfg.authorize(s.ctx, credential.SignStream)); err != nil {
-		return explain(s.conn.url, err)
-	}
-	first, err := s.wire.Recv()
-	if err != nil {
-		return s.conn.explainOpening(s.ctx, err)
-	}
-	if id := s.cfg.Identity; id != nil {
-		s.proofs = id.chain.Load().maker.Stream(uint16(first.Coordinator), first.Challenge)
-	}
-	s.features = first.Features
-	return cmp.Or(s.learn(first), s.cfg.Identity.stopped())
+	go s.Run()
+	return &Stream{s}, nil
 }
 
 // Stamp is the coordinator's stamp for new IDs, or empty while it has none.
-func (s *Stream) Stamp() Stamp { return Stamp(s.news.Load().Stamp) }
+func (s *Stream) Stamp() Stamp { return Stamp(s.inner.News().Stamp) }
 
 // Ready reports whether the coordinator last said that it could sign.
-func (s *Stream) Ready() bool { return s.news.Load().Ready }
+func (s *Stream) Ready() bool { return s.inner.News().Ready }
 
 // Done is closed when the stream has ended and OnAnswers has run for the last
 // time. Requests still unanswered then may or may not have been signed.
-func (s *Stream) Done() <-chan struct{} { return s.done }
+func (s *Stream) Done() <-chan struct{} { return s.inner.Done() }
 
 // Err is why the stream ended, or nil.
-func (s *Stream) Err() error { return context.Cause(s.ctx) }
+func (s *Stream) Err() error { return s.inner.Err() }
 
 // Close ends the stream without waiting.
-func (s *Stream) Close() { s.end(ErrClosed) }
+func (s *Stream) Close() { s.inner.Close() }
 
 // Send queues a request and never blocks. After an error no answer will come.
 func (s *Stream) Send(r Request) error {
 	if no := r.check(); no != nil {
 		return no
 	}
-	return s.send(&r)
+	return s.inner.Send(new(r.inner()))
 }
 
-func (r *Request) size() int {
-	return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) + len(r.Approval) + len(r.signature)
+func (r *Request) inner() line.Request {
+	return line.Request{Ref: r.Ref, ID: string(r.ID), Key: ident.Key(r.Key), Path: r.Path, Message: r.Message, Approval: r.Approval, Lookup: r.Lookup}
 }
 
 // check refuses what would break the whole stream. The coordinator judges the rest.
@@ -213,46 +135,10 @@ func (r *Request) check() *Refusal {
 	return nil
 }
 
-func (s *Stream) deliver(answers []Answer) {
-	s.unanswered.Add(-int64(len(answers)))
-	if s.cfg.OnAnswers != nil {
-		s.answering.Lock()
-		defer s.answering.Unlock()
-		s.cfg.OnAnswers(answers)
-	}
-}
-
-func (s *Stream) read() {
-	var answers []Answer
-	for {
-		batch, err := s.wire.Recv()
-		if errors.Is(err, io.EOF) {
-			s.end(retry(s.conn.url, errEnded))
-			return
-		}
-		if err != nil {
-			s.end(explain(s.conn.url, err))
-			return
-		}
-		err = s.learn(batch)
-		s.pace.learn(batch.DueMicros, batch.PeriodMicros)
-		answers = answers[:0]
-		for _, in := range batch.Answers {
-			answers = append(answers, answerOf(in))
-		}
-		if anyOutdated(answers) {
-			err = s.conn.follow(s.ctx)
-		}
-		if s.deliver(answers); err != nil {
-			s.end(err)
-		}
-	}
-}
-
 func answerOf(in *pb.Answer) Answer {
-	a := Answer{Ref: in.Ref, Result: Result{Path: in.Path, Message: in.Message, Signature: in.Signature}, hint: in.Hint}
+	a := Answer{Ref: in.Ref, Result: Result{Path: in.Path, Message: in.Message, Signature: in.Signature}}
 	if in.Refusal != nil {
-		a.Refusal = refusalOf(in.Refusal)
+		a.Refusal = line.RefusalOf(in.Refusal)
 	} else if in.Key != "" {
 		a.Key, _ = ParseKeyID(in.Key) // a bad one fails verification
 	}

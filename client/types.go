@@ -4,9 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
-	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/line"
 )
 
 // Limits on a request, in bytes.
@@ -62,13 +62,9 @@ func (s Stamp) ID(name string) RequestID { return RequestID(string(s) + "." + na
 
 // RequestID is <stamp>.<name>. Make one when a job is first taken up, store it
 // with the job, and send that same ID on every try.
-type RequestID string
-
-// Name is the part of the ID that its maker chose.
-func (id RequestID) Name() string {
-	_, name, _ := strings.Cut(string(id), ".")
-	return name
-}
+//
+// It is a string. Its method Name gives the part that its maker chose.
+type RequestID = line.RequestID
 
 // Result is a signature with what it signs.
 type Result struct {

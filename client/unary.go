@@ -11,6 +11,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/trust/credential"
 )
 
@@ -92,7 +93,7 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 		case <-retrying.Done():
 		}
 		if retrying.Err() != nil {
-			return nil, gaveUp(retrying.Err(), err)
+			return nil, line.GaveUp(retrying.Err(), err)
 		}
 		err = round()
 	}
@@ -104,7 +105,7 @@ var errAbandoned = errors.New("the coordinator fell silent")
 
 // try makes one call, and abandons it if the coordinator falls silent while another answers.
 func (c *Client) try(ctx context.Context, link int, timeout time.Duration, call func(context.Context, pb.SignerClient) error) (err error) {
-	if err := c.cfg.Identity.stopped(); err != nil {
+	if err := c.cfg.Identity.inner().Stopped(); err != nil {
 		return err
 	}
 	url := c.cfg.Coordinators[link]
@@ -116,9 +117,9 @@ func (c *Client) try(ctx context.Context, link int, timeout time.Duration, call 
 		c.unlock()
 	}()
 	if held == nil {
-		return retry(url, errAbandoned)
+		return line.Retry(url, errAbandoned)
 	}
-	conn := lineOf(held).stream.conn
+	conn := lineOf(held).stream.Conn()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ctx, abandon := context.WithCancelCause(ctx)
@@ -135,12 +136,12 @@ func (c *Client) try(ctx context.Context, link int, timeout time.Duration, call 
 			}
 		}
 	}()
-	err = explain(url, call(ctx, conn.api))
+	err = line.Explain(url, call(ctx, conn.API))
 	if errors.Is(err, ErrRetry) && errors.Is(context.Cause(ctx), errAbandoned) {
-		return retry(url, errAbandoned)
+		return line.Retry(url, errAbandoned)
 	}
-	if refusal, _ := errors.AsType[*Refusal](err); outdated(refusal) {
-		return cmp.Or(conn.follow(ctx), err)
+	if refusal, _ := errors.AsType[*Refusal](err); line.Outdated(refusal) {
+		return cmp.Or(conn.Follow(ctx), err)
 	}
 	return err
 }
@@ -158,7 +159,7 @@ func (c *Client) outdone(link int) (yes bool, change <-chan struct{}) {
 // Status returns one coordinator's account of the cluster, as JSON.
 func (c *Client) Status(ctx context.Context) (json.RawMessage, error) {
 	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*structpb.Struct, error) {
-		return api.GetStatus(ctx, &pb.GetStatusRequest{}, covering{subject: credential.GetStatus})
+		return api.GetStatus(ctx, &pb.GetStatusRequest{}, line.Covering{Subject: credential.GetStatus})
 	})
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 )
@@ -18,8 +19,8 @@ const (
 
 // check queues a call's signature for a verifier. It needs the lock. The verifiers are
 // not the streams' readers, whose delay would look like a coordinator's silence.
-func (c *Client) check(call *call, a *Answer) {
-	call.answer, call.hint = a.Result, a.hint
+func (c *Client) check(call *call, a *pb.Answer) {
+	call.answer, call.hint = answerOf(a).Result, a.Hint
 	if r := &call.request; !r.Lookup {
 		call.answer.Key, call.answer.Path, call.answer.Message = r.Key, r.Path, r.Message
 	}

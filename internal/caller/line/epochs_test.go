@@ -1,4 +1,4 @@
-package client
+package line
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // home is a client's files, which several processes may share.
@@ -32,9 +33,18 @@ func (h home) check(err error) {
 
 func (h home) start() *Identity {
 	h.Helper()
-	id, err := LoadIdentity(h.manifest, h.secret)
+	id, err := h.load()
 	h.check(err)
 	return id
+}
+
+func (h home) load() (*Identity, error) {
+	m, err := manifest.Load(h.manifest)
+	h.check(err)
+	client, err := secret.LoadClient(h.secret)
+	h.check(err)
+	id := NewIdentity(m, client)
+	return id, id.Recall(h.manifest)
 }
 
 func (h home) succeed(c *fixture.Cluster, seed byte) *fixture.Cluster {
@@ -50,8 +60,8 @@ func TestProcessesThatShareAManifestStopAtEachOthersRivals(t *testing.T) {
 	one, other := h.start(), h.start()
 	one.follow(h.succeed(first, 1).Manifest)
 	other.follow(h.succeed(first, 2).Manifest)
-	if _, err := LoadIdentity(h.manifest, h.secret); !errors.Is(err, ErrDenied) || other.stopped() == nil {
-		t.Errorf("the second process says %v, and a restart %v", other.stopped(), err)
+	if _, err := h.load(); !errors.Is(err, errDenied) || other.Stopped() == nil {
+		t.Errorf("the second process says %v, and a restart %v", other.Stopped(), err)
 	}
 }
 

@@ -1,4 +1,4 @@
-package client
+package line
 
 import (
 	"context"
@@ -13,34 +13,31 @@ import (
 
 var errUnvouched = errors.New("the parties do not vouch for the keys that the coordinator returned")
 
-// confirm has the parties sign for keys that a coordinator returned, which must be
+// Confirm has the parties sign for keys that a coordinator returned, which must be
 // in group unless that is empty. A failure is the coordinator's, so the caller
 // tries another. A nil identity trusts its gateway.
-func (id *Identity) confirm(ctx context.Context, api pb.SignerClient, group string, keys ...*pb.Key) error {
-	return id.confirmWith(ctx, api, nil, group, keys...)
+func (id *Identity) Confirm(ctx context.Context, api pb.SignerClient, group string, keys ...*pb.Key) error {
+	return id.ConfirmWith(ctx, api, nil, group, keys...)
 }
 
-// confirmWith asks for vouchers only if those that came with the keys will not do.
-func (id *Identity) confirmWith(ctx context.Context, api pb.SignerClient, given []*pb.Voucher, group string, keys ...*pb.Key) error {
+// ConfirmWith asks for vouchers only if those that came with the keys will not do.
+func (id *Identity) ConfirmWith(ctx context.Context, api pb.SignerClient, given []*pb.Voucher, group string, keys ...*pb.Key) error {
 	if id == nil {
 		return nil
 	}
 	for some := range slices.Chunk(keys, service.MaxLabels) {
-		parsed, err := keysOf(some...)
-		if err != nil {
-			return err
-		}
 		var r service.VouchKeys
-		for _, key := range parsed {
-			if group != "" && key.Group != group {
-				return errOtherKeys
+		for _, key := range some {
+			parsed, err := ident.ParseKey(key.Id)
+			if err != nil || group != "" && key.Group != group {
+				return ErrOtherKeys
 			}
-			r.Keys = append(r.Keys, service.KeyInfo{ID: ident.Key(key.ID), Group: key.Group, Label: key.Label, Disabled: key.Disabled})
+			r.Keys = append(r.Keys, service.KeyInfo{ID: parsed, Group: key.Group, Label: key.Label, Disabled: key.Disabled})
 		}
 		if id.vouched(r, given) {
 			continue
 		}
-		tags, cover := id.approve(r.Digest)
+		tags, cover := id.Approve(r.Digest)
 		reply, err := api.VouchKeys(ctx, &pb.VouchKeysRequest{Keys: some, Tags: tags}, cover)
 		if err != nil {
 			return fmt.Errorf("%w: %s", errUnvouched, err.Error())

@@ -1,4 +1,4 @@
-package client
+package line
 
 import (
 	"context"
@@ -31,19 +31,18 @@ type chain struct {
 	stopped error // if there is a rival
 }
 
-// Manifest is the text of the newest manifest that the identity knows. LoadIdentity
-// stores that by itself where it can; a user of ParseIdentity should.
+// Manifest is the text of the newest manifest that the identity knows.
 func (id *Identity) Manifest() []byte { return id.chain.Load().Bytes() }
 
-// recall takes up what earlier runs stored beside the manifest.
-func (id *Identity) recall(manifestPath string) error {
+// Recall takes up what earlier runs stored beside the manifest.
+func (id *Identity) Recall(manifestPath string) error {
 	id.path = manifestPath
 	now := *id.chain.Load()
 	if _, _, err := id.takeStored(&now); err != nil {
 		return err
 	}
 	id.chain.Store(&now)
-	return id.stopped()
+	return id.Stopped()
 }
 
 // takeStored moves c by the two files, and returns what they hold, or nil.
@@ -66,7 +65,7 @@ func (id *Identity) takeStored(c *chain) (newest, rival *manifest.Manifest, _ er
 func (id *Identity) take(c *chain, seen *manifest.Manifest, move func(at, pinned, seen *manifest.Manifest) (*manifest.Manifest, error)) {
 	switch next, err := move(c.Manifest, id.pinned, seen); {
 	case errors.Is(err, manifest.ErrRivals):
-		c.rival, c.stopped = seen, &Refusal{Code: ErrDenied, Message: fmt.Sprintf(
+		c.rival, c.stopped = seen, &Refusal{Code: errDenied, Message: fmt.Sprintf(
 			"%v; ask the operators which is theirs, and give the client that manifest", err)}
 	case err == nil && next != c.Manifest && c.stopped == nil:
 		c.Manifest, c.maker = next, credential.NewMaker(next, id.tagger)
@@ -96,8 +95,8 @@ func (id *Identity) store(ending string, m, there *manifest.Manifest) {
 	}
 }
 
-// stopped is the refusal of an identity that has seen rival successors, or nil.
-func (id *Identity) stopped() error {
+// Stopped is the refusal of an identity that has seen rival successors, or nil.
+func (id *Identity) Stopped() error {
 	if id == nil {
 		return nil
 	}
@@ -105,44 +104,44 @@ func (id *Identity) stopped() error {
 }
 
 // knows reports whether a stamp's cell is in the manifest.
-func (id *Identity) knows(text Stamp) bool {
-	stamp, err := ident.ParseStamp(string(text))
+func (id *Identity) knows(text string) bool {
+	stamp, err := ident.ParseStamp(text)
 	return id == nil || err != nil || id.chain.Load().EpochOf(stamp.Cell).Cell(stamp.Cell) != nil
 }
 
-// outdated reports whether a coordinator found a request's tags to be for another epoch.
-func outdated(r *Refusal) bool { return r != nil && r.Code == ErrRetry && r.Field == "tags" }
+// Outdated reports whether a coordinator found a request's tags to be for another epoch.
+func Outdated(r *Refusal) bool { return r != nil && r.Code == ErrRetry && r.Field == "tags" }
 
-func anyOutdated(answers []Answer) bool {
-	return slices.ContainsFunc(answers, func(a Answer) bool { return outdated(a.Refusal) })
+func anyOutdated(answers []*pb.Answer) bool {
+	return slices.ContainsFunc(answers, func(a *pb.Answer) bool { return a.Refusal != nil && Outdated(RefusalOf(a.Refusal)) })
 }
 
-// follow asks the coordinator for its manifest. If that fails, the next sign of
+// Follow asks the coordinator for its manifest. If that fails, the next sign of
 // being behind asks again.
-func (c *conn) follow(ctx context.Context) error {
+func (c *Conn) Follow(ctx context.Context) error {
 	id := c.access.Identity
 	c.following.Lock()
 	defer c.following.Unlock()
 	if id == nil || time.Since(c.followed) < followEvery {
-		return id.stopped()
+		return id.Stopped()
 	}
 	ctx, cancel := context.WithTimeout(ctx, followTimeout)
 	defer cancel()
-	reply, err := c.api.GetManifest(ctx, &pb.GetManifestRequest{}, covering{subject: credential.GetManifest})
+	reply, err := c.API.GetManifest(ctx, &pb.GetManifestRequest{}, Covering{Subject: credential.GetManifest})
 	if c.followed = time.Now(); err != nil {
-		return id.stopped()
+		return id.Stopped()
 	}
 	if m, err := manifest.Parse([]byte(reply.Text)); err == nil {
 		id.follow(m)
 	}
-	return id.stopped()
+	return id.Stopped()
 }
 
 // learn takes a batch's news. A stamp is handed out only once the identity could
-// approve its IDs, so a move to the next epoch costs no request a refusal.
+// Approve its IDs, so a move to the next epoch costs no request a refusal.
 func (s *Stream) learn(batch *pb.AnswerBatch) (err error) {
-	if old := s.news.Load(); (old == nil || old.Stamp != batch.Stamp) && !s.cfg.Identity.knows(Stamp(batch.Stamp)) {
-		err = s.conn.follow(s.ctx)
+	if old := s.news.Load(); (old == nil || old.Stamp != batch.Stamp) && !s.cfg.Identity.knows(batch.Stamp) {
+		err = s.conn.Follow(s.ctx)
 	}
 	s.news.Store(&caller.News{
 		Stamp: batch.Stamp, Ready: batch.Ready, Behind: batch.Behind,
@@ -150,4 +149,13 @@ func (s *Stream) learn(batch *pb.AnswerBatch) (err error) {
 		Slack:    min(time.Duration(batch.SlackMillis)*time.Millisecond, pb.MaxSlack),
 	})
 	return err
+}
+
+// Adopt follows a manifest that came by hand, and fails unless that is of an epoch in the chain.
+func (id *Identity) Adopt(m *manifest.Manifest) error {
+	id.follow(m)
+	if known := id.chain.Load(); known.stopped != nil || known.Find(m.Cluster().ID) != nil {
+		return known.stopped
+	}
+	return fmt.Errorf("the manifest of epoch %.8x is no signed successor of the approver's", m.Cluster().ID)
 }

@@ -1,4 +1,4 @@
-package client
+package line
 
 import (
 	"slices"
@@ -28,9 +28,9 @@ type outbox struct {
 
 func (o *outbox) empty() bool { return len(o.requests)+len(o.taken)+len(o.abandoned) == 0 }
 
-// send queues a request that has been checked.
-func (s *Stream) send(r *Request) error {
-	if err := s.cfg.Identity.stopped(); err != nil {
+// Send queues a request that has been checked.
+func (s *Stream) Send(r *Request) error {
+	if err := s.cfg.Identity.Stopped(); err != nil {
 		s.end(err)
 	}
 	if s.ctx.Err() != nil {
@@ -41,19 +41,19 @@ func (s *Stream) send(r *Request) error {
 	o := &s.outbox
 	switch len(o.requests) {
 	case maxQueued:
-		return retry(s.conn.url, caller.ErrBacklog)
+		return Retry(s.conn.url, caller.ErrBacklog)
 	case 0:
 		signal(s.wake)
 	}
 	o.requests = append(o.requests, *r)
-	if o.bytes += r.size(); o.bytes >= ampleBytes && o.bytes-r.size() < ampleBytes {
+	if o.bytes += r.Size(); o.bytes >= ampleBytes && o.bytes-r.Size() < ampleBytes {
 		signal(s.full)
 	}
 	return nil
 }
 
-// conclude queues the word that a try's answer was taken, or never will be.
-func (s *Stream) conclude(try ident.Try, taken bool) {
+// Conclude queues the word that a try's answer was taken, or never will be.
+func (s *Stream) Conclude(try ident.Try, taken bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.outbox.empty() {
@@ -66,11 +66,11 @@ func (s *Stream) conclude(try ident.Try, taken bool) {
 	}
 }
 
-// ping makes the coordinator send a batch, if it is alive.
-func (s *Stream) ping() { s.raise(&s.outbox.ping) }
+// Ping makes the coordinator send a batch, if it is alive.
+func (s *Stream) Ping() { s.raise(&s.outbox.ping) }
 
-// drain has the coordinator end the stream, once it has dealt with all that is queued.
-func (s *Stream) drain() { s.raise(&s.outbox.last) }
+// Drain has the coordinator end the stream, once it has dealt with all that is queued.
+func (s *Stream) Drain() { s.raise(&s.outbox.last) }
 
 func (s *Stream) raise(flag *bool) {
 	s.mu.Lock()
@@ -95,7 +95,7 @@ func quiet(c chan struct{}) {
 
 // write sends batches until the stream ends. If it fails, the reader learns why.
 func (s *Stream) write() {
-	b := batcher{identity: s.cfg.Identity, approvals: slices.Contains(s.features, pb.FeatureApprovals)}
+	b := batcher{identity: s.cfg.Identity, approvals: s.Serves(pb.FeatureApprovals)}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var out outbox
@@ -112,7 +112,7 @@ func (s *Stream) write() {
 		quiet(s.wake)
 		quiet(s.full)
 		s.mu.Unlock()
-		hints := s.unanswered.Add(int64(len(out.requests))) >= leastHinted && s.hinted
+		hints := s.unanswered.Add(int64(len(out.requests))) >= leastHinted && s.cfg.Hints
 		if out.ping && s.wire.Send(s.proofs.Prove(&pb.CallBatch{})) != nil {
 			return
 		}
@@ -164,9 +164,10 @@ func (s *Stream) linger(sent time.Time, timer *time.Timer) time.Time {
 }
 
 func (s *Stream) shed(requests []Request) {
-	answers, why := make([]Answer, len(requests)), retry(s.conn.url, caller.ErrBacklog)
+	answers := make([]*pb.Answer, len(requests))
+	why := &pb.Refusal{Code: string(ErrRetry), Message: Retry(s.conn.url, caller.ErrBacklog).Message}
 	for i := range requests {
-		answers[i] = Answer{Ref: requests[i].Ref, Refusal: why}
+		answers[i] = &pb.Answer{Ref: requests[i].Ref, Refusal: why}
 	}
 	s.deliver(answers)
 }
@@ -186,14 +187,14 @@ func (b *batcher) fill(o *outbox) *pb.CallBatch {
 	batch.Calls, batch.HandOvers, batch.Proof = batch.Calls[:0], nil, nil
 	for i, size := 0, 0; len(o.requests) > 0; i++ {
 		r := &o.requests[0]
-		if size += r.size(); i == pb.MaxBatchCalls || size > batchBytes {
+		if size += r.Size(); i == pb.MaxBatchCalls || size > batchBytes {
 			break
 		}
 		if i == len(b.calls) {
 			b.calls = append(b.calls, &pb.Call{})
 		}
-		if call := b.encode(b.calls[i], r); r.signature != nil {
-			batch.HandOvers = append(batch.HandOvers, &pb.HandOver{Call: call, Signature: r.signature})
+		if call := b.encode(b.calls[i], r); r.Signature != nil {
+			batch.HandOvers = append(batch.HandOvers, &pb.HandOver{Call: call, Signature: r.Signature})
 		} else {
 			batch.Calls = append(batch.Calls, call)
 		}
@@ -207,9 +208,9 @@ func (b *batcher) fill(o *outbox) *pb.CallBatch {
 }
 
 func (b *batcher) encode(call *pb.Call, r *Request) *pb.Call {
-	call.Ref, call.RequestId, call.Lookup = r.Ref, string(r.ID), r.Lookup
+	call.Ref, call.RequestId, call.Lookup = r.Ref, r.ID, r.Lookup
 	call.Key, call.Path, call.Message = r.Key.String(), nil, r.Message
-	call.CallId, call.Try, call.Approval = r.try.Call, r.try.Number, nil
+	call.CallId, call.Try, call.Approval = r.Try.Call, r.Try.Number, nil
 	if r.Path != "" {
 		call.Path = &r.Path
 	}
@@ -220,7 +221,7 @@ func (b *batcher) encode(call *pb.Call, r *Request) *pb.Call {
 	if r.Lookup {
 		op = service.Lookup
 	}
-	call.Tags = b.identity.appendRequestTags(call.Tags[:0], op, r)
+	call.Tags = b.identity.AppendRequestTags(call.Tags[:0], op, r)
 	return call
 }
 

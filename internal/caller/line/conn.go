@@ -1,4 +1,4 @@
-package client
+package line
 
 import (
 	"cmp"
@@ -6,13 +6,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/url"
 	"strings"
 	"sync"
 	"time"
-	"unicode"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -26,57 +24,33 @@ import (
 
 const (
 	// A fixed window turns off gRPC's probing, which costs a ping for each batch.
-	flowWindow  = 1 << 20
-	dialTimeout = 3 * time.Second
+	flowWindow = 1 << 20
+	// DialTimeout is how long a coordinator gets to accept a stream, or to answer a keepalive.
+	DialTimeout = 3 * time.Second
 	readBuffer  = 4 << 10
 )
 
-// Access is how a caller proves itself. Set Token or Identity.
+// Access is how a caller proves itself: by a gateway's token, or else by an identity.
 type Access struct {
-	// Token is the bearer token of a gateway: a coordinator that holds a client key.
-	Token string
-	// Identity approves each request here, so that no coordinator need be trusted.
+	Token    string
 	Identity *Identity
-	// TLS is for https URLs. Nil trusts the system's roots.
-	TLS *tls.Config
+	TLS      *tls.Config
 }
 
-// Format hides the token from package fmt.
-func (Access) Format(f fmt.State, _ rune) { fmt.Fprint(f, redacted) }
-
-// LogValue hides the token from package slog.
-func (Access) LogValue() slog.Value { return slog.StringValue(redacted) }
-
-const redacted = "[redacted]"
-
-func (a Access) check() error {
-	token := strings.TrimSpace(a.Token)
-	switch {
-	case (token == "") == (a.Identity == nil):
-		return errors.New("give either a gateway's token or a client identity")
-	case strings.ContainsFunc(token, func(r rune) bool { return r < ' ' || r >= unicode.MaxASCII }):
-		return errors.New("a token is one line of ASCII text")
-	}
-	return nil
-}
-
-// conn is a gRPC connection to one coordinator.
-type conn struct {
+// Conn is a gRPC connection to one coordinator.
+type Conn struct {
 	url    string
 	access Access
 	grpc   *grpc.ClientConn
-	api    pb.SignerClient
+	API    pb.SignerClient
 
 	following sync.Mutex
 	followed  time.Time // when it was last asked for the manifest
 }
 
 // dial starts no I/O.
-func dial(address string, access Access) (*conn, error) {
-	if err := access.check(); err != nil {
-		return nil, err
-	}
-	target, secure, err := parseURL(address)
+func dial(address string, access Access) (*Conn, error) {
+	target, secure, err := ParseURL(address)
 	if err != nil {
 		return nil, err
 	}
@@ -93,16 +67,16 @@ func dial(address string, access Access) (*conn, error) {
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{})),
 		grpc.WithUnaryInterceptor(access.intercept),
 		grpc.WithReadBufferSize(readBuffer),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: dialTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: DialTimeout}),
 	)
 	if err != nil {
 		return nil, err
 	}
-	return &conn{url: strings.TrimSpace(address), access: access, grpc: cc, api: pb.NewSignerClient(cc)}, nil
+	return &Conn{url: strings.TrimSpace(address), access: access, grpc: cc, API: pb.NewSignerClient(cc)}, nil
 }
 
-// parseURL takes http://host:port or https://host[:port].
-func parseURL(address string) (target string, secure bool, err error) {
+// ParseURL takes http://host:port or https://host[:port].
+func ParseURL(address string) (target string, secure bool, err error) {
 	u, err := url.Parse(strings.TrimSpace(address))
 	if err != nil || u.Hostname() == "" || (u.Scheme != "http" && u.Scheme != "https") || strings.Trim(u.Path, "/") != "" {
 		return "", false, fmt.Errorf("a coordinator's URL is like https://host:port or http://127.0.0.1:port, not %q", address)
@@ -114,10 +88,10 @@ func parseURL(address string) (target string, secure bool, err error) {
 	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), secure, nil
 }
 
-// covering tells authorize which call a credential is for.
-type covering struct {
+// Covering tells authorize which call a credential is for.
+type Covering struct {
 	grpc.EmptyCallOption
-	subject credential.Subject
+	Subject credential.Subject
 }
 
 // authorize adds the Authorization header to a call's context.
@@ -133,8 +107,8 @@ func (a Access) intercept(ctx context.Context, method string, request, reply any
 	// What the caller's context carries for its own services is not for a coordinator.
 	ctx = metadata.NewOutgoingContext(ctx, nil)
 	for _, option := range options {
-		if c, ok := option.(covering); ok {
-			ctx = a.authorize(ctx, c.subject)
+		if c, ok := option.(Covering); ok {
+			ctx = a.authorize(ctx, c.Subject)
 		}
 	}
 	return invoke(ctx, method, request, reply, cc, options...)
@@ -142,18 +116,18 @@ func (a Access) intercept(ctx context.Context, method string, request, reply any
 
 // explainOpening is explain for a stream that was not accepted. It asks a
 // coordinator that denies an identity whether their manifests differ.
-func (c *conn) explainOpening(ctx context.Context, err error) error {
-	err = explain(c.url, err)
+func (c *Conn) explainOpening(ctx context.Context, err error) error {
+	err = Explain(c.url, err)
 	// An opening carries no request, so nothing that a caller gave can be invalid.
-	if no, ok := errors.AsType[*Refusal](err); ok && no.Code == ErrInvalid {
-		return retry(c.url, errors.New(no.Message))
+	if no, ok := errors.AsType[*Refusal](err); ok && no.Code == errInvalid {
+		return Retry(c.url, errors.New(no.Message))
 	}
-	if c.access.Identity == nil || !errors.Is(err, ErrDenied) {
+	if c.access.Identity == nil || !errors.Is(err, errDenied) {
 		return err
 	}
-	if coordinator, failed := c.api.GetCoordinator(ctx, &pb.GetCoordinatorRequest{}); failed == nil {
+	if coordinator, failed := c.API.GetCoordinator(ctx, &pb.GetCoordinatorRequest{}); failed == nil {
 		if why := c.access.Identity.mismatch(coordinator); why != nil {
-			return &Refusal{Code: ErrDenied, Message: c.url + ": " + why.Error()}
+			return &Refusal{Code: errDenied, Message: c.url + ": " + why.Error()}
 		}
 	}
 	return err

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"unicode"
+
+	"keelway.example/oncesig/internal/caller/line"
+)
+
+// Access is how a caller proves itself. Set Token or Identity.
+type Access struct {
+	// Token is the bearer token of a gateway: a coordinator that holds a client key.
+	Token string
+	// Identity approves each request here, so that no coordinator need be trusted.
+	Identity *Identity
+	// TLS is for https URLs. Nil trusts the system's roots.
+	TLS *tls.Config
+}
+
+// Format hides the token from package fmt.
+func (Access) Format(f fmt.State, _ rune) { fmt.Fprint(f, redacted) }
+
+// LogValue hides the token from package slog.
+func (Access) LogValue() slog.Value { return slog.StringValue(redacted) }
+
+const redacted = "[redacted]"
+
+func (a Access) check() error {
+	token := strings.TrimSpace(a.Token)
+	switch {
+	case (token == "") == (a.Identity == nil):
+		return errors.New("give either a gateway's token or a client identity")
+	case strings.ContainsFunc(token, func(r rune) bool { return r < ' ' || r >= unicode.MaxASCII }):
+		return errors.New("a token is one line of ASCII text")
+	}
+	return nil
+}
+
+func (a Access) inner() line.Access {
+	return line.Access{Token: a.Token, Identity: a.Identity.inner(), TLS: a.TLS}
+}

@@ -1,0 +1,96 @@
+package line
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/credential"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// Identity is a client's secret key, bound to a cluster. With it the SDK approves
+// each request for each party, so that no coordinator can sign in its name.
+// It follows the cluster to each signed successor by itself.
+type Identity struct {
+	pinned    *manifest.Manifest
+	tagger    *approval.Tagger
+	chain     atomic.Pointer[chain]
+	following sync.Mutex // held to make a new chain
+	path      string     // of the manifest, if it came from a file
+}
+
+// NewIdentity pins a manifest.
+func NewIdentity(m *manifest.Manifest, client *secret.Client) *Identity {
+	id := &Identity{pinned: m, tagger: approval.NewTagger(client, m)}
+	id.chain.Store(&chain{Manifest: m, maker: credential.NewMaker(m, id.tagger)})
+	return id
+}
+
+// Client is the ID by which policies and audit records name the client.
+func (id *Identity) Client() ident.Client { return id.tagger.Client() }
+
+// mismatch says why a coordinator does not know this identity, or returns nil.
+func (id *Identity) mismatch(c *pb.Coordinator) error {
+	m := id.chain.Load()
+	if cluster := m.Origin().Cluster().ID; c.Cluster != hex.EncodeToString(cluster[:]) {
+		return fmt.Errorf("it serves cluster %.16s, and the manifest is of cluster %x", c.Cluster, cluster[:8])
+	}
+	if m.Coordinator(uint16(c.Number)) == nil {
+		return fmt.Errorf("coordinator %d is not in revision %d of the manifest; get the latest", c.Number, m.Revision)
+	}
+	return nil
+}
+
+// Approve returns the tags for a call about keys, and the option that makes its
+// credential. A nil identity leaves both to the gateway.
+func (id *Identity) Approve(digest func(ident.ClusterID) ident.Digest) ([]byte, Covering) {
+	if id == nil {
+		return nil, Covering{}
+	}
+	m := id.chain.Load().Manifest
+	tags := id.tagger.AppendTags(nil, m, digest(m.Cluster().ID))
+	return tags, Covering{Subject: credential.KeyCall(digest(m.Origin().Cluster().ID), tags)}
+}
+
+// AppendRequestTags adds nothing for a malformed ID, which the coordinator will explain.
+func (id *Identity) AppendRequestTags(dst []byte, op service.Op, r *Request) []byte {
+	if id == nil {
+		return dst
+	}
+	request, err := ident.ParseRequestID(r.ID)
+	if err != nil {
+		return dst
+	}
+	epoch := id.chain.Load().EpochOf(request.Stamp.Cell)
+	cluster := epoch.Cluster().ID
+	if op == service.Lookup || op == service.Match {
+		return id.tagger.AppendTags(dst, epoch, approval.Lookup(cluster, request))
+	}
+	digest := approval.Sign(cluster, request, r.Key, r.Path, sha256.Sum256(r.Message))
+	if op == service.Cancel {
+		digest = approval.Cancel(digest)
+	}
+	return id.tagger.AppendTags(dst, epoch, digest)
+}
+
+// Second returns this identity's approval of another client's request (rule 28).
+func (id *Identity) Second(client ident.Client, request ident.RequestID, key ident.Key, path string, message []byte) ([]byte, error) {
+	known := id.chain.Load()
+	if known.stopped != nil {
+		return nil, known.stopped
+	}
+	if request.Stamp.Cell >= known.NextCell() {
+		return nil, &Refusal{Code: ErrRetry, Field: "request_id", Message: "this request ID is of a later epoch; the approver needs the latest manifest"}
+	}
+	epoch := known.EpochOf(request.Stamp.Cell)
+	digest := approval.Sign(epoch.Cluster().ID, request, key, path, sha256.Sum256(message))
+	return id.tagger.AppendTags(make([]byte, 0, len(ident.Tags{})*len(ident.Tag{})), epoch, approval.Second(client, digest)), nil
+}

@@ -1,0 +1,181 @@
+// Package line is the SDK's connection to one coordinator: the dial, the caller's identity and
+// credentials, and the stream of batches. Package client builds its public types on it.
+package line
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/trust/credential"
+)
+
+// DefaultLinger is the least time between batches while requests are unanswered.
+const DefaultLinger = 2 * time.Millisecond
+
+const (
+	maxQueued = 1 << 16
+	// maxDraining is how long the writer spends on what was queued at one moment.
+	// The rest is more than the link carries, and is refused rather than sent late.
+	maxDraining = 100 * time.Millisecond
+	// callOverhead is more than a call takes on the wire besides its ID and message.
+	callOverhead = 288
+	// ampleBytes make a batch that gains little by waiting for more.
+	ampleBytes = 64 << 10
+)
+
+// Request is one call on a Stream. Its caller has checked the limits.
+type Request struct {
+	Ref               uint64
+	ID, Path          string
+	Key               ident.Key
+	Message, Approval []byte
+	Lookup            bool
+	Try               ident.Try
+	Signature         []byte // to hand over
+}
+
+// Config is as client.StreamConfig, but its answers are the wire's.
+type Config struct {
+	Access
+	OnAnswers func([]*pb.Answer)
+	Linger    time.Duration
+	Heartbeat bool
+	Hints     bool // asks for them once the stream is busy
+}
+
+// Stream sends batches to one coordinator. It is safe for concurrent use.
+type Stream struct {
+	conn   *Conn
+	cfg    Config
+	wire   pb.Signer_SignStreamClient
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	done   chan struct{}
+	wake   chan struct{}
+	full   chan struct{}      // the queue has reached ampleBytes
+	proofs *credential.Stream // nil with a token
+	pace   *pacer             // nil if the linger is fixed
+
+	features   []string
+	news       atomic.Pointer[caller.News]
+	unanswered atomic.Int64
+
+	answering sync.Mutex // held for OnAnswers
+
+	mu     sync.Mutex
+	outbox outbox
+}
+
+// Connect returns a stream that has yet to be run.
+func Connect(ctx context.Context, url string, cfg Config) (*Stream, error) {
+	c, err := dial(url, cfg.Access)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
+	if s.cfg.Linger = cmp.Or(cfg.Linger, DefaultLinger); cfg.Linger == 0 {
+		s.pace = &pacer{start: time.Now()}
+	}
+	s.ctx, s.end = context.WithCancelCause(context.Background())
+	stop := context.AfterFunc(ctx, func() { s.end(Retry(c.url, fmt.Errorf("no answer: %w", ctx.Err()))) })
+	err = s.open()
+	if !stop() {
+		<-s.ctx.Done()
+		err = s.Err()
+	}
+	if err != nil {
+		s.end(err)
+		_ = c.grpc.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Run serves the stream until it ends.
+func (s *Stream) Run() {
+	defer close(s.done)
+	var writer sync.WaitGroup
+	writer.Go(s.write)
+	s.read()
+	_ = s.conn.grpc.Close()
+	writer.Wait()
+}
+
+func (s *Stream) open() error {
+	var err error
+	if s.wire, err = s.conn.API.SignStream(s.cfg.authorize(s.ctx, credential.SignStream)); err != nil {
+		return Explain(s.conn.url, err)
+	}
+	first, err := s.wire.Recv()
+	if err != nil {
+		return s.conn.explainOpening(s.ctx, err)
+	}
+	if id := s.cfg.Identity; id != nil {
+		s.proofs = id.chain.Load().maker.Stream(uint16(first.Coordinator), first.Challenge)
+	}
+	s.features = first.Features
+	return cmp.Or(s.learn(first), s.cfg.Identity.Stopped())
+}
+
+// News is what the coordinator last said of itself.
+func (s *Stream) News() caller.News { return *s.news.Load() }
+
+// Serves reports whether the coordinator's greeting listed a feature.
+func (s *Stream) Serves(feature string) bool { return slices.Contains(s.features, feature) }
+
+// Conn is the connection under the stream, for unary calls.
+func (s *Stream) Conn() *Conn { return s.conn }
+
+// Done is closed when the stream has ended and OnAnswers has run for the last
+// time. Requests still unanswered then may or may not have been signed.
+func (s *Stream) Done() <-chan struct{} { return s.done }
+
+// Err is why the stream ended, or nil.
+func (s *Stream) Err() error { return context.Cause(s.ctx) }
+
+// Close ends the stream without waiting.
+func (s *Stream) Close() { s.end(ErrClosed) }
+
+// Size is more than the request takes on the wire.
+func (r *Request) Size() int {
+	return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) + len(r.Approval) + len(r.Signature)
+}
+
+func (s *Stream) deliver(answers []*pb.Answer) {
+	s.unanswered.Add(-int64(len(answers)))
+	s.answering.Lock()
+	defer s.answering.Unlock()
+	s.cfg.OnAnswers(answers)
+}
+
+func (s *Stream) read() {
+	for {
+		batch, err := s.wire.Recv()
+		if errors.Is(err, io.EOF) {
+			s.end(Retry(s.conn.url, ErrEnded))
+			return
+		}
+		if err != nil {
+			s.end(Explain(s.conn.url, err))
+			return
+		}
+		err = s.learn(batch)
+		s.pace.learn(batch.DueMicros, batch.PeriodMicros)
+		if anyOutdated(batch.Answers) {
+			err = s.conn.Follow(s.ctx)
+		}
+		if s.deliver(batch.Answers); err != nil {
+			s.end(err)
+		}
+	}
+}
