@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -61,9 +62,16 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 	var last error
 	var change <-chan struct{}
 	round := func() error {
-		var links []int
-		links, change = c.order(turn)
-		for _, link := range links {
+		// The order is taken afresh for each try, since a coordinator may connect during the last.
+		for tried := []int(nil); ; {
+			var links []int
+			links, change = c.order(turn)
+			untried := slices.IndexFunc(links, func(link int) bool { return !slices.Contains(tried, link) })
+			if untried < 0 {
+				break
+			}
+			link := links[untried]
+			tried = append(tried, link)
 			err := c.try(ctx, link, perTry, func(ctx context.Context, api pb.SignerClient) (err error) {
 				reply, err = call(ctx, api)
 				return err
