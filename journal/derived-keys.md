@@ -39,3 +39,10 @@ of a parent's children share one term, as the signatures of one stored key do.
 
 `"path": ""` could have meant no path. A script with an unset variable would then spend from the parent. Every
 interface refuses it, which is why the field is optional in the schema and a pointer in `Job`.
+
+## Unicode versions
+
+A path is normalized before it is hashed, and Go 1.27 moves from Unicode 15 to 17, so some paths would have named other keys. Refusing
+such paths would lock their funds, and a copy of the tables would be thousands of lines. Unicode promises that assigned characters never
+normalize differently, so the characters that 15.0 lacks are now kept from the tables. A digest of about 800,000 texts is the same under both sets of tables, and differs without
+the change. On 1.26 million random texts of assigned characters, Go's NFC agreed with ICU's. Only its break after 30 marks differs, so no address is given for those paths either.
