@@ -3,6 +3,7 @@ package upgrade
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -132,7 +133,7 @@ func TestEachPartyOpensItsDiskAlone(t *testing.T) {
 		for _, want := range readLines[[]status.Party](r, "parties.json")[0] {
 			n := r.Party(want.Party)
 			// The later policy can now come only from the disk.
-			r.Must(os.Rename(r.path("cluster/"+n.Name+".first-policy"), r.PolicyPath(n.Peer.Party)))
+			r.Must(os.Rename(r.path(fmt.Sprintf("cluster/p%d.first-policy", want.Party)), r.PolicyPath(n.Peer.Party)))
 			r.Start(n)
 			r.Await(func() error {
 				if got := r.Status(n); got.Keys != want.Keys || got.JournalLength != want.JournalLength || got.PolicyVersion != want.PolicyVersion {
@@ -164,6 +165,32 @@ func TestStoredSignaturesAreServed(t *testing.T) {
 			}
 			if log := n.LogTail(1000); strings.Contains(log, "damaged") || strings.Contains(log, `"ERROR"`) {
 				r.t.Errorf("%s complains:\n%s", n.Name, log)
+			}
+		}
+	})
+}
+
+func TestChildrenKeepTheirKeysAndSignatures(t *testing.T) {
+	type child struct {
+		signed
+		Path  string       `json:"path"`
+		Child client.KeyID `json:"child"`
+	}
+	forEachRecording(t, func(r *recording) {
+		if _, err := os.Stat(r.path("children.jsonl")); err != nil {
+			r.t.Skip("this recording has no derived keys")
+		}
+		api, ctx := r.startAll(), r.t.Context()
+		for _, want := range readLines[child](r, "children.jsonl") {
+			again, err := api.SignDerived(ctx, want.ID, want.Key, want.Path, want.Message)
+			if r.Must(err); !bytes.Equal(again, want.Signature) {
+				r.t.Errorf("%s has another signature than before", want.ID)
+			}
+			id, err := api.NewRequestID(ctx, "")
+			r.Must(err)
+			fresh, err := api.SignDerived(ctx, id, want.Key, want.Path, want.Message)
+			if r.Must(err); !ed25519.Verify(want.Child[:], want.Message, fresh) {
+				r.t.Errorf("%s of %v is no longer %v", want.Path, want.Key, want.Child)
 			}
 		}
 	})
