@@ -35,9 +35,11 @@ const (
 	reserveDeed   = "reserve/deed"
 	reserveChunks = "reserve/????????????????????????????????"
 	policyCopies  = "policies/*"
+	anchors       = "*/anchor" // empty, like the next
+	anchored      = "anchored"
 )
 
-var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies}
+var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies, anchors, anchored}
 
 var damages = map[string]func(data []byte) []byte{
 	"first bit flipped":  func(data []byte) []byte { data[0] ^= 0x80; return data },

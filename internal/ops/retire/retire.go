@@ -22,6 +22,7 @@ import (
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -95,11 +96,6 @@ func Check(ctx context.Context, x Evidence, now time.Time) (items []Item, _ erro
 		held[key.ID] = key
 	}
 	if old != nil {
-		for i, key := range left {
-			if held[key.ID].Label == "" { // it has lost a label that was never confirmed (rule 23)
-				left[i].Label = ""
-			}
-		}
 		add(fmt.Sprintf("it has the %d keys of the old backup", len(left)), cmp.Or(leftErr, holds(held, unlabel(left, held))))
 	}
 	if len(x.Lists) == 0 {
@@ -252,5 +248,5 @@ func (s *side) seek(last *write, name string, depth int) error {
 
 // upkeep reports whether a party writes that file while it signs nothing.
 func upkeep(name string) bool {
-	return name == journal.MarkName || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
+	return name == journal.MarkName || filepath.Base(name) == space.Anchor || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
 }

@@ -19,6 +19,7 @@ const looksPerProbe = 10
 type watch struct {
 	looks    int
 	reader   pages.Reader // the job's
+	anchors  anchors      // the job's
 	reported map[string]bool
 }
 
@@ -43,6 +44,7 @@ func (k *Keeper) nextProbes() (stores [2][]probe) {
 
 // run is a job. A file that the disk cannot read just now counts as intact.
 func (w *watch) run(d host.Disk, stores [2][]probe) {
+	w.anchors.place(d)
 	for _, probes := range stores {
 		for i := range probes {
 			p := &probes[i]
@@ -58,6 +60,9 @@ func (w *watch) run(d host.Disk, stores [2][]probe) {
 func (k *Keeper) judge(stores [2][]probe) {
 	if name := k.Journal.Damaged(); name != "" {
 		k.report(name)
+	}
+	for _, dir := range k.watch.anchors.lost {
+		k.report(dir)
 	}
 	for _, probes := range stores {
 		// A power cut can leave a new file blank, but not the oldest and the newest alike.

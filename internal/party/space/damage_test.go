@@ -54,6 +54,25 @@ func TestOverwrittenFilesRaiseAnAlarm(t *testing.T) {
 	}
 }
 
+func TestADirectoryDeletedWhileStoppedRaisesAnAlarmOnce(t *testing.T) {
+	for _, dir := range []string{journal.Dir, results.Dir} {
+		v := newVolume(t, 1<<30)
+		p := v.start(time.Hour)
+		v.run(5, false)
+		for _, f := range p.Files() {
+			if strings.HasPrefix(f.Name, dir) {
+				_ = p.Remove(f.Name)
+			}
+		}
+		if alarms := v.restart(time.Hour).alarms; !strings.HasPrefix(alarms[status.StorageDamaged], dir) {
+			t.Errorf("without %s the alarms are %v", dir, alarms)
+		}
+		if detail := v.restart(time.Hour).alarms[status.StorageDamaged]; detail != "" {
+			t.Errorf("at the start after that: %s", detail)
+		}
+	}
+}
+
 func TestNoCrashOrEvictionIsTakenForDamage(t *testing.T) {
 	for seed := range uint64(10) {
 		v, random := newVolume(t, 2<<20), rand.New(rand.NewPCG(seed, 0))
