@@ -8,14 +8,15 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-// ErrClusterDown means that no party of the cluster could be reached.
-var ErrClusterDown = errors.New("no party is running, or none can be reached from here")
+// ErrClusterDown means that every party's host has said that nothing listens at its address.
+var ErrClusterDown = errors.New("no party is running")
 
 const (
 	inStepWait = 10 * time.Second
@@ -23,11 +24,11 @@ const (
 )
 
 // KeysHeld returns the status of a party once that has every key that the other parties hold.
-// If the party does not answer, it returns [ErrClusterDown] unless some other party is up.
+// If the party does not answer, it returns [ErrClusterDown] unless some other party may be up.
 func KeysHeld(ctx context.Context, own Admin, m *manifest.Manifest) (*status.Party, error) {
 	for deadline := time.Now().Add(inStepWait); ; {
 		text, err := own.Status(ctx)
-		if err != nil && !anyListens(ctx, m) {
+		if err != nil && allRefuse(ctx, m, new(net.Dialer).DialContext) {
 			return nil, ErrClusterDown
 		}
 		party := new(status.Party)
@@ -36,7 +37,7 @@ func KeysHeld(ctx context.Context, own Admin, m *manifest.Manifest) (*status.Par
 		}
 		switch {
 		case err != nil:
-			return nil, fmt.Errorf("the cluster is running, and only this party can ask it which keys there are: %w", err)
+			return nil, fmt.Errorf("the cluster may be running, and only this party can ask it which keys there are: %w", err)
 		case party.KeysInStep:
 			return party, nil
 		case time.Now().After(deadline):
@@ -50,23 +51,27 @@ func KeysHeld(ctx context.Context, own Admin, m *manifest.Manifest) (*status.Par
 	}
 }
 
-// anyListens reports whether anything takes a connection at some party's address.
-func anyListens(ctx context.Context, m *manifest.Manifest) bool {
+// allRefuse reports whether a connection is refused at every party's address. Silence, or a
+// name that is unknown here, shows only that this machine is cut off.
+func allRefuse(ctx context.Context, m *manifest.Manifest, dial func(ctx context.Context, network, address string) (net.Conn, error)) bool {
 	ctx, cancel := context.WithTimeout(ctx, dialWait)
 	defer cancel()
 	var dials sync.WaitGroup
-	var up atomic.Bool
+	var doubt atomic.Bool
 	for _, cell := range m.Cells {
 		for _, address := range cell.Addresses {
 			dials.Go(func() {
-				if conn, err := new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
-					up.Store(true)
-					cancel()
+				conn, err := dial(ctx, "tcp", address)
+				if err == nil {
 					conn.Close()
+				}
+				if !errors.Is(err, syscall.ECONNREFUSED) {
+					doubt.Store(true)
+					cancel()
 				}
 			})
 		}
 	}
 	dials.Wait()
-	return up.Load()
+	return !doubt.Load()
 }
