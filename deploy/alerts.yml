@@ -30,6 +30,14 @@ groups:
           summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} is dealing its shares to a successor"
           runbook: docs/runbook.md#handing_over
 
+      - alert: OncesigOldPartyAnswers
+        expr: oncesig_coordinator_old_parties > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} still reaches {{ $value }} parties of a retired epoch"
+          runbook: docs/runbook.md#old_party_answers
+
       - alert: OncesigBadShare
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="bad_share"}) < 900
         labels: {severity: page}

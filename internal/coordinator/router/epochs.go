@@ -182,10 +182,9 @@ func (e *Epochs) Unready() string { return e.chain.Load().stamping.Unready() }
 
 // Status implements service.Signer, for the epoch that gets new IDs.
 func (e *Epochs) Status(ctx context.Context) (*status.Cluster, error) {
-	c := e.chain.Load()
-	cluster, err := c.stamping.Status(ctx)
+	cluster, err := e.chain.Load().stamping.Status(ctx)
 	if err == nil {
-		cluster.Survivors = c.survivors()
+		cluster.Survivors = e.Survivors()
 	}
 	return cluster, err
 }

@@ -76,9 +76,9 @@ func reused(cell manifest.Cell, living []*manifest.Manifest) bool {
 	return !slices.ContainsFunc(cell.Addresses, func(address string) bool { return !slices.Contains(taken, address) })
 }
 
-// survivors lists the retired parties that still answer.
-func (c *chain) survivors() (found []status.Survivor) {
-	for _, l := range c.lookouts {
+// Survivors lists the retired parties that still answer.
+func (e *Epochs) Survivors() (found []status.Survivor) {
+	for _, l := range e.chain.Load().lookouts {
 		var parties ident.PartySet
 		l.Step(func() {
 			for _, peer := range l.relay.Parties() {

@@ -72,7 +72,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 		server.SetManifest(m)
 	}))
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r.Cluster, r.Local, r.Ready, latency, anyRefused(watchers)),
+		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r, latency, anyRefused(watchers)),
 	}.serve(&cfg.Node)
 	if err != nil {
 		return err

@@ -144,12 +144,21 @@ func Party(cluster ident.Cluster, read func() status.Party, reloadFailed func() 
 	}))
 }
 
+// Epochs is where a coordinator's metrics come from.
+type Epochs interface {
+	Cluster(ident.Cell) ident.Cluster
+	Local() []status.Coordinator
+	Ready() bool
+	Survivors() []status.Survivor
+}
+
 // Coordinator serves a coordinator's metrics.
-func Coordinator(clusterOf func(ident.Cell) ident.Cluster, read func() []status.Coordinator, ready func() bool, latency *Latency, reloadFailed func() bool) http.Handler {
+func Coordinator(source Epochs, latency *Latency, reloadFailed func() bool) http.Handler {
 	return handler(reloadFailed, latency.seconds, collector(func(out chan<- prometheus.Metric) {
 		all := scrape{out: out, prefix: "coordinator_"}
-		all.gauge("ready", "Whether a signature would succeed.", flag(ready()))
-		for _, c := range read() {
+		all.gauge("ready", "Whether a signature would succeed.", flag(source.Ready()))
+		all.gauge("old_parties", "Parties of a retired epoch that still answer.", float64(len(source.Survivors())))
+		for _, c := range source.Local() {
 			s := all.with("cell", strconv.Itoa(c.Cell))
 			s.gauge("cell_ready", "Whether the cell can sign.", flag(c.Ready))
 			s.gauge("lanes", "Lanes that it could sign on now.", float64(c.Lanes))
@@ -162,7 +171,7 @@ func Coordinator(clusterOf func(ident.Cell) ident.Cluster, read func() []status.
 			for _, code := range refusalCodes {
 				s.with("code", string(code)).counter("refused", "Refusals.", c.RefusedTotal[string(code)])
 			}
-			s.peers(clusterOf(ident.Cell(c.Cell)), 0, c.Links, c.Alarms)
+			s.peers(source.Cluster(ident.Cell(c.Cell)), 0, c.Links, c.Alarms)
 		}
 	}))
 }

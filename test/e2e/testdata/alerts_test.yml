@@ -28,6 +28,8 @@ tests:
 
       - {series: 'oncesig_party_ready{instance="drained"}', values: 1x40}
       - {series: 'oncesig_party_draining{instance="drained"}', values: 1x40}
+      - {series: 'oncesig_coordinator_old_parties{instance="haunted"}', values: 2x40}
+      - {series: 'oncesig_coordinator_old_parties{instance="cleared"}', values: 7x10 0x30}
       - {series: 'oncesig_reload_failed{instance="stuck"}', values: 1x40}
       - {series: 'oncesig_alarm_age_seconds{kind="forked",peer="1"}', values: 0x40}
       - {series: 'oncesig_alarm_age_seconds{kind="disk_failing",peer="2"}', values: 0+10x40}
@@ -36,6 +38,7 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="OncesigPoolDraining",instance="falling"}', value: 1}
+          - {labels: '{alertname="OncesigOldPartyAnswers",instance="haunted"}', value: 1}
           - {labels: '{alertname="OncesigSlowSigning",instance="slow"}', value: 1}
           - {labels: '{alertname="OncesigRefusing",instance="shedding"}', value: 1}
           - {labels: '{alertname="OncesigCannotSign",instance="dead"}', value: 1}
