@@ -23,6 +23,20 @@ func revised(c *fixture.Cluster, m *manifest.Manifest, edit func(*manifest.Conte
 
 func nothing(*manifest.Contents) {}
 
+func TestEveryRevisionOfASuccessorListsWhatWasRemovedBefore(t *testing.T) {
+	old := fixture.Seeded(1)
+	next := successor(old, 1).Manifest
+	later := revised(old, old.Manifest, func(c *manifest.Contents) { c.Coordinators = c.Coordinators[1:] })
+	if _, err := next.Revise(func(c *manifest.Contents) { c.Predecessor = later }); !errors.Is(err, manifest.ErrInvalid) {
+		t.Errorf("a revision keeps a coordinator that its predecessor has removed: %v", err)
+	}
+	contents := next.Contents
+	contents.Predecessor, contents.Coordinators = later, later.Coordinators
+	if _, err := manifest.New(contents); !errors.Is(err, manifest.ErrInvalid) {
+		t.Errorf("a successor forgets a removal: %v", err)
+	}
+}
+
 func TestNoRivalRevisionUndoesARemoval(t *testing.T) {
 	c := successor(fixture.Seeded(1), 1)
 	first := c.Manifest

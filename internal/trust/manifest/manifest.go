@@ -128,10 +128,8 @@ func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
 	c := m.clone()
 	c.Revision++
 	edit(&c)
-	for _, card := range m.Coordinators {
-		if was := card.Fingerprint(); !slices.ContainsFunc(c.Coordinators, func(kept Card) bool { return kept.Fingerprint() == was }) {
-			c.Removed = append(c.Removed, was)
-		}
+	if c.Removed = append(c.Removed, m.Dropped(c.Coordinators)...); c.Predecessor != nil {
+		c.Removed = append(c.Removed, c.Predecessor.Removed...)
 	}
 	next, err := New(c)
 	if err != nil {
@@ -143,6 +141,16 @@ func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
 	next.consents, next.takers = m.consents, m.takers
 	next.dateKeyCells(m)
 	return next, nil
+}
+
+// Dropped is the fingerprints of c's coordinators that are not among those kept.
+func (c *Contents) Dropped(kept []Card) (cards []ident.Digest) {
+	for _, card := range c.Coordinators {
+		if was := card.Fingerprint(); !slices.ContainsFunc(kept, func(other Card) bool { return other.Fingerprint() == was }) {
+			cards = append(cards, was)
+		}
+	}
+	return cards
 }
 
 const otherEpoch = "a revision cannot change the parties, the threshold or the binding; a successor can"

@@ -165,6 +165,8 @@ func (c *Contents) checkSuccession() error {
 		return errors.New("the predecessor is not unfinished: no earlier epoch is left that has the keys")
 	case c.Ending != "" && !c.Retired:
 		return errors.New("only a retirement carries the certificate of a handover's end")
+	case slices.ContainsFunc(old.Removed, func(card ident.Digest) bool { return !c.Removes(card) }):
+		return errors.New("it does not list every card that the epoch before has removed")
 	case c.FirstCell <= old.Cells[len(old.Cells)-1].Number:
 		return fmt.Errorf("the predecessor's cells must all be numbered below %d", c.FirstCell)
 	case c.Cells[0].Number < c.FirstCell:
