@@ -22,7 +22,8 @@ Rival revisions are the hard part, since the winner may lack a removal that the 
 each loser that removes something more, so what it holds can always be proved to a peer. The other way, a stored list of
 removed cards, is smaller but cannot be relayed without trusting the relayer. It was not built.
 
-A revision made by `f6f2fef` lists no removals, so there only the higher number protects one.
+A revision made by `f6f2fef` lists no removals, so there only the higher number protects one, until `manifest revise --removed-since`
+lists it. Parties could infer removals from pairs of revisions, but `f6f2fef` let a card be added again, and they would then lose it.
 
 ## How a command learns the latest
 
@@ -35,8 +36,25 @@ A revision made by `f6f2fef` lists no removals, so there only the higher number 
 This overturns the choice in [revocation.md](revocation.md), which held that replay gains nothing. It does once an operator has
 let the client back in: the old files and old acknowledgements still said "withstands 3".
 
-`manifest revise`, `manifest sign` and `succession draft` ask only when they know the cluster's URL, because they must also
-replace the last coordinator. That is safe, since the parties keep removals whatever is signed. `succession policy` always asks.
+At first `manifest revise`, `manifest sign` and `succession draft` asked only when they knew the cluster's URL, and otherwise
+printed a note. We thought that safe, since the parties keep removals whatever is signed. It was not: a rival built on an old
+file could still win by its digest, and drop a cell or a coordinator that the true revision had added.
+
+| With no URL | Verdict |
+|---|---|
+| Refuse, unless `--offline` | Chosen for a succession, which needs the running parties anyway. For a revision it would break the steps of `f6f2fef`'s manual, and teach operators to pass `--offline`, which checks nothing. |
+| Ask the parties directly | It needs a listener on the parties' ports that answers strangers. Not built. |
+| Each signer checks its own copy, and the last revision that it signed | Chosen for a revision. Any four operators include a signer of the latest one. It is weaker than asking: an operator that has lost its record, or signed with `f6f2fef`, has only its copy. |
+
+## Forgeries in the shared folder
+
+A review followed the succession guide with forged files in the shared folder, and `test/succession.sh` now does so too.
+
+- Operators compared a successor's ID, which does not cover its coordinators or addresses. They now compare the digest too.
+- They signed the retirement's draft unread. Each now drafts it itself.
+- Coordinators installed the retirement unchecked. An older revision in its place stopped nobody, and hid the old parties from `status`.
+- The checks were `test` commands, which print nothing, and in a terminal stop nothing. A client would have pinned any manifest.
+- A client's list of keys was confirmed by its length, which a repeated line keeps.
 
 ## Counting a revocation
 

@@ -68,8 +68,9 @@ as() {
 		sh -eu -c "umask 022; $2" </dev/null
 }
 
-run_block() {
-	local role=${1%%$'\n'*} people who
+# people_of BLOCK sets people to those whom its first line names.
+people_of() {
+	local role=${1%%$'\n'*}
 	case $role in
 	"# Each operator") people=("${operators[@]}") ;;
 	"# The assembler") people=(assembler) ;;
@@ -77,6 +78,11 @@ run_block() {
 	"# The client") people=(client) ;;
 	*) succession_people "$role" || { echo "a block does not say who runs it: $role" && return 1; } ;;
 	esac
+}
+
+run_block() {
+	local people who
+	people_of "$1"
 	for who in "${people[@]}"; do
 		as "$who" "$1" >"$top/output" 2>&1 && continue
 		printf 'FAILED as %s:\n%s\n' "$who" "$1"

@@ -1,23 +1,22 @@
 # Sourced by test/guide.sh, for `make succession`. Operator 7 vanishes with its
 # secrets, and the rest and a newcomer follow docs/succession.md word for word. Then all
-# seven follow it again, and a third time with a new party lost on the way. The shared folder keeps every leftover, and the result is put to the test.
+# seven follow it again, and a third time with a new party lost on the way. The shared folder keeps every leftover,
+# is given hostile files, and the result is put to the test.
 
 stayers=(1 2 3 4 5 6)
 joiners=(newcomer)
 heirs=("${stayers[@]}" newcomer)
 guests+=(newcomer)
-old=1 new=2
+old=1 new=2 next_id= digest= list=
 
 fail() { echo "FAILED: $*" && exit 1; }
 
 # succession_names WHO N prints the variables of the page's first step.
 succession_names() {
-	local who=$1 n=$2 id= like=$2 base=$((port + 20 * ((new - 1) % 3)))
+	local who=$1 n=$2 like=$2 base=$((port + 20 * ((new - 1) % 3)))
 	[[ $who != newcomer || $old != 1 ]] || like=1
-	[ ! -f "$top/share/epoch$new-draft.toml" ] ||
-		id=$(bin/oncesig manifest show --manifest "$top/share/epoch$new-draft.toml" | awk '$1 == "cluster" { print $2 }')
 	[[ $old = 1 || $n = 0 ]] || echo -n "ETC=$top/$who/etc$old DATA=$top/$who/data$old ADMIN=127.0.0.1:$((port + 20 * ((old - 1) % 3) + 10 + n)) "
-	echo "OLD=$old NEW=$new NEXT=$id CELL=$((new - 1))00 LIKE=$like KEEP=2s OFFSITE=$top/$who/offsite NEXT_ETC=$top/$who/etc$new NEXT_DATA=$top/$who/data$new" \
+	echo "OLD=$old NEW=$new NEXT=$next_id DIGEST=$digest LIST=$list CELL=$((new - 1))00 LIKE=$like KEEP=2s OFFSITE=$top/$who/offsite NEXT_ETC=$top/$who/etc$new NEXT_DATA=$top/$who/data$new" \
 		"NEXT_ADMIN=127.0.0.1:$((base + 10 + n)) NEXT_ADDRESSES=$(for i in "${operators[@]}"; do echo "127.0.0.1:$((base + i))"; done | paste -sd,)"
 }
 
@@ -86,7 +85,58 @@ before_check() {
 		signs_with_every_key "during the move"
 	done
 	! as 1 "$early" >"$top/output" 2>&1 && [ "$(grep -c ^MISSING "$top/output")" = 6 ] || fail "an early check: $(cat "$top/output")"
+	awaits "the coordinator does not turn to the successor" 'oncesig status --json | grep -E "\"cell\": ?$CELL"'
+	! as assembler '. ./status.env; oncesig succession draft --unfinished --manifest next.toml --addresses x --out passed.toml x' >"$top/output" 2>&1 &&
+		grep -q "has ended" "$top/output" || fail "a successor may pass over a whole epoch: $(cat "$top/output")"
 	sleep 3
+}
+
+# confirm stands in for the calls on which people compare what the shared folder might change.
+confirm() {
+	case $1 in
+	*"succession draft"*) read -r next_id digest < <(awk '$1 == "cluster" { id = $2 } $1 == "revision" { print id, substr($4, 1, 32) }' "$top/output") ;;
+	"# The client"*) list=$(tail -n 1 "$top/output" | cut -d' ' -f1) ;;
+	esac
+}
+
+# withstands BLOCK FILE FORGERY... has one person paste the block into a shell that does not stop at errors, with each
+# forgery in the place of a shared file. Nothing may be signed, installed, pinned or destroyed, and something must say so.
+withstands() {
+	local block=$1 file=$top/share/epoch$new$2 forgery people before
+	people_of "$block"
+	cp -p "$file" "$top/genuine"
+	for forgery in "${@:3}"; do
+		cat "$forgery" >"$file"
+		before=$(held_by "${people[0]}")
+		as "${people[0]}" "set +e; $block" >"$top/output" 2>&1 || true
+		grep -qE '^oncesig: |FAILED' "$top/output" && [ "$before" = "$(held_by "${people[0]}")" ] ||
+			fail "with $forgery as $file:"$'\n'"$block"$'\n'"$(cat "$top/output")"
+	done
+	cat "$top/genuine" >"$file"
+}
+
+held_by() { find "$top/$1" -maxdepth 2 -type f \( -name manifest.toml -o -name '*.secret' -o -name '*.keys' \) ! -path '*/offsite/*' -exec cksum {} + | sort; }
+
+# try_forgeries BLOCK puts older, rival and altered files where the block will look.
+try_forgeries() {
+	local share=$top/share/epoch$new forged=$top/forged first=$top/share/manifest.toml
+	case $1 in
+	*"-draft.toml"*"manifest sign"*) # the same ID, with a cell at another's address
+		sed '0,/127.0.0.1:/s//127.0.0.2:/' "$share-draft.toml" >"$forged"
+		withstands "$1" -draft.toml "$forged" "$first"
+		;;
+	*"party pin"* | *"succession run"*) # signed by admin keys alone
+		grep -v ^party_signature "$share.toml" >"$forged"
+		withstands "${1%%$'\n'oncesig succession policy*}" .toml "$forged" "$first"
+		;;
+	"# The client"*) withstands "$1" .toml "$first" "$share-draft.toml" ;;
+	*"sha256sum --check"*) # as long as the true list
+		sed -n '1p;1p;3,$p' "$share-payments.keys" >"$forged"
+		rm -f "$top"/*/home/payments.keys
+		withstands "$1" -payments.keys "$forged"
+		;;
+	*"--retired"*) withstands "$1" -retired.toml "$share.toml" "$first" "$share-retire-signed1.toml" ;;
+	esac
 }
 
 # awaits WHAT COMMANDS repeats them as operator 1 until they succeed.
@@ -100,6 +150,7 @@ awaits() {
 
 before_destroying() {
 	awaits "the old party goes on serving" 'curl -s "http://$ADMIN/readyz" | grep retired'
+	as coordinator 'curl -s "http://$ADMIN/metrics"' | grep -x "oncesig_coordinator_old_parties [1-7]" >/dev/null || fail "no metric counts the old parties"
 	awaits "status does not name the old parties" "test \$(oncesig status | grep -c old_party_answers) = ${#stayers[@]}"
 }
 
@@ -167,7 +218,9 @@ follow_page() {
 		[[ ${1:-} != abandon || $block != *"succession run"* ]] || { abandon; return; }
 		[[ $block != "# The client"* ]] || before_check
 		[[ $block != *shred* ]] || before_destroying
+		try_forgeries "$block"
 		if [ "${1:-}" = rescuing ]; then rescuing "$block"; else run_block "$block"; fi
+		confirm "$block"
 	done < <(blocks sh docs/succession.md)
 	after_each_succession
 }

@@ -251,3 +251,31 @@ func TestTheRetirementCheckNamesWhatIsMissing(t *testing.T) {
 	c.Must(os.WriteFile(file("keys"), []byte(run("backup", "list", "--config", c.Party(1).Config, file("old"))[:65]+"\n"+ident.Key{1}.String()), 0o600))
 	check("0s", "it has the 2 keys")
 }
+
+// Whoever has a retired epoch's secrets must not be able to plant keys, whatever manifest the hosts supply.
+func TestAnOlderManifestUndoesNoRetirement(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}}).separate()
+	next := c.successor(testcluster.Options{})
+	before := next.Cluster.Cluster.Manifest
+	for _, p := range next.Parties {
+		next.awaitLog(p, "link up")
+	}
+	c.Must(next.Cluster.Cluster.Revise(func(m *manifest.Contents) { m.Retired = true }))
+	c.Must(next.Cluster.Cluster.Manifest.Save(next.ManifestPath()))
+	for _, p := range next.Parties {
+		next.awaitLog(p, fmt.Sprintf(`"revision":%d`, before.Revision+1))
+	}
+	next.Stop(next.Parties...)
+	c.Must(before.Save(next.ManifestPath()))
+	next.Start(next.Parties...)
+	c.Await(func() error {
+		_, err := c.HandOver(next.Cluster, "--timeout", "2s")
+		if err == nil {
+			t.Fatal("a retired epoch handed its keys over")
+		}
+		if !strings.Contains(err.Error(), "is retired") {
+			return err
+		}
+		return nil
+	})
+}

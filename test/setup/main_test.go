@@ -57,5 +57,8 @@ func setUpCluster(ts *testscript.TestScript, _ bool, _ []string) {
 	} {
 		ts.Check(ts.Exec("oncesig", strings.Fields(line)...))
 	}
+	for _, dir := range []string{"op1", "op2", "op3"} {
+		ts.Check(os.WriteFile(ts.MkAbs(dir+"/manifest.toml"), []byte(ts.ReadFile("manifest.toml")), 0o600))
+	}
 	ts.Setenv("CLUSTER", strings.TrimSpace(ts.ReadFile("stdout")))
 }

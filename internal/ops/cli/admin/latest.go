@@ -12,23 +12,14 @@ import (
 )
 
 // A manifest from a shared folder may be an old one, so the commands that build on one
-// ask the parties (rule 27). They must also work with no coordinator left, and can: the
-// parties let no revision undo a removal, and `succession policy` always asks.
+// ask the parties (rule 27). With no URL they refuse, except for a revision: its draft has no
+// force, and each signer then checks it against its [ownRecord].
 
 // addVisitorLink is [addOperatorLink] for a command that has --manifest and no admin key.
 func addVisitorLink(cmd *cobra.Command) *operatorLink {
 	l := addOperatorLink(cmd)
 	l.visitor = true
 	return l
-}
-
-// consults reports whether the command can ask the cluster, and says so if it cannot.
-func (l *operatorLink) consults() bool {
-	located := l.where.Located()
-	if !located && !l.offline {
-		fmt.Fprintln(l.cmd.ErrOrStderr(), "note: with no --url or ONCESIG_URL, the parties were not asked for their latest manifest")
-	}
-	return located && !l.offline
 }
 
 // history asks the parties of an epoch what they have seen of its manifest.
@@ -51,7 +42,7 @@ func loadLatest(l *operatorLink, path string) (manifest.History, error) {
 		return manifest.History{}, err
 	}
 	history := manifest.NewHistory(m) // first, since this copy may have more signatures than the parties'
-	if !l.consults() {
+	if l.offline {
 		return history, nil
 	}
 	theirs, err := l.history(m)
@@ -67,28 +58,39 @@ func loadLatest(l *operatorLink, path string) (manifest.History, error) {
 	return history, nil
 }
 
-// vet refuses a draft that was built on an old manifest, or may retire the last epoch that has every key.
-func (l *operatorLink) vet(draft *manifest.Manifest, gives bool) error {
-	// Only a cluster that an earlier release retired may go on without the certificate, and only its parties can tell.
-	uncertified := !gives && draft.Retired && draft.Ending == ""
-	switch {
-	case draft.Retired && draft.Revision == 1:
-		return errors.New("a successor's first revision cannot retire the epoch that has the keys; have the draft made again")
-	case !gives && draft.Revision == 1:
-		return nil
-	case l.consults():
-	case uncertified && !l.offline:
-		return errors.New("the draft retires an epoch without the certificate that the handover from it has ended; " +
-			"if that epoch was retired before, give the cluster's URL, or add --offline")
-	default:
+// vetHandOver refuses a successor that was built on an old manifest, or would leave keys behind.
+func (l *operatorLink) vetHandOver(draft *manifest.Manifest) error {
+	if l.offline {
 		return nil
 	}
-	if gives {
-		history, err := l.history(draft.Source())
-		if err != nil {
-			return err
-		}
-		return checkBuiltOn(draft, history)
+	history, err := l.history(draft.Source())
+	if err == nil && draft.Unfinished {
+		err = l.checkUnfinished(draft.Predecessor)
+	}
+	if err != nil {
+		return err
+	}
+	return checkBuiltOn(draft, history)
+}
+
+// checkUnfinished refuses to pass over an epoch that is whole, and so may have made keys (rule 24).
+func (l *operatorLink) checkUnfinished(m *manifest.Manifest) error {
+	switch _, err := l.ending(m); {
+	case err == nil:
+		return fmt.Errorf("the handover to epoch %d has ended, so a successor that passes over it would lack the keys that it has made; draft without --unfinished", m.Epoch())
+	case !errors.Is(err, errUnended):
+		return err
+	}
+	return nil
+}
+
+// vetRevision refuses a draft that was built on an old manifest, or may retire the last epoch that has every key.
+func (l *operatorLink) vetRevision(draft *manifest.Manifest, own ownRecord) error {
+	switch {
+	case l.offline:
+		return nil
+	case !l.where.Located():
+		return own.vet(draft)
 	}
 	history, err := l.history(draft)
 	if err != nil || history.Latest().Edition() == draft.Edition() {
@@ -133,8 +135,11 @@ func loadPredecessor(l *operatorLink, path string, unfinished bool) (signed *man
 		return nil, now, err
 	}
 	// No coordinator serves an epoch that never had the keys, so ask the one that has them.
-	if now = m.Contents; m.Source() != nil && l.consults() {
+	if now = m.Contents; m.Source() != nil && !l.offline {
 		history, err := l.history(m.Source())
+		if err == nil {
+			err = l.checkUnfinished(m)
+		}
 		if err != nil {
 			return nil, now, err
 		}
@@ -143,6 +148,9 @@ func loadPredecessor(l *operatorLink, path string, unfinished bool) (signed *man
 	}
 	return m, now, nil
 }
+
+var errUnended = errors.New("no party shows that the handover to this epoch has ended, so the epoch before may be the last that has every key; " +
+	"finish `oncesig succession run`, and install this manifest on the coordinator")
 
 // ending gets from the parties the certificate that the handover to m's epoch has ended.
 func (l *operatorLink) ending(m *manifest.Manifest) (string, error) {
@@ -164,6 +172,5 @@ func (l *operatorLink) ending(m *manifest.Manifest) (string, error) {
 			}
 		}
 	}
-	return "", errors.New("no party shows that the handover to this epoch has ended, so the epoch before may be the last that has every key; " +
-		"finish `oncesig succession run`, and install this manifest on the coordinator")
+	return "", errUnended
 }

@@ -3,6 +3,7 @@ package admin
 
 import (
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -123,11 +125,16 @@ gives an existing one new addresses. As many operators as the threshold must sig
 	oldCells := cmd.Flags().IntSlice("remove-cell", nil, "cells' `numbers`")
 	retired := cmd.Flags().Bool("retire", false, "in a successor: stop the parties of earlier epochs for good, and make coordinators forget them")
 	earlier := cmd.Flags().String("predecessor", "", "in a successor: the `file` of a later revision of the epoch before")
+	since := cmd.Flags().StringArray("removed-since", nil, "an older manifest's `file`: list as removed those of its coordinators that have gone; may be repeated")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if *out == "" || len(*cellSpecs)+len(*cards)+len(*oldCoordinators)+len(*oldCells)+len(*earlier) == 0 && !*retired {
-			return errors.New("give --out, and at least one of --cell, --remove-cell, --add-coordinator, --remove-coordinator, --retire and --predecessor")
+		if *out == "" || len(*cellSpecs)+len(*cards)+len(*oldCoordinators)+len(*oldCells)+len(*earlier)+len(*since) == 0 && !*retired {
+			return errors.New("give --out, and at least one of --cell, --remove-cell, --add-coordinator, --remove-coordinator, --removed-since, --retire and --predecessor")
 		}
 		defer link.close()
+		if !link.offline && !link.where.Located() {
+			link.offline = true
+			fmt.Fprintln(cmd.ErrOrStderr(), "note: with no --url or ONCESIG_URL, this builds on the file alone; operators cannot sign the draft if the file is out of date")
+		}
 		history, err := loadLatest(link, *path)
 		if err != nil {
 			return err
@@ -137,7 +144,8 @@ gives an existing one new addresses. As many operators as the threshold must sig
 		cells, cellsErr := parseCells(*cellSpecs)
 		keptCoordinators, err := withoutNumbers(m.Coordinators, *oldCoordinators, "coordinator", func(c manifest.Card) int { return int(c.Number) })
 		keptCells, removeErr := withoutNumbers(m.Cells, *oldCells, "cell", func(c manifest.Cell) int { return int(c.Number) })
-		if err := errors.Join(cardsErr, cellsErr, err, removeErr); err != nil {
+		gone, goneErr := goneSince(*since, m)
+		if err := errors.Join(cardsErr, cellsErr, err, removeErr, goneErr); err != nil {
 			return err
 		}
 		if len(parties) > 0 {
@@ -161,6 +169,7 @@ gives an existing one new addresses. As many operators as the threshold must sig
 		next, err := m.Revise(func(c *manifest.Contents) {
 			c.Predecessor, c.Retired, c.Ending = predecessor, c.Retired || *retired, ending
 			c.Coordinators, c.Cells = append(keptCoordinators, added...), append(keptCells, cells...)
+			c.Removed = append(c.Removed, gone...)
 		})
 		if err == nil {
 			err = next.Revises(m)
@@ -174,6 +183,22 @@ gives an existing one new addresses. As many operators as the threshold must sig
 		return showManifestOnce(cmd, next, next.Create(*out))
 	}
 	return cmd
+}
+
+// goneSince finds the coordinators that older manifests have and m lacks. The earliest
+// releases did not list what they removed, so that a rival revision could bring it back.
+func goneSince(paths []string, m *manifest.Manifest) (gone []ident.Digest, _ error) {
+	for _, path := range paths {
+		older, err := manifest.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		if !m.Descends(older) {
+			return nil, fmt.Errorf("%s is of another cluster, or of a later epoch", path)
+		}
+		gone = append(gone, older.Dropped(m.Coordinators)...)
+	}
+	return gone, nil
 }
 
 func withoutNumbers[T any](list []T, numbers []int, what string, numberOf func(T) int) ([]T, error) {
@@ -204,7 +229,11 @@ func onDraft(cmd *cobra.Command, change func(m *manifest.Manifest, args []string
 func newManifestSignCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign", Short: "Add an operator's signature, if its own card is there unchanged", Args: cobra.NoArgs}
 	adminPath, handOver, link := adminKeyFlag(cmd), addHandOverFlags(cmd), addOperatorLink(cmd)
+	digest := cmd.Flags().String("digest", "", "refuse a draft unless it has this `digest`, as 'manifest show' prints it")
 	return onDraft(cmd, func(m *manifest.Manifest, _ []string) error {
+		if has := shortDigest(m); cmd.Flags().Changed("digest") && !strings.EqualFold(strings.TrimSpace(*digest), has) {
+			return fmt.Errorf("this is not the draft that you confirmed: its digest is %s", has)
+		}
 		admin, err := secret.LoadAdmin(*adminPath)
 		if err != nil {
 			return err
@@ -218,8 +247,29 @@ func newManifestSignCmd() *cobra.Command {
 			return err
 		}
 		defer link.close()
-		return link.vet(m, admin.Gives(m))
+		switch {
+		case m.Retired && m.Revision == 1:
+			return errors.New("a successor's first revision cannot retire the epoch that has the keys; have the draft made again")
+		case admin.Gives(m):
+			return link.vetHandOver(m)
+		case m.Revision == 1:
+			return nil
+		}
+		own := recordBeside(*adminPath)
+		if err := link.vetRevision(m, own); err != nil {
+			return err
+		}
+		if err = own.note(m); err != nil && (link.offline || link.where.Located()) { // the key may be on a read-only medium
+			fmt.Fprintf(cmd.ErrOrStderr(), "note: %v\n", err)
+			return nil
+		}
+		return err
 	})
+}
+
+func shortDigest(m *manifest.Manifest) string {
+	digest := m.Digest()
+	return hex.EncodeToString(digest[:16])
 }
 
 // earlierFlag returns a function that loads the revisions that the flag names.
@@ -254,6 +304,8 @@ func newManifestVerifyCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify", Short: "Check that it has the signatures it needs, and print the cluster's ID", Args: cobra.NoArgs}
 	path, loadEarlier := manifestFileFlag(cmd), earlierFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print all that a client needs to approve requests")
+	want := cmd.Flags().String("cluster", "", "fail unless the cluster has this `ID`")
+	retired := cmd.Flags().Bool("retired", false, "fail unless it retires the epochs before it")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		m, err := manifest.Load(*path)
 		earlier, earlierErr := loadEarlier()
@@ -262,6 +314,10 @@ func newManifestVerifyCmd() *cobra.Command {
 		}
 		switch {
 		case err != nil:
+		case cmd.Flags().Changed("cluster") && !names(*want, m):
+			err = fmt.Errorf("the manifest is of cluster %x, which is not the one that you confirmed", m.Cluster().ID)
+		case *retired && !m.Retired:
+			err = fmt.Errorf("revision %d retires no epoch; get the one that does", m.Revision)
 		case *asJSON:
 			err = json.NewEncoder(cmd.OutOrStdout()).Encode(m.ForClients())
 		default:
@@ -270,6 +326,12 @@ func newManifestVerifyCmd() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// names reports whether what a person typed is the ID of m's epoch.
+func names(typed string, m *manifest.Manifest) bool {
+	var id ident.ClusterID
+	return textfile.Hex(typed).Into(id[:], "") == nil && id == m.Cluster().ID
 }
 
 func newManifestShowCmd() *cobra.Command {
@@ -291,9 +353,9 @@ func showManifestOnce(cmd *cobra.Command, m *manifest.Manifest, err error) error
 }
 
 func printManifest(w io.Writer, m *manifest.Manifest) {
-	cluster, digest := m.Cluster(), m.Digest()
-	fmt.Fprintf(w, "cluster    %x\nrevision   %d (digest %x)\nthreshold  %d of %d\nbinding    %v\n",
-		cluster.ID, m.Revision, digest[:16], m.Threshold, cluster.Parties, m.Binding)
+	cluster := m.Cluster()
+	fmt.Fprintf(w, "cluster    %x\nrevision   %d (digest %s)\nthreshold  %d of %d\nbinding    %v\n",
+		cluster.ID, m.Revision, shortDigest(m), m.Threshold, cluster.Parties, m.Binding)
 	for _, card := range slices.Concat(m.Parties, m.Coordinators) {
 		fingerprint := card.Fingerprint()
 		fmt.Fprintf(w, "card       %x %v\n", fingerprint[:16], &card)

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
@@ -86,11 +85,10 @@ func addHandOverFlags(cmd *cobra.Command) *handOverFlags {
 }
 
 func (f *handOverFlags) sign(m *manifest.Manifest, admin *secret.Admin) error {
-	var id ident.ClusterID
 	switch shape := fmt.Sprintf("%d-of-%d", m.Threshold, len(m.Parties)); {
 	case !admin.Gives(m):
 		return errors.New("--hand-over-to goes with a successor's manifest, and the admin key of an operator whose keys it takes")
-	case textfile.Hex(f.to).Into(id[:], "") != nil || id != m.Cluster().ID:
+	case !names(f.to, m):
 		return errors.New("signing a successor with an old admin key gives it every key, and cannot be undone; " +
 			"confirm the ID that `oncesig manifest show` prints with every new operator, and give it with --hand-over-to")
 	case (m.Weakens() || f.weaker != "") && !strings.EqualFold(strings.ReplaceAll(strings.TrimSpace(f.weaker), " ", "-"), shape):
