@@ -103,3 +103,17 @@ func TestAPlannedStopWaitsForWhatIsOwed(t *testing.T) {
 		}
 	}
 }
+
+// In an outage tries cost no budget, so the pauses alone hold them back.
+func TestProbesPauseBetweenTheirTries(t *testing.T) {
+	w := newModel(1, 2*ms)
+	w.places[0].news.Ready, w.places[0].refuses = false, true
+	w.run(time.Second, 0)
+	for range probes {
+		w.begin(Sign, time.Minute)
+	}
+	// Two tries go at once, and the pauses are then at least 50, 100, 200 and 250 ms.
+	if w.run(time.Second, 0); w.tries < 4*probes || w.tries > 7*probes {
+		t.Errorf("%d calls made %d tries in a second", probes, w.tries)
+	}
+}
