@@ -124,36 +124,33 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 	}
 	around := span{h.born(s.ID), s.Time.To + time.Second}
 	exposed := span{around.From, around.To + rebuilding}
-	var forgot, untold, restarted set
 	for _, f := range h.Faults { // they are noted as they end
 		if f.Time.overlaps(exposed) && f.Time.From+f.Blur >= around.From && f.Kind != restored && f.Kind != squeezed {
 			exposed.To = max(exposed.To, f.Time.To+rebuilding)
 		}
 	}
+	var forgot, hindered, untold, restarted set
 	for _, f := range h.Faults {
-		struck := f.Time.overlaps(around) && f.Time.From+f.Blur >= around.From
 		if f.Kind == killed && f.Time.overlaps(exposed) && f.Time.From+f.Blur >= around.From && f.Time.From < by {
 			restarted |= setOf(f.Node)
 		}
-		switch {
+		switch struck := f.Time.From+f.Blur >= around.From; {
 		case f.Drained, !f.Time.overlaps(around):
 		case f.Kind == reshaped && struck:
 			return true
 		case f.Kind == restored && f.Time.To < by, f.Kind == forked, f.Kind == unwritable, f.Kind == killed && struck:
 			forgot |= setOf(f.Node)
 		case f.Kind == paused && struck, f.Kind == limping:
-			untold |= setOf(f.Node)
+			hindered |= setOf(f.Node)
 		case (f.Kind == severed && struck || f.Kind == slowed) && !f.Node.isParty():
-			untold |= setOf(f.Peer)
+			untold |= setOf(f.Peer) // the result travels from the coordinator
 		}
 	}
 	signers := setOf(allParties()...)
-	restarted &= signers
-	if h.unpublished(s, (forgot|untold)&^signers) && restarted != 0 {
-		return true
-	}
-	// A signer that was never told the result rebuilds it with the other three, unless one has restarted.
-	if restarted != 0 {
+	if restarted&signers != 0 { // so the signers cannot rebuild it
+		if h.unpublished(s, (forgot|hindered)&^signers) {
+			return true
+		}
 		forgot |= untold
 	}
 	return (forgot & signers).size() >= threshold

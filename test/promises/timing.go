@@ -35,10 +35,13 @@ func (t traffic) has(h *history, c *call) bool {
 		return c.owed && (c.Via == sdk) == (t == viaBulk)
 	case c.Fresh || c.FollowUp || c.Far || c.Earns != "" || c.Code == withdrawn:
 		return false
+	case c.isLookup() && h.signedBefore(c) == nil && slices.ContainsFunc(h.byID[c.ID], func(o *call) bool { return o.Code == withdrawn }):
+		return false // a lookup never signs, so it cannot finish what its caller abandoned
 	case t == repeats:
 		return (c.Kind == signCall || c.Kind == cancelCall || c.isLookup()) && h.faultless(span{c.Due, c.Time.To})
 	}
-	return c.repeat && (c.Via == sdk) == (t == sdkRetries) && h.owed(c.Via, span{c.Due, c.Time.To})
+	// A race is timed from its job, which may first have waited for a stamp from a coordinator that was frozen.
+	return c.repeat && c.Due == c.Time.From && (c.Via == sdk) == (t == sdkRetries) && h.owed(c.Via, span{c.Due, c.Time.To})
 }
 
 func (c *call) wait() time.Duration { return c.Time.To - c.Due }
