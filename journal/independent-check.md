@@ -107,6 +107,23 @@ The worst came from two slow disks among the last four parties, which then fell 
 
 The new checks found two wrong answers on one machine. A client that four operators had revoked could still fetch its old signatures, which `dbbc869` stops. And a disabled key got `retry` in place of `denied` once its ID's stamp had only four parties left, which `a466038` mends.
 
+## Closed stamps, cancels and cells
+
+`f6f2fef` forgot signatures when a coordinator stopped, and the checker never saw it. It repeated requests only while their stamps were open, when a takeover rebuilds what was never stored. It now waits until each stamp refuses a new name, and then asks for every signature again.
+
+That alone was not enough. At a steady 200 jobs a second `f6f2fef` lost none of 10,150, because it delayed publishing only under load. With batches of 5 around each stop it lost none of 4,951. With batches of 25 it lost 170 of 27,953, so the deck `stops` now strikes in the middle of such a burst. Those runs left out cancels and lookups with a message, which `f6f2fef` lacks.
+
+The manual did not say when a signature can be lost, so the list in [request-ids.md](../docs/request-ids.md#when-a-signature-can-be-lost) was written for this check. The verdict says how many losses the list allowed. In decks that wipe disks that is over half of all signatures, since the checker cannot see which four parties signed. In `stops` it is under 3%.
+
+Cells have a deck that is played alone. The other way was to give every fault and every rule about what is owed a cell. That would also judge time while cells change, but it meant rewriting every check, so no service is owed during those cards.
+
+The new checks were wrong four times, and each correction but the last has a forgery that still fails:
+
+- A request to sign can get `cancelled` a few milliseconds after a cancel returned its signature. That refusal says to ask again, so it is allowed for one second.
+- A lookup by ID got `message_needed` after waiting 345 ms for a slow party. That is now allowed if the answer is late, which the timed checks count.
+- `storage_damaged` was called a false alarm after the checker had damaged the disk.
+- A card stopped a removed cell at once, and its IDs got `retry`. The manual says that lasts until the coordinators restart, so the card now restarts them.
+
 ## Choices
 
 | Question | Options | Choice |
@@ -139,10 +156,10 @@ One guess about the system was wrong too. `one-lane` collapsed after about 1.8 s
 
 ## Not checked
 
-One cell and the default binding only. No clock changes or succession. On separate machines, no policy changes, and no search for leaks or cross-check of the audits. `SignStream` is seen only through the SDK, and unary gRPC not at all. Keys are made and found only as JSON, so no voucher is fetched under faults. Nobody lies: dishonest coordinators and parties are left to the harness and the simulator.
+The default binding only. Several cells are tried on one machine alone, with no other faults and no judgement of time. No second approver. No clock changes or succession. On separate machines, no policy changes, and no search for leaks or cross-check of the audits. `SignStream` is seen only through the SDK, and unary gRPC not at all. Keys are made and found only as JSON, so no voucher is fetched under faults. Nobody lies: dishonest coordinators and parties are left to the harness and the simulator.
 
 It sees no shares, so it neither solves for key shares nor shows that no machine rebuilds a key. `nonce-once` rests on the parties' own exports, compares serials and not commitments, and leaves out `unrecorded` shares. `stale-waits` is judged only on one machine, and only in runs that play its faults.
 
-It makes no memory clones and no crowd of 10,000 connections. It does not try `SignJob`, groups, quarantine, hand-made approvals, upgrades or overload, and no run lasts as long as a stamp or a result. Across machines it judges neither `gentle-restart` nor `retention`.
+It makes no memory clones and no crowd of 10,000 connections. It does not try `SignJob`, groups, quarantine, hand-made approvals, upgrades or overload, and no run lasts as long as a result. Across machines it judges neither `gentle-restart` nor `retention`.
 
 Of the SDK's failover it sees the outcome, but not the timers, the number of connections, `OnTry` or `ColdStandbys`. It makes a few keys a second, which may never draw on the stock of keys dealt ahead. It does not measure a connection's memory, or open key files of the older format.

@@ -1,5 +1,18 @@
 # Runs of the independent checker
 
+## With cancels and closed stamps
+
+These runs are of the commit "Make recovery cheap for a party that has no time to spare" and its ancestors of the half hour before. They shared an overloaded machine, so all have `-timed=false`, and 30 to 100 jobs a second. Each keeps every untimed promise, once [the checker's own errors](independent-check.md#closed-stamps-cancels-and-cells) were mended.
+
+| Decks | Seeds | IDs signed | Losses that the manual allowed | Of those, lost |
+|---|---|---|---|---|
+| `stops` | 1 to 5 | 275,596 | 512 | 0 |
+| `nodes` | 1, 2 | 19,344 | 7,703 | 1,542 |
+| `network`; with `operator`; `operator` | 7; 3; 2 | 29,781 | 8,340 | 856 |
+| `cells` | 2 | 7,504 | 1,742 | 1,707 |
+
+No other signature was lost. The last row's are of cells whose disks were emptied.
+
 ## Seven machines in three sites
 
 At `b989a29`, one run keeps every safety promise that it checks and **still breaks the fourth promise**, about as much as `9c29bc9` did. Each commit ran once, with the same sites, load, faults and seeds, but not always on the same virtual machines.
