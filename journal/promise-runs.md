@@ -9,9 +9,9 @@ These runs are of the commit "Make recovery cheap for a party that has no time t
 | `stops` | 1 to 5 | 275,596 | 512 | 0 |
 | `nodes` | 1, 2 | 19,344 | 7,703 | 1,542 |
 | `network`; with `operator`; `operator` | 7; 3; 2 | 29,781 | 8,340 | 856 |
-| `cells` | 2 | 7,504 | 1,742 | 1,707 |
+| `cells` | 2, 3 | 43,199 | 18,501 | 18,466 |
 
-No other signature was lost. The last row's are of cells whose disks were emptied.
+No other signature was lost. The last row's are of cells that were emptied or crashed whole.
 
 ## Seven machines in three sites
 
