@@ -18,7 +18,7 @@ The load is 30,000 signatures a second over three sites that are up to 70 ms apa
 | [When is a batch sent to other parties?](#noticing-that-parties-have-failed) | When a member's heartbeat is overdue, and the coordinator's other links are punctual | Yes. The signals are now in [one judge](../docs/architecture.md#a-coordinator). |
 | [What if a coordinator and a signer die together?](#a-party-and-its-coordinator-together) | Refuse at once, with the code that is true | Only for callers that bring no call ID. The others use [tries](../docs/request-protocol.md#stamps-ballots-and-tries). |
 | [How does the SDK reach a distant standby?](#the-sdk) | Through as many connections as its load needs | Yes |
-| [When does the SDK leave, and how are its retries held back?](#when-to-leave) | By two thresholds, and by turns | No. Tries made moving cheap, and retries now have the budget that we had rejected. |
+| [When does the SDK leave, and how are its retries held back?](#when-to-leave) | By two thresholds, and by turns | No. Tries made moving cheap, and retries now have [the budget](sdk-calls.md#holding-back) that we had rejected. |
 | [How fast do parties make nonces after a restart?](#restocking) | Lanes that would soon run dry go first, and all else shares one budget | Yes |
 | [How does traffic go back to machines that return?](#when-three-machines-come-back) | It stays on the stocked lane, and idle lanes are leased slowly | Yes |
 
