@@ -16,6 +16,15 @@ The limit was 3% of CPU and 3 ms.
 
 The last two are both kept, since each leaves a gap that the other covers. The scalars are also hashed again after the shares are made, in case memory changed between the receipts and the release.
 
+| Measured | Before | After |
+|---|---|---|
+| Share of a saturated signer's CPU: hashing the scalars twice | | 0.7% |
+| The same: the second computation of each share | | 0.6% |
+| A batch at one signer, at 28,000/s, with members 20 ms away: median; one in a hundred | 26.9; 35.1 ms | 27.7; 38.2 ms |
+| A whole cluster at 30,000/s over three sites: p50; p99 | 47.1; 89.1 ms | 48.1; 90.1 ms |
+
+Each is from one run on a quiet machine. Its arithmetic was slow, so with AVX-512 the CPU's share may be up to twice as much. One cost remains: a member that is short of cores now also holds up the others' receipts.
+
 Members may admit different requests of one batch, and must still agree on one digest. So each now prepares every request whose key it has, admitted or not. Members that grant the same claim have the same keys.
 
 ## What is left

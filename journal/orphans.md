@@ -23,6 +23,8 @@ A stamp that is due to close says `Closed` at once for every name but its orphan
 
 With the first coordinator killed three times under load, none of 6,780 returned signatures was lost once the stamp had closed. With it frozen three times for 3 s, none of 13,140 was.
 
+A burst of 4,000 retries used to get `outcome_unknown` for 1,985 stored signatures, because reads past a limit found nothing. None does now. All 32,000 retries of eight bursts were served from 40 logs. On a machine that was overloaded threefold, with 72 logs, 38% were told to retry.
+
 ## The first pace was too fast
 
 It was 5,000 orphans a second, and a member verified each up to four times, once for every member that offered the sum. On seven 4-core machines, a triple failure left the last four with a tenth of their time to spare, and orphans then took a third of a party. Copies of results that callers handed over took a fifth of a core more, since each was compared with the disk.
