@@ -50,6 +50,7 @@ type Table struct {
 	again    []*Request // queued, and already let in
 	spare    []*Request // the last again, to be used again
 	resting  []*Request
+	hurried  bool
 	tries    map[uint64]*Request // by call ID, those whose callers gave one
 
 	ballots   ballot.Issuer
@@ -102,6 +103,7 @@ func (t *Table) admit(r *Request, call *service.Call, now time.Duration) *servic
 		t.takeUp(r)
 	}
 	t.arrivals = append(t.arrivals, r)
+	t.hurried = t.hurried || call.Try.Number == 2
 	// A call on its third try is late already, and must not make new ones late too.
 	yields := r.askFirst || call.Op == service.HandOver || call.Try.Number > 2
 	t.queue.Push(cl.share, admit.Entry[*Request]{Call: r, Weight: r.Weight(), Repeat: yields, At: now})
@@ -117,6 +119,7 @@ func (t *Table) Next() *Request { return t.queue.Next() }
 // Due takes the requests that are past the door and due their next step, until the next call.
 func (t *Table) Due() []*Request {
 	clear(t.spare)
+	t.hurried = false
 	t.again, t.spare = t.spare[:0], t.again
 	return t.spare
 }
@@ -125,6 +128,9 @@ func (t *Table) Due() []*Request {
 func (t *Table) Pending() bool {
 	return t.queue.Len() > 0 || len(t.again) > 0 || len(t.inquiries.outgoing) > 0 || t.outbox.taken > 0
 }
+
+// Hurried reports whether a call that has moved here, and so lost much of its time, waits for the next dispatch.
+func (t *Table) Hurried() bool { return t.hurried && t.Level() == admit.Calm }
 
 // Busy reports whether anything here has a time to keep.
 func (t *Table) Busy() bool { return t.live.Used() > 0 || len(t.outbox.news) > 0 }

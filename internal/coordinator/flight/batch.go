@@ -129,6 +129,9 @@ func (d *Dispatcher) collect(b *batch) {
 		signings = append(signings, signing{index: i, shares: shares[start:], points: points})
 		candidates = append(candidates, frost.Candidate{Key: curve.Encoded(r.Call.Key), Path: r.Call.Path, KeyPoint: points.Key, R: points.R, Message: r.Call.Message})
 	}
+	if len(signings) < len(b.requests) && d.Judge.Outage() {
+		d.Calls.SendQuestions() // they may have moved here, and have no time to wait for the beat
+	}
 	if len(signings) == 0 {
 		d.conclude(b, nil, nil, nil)
 		return

@@ -105,7 +105,7 @@ func (d *Dispatcher) launch(rt *sorter, now time.Duration) {
 		if f.spacing = f.pace; !d.Calls.InTurn() {
 			f.spacing = spacing(d.Calls.Rate(), timing.Spacing)
 		}
-		if f.nextAt = now; f.spacing > 0 {
+		if f.lastAt, f.nextAt = now, now; f.spacing > 0 {
 			f.nextAt = host.Next(now, f.spacing)
 		}
 	}

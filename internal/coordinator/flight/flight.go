@@ -140,6 +140,9 @@ func (d *Dispatcher) Advance() {
 		d.sweepAt = host.Next(now, timing.Spacing)
 		d.sweep(now)
 	}
+	if d.Calls.Hurried() {
+		f.nextAt = min(f.nextAt, f.lastAt+2*minSpacing)
+	}
 	if now >= f.nextAt || d.Calls.Waiting() >= fullBatch {
 		d.dispatch(now)
 		d.Calls.SendQuestions()

@@ -19,6 +19,7 @@ type flights struct {
 	list     []*batch      // oldest first
 	spacing  time.Duration // of batches
 	pace     time.Duration // the part of that which load and distance call for
+	lastAt   time.Duration // when a dispatch last sent a batch
 	nextAt   time.Duration
 	rate     presence.Fading
 	window   window.Window // also counts the batches that are being verified
