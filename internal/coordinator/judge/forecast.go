@@ -11,35 +11,50 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// far bounds what a party's word can add to the time of a lane.
-const far = time.Second
+const (
+	// far bounds what a party's word can add to the time of a lane.
+	far = time.Second
+	// probation is how long a party that fell silent is held against its lanes, less and less.
+	probation = 3 * time.Second
+)
 
 // Forecast is how long a batch should take on a lane.
 type Forecast struct {
-	Network  time.Duration // for its three trips: batch, receipt and shares
-	Latency  time.Duration // the same with queues, repairs and the members' own delays
-	Disk     time.Duration // the part of Latency that is spent on slow disks
-	Queue    time.Duration // the longest that a member says a batch waits for its cores
-	Rerouted bool          // Network has just leapt, before any overload and as no queue would make it
-	Severed  bool          // one member has given up hearing another
+	Network time.Duration // for its three trips: batch, receipt and shares
+	Latency time.Duration // the same with queues, repairs and the members' own delays
+	Repair  time.Duration // the part of Latency that is spent on lossy paths
+	Disk    time.Duration // the part of Latency that is spent on slow disks
+	Queue   time.Duration // the longest that a member says a batch waits for its cores
+	// Risk is not expected, but counts against it: repairs can follow one another, and a member that
+	// has just come back here may not yet have come back to the others.
+	Risk     time.Duration
+	Rerouted bool // Network has just leapt, before any overload and as no queue would make it
+	Severed  bool // one member has given up hearing another
 }
 
 // Forecast is for a lane whose members are all alive.
 func (j *Judge) Forecast(members []*presence.Link) (f Forecast) {
-	disks, trips := make([]time.Duration, 0, ident.MaxParties), make([]time.Duration, 0, ident.MaxParties)
+	disks, repairs := make([]time.Duration, 0, ident.MaxParties), make([]time.Duration, 0, ident.MaxParties)
 	for _, l := range members {
-		disks, trips = append(disks, min(l.Beat.DiskDelay, far)), append(trips, l.RoundTrip+j.host.Path(l.Peer).Delay)
+		disks, repairs = append(disks, min(l.Beat.DiskDelay, far)), append(repairs, j.host.Path(l.Peer).Delay)
 	}
+	now, plain := j.host.Now(), time.Duration(0)
 	for i, from := range members {
 		f.Queue = max(f.Queue, from.Beat.Delay)
-		f.Rerouted = f.Rerouted || from.Rerouted != 0 && from.Rerouted <= j.calmAt+timing.Heartbeat && j.host.Now()-from.Rerouted < timing.Promise
+		f.Rerouted = f.Rerouted || from.Rerouted != 0 && from.Rerouted <= j.calmAt+timing.Heartbeat && now-from.Rerouted < timing.Promise
+		if at := j.goneAt[from.Peer.Party]; at != 0 && now-at < probation {
+			f.Risk = max(f.Risk, time.Duration(float64(timing.Promise)*float64(probation-now+at)/float64(probation)))
+		}
 		for k, to := range members {
 			across, heard := between(from, to)
 			f.Severed = f.Severed || !heard
 			f.Network = max(f.Network, (from.Distance+min(across.Distance, 2*far)+to.Distance)/2)
-			f.Latency = max(f.Latency, (trips[i]+min(across.RoundTrip, 2*far)+min(across.Repair, far)+trips[k])/2+min(from.Beat.Delay, far))
+			trips := (from.RoundTrip+min(across.RoundTrip, 2*far)+to.RoundTrip)/2 + min(from.Beat.Delay, far)
+			plain, f.Latency = max(plain, trips), max(f.Latency, trips+(repairs[i]+min(across.Repair, far)+repairs[k])/2)
 		}
 	}
+	f.Repair = f.Latency - plain
+	f.Risk += 2 * f.Repair
 	// The members' delays already hold a short wait for the disk.
 	f.Disk = max(0, hindrance.DiskWait(disks)-timing.Slack)
 	f.Latency += f.Disk

@@ -45,6 +45,7 @@ type Judge struct {
 
 	absences [ident.MaxParties + 1]absence
 	lateAt   [ident.MaxParties + 1]time.Duration // when each party's own beats were last late here
+	goneAt   [ident.MaxParties + 1]time.Duration // and when they were for longer than a stall
 	outage   bool
 	load     admit.Level
 	calmAt   time.Duration
@@ -87,6 +88,9 @@ func (j *Judge) Punctual() ident.PartySet {
 func (j *Judge) Listen(load admit.Level) {
 	now, late, prompt := j.host.Now(), 0, 0
 	for _, l := range j.links.All() {
+		if l.Quiet(now) > timing.CutOff {
+			j.goneAt[l.Peer.Party] = now
+		}
 		if l.Lag(now) <= timing.Slack {
 			prompt++
 		} else if l.Alive(now) {

@@ -132,7 +132,7 @@ func (p *Picker) Balance(parties ident.PartySet, waits Waits) {
 // Rank judges a lane. Lateness counts at once, so traffic leaves a dead party
 // long before it is declared gone.
 func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
-	r := Rank{Cost: l.Latency + 2*max(0, l.Lag-timing.Slack) + time.Duration(l.penalty.Value(now))}
+	r := Rank{Cost: l.Latency + l.Risk + 2*max(0, l.Lag-timing.Slack) + time.Duration(l.penalty.Value(now))}
 	if l.Shunned {
 		r.Cost += lastResort
 	}
@@ -162,7 +162,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 			r.Cost -= r.Cost/10 + timing.SameCost/2
 		}
 		if ranks = append(ranks, r); r.Compare(lowest) < 0 {
-			p.queue = l.Latency - l.Network
+			p.queue = l.Latency - l.Network - l.Repair
 			lowest, farthest = r, max(l.Network+timing.SameCost, timing.Promise/2)
 		}
 	}
