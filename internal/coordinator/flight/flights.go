@@ -81,9 +81,9 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 
 // outrun reports whether a new attempt would end sooner than the batch.
 func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
-	if d.Judge.Lateness(b.lane.links, b.missing()).State == judge.Silent {
+	if late := d.Judge.Lateness(b.lane.links, b.missing()); late.State == judge.Silent {
 		other := d.otherLane(b)
-		return other != nil && d.rank(other, now).Tier == pick.Sound
+		return other != nil && d.rank(other, now).Tier == pick.Sound && late.Lag > other.Risk
 	}
 	if d.outlasted(b, now-b.SentAt) {
 		d.overdue(b, now)
@@ -105,11 +105,14 @@ func (d *Dispatcher) otherLane(b *batch) *lane { return d.laneFor(b.requests[0])
 // would. Patience doubles with each attempt, and one that could not end in time is not made.
 func (d *Dispatcher) outlasted(b *batch, age time.Duration) bool {
 	patience := func(usual time.Duration) time.Duration { return (usual + timing.Grace) << min(b.attempts-1, 2) }
-	if age <= patience(d.flights.window.Longest()) && !d.Judge.Slow(&b.lane.Forecast) {
+	lost := age > patience(max(d.flights.window.Longest(), b.lane.Latency))
+	if !lost && !d.Judge.Slow(&b.lane.Forecast) {
 		return false
 	}
+	// A busy member would only have the work twice.
 	other := d.otherLane(b)
-	return other != nil && age > patience(other.Latency*3/2) && age+other.Latency < timing.Deadline
+	return other != nil && (lost || other.Delay()+other.Risk < b.lane.Delay()/2) &&
+		age > patience(other.Latency*3/2) && age+other.Latency < timing.Deadline
 }
 
 // overdue learns from a late batch, once, whether or not it is hedged.

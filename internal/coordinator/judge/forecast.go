@@ -32,6 +32,9 @@ type Forecast struct {
 	Severed  bool // one member has given up hearing another
 }
 
+// Delay is the part of Latency that distance does not explain.
+func (f *Forecast) Delay() time.Duration { return f.Latency - f.Network }
+
 // Forecast is for a lane whose members are all alive.
 func (j *Judge) Forecast(members []*presence.Link) (f Forecast) {
 	disks, repairs := make([]time.Duration, 0, ident.MaxParties), make([]time.Duration, 0, ident.MaxParties)
@@ -76,7 +79,7 @@ func between(from, to *presence.Link) (_ wire.Reach, heard bool) {
 func WaitAt(l *presence.Link) time.Duration { return l.Beat.Delay + l.RoundTrip - l.Distance }
 
 // Slow reports whether a lane's members delay a batch by more than load explains.
-func (j *Judge) Slow(f *Forecast) bool { return f.Latency-f.Network > timing.Grace+2*j.OwnDoing() }
+func (j *Judge) Slow(f *Forecast) bool { return f.Delay() > timing.Grace+2*j.OwnDoing() }
 
 // Hindrance names what holds up a lane whose members are all alive, or nothing. The dry ones have no
 // nonces leased here. A bad link between two members is held against the one whose other links are bad too.

@@ -162,7 +162,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 			r.Cost -= r.Cost/10 + timing.SameCost/2
 		}
 		if ranks = append(ranks, r); r.Compare(lowest) < 0 {
-			p.queue = l.Latency - l.Network - l.Repair
+			p.queue = l.Delay() - l.Repair
 			lowest, farthest = r, max(l.Network+timing.SameCost, timing.Promise/2)
 		}
 	}
