@@ -126,7 +126,8 @@ func (d *Dispatcher) overdue(b *batch, now time.Duration) {
 	if b.lane.State == judge.Silent {
 		return
 	}
-	if b.replied > 0 {
+	// A member that has replied had the others' receipts, so its word is against those that have not.
+	for range b.replied {
 		d.picker.Suspect(b.missing(), now)
 	}
 	for i, link := range b.lane.links {
