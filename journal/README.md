@@ -19,7 +19,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Keep most nonces sealed on disk, with peers as witnesses](keeping-a-pool.md) | Memory only | A restart costs 62 to 83 s of CPU, against over 143 s | Yes |
 | [Put all that safety rests on in one package that distrusts its callers](trusted-core.md) | A proof across four packages | Reading found slips elsewhere that would each have reused a nonce | Yes |
 | [Copy a spend's inputs at the claim](planted-outside.md) | Share the caller's memory | One planted bug reused 3,360 nonces, and now reuses none | Yes |
-| [Members confirm their challenges, and compute each share twice](clones-and-faults.md) | Compute everything twice | That would repeat 42% of a signer's work | Yes |
+| [A memory clone together with a fault is not defended against](clones-and-faults.md) | Members confirm their challenges | 98.0% in time against 99.2%, when three are cut off | Yes |
 | [A block carries its owner's MAC for each peer](lease-titles.md) | Owners announce each lease | Argued: twelve more messages, which race the batch | Yes |
 | [Send an unsynced receipt after 10 ms, and release on two synced](slow-disk.md) | Wait for every disk | With two slow disks 100% were in time; one used to leave 0% | Yes |
 | [Write one journal page for whatever arrived during the last write](spend-journal.md) | A sync for each spend | 0.55 ms for 1,000 spends, and 0.16 ms for one | Yes |

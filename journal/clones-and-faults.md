@@ -14,7 +14,7 @@ The limit was 3% of CPU and 3 ms.
 | Compute only the last step twice | A fault in three multiplications | Small, but it misses the hashes and the curve work, which are nearly all of the time. |
 | Members confirm ρ, λ and c to each other | A fault before the receipts | A hash of 64 bytes for each share. Receipts must wait for the curve work. |
 
-The last two are both kept, since each leaves a gap that the other covers. The scalars are also hashed again after the shares are made, in case memory changed between the receipts and the release.
+We built the last two together, since each leaves a gap that the other covers. The scalars are also hashed again after the shares are made, in case memory changed between the receipts and the release.
 
 | Measured | Before | After |
 |---|---|---|
@@ -27,6 +27,22 @@ Each is from one run on a quiet machine. Its arithmetic was slow, so with AVX-51
 
 Members may admit different requests of one batch, and must still agree on one digest. So each now prepares every request whose key it has, admitted or not. Members that grant the same claim have the same keys.
 
-## What is left
+## Why it was taken out again
+
+The design is commit `0b4c70d`. It looked to be just within the limit, so it was kept for half an hour. But those figures are of a calm cluster. A receipt used to cross the network while its batch waited for a core. Now the two waits came one after the other, and the wait for a core is longest just when parties have died.
+
+| | Without | With |
+|---|---|---|
+| Simulated `three-cut-off`, worst of ten seeds | 99.17% | 98.03% |
+| Simulated `jitter`, worst of ten seeds | 99.34% | 97.37% |
+| Seven 4-core machines, three cut off: first tries; retries | 99.78%; 99.46% | 99.68%; 99.25% |
+| The same: p99 in the second after the fault | 166 ms | 283 ms |
+| The same: the parties' CPU for a signature | 119 us | 131 us |
+
+The machines' rows are one run each, at 30,000 a second with 1,500-byte packets and 0.1% loss, so their differences are within what such runs vary by. The simulated ones are exact, and bisect to that commit. The cost is over 3 ms whenever there is a queue, so it went. The second computation went with it, since alone it covers very little. A clone together with a fault is thus undefended, and the threat model says so.
+
+Confirming to the nearest member only would cost almost no time. It would not hold if that member were broken too, and we did not build it.
+
+## What even that design left
 
 The same fault in both computations is not caught. Nor is a change to the key share or the nonce's seed in one clone's memory, before it is read. Checking each share against its public verification share would catch both, for about as much again as the group commitment.

@@ -58,20 +58,6 @@ func TestAClaimCoversTheChildThatSigns(t *testing.T) {
 	if cloneShares(key, func(*wire.Spend) {}) != nil {
 		t.Error("a share was released for another child than its witness derived")
 	}
-	var digests [2]ident.Digest
-	for i, key := range []Key{someKey, key} {
-		in := incarnate(1, 0)
-		lane := seatAll(ident.KindLane, 0, in, incarnate(2, 0))[0]
-		block := in.NewBlock(lane, callerBlockSize)
-		m := batchOf(block.id, ident.Block{Party: 2}, 0, 1)
-		m.Items[0].Path = "child"
-		s := in.Claim(lane, block, ident.Peer{}, m, func(int) Key { return key })
-		_ = s.Examine() // both points are valid
-		digests[i] = s.Digest()
-	}
-	if digests[0] == digests[1] {
-		t.Error("two children have one claim")
-	}
 }
 
 // Otherwise a witness could grant some serials and vouch for others, again and again.
@@ -89,27 +75,5 @@ func TestAClaimCoversTheSerialsThatWereGranted(t *testing.T) {
 	}
 	if digests[0] != digests[1] {
 		t.Error("the digest followed a change to the batch")
-	}
-}
-
-// A fault makes one clone compute another challenge for the very claim that its witness granted.
-func TestAFaultInAChallengeReleasesNothing(t *testing.T) {
-	for when, want := range map[string]int{"never": 1, "before Prepare": 0, "after the receipts": 0} {
-		in, partner := incarnate(1, 0), incarnate(2, 0)
-		seats := seatAll(ident.KindLane, 0, in, partner)
-		block, other := in.NewBlock(seats[0], callerBlockSize), partner.NewBlock(seats[1], callerBlockSize)
-		s := prepared(in, seats[0], block, batchOf(block.id, other.id, 0, 1))
-		if when != "never" {
-			vouched := s.vouched
-			s.inputs[0].message[0]++
-			job, done := Prepare(s)
-			job()
-			if _ = done(); when == "after the receipts" {
-				s.vouched = vouched
-			}
-		}
-		if got := sharesOf(s, receiptOf(prepared(partner, seats[1], other, batchOf(block.id, other.id, 0, 1)), in)); len(got) != want {
-			t.Errorf("with a fault %s, %d shares were released", when, len(got))
-		}
 	}
 }

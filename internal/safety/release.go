@@ -1,7 +1,6 @@
 package safety
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
@@ -19,7 +18,7 @@ var (
 	ErrOutOfTurn  = errors.New("the spend is not at that stage")
 )
 
-// Prepare does the public curve work for the items of some spends of one
+// Prepare does the public curve work for the admitted items of some spends of one
 // lane. The job computes, and done, in a later step, hands the spends the result.
 func Prepare(spends ...*Spend) (job func(), done func() error) {
 	spends = slices.Clone(spends)
@@ -27,7 +26,6 @@ func Prepare(spends ...*Spend) (job func(), done func() error) {
 	if slices.ContainsFunc(spends, func(s *Spend) bool { return s.lane != lane || s.admitted == nil }) {
 		return func() {}, func() error { return ErrOutOfTurn }
 	}
-	vouched, firsts := make([]ident.Digest, len(spends)), make([]int, len(spends))
 	job = func() {
 		signers := make([]uint8, len(lane.panel.Seats))
 		for i, seat := range lane.panel.Seats {
@@ -37,7 +35,7 @@ func Prepare(spends ...*Spend) (job func(), done func() error) {
 		defer scratches.Put(work)
 		reqs := work.requests[:0]
 		for _, s := range spends {
-			for _, i := range s.keyed {
+			for _, i := range s.admitted {
 				signer := s.Signer(i)
 				reqs = append(reqs, frost.Request{
 					Key: signer.Key, Tweak: signer.Tweak, Commitments: s.commitments(i),
@@ -48,31 +46,21 @@ func Prepare(spends ...*Spend) (job func(), done func() error) {
 		round, err = binding.Prepare(signers, reqs)
 		clear(reqs)
 		work.requests = reqs
-		for i, first := 0, 0; i < len(spends) && err == nil; i++ {
-			vouched[i], firsts[i] = spends[i].vouch(work, round, first), first
-			first += len(spends[i].keyed)
-		}
 	}
 	return job, func() error {
-		for i := 0; i < len(spends) && err == nil; i++ {
-			spends[i].round, spends[i].first, spends[i].vouched = round, firsts[i], vouched[i]
+		for i, first := 0, 0; i < len(spends) && err == nil; i++ {
+			spends[i].round, spends[i].first = round, first
+			first += len(spends[i].admitted)
 		}
 		return err
 	}
 }
 
-// vouch is what a receipt is for. It covers what this member has computed as well as the
-// inputs, since two clones' shares that differ by a fault in either would give the key share away.
-func (s *Spend) vouch(work *scratch, round *frost.Round, first int) ident.Digest {
-	work.text = round.AppendScalars(append(append(work.text[:0], "oncesig round v1"...), s.digest[:]...), first, len(s.keyed))
-	return sha256.Sum256(work.text)
-}
-
 // Lists is RFC 9591's check that the member's own commitments, given for its
 // whole block, are in each list of a prepared spend.
 func (s *Spend) Lists(own []frost.Commitment) bool {
-	for j, item := range s.keyed {
-		if s.admitted.Has(item) && s.round.CheckOwn(s.first+j, uint8(s.in.self.Party), &own[int(s.batch.Offset)+item]) != nil {
+	for j, item := range s.admitted {
+		if s.round.CheckOwn(s.first+j, uint8(s.in.self.Party), &own[int(s.batch.Offset)+item]) != nil {
 			return false
 		}
 	}
@@ -88,7 +76,7 @@ func (s *Spend) Witnessed(receipts *[ident.MaxParties]*Receipt) error {
 		case unprotected.NoSpendWitnesses: // the constant false, except in the control experiment
 		case r == nil || r.issuer != member:
 			return ErrAwaited
-		case r.claim != s.vouched:
+		case r.claim != s.digest:
 			return ErrOtherClaim
 		}
 	}
@@ -97,15 +85,15 @@ func (s *Spend) Witnessed(receipts *[ident.MaxParties]*Receipt) error {
 
 // Signed is one share, and the group commitment of its signature in both forms.
 type Signed struct {
-	Item  int
-	Share frost.Share
-	R     curve.Encoded
-	Point curve.Eighth
+	Admitted int // its item's place among those given to Admit
+	Share    frost.Share
+	R        curve.Encoded
+	Point    curve.Eighth
 }
 
 // Release is the only way to a nonce. It needs every other member's receipt (rule 8).
 // The job that it returns computes the shares of the items that all the members
-// admitted, or none if it notices a fault in its own work. Each of the two works once (rule 9).
+// admitted. Each of the two works once (rule 9).
 func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() []Signed, err error) {
 	if s.released || s.round == nil || s.block.nonces == nil || s.lane.dropped {
 		return nil, ErrOutOfTurn
@@ -115,27 +103,20 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() []Sign
 	}
 	s.released = true
 	// The job has copies, since the block may be erased while it runs.
-	nonces, witnesses, round, first, vouched := new(*s.block.nonces), *receipts, s.round, s.first, s.vouched
+	nonces, witnesses, round, first := new(*s.block.nonces), *receipts, s.round, s.first
 	return sync.OnceValue(func() []Signed {
-		work, shares := borrow(), make([]Signed, 0, len(s.keyed))
+		work, shares := borrow(), make([]Signed, 0, len(s.admitted))
 		defer scratches.Put(work)
 		work.pairs = slices.Grow(work.pairs[:0], len(s.inputs))[:len(s.inputs)]
 		defer clear(work.pairs)
 		nonces.Pairs(work.pairs, int(s.batch.Offset))
 		nonces.Wipe()
-		sound, self := true, uint8(s.in.self.Party)
-		for j, item := range s.keyed {
-			if s.admitted.Has(item) && !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
-				twin := work.pairs[item]
-				signed := Signed{Item: item, Share: round.Sign(first+j, self, &s.inputs[item].secret, &work.pairs[item])}
-				again := round.Sign(first+j, self, &s.inputs[item].secret, &twin)
+		for j, item := range s.admitted {
+			if !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
+				signed := Signed{Admitted: j, Share: round.Sign(first+j, uint8(s.in.self.Party), &s.inputs[item].secret, &work.pairs[item])}
 				signed.R, signed.Point = round.GroupCommitment(first + j)
-				shares, sound = append(shares, signed), sound && signed.Share == again
+				shares = append(shares, signed)
 			}
-		}
-		if !sound || s.vouch(work, round, first) != vouched {
-			clear(shares)
-			return nil
 		}
 		return shares
 	}), nil

@@ -35,11 +35,9 @@ type Spend struct {
 	examined sync.Once
 	digest   ident.Digest  // zero until then
 	children []frost.Child // by item, if any has a path
-	keyed    []int         // the items whose keys this member has, as have all who grant the same claim
-	admitted wire.Bits     // nil before Admit
-	round    *frost.Round  // covers the keyed items,
+	admitted []int         // items, in order; nil before Admit
+	round    *frost.Round  // covers them,
 	first    int           // from this position
-	vouched  ident.Digest  // the claim and its round's scalars, which receipts are for
 	released bool
 }
 
@@ -98,13 +96,12 @@ func (s *Spend) copyInputs() {
 	}
 	s.inputs, s.batch.Commitments = make([]input, len(items)), slices.Clone(s.batch.Commitments)
 	messages := make([]byte, 0, size)
-	s.keyed = make([]int, 0, len(items))
 	for i := range s.inputs {
 		in, start := &s.inputs[i], len(messages)
 		messages = append(messages, items[i].Message...)
 		in.id, in.path, in.message = items[i].Key, items[i].Path, messages[start:]
 		if in.key = s.key(i); in.key.Secret != nil {
-			in.secret, s.keyed = *in.key.Secret, append(s.keyed, i)
+			in.secret = *in.key.Secret
 		}
 	}
 }
@@ -232,27 +229,25 @@ func (s *Spend) Signer(item int) frost.Child {
 // Admit says, once, which items this member is willing to sign (rules 11 and 16).
 // It reports false, and admits none, before Examine or if it lacks the key for one.
 func (s *Spend) Admit(items []int) bool {
-	admitted := wire.NewBits(len(s.inputs))
-	for _, item := range items {
-		if _, keyed := slices.BinarySearch(s.keyed, item); !keyed {
-			return false
-		}
-		admitted.Set(item)
-	}
-	if s.admitted != nil || s.digest == (ident.Digest{}) {
+	keyless := func(i int) bool { return s.inputs[i].key.Secret == nil || s.Signer(i).Key == curve.Encoded{} }
+	if s.admitted != nil || s.digest == (ident.Digest{}) || slices.ContainsFunc(items, keyless) {
 		return false
 	}
-	s.admitted = admitted
+	s.admitted = append(make([]int, 0, len(items)), items...)
 	return true
 }
 
 // Receipts hands send this member's receipt for each other member, valid until
-// send returns. There are none before Prepare. The journal's length rides along, and bears on no nonce.
+// send returns. The journal's length rides along, and bears on no nonce.
 func (s *Spend) Receipts(journalLength uint64, send func(ident.Peer, *wire.Receipt)) {
-	receipt, granted := new(wire.Receipt), slices.Clone(s.admitted)
+	granted := wire.NewBits(len(s.inputs))
+	for _, item := range s.admitted {
+		granted.Set(item)
+	}
+	receipt := new(wire.Receipt)
 	for i := range s.lane.panel.Seats {
-		if member := s.lane.panel.Peer(i); member != s.in.self && s.round != nil {
-			*receipt = wire.Receipt{Ticket: s.batch.Ticket, Kind: wire.ClaimSpend, Panel: s.lane.id, Claim: s.vouched, Granted: granted, JournalLength: journalLength}
+		if member := s.lane.panel.Peer(i); member != s.in.self {
+			*receipt = wire.Receipt{Ticket: s.batch.Ticket, Kind: wire.ClaimSpend, Panel: s.lane.id, Claim: s.digest, Granted: granted, JournalLength: journalLength}
 			s.in.channels.Issue(s.in.self, member, receipt)
 			send(member, receipt)
 		}

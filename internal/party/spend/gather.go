@@ -38,7 +38,7 @@ type gathering struct {
 
 func (ss *Spends) gather(s *spend) {
 	g, a := &ss.gathering, ss.account(s.coordinator)
-	a.preparing, a.gathered, a.spentAt = a.preparing+len(s.batch.Items), g.number+1, ss.Host.Now()
+	a.preparing, a.gathered, a.spentAt = a.preparing+len(s.admitted), g.number+1, ss.Host.Now()
 	g.spends = append(g.spends, waiter{s, s.work})
 	if ss.Lanes.Rate() < gatherRate || !ss.expectsMore() {
 		ss.proceed()
@@ -74,20 +74,21 @@ func (ss *Spends) proceed() {
 		}
 	})
 	for len(spends) > 0 {
-		n, size := 1, len(spends[0].batch.Items)
-		for n < len(spends) && spends[n].spend.lane == spends[0].spend.lane && time.Duration(size+len(spends[n].batch.Items))*g.pace <= jobTime {
-			n, size = n+1, size+len(spends[n].batch.Items)
+		n, size := 1, len(spends[0].admitted)
+		for n < len(spends) && spends[n].spend.lane == spends[0].spend.lane && time.Duration(size+len(spends[n].admitted))*g.pace <= jobTime {
+			n, size = n+1, size+len(spends[n].admitted)
 		}
 		ss.prepare(spends[:n])
 		spends = spends[n:]
 	}
 }
 
-// prepare does the public curve work of some spends of one lane, while the disk is busy.
+// prepare does the public curve work of some spends of one lane, while the disk
+// and the peers are busy.
 func (ss *Spends) prepare(spends []waiter) {
 	claims, size, begun := make([]*safety.Spend, len(spends)), 0, ss.Host.Now()
 	for i, v := range spends {
-		claims[i], size = v.claim, size+len(v.batch.Items)
+		claims[i], size = v.claim, size+len(v.admitted)
 	}
 	job, done := safety.Prepare(claims...)
 	ss.Host.Work(host.Sign, job, func() {
@@ -103,14 +104,12 @@ func (ss *Spends) prepare(spends []waiter) {
 		for _, v := range spends {
 			s := v.spend
 			ss.workDelay.Toward(now, float64(now-s.startedAt))
-			ss.account(s.coordinator).preparing -= len(v.batch.Items)
+			ss.account(s.coordinator).preparing -= len(v.admitted)
 			if err != nil {
 				ss.abort(s, wire.FaultInvalid)
 			}
 			s.stage = max(s.stage, prepared)
-			if s.due {
-				ss.sendReceipts(s)
-			}
+			ss.release(s)
 		}
 	})
 }

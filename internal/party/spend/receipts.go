@@ -50,7 +50,7 @@ func (ss *Spends) record(s *spend, entry *journal.Entry) {
 // losePatience sends unsynced receipts for the claims that have waited long enough.
 func (ss *Spends) losePatience() {
 	for i, s := range ss.syncing {
-		if s.due || s.stage == over {
+		if s.receipted || s.stage == over {
 			continue
 		}
 		if wait := s.recordedAt + syncPatience - ss.Host.Now(); wait > 0 {
@@ -67,12 +67,9 @@ func (ss *Spends) sendReceipts(s *spend) {
 	if s.stage == over {
 		return
 	}
-	if now := ss.Host.Now(); !s.due {
+	if now := ss.Host.Now(); !s.receipted {
 		// Any more is a pause of this process, which must not be held against it for long.
 		ss.diskDelay.Toward(now, float64(min(now-s.recordedAt, syncPatience)))
-	}
-	if s.due = true; s.stage < prepared { // they vouch for the challenges too
-		return
 	}
 	s.receipted = true
 	s.claim.Receipts(s.lengths[s.lane.Self], func(member ident.Peer, m *wire.Receipt) { ss.Host.Send(member, m) })

@@ -64,19 +64,19 @@ func (w *work) draft(signed []safety.Signed, withPoints bool) *draft {
 		Ticket: w.batch.Ticket, Block: w.block.Nonces.ID(), Offset: w.batch.Offset, Shares: make([]frost.Share, len(signed)),
 	}}
 	for j := range signed {
-		i := signed[j].Item
+		i := w.admitted[signed[j].Admitted]
 		d.made.Set(i)
 		d.shares[i], d.reply.Shares[j] = names.Share{R: signed[j].R, Share: signed[j].Share}, signed[j].Share
 	}
 	if withPoints {
 		var soon prefetch.List
-		for j := range signed {
-			soon.Bytes(w.keys[signed[j].Item].Point[:])
+		for _, i := range w.admitted {
+			soon.Bytes(w.keys[i].Point[:])
 		}
 		soon.Fetch()
 		d.reply.Points = make([]wire.Points, len(signed))
 		for j := range signed {
-			d.reply.Points[j] = wire.Points{R: signed[j].Point, Key: w.keys[signed[j].Item].Point}
+			d.reply.Points[j] = wire.Points{R: signed[j].Point, Key: w.keys[w.admitted[signed[j].Admitted]].Point}
 		}
 	}
 	return d

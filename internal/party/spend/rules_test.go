@@ -293,8 +293,7 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 		s := m.batch(1)
 		m.party.Share.Point = s.Commitments[0].D
 		change(m, s)
-		m.spend(s)
-		claim := m.flying[0].claim.Digest()
+		claim := m.spend(s).Claim
 		if twin, known := claims[claim]; known {
 			t.Errorf("changing %s gives the same claim as changing %s", input, twin)
 		}

@@ -52,7 +52,6 @@ type spend struct {
 
 	coordinator ident.Peer
 	recordedAt  time.Duration
-	due         bool // its receipts wait no longer for the disk
 	receipted   bool // this party has sent its receipts, synced or not
 	*work            // only while it is under way
 }
@@ -65,9 +64,10 @@ type work struct {
 	claim *safety.Spend
 	keys  []*keys.Share // by item
 
-	checked *check.Checked
-	names   *names.Batch
-	entry   *journal.Entry
+	checked  *check.Checked
+	names    *names.Batch
+	entry    *journal.Entry
+	admitted []int // items
 }
 
 func (s *spend) underWay() bool { return s.stage != awaited && s.stage != over }
@@ -211,12 +211,13 @@ func (w *work) examine(checker *check.Checker, from ident.Peer, l *lane.Lane) er
 
 // admit has the stamps' seats admit the requests that the check allows.
 func (ss *Spends) admit(s *spend) {
+	var first int
 	s.checked.Confirm()
-	admitted, first := ss.Book.Admit(s.names, &names.Lane{ID: s.lane.ID(), Members: &s.lane.Panel, RefereeWait: ss.refereeWait(s.lane)})
-	for _, i := range admitted {
+	s.admitted, first = ss.Book.Admit(s.names, &names.Lane{ID: s.lane.ID(), Members: &s.lane.Panel, RefereeWait: ss.refereeWait(s.lane)})
+	for _, i := range s.admitted {
 		s.entry.Items[i].Admitted = true
 	}
-	s.claim.Admit(admitted) // if it refuses, so does Prepare
+	s.claim.Admit(s.admitted) // if it refuses, so does Prepare
 	s.lane.Earn(s.coordinator, first)
 	s.stage = gathered
 }

@@ -9,7 +9,7 @@
 //	examining  claim the nonces                     copy, hash and check the requests
 //	gathering  admit the names; wait for company
 //	preparing  append the claim to the journal      group commitments and challenges
-//	prepared   send receipts, and collect the others'
+//	prepared   send and collect receipts
 //	signing                                         the shares, and a draft of the answer
 //	over       keep the shares, and send them
 package spend
@@ -130,7 +130,7 @@ func (ss *Spends) Strained() bool {
 
 // DiskDelay is how long a claim should take to be synced.
 func (ss *Spends) DiskDelay() time.Duration {
-	unsynced := ss.waiting(func(s *spend) bool { return s.due && s.lengths[s.lane.Self] == 0 })
+	unsynced := ss.waiting(func(s *spend) bool { return s.receipted && s.lengths[s.lane.Self] == 0 })
 	return max(time.Duration(ss.syncDelay.Value(ss.Host.Now())), unsynced)
 }
 
