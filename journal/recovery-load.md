@@ -45,4 +45,4 @@ This is as hard as their death, and then harder: half a second later their links
 | A lossy path counts three times in a lane's rank, and does not start the sharing-out of load; a party that fell silent is held against its lanes for 3 s | 76.0% |
 | A slow batch is hedged only on a lane that avoids the delay | 78.9% |
 
-Those windows hold the workload's second fault, 30% loss of UDP on three machines. Traces showed coordinators spreading batches over every impaired lane, because time for repairs had passed for a queue at the parties. They also hedged 1,500 requests at a time on to the same busy members. Both have stopped. What remains is two to four seconds in which the four sound machines are short of CPU. The two changes also took the simulated `one-machine-sends-late` from 96.8% to 99.5% in its worst seed.
+Those windows hold the workload's second fault, 30% loss of UDP on three machines. Traces showed coordinators spreading batches over every impaired lane, because time for repairs had passed for a queue at the parties. They also hedged 1,500 requests at a time on to the same busy members. Both have stopped. What remains is two to four seconds in which the four sound machines are short of CPU. We first credited them with taking the simulated `one-machine-sends-late` from 96.8% to 99.5% in its worst seed. That was wrong: the gain went away when the members' confirmation of challenges was taken out ([clones-and-faults.md](clones-and-faults.md)), and the case is a known miss again.
