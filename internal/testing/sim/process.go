@@ -187,10 +187,12 @@ func (p *process) After(d time.Duration, f func()) {
 func (p *process) Work(class host.Class, job, done func()) {
 	limit := [...]time.Duration{host.Sign: ms, host.Brief: ms, host.Refill: ms, host.Background: 2 * ms, host.IO: 2 * ms}[class] + p.slowness[class]
 	var queued time.Duration
-	if class == host.Sign {
+	switch class {
+	case host.Sign:
 		queued = max(0, p.busyUntil-p.w.now)
-	} else if class == host.Brief { // it waits only for a job that is running
+	case host.Brief: // it waits only for a job that is running
 		queued, limit = min(max(0, p.busyUntil-p.w.now), 3*ms), limit+p.slowness[host.Sign]
+	default:
 	}
 	p.plan(queued+p.w.upTo(limit/2), func() {
 		job()

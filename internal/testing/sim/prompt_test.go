@@ -13,12 +13,18 @@ func disabling(key ident.Key) func(*policy.Rules) {
 	return func(r *policy.Rules) { r.Disabled = []ident.Key{key} }
 }
 
+// disableAtLastFour keeps the new policies from spreading, so that parties 1 to 3 still accept the key.
+func (w *world) disableAtLastFour(key ident.Key) {
+	w.eaten = 1 << wire.TypePolicyCopy
+	w.revoke(disabling(key), set(4, 5, 6, 7))
+}
+
 func TestADenialIsFoundWithoutTryingEveryLane(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
 		w.mustCarry(1, c1)
 		r := w.fresh(c1)
-		w.revoke(disabling(r.key), set(4, 5, 6, 7))
+		w.disableAtLastFour(r.key)
 		w.settle()
 		spends := tap[*wire.Spend](w)
 		w.mustRefuse(c1, r, service.Denied)
@@ -35,7 +41,7 @@ func TestPartiesWithoutASeatCountTowardsADenial(t *testing.T) {
 			w.restart(w.first(p))
 		}
 		w.settle()
-		w.revoke(disabling(r.key), set(4, 5, 6, 7))
+		w.disableAtLastFour(r.key)
 		w.settle()
 		w.mustRefuse(c1, r, service.Denied)
 	})
