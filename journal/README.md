@@ -19,7 +19,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Keep most nonces sealed on disk, with peers as witnesses](keeping-a-pool.md) | Memory only | A restart costs 62 to 83 s of CPU, against over 143 s | Yes |
 | [Put all that safety rests on in one package that distrusts its callers](trusted-core.md) | A proof across four packages | Reading found slips elsewhere that would each have reused a nonce | Yes |
 | [Copy a spend's inputs at the claim](planted-outside.md) | Share the caller's memory | One planted bug reused 3,360 nonces, and now reuses none | Yes |
-| [A memory clone together with a fault is not defended against](clones-and-faults.md) | Members confirm their challenges | 98.0% in time against 99.2%, when three are cut off | Yes |
+| [A memory clone together with a fault is not defended against](clones-and-faults.md) | Members confirm their challenges | 99.2% in time against the rival's 98.0%, when three are cut off (simulated). The rival was built and taken out. | Yes |
 | [A block carries its owner's MAC for each peer](lease-titles.md) | Owners announce each lease | Argued: twelve more messages, which race the batch | Yes |
 | [Send an unsynced receipt after 10 ms, and release on two synced](slow-disk.md) | Wait for every disk | With two slow disks 100% were in time; one used to leave 0% | Yes |
 | [Write one journal page for whatever arrived during the last write](spend-journal.md) | A sync for each spend | 0.55 ms for 1,000 spends, and 0.16 ms for one | Yes |
@@ -30,10 +30,10 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | Decision | Rival | What decided it | Stands? |
 |---|---|---|---|
 | [Releasing a share is the vote](request-ids.md) | Paxos on the signature | Paxos adds 20 to 50 ms, and had the higher median in all 15 pairs of runs | Yes |
-| [A caller numbers its tries, and a later one replaces the earlier](../docs/request-protocol.md#stamps-ballots-and-tries) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
+| [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
 | [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
-| [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](../docs/request-protocol.md#stamps-ballots-and-tries) added `message_needed` |
+| [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
 | [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Yes |
 
@@ -63,9 +63,10 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Curve arithmetic of our own, on vectors](curve-backend.md) | filippo.io/edwards25519 | 0.7 V with AVX-512 and 1.8 V with AVX2, against 6.4 | Yes for points. Scalars went back to the library. |
 | [Use the standard library's AES](cpu.md#our-own-aes-code-built-and-removed) | Our own | Ours saved only 3% | Yes |
 | [All coordinators send on one beat of the clock](batching.md) | Each sends when it likes | 45,000 thread switches a second, against 80,000 | Yes |
+| [A quiet coordinator waits for company, unless its callers wait for it](quiet-cluster.md) | Send each request at once | At 1,000 a second, 23 V against 46 to 61, together with the single loop below | Yes |
 | [Whoever finds the state machine free runs every waiting step](the-turn.md) | A plain mutex | 210,000 signatures a second under overload, against 191,000 | Yes |
 | [One loop wakes for all datagrams and timers](wakes.md) | A goroutine for each | A quiet signer uses about a fifth less CPU | Yes |
-| [A seat keeps its names by batch](names-by-batch.md) | A lock for each stamp | The one step was 96% busy at 29% of what the cryptography allows. Locks saved no CPU. | Yes |
+| [A seat keeps its names by batch](names-by-batch.md) | A lock for each stamp | A saturated signer makes 55% of what its cryptography allows, where it made 39%. Locks saved no CPU. | Yes |
 | [Send four points in five coordinates, and results by reference](bytes.md) | Compressed points | They cost 2.3 µs a signature, against 10. Traffic fell from 4,270 bytes to 2,724. | Yes |
 | [Write the journal directly over zeros](disk-writes.md) | Append and sync | 103 µs of CPU for a write, against 277 | Yes |
 | [Keep within the cgroup's memory, and refuse too little](reading-the-machine.md) | Go by the setting alone | At 64 MiB a coordinator took seven times the CPU that it takes at 192 | Yes |
@@ -78,8 +79,10 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Datagrams with parity](links.md) | TCP with BBR; kcp-go | A p99 of 36 ms at 1% loss, against 212 and 48 | Yes. The next row replaced its way back to TCP. |
 | [Choose UDP or TCP by trial, and spread TCP over many connections](tcp.md) | Leave UDP only when nothing passes | With UDP shut and 0.1% loss, a p99 of 47 ms against 16 s | Yes |
 | [A window on what is with the parties](controllers.md) | About fifteen separate signals | 34,600 a second in the worst second of an overload, against 20,000 (simulated) | Yes |
-| [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](../docs/request-protocol.md#stamps-ballots-and-tries) |
+| [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](tries.md) |
 | [Hedge when a heartbeat is overdue and other links are punctual](failover.md#noticing-that-parties-have-failed) | Hedge whatever is late | A starved coordinator hedged twice as much as the others, and its window kept 98.06% | Yes |
+| [One judge says which party is late](judge.md) | Eleven signals in 14 files | With one slow machine, 96.8% in time in the worst seed, against 74% (simulated) | Yes. That case still misses its bar. |
+| [Pace all the work of recovery](recovery-load.md) | Do it at once | When three of seven machines died, 99.6% in time against 0.9% | Yes, but two later runs with many clients gave 42% and 56% |
 | [Reach a distant standby through many connections](failover.md#a-distant-standby) | Keep one warm with padding | 0.2 s of traffic was late, against 0.5 to 1.9 s | Yes |
 | [Hold the SDK's retries back by turns](failover.md#retries) | A budget | 4,700 tries for 2,000 calls, where there had been 22,000 | No. See the next row. |
 | [Pay for retries and moves from one budget](sdk-calls.md#holding-back) | Turns alone | Under 1.25 tries a call in an overload, against 4.7 (in a model) | Yes |

@@ -15,8 +15,8 @@ The load is 30,000 signatures a second over three sites that are up to 70 ms apa
 
 | Question | Decision | Does it stand? |
 |---|---|---|
-| [When is a batch sent to other parties?](#noticing-that-parties-have-failed) | When a member's heartbeat is overdue, and the coordinator's other links are punctual | Yes. The signals are now in [one judge](../docs/architecture.md#a-coordinator). |
-| [What if a coordinator and a signer die together?](#a-party-and-its-coordinator-together) | Refuse at once, with the code that is true | Only for callers that bring no call ID. The others use [tries](../docs/request-protocol.md#stamps-ballots-and-tries). |
+| [When is a batch sent to other parties?](#noticing-that-parties-have-failed) | When a member's heartbeat is overdue, and the coordinator's other links are punctual | Yes. The signals are now in [one judge](judge.md). |
+| [What if a coordinator and a signer die together?](#a-party-and-its-coordinator-together) | Refuse at once, with the code that is true | Only for callers that bring no call ID. The others use [tries](tries.md). |
 | [How does the SDK reach a distant standby?](#the-sdk) | Through as many connections as its load needs | Yes |
 | [When does the SDK leave, and how are its retries held back?](#when-to-leave) | By two thresholds, and by turns | No. Tries made moving cheap, and retries now have [the budget](sdk-calls.md#holding-back) that we had rejected. |
 | [How fast do parties make nonces after a restart?](#restocking) | Lanes that would soon run dry go first, and all else shares one budget | Yes |
@@ -336,7 +336,7 @@ survivors take at once. The worst runs are those in which one of them is a slow 
 Calls in flight at a dead coordinator are late or in doubt whatever the client does: 55 to 90 ms of its traffic. A window that is judged for one
 site alone allows 100 ms, so a site that is lost whole leaves almost no room.
 
-Those calls in doubt are why [tries](../docs/request-protocol.md#stamps-ballots-and-tries) were built.
+Those calls in doubt are why [tries](tries.md) were built.
 
 ## More wrong guesses
 

@@ -2,6 +2,7 @@
 package manual_test
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ var (
 	fenced      = regexp.MustCompile("(?s)```.*?```")
 	localLink   = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	citation    = regexp.MustCompile(`\bjournal/[a-z-]+\.md\b`)
 	punctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
 )
 
@@ -77,6 +79,37 @@ func TestTheReadmeListsEveryPage(t *testing.T) {
 	for _, page := range pages(t, "docs/*.md") {
 		if !strings.Contains(readme, "]("+page) {
 			t.Errorf("README.md has no link to %s", page)
+		}
+	}
+}
+
+func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
+	t.Chdir("../../journal")
+	index := prose(t, "README.md")
+	for _, entry := range pages(t, "*.md") {
+		if entry != "README.md" && !strings.Contains(index, "]("+entry) {
+			t.Errorf("journal/README.md has no link to %s", entry)
+		}
+	}
+}
+
+func TestEveryEntryThatTheCodeCitesExists(t *testing.T) {
+	t.Chdir("../..")
+	for _, root := range []string{"Makefile", "client", "cmd", "internal"} {
+		err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || path != "Makefile" && filepath.Ext(path) != ".go" {
+				return err
+			}
+			text, err := os.ReadFile(path)
+			for _, entry := range citation.FindAllString(string(text), -1) {
+				if _, err := os.Stat(entry); err != nil {
+					t.Errorf("%s: %v", path, err)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
 	}
 }
