@@ -51,6 +51,7 @@ type link struct {
 	// After a setback it is away, and then gets its calls back over a ramp.
 	away                 bool
 	awayAt, backAt, ramp time.Duration
+	forgiven             bool // its ramp lasts only as long as it was away
 
 	kept   fifo[*Call]   // the answers taken from it, oldest first
 	owedAt time.Duration // when it was last told of an abandoned try
@@ -126,6 +127,9 @@ func (m *Machine) watch(l *link, fading float64) {
 				late, by = late+1, by+due-t.Sent
 			}
 		}
+		if left := -m.silence(conn); left > 0 { // calls move at that moment, and not a tick later
+			m.due = min(m.due, m.now+min(left, idleTick))
+		}
 		open, heard, silent = open+conn.open, max(heard, conn.heardOrIdle()), silent || m.silence(conn) >= 0
 	}
 	if late > 0 && float64(4*late) > max(float64(open), m.calls*l.cost.Seconds()) {
@@ -167,6 +171,7 @@ func (m *Machine) tally(l *link, t *Try, late bool) {
 	if l.late++; l.late > tolerated*l.answers {
 		l.setAway(true, m.now)
 		l.setAway(false, m.now)
+		l.forgiven = false
 	}
 }
 
@@ -230,9 +235,18 @@ func (l *link) setAway(away bool, now time.Duration) {
 		l.backAt, l.ramp = now, max(l.ramp, min(now-l.awayAt, restock))
 		l.answers, l.late = 0, 0
 	case now-l.backAt < 2*l.ramp:
-		l.awayAt, l.ramp = now, min(2*l.ramp, maxRamp)
+		l.awayAt, l.ramp, l.forgiven = now, min(2*l.ramp, maxRamp), false
 	default:
-		l.awayAt, l.ramp = now, minRamp
+		l.awayAt, l.ramp, l.forgiven = now, minRamp, true
 	}
 	l.away = away
+}
+
+// comeback is how far a link has come in getting its calls back. From 1 it has them all.
+func (l *link) comeback(now time.Duration) float64 {
+	ramp := l.ramp
+	if l.forgiven {
+		ramp = min(ramp, l.backAt-l.awayAt)
+	}
+	return float64(now-l.backAt) / float64(max(ramp, 1))
 }

@@ -72,6 +72,8 @@ type Machine struct {
 
 	// How many further tries, and how many hand-overs, may be sent.
 	budget, handOverBudget float64
+	// mostHandOvers is the most that have waited since none did. It sets their pace.
+	mostHandOvers int
 
 	turn int // among the standbys that share the calls
 }

@@ -23,7 +23,7 @@ func (m *Machine) next(c *Call) *link {
 
 // pick returns the best link outside a list, or nil if none is connected.
 func (m *Machine) pick(except []*link) *link {
-	if home := m.links[0]; home.grade == Sound && m.now-home.backAt >= home.ramp && !slices.Contains(except, home) {
+	if home := m.links[0]; home.grade == Sound && home.comeback(m.now) >= 1 && !slices.Contains(except, home) {
 		return home
 	}
 	var room [2 * busyLinks]*link
@@ -66,7 +66,7 @@ func (m *Machine) isBack(l *link) bool {
 	if l.away {
 		return false
 	}
-	part := float64(m.now-l.backAt) / float64(max(l.ramp, 1))
+	part := l.comeback(m.now)
 	return part >= 1 || m.random.Float64() < part*part
 }
 

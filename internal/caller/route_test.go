@@ -58,7 +58,7 @@ func TestAFaultAtHomeMakesFewCallsLate(t *testing.T) {
 func TestCallsStayWhereTheyAreInTime(t *testing.T) {
 	for name, change := range map[string]func(w *model){
 		"nothing happens": func(*model) {},
-		"a few are slow":  func(w *model) { w.places[0].signs = func(t *Try) bool { return t.Ref%100 != 0 } },
+		"a few hang":      func(w *model) { w.places[0].signs = func(t *Try) bool { return t.Ref%100 != 0 } },
 		"another is a little quicker": func(w *model) {
 			w.places[1].takes, w.places[1].news.Expected = 10*ms, 10*ms
 		},
@@ -93,32 +93,112 @@ func TestAnOverloadIsNotDoubled(t *testing.T) {
 	}
 }
 
+// The first coordinator sends nothing but a heartbeat in each period.
 func TestWhenALoneCallMoves(t *testing.T) {
 	for name, c := range map[string]struct {
-		roundTrip time.Duration
-		fault     func(*place)
-		from, to  time.Duration
+		failover, slack, trip, latency, heartbeat time.Duration
+		from, to                                  time.Duration
+		grade                                     Grade
 	}{
-		"silent":             {2 * ms, func(p *place) { p.dead = true }, 70 * ms, 100 * ms},
-		"silent and far":     {70 * ms, func(p *place) { p.dead = true }, 140 * ms, 170 * ms},
-		"silent and crowded": {2 * ms, func(p *place) { p.dead = true }, 570 * ms, 600 * ms},
-		"signs nothing":      {2 * ms, func(p *place) { p.signs = func(*Try) bool { return false } }, 300 * ms, 330 * ms},
-		"has been slow":      {2 * ms, func(p *place) { p.signs = func(*Try) bool { return false } }, 800 * ms, 840 * ms},
+		"silent":                    {100 * ms, 0, 2 * ms, 0, never, 102 * ms, 102 * ms, Silent},
+		"silent and far":            {100 * ms, 0, 70 * ms, 0, never, 170 * ms, 170 * ms, Silent},
+		"silent and crowded":        {100 * ms, 500 * ms, 2 * ms, 0, never, 602 * ms, 602 * ms, Silent},
+		"signs nothing":             {100 * ms, 0, 2 * ms, 0, 40 * ms, 300 * ms, 330 * ms, Failing},
+		"signs nothing, and is far": {100 * ms, 0, 70 * ms, 0, 140 * ms, 300 * ms, 330 * ms, Failing},
+		"has been slow before":      {100 * ms, 0, 2 * ms, 400 * ms, 40 * ms, 800 * ms, 840 * ms, Failing},
+		"silent, by default":        {70 * ms, 0, 2 * ms, 0, never, 72 * ms, 72 * ms, Silent},
+		"signs nothing, by default": {70 * ms, 0, 2 * ms, 0, 45 * ms, 300 * ms, 330 * ms, Failing},
 	} {
-		w := newModel(1, c.roundTrip, c.roundTrip)
-		if name == "silent and crowded" {
-			w.places[0].news.Slack = 500 * ms
+		w := newModel(1, c.trip, c.trip)
+		home, standby := w.places[0], w.places[1]
+		w.cfg.Failover, home.news.Slack = c.failover, c.slack
+		w.run(time.Second, 0)
+		if c.latency > 0 { // a quiet caller learns it from one answer, while it has nowhere else to go
+			home.takes, standby.news.Ready, standby.news.Expected = c.latency-c.trip, false, c.latency
+			w.batch(standby.conns[0], func() {})
+			w.begin(Sign, time.Minute)
+			w.run(c.latency+ms, 0)
+			standby.news.Ready = true
+			w.Heard(w.time, standby.conns[0], standby.news)
 		}
-		for _, p := range w.places {
-			if name == "has been slow" {
-				p.news.Expected = 400 * ms
+		home.dead = true
+		e := w.begin(Sign, time.Minute)
+		for at := c.heartbeat; at < time.Second; at += c.heartbeat {
+			w.after(at, func() { w.Heard(w.time, home.conns[0], home.news) })
+		}
+		for e.latest.Number == 1 && w.time < time.Minute {
+			w.run(ms, 0)
+		}
+		if waited := e.latest.Sent - e.began; e.first.Conn.Link != 0 || waited < c.from || waited > c.to || w.links[0].grade != c.grade {
+			t.Errorf("%s: it left link %d after %v, with grade %d", name, e.first.Conn.Link, waited, w.links[0].grade)
+		}
+	}
+}
+
+// The first coordinator gets a call in each millisecond, and signs each after 50.
+func TestOnlyTheBulkOfItsAnswersCountsAgainstACoordinator(t *testing.T) {
+	const latency = 50 * ms
+	for name, c := range map[string]struct {
+		signs         func(*Try) bool // once the fault has begun
+		want, refusal Grade
+	}{
+		"a few are slow":          {func(t *Try) bool { return t.Ref%20 != 0 }, Sound, Sound},
+		"only repeats are signed": {func(t *Try) bool { return t.Ref%20 == 0 }, Slow, Failing},
+	} {
+		w := newModel(1, 2*ms, 2*ms)
+		home, l := w.places[0], w.links[0]
+		home.takes = latency - home.roundTrip
+		w.run(time.Second, 0)
+		w.run(10*latency, 1000)
+		home.signs = c.signs
+		if w.run(3*latency, 1000); l.grade != c.want || w.tries != len(w.calls) {
+			t.Errorf("%s: grade %d, and %d calls made %d tries", name, l.grade, len(w.calls), w.tries)
+		}
+		// Only a refusal from one that has fallen behind sends all calls elsewhere.
+		waiting := l.conns[0].tries.front()
+		w.Answered(waiting.Conn, waiting.Ref, Retry, errRefused)
+		if stays := w.pick(nil) == l; l.grade != c.refusal || stays != (c.refusal == Sound) {
+			t.Errorf("%s: grade %d after a refusal, and new calls stay: %v", name, l.grade, stays)
+		}
+	}
+}
+
+func TestCallsReturnToACoordinatorGradually(t *testing.T) {
+	for name, c := range map[string]struct {
+		as          Grade
+		away, back  time.Duration
+		least, most int // of 1,000 calls
+	}{
+		"just back":                 {Down, time.Minute, 0, 0, 100},
+		"half way":                  {Silent, time.Minute, restock / 2, 150, 600},
+		"at the end":                {Unready, time.Minute, restock, 1000, 1000},
+		"after a hiccup":            {Silent, 100 * ms, 100 * ms, 1000, 1000},
+		"opened for the first time": {Opening, time.Minute, 0, 1000, 1000},
+	} {
+		w := newModel(1, 2*ms, 2*ms)
+		w.run(time.Second, 0)
+		home := w.links[0]
+		judge := func(want Grade, lasting time.Duration) {
+			home.conns[0].opened, home.silent, home.news.Ready, home.err = want > Down, want == Silent, want != Unready, nil
+			if want == Down {
+				home.err = errReset
+			}
+			if w.regrade(); home.grade != want {
+				t.Fatalf("%s: grade %d, not %d", name, home.grade, want)
+			}
+			w.now += lasting
+		}
+		judge(c.as, c.away)
+		judge(Sound, c.back)
+		judge(Sound, 0)
+		calls := 0
+		for range 1000 {
+			if w.pick(nil) == home {
+				calls++
 			}
 		}
-		w.run(time.Second, 0)
-		c.fault(w.places[0])
-		e := w.begin(Sign, time.Minute)
-		if w.run(2*time.Second, 0); e.latest.Number != 2 || e.latest.Sent-e.began < c.from || e.latest.Sent-e.began > c.to {
-			t.Errorf("%s: try %d was sent after %v", name, e.latest.Number, e.latest.Sent-e.began)
+		if calls < c.least || calls > c.most {
+			t.Errorf("%s: it got %d calls of 1,000", name, calls)
 		}
 	}
 }

@@ -17,8 +17,9 @@ const (
 	// tolerated is the share of a coordinator's calls that may be late or refused. It is above
 	// the share of repeats, which can be slow through no fault of the coordinator.
 	tolerated = 0.03
-	// After a setback a coordinator gets its calls back over minRamp, and over twice as long
-	// after each relapse. After a long absence it takes restock, to lease nonces for the load.
+	// After a hiccup a coordinator gets its calls back over as long as it was away. After too many
+	// late calls that takes minRamp, and each relapse doubles it. After a long absence it takes
+	// restock, to lease nonces for the load.
 	minRamp, restock, maxRamp = 500 * time.Millisecond, 3 * time.Second, 8 * time.Second
 )
 
@@ -58,6 +59,7 @@ const (
 	// A caller saves up to minSavings tries and as many as it makes in savedFor, which is what a failure catches in flight.
 	minSavings, savedFor = 32, 400 * time.Millisecond
 	// The answers of a second are handed over in about handOverSpan, to leave room for the calls that moved.
+	// Seats wait only about twice as long before they let a repeat be told that its outcome is unknown.
 	handOverSpan = 4 * time.Second
 )
 

@@ -7,6 +7,17 @@ import "slices"
 type queue struct {
 	fifo[*Call]
 	running int // calls that hold a turn
+	swept   int // how many the last sweep left
+}
+
+// push adds a call. Those that were quit leave at the front, or in a sweep, since
+// one with a distant deadline may stay at the front throughout an outage.
+func (q *queue) push(c *Call) {
+	if q.swept = min(q.swept, q.len()); q.len() >= 2*q.swept+minRetries {
+		q.fifo = fifo[*Call]{items: slices.DeleteFunc(q.all(), func(c *Call) bool { return c.state != queued })}
+		q.swept = q.len()
+	}
+	q.fifo.push(c)
 }
 
 // waiting reports whether a call waits, which is then at the front.
@@ -21,8 +32,11 @@ func (q *queue) waiting() bool {
 func (m *Machine) earn(seconds float64) {
 	// A backlog may keep what it has earned, since that shows the cluster to be sound.
 	m.budget = min(m.budget+trickle*seconds, minSavings+max(m.calls*savedFor.Seconds(), float64(m.retries.len()/retryPer)))
+	if m.mostHandOvers = max(m.mostHandOvers, m.handOvers.len()); m.handOvers.len() == 0 {
+		m.mostHandOvers = 0
+	}
 	// The first few go at once. They are the newest, which alone are likely to be needed.
-	pace := minSavings + max(m.calls, float64(m.handOvers.len()))/handOverSpan.Seconds()
+	pace := minSavings + max(m.calls, float64(m.mostHandOvers))/handOverSpan.Seconds()
 	m.handOverBudget = min(m.handOverBudget+pace*seconds, minSavings+pace*savedFor.Seconds())
 }
 

@@ -1,32 +1,61 @@
 package caller
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-func TestRefusedCallsReturnInProportionAndInOrder(t *testing.T) {
+// Calls that were refused in the outage must also pay for their next tries.
+func TestABacklogOpensInProportionAndInOrder(t *testing.T) {
 	const herd = 8000
+	for _, refused := range []bool{false, true} {
+		w := newModel(1, 2*ms)
+		home := w.places[0]
+		home.news.Ready, home.refuses, home.dead = false, true, !refused
+		w.run(time.Second, 0)
+		since := w.ticked
+		for range herd {
+			w.begin(Sign, time.Minute)
+		}
+		w.run(time.Second, 0)
+		if home.dead = false; !refused {
+			for len(home.conns) == 1 || !w.links[0].connected() {
+				w.run(ms, 0)
+			}
+		}
+		if w.retries.running != probes {
+			t.Fatalf("refused %v: %d calls have a turn in an outage", refused, w.retries.running)
+		}
+		waiting, want := slices.Clone(w.retries.all()), (herd-probes)/retryPer-probes
+		if refused {
+			want = int(minSavings + earning*herd + trickle*(w.ticked-since).Seconds())
+		}
+		home.news.Ready, home.refuses = true, false
+		w.Heard(w.time, w.links[0].conns[0], home.news)
+		oldest := slices.IndexFunc(waiting, func(c *Call) bool { return c.state == queued })
+		if begun := w.retries.running - probes; begun != want || oldest != want {
+			t.Errorf("refused %v: %d began, not %d, and %d of them the oldest", refused, begun, want, oldest)
+		}
+		if w.run(3*time.Second, 0); w.active != 0 || w.retries.running != 0 || w.fresh.running != 0 || w.retries.len() != 0 {
+			t.Errorf("refused %v: %d calls are left, with %d turns", refused, w.active, w.retries.running+w.fresh.running)
+		}
+	}
+}
+
+// One call with a distant deadline is at the front of each queue throughout an outage.
+func TestCallsThatWereQuitDoNotPileUpBehindOneThatWaits(t *testing.T) {
 	w := newModel(1, 2*ms)
-	home := w.places[0]
-	home.news.Ready, home.refuses = false, true
-	w.run(time.Second, 0)
-	for range herd {
-		w.begin(Sign, time.Minute)
-	}
-	if w.run(time.Second, 0); w.retries.running != probes {
-		t.Fatalf("%d calls have a turn in an outage", w.retries.running)
-	}
-	home.news.Ready, home.refuses = true, false
-	next := w.retries.front()
-	for w.retries.running <= probes {
+	w.places[0].dead = true
+	w.begin(Sign, time.Hour)
+	w.begin(Stamp, time.Hour)
+	for range 30_000 {
+		w.begin(Sign, 500*ms)
+		w.begin(Stamp, 500*ms)
 		w.run(ms, 0)
 	}
-	if n := w.retries.running; n < herd/(retryPer+2) || n > herd/retryPer || next.state == queued {
-		t.Errorf("%d calls have a turn, and the oldest is in state %d", n, next.state)
-	}
-	if w.run(3*time.Second, 0); w.active != 0 || w.retries.running != 0 || w.fresh.running != 0 {
-		t.Errorf("%d calls are left, with %d turns", w.active, w.retries.running+w.fresh.running)
+	if held := w.fresh.len() + w.retries.len() + w.stampless.len(); held > 5*w.active {
+		t.Errorf("%d calls wait, and the queues hold %d", w.active, held)
 	}
 }
 
@@ -84,6 +113,17 @@ func TestTheLastSecondsAnswersAreHandedOver(t *testing.T) {
 				t.Fatalf("%s: an answer taken %v before was handed over: %v", name, age, w.handedOver[&e.Call])
 			}
 		}
+	}
+}
+
+// Seats await a hand-over for only some seconds.
+func TestHandOversKeepTheirPaceWhenTheCallsStop(t *testing.T) {
+	w := sites(1)
+	owed := w.links[0].kept.len()
+	w.places[0].dead = true
+	w.reset(w.places[0])
+	if w.run(handOverSpan+200*ms, 0); owed < rate*9/10 || len(w.handedOver) != owed {
+		t.Errorf("%d of %d answers were handed over", len(w.handedOver), owed)
 	}
 }
 
