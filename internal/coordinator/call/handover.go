@@ -8,12 +8,20 @@ const handOverJob = 64
 
 // handOver verifies and publishes a signature that a caller took from a coordinator which then failed (rule 12).
 func (t *Table) handOver(r *Request) {
+	t.dropLateHandOvers()
 	r.state, t.handed = asking, append(t.handed, r)
+}
+
+// dropLateHandOvers forgets those that ran out of time while they waited. Their callers send them again.
+func (t *Table) dropLateHandOvers() {
+	for len(t.handed) > 0 && t.handed[0].answered() {
+		t.handed[0], t.handed = nil, t.handed[1:]
+	}
 }
 
 // CheckHandOvers starts on those that wait, one job at a time.
 func (t *Table) CheckHandOvers() {
-	if t.checking || len(t.handed) == 0 {
+	if t.dropLateHandOvers(); t.checking || len(t.handed) == 0 {
 		return
 	}
 	n := min(len(t.handed), handOverJob)

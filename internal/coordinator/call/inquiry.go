@@ -57,6 +57,9 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers 
 	q := &inquiry{request: r, until: now, question: wire.Question{
 		Subject: r.subject(), Purpose: purpose, MessageHash: r.Call.MessageHash, Turn: r.ballot.Turn, Try: r.try, Wait: wait,
 	}}
+	if purpose == wire.Takeover { // so that no seat awaits a hand-over from this very call
+		q.question.Try = r.Call.Try
+	}
 	if r.state = asking; r.disputes && purpose == wire.Takeover {
 		q.question.Disputes, q.question.Message = true, r.Call.Message
 	}

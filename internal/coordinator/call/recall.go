@@ -1,6 +1,7 @@
 package call
 
 import (
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -175,6 +176,8 @@ func (t *Table) blocked(q *inquiry) (moved bool) {
 	switch why := t.obstacle(r, t.Standing(r.Stamp)); {
 	case why != nil && !q.last:
 		return false
+	case why == errSplit && q.rivalMaySign(t.Cluster.Threshold):
+		t.outlastRival(r)
 	case why != nil:
 		t.giveUp(q, why)
 	case q.with(wire.Held)|q.with(wire.Settled) != 0 || t.outwaited(r):
@@ -185,6 +188,22 @@ func (t *Table) blocked(q *inquiry) (moved bool) {
 		t.spendOn(r, 0)
 	}
 	return true
+}
+
+// rivalMaySign reports whether another message, whose spend has reached some seats, may be on its way to the rest.
+func (q *inquiry) rivalMaySign(threshold int) bool {
+	return q.with(wire.Conflict) != 0 && !q.rivalSigned() && (q.request.rivals|q.with(wire.Vacant)).Len() >= threshold
+}
+
+// outlastRival gives another message's spend the time to arrive, which makes this request a
+// conflict. After that a takeover binds the seats that are left, so that neither can be signed.
+func (t *Table) outlastRival(r *Request) {
+	if r.Age(t.Host.Now()) > timing.LongestHold {
+		t.takeOver(r)
+		return
+	}
+	r.askFirst, r.contested = true, true
+	t.Rest(r, timing.Poll)
 }
 
 // giveUp refuses a request for which every party was asked, and none gave a result.
@@ -205,6 +224,9 @@ func (t *Table) giveUp(q *inquiry, why *service.Refusal) {
 	case why == errSplit && q.with(wire.Conflict) != 0:
 		why = errInDoubt
 	}
+	if why.Code == service.OutcomeUnknown && r.Call.Op != service.Cancel && q.awaited() {
+		why = errAwaited
+	}
 	t.object(r, t.objection(r, why))
 }
 
@@ -216,4 +238,9 @@ func (q *inquiry) rivalSigned() bool {
 		}
 	}
 	return false
+}
+
+// awaited reports whether a seat says that a caller may yet hand the signature over.
+func (q *inquiry) awaited() bool {
+	return slices.ContainsFunc(q.findings[:], func(f *wire.Finding) bool { return f != nil && f.Awaited })
 }

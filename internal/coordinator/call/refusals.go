@@ -16,6 +16,7 @@ var (
 	errStampApart = refusal(service.Retry, "too few of the parties that know this ID's stamp are reachable")
 	errUnready    = refusal(service.Retry, "too few parties are ready to sign; `oncesig status` gives their reasons")
 	errSeatAway   = refusal(service.Retry, "an earlier try of this ID is unfinished, and a party that knows how it ended is unreachable")
+	errAwaited    = refusal(service.Retry, "an earlier call may hold this ID's signature, and has yet to hand it over")
 	errOverloaded = refusal(service.Retry, "the cluster is overloaded")
 	errDeadline   = refusal(service.Retry, "no answer could be had in time")
 	errCatchingUp = refusal(service.Retry, "a party is catching up on keys")

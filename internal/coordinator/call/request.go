@@ -90,6 +90,7 @@ func (r *Request) Fly(it *wire.Item) {
 	r.state = flying
 	r.ballot.Attempt++
 	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Message: r.Call.Message}
+	it.Offered = r.callerDecides()
 }
 
 // answered reports whether its caller has been told.

@@ -21,6 +21,9 @@ type Entry struct {
 	holder ident.Ballot
 	try    ident.Try // the holder's
 	kept   wire.Kept
+	// If that share's signature was offered to a caller: its call ID, and until when it may hand that over.
+	offeredTo    uint64
+	offeredUntil time.Duration
 	// Request is set once a share was released, so that its result can be verified and looked up.
 	Request *Request
 
@@ -131,7 +134,21 @@ func (f *flight) live(now time.Duration) bool { return now < f.batch.refereedUnt
 func (e *Entry) keep(b *bid, kept wire.Kept, it *wire.Item, row *check.Row) {
 	e.holder, e.try, e.kept = b.ballot, b.try, kept
 	e.orphan = orphan{listed: e.orphan.listed}
+	if e.offeredTo, e.offeredUntil = b.try.Call, 0; it.Offered {
+		e.offeredUntil = b.batch.admittedAt + lastHandOver
+	}
 	e.remember(&it.Subject, it.Message, row)
+}
+
+// lastHandOver allows a second each for a signature to be made, to be taken, and to outlast its
+// coordinator, four for the SDK to pace its hand-overs, and two for that failure to be noticed.
+const lastHandOver = 9 * time.Second
+
+// Awaits reports whether a call other than the asker's may yet hand over the name's signature.
+// It follows Peek or Seize, and no rule rests on it.
+func (s *Stamp) Awaits(name results.Name, asker ident.Try, now time.Duration) bool {
+	e := s.entries[name]
+	return e != nil && !e.settled && now < e.offeredUntil && (asker.Number == 0 || asker.Call != e.offeredTo)
 }
 
 func (e *Entry) remember(s *wire.Subject, message []byte, row *check.Row) {

@@ -47,6 +47,9 @@ func (b *Book) serve(in *inquiry) {
 		f, held := b.find(in, i)
 		q, name := &in.Questions[i], in.Rows[i].Name
 		query := results.Query{Stamp: q.Stamp, Name: name, Bare: q.Purpose != wire.Lookup}
+		if s := b.seat(q.Stamp); s != nil && in.Rows[i].Allowed {
+			f.Awaited = s.Awaits(name, q.Try, b.Host.Now())
+		}
 		switch f.Index = uint16(i); {
 		case held:
 		case f.Verdict != wire.Settled && f.Verdict != wire.Closed:

@@ -55,7 +55,8 @@ type Question struct {
 	Turn        Turn
 	Tag         ident.Tag
 	Approval    ident.Tag // the approver's, for a Recall or a Takeover, or zero (rule 28)
-	// Try is the asker's, for a Recall. A seat that would admit it over the holder says Vacant.
+	// Try is the asker's. A seat that would admit it over the holder answers a Recall with Vacant.
+	// A Takeover gains no hold by it.
 	Try ident.Try
 	// Wait lets a seat with the name under way hold the question, until that long after
 	// the seat last admitted a spend or a takeover of the name (rule 13).
@@ -144,6 +145,8 @@ type Finding struct {
 	// Unsigned, with Conflict, says that the seat has only been sent the other
 	// message. Other seats may then have signed this one.
 	Unsigned bool
+	// Awaited says that another call may have taken a signature, and may yet hand it over (rule 12).
+	Awaited bool
 }
 
 // Findings answers some of an Inquiry's questions, each once. A party that is not ready
@@ -174,6 +177,7 @@ func (f *Finding) fields(c *codec.Codec) {
 		c.Fixed(f.Kept.Share[:])
 	}
 	c.Bool(&f.Unsigned)
+	c.Bool(&f.Awaited)
 	stored := f.Result != nil
 	c.Bool(&stored)
 	if stored && c.Reading() {

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// outcome_unknown has its caller sign under a new ID. So it must not be said while a signature is on its way.
+
+// takenAndUnpublished leaves a signature with its caller alone: its coordinator and a member are dead.
+func (w *world) takenAndUnpublished(via *process) *call {
+	replies := tap[*wire.Shares](w)
+	taken := w.mustOffer(via, w.fresh(via), 1)
+	w.takeSilently(taken)
+	w.kill(via)
+	w.restart((*replies)[0].from)
+	w.settle()
+	return taken
+}
+
+// The member's death leaves a stamp of seven in doubt, and closes one of four.
+func TestARepeatIsToldToRetryWhileAHandOverMayCome(t *testing.T) {
+	for name, up := range map[string]ident.PartySet{"seven seats": set(1, 2, 3, 4, 5, 6, 7), "four seats": set(1, 2, 3, 4)} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, c2 := w.open()
+				w.heal(up)
+				w.settle()
+				taken := w.takenAndUnpublished(c1)
+				w.mustRefuse(c2, taken.request, service.Retry)
+				w.run(6 * time.Second)
+				w.mustRefuse(c2, taken.request, service.Retry)
+				w.await(w.handOver(c2, taken))
+				w.settle()
+				w.require(w.mustSign(c2, taken.request) == taken.Signature, "the repeat got another signature")
+			})
+		})
+	}
+}
+
+func TestAHandOverIsNotAwaitedForEver(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		r := w.takenAndUnpublished(c1).request
+		for range 8 { // takeovers must not put the end off
+			w.ask(c2, r)
+			w.run(time.Second)
+		}
+		w.mustRefuseWithin(400*ms, c2, r, service.OutcomeUnknown)
+	})
+}
+
+// A repeat's takeover has shut it out, and it knows that it took nothing.
+func TestTheOwnersNextTryAwaitsNoHandOver(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		replies, r := tap[*wire.Shares](w), w.fresh(c1)
+		w.mustOffer(c1, r, 1)
+		w.kill(c1)
+		w.restart((*replies)[0].from)
+		w.settle()
+		w.mustRefuse(c2, r, service.Retry)
+		next := w.sendTry(c2, r, try(2))
+		w.await(next)
+		w.require(next.Refusal != nil && next.Refusal.Code == service.OutcomeUnknown, "the next try got %v", next.Refusal)
+	})
+}
+
+// A changed message asks first, when the original has reached one of the four seats.
+func TestAChangedMessageIsNotInDoubtWhileTheOriginalIsOnItsWay(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"it arrives": 60 * ms, "it comes too late": 500 * ms} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, c2 := w.open()
+				w.heal(set(1, 2, 3, 4))
+				w.settle()
+				earlier := w.fresh(c1)
+				w.mustSign(c1, earlier)
+				w.mustSign(c2, earlier) // from now on it takes the other's IDs for repeats
+				w.run(25 * time.Second) // and no longer thinks that callers are fleeing an outage
+				earlier = w.fresh(c1)
+				w.mustSign(c1, earlier)
+				w.mustSign(c2, earlier)
+				r := w.fresh(c1)
+				changed := r
+				changed.message += " changed"
+				w.filter = func(pc parcel) bool {
+					if pc.kind != wire.TypeSpend || pc.from() != c1 || pc.to.owner.peer.Party == 1 {
+						return true
+					}
+					w.after(delay, pc.deliver)
+					return false
+				}
+				original := w.submit(c1, r)[0]
+				w.run(20 * ms)
+				rival := w.ask(c2, changed)
+				w.await(original)
+				w.filter = nil
+				w.settle()
+				signed, want := w.ask(c1, r).signed(), service.OutcomeUnknown
+				if signed {
+					want = service.Conflict
+				}
+				w.require(signed == (delay < 100*ms), "the original was signed: %v", signed)
+				w.require(rival.Refusal != nil && rival.Refusal.Code == want, "the changed message got %v", rival.Refusal)
+			})
+		})
+	}
+}
+
+// Each was told to retry, and has been sent again. To check them all would put off the ones that count.
+func TestHandOversThatRanOutOfTimeAreNotChecked(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		taken := w.mustOffer(c1, w.fresh(c1), 1)
+		w.takeSilently(taken)
+		w.kill(c1)
+		c2.slowness[host.Background] = 400 * ms
+		for range 100 {
+			for range 64 {
+				w.handOver(c2, taken)
+			}
+			w.run(20 * ms)
+		}
+		w.run(time.Second)
+		last := w.handOver(c2, taken)
+		w.await(last)
+		w.require(last.signed(), "a hand-over that came after the crowd got %v", last.Refusal)
+	})
+}
