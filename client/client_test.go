@@ -174,7 +174,9 @@ func TestStrangersAreToldAtOnce(t *testing.T) {
 func TestConcurrentCallsShareBatches(t *testing.T) {
 	cluster := apitest.NewCluster(t)
 	co, key := cluster.Start(t, 1), keyOf(cluster)
-	c := connect(t, gateway, co)
+	// With so long a Failover, no call tires of its first try.
+	c := must[*client.Client](t)(client.New(client.Config{Coordinators: []string{co.URL}, Access: gateway, Timeout: patience, Failover: patience}))
+	t.Cleanup(c.Close)
 	var calls sync.WaitGroup
 	for i := range 1000 {
 		calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), nil) })

@@ -40,15 +40,20 @@ func (c *cluster) exportAll(after ...string) (paths []string) {
 	return paths
 }
 
-// audit runs `audit verify`, and returns each kind and party of finding once, as "branched:1".
-func (c *cluster) audit(exports ...[]string) (findings []string) {
+// auditReport runs `audit verify`.
+func (c *cluster) auditReport(exports ...string) (report audit.Report) {
 	c.t.Helper()
-	out, failed := c.Run(slices.Concat([]string{"audit", "verify", "--json", "--manifest", c.ManifestPath()}, slices.Concat(exports...))...)
-	var report audit.Report
+	out, failed := c.Run(slices.Concat([]string{"audit", "verify", "--json", "--manifest", c.ManifestPath()}, exports)...)
 	if err := json.NewDecoder(strings.NewReader(out)).Decode(&report); err != nil || (failed != nil) != (len(report.Findings) > 0) {
 		c.t.Fatalf("audit verify: %v, %v\n%s", failed, err, out)
 	}
-	for _, f := range report.Findings {
+	return report
+}
+
+// audit returns each kind and party of finding once, as "branched:1".
+func (c *cluster) audit(exports ...[]string) (findings []string) {
+	c.t.Helper()
+	for _, f := range c.auditReport(slices.Concat(exports...)...).Findings {
 		findings = append(findings, fmt.Sprintf("%s:%d", f.Kind, f.Party))
 	}
 	slices.Sort(findings)
@@ -247,5 +252,17 @@ func TestAuditCatchesAFork(t *testing.T) {
 	c.Stop(append(c.Parties[:4:4], clone)...)
 	exports := c.exportAll()
 	c.expectFindings(c.audit(exports), "disowned-claim:1")
-	c.expectFindings(c.audit(exports, []string{c.export(clone)}), "branched:1")
+	late, want := c.export(clone), []string{"branched:1"}
+	if c.groupsIn(late) < c.groupsIn(exports[0]) { // the later export is also the shorter
+		want = append(want, "rolled-back:1")
+	}
+	c.expectFindings(c.audit(exports, []string{late}), want...)
+}
+
+// groupsIn is the length of the journal that one export shows.
+func (c *cluster) groupsIn(export string) int {
+	c.t.Helper()
+	report := c.auditReport(export)
+	i := slices.IndexFunc(report.Parties, func(p audit.Coverage) bool { return p.Exports > 0 })
+	return report.Parties[i].Groups
 }

@@ -88,7 +88,9 @@ func (c *cluster) burnedReserve(n *dev.Node) (burned int) {
 		if !strings.Contains(line, "reserve") {
 			continue
 		}
-		c.Must(json.Unmarshal([]byte(line), &entry))
+		if c.Must(json.Unmarshal([]byte(line), &entry)); entry.Msg == "held up" { // it names the function that a slow disk delayed
+			continue
+		}
 		if burned += entry.Burned + entry.Nonces; entry.Burned+entry.Nonces > 0 || entry.Level != "INFO" {
 			c.t.Errorf("%s lost part of its reserve: %s", n.Name, line)
 		}

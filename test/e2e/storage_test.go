@@ -75,7 +75,7 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 		c.Signal(syscall.SIGCONT, paused...)
 		c.settle()
 	}
-	check := func(when string) {
+	check := func(when string, lookup client.Code) {
 		t.Helper()
 		if again, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, large); err != nil || !bytes.Equal(again, signature) {
 			t.Errorf("%s, the first large request gives %x, %v", when, again, err)
@@ -83,14 +83,22 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 		if _, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, large[1:]); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("%s, another message under its ID gives %v", when, err)
 		}
-		if _, err := c.api.Lookup(t.Context(), id); !errors.Is(err, client.ErrMessageDropped) {
-			t.Errorf("%s, its lookup gives %v", when, err)
-		}
+		c.Await(func() error {
+			_, err := c.api.Lookup(t.Context(), id)
+			if errors.Is(err, lookup) {
+				return nil
+			}
+			wrong := fmt.Errorf("%s, its lookup gives %w", when, err)
+			if !errors.Is(err, client.ErrMessageNeeded) { // which a party that answers late may cause
+				t.Fatal(wrong)
+			}
+			return wrong
+		})
 		if c.retried([]reply{small}) != 1 {
 			t.Errorf("%s, the small request has lost its signature", when)
 		}
 	}
-	check("while its stamp is open")
+	check("while its stamp is open", client.ErrMessageDropped)
 	if found, err := c.api.Lookup(t.Context(), small.RequestID); err != nil || string(found.Message) != "hello" {
 		t.Errorf("the small request's lookup gives %+v, %v", found, err)
 	}
@@ -99,7 +107,10 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 	c.Start(c.Parties[3:]...)
 	c.AwaitReady(c.Parties[3:]...)
 	c.signs(c.Keys[0])
-	check("after a restart, with three down")
+	check("after a restart, with three down", client.ErrMessageNeeded) // one of those might have the message
+	c.Start(c.Parties[:3]...)
+	c.settle()
+	check("after a restart", client.ErrMessageDropped)
 }
 
 func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
