@@ -37,3 +37,11 @@ We considered a flag that would let five of the seven say "settled" without read
 - We expected `TestADelayedSpendMeetsATakenSeat` to go through a takeover as before. With three members held and four seats free, the second call now simply spends on the free four. That is safe, and the test has both forms.
 - A spend that is encoded once was first a wrapper type. The hostile coordinator and the simulator's spies switch on a message's type, so twelve scenarios went blind. They failed because each demands that its attack was really made.
 - We thought that hand-overs and orphans were rare paths whose cost did not matter. [recovery-load.md](recovery-load.md) says how wrong that was.
+
+## Two answers of `outcome_unknown` that came too soon
+
+A passing run of `example-machines` had twenty tries of repeats that got `outcome_unknown`, between 20 and 52 s. That answer has its caller sign under a new ID, so we looked for ways in which the old ID could still have a signature. There were two.
+
+**A changed message met its original at some of the seats.** Under a stamp of four seats, one seat that knows another message leaves no lane. The coordinator called that doubt, while the original's spend was still on its way to the other three. The times point to this cause, since stamps had four seats then and no coordinator had just died. The run kept no record that would prove it. Now the coordinator asks again for 300 ms, and then takes the name over, after which neither message can be signed. Answering `retry` was the other choice, but it never ends if the original's coordinator has died. In `TestNoRaceLeavesASignedIDInDoubt`, 179 of 1,500 IDs were called unknown and 151 of those were signed. Now 33 are, and none is signed.
+
+**A repeat came before the hand-over.** The coordinator and a member had died, and the SDK held the signature. Now a spend says whether its signature is offered to a caller, and the seats then have other calls told `retry` for 9 s. Our first choice was 35 s, which outlasts the SDK's last offer. It broke the simulator's demand for a final answer within 10 s of the faults' end. So the SDK's pace changed instead: it used to slow as the queue drained, and had sent only three quarters after 4.2 s if its calls had stopped. A hand-over that is held up for over 9 s is still stored, but a repeat may by then have been told `outcome_unknown`.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -131,5 +132,43 @@ func TestHandOversThatRanOutOfTimeAreNotChecked(t *testing.T) {
 		last := w.handOver(c2, taken)
 		w.await(last)
 		w.require(last.signed(), "a hand-over that came after the crowd got %v", last.Refusal)
+	})
+}
+
+// A site is down, so stamps have four seats. Repeats race their first calls from another site, some with another message.
+func TestNoRaceLeavesASignedIDInDoubt(t *testing.T) {
+	overSeeds(t, 10, func(t *testing.T, w *world) {
+		w.size(64, 8)
+		w.boot(maxCoordinators)
+		w.fill()
+		w.heal(set(4, 5, 6, 7))
+		w.filter = w.acrossSites
+		w.run(25 * time.Second)
+		sdks := []*sdk{w.newSDK(2, 3), w.newSDK(3, 2)}
+		w.run(time.Second)
+		var races [][2]*errand
+		for i := range 150 {
+			r, ok := sdks[i%2].newRequest()
+			w.require(ok, "an SDK has no stamp")
+			first := sdks[i%2].sign(r, 2*time.Second)
+			if w.run(w.upTo(60 * ms)); w.chance(0.3) {
+				r.message += " changed"
+			}
+			races = append(races, [2]*errand{first, sdks[1-i%2].sign(r, 2*time.Second)})
+		}
+		unknown := func(e *errand) bool {
+			no, _ := errors.AsType[*service.Refusal](e.err)
+			return no != nil && no.Code == service.OutcomeUnknown
+		}
+		doubtful, signed := 0, 0
+		for _, race := range races {
+			if w.awaitErrands(race[:]...); unknown(race[0]) || unknown(race[1]) {
+				if doubtful++; w.ask(w.coordinators()[0], race[0].request).signed() || w.ask(w.coordinators()[0], race[1].request).signed() {
+					signed++
+				}
+			}
+		}
+		t.Logf("%d IDs were called unknown, and %d of them were signed", doubtful, signed)
+		w.require(signed == 0, "a signed ID was called unknown")
 	})
 }
