@@ -312,6 +312,27 @@ func TestShutdownAnswersWhatIsUnderWay(t *testing.T) {
 	}
 }
 
+func TestAStreamOfManySmallBatchesIsToldWhenToSend(t *testing.T) {
+	r := newRig(t)
+	r.Period.Store(int64(10 * time.Millisecond))
+	stream := r.open()
+	var got *pb.AnswerBatch
+	for i := range uint64(40) {
+		batch := r.batch(1)
+		batch.SentMicros = 70_000 + 2000*i
+		r.send(stream, batch)
+		for got = r.next(stream); len(got.Answers) == 0; {
+			got = r.next(stream)
+		}
+		if i == 0 && got.PeriodMicros != 0 {
+			t.Error("one small batch was given a pace")
+		}
+	}
+	if got.PeriodMicros != 10_000 {
+		t.Errorf("the period is %d", got.PeriodMicros)
+	}
+}
+
 func TestAnswersSayWhenToSend(t *testing.T) {
 	r := newRig(t)
 	r.Period.Store(int64(10 * time.Millisecond))

@@ -27,8 +27,6 @@ const (
 	// burst is how long a full stream holds its client back. A longer crowd is
 	// an overload, whose calls would wait unseen and unbounded on the client's side.
 	burst = 100 * time.Millisecond
-	// hurryAt is the size of a batch that is worth waking for.
-	hurryAt = 8
 	// refusedCost is what a call that found no room holds until it has been told so.
 	refusedCost = 128
 	// takeWait is how long after a try's signature a stopping stream listens for word that it was taken.
@@ -74,7 +72,6 @@ type stream struct {
 	heartbeat bool // the client wants them
 	awaited   bool // one is planned
 	due       bool // a batch is, even with nothing to say
-	hurried   bool
 	hints     bool      // the client wants them
 	offered   time.Time // when a try was last sent a signature
 
@@ -300,28 +297,6 @@ func isPing(batch *pb.CallBatch) bool { return len(batch.Calls) == 0 && !batch.C
 
 func errRevoked() *refusal.Refusal {
 	return refusal.Unauthenticated("the bearer token has been replaced")
-}
-
-// pace is when a client does best to send, in microseconds on its own clock.
-type pace struct {
-	due    uint64
-	period uint32
-}
-
-// timed works out the pace from a batch that has just been submitted. The time
-// that the batch took to get here is thus allowed for, with no common clock.
-func (s *stream) timed(sent uint64, calls int) {
-	if !s.hurried {
-		if calls < hurryAt {
-			return // its batches are read at the server's pace, not at their own
-		}
-		s.pass.Hurry()
-		s.hurried = true
-	}
-	if sent != 0 {
-		next, period := s.api.signer.Pace()
-		s.pace = pace{due: sent + uint64(next.Microseconds()), period: uint32(period.Microseconds())}
-	}
 }
 
 // lookupWeight stands in for the message that a lookup may bring back.
