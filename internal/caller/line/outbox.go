@@ -151,15 +151,19 @@ func (s *Stream) linger(sent time.Time, timer *time.Timer) time.Time {
 		}
 		return time.Now()
 	}
-	if slot, ok := s.pace.slot(time.Now(), sent); ok {
-		timer.Reset(time.Until(slot))
-		select {
-		case <-timer.C:
-			return slot
-		case <-s.full:
-		}
+	slot, paced := s.pace.slot(time.Now(), sent)
+	if !paced {
+		slot = sent.Add(s.pace.least(s.cfg.Linger))
 	}
-	time.Sleep(s.cfg.Linger - time.Since(sent))
+	timer.Reset(time.Until(slot))
+	select {
+	case <-timer.C:
+		if paced {
+			return slot
+		}
+	case <-s.full:
+		time.Sleep(s.cfg.Linger - time.Since(sent))
+	}
 	return time.Now()
 }
 

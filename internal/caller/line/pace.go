@@ -74,4 +74,15 @@ func (p *pacer) slot(now, sent time.Time) (time.Time, bool) {
 	return now.Add(modulo(p.due-margin-now.Sub(p.start), p.period)), true
 }
 
+// least is the time to leave between batches that have no slot. Slots are lost when the coordinator
+// is short of cores, which is the worst time to send it many more messages.
+func (p *pacer) least(linger time.Duration) time.Duration {
+	if p == nil {
+		return linger
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(linger, p.period/2)
+}
+
 func modulo(d, period time.Duration) time.Duration { return (d%period + period) % period }
