@@ -16,7 +16,7 @@ second after the fault. `BenchmarkBalancer` in `test/interop` runs the shipped c
 The first guess was that a step in load made the crowd of handshakes. The pool's limit was probably the root of both failures, and the plain checks were
 not measured apart from it. They stay, since a failover makes such a crowd too. The admin listener would have served for checks, but it is on loopback only.
 
-## What it gives
+## The first runs
 
 Each row is one run at 2,000 calls a second, on one 32-core machine that was busy with other work (load average 70 to 140). Figures are the share of first tries signed within 250 ms.
 
@@ -30,4 +30,25 @@ Each row is one run at 2,000 calls a second, on one 32-core machine that was bus
 | Freezes | 9,500 | 35.9% | 18.0% | 0.3% | 9,824 |
 
 The last two runs missed, and were already missing before their faults. They ran at the same time, as the load average rose to 143, so they cannot tell a starved machine from a collapse that
-the configuration feeds. Their callers saw connections closed with no reply. The aim is therefore not yet shown for a killed gateway, for 10,000 connections, or on separate machines.
+the configuration feeds. Their callers saw connections closed with no reply.
+
+## The collapse was the configuration's
+
+With half the machine idle, the full size (9,500 connections, 10,000 a second) still signed only 5.6% in time before any fault, and none after. HAProxy's four threads were full, two thirds
+of it in libcrypto, and the machine saw 1,200 to 2,800 new connections a second for as long as the load lasted. The step in load had delayed calls, each delayed call asked for a connection of its own, and `maxconn 2000` allowed
+6,000 handshakes at once. Those take longer than the timeouts, so we infer that they were given up and begun again. With `maxconn 400` there are 1,200 handshakes, once, and HAProxy then needs 1.6 cores.
+
+HTTP/2 to the gateways would need almost no handshakes, but the port keeps HTTP/2 for gRPC ([front-door.md](front-door.md)). HAProxy 2.6 cannot open connections ahead of need.
+
+| `maxconn 400`: in time from a second after the fault | Shared machine | Quiet machine |
+|---|---|---|
+| Is killed | 100%, twice | 100% |
+| Is stopped | 100% | 100% |
+| Freezes | **57.0%**, and 9,192 unsigned, as the load average rose to 76 | 99.97% |
+| Replies late | **94.0%**, beside two builds | 100% |
+| Limps | 100% | 100% |
+
+Nothing was changed between the two columns. In the run at 57%, both other gateways failed their checks too, and HAProxy answered `retry` itself.
+
+**The 10 s around a fault still miss**, at 81 to 86% on the quiet machine. That window begins with the step from nothing, and 1.4 to 1.9 s of calls are late while the connections open.
+Its second half, which holds the fault, was 99.5 to 100% in time. Separate machines have not been tried.
