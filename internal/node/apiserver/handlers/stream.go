@@ -68,10 +68,10 @@ type stream struct {
 	owedBytes int
 	told      news
 	pace      pace
-	slack     int  // ticks, as the last batch said
-	heartbeat bool // the client wants them
-	awaited   bool // one is planned
-	due       bool // a batch is, even with nothing to say
+	slack     int       // ticks, as the last batch said
+	heartbeat bool      // the client wants them
+	awaited   bool      // one is planned
+	due       bool      // a batch is, even with nothing to say
 	hints     bool      // the client wants them
 	offered   time.Time // when a try was last sent a signature
 
