@@ -34,6 +34,7 @@ We did not ask the kernel for BBR. That needs a privilege on most machines, and 
 | The rate of delivered groups shows whether a cut helped | Behind a short buffer a full path passed for a lossy one, and lost 21% | Packets are counted, a queue rules it out, and a sender that keeps its window full loses the allowance |
 | The allowance can end and leave its measure of usual loss | The link then ignored 3% of loss, and left TCP 11% of the path, not 46% | Both end together |
 | A probe 40 ms late is on time | In one room, TCP at 15% loss passed for sound | 10 ms, or half the round trip |
+| A probe is late if it is well behind the quickest | On a starved machine both ways missed nearly all, so a link stayed on TCP though UDP carried 40 of 40 sooner, and on UDP that lost half | It is compared with the time in which nine in ten came back on the quicker way |
 | Late packets in pipes should shrink the window | p99 58 ms at 0.1% loss, and 17 s at 1% | Only a long queue does |
 
 ## In the cluster

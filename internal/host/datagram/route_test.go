@@ -39,6 +39,20 @@ func TestLossyUDPIsLeftForSoundTCP(t *testing.T) {
 	})
 }
 
+func TestJitterOnBothWaysHidesNoVerdict(t *testing.T) {
+	overSeeds(t, func(t *testing.T, a, b *end) {
+		a.every(130*ms, time.Minute, func() { b.freeze(time.Duration(60+a.rand.IntN(60)) * ms) }) // as when it is short of cores
+		a.road.loss, b.road.loss = 0.3, 0.3
+		if converse(a, b, 10*time.Second); a.Carrying() || b.Carrying() {
+			t.Error("it stayed on lossy UDP")
+		}
+		a.road.loss, b.road.loss = 0, 0
+		if a.run(maxTrialPause + 5*time.Second); !a.Carrying() || !b.Carrying() {
+			t.Error("it did not return to UDP")
+		}
+	})
+}
+
 func TestHeavyLossOfAllPacketsIsCoveredByParity(t *testing.T) {
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.road.loss, b.road.loss, a.tlsLoss, b.tlsLoss = 0.15, 0.15, 0.15, 0.15

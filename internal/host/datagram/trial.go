@@ -82,17 +82,25 @@ func (t *trial) udpIsDead(gainedAt time.Duration) bool {
 	return n >= deadProbes && t.sentAt[n-deadProbes] > max(t.echoed, gainedAt)
 }
 
-// better is the way to take after a whole trial. A probe is missed if it came much later than the quickest.
+// nineInTen is the time within which nine in ten of some round trips ended.
+func nineInTen(trips []time.Duration) time.Duration {
+	if len(trips) == 0 {
+		return Never
+	}
+	return slices.Sorted(slices.Values(trips))[(len(trips)-1)*9/10]
+}
+
+// better is the way to take after a whole trial. A probe is missed if it came much later than is
+// usual on the quicker way. Against the one quickest probe, jitter would have both ways miss nearly all.
 func (t *trial) better(current way) way {
-	all := slices.Concat(t.udp, t.tcp)
-	if len(all) == 0 {
+	usual := min(nineInTen(t.udp), nineInTen(t.tcp))
+	if usual == Never {
 		return current
 	}
-	quickest := slices.Min(all)
 	missed := func(trips []time.Duration) int {
 		n := trialProbes
 		for _, trip := range trips {
-			if trip <= quickest+max(quickest/2, probeGap/2) {
+			if trip <= usual+max(usual/2, probeGap/2) {
 				n--
 			}
 		}
