@@ -42,6 +42,8 @@ We considered a flag that would let five of the seven say "settled" without read
 
 A passing run of `example-machines` had twenty tries of repeats that got `outcome_unknown`, between 20 and 52 s. That answer has its caller sign under a new ID, so we looked for ways in which the old ID could still have a signature. There were two.
 
-**A changed message met its original at some of the seats.** Under a stamp of four seats, one seat that knows another message leaves no lane. The coordinator called that doubt, while the original's spend was still on its way to the other three. The times point to this cause, since stamps had four seats then and no coordinator had just died. The run kept no record that would prove it. Now the coordinator asks again for 300 ms, and then takes the name over, after which neither message can be signed. Answering `retry` was the other choice, but it never ends if the original's coordinator has died. In `TestNoRaceLeavesASignedIDInDoubt`, 179 of 1,500 IDs were called unknown and 151 of those were signed. Now 33 are, and none is signed.
+**A changed message met its original at some of the seats.** Under a stamp of four seats, one seat that knows another message leaves no lane. The coordinator called that doubt, while the original's spend was still on its way to the other three. Now the coordinator asks again for 300 ms, and then takes the name over, after which neither message can be signed. Answering `retry` was the other choice, but it never ends if the original's coordinator has died. In `TestNoRaceLeavesASignedIDInDoubt`, 179 of 1,500 IDs were called unknown and 151 of those were signed. Now 33 are, and none is signed.
 
 **A repeat came before the hand-over.** The coordinator and a member had died, and the SDK held the signature. Now a spend says whether its signature is offered to a caller, and the seats then have other calls told `retry` for 9 s. Our first choice was 35 s, which outlasts the SDK's last offer. It broke the simulator's demand for a final answer within 10 s of the faults' end. So the SDK's pace changed instead: it used to slow as the queue drained, and had sent only three quarters after 4.2 s if its calls had stopped. A hand-over that is held up for over 9 s is still stored, but a repeat may by then have been told `outcome_unknown`.
+
+We guessed that the twenty were of these two kinds, and they likely were not. We ran that workload's first 30 s three times before the change and three times after, and printed each ID that was called unknown. There were 7 to 8 a run before and 8 to 9 after. Every one had been sent with two messages, and no caller got a signature for it. That fits two spends that split a stamp's four seats, for which the answer is true. The worst 10 s were 99.72 to 99.94% in time before, and 99.75 to 99.85% after.
