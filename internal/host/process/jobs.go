@@ -48,6 +48,8 @@ type worker struct {
 
 // SetCores bounds the jobs that compute at once. It is for before the first step.
 func (p *Process) SetCores(cores int) {
+	p.mu.Lock() // the loop runs already
+	defer p.mu.Unlock()
 	j := &p.jobs
 	j.cores = cores
 	j.queues[host.Sign].limit, j.queues[host.Brief].limit = cores, cores
