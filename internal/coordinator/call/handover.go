@@ -40,6 +40,11 @@ func (t *Table) CheckHandOvers() {
 		for i, h := range results {
 			if good[i] {
 				t.announce(h.request, h.signature)
+			}
+		}
+		t.sendNews(t.Host.Now()) // first, since a caller forgets its signature on the answer
+		for i, h := range results {
+			if good[i] {
 				t.succeed(h.request, h.signature)
 			} else {
 				t.refuse(h.request, errBadHandOver)

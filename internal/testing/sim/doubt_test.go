@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,25 @@ func TestARepeatIsToldToRetryWhileAHandOverMayCome(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its caller forgets the signature on that answer. A busy coordinator holds other news back for a few batches.
+func TestAHandOverIsPublishedBeforeItIsAnswered(t *testing.T) {
+	overSeeds(t, 10, func(t *testing.T, w *world) {
+		c1, c2 := w.open()
+		taken := w.takenAndUnpublished(c1)
+		for range 300 {
+			w.submit(c2, w.fresh(c2))
+			w.run(ms)
+		}
+		news := tap[*wire.Publish](w)
+		handed := w.handOver(c2, taken)
+		w.await(handed)
+		told := slices.ContainsFunc(*news, func(p sighting[*wire.Publish]) bool {
+			return slices.ContainsFunc(p.m.Outcomes, func(o wire.Outcome) bool { return o.Signature == taken.Signature })
+		})
+		w.require(handed.signed() && told, "the hand-over got %v, and the parties had been told: %v", handed.Refusal, told)
+	})
 }
 
 func TestAHandOverIsNotAwaitedForEver(t *testing.T) {
