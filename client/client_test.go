@@ -174,16 +174,15 @@ func TestStrangersAreToldAtOnce(t *testing.T) {
 func TestConcurrentCallsShareBatches(t *testing.T) {
 	cluster := apitest.NewCluster(t)
 	co, key := cluster.Start(t, 1), keyOf(cluster)
-	// With so long a Failover, no call tires of its first try.
-	c := must[*client.Client](t)(client.New(client.Config{Coordinators: []string{co.URL}, Access: gateway, Timeout: patience, Failover: patience}))
-	t.Cleanup(c.Close)
+	c, began := connect(t, gateway, co), time.Now()
 	var calls sync.WaitGroup
 	for i := range 1000 {
 		calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), nil) })
 	}
 	calls.Wait()
-	if calls, batches := co.Calls.Load(), co.Batches.Load(); calls != 1000 || batches > calls/2 {
-		t.Errorf("%d calls came in %d batches", calls, batches)
+	took := time.Since(began) // a call that has waited for over a second may be sent again
+	if calls, batches := co.Calls.Load(), co.Batches.Load(); calls < 1000 || calls > 1000 && took < time.Second || batches > 500 {
+		t.Errorf("%d calls came in %d batches within %v", calls, batches, took)
 	}
 }
 

@@ -1,7 +1,68 @@
+# The measurements of 0.3.0
+
+The last change to the product is b871534. Every row is one run unless it lists several, and all runs are here, whatever they gave. [Those of 0.2.0](#the-measurements-of-020) follow.
+
+## Failures on seven machines
+
+Four cores each, 1,500-byte packets, 0.1% loss, CUBIC, 30,000 a second through the SDK. V was 67 to 80 µs, and the network's tunnels took 0.6 to 1.5 of each machine's cores. "Many" is the harness's default of some dozens of SDK clients, and "few" is one for each gateway. The figure is the share of first tries in time, in the worst sliding 10 s.
+
+| Machines | Fault | Clients | f6f2fef | New |
+|---|---|---|---|---|
+| First set | One machine is 150 ms slow | Many | 83.4% | 99.88% |
+| | One loses 15% of its packets | Many | | 99.68%; 115 answers took over a second |
+| | Three are cut off | Many | 11.7% | 0.9% at first, then 98.3% and 99.6% ([why](recovery-load.md)); later 42% and 56% |
+| | The same | Few | | 99.68% and 99.78% |
+| | UDP is shut on three, and later loses 30% | Many | | 63%, 76%, then 78.9% |
+| Second set | Three lose power and return, twice (f713ad2) | Many | | **59.8%** |
+| | The same | Few | | **76.6%** |
+| | Three are killed, in a build that traces each batch | Few | | **94.2%** |
+| | Three freeze for 6 s, twice | Few | | **45.2%** at fad540b, then **95.7%** at b871534 |
+
+The second set's runs were meant to confirm the first's, and did not. We suspected the SDK's last changes, and built fad540b to compare. It was worse, so they stayed. With one run each, we cannot say that they are better either. In both long runs the refusals named the party on one machine, which used 3.0 cores where the others used 1.8 to 2.4 in one of them. With three machines gone there is no other lane, so the slowest survivor sets the pace.
+
+The 76.6% is of the seconds in which three machines came *back*. We did not find what that costs the survivors: the one attempt to profile it failed to restart the nodes. That run made three nonces for each share, since a power loss burns those in memory.
+
+In the 59.8% run, 1,010 of 2.1 million requests ended unsigned. They had been refused with `retry` in an overload, and when the harness sent them again after the load, restarts had closed their stamps. No run had an invalid signature, or two for one ID.
+
+We guessed wrongly that moving calls would settle these windows. It removed the wait for a dead coordinator's tries, and what is left is CPU: four cores, less the tunnels, barely carry a party's whole load and a quarter of the callers.
+
+## A cell's capacity
+
+Seven 4-core signers, three 8-core gateways, large packets, no loss, shared streams, AVX-512, V at 69 to 77 µs. The new build is fad540b to 52bb1b5. The two builds ran on the same machines, but not three times each.
+
+| Offered | f6f2fef: signed, worst 10 s, cost | New |
+|---|---|---|
+| 100,000/s, 30 s | | 99,593; 99.72%; 1.74 V |
+| 140,000/s, 40 s and 30 s | 139,581; 99.10%; 1.79 V | 139,535; 99.85%; 1.58 V |
+| 160,000/s, 60 s, four streams to a gateway; the same traced, 20 s | | 159,725; **98.57%**; 1.72 V. **97.74%** |
+| 180,000/s, 25 s and 60 s | 174,312; **91.16%**; 1.71 V | 178,222; **93.29%**; 1.65 V |
+| The same for 30 s, with four streams to a gateway, profiled | | 178,193; **97.01%**; 1.54 V |
+| 210,000/s, 60 s | | 205,518; **88.23%**; 1.50 V |
+| 120,000/s with three down, 40 s | | 119,125; **97.63%**; 1.47 V |
+| Rising to 480,000/s, traced | | 238,000 at most; 192,000 or more in every later second but one, which had 154,000; 2 of 18.8 million answers took over a second |
+
+So a signature costs 4 to 12% less, and **the cell holds about what it held**. The bar was 1.5 times. A signer alone became 40% faster ([names-by-batch.md](names-by-batch.md)), and it did not show here, for two reasons that the profile and the trace give.
+
+- **Hedges still come in bursts.** At 160,000 a second the signers were a third idle, yet one gateway hedged 117,000 requests in two runs and the others 7,000 and 13,000. It sent 1.3 to 1.4 Gbit/s through its tunnel. Its batches on every lane were abandoned in the same millisecond, some of them 144 ms old and nearly done. Their requests then took 300 ms. Waiting longer where a hedge cannot end in time is the next thing to try. It would slow a failover, so it needs the ten-seed table.
+- **Arithmetic is now over half of a signer.** Of the signers' CPU at 180,000 a second, 42% computed group commitments, 12% made nonces, 8% checked batches, 7% wrote results and 7% ran the step.
+
+Not run: 8-core and one-core signers, four cells, five minutes with full quotas, and BBR.
+
+## One machine, in turns
+
+10 s of the peak on shared streams, with AVX2 only, on a busy host.
+
+| | f6f2fef | b871534 |
+|---|---|---|
+| Cost | 2.96, 2.82, 3.67 V | 3.06, 2.92, 3.34 V |
+| p99 | 35, 35 ms; the third run failed, at 87.55% in time | 107, 37, 203 ms |
+| Seconds of CPU that the host withheld | 28, 4, 221 | 74, 30, 127 |
+
+**That is no gain at the peak.** With AVX-512 it cost 2.37 and 2.40 V, where 0.2.0's manual gave 2.43 to 2.58 ([gateway-cpu.md](gateway-cpu.md)).
+
 # The measurements of 0.2.0
 
-The last change to the product is b989a29. Not every figure in the manual is of that commit, so this page says which
-is. The latest runs come first. The figures of 0.1.0 are in that release's manual (1aa62fc).
+The last change to the product was b989a29. The latest runs come first. The figures of 0.1.0 are in that release's manual (1aa62fc).
 
 ## The latest runs, on seven machines
 

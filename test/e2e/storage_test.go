@@ -83,17 +83,9 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 		if _, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, large[1:]); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("%s, another message under its ID gives %v", when, err)
 		}
-		c.Await(func() error {
-			_, err := c.api.Lookup(t.Context(), id)
-			if errors.Is(err, lookup) {
-				return nil
-			}
-			wrong := fmt.Errorf("%s, its lookup gives %w", when, err)
-			if !errors.Is(err, client.ErrMessageNeeded) { // which a party that answers late may cause
-				t.Fatal(wrong)
-			}
-			return wrong
-		})
+		if _, err := c.api.Lookup(t.Context(), id); !errors.Is(err, lookup) {
+			t.Errorf("%s, its lookup gives %v", when, err)
+		}
 		if c.retried([]reply{small}) != 1 {
 			t.Errorf("%s, the small request has lost its signature", when)
 		}
@@ -110,6 +102,12 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 	check("after a restart, with three down", client.ErrMessageNeeded) // one of those might have the message
 	c.Start(c.Parties[:3]...)
 	c.settle()
+	c.Await(func() error { // until the coordinator hears from those three
+		if _, err := c.api.Lookup(t.Context(), id); errors.Is(err, client.ErrMessageNeeded) {
+			return err
+		}
+		return nil
+	})
 	check("after a restart", client.ErrMessageDropped)
 }
 

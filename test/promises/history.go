@@ -231,5 +231,10 @@ func (h *history) mayBeScarce(lookup *call) bool {
 			lacking |= setOf(f.Node)
 		}
 	}
-	return (lacking & setOf(allParties()...)).size() > parties-threshold
+	lost := (lacking & setOf(allParties()...)).size()
+	// A seat that met another message first ignores the result, so only the four signers are sure to have had it.
+	raced := slices.ContainsFunc(h.byID[lookup.ID], func(o *call) bool {
+		return o.Kind == signCall && o.subject() != s.subject() && o.Time.From < s.Time.To
+	})
+	return lost > parties-threshold || raced && lost > 0
 }
