@@ -30,6 +30,10 @@ A coordinator must call itself unready only if others would do better.
 
 The queue at its own door is left out of the comparison. Under overload the busiest coordinator would otherwise send its callers to the next, and so on round. A machine that sends 150 ms late has a lane time of about 175 ms, like a sound coordinator in a far site. So the delay that even its near parties have gained is counted twice, as its callers suffer it.
 
+## A convict that was the only way through
+
+One of 30,000 seeds (108889, 5-of-7) made no progress. Two broken parties spoiled every batch without being caught, and the only lane without them had a party that was under sentence for a bad share. A conviction outranked any penalty, so the coordinator tried the six other lanes for the whole minute. Now, while anyone is under sentence, a lane that has failed eight times in a row ranks with the convicts. That seed signs after 3.6 s.
+
 ## Still missed
 
 `one-machine-sends-late` gives 96.8 to 99.6% against a bar of 97.5, with callers that never move. `flood-full-links` signs 21,000 to 27,000 in its first second, against 28,000. We did not switch each older heuristic off again.

@@ -39,7 +39,7 @@ type Tier uint8
 const (
 	Sound     Tier = iota
 	Silent         // a member is not being heard, here or by another member
-	Convicted      // a member has lately sent a wrong value
+	Convicted      // a member has lately sent a wrong value, or the lane keeps failing while another has one that did
 	excluded
 )
 
@@ -85,6 +85,7 @@ type Picker struct {
 	queue       time.Duration // on the lane that last ranked best
 	ownDoing    time.Duration // the delay that this coordinator's own load may be causing
 	spreadUntil time.Duration
+	allFreeAt   time.Duration // when the last sentence ends
 	spreading   bool
 }
 
@@ -138,6 +139,9 @@ func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
 	}
 	if l.State >= judge.Doubtful {
 		r.Tier = Silent
+	}
+	if l.failures == maxDoublings && now < p.allFreeAt {
+		r.Tier = Convicted // broken parties may be in every lane that has no convict
 	}
 	for who := range l.Parties.All() {
 		if r.Cost += time.Duration(p.parties[who].penalty.Value(now)); now < p.parties[who].freeAt {
@@ -238,5 +242,6 @@ func (p *Picker) Suspect(parties ident.PartySet, now time.Duration) {
 
 // Convict makes a party a last resort for a while.
 func (p *Picker) Convict(who ident.Party, now time.Duration) {
-	p.parties[who].freeAt = now + timing.Sentence
+	p.allFreeAt = now + timing.Sentence
+	p.parties[who].freeAt = p.allFreeAt
 }

@@ -77,6 +77,7 @@ func TestBest(t *testing.T) {
 		{"a conviction outweighs silence", func(p *Picker, ls []*Lane) { p.Convict(1, now); ls[distant].Lateness = late(time.Second, judge.Silent) }, distant},
 		{"a sentence ends", func(p *Picker, _ []*Lane) { p.Convict(1, now-timing.Sentence) }, first},
 		{"a convict is used if all lanes have it", func(p *Picker, _ []*Lane) { p.Convict(2, now) }, first},
+		{"or if all other lanes keep failing", func(p *Picker, ls []*Lane) { p.Convict(1, now); failOften(p, ls[distant]) }, first},
 	} {
 		p, ls := New(), []*Lane{lane(22*ms, 1, 2, 3, 4), lane(20*ms, 1, 2, 3, 5), lane(70*ms, 2, 5, 6, 7)}
 		if c.change(&p, ls); p.Best(ls, now) != c.want {
