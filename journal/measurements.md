@@ -1,6 +1,6 @@
 # The measurements of 0.3.0
 
-The last change to the product is b871534. Every row is one run unless it lists several, and all runs are here, whatever they gave. [Those of 0.2.0](#the-measurements-of-020) follow.
+After b871534 the product changed only in how it ranks lanes while a party is under sentence. Every row is one run unless it lists several, and all runs are here, whatever they gave. [Those of 0.2.0](#the-measurements-of-020) follow.
 
 ## Failures on seven machines
 
@@ -16,7 +16,8 @@ Four cores each, 1,500-byte packets, 0.1% loss, CUBIC, 30,000 a second through t
 | Second set | Three lose power and return, twice (f713ad2) | Many | | **59.8%** |
 | | The same | Few | | **76.6%** |
 | | Three are killed, in a build that traces each batch | Few | | **94.2%** |
-| | Three freeze for 6 s, twice | Few | | **45.2%** at fad540b, then **95.7%** at b871534 |
+| | Three freeze for 6 s, twice | Few | **97.0%**, with 1,119 calls over a second | **45.2%** at fad540b, then **95.7%** at b871534, with no call over a second |
+| Third set, with 8 cores each | Three lose power and return, twice | Many | | **97.45%**; retries **96.6%**; none unsigned, and two calls over a second |
 
 The second set's runs were meant to confirm the first's, and did not. We suspected the SDK's last changes, and built fad540b to compare. It was worse, so they stayed. With one run each, we cannot say that they are better either. In both long runs the refusals named the party on one machine, which used 3.0 cores where the others used 1.8 to 2.4 in one of them. With three machines gone there is no other lane, so the slowest survivor sets the pace.
 

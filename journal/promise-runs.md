@@ -1,5 +1,25 @@
 # Runs of the independent checker
 
+## At the peak, on starved machines
+
+One run of b871534 on seven 4-core machines in three sites, with 1,500-byte packets, 0.1% loss and CUBIC. Three checkers sent 30,000 SDK calls and 600 JSON jobs a second for 160 s, and 4.6 million IDs were signed. The faults came in turn: a slow machine, a lossy one, three stopped, three frozen, three without power, one rolled back, a site cut off, and all gateways stopped.
+
+The hosts were short of CPU. One checker's machine lost 13% of its time to them, and 25% in the first half minute. We also ran the simulator on 64 more cores from about the 70th second, which may have shared those hosts.
+
+| Check | Result |
+|---|---|
+| No nonce signs twice | Kept in 19.2 million shares |
+| Valid, one signature for an ID, none after `never_signed`, one key for a label, results outlive their stamp | Kept. The manual allowed the loss of 164,465 signatures, and none was lost. |
+| 250 ms | **Broken in nearly every window.** 24% of SDK calls missed, and 28% of their retries; 4.7% of JSON calls, and 4.9% of their retries. The worst 10 s missed 84%. |
+| An answer within a second | **Broken** for 1,103 of 10.5 million calls. Those that we read were the SDK's lookups of an unfinished request, which it repeats for up to 5 s. |
+| `ready-true` | **Broken** in 121 of 727 probes. Those that we read were gateways that called themselves unready before any fault. We did not trace it. |
+| `results-kept` | **Broken** once: a lookup by ID alone got `message_needed` just after all gateways had restarted. We did not trace it. |
+| `heals`, `recovery` | **Broken** for 928 keys and one gateway. The faults ran 34 s late, so the last one, a stop of all parties, fell into the closing sweep. That is the likely cause. |
+
+Most misses came while three machines were away, and were refusals that named an overload or a slow party. The run of 0.2.0 below missed 0.38%, but on other hosts and with other faults, so this does not say which release is better.
+
+On one machine, at 50 jobs a second and untimed, three runs of the same commit signed 66,529 IDs and kept every check but one case of `results-kept`. There the checker was wrong: a seat that has met another message keeps no copy of the result, so wiping three others left too few to vouch for it. `TestASeatThatMetAnotherMessageKeepsNoResult` shows that. No run of this commit had a case of `stale-waits`, `policy` or `revocation`.
+
 ## With cancels and closed stamps
 
 These runs are of the commit "Make recovery cheap for a party that has no time to spare" and its ancestors of the half hour before. They shared an overloaded machine, so all have `-timed=false`, and 30 to 100 jobs a second. Each keeps every untimed promise, once [the checker's own errors](independent-check.md#closed-stamps-cancels-and-cells) were mended.
