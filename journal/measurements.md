@@ -4,7 +4,7 @@ After b871534 the product changed only in how it ranks lanes while a party is un
 
 ## Failures on seven machines
 
-Four cores each, 1,500-byte packets, 0.1% loss, CUBIC, 30,000 a second through the SDK. V was 67 to 80 µs, and the network's tunnels took 0.6 to 1.5 of each machine's cores. "Many" is the harness's default of some dozens of SDK clients, and "few" is one for each gateway. The figure is the share of first tries in time, in the worst sliding 10 s.
+Four cores each and CUBIC unless a row says otherwise, 1,500-byte packets, 0.1% loss, 30,000 a second through the SDK. V was 67 to 80 µs, and the network's tunnels took 0.6 to 1.5 of each machine's cores. "Many" is the harness's default of some dozens of SDK clients, and "few" is one for each gateway. The figure is the share of first tries in time, in the worst sliding 10 s.
 
 | Machines | Fault | Clients | f6f2fef | New |
 |---|---|---|---|---|
@@ -18,14 +18,17 @@ Four cores each, 1,500-byte packets, 0.1% loss, CUBIC, 30,000 a second through t
 | | Three are killed, in a build that traces each batch | Few | | **94.2%** |
 | | Three freeze for 6 s, twice | Few | **97.0%**, with 1,119 calls over a second | **45.2%** at fad540b, then **95.7%** at b871534, with no call over a second |
 | Third set, with 8 cores each | Three lose power and return, twice | Many | | **97.45%**; retries **96.6%**; none unsigned, and two calls over a second |
+| | The same once, traced, under the `capacity` load | Many | | 99.84% |
+| | Three freeze for 12 s, twice; BBR | Many | | **98.44%**; retries **98.5%**; none unsigned, and three calls over a second |
+| | No fault, and retries overtake their first tries | Many | | 100%; retries 99.97% |
 
 The second set's runs were meant to confirm the first's, and did not. We suspected the SDK's last changes, and built fad540b to compare. It was worse, so they stayed. With one run each, we cannot say that they are better either. In both long runs the refusals named the party on one machine, which used 3.0 cores where the others used 1.8 to 2.4 in one of them. With three machines gone there is no other lane, so the slowest survivor sets the pace.
 
-The 76.6% is of the seconds in which three machines came *back*. We did not find what that costs the survivors: the one attempt to profile it failed to restart the nodes. That run made three nonces for each share, since a power loss burns those in memory.
+The 76.6% is of the seconds in which three machines came *back*. So is the third set's 97.45%, which had one stall of about 300 ms. The traced run did not stall, but its logs show one cost: when three parties return from a power loss, **all seven burn their reserves**, 3.5 million nonces each, and make them again. That fits the three nonces for each share that the 59.8% run made. We have not shown that it causes the stall.
 
 In the 59.8% run, 1,010 of 2.1 million requests ended unsigned. They had been refused with `retry` in an overload, and when the harness sent them again after the load, restarts had closed their stamps. No run had an invalid signature, or two for one ID.
 
-We guessed wrongly that moving calls would settle these windows. It removed the wait for a dead coordinator's tries, and what is left is CPU: four cores, less the tunnels, barely carry a party's whole load and a quarter of the callers.
+We guessed wrongly that moving calls would settle these windows. It removed the wait for a dead coordinator's tries, and most of what is left is CPU: four cores, less the tunnels, barely carry a party's whole load and a quarter of the callers. Eight cores end the collapses, but still miss 99% in two runs of three.
 
 ## A cell's capacity
 
@@ -47,7 +50,7 @@ So a signature costs 4 to 12% less, and **the cell holds about what it held**. T
 - **Hedges still come in bursts.** At 160,000 a second the signers were a third idle, yet one gateway hedged 117,000 requests in two runs and the others 7,000 and 13,000. It sent 1.3 to 1.4 Gbit/s through its tunnel. Its batches on every lane were abandoned in the same millisecond, some of them 144 ms old and nearly done. Their requests then took 300 ms. Waiting longer where a hedge cannot end in time is the next thing to try. It would slow a failover, so it needs the ten-seed table.
 - **Arithmetic is now over half of a signer.** Of the signers' CPU at 180,000 a second, 42% computed group commitments, 12% made nonces, 8% checked batches, 7% wrote results and 7% ran the step.
 
-Not run: 8-core and one-core signers, four cells, five minutes with full quotas, and BBR.
+Not run: 8-core and one-core signers, four cells, and five minutes with full quotas.
 
 ## One machine, in turns
 
