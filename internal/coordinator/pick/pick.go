@@ -85,7 +85,6 @@ type Picker struct {
 	queue       time.Duration // on the lane that last ranked best
 	ownDoing    time.Duration // the delay that this coordinator's own load may be causing
 	spreadUntil time.Duration
-	allFreeAt   time.Duration // when the last sentence ends
 	spreading   bool
 }
 
@@ -140,7 +139,7 @@ func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
 	if l.State >= judge.Doubtful {
 		r.Tier = Silent
 	}
-	if l.failures == maxDoublings && now < p.allFreeAt {
+	if l.failures == maxDoublings && p.anyConvict(now) {
 		r.Tier = Convicted // broken parties may be in every lane that has no convict
 	}
 	for who := range l.Parties.All() {
@@ -242,6 +241,9 @@ func (p *Picker) Suspect(parties ident.PartySet, now time.Duration) {
 
 // Convict makes a party a last resort for a while.
 func (p *Picker) Convict(who ident.Party, now time.Duration) {
-	p.allFreeAt = now + timing.Sentence
-	p.parties[who].freeAt = p.allFreeAt
+	p.parties[who].freeAt = now + timing.Sentence
+}
+
+func (p *Picker) anyConvict(now time.Duration) bool {
+	return slices.ContainsFunc(p.parties[:], func(who party) bool { return now < who.freeAt })
 }
