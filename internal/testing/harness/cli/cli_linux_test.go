@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"keelway.example/oncesig/internal/testing/harness/fleet"
 	"keelway.example/oncesig/internal/testing/harness/report"
 	"keelway.example/oncesig/internal/testing/packets"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -198,6 +199,23 @@ func TestFleetOnLoopback(t *testing.T) {
 	}
 	if less := reportOf(t, nil, "merge", f.dir, f.workload, "--allow-lost-captures"); !slices.Equal(less.LostCaptures, fleetHosts[1:2]) || less.Capture.Shares >= r.Capture.Shares {
 		t.Errorf("without a machine: %+v", less)
+	}
+}
+
+// The second gateway's own address stands for a balancer's. The first is gone, so a session that dialled it would never start.
+func TestFleetThroughABalancer(t *testing.T) {
+	f := startFleet(t, "--no-capture")
+	hosts := must(fleet.Open(f.dir)).Hosts
+	balancer := hosts[len(hosts)-1].Nodes[0].Address
+	if err := execute(t.Context(), "drive", f.dir, f.workload, "--balancer", balancer); !strings.Contains(fmt.Sprint(err), "cannot go through a balancer") {
+		t.Errorf("streams went to a balancer: %v", err)
+	}
+	f.unplug[fleetHosts[1]]()
+	must(0, os.WriteFile(f.workload, []byte(`{"format": 1, "name": "balanced", "duration_s": 5, "cluster": {"keys": 20, "pool": 4000},
+		"streams": [{"api": "json", "sessions": 30, "rate": [[0, 20], [5, 20]], "bytes": [[1, 0, 99]]}], "pass": {"always": ["valid"], "unsigned": 0}}`), 0o600))
+	f.do(t.Context(), "drive", f.dir, f.workload, "--balancer", balancer)
+	if r := reportOf(t, nil, "merge", f.dir, f.workload); r.Signatures < 50 || r.Connections != 31 {
+		t.Errorf("got %+v", r)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/workload"
 )
 
-func init() { register(newPrepareCmd, newTapCmd, newReadyCmd, newDriveCmd, newMergeCmd) }
+func init() { register(newPrepareCmd, newTapCmd, newReadyCmd, newAgreeCmd, newDriveCmd, newMergeCmd) }
 
 func newPrepareCmd() *cobra.Command {
 	var (
@@ -101,6 +101,27 @@ func newReadyCmd() *cobra.Command {
 	}
 }
 
+func newAgreeCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "agree DIR",
+		Short: "Many machines: print when the next load starts, in seconds since 1970, to time a fault by it",
+		Args:  cobra.ExactArgs(1),
+	}
+	in := cmd.Flags().Duration("in", 20*time.Second, "the start to propose, if no part of a load has proposed one")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		f, err := fleet.Open(args[0])
+		if err != nil {
+			return err
+		}
+		start, err := f.Agree(cmd.Context(), *in)
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), start.Unix())
+		}
+		return err
+	}
+	return cmd
+}
+
 func newDriveCmd() *cobra.Command {
 	var (
 		d             fleet.Drive
@@ -142,6 +163,8 @@ func newDriveCmd() *cobra.Command {
 	cmd.Flags().DurationVar(&d.In, "in", 0, "start this long after the first part was launched, such as 20s")
 	cmd.MarkFlagsMutuallyExclusive("start", "in")
 	cmd.Flags().StringSliceVar(&d.Near, "near", nil, "keep this part's sessions on these hosts' coordinators")
+	cmd.Flags().StringVar(&d.Balancer, "balancer", "", "send every call to this `host:port`, with the gateways' token; JSON only")
+	cmd.MarkFlagsMutuallyExclusive("near", "balancer")
 	return cmd
 }
 

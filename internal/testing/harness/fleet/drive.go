@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -75,8 +79,15 @@ type Drive struct {
 	Start       time.Time     // zero means once the sessions have connected
 	In          time.Duration // unless zero, the parts agree on a Start this long after the first of them began
 	Near        []string      // hosts whose coordinators get this part's sessions; none means all
+	Balancer    string        // if set, the host:port that gets all of this part's calls
 	API         workload.API
 	Connections int
+}
+
+// Agree returns when the next load starts: a time that another machine has proposed, or else in so long.
+func (f *Fleet) Agree(ctx context.Context, in time.Duration) (start time.Time, _ error) {
+	err := f.callAny(ctx, "Agree", time.Now().Add(in).Round(time.Second), &start)
+	return start, err
 }
 
 // Drive sends the load, and leaves its record with every tap that it can reach.
@@ -88,7 +99,8 @@ func (f *Fleet) Drive(ctx context.Context, d Drive) (*report.Report, error) {
 		}
 	}
 	if d.In > 0 {
-		if err := f.callAny(ctx, "Agree", time.Now().Add(d.In).Round(time.Second), &d.Start); err != nil {
+		var err error
+		if d.Start, err = f.Agree(ctx, d.In); err != nil {
 			return nil, err
 		}
 	}
@@ -125,9 +137,19 @@ func (f *Fleet) Drive(ctx context.Context, d Drive) (*report.Report, error) {
 	return report.New(&report.Evidence{Workload: d.Workload, Record: record, Hosts: []meter.Strain{deposit.Strain}}), nil
 }
 
-func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
+func (f *Fleet) connect(ctx context.Context, d *Drive) (_ *load.Driver, err error) {
+	cfg := load.Config{
+		Workload: d.Workload, Part: d.Part, Coordinators: f.coordinators(d.Near),
+		Connections: d.Connections, API: d.API, Down: declaredDown(d.Workload), Outside: true,
+	}
+	trust := f.tls
+	if d.Balancer != "" {
+		if trust, err = f.balance(d.Balancer, &cfg); err != nil {
+			return nil, err
+		}
+	}
 	var known keyring.Commitments
-	clients, err := load.Dialers(f.layout(), d.Workload.Clients(), f.tls, false)
+	cfg.Clients, err = load.Dialers(f.layout(), d.Workload.Clients(), trust, false)
 	if err := errors.Join(err, f.callAny(ctx, "Learnt", false, &known)); err != nil {
 		return nil, err
 	}
@@ -139,10 +161,27 @@ func (f *Fleet) connect(ctx context.Context, d *Drive) (*load.Driver, error) {
 	for i := range keys {
 		keys[i] = client.KeyID(known.Keys[i])
 	}
-	return load.Connect(ctx, load.Config{
-		Workload: d.Workload, Part: d.Part, Keys: keys, Coordinators: f.coordinators(d.Near),
-		Connections: d.Connections, API: d.API, Clients: clients, Down: declaredDown(d.Workload), Outside: true,
-	})
+	cfg.Keys = keys
+	return load.Connect(ctx, cfg)
+}
+
+// balance leaves the sessions no address but a balancer's, so that only it can move a call, and no
+// fault excuses a late answer. It returns what trusts a balancer that serves the fleet's certificate.
+func (f *Fleet) balance(address string, cfg *load.Config) (*tls.Config, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, fmt.Errorf("the balancer: %w", err)
+	}
+	for _, s := range cfg.Workload.Streams {
+		if cmp.Or(s.API, cfg.API) != workload.JSON || s.Client != 1 {
+			return nil, fmt.Errorf("stream %q cannot go through a balancer, which takes the JSON calls of client 1", s.Name)
+		}
+	}
+	token, err := os.ReadFile(f.layout().TokenPath())
+	cfg.Coordinators = []load.Coordinator{{Name: workload.CoordinatorNode(1), Number: 1, URL: "https://" + address, Token: strings.TrimSpace(string(token))}}
+	cfg.Down = func(workload.Node, time.Duration, time.Duration) bool { return false }
+	trust := f.tls.Clone()
+	trust.ServerName = f.Hosts[0].Name
+	return trust, err
 }
 
 // slack is how far an outside fault may be from the time that the workload gives it.

@@ -152,5 +152,6 @@ func (p *preparer) place(layout *dev.Layout, n *dev.Node) error {
 	}
 	return config.Save(p.configPath(h, &node), &config.Coordinator{
 		Node: common, Cell: home, Listen: listenOn(n.Address), TLSCert: filepath.Join("..", certFile), TLSKey: filepath.Join("..", keyFile),
+		Client: up.ClientPath(), TokenFile: up.TokenPath(),
 	})
 }

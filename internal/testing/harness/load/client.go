@@ -32,6 +32,7 @@ type Client struct {
 	stamps   sync.Map // of ident.Stamp, by its text
 	desks    sync.Map // by API and URL
 	probes   sync.Map // of *jsonCaller, by URL
+	pools    sync.Map // of chan net.Conn, by a balancer's URL
 	writers  writers
 }
 
@@ -100,7 +101,13 @@ func (c *Client) Probe(ctx context.Context, to Coordinator) error {
 func (c *Client) authorization(of credential.Subject) string { return c.maker.Header(of, time.Now()) }
 
 func (c *Client) call(r *client.Request) *pb.Call {
-	call := &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Tags: c.tags(r), Approval: r.Approval}
+	call := untagged(r)
+	call.Tags = c.tags(r)
+	return call
+}
+
+func untagged(r *client.Request) *pb.Call {
+	call := &pb.Call{Ref: r.Ref, Key: r.Key.String(), RequestId: string(r.ID), Message: r.Message, Approval: r.Approval}
 	if r.Path != "" {
 		call.Path = &r.Path
 	}

@@ -48,6 +48,9 @@ type Coordinator struct {
 	URL    string
 	Far    bool // from this machine, so that it gets sessions only while no near one answers
 	API    workload.API
+	// Token makes the URL a balancer's, with gateways behind it. Its JSON callers bear the token, compute
+	// no tags, and share their connections as a program's pool does.
+	Token string
 	// Session marks a link that is one session's own. Another link to the same
 	// coordinator is then watching it.
 	Session bool

@@ -24,12 +24,34 @@ type jsonCaller struct {
 	client  *Client
 	address *url.URL
 	idle    chan net.Conn
+	token   string          // if set, idle is shared with the balancer's other callers
 	h2      *http.Transport // if set, the calls go through it; it offers HTTP/2 as well, as curl does
 }
 
 var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 
-func (c *Client) dialJSON(_ context.Context, to Coordinator, address *url.URL) (caller, error) {
+// pooled is more connections than a process can have to one address.
+const pooled = 1 << 16
+
+// joinPool adds one connection to those that a balancer's callers share. They are used in turn, so all stay busy.
+func (c *Client) joinPool(ctx context.Context, to Coordinator, address *url.URL) (caller, error) {
+	conn, err := c.connect(ctx, address, "http/1.1")
+	if err != nil {
+		return nil, err
+	}
+	pool, known := c.pools.Load(to.URL)
+	if !known {
+		pool, _ = c.pools.LoadOrStore(to.URL, make(chan net.Conn, pooled))
+	}
+	j := &jsonCaller{client: c, address: address, idle: pool.(chan net.Conn), token: to.Token}
+	j.idle <- conn
+	return j, nil
+}
+
+func (c *Client) dialJSON(ctx context.Context, to Coordinator, address *url.URL) (caller, error) {
+	if to.Token != "" {
+		return c.joinPool(ctx, to, address)
+	}
 	kept := callsAtOnce
 	if to.Session {
 		kept = 1
@@ -42,13 +64,16 @@ func (c *Client) dialJSON(_ context.Context, to Coordinator, address *url.URL) (
 }
 
 func (j *jsonCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
-	call := j.client.call(r)
+	call := untagged(r)
+	if j.token == "" {
+		call.Tags = j.client.tags(r)
+	}
 	body, err := json.Marshal(struct {
 		Key      string  `json:"key"`
 		Path     *string `json:"path,omitempty"`
 		ID       string  `json:"request_id"`
 		Message  []byte  `json:"message"`
-		Tags     []byte  `json:"tags"`
+		Tags     []byte  `json:"tags,omitempty"`
 		Approval []byte  `json:"approval,omitempty"`
 	}{call.Key, call.Path, call.RequestId, call.Message, call.Tags, call.Approval})
 	if err != nil {
@@ -65,9 +90,23 @@ func (j *jsonCaller) close() {
 	if j.h2 != nil {
 		j.h2.CloseIdleConnections()
 	}
-	for len(j.idle) > 0 {
-		(<-j.idle).Close()
+	for {
+		select {
+		case conn := <-j.idle:
+			if conn.Close(); j.token != "" {
+				return
+			}
+		default:
+			return
+		}
 	}
+}
+
+func (j *jsonCaller) authorization(of credential.Subject) string {
+	if j.token != "" {
+		return "Bearer " + j.token
+	}
+	return j.client.authorization(of)
 }
 
 // do tries a connection that was idle, and if that has been closed meanwhile, a new one.
@@ -106,7 +145,7 @@ func (j *jsonCaller) exchange(ctx context.Context, conn net.Conn, route string, 
 		conn.Close()
 	}()
 	if _, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
-		route, j.address.Host, j.client.authorization(subject), len(body), body); err != nil {
+		route, j.address.Host, j.authorization(subject), len(body), body); err != nil {
 		return a, err
 	}
 	if response, err = http.ReadResponse(in, nil); err != nil {

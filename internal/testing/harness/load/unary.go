@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
@@ -43,6 +44,7 @@ type unary struct {
 	end     context.CancelFunc
 	done    chan struct{}
 	calls   sync.WaitGroup
+	pooled  bool // it brought a connection to a pool, and so room for another call
 	ended   bool // under the desk's lock
 }
 
@@ -52,6 +54,7 @@ type desk struct {
 
 	mu      sync.Mutex
 	workers int
+	pool    int // connections, if the links share them
 	queue   []func()
 }
 
@@ -68,7 +71,7 @@ func (c *Client) dialUnary(ctx context.Context, to Coordinator, dial func(contex
 		return nil, err
 	}
 	found, _ := c.desks.LoadOrStore(string(to.API)+" "+to.URL, &desk{})
-	u := &unary{answers: answers, done: make(chan struct{})}
+	u := &unary{answers: answers, done: make(chan struct{}), pooled: to.Token != ""}
 	u.desk, _ = found.(*desk)
 	if u.caller, err = dial(ctx, to, address); err != nil {
 		return nil, err
@@ -77,11 +80,20 @@ func (c *Client) dialUnary(ctx context.Context, to Coordinator, dial func(contex
 		u.caller.close()
 		return nil, err
 	}
+	u.resize(1)
 	u.ctx, u.end = context.WithCancel(context.Background())
 	if context.AfterFunc(u.ctx, u.wrapUp); !to.Session {
 		go u.watch()
 	}
 	return u, nil
+}
+
+func (u *unary) resize(by int) {
+	if u.pooled {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.pool += by
+	}
 }
 
 func (u *unary) refresh(ctx context.Context) error {
@@ -106,6 +118,7 @@ func (u *unary) wrapUp() {
 	u.mu.Unlock()
 	u.calls.Wait()
 	u.caller.close()
+	u.resize(-1)
 	close(u.done)
 }
 
@@ -127,7 +140,7 @@ func (u *unary) Send(r client.Request) error {
 		defer u.calls.Done()
 		u.call(&r)
 	})
-	if u.workers < callsAtOnce {
+	if u.workers < cmp.Or(u.pool, callsAtOnce) {
 		u.workers++
 		go u.work()
 	}
