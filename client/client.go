@@ -30,9 +30,6 @@ const (
 	DefaultFailover = 70 * time.Millisecond
 )
 
-// closeTimeout is the longest that Close spends on what the coordinators are owed.
-const closeTimeout = time.Second
-
 // Config is what New needs.
 type Config struct {
 	// Coordinators are URLs, in order of preference: the first gets all the traffic while
@@ -123,9 +120,9 @@ func New(cfg Config) (*Client, error) {
 	return c, nil
 }
 
-// Close ends the connections, and calls under way return ErrClosed. First it tells the
-// coordinators which signatures were taken, so that the parties store those at once.
-// That takes a round trip, and a second at most.
+// Close ends the connections, and calls under way return ErrClosed. First it waits until
+// the parties have stored every signature that was returned. That takes a few round trips,
+// and a second at most.
 func (c *Client) Close() {
 	c.stop.Do(func() {
 		now, settled := c.lock(), make(chan struct{})
@@ -139,7 +136,7 @@ func (c *Client) Close() {
 		c.unlock()
 		select {
 		case <-settled:
-		case <-time.After(closeTimeout):
+		case <-time.After(caller.CloseFor):
 		}
 		c.lock()
 		c.machine.Stop()

@@ -116,13 +116,13 @@ func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 	opening, cancel := context.WithTimeout(ctx, line.DialTimeout)
 	stream, err := line.Connect(opening, c.cfg.Coordinators[conn.Link], line.Config{
 		Access: c.cfg.inner(), Hints: true, Linger: c.cfg.Linger, Heartbeat: true,
-		OnAnswers: func(answers []*pb.Answer) { c.receive(conn, answers) },
+		OnAnswers: func(answers []*pb.Answer, stored []uint64) { c.receive(conn, answers, stored) },
 	})
 	if cancel(); err == nil {
 		defer context.AfterFunc(ctx, stream.Close)()
 		own.stream = stream
 		c.machine.Opened(c.lock(), conn, caller.Greeting{
-			News: stream.News(), Took: time.Since(began), Concludes: stream.Serves(pb.FeatureTries),
+			News: stream.News(), Took: time.Since(began), Concludes: stream.Serves(pb.FeatureTries), Confirms: stream.Serves(pb.FeatureStored),
 		})
 		c.unlock()
 		stream.Run()
@@ -137,7 +137,7 @@ func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 }
 
 // receive takes a batch from one of the streams.
-func (c *Client) receive(conn *caller.Conn, answers []*pb.Answer) {
+func (c *Client) receive(conn *caller.Conn, answers []*pb.Answer, stored []uint64) {
 	c.machine.Heard(c.lock(), conn, lineOf(conn).stream.News())
 	defer c.unlock()
 	for _, a := range answers {
@@ -152,6 +152,7 @@ func (c *Client) receive(conn *caller.Conn, answers []*pb.Answer) {
 			c.machine.Answered(conn, a.Ref, caller.Refused, line.RefusalOf(a.Refusal))
 		}
 	}
+	c.machine.Stored(conn, stored)
 }
 
 // driver is the client as its machine sees it. Each method runs under the lock.

@@ -75,7 +75,7 @@ func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, err
 		return nil, err
 	}
 	var answers []Answer
-	s, err := line.Connect(ctx, url, line.Config{Access: cfg.inner(), Linger: cfg.Linger, Heartbeat: cfg.Heartbeat, OnAnswers: func(batch []*pb.Answer) {
+	s, err := line.Connect(ctx, url, line.Config{Access: cfg.inner(), Linger: cfg.Linger, Heartbeat: cfg.Heartbeat, OnAnswers: func(batch []*pb.Answer, _ []uint64) {
 		answers = answers[:0]
 		for _, in := range batch {
 			answers = append(answers, answerOf(in))

@@ -15,7 +15,7 @@ const (
 	Sign     Kind = iota
 	Lookup        // its answer needs no taking
 	Stamp         // it only waits until there is a stamp
-	HandOver      // a Sign becomes one if its coordinator fails after answering
+	HandOver      // a Sign becomes one if its signature is not known to be stored
 )
 
 // Call is one request on its way through the coordinators. The driver sets the exported fields.
@@ -84,7 +84,7 @@ const (
 	take         // that signature is valid, and its coordinator must be told
 	fail         // the try was refused with retry, lost, or falsely answered
 	resume       // the pause is over
-	orphan       // the coordinator of a kept answer fails
+	orphan       // a kept answer is not known to be stored in time
 	finish       // nothing is left to do, or the caller has gone
 )
 

@@ -13,11 +13,14 @@ type Conn struct {
 
 	opened, closed bool
 	concludes      bool // its coordinator knows of tries
+	confirms       bool // and says when their signatures are stored
 	draining       bool
 
 	tries fifo[*Try] // in the order of their refs, with nil for those that have ended
 	base  uint64     // the first one's ref
 	open  int
+
+	unstored map[uint64]*Try // by ref: signed, and not yet said to be stored
 
 	pinged    bool
 	pingedAt  time.Duration
@@ -107,6 +110,7 @@ type Greeting struct {
 	News
 	Took      time.Duration // since the dial
 	Concludes bool          // the coordinator knows of tries and hand-overs
+	Confirms  bool          // it says when a signature is stored
 }
 
 // Opened says that a coordinator has accepted a connection.
@@ -114,7 +118,7 @@ func (m *Machine) Opened(now time.Duration, conn *Conn, g Greeting) {
 	if m.advance(now); conn.closed {
 		return
 	}
-	conn.opened, conn.concludes = true, g.Concludes
+	conn.opened, conn.concludes, conn.confirms = true, g.Concludes, g.Confirms
 	m.ping(conn) // which also proves the caller
 	if l := m.links[conn.Link]; conn == l.conns[0] {
 		// Opening takes two round trips or more. That stands in until the first pong.

@@ -62,6 +62,7 @@ type Machine struct {
 	now, ticked, due time.Duration
 	excused          bool // the last tick was put off for a stall
 	closing          bool
+	closeBy          time.Duration
 
 	fresh, retries, handOvers, stampless queue
 	paused                               []*Call
@@ -74,6 +75,7 @@ type Machine struct {
 	budget, handOverBudget float64
 	// mostHandOvers is the most that have waited since none did. It sets their pace.
 	mostHandOvers int
+	owing         int // the bytes of all hand-overs
 
 	turn int // among the standbys that share the calls
 }
@@ -187,10 +189,10 @@ func (m *Machine) Quit(now time.Duration, c *Call) Failure {
 // Tried reports whether the call has been sent anywhere.
 func (c *Call) Tried() bool { return c.latest != nil }
 
-// Close begins a planned stop. The driver quits the calls, and goes on until Settled.
+// Close begins a planned stop. The driver quits the calls, and goes on until Settled, or for CloseFor.
 func (m *Machine) Close(now time.Duration) {
 	m.advance(now)
-	m.closing, m.due = true, now
+	m.closing, m.closeBy, m.due = true, now+CloseFor, now
 }
 
 // Settled reports whether the coordinators have been sent all that they are owed, or cannot be.

@@ -24,6 +24,7 @@ type model struct {
 	calls      []*errand
 	tries      int
 	handedOver map[*Call]bool
+	stored     map[*Call]bool // as the machine was told
 }
 
 // place is a coordinator and the path to it.
@@ -34,7 +35,9 @@ type place struct {
 	loss             float64         // of packets, each of which holds its connection up for 200 ms
 	signs            func(*Try) bool // nil for all
 	refuses          bool
-	sheds            float64 // the share of tries that it refuses
+	stores           time.Duration // from an acknowledgement to the parties' word
+	old              bool          // of a release that never passes that word on
+	sheds            float64       // the share of tries that it refuses
 	tries            int
 	conns            []*Conn
 }
@@ -44,6 +47,9 @@ type pipe struct {
 	free [2]time.Duration
 	lost [2]time.Duration // when loss was last drawn; all that leaves in a millisecond shares a packet
 	owed int
+
+	stored  []*Try // for the next batch
+	stalled bool   // nothing gets through to the coordinator
 }
 
 type errand struct {
@@ -52,9 +58,9 @@ type errand struct {
 }
 
 func newModel(seed uint64, roundTrips ...time.Duration) *model {
-	w := &model{agenda: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(seed, 1)), handedOver: map[*Call]bool{}}
+	w := &model{agenda: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(seed, 1)), handedOver: map[*Call]bool{}, stored: map[*Call]bool{}}
 	for _, roundTrip := range roundTrips {
-		w.places = append(w.places, &place{roundTrip: roundTrip, takes: 40 * ms, news: News{Stamp: "s", Ready: true, Expected: 40 * ms}})
+		w.places = append(w.places, &place{roundTrip: roundTrip, takes: 40 * ms, stores: 150 * ms, news: News{Stamp: "s", Ready: true, Expected: 40 * ms}})
 	}
 	w.Machine = New(Config{Links: len(roundTrips), Failover: 70 * ms, Seed: seed}, w, 0)
 	return w
@@ -102,7 +108,7 @@ func (w *model) carry(conn *Conn, way int, arrive func()) {
 		at += 200 * ms
 	}
 	line.free[way], line.lost[way] = max(line.free[way], at), w.time
-	if !p.dead {
+	if !p.dead && (way == 1 || !line.stalled) {
 		w.after(line.free[way]-w.time, func() {
 			if !conn.closed && (way == 1 || !p.dead) {
 				arrive()
@@ -117,10 +123,15 @@ func pipeOf(conn *Conn) *pipe {
 }
 
 func (w *model) batch(conn *Conn, answers func()) {
-	news := w.places[conn.Link].news
+	news, stored := w.places[conn.Link].news, pipeOf(conn).stored
+	pipeOf(conn).stored = nil
 	w.carry(conn, 1, func() {
 		w.Heard(w.time, conn, news)
 		answers()
+		for _, t := range stored {
+			w.stored[t.Call] = true
+			w.Stored(conn, []uint64{t.Ref})
+		}
 	})
 }
 
@@ -141,7 +152,7 @@ func (w *model) Dial(conn *Conn) {
 		return
 	}
 	w.after(2*p.roundTrip, func() {
-		w.Opened(w.time, conn, Greeting{News: p.news, Took: 2 * p.roundTrip, Concludes: true})
+		w.Opened(w.time, conn, Greeting{News: p.news, Took: 2 * p.roundTrip, Concludes: true, Confirms: !p.old})
 		w.heartbeat(conn)
 	})
 }
@@ -175,6 +186,16 @@ func (w *model) Send(t *Try) {
 	})
 }
 
+func (w *model) Conclude(t *Try, taken bool) {
+	if p, line := w.places[t.Conn.Link], pipeOf(t.Conn); taken && !p.old {
+		w.after(p.roundTrip/2+p.stores, func() {
+			if !p.dead && !line.stalled && p.news.Ready {
+				line.stored = append(line.stored, t)
+			}
+		})
+	}
+}
+
 func (w *model) Ping(conn *Conn) { w.carry(conn, 0, func() { w.batch(conn, func() {}) }) }
 
 func (w *model) Drain(conn *Conn) {
@@ -187,7 +208,6 @@ func (w *model) Finish(c *Call, _ error) {
 }
 
 func (*model) HangUp(*Conn)            {}
-func (*model) Conclude(*Try, bool)     {}
 func (*model) Ended(*Try, bool, error) {}
 func (*model) Changed()                {}
 

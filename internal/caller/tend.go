@@ -26,10 +26,19 @@ func (m *Machine) tend() {
 		if l.connected() {
 			m.widen(l)
 		}
-		if m.closing && m.active == 0 && l.connected() && (l.kept.len() > 0 || l.owedAt > m.now-promise) {
+		if m.closing && m.active == 0 && l.connected() && m.owesLastWord(l) {
 			m.drain(l)
 		}
 	}
+}
+
+// owesLastWord reports whether a link must be drained before a stop. One that will say
+// that its answers are stored needs only pings until it has.
+func (m *Machine) owesLastWord(l *link) bool {
+	if l.kept.len() > 0 {
+		return !l.conns[0].confirms
+	}
+	return l.owedAt > m.now-promise
 }
 
 // faltering reports whether a link that has many calls has begun to keep them waiting.

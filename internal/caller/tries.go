@@ -18,8 +18,7 @@ const (
 // send makes the call's next try. From now on no earlier one is awaited.
 func (m *Machine) send(c *Call, to *link) {
 	if c.Kind == HandOver && !to.conns[0].concludes { // a coordinator of another release has other parties
-		c.on(finish)
-		c.yield()
+		m.finish(c, nil)
 		return
 	}
 	t, number := &c.first, uint32(1)
@@ -53,7 +52,9 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 	}
 	switch {
 	case verdict == Signed && c.Kind != HandOver:
-		c.on(arrive)
+		if c.on(arrive); t.ID().Number != 0 {
+			conn.await(t)
+		}
 		return c
 	case verdict == Retry:
 		m.fail(c, refusal)
@@ -88,7 +89,7 @@ func (m *Machine) Checked(now time.Duration, c *Call, flaw error) {
 
 // abandon tells a try's coordinator that its answer will never be taken.
 func (m *Machine) abandon(t *Try) {
-	if t.ID().Number != 0 && !t.Conn.closed {
+	if delete(t.Conn.unstored, t.Ref); t.ID().Number != 0 && !t.Conn.closed {
 		m.links[t.Conn.Link].owedAt = m.now
 		m.driver.Conclude(t, false)
 	}

@@ -68,8 +68,8 @@ func (m *Machine) pump() {
 func (m *Machine) serve(q *queue, turns int) {
 	for q.running < turns && q.waiting() {
 		c := q.front()
-		if c.Kind == HandOver && (m.now > c.Deadline || m.denial() != nil) {
-			q.pop().on(finish)
+		if c.Kind == HandOver && (m.now > c.Deadline || m.closing && m.now > m.closeBy || m.denial() != nil) {
+			m.finish(q.pop(), nil)
 			continue
 		}
 		purse := m.purse(c)
@@ -152,7 +152,9 @@ func (c *Call) yield() {
 
 // leave follows the end of a call, as its caller sees it.
 func (m *Machine) leave(c *Call) {
-	if c.yield(); c.Kind != HandOver {
+	if c.yield(); c.Kind == HandOver {
+		m.owing -= c.Size
+	} else {
 		m.active--
 	}
 }

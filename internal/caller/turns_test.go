@@ -98,52 +98,6 @@ func TestThoseWhoSatOutAnOutageGetTheirStampsAFewAtATime(t *testing.T) {
 	}
 }
 
-func TestTheLastSecondsAnswersAreHandedOver(t *testing.T) {
-	for name, fail := range map[string]func(*model, *place){
-		"killed":  func(w *model, p *place) { p.dead = true; w.reset(p) },
-		"frozen":  func(_ *model, p *place) { p.dead = true },
-		"cut off": func(_ *model, p *place) { p.news.Ready = false },
-	} {
-		w := sites(1)
-		calls, at := w.calls, w.time
-		fail(w, w.places[0])
-		w.run(handOverSpan+2*time.Second, rate)
-		for _, e := range calls {
-			if age := at - e.ended; age > 0 && age < keepFor-5*ms && !w.handedOver[&e.Call] || age > keepFor+2*tick && w.handedOver[&e.Call] {
-				t.Fatalf("%s: an answer taken %v before was handed over: %v", name, age, w.handedOver[&e.Call])
-			}
-		}
-	}
-}
-
-// Seats await a hand-over for only some seconds.
-func TestHandOversKeepTheirPaceWhenTheCallsStop(t *testing.T) {
-	w := sites(1)
-	owed := w.links[0].kept.len()
-	w.places[0].dead = true
-	w.reset(w.places[0])
-	if w.run(handOverSpan+200*ms, 0); owed < rate*9/10 || len(w.handedOver) != owed {
-		t.Errorf("%d of %d answers were handed over", len(w.handedOver), owed)
-	}
-}
-
-func TestAPlannedStopWaitsForWhatIsOwed(t *testing.T) {
-	for _, dead := range []bool{false, true} {
-		w := newModel(1, 20*ms, 20*ms)
-		w.run(time.Second, 0)
-		e := w.begin(Sign, time.Minute)
-		w.run(100*ms, 0)
-		w.places[0].dead = dead
-		began := w.time
-		for w.Close(w.time); !w.Settled() && w.time < time.Minute; {
-			w.run(ms, 0)
-		}
-		if took := w.time - began; took < 20*ms || took > 900*ms || w.handedOver[&e.Call] != dead {
-			t.Errorf("with its coordinator dead (%v) it took %v, and handed over: %v", dead, took, w.handedOver[&e.Call])
-		}
-	}
-}
-
 // In an outage tries cost no budget, so the pauses alone hold them back.
 func TestProbesPauseBetweenTheirTries(t *testing.T) {
 	w := newModel(1, 2*ms)

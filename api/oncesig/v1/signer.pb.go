@@ -1085,8 +1085,8 @@ func (x *Try) GetNumber() uint32 {
 	return 0
 }
 
-// A signature that the caller took from a coordinator which then failed. This
-// one verifies it, has the parties store it, and answers under the call's ref.
+// A signature that the caller took, and never heard to be stored. The coordinator
+// verifies it, and answers under the call's ref once the parties have stored it.
 type HandOver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Call          *Call                  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
@@ -1371,12 +1371,15 @@ type AnswerBatch struct {
 	// zero unless hundreds of streams are waiting. Wait that much longer before
 	// trying another coordinator, or the crowd's second tries will swamp them all.
 	SlackMillis uint32 `protobuf:"varint,8,opt,name=slack_millis,json=slackMillis,proto3" json:"slack_millis,omitempty"`
-	// In the first batch: which of tries, cancel and approvals this coordinator serves.
+	// In the first batch: which of tries, stored, cancel and approvals this coordinator serves.
 	Features []string `protobuf:"bytes,9,rep,name=features,proto3" json:"features,omitempty"`
 	// How long a request is expected to take here now; zero if that is not known.
 	ExpectedMicros uint32 `protobuf:"varint,10,opt,name=expected_micros,json=expectedMicros,proto3" json:"expected_micros,omitempty"`
 	// Whether this coordinator is too slow while its parties are not. Prefer another.
-	Behind        bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The refs of tries whose signatures the parties have now stored, so that the caller
+	// may forget them. They cause no batch of their own: ping if you cannot wait for the next.
+	Stored        []uint64 `protobuf:"varint,12,rep,packed,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1489,13 @@ func (x *AnswerBatch) GetBehind() bool {
 		return x.Behind
 	}
 	return false
+}
+
+func (x *AnswerBatch) GetStored() []uint64 {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
 }
 
 // A request for the stamp.
@@ -2664,7 +2674,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\tR\x04path\x12\x12\n" +
-	"\x04hint\x18\a \x01(\fR\x04hint\"\xeb\x02\n" +
+	"\x04hint\x18\a \x01(\fR\x04hint\"\x83\x03\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
@@ -2678,7 +2688,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\bfeatures\x18\t \x03(\tR\bfeatures\x12'\n" +
 	"\x0fexpected_micros\x18\n" +
 	" \x01(\rR\x0eexpectedMicros\x12\x16\n" +
-	"\x06behind\x18\v \x01(\bR\x06behind\"\x11\n" +
+	"\x06behind\x18\v \x01(\bR\x06behind\x12\x16\n" +
+	"\x06stored\x18\f \x03(\x04R\x06stored\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +

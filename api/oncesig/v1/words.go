@@ -3,6 +3,7 @@ package oncesigv1
 // The features that a stream's first batch may list.
 const (
 	FeatureTries     = "tries"
+	FeatureStored    = "stored"
 	FeatureCancel    = "cancel"
 	FeatureApprovals = "approvals"
 )

@@ -173,7 +173,7 @@ func (s *Stream) shed(requests []Request) {
 	for i := range requests {
 		answers[i] = &pb.Answer{Ref: requests[i].Ref, Refusal: why}
 	}
-	s.deliver(answers)
+	s.deliver(answers, nil)
 }
 
 // batcher holds the memory of a batch, which gRPC has copied when Send returns.

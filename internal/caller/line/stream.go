@@ -47,7 +47,7 @@ type Request struct {
 // Config is as client.StreamConfig, but its answers are the wire's.
 type Config struct {
 	Access
-	OnAnswers func([]*pb.Answer)
+	OnAnswers func(answers []*pb.Answer, stored []uint64)
 	Linger    time.Duration
 	Heartbeat bool
 	Hints     bool // asks for them once the stream is busy
@@ -151,11 +151,11 @@ func (r *Request) Size() int {
 	return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) + len(r.Approval) + len(r.Signature)
 }
 
-func (s *Stream) deliver(answers []*pb.Answer) {
+func (s *Stream) deliver(answers []*pb.Answer, stored []uint64) {
 	s.unanswered.Add(-int64(len(answers)))
 	s.answering.Lock()
 	defer s.answering.Unlock()
-	s.cfg.OnAnswers(answers)
+	s.cfg.OnAnswers(answers, stored)
 }
 
 func (s *Stream) read() {
@@ -174,7 +174,7 @@ func (s *Stream) read() {
 		if anyOutdated(batch.Answers) {
 			err = s.conn.Follow(s.ctx)
 		}
-		if s.deliver(batch.Answers); err != nil {
+		if s.deliver(batch.Answers, batch.Stored); err != nil {
 			s.end(err)
 		}
 	}

@@ -33,7 +33,7 @@ type door struct {
 	live, bytes admit.Pool
 	recent      *recent
 	rate        presence.Fading
-	turns       turns
+	echoes      admit.Echoes
 }
 
 func newDoor() door {
@@ -103,6 +103,9 @@ func (t *Table) DoorWait() time.Duration {
 
 // Rate is the calls that arrive in a second.
 func (t *Table) Rate() float64 { return t.rate.PerSecond(t.Host.Now()) }
+
+// InTurn reports whether the callers seem to wait for each answer before their next call.
+func (t *Table) InTurn() bool { return t.echoes.InTurn() }
 
 // Tidy forgets idle clients.
 func (t *Table) Tidy() { t.queue.Tidy(t.Host.Now()) }

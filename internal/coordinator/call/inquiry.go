@@ -23,6 +23,8 @@ type inquiry struct {
 	checking bool // a signature is being verified
 	over     bool
 
+	consignment *consignment // if that is what it is about; nothing then waits for it
+
 	waiting  ident.PartySet
 	answered ident.PartySet
 	invalid  ident.PartySet // their results did not verify
@@ -46,13 +48,20 @@ type inquiries struct {
 	sent     map[wire.Ticket]*sentInquiry
 	order    []*sentInquiry // oldest first
 	list     []*inquiry
-	open     int
+	open     int // those whose requests may go on to a spend
 }
 
 func newInquiries() inquiries { return inquiries{sent: map[wire.Ticket]*sentInquiry{}} }
 
 // ask starts an inquiry. A seat with the name under way may hold it for the wait.
 func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers iter.Seq[ident.Peer]) {
+	is := &t.inquiries
+	is.list = append(is.list, t.pose(r, purpose, wait, peers))
+	is.open += r.maySpend()
+}
+
+// pose queues a question for those of the peers that are alive.
+func (t *Table) pose(r *Request, purpose wire.Purpose, wait time.Duration, peers iter.Seq[ident.Peer]) *inquiry {
 	is, now := &t.inquiries, t.Host.Now()
 	q := &inquiry{request: r, until: now, question: wire.Question{
 		Subject: r.subject(), Purpose: purpose, MessageHash: r.Call.MessageHash, Turn: r.ballot.Turn, Try: r.try, Wait: wait,
@@ -75,8 +84,7 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers 
 		}
 		is.outgoing[i].inquiries = append(is.outgoing[i].inquiries, q)
 	}
-	is.list = append(is.list, q)
-	is.open++
+	return q
 }
 
 // everyone is one live incarnation of each party.
@@ -139,17 +147,24 @@ func (t *Table) consider(q *inquiry, punctual ident.PartySet) {
 	if q.over || q.checking {
 		return
 	}
+	if q.consignment != nil {
+		t.audited(q)
+		return
+	}
 	q.last = q.waiting == 0 || t.Host.Now() >= q.until
 	q.quiet = q.last || q.waiting&punctual == 0
 	if q.request.answered() || t.decide(q) {
 		q.over = true
-		t.inquiries.open--
+		t.inquiries.open -= q.request.maySpend()
 	}
 }
 
 func (t *Table) decide(q *inquiry) (moved bool) {
 	switch q.question.Purpose {
 	case wire.Recall:
+		if q.request.Call.Op == service.HandOver {
+			return t.lodged(q)
+		}
 		return t.recalled(q)
 	case wire.Takeover:
 		return t.seized(q)
@@ -226,7 +241,7 @@ func (t *Table) tryResult(q *inquiry) bool {
 			}
 			t.Totals.RecalledTotal++
 			r.learn(true)
-			t.succeed(r, signature)
+			t.recover(r, signature, q.holding(signature))
 		})
 		return true
 	}

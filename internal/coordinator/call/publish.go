@@ -14,6 +14,9 @@ import (
 // A signature is published once it is taken (rule 12). The members that made it need
 // only its sum, and repeats wait at their seats, so they are told at once. The other
 // parties may have nothing else to wake for, so they get several batches' news together.
+//
+// One rule covers every signature that its caller cannot take: it leaves for the parties
+// before it leaves for the caller.
 const (
 	// newsBatches is how many batches' news travels together under load.
 	newsBatches = 4
@@ -85,7 +88,7 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 	for i := range p.entries {
 		// This coordinator takes what no caller can try again: also a signature that has come
 		// too late, unless a retry has become the call's next try.
-		if r := p.entries[i].request; !r.callerDecides() && (r.lapse == nil || t.lapses.end(r.lapse)) {
+		if r := p.entries[i].request; !r.callerDecides() && (r.lapse == nil || t.lapses.End(r.lapse)) {
 			o.take(p, i, now)
 		}
 	}
@@ -114,17 +117,7 @@ func (o *outbox) take(p *Parcel, place int, now time.Duration) {
 	if p.taken == 0 {
 		p.takenAt = now
 	}
-	e := &p.entries[place]
-	e.taken, p.taken, o.taken = true, p.taken+1, o.taken+1
-	o.news = append(o.news, news{e.result, p.members})
-}
-
-// announce publishes a signature that no batch of this coordinator's made.
-func (t *Table) announce(r *Request, signature frost.Signature) {
-	o := &t.outbox
-	if o.news = append(o.news, news{result: result{r, signature}}); r.contested {
-		o.newsAt = 0 // others may be waiting for it too
-	}
+	p.entries[place].taken, p.taken, o.taken = true, p.taken+1, o.taken+1
 }
 
 // expireOffers drops the tries whose callers have said nothing for too long.
@@ -154,7 +147,7 @@ func (t *Table) Publish(spacing time.Duration) {
 		if spacing > 0 {
 			o.newsAt = host.Next(now, newsBatches*spacing)
 		}
-		t.sendNews(now)
+		t.sendNews()
 	}
 }
 
@@ -171,9 +164,16 @@ func (t *Table) sendSums(due func(*Parcel) bool) {
 		if p.taken == 0 || !due(p) {
 			continue
 		}
+		if len(o.news)+p.taken > wire.MaxBatch {
+			t.sendNews() // so that no consignment is split
+		}
+		first := len(t.consignments)
 		sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.taken)}
 		for i := range p.entries {
 			if e := &p.entries[i]; e.taken {
+				if o.news = append(o.news, news{e.result, p.members}); e.request.Call.Refusal == nil {
+					t.consign(e.request, first)
+				}
 				sums.Signed.Set(e.index)
 				sums.Sums, e.taken = append(sums.Sums, frost.Share(e.signature[len(frost.Share{}):])), false
 			}
@@ -197,12 +197,19 @@ func (t *Table) sendSums(due func(*Parcel) bool) {
 	o.sums = o.sums[:0]
 }
 
-// sendNews tells every party of the signatures that it did not make. One without the seat ignores them.
+func (t *Table) sendNews() {
+	o := &t.outbox
+	t.announce(o.news...)
+	clear(o.news)
+	o.news = o.news[:0]
+}
+
+// announce tells every party of the signatures that it did not make. One without the seat ignores them.
 // A party that has likely died, or whose link is behind, is spared those that other parties have.
 // Otherwise, the less it were used the more it would be sent, and it would never catch up.
-func (t *Table) sendNews(now time.Duration) {
-	o, punctual := &t.outbox, t.Judge.Punctual()
-	for group := range slices.Chunk(o.news, wire.MaxBatch) {
+func (t *Table) announce(all ...news) {
+	o, now, punctual := &t.outbox, t.Host.Now(), t.Judge.Punctual()
+	for group := range slices.Chunk(all, wire.MaxBatch) {
 		for _, l := range t.Links.All() {
 			if !l.Alive(now) {
 				continue
@@ -213,8 +220,6 @@ func (t *Table) sendNews(now time.Duration) {
 			}
 		}
 	}
-	clear(o.news)
-	o.news = o.news[:0]
 }
 
 func outcomes(dst []wire.Outcome, all []news, to ident.Peer, behind bool) []wire.Outcome {

@@ -9,13 +9,14 @@
 //	             v  |      v           |
 //	            Asking <---+-----------+
 //
-// A request is refused, and so Done, from any state. Asking is one of four
+// A request is refused, and so Done, from any state. Asking is one of five
 // questions, each with a function that decides on the replies so far:
 //
 //	recalled   is a repeat signed, under way, or unknown?   recall.go
 //	seized     what do the seats keep of it?                takeover.go
 //	cancelled  the same, for a name that yields no more     takeover.go
 //	found      what did an ID yield?                        lookup.go
+//	lodged     has a signature that was handed over arrived? handover.go
 package call
 
 import (
@@ -53,6 +54,7 @@ type Request struct {
 	askFirst  bool // it is likely a repeat, or has been blocked
 	foreign   bool // another coordinator opened its stamp
 	contested bool // it has met another ballot
+	announced bool // it is a hand-over, whose signature has been sent to the parties
 	disputes  bool // a party has stored an invalid result for it
 
 	ballot  ballot.Ballot
@@ -60,9 +62,9 @@ type Request struct {
 	allowed ident.PartySet // all, or after a takeover the seats held
 	shunned ident.PartySet // better left out of its next attempt
 	votes
-	lapse *lapse  // its try, kept for a retry once it has been refused
-	offer *Parcel // while it is offered
-	place int     // in that
+	lapse *ballot.Lapse // its try, kept for a retry once it has been refused
+	offer *Parcel       // while it is offered
+	place int           // in that
 }
 
 // Weight is the work that a request makes, in short requests.
@@ -91,6 +93,14 @@ func (r *Request) Fly(it *wire.Item) {
 	r.ballot.Attempt++
 	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Message: r.Call.Message}
 	it.Offered = r.callerDecides()
+}
+
+// maySpend is 1 for a request to sign, and else 0.
+func (r *Request) maySpend() int {
+	if r.Call.Op == service.Sign {
+		return 1
+	}
+	return 0
 }
 
 // answered reports whether its caller has been told.

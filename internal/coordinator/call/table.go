@@ -44,6 +44,7 @@ type Config struct {
 type Table struct {
 	Config
 	door
+	custody
 
 	arrivals []*Request // oldest first; nil once answered, or a flood would fill the memory
 	expired  int        // how many have left arrivals
@@ -55,7 +56,7 @@ type Table struct {
 
 	ballots   ballot.Issuer
 	calls     uint64 // the last call ID drawn here
-	lapses    lapses
+	lapses    ballot.Lapses
 	inquiries inquiries
 	outbox    outbox
 	handed    []*Request // hand-overs that wait for a job
@@ -64,14 +65,14 @@ type Table struct {
 
 // New returns an empty table.
 func New(cfg Config) *Table {
-	return &Table{Config: cfg, door: newDoor(), tries: map[uint64]*Request{}, lapses: newLapses(), inquiries: newInquiries()}
+	return &Table{Config: cfg, door: newDoor(), tries: map[uint64]*Request{}, inquiries: newInquiries()}
 }
 
 // Submit starts the calls, each of which is answered once, within a second.
 func (t *Table) Submit(calls []*service.Call) {
 	now, enough := t.Host.Now(), t.Judge.Alive().Len() >= t.Cluster.Threshold
 	t.rate.Add(now, float64(len(calls)))
-	t.turns.arrive(now, len(calls), t.live.Used() == 0)
+	t.echoes.Arrive(now, len(calls), t.live.Used() == 0)
 	requests := make([]Request, len(calls))
 	for i, call := range calls {
 		why := errTooFew
@@ -89,7 +90,7 @@ func (t *Table) admit(r *Request, call *service.Call, now time.Duration) *servic
 		call.Message = nil
 	}
 	if call.Op != service.Sign {
-		call.Try = ident.Try{}
+		call.Try, call.Keeper = ident.Try{}, nil
 	}
 	if why := t.meetTry(call); why != nil {
 		return why
@@ -133,7 +134,9 @@ func (t *Table) Pending() bool {
 func (t *Table) Hurried() bool { return t.hurried && t.Level() == admit.Calm }
 
 // Busy reports whether anything here has a time to keep.
-func (t *Table) Busy() bool { return t.live.Used() > 0 || len(t.outbox.news) > 0 }
+func (t *Table) Busy() bool {
+	return t.live.Used() > 0 || len(t.outbox.news) > 0 || len(t.consignments) > 0
+}
 
 // InFlight is how many calls are under way.
 func (t *Table) InFlight() int { return t.live.Used() }
@@ -200,9 +203,10 @@ func (t *Table) Shed(longest time.Duration) {
 func (t *Table) Sweep() {
 	now := t.Host.Now()
 	t.expire(now, t.Judge.CutOff())
-	t.lapses.trim(now)
+	t.lapses.Trim(now)
 	t.expireOffers(now)
 	t.reconsider(now)
+	t.audit(now)
 	waiting := t.resting[:0]
 	for _, r := range t.resting {
 		if now >= r.restUntil {
@@ -247,7 +251,7 @@ func (t *Table) refuse(r *Request, why *service.Refusal) {
 		return
 	}
 	if why.Code == service.Retry {
-		t.lapses.keep(r, t.Host.Now())
+		t.lapse(r)
 		t.recent.forget(r)
 	}
 	t.answer(r, frost.Signature{}, why)
@@ -264,7 +268,7 @@ func (t *Table) reply(call *service.Call, signature frost.Signature, why *servic
 	if why != nil && why != errAbandoned {
 		t.Totals.RefusedTotal[string(why.Code)]++
 	}
-	t.turns.answer(t.Host.Now())
+	t.echoes.Answer(t.Host.Now())
 	call.Signature, call.Refusal = signature, why
 	call.Caller.Answer(call)
 }

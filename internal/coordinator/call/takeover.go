@@ -72,10 +72,8 @@ func (t *Table) revive(q *inquiry, attempt *wire.Attempt, otherwise *service.Ref
 			t.refuse(r, otherwise)
 			return
 		}
-		if t.announce(r, signature); r.Call.Op == service.Cancel {
-			t.sendNews(t.Host.Now()) // or a request that follows the answer would hear only that the ID is cancelled
-		}
-		t.succeed(r, signature)
+		t.announce(news{result: result{r, signature}})
+		t.recover(r, signature, 0)
 	})
 }
 

@@ -37,7 +37,7 @@ func (t *Table) takeUp(r *Request) {
 // drawTry plays the caller's part for one that brings no try. Clients never see
 // these call IDs, so counting from a random start is as good as drawing each.
 func (t *Table) drawTry(r *Request) ident.Try {
-	if next := t.lapses.resume(r); next.Number != 0 {
+	if next := t.lapses.Resume(r.Call); next.Number != 0 {
 		return next
 	}
 	if t.calls == 0 {
@@ -45,6 +45,13 @@ func (t *Table) drawTry(r *Request) ident.Try {
 	}
 	t.calls++
 	return ident.Try{Call: t.calls, Number: 1}
+}
+
+// lapse keeps, for its caller's retry, a try that was drawn here for a request which is now refused.
+func (t *Table) lapse(r *Request) {
+	if r.try.Number != 0 && !r.callerDecides() && (r.ballot.Attempt > 0 || r.try.Number > 1) {
+		r.lapse = t.lapses.Keep(r.Call, r.try, t.Host.Now())
+	}
 }
 
 // Conclude hears which tries a client has taken the answers of, and which it has abandoned (rule 12).

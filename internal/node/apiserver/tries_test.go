@@ -154,7 +154,7 @@ func TestAStreamTellsItsFeaturesOutlookAndHints(t *testing.T) {
 	})
 	ctx, api := r.dial()
 	stream, _ := api.SignStream(ctx)
-	if got := r.next(stream); !slices.Equal(got.Features, []string{"tries", "cancel", "approvals"}) || got.ExpectedMicros != 40_000 || got.Behind {
+	if got := r.next(stream); !slices.Equal(got.Features, []string{"tries", "stored", "cancel", "approvals"}) || got.ExpectedMicros != 40_000 || got.Behind {
 		t.Errorf("greeting %v", got)
 	}
 	for _, wanted := range []bool{false, true} {

@@ -46,7 +46,7 @@ const (
 	Lookup      // fills in Key, Path, Message and MessageHash from what the ID yielded
 	Match       // a lookup that brings key and message, so that one stored result will do
 	Cancel      // ends with the signature, NeverSigned or OutcomeUnknown (rule 13)
-	HandOver    // publishes Signature, which the caller took from a coordinator that then failed (rule 12)
+	HandOver    // has the parties store Signature, which the caller took and never heard to be stored (rule 12)
 )
 
 // Call is one request about one ID. The caller has checked the limits
@@ -69,7 +69,9 @@ type Call struct {
 	Unproven bool
 
 	// Caller is told once, within a second, when Signature or Refusal is set.
-	Caller    Caller
+	Caller Caller
+	// Keeper, if set, holds on to the signature until it is told that the parties have it.
+	Keeper    Keeper
 	Signature [64]byte
 	Refusal   *Refusal
 	// Hint, if set, is the signature's R and key as eighths, for a batch check (rule 18).
@@ -83,6 +85,13 @@ type Caller interface {
 	// Answer runs inside a coordinator's step, so it must not block. Jobs of
 	// abandoned attempts may still read the call: it must not be changed or reused.
 	Answer(call *Call)
+}
+
+// Keeper is a caller that would hand a signature over (rule 12).
+type Keeper interface {
+	// Stored follows the call's Answer once t parties have its signature, and never comes if
+	// they do not say so within two seconds. It runs inside a step too.
+	Stored(call *Call)
 }
 
 // Outlook is how a coordinator is doing.

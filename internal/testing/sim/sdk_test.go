@@ -22,6 +22,8 @@ type sdk struct {
 
 	// delay is how long something takes to a coordinator (outward) or back.
 	delay func(via *process, outward bool) time.Duration
+	// ackDelay holds up acknowledgements alone, as a stalled connection does while another carries on.
+	ackDelay time.Duration
 	// silent makes a dead coordinator's connections hang instead of being reset.
 	silent bool
 	// forge is the chance that an answer's signature is spoiled on its way.
@@ -47,7 +49,11 @@ type stream struct {
 	in, out time.Duration // when each way is free
 	owed    int
 	closed  bool
+	stored  []uint64 // refs, for the next batch
 }
+
+// Stored implements service.Keeper.
+func (st *stream) Stored(c *service.Call) { st.stored = append(st.stored, c.Ref) }
 
 func streamOf(conn *caller.Conn) *stream { return conn.Owner.(*stream) }
 
@@ -114,9 +120,12 @@ func (s *sdk) fromDoor(conn *caller.Conn, f func(caller.News)) {
 		news.Stamp = stamp.String()
 	}
 	st.in = max(st.in, s.w.now+s.delay(st.via, false))
+	stored := st.stored
+	st.stored = nil
 	s.w.after(st.in-s.w.now, func() {
 		if !st.closed {
 			f(news)
+			s.Stored(conn, stored)
 			s.arm()
 		}
 	})
@@ -159,7 +168,7 @@ func (s *sdk) Dial(conn *caller.Conn) {
 	}
 	s.mind(conn, st.via.coordinator.Ready())
 	s.fromDoor(conn, func(news caller.News) {
-		s.Opened(s.w.now, conn, caller.Greeting{News: news, Took: 4 * (s.w.now - began), Concludes: true})
+		s.Opened(s.w.now, conn, caller.Greeting{News: news, Took: 4 * (s.w.now - began), Concludes: true, Confirms: true})
 	})
 }
 
@@ -180,7 +189,7 @@ func (s *sdk) Send(t *caller.Try) {
 		r.op = service.HandOver
 	}
 	c := s.w.newCall(st.via, r)
-	if c.Try = t.ID(); e.Kind == caller.HandOver {
+	if c.Try, c.Ref, c.Keeper = t.ID(), t.Ref, st; e.Kind == caller.HandOver {
 		c.Signature = e.offer.Signature
 	}
 	c.then = func(*call) {
@@ -228,7 +237,12 @@ func (s *sdk) Conclude(t *caller.Try, taken bool) {
 	if taken {
 		tries[0], tries[1] = tries[1], nil
 	}
-	s.toDoor(t.Conn, func(p *process) { p.coordinator.Conclude(s.w.tagger.Client(), tries[0], tries[1]) })
+	conclude := func(p *process) { p.coordinator.Conclude(s.w.tagger.Client(), tries[0], tries[1]) }
+	if s.ackDelay > 0 {
+		s.w.after(s.ackDelay, func() { s.toDoor(t.Conn, conclude) })
+	} else {
+		s.toDoor(t.Conn, conclude)
+	}
 }
 
 func (s *sdk) Finish(c *caller.Call, err error) {

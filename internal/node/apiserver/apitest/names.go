@@ -28,7 +28,7 @@ type name struct {
 
 // try is what a coordinator keeps until a try is concluded.
 type try struct {
-	id        ident.RequestID
+	call      *service.Call
 	signature *[64]byte
 	abandoned bool
 }
@@ -50,6 +50,9 @@ func (c *Cluster) Serve(call *service.Call) {
 		}
 	}
 	call.Caller.Answer(call)
+	if stored, ok := c.Published(call.ID.String()); ok && stored == call.Signature {
+		confirm(call)
+	}
 }
 
 // Published returns an ID's signature, if the parties have stored one.
@@ -120,7 +123,7 @@ func (c *Cluster) sign(n *name, call *service.Call) service.Code {
 	if n.holder, n.latest = call.Try, new(call.Signature); call.Try.Call == 0 {
 		n.result = n.latest
 	} else {
-		c.tries[call.Try] = &try{id: call.ID, signature: n.latest}
+		c.tries[call.Try] = &try{call: call, signature: n.latest}
 	}
 	return ""
 }
@@ -130,6 +133,12 @@ func (c *Cluster) recall(n *name, call *service.Call) service.Code {
 	n.result = cmp.Or(n.result, n.latest)
 	call.Signature = *n.result
 	return ""
+}
+
+func confirm(call *service.Call) {
+	if call.Keeper != nil {
+		call.Keeper.Stored(call)
+	}
 }
 
 func (c *Cluster) publish(id ident.RequestID, signature *[64]byte) {
@@ -148,7 +157,8 @@ func (c *Cluster) conclude(taken, abandoned []ident.Try) {
 	}
 	for _, which := range taken {
 		if t := c.tries[which]; t != nil && !t.abandoned {
-			c.publish(t.id, t.signature)
+			c.publish(t.call.ID, t.signature)
+			confirm(t.call)
 		}
 	}
 }

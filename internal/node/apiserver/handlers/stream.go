@@ -41,7 +41,7 @@ var (
 	errStopping = refusal.New(service.Retry, stopping)
 )
 
-var features = []string{pb.FeatureTries, pb.FeatureCancel, pb.FeatureApprovals}
+var features = []string{pb.FeatureTries, pb.FeatureStored, pb.FeatureCancel, pb.FeatureApprovals}
 
 // stream is one SignStream. The coordinator's step queues its answers, and all the
 // rest happens in steps of its own, which the crew takes. Those never wait: they read
@@ -49,6 +49,7 @@ var features = []string{pb.FeatureTries, pb.FeatureCancel, pb.FeatureApprovals}
 type stream struct {
 	mu       sync.Mutex
 	answered []*service.Call
+	stored   []uint64    // refs, for the next batch
 	queued   atomic.Bool // a step is
 	beat     atomic.Bool // a heartbeat is due
 	cut      atomic.Bool // the call may go no further
@@ -121,6 +122,22 @@ func (s *stream) Answer(call *service.Call) {
 	s.answered = append(s.answered, call)
 	s.mu.Unlock()
 	s.wake()
+}
+
+// Stored implements service.Keeper.
+func (s *stream) Stored(call *service.Call) {
+	s.mu.Lock()
+	s.stored = append(s.stored, call.Ref)
+	s.mu.Unlock()
+}
+
+// takeStored returns as many refs as suit one batch.
+func (s *stream) takeStored() []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	refs := s.stored[:min(len(s.stored), maxOwedCalls)]
+	s.stored = rest(s.stored, len(refs))
+	return refs
 }
 
 // step sends what has gathered and takes up what has come, as far as there is room.
@@ -254,7 +271,9 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 			s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: no.Body})
 			continue
 		}
-		call.Caller, call.Unproven = s, !proven
+		if call.Caller, call.Unproven = s, !proven; call.Try.Number != 0 {
+			call.Keeper = s
+		}
 		s.owedBytes += weight(call)
 		calls = append(calls, call)
 	}
@@ -358,6 +377,7 @@ func (s *stream) write() (sent bool, _ error) {
 		defer out.release() // SendMsg has encoded it by then
 		batch = &out.batch
 		batch.Answers, batch.PeriodMicros, batch.DueMicros = s.settle(out), s.pace.period, s.pace.due
+		batch.Stored = s.takeStored()
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
 	batch.Stamp, batch.Ready, batch.Behind = now.stamp, now.ready, now.behind
