@@ -116,7 +116,7 @@ func (c *Client) ListKeys(ctx context.Context, group, cursor string, limit int) 
 }
 
 func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest func(ident.ClusterID) ident.Digest) (Page, error) {
-	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.ListKeysResponse, error) {
+	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.ListKeysResponse, error) {
 		var cover line.Covering
 		request.Tags, cover = c.cfg.Identity.inner().Approve(digest)
 		reply, err := api.ListKeys(ctx, request, cover)
@@ -173,7 +173,7 @@ func (c *Client) FindKey(ctx context.Context, group, label string) (Key, error) 
 
 // GetKey returns the label and group of a key, or ErrUnknownKey.
 func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
-	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
+	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
 		tags, cover := c.cfg.Identity.inner().Approve(service.GetKey{ID: ident.Key(id)}.Digest)
 		request := &pb.GetKeyRequest{Id: id.String(), Tags: tags}
 		reply, err := api.GetKey(ctx, request, cover)
@@ -197,7 +197,7 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 	if key.ID, err = parent.Derive(path); err != nil {
 		return Key{}, err
 	}
-	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
+	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
 		tags, cover := c.cfg.Identity.inner().Approve(service.GetKey{ID: ident.Key(parent)}.Digest)
 		return api.GetKey(ctx, &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: tags}, cover)
 	})

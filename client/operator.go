@@ -34,7 +34,7 @@ const maxSignedState = 32 << 20
 
 // SignedState passes a challenge to the parties, for operators' commands. It checks nothing in the reply.
 func (c *Client) SignedState(ctx context.Context, request *pb.GetSignedStateRequest) (*pb.SignedState, error) {
-	return unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*pb.SignedState, error) {
+	return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.SignedState, error) {
 		return api.GetSignedState(ctx, request, line.Covering{Subject: credential.SignedState(request)}, grpc.MaxCallRecvMsgSize(maxSignedState))
 	})
 }

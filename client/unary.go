@@ -25,12 +25,17 @@ const (
 // The pauses between the rounds of a unary call.
 const minBackoff, maxBackoff = 10 * time.Millisecond, 250 * time.Millisecond
 
-// unary makes a call that is safe to repeat, at one coordinator after another,
-// until it has a reply or a final refusal. Each try may take up to perTry.
-func unary[Reply any](ctx context.Context, c *Client, perTry time.Duration,
-	call func(context.Context, pb.SignerClient) (*Reply, error),
-) (*Reply, error) {
-	return unaryInTurn(ctx, c, 0, perTry, call)
+// unary makes a call that is safe to repeat, at one coordinator after another, until it has a reply or
+// a final refusal. Once the timeout has passed, it ends with the next refusal.
+func unary[Reply any](ctx context.Context, c *Client, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
+	return unaryInTurn(ctx, c, 0, readTry, call)
+}
+
+// unaryRequest is unary for a call about a request ID, which ends at the timeout as Sign does.
+func unaryRequest[Reply any](ctx context.Context, c *Client, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
+	ctx, cancel := bound(ctx, c.cfg.Timeout)
+	defer cancel()
+	return unary(ctx, c, call)
 }
 
 // order lists the coordinators that are connected, best first, with a signal for when that
@@ -55,12 +60,15 @@ func (c *Client) order(turn int) (links []int, change <-chan struct{}) {
 	return links, c.change
 }
 
-// unaryInTurn is unary for one of a series of large calls.
+// unaryInTurn is unary for one of a series of large calls. Each try may take up to perTry.
 func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry time.Duration,
 	call func(context.Context, pb.SignerClient) (*Reply, error),
 ) (reply *Reply, _ error) {
 	var last error
 	var change <-chan struct{}
+	// The timeout cuts no try short. Making keys is so slow that its first round does not count.
+	retrying, cancel := bound(ctx, c.cfg.Timeout)
+	defer cancel()
 	round := func() error {
 		// The order is taken afresh for each try, since a coordinator may connect during the last.
 		for tried := []int(nil); ; {
@@ -82,6 +90,9 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 			if last == nil || !expired(ctx) && !errors.Is(err, errAbandoned) {
 				last = err
 			}
+			if perTry != createTry && expired(retrying) && !errors.Is(last, errAbandoned) {
+				return last
+			}
 		}
 		c.lock()
 		defer c.unlock()
@@ -91,9 +102,10 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 		return last
 	}
 	err := round()
-	// The timeout starts now and cuts no try short, since making keys is slow.
-	retrying, cancel := bound(ctx, c.cfg.Timeout)
-	defer cancel()
+	if perTry == createTry {
+		retrying, cancel = bound(ctx, c.cfg.Timeout)
+		defer cancel()
+	}
 	for backoff := minBackoff; errors.Is(err, ErrRetry); backoff = min(2*backoff, maxBackoff) {
 		select {
 		case <-change:
@@ -166,7 +178,7 @@ func (c *Client) outdone(link int) (yes bool, change <-chan struct{}) {
 
 // Status returns one coordinator's account of the cluster, as JSON.
 func (c *Client) Status(ctx context.Context) (json.RawMessage, error) {
-	reply, err := unary(ctx, c, readTry, func(ctx context.Context, api pb.SignerClient) (*structpb.Struct, error) {
+	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*structpb.Struct, error) {
 		return api.GetStatus(ctx, &pb.GetStatusRequest{}, line.Covering{Subject: credential.GetStatus})
 	})
 	if err != nil {

@@ -17,6 +17,8 @@ const (
 	// A denied request burns nonces as a signed one does. After maxDenials in a row, a
 	// client has likely been revoked, and the parties are asked before it burns more.
 	maxDenials = 256
+
+	meetWithin = time.Second
 )
 
 // client is what is known of the requests that take one share of the queue.
@@ -33,7 +35,10 @@ type door struct {
 	live, bytes admit.Pool
 	recent      *recent
 	rate        presence.Fading
-	echoes      admit.Echoes
+	// A coordinator that has just started gives the other parties meetWithin to answer, from when t have.
+	met    bool
+	meetBy time.Duration
+	echoes admit.Echoes
 }
 
 func newDoor() door {
@@ -107,5 +112,20 @@ func (t *Table) Rate() float64 { return t.rate.PerSecond(t.Host.Now()) }
 // InTurn reports whether the callers seem to wait for each answer before their next call.
 func (t *Table) InTurn() bool { return t.echoes.InTurn() }
 
-// Tidy forgets idle clients.
-func (t *Table) Tidy() { t.queue.Tidy(t.Host.Now()) }
+// Tidy is to be called at every heartbeat.
+func (t *Table) Tidy() {
+	t.queue.Tidy(t.Host.Now())
+	t.meet()
+}
+
+// meet reports whether every party has had the time to answer since this coordinator started.
+func (t *Table) meet() bool {
+	if !t.met {
+		now, alive := t.Host.Now(), t.Judge.Alive().Len()
+		if alive < t.Cluster.Threshold || t.meetBy == 0 {
+			t.meetBy = now + meetWithin
+		}
+		t.met = alive == t.Cluster.Parties || now >= t.meetBy
+	}
+	return t.met
+}

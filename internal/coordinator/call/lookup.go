@@ -30,6 +30,8 @@ func (t *Table) found(q *inquiry) (moved bool) {
 		t.object(r, why)
 	case !q.last:
 		return false
+	case byID && settled != 0 && (settled|q.waiting).Len() >= quorum && q.waiting != 0 && r.Age(t.Host.Now()) < timing.Hopeless:
+		return false // a party that is slow to read may make up the number
 	case settled != 0 && spreading:
 		t.Rest(r, timing.Poll)
 	case byID && settled.Len() >= quorum && q.answered == t.Cluster.Everyone() && !q.anyMessage():

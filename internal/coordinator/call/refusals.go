@@ -14,6 +14,7 @@ func refusal(code service.Code, message string) *service.Refusal {
 var (
 	errTooFew     = refusal(service.Retry, "too few parties are reachable")
 	errStampApart = refusal(service.Retry, "too few of the parties that know this ID's stamp are reachable")
+	errStarting   = refusal(service.Retry, "this coordinator has just started, and has yet to hear from every party")
 	errUnready    = refusal(service.Retry, "too few parties are ready to sign; `oncesig status` gives their reasons")
 	errSeatAway   = refusal(service.Retry, "an earlier try of this ID is unfinished, and a party that knows how it ended is unreachable")
 	errAwaited    = refusal(service.Retry, "an earlier call may hold this ID's signature, and has yet to hand it over")
@@ -41,6 +42,11 @@ var (
 	errNotFound    = refusal(service.NotFound, "nothing has been signed under this request ID")
 	errBadHandOver = refusal(service.Invalid, "the signature that was handed over is not valid for this key and message")
 )
+
+// deniesResult reports whether a refusal rests on what the parties in reach do not have.
+func deniesResult(code service.Code) bool {
+	return code == service.NotFound || code == service.NeverSigned || code == service.OutcomeUnknown || code == service.MessageNeeded
+}
 
 // votes is what the parties have said of a request, in spends and in replies to questions.
 type votes struct {

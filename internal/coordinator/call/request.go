@@ -52,6 +52,7 @@ type Request struct {
 	arrival   int // its number among all that came
 	state     state
 	askFirst  bool // it is likely a repeat, or has been blocked
+	early     bool // it came before its coordinator had met the parties
 	foreign   bool // another coordinator opened its stamp
 	contested bool // it has met another ballot
 	announced bool // it is a hand-over, whose signature has been sent to the parties

@@ -99,7 +99,7 @@ func (t *Table) admit(r *Request, call *service.Call, now time.Duration) *servic
 	if cl == nil {
 		return errOverloaded
 	}
-	*r = Request{Call: call, client: cl, arrivedAt: now, arrival: t.expired + len(t.arrivals), allowed: t.Cluster.Everyone()}
+	*r = Request{Call: call, client: cl, arrivedAt: now, arrival: t.expired + len(t.arrivals), allowed: t.Cluster.Everyone(), early: !t.meet()}
 	if call.Op == service.Sign {
 		t.takeUp(r)
 	}
@@ -249,6 +249,9 @@ func (t *Table) succeed(r *Request, signature frost.Signature) {
 func (t *Table) refuse(r *Request, why *service.Refusal) {
 	if r.answered() {
 		return
+	}
+	if r.early && deniesResult(why.Code) {
+		why = errStarting
 	}
 	if why.Code == service.Retry {
 		t.lapse(r)

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Two requests are told to retry before any party has seen them. Some parties then restart, or stay
+// down. Each coordinator must say all that the seats which are left can know, and never retry again.
+func TestARefusedRequestEndsClearlyAfterRestarts(t *testing.T) {
+	for _, c := range []struct{ seats, restarted, down int }{
+		{7, 3, 0}, {7, 0, 3}, {7, 1, 2}, {5, 1, 0}, {7, 4, 0}, {7, 7, 0}, {7, 2, 2}, {7, 4, 3}, {4, 1, 0}, {4, 0, 1}, {5, 1, 1},
+	} {
+		for _, via := range []string{"the same", "another", "a new"} {
+			t.Run(fmt.Sprintf("%+v at %s coordinator", c, via), func(t *testing.T) {
+				scenario(t, func(w *world) {
+					c1, c2 := w.open()
+					w.heal(w.cluster.Everyone() & (1<<(c.seats+1) - 1))
+					w.settle()
+					toSign, toCancel := w.fresh(c1), w.fresh(c1)
+					w.filter = func(pc parcel) bool { return pc.kind != wire.TypeSpend }
+					w.mustRefuse(c1, toSign, service.Retry)
+					w.mustRefuse(c1, toCancel, service.Retry)
+					w.heal(w.cluster.Everyone())
+					for i, p := range w.parties()[:c.restarted+c.down] {
+						if w.kill(p); i < c.restarted {
+							w.revive(p)
+						}
+					}
+					asked := map[string]*process{"the same": c1, "another": c2, "a new": c2}[via]
+					if via == "a new" {
+						asked = w.restart(c2)
+					}
+					w.run(4 * time.Second)
+					if c.seats-c.restarted-c.down >= w.cluster.Threshold {
+						w.mustSign(asked, toSign)
+						w.mustRefuse(asked, cancelOf(toCancel), service.NeverSigned)
+					} else {
+						if via == "a new" && c.down > 0 { // for a while it must allow that those are only cut off
+							w.run(27 * time.Second)
+						}
+						w.mustRefuse(asked, toSign, service.OutcomeUnknown)
+						w.mustRefuse(asked, cancelOf(toCancel), service.OutcomeUnknown)
+					}
+				})
+			})
+		}
+	}
+}
+
+// Only four parties have the result, and a coordinator that has just started reaches three of them.
+func TestANewCoordinatorDeniesNothingBeforeItHasMetTheParties(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.heal(set(1, 2, 3, 4))
+		w.settle()
+		r := w.fresh(c1)
+		signature := w.mustSign(c1, r)
+		w.heal(w.cluster.Everyone())
+		w.settle()
+		w.kill(c2)
+		w.filter = func(pc parcel) bool { return pc.from().peer.Party != 1 || pc.to.owner.peer.Coordinator != 2 }
+		c2 = w.revive(c2)
+		w.run(100 * ms)
+		w.mustRefuse(c2, lookupOf(r), service.Retry)
+		w.filter = nil
+		w.run(300 * ms)
+		w.require(w.mustSign(c2, lookupOf(r)) == signature, "another signature was found")
+		w.kill(w.first(1))
+		c2 = w.restart(c2)
+		w.settle()
+		w.mustRefuse(c2, lookupOf(r), service.MessageNeeded)
+	})
+}
+
+// One of the four that have the result is slow to read it.
+func TestALookupWaitsForThePartyThatItNeeds(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.heal(set(1, 2, 3, 4))
+		w.settle()
+		r := w.fresh(c1)
+		signature := w.mustSign(c1, r)
+		w.settle()
+		w.filter = func(pc parcel) bool {
+			slow := pc.kind == wire.TypeFindings && pc.from().peer.Party == 1
+			if slow {
+				w.after(300*ms, pc.deliver)
+			}
+			return !slow
+		}
+		w.require(w.mustSign(c2, lookupOf(r)) == signature, "another signature was found")
+	})
+}
