@@ -42,9 +42,9 @@ file could still win by its digest, and drop a cell or a coordinator that the tr
 
 | With no URL | Verdict |
 |---|---|
-| Refuse, unless `--offline` | Chosen for a succession, which needs the running parties anyway. For a revision it would break the steps of `f6f2fef`'s manual, and teach operators to pass `--offline`, which checks nothing. |
-| Ask the parties directly | It needs a listener on the parties' ports that answers strangers. Not built. |
-| Each signer checks its own copy, and the last revision that it signed | Chosen for a revision. Any four operators include a signer of the latest one. It is weaker than asking: an operator that has lost its record, or signed with `f6f2fef`, has only its copy. |
+| Refuse, unless `--offline` | Chosen for a succession's draft, which needs the running parties anyway. For a revision it would break the steps of `f6f2fef`'s manual, and teach operators to pass `--offline`, which checks nothing. |
+| Ask the parties directly | Chosen for `manifest sign`, in the end. We first thought that a party would have to answer strangers. It need not: a signer has its admin key, which the manifest lists, and shows it in TLS on the party's own port. The old manual's steps still work while four parties are up. |
+| Each signer checks its own copy, and the last revision that it signed | Was 0.3.0's default, and is now what `--offline` checks. Any four operators include a signer of the latest one, but that one may have lost its record, or signed with `f6f2fef`. Four operators with stale copies signed a rival while the parties that knew better were up. |
 
 ## Forgeries in the shared folder
 

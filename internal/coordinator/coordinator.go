@@ -50,6 +50,7 @@ type Coordinator struct {
 	calls      *call.Table
 	dispatcher *flight.Dispatcher
 
+	witness
 	poll   poll
 	totals status.Coordinator
 }
@@ -58,7 +59,8 @@ type Coordinator struct {
 func New(h host.Host, cfg Config) *Coordinator {
 	c := &Coordinator{
 		self: cfg.Self, alarms: presence.NewAlarms(h), desk: desk.New(h, cfg.Manifest, cfg.Self.Cell),
-		totals: status.Coordinator{RefusedTotal: map[string]uint64{}},
+		witness: witness{lives: map[ident.Peer]*presence.Life{}},
+		totals:  status.Coordinator{RefusedTotal: map[string]uint64{}},
 	}
 	cluster, d := cfg.Manifest.Cluster(), flight.New()
 	c.links = presence.NewLinks(h, d.Beat)
@@ -137,6 +139,7 @@ func (c *Coordinator) LinkDown(peer ident.Peer) {
 	c.relay.LinkDown(peer)
 	c.judge.Lost(c.links.Find(peer))
 	c.links.Down(peer)
+	delete(c.lives, peer)
 	c.dispatcher.Forget(peer)
 	c.dispatcher.Review()
 	c.dispatcher.Hurry()
@@ -153,7 +156,9 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 	case *wire.Shares:
 		c.dispatcher.Shares(from, m)
 	case *wire.Beat:
-		c.links.Take(link, m)
+		if c.links.Take(link, m) {
+			c.watchJournal(from, m)
+		}
 		return
 	case *wire.Leased:
 		c.dispatcher.Leased(from, m)

@@ -54,6 +54,9 @@ func (p *Party) SetManifest(m *manifest.Manifest) { p.policies.AdoptManifest(m) 
 // Manifest is the manifest in force, which may have come from a peer.
 func (p *Party) Manifest() *manifest.Manifest { return p.policies.History().InForce() }
 
+// Revisions are the signed files that Manifest rests on.
+func (p *Party) Revisions() []*manifest.Manifest { return p.policies.History().Revisions() }
+
 func (p *Party) applyManifests() {
 	m := p.Manifest()
 	p.keys.SetManifest(m)

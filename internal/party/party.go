@@ -88,7 +88,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
-	p.watch = watch{journalStart: unread, known: map[ident.Peer]*incarnation{}}
+	p.watch = watch{journalStart: presence.Unread, known: map[ident.Peer]*incarnation{}}
 	p.serveRequests()
 	p.reserve = reserve.Open(reserve.Config{
 		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,

@@ -2,7 +2,6 @@ package party
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -15,15 +14,13 @@ import (
 
 const (
 	// absenceGrace is how long lanes wait for a member that may only be cut off.
-	absenceGrace = time.Minute
+	absenceGrace = presence.AbsenceGrace
 	// maxClones is the most incarnations of one party that share lanes with this one.
 	maxClones   = 2
 	offerPeriod = 500 * time.Millisecond
 	// A party that restarts again within steadyAfter has its lanes stocked late.
 	steadyAfter = 30 * time.Second
 	maxRest     = 30 * time.Second
-	// unread stands for the start of a journal that cannot be read yet, which is not a short one.
-	unread = math.MaxUint64
 )
 
 // watch is what a party remembers of its peers.
@@ -33,37 +30,28 @@ type watch struct {
 	known        map[ident.Peer]*incarnation
 	order        []*incarnation // oldest first
 	members      []lane.Member
+	journals     presence.Journals
 	parties      [ident.MaxParties + 1]history
 }
 
 // incarnation is what is known of one life of a peer.
 type incarnation struct {
-	peer    ident.Peer
-	since   time.Duration
+	presence.Life
 	aliveAt time.Duration
 	stockAt time.Duration
 	policy  uint64
 	offerAt time.Duration
-	// before is its party's history when it was met. Until it is judged against
-	// that, it does not count, or one that dies at once would erase the history.
-	before history
-	judged bool
-	// proven is set once it has answered a beat sent after it was met. A beat left
-	// over from before a crash looks like a new incarnation with a short journal.
-	proven bool
 }
 
 // history is what outlives a peer's incarnations.
 type history struct {
-	speaker       ident.Incarnation // the last heard from
-	journalLength uint64            // the longest that it has shown
-	arrivedAt     time.Duration
-	rest          time.Duration
+	arrivedAt time.Duration
+	rest      time.Duration
 }
 
 // journalStart is the journal's length when this incarnation first read it.
 func (p *Party) journalStart() uint64 {
-	if p.watch.journalStart == unread && p.journal.Err() == nil {
+	if p.watch.journalStart == presence.Unread && p.journal.Err() == nil {
 		p.watch.journalStart = p.journal.Length()
 	}
 	return p.watch.journalStart
@@ -113,8 +101,7 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 			r = p.meet(link)
 		}
 		p.comparePolicies(link, r, !known)
-		r.proven = r.proven || b.Echo > r.since
-		p.checkRollback(link, r)
+		r.Judge(b, p.alarms)
 		p.noteLength(link.Peer, b.JournalLength)
 		p.checkFork(link, r)
 	}
@@ -132,38 +119,14 @@ func (p *Party) meet(link *presence.Link) *incarnation {
 		h.rest = 0
 	}
 	h.arrivedAt = now + 1
-	r := &incarnation{peer: link.Peer, since: now, aliveAt: now, stockAt: now + h.rest, before: *h}
+	r := &incarnation{Life: p.watch.journals.Meet(link.Peer, now), aliveAt: now, stockAt: now + h.rest}
 	p.watch.known[link.Peer], p.watch.order = r, append(p.watch.order, r)
 	return r
 }
 
 func (p *Party) noteLength(peer ident.Peer, length uint64) {
-	h := &p.watch.parties[peer.Party]
-	if r := p.watch.known[peer]; r == nil || !r.judged {
-		return
-	}
-	if h.speaker != peer.Incarnation {
-		h.speaker, h.journalLength = peer.Incarnation, 0
-	}
-	if h.journalLength != 0 && length > h.journalLength {
+	if r := p.watch.known[peer]; r != nil && p.watch.journals.Note(&r.Life, length) {
 		p.watch.busyAt = p.host.Now()
-	}
-	h.journalLength = max(h.journalLength, length)
-}
-
-// checkRollback compares an incarnation's journal, once, with what the last one
-// showed (rule 10).
-func (p *Party) checkRollback(link *presence.Link, r *incarnation) {
-	start, h := link.Beat.JournalStart, &r.before
-	if r.judged || !r.proven || start == unread {
-		return
-	}
-	r.judged = true
-	// The older side of a fork, when it is met again, has itself passed the length.
-	forkedAlready := link.Beat.JournalLength >= h.journalLength && link.Beat.Sent > absenceGrace
-	if start < h.journalLength && h.speaker != r.peer.Incarnation && !forkedAlready {
-		p.alarms.Raise(status.RolledBack, r.peer.Party, fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d",
-			r.peer.Incarnation, start, h.speaker, h.journalLength))
 	}
 }
 
@@ -172,9 +135,9 @@ func (p *Party) checkRollback(link *presence.Link, r *incarnation) {
 // The newer must be alive now, since the beat may have waited out a pause.
 func (p *Party) checkFork(link *presence.Link, r *incarnation) {
 	for _, newer := range p.watch.order[slices.Index(p.watch.order, r)+1:] {
-		if newer.proven && newer.peer.Party == r.peer.Party && link.Beat.Echo > newer.since+1 && p.host.Now()-newer.aliveAt <= time.Second {
-			p.alarms.Raise(status.Forked, r.peer.Party,
-				fmt.Sprintf("incarnations %s and %s are both alive", r.peer.Incarnation, newer.peer.Incarnation))
+		if newer.Proven && newer.Peer.Party == r.Peer.Party && link.Beat.Echo > newer.Since+1 && p.host.Now()-newer.aliveAt <= time.Second {
+			p.alarms.Raise(status.Forked, r.Peer.Party,
+				fmt.Sprintf("incarnations %s and %s are both alive", r.Peer.Incarnation, newer.Peer.Incarnation))
 		}
 	}
 }
@@ -186,18 +149,18 @@ func (p *Party) reviewMembers() {
 	var members []lane.Member
 	var clones [ident.MaxParties + 1]int
 	w.order = slices.DeleteFunc(w.order, func(r *incarnation) bool {
-		link := p.links.Find(r.peer)
+		link := p.links.Find(r.Peer)
 		if link.Alive(now) {
 			r.aliveAt = now
 		}
 		if link == nil && now-r.aliveAt > absenceGrace {
-			delete(w.known, r.peer)
+			delete(w.known, r.Peer)
 			return true
 		}
-		wanted := link.Alive(now) || now-r.aliveAt <= absenceGrace && !p.links.Replaced(r.peer) && w.isMember(r.peer)
-		if wanted && !p.quarantined(r.peer) && !p.quarantined(p.self) && clones[r.peer.Party] < maxClones {
-			clones[r.peer.Party]++
-			members = append(members, lane.Member{Peer: r.peer, StockAt: r.stockAt, Absent: !link.Alive(now)})
+		wanted := link.Alive(now) || now-r.aliveAt <= absenceGrace && !p.links.Replaced(r.Peer) && w.isMember(r.Peer)
+		if wanted && !p.quarantined(r.Peer) && !p.quarantined(p.self) && clones[r.Peer.Party] < maxClones {
+			clones[r.Peer.Party]++
+			members = append(members, lane.Member{Peer: r.Peer, StockAt: r.stockAt, Absent: !link.Alive(now)})
 		}
 		return false
 	})
@@ -207,9 +170,9 @@ func (p *Party) reviewMembers() {
 		w.offerSoon()
 	}
 	for _, r := range w.order {
-		if now >= r.offerAt && w.isMember(r.peer) && p.links.Find(r.peer).Alive(now) {
+		if now >= r.offerAt && w.isMember(r.Peer) && p.links.Find(r.Peer).Alive(now) {
 			r.offerAt = now + offerPeriod
-			p.host.Send(r.peer, p.lanes.Offers(r.peer))
+			p.host.Send(r.Peer, p.lanes.Offers(r.Peer))
 		}
 	}
 }

@@ -84,6 +84,7 @@ func TestOneBackupRestoresEveryKey(t *testing.T) {
 	for _, p := range c.Parties {
 		c.Wipe(p)
 	}
+	c.backup("verify", c.Party(6), dir, "the backup may lack keys") // a cluster that is stopped shows nothing
 	timed("restore seven parties in turn", func() {
 		for _, p := range c.Parties {
 			c.backup("restore", p, dir, whole)
@@ -127,4 +128,43 @@ func TestABackupIsComparedWithWhatTheOtherPartiesHold(t *testing.T) {
 	c.AwaitReady(c.Party(1))
 	c.backup("export", c.Party(1), dir, "1 transcripts written")
 	c.backup("verify", c.Party(2), dir, fmt.Sprintf("%d keys in", len(c.Keys)+1))
+}
+
+func TestABackupOfAStoppedClusterPassesOnlyOffline(t *testing.T) {
+	c, dir := start(t, testcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	c.Kill(c.Parties...)
+	for _, verb := range []string{"export", "verify"} {
+		c.awaitOutput(false, "the backup may lack keys", 1, "backup", verb, "--config", c.Party(1).Config, dir)
+		c.awaitOutput(true, "keys in 1 sound transcripts", 1, "backup", verb, "--offline", "--config", c.Party(1).Config, dir)
+	}
+}
+
+func TestLosingEveryDiskIsNoticed(t *testing.T) {
+	c, dir := start(t, testcluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	c.backup("export", c.Party(1), dir, "1 transcripts written")
+	c.startLoad().stop()
+	for _, p := range c.Parties {
+		c.Wipe(p)
+	}
+	c.awaitOutput(true, "from the 0 of 7 parties that answered", 1, "status")
+	c.awaitOutput(false, "no party has run there", 1, "audit", "export", "--config", c.Party(1).Config, "--out", filepath.Join(t.TempDir(), "audit"))
+	c.Start(c.Parties...)
+	c.AwaitReady(c.Parties...)
+	c.awaitOutput(true, "(seen by the coordinator)", 4, "status") // at least a lane has signed
+	c.awaitOutput(false, "the cluster has lost keys", 1, "backup", "verify", "--config", c.Party(2).Config, dir)
+
+	// As many other keys do not make up for them.
+	var labels []string
+	for _, key := range c.Keys {
+		labels = append(labels, "not "+key.Label)
+	}
+	_, err := c.Client().CreateKeys(t.Context(), "", labels, nil)
+	c.Must(err)
+	c.awaitOutput(false, "the backup lacks keys", 1, "backup", "verify", "--config", c.Party(2).Config, dir)
+	c.awaitOutput(false, "the cluster has lost keys", 1, "backup", "export", "--config", c.Party(2).Config, dir)
+
+	c.Stop(c.Party(1))
+	c.backup("restore", c.Party(1), dir, "1 transcripts written")
+	c.Start(c.Party(1))
+	c.awaitOutput(true, fmt.Sprintf("that is all %d keys", 2*len(c.Keys)), 1, "backup", "verify", "--config", c.Party(2).Config, dir)
 }

@@ -232,6 +232,11 @@ func TestTheRetirementCheckNamesWhatIsMissing(t *testing.T) {
 	}
 	c.backup("export", c.Party(1), file("old"), "3 keys")
 	run("audit", "export", "--config", c.Party(1).Config, "--out", file("audit"))
+	var unmounted config.Party
+	c.Must(config.Load(c.Party(1).Config, &unmounted))
+	unmounted.DataDir = t.TempDir()
+	c.Must(config.Save(file("unmounted.toml"), &unmounted))
+	c.awaitOutput(false, "MISSING  the old backup is sound", 1, "succession", "check", "--old-config", file("unmounted.toml"), "--old-backup", file("old"))
 	run("keys", "create", "after the backup")
 	c.Must(os.WriteFile(file("keys"), []byte(run("keys", "list")), 0o600))
 	c.Kill(c.Party(3))

@@ -201,7 +201,7 @@ func TestABackupRestoresAndGrows(t *testing.T) {
 		backup, whole := r.path("backup"), fmt.Sprintf("%d keys in", len(r.Keys))
 		for _, n := range r.Parties {
 			r.Wipe(n)
-			r.prints(whole, "backup", "verify", "--config", n.Config, backup)
+			r.prints(whole, "backup", "verify", "--offline", "--config", n.Config, backup)
 			r.prints(whole, "backup", "restore", "--config", n.Config, backup)
 		}
 		r.everyKeySigns(r.startAll())

@@ -159,6 +159,8 @@ func (n *Network) accept(handshaking context.Context, tcp *net.TCPConn) {
 		case err != nil:
 		case IsPipe(first):
 			piped, err = n.admitPipe(s)
+		case first == inquiryMark:
+			err = n.serveInquiry(s)
 		default:
 			session, err = n.credentials.Accept(s, n.manifest.Load(), func(Hello) (ident.Peer, error) { return n.self, nil })
 		}
@@ -169,6 +171,8 @@ func (n *Network) accept(handshaking context.Context, tcp *net.TCPConn) {
 		n.complain(tcp.RemoteAddr(), err)
 	case piped != nil:
 		piped.servePipe(s)
+	case session == nil:
+		tcp.Close()
 	case errors.Is(n.run(n.ctx, n.newConn(s, session, time.Since(began))), errTooMany):
 		n.complain(tcp.RemoteAddr(), errTooMany)
 	}

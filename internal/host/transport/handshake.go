@@ -32,16 +32,28 @@ type Credentials struct {
 // NewCredentials wraps the transport key in a certificate. Peers look only at
 // the key, so it has no names and no dates that a wrong clock could trip over.
 func NewCredentials(s Secret) (*Credentials, error) {
-	key, template := s.Transport(), &x509.Certificate{}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	certificate, err := certify(s.Transport())
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{s.Identity(), tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}}, nil
+	return &Credentials{s.Identity(), certificate}, nil
+}
+
+func certify(key ed25519.PrivateKey) (tls.Certificate, error) {
+	template := &x509.Certificate{}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
 // TLS is the configuration for either end. It accepts only transport keys that m lists.
 func (c *Credentials) TLS(m *manifest.Manifest) *tls.Config {
+	return c.pinned(func(state tls.ConnectionState) bool {
+		presented := func(card manifest.Card) bool { return holds(&card, state) }
+		return slices.ContainsFunc(m.Parties, presented) || slices.ContainsFunc(m.Coordinators, presented)
+	})
+}
+
+func (c *Credentials) pinned(known func(tls.ConnectionState) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{c.certificate},
@@ -50,8 +62,7 @@ func (c *Credentials) TLS(m *manifest.Manifest) *tls.Config {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			presented := func(card manifest.Card) bool { return holds(&card, state) }
-			if slices.ContainsFunc(m.Parties, presented) || slices.ContainsFunc(m.Coordinators, presented) {
+			if known(state) {
 				return nil
 			}
 			return ErrStranger
@@ -116,12 +127,16 @@ func authenticate(m *manifest.Manifest, peer ident.Peer, state tls.ConnectionSta
 	if peer.IsParty() {
 		card = m.Party(peer.Party)
 	}
-	if card == nil || !holds(card, state) {
+	if !holds(card, state) {
 		return nil, fmt.Errorf("%v of cell %d: %w", peer, peer.Cell, ErrStranger)
 	}
 	return card, nil
 }
 
 func holds(card *manifest.Card, state tls.ConnectionState) bool {
-	return len(state.PeerCertificates) > 0 && card.Transport.Equal(state.PeerCertificates[0].PublicKey)
+	return card != nil && shows(card.Transport, state)
+}
+
+func shows(key ed25519.PublicKey, state tls.ConnectionState) bool {
+	return len(state.PeerCertificates) > 0 && key.Equal(state.PeerCertificates[0].PublicKey)
 }

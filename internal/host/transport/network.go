@@ -55,6 +55,7 @@ type Network struct {
 	self        ident.Peer
 	credentials *Credentials
 	log         *slog.Logger
+	answer      Answerer
 	manifest    atomic.Pointer[manifest.Manifest]
 	complained  atomic.Int64 // when a refused handshake was last logged
 	holdUp      atomic.Pointer[holdUp]

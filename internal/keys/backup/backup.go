@@ -58,9 +58,10 @@ func Load(manifestPath, secretPath string, cell ident.Cell) (o Operator, err err
 
 // Report says what a backup holds and what was done with it.
 type Report struct {
-	Keys        int // in sound transcripts
-	Transcripts int // that are sound
-	Written     int // transcripts that were added or mended
+	Keys        int            // in sound transcripts
+	Transcripts int            // that are sound
+	Sound       []ident.Digest // their IDs
+	Written     int            // transcripts that were added or mended
 	// Held describes the keys, except after an export.
 	Held []service.KeyInfo
 	// Exporter made the last export, at Exported. Both are zero without a sound index.
@@ -139,15 +140,27 @@ func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
 	return o.recoverAll(ctx, backup, files, func(ident.Digest, *store.Recovered) (bool, error) { return false, nil })
 }
 
-// Lacking counts the transcripts of a party's data directory that have no file in the backup.
-func (o Operator) Lacking(data, backup fs.FS) (n int, _ error) {
+// Holds lists the transcripts in a party's data directory.
+func (o Operator) Holds(data fs.FS) ([]ident.Digest, error) {
 	_, own, err := store.OpenReader(data, o.Secret, o.Cell)
-	for _, id := range own {
-		if _, err := fs.Stat(backup, store.FileName(transcriptDir, id)); err != nil {
-			n++
-		}
+	return own, err
+}
+
+// Lacking counts the transcripts of which the backup has no sound copy.
+func (r *Report) Lacking(ids []ident.Digest) int { return absent(ids, r.Sound) }
+
+// Beyond counts the backup's sound transcripts that are not among these.
+func (r *Report) Beyond(ids []ident.Digest) int { return absent(r.Sound, ids) }
+
+func absent(ids, from []ident.Digest) int {
+	missing := map[ident.Digest]bool{}
+	for _, id := range ids {
+		missing[id] = true
 	}
-	return n, err
+	for _, id := range from {
+		delete(missing, id)
+	}
+	return len(missing)
 }
 
 // Restore is Verify, and also writes to the disk of a stopped party each sound
@@ -254,13 +267,13 @@ func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, o := range outcomes {
+	for i, o := range outcomes {
 		if o.problem != nil {
 			r.Problems = append(r.Problems, o.problem)
 			continue
 		}
 		r.Keys, r.Held = r.Keys+o.keys, append(r.Held, o.held...)
-		r.Transcripts++
+		r.Transcripts, r.Sound = r.Transcripts+1, append(r.Sound, ids[i])
 		if o.written {
 			r.Written++
 		}

@@ -179,7 +179,8 @@ func TestAnExportNamesWhatADamagedLogHasLostAndCarriesOn(t *testing.T) {
 			t.Errorf("%s: the export gave %+v, %v", what, r, err)
 			continue
 		}
-		if lacking, _ := s.operator(1).Lacking(data, os.DirFS(s.dir)); lacking != 1 || len(s.verify().Problems) != 1 {
+		own, _ := s.operator(1).Holds(data)
+		if lacking := s.verify().Lacking(own); lacking != 1 || len(s.verify().Problems) != 1 {
 			t.Errorf("%s: the backup is said to lack %d transcripts, and verifies as %+v", what, lacking, s.verify())
 		}
 	}

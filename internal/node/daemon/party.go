@@ -87,6 +87,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		p.party.SetManifest(file)
 	})
 	p.start(hook[host.Machine](hooks.Machine, p.party))
+	p.net.Answer(p.answerOperator)
 	p.net.Serve(listener)
 	p.followParty(ctx)
 

@@ -48,6 +48,21 @@ func (p *partyDaemon) followParty(ctx context.Context) {
 	}()
 }
 
+// answerOperator takes a challenge, and gives the party's signed list of its files and then its manifests (rule 27).
+func (p *partyDaemon) answerOperator(challenge []byte) (frames [][]byte) {
+	if len(challenge) != len(policy.Challenge{}) {
+		return nil
+	}
+	var revisions []*manifest.Manifest
+	p.Step(func() {
+		frames, revisions = [][]byte{p.party.Acknowledge(policy.Challenge(challenge))}, p.party.Revisions()
+	})
+	for _, m := range revisions {
+		frames = append(frames, m.Bytes())
+	}
+	return frames
+}
+
 func (p *partyDaemon) noteRevised() {
 	select {
 	case p.revised <- struct{}{}:

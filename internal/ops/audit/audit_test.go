@@ -65,6 +65,7 @@ func (w *world) start(p ident.Party, dir string) {
 	n := &party{number: p, dir: dir, disk: must(disk.Open(dir)), host: hosttest.New(0)}
 	box := seal.NewBox(cluster.Parties[p-1].Sealing(), p, 0)
 	n.journal = journal.Open(n.host, n.disk, box, ident.Peer{Party: p, Incarnation: ident.Incarnation{w.runs}}, 1<<30)
+	must(0, os.MkdirAll(filepath.Join(dir, journal.Dir), 0o700)) // as a party that starts does
 	w.parties[p] = n
 	w.Cleanup(func() { n.disk.Close() })
 }

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -70,6 +71,11 @@ func Export(ctx context.Context, w io.Writer, src Source, o Options) (Exported, 
 }
 
 func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported, error) {
+	if entries, err := os.ReadDir(src.DataDir); err != nil {
+		return Exported{}, fmt.Errorf("data directory: %w", err)
+	} else if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" && e.Name() != CountName }) {
+		return Exported{}, fmt.Errorf("%s is empty, so no party has run there; is its volume mounted?", src.DataDir)
+	}
 	hash := sha256.New()
 	x := &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell), out: newWriter(io.MultiWriter(w, hash))}
 	number, release := src.takeNumber()
@@ -123,9 +129,6 @@ type exporter struct {
 }
 
 func (x *exporter) list() ([]journal.Segment, error) {
-	if _, err := os.Stat(x.DataDir); err != nil {
-		return nil, fmt.Errorf("data directory: %w", err)
-	}
 	entries, err := os.ReadDir(filepath.Join(x.DataDir, journal.Dir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

@@ -1,28 +1,29 @@
 package oncall
 
 import (
-	"context"
-	"net"
-	"os"
-	"syscall"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
-	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/status"
 )
 
-func TestAClusterThatCannotBeReachedIsNotCalledStopped(t *testing.T) {
-	m := &manifest.Manifest{Contents: manifest.Contents{Cells: []manifest.Cell{{Addresses: []string{"first", "second", "last"}}}}}
-	refused := &net.OpError{Op: "dial", Err: os.NewSyscallError("connect", syscall.ECONNREFUSED)}
-	for _, last := range []error{refused, context.DeadlineExceeded, syscall.ENETUNREACH, &net.DNSError{IsNotFound: true}, nil} {
-		stopped := allRefuse(t.Context(), m, func(_ context.Context, _, address string) (net.Conn, error) {
-			if address != "last" {
-				return nil, refused
-			}
-			conn, _ := net.Pipe()
-			return conn, last
-		})
-		if stopped != (last == error(refused)) { //nolint:errorlint // it is the same value
-			t.Errorf("when the last party's address gives %v, stopped is %v", last, stopped)
+func TestOnlyItsOwnPartyTellsABackupWhichKeysThereAre(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(status.Party{Party: 2, Cell: 1, KeysInStep: true})
+	}))
+	admin, own := Admin(server.Listener.Addr().String()), ident.Peer{Party: 2, Cell: 1}
+	for _, self := range []ident.Peer{own, {Party: 3, Cell: 1}, {Party: 2}} {
+		if _, err := KeysHeld(t.Context(), admin, self); (err == nil) != (self == own) {
+			t.Errorf("asking as %+v: %v", self, err)
+		}
+	}
+	server.Close()
+	for _, silent := range []Admin{admin, ""} {
+		if party, err := KeysHeld(t.Context(), silent, own); err == nil {
+			t.Errorf("with nothing at %q, got %+v", silent, party)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func Print(w io.Writer, c *status.Cluster) error {
 		}
 		printParties(&out, cell, c.Parties)
 		printSlowLinks(&out, cell)
-		printAlarms(&out, cell, len(c.Survivors) > 0)
+		printAlarms(&out, cell, c.Parties, len(c.Survivors) > 0)
 	}
 	for _, s := range c.Survivors {
 		fmt.Fprintf(&out, "ALARM old_party_answers: epoch %d is retired, but its party %d in cell %d still runs; end it and destroy its secret\n", s.Epoch, s.Party, s.Cell)
@@ -147,10 +147,22 @@ func Alarms(cell status.Cell) (all []Sighting) {
 	return all
 }
 
-func printAlarms(out *strings.Builder, cell status.Cell, moreFollow bool) {
+// butForSilent owns that a party which does not answer may hold an alarm.
+func butForSilent(cell status.Cell, parties int) string {
+	answered := map[int]bool{}
+	for _, p := range cell.Parties {
+		answered[p.Party] = true
+	}
+	if len(answered) == parties {
+		return ""
+	}
+	return fmt.Sprintf(" from the coordinator, or from the %d of %d parties that answered", len(answered), parties)
+}
+
+func printAlarms(out *strings.Builder, cell status.Cell, parties int, moreFollow bool) {
 	alarms := Alarms(cell)
 	if len(alarms) == 0 && !moreFollow {
-		out.WriteString("\nNo alarms.\n")
+		out.WriteString("\nNo alarms" + butForSilent(cell, parties) + ".\n")
 		return
 	}
 	out.WriteString("\n")

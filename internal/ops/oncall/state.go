@@ -23,7 +23,7 @@ const (
 	pollEvery   = 200 * time.Millisecond
 )
 
-// Asker is a client of some coordinator, which is not trusted.
+// Asker passes a challenge to the parties, as a client of some coordinator does. It is not trusted.
 type Asker interface {
 	SignedState(context.Context, *pb.GetSignedStateRequest) (*pb.SignedState, error)
 }
@@ -79,7 +79,7 @@ func (q Question) judge(fresh policy.Challenge, reply *pb.SignedState) (*State, 
 		}
 	}
 	if len(shown.Manifests) == 0 {
-		return nil, fmt.Errorf("%w: the coordinator shows no manifest of this cluster", ErrUnconfirmed)
+		return nil, fmt.Errorf("%w: no manifest of this cluster was shown", ErrUnconfirmed)
 	}
 	for _, file := range reply.Policies {
 		if signed, err := policy.Parse(q.Epoch, ident.Party(file.Party), file.Signed); err == nil {

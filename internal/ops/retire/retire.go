@@ -116,9 +116,11 @@ func (s *side) verify(ctx context.Context, dir, flag string) ([]service.KeyInfo,
 	if err != nil {
 		return nil, err
 	}
-	lacking, err := s.Lacking(os.DirFS(s.cfg.DataDir), os.DirFS(dir))
-	if lacking > 0 {
+	own, err := s.Holds(os.DirFS(s.cfg.DataDir))
+	if lacking := report.Lacking(own); lacking > 0 {
 		err = fmt.Errorf("it lacks %d transcripts; run `oncesig backup export`", lacking)
+	} else if err == nil && len(own) == 0 { // its volume may only be unmounted
+		err = fmt.Errorf("%w: %s", backup.ErrNoKeys, s.cfg.DataDir)
 	}
 	return report.Held, cmp.Or(errors.Join(report.Problems...), err)
 }

@@ -28,7 +28,8 @@ type operatorLink struct {
 	cmd     *cobra.Command
 	where   *command.ConnectFlags
 	offline bool
-	visitor bool // it asks as nobody
+	visitor bool    // it asks as nobody
+	signer  *signer // if set, it asks the parties themselves when it has no URL
 	client  *client.Client
 }
 

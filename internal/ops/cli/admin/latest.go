@@ -9,11 +9,27 @@ import (
 
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // A manifest from a shared folder may be an old one, so the commands that build on one
-// ask the parties (rule 27). With no URL they refuse, except for a revision: its draft has no
-// force, and each signer then checks it against its [ownRecord].
+// ask the parties (rule 27). With no URL, a signer asks them at their own addresses, and the
+// others refuse. Only a revision's draft may rest on a file, since it has no force until it is signed.
+
+// signer is an operator who is about to sign.
+type signer struct {
+	admin *secret.Admin
+	own   ownRecord
+}
+
+// asker returns whom to ask about an epoch.
+func (l *operatorLink) asker(epoch *manifest.Manifest) (oncall.Asker, error) {
+	if l.signer == nil || l.where.Located() {
+		return l.open()
+	}
+	// A draft may move or remove the cells that are running.
+	return oncall.Parties{Epoch: epoch, Admin: l.signer.admin, Cells: slices.Concat(epoch.Cells, l.signer.own.cells(epoch))}, nil
+}
 
 // addVisitorLink is [addOperatorLink] for a command that has --manifest and no admin key.
 func addVisitorLink(cmd *cobra.Command) *operatorLink {
@@ -24,13 +40,14 @@ func addVisitorLink(cmd *cobra.Command) *operatorLink {
 
 // history asks the parties of an epoch what they have seen of its manifest.
 func (l *operatorLink) history(epoch *manifest.Manifest) (manifest.History, error) {
-	c, err := l.open()
+	c, err := l.asker(epoch)
 	var state *oncall.State
 	if err == nil {
 		state, err = oncall.Latest(l.cmd.Context(), c, oncall.Question{Epoch: epoch})
 	}
 	if err != nil {
-		return manifest.History{}, fmt.Errorf("the parties could not be asked for their latest manifest: %w\nIf the cluster is out of reach, add --offline", err)
+		return manifest.History{}, fmt.Errorf("the parties could not be asked for their latest manifest: %w\n"+
+			"Give --url with a coordinator that is up. If the cluster is out of reach, add --offline", err)
 	}
 	return state.History, nil
 }
@@ -85,12 +102,11 @@ func (l *operatorLink) checkUnfinished(m *manifest.Manifest) error {
 }
 
 // vetRevision refuses a draft that was built on an old manifest, or may retire the last epoch that has every key.
-func (l *operatorLink) vetRevision(draft *manifest.Manifest, own ownRecord) error {
-	switch {
-	case l.offline:
-		return nil
-	case !l.where.Located():
-		return own.vet(draft)
+func (l *operatorLink) vetRevision(draft *manifest.Manifest) error {
+	if l.offline || !l.where.Located() {
+		if err := l.signer.own.vet(draft); err != nil || l.offline {
+			return err
+		}
 	}
 	history, err := l.history(draft)
 	if err != nil || history.Latest().Edition() == draft.Edition() {

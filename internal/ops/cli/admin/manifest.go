@@ -247,6 +247,7 @@ func newManifestSignCmd() *cobra.Command {
 			return err
 		}
 		defer link.close()
+		link.signer = &signer{admin, recordBeside(*adminPath)}
 		switch {
 		case m.Retired && m.Revision == 1:
 			return errors.New("a successor's first revision cannot retire the epoch that has the keys; have the draft made again")
@@ -255,15 +256,13 @@ func newManifestSignCmd() *cobra.Command {
 		case m.Revision == 1:
 			return nil
 		}
-		own := recordBeside(*adminPath)
-		if err := link.vetRevision(m, own); err != nil {
+		if err := link.vetRevision(m); err != nil {
 			return err
 		}
-		if err = own.note(m); err != nil && (link.offline || link.where.Located()) { // the key may be on a read-only medium
+		if err := link.signer.own.note(m); err != nil { // the key may be on a read-only medium
 			fmt.Fprintf(cmd.ErrOrStderr(), "note: %v\n", err)
-			return nil
 		}
-		return err
+		return nil
 	})
 }
 

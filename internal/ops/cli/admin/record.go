@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,22 +19,28 @@ func recordBeside(adminKey string) ownRecord {
 	return ownRecord{held: filepath.Join(filepath.Dir(adminKey), "manifest.toml"), signed: adminKey + ".signed"}
 }
 
-// vet refuses a draft that does not follow from both files.
+// vet refuses a draft that does not follow from each of the files that exists.
 func (r ownRecord) vet(draft *manifest.Manifest) error {
-	err := follows(draft, r.held, manifest.Load)
-	if err == nil {
-		if err = follows(draft, r.signed, manifest.LoadDraft); errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
+	if err := cmp.Or(follows(draft, r.held, manifest.Load), follows(draft, r.signed, manifest.LoadDraft)); err != nil {
+		return fmt.Errorf("your own files do not vouch for the draft: %w\nGive the cluster's URL, so that the parties can. "+
+			"If that file is of a draft that was given up, move it away", err)
 	}
-	if err != nil {
-		return fmt.Errorf("your own files do not vouch for the draft: %w\nGive the cluster's URL, so that the parties can. If it is out of reach, add --offline", err)
+	return nil
+}
+
+// cells is where the operator's own copy of an epoch's manifest has its parties.
+func (r ownRecord) cells(epoch *manifest.Manifest) []manifest.Cell {
+	if held, err := manifest.Load(r.held); err == nil && held.Cluster() == epoch.Cluster() {
+		return held.Cells
 	}
 	return nil
 }
 
 func follows(draft *manifest.Manifest, path string, load func(string) (*manifest.Manifest, error)) error {
 	earlier, err := load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	if err != nil || earlier.Edition() == draft.Edition() {
 		return err
 	}

@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/node/config"
@@ -80,10 +82,9 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var party *status.Party
-		var unasked error
+		var before holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
-			party, unasked = oncall.KeysHeld(cmd.Context(), oncall.Admin(cfg.Admin), o.Manifest)
+			before = askHolding(cmd.Context(), o, &cfg)
 		}
 		report, err := act(cmd, o, cfg.DataDir, args[0])
 		if errors.Is(err, backup.ErrNoBackup) {
@@ -95,24 +96,48 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := printBackupReport(cmd, verb, report); err != nil || offline {
 			return err
 		}
-		return compareBackup(cmd, report, party, unasked)
+		return compareBackup(cmd, report, before, func() holding { return askHolding(cmd.Context(), o, &cfg) })
 	}
 	return cmd
 }
 
-// compareBackup fails unless a backup has as much as the party had when it was in step with the others.
-func compareBackup(cmd *cobra.Command, r *backup.Report, party *status.Party, unasked error) error {
-	switch {
-	case errors.Is(unasked, oncall.ErrClusterDown):
-		fmt.Fprintf(cmd.ErrOrStderr(), "not compared with the cluster's keys: %v\n", unasked)
-	case unasked != nil:
-		return fmt.Errorf("the backup may lack keys: %w; mend that, or pass --offline to accept it as it is", unasked)
-	case r.Transcripts < party.KeyTranscripts || r.Keys < party.Keys:
-		return fmt.Errorf("the backup lacks keys: the cluster holds %d in %d transcripts; export again, "+
-			"after restarting the party if its files were damaged", party.Keys, party.KeyTranscripts)
-	default:
-		fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that the cluster holds\n", party.Keys)
+// holding is what a party had when it was in step with the others, or why that is not known.
+type holding struct {
+	*status.Party
+	ids []ident.Digest
+	err error
+}
+
+func askHolding(ctx context.Context, o backup.Operator, cfg *config.Party) (h holding) {
+	if h.Party, h.err = oncall.KeysHeld(ctx, oncall.Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number}); h.err != nil {
+		return h
 	}
+	// A damaged log matters only if it hides something.
+	var unread error
+	if h.ids, unread = o.Holds(os.DirFS(cfg.DataDir)); len(h.ids) < h.KeyTranscripts {
+		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, len(h.ids), h.KeyTranscripts), unread)
+	}
+	return h
+}
+
+// compareBackup fails unless a backup and the cluster have the same keys. A backup outlives
+// every disk, so it is also what notices that all the parties have lost some.
+func compareBackup(cmd *cobra.Command, r *backup.Report, held holding, askAgain func() holding) error {
+	if held.err == nil && r.Lacking(held.ids) > 0 {
+		return fmt.Errorf("the backup lacks keys: the cluster holds %d in %d transcripts; export again, "+
+			"after restarting the party if its files were damaged", held.Keys, held.KeyTranscripts)
+	}
+	if held.err == nil && r.Beyond(held.ids) > 0 { // they may have been made meanwhile
+		held = askAgain()
+	}
+	switch {
+	case held.err != nil:
+		return fmt.Errorf("the backup may lack keys: %w; mend that, or pass --offline to accept it as it is", held.err)
+	case r.Beyond(held.ids) > 0:
+		return fmt.Errorf("the cluster has lost keys: no party that is up has %d of the backup's transcripts; "+
+			"make no key, keep this backup, and run `oncesig backup restore`", r.Beyond(held.ids))
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that the cluster holds\n", r.Keys)
 	return nil
 }
 

@@ -1,0 +1,78 @@
+package presence
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	// Unread stands for the start of a journal that cannot be read yet, which is not a short one.
+	Unread = math.MaxUint64
+	// AbsenceGrace is how long a party remembers an incarnation that may only be cut off.
+	AbsenceGrace = time.Minute
+)
+
+// Journals remembers how long each party's journal has been, and so notices one that comes back
+// shorter (rule 10). Coordinators keep it too, since all the parties may be rolled back together.
+type Journals struct {
+	parties [ident.MaxParties + 1]shown
+}
+
+// shown is what outlives a party's incarnations.
+type shown struct {
+	speaker ident.Incarnation // the last heard from
+	length  uint64            // the longest that it has shown
+}
+
+// Life is what is known of one incarnation's journal.
+type Life struct {
+	Peer  ident.Peer
+	Since time.Duration // when it was met
+	// Proven is set once it has answered a beat sent after it was met. A beat left
+	// over from before a crash looks like a new incarnation with a short journal.
+	Proven bool
+	// before is what its party had shown when it was met. Until it is judged against
+	// that, it does not count, or one that dies at once would erase the history.
+	before shown
+	judged bool
+}
+
+// Meet takes note of a new incarnation.
+func (j *Journals) Meet(peer ident.Peer, now time.Duration) Life {
+	return Life{Peer: peer, Since: now, before: j.parties[peer.Party]}
+}
+
+// Judge compares an incarnation's journal, once, with what the last one showed.
+func (l *Life) Judge(b *wire.Beat, alarms *Alarms) {
+	l.Proven = l.Proven || b.Echo > l.Since
+	start, h := b.JournalStart, &l.before
+	if l.judged || !l.Proven || start == Unread {
+		return
+	}
+	l.judged = true
+	// The older side of a fork, when it is met again, has itself passed the length.
+	forkedAlready := b.JournalLength >= h.length && b.Sent > AbsenceGrace
+	if start < h.length && h.speaker != l.Peer.Incarnation && !forkedAlready {
+		alarms.Raise(status.RolledBack, l.Peer.Party, fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d",
+			l.Peer.Incarnation, start, h.speaker, h.length))
+	}
+}
+
+// Note takes a synced length that an incarnation has shown, and reports whether its journal was seen to grow.
+func (j *Journals) Note(l *Life, length uint64) (grew bool) {
+	if !l.judged {
+		return false
+	}
+	h := &j.parties[l.Peer.Party]
+	if h.speaker != l.Peer.Incarnation {
+		h.speaker, h.length = l.Peer.Incarnation, 0
+	}
+	grew = h.length != 0 && length > h.length
+	h.length = max(h.length, length)
+	return grew
+}
