@@ -92,7 +92,9 @@ sleep 2
 "$oncesig" status --json | jq '[.cells[0].parties[] | {party, keys, journal_length, policy_version}] | sort_by(.party)' >parties.json
 stop
 
-"$oncesig" backup export --config "${cell}p3.toml" backup
+offline=()
+[[ $("$oncesig" backup export --help) != *--offline* ]] || offline=(--offline)
+"$oncesig" backup export "${offline[@]}" --config "${cell}p3.toml" backup
 mkdir audit
 for n in "$cell"p{1..7}; do "$oncesig" audit export --config "$n.toml" --out "audit/$n.jsonl"; done
 

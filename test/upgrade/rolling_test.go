@@ -2,92 +2,151 @@ package upgrade
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-var from = flag.String("from", "", "the oncesig that TestUpgradeInTwoHalves starts with, in place of this build")
+var (
+	from     = flag.String("from", "", "the oncesig that the upgrades under load start with, in place of this build")
+	recorded = flag.String("recording", "98b684d", "the directory of testdata that they start with, which that oncesig must be able to open")
+	rate     = flag.Int("rate", 200, "signatures a second during them")
+)
+
+// upgrade is a recorded cluster, which its old release runs under load.
+type upgrade struct {
+	*recording
+	api  *client.Client
+	load *testcluster.Steady
+	kept []signed // one from after each step
+}
+
+// beginUpgrade takes the changelog's steps that come before any node is replaced.
+func beginUpgrade(t *testing.T) *upgrade {
+	t.Parallel()
+	u := &upgrade{recording: open(t, filepath.Join("testdata", *recorded), func(cfg *config.Party) {
+		// The recording's own settings are for a cluster that is all but idle.
+		cfg.Pool, cfg.Memory, cfg.NamesMemory, cfg.Cores = 50**rate, 0, 0, 0
+		cfg.JournalQuota, cfg.ResultsQuota = 4<<30, 4<<30
+	})}
+	u.Binary = *from
+	u.api = u.startAll()
+	u.Binary = ""
+	u.awaitWhole()
+	enabled := slices.DeleteFunc(slices.Clone(u.Keys), func(k client.Key) bool { return k.Disabled })
+	u.load = u.StartSteady(&testcluster.Steady{Clients: []*client.Client{u.api}, Keys: enabled, Rate: *rate, Sessions: 1 + *rate/3, RepeatEvery: 50})
+	u.carryOn()
+
+	old := func(args ...string) {
+		if out, err := exec.Command(cmp.Or(*from, testcluster.Binary(t)), args...).CombinedOutput(); err != nil {
+			t.Fatalf("the old oncesig %q: %v: %s", args, err, out)
+		}
+	}
+	old("backup", "export", "--config", u.Party(1).Config, u.path("backup"))
+	for _, n := range u.Parties {
+		old("audit", "export", "--config", n.Config, "--after", u.path("audit/"+n.Name+".jsonl"), "--out", u.path("audit/"+n.Name+"-before.jsonl"))
+	}
+	for _, n := range u.Nodes() {
+		u.prints("", "doctor", "--offline", "--config", n.Config)
+	}
+	return u
+}
+
+func (u *upgrade) awaitWhole() { u.prints("safe", "status", "--safe-to-restart", "--wait", "2m") }
+
+// carryOn waits for two seconds' worth of the load.
+func (u *upgrade) carryOn() {
+	goal := u.load.Ended.Load() + 2*int64(*rate)
+	u.Await(func() error {
+		if short := goal - u.load.Ended.Load(); short > 0 {
+			return fmt.Errorf("the load has stalled %d requests short", short)
+		}
+		return nil
+	})
+}
+
+// replace upgrades nodes. The cluster must then sign, and have the signatures of the earlier steps.
+func (u *upgrade) replace(nodes ...*dev.Node) {
+	for _, n := range nodes {
+		u.Stop(n)
+		u.Start(n)
+	}
+	ctx, s := u.t.Context(), signed{Key: u.load.Keys[0].ID, Message: []byte("during the upgrade")}
+	u.Await(func() (err error) {
+		if s.ID, err = u.api.NewRequestID(ctx, ""); err == nil {
+			s.Signature, err = u.api.Sign(ctx, s.ID, s.Key, s.Message)
+		}
+		return err
+	})
+	u.kept = append(u.kept, s)
+	for _, s := range u.kept {
+		if again, err := u.api.Sign(ctx, s.ID, s.Key, s.Message); !bytes.Equal(again, s.Signature) {
+			u.t.Errorf("once %s is upgraded, %s no longer has its signature: %v", nodes[0].Name, s.ID, err)
+		}
+	}
+	u.carryOn()
+}
+
+// finish demands that the load met no error but the one allowed, and that all which was stored still opens.
+func (u *upgrade) finish(allowed error) {
+	u.awaitWhole()
+	failures, summary := u.load.Finish()
+	u.t.Log(summary)
+	failures = slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, allowed) })
+	if failures = append(failures, u.load.Replay(100_000)...); len(failures) > 0 {
+		u.t.Errorf("%d requests went wrong, from %v to %v", len(failures), failures[0], failures[len(failures)-1])
+	}
+	u.signaturesAreKept(u.api)
+	if u.everyKeySigns(u.api); u.hasChildren() {
+		u.childrenAreKept(u.api)
+	}
+	for _, n := range u.Coordinators {
+		cluster, err := oncall.Fetch(u.t.Context(), u.Client(n))
+		if u.Must(err); len(cluster.Cells[0].Parties) != len(u.Parties) || len(oncall.Alarms(cluster.Cells[0])) > 0 {
+			u.t.Errorf("%s hears %d parties, and the alarms %+v", n.Name, len(cluster.Cells[0].Parties), oncall.Alarms(cluster.Cells[0]))
+		}
+	}
+	u.prints(fmt.Sprintf("that is all %d keys", len(u.Keys)), "backup", "verify", "--config", u.Party(2).Config, u.path("backup"))
+	u.prints("newer", "keys", "create", "--timeout", "1m", "newer")
+	u.prints("\n1 transcripts written", "backup", "export", "--config", u.Party(1).Config, u.path("backup"))
+	u.Stop(u.Nodes()...)
+	began := time.Now()
+	for _, n := range u.Parties {
+		u.prints("", "audit", "export", "--config", n.Config, "--after", u.path("audit/"+n.Name+"-before.jsonl"), "--out", u.path("audit/"+n.Name+"-after.audit.gz"), "--compress")
+	}
+	u.prints("every chain is whole", "audit", "verify", "--strict", "--manifest", u.ManifestPath(), u.path("audit"))
+	u.t.Log("the audit took", time.Since(began).Round(time.Second))
+}
 
 // TestUpgradeInTwoHalves follows "Upgrading across a wire version" in docs/operations.md.
 func TestUpgradeInTwoHalves(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Binary: *from})
-	c.Binary = ""
-	api, key := c.Client(), c.Keys[0].ID
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	traffic := make(chan trickle, 1)
-	go func() { traffic <- signUntilDone(ctx, api, key) }()
-
-	var kept []signed
-	for _, step := range [][]*dev.Node{c.Coordinators[1:], c.Parties[4:], c.Parties[3:4], c.Parties[:3], c.Coordinators[:1]} {
-		for _, n := range step {
-			c.Stop(n)
-			c.Start(n)
-		}
-		c.Await(func() error {
-			s, err := signNew(ctx, api, key)
-			if err == nil {
-				kept = append(kept, s)
-			}
-			return err
-		})
-		for _, s := range kept {
-			if again, err := api.Sign(ctx, s.ID, s.Key, s.Message); !bytes.Equal(again, s.Signature) {
-				t.Errorf("once %s is upgraded, %s no longer has its signature: %v", step[0].Name, s.ID, err)
-			}
-		}
+	u := beginUpgrade(t)
+	for _, step := range [][]*dev.Node{u.Coordinators[1:], u.Parties[4:], u.Parties[3:4], u.Parties[:3], u.Coordinators[:1]} {
+		u.replace(step...)
 	}
-	_, err := c.Run("status", "--safe-to-restart", "--wait", "1m")
-	c.Must(err)
-	cancel()
-	seen := <-traffic
-	c.Must(seen.err)
-	for _, n := range c.Parties {
-		if alarms := c.Status(n).Alarms; len(alarms) > 0 {
-			t.Errorf("%s raises %+v", n.Name, alarms)
-		}
-	}
-	_, err = api.CreateKeys(t.Context(), "", []string{"newer"}, nil)
-	c.Must(err)
-	t.Logf("%d signed, %d needed a new ID, longest gap %v", seen.signed, seen.unknown, seen.gap.Round(time.Millisecond))
+	u.finish(client.ErrOutcomeUnknown)
 }
 
-func signNew(ctx context.Context, api *client.Client, key client.KeyID) (s signed, err error) {
-	s = signed{Key: key, Message: []byte("during the upgrade")}
-	if s.ID, err = api.NewRequestID(ctx, ""); err == nil {
-		s.Signature, err = api.Sign(ctx, s.ID, key, s.Message)
-	}
-	return s, err
-}
-
-// trickle is what a client saw that signed one message after another.
-type trickle struct {
-	signed, unknown int
-	gap             time.Duration
-	err             error
-}
-
-func signUntilDone(ctx context.Context, api *client.Client, key client.KeyID) (seen trickle) {
-	for last := time.Now(); ; time.Sleep(5 * time.Millisecond) {
-		switch s, err := signNew(ctx, api, key); {
-		case ctx.Err() != nil:
-			return seen
-		case err == nil:
-			seen.signed, seen.gap, last = seen.signed+1, max(seen.gap, time.Since(last)), time.Now()
-		case errors.Is(err, client.ErrOutcomeUnknown):
-			seen.unknown++
-		default:
-			seen.err = fmt.Errorf("%s: %w", s.ID, err)
-			return seen
+// TestUpgradeOneAtATime follows "Restarting", which serves for a release of the same wire version. No request may fail.
+func TestUpgradeOneAtATime(t *testing.T) {
+	u := beginUpgrade(t)
+	for _, n := range u.Nodes() {
+		if u.awaitWhole(); n.Peer.IsParty() {
+			u.prints("drained", "party", "drain", "--config", n.Config)
 		}
+		u.replace(n)
 	}
+	u.finish(nil)
 }

@@ -47,12 +47,13 @@ func forEachRecording(t *testing.T, test func(r *recording)) {
 	}
 	for _, version := range versions {
 		source := filepath.Dir(version)
-		t.Run(filepath.Base(source), func(t *testing.T) { test(open(t, source)) })
+		t.Run(filepath.Base(source), func(t *testing.T) { test(open(t, source, nil)) })
 	}
 }
 
-// open keeps the recorded configuration, and changes only its ports.
-func open(t *testing.T, source string) *recording {
+// open keeps the recorded configuration, and changes only its ports. With forLoad, which
+// may change the parties' further, it also adds a second coordinator.
+func open(t *testing.T, source string, forLoad func(*config.Party)) *recording {
 	dir := t.TempDir()
 	must := func(err error) {
 		if err != nil {
@@ -62,13 +63,23 @@ func open(t *testing.T, source string) *recording {
 	must(os.CopyFS(dir, os.DirFS(source)))
 	// Git does not keep the modes that secrets need.
 	must(filepath.WalkDir(filepath.Join(dir, "cluster"), func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
+	coordinators := 1
+	if forLoad != nil {
+		coordinators++
+		must(os.RemoveAll(filepath.Join(dir, "cluster", "c2.secret"))) // of one that was removed
+	}
 	r := &recording{t: t, Cluster: testcluster.Open(t, dir, dev.Plan{
+		Coordinators: coordinators,
 		Party: func(n *dev.Node, cfg *config.Party) {
 			must(config.Load(n.Config, cfg))
-			cfg.Admin = n.Admin
+			if cfg.Admin = n.Admin; forLoad != nil {
+				forLoad(cfg)
+			}
 		},
 		Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
-			must(config.Load(n.Config, cfg))
+			if forLoad == nil {
+				must(config.Load(n.Config, cfg))
+			}
 			cfg.Admin, cfg.Listen = n.Admin, n.Address
 		},
 	})}
@@ -146,18 +157,22 @@ func TestEachPartyOpensItsDiskAlone(t *testing.T) {
 	})
 }
 
+func (r *recording) signaturesAreKept(api *client.Client) {
+	for _, want := range readLines[signed](r, "signed.jsonl") {
+		found, err := api.Lookup(r.t.Context(), want.ID)
+		r.Must(err)
+		again, err := api.Sign(r.t.Context(), want.ID, want.Key, want.Message)
+		r.Must(err)
+		if !bytes.Equal(found.Signature, want.Signature) || !bytes.Equal(again, want.Signature) {
+			r.t.Errorf("%s has another signature than before", want.ID)
+		}
+	}
+}
+
 func TestStoredSignaturesAreServed(t *testing.T) {
 	forEachRecording(t, func(r *recording) {
 		api := r.startAll()
-		for _, want := range readLines[signed](r, "signed.jsonl") {
-			found, err := api.Lookup(r.t.Context(), want.ID)
-			r.Must(err)
-			again, err := api.Sign(r.t.Context(), want.ID, want.Key, want.Message)
-			r.Must(err)
-			if !bytes.Equal(found.Signature, want.Signature) || !bytes.Equal(again, want.Signature) {
-				r.t.Errorf("%s has another signature than before", want.ID)
-			}
-		}
+		r.signaturesAreKept(api)
 		r.everyKeySigns(api)
 		for _, n := range r.Parties {
 			if alarms := r.Status(n).Alarms; len(alarms) > 0 {
@@ -170,29 +185,38 @@ func TestStoredSignaturesAreServed(t *testing.T) {
 	})
 }
 
-func TestChildrenKeepTheirKeysAndSignatures(t *testing.T) {
+func (r *recording) hasChildren() bool {
+	_, err := os.Stat(r.path("children.jsonl"))
+	return err == nil
+}
+
+func (r *recording) childrenAreKept(api *client.Client) {
 	type child struct {
 		signed
 		Path  string       `json:"path"`
 		Child client.KeyID `json:"child"`
 	}
+	ctx := r.t.Context()
+	for _, want := range readLines[child](r, "children.jsonl") {
+		again, err := api.SignDerived(ctx, want.ID, want.Key, want.Path, want.Message)
+		if r.Must(err); !bytes.Equal(again, want.Signature) {
+			r.t.Errorf("%s has another signature than before", want.ID)
+		}
+		id, err := api.NewRequestID(ctx, "")
+		r.Must(err)
+		fresh, err := api.SignDerived(ctx, id, want.Key, want.Path, want.Message)
+		if r.Must(err); !ed25519.Verify(want.Child[:], want.Message, fresh) {
+			r.t.Errorf("%s of %v is no longer %v", want.Path, want.Key, want.Child)
+		}
+	}
+}
+
+func TestChildrenKeepTheirKeysAndSignatures(t *testing.T) {
 	forEachRecording(t, func(r *recording) {
-		if _, err := os.Stat(r.path("children.jsonl")); err != nil {
+		if !r.hasChildren() {
 			r.t.Skip("this recording has no derived keys")
 		}
-		api, ctx := r.startAll(), r.t.Context()
-		for _, want := range readLines[child](r, "children.jsonl") {
-			again, err := api.SignDerived(ctx, want.ID, want.Key, want.Path, want.Message)
-			if r.Must(err); !bytes.Equal(again, want.Signature) {
-				r.t.Errorf("%s has another signature than before", want.ID)
-			}
-			id, err := api.NewRequestID(ctx, "")
-			r.Must(err)
-			fresh, err := api.SignDerived(ctx, id, want.Key, want.Path, want.Message)
-			if r.Must(err); !ed25519.Verify(want.Child[:], want.Message, fresh) {
-				r.t.Errorf("%s of %v is no longer %v", want.Path, want.Key, want.Child)
-			}
-		}
+		r.childrenAreKept(r.startAll())
 	})
 }
 

@@ -23,6 +23,8 @@ type Steady struct {
 	Rate    int
 	// Sessions bounds the requests under way, so that no machine is overloaded. Zero or less is no limit.
 	Sessions int
+	// Keys are used in turn. Nil means all the cluster's.
+	Keys []client.Key
 	// Deadline, unless zero, ends a request this long after it was due.
 	Deadline time.Duration
 	// RepeatEvery, unless zero, has one request in so many sent again a second after its answer.
@@ -46,6 +48,9 @@ type request struct {
 
 // StartSteady sends the load until Finish, or the end of the test.
 func (c *Cluster) StartSteady(s *Steady) *Steady {
+	if s.Keys == nil {
+		s.Keys = c.Keys
+	}
 	var sender sync.WaitGroup
 	var stopped atomic.Bool
 	sender.Go(func() {
@@ -54,7 +59,7 @@ func (c *Cluster) StartSteady(s *Steady) *Steady {
 			calls.SetLimit(s.Sessions)
 		}
 		for i, began := 0, time.Now(); !stopped.Load(); i++ {
-			r := &request{key: c.Keys[i%len(c.Keys)].ID, due: time.Duration(i) * time.Second / time.Duration(s.Rate)}
+			r := &request{key: s.Keys[i%len(s.Keys)].ID, due: time.Duration(i) * time.Second / time.Duration(s.Rate)}
 			s.requests = append(s.requests, r)
 			time.Sleep(time.Until(began.Add(r.due)))
 			calls.Go(func() error { s.send(i, r, began.Add(r.due)); return nil })
@@ -114,4 +119,26 @@ func (s *Steady) Finish() (failures []error, summary string) {
 	slowest, _ := latency.Quantile(1, latency.Count())
 	return failures, fmt.Sprintf("%d requests at %d/s, %d failed, p99 %v, slowest %v; the worst 10 s, from %d s, had %.3f%% within 250 ms",
 		len(s.requests), s.Rate, len(failures), p99, slowest, from, 100*worst.Fraction())
+}
+
+// Replay follows Finish. It sends about so many of the signed requests again, spread over the
+// whole load, and returns an error for each that does not get its signature.
+func (s *Steady) Replay(about int) (failures []error) {
+	var calls errgroup.Group
+	var mu sync.Mutex
+	calls.SetLimit(64)
+	for i := 0; i < len(s.requests); i += max(1, len(s.requests)/about) {
+		if r := s.requests[i]; r.err == nil {
+			calls.Go(func() error {
+				if again, err := s.Clients[0].Sign(context.Background(), r.id, r.key, []byte(r.id)); !bytes.Equal(again, r.signature) {
+					mu.Lock()
+					defer mu.Unlock()
+					failures = append(failures, fmt.Errorf("%s, due at %v, no longer has its signature: %w", r.id, r.due, err))
+				}
+				return nil
+			})
+		}
+	}
+	_ = calls.Wait() // failures holds the errors
+	return failures
 }
