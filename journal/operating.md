@@ -75,3 +75,15 @@ without the lock made no difference that showed through the noise in two pairs o
 
 The first small form sent 300 a second whatever the answers. That overloaded nodes built with the race detector, and 7 of
 10,493 requests ended in `outcome_unknown`. So a drain keeps its promise only on a cluster that is keeping up.
+
+## Making keys held up signing
+
+On separate machines, each coordinator logged steps of 230 to 280 ms while 60,000 keys were made. We guessed at the desk's own work, which turned out to be slight. The time was in `Send`: for a run of
+1,000 keys, one step encoded six dealings for each of seven parties, 17 MB, into buffers that grew as it went. Timing every message in the step showed it, with the whole cluster on four cores:
+
+| A coordinator's steps while 60,000 keys are made | Steps over 3 ms | Most CPU in one | Most page faults in one |
+|---|---|---|---|
+| Encoded in the step | 58 | 74 ms | 30,573 |
+| Encoded by the connection's goroutine, in its turn (chosen) | 6 | 4 ms | 78 |
+
+Sending to one party in each step would have left 2.5 MB in each, and was not built. No step of a party took over 3 ms of CPU, before or after.

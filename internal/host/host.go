@@ -49,7 +49,7 @@ type Host interface {
 	Now() time.Duration
 	// Random fills b. A memory clone gets the same bytes (rule 4).
 	Random(b []byte)
-	// Send encodes m before it returns. The message may be lost.
+	// Send encodes m before it returns, unless m is [wire.Heavy]. The message may be lost.
 	Send(to ident.Peer, m wire.Message)
 	// Path is zero if there is no link to peer.
 	Path(to ident.Peer) Path

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -39,11 +40,20 @@ type conn struct {
 	end  context.CancelCauseFunc
 
 	mu       sync.Mutex
-	backlog  []byte // frames
-	prodded  bool   // the session has frames for TLS
-	flushing bool   // someone is bound to flush the backlog, and owns the fields below
+	parcels  []parcel // they precede the backlog
+	parceled int      // their bytes
+	backlog  []byte   // frames
+	prodded  bool     // the session has frames for TLS
+	flushing bool     // someone is bound to flush the backlog, and owns the fields below
 	spare    []byte
 	next     *conn // in an Outbox
+}
+
+// parcel is a heavy message, which is encoded by a goroutine, and the frames that precede it.
+type parcel struct {
+	before  []byte
+	message wire.Message
+	size    int // of both, or a little more
 }
 
 const notWaiting = -1 << 30
@@ -58,10 +68,13 @@ func (c *conn) fail(cause error) {
 func (c *conn) queue(m wire.Message) (mustFlush bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.backlog) > maxBacklog-wire.MaxMessage {
+	if c.parceled+len(c.backlog) > maxBacklog-wire.MaxMessage {
 		return false, errBacklog
 	}
-	if c.backlog, err = appendFrame(c.backlog, m); err != nil {
+	if size := wire.Weight(m); size > maxInline && size < wire.MaxMessage {
+		size += len(c.backlog)
+		c.parcels, c.parceled, c.backlog = append(c.parcels, parcel{c.backlog, m, size}), c.parceled+size, nil
+	} else if c.backlog, err = appendFrame(c.backlog, m); err != nil {
 		return false, err
 	}
 	mustFlush, c.flushing = !c.flushing, true
@@ -94,27 +107,39 @@ func (c *conn) heard() {
 }
 
 // take empties the backlog, and returns what of it is for TLS. If there was no backlog, the flush is over.
-func (c *conn) take() (frames []byte, more bool) {
+// If there are parcels it takes only the first, or else reports that they wait for a caller who has time.
+func (c *conn) take(hasTime bool) (frames []byte, more, heavy bool) {
 	c.mu.Lock()
+	if len(c.parcels) > 0 {
+		if !hasTime {
+			c.mu.Unlock()
+			return nil, true, true
+		}
+		p := c.parcels[0]
+		c.parcels, c.parceled = slices.Delete(c.parcels, 0, 1), c.parceled-p.size
+		c.mu.Unlock()
+		frames, _ = appendFrame(slices.Grow(p.before, p.size), p.message) // its weight shows that it fits
+		return c.datagrams.route(frames), true, true
+	}
 	frames = c.backlog
 	if c.flushing = len(frames) > 0 || c.prodded; !c.flushing {
 		c.mu.Unlock()
-		return nil, false
+		return nil, false, false
 	}
 	c.backlog, c.spare, c.prodded = c.spare, reusable(frames, maxKeptBacklog[c.class]), false
 	c.mu.Unlock()
-	return c.datagrams.route(frames), true
+	return c.datagrams.route(frames), true, false
 }
 
 // flush writes on the caller's goroutine, which saves waking another. Anything
 // that might keep the caller long goes to a goroutine after all.
 func (c *conn) flush() {
 	for round := 0; ; round++ {
-		frames, more := c.take()
+		frames, more, heavy := c.take(false)
 		switch {
 		case !more:
 			return
-		case round == 2 || len(frames) > maxInline:
+		case heavy || round == 2 || len(frames) > maxInline:
 			go c.flushSlowly(frames, true)
 			return
 		case len(frames) == 0:
@@ -144,7 +169,7 @@ func (c *conn) flushSlowly(frames []byte, sent bool) {
 			frames = frames[len(piece):]
 			sent, err = c.write(piece)
 		} else {
-			frames, more = c.take()
+			frames, more, _ = c.take(true)
 		}
 		if err != nil {
 			c.fail(err)
