@@ -13,14 +13,19 @@ import (
 // and all share one fsync, one write of receipts to each peer, and the fixed
 // costs of the curve work.
 const (
-	// gatherRate is the load, in pairs a second, from which batches wait for company.
+	// gatherRate is the load, in pairs a second, from which any batch waits for company. Below
+	// it only those on the beat do, since the others' callers may be waiting to call again.
 	gatherRate = 5000
+	// beat is the time between the batches of a coordinator whose callers do not wait for one another.
+	beat = host.Phase / 3
 	// gatherFor is the longest that they wait.
 	gatherFor = 1500 * time.Microsecond
 	// A coordinator whose last batch is no older than this is waited for.
 	regularFor = host.Phase / 2
 	// jobTime is how long a curve job may take before another core shares the work.
 	jobTime = 2500 * time.Microsecond
+	// fewest is the requests that a job counts as at least, for its hand-overs and its empty lanes.
+	fewest = 32
 )
 
 // waiter is a spend that has yet to be recorded and prepared.
@@ -38,9 +43,10 @@ type gathering struct {
 
 func (ss *Spends) gather(s *spend) {
 	g, a := &ss.gathering, ss.account(s.coordinator)
+	a.onBeat = a.due(ss.Host.Now())
 	a.preparing, a.gathered, a.spentAt = a.preparing+len(s.admitted), g.number+1, ss.Host.Now()
 	g.spends = append(g.spends, waiter{s, s.work})
-	if ss.Lanes.Rate() < gatherRate || !ss.expectsMore() {
+	if loaded := ss.Lanes.Rate() >= gatherRate; !loaded && !a.onBeat && len(g.spends) == 1 || !ss.expectsMore(loaded) {
 		ss.proceed()
 	} else if number := g.number; len(g.spends) == 1 {
 		ss.Host.After(gatherFor, func() {
@@ -52,14 +58,20 @@ func (ss *Spends) gather(s *spend) {
 }
 
 // expectsMore reports whether some regular coordinator has no batch in the gathering.
-func (ss *Spends) expectsMore() bool {
+func (ss *Spends) expectsMore(loaded bool) bool {
 	now := ss.Host.Now()
 	for _, a := range ss.accounts {
-		if a.gathered != 0 && a.gathered <= ss.gathering.number && now-a.spentAt <= regularFor {
+		if a.gathered != 0 && a.gathered <= ss.gathering.number && (loaded && now-a.spentAt <= regularFor || a.onBeat && a.due(now)) {
 			return true
 		}
 	}
 	return false
+}
+
+// due reports whether it is one or two beats since the coordinator's last batch.
+func (a *account) due(now time.Duration) bool {
+	since := now - a.spentAt
+	return a.gathered != 0 && min((since-beat).Abs(), (since-2*beat).Abs()) <= gatherFor
 }
 
 // proceed ends the gathering: the disk and the cores start on it together.
@@ -73,19 +85,30 @@ func (ss *Spends) proceed() {
 			ss.record(v.spend, v.entry)
 		}
 	})
-	for len(spends) > 0 {
-		n, size := 1, len(spends[0].admitted)
-		for n < len(spends) && spends[n].spend.lane == spends[0].spend.lane && time.Duration(size+len(spends[n].admitted))*g.pace <= jobTime {
-			n, size = n+1, size+len(spends[n].admitted)
-		}
-		ss.prepare(spends[:n])
+	for first := true; len(spends) > 0; first = false {
+		n := g.nextJob(spends)
+		ss.prepare(spends[:n], first)
 		spends = spends[n:]
 	}
 }
 
+// nextJob is how many of the spends share a job: an even part of the first lane's, which takes about jobTime at most.
+func (g *gathering) nextJob(spends []waiter) (n int) {
+	all, inLane := 0, 0
+	for ; inLane < len(spends) && spends[inLane].spend.lane == spends[0].spend.lane; inLane++ {
+		all += len(spends[inLane].admitted)
+	}
+	part := all / (int(time.Duration(all)*g.pace/jobTime) + 1)
+	for size := 0; n < inLane && (n == 0 || size+len(spends[n].admitted)/2 <= part); n++ {
+		size += len(spends[n].admitted)
+	}
+	return n
+}
+
 // prepare does the public curve work of some spends of one lane, while the disk
-// and the peers are busy.
-func (ss *Spends) prepare(spends []waiter) {
+// and the peers are busy. Only a gathering's first job sets the pace: the others may
+// wait for it, and if that counted, small jobs would seem slow and be made smaller.
+func (ss *Spends) prepare(spends []waiter, first bool) {
 	claims, size, begun := make([]*safety.Spend, len(spends)), 0, ss.Host.Now()
 	for i, v := range spends {
 		claims[i], size = v.claim, size+len(v.admitted)
@@ -95,12 +118,14 @@ func (ss *Spends) prepare(spends []waiter) {
 		err := done()
 		if err != nil && len(spends) > 1 {
 			for alone := range slices.Chunk(spends, 1) { // one bad batch must not fail the rest
-				ss.prepare(alone)
+				ss.prepare(alone, false)
 			}
 			return
 		}
 		now := ss.Host.Now()
-		ss.gathering.pace += ((now-begun)/time.Duration(max(size, 1)) - ss.gathering.pace) / 8
+		if first {
+			ss.gathering.pace += ((now-begun)/time.Duration(max(size, fewest)) - ss.gathering.pace) / 8
+		}
 		for _, v := range spends {
 			s := v.spend
 			ss.workDelay.Toward(now, float64(now-s.startedAt))

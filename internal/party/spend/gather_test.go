@@ -3,6 +3,7 @@ package spend
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -53,6 +54,51 @@ func TestGatheredBatchesGiveTheSharesThatTheyWouldAlone(t *testing.T) {
 			if len(gathered[i]) != want || !slices.Equal(gathered[i], alone[i]) {
 				t.Errorf("%s: batch %d has shares %x, and alone %x; want %d", name, i, gathered[i], alone[i], want)
 			}
+		}
+	}
+}
+
+func TestInAQuietClusterOnlyBatchesOnTheBeatWaitForThoseThatAreDue(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		own, other  time.Duration // since each coordinator's last batch
+		otherOnBeat bool
+		waits       bool
+	}{
+		"both on the beat":                  {beat, beat - ms, true, true},
+		"both have skipped a beat":          {2 * beat, 2*beat - ms, true, true},
+		"a caller that waits for answers":   {3 * ms, beat - ms, true, false},
+		"the other's callers do so":         {beat, beat - ms, false, false},
+		"the other is far, and comes later": {beat, beat / 2, true, false},
+		"the other has gone":                {beat, 3 * beat, true, false},
+	} {
+		m := newMember(t)
+		m.h.Advance(time.Second)
+		m.gathering.number = 1
+		*m.account(m.coordinator) = account{gathered: 1, spentAt: m.h.Now() - c.own}
+		*m.account(ident.Peer{Coordinator: 2}) = account{gathered: 1, spentAt: m.h.Now() - c.other, onBeat: c.otherOnBeat}
+		if waits := m.spend(m.batch(1)) == nil; waits != c.waits {
+			t.Errorf("%s: the batch waits: %t", name, waits)
+		}
+		if m.h.Advance(gatherFor); sent[*wire.Receipt](m) == nil {
+			t.Errorf("%s: the batch still waits", name)
+		}
+	}
+}
+
+func TestAGatheringIsCutIntoEvenJobs(t *testing.T) {
+	one, another := new(ledger), new(ledger)
+	var spends []waiter
+	for _, l := range []*ledger{one, one, one, one, one, one, one, another} {
+		spends = append(spends, waiter{&spend{lane: l}, &work{admitted: make([]int, 100)}})
+	}
+	for pace, want := range map[time.Duration][]int{0: {7, 1}, jobTime / 600: {4, 3, 1}, jobTime / 10: {1, 1, 1, 1, 1, 1, 1, 1}} {
+		var jobs []int
+		for rest := spends; len(rest) > 0; rest = rest[jobs[len(jobs)-1]:] {
+			jobs = append(jobs, (&gathering{pace: pace}).nextJob(rest))
+		}
+		if !slices.Equal(jobs, want) {
+			t.Errorf("at %v for each request, the jobs have %v batches; want %v", pace, jobs, want)
 		}
 	}
 }
