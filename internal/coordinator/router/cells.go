@@ -10,11 +10,12 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator"
 	"keelway.example/oncesig/internal/coordinator/desk"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 const (
-	tendInterval = 100 * time.Millisecond
+	tendInterval = 2 * host.Phase
 	// settling is how long a new cell's stamps are held back, so that the other
 	// coordinators have read the manifest before a retry brings them one.
 	settling = 2 * time.Second

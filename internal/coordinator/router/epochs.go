@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -93,13 +94,8 @@ func (x *epoch) dismiss() {
 
 // Tend follows the passing of time and the cells' health until ctx ends.
 func (e *Epochs) Tend(ctx context.Context) {
-	for ticks := time.Tick(tendInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			e.tendOnce(time.Now())
-		}
+	for now := range loop.Beats(ctx, tendInterval) {
+		e.tendOnce(now)
 	}
 }
 

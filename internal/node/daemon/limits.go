@@ -5,8 +5,9 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"syscall"
-	"time"
 
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/host/rawconn"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/config"
@@ -39,12 +40,8 @@ func coordinatorLimits(cfg *config.Node) (limits apiserver.Limits, err error) {
 // that suits a small heap would make gigabytes of ten thousand connections.
 func boundGarbage(ctx context.Context, percent int) {
 	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	for ticks, last := time.Tick(100*time.Millisecond), percent; ; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
+	last := percent
+	for range loop.Beats(ctx, 2*host.Phase) {
 		metrics.Read(sizes)
 		live := int(sizes[0].Value.Uint64()+sizes[1].Value.Uint64()) + 1
 		// Setting it stops the world, so it moves in steps.

@@ -6,11 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/loop"
 )
 
 const (
-	pulsePeriod = 500 * time.Millisecond
+	pulsePeriod = 10 * host.Phase
 	// stuckAfter is how long a step may wait for its turn before the node is unready.
 	stuckAfter  = time.Second
 	stuckReason = "its steps have stopped running"
@@ -26,13 +28,8 @@ func stuck() bool { return stuckMachines.Load() > 0 }
 func startPulse(step func(func())) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
-		for ticks := time.Tick(pulsePeriod); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-				takePulse(step)
-			}
+		for range loop.Beats(ctx, pulsePeriod) {
+			takePulse(step)
 		}
 	}()
 	return stop

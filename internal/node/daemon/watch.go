@@ -9,13 +9,14 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
-	"time"
 
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 const (
-	watchInterval = 250 * time.Millisecond
+	watchInterval = 5 * host.Phase
 	// maxWatched is the size of the longest policy.
 	maxWatched = 16 << 20
 )
@@ -35,12 +36,7 @@ type watcher struct {
 // watch polls until ctx ends. Polling sees a file that is replaced, edited in
 // place, or swapped through a symbolic link, on any file system.
 func watch(ctx context.Context, log *slog.Logger, watchers ...*watcher) {
-	for ticks := time.Tick(watchInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for range loop.Beats(ctx, watchInterval) {
 		for _, w := range watchers {
 			if changed, err := w.check(); changed {
 				w.refused.Store(err != nil)
