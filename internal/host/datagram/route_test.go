@@ -148,3 +148,22 @@ func TestPipesComeAndGo(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAcknowledgementIsASignOfLifeOnlyWhileBothEndsUseOneWay(t *testing.T) {
+	overSeeds(t, func(t *testing.T, a, b *end) {
+		answers := func() bool {
+			b.TakeAnswered()
+			a.do(func() { a.send(10) })
+			a.run(time.Second)
+			return b.TakeAnswered()
+		}
+		if !answers() || b.TakeAnswered() {
+			t.Error("one acknowledgement did not count once")
+		}
+		b.road.loss = 1
+		answers()
+		if answers() && b.Carrying() {
+			t.Error("an end whose datagrams are all lost has no reason to find that out")
+		}
+	})
+}

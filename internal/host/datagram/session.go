@@ -40,6 +40,7 @@ type Session struct {
 	inLoss   lossMeter
 	ackAt    time.Duration // by which any packet must acknowledge what came
 	reportAt time.Duration // by which a report must
+	answered bool          // see TakeAnswered
 	eager    bool          // the report was asked for
 	gaps     []gap
 	pongs    []packet
@@ -250,6 +251,13 @@ func (s *Session) Take(emit func(message []byte)) {
 	}
 }
 
+// TakeAnswered reports whether a packet has been sent only to acknowledge, since the last call. It does
+// not count while the two ends use different ways, since then this end's way needs a test of its own.
+func (s *Session) TakeAnswered() (answered bool) {
+	answered, s.answered = s.answered, false
+	return answered
+}
+
 // Err is why the session cannot go on.
 func (s *Session) Err() error {
 	if s.err == nil && s.in != nil {
@@ -287,6 +295,7 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 		report.gaps, report.group = s.in.report(s.gaps[:0])
 		s.out.send(now, &report, max(s.route.way, s.cameBy)) // by TCP if either end has reason to use it
 		s.gaps, s.reportAt, s.eager = report.gaps, Never, false
+		s.answered = s.route.way == s.cameBy
 	}
 	if s.out.number > before {
 		s.ackAt = Never

@@ -16,15 +16,15 @@ const (
 	timerEvent, lazyEvent = -1, -2
 )
 
-// lazyPause is how long a busy lazy socket may go unread.
-const lazyPause = 8 * time.Millisecond
+// lazyPause is how long a busy lazy socket may go unread. A signer wakes about as often for other reasons.
+const lazyPause = 10 * time.Millisecond
 
 // poller is an epoll set of the loop's own, which the runtime's poller watches as
 // one file. Like rawconn, it makes its calls without telling the runtime.
 type poller struct {
 	set, timer int
 	// lazy is a second set. It wakes the loop once, and from then on is read in every round
-	// and at least every lazyPause, until it has been empty for that long.
+	// and at least every lazyPause, until it and the loop have been quiet for that long.
 	lazy    int
 	file    *os.File
 	readers map[int32]func() (more bool)
@@ -33,7 +33,7 @@ type poller struct {
 	events    [eventsAtOnce]unix.EpollEvent
 	ready     []func() bool
 	dozing    bool // the lazy set wakes nobody
-	lazyRead  bool // it has held something since its alarm was set
+	lazyRead  bool // it held something in this round
 	lazyWoke  bool
 	lazyAlarm *Alarm
 }
@@ -101,7 +101,7 @@ func (l *Loop) heedLazy(op int) error {
 
 // doze goes on without waking for the lazy set, if that is still busy.
 func (l *Loop) doze() {
-	if l.dozing, l.lazyRead = l.lazyRead, false; l.dozing {
+	if l.dozing = l.lazyRead; l.dozing {
 		l.lazyAlarm.Set(l.Clock() + lazyPause)
 	} else {
 		_ = l.heedLazy(unix.EPOLL_CTL_MOD) // fails only once the loop is closed
@@ -128,11 +128,13 @@ func (l *Loop) collect(set int) (more bool) {
 func (l *Loop) read() (more bool) {
 	if more = l.collect(l.set); l.lazyWoke {
 		l.lazyWoke, l.dozing = false, true
-		l.lazyAlarm.Set(l.Clock() + lazyPause)
 	}
 	if prompt := len(l.ready); l.dozing {
 		more = l.collect(l.lazy) || more
-		l.lazyRead = l.lazyRead || len(l.ready) > prompt
+		l.lazyRead = len(l.ready) > prompt
+		if now := l.Clock(); now < time.Duration(l.lazyAlarm.due.Load()) {
+			l.lazyAlarm.Set(now + lazyPause) // so it rings only if nothing else has woken the loop for that long
+		}
 	}
 	for _, read := range l.ready {
 		more = read() || more

@@ -203,6 +203,13 @@ func (d *datagrams) tend(now time.Duration) (heldUp time.Duration) {
 	return d.session.TakeHoldUp()
 }
 
+// answered is as [datagram.Session.TakeAnswered].
+func (d *datagrams) answered() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.session.TakeAnswered()
+}
+
 // sent returns a test of whether the peer has all that has been written by now.
 func (d *datagrams) sent() (arrived func() bool) {
 	d.mu.Lock()

@@ -216,6 +216,8 @@ func (n *Network) sweep() {
 		}
 		if c.silent.Add(1) >= silentTicks {
 			c.fail(errSilent)
+		} else if c.datagrams.answered() && !c.dialed {
+			c.quiet = 0 // its acknowledgements of the dialer's keep-alives serve as its own
 		} else if c.quiet++; c.quiet >= quietTicks {
 			n.sendOn(c, nil)
 		}
