@@ -40,7 +40,7 @@ func (h *Hasher) Flush() {
 		}
 	}
 	for i := range inputs {
-		*h.results[i] = WideScalar(&digests[i])
+		*h.results[i] = varTimeWide(&digests[i])
 	}
 	clear(h.results[:])
 	h.queued = 0
