@@ -87,3 +87,8 @@ On separate machines, each coordinator logged steps of 230 to 280 ms while 60,00
 | Encoded by the connection's goroutine, in its turn (chosen) | 6 | 4 ms | 78 |
 
 Sending to one party in each step would have left 2.5 MB in each, and was not built. No step of a party took over 3 ms of CPU, before or after.
+
+## The export units and the later epochs' units
+
+These were added later, and `test/systemd/vm.sh` did not run them. It now does. They worked, with one fault: a coordinator on a party's host shares its user, and could read the audit exports.
+Its unit now hides that directory. Only a path that exists can be hidden, so the party's unit makes the directory before the coordinator starts.

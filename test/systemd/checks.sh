@@ -19,7 +19,8 @@ ready() { curl -fs -o /dev/null --retry 90 --retry-delay 1 --retry-all-errors "h
 client() { as client ". ./client.env; oncesig $* --timeout 1m"; }
 signs() { ready 1 && ready 0 && client sign --key first --in message; }
 as_node() { runuser -u oncesig -- /usr/local/bin/oncesig "$@"; }
-logged() { journalctl --sync && journalctl -u oncesig-party -o cat | grep "$1"; }
+journal_has() { journalctl --sync && journalctl -u "$1" -o cat | grep "$2"; }
+logged() { journal_has oncesig-party "$1"; }
 
 # in_coordinator COMMAND... sees what an intruder in the coordinator would.
 in_coordinator() { nsenter --mount --target "$(property coordinator MainPID)" setpriv --reuid oncesig --regid oncesig --clear-groups "$@"; }
@@ -40,6 +41,10 @@ check_units() {
 	holds "but not the party's" fails in_coordinator grep -q root /etc/oncesig/party.secret
 	holds "nor its disk" fails in_coordinator ls /var/lib/oncesig/keys
 	holds "nor its memory" fails in_coordinator head -c 0 "/proc/$(property party MainPID)/mem"
+
+	holds "the timer is waiting" systemctl is-active oncesig-audit-export.timer
+	exports "" /var/lib/oncesig-audit
+	holds "the coordinator cannot read the exports" fails in_coordinator ls /var/lib/oncesig-audit
 
 	holds "the operator can still install a policy" as 1 'oncesig policy allow-group payments more && install -m 644 policy.toml "$ETC/" && sleep 3'
 	holds "the party takes it up" logged 'reloaded the policy'
@@ -69,4 +74,33 @@ check_units() {
 	holds "the cluster signs" signs
 	systemctl stop oncesig-party oncesig-coordinator
 	holds "both stop cleanly" test "$(property party Result) $(property coordinator Result)" = "success success"
+	check_later_units
+}
+
+# exports INSTANCE DIRECTORY runs an export unit twice, around a signature.
+exports() {
+	holds "the audit is exported" systemctl start "oncesig-audit-export$1"
+	holds "the cluster signs" signs
+	holds "the next export carries on" systemctl start "oncesig-audit-export$1"
+	holds "the party heard of it" fails journal_has "oncesig-audit-export$1" 'cannot be told\|keeps these records\|no longer holds'
+	holds "the exports verify" oncesig audit verify --manifest /etc/oncesig/manifest.toml "$2"
+}
+
+# check_later_units moves party 1 to the units of a second epoch, by the steps of docs/succession.md.
+check_later_units() {
+	local block
+	{ IFS= read -r -d '' block; } < <(blocks console docs/succession.md)
+	install -d /etc/oncesig-2
+	cp -p /etc/oncesig/{party.secret,party.toml,policy.toml,manifest.toml} /etc/oncesig-2/
+	sed -i -E 's,/(etc|lib)/oncesig,&-2,' /etc/oncesig-2/party.toml
+	holds "${block%%$'\n'*}" env NEW=2 sh -eu -c "$block"
+	holds "systemd finds no fault in them" test -z "$(systemd-analyze verify oncesig-party@2.service oncesig-audit-export@2.timer 2>&1)"
+	systemctl start oncesig-coordinator
+	holds "the cluster signs" signs
+	holds "doctor passes that party" runuser -u oncesig-2 -- oncesig doctor --timeout 30s --config /etc/oncesig-2/party.toml
+	exports @2 /var/lib/oncesig-audit-2
+	holds "the first epoch's user cannot read its secret" fails runuser -u oncesig -- cat /etc/oncesig-2/party.secret
+	holds "nor its disk" fails runuser -u oncesig -- ls /var/lib/oncesig-2
+	systemctl disable --now oncesig-party oncesig-audit-export.timer oncesig-party@2 oncesig-audit-export@2.timer oncesig-coordinator
+	holds "it stops cleanly" test "$(property party@2 Result)" = success
 }
