@@ -11,7 +11,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { Tagger } from "../typescript/approval.js";
 import { Ledger } from "./ledger.js";
-import { addressOf, fee, parse } from "./payment.js";
+import { addressOf, fee, keyOf, parse } from "./payment.js";
 
 interface Settings {
   port: number;
@@ -26,7 +26,7 @@ interface Settings {
 const read = (path: string) => fs.readFileSync(path, "utf8");
 const settings: Settings = JSON.parse(read(process.argv[2]));
 const tagger = new Tagger(/^root *= *['"](\w+)['"]/m.exec(read(settings.secret))?.[1] ?? "", JSON.parse(read(settings.manifest)));
-const [ledger, allowed, limit] = [new Ledger(settings.ledger), new Set(settings.allowed), BigInt(settings.daily_lamports)];
+const [ledger, allowed, limit] = [new Ledger(settings.ledger), new Set(settings.allowed.map(keyOf)), BigInt(settings.daily_lamports)];
 
 class Denied extends Error {}
 
@@ -35,8 +35,8 @@ function judge(body: string) {
     const { request_id, key, message } = JSON.parse(body);
     const call = { request_id, key, message: Buffer.from(message, "base64") };
     const { from, to, lamports } = parse(call.message);
-    if (!/^[0-9a-f]{64}$/.test(key) || from !== addressOf(key)) throw new Error("the key is not the payer");
-    if (!allowed.has(to)) throw new Error(`${to} is not on the allow-list`);
+    if (from !== key) throw new Error("the key is not the payer");
+    if (!allowed.has(to)) throw new Error(`${addressOf(to)} is not on the allow-list`);
     return { call, cost: lamports + fee, approval: tagger.approve(settings.client, call) };
   } catch (error) {
     throw new Denied(`not an allowed payment: ${(error as Error).message}`);

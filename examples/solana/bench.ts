@@ -1,6 +1,7 @@
-// Times the approver's two dearest steps: the durable count, with a new file at the given path, and the parser.
+// Times the approver's steps: the durable count, with a new file at the given path, the parser and the tags.
 import { randomBytes } from "node:crypto";
 import * as kit from "@solana/kit";
+import { Tagger } from "../typescript/approval.js";
 import { Ledger } from "./ledger.js";
 import { addressOf, build, parse } from "./payment.js";
 
@@ -20,3 +21,9 @@ for (const callers of [1, 300]) await time("count", callers, (n) => ledger.count
 const anyone = () => addressOf(randomBytes(32).toString("hex"));
 const message = build({ from: anyone(), to: anyone(), lamports: 1n, memo: "payout-1042", blockhash: kit.blockhash(anyone()) });
 await time("parse", 1, () => parse(message));
+
+const hex = (bytes: number) => randomBytes(bytes).toString("hex");
+const parties = Array.from({ length: 7 }, (_, i) => ({ number: i + 1, approval: hex(32) }));
+const [id, client, key] = [hex(32), hex(16), hex(32)];
+const tagger = new Tagger(hex(32), { id, origin: id, parties, coordinators: [] });
+await time("approve", 1, (n) => tagger.approve(client, { request_id: `${"a".repeat(42)}.${n}`, key, message }));

@@ -41,24 +41,32 @@ const g = (x: Bytes = "") => join(uint(32, Buffer.byteLength(x)), x);
 const privateX25519 = (raw: Buffer) => createPrivateKey({ format: "der", type: "pkcs8", key: join(hex("302e020100300506032b656e04220420"), raw) });
 const publicX25519 = (raw: Buffer) => createPublicKey({ format: "der", type: "spki", key: join(hex("302a300506032b656e032100"), raw) });
 
-function tag(key: Buffer, digest: Buffer): Buffer {
-  return createCipheriv("aes-256-cbc", key, Buffer.alloc(16)).setAutoPadding(false).update(digest).subarray(16);
+type Tag = (digest: Buffer) => Buffer;
+
+// A tag is the last block of AES-CBC with an IV of zeros. Chaining by hand lets one cipher serve every digest.
+function tagWith(key: Buffer): Tag {
+  const aes = createCipheriv("aes-256-ecb", key, null).setAutoPadding(false);
+  return (digest) => {
+    const block = aes.update(digest.subarray(0, 16));
+    for (let i = 0; i < 16; i++) block[i] ^= digest[16 + i];
+    return aes.update(block);
+  };
 }
 
 // Returns a request ID's stamp, as bytes, followed by its name.
 function stampAndName(id: string): Buffer {
   const match = /^([a-z2-7]{42})\.(.+)$/s.exec(id);
   if (!match) throw new Error(`${id} is not STAMP.NAME`);
-  const bits = [...match[1]].map((letter) => "abcdefghijklmnopqrstuvwxyz234567".indexOf(letter).toString(2).padStart(5, "0")).join("");
-  return join(Buffer.from(bits.match(/.{8}/g)!.map((byte) => parseInt(byte, 2))), match[2]);
+  const bits = [...match[1]].reduce((bits, letter) => (bits << 5n) | BigInt("abcdefghijklmnopqrstuvwxyz234567".indexOf(letter)), 0n);
+  return join(hex((bits >> 2n).toString(16).padStart(52, "0")), match[2]); // the last two bits are padding
 }
 
 export class Tagger {
   readonly publicKey: Buffer;
   readonly #cluster: Buffer;
   readonly #origin: Buffer;
-  readonly #parties: Buffer[];
-  readonly #coordinators: { number: number; key: Buffer }[];
+  readonly #parties: Tag[];
+  readonly #coordinators: { number: number; tag: Tag }[];
 
   // root is the client secret's, in hex.
   constructor(root: string, manifest: Manifest) {
@@ -67,12 +75,12 @@ export class Tagger {
     this.publicKey = createPublicKey(privateKey).export({ format: "der", type: "spki" }).subarray(-32);
     this.#cluster = hex(manifest.id);
     this.#origin = hex(manifest.origin);
-    const keyFor = (id: Buffer, { approval }: Node) => {
+    const tagFor = (id: Buffer, { approval }: Node) => {
       const shared = diffieHellman({ privateKey, publicKey: publicX25519(hex(approval)) });
-      return hmac(id, f("approval tag v1"), f(shared), f(this.publicKey), f(hex(approval)));
+      return tagWith(hmac(id, f("approval tag v1"), f(shared), f(this.publicKey), f(hex(approval))));
     };
-    this.#parties = [...manifest.parties].sort((a, b) => a.number - b.number).map((node) => keyFor(this.#cluster, node));
-    this.#coordinators = manifest.coordinators.map((node) => ({ number: node.number, key: keyFor(this.#origin, node) }));
+    this.#parties = [...manifest.parties].sort((a, b) => a.number - b.number).map((node) => tagFor(this.#cluster, node));
+    this.#coordinators = manifest.coordinators.map((node) => ({ number: node.number, tag: tagFor(this.#origin, node) }));
   }
 
   // Returns the call's `tags`, which tell each party that this client asked for it.
@@ -93,7 +101,7 @@ export class Tagger {
 
   #tags(digest: Buffer): Buffer {
     const prefix = this.#cluster.equals(this.#origin) ? "" : this.#cluster.subarray(0, 4);
-    return join(prefix, ...this.#parties.map((party) => tag(party, digest)));
+    return join(prefix, ...this.#parties.map((tag) => tag(digest)));
   }
 
   // Returns the Authorization header for one try of these calls or, given none, of GET /v1/stamp.
@@ -106,7 +114,7 @@ export class Tagger {
     const subject = calls.length ? sha256("calls", ...calls.map(encode)) : sha256("GetStamp");
     const claim = join(subject, uint(64, seconds), random);
     const digest = sha256("oncesig1 misc", this.#origin, sha256(claim), "call credential");
-    const proofs = this.#coordinators.map(({ number, key }) => join(uint(16, number), tag(key, digest).subarray(0, 8)));
+    const proofs = this.#coordinators.map(({ number, tag }) => join(uint(16, number), tag(digest).subarray(0, 8)));
     return `Client ${join(this.publicKey, claim, ...proofs).toString("base64url")}`;
   }
 }

@@ -139,6 +139,9 @@ func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 		time.Sleep(left) // the limit starts afresh at midnight, UTC
 	}
 	p := startPayments(t)
+	checker, err := filepath.Abs("payment.js")
+	p.cluster.Must(err)
+	p.run("", "node", checker, p.program("payment"))
 	paid := 0
 	finish := func(job string) {
 		t.Helper()
