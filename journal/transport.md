@@ -75,3 +75,23 @@ On the same 70 ms path, with every packet dropped for 2.1 to 7.4 s in five trial
 - **The hello is signed over a secret of the TLS session.** The transport key alone then cannot claim an incarnation, and a hello cannot be replayed.
 - **A peer's cell need not be in the manifest.** The first version demanded it. That cuts a retiring cell off from its coordinators while clients still hold its stamps.
 - **The data directory's lock is `flock` on the directory itself.** A lock file would be copied with a snapshot, and a wipe would delete it from under its holder.
+
+## Handshakes on a starved machine
+
+`TestRunThroughEveryFaultInPackets` failed on a saturated machine, and we first blamed its timing. With 20 busy loops on its two cores, the logs showed 692 links coming up and 636 going down at once. A cluster
+of 14 nodes makes 231 connections. Each handshake took just over its limit of 1.5 s, was given up, and began again, so the load never fell. No key could be made in 100 s.
+
+| Change | Why |
+|---|---|
+| A dialer doubles its limit after each handshake that runs out, up to 6 s. A listener allows 6 s. | The first try is as quick to fail as before, and a slow machine gets to finish. |
+| A connection waits 6 s for the others of its link | It was closed as silent after 1.5 s. |
+| A dialer says nothing until it has all its connections, and a listener closes one that ends in silence | The new test found this. A connection that was given up lay unread, joined the next dial's link, and brought that down. |
+| The tests' packet network runs at the highest priority | Its one thread was starved too, so a SYN took over a second. A real network takes no turns with the machine. |
+
+| Busy loops on the two cores | Before | After |
+|---|---|---|
+| 6 | Passed in 30 and 41 s | Passed in 29 and 24 s |
+| 10 | Failed once, and passed once in 112 s | Passed twice, in 42 s |
+| 20 | Made no key, twice | Made its keys, and then signed nothing in the 10 s of faults (one run) |
+
+The test is unchanged, and still fails with 20. The harness relays and reads every link on two threads, which then get a fifth of a core between them.

@@ -20,8 +20,12 @@ type Target struct {
 
 func (n *Network) keepDialing(ctx context.Context, t Target) {
 	var reported time.Time
+	patience := minHandshake
 	for first := true; first || pause(ctx, redialPause); first = false {
-		err := n.dial(ctx, t)
+		err := n.dial(ctx, t, patience)
+		if patience = min(2*patience, maxHandshake); !errors.Is(err, errSlowHandshake) {
+			patience = minHandshake
+		}
 		if err == nil {
 			reported = time.Time{}
 		} else if ctx.Err() == nil && time.Since(reported) > 6*complaintPause {
@@ -33,18 +37,27 @@ func (n *Network) keepDialing(ctx context.Context, t Target) {
 
 // dial serves one connection of each class until any fails. Its error is nil if
 // they were made.
-func (n *Network) dial(ctx context.Context, t Target) error {
+func (n *Network) dial(ctx context.Context, t Target, patience time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var all sync.WaitGroup
-	for class := range classesBetween(n.self, ident.Peer{Party: t.Party}) {
+	var all, connecting sync.WaitGroup
+	among := classesBetween(n.self, ident.Peer{Party: t.Party})
+	connecting.Add(int(among))
+	for class := range among {
 		all.Go(func() {
-			c, err := n.connect(ctx, t, class)
-			if err == nil {
-				_ = n.run(ctx, c) // the link's end is logged with its cause
-				err = errLinkDown
+			c, err := n.connect(ctx, t, class, patience)
+			if err != nil {
+				cancel(err)
 			}
-			cancel(err)
+			// Each stays silent until all are made, so that the listener can tell if they are given up.
+			connecting.Done()
+			if connecting.Wait(); err == nil && ctx.Err() != nil {
+				c.fail(context.Cause(ctx))
+				c.datagrams.close()
+			} else if err == nil {
+				_ = n.run(ctx, c) // the link's end is logged with its cause
+				cancel(errLinkDown)
+			}
 		})
 	}
 	all.Wait()
@@ -54,14 +67,14 @@ func (n *Network) dial(ctx context.Context, t Target) error {
 	return nil
 }
 
-func (n *Network) connect(ctx context.Context, t Target, class Class) (*conn, error) {
+func (n *Network) connect(ctx context.Context, t Target, class Class, patience time.Duration) (*conn, error) {
 	tcp, err := ConnectTCP(ctx, t.Address)
 	if err != nil {
 		return nil, err
 	}
 	var session *Session
 	began := time.Now()
-	s, err := greet(ctx, tcp, func(s *socket) (err error) {
+	s, err := greet(ctx, tcp, patience, func(s *socket) (err error) {
 		session, err = n.credentials.Connect(s, n.manifest.Load(), n.self, class, t)
 		return err
 	})
@@ -153,7 +166,7 @@ func (n *Network) accept(handshaking context.Context, tcp *net.TCPConn) {
 	var session *Session
 	var piped *datagrams
 	began := time.Now()
-	s, err := greet(handshaking, tcp, func(s *socket) error {
+	s, err := greet(handshaking, tcp, maxHandshake, func(s *socket) error {
 		first, err := s.peek()
 		switch {
 		case err != nil:
@@ -173,8 +186,20 @@ func (n *Network) accept(handshaking context.Context, tcp *net.TCPConn) {
 		piped.servePipe(s)
 	case session == nil:
 		tcp.Close()
-	case errors.Is(n.run(n.ctx, n.newConn(s, session, time.Since(began))), errTooMany):
-		n.complain(tcp.RemoteAddr(), errTooMany)
+	default:
+		c := n.newConn(s, session, time.Since(began))
+		n.running.Go(c.failIfGivenUp)
+		if errors.Is(n.run(n.ctx, c), errTooMany) {
+			n.complain(tcp.RemoteAddr(), errTooMany)
+		}
+	}
+}
+
+// failIfGivenUp ends a connection that its dialer closes before saying anything. It would
+// otherwise wait unread, make a link with part of the next dial, and bring that down too.
+func (c *conn) failIfGivenUp() {
+	if _, err := c.socket.peek(); err != nil {
+		c.fail(err)
 	}
 }
 
@@ -188,8 +213,8 @@ func (n *Network) complain(from net.Addr, err error) {
 var errSlowHandshake = errors.New("the handshake did not finish in time")
 
 // greet bounds the time of a connection's first exchange, and closes it if that fails.
-func greet(ctx context.Context, tcp *net.TCPConn, exchange func(*socket) error) (*socket, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func greet(ctx context.Context, tcp *net.TCPConn, patience time.Duration, exchange func(*socket) error) (*socket, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	disarm := context.AfterFunc(ctx, func() { tcp.Close() })
 	s, err := newSocket(tcp)
@@ -210,6 +235,7 @@ func greet(ctx context.Context, tcp *net.TCPConn, exchange func(*socket) error) 
 func (n *Network) newConn(s *socket, session *Session, handshake time.Duration) *conn {
 	s.gathering = true
 	c := &conn{network: n, peer: session.Hello.Peer, class: session.Hello.Class, dialed: session.dialed, socket: s, tls: session.Conn}
+	c.silent.Store(-int32(maxHandshake / tick)) // nothing is read until the link's other connections have come
 	c.live, c.end = context.WithCancelCause(context.Background())
 	c.inbox.conn, c.inbox.step = c, c.inbox.receive
 	c.datagrams = newDatagrams(c, handshake)

@@ -21,11 +21,15 @@ const (
 	// lastWords is how long Close waits for peers to acknowledge what was sent before it.
 	lastWords = 400 * time.Millisecond
 
-	redialPause      = 100 * time.Millisecond
-	connectStagger   = 200 * time.Millisecond // between SYNs; the kernel would wait a second, then two
-	connectTimeout   = time.Second
-	handshakeTimeout = 1500 * time.Millisecond
-	complaintPause   = 10 * time.Second // between log lines about refused handshakes
+	// A dialer gives a handshake minHandshake, and twice as long after each that ran out. With one limit,
+	// a machine too busy to meet it would begin all its handshakes again and again, and finish none.
+	minHandshake = 1500 * time.Millisecond
+	maxHandshake = 6 * time.Second
+
+	redialPause    = 100 * time.Millisecond
+	connectStagger = 200 * time.Millisecond // between SYNs; the kernel would wait a second, then two
+	connectTimeout = time.Second
+	complaintPause = 10 * time.Second // between log lines about refused handshakes
 )
 
 // Sizes.

@@ -127,7 +127,7 @@ func (d *datagrams) dialPipe(knock []byte) {
 	var s *socket
 	tcp, err := ConnectTCP(d.conn.live, d.conn.socket.RemoteAddr().String())
 	if err == nil {
-		s, err = greet(d.conn.live, tcp, func(s *socket) error {
+		s, err = greet(d.conn.live, tcp, minHandshake, func(s *socket) error {
 			if _, err := s.Write(AppendPiped(nil, knock)); err != nil {
 				return err
 			}

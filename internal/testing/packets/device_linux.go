@@ -78,6 +78,9 @@ func openQueue() (int, error) {
 // carry serves one queue. It sleeps in the kernel, whose timers are finer than Go's.
 func (n *Network) carry(queue int) {
 	defer unix.Close(queue)
+	// A real network takes no turns with the machine's other work. This thread ends with the goroutine.
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20) // without the right, Errors shows the delay
 	var held line
 	room, ready := make([]byte, n.cfg.MTU), []unix.PollFd{{Fd: int32(queue), Events: unix.POLLIN}}
 	for !n.closed.Load() {

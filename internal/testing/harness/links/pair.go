@@ -14,7 +14,7 @@ import (
 
 const (
 	// handshakeLimit is longer than a node waits for its own handshake.
-	handshakeLimit = 3 * time.Second
+	handshakeLimit = 8 * time.Second
 	// drainLimit is how long a process may go on sending after its peer has gone.
 	drainLimit = 10 * time.Second
 )
