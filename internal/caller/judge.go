@@ -27,6 +27,7 @@ type News struct {
 	Stamp    string
 	Ready    bool
 	Behind   bool          // it is too slow, and its parties are not
+	Shaken   bool          // parties have just failed, which holds up every coordinator
 	Expected time.Duration // for a new request; zero if unknown
 	Slack    time.Duration // how much longer than usual its crowd of callers should wait
 }
@@ -43,10 +44,13 @@ type link struct {
 	roundTrip, usual   time.Duration // moving averages of the time to a pong, and to a signature
 	pongs              int           // on this connection
 	arrears            time.Duration // by how much a pong, or the bulk of the answers, is overdue
+	gap                time.Duration // the longest between its recent batches, while it owed answers
 	silent             bool
 	answers, late      float64       // recent first tries, and those of them that missed the promise
 	readyAt, signedAt  time.Duration // its last batch that said ready, and its last signature or final refusal
 	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
+
+	shakenAt time.Duration // when it last began to be excused
 
 	// After a setback it is away, and then gets its calls back over a ramp.
 	away                 bool
@@ -59,7 +63,7 @@ type link struct {
 
 func newLink(number int) *link {
 	return &link{
-		number: number, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, owedAt: longAgo,
+		number: number, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, owedAt: longAgo, shakenAt: longAgo,
 		wiring: wiring{pause: minRedial, hopedAt: longAgo, dialAt: longAgo, restUntil: longAgo, widenAt: longAgo},
 	}
 }
@@ -76,12 +80,18 @@ func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
 		l.roundTrip += min(now-conn.pingedAt-l.roundTrip, margin) / time.Duration(l.pongs)
 		l.arrears = 0
 	}
+	if conn.open > 0 && !conn.fresh {
+		l.gap = max(l.gap, now-l.readyAt)
+	}
 	conn.pinged, conn.fresh, conn.quietFrom = false, false, now
 	if conn == l.conns[0] {
 		l.news = news
 	}
 	if news.Ready {
 		l.readyAt = now
+	}
+	if news.Shaken && now-l.shakenAt > excuseEvery {
+		l.shakenAt = now
 	}
 	if l.silent || l.grade == Slow && conn.open == 0 || old.Ready != l.news.Ready || old.Stamp != l.news.Stamp || old.Behind != l.news.Behind {
 		l.silent = false
@@ -90,6 +100,10 @@ func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
 		m.pump()
 	}
 }
+
+// excused reports whether late answers are the parties' doing, and would be as late elsewhere.
+// A coordinator's word for that counts only now and then.
+func (m *Machine) excused(l *link) bool { return l.news.Shaken && m.now-l.shakenAt < memory }
 
 // silence is how far a connection's silence is past the limit, and negative if it is not.
 func (m *Machine) silence(conn *Conn) time.Duration {
@@ -102,7 +116,7 @@ func (m *Machine) silence(conn *Conn) time.Duration {
 
 // watch measures how late a link is with what it owes.
 func (m *Machine) watch(l *link, fading float64) {
-	l.answers, l.late = l.answers*fading, l.late*fading
+	l.answers, l.late, l.gap = l.answers*fading, l.late*fading, time.Duration(float64(min(l.gap, 3*margin))*fading)
 	l.arrears = 0
 	if !l.connected() {
 		return
@@ -132,7 +146,7 @@ func (m *Machine) watch(l *link, fading float64) {
 		}
 		open, heard, silent = open+conn.open, max(heard, conn.heardOrIdle()), silent || m.silence(conn) >= 0
 	}
-	if late > 0 && float64(4*late) > max(float64(open), m.calls*l.cost.Seconds()) {
+	if late > 0 && !m.excused(l) && float64(4*late) > max(float64(open), m.calls*l.cost.Seconds()) {
 		l.arrears = max(l.arrears, by/time.Duration(late))
 	}
 	l.silent = silent && m.now-heard >= m.cfg.Failover
@@ -142,18 +156,18 @@ func (m *Machine) watch(l *link, fading float64) {
 func (m *Machine) score(l *link, t *Try, verdict Verdict) {
 	took, idle := m.now-t.Sent, m.now-l.signedAt
 	if verdict == Retry {
-		if m.crowded(l) || t.Call.Kind == HandOver {
+		if m.crowded(l) || m.excused(l) || t.Call.Kind == HandOver {
 			return
 		}
 		// One that keeps up with other calls is only overloaded, and a later try's refusal may be the ID's own.
-		if m.tally(l, t, true); idle > m.cfg.Failover || l.arrears > 0 {
+		if m.tally(l, t, true); idle > max(m.cfg.Failover, l.cost) || l.arrears > 0 {
 			if l.refuseAt = m.now; t.Number == 1 {
 				m.blame(l)
 			}
 		}
 		return
 	}
-	if l.signedAt = m.now; t.Call.Kind == Sign && verdict == Signed && t.Number == 1 {
+	if l.signedAt = m.now; t.Call.Kind == Sign && verdict == Signed && t.Number == 1 && !m.excused(l) {
 		// A quiet caller's few answers must each count for more.
 		l.usual += (took - l.usual) / (16 - min(idle/margin, 15))
 		m.tally(l, t, took > promise)
@@ -201,7 +215,7 @@ func (m *Machine) regrade() {
 	}
 	changed := false
 	for _, l := range m.links {
-		grade, dear := Sound, l.news.Behind || l.cost > comfortable && l.cost > cheapest+cheapest/4+margin
+		grade, dear := Sound, l.dearer(cheapest)
 		switch {
 		case !l.connected() && l.err == nil:
 			grade = Opening
@@ -225,6 +239,20 @@ func (m *Machine) regrade() {
 		m.soon()
 		m.driver.Changed()
 	}
+}
+
+// dearer reports whether the cheapest link would do clearly better. Where all are in trouble their
+// costs swing widely, and are known late, so following them would only scatter the calls.
+func (l *link) dearer(cheapest time.Duration) bool {
+	switch {
+	case cheapest == never:
+		return l.news.Behind
+	case cheapest > comfortable:
+		return l.cost > 2*cheapest
+	case l.news.Behind:
+		return l.cost > cheapest+margin
+	}
+	return l.cost > comfortable && l.cost > cheapest+cheapest/4+margin
 }
 
 // setAway begins or ends a setback.

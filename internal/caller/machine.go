@@ -60,7 +60,7 @@ type Machine struct {
 	links  []*link
 
 	now, ticked, due time.Duration
-	excused          bool // the last tick was put off for a stall
+	putOff           bool // the last tick was, for a stall
 	closing          bool
 	closeBy          time.Duration
 
@@ -77,12 +77,13 @@ type Machine struct {
 	mostHandOvers int
 	owing         int // the bytes of all hand-overs
 
-	turn int // among the standbys that share the calls
+	turn int // counts the calls that could go to one of several links
 }
 
 // New returns a machine whose first tick is due at once.
 func New(cfg Config, driver Driver, now time.Duration) *Machine {
 	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, budget: minSavings}
+	m.turn = int(m.random.Int32() / 2)
 	for i := range cfg.Links {
 		m.links = append(m.links, newLink(i))
 	}
@@ -124,7 +125,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.advance(now)
 	// If this process stalled, its links' silence says nothing until it has read them. That
 	// excuses one tick in a row, or a program that is always late would never fail over.
-	if m.excused = !m.excused && now-m.due > m.cfg.Failover/2; m.excused {
+	if m.putOff = !m.putOff && now-m.due > m.cfg.Failover/2; m.putOff {
 		m.due = now + min(m.cfg.Failover/2, idleTick)
 		return
 	}

@@ -26,6 +26,7 @@ func (m *Machine) pick(except []*link) *link {
 	if home := m.links[0]; home.grade == Sound && home.comeback(m.now) >= 1 && !slices.Contains(except, home) {
 		return home
 	}
+	m.turn++
 	var room [2 * busyLinks]*link
 	best, top := room[:0], Silent
 	for _, l := range m.links {
@@ -43,11 +44,11 @@ func (m *Machine) pick(except []*link) *link {
 	if top < Slow {
 		return best[0]
 	}
-	// A link that is on its ramp gives way, but only to one that would be in time.
+	// A link that is on its ramp gives way, but only to one that would be well in time.
 	var ready [2 * busyLinks]*link
 	back := ready[:0]
 	for _, l := range best {
-		if l.cost < promise && m.isBack(l) {
+		if l.cost < comfortable && m.isBack(l) {
 			back = append(back, l)
 		}
 	}
@@ -67,7 +68,7 @@ func (m *Machine) isBack(l *link) bool {
 		return false
 	}
 	part := l.comeback(m.now)
-	return part >= 1 || m.random.Float64() < part*part
+	return float64(m.turn%turnCalls+1) <= part*part*turnCalls
 }
 
 // share picks among the links that are about as quick as the quickest. A busy caller's take
@@ -81,8 +82,7 @@ func (m *Machine) share(links []*link) *link {
 	if !m.busy() {
 		return links[0]
 	}
-	m.turn++
-	return links[m.turn%len(links)]
+	return links[m.turn/turnCalls%len(links)]
 }
 
 // Stamp is that of the coordinator which would get a call now, or else of any that has one.

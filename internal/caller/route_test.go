@@ -320,3 +320,65 @@ func TestACoordinatorThatRefusesMostCallsIsSentLittleMore(t *testing.T) {
 		}
 	})
 }
+
+// Parties fail, so that half a second of answers is late. The only standby is 50 ms away.
+func TestAFailoverOfThePartiesSendsNoCallAway(t *testing.T) {
+	for _, shaken := range []bool{true, false} {
+		w := newModel(1, ms, 50*ms)
+		w.run(2*time.Second, rate)
+		home, standby := w.places[0], w.places[1]
+		home.takes, home.news.Shaken = 300*ms, shaken
+		w.run(200*ms, rate)
+		home.takes, home.news.Expected, standby.takes, standby.news.Expected = 100*ms, 100*ms, 100*ms, 100*ms
+		w.run(500*ms, rate)
+		home.news.Shaken = false
+		if w.run(2*time.Second, rate); (standby.tries == 0) != shaken {
+			t.Errorf("with shaken %v, the standby got %d tries", shaken, standby.tries)
+		}
+	}
+}
+
+func TestACoordinatorCannotBlameItsPartiesForLong(t *testing.T) {
+	w := sites(1)
+	w.places[0].takes, w.places[0].news.Shaken = 280*ms, true
+	calls := w.run(10*time.Second, rate)
+	if w.run(time.Second, 0); late(calls) > 3*rate {
+		t.Errorf("%d of %d calls were late", late(calls), len(calls))
+	}
+}
+
+// Each coordinator's forecast swings by itself, as when all machines are short of cores.
+func TestCallsStayAtHomeWhenAllCoordinatorsStruggle(t *testing.T) {
+	tenSeeds(t, func(t *testing.T, seed uint64) {
+		const rate = 300
+		w := newModel(seed, ms, 20*ms, 50*ms, 70*ms)
+		w.run(2*time.Second, rate)
+		before, tries := w.places[0].tries, w.tries
+		for range 50 {
+			for _, p := range w.places {
+				p.takes, p.sheds = 220*ms, 0.1
+				p.news.Expected = time.Duration(200+w.random.IntN(150)) * ms
+				p.news.Behind = p.news.Expected > 300*ms
+			}
+			w.run(100*ms, rate)
+		}
+		if home, all := w.places[0].tries-before, w.tries-tries; home < all*3/4 {
+			t.Errorf("seed %d: %d of %d tries went home", seed, home, all)
+		}
+	})
+}
+
+func TestStandbysTakeTurnsWithManyCalls(t *testing.T) {
+	w := sites(1)
+	w.places[0].news.Ready = false
+	w.run(time.Second, rate)
+	calls, changes := w.run(time.Second, rate), 0
+	for i, c := range calls[1:] {
+		if c.first.Conn.Link != calls[i].first.Conn.Link {
+			changes++
+		}
+	}
+	if changes == 0 || changes > len(calls)/50 {
+		t.Errorf("%d calls changed coordinator %d times", len(calls), changes)
+	}
+}

@@ -9,11 +9,14 @@ import (
 func (m *Machine) tend() {
 	m.choose()
 	every, serving := maxPing, m.serving()
+	stale := longAgo // what was heard before then is no longer believed
 	if m.busy() {
 		every = max(minPing, time.Duration(callsPerPing/m.calls*float64(time.Second)))
 		// By the time that calls must move, it should be known which standbys have failed too.
-		if slices.ContainsFunc(m.links, m.faltering) {
-			every = margin
+		for _, l := range m.links {
+			if m.faltering(l) {
+				stale = max(stale, l.readyAt+l.lull())
+			}
 		}
 	}
 	for _, l := range m.links {
@@ -21,7 +24,7 @@ func (m *Machine) tend() {
 			m.redial(l, serving)
 		}
 		for _, conn := range slices.Backward(slices.Clone(l.conns)) {
-			m.mind(l, conn, every)
+			m.mind(l, conn, every, stale)
 		}
 		if l.connected() {
 			m.widen(l)
@@ -43,7 +46,12 @@ func (m *Machine) owesLastWord(l *link) bool {
 
 // faltering reports whether a link that has many calls has begun to keep them waiting.
 func (m *Machine) faltering(l *link) bool {
-	return l.grade >= Slow && l.conns[0].open > 1 && m.now-l.readyAt > margin+l.news.Slack && !l.conns[0].fresh
+	return l.grade >= Slow && l.conns[0].open > 1 && m.now-l.readyAt > l.lull() && !l.conns[0].fresh
+}
+
+// lull is the longest pause between a link's batches that is nothing new.
+func (l *link) lull() time.Duration {
+	return min(max(margin, l.gap+tick/2), 2*margin+tick/2) + l.news.Slack
 }
 
 func (m *Machine) redial(l *link, serving bool) {
@@ -59,7 +67,7 @@ func (m *Machine) redial(l *link, serving bool) {
 }
 
 // mind pings a link's main connection when it is idle, and replaces any that is dead.
-func (m *Machine) mind(l *link, conn *Conn, every time.Duration) {
+func (m *Machine) mind(l *link, conn *Conn, every, stale time.Duration) {
 	limit := deadAfter
 	if conn.draining {
 		limit = stuck
@@ -75,8 +83,10 @@ func (m *Machine) mind(l *link, conn *Conn, every time.Duration) {
 	case conn == l.conns[0]:
 		if l.held > 0 {
 			every = margin
+		} else if l.kept.len() > 0 {
+			every = min(every, keepFor/2) // the word that they are stored has no batch of its own
 		}
-		if m.now-conn.quietFrom >= every {
+		if m.now-conn.quietFrom >= every || conn.quietFrom < stale {
 			m.ping(conn)
 		} else {
 			m.due = min(m.due, max(conn.quietFrom+every, m.now+tick))

@@ -17,6 +17,11 @@ const (
 	// tolerated is the share of a coordinator's calls that may be late or refused. It is above
 	// the share of repeats, which can be slow through no fault of the coordinator.
 	tolerated = 0.03
+	// excuseEvery is how often a coordinator may put a second of late answers down to its parties.
+	excuseEvery = 4 * time.Second
+	// turnCalls go to one of several equal coordinators before the next has its turn. A message costs far
+	// more than a call in it, and dealing calls out singly multiplies messages just when machines are short.
+	turnCalls = 128
 	// After a hiccup a coordinator gets its calls back over as long as it was away. After too many
 	// late calls that takes minRamp, and each relapse doubles it. After a long absence it takes
 	// restock, to lease nonces for the load.
@@ -74,7 +79,7 @@ const (
 	// busyRate is in calls a second. It ties the cluster's connections to its load.
 	busyRate = 20
 	// An idle connection is pinged once for each callsPerPing calls, within these bounds.
-	callsPerPing, minPing, maxPing = 30, 50 * time.Millisecond, 3 * time.Second
+	callsPerPing, minPing, maxPing = 250, 50 * time.Millisecond, 3 * time.Second
 	// deadAfter is the silence after which a connection is replaced, because one
 	// that was cut off may take minutes to fail or to recover.
 	deadAfter = 1500 * time.Millisecond

@@ -1379,7 +1379,9 @@ type AnswerBatch struct {
 	Behind bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The refs of tries whose signatures the parties have now stored, so that the caller
 	// may forget them. They cause no batch of their own: ping if you cannot wait for the next.
-	Stored        []uint64 `protobuf:"varint,12,rep,packed,name=stored,proto3" json:"stored,omitempty"`
+	Stored []uint64 `protobuf:"varint,12,rep,packed,name=stored,proto3" json:"stored,omitempty"`
+	// Whether parties have just failed. Answers are then late at every coordinator, so stay.
+	Shaken        bool `protobuf:"varint,13,opt,name=shaken,proto3" json:"shaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1496,6 +1498,13 @@ func (x *AnswerBatch) GetStored() []uint64 {
 		return x.Stored
 	}
 	return nil
+}
+
+func (x *AnswerBatch) GetShaken() bool {
+	if x != nil {
+		return x.Shaken
+	}
+	return false
 }
 
 // A request for the stamp.
@@ -2674,7 +2683,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\tR\x04path\x12\x12\n" +
-	"\x04hint\x18\a \x01(\fR\x04hint\"\x83\x03\n" +
+	"\x04hint\x18\a \x01(\fR\x04hint\"\x9b\x03\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
@@ -2689,7 +2698,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x0fexpected_micros\x18\n" +
 	" \x01(\rR\x0eexpectedMicros\x12\x16\n" +
 	"\x06behind\x18\v \x01(\bR\x06behind\x12\x16\n" +
-	"\x06stored\x18\f \x03(\x04R\x06stored\"\x11\n" +
+	"\x06stored\x18\f \x03(\x04R\x06stored\x12\x16\n" +
+	"\x06shaken\x18\r \x01(\bR\x06shaken\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +

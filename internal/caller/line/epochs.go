@@ -144,7 +144,7 @@ func (s *Stream) learn(batch *pb.AnswerBatch) (err error) {
 		err = s.conn.Follow(s.ctx)
 	}
 	s.news.Store(&caller.News{
-		Stamp: batch.Stamp, Ready: batch.Ready, Behind: batch.Behind,
+		Stamp: batch.Stamp, Ready: batch.Ready, Behind: batch.Behind, Shaken: batch.Shaken,
 		Expected: time.Duration(batch.ExpectedMicros) * time.Microsecond,
 		Slack:    min(time.Duration(batch.SlackMillis)*time.Millisecond, pb.MaxSlack),
 	})

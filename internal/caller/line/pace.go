@@ -82,7 +82,7 @@ func (p *pacer) least(linger time.Duration) time.Duration {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(linger, p.period/2)
+	return max(linger, p.period)
 }
 
 func modulo(d, period time.Duration) time.Duration { return (d%period + period) % period }

@@ -43,10 +43,10 @@ func TestAnUnevenPathIsNotPaced(t *testing.T) {
 	}
 }
 
-func TestWithoutASlotTwoBatchesGoInAPeriod(t *testing.T) {
+func TestWithoutASlotOneBatchGoesInAPeriod(t *testing.T) {
 	p := &pacer{}
 	p.learn(1, 16_000)
-	if least := p.least(DefaultLinger); least != 8*time.Millisecond {
+	if least := p.least(DefaultLinger); least != 16*time.Millisecond {
 		t.Errorf("%v between batches", least)
 	}
 }
@@ -57,7 +57,7 @@ func TestACoordinatorCannotHoldTheClientBack(t *testing.T) {
 	for _, period := range []uint32{0, 1, 5000, 25000, 25001, math.MaxUint32} {
 		for _, due := range []uint64{0, 1, math.MaxInt64, math.MaxUint64} {
 			p.learn(due, period)
-			if least := p.least(DefaultLinger); least < DefaultLinger || least > maxPeriod/2 {
+			if least := p.least(DefaultLinger); least < DefaultLinger || least > maxPeriod {
 				t.Errorf("period %d: %v between batches", period, least)
 			}
 			if slot, _ := p.slot(now, now); slot.Sub(now) > maxPeriod*5/4 {

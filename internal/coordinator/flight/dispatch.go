@@ -19,9 +19,12 @@ const (
 	// timing.Spacing from 3,200 requests a second. A full batch never waits.
 	spacingPerRate = 5 * time.Microsecond
 	minSpacing     = timing.Spacing / 8
-	fullBatch      = maxBatch
-	maxBatch       = 512
-	maxBatchBytes  = 1 << 20
+	// maxHurries is how many dispatches a failover brings forward. Retries that keep
+	// coming would otherwise multiply the batches of a cell that is already behind.
+	maxHurries    = 8
+	fullBatch     = maxBatch
+	maxBatch      = 512
+	maxBatchBytes = 1 << 20
 )
 
 // route is the requests of one dispatch that will go on one lane.
@@ -101,9 +104,13 @@ func (d *Dispatcher) launch(rt *sorter, now time.Duration) {
 		d.fly(route.lane, route.requests, now)
 	}
 	if len(rt.routes) > 0 {
-		f.pace = spacing(d.Calls.Rate(), rt.routes[0].lane.Network/2)
+		l, wide := rt.routes[0].lane, f.pace == timing.WideSpacing
+		f.pace = spacing(d.Calls.Rate(), l.Network/2)
 		if f.spacing = f.pace; !d.Calls.InTurn() {
 			f.spacing = spacing(d.Calls.Rate(), timing.Spacing)
+		}
+		if f.pace == timing.Spacing && widens(l, wide) {
+			f.pace, f.spacing = timing.WideSpacing, timing.WideSpacing
 		}
 		if f.lastAt, f.nextAt = now, now; f.spacing > 0 {
 			f.nextAt = host.Next(now, f.spacing)
@@ -121,6 +128,17 @@ func spacing(rate float64, harmless time.Duration) time.Duration {
 		}
 	}
 	return 0
+}
+
+// widens reports whether a lane takes so long that a longer wait for it hardly shows. That is so when
+// parties are down or machines are short of cores, which is when a third fewer messages matter most.
+// A lane that distance alone brings near the promise has no time to give.
+func widens(l *lane, wide bool) bool {
+	from := 7 * timing.WideSpacing / 2
+	if wide {
+		from = 5 * timing.WideSpacing / 2
+	}
+	return l.Latency >= from && l.Network < timing.Promise/2
 }
 
 // place puts a request on a route, and returns the room that it takes.

@@ -59,6 +59,7 @@ type Dispatcher struct {
 	strain   atomic.Uint32
 	expected atomic.Int64
 	behind   atomic.Bool
+	shaken   atomic.Bool
 }
 
 // New returns a dispatcher that knows of no lane. The parts that it needs need it too,
@@ -75,7 +76,7 @@ func (d *Dispatcher) Ready() bool { return d.ready.Load() }
 
 // Outlook is how this coordinator is doing. Any goroutine may call it.
 func (d *Dispatcher) Outlook() service.Outlook {
-	return service.Outlook{Expected: time.Duration(d.expected.Load()), Behind: d.behind.Load()}
+	return service.Outlook{Expected: time.Duration(d.expected.Load()), Behind: d.behind.Load(), Shaken: d.shaken.Load()}
 }
 
 // Has implements call.Lanes.
@@ -123,6 +124,7 @@ func (d *Dispatcher) Review() {
 	d.ready.Store(latency != 0)
 	d.expected.Store(int64(expected))
 	d.behind.Store(d.Judge.Look(latency))
+	d.shaken.Store(d.Judge.Shaken())
 }
 
 // Hurry has the next Advance look at everything that waits.
@@ -140,8 +142,9 @@ func (d *Dispatcher) Advance() {
 		d.sweepAt = host.Next(now, timing.Spacing)
 		d.sweep(now)
 	}
-	if d.Calls.Hurried() {
-		f.nextAt = min(f.nextAt, f.lastAt+2*minSpacing)
+	if soon := f.lastAt + 2*minSpacing; d.Calls.Hurried() && soon < f.nextAt && f.hurries.Value(now) < maxHurries {
+		f.nextAt = soon
+		f.hurries.Add(now, 1)
 	}
 	if now >= f.nextAt || d.Calls.Waiting() >= fullBatch {
 		d.dispatch(now)
@@ -159,6 +162,7 @@ func (d *Dispatcher) Advance() {
 
 func (d *Dispatcher) sweep(now time.Duration) {
 	d.Judge.Listen(d.Calls.Level())
+	d.shaken.Store(d.Judge.Shaken())
 	d.picker.Load(now, d.Calls.Rate(), d.cellRate(), d.Judge.OwnDoing())
 	d.hedge(now, d.Judge.Stalled())
 	d.Calls.Sweep()

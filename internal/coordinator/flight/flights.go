@@ -22,11 +22,15 @@ type flights struct {
 	lastAt   time.Duration // when a dispatch last sent a batch
 	nextAt   time.Duration
 	rate     presence.Fading
+	hurries  presence.Fading
 	window   window.Window // also counts the batches that are being verified
 }
 
 func newFlights() flights {
-	return flights{byTicket: map[wire.Ticket]*batch{}, window: window.New(), rate: presence.Fading{HalfLife: timing.Promise}}
+	return flights{
+		byTicket: map[wire.Ticket]*batch{}, window: window.New(),
+		rate: presence.Fading{HalfLife: timing.Promise}, hurries: presence.Fading{HalfLife: 4 * timing.Promise},
+	}
 }
 
 func (f *flights) add(b *batch, weight int, now time.Duration) {

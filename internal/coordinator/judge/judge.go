@@ -43,12 +43,13 @@ type Judge struct {
 	links   *presence.Links
 	cluster ident.Cluster
 
-	absences [ident.MaxParties + 1]absence
-	lateAt   [ident.MaxParties + 1]time.Duration // when each party's own beats were last late here
-	goneAt   [ident.MaxParties + 1]time.Duration // and when they were for longer than a stall
-	outage   bool
-	load     admit.Level
-	calmAt   time.Duration
+	absences    [ident.MaxParties + 1]absence
+	lateAt      [ident.MaxParties + 1]time.Duration // when each party's own beats were last late here
+	goneAt      [ident.MaxParties + 1]time.Duration // and when they were for longer than a stall
+	outage      bool
+	shakenUntil time.Duration
+	load        admit.Level
+	calmAt      time.Duration
 
 	stalledUntil time.Duration // follows a timer that ran late
 	cutOffAt     time.Duration // when it began to seem so, or zero
@@ -86,10 +87,10 @@ func (j *Judge) Punctual() ident.PartySet {
 // enough parties are late for it to be no chance, and enough are prompt for it not to be this
 // process's own doing.
 func (j *Judge) Listen(load admit.Level) {
-	now, late, prompt := j.host.Now(), 0, 0
+	now, late, prompt, lost := j.host.Now(), 0, 0, false
 	for _, l := range j.links.All() {
-		if l.Quiet(now) > timing.CutOff {
-			j.goneAt[l.Peer.Party] = now
+		if quiet := l.Quiet(now); quiet > timing.CutOff {
+			j.goneAt[l.Peer.Party], lost = now, lost || quiet < timing.CutOff+timing.Promise
 		}
 		if l.Lag(now) <= timing.Slack {
 			prompt++
@@ -100,14 +101,20 @@ func (j *Judge) Listen(load admit.Level) {
 	// The links of processes that are killed together close at very different times.
 	for _, a := range j.absences {
 		if a.hungUp && now-a.since < timing.Promise {
-			late++
+			late, lost = late+1, true
 		}
 	}
 	if j.load = load; load == admit.Calm {
 		j.calmAt = now
 	}
 	j.outage = late >= max(2, j.cluster.Parties-j.cluster.Threshold) && prompt >= j.cluster.Threshold && load == admit.Calm
+	if j.outage || lost && prompt >= j.cluster.Threshold {
+		j.shakenUntil = now + 2*timing.Promise
+	}
 }
+
+// Shaken reports whether a failover is under way, or its late answers are still being given.
+func (j *Judge) Shaken() bool { return j.host.Now() < j.shakenUntil }
 
 // Outage reports whether several parties have likely just died.
 func (j *Judge) Outage() bool { return j.outage }

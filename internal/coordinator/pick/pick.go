@@ -84,6 +84,7 @@ type Picker struct {
 	inUse       *Lane
 	queue       time.Duration // on the lane that last ranked best
 	ownDoing    time.Duration // the delay that this coordinator's own load may be causing
+	shortAt     time.Duration // when that queue was last short
 	spreadUntil time.Duration
 	spreading   bool
 }
@@ -100,7 +101,11 @@ func New() Picker {
 // Load takes the requests that arrive in a second, here and in the whole cell, and the delay that those here may be causing.
 func (p *Picker) Load(now time.Duration, rate, cellRate float64, ownDoing time.Duration) {
 	p.ownDoing = ownDoing
-	if p.queue > timing.QueueTarget/2 || rate > heavyRate && p.queue > timing.Busy || p.spreading && cellRate > heavyCell {
+	if p.queue <= timing.QueueTarget/2 {
+		p.shortAt = now
+	}
+	// A stall is no queue, and sharing out a light load only makes its batches small and its trips long.
+	if now-p.shortAt > timing.Promise/2 || rate > heavyRate && p.queue > timing.Busy || p.spreading && cellRate > heavyCell {
 		p.spreadUntil = now + timing.Calm
 	}
 	p.spreading = now < p.spreadUntil

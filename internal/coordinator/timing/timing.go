@@ -41,9 +41,10 @@ const (
 
 // Batches.
 const (
-	// Spacing is the longest time between batches. It divides host.Phase, so that all
-	// coordinators' batches reach a party together.
-	Spacing = Heartbeat / 3
+	// Spacing is the usual time between a busy coordinator's batches, and WideSpacing the longest.
+	// They divide host.Phase, so that all coordinators' batches reach a party together.
+	Spacing     = Heartbeat / 3
+	WideSpacing = Heartbeat / 2
 	// Grace is how much longer than expected a batch is awaited.
 	Grace = Promise / 3
 )

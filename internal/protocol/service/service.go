@@ -100,6 +100,8 @@ type Outlook struct {
 	Expected time.Duration
 	// Behind means that this coordinator cannot keep the promise, while its cell could.
 	Behind bool
+	// Shaken means that parties have just failed, which holds up every coordinator's answers.
+	Shaken bool
 }
 
 // Signer is a running coordinator. It is safe for concurrent use.

@@ -110,7 +110,8 @@ func (a *API) stamp() string {
 }
 
 func (a *API) news() news {
-	return news{stamp: a.stamp(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: a.signer.Outlook().Behind}
+	outlook := a.signer.Outlook()
+	return news{stamp: a.stamp(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: outlook.Behind, shaken: outlook.Shaken}
 }
 
 // Unready says why a balancer should send callers elsewhere, or nothing.

@@ -380,7 +380,7 @@ func (s *stream) write() (sent bool, _ error) {
 		batch.Stored = s.takeStored()
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
-	batch.Stamp, batch.Ready, batch.Behind = now.stamp, now.ready, now.behind
+	batch.Stamp, batch.Ready, batch.Behind, batch.Shaken = now.stamp, now.ready, now.behind, now.shaken
 	batch.SlackMillis, batch.ExpectedMicros = uint32(s.slack)*uint32(tick/time.Millisecond), uint32(s.api.signer.Outlook().Expected.Microseconds())
 	s.parcel.Message, s.greeting = batch, nil
 	s.planBeat()

@@ -22,8 +22,8 @@ func slackFor(waiting, before int) int {
 
 // news is what a stream tells its client unasked.
 type news struct {
-	stamp         string
-	ready, behind bool
+	stamp                 string
+	ready, behind, shaken bool
 }
 
 // streams is the set of open streams. One timer serves them all, and touches none
