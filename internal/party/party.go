@@ -111,6 +111,7 @@ func (p *Party) tick() {
 	p.reserve.Tick()
 	p.pump()
 	p.listLanes()
+	p.links.Keen = p.busy()
 	p.links.Tick()
 }
 

@@ -130,7 +130,7 @@ func (t *Table) Pending() bool {
 	return t.queue.Len() > 0 || len(t.again) > 0 || len(t.inquiries.outgoing) > 0 || t.outbox.taken > 0
 }
 
-// Hurried reports whether a call that has moved here, and so lost much of its time, waits for the next dispatch.
+// Hurried reports whether a call that has moved here or been hedged, and so lost much of its time, waits for the next dispatch.
 func (t *Table) Hurried() bool { return t.hurried && t.Level() == admit.Calm }
 
 // Busy reports whether anything here has a time to keep.
@@ -177,6 +177,12 @@ func (t *Table) Again(r *Request) {
 	if !r.answered() {
 		r.state, t.again = queued, append(t.again, r)
 	}
+}
+
+// Hedge is Again for a request whose attempt was given up, and which has no more time to lose.
+func (t *Table) Hedge(r *Request) {
+	t.hurried = true
+	t.Again(r)
 }
 
 // Rest is Again after a pause, which lasts until the next sweep at least.

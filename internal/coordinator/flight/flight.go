@@ -140,7 +140,10 @@ func (d *Dispatcher) Advance() {
 	}
 	if now >= d.sweepAt {
 		d.sweepAt = host.Next(now, timing.Spacing)
-		d.sweep(now)
+		if d.sweep(now); d.Judge.Outage() && len(f.list) > 0 {
+			d.sweepAt = now + timing.Spacing/4 // each moment that a hedge waits makes more calls late
+			d.wake(d.sweepAt)
+		}
 	}
 	if soon := f.lastAt + 2*minSpacing; d.Calls.Hurried() && soon < f.nextAt && f.hurries.Value(now) < maxHurries {
 		f.nextAt = soon

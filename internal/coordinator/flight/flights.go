@@ -156,6 +156,6 @@ func (d *Dispatcher) abandon(b *batch) {
 	d.flights.remove(b)
 	d.flights.window.End(b.Batch)
 	for _, r := range b.requests {
-		d.Calls.Again(r)
+		d.Calls.Hedge(r)
 	}
 }

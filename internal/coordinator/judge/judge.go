@@ -6,7 +6,7 @@
 //
 //	Prompt --Slack--> Late --Silence--> Silent --600 ms--> no longer alive
 //	                   |                  ^
-//	                   +--> Doubtful -----+   while several are late at once, in half the time
+//	                   +--> Doubtful -----+   while several are late at once, and much sooner
 package judge
 
 import (
@@ -131,7 +131,7 @@ func (j *Judge) OwnDoing() time.Duration {
 func (j *Judge) Of(lag time.Duration) Lateness {
 	limit := timing.Silence + j.OwnDoing()
 	if j.outage {
-		limit /= 2
+		limit = timing.SharedSilence
 	}
 	switch {
 	case lag > limit:

@@ -55,9 +55,11 @@ const (
 	Slack = Heartbeat * 3 / 10
 	// Silence is the lateness from which a party is avoided, and its batches sent
 	// elsewhere. With less, brief stalls make more requests late than deaths do.
-	Silence = Heartbeat * 7 / 5
+	Silence = Heartbeat * 2
+	// SharedSilence takes its place while several parties are late at once.
+	SharedSilence = Heartbeat * 3 / 4
 	// CutOff is the silence of several parties from which callers are better served elsewhere.
-	CutOff = 2 * Silence
+	CutOff = 3 * Heartbeat
 	// SameCost is the difference between two lanes that no caller would notice.
 	SameCost = Promise / 30
 	// Detour is how much slower a lane may be, and still take a share of a heavy load.

@@ -14,8 +14,10 @@ import (
 const (
 	// rideAfter is the age at which the next message takes a beat with it.
 	rideAfter = 15 * time.Millisecond
-	// To fail over, a coordinator must know at once which parties died, and which
-	// cannot hear one another. So a party that serves beats briskly to everyone.
+	// To fail over, a coordinator must know at once which parties died, and which cannot hear
+	// one another. So a party that serves beats in each half period to everyone. Each of
+	// these is the least time to the next beat, which leaves at a tick or half way between two.
+	keen      = Period / 3
 	brisk     = 30 * time.Millisecond
 	leisurely = 200 * time.Millisecond
 	// level is the difference between two round trips that no queue explains.
@@ -40,25 +42,45 @@ func (c carrier) Send(to ident.Peer, m wire.Message) {
 
 // Tick sends the beats that are due. It is to be called every Period.
 func (ls *Links) Tick() {
-	now := ls.host.Now()
-	ls.nextTick = host.Next(now, Period)
+	ls.nextTick = host.Next(ls.host.Now(), Period)
+	ls.beatDue()
+}
+
+func (ls *Links) beatDue() {
 	for _, l := range ls.list {
-		if now+Period/2 >= l.promised {
+		if ls.host.Now()+Period/4 >= l.promised {
 			ls.Beat(l)
 		}
 	}
 }
 
+// promise returns when the next beat will leave, after a gap or more.
+func (ls *Links) promise(now, gap time.Duration) time.Duration {
+	at := max(now, ls.nextTick)
+	for at < now+gap {
+		at += Period
+	}
+	half := at - Period/2
+	if gap > keen || half < now+gap {
+		return at
+	}
+	if half != ls.halfTick {
+		ls.halfTick = half
+		ls.host.After(half-now, ls.beatDue)
+	}
+	return half
+}
+
 // Beat sends a beat now.
 func (ls *Links) Beat(l *Link) {
 	now, b, gap := ls.host.Now(), ls.compose(l), brisk
+	if ls.Keen {
+		gap = keen
+	}
 	if l.Peer.IsParty() && !b.Ready {
 		gap = leisurely
 	}
-	l.sentAt, l.promised = now, max(now, ls.nextTick)
-	for l.promised < now+gap {
-		l.promised += Period
-	}
+	l.sentAt, l.promised = now, ls.promise(now, gap)
 	b.Sent = max(now, l.lastSent) + 1 // rising, and never zero, which means "none yet"
 	b.Echo, b.Held, b.Next = l.Beat.Sent, now-l.beatAt, l.promised-now
 	if l.lastSent = b.Sent; len(l.unechoed) < maxUnechoed {
@@ -75,6 +97,7 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 	now, first, surprised := ls.host.Now(), !l.Heard(), false
 	if b.Echo > l.Beat.Echo {
 		sample := max(0, now-b.Echo-min(b.Held, now))
+		l.echoedAt = now
 		surprised = l.measure(now, sample)
 		if now >= l.spanEnd {
 			l.shortest, l.spanEnd = [2]time.Duration{sample, l.shortest[0]}, now+distanceSpan

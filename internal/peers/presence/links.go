@@ -42,6 +42,7 @@ type Link struct {
 	dueAt    time.Duration   // of the peer's next beat
 	unechoed []time.Duration // Sent of our beats, oldest first
 	unheard  time.Duration   // how overdue the oldest of those was at the last beat
+	echoedAt time.Duration   // when the peer last showed that one more had arrived
 	sentAt   time.Duration
 	lastSent time.Duration
 	promised time.Duration // the tick at which we must beat again
@@ -56,14 +57,15 @@ func (l *Link) Age(now time.Duration) time.Duration { return now - l.beatAt + l.
 // Quiet is how overdue the peer's next beat is. Unlike Lag, it does not grow with a standing queue.
 func (l *Link) Quiet(now time.Duration) time.Duration { return max(0, now-l.dueAt) }
 
-// Lag is how overdue the peer is, in either direction.
+// Lag is for how long nothing has got through, in either direction. A queue that grows, but
+// moves, shows in RoundTrip instead: what waits in it will arrive, and is not worth sending again.
 func (l *Link) Lag(now time.Duration) time.Duration {
-	return max(l.Quiet(now), l.unheard)
+	return max(l.Quiet(now), min(l.unheard, l.beatAt-l.echoedAt))
 }
 
 // Alive reports whether messages are getting through both ways. A nil link is not.
 func (l *Link) Alive(now time.Duration) bool {
-	return l != nil && !l.Down && l.Beat.Echo != 0 && l.Lag(now) < silence
+	return l != nil && !l.Down && l.Beat.Echo != 0 && max(l.Quiet(now), l.unheard) < silence
 }
 
 // RunOf shortens an incarnation for wire.Reach.
@@ -71,12 +73,16 @@ func RunOf(i ident.Incarnation) uint32 { return binary.BigEndian.Uint32(i[:]) }
 
 // Links is a process's links within one cell, oldest first.
 type Links struct {
+	// Keen has beats leave twice as often. It is for a party while its cell has clients.
+	Keen bool
+
 	host   host.Host
 	list   []*Link
 	byPeer map[ident.Peer]*Link
 
 	compose  func(*Link) wire.Beat
 	nextTick time.Duration
+	halfTick time.Duration // the last for which a timer was set
 }
 
 // NewLinks returns an empty set. Compose supplies each beat, less its clock fields.
