@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/judge"
 	"keelway.example/oncesig/internal/coordinator/pick"
@@ -109,7 +110,8 @@ func (d *Dispatcher) otherLane(b *batch) *lane { return d.laneFor(b.requests[0])
 // would. Patience doubles with each attempt, and one that could not end in time is not made.
 func (d *Dispatcher) outlasted(b *batch, age time.Duration) bool {
 	patience := func(usual time.Duration) time.Duration { return (usual + timing.Grace) << min(b.attempts-1, 2) }
-	lost := age > patience(max(d.flights.window.Longest(), b.lane.Latency))
+	// Batches that were awaited in vain count in the window's time, and must not make the next one's wait endless.
+	lost := age > patience(min(max(d.flights.window.Longest(), b.lane.Latency), 2*b.lane.Latency+timing.Grace))
 	if !lost && !d.Judge.Slow(&b.lane.Forecast) {
 		return false
 	}
@@ -136,7 +138,17 @@ func (d *Dispatcher) overdue(b *batch, now time.Duration) {
 	}
 	for i, link := range b.lane.links {
 		if b.replies[i] == nil {
-			d.picker.Suspect(d.Judge.Withholding(b.lane.links, link), now)
+			d.accuse(b.lane.peers[i].Party, d.Judge.Withholding(b.lane.links, link), now)
+		}
+	}
+}
+
+// accuse takes one member's word against others. Whoever is at fault, no lane with both of them works.
+func (d *Dispatcher) accuse(accuser ident.Party, accused ident.PartySet, now time.Duration) {
+	d.picker.Suspect(accused, now)
+	for _, l := range d.lanes.list {
+		if l.Parties.Has(accuser) && l.Parties&accused != 0 {
+			l.Discord(now)
 		}
 	}
 }

@@ -70,6 +70,12 @@ type Lane struct {
 // Worked notes that a batch was signed on the lane.
 func (l *Lane) Worked() { l.failures = 0 }
 
+// Discord notes that one member says that another withholds its receipts.
+func (l *Lane) Discord(now time.Duration) {
+	l.penalty.HalfLife = timing.Forgiveness
+	l.penalty.Add(now, max(0, float64(2*timing.LanePenalty)-l.penalty.Value(now)))
+}
+
 type party struct {
 	penalty  presence.Fading
 	freeAt   time.Duration   // after a conviction
