@@ -46,6 +46,7 @@ type Judge struct {
 	absences    [ident.MaxParties + 1]absence
 	lateAt      [ident.MaxParties + 1]time.Duration // when each party's own beats were last late here
 	goneAt      [ident.MaxParties + 1]time.Duration // and when they were for longer than a stall
+	heardAt     time.Duration                       // when the newest beat left here that enough parties to sign have echoed
 	outage      bool
 	shakenUntil time.Duration
 	load        admit.Level
@@ -80,7 +81,16 @@ func (j *Judge) Ready() ident.PartySet {
 
 // Punctual is those that are worth waiting for.
 func (j *Judge) Punctual() ident.PartySet {
-	return j.parties(func(l *presence.Link) bool { return j.Of(l.Lag(j.host.Now())).State != Silent })
+	return j.parties(func(l *presence.Link) bool { return j.Of(j.lag(l)).State != Silent })
+}
+
+// lag is how overdue a party is. That it does not hear this coordinator counts only once enough others
+// have heard something later. Until then the trouble may be here, and no other lane would be quicker.
+func (j *Judge) lag(l *presence.Link) time.Duration {
+	if l.Beat.Echo+timing.Heartbeat < j.heardAt {
+		return l.Lag(j.host.Now())
+	}
+	return l.Quiet(j.host.Now())
 }
 
 // Listen takes stock of silences, under this coordinator's present load. They are an outage if
@@ -88,11 +98,12 @@ func (j *Judge) Punctual() ident.PartySet {
 // process's own doing.
 func (j *Judge) Listen(load admit.Level) {
 	now, late, prompt, lost := j.host.Now(), 0, 0, false
+	j.heardAt = j.ranked(func(alive int) int { return max(0, alive-j.cluster.Threshold) }, func(l *presence.Link) time.Duration { return l.Beat.Echo })
 	for _, l := range j.links.All() {
 		if quiet := l.Quiet(now); quiet > timing.CutOff {
 			j.goneAt[l.Peer.Party], lost = now, lost || quiet < timing.CutOff+timing.Promise
 		}
-		if l.Lag(now) <= timing.Slack {
+		if j.lag(l) <= timing.Slack {
 			prompt++
 		} else if l.Alive(now) {
 			late, j.lateAt[l.Peer.Party] = late+1, now
@@ -152,7 +163,7 @@ func (j *Judge) Lateness(members []*presence.Link, awaited ident.PartySet) Laten
 		if to == nil || !awaited.Has(to.Peer.Party) {
 			continue
 		}
-		lag = max(lag, to.Lag(now))
+		lag = max(lag, j.lag(to))
 		for _, from := range members {
 			if from != nil && from != to {
 				lag = max(lag, j.unheard(from, to, now))
