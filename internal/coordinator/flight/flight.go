@@ -60,6 +60,7 @@ type Dispatcher struct {
 	expected atomic.Int64
 	behind   atomic.Bool
 	shaken   atomic.Bool
+	isolated atomic.Bool
 }
 
 // New returns a dispatcher that knows of no lane. The parts that it needs need it too,
@@ -76,7 +77,11 @@ func (d *Dispatcher) Ready() bool { return d.ready.Load() }
 
 // Outlook is how this coordinator is doing. Any goroutine may call it.
 func (d *Dispatcher) Outlook() service.Outlook {
-	return service.Outlook{Expected: time.Duration(d.expected.Load()), Behind: d.behind.Load(), Shaken: d.shaken.Load()}
+	o := service.Outlook{Expected: time.Duration(d.expected.Load()), Behind: d.behind.Load(), Shaken: d.shaken.Load()}
+	if o.Isolated = d.isolated.Load(); o.Isolated {
+		o.Expected = max(o.Expected, timing.Deadline)
+	}
+	return o
 }
 
 // Has implements call.Lanes.
@@ -124,7 +129,13 @@ func (d *Dispatcher) Review() {
 	d.ready.Store(latency != 0)
 	d.expected.Store(int64(expected))
 	d.behind.Store(d.Judge.Look(latency))
+	d.warn()
+}
+
+// warn passes on what callers cannot wait for the next tick to hear.
+func (d *Dispatcher) warn() {
 	d.shaken.Store(d.Judge.Shaken())
+	d.isolated.Store(d.Judge.Isolated())
 }
 
 // Hurry has the next Advance look at everything that waits.
@@ -165,7 +176,7 @@ func (d *Dispatcher) Advance() {
 
 func (d *Dispatcher) sweep(now time.Duration) {
 	d.Judge.Listen(d.Calls.Level())
-	d.shaken.Store(d.Judge.Shaken())
+	d.warn()
 	d.picker.Load(now, d.Calls.Rate(), d.cellRate(), d.Judge.OwnDoing())
 	d.hedge(now, d.Judge.Stalled())
 	d.Calls.Sweep()

@@ -14,8 +14,8 @@ import (
 const (
 	// far bounds what a party's word can add to the time of a lane.
 	far = time.Second
-	// probation is how long a party that fell silent is held against its lanes, less and less.
-	probation = 3 * time.Second
+	// probation is the half-life of what a party's silence counts against its lanes.
+	probation = time.Second
 )
 
 // Forecast is how long a batch should take on a lane.
@@ -26,7 +26,7 @@ type Forecast struct {
 	Disk    time.Duration // the part of Latency that is spent on slow disks
 	Queue   time.Duration // the longest that a member says a batch waits for its cores
 	// Risk is not expected, but counts against it: repairs can follow one another, and a member that
-	// has just come back here may not yet have come back to the others.
+	// has just fallen silent may do so again, or may not yet have come back to the others.
 	Risk     time.Duration
 	Rerouted bool // Network has just leapt, before any overload and as no queue would make it
 	Severed  bool // one member has given up hearing another
@@ -45,9 +45,7 @@ func (j *Judge) Forecast(members []*presence.Link) (f Forecast) {
 	for i, from := range members {
 		f.Queue = max(f.Queue, from.Beat.Delay)
 		f.Rerouted = f.Rerouted || from.Rerouted != 0 && from.Rerouted <= j.calmAt+timing.Heartbeat && now-from.Rerouted < timing.Promise
-		if at := j.goneAt[from.Peer.Party]; at != 0 && now-at < probation {
-			f.Risk = max(f.Risk, time.Duration(float64(timing.Promise)*float64(probation-now+at)/float64(probation)))
-		}
+		f.Risk = max(f.Risk, time.Duration(j.stumbles[from.Peer.Party].Value(now)))
 		for k, to := range members {
 			across, heard := between(from, to)
 			f.Severed = f.Severed || !heard

@@ -44,9 +44,9 @@ type Judge struct {
 	cluster ident.Cluster
 
 	absences    [ident.MaxParties + 1]absence
-	lateAt      [ident.MaxParties + 1]time.Duration // when each party's own beats were last late here
-	goneAt      [ident.MaxParties + 1]time.Duration // and when they were for longer than a stall
-	heardAt     time.Duration                       // when the newest beat left here that enough parties to sign have echoed
+	lateAt      [ident.MaxParties + 1]time.Duration   // when each party's own beats were last late here
+	stumbles    [ident.MaxParties + 1]presence.Fading // and by how much they have lately been, beyond a stall
+	heardAt     time.Duration                         // when the newest beat left here that enough parties to sign have echoed
 	outage      bool
 	shakenUntil time.Duration
 	load        admit.Level
@@ -100,9 +100,12 @@ func (j *Judge) Listen(load admit.Level) {
 	now, late, prompt, lost := j.host.Now(), 0, 0, false
 	j.heardAt = j.ranked(func(alive int) int { return max(0, alive-j.cluster.Threshold) }, func(l *presence.Link) time.Duration { return l.Beat.Echo })
 	for _, l := range j.links.All() {
-		if quiet := l.Quiet(now); quiet > timing.CutOff {
-			j.goneAt[l.Peer.Party], lost = now, lost || quiet < timing.CutOff+timing.Promise
+		quiet := l.Quiet(now)
+		if s := &j.stumbles[l.Peer.Party]; quiet > timing.SharedSilence && !j.Stalled() {
+			s.HalfLife = probation
+			s.Add(now, max(0, float64(min(2*(quiet-timing.Slack), timing.Promise))-s.Value(now)))
 		}
+		lost = lost || quiet > timing.CutOff && quiet < timing.CutOff+timing.Promise
 		if j.lag(l) <= timing.Slack {
 			prompt++
 		} else if l.Alive(now) {
@@ -219,8 +222,7 @@ func (j *Judge) Stalled() bool { return j.host.Now() < j.stalledUntil }
 // known before the links are given up. One silent party has more likely stalled.
 func (j *Judge) CutOff() bool {
 	now := j.host.Now()
-	heard := j.parties(func(l *presence.Link) bool { return l.Quiet(now) <= timing.CutOff })
-	if heard.Len() >= j.cluster.Threshold || (j.Alive()&^heard).Len() < 2 || j.Stalled() {
+	if !j.alone(timing.CutOff) {
 		j.cutOffAt = 0
 		return false
 	}
@@ -228,6 +230,14 @@ func (j *Judge) CutOff() bool {
 		j.cutOffAt = now
 	}
 	return now-j.cutOffAt > timing.Slack
+}
+
+// Isolated is the first sign of that. Callers may then move, but nothing is refused yet.
+func (j *Judge) Isolated() bool { return j.alone(timing.SharedSilence) }
+
+func (j *Judge) alone(silence time.Duration) bool {
+	heard := j.parties(func(l *presence.Link) bool { return l.Quiet(j.host.Now()) <= silence })
+	return heard.Len() < j.cluster.Threshold && (j.Alive()&^heard).Len() >= 2 && !j.Stalled()
 }
 
 // ranked returns the measure that comes at a place, counting from 0, among those of the parties that are alive.

@@ -102,6 +102,8 @@ type Outlook struct {
 	Behind bool
 	// Shaken means that parties have just failed, which holds up every coordinator's answers.
 	Shaken bool
+	// Isolated means that it has just stopped hearing enough of them, so that Expected has leapt.
+	Isolated bool
 }
 
 // Signer is a running coordinator. It is safe for concurrent use.

@@ -111,7 +111,7 @@ func (a *API) stamp() string {
 
 func (a *API) news() news {
 	outlook := a.signer.Outlook()
-	return news{stamp: a.stamp(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: outlook.Behind, shaken: outlook.Shaken}
+	return news{stamp: a.stamp(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: outlook.Behind, shaken: outlook.Shaken, isolated: outlook.Isolated}
 }
 
 // Unready says why a balancer should send callers elsewhere, or nothing.

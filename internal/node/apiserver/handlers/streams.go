@@ -24,6 +24,7 @@ func slackFor(waiting, before int) int {
 type news struct {
 	stamp                 string
 	ready, behind, shaken bool
+	isolated              bool // which the client reads from the time expected
 }
 
 // streams is the set of open streams. One timer serves them all, and touches none
