@@ -26,6 +26,9 @@ import (
 // knows the trips to the parties that it is not using as well as to those that it is.
 const briskRate = 50
 
+// beatsKept is for how many spacings after its last batch a coordinator still keeps to the beat.
+const beatsKept = 3
+
 // Config is what a dispatcher is built from.
 type Config struct {
 	Host    host.Host
@@ -156,6 +159,9 @@ func (d *Dispatcher) Advance() {
 			d.wake(d.sweepAt)
 		}
 	}
+	if f.idle && d.Calls.Waiting() > 0 && f.spacing > f.pace && now > f.nextAt && now-f.lastAt < beatsKept*f.spacing {
+		f.nextAt = (now/f.spacing + 1) * f.spacing // a beat went by unused, and the next is the one that the parties wake for
+	}
 	if soon := f.lastAt + 2*minSpacing; d.Calls.Hurried() && soon < f.nextAt && f.hurries.Value(now) < maxHurries {
 		f.nextAt = soon
 		f.hurries.Add(now, 1)
@@ -166,7 +172,7 @@ func (d *Dispatcher) Advance() {
 		d.Calls.CheckHandOvers()
 		d.Calls.Publish(f.spacing)
 	}
-	switch {
+	switch f.idle = !d.Calls.Pending(); {
 	case now < f.nextAt && d.Calls.Pending():
 		d.wake(f.nextAt)
 	case d.Calls.Busy() || d.Calls.Pending() || len(f.list) > 0:

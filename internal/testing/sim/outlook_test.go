@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -90,11 +91,25 @@ func TestAQuietClusterSharesBatchesWithoutSlowingCallersThatWait(t *testing.T) {
 
 		spends := tap[*wire.Spend](w)
 		const requests = 600
+		offBeat := 0
+		w.spies = append(w.spies, func(from *process, _ ident.Peer, m wire.Message) {
+			if _, ok := m.(*wire.Spend); ok && len(*spends) > requests/2 && from.Now()%(16*ms) > ms {
+				offBeat++
+			}
+		})
 		for range requests {
 			w.submit(c1, w.fresh(c1))
 			w.run(w.upTo(10 * ms))
 		}
 		batches := len(*spends) / w.cluster.Threshold
 		w.require(batches < requests/2, "%d requests took %d batches", requests, batches)
+		for range requests / 10 {
+			for range 8 {
+				w.submit(c1, w.fresh(c1))
+				w.run(w.upTo(4 * ms))
+			}
+			w.run(20 * ms) // a beat may go by unused
+		}
+		w.require(offBeat < 5*w.cluster.Threshold, "%d spends left between two beats", offBeat)
 	})
 }
