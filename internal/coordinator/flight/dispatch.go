@@ -86,8 +86,12 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 	}
 	// A nearly full window waits for room, or batches would shrink to nothing.
 	if room >= min(calls.Waiting(), f.window.Size()/8, maxBatch/2) && !d.backedUp(now) {
-		for room > 0 && calls.Waiting() > 0 {
-			room -= max(1, d.place(&rt, calls.Next()))
+		for n := 1; room > 0 && calls.Waiting() > 0; n++ {
+			// A whole window on one lane would leave the other parties idle.
+			if room -= max(1, d.place(&rt, calls.Next())); n%(maxBatch/2) == 0 && d.picker.Surging(now) {
+				d.launch(&rt, now)
+				rt = sorter{}
+			}
 		}
 	}
 	calls.Shed(timing.Deadline - f.window.Longest())

@@ -76,6 +76,8 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 		case b.bereft(now):
 		case age >= timing.ContestedDeadline:
 			d.overdue(b, now)
+		case d.picker.Surging(now) && !b.awaitsQuiet(now): // it is in a queue, which a hedge would lengthen
+			continue
 		case stalled || !d.outrun(b, now) || !f.window.MayHedge(now):
 			continue
 		}
@@ -152,6 +154,16 @@ func (d *Dispatcher) accuse(accuser ident.Party, accused ident.PartySet, now tim
 			l.Discord(now)
 		}
 	}
+}
+
+// awaitsQuiet reports whether a member that has yet to reply has stopped beating. No queue on the way to it does that.
+func (b *batch) awaitsQuiet(now time.Duration) bool {
+	for i, link := range b.lane.links {
+		if b.replies[i] == nil && link.Quiet(now) > timing.Silence {
+			return true
+		}
+	}
+	return false
 }
 
 // bereft reports whether a member that has yet to reply is gone.

@@ -93,6 +93,7 @@ type Picker struct {
 	shortAt     time.Duration // when that queue was last short
 	spreadUntil time.Duration
 	spreading   bool
+	surge       surge
 }
 
 // New returns a picker that holds nothing against anyone.
@@ -114,7 +115,8 @@ func (p *Picker) Load(now time.Duration, rate, cellRate float64, ownDoing time.D
 	if now-p.shortAt > timing.Promise/2 || rate > heavyRate && p.queue > timing.Busy || p.spreading && cellRate > heavyCell {
 		p.spreadUntil = now + timing.Calm
 	}
-	p.spreading = now < p.spreadUntil
+	p.surge.note(now, rate)
+	p.spreading = now < p.spreadUntil || p.Surging(now)
 }
 
 // Waits is a time for each party.

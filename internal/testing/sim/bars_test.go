@@ -24,7 +24,6 @@ type figures struct {
 // knownMisses lists the bars that some of the ten seeds miss. Such a bar gives way to the worst
 // seed's figure, so that the case cannot get worse unnoticed. Remove an entry once its bar is met.
 var knownMisses = map[string]figures{
-	"flood-full-links":       {worstSecond: 17200},
 	"one-machine-sends-late": {inTime: 0.967},
 }
 
