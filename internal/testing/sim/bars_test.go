@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"runtime"
@@ -19,12 +18,6 @@ type figures struct {
 	inTime, repeatsInTime float64
 	worstSecond           int
 	slowest               time.Duration
-}
-
-// knownMisses lists the bars that some of the ten seeds miss. Such a bar gives way to the worst
-// seed's figure, so that the case cannot get worse unnoticed. Remove an entry once its bar is met.
-var knownMisses = map[string]figures{
-	"one-machine-sends-late": {inTime: 0.967},
 }
 
 func (l *loaded) figures(c *loadCase) figures {
@@ -46,15 +39,6 @@ func (f figures) meets(bar figures) bool {
 
 func (c *loadCase) bar() figures {
 	return figures{c.inTime, c.repeatsInTime, c.capacity * 8 / 10, 3 * promise}
-}
-
-// floor is the bar, but for its known misses.
-func (c *loadCase) floor() figures {
-	bar, miss := c.bar(), knownMisses[c.name]
-	return figures{
-		cmp.Or(miss.inTime, bar.inTime), cmp.Or(miss.repeatsInTime, bar.repeatsInTime),
-		cmp.Or(miss.worstSecond, bar.worstSecond), cmp.Or(miss.slowest, bar.slowest),
-	}
 }
 
 // Every seed must meet its case's bar. With -v, each prints its figures.
@@ -83,11 +67,9 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 	got := l.figures(c)
 	t.Logf("%s, seed %d: %v", c.name, seed, got)
 	switch {
-	case !got.meets(c.floor()):
-		t.Errorf("it needs %v; it signed %v in each second, and refused %v", c.floor(), l.signedIn[:c.seconds], l.refusals)
+	case !got.meets(c.bar()):
+		t.Errorf("it needs %v; it signed %v in each second, and refused %v", c.bar(), l.signedIn[:c.seconds], l.refusals)
 	case !strings.Contains(l.commonestRefusal(), c.cause):
 		t.Errorf("most refusals must name %q: %v", c.cause, l.refusals)
-	case !got.meets(c.bar()):
-		t.Logf("a known miss: the bar is %v", c.bar())
 	}
 }
