@@ -52,3 +52,90 @@ func TestWhatASilenceMeans(t *testing.T) {
 		}
 	}
 }
+
+// cell is a coordinator's links to seven parties, whose beats a test writes.
+type cell struct {
+	*hosttest.Host
+	*Judge
+	echo [8]time.Duration
+}
+
+func newCell() *cell {
+	h := hosttest.New(1)
+	links := presence.NewLinks(h, func(*presence.Link) wire.Beat { return wire.Beat{} })
+	for p := range ident.Party(7) {
+		links.Up(ident.Peer{Party: p + 1})
+	}
+	c := &cell{Host: h, Judge: New(h, links, ident.Cluster{Threshold: 4, Parties: 7})}
+	c.run(time.Second, 0, 0)
+	return c
+}
+
+// run has the parties beat, but for the dead. The deaf beat and hear nothing.
+func (c *cell) run(length time.Duration, dead, deaf ident.PartySet) {
+	const step = timing.Heartbeat / 4
+	for end := c.Now() + length; c.Now() < end; c.Listen(admit.Calm) {
+		sent := c.Now() + 1
+		for _, l := range c.links.All() {
+			c.links.Beat(l)
+		}
+		c.Advance(step)
+		for _, l := range c.links.All() {
+			p := l.Peer.Party
+			if !deaf.Has(p) {
+				c.echo[p] = sent
+			}
+			if !dead.Has(p) {
+				c.links.Take(l, &wire.Beat{Sent: c.Now(), Echo: c.echo[p], Held: c.Now() - c.echo[p], Next: step})
+			}
+		}
+	}
+}
+
+func parties(first, last ident.Party) (set ident.PartySet) {
+	for p := first; p <= last; p++ {
+		set = set.With(p)
+	}
+	return set
+}
+
+func TestPartiesThatDoNotHearAreSilentOnlyIfEnoughOthersDo(t *testing.T) {
+	for deaf, want := range map[ident.PartySet]State{parties(1, 1): Silent, parties(1, 3): Silent, parties(1, 7): Prompt} {
+		c := newCell()
+		if c.run(2*timing.Silence, 0, deaf); c.Lateness(c.links.All()[:1], parties(1, 1)).State != want {
+			t.Errorf("with %v deaf, the first is not in state %d", deaf, want)
+		}
+	}
+}
+
+func TestWhatCallersAreWarnedOf(t *testing.T) {
+	for _, w := range []struct {
+		what             string
+		dead             ident.PartySet
+		after            time.Duration
+		shaken, isolated bool
+	}{
+		{"a stall of one", parties(1, 1), timing.Silence, false, false},
+		{"the death of one", parties(1, 1), timing.Promise, true, false},
+		{"the death of three", parties(1, 3), timing.Heartbeat, true, false},
+		{"the same, long after", parties(1, 3), 5 * timing.Promise, false, false},
+		{"a cut here", parties(2, 7), timing.Silence, false, true},
+	} {
+		c := newCell()
+		if c.run(w.after, w.dead, 0); c.Shaken() != w.shaken || c.Isolated() != w.isolated {
+			t.Errorf("%s: shaken is %v, and isolated %v", w.what, c.Shaken(), c.Isolated())
+		}
+	}
+}
+
+func TestASilenceCountsAgainstALaneForSomeSeconds(t *testing.T) {
+	c := newCell()
+	c.run(timing.Silence, parties(1, 1), 0)
+	risk := func(first int) time.Duration { return c.Forecast(c.links.All()[first : first+4]).Risk }
+	if c.run(timing.Heartbeat, 0, 0); risk(0) < timing.Silence || risk(1) != 0 {
+		t.Errorf("the party that stalled has a risk of %v, and another %v", risk(0), risk(1))
+	}
+	if c.run(6*time.Second, 0, 0); risk(0) > timing.SameCost {
+		t.Errorf("it still has a risk of %v", risk(0))
+	}
+}

@@ -164,3 +164,20 @@ func TestFadingHalvesAndMeasuresARate(t *testing.T) {
 		t.Errorf("300 a second reads as %v", got)
 	}
 }
+
+func TestAKeenPeerIsMissedWithinHalfAPeriod(t *testing.T) {
+	for phase := range presence.Period / time.Millisecond {
+		a, b := newStation(1, 1), newStation(2, 2)
+		a.ready, a.links.Keen = true, true
+		link(a, b)
+		pass(time.Second+phase*time.Millisecond, a, b)
+		l := b.links.Find(a.peer)
+		if quiet := l.Quiet(b.host.Now()); quiet > time.Millisecond {
+			t.Fatalf("while it beats, it is %v overdue", quiet)
+		}
+		a.mute = true
+		if pass(oneWay+presence.Period/2+2*time.Millisecond, a, b); l.Quiet(b.host.Now()) == 0 {
+			t.Fatalf("it fell silent %d ms into a period, and is not yet overdue", phase)
+		}
+	}
+}
