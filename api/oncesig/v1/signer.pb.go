@@ -1381,7 +1381,10 @@ type AnswerBatch struct {
 	// may forget them. They cause no batch of their own: ping if you cannot wait for the next.
 	Stored []uint64 `protobuf:"varint,12,rep,packed,name=stored,proto3" json:"stored,omitempty"`
 	// Whether parties have just failed. Answers are then late at every coordinator, so stay.
-	Shaken        bool `protobuf:"varint,13,opt,name=shaken,proto3" json:"shaken,omitempty"`
+	Shaken bool `protobuf:"varint,13,opt,name=shaken,proto3" json:"shaken,omitempty"`
+	// If not zero, many streams are sending often. While earlier calls are unanswered,
+	// leave about this long between batches, unless one has a call's later try.
+	GapMicros     uint32 `protobuf:"varint,14,opt,name=gap_micros,json=gapMicros,proto3" json:"gap_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1508,13 @@ func (x *AnswerBatch) GetShaken() bool {
 		return x.Shaken
 	}
 	return false
+}
+
+func (x *AnswerBatch) GetGapMicros() uint32 {
+	if x != nil {
+		return x.GapMicros
+	}
+	return 0
 }
 
 // A request for the stamp.
@@ -2683,7 +2693,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\tR\x04path\x12\x12\n" +
-	"\x04hint\x18\a \x01(\fR\x04hint\"\x9b\x03\n" +
+	"\x04hint\x18\a \x01(\fR\x04hint\"\xba\x03\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
@@ -2699,7 +2709,9 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	" \x01(\rR\x0eexpectedMicros\x12\x16\n" +
 	"\x06behind\x18\v \x01(\bR\x06behind\x12\x16\n" +
 	"\x06stored\x18\f \x03(\x04R\x06stored\x12\x16\n" +
-	"\x06shaken\x18\r \x01(\bR\x06shaken\"\x11\n" +
+	"\x06shaken\x18\r \x01(\bR\x06shaken\x12\x1d\n" +
+	"\n" +
+	"gap_micros\x18\x0e \x01(\rR\tgapMicros\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +

@@ -24,6 +24,7 @@ type outbox struct {
 	bytes            int // of the requests
 	taken, abandoned []ident.Try
 	ping, last       bool
+	moved            bool // one of the requests has already lost time elsewhere
 }
 
 func (o *outbox) empty() bool { return len(o.requests)+len(o.taken)+len(o.abandoned) == 0 }
@@ -45,7 +46,7 @@ func (s *Stream) Send(r *Request) error {
 	case 0:
 		signal(s.wake)
 	}
-	o.requests = append(o.requests, *r)
+	o.requests, o.moved = append(o.requests, *r), o.moved || r.Try.Number == 2
 	if o.bytes += r.Size(); o.bytes >= ampleBytes && o.bytes-r.Size() < ampleBytes {
 		signal(s.full)
 	}
@@ -144,27 +145,44 @@ func (s *Stream) linger(sent time.Time, timer *time.Timer) time.Time {
 	}
 	// A caller that waits for each answer is about to send its next call, which can carry its word.
 	if idle {
-		timer.Reset(s.cfg.Linger)
+		timer.Reset(max(s.cfg.Linger, s.pace.wantedGap()))
 		select {
 		case <-timer.C:
 		case <-s.wake:
 		}
 		return time.Now()
 	}
-	slot, paced := s.pace.slot(time.Now(), sent)
-	if !paced {
-		slot = sent.Add(s.pace.least(s.cfg.Linger))
-	}
-	timer.Reset(time.Until(slot))
-	select {
-	case <-timer.C:
-		if paced {
-			return slot
+	for last := sent; ; {
+		slot, paced := s.pace.slot(time.Now(), last)
+		if !paced {
+			slot = last.Add(max(s.pace.least(s.cfg.Linger), s.gap()/2))
 		}
-	case <-s.full:
-		time.Sleep(s.cfg.Linger - time.Since(sent))
+		timer.Reset(time.Until(slot))
+		select {
+		case <-timer.C:
+		case <-s.full:
+			time.Sleep(s.cfg.Linger - time.Since(sent))
+			return time.Now()
+		}
+		switch last = slot; {
+		case time.Since(sent) < s.gap()*3/4:
+		case paced:
+			return slot
+		default:
+			return time.Now()
+		}
 	}
-	return time.Now()
+}
+
+// gap is the time to leave between batches for a crowd's sake. There is none once all is
+// answered, since the coordinator then sends no heartbeat, and would seem silent.
+func (s *Stream) gap() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o := &s.outbox; o.moved || o.ping || o.last || s.unanswered.Load() <= 0 {
+		return 0
+	}
+	return s.pace.wantedGap()
 }
 
 func (s *Stream) shed(requests []Request) {

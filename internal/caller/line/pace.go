@@ -8,7 +8,9 @@ import (
 const (
 	// Outside these periods, following the coordinator saves nothing or risks too much.
 	minPeriod, maxPeriod = 2 * DefaultLinger, 25 * time.Millisecond
-	leastMargin          = 250 * time.Microsecond
+	// maxGap is waited in two halves. One of them and a heartbeat are less than the silence after which calls move.
+	maxGap      = 36 * time.Millisecond
+	leastMargin = 250 * time.Microsecond
 )
 
 // pacer learns when to send. A busy coordinator passes calls on only once in a
@@ -22,6 +24,7 @@ type pacer struct {
 	last   uint64        // the latest report
 	due    time.Duration // a moving average of the reports, modulo the period
 	spread time.Duration // their mean deviation
+	gap    time.Duration // that a crowded coordinator asks for between batches
 }
 
 // micros is a time as a batch carries it.
@@ -53,6 +56,24 @@ func (p *pacer) learn(dueMicros uint64, periodMicros uint32) {
 		p.spread += (miss.Abs() - p.spread) / 8
 	}
 	p.last = dueMicros
+}
+
+// learnGap takes a coordinator's wish for fewer batches.
+func (p *pacer) learnGap(micros uint32) {
+	if p != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.gap = min(time.Duration(micros)*time.Microsecond, maxGap)
+	}
+}
+
+func (p *pacer) wantedGap() time.Duration {
+	if p == nil {
+		return 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.gap
 }
 
 // slot is the next time to send, if there is a pace to follow. There is none

@@ -171,6 +171,7 @@ func (s *Stream) read() {
 		}
 		err = s.learn(batch)
 		s.pace.learn(batch.DueMicros, batch.PeriodMicros)
+		s.pace.learnGap(batch.GapMicros)
 		if anyOutdated(batch.Answers) {
 			err = s.conn.Follow(s.ctx)
 		}

@@ -1,6 +1,11 @@
 package handlers
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+)
 
 // A stream is worth waking for, and is told when to send, once it has sent a batch of
 // hurryAt calls, or chatter batches within chatterTime. That is two for each of the
@@ -11,6 +16,44 @@ const (
 	chatterTime = 250 * time.Millisecond
 )
 
+// A stream is busy if it sends busyAt batches within chatterTime, and crowdAt such streams are a crowd.
+// Their messages would then cost more than their calls, so they are asked to send fewer.
+const busyAt, crowdAt = 6, 16
+
+// crowd counts the busy streams.
+type crowd struct {
+	round         atomic.Int64
+	busy, counted atomic.Int32 // in this round, and in the last
+}
+
+// turn ends a round. It is to be called once in a chatterTime.
+func (c *crowd) turn() {
+	c.round.Add(1)
+	c.counted.Store(c.busy.Swap(0))
+}
+
+// note counts one of a stream's batches.
+func (c *crowd) note(p *pace) {
+	if round := c.round.Load(); p.round != round {
+		p.round, p.inRound = round, 0
+	}
+	if p.inRound++; p.inRound == busyAt {
+		c.busy.Add(1)
+	}
+}
+
+// gap is the time that streams should leave between batches. Calls that come together are answered
+// together, so this saves as many writes as reads. It stays short of a heartbeat, which would be written anyway.
+func (c *crowd) gap(period time.Duration) time.Duration {
+	switch {
+	case c.counted.Load() < crowdAt:
+		return 0
+	case 2*period < pb.Heartbeat:
+		return 2 * period
+	}
+	return period
+}
+
 // pace is when a client does best to send, in microseconds on its own clock.
 type pace struct {
 	due    uint64
@@ -19,6 +62,9 @@ type pace struct {
 	hurried bool
 	since   uint64 // when the first of the batches that are counted was sent
 	batches int
+
+	round   int64 // the crowd's
+	inRound int
 }
 
 // chatters counts a batch, and reports whether the client would send fewer if it knew the pace.
@@ -34,7 +80,7 @@ func (p *pace) chatters(sent uint64) bool {
 // that the batch took to get here is thus allowed for, with no common clock.
 func (s *stream) timed(sent uint64, calls int) {
 	p := &s.pace
-	if !p.hurried {
+	if s.api.streams.crowd.note(p); !p.hurried {
 		if calls < hurryAt && !p.chatters(sent) {
 			return // its batches are read at the server's pace, not at their own
 		}

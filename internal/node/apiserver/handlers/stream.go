@@ -377,7 +377,8 @@ func (s *stream) write() (sent bool, _ error) {
 		defer out.release() // SendMsg has encoded it by then
 		batch = &out.batch
 		batch.Answers, batch.PeriodMicros, batch.DueMicros = s.settle(out), s.pace.period, s.pace.due
-		batch.Stored = s.takeStored()
+		_, period := s.api.signer.Pace()
+		batch.Stored, batch.GapMicros = s.takeStored(), uint32(s.api.streams.crowd.gap(period).Microseconds())
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
 	batch.Stamp, batch.Ready, batch.Behind, batch.Shaken = now.stamp, now.ready, now.behind, now.shaken

@@ -34,6 +34,7 @@ type streams struct {
 	last  atomic.Pointer[news] // at the latest tick
 	stale atomic.Bool          // every stream is to be looked at
 	slack atomic.Int32         // in ticks
+	crowd crowd
 
 	mu      sync.Mutex
 	open    map[*stream]struct{}
@@ -103,7 +104,9 @@ func (set *streams) watch(ctx context.Context) {
 func (set *streams) beat() {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	set.ticks++
+	if set.ticks++; set.ticks%int(chatterTime/tick) == 0 {
+		set.crowd.turn()
+	}
 	for s, due := range set.waiting {
 		if due == set.ticks {
 			s.beat.Store(true)
