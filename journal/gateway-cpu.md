@@ -45,3 +45,18 @@ These were considered and not built.
 - **Fewer pings.** By the SDK's constants, standby connections bring each coordinator about 430 pings a second in this load, against 600 messages with calls. That is the largest saving left, but pings also tell a client where to fail over.
 - **Sums that wait for the next spend.** For callers with tries they already do. For the others they leave no later than the answer, so that a coordinator's death does not lose a signature that was returned.
 - **Less garbage between collections.** Page faults are 2%, and 10,000 connections need the room ([front-door.md](front-door.md#memory)).
+
+## A crowd of clients
+
+These runs are `sites/steady.json` with TLS and `--api sdk`, on a quiet 32-core machine with AVX2. With 1, 10 and 30 clients at each gateway, a signature cost the coordinators 55 to 58 µs (80 in one run), 71 to 74, and 105 to 107.
+Counting system calls showed that each stream already makes one read and one write in a period, with acknowledgements riding on its calls. So only a longer period could save more.
+
+| Change | Measured | Kept |
+|---|---|---|
+| From 16 busy streams, ask them for a batch every second period | With 30 clients: reads fell from about 1,950 a second to 1,100, and writes from 1,850 to 1,370. In the steady part of three runs each, 96.8, 97.1 and 92.0 µs became 114.5, 78.9 and 75.1. The host starved the first of those, which failed, as did two runs of the old code with 10 clients. | Yes |
+| Hold answers back at the coordinator | Not built. Calls that come together are answered together, so it gains nothing more, and it would look like silence. | No |
+| Take a stream's step on gRPC's reader, to save a hand-off | One gateway against another, both ways round: no difference | No |
+
+The price is 10 ms at the median, and about 6 at the 99th percentile, and only at a gateway with such a crowd. Ten clients are left alone. A call that has moved does not wait, and heartbeats are as they were, so no failure is noticed later.
+
+Our first measurement showed only 7%. The SDK then took any pause of 25 ms for a sign of failure, and pinged its standbys, which probably undid the rest. Writes fall less than reads, because a heartbeat falls into about a third of the longer pauses.

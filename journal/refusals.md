@@ -24,3 +24,25 @@ Parties judge a request one by one, and up to three may lie. The first coordinat
 ## A wrong guess
 
 We thought that a stamp needed no care once opened. But an ID is never restamped, so a coordinator that went on handing out a stamp with three reachable seats made IDs that were refused for minutes, with four parties up and signing. It now withdraws such a stamp at once.
+
+## Refusals that came before the parties had been heard
+
+The independent checker saw one `message_needed` for a result that was kept, just after all gateways had restarted. Its record is gone, so we looked for every way to
+that answer within 250 ms, and the simulator shows two. Both need a result that only four or five parties hold, as after a failure or an overload.
+
+- A coordinator serves once four parties have connected, and asked only those. `not_found`, `never_signed` and `outcome_unknown` rested on the same short count. Now
+  a request that arrives before all have been met, or a second has passed, gets `retry` in their place.
+- A lookup by ID gave a slow party 120 ms, and a new coordinator has no latency to add to that. It now waits up to 450 ms for a party that would make up the four.
+
+The same run had SDK lookups that took up to 5 s. `retry` was the right answer, since a seat was held by an unfinished request. But the SDK started its timeout only after
+a whole round of the coordinators, each of which may hold the question for 0.6 s. That suits making keys, and nothing else, so only that call does so now.
+
+## A request that was turned away, and whose stamp then closed
+
+Such a caller gets `outcome_unknown`, though nothing was signed. `TestARefusedRequestEndsClearlyAfterRestarts` tries eleven mixes of restarts at three kinds of coordinator, and
+found nothing to mend: with four seats left the request is signed or is `never_signed`, and with fewer the answer is final. We weighed two ways to say more.
+
+| Option | Why not |
+|---|---|
+| `never_signed` from fewer than four seats, if every lane includes one of them | One liar could then hide a signature. |
+| The SDK remembers the call ID of a call that ran out of time, and makes the next `Sign` of that ID its next try | It does not help once the stamp has closed, and a process that is cloned between calls could then get two signatures. |

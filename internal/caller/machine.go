@@ -112,7 +112,7 @@ func (m *Machine) soon() { m.due = min(m.due, m.now+m.period()) }
 
 // period is longer for a quiet caller, since thousands of them may share a machine.
 func (m *Machine) period() time.Duration {
-	if m.busy() {
+	if m.busy() || m.closing {
 		return tick
 	}
 	return margin
