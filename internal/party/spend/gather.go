@@ -18,6 +18,9 @@ const (
 	gatherRate = 5000
 	// beat is the time between the batches of a coordinator whose callers do not wait for one another.
 	beat = host.Phase / 3
+	// keepsBeat is by how many its punctual batches must outnumber the others. Over a
+	// path with much jitter one in four comes on time by chance, and waiting gains nothing.
+	keepsBeat = 5
 	// gatherFor is the longest that they wait.
 	gatherFor = 1500 * time.Microsecond
 	// A coordinator whose last batch is no older than this is waited for.
@@ -43,10 +46,10 @@ type gathering struct {
 
 func (ss *Spends) gather(s *spend) {
 	g, a := &ss.gathering, ss.account(s.coordinator)
-	a.onBeat = a.due(ss.Host.Now())
+	onBeat := a.arrive(ss.Host.Now())
 	a.preparing, a.gathered, a.spentAt = a.preparing+len(s.admitted), g.number+1, ss.Host.Now()
 	g.spends = append(g.spends, waiter{s, s.work})
-	if loaded := ss.Lanes.Rate() >= gatherRate; !loaded && !a.onBeat && len(g.spends) == 1 || !ss.expectsMore(loaded) {
+	if loaded := ss.Lanes.Rate() >= gatherRate; !loaded && !onBeat && len(g.spends) == 1 || !ss.expectsMore(loaded) {
 		ss.proceed()
 	} else if number := g.number; len(g.spends) == 1 {
 		ss.Host.After(gatherFor, func() {
@@ -61,11 +64,21 @@ func (ss *Spends) gather(s *spend) {
 func (ss *Spends) expectsMore(loaded bool) bool {
 	now := ss.Host.Now()
 	for _, a := range ss.accounts {
-		if a.gathered != 0 && a.gathered <= ss.gathering.number && (loaded && now-a.spentAt <= regularFor || a.onBeat && a.due(now)) {
+		if a.gathered != 0 && a.gathered <= ss.gathering.number && (loaded && now-a.spentAt <= regularFor || a.punctual >= keepsBeat && a.due(now)) {
 			return true
 		}
 	}
 	return false
+}
+
+// arrive reports whether a batch has come when it was due, as its coordinator's mostly do.
+func (a *account) arrive(now time.Duration) (onBeat bool) {
+	if !a.due(now) {
+		a.punctual = max(a.punctual-1, 0)
+		return false
+	}
+	a.punctual = min(a.punctual+1, 2*keepsBeat)
+	return a.punctual >= keepsBeat
 }
 
 // due reports whether it is one or two beats since the coordinator's last batch.

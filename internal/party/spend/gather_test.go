@@ -61,22 +61,23 @@ func TestGatheredBatchesGiveTheSharesThatTheyWouldAlone(t *testing.T) {
 func TestInAQuietClusterOnlyBatchesOnTheBeatWaitForThoseThatAreDue(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		own, other  time.Duration // since each coordinator's last batch
-		otherOnBeat bool
-		waits       bool
+		own, other              time.Duration // since each coordinator's last batch
+		punctual, otherPunctual int
+		waits                   bool
 	}{
-		"both on the beat":                  {beat, beat - ms, true, true},
-		"both have skipped a beat":          {2 * beat, 2*beat - ms, true, true},
-		"a caller that waits for answers":   {3 * ms, beat - ms, true, false},
-		"the other's callers do so":         {beat, beat - ms, false, false},
-		"the other is far, and comes later": {beat, beat / 2, true, false},
-		"the other has gone":                {beat, 3 * beat, true, false},
+		"both on the beat":                  {beat, beat - ms, keepsBeat, keepsBeat, true},
+		"both have skipped a beat":          {2 * beat, 2*beat - ms, keepsBeat, keepsBeat, true},
+		"a caller that waits for answers":   {3 * ms, beat - ms, keepsBeat, keepsBeat, false},
+		"the other's callers do so":         {beat, beat - ms, keepsBeat, 1, false},
+		"on time by chance":                 {beat, beat - ms, 1, keepsBeat, false},
+		"the other is far, and comes later": {beat, beat / 2, keepsBeat, keepsBeat, false},
+		"the other has gone":                {beat, 3 * beat, keepsBeat, keepsBeat, false},
 	} {
 		m := newMember(t)
 		m.h.Advance(time.Second)
 		m.gathering.number = 1
-		*m.account(m.coordinator) = account{gathered: 1, spentAt: m.h.Now() - c.own}
-		*m.account(ident.Peer{Coordinator: 2}) = account{gathered: 1, spentAt: m.h.Now() - c.other, onBeat: c.otherOnBeat}
+		*m.account(m.coordinator) = account{gathered: 1, spentAt: m.h.Now() - c.own, punctual: c.punctual}
+		*m.account(ident.Peer{Coordinator: 2}) = account{gathered: 1, spentAt: m.h.Now() - c.other, punctual: c.otherPunctual}
 		if waits := m.spend(m.batch(1)) == nil; waits != c.waits {
 			t.Errorf("%s: the batch waits: %t", name, waits)
 		}

@@ -81,7 +81,7 @@ type account struct {
 	preparing int // requests waiting for a core
 	spends    int
 	spentAt   time.Duration
-	onBeat    bool   // its last batch came when it was due
+	punctual  int    // its recent batches that came when they were due, less the others
 	gathered  uint64 // the gathering that its last batch joined, counting from 1
 }
 
