@@ -26,8 +26,9 @@ import (
 // knows the trips to the parties that it is not using as well as to those that it is.
 const briskRate = 50
 
-// beatsKept is for how many spacings after its last batch a coordinator still keeps to the beat.
-const beatsKept = 3
+// A coordinator keeps to the beat for beatsKept spacings after its last batch, if it gets
+// keptFrom calls in a spacing. Fewer may be from callers that wait in turn, behind a balancer.
+const beatsKept, keptFrom = 3, 1.5
 
 // Config is what a dispatcher is built from.
 type Config struct {
@@ -159,7 +160,8 @@ func (d *Dispatcher) Advance() {
 			d.wake(d.sweepAt)
 		}
 	}
-	if f.idle && d.Calls.Waiting() > 0 && f.spacing > f.pace && now > f.nextAt && now-f.lastAt < beatsKept*f.spacing {
+	if f.idle && d.Calls.Waiting() > 0 && f.spacing > f.pace && now > f.nextAt && now-f.lastAt < beatsKept*f.spacing &&
+		d.Calls.Rate()*f.spacing.Seconds() >= keptFrom {
 		f.nextAt = (now/f.spacing + 1) * f.spacing // a beat went by unused, and the next is the one that the parties wake for
 	}
 	if soon := f.lastAt + 2*minSpacing; d.Calls.Hurried() && soon < f.nextAt && f.hurries.Value(now) < maxHurries {
