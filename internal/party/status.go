@@ -42,5 +42,6 @@ func (p *Party) Status() status.Party {
 	s.ManifestRevision = p.policies.History().Latest().Revision
 	s.HandoverEnd = p.policies.ending
 	s.Stamps, s.Names = p.book.Size()
+	s.StampLifeSeconds = p.book.Lifetime().Seconds()
 	return s
 }

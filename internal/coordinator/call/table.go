@@ -198,11 +198,19 @@ func (t *Table) BackOff(r *Request) {
 }
 
 // Late refuses a request for which there is no time left.
-func (t *Table) Late(r *Request) { t.refuse(r, t.Lanes.Hindrance(errDeadline)) }
+func (t *Table) Late(r *Request) { t.refuse(r, t.hindrance(errDeadline)) }
 
 // Shed refuses the requests that have waited too long for room, before any nonce is claimed for them.
 func (t *Table) Shed(longest time.Duration) {
-	t.queue.Shed(t.Host.Now(), longest, func(r *Request) { t.refuse(r, t.Lanes.Hindrance(errOverloaded)) })
+	t.queue.Shed(t.Host.Now(), longest, func(r *Request) { t.refuse(r, t.hindrance(errOverloaded)) })
+}
+
+// hindrance is the refusal that names why there was no time or room, or else the fallback.
+func (t *Table) hindrance(fallback *service.Refusal) *service.Refusal {
+	if t.Judge.Ready().Len() < t.Cluster.Threshold && t.Judge.Alive().Len() >= t.Cluster.Threshold {
+		return errUnready
+	}
+	return t.Lanes.Hindrance(fallback)
 }
 
 // Sweep does whatever time has made due.

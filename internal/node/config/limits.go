@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/dustin/go-humanize"
+	"keelway.example/oncesig/internal/party/requests"
 )
 
 // Outside these limits a node would start, and then not work.
@@ -16,7 +16,7 @@ const (
 	minQuota = 64 << 10
 	minNames = 1 << 20
 	// A coordinator hands a stamp out for 20 s, and it must outlast that.
-	minStampLife = 30 * time.Second
+	minStampLife = requests.LeastLife
 	// The reserve's deed and its survey list every chunk, of up to 16 blocks.
 	maxBlocks = 1 << 16
 )

@@ -19,6 +19,8 @@ import (
 const (
 	// reviewEvery is how often stamps' ages and memory are looked at.
 	reviewEvery = 500 * time.Millisecond
+	// LeastLife is long enough for a stamp to be handed out, and for its last calls to end.
+	LeastLife = 30 * time.Second
 	// tidyFor is the longest that a stamp which is due to close waits for its orphans.
 	tidyFor = 5 * time.Second
 )
@@ -37,7 +39,7 @@ type Config struct {
 	// Strained reports whether spends wait for cores.
 	Strained func() bool
 
-	// A stamp's seat is dropped at this age, or when all take this many bytes.
+	// A stamp's seat is dropped at this age, or when all take this many bytes, or crowd the store.
 	Life   time.Duration
 	Memory int64
 }
@@ -49,6 +51,8 @@ type Book struct {
 	order      []*stamp        // oldest first
 	barred     map[uint16]bool // coordinators that may add nothing until there is room
 	reviewedAt time.Duration
+	// When a stamp was last closed for want of room, and at what age.
+	cutAt, cutAge time.Duration
 
 	unpaid   unpaid
 	checking map[uint16]int // published results that are in jobs, by coordinator
@@ -112,7 +116,7 @@ func (b *Book) Tick() {
 	}
 }
 
-// Expire closes stamps, whole, while they are too old or the book is too large (rule 14).
+// Expire closes stamps, whole, while they are too old, or take too much memory or disk (rule 14).
 // Each stops serving at once, and its seat is dropped when it has no orphan left.
 func (b *Book) Expire() {
 	now := b.Host.Now()

@@ -3,6 +3,7 @@ package requests
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 func (s *stamp) opener() uint16 { return s.seat.Requester().Coordinator }
@@ -84,7 +85,43 @@ func (b *Book) makeRoom() {
 			return
 		}
 		l.count(s, -1)
-		b.wind(s)
+		b.cutShort(s)
 		open = slices.DeleteFunc(open, func(o *stamp) bool { return o == s })
 	}
+	b.spareDisk(&l, open)
+}
+
+// spareDisk closes stamps in the same order while their signatures crowd the disk, or the party would
+// sign nothing until they grew old. It leaves those that may still be handed out, and those of light users.
+func (b *Book) spareDisk(l *ledger, open []*stamp) {
+	excess := -b.Store.OpenRoom()
+	for _, s := range open {
+		excess += s.Table.Bytes()
+	}
+	old := slices.DeleteFunc(open, func(s *stamp) bool { return b.Host.Now()-s.openedAt < LeastLife })
+	for excess > 0 && len(old) > 0 {
+		s := l.victim(old)
+		if l.weight(s) < l.total/int64(2*max(len(l.by), 1)) {
+			return
+		}
+		excess -= s.Table.Bytes()
+		l.count(s, -1)
+		b.cutShort(s)
+		old = slices.DeleteFunc(old, func(o *stamp) bool { return o == s })
+	}
+}
+
+// cutShort closes a stamp before its time.
+func (b *Book) cutShort(s *stamp) {
+	b.wind(s)
+	b.cutAt, b.cutAge = s.woundAt, s.woundAt-s.openedAt
+}
+
+// Lifetime is how long stamps now stay open here.
+func (b *Book) Lifetime() time.Duration {
+	if b.cutAt == 0 {
+		return b.Life
+	}
+	// Once none closes early any more, the oldest grows towards its full life.
+	return min(b.cutAge+b.Host.Now()-b.cutAt, b.Life)
 }

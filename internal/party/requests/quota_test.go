@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -105,5 +106,29 @@ func TestCoordinatorsThatShareStampsAreNotRefusedUnderPressure(t *testing.T) {
 	}
 	if stamps, _ := c.Size(); stamps < 30 || stamps > 33 {
 		t.Errorf("%d stamps are open, where 32 fit", stamps)
+	}
+}
+
+// A new stamp opens every 20 s, and the room holds a minute and a half of signatures.
+func TestStampsCloseEarlyRatherThanFillTheDisk(t *testing.T) {
+	c := newClerk(t)
+	c.Life, c.Memory = 10*time.Minute, 1<<30
+	light := c.stampOf(2)
+	c.publishMany(2, light, 1)
+	for second := range 300 {
+		if second%20 == 0 {
+			c.stamp = c.newStamp()
+		}
+		c.publishMany(1, c.stamp, 100)
+		c.host.Advance(time.Second)
+		if c.Tick(); second == 19 {
+			c.Store.SetRoom(c.seat(c.stamp).Table.Bytes() * 9 / 2)
+		}
+		if why := c.Store.Full(); why != "" || len(c.Panel(c.stamp).Seats) == 0 {
+			t.Fatalf("in second %d the newest stamp has closed, or %s", second, why)
+		}
+	}
+	if life := c.Lifetime(); life < LeastLife || life > 100*time.Second || len(c.Panel(light).Seats) == 0 {
+		t.Errorf("stamps are said to last %v, and a light user's has %d seats", life, len(c.Panel(light).Seats))
 	}
 }

@@ -2,35 +2,6 @@ package results
 
 import "time"
 
-// The rate of filling is taken over a minute, and a start does not shorten that to under ten seconds.
-const minFillWindow, fillWindow = 10 * time.Second, time.Minute
-
-// fill is how much had been written by some age, whether or not it is still there.
-type fill struct {
-	at                  time.Duration
-	signatures, details int64
-}
-
-// filling measures how fast the store fills.
-type filling struct {
-	now  fill
-	past []fill // the first is from before the window, or from the start
-}
-
-func (f *filling) note(age time.Duration) {
-	f.now.at = age
-	f.past = append(f.past, f.now)
-	for len(f.past) > 1 && age-f.past[1].at >= fillWindow {
-		f.past = f.past[1:]
-	}
-}
-
-// lasts is how long it takes to write so many bytes, when so many others took the window.
-func (f *filling) lasts(age time.Duration, room, written int64) time.Duration {
-	window := min(max(age-f.past[0].at, minFillWindow), fillWindow)
-	return time.Duration(min(float64(window)*float64(room)/float64(max(written, 1)), float64(MaxRetention)))
-}
-
 // Retention is how far back the store has every signature, and every message
 // but large ones. Each is the configured time unless room ran short.
 func (s *Store) Retention() (signatures, messages time.Duration) {
@@ -43,16 +14,16 @@ func (s *Store) Retention() (signatures, messages time.Duration) {
 // goes on filling as it has in the last minute.
 func (s *Store) Forecast() (signatures, messages time.Duration) {
 	f, now := &s.filling, s.age()
-	written := fill{signatures: f.now.signatures - f.past[0].signatures, details: f.now.details - f.past[0].details}
+	written := f.Lately()
 	signatures, messages = s.retention, s.retention
 	forSignatures, forDetails := s.limit-min(s.limit/detailsShare, s.detailBytes()), s.limit
-	if written.signatures > 0 {
-		full := f.lasts(now, forSignatures, written.signatures)
+	if written.Signatures > 0 {
+		full := f.Lasts(now, forSignatures, written.Signatures, MaxRetention)
 		signatures = min(signatures, full)
 		forDetails -= int64(float64(forSignatures) * float64(signatures) / float64(max(full, 1)))
 	}
-	if written.details > 0 {
-		messages = f.lasts(now, forDetails-min(s.bytes[largeKind], forDetails/2), written.details)
+	if written.Details > 0 {
+		messages = f.Lasts(now, forDetails-min(s.bytes[largeKind], forDetails/2), written.Details, MaxRetention)
 	}
 	return signatures, min(messages, signatures)
 }

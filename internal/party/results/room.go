@@ -3,6 +3,8 @@ package results
 import (
 	"slices"
 	"time"
+
+	"keelway.example/oncesig/internal/party/results/filling"
 )
 
 // Details may keep this part of the limit while signatures of closed stamps go,
@@ -20,7 +22,7 @@ type room struct {
 	detailed [logKind][]*part
 	// When the newest signature, and details, that went before their time would have expired.
 	signaturesCut, detailsCut time.Duration
-	filling                   filling
+	filling                   filling.Meter
 }
 
 // Bytes is the store's size on disk.
@@ -45,6 +47,17 @@ func (s *Store) spares(b batch) bool {
 
 // Limit is the size that the store keeps within.
 func (s *Store) Limit() int64 { return s.limit }
+
+// OpenRoom is what the signatures of open stamps may take before one of those should close.
+func (s *Store) OpenRoom() int64 { return s.limit - s.limit/4 }
+
+// Bytes is what the stamp's signatures take on disk, and cannot give up while it is open.
+func (t *Table) Bytes() (bytes int64) {
+	for _, p := range t.parts {
+		bytes += p.size[logKind] + p.size[indexKind]
+	}
+	return bytes
+}
 
 // Full says why the party should take no new work, or nothing if it may: more
 // would cost signatures of open stamps. It leaves a margin for work under way.

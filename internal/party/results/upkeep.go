@@ -63,7 +63,7 @@ func (s *Store) tick() {
 		s.host.Log().Warn("results were not stored because the disk is behind or full", "count", s.dropped)
 	}
 	s.ticking, s.syncDue, s.dropped = false, true, 0
-	s.filling.note(s.age())
+	s.filling.Note(s.age())
 	s.evict()
 	s.noteAge()
 	s.startSweep()

@@ -215,9 +215,9 @@ func (s *Store) written(w *write) {
 	t, p := w.table, w.part
 	s.forget(t, len(w.batches))
 	t.recent.Add(&s.ring, w.recent)
-	s.filling.now.signatures += w.size[logKind] - p.good + int64(len(w.entries)-len(p.entries))*int64(bucketBytes)/bucketLoad
+	s.filling.Signatures += w.size[logKind] - p.good + int64(len(w.entries)-len(p.entries))*int64(bucketBytes)/bucketLoad
 	if !p.dropped[detailsKind] {
-		s.filling.now.details += w.size[detailsKind] - p.size[detailsKind]
+		s.filling.Details += w.size[detailsKind] - p.size[detailsKind]
 	}
 	s.grown(w)
 	p.good, p.marks, p.entries = w.size[logKind], w.marks, w.entries

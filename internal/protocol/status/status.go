@@ -74,6 +74,9 @@ type Party struct {
 	PoolFull        bool    `json:"pool_full"` // refill has nothing left to do
 	NoncesPerSecond float64 `json:"nonces_per_second"`
 
+	// StampLifeSeconds is how long a request ID can be signed, which is less than is set while room is short.
+	StampLifeSeconds float64 `json:"stamp_life_seconds"`
+
 	Stamps        int     `json:"stamps"`
 	Names         int     `json:"names"`
 	JournalLength uint64  `json:"journal_length"`
