@@ -148,6 +148,8 @@ func (c *Client) receive(conn *caller.Conn, answers []*pb.Answer, stored []uint6
 			}
 		case Code(a.Refusal.Code) == ErrRetry:
 			c.machine.Answered(conn, a.Ref, caller.Retry, line.RefusalOf(a.Refusal))
+		case Code(a.Refusal.Code) == ErrOutcomeUnknown:
+			c.machine.Answered(conn, a.Ref, caller.Unknown, line.RefusalOf(a.Refusal))
 		default:
 			c.machine.Answered(conn, a.Ref, caller.Refused, line.RefusalOf(a.Refusal))
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -108,6 +109,7 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	done, _ := doneChannels.Get().(chan struct{})
 	defer doneChannels.Put(done)
 	call.Owner, call.Size, call.done = call, new(call.request.inner()).Size(), done
+	call.Stamp, _, _ = strings.Cut(string(call.request.ID), ".")
 	timeout, roll := c.cfg.Timeout, &c.timed
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout, roll = time.Until(deadline), &c.untimed

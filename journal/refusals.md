@@ -46,3 +46,9 @@ found nothing to mend: with four seats left the request is signed or is `never_s
 |---|---|
 | `never_signed` from fewer than four seats, if every lane includes one of them | One liar could then hide a signature. |
 | The SDK remembers the call ID of a call that ran out of time, and makes the next `Sign` of that ID its next try | It does not help once the stamp has closed, and a process that is cloned between calls could then get two signatures. |
+
+## A stamp from the other side of a fork
+
+With four parties forked, the checker's `rarely-unknown` failed: 41 new IDs of 192,395 got `outcome_unknown`, and 420 at 0.3.0 with the same seed. The SDK was sharing its calls between
+two gateways that saw different copies, and took an ID's stamp from one and sent it to the other. That one rightly found the seats gone. The SDK now takes such a call, once, to a
+coordinator that is handing out its stamp. Sending every call to its stamp's coordinator would have worked too, but would tie the choice of a coordinator to the moment at which an ID was made.

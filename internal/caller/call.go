@@ -23,19 +23,21 @@ type Call struct {
 	Kind Kind
 	// ID is random, not zero, and never used again (rule 11).
 	ID       uint64
-	Size     int // bytes on the wire
+	Stamp    string // of its request ID
+	Size     int    // bytes on the wire
 	Deadline time.Duration
 	Owner    any // the driver's own
 
-	state   state
-	since   time.Duration // when it began, or its answer was taken
-	wake    time.Duration // the end of its pause
-	backoff time.Duration
-	turn    *queue  // whose turn it holds, if any
-	tried   []*link // those that have failed it in this round
-	latest  *Try    // the only one whose answer it may take
-	first   Try
-	failure Failure
+	state    state
+	since    time.Duration // when it began, or its answer was taken
+	wake     time.Duration // the end of its pause
+	backoff  time.Duration
+	turn     *queue  // whose turn it holds, if any
+	tried    []*link // those that have failed it in this round
+	latest   *Try    // the only one whose answer it may take
+	first    Try
+	failure  Failure
+	appealed bool
 }
 
 // Try is one sending of a call to one coordinator.

@@ -13,6 +13,7 @@ const (
 	Signed  Verdict = iota // with a signature that nobody has verified
 	Retry                  // the same ID may be sent again
 	Refused                // for good
+	Unknown                // for good too, unless that coordinator cannot see the stamp's seats
 )
 
 // send makes the call's next try. From now on no earlier one is awaited.
@@ -58,11 +59,24 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 		return c
 	case verdict == Retry:
 		m.fail(c, refusal)
+	case verdict == Unknown && m.appeal(c, l):
 	default:
 		m.finish(c, refusal)
 	}
 	m.pump()
 	return nil
+}
+
+// appeal sends a call whose outcome one coordinator calls unknown to another that is handing out its
+// stamp, once. When parties are forked or cut apart, only that one may reach the stamp's seats.
+func (m *Machine) appeal(c *Call, from *link) bool {
+	i := slices.IndexFunc(m.links, func(l *link) bool { return l.grade >= Failing && l.news.Stamp == c.Stamp })
+	if i < 0 || c.appealed || from.news.Stamp == c.Stamp {
+		return false
+	}
+	c.appealed = true
+	m.send(c, m.links[i])
+	return true
 }
 
 // Checked says what is wrong with the signature that Answered asked about, if anything.

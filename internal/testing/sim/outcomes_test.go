@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -94,5 +95,36 @@ func TestALookupWaitsForThePartyThatItNeeds(t *testing.T) {
 			return !slow
 		}
 		w.require(w.mustSign(c2, lookupOf(r)) == signature, "another signature was found")
+	})
+}
+
+// Four parties are forked, and each coordinator sees one side. The SDK prefers the one that did not make the ID.
+func TestTheSDKAsksTheStampsCoordinatorBeforeItReportsDoubt(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		for _, p := range w.parties() {
+			p.side = 1
+		}
+		c1.side, c2.side = 1, 2
+		for p := range set(1, 2, 3, 4).All() {
+			w.fork(p, w.disks[p].snapshot(), 2)
+		}
+		w.run(35 * time.Second)
+		s := w.newSDK(2, 1)
+		w.run(time.Second)
+		w.mustRefuse(c2, w.fresh(c1), service.OutcomeUnknown)
+		e := s.sign(w.fresh(c1), time.Second)
+		w.awaitErrands(e)
+		w.require(e.signed() && e.ended-e.began < promise, "it got %v after %v", e.err, e.ended-e.began)
+
+		// A stamp that has really closed is still refused.
+		r := w.fresh(c1)
+		for _, p := range w.all(func(p *process) bool { return p.side == 1 && p.peer.IsParty() }) {
+			w.restart(p)
+		}
+		e = s.sign(r, 5*time.Second)
+		w.awaitErrands(e)
+		why, _ := errors.AsType[*service.Refusal](e.err)
+		w.require(why != nil && why.Code == service.OutcomeUnknown, "a closed stamp gave %v", e.err)
 	})
 }

@@ -79,7 +79,7 @@ func (s *sdk) arm() {
 }
 
 func (s *sdk) sign(r request, timeout time.Duration) *errand {
-	e := &errand{Call: caller.Call{ID: s.w.rand.Uint64() | 1, Size: 400, Deadline: s.w.now + timeout}, request: r, began: s.w.now}
+	e := &errand{Call: caller.Call{ID: s.w.rand.Uint64() | 1, Stamp: r.id.Stamp.String(), Size: 400, Deadline: s.w.now + timeout}, request: r, began: s.w.now}
 	e.Owner, s.errands = e, append(s.errands, e)
 	s.Start(s.w.now, &e.Call)
 	s.arm()
@@ -208,6 +208,9 @@ func (s *sdk) Send(t *caller.Try) {
 func (s *sdk) answer(t *caller.Try, c *call) {
 	switch {
 	case c.Refusal == nil:
+	case c.Refusal.Code == service.OutcomeUnknown:
+		s.Answered(t.Conn, t.Ref, caller.Unknown, c.Refusal)
+		return
 	case c.final():
 		s.Answered(t.Conn, t.Ref, caller.Refused, c.Refusal)
 		return
