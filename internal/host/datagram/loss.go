@@ -20,6 +20,8 @@ const (
 	referenceMiss = 1.0 / 6000
 	// From doubtfulLoss, TCP is tried too.
 	doubtfulLoss = 0.08
+	// From severeLoss, it is tried even if the path seems full, once the window is all but shut.
+	severeLoss = 0.2
 	// From frequentLoss, even a short path needs parity: the loss of a last packet takes ackDelay to notice.
 	frequentLoss = 0.03
 )

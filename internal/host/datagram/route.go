@@ -1,6 +1,10 @@
 package datagram
 
-import "time"
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/host/congestion"
+)
 
 // way is how packets travel.
 type way uint8
@@ -19,6 +23,7 @@ type route struct {
 	waitUntil time.Duration
 	rest      time.Duration // of UDP, when it was last left
 	trial     trial
+	choked    bool
 	trialAt   time.Duration // the earliest for the next, unless UDP stalls
 	pause     time.Duration // between trials that change nothing
 }
@@ -39,7 +44,9 @@ func (s *Session) steer(now time.Duration) time.Duration {
 		stallAt = s.sender.progressAt + max(minStall, 2*s.out.trip.Overdue()+ackDelay)
 	}
 	stalled := now >= stallAt
-	doubtful := r.way == overTCP && s.path.size > 0 || r.way == overUDP && s.lossy()
+	// Once choked, a session sees its trial through, even if the window opens again meanwhile.
+	r.choked = r.way == overUDP && (s.choked() || r.choked && r.trial.underWay())
+	doubtful := r.way == overTCP && s.path.size > 0 || r.way == overUDP && s.lossy() || r.choked
 	switch {
 	case r.trial.underWay() && (stalled || doubtful):
 		return s.try(now, stalled)
@@ -57,6 +64,12 @@ func (s *Session) steer(now time.Duration) time.Duration {
 // lossy reports whether UDP loses enough that TCP might do better, and not because this session fills the path.
 func (s *Session) lossy() bool {
 	return !s.sender.window.Pressed(&s.out.trip) && s.out.loss.above(doubtfulLoss)
+}
+
+// choked reports whether severe loss goes on though the window is all but shut. A starved
+// machine's delays make every path seem full, but one that is would have stopped losing.
+func (s *Session) choked() bool {
+	return s.sender.window.Size() <= 2*congestion.MinWindow && s.out.loss.above(severeLoss)
 }
 
 // try carries a trial on, and acts on its verdict.

@@ -53,6 +53,18 @@ func TestJitterOnBothWaysHidesNoVerdict(t *testing.T) {
 	})
 }
 
+// Its delay and its backlog look like a path that it has filled itself.
+func TestAStarvedSenderLeavesLossyUDP(t *testing.T) {
+	overSeeds(t, func(t *testing.T, a, b *end) {
+		a.road.delay, a.road.jitter = a.road.delay+50*ms, 50*ms // as when every packet waits for a core
+		a.road.loss, b.road.loss = 0.3, 0.3
+		a.every(12*ms, 8*time.Second, func() { a.do(func() { a.send(28_000) }) })
+		if a.run(8 * time.Second); a.Carrying() {
+			t.Error("it stayed on lossy UDP")
+		}
+	})
+}
+
 func TestHeavyLossOfAllPacketsIsCoveredByParity(t *testing.T) {
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.road.loss, b.road.loss, a.tlsLoss, b.tlsLoss = 0.15, 0.15, 0.15, 0.15

@@ -51,8 +51,16 @@ func must[T any](v T, err error) T {
 
 func newCluster() *fixture.Cluster { return must(fixture.New(rand.Reader, 2, 3, 1, frost.RFC9591)) }
 
+// listen takes a port that is free for UDP too.
 func listen() *net.TCPListener {
-	return must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	for {
+		l := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		if twin, err := net.ListenPacket("udp", l.Addr().String()); err == nil {
+			twin.Close()
+			return l
+		}
+		l.Close()
+	}
 }
 
 func startNode(t testing.TB, c *fixture.Cluster, self ident.Peer) *node {
