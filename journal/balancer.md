@@ -52,3 +52,9 @@ Nothing was changed between the two columns. In the run at 57%, both other gatew
 
 **The 10 s around a fault still miss**, at 81 to 86% on the quiet machine. That window begins with the step from nothing, and 1.4 to 1.9 s of calls are late while the connections open.
 Its second half, which holds the fault, was 99.5 to 100% in time. Separate machines have not been tried.
+
+## A starved HAProxy still collapses
+
+`oncesig-harness drive --balancer` was tried with three HAProxies, four gateways, 10,000 connections and 3,000 calls a second, all on four cores. With one thread for each HAProxy and a gateway killed, 100% were in time from a second
+after the fault, and 99.98% in the worst 10 s that held it. In two other runs the step from idle was never recovered from: once with four threads each, and once beside a build. HAProxy put the gateways out again and again, and callers were told that it had none.
+We infer that it was too short of CPU to read its own checks within 100 ms. That has not been mended.

@@ -92,3 +92,17 @@ Sending to one party in each step would have left 2.5 MB in each, and was not bu
 
 These were added later, and `test/systemd/vm.sh` did not run them. It now does. They worked, with one fault: a coordinator on a party's host shares its user, and could read the audit exports.
 Its unit now hides that directory. Only a path that exists can be hidden, so the party's unit makes the directory before the coordinator starts.
+
+## Upgrading under load
+
+`test/upgrade` starts a recorded cluster with the release that made it, and takes the changelog's steps under load. Each row is one run, with everything on six cores and the new SDK. Afterwards every key, label, child,
+stored signature, backup and export opened, and at least 100,000 of the load's own requests got their signatures again. Every failure was `outcome_unknown`.
+
+| Made and run by | Steps | A second | Requests | Failed | Worst 10 s within 250 ms |
+|---|---|---|---|---|---|
+| 1aa62fc | Two halves | 10,000 | 202,802 | 169 | 98.95% |
+| f6f2fef, revised | Two halves | 10,000 | 271,446 | 227 | 99.37% |
+| f6f2fef, revised | Two halves | 20,000 | 670,275 | 628 | 98.66% |
+| f6f2fef, handed over | Two halves | 15,000 | 422,397 | 367 | 96.45% |
+| 98b684d | One at a time | 15,000 | 686,101 | 0 | 100% |
+| 98b684d | Two halves | 30,000 | 771,918 | 0 | 98.96% |

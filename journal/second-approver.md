@@ -17,17 +17,41 @@ An approval takes 1.4 µs, which is 700,000 a second on one core. The example's 
 | Durable count, 300 under way, sharing each sync | 55,350 |
 | Parsing with `@solana/kit`, then rebuilding the message and comparing | 1,600 |
 
-We expected the disk to be the limit, and it is the parser. The example keeps the rebuild all the same, since it proves that no byte went unread. So the
-example as a whole does not reach 30,000 a second in one thread. Its HTTP server was not timed.
+We expected the disk to be the limit, and it was the parser. A profile showed why: each message's addresses went to base 58 and back through big integers, and the library made its codecs anew
+for each call. The parser now has the library build one payment at the start, and compares each message with that, apart from four fields and the memo. That still proves that no byte went unread, and a test
+holds it against the library for a change to every byte. The tags were then the limit, since each made a new cipher.
+
+| On one busy core, a second | Before | After |
+|---|---|---|
+| Parsing | 2,210 | 436,000 to 628,000 |
+| Seven tags, in TypeScript | 18,500 | 39,800 |
+
+The example's HTTP server was not timed.
 
 ## An approval bounds messages, not signatures
 
 A hedge or a later try signs the same message with new nonces, and a thief's coordinator can keep every result. So counting each ID and message limits
 what is paid only if the chain runs a message once. Solana's runtime records message hashes for this purpose. The manual states the condition.
 
-## The cost at peak: the 5% target is not shown
+## The cost at peak is under 2%
 
-These are `oncesig-harness roofline workloads/peak.json --connections 1 --seconds 12 --sdk-seconds 0`, without and with `--approver`, alternating on one
+We ran `oncesig-harness roofline` at 30,000 a second on a quiet 32-core AMD EPYC machine, with 20,000 keys, pools of a million and `--connections 1 --seconds 12 --sdk-seconds 0`. Each round was four runs:
+without `--approver`, with it twice, and without it again. The commit was "Let links come up on a machine whose handshakes are slow".
+
+| Round | Cluster CPU without, µs a signature | With | Change |
+|---|---|---|---|
+| 1 (the host was busy) | 263.7 | 260.3 | -1.3% |
+| 2 | 236.8 | 240.1 | +1.4% |
+| 3 | 238.4 | 239.1 | +0.3% |
+| 4 | 229.5 | 231.3 | +0.8% |
+| 5 | 240.1 | 233.0 | -3.0% |
+| 6 | 233.5 | 232.7 | -0.3% |
+
+The mean is -0.4%, and with 95% confidence the cost is below 1.4%. That agrees with the 1 µs that the benchmark predicts.
+
+## The first runs, which misled us
+
+V itself varied from 67 to 88 µs in the runs above, far more than the cluster's CPU did, so dividing by it adds noise. The first runs were `oncesig-harness roofline workloads/peak.json --connections 1 --seconds 12 --sdk-seconds 0`, without and with `--approver`, alternating on one
 32-core AMD EPYC machine, at "Start the relay test's sessions on UDP". Every request was signed within 250 ms in all six runs.
 
 | Pair | Cluster CPU, µs a signature | In V | Seconds that the machine's cores waited for their host |
@@ -40,7 +64,7 @@ The medians in V differ by 8.3%. Only the third pair had a quiet host. Traffic b
 
 We predicted under 2%. `BenchmarkMaySign` takes 284 ns with an approver and 31 ns without, which is 1 µs over four members, yet the parties spent 7 µs
 more in the third pair. The rest is noise or is unexplained. A profile at 4,500 a second had too few samples to tell: one of 149 was in `MaySign`.
-Longer runs on a quiet host come next. If the gap is real, the first thing to try is hashing `approval.Second` in batches, as the request's own digest is.
+It was noise.
 
 ## Showing that the tests can fail
 

@@ -95,3 +95,23 @@ of 14 nodes makes 231 connections. Each handshake took just over its limit of 1.
 | 20 | Made no key, twice | Made its keys, and then signed nothing in the 10 s of faults (one run) |
 
 The test is unchanged, and still fails with 20. The harness relays and reads every link on two threads, which then get a fifth of a core between them.
+
+## Lossy UDP on a starved machine
+
+`TestALinkLeavesLossyUDP` fails under `-race` when four copies share two cores with 20 busy loops. Logging each trial showed two causes. A starved machine's delays make the path seem full, so the
+sender takes 30% loss for its own doing, and starts no trial or drops it. And a starved process reads TCP later than UDP, so TCP's probes seem lost too.
+
+| Change | Passes of that test | The seeded tests |
+|---|---|---|
+| None | 10 of 12 | Pass |
+| Never drop a trial that began for loss | No quicker, with 16 loops | One seed of `TestHeavyLossOfAllPacketsIsCoveredByParity` fails |
+| Do not space trials out while UDP loses 40% of the probes | 9 of 12 | Pass |
+| Try TCP at any loss over 20% | 24 of 24 | A path that is truly full gets flooded. It still failed those tests when only lost probes counted. |
+| The same, but only once the window is all but shut | 22 of 24 | Pass |
+| That, and any trial goes on while the loss is over 20% | 24 of 24 | Two tests of a full path fail |
+| That, but only a trial during which the window was shut (chosen) | 17 of 24 | Pass |
+
+The chosen change mends a fault that a seeded test now shows: with 30% loss, and 50 to 100 ms of added delay, a busy sender stayed on UDP for over 15 s on four seeds of six. It has not been shown to help
+the starved test, which is unchanged and still fails there. The second cause remains. The kernel's count of TCP's resends could tell a late reader from a lossy path, and has not been tried.
+
+On the way we ran the case of 15% loss on both ways over 120 seeds. Its p99 missed its bound on 11 of them, though on none of the ten that the test uses.
