@@ -165,7 +165,7 @@ func TestTheManualsLossesAreAllowed(t *testing.T) {
 		"four signers crash":           func(f *fake) { f.forget(sdk, hit(killed, 100, 101, 1, 2, 3, 4)...) },
 		"four disks are put back":      func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 1, 2, 3, 4)...) },
 		"a gateway and a signer die":   func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, 1, coordinator(0))...) },
-		"there is nobody to hand to":   func(f *fake) { f.forget(sdk, hit(killed, 100, 101, append(allCoordinators(), 1)...)...) },
+		"there is nobody to hand to":   func(f *fake) { f.forget(sdk, hit(killed, 100, 110, append(allCoordinators(), 1)...)...) },
 		"its cell's disks are emptied": func(f *fake) { f.forget(sdk); f.Discarded = []digest{digestOf(f.Calls[len(f.Calls)-1].ID)} },
 	} {
 		f := newFake()

@@ -94,7 +94,7 @@ func (c *cluster) open() {
 		p.running = must(os.FindProcess(p.PID))
 	}
 	c.findCells()
-	if slices.Contains(c.decks, "network") {
+	if slices.Contains(c.decks, "network") || slices.Contains(c.decks, "custody") {
 		c.network = listen(c)
 	}
 	c.reconfigure()

@@ -34,7 +34,7 @@ func allNodes() []node        { return append(allParties(), allCoordinators()...
 // deal gathers the chosen cards.
 func (h *host) deal() (deck []card) {
 	decks := map[string]func() []card{"nodes": h.nodeDeck, "network": h.networkDeck, "operator": h.operatorDeck,
-		"stops": h.stopDeck, "cells": h.cellDeck}
+		"stops": h.stopDeck, "custody": h.custodyDeck, "room": h.roomDeck, "cells": h.cellDeck}
 	for _, name := range h.decks {
 		if decks[name] == nil {
 			check(fmt.Errorf("there is no deck %q", name))
@@ -149,7 +149,7 @@ func (h *host) loseDisks(victims []node, from time.Duration, old map[node]string
 	}
 	for _, n := range victims {
 		length, known := before[n]
-		h.note(fault{Kind: restored, Node: n, Time: span{from, h.rec.now()}, AlarmDue: known && now[n] > length && len(victims) < parties})
+		h.note(fault{Kind: restored, Node: n, Time: span{from, h.rec.now()}, AlarmDue: known && now[n] > length})
 	}
 	h.start(victims...)
 	time.Sleep(time.Second)

@@ -4,18 +4,22 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 )
 
 // The limits that the documents state.
 const (
-	fast       = 250 * time.Millisecond
-	prompt     = time.Second
-	recovery   = 3 * time.Second
-	sdkLimit   = 2 * time.Second
-	rebuilding = 10 * time.Second // of a signature that its coordinator never published
-	failover   = 70 * time.Millisecond
-	window     = 10 * time.Second
+	fast         = 250 * time.Millisecond
+	prompt       = time.Second
+	recovery     = 3 * time.Second
+	sdkLimit     = 2 * time.Second
+	rebuilding   = 10 * time.Second // of a signature that its coordinator never published
+	failover     = 70 * time.Millisecond
+	handOverWait = 9 * time.Second
+	handedOut    = 20 * time.Second // a stamp, before the next one
+	leastLife    = 30 * time.Second // of a stamp, however short the room
+	window       = 10 * time.Second
 )
 
 // subject is what a request ID gets bound to.
@@ -26,6 +30,11 @@ type subject struct {
 
 func (c *call) subject() subject { return subject{c.Key, c.Path, c.Message} }
 func (c *call) isLookup() bool   { return c.Kind == lookupCall || c.Kind == matchCall }
+
+func (c *call) stamp() string {
+	stamp, _, _ := strings.Cut(c.ID, ".")
+	return stamp
+}
 
 // signed reports whether the answer gave a signature, in whatever way it was asked for.
 func (c *call) signed() bool {
@@ -39,7 +48,8 @@ type history struct {
 	signature map[string]*call // the first call that named its message and got a signature, by ID
 	discarded map[digest]bool
 	confirmed map[string]sighting
-	stalls    []span // when the checker itself did not run
+	openUntil map[string]time.Duration // by stamp, when a probe last found it open
+	stalls    []span                   // when the checker itself did not run
 }
 
 // sighting is the first time that a label was shown with a key.
@@ -55,7 +65,7 @@ func index(r *record) *history {
 			h.stalls = append(h.stalls, w.Time)
 		}
 	}
-	h.discarded = map[digest]bool{}
+	h.discarded, h.openUntil = map[digest]bool{}, map[string]time.Duration{}
 	for _, id := range r.Discarded {
 		h.discarded[id] = true
 	}
@@ -67,6 +77,9 @@ func index(r *record) *history {
 		}
 		if c.Kind != lookupCall && c.signed() && h.signature[c.ID] == nil {
 			h.signature[c.ID] = c
+		}
+		if c.Probe && c.signed() {
+			h.openUntil[c.stamp()] = max(h.openUntil[c.stamp()], c.Time.From)
 		}
 		if c.Kind == lookupCall {
 			c.scarce = h.mayBeScarce(c)
@@ -198,6 +211,18 @@ func (h *history) faultless(s span) bool {
 	return !slices.ContainsFunc(h.Faults, func(f fault) bool {
 		return f.Kind != restored && f.Kind != squeezed && f.Kind != unmended && f.Time.overlaps(s)
 	})
+}
+
+// partiesSound reports whether nothing befell a party, a link or a cell in s. Coordinators may have failed.
+func (h *history) partiesSound(s span) bool {
+	return !slices.ContainsFunc(h.Faults, func(f fault) bool {
+		return f.Time.overlaps(s) && (f.Node.isParty() || !f.isOutage() && f.Kind != limping)
+	})
+}
+
+// alone reports whether no other call for c's ID was sent before c ended.
+func (h *history) alone(c *call) bool {
+	return !slices.ContainsFunc(h.byID[c.ID], func(o *call) bool { return o != c && o.Time.From < c.Time.To })
 }
 
 // did reports whether a fault of that kind hit the node at some time in s.

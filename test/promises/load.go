@@ -194,7 +194,7 @@ func (j *job) remember(c call) { j.keep(&j.sent, c) }
 
 // keep adds a call to a list of those that may be sent again.
 func (l *load) keep(list *[]call, c call) {
-	c.Fresh, c.Form, c.Due, c.Lag = false, plain, 0, 0
+	c.Fresh, c.Racing, c.Form, c.Due, c.Lag = false, false, plain, 0, 0
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	*list = append(*list, c)
@@ -205,7 +205,7 @@ func (j *job) race(differ bool) {
 	var rivals []call
 	c := j.fresh()
 	for _, n := range j.cluster.all() {
-		c.Via, c.Fresh = n, false
+		c.Via, c.Fresh, c.Racing = n, false, true
 		if differ {
 			c.Message = j.message()
 		}

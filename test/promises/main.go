@@ -44,13 +44,13 @@ func main() {
 	o := options{faults: regexp.MustCompile(""), decks: []string{"nodes"}}
 	flag.StringVar(&o.binary, "oncesig", "bin/oncesig", "the `binary` to check")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
-	flag.DurationVar(&o.duration, "duration", 4*time.Minute, "start no fault after this time")
+	flag.DurationVar(&o.duration, "duration", 4*time.Minute, "start no fault after this time; with -urls, end the load then, or at SIGUSR1 if that is sooner")
 	flag.DurationVar(&o.stampLife, "stamp-life", 30*time.Second, "the parties' stamp_life; with -urls, what it is set to")
 	flag.IntVar(&o.rate, "rate", 500, "jobs a second")
 	flag.IntVar(&o.sdkRate, "sdk-rate", 0, "further signatures a second, through the Go SDK")
 	flag.IntVar(&o.keys, "keys", 200, "keys to make at the start")
 	flag.IntVar(&o.port, "port", 29000, "the first of 120 loopback ports")
-	flag.Func("decks", "the kinds of fault, a `list` of nodes, network, operator and stops, or cells alone (default nodes)", func(s string) error {
+	flag.Func("decks", "the kinds of fault, a `list` of nodes, network, operator, stops, custody and room, or cells alone (default nodes)", func(s string) error {
 		o.decks = strings.Split(s, ",")
 		return nil
 	})
@@ -158,6 +158,7 @@ func (l *load) during(f func()) {
 	defer disk.Close()
 	clients.Go(func() { watchWeather(loading, l.cluster.rec, disk) })
 	f()
+	l.cluster.rec.edit(func(r *record) { r.LoadEnd = time.Since(r.Start) })
 	stopLoad()
 	clients.Wait()
 }

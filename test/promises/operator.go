@@ -144,18 +144,23 @@ func (h *host) drainCoordinator(order []node) {
 	})
 }
 
+// resettle restarts the parties in turn, with other settings.
+func (h *host) resettle(order []node, change func(*settings)) {
+	for _, n := range order {
+		h.process(n).edit(change)
+		h.stop(syscall.SIGTERM, n)
+		h.start(n)
+		time.Sleep(time.Second)
+	}
+}
+
 // squeeze restarts the parties with little room for results, overfills it with large messages, and asks for those again.
 func (h *host) squeeze(order []node) {
 	if h.heavy() {
 		return // its signatures alone would not fit
 	}
 	resize := func(quota string) {
-		for _, n := range order {
-			h.process(n).edit(func(s *settings) { s.ResultsQuota = quota })
-			h.stop(syscall.SIGTERM, n)
-			h.start(n)
-			time.Sleep(time.Second)
-		}
+		h.resettle(order, func(s *settings) { s.ResultsQuota = quota })
 	}
 	from, before := h.rec.now(), h.Parties[0].settings().ResultsQuota
 	resize("48 MiB")

@@ -40,8 +40,12 @@ var promises = []promise{
 	{"keys-kept", false, keysKept},
 	{"key-order", false, keysInOrder},
 	{"results-kept", false, resultsKept},
+	{"restart-denies-none", false, restartsDenyNothing},
 	{"results-outlive", false, resultsOutliveStamps},
 	{"stamp-closes", false, stampsClose},
+	{"stamp-lasts", false, stampsLast},
+	{"signs-on", false, signingGoesOn},
+	{"moves-freely", false, callsMoveFreely},
 	{"every-cell", false, labelsInEveryCell},
 	{"refusal-form", false, wellFormedRefusals},
 	{"refusal-true", false, trueRefusals},
@@ -62,6 +66,8 @@ var promises = []promise{
 	{"repeats-250-ms", true, repeats.fastWithFour},
 	{"retries-250-ms", true, jsonRetries.fastWithFour},
 	{"sdk-retries-250-ms", true, sdkRetries.fastWithFour},
+	{"races-250-ms", true, races.fastWithFour},
+	{"abandoned-250-ms", true, abandoned.fastWithFour},
 	{"slow-disk", true, slowDisksCostNothing},
 	{"recovery", true, quickRecovery},
 	{"rarely-unknown", true, rarelyUnknown},
@@ -76,6 +82,7 @@ type verdict struct {
 	mu       sync.Mutex
 	failures int
 	examples []string // its capacity is the number wanted
+	scenes   map[scene]int
 }
 
 func (v *verdict) require(holds bool, format string, args ...any) {
@@ -88,4 +95,5 @@ func (v *verdict) require(holds bool, format string, args ...any) {
 	if v.failures++; len(v.examples) < cap(v.examples) {
 		v.examples = append(v.examples, fmt.Sprintf(format, args...))
 	}
+	v.place(args)
 }

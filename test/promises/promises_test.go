@@ -122,7 +122,7 @@ func newFake() *fake {
 	f.barred().refuse(denied)
 	f.sign(f.again(first, quiet)).Final = true
 	f.sign(f.fresh(quiet)).Via = sdk
-	f.Probes = []probe{{coordinator(0), span{quiet, quiet}, true}, {coordinator(0), span{outage, outage}, false}}
+	f.Probes = []probe{{coordinator(0), span{quiet, quiet}, true, ""}, {coordinator(0), span{outage, outage}, false, "too few"}}
 	f.Loners, f.Commands, f.Searches = []loner{{Party: 1}}, []command{{Line: "backup export"}}, []search{{File: "p1.log"}}
 	for i := range 20 {
 		f.sign(f.fresh(quiet + time.Duration(i)*time.Millisecond))
@@ -133,6 +133,7 @@ func newFake() *fake {
 	last := f.sign(f.fresh(quiet))
 	last.Key, last.Signature = second.ID, ed25519.Sign(other, last.Message.bytes())
 	f.addFeatures()
+	f.addCustody()
 	f.addAftermath()
 	return f
 }
@@ -326,7 +327,7 @@ func TestAnHonestRecordKeepsEveryPromise(t *testing.T) {
 
 func TestEveryCheckCanFail(t *testing.T) {
 	for _, p := range promises {
-		ways := slices.Concat(forgeries[p.name], featureForgeries[p.name], aftermathForgeries[p.name])
+		ways := slices.Concat(forgeries[p.name], featureForgeries[p.name], aftermathForgeries[p.name], custodyForgeries[p.name])
 		if len(ways) == 0 {
 			t.Errorf("%s has no forgery", p.name)
 		}

@@ -146,6 +146,7 @@ type call struct {
 
 	ID         string
 	Fresh      bool // the only first send of a new ID
+	Racing     bool // one of several first sends
 	Key        string
 	Path       string
 	Label      string // of Key
@@ -160,6 +161,7 @@ type call struct {
 	FollowUp   bool          // sent to settle an ID, once all faults had healed
 	Final      bool          // the last such try
 	Probe      bool          // it is a new name, sent to learn whether an old stamp has closed
+	StampAge   time.Duration // of a probe, if the checker saw its stamp first handed out
 	Closed     bool          // its stamp had been seen to refuse a new name
 	Impatience time.Duration // if not zero, the SDK's caller cancels its context after this long
 
@@ -215,10 +217,11 @@ type fault struct {
 	Kind faultKind
 	Node node
 	Time span
-	// AlarmDue means that a peer which stayed up was in a position to notice.
+	// AlarmDue means that a peer or a coordinator which stayed up was in a position to notice.
 	AlarmDue bool
 	Peer     node // the other end of a link
 	Tampered bool // its disk was damaged, or is another party's
+	Crowded  bool // it was squeezed so hard that it had no room for all its signatures either
 	Drained  bool // it was stopped by SIGTERM, so it ran on for much of the span
 	// Blur is how much later than the span's start the fault may have struck, and how much earlier it may have ended.
 	Blur time.Duration
@@ -270,6 +273,7 @@ type probe struct {
 	Via   node
 	Time  span
 	Ready bool
+	Text  string
 }
 
 // loner is the status of a party that has reached fewer than three peers since it started on an old disk.
@@ -294,6 +298,7 @@ type record struct {
 	Coordinators int
 	Remote       bool
 	Failover     time.Duration // the SDK's setting
+	LoadEnd      time.Duration // when the clients' schedule stopped, and the closing sweep began
 	Calls        []*call
 	Faults       []fault
 	Episodes     []episode

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -69,10 +71,19 @@ func visit(o options) error {
 			return errors.New(o.ca + " holds no certificate")
 		}
 	}
+	enough := make(chan os.Signal, 1)
+	signal.Notify(enough, syscall.SIGUSR1)
+	tell := func(what string) { fmt.Fprintf(os.Stderr, "%6.1fs %s\n", rec.now().Seconds(), what) }
 	l := newLoad(c)
 	defer l.close()
 	time.Sleep(-rec.now())
-	l.during(func() { time.Sleep(o.duration) })
+	l.during(func() {
+		select {
+		case <-enough:
+		case <-time.After(o.duration):
+		}
+	})
+	tell("the load has ended")
 	var stuck string
 	if !await(func() bool { stuck = l.unwell(l.keyCount()); return stuck == "" }) {
 		rec.edit(func(r *record) { r.Deaths = append(r.Deaths, "the cluster never became whole: "+stuck) })
@@ -80,7 +91,9 @@ func visit(o options) error {
 	l.sweep(1 + l.keyCount()/500) // at a distance, a few clients would take minutes
 	l.settle()
 	l.visitCells()
+	tell("asking again, as the stamps close")
 	l.askAfterClosing()
+	tell("saving the record")
 	return rec.finish().save(o.out)
 }
 

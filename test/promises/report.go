@@ -22,16 +22,19 @@ func report(out io.Writer, r *record, timed bool, examples int) (broken []string
 	spread(judged, func(p promise) { p.judge(h, verdicts[p.name]) })
 
 	h.printEpisodes(out)
-	for _, t := range []traffic{viaJSON, viaBulk, jsonRetries, sdkRetries, repeats} {
+	for _, t := range []traffic{viaJSON, viaBulk, jsonRetries, sdkRetries, repeats, races, abandoned} {
 		h.printMisses(out, t, examples)
 	}
+	h.printStranded(out, examples)
 	h.printLag(out)
-	fmt.Fprintf(out, "\nseed %d: %d calls, %d IDs signed, %d keys\n", r.Seed, len(r.Calls), len(h.signature), len(h.confirmed))
+	fmt.Fprintf(out, "\nseed %d: %d calls, %d IDs signed, %d keys; the last fault ended at %.1fs, and the load at %.1fs\n",
+		r.Seed, len(r.Calls), len(h.signature), len(h.confirmed), h.lastFault().Seconds(), h.LoadEnd.Seconds())
 	allowed, lost := h.excusedLosses()
 	fmt.Fprintf(out, "the manual allowed the loss of %d signatures, and %d of those were lost\n", allowed, lost)
 	for _, p := range judged {
 		if verdicts[p.name].print(out, p.name) {
 			broken = append(broken, p.name)
+			h.printScenes(out, verdicts[p.name].scenes, 3*examples)
 		}
 	}
 	return broken
@@ -72,12 +75,8 @@ func (h *history) printEpisodes(out io.Writer) {
 
 // printMisses shows how near the limit the worst window came, and the largest groups of misses.
 func (h *history) printMisses(out io.Writer, t traffic, examples int) {
-	var worst tally
-	for _, w := range t.count(h, h.windows()) {
-		if w.owed > 0 && (worst.owed == 0 || w.percent() > worst.percent()) {
-			worst = w
-		}
-	}
+	windows := t.count(h, h.windows())
+	worst := worstOf(windows)
 	if worst.owed == 0 {
 		return
 	}
@@ -89,7 +88,7 @@ func (h *history) printMisses(out io.Writer, t traffic, examples int) {
 	groups, missed := map[group][]*call{}, 0
 	for _, c := range h.Calls {
 		if t.has(h, c) {
-			if waits = append(waits, c.wait()); c.missed() {
+			if waits = append(waits, t.wait(c)); t.missed(c) {
 				g := group{c.Due.Truncate(time.Second), c.Code}
 				groups[g], missed = append(groups[g], c), missed+1
 			}
@@ -98,12 +97,43 @@ func (h *history) printMisses(out io.Writer, t traffic, examples int) {
 	fmt.Fprintf(out, "\n%s: %d of %d missed; waits of %s\n", t, missed, len(waits), quantiles(waits))
 	fmt.Fprintf(out, "  worst window, from %v: %d of %d missed (%.2f%%, limit 1%%); sent late by up to %v; %v\n",
 		worst.Time.From, worst.missed, worst.owed, worst.percent(), rounded(worst.lag), h.weatherIn(worst.Time))
+	if worst.Time.To > h.LoadEnd && h.LoadEnd > 0 {
+		w := worstOf(slices.DeleteFunc(windows, func(w tally) bool { return w.Time.To > h.LoadEnd }))
+		fmt.Fprintf(out, "  worst before the closing sweep, from %v: %d of %d missed (%.2f%%)\n", w.Time.From, w.missed, w.owed, w.percent())
+	}
 	largest := slices.SortedFunc(maps.Values(groups), func(a, b []*call) int {
 		return cmp.Or(len(b)-len(a), cmp.Compare(a[0].Due, b[0].Due))
 	})
 	for _, calls := range largest[:min(examples, len(largest))] {
 		c := calls[len(calls)/2]
 		fmt.Fprintf(out, "  %d like: %v, sent %v late%v\n", len(calls), c, rounded(c.Lag), stretch{h, span{c.Due, c.Time.To}})
+	}
+}
+
+func worstOf(windows []tally) (worst tally) {
+	for _, w := range windows {
+		if w.owed > 0 && (worst.owed == 0 || w.percent() > worst.percent()) {
+			worst = w
+		}
+	}
+	return worst
+}
+
+// printStranded counts the worst of the SDK's misses, among the IDs that no other caller had touched.
+func (h *history) printStranded(out io.Writer, examples int) {
+	var all, slow int
+	var unsigned verdict
+	for _, c := range h.Calls {
+		if viaBulk.has(h, c) && h.alone(c) {
+			if all++; c.signed() && viaBulk.wait(c) > prompt {
+				slow++
+			}
+			unsigned.require(c.signed(), "%v", c)
+		}
+	}
+	if all > 0 {
+		fmt.Fprintf(out, "\nSDK calls with an ID to themselves: %d of %d got no signature, and %d more took over a second\n", unsigned.failures, all, slow)
+		h.printScenes(out, unsigned.scenes, examples)
 	}
 }
 

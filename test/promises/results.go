@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -21,7 +20,7 @@ func (l *load) askAfterClosing() {
 		if seen[c.ID] || c.Kind == lookupCall || c.Form == transitBatch || !c.signed() && c.Outcome != neverSigned {
 			continue
 		}
-		stamp, _, _ := strings.Cut(c.ID, ".")
+		stamp := c.stamp()
 		if byStamp[stamp] == nil {
 			first[stamp] = c.Time.To
 		}
@@ -122,6 +121,9 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 	if h.discarded[digestOf(s.ID)] {
 		return true
 	}
+	if h.crowdedOut(s, by) {
+		return true
+	}
 	around := span{h.born(s.ID), s.Time.To + time.Second}
 	exposed := span{around.From, around.To + rebuilding}
 	for _, f := range h.Faults { // they are noted as they end
@@ -147,7 +149,7 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 		}
 	}
 	signers := setOf(allParties()...)
-	if restarted&signers != 0 { // so the signers cannot rebuild it
+	if restarted&signers != 0 && (s.Via != sdk || h.mayMissHandOver(around, restarted&signers)) { // so the signers cannot rebuild it
 		if h.unpublished(s, (forgot|hindered)&^signers) {
 			return true
 		}
@@ -162,6 +164,28 @@ func (h *history) unpublished(s *call, failed set) bool {
 		return failed.size() == h.Coordinators
 	}
 	return failed&setOf(s.Via) != 0
+}
+
+// mayMissHandOver reports whether an SDK that goes on running may be too late with a signature that it took:
+// its stamp closed as parties restarted, or a fault of a coordinator lasted longer than the parties wait.
+func (h *history) mayMissHandOver(around span, restarted set) bool {
+	return restarted.size() >= threshold || slices.ContainsFunc(h.Faults, func(f fault) bool {
+		return !f.Node.isParty() && f.Time.overlaps(around) && f.Time.length() > handOverWait
+	})
+}
+
+// restartsDenyNothing is "results-kept" for the moments after a coordinator has started, when it has not yet met every party.
+func restartsDenyNothing(h *history, v *verdict) {
+	h.eachCall(func(c *call) {
+		s := h.signedBefore(c)
+		if s == nil || c.Kind == lookupCall || c.subject() != s.subject() || c.Barred != "" || c.Via == sdk || !c.Code.final() {
+			return
+		}
+		lately := span{c.Time.From - recovery, c.Time.To}
+		if h.did(killed, c.Via, lately) && h.partiesSound(lately) && !h.mayBeLost(s, c.Time.To) {
+			v.require(c.signed() || c.Code == cancelled && c.Time.From < s.Time.To+prompt, "%v, after %v", c, s)
+		}
+	})
 }
 
 func (h *history) anyFault(kind faultKind, s span) bool {

@@ -102,22 +102,32 @@ func healsUnaided(h *history, v *verdict) {
 	for _, death := range h.Deaths {
 		v.require(false, "a node failed: %s", death)
 	}
-	var last time.Duration
 	for _, e := range h.Episodes {
 		v.require(e.Stuck == "", "%v after %s: %s", patience, e.Name, e.Stuck)
-		last = max(last, e.Time.To)
 	}
-	signs, creates := map[string]bool{}, false
+	last := h.lastFault()
+	signs, tried, creates := map[string]bool{}, map[string]*call{}, false
 	for _, c := range h.Calls {
+		if c.Fresh {
+			tried[c.Key] = c
+		}
 		if c.Time.From > last && c.Code == served {
 			signs[c.Key] = signs[c.Key] || c.Fresh
 			creates = creates || c.Kind == createCall
 		}
 	}
-	v.require(creates, "no key was made after the last fault")
+	v.require(creates, "no key was made after the last fault, at %v", rounded(last))
 	for label, s := range h.confirmed {
-		v.require(signs[s.id], "%s did not sign after the last fault", label)
+		v.require(signs[s.id], "%s did not sign after the last fault, at %v; its last try: %v", label, rounded(last), tried[s.id])
 	}
+}
+
+// lastFault is when the last episode ended.
+func (h *history) lastFault() (last time.Duration) {
+	for _, e := range h.Episodes {
+		last = max(last, e.Time.To)
+	}
+	return last
 }
 
 func stampsGiven(h *history, v *verdict) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -95,8 +96,8 @@ func (a *api) unwell(keys int) string {
 func (a *api) askReady(via node) {
 	rec := a.cluster.rec
 	asked := rec.now()
-	if response, _, err := a.exchange(via, nil, "/readyz", nil); err == nil {
-		p := probe{via, span{asked, rec.now()}, response.StatusCode == http.StatusOK}
+	if response, text, err := a.exchange(via, nil, "/readyz", nil); err == nil {
+		p := probe{via, span{asked, rec.now()}, response.StatusCode == http.StatusOK, strings.TrimSpace(string(text))}
 		rec.edit(func(r *record) { r.Probes = append(r.Probes, p) })
 	}
 }

@@ -27,6 +27,8 @@ const (
 	repeats     traffic = "repeats"      // retries, races and lookups in a calm
 	jsonRetries traffic = "JSON retries" // repeated requests to sign that were owed service, whatever else had failed
 	sdkRetries  traffic = "SDK retries"  // the same
+	races       traffic = "JSON races"   // one new ID, sent through every coordinator at once, if it was owed service
+	abandoned   traffic = "abandoned"    // lookups in a calm of an unsigned ID, some caller of which stopped waiting
 )
 
 func (t traffic) has(h *history, c *call) bool {
@@ -36,19 +38,30 @@ func (t traffic) has(h *history, c *call) bool {
 	case c.Fresh || c.FollowUp || c.Far || c.Earns != "" || c.Code == withdrawn:
 		return false
 	case c.isLookup() && h.signedBefore(c) == nil && slices.ContainsFunc(h.byID[c.ID], func(o *call) bool { return o.Code == withdrawn }):
-		return false // a lookup never signs, so it cannot finish what its caller abandoned
+		return t == abandoned && h.faultless(c.Time)
+	case t == abandoned:
+		return false
 	case t == repeats:
 		return (c.Kind == signCall || c.Kind == cancelCall || c.isLookup()) && h.faultless(span{c.Due, c.Time.To})
 	}
-	// A race is timed from its job, which may first have waited for a stamp from a coordinator that was frozen.
+	if t == races {
+		return c.Racing && h.owed(c.Via, c.Time)
+	}
 	return c.repeat && c.Due == c.Time.From && (c.Via == sdk) == (t == sdkRetries) && h.owed(c.Via, span{c.Due, c.Time.To})
 }
 
-func (c *call) wait() time.Duration { return c.Time.To - c.Due }
+// wait counts from the schedule. A race's job may first have waited for a stamp from another coordinator,
+// which was frozen, so under faults a race counts from its sending.
+func (t traffic) wait(c *call) time.Duration {
+	if t == races {
+		return c.Time.length()
+	}
+	return c.Time.To - c.Due
+}
 
 // missed reports whether a request was late or went without. A repeat may rightly get a final refusal.
-func (c *call) missed() bool {
-	return c.wait() > fast || c.Fresh && !c.signed() || !c.Code.final() && (c.Code != retry || !c.scarce)
+func (t traffic) missed(c *call) bool {
+	return t.wait(c) > fast || c.Fresh && !c.signed() || !c.Code.final() && (c.Code != retry || !c.scarce)
 }
 
 // tally is how the requests that were due in some span fared.
@@ -58,10 +71,10 @@ type tally struct {
 	slowest, lag time.Duration
 }
 
-func (t *tally) add(c *call) {
+func (t *tally) add(c *call, class traffic) {
 	if t.Time.From <= c.Due && c.Due < t.Time.To {
-		t.owed, t.slowest, t.lag = t.owed+1, max(t.slowest, c.wait()), max(t.lag, c.Lag)
-		if c.missed() {
+		t.owed, t.slowest, t.lag = t.owed+1, max(t.slowest, class.wait(c)), max(t.lag, c.Lag)
+		if class.missed(c) {
 			t.missed++
 		}
 	}
@@ -78,7 +91,7 @@ func (t traffic) count(h *history, spans []span) []tally {
 	for _, c := range h.Calls {
 		if t.has(h, c) {
 			for i := range tallies {
-				tallies[i].add(c)
+				tallies[i].add(c, t)
 			}
 		}
 	}
@@ -122,20 +135,16 @@ func slowDisksCostNothing(h *history, v *verdict) {
 
 // quickRecovery demands a signature in every second for which service was owed, the first such second included.
 func quickRecovery(h *history, v *verdict) {
-	type second struct {
-		via node
-		at  time.Duration
-	}
-	asked, signed := map[second]int{}, map[second]bool{}
+	asked, signed, last := map[scene]int{}, map[scene]bool{}, map[scene]*call{}
 	for _, c := range h.Calls {
-		if s := (second{c.Via, c.Due.Truncate(time.Second)}); c.owed {
+		if s := sceneOf(c.Via, c.Due); c.owed {
 			asked[s]++
-			signed[s] = signed[s] || c.signed()
+			signed[s], last[s] = signed[s] || c.signed(), c
 		}
 	}
 	for s, count := range asked {
 		if count >= 10 {
-			v.require(signed[s], "%v signed none of %d at %v%v", s.via, count, s.at, stretch{h, span{s.at, s.at + time.Second}})
+			v.require(signed[s], "%v signed none of %d, such as %v%v", s, count, last[s], stretch{h, span{s.at, s.at + time.Second}})
 		}
 	}
 }
@@ -172,9 +181,20 @@ func keysFound(h *history, v *verdict) {
 }
 
 func trueReadiness(h *history, v *verdict) {
+	fared := map[scene]tally{}
+	for _, c := range h.Calls {
+		if c.Fresh && c.Via != sdk {
+			t := fared[sceneOf(c.Via, c.Due)]
+			t.Time.To = never
+			t.add(c, viaJSON)
+			fared[sceneOf(c.Via, c.Due)] = t
+		}
+	}
 	for _, p := range h.Probes {
 		if owed := h.owed(p.Via, p.Time); owed || parties-h.away(p.Time) < threshold {
-			v.require(p.Ready == owed, "%+v%v", p, stretch{h, p.Time})
+			s := sceneOf(p.Via, p.Time.From)
+			v.require(p.Ready == owed, "%v is ready=%v, saying %s; of its new IDs in that second, %d of %d missed%v",
+				s, p.Ready, p.Text, fared[s].missed, fared[s].owed, stretch{h, p.Time})
 		}
 	}
 }
@@ -200,7 +220,9 @@ func (s stretch) String() string {
 	name := "no fault yet"
 	for _, e := range s.Episodes {
 		if e.Time.From <= s.To {
-			name = e.Name
+			if name = "during " + e.Name; e.Healed < s.From {
+				name = fmt.Sprintf("%.1fs after %s", (s.From - e.Healed).Seconds(), e.Name)
+			}
 		}
 	}
 	return fmt.Sprintf(" (%s; %v)", name, s.weatherIn(s.span))
