@@ -81,9 +81,14 @@ var custodyForgeries = map[string][]func(*fake){
 			f.forget(sdk, append(hit(killed, 100, 101, 1, 2, 3), fault{Kind: severed, Node: coordinator(0), Peer: 4, Time: seconds(100, 104)})...)
 		},
 	},
-	"alarm-true": {func(f *fake) {
-		f.Alarms = append(f.Alarms, alarm{Kind: "storage_full", Party: 1, Raised: seconds(301, 302)})
-	}},
+	"alarm-true": {
+		func(f *fake) {
+			f.Alarms = append(f.Alarms, alarm{Kind: "storage_full", Party: 1, Raised: seconds(301, 302)})
+		},
+		func(f *fake) {
+			f.Alarms = append(f.Alarms, alarm{Kind: "short_retention", Party: 1, Raised: seconds(290, 291)})
+		},
+	},
 	"races-250-ms":     {func(f *fake) { f.sign(f.racing(f.lose(killed, way{from: 1}))).Time.To += fast }},
 	"abandoned-250-ms": {func(f *fake) { f.abandon().refuse(retry) }},
 }

@@ -254,8 +254,8 @@ func noFalseAlarms(h *history, v *verdict) {
 			if a.Kind == "storage_damaged" { // a party reads its files in turn, so it may find the damage much later
 				return f.Tampered && a.Party == f.Node && a.Raised.To > f.Time.To
 			}
-			if a.Kind == "short_retention" {
-				return f.Crowded && a.Party == f.Node && a.Raised.overlaps(f.Time)
+			if a.Kind == "short_retention" { // it stands until the signatures that were deleted would have expired
+				return f.Crowded && a.Party == f.Node && a.Raised.To > f.Time.From
 			}
 			// A clone starts from a copy that has since fallen behind, so it is rolled back as well.
 			fits := a.Kind == alarmOf[f.Kind] || f.Kind == forked && a.Kind == alarmOf[restored]
