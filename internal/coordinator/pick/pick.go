@@ -108,11 +108,15 @@ func New() Picker {
 // Load takes the requests that arrive in a second, here and in the whole cell, and the delay that those here may be causing.
 func (p *Picker) Load(now time.Duration, rate, cellRate float64, ownDoing time.Duration) {
 	p.ownDoing = ownDoing
-	if p.queue <= timing.QueueTarget/2 {
+	tolerated := timing.QueueTarget / 2
+	if rate > heavyRate {
+		tolerated = 2 * timing.Busy
+	}
+	if p.queue <= tolerated {
 		p.shortAt = now
 	}
 	// A stall is no queue, and sharing out a light load only makes its batches small and its trips long.
-	if now-p.shortAt > timing.Promise/2 || rate > heavyRate && p.queue > timing.Busy || p.spreading && cellRate > heavyCell {
+	if now-p.shortAt > timing.Promise/2 || cellRate > heavyCell && (p.spreading || rate > heavyRate && p.queue > timing.Busy) {
 		p.spreadUntil = now + timing.Calm
 	}
 	p.surge.note(now, rate)

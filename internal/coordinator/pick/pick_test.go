@@ -182,3 +182,18 @@ func TestSharingOutEndsWithTheQueueUnlessTheCellIsBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestABriefQueueSharesOutOnlyABusyCellsLoad(t *testing.T) {
+	for cellRate, want := range map[float64]bool{30000: false, 2 * heavyCell: true} {
+		p := New()
+		for i := range 40 {
+			if p.queue = 0; i%10 == 9 {
+				p.queue = timing.QueueTarget
+			}
+			p.Load(now+time.Duration(i)*timing.Heartbeat, 10000, cellRate, 0)
+		}
+		if p.spreading != want {
+			t.Errorf("at %v a second in the cell, spreading is %v", cellRate, p.spreading)
+		}
+	}
+}
