@@ -139,3 +139,28 @@ func TestASilenceCountsAgainstALaneForSomeSeconds(t *testing.T) {
 		t.Errorf("it still has a risk of %v", risk(0))
 	}
 }
+
+// Three coordinators take turns at being slow, each for less time than it needs to recover.
+func TestCoordinatorsThatAreSlowInTurnAreNeverAllBehind(t *testing.T) {
+	cells, most := []*cell{newCell(), newCell(), newCell()}, 0
+	for tick := range 100 {
+		quickest, behind := min(cells[0].Felt(), cells[1].Felt(), cells[2].Felt()), 0
+		for i, c := range cells {
+			c.run(timing.Heartbeat, 0, 0)
+			for _, l := range c.links.All() {
+				l.Beat.Felt = quickest
+			}
+			latency := timing.Promise / 5
+			if tick/5%len(cells) == i {
+				latency = timing.Promise
+			}
+			if c.Look(latency) {
+				behind++
+			}
+		}
+		most = max(most, behind)
+	}
+	if most != len(cells)-1 {
+		t.Errorf("%d were behind at once", most)
+	}
+}

@@ -46,6 +46,9 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 	if o.behind {
 		limit, patience = caughtUpAt, recoversWithin
 	}
+	if others >= behindFrom {
+		patience = 0 // callers have nowhere better to go
+	}
 	if seems := o.felt > limit && others != 0 && others < min(behindFrom, o.felt-clearlyBetter); seems == o.behind {
 		o.agreedAt = now
 	} else if now-o.agreedAt > patience {
@@ -55,4 +58,10 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 }
 
 // Felt is how long this coordinator's callers likely wait, less their own distance and its queue, or zero if it cannot sign.
-func (j *Judge) Felt() time.Duration { return j.outlook.felt }
+// One that is still behind must not pass for a quick one, or all could send their callers away in turn.
+func (j *Judge) Felt() time.Duration {
+	if o := &j.outlook; o.behind && o.felt != 0 {
+		return max(o.felt, behindFrom)
+	}
+	return j.outlook.felt
+}

@@ -127,6 +127,7 @@ func (b *Book) Expire() {
 		}
 	}
 	b.makeRoom()
+	b.spareDisk()
 	for _, s := range slices.Clone(b.order) {
 		if !s.Open() && (!s.Untidy() || now-s.woundAt >= tidyFor) {
 			b.Seats.Drop(s.seat)

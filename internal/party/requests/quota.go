@@ -88,26 +88,22 @@ func (b *Book) makeRoom() {
 		b.cutShort(s)
 		open = slices.DeleteFunc(open, func(o *stamp) bool { return o == s })
 	}
-	b.spareDisk(&l, open)
 }
 
-// spareDisk closes stamps in the same order while their signatures crowd the disk, or the party would
-// sign nothing until they grew old. It leaves those that may still be handed out, and those of light users.
-func (b *Book) spareDisk(l *ledger, open []*stamp) {
-	excess := -b.Store.OpenRoom()
+// spareDisk closes the oldest stamps while their signatures crowd the disk, or the party would sign
+// nothing until they grew old. It leaves those that may still be handed out, and those that would free little.
+func (b *Book) spareDisk() {
+	open := slices.DeleteFunc(slices.Clone(b.order), func(s *stamp) bool { return !s.Open() })
+	var total int64
 	for _, s := range open {
-		excess += s.Table.Bytes()
+		total += s.Table.Bytes()
 	}
-	old := slices.DeleteFunc(open, func(s *stamp) bool { return b.Host.Now()-s.openedAt < LeastLife })
-	for excess > 0 && len(old) > 0 {
-		s := l.victim(old)
-		if l.weight(s) < l.total/int64(2*max(len(l.by), 1)) {
-			return
+	little := total / int64(4*max(len(open), 1))
+	for _, s := range open {
+		if bytes := s.Table.Bytes(); total > b.Store.OpenRoom() && bytes >= little && b.Host.Now()-s.openedAt >= LeastLife {
+			total -= bytes
+			b.cutShort(s)
 		}
-		excess -= s.Table.Bytes()
-		l.count(s, -1)
-		b.cutShort(s)
-		old = slices.DeleteFunc(old, func(o *stamp) bool { return o == s })
 	}
 }
 

@@ -109,15 +109,16 @@ func TestCoordinatorsThatShareStampsAreNotRefusedUnderPressure(t *testing.T) {
 	}
 }
 
-// A new stamp opens every 20 s, and the room holds a minute and a half of signatures.
+// A new stamp opens every 20 s, at each of three coordinators in turn, and the first signs
+// everything. The room holds a minute and a half of signatures.
 func TestStampsCloseEarlyRatherThanFillTheDisk(t *testing.T) {
 	c := newClerk(t)
 	c.Life, c.Memory = 10*time.Minute, 1<<30
-	light := c.stampOf(2)
-	c.publishMany(2, light, 1)
+	light := c.stampOf(4)
+	c.publishMany(4, light, 1)
 	for second := range 300 {
 		if second%20 == 0 {
-			c.stamp = c.newStamp()
+			c.stamp = c.stampOf(uint16(1 + second/20%3))
 		}
 		c.publishMany(1, c.stamp, 100)
 		c.host.Advance(time.Second)
