@@ -33,7 +33,7 @@ type door struct {
 	clients     map[ident.Client]*client
 	queue       admit.Queue[*Request] // of new requests
 	live, bytes admit.Pool
-	recent      *recent
+	recent      *admit.Recent // the IDs that came here, but for those told to retry
 	rate        presence.Fading
 	// A coordinator that has just started gives the other parties meetWithin to answer, from when t have.
 	met    bool
@@ -44,7 +44,7 @@ type door struct {
 func newDoor() door {
 	return door{
 		clients: map[ident.Client]*client{}, live: admit.Pool{Size: maxLive}, bytes: admit.Pool{Size: maxBytes},
-		recent: new(recent), rate: presence.Fading{HalfLife: 100 * time.Millisecond},
+		recent: new(admit.Recent), rate: presence.Fading{HalfLife: 100 * time.Millisecond},
 	}
 }
 

@@ -269,7 +269,9 @@ func (t *Table) refuse(r *Request, why *service.Refusal) {
 	}
 	if why.Code == service.Retry {
 		t.lapse(r)
-		t.recent.forget(r)
+		if !r.askFirst {
+			t.recent.Forget(&r.Call.ID)
+		}
 	}
 	t.answer(r, frost.Signature{}, why)
 	t.finish(r)
