@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -25,6 +26,8 @@ func (t *Table) found(q *inquiry) (moved bool) {
 	}
 	// A result reaches the parties that did not sign it a little later.
 	spreading := r.Age(t.Host.Now()) < timing.Straggler
+	held := q.with(wire.Held) != 0
+	shared, pending := ballot.Prospects(&q.findings)
 	switch why, settled := t.objection(r, nil), q.with(wire.Settled)&^q.invalid; {
 	case why != nil:
 		t.object(r, why)
@@ -40,9 +43,11 @@ func (t *Table) found(q *inquiry) (moved bool) {
 		t.refuse(r, errUnvouched)
 	case q.untried() != 0:
 		t.refuse(r, errDivided)
-	case q.with(wire.Held) != 0 || q.shares():
+	case (held || shared) && !pending && q.with(wire.Cancelled).Len() >= quorum:
+		t.refuse(r, errCancelled) // every lane has one of those seats
+	case held || pending || shared && q.with(wire.Closed).Len() < quorum:
 		t.refuse(r, errUnderWay)
-	case settled == 0 && (q.with(wire.Vacant)|q.with(wire.Cancelled)).Len() >= quorum && !q.rivalSigned():
+	case settled == 0 && !shared && (q.with(wire.Vacant)|q.with(wire.Cancelled)).Len() >= quorum && !q.rivalSigned():
 		t.refuse(r, errNotFound)
 	case q.incomplete(quorum):
 		t.Rest(r, timing.Poll)
@@ -58,16 +63,6 @@ func (t *Table) found(q *inquiry) (moved bool) {
 func (q *inquiry) anyMessage() bool {
 	for p := range q.untried().All() {
 		if q.findings[p].Result.HasMessage {
-			return true
-		}
-	}
-	return false
-}
-
-// shares reports whether a seat that has cancelled the name keeps a share for it.
-func (q *inquiry) shares() bool {
-	for p := range q.with(wire.Cancelled).All() {
-		if q.findings[p].Kept.Members != 0 {
 			return true
 		}
 	}

@@ -212,8 +212,9 @@ func (s *Stamp) Peek(asker ident.Incarnation, q *wire.Question, row *check.Row, 
 	case e == nil:
 	case q.Purpose != wire.Lookup && e.digest != row.Digest:
 		return e.conflict(), nil, 0
-	case s.cancelled[row.Name]: // it says whether there is a share, and no more
-		return wire.Finding{Verdict: wire.Cancelled, Kept: wire.Kept{Attempt: wire.Attempt{Members: e.kept.Members}}}, nil, 0
+	case s.cancelled[row.Name]: // it says which attempt it keeps a share of, and no part of a signature
+		attempt := wire.Attempt{Ballot: e.kept.Ballot, Number: e.kept.Number, Members: e.kept.Members}
+		return wire.Finding{Verdict: wire.Cancelled, Kept: wire.Kept{Attempt: attempt}}, nil, 0
 	case own.try.Follows(e.try), e.holder == own.ballot && e.holder != ident.Ballot{}:
 	case e.try.Follows(own.try):
 		verdict = wire.Superseded
