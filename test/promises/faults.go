@@ -129,7 +129,8 @@ func (h *host) restore(victims, others []node) {
 	}
 	from := h.rec.now()
 	old := h.snapshot(victims)
-	before := h.load.journalLengths()
+	var before map[node]uint64
+	await(func() bool { before = h.load.journalLengths(); return len(before) == parties }) // status leaves out those just woken
 	// With three others paused the victims must sign, so the old disks fall behind.
 	h.frozen(others[:min(len(others), parties-threshold)], func() { time.Sleep(1200 * time.Millisecond) })
 	h.loseDisks(victims, from, old, before)
