@@ -17,8 +17,18 @@ the same flaw: it was answered when it had been sent, and given up after 30 s. `
 | Ask about every signature | Seven questions for each. |
 | **Ask about one signature of each message and stamp** | Kept. It uses the question that a repeat asks. In a simulated burst of 1,000 calls it takes under 500 questions in under 50 messages. |
 
-The sample has one gap. If a publication is lost at nearly every party, and a repeat elsewhere rebuilds that very signature in the next moments, the rest of its group
-are confirmed too. They are then as safe as they were before: their members rebuild them.
+The sample first had a gap. If a publication was lost, and that very signature reached the parties by a takeover, a cancel, a hand-over or as an orphan, the rest of
+its group were confirmed too. `TestASignatureThatCameAnotherWayDoesNotSpeakForItsBatch` shows it.
+
+| Option | Verdict |
+|---|---|
+| Sample at random, or sample two | It makes the error rarer, and does not rule it out. |
+| Put a decoy result in each publication | A party stores nothing without a client's tag. |
+| Parties remember which message brought each result | It costs memory and time for every signature. |
+| **Parties remember the few results that came another way** | Kept. Such a stray does not count for its group, which is then handed over. |
+
+A coordinator marks a publication of strays, and a party marks its finding. Both marks are values that meant nothing before, so the wire keeps its version.
+They are less tidy than two new fields, which would have split a cluster during its upgrade. The gap stays open until every node has been upgraded.
 
 The caller hears through a list of refs on a batch that would be sent anyway, at about three bytes a call. Only good news is sent. An acknowledgement that came
 late, an unknown try and a silent party all look alike to the SDK, which hands the signature over. A running count would have been smaller, but one

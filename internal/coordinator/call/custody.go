@@ -23,7 +23,7 @@ const (
 )
 
 // consignment is signatures under one stamp that travel to each party in one message. A
-// party has all of them or none, so it is asked about one.
+// party has all of them or none, so it is asked about one, and whether that came another way.
 type consignment struct {
 	sample            *Request
 	calls             []*service.Call
@@ -83,7 +83,12 @@ func (t *Table) audit(now time.Duration) {
 // audited takes the replies so far about a consignment.
 func (t *Table) audited(q *inquiry) {
 	c := q.consignment
-	c.holders, c.seatless = c.holders|q.holding(c.sample.Call.Signature), c.seatless|q.with(wire.Closed)
+	for p := range q.holding(c.sample.Call.Signature).All() {
+		if len(c.calls) == 1 || !q.findings[p].Stray() {
+			c.holders = c.holders.With(p)
+		}
+	}
+	c.seatless |= q.with(wire.Closed)
 	t.confirm(c)
 }
 

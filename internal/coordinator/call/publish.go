@@ -51,7 +51,7 @@ type entry struct {
 // news is a signature for the parties that did not make it.
 type news struct {
 	result
-	members []ident.Peer
+	members []ident.Peer // nil for a stray, which never travels with a batch's news
 }
 
 type outbox struct {
@@ -216,7 +216,11 @@ func (t *Table) announce(all ...news) {
 			}
 			behind := t.Judge.Outage() && !punctual.Has(l.Peer.Party) || t.Host.Path(l.Peer).Unsent > maxUnsent
 			if o.whole = outcomes(o.whole[:0], group, l.Peer, behind); len(o.whole) > 0 {
-				t.Host.Send(l.Peer, &wire.Publish{Outcomes: o.whole})
+				m := &wire.Publish{Outcomes: o.whole}
+				if group[0].members == nil {
+					m.MarkStrays()
+				}
+				t.Host.Send(l.Peer, m)
 			}
 		}
 	}

@@ -77,8 +77,20 @@ func (e *Entry) Verified(signature frost.Signature) {
 	if r := e.Request; !e.settled && e.Stamp.stage != closed {
 		row := check.Row{Name: e.name, Request: r.Fingerprint, MessageHash: sha256.Sum256(r.Message)}
 		e.store(&Published{Row: row, Subject: &wire.Subject{Key: r.Key, Path: r.Path}, Signature: signature})
+		e.Stamp.noteStray(e.payer.coordinator, e.name)
 	}
 }
+
+// noteStray remembers that a name's result, if it has one, may have come apart from its batch.
+func (s *Stamp) noteStray(payer uint16, name results.Name) {
+	if _, settled := s.find(name); settled && !s.strays[name] {
+		s.strays[name] = true
+		s.tallyOf(payer).unsettled += strayBytes
+	}
+}
+
+// Stray reports whether a name's result may have come apart from its batch. A closed seat no longer knows.
+func (s *Stamp) Stray(name results.Name) bool { return s.stage == closed || s.strays[name] }
 
 // Undoable reports whether a name has a result that has never been verified here.
 func (s *Stamp) Undoable(name results.Name) bool {
@@ -126,6 +138,15 @@ func (o *Outcomes) Store(sender uint16, stamps func(ident.PanelID) *Stamp, rest 
 			if !fresh[i] {
 				rest(s, new(o.published(i)))
 			}
+		}
+	}
+}
+
+// NoteStrays follows Store, in the same step, if no batch of the sender's made the results.
+func (o *Outcomes) NoteStrays(sender uint16, stamps func(ident.PanelID) *Stamp) {
+	for i := range o.outcomes {
+		if s := stamps(o.outcomes[i].Stamp); s != nil {
+			s.noteStray(sender, o.rows[i].Name)
 		}
 	}
 }

@@ -87,7 +87,9 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 			delete(b.checking, sender)
 		}
 		checked.Confirm()
-		outcomes.Store(sender, b.seat, publish)
+		if outcomes.Store(sender, b.seat, publish); m.Strays() {
+			outcomes.NoteStrays(sender, b.seat)
+		}
 		b.wake()
 	}
 	if b.checking[sender] += n; b.Crowded() && b.checking[sender] <= maxChecking {

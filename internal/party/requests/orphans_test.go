@@ -234,3 +234,21 @@ func TestACopyOfARecentResultCostsNoRead(t *testing.T) {
 		t.Error("the disk was asked")
 	}
 }
+
+func TestOnlyAResultThatCameWithItsBatchIsNoStray(t *testing.T) {
+	f := newFamily(t)
+	s := f.sign(f.call(), 1, 2, 3, 4)
+	s.sum(0)
+	f.run(sumsLife + 6*askEvery)
+	f.parties[4].publish(valid)
+	for i, want := range []bool{false, true, true, true, false} {
+		if found := f.parties[i].ask(wire.Recall); found.Result == nil || found.Stray() != want {
+			t.Errorf("party %d says %+v", i+1, found)
+		}
+	}
+	s.c.Seats.Drop(s.c.stamps[s.c.stamp].seat)
+	f.run(time.Second)
+	if found := s.c.ask(wire.Recall); found.Result == nil || !found.Stray() {
+		t.Errorf("a party without its seat says %+v", found)
+	}
+}

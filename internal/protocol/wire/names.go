@@ -139,7 +139,7 @@ func (r *Result) Fields(c *codec.Codec) {
 type Finding struct {
 	Index   uint16 // of the question in its inquiry
 	Verdict Verdict
-	Round   uint32  // of the holder, if Held
+	Round   uint32  // of the holder, if Held; see also Stray
 	Kept    Kept    // if Seized or Cancelled
 	Result  *Result // if Settled and the disk still has it
 	// Unsigned, with Conflict, says that the seat has only been sent the other

@@ -144,3 +144,41 @@ func TestStoredSignaturesAreConfirmedInBulk(t *testing.T) {
 		w.require(s.Settled(), "the SDK still keeps an answer")
 	})
 }
+
+// The publication of a batch is lost, and the one signature that its coordinator asks about reaches
+// the parties another way. Only the caller then has the others.
+func TestASignatureThatCameAnotherWayDoesNotSpeakForItsBatch(t *testing.T) {
+	for name, bring := range map[string]func(w *world, c2 *process, sample *call){
+		"a takeover":  func(w *world, c2 *process, sample *call) { w.mustSign(c2, sample.request) },
+		"a cancel":    func(w *world, c2 *process, sample *call) { w.mustSign(c2, cancelOf(sample.request)) },
+		"a hand-over": func(w *world, c2 *process, sample *call) { w.await(w.handOver(c2, sample)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, c2 := w.open()
+				stored := keeper{}
+				calls := []*call{w.newCall(c1, w.fresh(c1)), w.newCall(c1, w.fresh(c1))}
+				w.filter = func(pc parcel) bool { return pc.kind != wire.TypePublish || pc.from() != c1 }
+				for i, c := range calls {
+					c.Try, c.Keeper = ident.Try{Call: uint64(i + 1), Number: 1}, stored
+				}
+				w.await(w.deliverCalls(c1, calls...)...)
+				for _, c := range calls {
+					w.takeSilently(c)
+				}
+				inquiries := tap[*wire.Inquiry](w) // after those that vet a new client
+				c1.step(func(p *process) {
+					p.coordinator.Conclude(calls[0].Client, []ident.Try{calls[0].Try, calls[1].Try}, nil)
+				})
+				w.run(100 * ms)
+				w.require(len(*inquiries) > 0 && !slices.ContainsFunc(*inquiries, func(in sighting[*wire.Inquiry]) bool {
+					return len(in.m.Questions) != 1 || in.m.Questions[0].Name != calls[0].ID.Name
+				}), "the first was not asked about, or not alone")
+				bring(w, c2, calls[0])
+				w.run(2 * time.Second)
+				w.mustSign(c2, lookupOf(calls[0].request))
+				w.require(!stored[&calls[1].Call], "a signature that no party has was called stored")
+			})
+		})
+	}
+}

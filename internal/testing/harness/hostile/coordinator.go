@@ -132,10 +132,10 @@ func (c *Coordinator) Send(to ident.Peer, message wire.Message) {
 	case *wire.Publish:
 		if c.plays(FalsePublish) {
 			m = deepCopy(m)
-			if i := c.dice.IntN(len(m.Outcomes) + len(m.Sums)); i < len(m.Outcomes) {
-				c.dice.flip(m.Outcomes[i].Signature[:])
+			if len(m.Outcomes) > 0 {
+				c.dice.flip(m.Outcomes[c.dice.IntN(len(m.Outcomes))].Signature[:])
 			} else {
-				sums := m.Sums[i-len(m.Outcomes)].Sums
+				sums := m.Sums[c.dice.IntN(len(m.Sums))].Sums
 				c.dice.flip(sums[c.dice.IntN(len(sums))][:])
 			}
 			message = m
