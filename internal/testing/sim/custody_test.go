@@ -182,3 +182,35 @@ func TestASignatureThatCameAnotherWayDoesNotSpeakForItsBatch(t *testing.T) {
 		})
 	}
 }
+
+// The flush comes in the midst of a load, at a moment when results are being held back.
+func TestAFlushUnderLoadSendsWhatWasHeldBack(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.size(64, 8)
+		c1, _ := w.open()
+		published := tap[*wire.Publish](w)
+		var calls []*call
+		owed := func() (copies int) {
+			for _, c := range calls {
+				if c.answered && c.signed() {
+					copies += w.cluster.Parties
+				}
+			}
+			for _, s := range *published {
+				copies -= len(s.m.Outcomes)
+				for _, sums := range s.m.Sums {
+					copies -= len(sums.Sums)
+				}
+			}
+			return copies
+		}
+		for i := 0; i < 1000 && (i < 200 || owed() <= 0); i++ {
+			calls = append(calls, w.submit(c1, w.fresh(c1), w.fresh(c1))...)
+			w.run(ms)
+		}
+		w.require(owed() > 0, "no result was ever held back")
+		c1.step(func(p *process) { p.coordinator.Flush() })
+		w.run(0)
+		w.require(owed() == 0, "%d copies were not sent", owed())
+	})
+}
