@@ -142,7 +142,9 @@ func (h *host) returnEmpty([]node) {
 	h.reshaping(true, func() {
 		h.revise([]*cell{c}, nil)
 		h.discard(c)
+		now := h.rec.now()
 		h.list(c)
+		h.note(fault{Kind: emptied, Time: span{now, now}})
 	})
 }
 

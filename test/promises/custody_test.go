@@ -81,7 +81,16 @@ var custodyForgeries = map[string][]func(*fake){
 			f.forget(sdk, append(hit(killed, 100, 101, 1, 2, 3), fault{Kind: severed, Node: coordinator(0), Peer: 4, Time: seconds(100, 104)})...)
 		},
 	},
+	"refusal-true": {func(f *fake) {
+		f.cancel(f.first(), quiet, wasSigned).give(f.first())
+		f.lookup(f.first(), quiet+time.Second).refuse(cancelled)
+	}},
+	"alarm-due": {func(f *fake) { f.lose(emptied, way{}) }},
 	"alarm-true": {
+		func(f *fake) {
+			at := f.lose(emptied, way{}) + time.Minute
+			f.Alarms = append(f.Alarms, alarm{Kind: "rolled_back", Party: 3, Raised: span{at, at}})
+		},
 		func(f *fake) {
 			f.Alarms = append(f.Alarms, alarm{Kind: "storage_full", Party: 1, Raised: seconds(301, 302)})
 		},

@@ -209,6 +209,7 @@ const (
 	severed    faultKind = "severed"    // the link to a peer was cut, in either direction or both
 	slowed     faultKind = "slowed"     // the link to a peer was too slow to sign over in time
 	limping    faultKind = "limping"    // it was alive, but too slow to sign in time
+	emptied    faultKind = "emptied"    // a cell came back under its old number, with empty disks
 	reshaped   faultKind = "reshaped"   // a whole cell was stopped or out of use, so it names no node
 )
 

@@ -84,6 +84,7 @@ func resultsKept(h *history, v *verdict) {
 		case c.Kind == lookupCall && c.Time.From > s.Time.To+prompt: // so may a lookup
 			// It takes four parties, and a slow answer shows that one was waited for in vain.
 			few := c.Code == needed && (c.scarce || c.Time.length() > fast || !h.calm(span{h.born(c.ID), s.Time.To + prompt}))
+			few = few || c.Code == needed && h.wasCrowded(span{s.Time.From, c.Time.To}) // some may have dropped its details
 			v.require(c.signed() || few || c.Code == dropped && h.wasSqueezed(s, c), "%v, after %v", c, s)
 		}
 	})

@@ -65,9 +65,11 @@ func (j *job) renamed(c call, via node) call {
 
 // crowdedOut reports whether the parties may have deleted a signature for want of room. That takes a closed stamp.
 func (h *history) crowdedOut(s *call, by time.Duration) bool {
-	return by > s.Time.From+(leastLife-handedOut)/2 && slices.ContainsFunc(h.Faults, func(f fault) bool {
-		return f.Crowded && f.Time.overlaps(span{s.Time.From, by}) && by > h.openUntil[s.stamp()]
-	})
+	return by > s.Time.From+(leastLife-handedOut)/2 && h.wasCrowded(span{s.Time.From, by}) && by > h.openUntil[s.stamp()]
+}
+
+func (h *history) wasCrowded(s span) bool {
+	return slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Crowded && f.Time.overlaps(s) })
 }
 
 // stampsLast demands that want of room closes no stamp in its first 30 s. The checker sees a stamp a little after it opens.

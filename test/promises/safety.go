@@ -225,7 +225,7 @@ var alarmOf = map[faultKind]string{restored: "rolled_back", forked: "forked", un
 // and a peer that is cut off from it finds out only when the link returns.
 func (h *history) noticed(f fault) span {
 	s := span{f.Time.From, f.Time.To + recovery}
-	if f.Kind == restored || f.Kind == outdated {
+	if f.Kind == restored || f.Kind == outdated || f.Kind == emptied {
 		s = span{f.Time.To, f.Time.To + 10*time.Second}
 	}
 	unheard := f.Time.To
@@ -244,6 +244,10 @@ func alarmsWhenDue(h *history, v *verdict) {
 			v.require(slices.ContainsFunc(h.Alarms, func(a alarm) bool {
 				return a.Kind == alarmOf[f.Kind] && a.Party == f.Node && a.Raised.overlaps(h.noticed(f))
 			}), "no alarm for %+v", f)
+		} else if f.Kind == emptied { // the coordinators remember it
+			v.require(slices.ContainsFunc(h.Alarms, func(a alarm) bool {
+				return a.Kind == alarmOf[restored] && a.Raised.overlaps(h.noticed(f))
+			}), "no alarm for %+v", f)
 		}
 	}
 }
@@ -253,6 +257,9 @@ func noFalseAlarms(h *history, v *verdict) {
 		v.require(slices.ContainsFunc(h.Faults, func(f fault) bool {
 			if a.Kind == "storage_damaged" { // a party reads its files in turn, so it may find the damage much later
 				return f.Tampered && a.Party == f.Node && a.Raised.To > f.Time.To
+			}
+			if f.Kind == emptied {
+				return a.Kind == alarmOf[restored] && a.Raised.overlaps(h.noticed(f))
 			}
 			if a.Kind == "short_retention" { // it stands until the signatures that were deleted would have expired
 				return f.Crowded && a.Party == f.Node && a.Raised.To > f.Time.From

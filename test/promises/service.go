@@ -59,6 +59,9 @@ func trueRefusals(h *history, v *verdict) {
 			v.require(c.Kind == lookupCall && h.sent(signCall, c.ID, c.Time.To), "%v", c)
 		case cancelled:
 			v.require(h.sent(cancelCall, c.ID, c.Time.To), "nobody had cancelled it: %v", c)
+			if s := h.signature[c.ID]; c.isLookup() && s != nil && (c.Kind == lookupCall || s.subject() == c.subject()) {
+				v.require(h.mayBeLost(s, c.Time.To), "a lookup says so only when no attempt can give a signature: %v, and yet %v", c, s)
+			}
 		default:
 			v.require(c.Code == retry || c.Code == unknownKey, "a good request: %v", c) // keysKept judges unknownKey
 		}
