@@ -36,6 +36,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
 | [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
+| [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
 | [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Yes |
 
 ## Keys and trust
@@ -87,8 +88,10 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](tries.md) |
 | [Share a surge out before any queue is reported, and do not hedge it](surge.md) | Wait for the parties' word | 28,800 signatures in a flood's first second, against 21,000 | Yes |
 | [Hedge when a heartbeat is overdue and other links are punctual](failover.md#noticing-that-parties-have-failed) | Hedge whatever is late | A starved coordinator hedged twice as much as the others, and its window kept 98.06% | Yes |
-| [One judge says which party is late](judge.md) | Eleven signals in 14 files | With one slow machine, 96.8% in time in the worst seed, against 74% (simulated) | Yes. That case still misses its bar. |
-| [Pace all the work of recovery](recovery-load.md) | Do it at once | When three of seven machines died, 99.6% in time against 0.9% | Yes, but two later runs with many clients gave 42% and 56% |
+| [One judge says which party is late](judge.md) | Eleven signals in 14 files | With one slow machine, 96.8% in time in the worst seed, against 74% (simulated) | Yes, and the next row took that case to 99.4% |
+| [Beat twice as often, and count only a true silence](failing-sooner.md) | A low threshold on rare beats | With UDP shut on three machines, 99.7% in time against 98.0%. Hedges no longer come in bursts. | Yes |
+| [Keep calls at their gateway when all gateways suffer](staying-home.md) | Leave any that is late | When three 4-core machines froze, 97.8% in time against 13.7% on the same machines | Yes |
+| [Pace all the work of recovery](recovery-load.md) | Do it at once | When three of seven machines died, 99.6% in time against 0.9% | Yes, but it was [only half of the cause](staying-home.md) |
 | [Reach a distant standby through many connections](failover.md#a-distant-standby) | Keep one warm with padding | 0.2 s of traffic was late, against 0.5 to 1.9 s | Yes |
 | [Hold the SDK's retries back by turns](failover.md#retries) | A budget | 4,700 tries for 2,000 calls, where there had been 22,000 | No. See the next row. |
 | [Pay for retries and moves from one budget](sdk-calls.md#holding-back) | Turns alone | Under 1.25 tries a call in an overload, against 4.7 (in a model) | Yes |

@@ -34,6 +34,6 @@ The queue at its own door is left out of the comparison. Under overload the busi
 
 One of 30,000 seeds (108889, 5-of-7) made no progress. Two broken parties spoiled every batch without being caught, and the only lane without them had a party that was under sentence for a bad share. A conviction outranked any penalty, so the coordinator tried the six other lanes for the whole minute. Now, while anyone is under sentence, a lane that has failed eight times in a row ranks with the convicts. That seed signs after 3.6 s.
 
-## Still missed
+## Missed at the time
 
-`one-machine-sends-late` gives 96.8 to 99.6% against a bar of 97.5, with callers that never move. `flood-full-links` signs 21,000 to 27,000 in its first second, against 28,000. We did not switch each older heuristic off again.
+Both were [met later](failing-sooner.md). `one-machine-sends-late` gave 96.8 to 99.6% against a bar of 97.5, with callers that never move. `flood-full-links` signed 21,000 to 27,000 in its first second, against 28,000. We did not switch each older heuristic off again.
