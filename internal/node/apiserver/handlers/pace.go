@@ -20,6 +20,9 @@ const (
 // Their messages would then cost more than their calls, so they are asked to send fewer.
 const busyAt, crowdAt = 6, 16
 
+// A crowd is asked for a gap of over usualGap only while a call is expected to take longer than strained.
+const usualGap, strained = 32 * time.Millisecond, 150 * time.Millisecond
+
 // crowd counts the busy streams.
 type crowd struct {
 	round         atomic.Int64
@@ -44,11 +47,12 @@ func (c *crowd) note(p *pace) {
 
 // gap is the time that streams should leave between batches. Calls that come together are answered
 // together, so this saves as many writes as reads. It stays short of a heartbeat, which would be written anyway.
-func (c *crowd) gap(period time.Duration) time.Duration {
+// A period that is long already is doubled only if calls are taking so long that cores must be short.
+func (c *crowd) gap(period, expected time.Duration) time.Duration {
 	switch {
 	case c.counted.Load() < crowdAt:
 		return 0
-	case 2*period < pb.Heartbeat:
+	case 2*period <= usualGap, 2*period < pb.Heartbeat && expected > strained:
 		return 2 * period
 	}
 	return period
