@@ -51,10 +51,24 @@ HTTP/2 to the gateways would need almost no handshakes, but the port keeps HTTP/
 Nothing was changed between the two columns. In the run at 57%, both other gateways failed their checks too, and HAProxy answered `retry` itself.
 
 **The 10 s around a fault still miss**, at 81 to 86% on the quiet machine. That window begins with the step from nothing, and 1.4 to 1.9 s of calls are late while the connections open.
-Its second half, which holds the fault, was 99.5 to 100% in time. Separate machines have not been tried.
+Its second half, which holds the fault, was 99.5 to 100% in time.
 
 ## A starved HAProxy still collapses
 
 `oncesig-harness drive --balancer` was tried with three HAProxies, four gateways, 10,000 connections and 3,000 calls a second, all on four cores. With one thread for each HAProxy and a gateway killed, 100% were in time from a second
 after the fault, and 99.98% in the worst 10 s that held it. In two other runs the step from idle was never recovered from: once with four threads each, and once beside a build. HAProxy put the gateways out again and again, and callers were told that it had none.
 We infer that it was too short of CPU to read its own checks within 100 ms. That has not been mended.
+
+## On separate machines
+
+Three HAProxies, four gateways and three load machines had eight cores each, in one site. The seven 4-core parties were in three. There were 10,000 connections and 30,000 calls a second, with 1,500-byte packets and 0.1% loss between sites.
+
+| Run | The first 10 s | The worst 10 s that hold the fault | From a second after it |
+|---|---|---|---|
+| Killed, at 364785f, with new connections | 68.9% | 99.88% in the fixed window | **84.7%** in the last fixed window |
+| Freezes, with new connections | 78.1% | 99.75% | 100% |
+| Killed | 99.81% | 99.90% | 99.97% |
+| Sends 150 ms late | 99.90% | 99.87% | 100% |
+
+The last three are of "Share out a moderate load only for a queue that stands". In the first, the median was 110 ms for [that reason](staying-home.md#sharing-out-too-readily). Its miss came 25 s after the fault, when one HAProxy, on a machine that
+was losing a core to its host, put three sound gateways out in turn. The gateway was taken out 0.14 to 0.21 s after it was killed or froze.
