@@ -1,5 +1,35 @@
 # Runs of the independent checker
 
+## Custody and short room, on one machine
+
+At "Follow the manual on lookups of cancelled IDs, dropped details and emptied cells", nine runs played every deck, with seed 1, 30 or 40 jobs a second and `-timed=false`, on a shared and busy machine. They signed 211,885 IDs and kept every untimed check. Each check had cases in some run: `stale-waits` 6, `policy` 1,903 and `revocation` 1,000.
+
+Two new decks were first shown to fail on 0.3.0.
+
+| Card | 0.3.0 | Now |
+|---|---|---|
+| `mute-and-crash-3`: the coordinators' messages stop arriving, and two seconds later they and three parties crash | 176 of 6,345 signatures were lost that today's manual says are kept | None |
+| `crowd`: room for 80 s of signatures, and stamps of ten minutes | No stamp closed early, and signing stopped | Signing goes on |
+
+Our first three cards for custody only crashed or froze the coordinators, and 0.3.0 passed them, because its SDK also handed over the last second's answers. Only a coordinator that lives on while its messages are lost tells the two apart. `moves-freely`, `restart-denies-none` and `stamp-lasts` have failed only on forged records.
+
+The first runs, of 364785f, found four faults.
+
+| Fault | What followed |
+|---|---|
+| With room short, all signing stopped if IDs were stamped at three gateways and signed through one. Two gateways passed for light users, so their stamps never closed. With one gateway's own stamps it went on. | Fixed. Both cases are cards. |
+| A lookup of an ID that was cancelled halfway got `retry`, though no attempt could finish. | It now gets `cancelled`. |
+| On a starved machine, all three gateways said within two seconds that they were too slow though their parties were not. This may explain the `ready-true` failures below. | Changed, so that a coordinator that is behind no longer passes for a quick one. We have not repeated that timed run. |
+| While only some parties had dropped a result's details, a lookup got `message_needed` and not `message_dropped`. | The manual now says so, and the checker allows it while a `room` card is played. |
+
+**Lookups of a call that its caller abandoned still miss the fourth promise.** In a calm, 30 of 359 were late or got `retry`. The four signers hold shares that the caller may yet hand over, so the answer waits until they rebuild the signature, about three seconds later. Commit 29742fd had dropped these lookups from `repeats-250-ms`, and racing calls from `retries-250-ms`, though the manual exempts neither. They are now judged by themselves, as `abandoned-250-ms` and `races-250-ms`.
+
+The checker was wrong three times.
+
+- It called `short_retention` false once the room was back. That alarm rightly stands until the deleted signatures would have expired.
+- It called `rolled_back` false when a cell returned with empty disks. Coordinators now notice that, so the check demands the alarm.
+- It read the journals' lengths just after waking the parties, when status seems to leave them out, and then demanded no alarm. One run of `restore-7` had no case. It now waits until status lists all seven.
+
 ## At the peak, on starved machines
 
 One run of b871534 on seven 4-core machines in three sites, with 1,500-byte packets, 0.1% loss and CUBIC. Three checkers sent 30,000 SDK calls and 600 JSON jobs a second for 160 s, and 4.6 million IDs were signed. The faults came in turn: a slow machine, a lossy one, three stopped, three frozen, three without power, one rolled back, a site cut off, and all gateways stopped.
