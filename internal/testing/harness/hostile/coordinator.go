@@ -132,10 +132,11 @@ func (c *Coordinator) Send(to ident.Peer, message wire.Message) {
 	case *wire.Publish:
 		if c.plays(FalsePublish) {
 			m = deepCopy(m)
-			if len(m.Outcomes) > 0 {
-				c.dice.flip(m.Outcomes[c.dice.IntN(len(m.Outcomes))].Signature[:])
+			filled := slices.DeleteFunc(slices.Clone(m.Sums), func(s wire.Sums) bool { return len(s.Sums) == 0 })
+			if i := c.dice.IntN(len(m.Outcomes) + len(filled)); i < len(m.Outcomes) {
+				c.dice.flip(m.Outcomes[i].Signature[:])
 			} else {
-				sums := m.Sums[c.dice.IntN(len(m.Sums))].Sums
+				sums := filled[i-len(m.Outcomes)].Sums
 				c.dice.flip(sums[c.dice.IntN(len(sums))][:])
 			}
 			message = m
