@@ -133,6 +133,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 |---|---|
 | [The baseline](baseline.md) | The first version that signed, and another FROST library, for comparison |
 | [Measurements](measurements.md) | The runs behind the manual's figures, with those that failed |
+| [The runs on one machine](one-machine-runs.md) | The runs behind the manual's page for one machine, with those that failed, and the figures that it held before |
 | [Failover runs](failover-runs.md) | The runs behind the decisions on failover |
 | [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
 | [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
