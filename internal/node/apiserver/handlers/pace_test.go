@@ -23,14 +23,3 @@ func TestOnlyAStreamThatKeepsSendingOftenChatters(t *testing.T) {
 		}
 	}
 }
-
-func TestACrowdWaitsTwoLongPeriodsOnlyUnderStrain(t *testing.T) {
-	const ms = time.Millisecond
-	var c crowd
-	c.counted.Store(crowdAt)
-	for _, row := range [][3]time.Duration{{16 * ms, 40 * ms, 32 * ms}, {24 * ms, 110 * ms, 24 * ms}, {24 * ms, 200 * ms, 48 * ms}} {
-		if got := c.gap(row[0], row[1]); got != row[2] {
-			t.Errorf("with a period of %v, and %v expected, the gap is %v", row[0], row[1], got)
-		}
-	}
-}

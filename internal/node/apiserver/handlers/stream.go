@@ -378,7 +378,7 @@ func (s *stream) write() (sent bool, _ error) {
 		batch = &out.batch
 		batch.Answers, batch.PeriodMicros, batch.DueMicros = s.settle(out), s.pace.period, s.pace.due
 		_, period := s.api.signer.Pace()
-		batch.Stored, batch.GapMicros = s.takeStored(), uint32(s.api.streams.crowd.gap(period, s.api.signer.Outlook().Expected).Microseconds())
+		batch.Stored, batch.GapMicros = s.takeStored(), uint32(s.api.streams.crowd.Gap(period, s.api.signer.Outlook().Expected).Microseconds())
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
 	batch.Stamp, batch.Ready, batch.Behind, batch.Shaken = now.stamp, now.ready, now.behind, now.shaken

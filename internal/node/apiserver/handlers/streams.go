@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/node/apiserver/crowd"
 )
 
 const tick = pb.Heartbeat / 2
@@ -34,7 +35,7 @@ type streams struct {
 	last  atomic.Pointer[news] // at the latest tick
 	stale atomic.Bool          // every stream is to be looked at
 	slack atomic.Int32         // in ticks
-	crowd crowd
+	crowd crowd.Count
 
 	mu      sync.Mutex
 	open    map[*stream]struct{}
@@ -104,8 +105,8 @@ func (set *streams) watch(ctx context.Context) {
 func (set *streams) beat() {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	if set.ticks++; set.ticks%int(chatterTime/tick) == 0 {
-		set.crowd.turn()
+	if set.ticks++; set.ticks%int(crowd.Round/tick) == 0 {
+		set.crowd.Turn()
 	}
 	for s, due := range set.waiting {
 		if due == set.ticks {
