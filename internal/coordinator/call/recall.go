@@ -90,7 +90,7 @@ func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 		return errCancelled
 	case s.reachable.Len() < quorum:
 		return errStampApart
-	case (s.viable &^ r.rivals).Len() < quorum:
+	case (s.viable &^ r.rivals &^ r.stoppers).Len() < quorum: // neither kind ever relents
 		return errSplit
 	case (s.reachable &^ r.objectors).Len() < quorum:
 		return errDivided

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -64,5 +65,25 @@ func TestALookupOfACancelledIDWaitsWhileAResultMayAppear(t *testing.T) {
 			w.run(10 * time.Second)
 			w.mustRefuse(c2, lookupOf(r), service.Cancelled)
 		})
+	})
+}
+
+// Two seats know the ID under another message and two have cancelled it. Neither pair blocks every lane, but the four do.
+func TestARequestThatCancelsAndConflictsTogetherBlockIsFinal(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		r := w.fresh(c1)
+		w.mustCarry(1, c1, c2)
+		cancelAt := func(r request, parties ident.PartySet) {
+			w.filter = func(pc parcel) bool { return pc.kind != wire.TypeInquiry || parties.Has(pc.to.owner.peer.Party) }
+			w.mustRefuse(c1, cancelOf(r), service.Retry)
+			w.filter = nil
+			w.settle()
+		}
+		rival := r
+		rival.message += " again"
+		cancelAt(rival, set(1, 2))
+		cancelAt(r, set(3, 4))
+		w.mustRefuse(c2, r, service.Cancelled)
 	})
 }
