@@ -22,6 +22,8 @@ type history struct {
 	made      bool // a coordinator has answered with a signature, taken or not
 	cancelled bool // a client has asked for that
 	never     bool // and has been told that there is no signature
+
+	signers []ident.Peer // have released a share
 }
 
 // Asked is a call that a coordinator has been given.
@@ -137,6 +139,9 @@ func (r *Referee) refused(a *Asked) {
 	case service.MessageNeeded:
 		_, shared := r.shared[name{call.ID.Stamp.Panel, call.ID.Name}]
 		untrue = call.Op != service.Lookup || !shared
+	case service.MessageDropped:
+		// Only the members of the lane keep the message, and no disk here is short of room.
+		untrue = call.Op != service.Lookup || r.forgetful(h).Len() < r.cluster.Threshold
 	case service.Cancelled:
 		untrue = !h.cancelled
 	case service.NeverSigned:
@@ -150,4 +155,14 @@ func (r *Referee) refused(a *Asked) {
 	if untrue {
 		r.fault(ErrFalseRefusal, "%q: %v", call.ID.Name, call.Refusal)
 	}
+}
+
+// forgetful is the parties that released a share for an ID, and may since have lost what they knew of it.
+func (r *Referee) forgetful(h *history) (parties ident.PartySet) {
+	for _, signer := range h.signers {
+		if r.ended[signer] || r.Threat.Tampered.Has(signer.Party) {
+			parties = parties.With(signer.Party)
+		}
+	}
+	return parties
 }

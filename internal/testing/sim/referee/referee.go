@@ -61,6 +61,7 @@ type Referee struct {
 	mentioned map[request]bool // approved or cancelled
 	shared    map[name]request // what honest parties have released shares for
 	history   map[name]*history
+	ended     map[ident.Peer]bool
 }
 
 type name struct {
@@ -93,6 +94,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 		cluster: cluster, public: cfg.Public, capture: capture.New(cfg), waits: waits.New(cluster), issued: map[issue]bool{},
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
 		approved: map[request]bool{}, mentioned: map[request]bool{}, shared: map[name]request{}, history: map[name]*history{},
+		ended: map[ident.Peer]bool{},
 	}
 }
 
@@ -186,8 +188,13 @@ func (r *Referee) released(from capture.Process, spend *wire.Spend, m *wire.Shar
 			r.fault(ErrTwoMessages, "%v released a share of %q for the name %q, which had one for another", from, it.Message, it.Name)
 		}
 		r.shared[req.name] = req
+		h := r.historyOf(ident.RequestID{Stamp: ident.Stamp{Panel: it.Stamp}, Name: it.Name})
+		h.signers = append(h.signers, from.Peer)
 	}
 }
+
+// End notes that a process has ended, and may have left results unwritten.
+func (r *Referee) End(process ident.Peer) { r.ended[process] = true }
 
 // Alarm takes an alarm that an honest process raised.
 func (r *Referee) Alarm(kind status.AlarmKind, about ident.Party, detail string) {

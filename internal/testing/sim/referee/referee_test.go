@@ -29,7 +29,7 @@ func signed(message string) *service.Call {
 
 func refused(code service.Code) *service.Call {
 	call := signed("pay")
-	if call.Refusal = (&service.Refusal{Code: code}); code == service.NotFound {
+	if call.Refusal = (&service.Refusal{Code: code}); code == service.NotFound || code == service.MessageDropped {
 		call.Op = service.Lookup
 	}
 	return call
@@ -55,6 +55,37 @@ func release(r *referee.Referee, message string, share byte) {
 	item := wire.Item{Subject: wire.Subject{Name: "job", Key: key}, Message: []byte(message)}
 	r.Deliver(asker, party, &wire.Spend{Blocks: []ident.Block{{Party: 1}}, Items: []wire.Item{item}}, func() {})
 	r.Sent(party, asker, &wire.Shares{Block: ident.Block{Party: 1}, Verdicts: []wire.Verdict{wire.Released}, Shares: []frost.Share{{share}}})
+}
+
+// dropped has parties 1 and 2 release shares, some parties end, and a lookup hear that the message is gone.
+func dropped(ended ...ident.Party) func(*referee.Referee) {
+	return func(r *referee.Referee) {
+		r.Approve(signed("pay"))
+		r.Threat.Broken = 1 << 3 // so that the shares need no receipts
+		spend := &wire.Spend{Items: []wire.Item{{Subject: wire.Subject{Name: "job", Key: key}, Message: []byte("pay")}}}
+		for _, p := range []ident.Party{1, 2} {
+			member := capture.Process{Peer: ident.Peer{Party: p}}
+			r.Deliver(asker, member, spend, func() {})
+			r.Sent(member, asker, &wire.Shares{Verdicts: []wire.Verdict{wire.Released}})
+		}
+		r.Threat.Broken = 0
+		for _, p := range ended {
+			r.End(ident.Peer{Party: p})
+		}
+		answer(r, refused(service.MessageDropped))
+	}
+}
+
+func TestAMessageIsDroppedOnlyIfEveryMemberMayHaveLostIt(t *testing.T) {
+	for _, c := range []struct {
+		ended []ident.Party
+		want  error
+	}{{nil, referee.ErrFalseRefusal}, {[]ident.Party{1, 3}, referee.ErrFalseRefusal}, {[]ident.Party{1, 2}, nil}} {
+		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3})
+		if dropped(c.ended...)(r); !errors.Is(r.Err(), c.want) {
+			t.Errorf("after %v ended: got %v, not %v", c.ended, r.Err(), c.want)
+		}
+	}
 }
 
 func TestEveryCheckCanFail(t *testing.T) {
