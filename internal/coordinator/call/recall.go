@@ -195,6 +195,13 @@ func (q *inquiry) rivalMaySign(threshold int) bool {
 	return q.with(wire.Conflict) != 0 && !q.rivalSigned() && (q.request.rivals|q.with(wire.Vacant)).Len() >= threshold
 }
 
+// rivalMaySignUnseen reports whether another message could be signed with the help of seats that did not reply.
+func (t *Table) rivalMaySignUnseen(q *inquiry) bool {
+	r := q.request
+	unheard := t.Standing(r.Stamp).viable &^ q.answered &^ r.stoppers &^ r.rivals
+	return r.rivals != 0 && unheard != 0 && (r.rivals|q.with(wire.Vacant)|unheard).Len() >= t.Cluster.Threshold
+}
+
 // outlastRival gives another message's spend the time to arrive, which makes this request a
 // conflict. After that a takeover binds the seats that are left, so that neither can be signed.
 func (t *Table) outlastRival(r *Request) {
@@ -219,6 +226,7 @@ func (t *Table) giveUp(q *inquiry, why *service.Refusal) {
 		// The ID is lost either way, and one party may hold the last copy of its result.
 		// To say that there is none would invite a signature on the changed message.
 		why = errConflict
+	case why == errSplit && r.stoppers != 0 && t.rivalMaySignUnseen(q): // so the ID may yet get a signature
 	case r.stoppers != 0 && r.Call.Op == service.Sign:
 		why = errCancelled // and not a reason to sign under a new ID
 	case why == errSplit && q.with(wire.Conflict) != 0:

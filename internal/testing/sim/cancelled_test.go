@@ -87,3 +87,29 @@ func TestARequestThatCancelsAndConflictsTogetherBlockIsFinal(t *testing.T) {
 		w.mustRefuse(c2, r, service.Cancelled)
 	})
 }
+
+// One seat knows the ID under another message and three have cancelled it. The other message needs only the three that are left.
+func TestAnIDIsNotCalledCancelledWhileSeatsOutOfReachCanSignItsRival(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		r := w.fresh(c1)
+		w.mustCarry(1, c1, c2)
+		rival := r
+		rival.message += " again"
+		w.sever(c2, 2, 3, 4)
+		w.settle()
+		w.filter = func(pc parcel) bool {
+			return pc.kind != wire.TypeSpend && pc.kind != wire.TypeInquiry || pc.to.owner.peer.Party == 1
+		}
+		w.mustRefuse(c2, rival, service.Retry)
+		w.filter = func(pc parcel) bool {
+			return pc.kind != wire.TypeInquiry || set(2, 3, 4).Has(pc.to.owner.peer.Party)
+		}
+		w.mustRefuse(c1, cancelOf(r), service.Retry)
+		w.filter = nil
+		w.sever(c1, 6, 7)
+		w.settle()
+		w.mustRefuse(c1, r, service.Retry)
+		w.mustSign(c2, rival)
+	})
+}
