@@ -99,6 +99,7 @@ func newWorld(seed uint64, im *image) *world {
 // against the nonce that it names.
 func (w *world) appoint(sampleEvery int) {
 	w.referee = referee.New(w.cluster, capture.Config{Binding: w.binding, Public: w.publicShare, SampleEvery: sampleEvery, Seed: w.seed})
+	w.referee.Now = func() time.Duration { return w.now }
 }
 
 // size gives each lane the least stock that a party allows, and each reserve

@@ -13,6 +13,9 @@ import (
 // Patience is how long a call may wait for its answer, by its coordinator's clock.
 const Patience = time.Second
 
+// unwritten is how long a signer may hold a result that is not yet on its disk.
+const unwritten = time.Second
+
 // history is what clients have asked and been told about one ID.
 type history struct {
 	requests  int // different ones tagged
@@ -23,7 +26,13 @@ type history struct {
 	cancelled bool // a client has asked for that
 	never     bool // and has been told that there is no signature
 
-	signers []ident.Peer // have released a share
+	signers []release
+}
+
+// release is who released a share, and when.
+type release struct {
+	ident.Peer
+	at time.Duration
 }
 
 // Asked is a call that a coordinator has been given.
@@ -141,7 +150,7 @@ func (r *Referee) refused(a *Asked) {
 		untrue = call.Op != service.Lookup || !shared
 	case service.MessageDropped:
 		// Only the members of the lane keep the message, and no disk here is short of room.
-		untrue = call.Op != service.Lookup || r.forgetful(h).Len() < r.cluster.Threshold
+		untrue = call.Op != service.Lookup || !h.made || r.forgetful(h).Len() < r.cluster.Threshold
 	case service.Cancelled:
 		untrue = !h.cancelled
 	case service.NeverSigned:
@@ -160,7 +169,7 @@ func (r *Referee) refused(a *Asked) {
 // forgetful is the parties that released a share for an ID, and may since have lost what they knew of it.
 func (r *Referee) forgetful(h *history) (parties ident.PartySet) {
 	for _, signer := range h.signers {
-		if r.ended[signer] || r.Threat.Tampered.Has(signer.Party) {
+		if end, ended := r.ended[signer.Peer]; ended && end-signer.at <= unwritten || r.Threat.Tampered.Has(signer.Party) {
 			parties = parties.With(signer.Party)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -46,6 +47,7 @@ type Threat struct {
 // Referee watches one run.
 type Referee struct {
 	Threat Threat
+	Now    func() time.Duration // the run's clock, which stands still unless set
 
 	cluster ident.Cluster
 	public  solver.PublicShares
@@ -61,7 +63,7 @@ type Referee struct {
 	mentioned map[request]bool // approved or cancelled
 	shared    map[name]request // what honest parties have released shares for
 	history   map[name]*history
-	ended     map[ident.Peer]bool
+	ended     map[ident.Peer]time.Duration
 }
 
 type name struct {
@@ -94,7 +96,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 		cluster: cluster, public: cfg.Public, capture: capture.New(cfg), waits: waits.New(cluster), issued: map[issue]bool{},
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
 		approved: map[request]bool{}, mentioned: map[request]bool{}, shared: map[name]request{}, history: map[name]*history{},
-		ended: map[ident.Peer]bool{},
+		ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
 	}
 }
 
@@ -189,12 +191,12 @@ func (r *Referee) released(from capture.Process, spend *wire.Spend, m *wire.Shar
 		}
 		r.shared[req.name] = req
 		h := r.historyOf(ident.RequestID{Stamp: ident.Stamp{Panel: it.Stamp}, Name: it.Name})
-		h.signers = append(h.signers, from.Peer)
+		h.signers = append(h.signers, release{from.Peer, r.Now()})
 	}
 }
 
 // End notes that a process has ended, and may have left results unwritten.
-func (r *Referee) End(process ident.Peer) { r.ended[process] = true }
+func (r *Referee) End(process ident.Peer) { r.ended[process] = r.Now() }
 
 // Alarm takes an alarm that an honest process raised.
 func (r *Referee) Alarm(kind status.AlarmKind, about ident.Party, detail string) {

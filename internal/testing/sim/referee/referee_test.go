@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -57,8 +58,8 @@ func release(r *referee.Referee, message string, share byte) {
 	r.Sent(party, asker, &wire.Shares{Block: ident.Block{Party: 1}, Verdicts: []wire.Verdict{wire.Released}, Shares: []frost.Share{{share}}})
 }
 
-// dropped has parties 1 and 2 release shares, some parties end, and a lookup hear that the message is gone.
-func dropped(ended ...ident.Party) func(*referee.Referee) {
+// dropped has parties 1 and 2 release shares, some parties end after a while, and a lookup hear that the message is gone.
+func dropped(made bool, after time.Duration, ended ...ident.Party) func(*referee.Referee) {
 	return func(r *referee.Referee) {
 		r.Approve(signed("pay"))
 		r.Threat.Broken = 1 << 3 // so that the shares need no receipts
@@ -69,6 +70,10 @@ func dropped(ended ...ident.Party) func(*referee.Referee) {
 			r.Sent(member, asker, &wire.Shares{Verdicts: []wire.Verdict{wire.Released}})
 		}
 		r.Threat.Broken = 0
+		if made {
+			answer(r, signed("pay"))
+		}
+		r.Now = func() time.Duration { return after }
 		for _, p := range ended {
 			r.End(ident.Peer{Party: p})
 		}
@@ -78,12 +83,20 @@ func dropped(ended ...ident.Party) func(*referee.Referee) {
 
 func TestAMessageIsDroppedOnlyIfEveryMemberMayHaveLostIt(t *testing.T) {
 	for _, c := range []struct {
+		made  bool
+		after time.Duration
 		ended []ident.Party
 		want  error
-	}{{nil, referee.ErrFalseRefusal}, {[]ident.Party{1, 3}, referee.ErrFalseRefusal}, {[]ident.Party{1, 2}, nil}} {
+	}{
+		{true, 0, nil, referee.ErrFalseRefusal},
+		{true, 0, []ident.Party{1, 3}, referee.ErrFalseRefusal},
+		{true, 2 * time.Second, []ident.Party{1, 2}, referee.ErrFalseRefusal},
+		{false, 0, []ident.Party{1, 2}, referee.ErrFalseRefusal},
+		{true, time.Second, []ident.Party{1, 2}, nil},
+	} {
 		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3})
-		if dropped(c.ended...)(r); !errors.Is(r.Err(), c.want) {
-			t.Errorf("after %v ended: got %v, not %v", c.ended, r.Err(), c.want)
+		if dropped(c.made, c.after, c.ended...)(r); !errors.Is(r.Err(), c.want) {
+			t.Errorf("%+v: got %v", c, r.Err())
 		}
 	}
 }
