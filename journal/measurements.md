@@ -1,3 +1,38 @@
+# The measurements of 0.4.0
+
+Every figure is one run. The runs that led to each change are in [staying-home.md](staying-home.md), [failing-sooner.md](failing-sooner.md), [full-results.md](full-results.md) and [balancer.md](balancer.md), and CPU is in [counting-the-work.md](counting-the-work.md). Those of [0.3.0](#the-measurements-of-030) and [0.2.0](#the-measurements-of-020) follow.
+
+## Failures at 844ab99
+
+[The manual](../docs/performance-sites.md) has the method, and the SDK's worst windows. The 8-core and the 4-core set ran at the same time. Each cell below gives the 8-core figure first. After 844ab99 the product changed by one package move, and in how it refuses an ID that is both cancelled and in conflict.
+
+| Fault | JSON, worst window | Never signed | SDK calls over a second |
+|---|---|---|---|
+| Power loss, twice | 99.83%; 90.52% | 2; 6 | 1; 5,114 |
+| The same, BBR | 99.22%; 97.50% | 6; 10 | 12; 6 |
+| Freeze, twice | 99.01%; 85.26% | 0; 0 | 29; 11,594 |
+| The same, BBR | 99.37%; 95.36% | 0; 0 | 5; 302 |
+| One slow machine | 99.29%; 98.86% | 0; 0 | |
+| One loses 15% | 99.31%; 98.92% | 0; 0 | 127; 82 (answers) |
+
+Earlier commits gave 99.02% for a power loss on 8 cores. For one freeze on 4 cores they gave 97.8%, where 0.3.0 gave 13.7% on the same machines, and 22.8% while the host took 1.7 cores. So on 4 cores the host's load decides more than the code does.
+
+## Capacity at 33b2bdb, in turns with f6f2fef
+
+Large packets, no loss, shared streams, 60 s from idle, V about 69 µs. Each pair is the offered rate and the worst window.
+
+| Signers | f6f2fef | New |
+|---|---|---|
+| 4 cores | 110,000: 100%; 125,000: 99.84%; 140,000: 92.05%; 150,000: 89.8% | 140,000: 99.97%; 170,000: 99.67%; 190,000, at an earlier commit: 66 to 81% |
+| 8 cores | 190,000: 94.6%; 220,000: 93.3%; 250,000: 86.6% | 260,000: 98.78%; 300,000: 98.0%; 340,000: 96.96%; 390,000: 72% |
+| 4 cores, three down | 80,000: 99.76%; 95,000: 99.65% | 95,000: 99.98%; 110,000: 99.88%; 115,000, at an earlier commit: 98.7% |
+
+- On 4 cores the gain is 1.36 times, and the aim was 1.5. Signers were 15 to 20% idle at 190,000. The reports of a run at 155,000 and of a first at 170,000 were lost.
+- On 8 cores no ratio can be given. The host took up to three cores during f6f2fef's runs, and the new build missed its first window at each of these rates.
+- With three down, f6f2fef's limit was not found.
+- One-core signers, with 1,500-byte packets, signed about 30,000 a second but missed windows, and 18,000 with three down. Two cores were not tried.
+- Four cells ran at d825218. One of the load's machines was starved, and its calls gave the worst window.
+
 # The measurements of 0.3.0
 
 After b871534 the product changed only in how it ranks lanes while a party is under sentence. Every row is one run unless it lists several, and all runs are here, whatever they gave. [Those of 0.2.0](#the-measurements-of-020) follow.

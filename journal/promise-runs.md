@@ -1,5 +1,28 @@
 # Runs of the independent checker
 
+## At the peak, on 8-core machines
+
+Commit 844ab99 ran on seven 8-core machines in three sites, with 1,500-byte packets, 0.1% loss and nine faults, slow machines among them. The clients used 5.06 million IDs.
+
+Every untimed check was kept. No nonce was reused in 20.4 million shares, no signature was lost, and parties with old disks waited. None of the 4.35 million SDK calls that had an ID to themselves went unsigned or took over a second.
+
+| Calls | Missed 250 ms | Share |
+|---|---|---|
+| SDK, first tries | 31,064 of 4,387,226 | 0.71% |
+| SDK, retries | 1,270 of 95,879 | 1.3% |
+| JSON, first tries | 261 of 245,174 | 0.11% |
+| JSON, retries | 133 of 70,404 | 0.19% |
+
+Timed checks broke. The worst windows at the three sites missed 2.9, 3.7 and 8.3% of SDK calls, while three machines were stopped or frozen. Racing calls and lookups of abandoned calls missed 250 ms, and so did repeats at one site. `ready-true` broke in 1 of about 750 cases.
+
+0.3.0 missed 24% in [its run](#at-the-peak-on-starved-machines), but on 4-core machines, so the two do not show what the code alone gained.
+
+At 90c7ca7 the untimed checks ran again on one machine, with `-seed 7 -duration 2m -rate 300`. They kept 37 promises over 43,307 IDs and broke none; nine had no case.
+
+A reading of that commit then found two faults that the runs had missed. The fix for seed 3061 called an ID `cancelled` while seats out of reach could still sign another message under it. And the simulator's new rule for `message_dropped` excused any restart, however late, even with no signature. Both are mended, each with a test that failed before.
+
+The same reading found the checker looser than the manual in three places, which remain. It allows `message_needed` for any signature made before a shortage of room, `short_retention` for ever after one, and `rolled_back` about any cell for 10 s after one is emptied.
+
 ## Custody and short room, on one machine
 
 At "Follow the manual on lookups of cancelled IDs, dropped details and emptied cells", nine runs played every deck, with seed 1, 30 or 40 jobs a second and `-timed=false`, on a shared and busy machine. They signed 211,885 IDs and kept every untimed check. Each check had cases in some run: `stale-waits` 6, `policy` 1,903 and `revocation` 1,000.
