@@ -19,7 +19,9 @@ Timed checks broke. The worst windows at the three sites missed 2.9, 3.7 and 8.3
 
 At 90c7ca7 the untimed checks ran again on one machine, with `-seed 7 -duration 2m -rate 300`. They kept 37 promises over 43,307 IDs and broke none; nine had no case.
 
-A reading of that commit then found two faults that the runs had missed. The fix for seed 3061 called an ID `cancelled` while seats out of reach could still sign another message under it. And the simulator's new rule for `message_dropped` excused any restart, however late, even with no signature. Both are mended, each with a test that failed before.
+A reading of that commit then found two faults that the runs had missed. The fix for seed 3061 called an ID `cancelled` while seats out of reach could still sign another message under it. And the simulator's new rule for `message_dropped` excused any restart, however late, even with no signature. Both are mended, each with a test. A second reading had the rule tightened again, so that every signer must have ended within a second. It still does not tell a planned stop from a kill.
+
+After the last change to the product, at 9be7a4d, the same command with seed 8 kept 40 promises over 40,820 IDs and broke none; seven had no case. Neither run judged time.
 
 The same reading found the checker looser than the manual in three places, which remain. It allows `message_needed` for any signature made before a shortage of room, `short_retention` for ever after one, and `rolled_back` about any cell for 10 s after one is emptied.
 

@@ -150,7 +150,7 @@ func (r *Referee) refused(a *Asked) {
 		untrue = call.Op != service.Lookup || !shared
 	case service.MessageDropped:
 		// Only the members of the lane keep the message, and no disk here is short of room.
-		untrue = call.Op != service.Lookup || !h.made || r.forgetful(h).Len() < r.cluster.Threshold
+		untrue = call.Op != service.Lookup || !h.made || !r.forgotten(h)
 	case service.Cancelled:
 		untrue = !h.cancelled
 	case service.NeverSigned:
@@ -166,12 +166,12 @@ func (r *Referee) refused(a *Asked) {
 	}
 }
 
-// forgetful is the parties that released a share for an ID, and may since have lost what they knew of it.
-func (r *Referee) forgetful(h *history) (parties ident.PartySet) {
+// forgotten reports whether every process that released a share for an ID ended before it had to have written the result.
+func (r *Referee) forgotten(h *history) bool {
 	for _, signer := range h.signers {
-		if end, ended := r.ended[signer.Peer]; ended && end-signer.at <= unwritten || r.Threat.Tampered.Has(signer.Party) {
-			parties = parties.With(signer.Party)
+		if end, ended := r.ended[signer.Peer]; !ended || end-signer.at > unwritten {
+			return false
 		}
 	}
-	return parties
+	return len(h.signers) >= r.cluster.Threshold
 }
