@@ -29,7 +29,7 @@ sign_with_each() {
 # inherit leaves in cluster/ a successor that has the keys of a first epoch, which is
 # retired and deleted. The retirement also replaces the coordinator's secret.
 inherit() {
-	local n first id next=cluster/manifest.toml secret=()
+	local n first id next=cluster/manifest.toml secret=() offline=()
 	launch first $((port + 30)) 3 1 && await first
 	first=$!
 	export ONCESIG_DEV=first
@@ -56,7 +56,8 @@ inherit() {
 	export ONCESIG_DEV=.
 	"$oncesig" coordinator init --number 1 --dir first/coordinator
 	"$oncesig" manifest revise --manifest "$next" --retire --remove-coordinator 1 --add-coordinator first/coordinator/coordinator1.card --out first/retired.toml
-	for n in 1 2 3 4; do "$oncesig" manifest sign --manifest first/retired.toml --admin-key "cluster/p$n.admin"; done
+	[[ $("$oncesig" manifest sign --help) != *--offline* ]] || offline=(--offline)
+	for n in 1 2 3 4; do "$oncesig" manifest sign "${offline[@]}" --manifest first/retired.toml --admin-key "cluster/p$n.admin"; done
 	stop
 	kill "$first" && wait "$first"
 	mv first/retired.toml "$next"
