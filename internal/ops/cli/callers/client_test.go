@@ -88,10 +88,10 @@ func TestSignLookupAndVerifyCommands(t *testing.T) {
 	}
 	u.fails("ends in a space", "sign", "--key", key, "--request-id", id+" ", "-m", "pay 5")
 	u.fails("ends in a space", "request-id", "job-1\u00a0")
-	u.fails("key is empty", "sign", "--key", "", "-m", "pay 5")
+	u.fails("is empty", "sign", "--key", "", "-m", "pay 5")
 	u.fails("needs a new ID", "sign", "--key", key, "--request-id", id, "-m", "pay 6")
 	u.fails(id, "sign", "--key", key, "--request-id", "job-1", "-m", "pay 5")
-	u.fails("--request-id is empty", "sign", "--key", key, "--request-id", "", "-m", "pay 5")
+	u.fails(`"--request-id" flag: it is empty`, "sign", "--key", key, "--request-id", "", "-m", "pay 5")
 	u.fails("belongs to no flag", "sign", "--key", key, "pay 5")
 	u.fails("give the message", "sign", "--key", key)
 	u.fails("at most 65536", "sign", "--key", key, "--in", u.file("big", strings.Repeat("x", client.MaxMessage+1)))

@@ -72,6 +72,7 @@ command again. Every party must be up.`,
 	cmd.Flags().IntVar(&count, "count", 0, "use the labels PREFIX1 to PREFIX`N`")
 	cmd.Flags().StringVar(&prefix, "prefix", "key-", "start of the labels of --count")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "make nothing; print each label's key, or 'new'")
+	command.FreeText(cmd, "prefix")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "json", "pem")
 	cmd.MarkFlagsMutuallyExclusive("labels", "count")
 	cmd.MarkFlagsMutuallyExclusive("labels", "prefix")
@@ -146,6 +147,7 @@ func newKeysListCmd() *cobra.Command {
 	cmd.Flags().StringVar(&group, "group", "", "list this group only")
 	cmd.Flags().IntVar(&limit, "limit", 0, "print one page of at most `N` keys (up to 10000)")
 	cmd.Flags().StringVar(&cursor, "cursor", "", "start where an earlier page ended")
+	command.FreeText(cmd, "cursor") // a loop over pages starts with none
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := conn.Open()
 		if err != nil {

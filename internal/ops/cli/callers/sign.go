@@ -78,6 +78,7 @@ func addMessageFlags(cmd *cobra.Command) *messageFlags {
 	cmd.Flags().StringVarP(&m.text, "message", "m", "", "the message, as `TEXT` with no line end added")
 	cmd.Flags().StringVar(&m.file, "in", "", "`FILE` with the message's exact bytes, or - for standard input")
 	cmd.MarkFlagsMutuallyExclusive("message", "in")
+	command.FreeText(cmd, "message")
 	return m
 }
 
@@ -203,9 +204,7 @@ func newSignCmd() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		tags, err := base64.StdEncoding.DecodeString(strings.TrimSpace(approval))
 		switch {
-		case strings.TrimRight(given, "\r\n") == "" && cmd.Flags().Changed("request-id"):
-			return errors.New("--request-id is empty; leave it out to sign under a new ID")
-		case err != nil || len(tags) == 0 && cmd.Flags().Changed("approval"):
+		case err != nil:
 			return errors.New("--approval must be the approver's tags in base64")
 		case len(tags) > 0 && given == "":
 			return errors.New("an approval is for one request ID; give that with --request-id")

@@ -49,11 +49,29 @@ func TestALabelOf64HexDigitsCanBeUsed(t *testing.T) {
 		}
 		seen[command.PossibleKey(id)] = true
 		made := u.run("keys", "create", label)
+		label = "label:" + label
 		if shown := u.run("keys", "show", label); shown != made {
 			t.Errorf("made %q and shown %q", made, shown)
 		}
 		signature := u.run("sign", "--key", label, "-m", "pay 5")
 		u.run("verify", "--key", label, "--signature", signature, "-m", "pay 5")
 		u.run("verify", "--key", strings.Fields(made)[0], "--signature", signature, "-m", "pay 5")
+	}
+}
+
+func TestALabelNeverStandsInForAKeyWithThatID(t *testing.T) {
+	u := newAPIUser(t)
+	parent := strings.Fields(u.run("keys", "create", "customers"))[0]
+	child := strings.Fields(u.run("keys", "show", parent, "--path", "1042"))[0]
+	impostor := strings.Fields(u.run("keys", "create", child))[0]
+	signature := u.run("sign", "--key", impostor, "-m", "pay 5")
+	u.fails("NOT valid", "verify", "--key", child, "--signature", signature, "-m", "pay 5")
+	u.fails("unknown_key", "sign", "--key", child, "-m", "pay 5")
+	u.fails(`put "label:" before`, "keys", "show", child)
+
+	for _, c := range []struct{ label, typed string }{{"label:" + child, "label:label:" + child}, {"label:x", "label:x"}} {
+		if made, shown := u.run("keys", "create", c.label), u.run("keys", "show", c.typed); shown != made {
+			t.Errorf("made %q and shown %q", made, shown)
+		}
 	}
 }

@@ -45,16 +45,11 @@ func newVerifyCmd() *cobra.Command {
 		if result.Signature, err = readSignature(signature); err != nil {
 			return fmt.Errorf("--signature: %w", err)
 		}
-		validFor := func(parent client.KeyID) bool {
-			child, err := path.Of(parent)
-			result.Key = child
-			return err == nil && result.Valid()
-		}
 		parent, err := readPublicKey(cmd, conn, group, key)
 		if err != nil {
 			return fmt.Errorf("--key: %w", err)
 		}
-		if !validFor(parent) && !validFor(keyOfHexLabel(cmd, conn, group, key, parent)) {
+		if result.Key, err = path.Of(parent); err != nil || !result.Valid() {
 			return fmt.Errorf("the signature is NOT valid for key %s and this message of %d bytes", result.Key, len(result.Message))
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), "valid")
@@ -116,22 +111,6 @@ func readPublicKey(cmd *cobra.Command, conn *command.ConnectFlags, group, arg st
 	}
 	defer c.Close()
 	return resolveKey(cmd.Context(), c, group, arg)
-}
-
-// keyOfHexLabel is the key whose label was taken for an ID, if there is a cluster to ask. Otherwise it is taken.
-func keyOfHexLabel(cmd *cobra.Command, conn *command.ConnectFlags, group, arg string, taken client.KeyID) client.KeyID {
-	if _, err := client.ParseKeyID(arg); err != nil {
-		return taken
-	}
-	c, err := conn.Open()
-	if err != nil {
-		return taken
-	}
-	defer c.Close()
-	if key, err := command.FindKey(cmd.Context(), c, group, arg); err == nil {
-		return key.ID
-	}
-	return taken
 }
 
 func parsePublicKey(text []byte) (client.KeyID, error) {

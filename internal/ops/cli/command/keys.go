@@ -17,26 +17,44 @@ import (
 // MaxNewKeys is the most keys that one `keys create` makes.
 const MaxNewKeys = 10_000_000
 
-// FindKey takes a key's ID, or else its label, which may be 64 hex digits too.
+// labelMark goes before a label that would be read as a key's ID.
+const labelMark = "label:"
+
+// FindKey takes a key's ID, or else its label. 64 hex digits are always an ID: whoever may make
+// keys chooses their labels, and could otherwise stand in for a derived or a foreign key.
 func FindKey(ctx context.Context, c *client.Client, group, arg string) (client.Key, error) {
 	if strings.TrimSpace(arg) == "" {
 		return client.Key{}, errors.New("the key is empty; give its ID or label")
 	}
-	id, notID := client.ParseKeyID(arg)
-	if notID != nil {
-		key, err := c.FindKey(ctx, group, arg)
-		if errors.Is(err, client.ErrUnknownKey) {
-			err = fmt.Errorf("%w, and that is not a key ID of 64 hex digits", err)
-		}
-		return key, err
+	if id, err := client.ParseKeyID(arg); err == nil {
+		key, err := c.GetKey(ctx, id)
+		return key, hintAtLabel(err)
 	}
-	key, err := c.GetKey(ctx, id)
+	key, err := c.FindKey(ctx, group, unmarked(arg))
 	if errors.Is(err, client.ErrUnknownKey) {
-		if labelled, err := c.FindKey(ctx, group, strings.TrimSpace(arg)); !errors.Is(err, client.ErrUnknownKey) && !errors.Is(err, client.ErrDenied) {
-			return labelled, err
-		}
+		err = fmt.Errorf("%w, and that is not a key ID of 64 hex digits", err)
 	}
 	return key, err
+}
+
+// hintAtLabel tells someone whose ID is of no key how to give a label that looks like one.
+func hintAtLabel(err error) error {
+	if errors.Is(err, client.ErrUnknownKey) {
+		return fmt.Errorf("%w\nIf those digits are a label, put %q before them", err, labelMark)
+	}
+	return err
+}
+
+// unmarked takes one mark off a label that needs it, and leaves every other label as it is.
+func unmarked(label string) string {
+	digits := label
+	for strings.HasPrefix(digits, labelMark) {
+		digits = digits[len(labelMark):]
+	}
+	if _, err := client.ParseKeyID(digits); err != nil {
+		return label
+	}
+	return strings.TrimPrefix(label, labelMark)
 }
 
 // PossibleKey is false for fifteen in sixteen IDs with a wrong digit.

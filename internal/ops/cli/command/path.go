@@ -11,8 +11,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// PathFlag names a key's child. It is never empty once given, or a script's
-// unset variable would stand for the parent.
+// PathFlag names a key's child.
 type PathFlag string
 
 // AddPathFlag adds --path.

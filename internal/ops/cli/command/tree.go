@@ -45,6 +45,7 @@ func Root() *cobra.Command {
 		return fmt.Errorf("%w (see `%s --help`)", err, cmd.CommandPath())
 	})
 	attach(root, "")
+	makeStrict(root)
 	return root
 }
 
