@@ -121,7 +121,7 @@ func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 	b := t.unwritten[i-1]
 	if n := int(ordinal - b.first); n < b.size {
 		if r := new(Record); b.rows.Record(n, r) && r.Name == name {
-			if !r.Result.HasMessage {
+			if r.Unsynced = true; !r.Result.HasMessage {
 				r.Result.MessageHash = ident.Digest{}
 			}
 			return r

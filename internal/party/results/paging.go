@@ -19,7 +19,7 @@ type buffers struct {
 	chunks [indexKind][]byte // pages that are yet to be appended to each
 }
 
-// appendPages appends w's records to its part's files.
+// appendPages appends w's records to its part's files, and syncs the log. The sweeper syncs the others.
 func (b *buffers) appendPages(s *Store, w *write) error {
 	for k := range indexKind {
 		b.files[k], b.chunks[k] = w.part.file(s.box, k), b.chunks[k][:0]
@@ -36,7 +36,7 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 				continue
 			}
 			b.endPage(w)
-			if err := b.flush(s, writeChunk); err != nil {
+			if err := b.flush(s, false); err != nil {
 				return err
 			}
 		}
@@ -44,16 +44,17 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 	if len(b.details) > 0 {
 		b.endPage(w)
 	}
-	return b.flush(s, 1)
+	return b.flush(s, true)
 }
 
-// flush appends the chunks that have reached a size.
-func (b *buffers) flush(s *Store, least int) error {
+// flush appends the chunks that are large, or at the last all of them.
+func (b *buffers) flush(s *Store, last bool) error {
 	for k, chunk := range b.chunks {
-		if len(chunk) < least {
+		sync := last && kind(k) == logKind
+		if !sync && (len(chunk) == 0 || !last && len(chunk) < writeChunk) {
 			continue
 		}
-		if err := s.disk.Append(b.files[k].Name, chunk, false); err != nil {
+		if err := s.disk.Append(b.files[k].Name, chunk, sync); err != nil {
 			return err
 		}
 		b.chunks[k] = chunk[:0]

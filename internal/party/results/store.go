@@ -50,6 +50,7 @@ type Record struct {
 
 	// Get sets these. A Bare result is only a signature.
 	Bare, UndoLost bool
+	Unsynced       bool // it has yet to reach the disk
 }
 
 // MaxUndo bounds Record.Undo.

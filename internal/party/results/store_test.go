@@ -98,6 +98,7 @@ func (r *rig) ask(s, from, to int, done func(signatures, whole int)) {
 				continue
 			}
 			want := record(s, from+i)
+			want.Unsynced = result.Unsynced
 			switch signatures++; {
 			case result.Bare:
 				want.Result, want.Undo, want.Bare, want.UndoLost = wire.Result{Signature: want.Result.Signature}, nil, true, want.Undo != nil

@@ -127,10 +127,10 @@ func (t *Table) Find(name Name) (r Reservation, position int, ok bool) {
 
 // Place gives a reservation its records, once. They can be read at once. If the disk
 // is far behind, their messages, which come to the given bytes, are dropped. So are
-// they themselves, well after Full has said so; Find still knows their names.
-func (t *Table) Place(r Reservation, rows Rows, bytes int64) {
+// they themselves, well after Full has said so. It then reports false, and Find still knows their names.
+func (t *Table) Place(r Reservation, rows Rows, bytes int64) bool {
 	if t.closed {
-		return
+		return false
 	}
 	end := t.numbers
 	if next := int(r) + 1; next < len(t.reservations) {
@@ -139,19 +139,19 @@ func (t *Table) Place(r Reservation, rows Rows, bytes int64) {
 	b := batch{first: t.count, size: int(end - t.reservations[r].first), rows: rows, bytes: bytes}
 	t.reservations[r].ordinal = t.count
 	t.count += uint32(b.size)
-	t.store.enqueue(t, b)
+	return t.store.enqueue(t, b)
 }
 
-// Put adds records, and keeps recs. One whose name the table has replaces the earlier.
-func (t *Table) Put(recs []Record) {
+// Put adds records, and keeps recs. One whose name the table has replaces the earlier. It reports as Place does.
+func (t *Table) Put(recs []Record) bool {
 	if t.closed || len(recs) == 0 {
-		return
+		return false
 	}
 	var bytes int64
 	for i := range recs {
 		bytes += int64(len(recs[i].Result.Message))
 	}
-	t.Place(t.Move(len(recs), func(i int) *Name { return &recs[i].Name }), records(recs), bytes)
+	return t.Place(t.Move(len(recs), func(i int) *Name { return &recs[i].Name }), records(recs), bytes)
 }
 
 // ordinal is that of a name's record, if there is a table and the name's reservation has been placed.

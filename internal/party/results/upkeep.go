@@ -99,7 +99,7 @@ func (s *Store) startSweep() {
 	}
 	if s.syncDue || len(after) > 0 {
 		for _, p := range s.dirty {
-			for k := range indexKind {
+			for k := range logKind {
 				if p.size[k] > 0 {
 					syncs = append(syncs, p.path(k))
 				}
@@ -194,6 +194,12 @@ func (s *Store) startIndex() {
 
 // scan runs in the indexer's job.
 func (s *Store) scan(id partID, size int64) (entries []entry, skipped int64, err error) {
+	// A run that was killed may have left its last write unsynced. If this fails, so do the writers.
+	defer func() {
+		if len(entries) > 0 {
+			_ = s.disk.Append(id.path(logKind), nil, true)
+		}
+	}()
 	var reader pages.Reader
 	skipped, err = reader.Scan(s.disk, id.file(s.box, logKind), size, 0, func(offset int64, page []byte) error {
 		if id.v1 {

@@ -9,17 +9,15 @@ import (
 )
 
 const (
-	// A writer pauses until the next multiple of host.Phase, when the party is awake anyway, so
+	// Unless it is waited for, a writer pauses until the next multiple of host.Phase, when the party is awake anyway, so
 	// that each stamp's records share pages and write calls. After a large write it pauses this long.
 	writePause = 10 * time.Millisecond
 	largeWrite = 4096 // records
 	// After a failure it pauses this long, and the records wait in memory.
 	failurePause = time.Second
 
-	// Each further job costs a wake, so one joins in only for every so many records that wait.
-	// That is from about 200,000 a second.
-	recordsPerWriter = 2 << 10
-	maxWriters       = 4
+	// Each stamp's log has a sync of its own, and up to this many wait for the disk together.
+	maxWriters = 8
 
 	// What may wait for a disk that hangs: half a minute of 30,000 records a
 	// second, and 20 s of their messages. Large messages are given up sooner.
@@ -27,6 +25,7 @@ const (
 	maxBacklogBytes   = 160 << 20
 	maxLargeBacklog   = 32 << 20
 	writeChunk        = 256 << 10
+	maxWaiters        = 1 << 13
 
 	// A part is finished when its files come to this size, which bounds the time to
 	// rebuild its index. One more backlog's worth cannot take it near maxLogBytes.
@@ -43,6 +42,8 @@ type writer struct {
 	failing bool
 	dropped int
 	flushes []func()
+	// Those who wait for the next writes to be synced, and for the ones under way.
+	waiters, served []func()
 
 	buffers [maxWriters]buffers // each job's
 }
@@ -62,10 +63,10 @@ type write struct {
 	err     error
 }
 
-func (s *Store) enqueue(t *Table, b batch) {
+func (s *Store) enqueue(t *Table, b batch) bool {
 	if s.backlog.records > maxBacklogRecords || s.spares(b) {
 		s.dropped += b.size
-		return
+		return false
 	}
 	if s.backlog.bytes+b.bytes > maxLargeBacklog {
 		b = s.lighten(b)
@@ -75,6 +76,7 @@ func (s *Store) enqueue(t *Table, b batch) {
 	t.unwritten = append(t.unwritten, b)
 	s.list(t)
 	s.startWrite()
+	return true
 }
 
 // lighten copies a batch, without the messages that the backlog has no room for.
@@ -107,8 +109,23 @@ func (s *Store) Flush(done func()) {
 	s.startWrite()
 }
 
+// Synced calls done, perhaps at once, when the signatures put so far would outlast a power
+// cut (rule 30). It never does if a write fails first, or the disk is far behind.
+func (s *Store) Synced(done func()) {
+	switch {
+	case s.failing || len(s.waiters)+len(s.served) >= maxWaiters:
+	case len(s.queue) > 0:
+		s.waiters = append(s.waiters, done)
+		s.startWrite()
+	case s.writing:
+		s.served = append(s.served, done)
+	default:
+		done()
+	}
+}
+
 func (s *Store) startWrite() {
-	if s.writing || len(s.flushes) == 0 && (s.pausing || len(s.queue) == 0) {
+	if s.writing || len(s.flushes)+len(s.waiters) == 0 && (s.pausing || len(s.queue) == 0) {
 		return
 	}
 	writes := make([]write, len(s.queue))
@@ -121,7 +138,8 @@ func (s *Store) startWrite() {
 	flushes := s.flushes
 	clear(s.queue)
 	s.queue, s.flushes, s.writing = s.queue[:0], nil, true
-	shares := share(writes, min(1+int(s.backlog.records/recordsPerWriter), maxWriters))
+	s.served, s.waiters = s.waiters, nil
+	shares := share(writes)
 	left := len(shares)
 	for n, own := range shares {
 		s.host.Work(host.IO, func() {
@@ -140,10 +158,10 @@ func (s *Store) startWrite() {
 	}
 }
 
-// share deals the writes out to at least one job and at most so many, each to the job that has least.
-func share(writes []write, jobs int) [][]*write {
+// share deals the writes out to at least one job and at most maxWriters, each to the job that has least.
+func share(writes []write) [][]*write {
 	var records [maxWriters]int
-	shares := make([][]*write, max(min(jobs, len(writes)), 1))
+	shares := make([][]*write, max(min(maxWriters, len(writes)), 1))
 	for i := range writes {
 		n := slices.Index(records[:], slices.Min(records[:len(shares)]))
 		shares[n] = append(shares[n], &writes[i])
@@ -194,7 +212,13 @@ func (s *Store) endWrite(writes []write) {
 	} else if failure == nil && s.failing {
 		s.host.Log().Info("results are being written again")
 	}
-	s.writing, s.failing = false, failure != nil
+	if s.writing, s.failing = false, failure != nil; s.failing {
+		s.served, s.waiters = nil, nil
+	}
+	for _, done := range s.served {
+		done()
+	}
+	s.served = nil
 	if s.pausing {
 		return
 	}
