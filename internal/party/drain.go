@@ -66,7 +66,9 @@ func (p *Party) Finish(done func()) {
 	check()
 }
 
-func (p *Party) flush(done func()) { p.journal.Flush(func() { p.results.Flush(done) }) }
+func (p *Party) flush(done func()) {
+	p.journal.Flush(func() { p.results.Flush(func(error) { done() }) })
+}
 
 // dispensable reports whether enough other parties are serving, and mean to stay.
 func (p *Party) dispensable() bool {

@@ -62,6 +62,8 @@ type Sample struct {
 	Own bool
 	// Kept reports, in a step, whether the file's owner still counts on it.
 	Kept func() bool
+	// Abandon tells the owner, in a step, that the file is damaged and should not be added to.
+	Abandon func()
 }
 
 // Filled is where the zeros at the end of a file begin, or from if they begin before that.

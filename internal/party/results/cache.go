@@ -47,7 +47,7 @@ func (s *Store) takeCold() (list []cold) {
 			if k >= logKind && !quiet {
 				before -= cachedLogBytes
 			}
-			if before > 0 && (round || quiet) {
+			if before > 0 && (round || quiet) && !p.failed {
 				list = append(list, cold{p.path(k), before})
 			}
 		}

@@ -12,6 +12,8 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/party/results/index"
+	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -43,7 +45,7 @@ type probe struct {
 
 	// Where to look: in index or entries if there are any, else at each name's offset.
 	size      int64
-	entries   []entry
+	entries   []index.Entry
 	index     pages.Source
 	indexSize int64
 	last      bool // the index is fresh, so there is no better one to wait for
@@ -75,7 +77,7 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 				continue
 			}
 		}
-		queries[i].Unread = t == nil && s.unlisted
+		queries[i].Unread = t == nil && s.unlisted != nil
 		for _, p := range s.candidates(q.Stamp, t, ordinal, known) {
 			if offset, ok := p.pageOf(ordinal); ok && known {
 				ready = append(ready, &probe{get: g, part: p, size: p.good, sought: []sought{{query: i, offset: offset}}})
@@ -106,7 +108,7 @@ func (s *Store) Recent(q Query) *Record {
 	if !ok {
 		return nil
 	}
-	if row := t.recent.Find(&s.ring, ordinal, q.Name.key()); row != nil && q.Bare {
+	if row := t.recent.Find(&s.ring, ordinal, q.Name.Key()); row != nil && q.Bare {
 		return &Record{Name: q.Name, Request: row.Request, Result: wire.Result{Signature: row.Signature}, Bare: true, UndoLost: true}
 	}
 	return t.findUnwritten(q.Name, ordinal)
@@ -187,6 +189,9 @@ func (s *Store) read(probes []*probe) {
 	}, func() {
 		var again []*probe
 		for _, pr := range probes {
+			for _, one := range pr.sought {
+				s.troubled("read", one.err)
+			}
 			if pr.badIndex == nil || pr.last {
 				pr.answer()
 				continue
@@ -209,11 +214,11 @@ func (s *Store) search(r *pages.Reader, pr *probe) {
 		one := &pr.sought[i]
 		q, offsets := &pr.get.queries[one.query], []uint32{one.offset}
 		if pr.index != nil {
-			if offsets, pr.badIndex = searchIndex(r, pr.index, s.box, pr.part.partID, pr.indexSize, q.Name, buckets); pr.badIndex != nil {
+			if offsets, pr.badIndex = index.Search(r, pr.index, s.box, pr.part.path(indexKind), pr.indexSize, q.Name.Key(), buckets); pr.badIndex != nil {
 				return
 			}
 		} else if listed != nil {
-			offsets = listed[tagOf(q.Name.key())]
+			offsets = listed[index.Tag(q.Name.Key())]
 		}
 		slices.Sort(offsets)
 		for _, offset := range slices.Backward(offsets) {
@@ -232,15 +237,15 @@ func (pr *probe) list() map[uint32][]uint32 {
 	listed := make(map[uint32][]uint32, len(pr.sought))
 	var likely [1 << 12]bool
 	for _, one := range pr.sought {
-		tag := tagOf(pr.get.queries[one.query].Name.key())
+		tag := index.Tag(pr.get.queries[one.query].Name.Key())
 		listed[tag], likely[tag%uint32(len(likely))] = nil, true
 	}
 	for _, e := range pr.entries {
-		if !likely[e.tag%uint32(len(likely))] {
+		if !likely[e.Tag%uint32(len(likely))] {
 			continue
 		}
-		if offsets, ok := listed[e.tag]; ok {
-			listed[e.tag] = append(offsets, e.offset)
+		if offsets, ok := listed[e.Tag]; ok {
+			listed[e.Tag] = append(offsets, e.Offset)
 		}
 	}
 	return listed
@@ -249,25 +254,25 @@ func (pr *probe) list() map[uint32][]uint32 {
 // fetch reads a record from one page of a log, with whatever is left of its details.
 func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Record, error) {
 	id := pr.part.partID
-	page, err := r.Read(s.disk, id.file(s.box, logKind), pr.size, int64(offset), maxPageBytes)
+	data, err := r.Read(s.disk, id.file(s.box, logKind), pr.size, int64(offset), page.MaxBytes)
 	if err != nil {
 		return nil, failure(err)
 	}
 	if id.v1 {
-		return findV1(page, q.Name), nil
+		return page.FindV1(data, q.Name), nil
 	}
-	record, position := findRow(page, q.Name)
+	record, position := page.FindRow(data, q.Name)
 	if record == nil || q.Bare {
 		return record, nil
 	}
-	read := func(k kind, at extent) ([]byte, error) {
-		return r.Read(s.disk, id.file(s.box, k), int64(at.offset)+int64(at.length), int64(at.offset), int(at.length))
+	read := func(k kind, at page.Extent) ([]byte, error) {
+		return r.Read(s.disk, id.file(s.box, k), int64(at.Offset)+int64(at.Length), int64(at.Offset), int(at.Length))
 	}
-	var all pageDetails
-	if page, err = read(detailsKind, readHead(page).details); err == nil && codec.Decode(page, all.fields) == nil && position < len(all) {
-		record.complete(&all[position])
-		if page, err = read(largeKind, all[position].large); err == nil {
-			record.setMessage(page)
+	var all page.Details
+	if data, err = read(detailsKind, page.ReadHead(data).Details); err == nil && codec.Decode(data, all.Fields) == nil && position < len(all) {
+		record.Complete(&all[position])
+		if data, err = read(largeKind, all[position].Large); err == nil {
+			record.SetMessage(data)
 		}
 	}
 	if err = failure(err); err != nil {

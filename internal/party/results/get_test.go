@@ -63,7 +63,10 @@ func TestAFailedReadIsNotAbsence(t *testing.T) {
 			if !r.unread(1, 1) {
 				t.Errorf("with %s failing (indexed: %v), a stored result is called absent, or bare", suffix, indexed)
 			}
-			if d.suffix = ""; suffix != results.Dir && (r.unread(1, 1) || r.unread(1, 100)) {
+			if d.suffix = ""; suffix == results.Dir {
+				r.host.Advance(time.Second)
+			}
+			if r.unread(1, 1) || r.unread(1, 100) {
 				t.Errorf("%s works again (indexed: %v), and the store stays silent", suffix, indexed)
 			}
 		}

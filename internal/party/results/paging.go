@@ -4,6 +4,8 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/host/prefetch"
+	"keelway.example/oncesig/internal/party/results/index"
+	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/results/recent"
 )
 
@@ -11,8 +13,8 @@ import (
 type buffers struct {
 	page    []byte
 	undo    uint32
-	records [pageRows]Record // those of the page
-	details pageDetails
+	records [page.Rows]Record // those of the page
+	details page.Details
 	encoded []byte
 
 	files  [indexKind]pages.File
@@ -30,9 +32,9 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 		for i := range batch.size {
 			if r, ordinal := &b.records[len(b.details)], batch.first+uint32(i); batch.rows.Record(i, r) {
 				b.add(w, r, ordinal)
-				s.ring.Put(w.recent, ordinal, recent.Row{Key: r.Name.key(), Request: r.Request, Signature: r.Result.Signature})
+				s.ring.Put(w.recent, ordinal, recent.Row{Key: r.Name.Key(), Request: r.Request, Signature: r.Result.Signature})
 			}
-			if len(b.details) < pageRows {
+			if len(b.details) < page.Rows {
 				continue
 			}
 			b.endPage(w)
@@ -66,18 +68,18 @@ func (b *buffers) add(w *write, r *Record, ordinal uint32) {
 	offset := uint32(w.size[logKind])
 	if len(b.page) == 0 {
 		w.marks = append(w.marks, mark{ordinal, offset})
-		b.page, b.undo = append(b.page, make([]byte, headBytes)...), 0
+		b.page, b.undo = append(b.page, make([]byte, page.HeadBytes)...), 0
 	}
-	w.entries = append(w.entries, entry{tagOf(r.Name.key()), offset})
-	b.page = appendRow(b.page, r)
+	w.entries = append(w.entries, index.Entry{Tag: index.Tag(r.Name.Key()), Offset: offset})
+	b.page = page.AppendRow(b.page, r)
 	if len(r.Undo) > 0 {
 		b.undo |= 1 << len(b.details)
 	}
-	d := details{key: r.Result.Key, path: r.Result.Path, undo: r.Undo}
-	if len(r.Result.Message) > largeMessage {
-		d.large = b.seal(w, largeKind, r.Result.Message)
+	d := page.Detail{Key: r.Result.Key, Path: r.Result.Path, Undo: r.Undo}
+	if len(r.Result.Message) > page.LargeMessage {
+		d.Large = b.seal(w, largeKind, r.Result.Message)
 	} else {
-		d.hasMessage, d.message = r.Result.HasMessage, r.Result.Message
+		d.HasMessage, d.Message = r.Result.HasMessage, r.Result.Message
 	}
 	b.details = append(b.details, d)
 }
@@ -85,23 +87,23 @@ func (b *buffers) add(w *write, r *Record, ordinal uint32) {
 func (b *buffers) endPage(w *write) {
 	var soon prefetch.List // the messages have lain untouched since they were signed
 	for i := range b.details {
-		soon.Bytes(b.details[i].message[:min(len(b.details[i].message), 512)])
+		soon.Bytes(b.details[i].Message[:min(len(b.details[i].Message), 512)])
 	}
 	soon.Fetch()
-	b.encoded = codec.Append(b.encoded[:0], b.details.fields)
-	pageHead{b.seal(w, detailsKind, b.encoded), b.undo}.put(b.page)
+	b.encoded = codec.Append(b.encoded[:0], b.details.Fields)
+	page.Head{Details: b.seal(w, detailsKind, b.encoded), Undo: b.undo}.Put(b.page)
 	b.seal(w, logKind, b.page)
 	clear(b.details)
 	b.page, b.details = b.page[:0], b.details[:0]
 }
 
 // seal adds a page to one of the files, unless that was dropped.
-func (b *buffers) seal(w *write, k kind, plaintext []byte) extent {
+func (b *buffers) seal(w *write, k kind, plaintext []byte) page.Extent {
 	if w.skip[k] {
-		return extent{}
+		return page.Extent{}
 	}
-	at := extent{uint32(w.size[k]), uint32(len(plaintext) + pages.Overhead)}
+	at := page.Extent{Offset: uint32(w.size[k]), Length: uint32(len(plaintext) + pages.Overhead)}
 	b.chunks[k] = b.files[k].Append(b.chunks[k], w.size[k], plaintext)
-	w.size[k] += int64(at.length)
+	w.size[k] += int64(at.Length)
 	return at
 }

@@ -40,9 +40,9 @@ func (s *Store) SetRoom(bytes int64) {
 func (s *Store) SetCramped(cramped bool) { s.cramped = cramped }
 
 // spares reports whether the store does without records that others signed. Those
-// keep coming when a party has stopped for want of room, and their signers have them.
+// keep coming when a party has stopped for want of a disk, and their signers have them.
 func (s *Store) spares(b batch) bool {
-	return (s.cramped || s.pinned > s.limit) && !b.signed()
+	return (s.cramped || s.pinned > s.limit || s.behind() || s.syncErr != nil) && !b.signed()
 }
 
 // Limit is the size that the store keeps within.
@@ -65,7 +65,7 @@ func (s *Store) Full() string {
 	switch {
 	case s.pinned > s.limit-s.limit/8:
 		return "the signatures of open stamps fill its room for results"
-	case s.backlog.records > maxBacklogRecords-maxBacklogRecords/8:
+	case s.behind():
 		return "too many results wait for its disk"
 	}
 	return ""

@@ -17,6 +17,7 @@ func (s *Store) Samples(turn int) (samples []pages.Sample) {
 			if p.good > 0 && p.size[k] > 0 && !p.failed {
 				samples = append(samples, pages.Sample{
 					File: p.file(s.box, k), Size: p.size[k], Own: !s.inherited(p), Kept: func() bool { return !p.dropped[k] },
+					Abandon: func() { p.failed = true },
 				})
 			}
 		}

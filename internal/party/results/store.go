@@ -8,61 +8,33 @@
 // the log. Nothing is ever rewritten: room is made by deleting files (room.go).
 //
 // All methods are steps. Four kinds of job do the I/O: writers (write.go),
-// the indexer and the sweeper (upkeep.go), one of each at a time, and reads
-// (get.go).
+// the indexer (upkeep.go) and the sweeper (sweep.go), one of each at a time,
+// and reads (get.go).
 package results
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/results/index"
+	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/results/recent"
-	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Name is a keyed fingerprint of a request's name, computed by the caller.
-type Name [16]byte
+// Record is a result and the name that it is kept under.
+type Record = page.Record
 
-// key shortens the name to 64 bits and is never zero. Two of a table's n names
-// share a key with probability n/2^64 for each new name.
-func (n Name) key() uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	k := binary.LittleEndian.Uint64(n[:8]) * odd
-	return max((k^k>>32^binary.LittleEndian.Uint64(n[8:]))*odd, 1)
-}
+// Name is a keyed fingerprint of a request's name.
+type Name = page.Name
 
-// Fingerprint stands for a request's statement. It is too short to be an unkeyed hash.
-type Fingerprint [12]byte
-
-// Record is a result and the name that it is kept under. The signature and the
-// request's fingerprint are kept longest. The rest are its details, which go first.
-type Record struct {
-	Name    Name
-	Request Fingerprint
-	// Result comes back with a MessageHash only if it has its message.
-	Result wire.Result
-	// Undo is the caller's own, of up to MaxUndo bytes.
-	Undo []byte
-
-	// Get sets these. A Bare result is only a signature.
-	Bare, UndoLost bool
-	Unsynced       bool // it has yet to reach the disk
-}
+// Fingerprint stands for a request's statement.
+type Fingerprint = page.Fingerprint
 
 // MaxUndo bounds Record.Undo.
-const MaxUndo = 128
-
-// Answers reports whether the record is of this request, whose statement has the given fingerprint.
-func (r *Record) Answers(request Fingerprint, s *wire.Subject, messageHash ident.Digest) bool {
-	if r.Request == (Fingerprint{}) { // from a log of version 1
-		return r.Result.Key == s.Key && r.Result.Path == s.Path && r.Result.MessageHash == messageHash
-	}
-	return r.Request == request
-}
+const MaxUndo = page.MaxUndo
 
 // part is one log, and the files beside it.
 type part struct {
@@ -72,12 +44,12 @@ type part struct {
 	good    int64         // of the log: what follows is from a failed write
 	expires time.Duration // by the store's age
 	pinned  bool          // its stamp is open
-	failed  bool          // a write to it did, so its files may be shorter than their sizes
+	failed  bool          // its files may not hold what was written, so nothing is added to them
 
 	// What the writer learned, kept until the index is written.
 	first   uint32 // ordinal of the first record
 	marks   []mark
-	entries []entry
+	entries []index.Entry
 
 	table    *Table // set while the part is being written
 	begun    time.Duration
@@ -101,14 +73,14 @@ type Store struct {
 	ageAtZero time.Duration // of the host's clock
 	openedAt  time.Duration // its age then
 
-	tables   map[ident.PanelID]*Table // open, or closed with records still to write
-	byStamp  map[ident.PanelID][]*part
-	parts    []*part // oldest first
-	next     uint64
-	unlisted bool // the files of earlier runs are unknown
+	tables  map[ident.PanelID]*Table // open, or closed with records still to write
+	byStamp map[ident.PanelID][]*part
+	parts   []*part // oldest first
+	next    uint64
 
 	ring recent.Ring
 
+	health
 	room
 	writer
 	upkeep
@@ -116,16 +88,30 @@ type Store struct {
 
 // Open lists the stored files and reads none. Indexes that a crash left
 // unwritten are rebuilt in the background, or at once when a Get needs them.
+// If the disk fails, Err says so until it works again.
 func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention time.Duration) *Store {
 	s := &Store{
 		host: h, disk: d, box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
 		tables: map[ident.PanelID]*Table{}, byStamp: map[ident.PanelID][]*part{},
 	}
-	files, err := d.List(Dir)
+	s.backlog.limit = MaxBacklog
+	s.load(d.List(Dir))
+	return s
+}
+
+// load takes in the files of earlier runs. Nothing is written before that, for they give the store its age.
+func (s *Store) load(files []host.File, err error) {
 	if err != nil {
-		s.unlisted = true
-		h.Log().Error("cannot list stored results; serving none from before this start", "error", err)
+		if s.unlisted == nil {
+			s.host.Log().Error("cannot list stored results; signing nothing until it can", "error", err)
+		}
+		s.unlisted = err
+		s.host.After(failurePause, func() {
+			s.host.Work(host.IO, func() { files, err = s.disk.List(Dir) }, func() { s.load(files, err) })
+		})
+		return
 	}
+	s.unlisted = nil
 	var p *part
 	for _, f := range files {
 		if n, ok := parseNote(f.Name); ok {
@@ -140,7 +126,7 @@ func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention t
 		}
 	}
 	s.openedAt = time.Duration(s.next) * time.Millisecond
-	s.ageAtZero = s.openedAt - h.Now()
+	s.ageAtZero = s.openedAt - s.host.Now()
 	for _, p := range slices.Clone(s.parts) {
 		if p.good = p.size[logKind]; p.good == 0 {
 			s.remove(p)
@@ -148,7 +134,8 @@ func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention t
 		s.wantIndex(p)
 	}
 	s.tick()
-	return s
+	s.probe()
+	s.startWrite()
 }
 
 func (s *Store) addPart(id partID) *part {

@@ -194,7 +194,7 @@ func TestCrashes(t *testing.T) {
 		},
 		"power cut after Flush": func(r *rig) {
 			flushed := false
-			for r.store.Flush(func() { flushed = true }); !flushed; {
+			for r.store.Flush(func(err error) { flushed = err == nil }); !flushed; {
 				r.host.Step()
 			}
 			r.disk.LoseUnsynced(nil)

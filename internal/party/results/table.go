@@ -69,6 +69,9 @@ type batch struct {
 	bytes int64 // of their messages
 }
 
+// memory is about what the batch keeps from being freed while it waits.
+func (b *batch) memory() int64 { return batchMemory + int64(b.size)*recordMemory + b.bytes }
+
 // Begin returns an empty table for a stamp, closing any that it had.
 func (s *Store) Begin(stamp ident.PanelID) *Table {
 	if old := s.tables[stamp]; old != nil {
@@ -90,7 +93,7 @@ func (t *Table) Reserve(n int, name func(position int) *Name, known func(positio
 		for i := range group {
 			group[i] = 0
 			if name := name(start + i); name != nil {
-				group[i] = name.key()
+				group[i] = name.Key()
 				t.names.Expect(&soon, group[i])
 			}
 		}
@@ -117,7 +120,7 @@ func (t *Table) Move(n int, name func(position int) *Name) Reservation {
 
 // Find says, from memory, where a name was last reserved.
 func (t *Table) Find(name Name) (r Reservation, position int, ok bool) {
-	number, ok := t.names.Find(name.key())
+	number, ok := t.names.Find(name.Key())
 	if !ok {
 		return 0, 0, false
 	}
@@ -175,7 +178,7 @@ func (t *Table) Memory() int64 { return t.names.Bytes() + int64(cap(t.reservatio
 // Close frees the table's memory, as soon as its records are written. Get still
 // serves its results, until they expire or their room is needed.
 func (t *Table) Close() {
-	if t.closed = true; t.queued && !t.store.failing { // no more will come to share its pages
+	if t.closed = true; t.queued && t.store.failing == nil { // no more will come to share its pages
 		t.store.pausing = false
 		t.store.startWrite()
 	}

@@ -9,6 +9,8 @@ import (
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/party/results/index"
+	"keelway.example/oncesig/internal/party/results/page"
 )
 
 const (
@@ -28,12 +30,13 @@ type upkeep struct {
 	syncDue    bool
 	dirty      []*part
 	doomed     []partFile
-	afterSweep []func()
+	undeleted  []string // to be tried again at the next tick
+	afterSweep []func(error)
 	cache      cache
 
 	noted   *note
 	noteDue bool
-	strays  []string // those that it has replaced
+	strays  []string // those that it has replaced, and other files that no part owns
 
 	indexerBusy bool
 	indexAfter  time.Duration // a failed write holds up what no read waits for
@@ -54,7 +57,7 @@ func (s *Store) wake() {
 
 func (s *Store) tick() {
 	for _, p := range s.live {
-		if s.age()-p.begun >= partLife && p.jobs == 0 {
+		if (s.age()-p.begun >= partLife || p.failed) && p.jobs == 0 {
 			s.finish(p)
 		}
 	}
@@ -63,6 +66,7 @@ func (s *Store) tick() {
 		s.host.Log().Warn("results were not stored because the disk is behind or full", "count", s.dropped)
 	}
 	s.ticking, s.syncDue, s.dropped = false, true, 0
+	s.strays, s.undeleted = append(s.strays, s.undeleted...), nil
 	s.filling.Note(s.age())
 	s.evict()
 	s.noteAge()
@@ -80,61 +84,6 @@ func (s *Store) finish(p *part) {
 		s.wantIndex(p)
 		s.startIndex()
 	}
-}
-
-func (s *Store) startSweep() {
-	if s.sweeping {
-		return
-	}
-	var syncs []string
-	removals, after := s.strays, s.afterSweep
-	s.doomed = slices.DeleteFunc(s.doomed, func(f partFile) bool {
-		if f.jobs == 0 {
-			removals = append(removals, f.path(f.kind))
-		}
-		return f.jobs == 0
-	})
-	if s.noteDue && s.noted != nil {
-		syncs = append(syncs, s.noted.path())
-	}
-	if s.syncDue || len(after) > 0 {
-		for _, p := range s.dirty {
-			for k := range logKind {
-				if p.size[k] > 0 {
-					syncs = append(syncs, p.path(k))
-				}
-			}
-			p.dirty = false
-		}
-		s.dirty, s.afterSweep, s.syncDue = nil, nil, false
-	}
-	cooled := s.takeCold()
-	if s.strays, s.noteDue = nil, false; len(syncs)+len(removals)+len(after)+len(cooled) == 0 {
-		return
-	}
-	s.sweeping = true
-	log := s.host.Log()
-	s.host.Work(host.IO, func() {
-		var err error
-		for _, name := range removals {
-			err = errors.Join(err, s.disk.Remove(name))
-		}
-		for _, name := range syncs {
-			err = errors.Join(err, s.disk.Append(name, nil, true))
-		}
-		for _, c := range cooled {
-			s.disk.Uncache(c.name, c.before)
-		}
-		if err != nil {
-			log.Warn("cannot sync or delete stored results", "error", err)
-		}
-	}, func() {
-		s.sweeping = false
-		s.startSweep()
-		for _, done := range after {
-			done()
-		}
-	})
 }
 
 func (s *Store) wantIndex(p *part) {
@@ -171,7 +120,7 @@ func (s *Store) startIndex() {
 	s.indexerBusy = true
 	p.jobs++
 	entries, size, evicted, log := p.entries, p.good, p.evicted(), s.host.Log()
-	var index image
+	var built index.Image
 	var err error
 	var partial bool
 	s.host.Work(host.IO, func() {
@@ -186,14 +135,14 @@ func (s *Store) startIndex() {
 		}
 		// What could be read is served even if the scan was cut short.
 		partial = err != nil
-		if index = buildIndex(s.box, p.partID, entries); err == nil {
-			err = s.disk.Replace(p.path(indexKind), index)
+		if built = index.Build(s.box, p.path(indexKind), entries); err == nil {
+			err = s.disk.Replace(p.path(indexKind), built)
 		}
-	}, func() { s.endIndex(p, index, partial, err) })
+	}, func() { s.endIndex(p, built, partial, err) })
 }
 
 // scan runs in the indexer's job.
-func (s *Store) scan(id partID, size int64) (entries []entry, skipped int64, err error) {
+func (s *Store) scan(id partID, size int64) (entries []index.Entry, skipped int64, err error) {
 	// A run that was killed may have left its last write unsynced. If this fails, so do the writers.
 	defer func() {
 		if len(entries) > 0 {
@@ -201,15 +150,15 @@ func (s *Store) scan(id partID, size int64) (entries []entry, skipped int64, err
 		}
 	}()
 	var reader pages.Reader
-	skipped, err = reader.Scan(s.disk, id.file(s.box, logKind), size, 0, func(offset int64, page []byte) error {
+	skipped, err = reader.Scan(s.disk, id.file(s.box, logKind), size, 0, func(offset int64, data []byte) error {
 		if id.v1 {
-			for name := range recordsV1(page) {
-				entries = append(entries, entry{tagOf(name.key()), uint32(offset)})
+			for name := range page.RecordsV1(data) {
+				entries = append(entries, index.Entry{Tag: index.Tag(name.Key()), Offset: uint32(offset)})
 			}
 			return nil
 		}
-		for _, key := range rows(page) {
-			entries = append(entries, entry{tagOf(key), uint32(offset)})
+		for _, key := range page.Keys(data) {
+			entries = append(entries, index.Entry{Tag: index.Tag(key), Offset: uint32(offset)})
 		}
 		return nil
 	})
@@ -219,25 +168,26 @@ func (s *Store) scan(id partID, size int64) (entries []entry, skipped int64, err
 	return entries, skipped, err
 }
 
-func (s *Store) endIndex(p *part, index image, partial bool, err error) {
+func (s *Store) endIndex(p *part, built index.Image, partial bool, err error) {
 	p.jobs--
 	s.indexerBusy, p.indexing = false, false
 	switch {
 	case p.evicted():
 	case err != nil:
 		s.host.Log().Warn("cannot index stored results; will try again", "error", err)
+		s.troubled("index", err)
 		s.indexAfter = s.host.Now() + indexPause
 		// It goes last, so that one bad file holds up no other.
 		p.indexing, s.unindexed = true, slices.Insert(s.unindexed, 0, p)
 	default:
 		p.marks, p.entries = nil, nil
-		s.resize(p, indexKind, int64(len(index)))
-		s.cache.wrote(p, int64(len(index)))
+		s.resize(p, indexKind, int64(len(built)))
+		s.cache.wrote(p, int64(len(built)))
 	}
 	waiting := p.waiting
 	p.waiting = nil
 	for _, pr := range waiting {
-		pr.index, pr.indexSize, pr.size, pr.last, pr.partial = index, int64(len(index)), p.good, true, partial
+		pr.index, pr.indexSize, pr.size, pr.last, pr.partial = built, int64(len(built)), p.good, true, partial
 	}
 	s.read(waiting)
 	s.evict()

@@ -1,10 +1,15 @@
 package results
 
 import (
+	"cmp"
+	"errors"
+	"io/fs"
 	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/results/index"
+	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/results/recent"
 )
 
@@ -19,13 +24,15 @@ const (
 	// Each stamp's log has a sync of its own, and up to this many wait for the disk together.
 	maxWriters = 8
 
-	// What may wait for a disk that hangs: half a minute of 30,000 records a
-	// second, and 20 s of their messages. Large messages are given up sooner.
-	maxBacklogRecords = 1 << 20
-	maxBacklogBytes   = 160 << 20
-	maxLargeBacklog   = 32 << 20
-	writeChunk        = 256 << 10
-	maxWaiters        = 1 << 13
+	// MaxBacklog is the most memory for what waits for a disk that hangs: half a minute of
+	// 30,000 records a second, and 20 s of their messages. Large messages are given up sooner.
+	MaxBacklog = 1<<20*recordMemory + maxBacklogBytes
+	// A record that waits keeps its request, and its batch the shares and receipts.
+	recordMemory, batchMemory = 512, 2 << 10
+	maxBacklogBytes           = 160 << 20
+	maxLargeBacklog           = 32 << 20
+	writeChunk                = 256 << 10
+	maxWaiters                = 1 << 13
 
 	// A part is finished when its files come to this size, which bounds the time to
 	// rebuild its index. One more backlog's worth cannot take it near maxLogBytes.
@@ -35,13 +42,13 @@ const (
 
 // writer is the state of the jobs that append to logs. They start together, and no two have the same stamp.
 type writer struct {
-	queue   []*Table // those with records that no job has taken
-	backlog struct{ records, bytes int64 }
-	writing bool
-	pausing bool
-	failing bool
-	dropped int
-	flushes []func()
+	queue     []*Table // those with records that no job has taken
+	backlog   struct{ records, bytes, memory, limit int64 }
+	writing   bool
+	pausing   bool
+	dropped   int
+	lightened int // messages that were given up
+	flushes   []func(error)
 	// Those who wait for the next writes to be synced, and for the ones under way.
 	waiters, served []func()
 
@@ -59,12 +66,24 @@ type write struct {
 	size    [kinds]int64
 	skip    [kinds]bool
 	marks   []mark
-	entries []entry
+	entries []index.Entry
 	err     error
 }
 
+// LimitBacklog says how much memory may be held by records that wait for the disk.
+func (s *Store) LimitBacklog(bytes int64) { s.backlog.limit = min(bytes, MaxBacklog) }
+
+// behind reports whether the backlog has room only for work that is under way.
+func (s *Store) behind() bool { return s.backlog.memory > s.backlog.limit-s.backlog.limit/8 }
+
+// MessagesDropped counts the messages that the backlog had no room for, since it was last called.
+func (s *Store) MessagesDropped() (n int) {
+	n, s.lightened = s.lightened, 0
+	return n
+}
+
 func (s *Store) enqueue(t *Table, b batch) bool {
-	if s.backlog.records > maxBacklogRecords || s.spares(b) {
+	if s.backlog.memory > MaxBacklog || s.spares(b) {
 		s.dropped += b.size
 		return false
 	}
@@ -73,6 +92,7 @@ func (s *Store) enqueue(t *Table, b batch) bool {
 	}
 	s.backlog.records += int64(b.size)
 	s.backlog.bytes += b.bytes
+	s.backlog.memory += b.memory()
 	t.unwritten = append(t.unwritten, b)
 	s.list(t)
 	s.startWrite()
@@ -86,7 +106,10 @@ func (s *Store) lighten(b batch) batch {
 		r := &recs[i].Result
 		if !b.rows.Record(i, &recs[i]) {
 			recs[i] = Record{}
-		} else if waiting := s.backlog.bytes + bytes; waiting > maxBacklogBytes || waiting > maxLargeBacklog && len(r.Message) > largeMessage {
+		} else if waiting := s.backlog.bytes + bytes; waiting > maxBacklogBytes || waiting > maxLargeBacklog && len(r.Message) > page.LargeMessage {
+			if r.HasMessage {
+				s.lightened++
+			}
 			r.HasMessage, r.Message = false, nil
 		}
 		r.Message = slices.Clone(r.Message) // or it would keep the rest of its batch in memory
@@ -102,9 +125,13 @@ func (s *Store) list(t *Table) {
 	}
 }
 
-// Flush calls done, in a later step, once the records put so far are durable
-// or have failed to be.
-func (s *Store) Flush(done func()) {
+// Flush calls done, in a later step, once the records put so far are durable,
+// or with the reason why they may not be.
+func (s *Store) Flush(done func(error)) {
+	if err := s.unlisted; err != nil {
+		s.host.After(0, func() { done(err) })
+		return
+	}
 	s.flushes = append(s.flushes, done)
 	s.startWrite()
 }
@@ -113,7 +140,7 @@ func (s *Store) Flush(done func()) {
 // cut (rule 30). It never does if a write fails first, or the disk is far behind.
 func (s *Store) Synced(done func()) {
 	switch {
-	case s.failing || len(s.waiters)+len(s.served) >= maxWaiters:
+	case s.failing != nil || len(s.waiters)+len(s.served) >= maxWaiters:
 	case len(s.queue) > 0:
 		s.waiters = append(s.waiters, done)
 		s.startWrite()
@@ -125,7 +152,7 @@ func (s *Store) Synced(done func()) {
 }
 
 func (s *Store) startWrite() {
-	if s.writing || len(s.flushes)+len(s.waiters) == 0 && (s.pausing || len(s.queue) == 0) {
+	if s.writing || s.unlisted != nil || len(s.flushes)+len(s.waiters) == 0 && (s.pausing || len(s.queue) == 0) {
 		return
 	}
 	writes := make([]write, len(s.queue))
@@ -151,7 +178,10 @@ func (s *Store) startWrite() {
 				return
 			}
 			s.endWrite(writes)
-			s.afterSweep = append(s.afterSweep, flushes...)
+			for _, done := range flushes {
+				failure := s.failing
+				s.afterSweep = append(s.afterSweep, func(err error) { done(cmp.Or(failure, err)) })
+			}
 			s.evict()
 			s.startWrite()
 		})
@@ -179,7 +209,7 @@ func (s *Store) livePart(t *Table) *part {
 		// A part whose details were dropped takes no more of them.
 		lossy := p.dropped[detailsKind] || p.dropped[largeKind]
 		if p.size[logKind]+p.size[detailsKind]+p.size[largeKind] >= min(maxPartBytes, s.limit/(2*detailsShare)) ||
-			now-p.begun >= s.grain() || lossy && now-p.begun >= tickInterval {
+			now-p.begun >= s.grain() || p.failed || lossy && now-p.begun >= tickInterval {
 			s.finish(p)
 		}
 	}
@@ -201,37 +231,44 @@ func (s *Store) endWrite(writes []write) {
 		w := &writes[i]
 		w.part.jobs--
 		if w.err != nil {
-			failure = w.err
+			if failure = w.err; errors.Is(failure, fs.ErrNotExist) {
+				s.gone = w.part.path(logKind)
+			}
 			s.failed(w)
 		} else {
 			s.written(w)
 		}
 	}
-	if failure != nil && !s.failing {
-		s.host.Log().Error("results cannot be written; keeping the newest in memory", "error", failure)
-	} else if failure == nil && s.failing {
-		s.host.Log().Info("results are being written again")
+	if s.writing = false; len(writes) > 0 {
+		s.setFailing(failure)
 	}
-	if s.writing, s.failing = false, failure != nil; s.failing {
-		s.served, s.waiters = nil, nil
+	served := s.served
+	if s.served = nil; s.failing != nil {
+		served, s.waiters = nil, nil
 	}
-	for _, done := range s.served {
+	for _, done := range served {
 		done()
 	}
-	s.served = nil
+	switch {
+	case s.failing != nil:
+		s.pause(failurePause)
+	case waited > largeWrite:
+		s.pause(writePause)
+	default:
+		s.pause(host.Next(s.host.Now(), host.Phase) - s.host.Now())
+	}
+}
+
+func (s *Store) pause(d time.Duration) {
 	if s.pausing {
 		return
 	}
-	pause := host.Next(s.host.Now(), host.Phase) - s.host.Now()
-	if s.failing {
-		pause = failurePause
-	} else if waited > largeWrite {
-		pause = writePause
-	}
 	s.pausing = true
-	s.host.After(pause, func() {
+	s.host.After(d, func() {
 		s.pausing = false
-		s.startWrite()
+		if s.startWrite(); s.failing != nil && !s.writing {
+			s.probe()
+		}
 	})
 }
 
@@ -239,7 +276,7 @@ func (s *Store) written(w *write) {
 	t, p := w.table, w.part
 	s.forget(t, len(w.batches))
 	t.recent.Add(&s.ring, w.recent)
-	s.filling.Signatures += w.size[logKind] - p.good + int64(len(w.entries)-len(p.entries))*int64(bucketBytes)/bucketLoad
+	s.filling.Signatures += w.size[logKind] - p.good + int64(float64(len(w.entries)-len(p.entries))*index.EntrySpace)
 	if !p.dropped[detailsKind] {
 		s.filling.Details += w.size[detailsKind] - p.size[detailsKind]
 	}
@@ -268,6 +305,7 @@ func (s *Store) forget(t *Table, n int) {
 	for _, b := range t.unwritten[:n] {
 		s.backlog.records -= int64(b.size)
 		s.backlog.bytes -= b.bytes
+		s.backlog.memory -= b.memory()
 	}
 	t.unwritten = slices.Delete(t.unwritten, 0, n)
 }

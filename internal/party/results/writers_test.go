@@ -52,7 +52,7 @@ func (l *live) await(step func(done func())) {
 	wg.Wait()
 }
 
-func (l *live) flush() { l.await(l.store.Flush) }
+func (l *live) flush() { l.await(func(done func()) { l.store.Flush(func(error) { done() }) }) }
 
 func TestWritersThatRunTogetherLoseNothing(t *testing.T) {
 	const each = 1500

@@ -1,4 +1,4 @@
-package results
+package page
 
 import (
 	"bytes"
@@ -12,8 +12,8 @@ import (
 // name | length (4) | result.
 const headerV1 = len(Name{}) + 4
 
-// recordsV1 yields the name and encoded result of each record in a page.
-func recordsV1(page []byte) func(yield func(Name, []byte) bool) {
+// RecordsV1 yields the name and encoded result of each record in a page.
+func RecordsV1(page []byte) func(yield func(Name, []byte) bool) {
 	return func(yield func(Name, []byte) bool) {
 		for len(page) >= headerV1 {
 			body := page[headerV1:]
@@ -26,9 +26,9 @@ func recordsV1(page []byte) func(yield func(Name, []byte) bool) {
 	}
 }
 
-// findV1 returns a copy of the named record, or nil.
-func findV1(page []byte, name Name) *Record {
-	for found, encoded := range recordsV1(page) {
+// FindV1 returns a copy of the named record, or nil.
+func FindV1(page []byte, name Name) *Record {
+	for found, encoded := range RecordsV1(page) {
 		if found != name {
 			continue
 		}

@@ -1,4 +1,5 @@
-package results
+// Package index finds the page of a log of results that holds a name.
+package index
 
 import (
 	"bytes"
@@ -21,50 +22,55 @@ const (
 
 // indexFile seals buckets under their number, so that a truncated index is
 // known as such and not taken for a smaller one.
-func indexFile(box *seal.Box, id partID, buckets int) pages.File {
-	return pages.File{Box: box, Kind: "results index v1/" + strconv.Itoa(buckets), Name: id.path(indexKind)}
+func indexFile(box *seal.Box, file string, buckets int) pages.File {
+	return pages.File{Box: box, Kind: "results index v1/" + strconv.Itoa(buckets), Name: file}
 }
 
-// entry says that the page at offset has a name with this tag.
-type entry struct{ tag, offset uint32 }
+// EntrySpace is about what each entry adds to an index.
+const EntrySpace = float64(bucketBytes) / bucketLoad
 
-func tagOf(key uint64) uint32 { return max(uint32(key>>32), 1) }
+// Entry says that the page at offset has a name with this tag.
+type Entry struct{ Tag, Offset uint32 }
+
+// Tag is what an index keeps of a name's key.
+func Tag(key uint64) uint32 { return max(uint32(key>>32), 1) }
 
 func bucketOf(tag uint32, buckets int) int { return int(uint64(tag) * uint64(buckets) >> 32) }
 
-func buildIndex(box *seal.Box, id partID, entries []entry) []byte {
+// Build returns the content of an index, for a file of the given name.
+func Build(box *seal.Box, file string, entries []Entry) Image {
 	const size = bucketEntries * entryBytes
 	buckets := len(entries)/bucketLoad + 1
 	table, filled := make([]byte, buckets*size), make([]int, buckets)
 	for _, e := range entries {
-		b := bucketOf(e.tag, buckets)
+		b := bucketOf(e.Tag, buckets)
 		for filled[b] == size {
 			b = (b + 1) % buckets
 		}
-		binary.BigEndian.PutUint64(table[b*size+filled[b]:], uint64(e.tag)<<32|uint64(e.offset))
+		binary.BigEndian.PutUint64(table[b*size+filled[b]:], uint64(e.Tag)<<32|uint64(e.Offset))
 		filled[b] += entryBytes
 	}
-	file, index := indexFile(box, id, buckets), make([]byte, 0, buckets*bucketBytes)
+	sealed, index := indexFile(box, file, buckets), make([]byte, 0, buckets*bucketBytes)
 	for b := range buckets {
-		index = file.Append(index, int64(len(index)), table[b*size:][:size])
+		index = sealed.Append(index, int64(len(index)), table[b*size:][:size])
 	}
 	return index
 }
 
-// searchIndex returns the offsets of the pages that may hold name. It keeps the buckets
+// Search returns the offsets of the pages that may hold a name's key. It keeps the buckets
 // that it reads in seen, for other names.
-func searchIndex(r *pages.Reader, src pages.Source, box *seal.Box, id partID, size int64, name Name, seen map[int][]byte) ([]uint32, error) {
+func Search(r *pages.Reader, src pages.Source, box *seal.Box, file string, size int64, key uint64, seen map[int][]byte) ([]uint32, error) {
 	buckets := int(size / int64(bucketBytes))
 	if buckets == 0 {
 		return nil, pages.ErrDamaged
 	}
 	var offsets []uint32
-	tag := tagOf(name.key())
+	tag := Tag(key)
 	for i := range buckets {
 		at := (bucketOf(tag, buckets) + i) % buckets
 		bucket := seen[at]
 		if bucket == nil {
-			page, err := r.Read(src, indexFile(box, id, buckets), size, int64(at*bucketBytes), bucketBytes)
+			page, err := r.Read(src, indexFile(box, file, buckets), size, int64(at*bucketBytes), bucketBytes)
 			if err != nil {
 				return nil, err
 			}
@@ -83,11 +89,11 @@ func searchIndex(r *pages.Reader, src pages.Source, box *seal.Box, id partID, si
 	return offsets, nil
 }
 
-// image is a file's content in memory.
-type image []byte
+// Image is a file's content in memory.
+type Image []byte
 
 // ReadAt implements pages.Source.
-func (m image) ReadAt(_ string, b []byte, offset int64) error {
+func (m Image) ReadAt(_ string, b []byte, offset int64) error {
 	_, err := bytes.NewReader(m).ReadAt(b, offset)
 	return err
 }
