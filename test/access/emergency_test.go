@@ -216,3 +216,19 @@ func TestAPolicyReachesACellWhoseHostsKeepItBack(t *testing.T) {
 	c.Must(c.operators.Policies[0].Save(c.PolicyPath(1)))
 	c.awaitLatestPolicy(c.Parties[7:8])
 }
+
+func TestALostPolicyKeepsWhatItForbade(t *testing.T) {
+	c := start(t, dev.Plan{})
+	worker, risk, key := c.guest("*"), fixture.Seeded(201).Client, c.Keys[0]
+	c.says(true, "signed version")(c.operator(1, "quarantine", "--offline", "00112233aabbccdd"))
+	c.fourOperators("require-approver", "guest", c.card(risk), "*")
+	c.fourOperators("disable-key", key.Label)
+	c.says(true, "withstands: 3")(c.await(4, "--key", key.Label, "--hosts", "3", "--wait", "1m"))
+
+	c.Must(os.Remove(c.PolicyPath(1)))
+	c.says(true, `"guest" use=[] create=[]`)(c.operator(1, "init", "--lost"))
+	c.says(true, "signed version")(c.operator(1, "add-client", "worker", c.card(worker), "--group", "*"))
+	c.says(true, "quarantined  00112233aabbccdd")(c.Run("policy", "show", "--manifest", c.ManifestPath(), "--policy", c.PolicyPath(1)))
+	c.says(true, "withstands: 3")(c.await(4, "--key", key.Label, "--hosts", "3", "--wait", "1m"))
+	c.says(true, "withstands: 3")(c.await(4, "--card", c.card(worker), "--approver", c.card(risk), "--hosts", "3", "--wait", "1m"))
+}

@@ -56,7 +56,7 @@ func agreed(own Client, all []Client, t int, list func(Client) []string) (kept [
 	stands := func(group string) bool {
 		holders := 0
 		for _, c := range all {
-			if newGroups(list(c)).has(group) {
+			if covers(list(c), group) {
 				holders++
 			}
 		}
@@ -78,7 +78,8 @@ func (c *Client) carryApprovers(all []Client, t int) error {
 	for i := range all {
 		groups = append(groups, all[i].named()...)
 	}
-	for _, group := range groups {
+	slices.Sort(groups[1:])
+	for _, group := range slices.Compact(groups) {
 		if !c.Uses(group) || c.suffices(group, all, t) {
 			continue
 		}

@@ -40,9 +40,28 @@ func (r *Rules) Revoke(nameOrID string) error {
 	return nil
 }
 
-// Has reports whether the client may use or make keys of a group.
-func (c *Client) Has(group string) bool {
-	return slices.ContainsFunc(slices.Concat(c.Use, c.Create), func(g string) bool { return g == group || g == AnyGroup })
+// Add lists a client. If the policy holds nothing but approvers for its key, as after [Rules.Guards], they stay.
+func (r *Rules) Add(c Client) {
+	for i, kept := range r.Clients {
+		if kept.Key == c.Key && len(kept.Use)+len(kept.Create) == 0 && len(kept.Approvers) > 0 {
+			c.Approvers = kept.Approvers
+			r.Clients[i] = c
+			return
+		}
+	}
+	r.Clients = append(r.Clients, c)
+}
+
+// Guards returns all that the rules forbid, and nothing that they allow.
+// That much is safe to take from a copy that may be an old one.
+func (r Rules) Guards() Rules {
+	guards := Rules{Disabled: r.Disabled, Quarantined: r.Quarantined}
+	for _, c := range r.Clients {
+		if len(c.Approvers) > 0 {
+			guards.Clients = append(guards.Clients, Client{Name: c.Name, Key: c.Key, Approvers: c.Approvers})
+		}
+	}
+	return guards
 }
 
 // Allow lets the client use the groups' keys and, with create, make keys there.
@@ -82,9 +101,12 @@ func (c *Client) Deny(groups []string, createOnly bool) error {
 // Guard makes the client need an approver for the groups' keys, in place of any that it needed.
 func (c *Client) Guard(groups []string, approver secret.ClientKey) {
 	for _, group := range groups {
-		group = strings.TrimSpace(group)
-		c.Approvers = slices.DeleteFunc(c.Approvers, func(a Approver) bool { return a.Group == group })
-		c.Approvers = append(c.Approvers, Approver{group, approver})
+		entry := Approver{strings.TrimSpace(group), approver}
+		if i, found := slices.BinarySearchFunc(c.Approvers, entry, byGroup); found {
+			c.Approvers[i] = entry
+		} else {
+			c.Approvers = slices.Insert(c.Approvers, i, entry)
+		}
 	}
 }
 

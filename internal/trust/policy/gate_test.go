@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -71,6 +72,49 @@ func TestAPartyRefusesWhatFourPoliciesForbid(t *testing.T) {
 		}
 		if uses(last, client, other, "cards") != c.othersSigned {
 			t.Errorf("%s: another key is judged wrongly", name)
+		}
+	}
+}
+
+func TestAPartyShowsAndMakesNoKeysWhereFourPoliciesForbidIt(t *testing.T) {
+	blind := func(r *policy.Rules) { r.Clients[0].Use, r.Clients[0].Create = []string{"cards"}, []string{"cards"} }
+	usesOnly := func(r *policy.Rules) { r.Clients[0].Create = nil }
+	for name, c := range map[string]struct {
+		edits       []edit
+		sees, makes bool
+	}{
+		"three deny":        {[]edit{blind, blind, blind}, true, true},
+		"four deny":         {[]edit{blind, blind, blind, blind}, false, false},
+		"four revoke":       {[]edit{revoke, revoke, revoke, revoke}, false, false},
+		"one lets it make":  {[]edit{blind, revoke, blind, narrow}, true, true},
+		"four stop making":  {[]edit{blind, revoke, usesOnly, usesOnly}, true, false},
+		"three stop making": {[]edit{usesOnly, usesOnly, usesOnly}, true, true},
+	} {
+		cluster := amended(t, c.edits...)
+		gate, client := gateAmong(cluster, 7), cluster.Client.ID()
+		if sees, makes := gate.MaySee(client, "retail"), gate.MayCreate(client, "retail"); sees != c.sees || makes != c.makes {
+			t.Errorf("%s: party 7 lets the client see keys: %t, and make them: %t", name, sees, makes)
+		}
+	}
+}
+
+func TestTakingUpAPeersPolicyCostsTheSameWhateverItHolds(t *testing.T) {
+	groups := make([]string, 5000)
+	for i := range groups {
+		groups[i] = fmt.Sprint("customer-", i)
+	}
+	long := amended(t, func(r *policy.Rules) { r.Clients[0].Guard(groups, stranger.Client.Public()) })
+	work := func(c *fixture.Cluster) float64 {
+		gate := c.Gate(7)
+		return testing.AllocsPerRun(1, func() { gate.Among(c.Manifest, c.Policies) })
+	}
+	if much, little := work(long), work(amended(t)); much > 2*little {
+		t.Errorf("%v allocations for a long policy, and %v for a short one", much, little)
+	}
+	gate := gateAmong(long, 1)
+	for _, group := range groups {
+		if uses(gate, long.Client.ID(), other, group) || !uses(gate, long.Client.ID(), other, group+"x") {
+			t.Fatalf("the approver of %s is not found, or is taken for another group's", group)
 		}
 	}
 }
@@ -180,11 +224,6 @@ func BenchmarkMaySign(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				gate.MaySign(client, other, other, "retail", ident.Digest{}, tag)
-			}
-		})
-		b.Run(name+" compile", func(b *testing.B) {
-			for b.Loop() {
-				gate.Among(c.Manifest, c.Policies)
 			}
 		})
 	}

@@ -42,7 +42,7 @@ type Client struct {
 	Key    secret.ClientKey
 	Use    []string // groups whose keys it may sign with
 	Create []string // groups in which it may make keys
-	// Approvers has at most one entry for a group. An entry for [AnyGroup] holds for groups that have none.
+	// Approvers has at most one entry for a group, in order. An entry for [AnyGroup] holds for groups that have none.
 	Approvers []Approver
 }
 
@@ -53,21 +53,38 @@ type Approver struct {
 	Key   secret.ClientKey
 }
 
+func byGroup(a, b Approver) int { return strings.Compare(a.Group, b.Group) }
+
 // ApproverFor returns the approver that the client needs for a group's keys, if it needs one.
+// Like the methods below, it takes a nil client for one that is not listed.
 func (c *Client) ApproverFor(group string) (key secret.ClientKey, needed bool) {
-	for _, a := range c.Approvers {
-		if a.Group == group {
-			return a.Key, true
-		}
-		if a.Group == AnyGroup {
-			key, needed = a.Key, true
+	if c == nil || len(c.Approvers) == 0 {
+		return key, false
+	}
+	for _, name := range []string{group, AnyGroup} {
+		if i, found := slices.BinarySearchFunc(c.Approvers, Approver{Group: name}, byGroup); found {
+			return c.Approvers[i].Key, true
 		}
 	}
-	return key, needed
+	return key, false
 }
 
-// Uses reports whether the client may use a group's keys. A nil client uses none.
-func (c *Client) Uses(group string) bool { return c != nil && newGroups(c.Use).has(group) }
+// Uses reports whether the client may use a group's keys.
+func (c *Client) Uses(group string) bool { return c != nil && covers(c.Use, group) }
+
+func (c *Client) creates(group string) bool { return c != nil && covers(c.Create, group) }
+
+// Has reports whether the client may use or make keys of a group.
+func (c *Client) Has(group string) bool { return c.Uses(group) || c.creates(group) }
+
+// covers reports whether a sorted list has the group, or [AnyGroup].
+func covers(sorted []string, group string) bool {
+	_, found := slices.BinarySearch(sorted, group)
+	if !found {
+		_, found = slices.BinarySearch(sorted, AnyGroup)
+	}
+	return found
+}
 
 // named lists the groups that the client's entry treats apart from the rest.
 func (c *Client) named() []string {
@@ -114,7 +131,7 @@ func (r Rules) canonical() Rules {
 	for i := range r.Clients {
 		c := &r.Clients[i]
 		c.Use, c.Create = sortedSet(c.Use, strings.Compare), sortedSet(c.Create, strings.Compare)
-		c.Approvers = sortedSet(c.Approvers, func(a, b Approver) int { return strings.Compare(a.Group, b.Group) })
+		c.Approvers = sortedSet(c.Approvers, byGroup)
 	}
 	r.Disabled = sortedSet(r.Disabled, func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) })
 	r.Quarantined = sortedSet(r.Quarantined, func(a, b Run) int { return bytes.Compare(a[:], b[:]) })

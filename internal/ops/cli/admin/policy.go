@@ -13,8 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/ops/cli/command"
+	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -104,18 +106,56 @@ func positional(count int) cobra.PositionalArgs {
 func newPolicyInitCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "init", Short: "Sign a first policy, which allows nothing", Args: cobra.NoArgs}
 	version := cmd.Flags().Uint64("version", 1, "the version to start at")
-	lost := cmd.Flags().Bool("lost", false, "replace a lost policy: take the version from the clock, so that it is above every earlier one")
+	lost := cmd.Flags().Bool("lost", false, "replace a lost policy: keep what the parties' copy forbids, and take a version above every earlier one")
+	link := addOperatorLink(cmd)
+	cmd.Flag("offline").Usage = "with --lost: do not ask the parties, and so drop the disabled keys, approvers and quarantines"
 	cmd.MarkFlagsMutuallyExclusive("version", "lost")
-	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, _ []string) error {
-		if *lost { // never from the cluster, where a liar could name the highest that there is (rule 27)
+	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, _ []string) (err error) {
+		defer link.close()
+		var rules policy.Rules
+		if *lost { // the version never comes from the cluster, where a liar could name the highest that there is (rule 27)
 			*version = uint64(time.Now().UnixMilli())
+			if rules, err = lostGuards(link, m, admin.Party); err != nil {
+				return err
+			}
 		}
-		first, err := policy.Sign(m, admin, *version, policy.Rules{})
+		first, err := policy.Sign(m, admin, *version, rules)
 		if err != nil {
 			return err
 		}
-		return announcePolicy(cmd, path, first, first.Create(path))
+		if err := announcePolicy(cmd, path, first, first.Create(path)); err != nil || !*lost {
+			return err
+		}
+		if link.offline {
+			fmt.Fprintln(cmd.ErrOrStderr(), "note: before you install it, disable the keys, name the approvers and quarantine the runs that the lost policy did")
+		} else {
+			printPolicy(cmd.OutOrStdout(), first)
+		}
+		return nil
 	})
+}
+
+// lostGuards asks the parties what an operator's last policy forbade. An empty policy
+// would switch its disabled keys back on, and let its clients sign with no approver.
+func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party) (policy.Rules, error) {
+	if link.offline {
+		return policy.Rules{}, nil
+	}
+	c, err := link.open()
+	var state *oncall.State
+	if err == nil {
+		state, err = oncall.Latest(link.cmd.Context(), c, oncall.Question{Epoch: m, Policies: true})
+	}
+	if err != nil {
+		return policy.Rules{}, fmt.Errorf("the parties must show the lost policy, so that its disabled keys, approvers and quarantines are kept: %w\n"+
+			"If the cluster is out of reach, add --offline, and set those again yourself", err)
+	}
+	for _, last := range state.Policies {
+		if last.Party() == own {
+			return last.Rules().Guards(), last.Unreadable()
+		}
+	}
+	return policy.Rules{}, nil
 }
 
 func newPolicyShowCmd() *cobra.Command {
@@ -178,7 +218,7 @@ func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
 	}
 	client := policy.Client{Name: strings.TrimSpace(name), Key: key}
 	client.Allow(pb.Labels(f.groups), f.create)
-	rules.Clients = append(rules.Clients, client)
+	rules.Add(client)
 	return nil
 }
 
