@@ -47,8 +47,8 @@ func TestAKeyCertifiedAfterTheEstateIsNeverConfirmed(t *testing.T) {
 		if o := call(n, desk.Vouch, service.VouchKeys{Keys: []service.KeyInfo{late}}); o.refusal == nil {
 			t.Error("it was vouched for")
 		}
-		if listed := n.listAll(service.ListKeys{}); !slices.Equal(listed, keys) || !slices.Equal(n.create("b"), keys) {
-			t.Errorf("the old epoch lists %v, and left %v", listed, keys)
+		if o := call(n, desk.List, service.ListKeys{}); o.code() != service.Retry || !slices.Equal(n.create("b"), keys) {
+			t.Errorf("the old epoch lists %v, and left %v", o.value, keys)
 		}
 	}
 }

@@ -35,6 +35,9 @@ type Config struct {
 	Alarm func(kind status.AlarmKind, detail string)
 	// BeforeDealing, if not nil, is called before the first share goes to a successor. An error stops that.
 	BeforeDealing func(successor *manifest.Manifest, done func(error))
+	// Shown and TwinKnows are as in [succession.Config].
+	Shown     func(successor *manifest.Manifest)
+	TwinKnows func(ident.Cell) bool
 }
 
 // Holder is a party's keys, and its side of making them.
@@ -64,9 +67,13 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	k.succession = succession.Open(h, d, succession.Config{
 		Self: cfg.Self, Manifest: cfg.Manifest, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Serving: func() bool { return cfg.Gate() != nil }, Closing: func() { k.maker.AbandonAll() },
+		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows,
 		Stalled: func(detail string) { k.alarm(status.HandoverStalled, detail) },
 	})
-	k.copier = catchup.New(h, catchup.Config{Self: cfg.Self, Manifest: cfg.Manifest, Store: k.store, Busy: busy, Awaiting: k.Awaiting})
+	k.copier = catchup.New(h, catchup.Config{
+		Self: cfg.Self, Manifest: cfg.Manifest, Store: k.store, Busy: busy, Awaiting: k.Awaiting,
+		Succeeded: k.Succeeded, Late: k.succession.Late,
+	})
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{
 		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.succession.Closed, Voucher: k.voucherFor,
@@ -96,6 +103,15 @@ func (k *Holder) SetManifest(m *manifest.Manifest) {
 	k.succession.SetManifest(m)
 	k.copier.SetManifest(m)
 }
+
+// SetSuccessor takes the manifest of an epoch that follows this one, which ends the making of keys. It is a step.
+func (k *Holder) SetSuccessor(m *manifest.Manifest) { k.succession.SetSuccessor(m) }
+
+// Succeeded reports whether the party has been shown a successor. It is a step.
+func (k *Holder) Succeeded() bool { return k.succession.Succeeded() }
+
+// Unended reports whether the party is a successor's, and has no sign that the handover has ended. It is a step.
+func (k *Holder) Unended() bool { return k.succession.Unended() }
 
 // Find returns the party's share of a key, or nil. It is safe in jobs.
 func (k *Holder) Find(key ident.Key) *Share { return k.store.Find(key) }

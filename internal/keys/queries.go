@@ -132,7 +132,7 @@ func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share, sure
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	case !gate.MaySee(client, k.Group(s)):
 		return wire.KeyAnswer{Verdict: wire.KeyDenied}
-	case k.store.RunOf(s).Standing() != store.Confirmed || k.succession.Withheld()(s):
+	case k.store.RunOf(s).Standing() != store.Confirmed || k.succession.Late(k.store.RunOf(s)):
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	}
 	return markDisabled(gate, wire.KeyAnswer{Keys: []wire.KeyEntry{k.store.Entry(s)}})
@@ -207,11 +207,11 @@ func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys
 
 func (k *Holder) page(gate *policy.Gate, client ident.Client, r service.ListKeys, after wire.KeyEntry, answer answerer) {
 	k.waiting = append(k.waiting, func() {
-		count, withheld := k.store.Size(), k.succession.Withheld()
+		count := k.store.Size()
 		var a wire.KeyAnswer
 		k.host.Work(host.Refill, func() {
 			k.order = k.store.ExtendOrder(k.order, count)
-			a = markDisabled(gate, k.store.Page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) && !withheld(s) }))
+			a = markDisabled(gate, k.store.Page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) }))
 		}, func() {
 			answer(a)
 			if k.waiting = slices.Delete(k.waiting, 0, 1); len(k.waiting) > 0 {

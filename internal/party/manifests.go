@@ -1,9 +1,14 @@
 package party
 
 import (
+	"io/fs"
+	"slices"
+
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 const manifestsFile, manifestsKind = "policies/manifests", "manifest copies v1"
@@ -23,21 +28,41 @@ func (list *manifestCopies) fields(c *codec.Codec) {
 	})
 }
 
+// storedManifests reads manifestsFile, less the editions that are known. What is damaged is left out.
+func storedManifests(sealed []byte, box *seal.Box, known func(ident.Edition) bool) (files []*manifest.Manifest) {
+	var copies manifestCopies
+	if text, err := box.Open(nil, manifestsKind, nil, sealed); err == nil {
+		_ = codec.Decode(text, copies.fields) // the party itself sealed it
+	}
+	for _, stored := range copies {
+		if known(stored.edition) {
+			continue
+		}
+		if m, err := manifest.Parse(stored.text); err == nil {
+			files = append(files, m)
+		}
+	}
+	return files
+}
+
+// StoredManifests reads the revisions in a party's data directory. It may have them from
+// its peers, and they include the last that listed its cell.
+func StoredManifests(data fs.FS, self *secret.Party, cell ident.Cell) []*manifest.Manifest {
+	sealed, err := fs.ReadFile(data, manifestsFile)
+	if err != nil {
+		return nil
+	}
+	return storedManifests(sealed, seal.NewBox(self.Sealing(), self.Number, cell), func(ident.Edition) bool { return false })
+}
+
 // loadManifests takes up what earlier incarnations learnt, which the host's file may
 // lack. What is missing or damaged comes back from a peer.
 func (p *Party) loadManifests() {
 	ps := &p.policies
-	var copies manifestCopies
+	p.noteListing(p.cfg.Manifest)
 	if sealed, err := ps.disk.Read(manifestsFile); err == nil {
-		if text, err := ps.box.Open(nil, manifestsKind, nil, sealed); err == nil {
-			_ = codec.Decode(text, copies.fields) // the party itself sealed it
-		}
-	}
-	for _, stored := range copies {
-		if ps.Examined(stored.edition) {
-			continue
-		}
-		if m, err := manifest.Parse(stored.text); err == nil {
+		for _, m := range storedManifests(sealed, ps.box, ps.Examined) {
+			p.noteListing(m)
 			ps.AdoptManifest(m)
 		}
 	}
@@ -48,7 +73,14 @@ func (p *Party) loadManifests() {
 	p.keepManifests()
 }
 
-// SetManifest adopts a signed revision of the manifest, or a later epoch's that retires this one.
+// noteListing keeps the latest revision that has the addresses of the party's cell, so that a removed cell can start.
+func (p *Party) noteListing(m *manifest.Manifest) {
+	if ps := &p.policies; m.Cell(p.self.Cell) != nil && (ps.listing == nil || m.Edition().Compare(ps.listing.Edition()) > 0) {
+		ps.listing = m
+	}
+}
+
+// SetManifest adopts a signed revision of the manifest, or a later epoch's.
 func (p *Party) SetManifest(m *manifest.Manifest) { p.policies.AdoptManifest(m) }
 
 // Manifest is the manifest in force, which may have come from a peer.
@@ -59,6 +91,10 @@ func (p *Party) Revisions() []*manifest.Manifest { return p.policies.History().R
 
 func (p *Party) applyManifests() {
 	m := p.Manifest()
+	p.noteListing(p.policies.History().Latest())
+	if successor := p.policies.History().Successor(); successor != nil {
+		p.keys.SetSuccessor(successor) // first, since the revision may let this cell make keys
+	}
 	p.keys.SetManifest(m)
 	if p.retired() {
 		p.spends.Abandon()
@@ -76,15 +112,23 @@ func (p *Party) keepManifests() {
 	ps := &p.policies
 	p.keep(&ps.manifests, manifestsFile, func() snapshot {
 		history, box := ps.History(), ps.box
+		files := history.Files()
+		if ps.listing != nil && !slices.Contains(files, ps.listing) {
+			files = append(files, ps.listing)
+		}
 		return snapshot{
 			text: func() []byte {
 				var copies manifestCopies
-				for _, m := range history.Files() {
+				for _, m := range files {
 					copies = append(copies, manifestCopy{m.Edition(), m.Bytes()})
 				}
 				return box.Seal(nil, manifestsKind, nil, codec.Append(nil, copies.fields))
 			},
-			synced: func() { ps.synced.Manifests = manifest.Editions(history.Revisions()) },
+			synced: func() {
+				if ps.synced.Manifests = manifest.Editions(history.Revisions()); history.Successor() != nil {
+					ps.NoteSucceeded()
+				}
+			},
 		}
 	})
 }

@@ -86,6 +86,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.keepSpace(d)
 	p.keys = keys.Open(h, d, keys.Config{
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
+		Shown: p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
 	p.watch = watch{journalStart: presence.Unread, known: map[ident.Peer]*incarnation{}}

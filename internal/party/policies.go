@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/peers/relay"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -29,6 +30,7 @@ type policies struct {
 
 	copies    [ident.MaxParties + 1]keeping
 	manifests keeping
+	listing   *manifest.Manifest // the latest revision that lists the party's cell
 	synced    policy.Holding
 	ending    []byte // the certificate of the handover to this epoch
 }
@@ -128,7 +130,9 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 
 // Acknowledge is the party's signed word for the files that outlast its restart.
 func (p *Party) Acknowledge(fresh policy.Challenge) []byte {
-	return p.policies.synced.Acknowledge(p.cfg.Secret, p.self.Cell, fresh)
+	held := p.policies.synced
+	held.Succeeded, held.Awaiting = p.keys.Succeeded(), p.keys.Unended()
+	return held.Acknowledge(p.cfg.Secret, p.self.Cell, fresh)
 }
 
 // comparePolicies takes from a beat which policy the peer obeys.

@@ -36,7 +36,7 @@ type chain struct {
 	epochs   []*epoch // newest first
 	stamping *epoch
 	lookouts []*lookout
-	next     ident.Cell // the first of a successor to them all
+	foreign  []*manifest.Manifest // living epochs that do not list this coordinator
 }
 
 // NewEpochs returns a service that serves once it has adopted a manifest.
@@ -50,10 +50,11 @@ func NewEpochs(cfg Config) *Epochs {
 func (e *Epochs) Adopt(m *manifest.Manifest) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	old, next := e.chain.Load(), &chain{next: m.NextCell()}
+	old, next := e.chain.Load(), new(chain)
 	for _, living := range m.Living() {
 		i := slices.IndexFunc(old.epochs, func(x *epoch) bool { return x.id == living.Cluster().ID })
 		if i < 0 && !e.listedIn(living, m) {
+			next.foreign = append(next.foreign, living)
 			continue
 		}
 		x := &epoch{Router: New(e.cfg), id: living.Cluster().ID, firstCell: living.FirstCell, unready: time.Now(), known: old.stamping == nil}
@@ -62,6 +63,9 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 		}
 		if i < 0 || living.Edition().Compare(x.manifest.Edition()) > 0 {
 			x.Adopt(living)
+		}
+		if living != m {
+			x.show(m)
 		}
 		next.epochs = append(next.epochs, x)
 	}
@@ -81,6 +85,13 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 func (e *Epochs) listedIn(earlier, m *manifest.Manifest) bool {
 	card := earlier.Coordinator(e.cfg.Number)
 	return card != nil && card.Fingerprint() == m.Coordinator(e.cfg.Number).Fingerprint()
+}
+
+// show tells an epoch's parties of a successor, whose removals they then honour.
+func (x *epoch) show(successor *manifest.Manifest) {
+	for _, c := range x.view.Load().all {
+		c.Step(func() { c.machine.Relay().AdoptManifest(successor) })
+	}
 }
 
 // dismiss gives each cell's machine the time to refuse what it still holds.
@@ -112,7 +123,9 @@ func (e *Epochs) tendOnce(now time.Time) {
 		if !x.Ready() {
 			x.unready = now
 		} else if x.known || now.Sub(x.unready) > settling || !c.stamping.Ready() {
-			e.chain.Store(&chain{epochs: c.epochs, stamping: x, lookouts: c.lookouts, next: c.next})
+			moved := *c
+			moved.stamping = x
+			e.chain.Store(&moved)
 			e.cfg.Log.Info("new request IDs now go to the successor", "first_cell", x.firstCell)
 			return
 		}
@@ -136,9 +149,12 @@ func (e *Epochs) Submit(calls []*service.Call) {
 		for run < len(calls) && calls[run].ID.Stamp.Cell == cell {
 			run++
 		}
-		if x := c.of(cell); cell/manifest.CellsPerEpoch == c.next/manifest.CellsPerEpoch && x.view.Load().find(cell) == nil {
+		switch x := c.of(cell); {
+		case slices.ContainsFunc(c.foreign, func(m *manifest.Manifest) bool { return m.Cell(cell) != nil }):
+			refuse(calls[:run], service.Retry, "the request ID is of an earlier epoch that does not list this coordinator; ask another")
+		case x == c.epochs[0] && cell/manifest.CellsPerEpoch > x.firstCell/manifest.CellsPerEpoch && x.view.Load().find(cell) == nil:
 			x.refuseAhead(cell, slices.Clone(calls[:run]))
-		} else {
+		default:
 			x.Submit(calls[:run])
 		}
 		calls = calls[run:]
@@ -155,11 +171,7 @@ func (x *epoch) refuseAhead(number ident.Cell, calls []*service.Call) {
 				refuseUnlisted(number, calls)
 				return
 			}
-			refusal := &service.Refusal{Code: service.Retry, Message: "the request ID seems to be of a successor whose manifest this coordinator lacks"}
-			for _, call := range calls {
-				call.Refusal = refusal
-				call.Caller.Answer(call)
-			}
+			refuse(calls, service.Retry, "the request ID seems to be of a successor whose manifest this coordinator lacks")
 		})
 	})
 }
@@ -222,8 +234,12 @@ type epochKeys struct{ *Epochs }
 
 func (k epochKeys) of(a service.Approval) service.Keys { return k.chain.Load().of(a.Epoch).Keys() }
 
-// Create implements service.Keys.
+// Create implements service.Keys. It gives no key that the epoch of its stamps would lack.
 func (k epochKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
+	if c := k.chain.Load(); c.of(a.Epoch).firstCell > c.stamping.firstCell {
+		return service.Created{}, &service.Refusal{Code: service.Retry, Message: "the successor makes keys once it gets the new request IDs, " +
+			"which it does within seconds of being able to sign; if this lasts, ask its parties' /readyz why they cannot"}
+	}
 	return k.of(a).Create(ctx, r, a)
 }
 

@@ -91,9 +91,12 @@ func (r *Router) Submit(calls []*service.Call) {
 // refuseUnlisted has asked no party, so it cannot say that nothing was signed:
 // this coordinator's manifest may be behind, or the cell gone with its results.
 func refuseUnlisted(number ident.Cell, calls []*service.Call) {
-	refusal := &service.Refusal{Code: service.OutcomeUnknown, Message: fmt.Sprintf(
-		"the request ID belongs to cell %d, which is not in this coordinator's manifest; "+
-			"ask a coordinator that has it, or send the same message under a new ID", number)}
+	refuse(calls, service.OutcomeUnknown, fmt.Sprintf("the request ID belongs to cell %d, which is not in this coordinator's manifest; "+
+		"ask a coordinator that has it, or send the same message under a new ID", number))
+}
+
+func refuse(calls []*service.Call, code service.Code, message string) {
+	refusal := &service.Refusal{Code: code, Message: message}
 	for _, call := range calls {
 		call.Refusal = refusal
 		call.Caller.Answer(call)

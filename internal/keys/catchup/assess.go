@@ -11,9 +11,9 @@ import (
 func (c *Copier) Usable() bool { return c.usable.Load() }
 
 // Certain reports whether a key that the party lacks does not exist, without its asking anyone.
-// That is never so outside the cell that makes keys.
+// That is never so outside the cell that makes keys, or once the epoch has a successor.
 func (c *Copier) Certain() bool {
-	return c.assurance == wire.Certain && c.Makes() && c.store.Unfinished() == 0
+	return c.assurance == wire.Certain && c.Makes() && c.store.Unfinished() == 0 && !c.succeeded()
 }
 
 // InStep reports whether the party has on disk all that every linked party lists, and is linked

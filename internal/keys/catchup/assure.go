@@ -43,6 +43,8 @@ type asking struct {
 // confirmed before the call. It may do so before it returns. A timeout only ever lowers the answer.
 func (c *Copier) Assure(done func(wire.Assurance)) {
 	switch {
+	case c.succeeded():
+		done(wire.Unassured)
 	case c.Makes() && (c.assurance == wire.Unassured || c.store.Unfinished() == 0 && !c.anyUnconfirmed(func(*store.Run) bool { return true })):
 		done(c.assurance)
 	case len(c.waiters) >= maxWaiting || c.awaiting():

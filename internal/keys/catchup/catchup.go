@@ -31,6 +31,9 @@ type Config struct {
 	Store    *store.Store
 	Busy     func() bool // whether runs are under way in this cell
 	Awaiting func() bool // whether the epoch still waits for its predecessor's keys
+	// Succeeded reports whether the epoch has a successor, which may have keys that this one lacks.
+	Succeeded func() bool
+	Late      func(*store.Run) bool // whether only that successor may confirm a run
 }
 
 // Copier is a party's side of catching up. Its methods are steps, unless they say otherwise.
@@ -42,6 +45,9 @@ type Copier struct {
 	store    *store.Store
 	busy     func() bool
 	awaiting func() bool
+
+	succeeded func() bool
+	late      func(*store.Run) bool
 
 	sources     []*source
 	met         map[ident.Peer]acquaintance
@@ -98,6 +104,7 @@ type acquaintance struct {
 func New(h host.Host, cfg Config) *Copier {
 	c := &Copier{
 		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, awaiting: cfg.Awaiting,
+		succeeded: cfg.Succeeded, late: cfg.Late,
 		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{},
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Manifest.Predecessor != nil,
 		asking: asking{absent: map[ident.Key]time.Duration{}},

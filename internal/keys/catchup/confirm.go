@@ -87,6 +87,9 @@ func (c *Copier) confirm() {
 	}
 	whole, current := c.Whole(), c.Current()
 	for _, r := range c.store.Unconfirmed() {
+		if c.late(r) { // its twins would take its word
+			continue
+		}
 		// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
 		unrivalled := current && r.Claimed || whole && r.Revision == c.manifest.Revision && (r.Own || current) || c.unanimous(r)
 		if unrivalled && c.store.Kept(r) &&

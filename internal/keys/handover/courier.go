@@ -37,6 +37,7 @@ type Progress struct {
 type Courier struct {
 	calls
 	text      []byte // of the successor's manifest
+	revision  uint64 // likewise
 	old, next epoch
 	progress  Progress
 	faults    [ident.MaxParties + 1]int // of each old party
@@ -52,7 +53,7 @@ type epoch struct {
 func New(h host.Host, successor *manifest.Manifest) *Courier {
 	old := successor.Source()
 	c := &Courier{
-		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(), finished: map[ident.Digest]bool{},
+		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(), revision: successor.Revision, finished: map[ident.Digest]bool{},
 		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number},
 	}
 	h.After(pause, c.begin)
@@ -179,7 +180,9 @@ func (p *pass) list(from int) {
 		for _, lot := range lots {
 			ids = append(ids, lot.ID)
 		}
-		query := func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.HeldQuery{Ticket: t, Sources: ids} }
+		query := func(t wire.Ticket, _ ident.Peer) wire.Message {
+			return &wire.HeldQuery{Ticket: t, Revision: p.revision, Sources: ids}
+		}
 		p.askAll(p.receivers, query, p.again, func(replies []*wire.HandoverReply) {
 			for i, lot := range lots {
 				p.sort(lot, count(replies, func(r *wire.HandoverReply) bool { return i < len(r.Held) && r.Held[i] }))

@@ -35,7 +35,8 @@ type giver struct {
 	late      []ident.Digest
 	shown     []byte // the text of successor
 	successor *manifest.Manifest
-	recorded  ident.ClusterID // the last successor that BeforeDealing has passed
+	furthest  *manifest.Manifest // of all the successors that it has heard of
+	recorded  ident.ClusterID    // the last successor that BeforeDealing has passed
 }
 
 func (p *Party) openGiver(d host.Disk) {
@@ -50,8 +51,13 @@ func (p *Party) openGiver(d host.Disk) {
 // Succeeded reports whether the party has been shown a successor.
 func (p *Party) Succeeded() bool { return p.closed }
 
-// closeEpoch ends the making of keys.
-func (p *Party) closeEpoch() {
+// SetSuccessor ends the making of keys.
+func (p *Party) SetSuccessor(m *manifest.Manifest) {
+	if p.furthest == nil || !p.furthest.Descends(m) {
+		p.furthest = m
+		p.host.Log().Warn("this epoch has a signed successor, and makes no more keys",
+			"successor", store.Short(ident.Digest(m.Cluster().ID)), "signed_by", m.Givers().String())
+	}
 	if p.closed {
 		return
 	}
@@ -62,11 +68,8 @@ func (p *Party) closeEpoch() {
 	}
 }
 
-// Withheld returns a test for the keys that the party tells no client of. The test is safe in jobs.
-func (p *Party) Withheld() func(*store.Share) bool {
-	late := p.late
-	return func(s *store.Share) bool { return slices.Contains(late, p.Store.RunOf(s).ID) }
-}
+// Late reports whether a run is one that the party tells no client of, and leaves for the successor to confirm.
+func (p *Party) Late(r *store.Run) bool { return slices.Contains(p.late, r.ID) }
 
 // forSuccessor calls then if the text is of a signed successor to this epoch that
 // the party's own operator signed. By that time the party makes no more keys.
@@ -75,7 +78,11 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 		p.readSuccessor(text, reply, then)
 		return
 	}
-	switch {
+	switch outdated := p.successor.Upholds(p.Manifest); {
+	case outdated != nil:
+		reply.Refuse(wire.KeyDenied, outdated)
+	case p.furthest.Cluster() != p.successor.Cluster() && p.furthest.Descends(p.successor) && p.furthest.Source().Cluster() == p.Member.Cluster:
+		reply.Refuse(wire.KeyDenied, errors.New("a further successor has taken that one's place"))
 	case !p.closedOnDisk:
 		var ids []byte
 		for _, id := range p.late {
@@ -98,6 +105,9 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 		reply.Refuse(wire.KeyLater, p.Copier.Unfilled())
 	case !p.Copier.Current():
 		reply.Refuse(wire.KeyLater, errors.New("it is catching up with its peers"))
+	case p.TwinKnows != nil && len(p.Manifest.Cells) > 1 && !p.TwinKnows(p.Manifest.Cells[1].Number):
+		// That cell would make keys if this one were removed.
+		reply.Refuse(wire.KeyLater, fmt.Errorf("its twin in cell %d has not heard of the successor; start it, or remove that cell", p.Manifest.Cells[1].Number))
 	default:
 		then(p.Roster(p.successor))
 	}
@@ -110,19 +120,17 @@ func (p *Party) readSuccessor(text []byte, reply create.Responder, then func(*dk
 		if err == nil {
 			err = m.Follows(p.Manifest)
 		}
-		if err == nil && p.successor != nil && p.successor.Cluster() != m.Cluster() && p.successor.Descends(m) {
-			err = errors.New("a further successor has taken that one's place")
+		if err == nil { // before it costs the epoch its making of keys
+			err = m.Upholds(p.Manifest)
 		}
 		if err != nil {
 			reply.Refuse(wire.KeyDenied, err)
 			return
 		}
-		if p.successor == nil || p.successor.Cluster() != m.Cluster() {
-			p.host.Log().Warn("this epoch has a signed successor, and makes no more keys",
-				"successor", store.Short(ident.Digest(m.Cluster().ID)), "signed_by", m.Givers().String())
-		}
 		p.shown, p.successor = text, m
-		p.closeEpoch()
+		if p.SetSuccessor(m); p.Shown != nil {
+			p.Shown(m)
+		}
 		p.forSuccessor(text, reply, then)
 	})
 }

@@ -55,6 +55,9 @@ func (p *Party) Awaiting() bool {
 	return p.predecessor != nil && !p.ended
 }
 
+// Unended reports whether the party is a successor's, and lacks the certificate of the handover's end.
+func (p *Party) Unended() bool { return p.predecessor != nil && p.closing == nil }
+
 // HeldBack reports whether a label may have a key in an earlier epoch that was not handed over (rule 23).
 func (p *Party) HeldBack(group, label string) bool {
 	return len(p.heldBack) > 0 && !p.Manifest.Retired && (p.heldBack[dkg.EveryLabel] || p.heldBack[dkg.HashLabel(group, label)])
@@ -104,6 +107,11 @@ func (p *Party) held(m *wire.HeldQuery, reply replier) {
 	answer := wire.HandoverReply{Ended: !p.Awaiting() && p.closing.OnDisk()}
 	if err := p.Store.Err(); err != nil {
 		reply.run().Refuse(wire.KeyFailed, err)
+		return
+	}
+	// It would let in a coordinator that only the courier's revision removes.
+	if m.Revision > p.Manifest.Revision {
+		reply.run().Refuse(wire.KeyLater, fmt.Errorf("it has revision %d of the successor's manifest; install revision %d there", p.Manifest.Revision, m.Revision))
 		return
 	}
 	for _, source := range m.Sources {

@@ -32,6 +32,10 @@ type Config struct {
 	Stalled  func(detail string)
 	// BeforeDealing, if not nil, is called before the first share goes to a successor. An error stops that.
 	BeforeDealing func(successor *manifest.Manifest, done func(error))
+	// Shown, if not nil, passes a courier's successor on to the other parties and cells.
+	Shown func(successor *manifest.Manifest)
+	// TwinKnows, if not nil, reports whether the party's twin in a cell has a successor's manifest on disk.
+	TwinKnows func(ident.Cell) bool
 }
 
 // Party takes the steps of a handover. Its methods are steps.

@@ -27,6 +27,14 @@ func HandOver(ctx context.Context, cfg *config.Node, successor *manifest.Manifes
 	if err := successor.Follows(successor.Source()); err != nil {
 		return err
 	}
+	// The parties check this too, but those that the successor names may be gone.
+	installed, err := manifest.Load(cfg.Manifest)
+	if err == nil {
+		err = upholdsAll(successor, installed)
+	}
+	if err != nil {
+		return err
+	}
 	self, err := secret.LoadCoordinator(cfg.Secret)
 	if err != nil {
 		return err

@@ -61,6 +61,10 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
+	cell, err := ownCell(cfg, setup)
+	if err != nil {
+		return err
+	}
 	credentials, err := transport.NewCredentials(setup.Secret)
 	if err != nil {
 		return err
@@ -74,13 +78,13 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	}
 	defer dir.Close()
 	m, self := setup.Manifest, setup.Incarnation.Self()
-	listener, err := listen(cmp.Or(cfg.Listen, m.Cell(self.Cell).Addresses[self.Party-1]))
+	listener, err := listen(cmp.Or(cfg.Listen, cell.Addresses[self.Party-1]))
 	if err != nil {
 		return err
 	}
 
 	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, log), revised: make(chan struct{}, 1)}
-	p.cell, setup.Revised = m.Cell(self.Cell), p.noteRevised
+	p.cell, setup.Revised = cell, p.noteRevised
 	defer p.close()
 	p.Step(func() {
 		p.party = party.New(hook[host.Host](hooks.Host, p.Process), hook[host.Disk](hooks.Disk, dir), setup)
@@ -140,9 +144,6 @@ func loadParty(cfg *config.Party, start func(safety.Config) *safety.Incarnation)
 	}
 	if setup.Manifest, err = ownEpoch(file, setup.Secret); err != nil {
 		return setup, nil, fmt.Errorf("%s: %w", cfg.Secret, err)
-	}
-	if setup.Manifest.Cell(cfg.Cell) == nil {
-		return setup, nil, fmt.Errorf("%s lists no cell %d", cfg.Manifest, cfg.Cell)
 	}
 	if setup.Policy, err = policy.Load(setup.Manifest, setup.Secret.Number, cfg.Policy); err != nil {
 		return setup, nil, err

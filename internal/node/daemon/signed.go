@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/party"
@@ -22,6 +23,20 @@ func ownEpoch(file *manifest.Manifest, self *secret.Party) (*manifest.Manifest, 
 			"with the certificate of the handover's end, and the old parties' signatures", secret.ErrCluster)
 	}
 	return own, self.Check(own)
+}
+
+// ownCell is where the party's cell listens. One that was removed is where the party last saw it listed,
+// since it may have keys or results that no other cell has.
+func ownCell(cfg *config.Party, setup party.Config) (*manifest.Cell, error) {
+	if cell := setup.Manifest.Cell(cfg.Cell); cell != nil {
+		return cell, nil
+	}
+	for _, m := range party.StoredManifests(os.DirFS(cfg.DataDir), setup.Secret, cfg.Cell) {
+		if cell := m.Cell(cfg.Cell); cell != nil {
+			return cell, nil
+		}
+	}
+	return nil, fmt.Errorf("%s lists no cell %d; to start a cell that was removed, give it a manifest from before that", cfg.Manifest, cfg.Cell)
 }
 
 // followParty keeps the links to the manifest that the party has in force, which may have come from a peer.

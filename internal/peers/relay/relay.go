@@ -1,5 +1,5 @@
-// Package relay spreads every operator's newest policy, and the manifest's revisions
-// and retirement, to every node (rule 27), so that a host cannot hide one by cutting
+// Package relay spreads every operator's newest policy, and the manifest's revisions,
+// successors and retirement, to every node (rule 27), so that a host cannot hide one by cutting
 // its own party's links or by restoring its disk.
 //
 // Nodes list what they have to each other, and fetch what they lack from one peer at a
@@ -146,6 +146,19 @@ func (r *Relay) AdoptManifest(m *manifest.Manifest) {
 		r.Revised()
 	}
 	r.announce()
+}
+
+// NoteSucceeded tells the peers that this party has a successor's manifest on its disk.
+func (r *Relay) NoteSucceeded() {
+	if !r.has.Succeeded {
+		r.has.Succeeded = true
+		r.announce()
+	}
+}
+
+// Succeeded reports whether a party of some cell is linked, and has said that.
+func (r *Relay) Succeeded(cell ident.Cell, party ident.Party) bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.Cell == cell && p.Party == party && p.has != nil && p.has.Succeeded })
 }
 
 func (r *Relay) announce() {

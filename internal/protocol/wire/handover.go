@@ -71,8 +71,9 @@ func (m *Bequeath) Fields(c *codec.Codec) {
 
 // HeldQuery asks a new party which old transcripts' keys it has on disk.
 type HeldQuery struct {
-	Ticket  Ticket
-	Sources []ident.Digest
+	Ticket   Ticket
+	Revision uint64 // of the successor's manifest, which the party must have
+	Sources  []ident.Digest
 }
 
 // Type implements Message.
@@ -81,6 +82,7 @@ func (*HeldQuery) Type() Type { return TypeHeldQuery }
 // Fields implements Message.
 func (m *HeldQuery) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Revision)
 	codec.List(c, &m.Sources, MaxCatalogPage, digestFields)
 }
 

@@ -1,13 +1,17 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 )
 
-// MaxFiles bounds [History.Files]. It takes t operators to sign each.
+// MaxFiles is more than [History.Files] ever has. It takes t operators to sign each.
 const MaxFiles = 256
+
+// maxSuccessors is how many of those may be of later epochs, beside a retirement.
+const maxSuccessors = 15
 
 // Editions names some manifests.
 func Editions(files []*Manifest) []ident.Edition {
@@ -19,39 +23,50 @@ func Editions(files []*Manifest) []ident.Edition {
 }
 
 // History is what has been seen of one epoch's signed revisions (rule 27). The highest
-// wins, but a card or an epoch that any of them removes stays removed. It is a value,
-// and what it comes to does not depend on the order in which the files were seen.
+// wins, but a card or an epoch that any of them removes stays removed, as does a card that a
+// successor removes. It is a value, and does not depend on the order in which the files were seen.
 type History struct {
 	revisions  []*Manifest // the winner, then each that removes something more
+	successors []*Manifest // likewise, of the epochs that follow
 	retirement *Manifest
 }
 
 // NewHistory starts from one signed revision.
 func NewHistory(m *Manifest) History { return History{revisions: []*Manifest{m}} }
 
-// Concerns reports whether a signed manifest is a revision of the epoch, or retires it.
+// Concerns reports whether a signed manifest is a revision of the epoch, or follows it.
 func (h History) Concerns(m *Manifest) bool {
-	return m.cluster == h.Latest().cluster || m.Retires(h.Latest())
+	return m.cluster == h.Latest().cluster || m.Follows(h.Latest()) == nil || m.Retires(h.Latest())
 }
 
 // With adds a signed manifest, and reports whether it is one to keep.
 func (h History) With(m *Manifest) (_ History, kept bool) {
-	if m.cluster != h.Latest().cluster {
-		if kept = h.retirement == nil && m.Retires(h.Latest()); kept {
+	switch {
+	case m.cluster == h.Latest().cluster:
+		h.revisions, kept = winnow(h.revisions, m, MaxFiles-maxSuccessors-2)
+	case m.Retires(h.Latest()):
+		if kept = h.retirement == nil; kept {
 			h.retirement = m
 		}
-		return h, kept
+	case m.Follows(h.Latest()) == nil:
+		h.successors, kept = winnow(h.successors, m, maxSuccessors)
 	}
-	all := append(slices.Clone(h.revisions), m)
-	slices.SortStableFunc(all, func(a, b *Manifest) int { return b.Edition().Compare(a.Edition()) })
-	revisions := all[:1:1]
+	return h, kept
+}
+
+// winnow adds m to some files, and keeps the winner and each that removes something more.
+func winnow(files []*Manifest, m *Manifest, most int) (kept []*Manifest, changed bool) {
+	all := append(slices.Clone(files), m)
+	slices.SortStableFunc(all, func(a, b *Manifest) int {
+		return cmp.Or(cmp.Compare(b.Epoch(), a.Epoch()), b.Edition().Compare(a.Edition()))
+	})
+	kept = all[:1:1]
 	for _, lower := range all[1:] {
-		if lower.removesMore(revisions) && len(revisions) < MaxFiles-1 {
-			revisions = append(revisions, lower)
+		if lower.removesMore(kept) && len(kept) < most {
+			kept = append(kept, lower)
 		}
 	}
-	kept, h.revisions = !slices.Equal(revisions, h.revisions), revisions
-	return h, kept
+	return kept, !slices.Equal(kept, files)
 }
 
 func (m *Manifest) removesMore(than []*Manifest) bool {
@@ -72,25 +87,34 @@ func (h History) Revisions() []*Manifest { return h.revisions }
 // Retirement is a later epoch's manifest that stops this epoch's parties, or nil.
 func (h History) Retirement() *Manifest { return h.retirement }
 
-// Files is the revisions, and the retirement if there is one.
-func (h History) Files() []*Manifest {
-	if h.retirement == nil {
-		return h.revisions
+// Successor is the latest manifest seen of an epoch that follows this one, or nil.
+func (h History) Successor() *Manifest {
+	if len(h.successors) == 0 {
+		return h.retirement
 	}
-	return append(slices.Clone(h.revisions), h.retirement)
+	return h.successors[0]
 }
 
-// InForce is the latest revision less all that its rivals remove. It is for running
-// and revising: if there are such rivals, nobody has signed it.
+// Files is the revisions, the successors, and the retirement if there is one.
+func (h History) Files() []*Manifest {
+	files := slices.Concat(h.revisions, h.successors)
+	if h.retirement != nil {
+		files = append(files, h.retirement)
+	}
+	return files
+}
+
+// InForce is the latest revision less all that its rivals and successors remove. It is
+// for running and revising: if there are any of those, nobody has signed it.
 func (h History) InForce() *Manifest {
-	if len(h.revisions) == 1 {
+	if len(h.revisions) == 1 && len(h.successors) == 0 {
 		return h.Latest()
 	}
 	m := *h.Latest()
 	m.Contents, m.signatures = m.clone(), signatures{}
-	for _, rival := range h.revisions[1:] {
-		if m.Removed = sortedDigests(append(m.Removed, rival.Removed...)); rival.Retired && !m.Retired {
-			m.Retired, m.Ending = true, rival.Ending
+	for _, other := range slices.Concat(h.revisions[1:], h.successors) {
+		if m.Removed = sortedDigests(append(m.Removed, other.Removed...)); other.cluster == m.cluster && other.Retired && !m.Retired {
+			m.Retired, m.Ending = true, other.Ending
 		}
 	}
 	m.Coordinators = slices.DeleteFunc(m.Coordinators, func(c Card) bool { return m.Removes(c.Fingerprint()) })

@@ -40,6 +40,16 @@ func (m *Manifest) dateKeyCells(before *Manifest) {
 	}
 }
 
+// backdates reports whether m would let a cell pass for whole that an earlier revision shows may have missed keys.
+func (m *Manifest) backdates(earlier *Manifest) bool {
+	return slices.ContainsFunc(m.keyCells(), func(c Cell) bool {
+		since, _ := m.KeyCell(c.Number)
+		before, was := earlier.KeyCell(c.Number)
+		undated := since == 0 && m.Revision > earlier.Revision+1 // a release between the two may have added it
+		return since <= earlier.Revision && (!was || since != before) && !undated
+	})
+}
+
 // appendKeyCells adds nothing to the digest of a manifest that dates no cell.
 func (m *Manifest) appendKeyCells(out *codec.Codec) {
 	for i := range m.Cells {

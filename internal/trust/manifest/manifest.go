@@ -146,7 +146,7 @@ func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
 // Dropped is the fingerprints of c's coordinators that are not among those kept.
 func (c *Contents) Dropped(kept []Card) (cards []ident.Digest) {
 	for _, card := range c.Coordinators {
-		if was := card.Fingerprint(); !slices.ContainsFunc(kept, func(other Card) bool { return other.Fingerprint() == was }) {
+		if was := card.Fingerprint(); !slices.ContainsFunc(kept, card.same) {
 			cards = append(cards, was)
 		}
 	}
@@ -169,6 +169,8 @@ func (m *Manifest) Revises(earlier *Manifest) error {
 		why = "it retires an epoch without the certificate that the handover from it has ended"
 	case !slices.ContainsFunc(earlier.keyCells(), func(c Cell) bool { return m.Cell(c.Number) != nil }):
 		why = "it keeps neither of the lowest two cells, which have every key; add the new cell, wait until status shows its keys, and then remove the old"
+	case m.backdates(earlier):
+		why = fmt.Sprintf("it says that a cell has had every key for longer than revision %d shows", earlier.Revision)
 	default:
 		return nil
 	}

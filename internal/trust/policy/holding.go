@@ -21,6 +21,10 @@ var ErrHolding = errors.New("the acknowledgement is not that party's answer, in 
 type Holding struct {
 	Policies  [ident.MaxParties + 1]ident.Edition // by party number
 	Manifests []ident.Edition
+	// Succeeded means that the party has been shown a successor, and makes no more keys.
+	Succeeded bool
+	// Awaiting means that it is a successor's, and lacks the certificate of the handover's end.
+	Awaiting bool
 }
 
 // Challenge is random bytes that a command draws, so that no earlier answer can be shown to it.
@@ -32,6 +36,8 @@ func (h *Holding) Fields(c *codec.Codec) {
 		h.Policies[i].Fields(c)
 	}
 	codec.List(c, &h.Manifests, manifest.MaxFiles, (*ident.Edition).Fields)
+	c.Bool(&h.Succeeded)
+	c.Bool(&h.Awaiting)
 }
 
 func holdingStatement(cluster ident.ClusterID, cell ident.Cell, fresh Challenge, body []byte) []byte {

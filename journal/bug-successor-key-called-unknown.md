@@ -1,0 +1,13 @@
+# The old epoch called a key unknown that its successor had confirmed
+
+**Found by** a model tester (backups, cells and successions).
+
+**How it showed.** With no fault, 7 of 7 calls that reached the old parties said that the key did not exist. One went through the coordinator that had just returned it.
+
+**Cause.** A party that knew of a successor still claimed to have every key. The coordinator also made keys in the successor for two seconds before it gave out that epoch's stamps.
+
+**Fix.** Such a party calls no key unknown, and lists none. Other cells rest on its word, and so answer `retry` too. A coordinator makes no key in an epoch until that gets its new IDs. The cost is that from step 5 until a coordinator has the successor's manifest, listings and mistyped keys get `retry` there. An ID with an old stamp and a new key gets `retry` until its stamp closes.
+
+**Test.** `TestAnEpochWithASuccessorCallsNoKeyUnknown` in internal/keys, and `TestNoKeyIsMadeInAnEpochThatGivesNoStampsYet` in internal/coordinator/router.
+
+State: fixed
