@@ -24,6 +24,7 @@ import (
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // Evidence is the files of one operator, who may be in either epoch or in both.
@@ -33,6 +34,11 @@ type Evidence struct {
 
 	OldConfig, OldBackup, OldAudit string
 	OldKeep                        *time.Duration // nil for the old party's retention
+
+	// Twins are the receipts from the operator's other cells.
+	Twins []string
+	// Receipt, if set, is where to write one, for the check in another cell.
+	Receipt string
 }
 
 // Item is one condition, and why it is not met.
@@ -44,7 +50,8 @@ type Item struct {
 // side is the operator's party in one epoch.
 type side struct {
 	backup.Operator
-	cfg config.Party
+	cfg     config.Party
+	inForce *manifest.Manifest // which may be later than the host's file
 }
 
 func load(path string) (s *side, err error) {
@@ -55,12 +62,19 @@ func load(path string) (s *side, err error) {
 	if err := config.Load(path, &s.cfg); err != nil {
 		return nil, err
 	}
-	s.Operator, err = backup.Load(s.cfg.Manifest, s.cfg.Secret, s.cfg.Cell)
-	return s, err
+	if s.Operator, err = backup.Load(s.cfg.Manifest, s.cfg.Secret, s.cfg.Cell); err != nil {
+		return nil, err
+	}
+	history := manifest.NewHistory(s.Manifest)
+	for _, m := range party.StoredManifests(os.DirFS(s.cfg.DataDir), s.Secret, s.Cell) {
+		history, _ = history.With(m)
+	}
+	s.inForce = history.InForce()
+	return s, nil
 }
 
-// Check returns an error only if a party's own files do not load.
-func Check(ctx context.Context, x Evidence, now time.Time) (items []Item, _ error) {
+// Check returns an error only if the operator's own files cannot be read or written.
+func Check(ctx context.Context, x Evidence, now time.Time) ([]Item, error) {
 	next, nextErr := load(x.Config)
 	old, oldErr := load(x.OldConfig)
 	switch err := errors.Join(nextErr, oldErr); {
@@ -75,6 +89,16 @@ func Check(ctx context.Context, x Evidence, now time.Time) (items []Item, _ erro
 	case old == nil && (x.OldBackup != "" || x.OldAudit != ""):
 		return nil, errors.New("--old-backup and --old-audit go with --old-config")
 	}
+	items, sides := x.checkHere(ctx, next, old, now), slices.DeleteFunc([]*side{old, next}, func(s *side) bool { return s == nil })
+	if x.Receipt != "" {
+		return items, writeReceipt(x.Receipt, items, sides, now)
+	}
+	others, err := checkTwins(x.Twins, sides, now)
+	return append(items, others...), err
+}
+
+// checkHere looks at the parties on this host. Either may be nil.
+func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time) (items []Item) {
 	add := func(claim string, missing error) { items = append(items, Item{claim, missing}) }
 
 	var left []service.KeyInfo
@@ -86,7 +110,10 @@ func Check(ctx context.Context, x Evidence, now time.Time) (items []Item, _ erro
 		add("the old party's results have expired", old.quiet(x.OldKeep, now))
 	}
 	if next == nil {
-		return items, nil
+		return items
+	}
+	if old != nil {
+		add("the successor undoes no change to the old epoch", next.inForce.Upholds(old.inForce))
 	}
 	add("the handover has ended, and the new party is ready", oncall.Admin(next.cfg.Admin).Ready(ctx))
 	inherited, err := next.verify(ctx, x.Backup, "--backup")
@@ -105,7 +132,7 @@ func Check(ctx context.Context, x Evidence, now time.Time) (items []Item, _ erro
 		listed, err := readList(path)
 		add(fmt.Sprintf("it has the %d keys of %s", len(listed), path), cmp.Or(err, holds(held, listed)))
 	}
-	return items, nil
+	return items
 }
 
 func (s *side) verify(ctx context.Context, dir, flag string) ([]service.KeyInfo, error) {

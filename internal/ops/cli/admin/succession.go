@@ -132,7 +132,7 @@ and the first file's party stands for --like.`,
 		if err != nil {
 			return fmt.Errorf("the old parties must show their latest policies, since files may be from before a revocation: %w", err)
 		}
-		if err := checkBuiltOn(m, state.History); err != nil {
+		if err := m.Upholds(state.History.InForce()); err != nil {
 			return err
 		}
 		rules, err := policy.Carry(m.Source().Cluster(), ident.Party(*like), append(old, state.Policies...)...)
@@ -210,7 +210,8 @@ func newSuccessionCheckCmd() *cobra.Command {
 		Short: "Say whether the old epoch may be retired, and what is missing",
 		Long: `Say whether the old epoch may be retired, as far as one operator can tell. An operator
 in both epochs gives every flag. One who joins leaves out those that start with --old,
-and one who leaves gives only those. Retire once the check has passed for every operator.`,
+and one who leaves gives only those. With several cells, run it first in each other cell,
+with --out, and give those files with --twin. Retire once it has passed for every operator.`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
@@ -221,7 +222,10 @@ and one who leaves gives only those. Retire once the check has passed for every 
 	flags.StringVar(&x.OldBackup, "old-backup", "", "an off-host backup `directory` of the old epoch")
 	flags.StringVar(&x.OldAudit, "old-audit", "", "the old party's latest audit export `file`")
 	keep := flags.Duration("old-keep", 0, "how long old request IDs must still give their results (default: the old party's retention)")
+	flags.StringVar(&x.Receipt, "out", "", "check only the parties on this host, and write the result to this `file`")
+	flags.StringArrayVar(&x.Twins, "twin", nil, "a `file` that --out wrote in another cell; may be repeated")
 	cmd.MarkFlagsOneRequired("config", "old-config")
+	cmd.MarkFlagsMutuallyExclusive("out", "twin")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if flags.Changed("old-keep") {
 			x.OldKeep = keep
@@ -242,7 +246,11 @@ and one who leaves gives only those. Retire once the check has passed for every 
 		if missing > 0 {
 			return fmt.Errorf("do not retire the old epoch: %d of %d conditions are not met", missing, len(items))
 		}
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), "for this operator's part, the old epoch may be retired")
+		verdict := "for this operator's part, the old epoch may be retired"
+		if x.Receipt != "" {
+			verdict = fmt.Sprintf("this host has passed; give %s to the check in your first cell, with --twin", x.Receipt)
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), verdict)
 		return err
 	}
 	return cmd
