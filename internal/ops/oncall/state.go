@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -118,4 +119,24 @@ func (q Question) covers(shown, held *policy.Holding) bool {
 		}
 	}
 	return !slices.ContainsFunc(held.Manifests, func(e ident.Edition) bool { return !slices.Contains(shown.Manifests, e) })
+}
+
+// Any reports whether the answer of some party, of any cell, passes a test.
+func (s *State) Any(test func(*policy.Holding) bool) bool {
+	for _, cell := range s.Held {
+		if slices.ContainsFunc(slices.Collect(maps.Values(cell)), test) {
+			return true
+		}
+	}
+	return false
+}
+
+// Makers counts the answers that pass a test, in the cell that makes keys.
+func (s *State) Makers(test func(*policy.Holding) bool) (count int) {
+	for _, held := range s.Held[s.History.Latest().Cells[0].Number] {
+		if test(held) {
+			count++
+		}
+	}
+	return count
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -22,13 +23,10 @@ type signer struct {
 	own   ownRecord
 }
 
-// asker returns whom to ask about an epoch.
-func (l *operatorLink) asker(epoch *manifest.Manifest) (oncall.Asker, error) {
-	if l.signer == nil || l.where.Located() {
-		return l.open()
-	}
+// parties asks an epoch's parties at their own addresses.
+func (s *signer) parties(epoch *manifest.Manifest) oncall.Asker {
 	// A draft may move or remove the cells that are running.
-	return oncall.Parties{Epoch: epoch, Admin: l.signer.admin, Cells: slices.Concat(epoch.Cells, l.signer.own.cells(epoch))}, nil
+	return oncall.Parties{Epoch: epoch, Admin: s.admin, Cells: slices.Concat(epoch.Cells, s.own.cells(epoch))}
 }
 
 // addVisitorLink is [addOperatorLink] for a command that has --manifest and no admin key.
@@ -38,18 +36,26 @@ func addVisitorLink(cmd *cobra.Command) *operatorLink {
 	return l
 }
 
-// history asks the parties of an epoch what they have seen of its manifest.
-func (l *operatorLink) history(epoch *manifest.Manifest) (manifest.History, error) {
-	c, err := l.asker(epoch)
-	var state *oncall.State
-	if err == nil {
-		state, err = oncall.Latest(l.cmd.Context(), c, oncall.Question{Epoch: epoch})
+// state asks the parties of an epoch what they have seen of its manifest. No coordinator serves a
+// successor before the handover, and the error is then [client.ErrInvalid], unless a signer can ask.
+func (l *operatorLink) state(epoch *manifest.Manifest) (state *oncall.State, err error) {
+	ctx, question := l.cmd.Context(), oncall.Question{Epoch: epoch}
+	direct := l.signer != nil && !l.where.Located()
+	if !direct {
+		var c *client.Client
+		if c, err = l.open(); err == nil {
+			state, err = oncall.Latest(ctx, c, question)
+		}
+		direct = l.signer != nil && errors.Is(err, client.ErrInvalid)
+	}
+	if direct {
+		state, err = oncall.Latest(ctx, l.signer.parties(epoch), question)
 	}
 	if err != nil {
-		return manifest.History{}, fmt.Errorf("the parties could not be asked for their latest manifest: %w\n"+
+		return nil, fmt.Errorf("the parties could not be asked for their latest manifest: %w\n"+
 			"Give --url with a coordinator that is up. If the cluster is out of reach, add --offline", err)
 	}
-	return state.History, nil
+	return state, nil
 }
 
 // loadLatest is the history of a file's epoch, from the file and, if they can be asked, from the parties.
@@ -62,11 +68,11 @@ func loadLatest(l *operatorLink, path string) (manifest.History, error) {
 	if l.offline {
 		return history, nil
 	}
-	theirs, err := l.history(m)
+	theirs, err := l.state(m)
 	if err != nil {
 		return history, err
 	}
-	for _, revision := range theirs.Revisions() {
+	for _, revision := range theirs.History.Revisions() {
 		history, _ = history.With(revision)
 	}
 	if history.Latest() != m {
@@ -75,66 +81,54 @@ func loadLatest(l *operatorLink, path string) (manifest.History, error) {
 	return history, nil
 }
 
-// vetHandOver refuses a successor that was built on an old manifest, or would leave keys behind.
+// vetHandOver refuses a successor that has a rival, was built on an old manifest, or would leave keys behind.
 func (l *operatorLink) vetHandOver(draft *manifest.Manifest) error {
-	if l.offline {
-		return nil
-	}
-	history, err := l.history(draft.Source())
-	if err == nil && draft.Unfinished {
-		err = l.checkUnfinished(draft.Predecessor)
-	}
-	if err != nil {
+	if err := l.signer.own.vetSuccessor(draft); err != nil {
 		return err
 	}
-	return checkBuiltOn(draft, history)
-}
-
-// checkUnfinished refuses to pass over an epoch that is whole, and so may have made keys (rule 24).
-func (l *operatorLink) checkUnfinished(m *manifest.Manifest) error {
-	switch _, err := l.ending(m); {
-	case err == nil:
-		return fmt.Errorf("the handover to epoch %d has ended, so a successor that passes over it would lack the keys that it has made; draft without --unfinished", m.Epoch())
-	case !errors.Is(err, errUnended):
-		return err
-	}
-	return nil
-}
-
-// vetRevision refuses a draft that was built on an old manifest, or may retire the last epoch that has every key.
-func (l *operatorLink) vetRevision(draft *manifest.Manifest) error {
-	if l.offline || !l.where.Located() {
-		if err := l.signer.own.vet(draft); err != nil || l.offline {
+	skipped := draft.Unfinished && l.signer.admin.Check(draft.Predecessor) == nil
+	var source *oncall.State
+	// An operator of the skipped epoch alone is a stranger to the source's parties.
+	if !l.offline && (!skipped || l.where.Located()) {
+		var err error
+		if source, err = l.state(draft.Source()); err != nil {
+			return err
+		}
+		if err := draft.Upholds(source.History.InForce()); err != nil {
 			return err
 		}
 	}
-	history, err := l.history(draft)
-	if err != nil || history.Latest().Edition() == draft.Edition() {
+	switch {
+	case skipped:
+		return l.proveUnfinished(draft.Predecessor, source)
+	case draft.Unfinished && !l.offline && l.where.Located():
+		return l.refuseEnded(draft.Predecessor)
+	}
+	return nil
+}
+
+// vetRevision refuses a draft that was built on an old manifest, has a rival, or may retire the last epoch that has every key.
+func (l *operatorLink) vetRevision(draft *manifest.Manifest) error {
+	if l.offline || !l.where.Located() {
+		if err := l.signer.own.vet(draft, nil); err != nil || l.offline {
+			return err
+		}
+	}
+	state, err := l.state(draft)
+	if err != nil || state.History.Latest().Edition() == draft.Edition() {
 		return err
 	}
-	if err := draft.Revises(history.InForce()); err != nil {
+	now := state.History.InForce()
+	if err := draft.Revises(now); err != nil {
 		return fmt.Errorf("%w, which the parties have; have the draft made again", err)
 	}
-	return nil
-}
-
-// dropped returns a test for the coordinators that an epoch has removed, by its
-// history, since the revision that a successor holds of it.
-func dropped(held *manifest.Manifest, history manifest.History) func(manifest.Card) bool {
-	history, _ = history.With(held)
-	now := history.InForce()
-	return func(card manifest.Card) bool {
-		same := func(other manifest.Card) bool { return other.Fingerprint() == card.Fingerprint() }
-		return now.Removes(card.Fingerprint()) || slices.ContainsFunc(held.Coordinators, same) && !slices.ContainsFunc(now.Coordinators, same)
+	addsCell := slices.ContainsFunc(draft.Cells, func(c manifest.Cell) bool { return now.Cell(c.Number) == nil })
+	if state.Any(succeeded) && (addsCell || len(now.Dropped(draft.Coordinators)) > 0) {
+		return errors.New("this epoch's handover has begun, and its successor would know nothing of this change; " +
+			"end the handover, and revise the successor's manifest instead: a coordinator that is removed there is shut out of both epochs\n" +
+			"If the handover cannot end, sign with --offline, and then revise the successor with --predecessor")
 	}
-}
-
-// checkBuiltOn refuses a successor that would bring back a coordinator which its source has removed.
-func checkBuiltOn(successor *manifest.Manifest, source manifest.History) error {
-	if i := slices.IndexFunc(successor.Coordinators, dropped(successor.Source(), source)); i >= 0 {
-		return fmt.Errorf("the successor lists %v, which the old parties have removed; draft it again, or once it is signed, revise it", &successor.Coordinators[i])
-	}
-	return nil
+	return l.signer.own.vet(draft, now)
 }
 
 // loadPredecessor returns what a successor's draft builds on: the latest signed revision, and what is in force.
@@ -152,41 +146,16 @@ func loadPredecessor(l *operatorLink, path string, unfinished bool) (signed *man
 	}
 	// No coordinator serves an epoch that never had the keys, so ask the one that has them.
 	if now = m.Contents; m.Source() != nil && !l.offline {
-		history, err := l.history(m.Source())
+		source, err := l.state(m.Source())
 		if err == nil {
-			err = l.checkUnfinished(m)
+			err = l.refuseEnded(m)
 		}
 		if err != nil {
 			return nil, now, err
 		}
-		now.Coordinators = slices.DeleteFunc(slices.Clone(m.Coordinators), dropped(m.Source(), history))
-		now.Removed = slices.Concat(m.Removed, history.InForce().Removed)
+		inForce := source.History.InForce()
+		now.Coordinators = slices.DeleteFunc(slices.Clone(m.Coordinators), inForce.RemovedSince(m.Source()))
+		now.Removed = slices.Concat(m.Removed, inForce.Removed)
 	}
 	return m, now, nil
-}
-
-var errUnended = errors.New("no party shows that the handover to this epoch has ended, so the epoch before may be the last that has every key; " +
-	"finish `oncesig succession run`, and install this manifest on the coordinator")
-
-// ending gets from the parties the certificate that the handover to m's epoch has ended.
-func (l *operatorLink) ending(m *manifest.Manifest) (string, error) {
-	if m.Predecessor == nil {
-		return "", errors.New("the first epoch has no predecessor to retire")
-	}
-	c, err := l.open()
-	if err != nil {
-		return "", fmt.Errorf("a retirement carries the certificate of the handover's end, which the new parties have: %w", err)
-	}
-	cluster, err := oncall.Fetch(l.cmd.Context(), c)
-	if err != nil {
-		return "", err
-	}
-	for _, cell := range cluster.Cells {
-		for _, p := range cell.Parties {
-			if m.CheckEnding(string(p.HandoverEnd)) == nil {
-				return string(p.HandoverEnd), nil
-			}
-		}
-	}
-	return "", errUnended
 }

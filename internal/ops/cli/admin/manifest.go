@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -131,11 +132,18 @@ gives an existing one new addresses. As many operators as the threshold must sig
 			return errors.New("give --out, and at least one of --cell, --remove-cell, --add-coordinator, --remove-coordinator, --removed-since, --retire and --predecessor")
 		}
 		defer link.close()
-		if !link.offline && !link.where.Located() {
+		fileAlone := func(why string) {
 			link.offline = true
-			fmt.Fprintln(cmd.ErrOrStderr(), "note: with no --url or ONCESIG_URL, this builds on the file alone; operators cannot sign the draft if the file is out of date")
+			fmt.Fprintf(cmd.ErrOrStderr(), "note: %s, this builds on the file alone; operators cannot sign the draft if the file is out of date\n", why)
+		}
+		if !link.offline && !link.where.Located() {
+			fileAlone("with no --url or ONCESIG_URL")
 		}
 		history, err := loadLatest(link, *path)
+		if errors.Is(err, client.ErrInvalid) && history.Latest().Predecessor != nil {
+			fileAlone("since the coordinator does not serve that successor")
+			err = nil
+		}
 		if err != nil {
 			return err
 		}
@@ -156,9 +164,10 @@ gives an existing one new addresses. As many operators as the threshold must sig
 		}
 		predecessor := m.Predecessor
 		if *earlier != "" {
-			if predecessor, err = manifest.Load(*earlier); err != nil {
+			if predecessor, err = laterPredecessor(m, *earlier); err != nil {
 				return err
 			}
+			keptCoordinators = slices.DeleteFunc(keptCoordinators, predecessor.RemovedSince(m.Predecessor))
 		}
 		ending := m.Ending
 		if *retired && ending == "" {
@@ -183,6 +192,20 @@ gives an existing one new addresses. As many operators as the threshold must sig
 		return showManifestOnce(cmd, next, next.Create(*out))
 	}
 	return cmd
+}
+
+// laterPredecessor loads a revision to take the place of the one that a successor holds.
+func laterPredecessor(m *manifest.Manifest, path string) (*manifest.Manifest, error) {
+	later, err := manifest.Load(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case m.Predecessor == nil || later.Cluster() != m.Predecessor.Cluster():
+		return nil, fmt.Errorf("--predecessor goes with a successor's --manifest, and %s is not of the epoch just before that", path)
+	case later.Edition().Compare(m.Predecessor.Edition()) < 0:
+		return nil, fmt.Errorf("%s is older than revision %d, which the successor has already", path, m.Predecessor.Revision)
+	}
+	return later, nil
 }
 
 // goneSince finds the coordinators that older manifests have and m lacks. The earliest
@@ -252,17 +275,17 @@ func newManifestSignCmd() *cobra.Command {
 		case m.Retired && m.Revision == 1:
 			return errors.New("a successor's first revision cannot retire the epoch that has the keys; have the draft made again")
 		case admin.Gives(m):
-			return link.vetHandOver(m)
+			if err := link.vetHandOver(m); err != nil {
+				return err
+			}
+			return note(link.signer.own.successor, m)
 		case m.Revision == 1:
 			return nil
 		}
 		if err := link.vetRevision(m); err != nil {
 			return err
 		}
-		if err := link.signer.own.note(m); err != nil { // the key may be on a read-only medium
-			fmt.Fprintf(cmd.ErrOrStderr(), "note: %v\n", err)
-		}
-		return nil
+		return note(link.signer.own.signed, m)
 	})
 }
 

@@ -10,22 +10,48 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-// ownRecord is what an operator knows of the manifest without the cluster or a shared folder:
-// its own copy, and the last revision that it signed. Both lie beside its admin key. Any two
-// sets of t operators overlap, so those who keep to their records cannot complete rival revisions.
-type ownRecord struct{ held, signed string }
+// ownRecord is what an operator knows without the cluster or a shared folder: its own copy of the
+// manifest, the last revision that it signed, and the last successor. They lie beside its admin key.
+// Any two sets of t operators overlap, so those who keep to their records cannot complete rivals.
+// The parties are no substitute, since they know nothing of a file that is signed and not installed.
+type ownRecord struct{ held, signed, successor string }
 
 func recordBeside(adminKey string) ownRecord {
-	return ownRecord{held: filepath.Join(filepath.Dir(adminKey), "manifest.toml"), signed: adminKey + ".signed"}
+	return ownRecord{held: filepath.Join(filepath.Dir(adminKey), "manifest.toml"), signed: adminKey + ".signed", successor: adminKey + ".successor"}
 }
 
-// vet refuses a draft that does not follow from each of the files that exists.
-func (r ownRecord) vet(draft *manifest.Manifest) error {
-	if err := cmp.Or(follows(draft, r.held, manifest.Load), follows(draft, r.signed, manifest.LoadDraft)); err != nil {
-		return fmt.Errorf("your own files do not vouch for the draft: %w\nGive the cluster's URL, so that the parties can. "+
-			"If that file is of a draft that was given up, move it away", err)
+const moveAway = "Move that file away only if its draft lacks signatures, and every operator has agreed to give it up"
+
+// vet refuses a draft that does not follow from each of the files that exists. It passes over
+// those that the parties' latest revision has superseded, unless that is nil.
+func (r ownRecord) vet(draft, latest *manifest.Manifest) error {
+	follows := func(earlier *manifest.Manifest) error {
+		superseded := latest != nil && (earlier.Cluster() != latest.Cluster() || earlier.Revision <= latest.Revision)
+		if superseded || earlier.Edition() == draft.Edition() {
+			return nil
+		}
+		return draft.Revises(earlier)
 	}
-	return nil
+	switch err := cmp.Or(consult(r.held, manifest.Load, follows), consult(r.signed, manifest.LoadDraft, follows)); {
+	case err == nil:
+		return nil
+	case latest == nil:
+		return fmt.Errorf("your own files do not vouch for the draft: %w\nGive the cluster's URL, so that the parties can. %s", err, moveAway)
+	default:
+		return fmt.Errorf("the draft is a rival of a revision that the parties do not have yet: %w\n"+
+			"Install that one first, and have this draft made again. %s", err, moveAway)
+	}
+}
+
+// vetSuccessor refuses a second successor, unless it follows the first.
+func (r ownRecord) vetSuccessor(draft *manifest.Manifest) error {
+	return consult(r.successor, manifest.LoadDraft, func(earlier *manifest.Manifest) error {
+		if draft.Descends(earlier) || earlier.Descends(draft) {
+			return nil
+		}
+		return fmt.Errorf("you have signed for successor %.8x, and a rival of it would stop clients and could give a label two keys\n"+
+			"If its handover cannot end, draft with --unfinished. %s", earlier.Cluster().ID, moveAway)
+	})
 }
 
 // cells is where the operator's own copy of an epoch's manifest has its parties.
@@ -36,27 +62,29 @@ func (r ownRecord) cells(epoch *manifest.Manifest) []manifest.Cell {
 	return nil
 }
 
-func follows(draft *manifest.Manifest, path string, load func(string) (*manifest.Manifest, error)) error {
+// consult applies a test to a file, if that exists.
+func consult(path string, load func(string) (*manifest.Manifest, error), test func(*manifest.Manifest) error) error {
 	earlier, err := load(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err != nil || earlier.Edition() == draft.Edition() {
+	if err != nil {
 		return err
 	}
-	if err := draft.Revises(earlier); err != nil {
+	if err := test(earlier); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
 
-// note records a revision before its signature leaves the command.
-func (r ownRecord) note(draft *manifest.Manifest) error {
-	if last, err := manifest.LoadDraft(r.signed); err == nil && last.Cluster() == draft.Cluster() && last.Revision > draft.Revision {
+// note records a draft before its signature leaves the command, unless the file has a later one.
+func note(path string, draft *manifest.Manifest) error {
+	if last, err := manifest.LoadDraft(path); err == nil && last.Descends(draft) && (last.Cluster() != draft.Cluster() || last.Revision > draft.Revision) {
 		return nil
 	}
-	if err := draft.Save(r.signed); err != nil {
-		return fmt.Errorf("the revision cannot be recorded beside the admin key: %w", err)
+	if err := draft.Save(path); err != nil {
+		return fmt.Errorf("nothing is signed, since it cannot be recorded beside the admin key: %w\n"+
+			"If the key is on a read-only medium, make a symbolic link to it in a folder that you keep, and always give that link", err)
 	}
 	return nil
 }

@@ -1,0 +1,219 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+func twoOfThree(cells int) testcluster.Options {
+	return testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3, Cells: cells}}
+}
+
+func (c *cluster) file(name string) string { return filepath.Join(c.t.TempDir(), name) }
+
+func (c *cluster) does(args ...string) string {
+	c.t.Helper()
+	out, err := c.Run(args...)
+	c.Must(err)
+	return out
+}
+
+func (c *cluster) refuses(why string, args ...string) {
+	c.t.Helper()
+	if out, err := c.Run(args...); err == nil || !strings.Contains(out, why) {
+		c.t.Fatalf("oncesig %q should fail with %q, and printed:\n%s", args, why, out)
+	}
+}
+
+func (c *cluster) drafts(change ...string) string {
+	c.t.Helper()
+	path := c.file("draft.toml")
+	c.does(append([]string{"manifest", "revise", "--manifest", c.ManifestPath(), "--out", path}, change...)...)
+	return path
+}
+
+func (c *cluster) signing(party int, draft string) []string {
+	return []string{"manifest", "sign", "--manifest", draft, "--admin-key", c.AdminPath(c.Party(party).Peer.Party)}
+}
+
+// enacts has two operators sign a draft, and installs it on the parties.
+func (c *cluster) enacts(draft string, flags ...string) {
+	c.t.Helper()
+	c.does(append(c.signing(1, draft), flags...)...)
+	c.does(append(c.signing(2, draft), flags...)...)
+	c.installs(draft)
+}
+
+func (c *cluster) installs(path string) {
+	c.t.Helper()
+	m, err := manifest.Load(path)
+	c.Must(err)
+	c.Cluster.Cluster.Manifest = m
+	c.Must(m.Save(c.ManifestPath()))
+}
+
+func TestAnOperatorSignsNoRivalOfARevisionThatIsNotInstalledYet(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	first, rival := c.drafts("--remove-cell", "0"), c.drafts("--remove-cell", "1")
+	c.does(c.signing(1, first)...)
+	c.refuses("is a rival of a revision that the parties do not have yet", c.signing(1, rival)...)
+
+	// Once the others have settled it, the record holds nobody back.
+	c.does(c.signing(3, rival)...)
+	c.does(c.signing(2, rival)...)
+	c.installs(rival)
+	c.awaitRevision()
+	c.does(c.signing(1, c.drafts("--remove-coordinator", "2"))...)
+}
+
+func TestAnEpochIsPassedOverOnlyOnEvidenceThatItsHandoverNeverEnded(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next, dir := c.successor(twoOfThree(1)), t.TempDir()
+	next.Must(next.Succeed(dir, 2, 3)) // only for its cards
+	cards, err := manifest.Load((&dev.Layout{Dir: dir}).ManifestPath())
+	c.Must(err)
+	contents := cards.Contents
+	contents.Unfinished = true
+	further, err := next.Cluster.Cluster.Manifest.Succeed(contents)
+	c.Must(err)
+	draft := c.file("further.toml")
+	c.Must(further.Save(draft))
+	sign := append(next.signing(1, draft), "--hand-over-to", fmt.Sprintf("%x", further.Cluster().ID), "--secret", next.SecretPath(next.Party(1).Peer))
+	offline := append(slices.Clone(sign), "--offline")
+
+	c.awaitOutput(true, "handed by", 2, offline...) // on the word of its own parties
+	next.Stop(next.Parties...)
+	c.does(sign...) // on that of the old ones
+	c.refuses("may have made keys", offline...)
+
+	next.Start(next.Parties...)
+	c.handOver(next)
+	c.refuses("has ended", sign...)
+	next.Stop(next.Parties...)
+	c.refuses("may have made keys", sign...)
+}
+
+func TestASuccessorUndoesNoChangeToTheOldEpoch(t *testing.T) {
+	c := start(t, twoOfThree(2)).separate()
+	next := c.successor(twoOfThree(1))
+	c.Kill(c.Parties[:3]...)
+	c.enacts(c.drafts("--remove-cell", "0", "--remove-coordinator", "2"))
+	c.MoveTo(c.Cluster, c.Coordinators[0])
+	c.awaitLog(c.Coordinators[0], "reloaded the manifest")
+	c.refuses("--predecessor", "succession", "run", "--config", c.Coordinators[0].Config, "--manifest", next.ManifestPath(), "--timeout", "20s")
+	c.MoveTo(next.Cluster, c.Coordinators[0])
+	c.awaitLog(c.Coordinators[0], "the successor is out of date")
+	c.MoveTo(c.Cluster, c.Coordinators[0])
+
+	next.enacts(next.drafts("--predecessor", c.ManifestPath()))
+	if m := next.Cluster.Cluster.Manifest; m.Coordinator(2) != nil {
+		t.Fatal("the removed coordinator is still listed")
+	}
+	c.handOver(next)
+	c.refuses("revise the successor's manifest instead", c.signing(1, c.drafts("--cell", "2=a.invalid:1,b.invalid:1,c.invalid:1"))...)
+}
+
+func TestOldPartiesShutOutACoordinatorThatTheSuccessorRemoves(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.Await(func() error { return c.post(c.Coordinators[1], "", "before").err() })
+	c.refuses("revise the successor's manifest instead", c.signing(1, c.drafts("--remove-coordinator", "2"))...)
+	next.enacts(next.drafts("--remove-coordinator", "2"))
+	c.MoveTo(next.Cluster, c.Coordinators[0])
+	c.Await(func() error {
+		if slices.ContainsFunc(c.statusAt(c.Client(c.Coordinators[1])).Cells, func(cell status.Cell) bool { return len(cell.Parties) > 0 }) {
+			return errors.New("old parties still answer the removed coordinator")
+		}
+		return nil
+	})
+}
+
+func TestTheOldSecondCellMakesNoKeyAfterAHandover(t *testing.T) {
+	c := start(t, twoOfThree(2)).separate()
+	next := c.successor(twoOfThree(1))
+	c.Kill(c.Parties[3:]...)
+	c.Await(func() error {
+		_, err := c.HandOver(next.Cluster, "--timeout", "2s")
+		if err == nil {
+			t.Fatal("the handover ended unknown to the second cell")
+		}
+		if !strings.Contains(err.Error(), "its twin in cell 1 has not heard") {
+			return err
+		}
+		return nil
+	})
+	c.Start(c.Parties[3:]...)
+	c.handOver(next)
+	c.Kill(c.Parties...)
+	c.enacts(c.drafts("--remove-cell", "0", "--offline"), "--offline")
+	c.Start(c.Parties[3:]...)
+	c.MoveTo(c.Cluster, c.Coordinators...)
+	c.Await(func() error {
+		out, err := c.Run("keys", "create", "--timeout", "2s", "fresh")
+		if err == nil {
+			t.Fatalf("the old epoch made a key: %s", out)
+		}
+		if !strings.Contains(out, "has a successor") {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestTheRetirementCheckNeedsEveryCell(t *testing.T) {
+	c := start(t, twoOfThree(2)).separate()
+	next := c.successor(twoOfThree(2))
+	keys, receipt := c.file("keys"), c.file("receipt")
+	c.Must(os.WriteFile(keys, []byte(c.does("keys", "list")), 0o600))
+	c.handOver(next)
+	next.AwaitReady(next.Parties...)
+	check := func(index int) []string {
+		was, now := c.Parties[index], next.Parties[index]
+		old, backup, audit := c.file("old"), c.file("new"), c.file("audit")
+		c.backup("export", was, old, "3 keys")
+		c.backup("export", now, backup, "3 keys")
+		c.does("audit", "export", "--config", was.Config, "--out", audit)
+		return []string{
+			"succession", "check", "--config", now.Config, "--backup", backup, "--keys", keys,
+			"--old-config", was.Config, "--old-backup", old, "--old-audit", audit, "--old-keep",
+		}
+	}
+	first, twin, stranger := append(check(0), "0s"), check(3), check(4)
+	c.refuses("MISSING  your party in cell 1 ", first...)
+	c.refuses("MISSING  your party in cell 101 ", first...)
+
+	first = append(first, "--twin", receipt)
+	c.does(append(stranger, "0s", "--out", receipt)...)
+	c.refuses("MISSING  your party in cell 1 ", first...)
+	c.does(append(slices.Clone(twin), "0s", "--out", receipt)...)
+	c.does(first...)
+	next.Kill(next.Parties[3])
+	c.refuses("MISSING  the handover has ended", append(twin, "0s", "--out", receipt)...)
+	c.refuses("MISSING  your party in cell 101 ", first...)
+}
+
+func TestARemovedCellStartsOnTheLatestManifest(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	old := slices.Clone(c.Parties)
+	added, err := c.AddCell(1)
+	c.Must(err)
+	c.Must(c.RemoveCell(0))
+	for _, p := range old {
+		c.awaitLog(p, "this cell is retired")
+	}
+	c.Stop(old...)
+	c.Start(added...)
+	c.Start(old...)
+	c.awaitOutput(true, c.Keys[0].ID.String(), 1, "keys", "create", c.Keys[0].Label, "fresh")
+}
