@@ -56,6 +56,7 @@ func (f Format) Encode(body Body) []byte {
 
 // Decode fills body from a file's text. Unknown fields are refused, so that a
 // person never reads a line that the program ignores. No error quotes a value.
+// Its time grows only as the text's length does, and [Weight] bounds its memory.
 func (f Format) Decode(text []byte, body Body) error {
 	if len(text) > f.MaxBytes {
 		return fmt.Errorf("%w: a %s is at most %d bytes", ErrTooBig, f.Name, f.MaxBytes)
@@ -69,30 +70,34 @@ func (f Format) Decode(text []byte, body Body) error {
 	if len(bytes.TrimSpace(text)) == 0 {
 		return fmt.Errorf("%w: it is empty, and should be a %s", ErrSyntax, f.Name)
 	}
+	o := outlineOf(text, body)
 	var h Header
-	if err := toml.Unmarshal(text, &h); err != nil {
+	if err := toml.Unmarshal(text[:o.sound], &h); err != nil {
 		return f.syntaxError(err)
 	}
+	line := bytes.Count(text[:o.sound], []byte("\n")) + 1
 	switch name, ours := strings.CutPrefix(h.Format, formatPrefix); {
+	case !ours && o.unknown:
+		return fmt.Errorf("%w: line %d is not of a %s, and it lacks the line format = '%s%s' before that", ErrFormat, line, f.Name, formatPrefix, f.Name)
 	case !ours:
 		return fmt.Errorf("%w: it lacks the line format = '%s%s'", ErrFormat, formatPrefix, f.Name)
 	case name != f.Name:
 		return fmt.Errorf("%w: this is a %.40q, not a %q", ErrFormat, name, f.Name)
-	case h.FormatVersion != f.Version:
+	case h.FormatVersion != f.Version && (h.FormatVersion != 0 || o.sound == len(text)):
 		return fmt.Errorf("%w: this %s has format_version %d and this release reads %d; use the release that wrote it",
 			ErrVersion, f.Name, h.FormatVersion, f.Version)
+	case o.unknown:
+		return fmt.Errorf("%w: line %d: a %s has no such field", ErrSyntax, line, f.Name)
+	case o.crowded:
+		return fmt.Errorf("%w: line %d: over %d tables or lists are written inside lists; write each table as [[name]]", ErrSyntax, line, maxNested)
 	}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(body); err != nil {
+	if err := toml.Unmarshal(text, body); err != nil {
 		return f.syntaxError(err)
 	}
 	return nil
 }
 
 func (f Format) syntaxError(err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("%w: line %d: a %s has no such field", ErrSyntax, line, f.Name)
-	}
 	if f.Secret { // the parser's own words may quote the line
 		return fmt.Errorf("%w: %snot a line of a %s; restore the file from its backup", ErrSyntax, where(err), f.Name)
 	}
