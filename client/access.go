@@ -27,6 +27,10 @@ func (Access) Format(f fmt.State, _ rune) { fmt.Fprint(f, redacted) }
 // LogValue hides the token from package slog.
 func (Access) LogValue() slog.Value { return slog.StringValue(redacted) }
 
+// MarshalText hides the token from encoders such as encoding/json, which slog uses for a value inside another.
+// Nothing can hide it from fmt in an unexported field, where no method is called.
+func (Access) MarshalText() ([]byte, error) { return []byte(redacted), nil }
+
 const redacted = "[redacted]"
 
 func (a Access) check() error {
@@ -41,5 +45,24 @@ func (a Access) check() error {
 }
 
 func (a Access) inner() line.Access {
-	return line.Access{Token: a.Token, Identity: a.Identity.inner(), TLS: a.TLS}
+	return line.Access{Token: func() string { return a.Token }, Identity: a.Identity.inner(), TLS: a.TLS}
+}
+
+// settings is a Config whose token no printer can reach.
+type settings struct {
+	Config
+	access line.Access
+}
+
+func settle(cfg Config) settings {
+	s := settings{cfg, cfg.inner()}
+	s.Token = ""
+	return s
+}
+
+func (s *settings) inner() line.Access { return s.access }
+
+// Format keeps package fmt from reading a client's fields, which other goroutines change.
+func (c *Client) Format(f fmt.State, _ rune) {
+	fmt.Fprintf(f, "oncesig client of %q", c.cfg.Coordinators)
 }

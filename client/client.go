@@ -69,7 +69,7 @@ type Try struct {
 
 // Client signs through several coordinators. It is safe for concurrent use.
 type Client struct {
-	cfg     Config
+	cfg     settings
 	stop    sync.Once
 	streams sync.WaitGroup
 
@@ -110,7 +110,7 @@ func New(cfg Config) (*Client, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	c := &Client{cfg: cfg, clock: clock{last: time.Now()}, change: make(chan struct{})}
+	c := &Client{cfg: settle(cfg), clock: clock{last: time.Now()}, change: make(chan struct{})}
 	c.machine = caller.New(caller.Config{
 		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: randomID(),
 	}, (*driver)(c), 0)

@@ -386,10 +386,21 @@ func TestABadConfigIsRefused(t *testing.T) {
 }
 
 func TestTheTokenStaysOutOfLogs(t *testing.T) {
-	var log strings.Builder
-	cfg := client.Config{Access: gateway}
-	slog.New(slog.NewJSONHandler(&log, nil)).Info(fmt.Sprintf("%v %+v %#v", cfg, cfg, &cfg), "config", cfg)
-	if strings.Contains(log.String(), apitest.Token) {
-		t.Error(log.String())
+	cfg := client.Config{Coordinators: []string{"http://127.0.0.1:1"}, Access: gateway}
+	c, err := client.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, value := range []any{cfg, &cfg, struct{ Oncesig client.Access }{gateway}, map[string]client.Config{"eu": cfg}, c} {
+		var log strings.Builder
+		for _, verb := range []string{"%v", "%+v", "%#v", "%s"} {
+			fmt.Fprintf(&log, verb, value)
+		}
+		slog.New(slog.NewJSONHandler(&log, nil)).Info("starting", "settings", value)
+		slog.New(slog.NewTextHandler(&log, nil)).Info("starting", "settings", value)
+		if strings.Contains(log.String(), apitest.Token) {
+			t.Errorf("a %T shows the token", value)
+		}
 	}
 }

@@ -32,7 +32,7 @@ const (
 
 // Access is how a caller proves itself: by a gateway's token, or else by an identity.
 type Access struct {
-	Token    string
+	Token    func() string // a function, which nothing prints
 	Identity *Identity
 	TLS      *tls.Config
 }
@@ -97,7 +97,7 @@ type Covering struct {
 // authorize adds the Authorization header to a call's context.
 func (a Access) authorize(ctx context.Context, subject credential.Subject) context.Context {
 	if a.Identity == nil {
-		return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+strings.TrimSpace(a.Token))
+		return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+strings.TrimSpace(a.Token()))
 	}
 	return metadata.AppendToOutgoingContext(ctx, "authorization", a.Identity.chain.Load().maker.Header(subject, time.Now()))
 }
