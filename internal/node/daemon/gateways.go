@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
@@ -21,6 +23,10 @@ func LoadTokens(path string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseTokens(path, text)
+}
+
+func parseTokens(path string, text []byte) ([]string, error) {
 	var tokens []string
 	for line := range strings.Lines(strings.TrimPrefix(string(text), "\uFEFF")) {
 		if token := strings.TrimSpace(line); !isComment(token) {
@@ -45,16 +51,23 @@ func isComment(line string) bool {
 // gateways keeps the API's tokens in step with their files. A token is replaced
 // because it has leaked, so a file that is missing or refused opens nothing.
 type gateways struct {
-	list []*gateway
-	log  *slog.Logger
-	set  func([]apiserver.Bearer)
+	list    []*gateway
+	holders map[string]*gateway // of each token that works
+	log     *slog.Logger
+	set     func([]apiserver.Bearer)
 }
 
 type gateway struct {
 	config.Gateway
-	client *secret.Client
-	tokens []string
+	client  *secret.Client
+	watcher *watcher // of its tokens
+
+	tokens     []string // as its file lists them
+	unreadable error
+	clash      error // a token that another file has too
 }
+
+func (g *gateway) fault() error { return cmp.Or(g.unreadable, g.clash) }
 
 func loadGateways(cfg *config.Coordinator, log *slog.Logger) (*gateways, error) {
 	gs := &gateways{log: log}
@@ -64,8 +77,9 @@ func loadGateways(cfg *config.Coordinator, log *slog.Logger) (*gateways, error) 
 		if err := g.loadClient(); err != nil {
 			return nil, err
 		}
-		if err := gs.loadTokens(g); err != nil {
-			return nil, err
+		g.tokens, g.unreadable = LoadTokens(g.TokenFile)
+		if gs.assign(); g.fault() != nil {
+			return nil, g.fault()
 		}
 	}
 	return gs, nil
@@ -82,16 +96,33 @@ func (g *gateway) loadClient() error {
 	return err
 }
 
-func (gs *gateways) loadTokens(g *gateway) error {
-	g.tokens = nil
-	tokens, err := LoadTokens(g.TokenFile)
-	for _, other := range gs.list {
-		if slices.ContainsFunc(tokens, func(token string) bool { return slices.Contains(other.tokens, token) }) {
-			return fmt.Errorf("%s and %s hold the same token; each client needs its own", other.TokenFile, g.TokenFile)
+// assign gives each token to a gateway whose file lists it. One that is in two files stays
+// where it was until it is taken out there, so that it can be moved in either order.
+func (gs *gateways) assign() {
+	listers := map[string][]*gateway{}
+	for _, g := range gs.list {
+		g.clash = nil
+		for _, token := range g.tokens {
+			if !slices.Contains(listers[token], g) {
+				listers[token] = append(listers[token], g)
+			}
 		}
 	}
-	g.tokens = tokens
-	return err
+	holders := make(map[string]*gateway, len(listers))
+	for token, all := range listers {
+		if len(all) == 1 {
+			holders[token] = all[0]
+			continue
+		}
+		for i, g := range all {
+			if g == gs.holders[token] {
+				holders[token] = g
+			} else {
+				g.clash = fmt.Errorf("%s and %s hold the same token; each client needs its own", all[(i+1)%len(all)].TokenFile, g.TokenFile)
+			}
+		}
+	}
+	gs.holders = holders
 }
 
 func (gs *gateways) holdClient() bool {
@@ -108,24 +139,39 @@ func (gs *gateways) publish() {
 	var bearers []apiserver.Bearer
 	for _, g := range gs.list {
 		for _, token := range g.tokens {
-			bearers = append(bearers, apiserver.Bearer{Token: token, Client: g.client})
+			if gs.holders[token] == g {
+				bearers = append(bearers, apiserver.Bearer{Token: token, Client: g.client})
+			}
 		}
 	}
 	gs.set(bearers)
 }
 
+// relist takes up what a gateway's file lists, which may also end another file's clash.
+func (gs *gateways) relist(g *gateway, tokens []string, unreadable error) error {
+	if unreadable == nil && !slices.Equal(tokens, g.tokens) {
+		gs.log.Info("reloaded tokens", "file", g.TokenFile, "count", len(tokens))
+	}
+	g.tokens, g.unreadable = tokens, unreadable
+	gs.assign()
+	gs.publish()
+	for _, other := range gs.list {
+		other.watcher.refused.Store(other.fault() != nil)
+	}
+	return g.fault()
+}
+
 func (gs *gateways) watchers() (all []*watcher) {
 	for _, g := range gs.list {
-		reload := func([]byte) error {
-			defer gs.publish()
-			before := g.tokens
-			err := gs.loadTokens(g)
-			if err == nil && !slices.Equal(before, g.tokens) {
-				gs.log.Info("reloaded tokens", "file", g.TokenFile, "count", len(g.tokens))
-			}
-			return err
+		g.watcher = &watcher{
+			path: g.TokenFile,
+			apply: func(text []byte) error {
+				tokens, err := parseTokens(g.TokenFile, text)
+				return gs.relist(g, tokens, err)
+			},
+			gone: func() { _ = gs.relist(g, nil, fs.ErrNotExist) }, // the watcher logs the true cause
 		}
-		all = append(all, &watcher{path: g.TokenFile, apply: reload, gone: func() { _ = reload(nil) }})
+		all = append(all, g.watcher)
 		if g.Client != "" {
 			all = append(all, &watcher{path: g.Client, apply: func([]byte) error {
 				defer gs.publish()

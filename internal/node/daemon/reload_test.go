@@ -58,6 +58,60 @@ func TestTokensFollowTheirFiles(t *testing.T) {
 	}
 }
 
+func TestATokenCanBeMovedBetweenFilesInAnyOrder(t *testing.T) {
+	dir := t.TempDir()
+	cfg := &config.Coordinator{TokenFile: filepath.Join(dir, "first"), Gateways: []config.Gateway{{Client: filepath.Join(dir, "client"), TokenFile: filepath.Join(dir, "second")}}}
+	write := func(lists ...string) { // a letter stands for each token
+		for i, path := range []string{cfg.TokenFile, cfg.Gateways[0].TokenFile} {
+			var text strings.Builder
+			for _, letter := range lists[i] {
+				text.WriteString(strings.Repeat(string(letter), minToken) + "\n")
+			}
+			if err := os.WriteFile(path, []byte(text.String()), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	write("am", "b")
+	client, err := secret.NewClient(rand.Reader)
+	if err := errors.Join(err, client.Save(cfg.Gateways[0].Client)); err != nil {
+		t.Fatal(err)
+	}
+	gs, err := loadGateways(cfg, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var working map[bool]string // by whether it is the second file's
+	gs.serve(func(bearers []apiserver.Bearer) {
+		working = map[bool]string{}
+		for _, b := range bearers {
+			working[b.Client != nil] += b.Token[:1]
+		}
+	})
+	watchers := gs.watchers()
+	for _, step := range []struct {
+		first, second, want string
+		refused             bool
+	}{
+		{"am", "bm", "am b", true}, {"a", "bm", "a bm", false}, // one file, and then the other
+		{"am", "b", "am b", false}, // both at once
+	} {
+		write(step.first, step.second)
+		for _, w := range watchers {
+			if changed, err := w.check(); changed {
+				w.refused.Store(err != nil)
+			}
+		}
+		if got := working[false] + " " + working[true]; got != step.want || anyRefused(watchers)() != step.refused {
+			t.Errorf("with %q and %q, the tokens %q work, and a file is refused: %t", step.first, step.second, got, anyRefused(watchers)())
+		}
+	}
+	write("am", "bm")
+	if _, err := loadGateways(cfg, slog.New(slog.DiscardHandler)); err == nil {
+		t.Error("it starts with a token in two files")
+	}
+}
+
 func TestAValidCertificateIsKeptUntilAnotherIsValid(t *testing.T) {
 	dir, now := t.TempDir(), time.Now().Truncate(time.Second)
 	cfg := &config.Coordinator{TLSCert: filepath.Join(dir, "crt"), TLSKey: filepath.Join(dir, "key")}

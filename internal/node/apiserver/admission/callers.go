@@ -21,6 +21,8 @@ import (
 // maxStrangers bounds the cache of clients that the parties have not accepted.
 const maxStrangers = 1 << 14
 
+const wrongToken = "the bearer token is wrong"
+
 // Bearer is a token, and whose it is.
 type Bearer struct {
 	Token string
@@ -34,7 +36,7 @@ type Caller struct {
 	Client ident.Client
 	Key    *approval.Key    // shared with the holder of a client key
 	Tagger *approval.Tagger // for the bearer of a gateway's token
-	Labels labels
+	Labels labels           // likewise
 
 	// Accepted means that it has a share of its own. For a client key, that takes a
 	// call which the parties have served.
@@ -67,6 +69,7 @@ type callers struct {
 	number   uint16
 	own      *ecdh.PrivateKey
 	ledger   credential.Ledger
+	labels   *labelCache
 
 	mu        sync.RWMutex
 	bearers   map[ident.Digest]*Caller
@@ -74,19 +77,23 @@ type callers struct {
 	newcomers int // since strangers were last forgotten
 }
 
-func newCallers(m *manifest.Manifest, own *secret.Coordinator) *callers {
+func newCallers(m *manifest.Manifest, own *secret.Coordinator, memory int64) *callers {
 	return &callers{
 		manifest: m, cluster: m.Origin().Cluster().ID, number: own.Number, own: own.Approval(),
-		clients: map[secret.ClientKey]*Caller{},
+		clients: map[secret.ClientKey]*Caller{}, labels: newLabelCache(memory / labelsPart),
 	}
 }
 
 func (cs *callers) SetBearers(bearers []Bearer) {
-	next := map[ident.Digest]*Caller{}
+	next, first := map[ident.Digest]*Caller{}, map[*secret.Client]*Caller{}
 	for _, b := range bearers {
 		who := new(Caller)
 		if b.Client != nil {
-			who.Client, who.Tagger = b.Client.ID(), approval.NewTagger(b.Client, cs.manifest)
+			if first[b.Client] == nil { // a tagger takes a key agreement with each party, and a client may have thousands of tokens
+				first[b.Client], who.Client, who.Tagger = who, b.Client.ID(), approval.NewTagger(b.Client, cs.manifest)
+			}
+			who.Client, who.Tagger = first[b.Client].Client, first[b.Client].Tagger
+			who.Labels = labels{cs.labels, who.Client}
 			who.Accepted.Store(true)
 		}
 		if token := strings.TrimSpace(b.Token); token != "" {
@@ -120,7 +127,7 @@ func (cs *callers) identify(header string) (identity, *refusal.Refusal) {
 	case !strings.EqualFold(scheme, "Bearer"):
 		return identity{}, refusal.Unauthenticated("send the header Authorization: Bearer <token>")
 	case who == nil:
-		return identity{}, refusal.Unauthenticated("the bearer token is wrong")
+		return identity{}, refusal.Unauthenticated(wrongToken)
 	}
 	return identity{Caller: who, Proven: true}, nil
 }

@@ -75,7 +75,7 @@ const (
 
 // New returns the admission of one coordinator. Under TLS, to refuse a connection costs a handshake.
 func New(m *manifest.Manifest, own *secret.Coordinator, limits Limits, tls bool) *Control {
-	ctl := &Control{callers: newCallers(m, own), room: int(max(limits.Memory-ownMemory, limits.Memory/2) / 2), conns: map[*Conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
+	ctl := &Control{callers: newCallers(m, own, limits.Memory), room: int(max(limits.Memory-ownMemory, limits.Memory/2) / 2), conns: map[*Conn]struct{}{}, turnedAway: map[netip.Addr]time.Time{}}
 	ctl.handshakes, ctl.standbys = tls, map[ident.Client]*list.List{}
 	ctl.least = ctl.room / max(limits.Connections, 1)
 	ctl.places.Size = ctl.room

@@ -38,7 +38,7 @@ const (
 // Limits are the resources that a Server shares out among its callers.
 type Limits struct {
 	// Memory is the size of the whole process. Connections get half of what the coordinator leaves,
-	// input that is not yet decoded an eighth, and calls under way an eighth.
+	// input that is not yet decoded an eighth, calls under way an eighth, and labels a sixteenth.
 	Memory int64
 	// Connections is how many descriptors the API may use.
 	Connections int

@@ -26,6 +26,7 @@ type Pass struct {
 	// IdempotencyKey is the header of that name.
 	IdempotencyKey *string
 	evict          func(error)   // ends a stream; nil for other calls
+	base           int           // what the call costs before it holds anything
 	hoarding       *list.Element // under Control's mutex
 
 	mu               sync.Mutex
@@ -63,8 +64,17 @@ func (ctl *Control) Admit(c *Conn, authorization string, public bool, rank int32
 			p.Close()
 			return nil, no
 		}
+		p.base = callCost
 	}
 	return p, nil
+}
+
+// Lapsed refuses a call whose token has been removed since its headers came.
+func (p *Pass) Lapsed() *refusal.Refusal {
+	if p.Revoked.Load() {
+		return refusal.Unauthenticated(wrongToken)
+	}
+	return nil
 }
 
 // Post has f called in a turn of a JSON call's connection.
@@ -116,6 +126,20 @@ func (p *Pass) file(consumed bool) {
 
 // Work changes how much else it holds.
 func (p *Pass) Work(n int) *refusal.Refusal { return p.change(&p.working, &p.control.working, n) }
+
+// Held is the sum of what Work has been given.
+func (p *Pass) Held() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.working.need - p.base
+}
+
+// Reply makes sure that the call is charged for a reply of a size, which it holds until the pass is closed.
+// One that is too large for any share can still be sent, while its caller holds little else.
+func (p *Pass) Reply(size int) *refusal.Refusal {
+	// A buffer may be twice as long as what it holds.
+	return p.Work(max(min(2*size, p.WorkingRoom()/4)-p.Held(), 0))
+}
 
 // Release gives back some of each, which cannot fail.
 func (p *Pass) Release(read, work int) { _, _ = p.Read(-read), p.Work(-work) }

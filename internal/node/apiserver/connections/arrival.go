@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -18,14 +19,20 @@ import (
 // messagePrefix is what gRPC puts before each message: a flag, and its length.
 const messagePrefix = 5
 
-// Arrival is a gRPC call's way through admission.
+var origin = time.Now()
+
+// Arrival is a gRPC call's way through admission. Its pass stays open until its last frame has been written.
 type Arrival struct {
 	pass   *admission.Pass
 	most   int             // input that it may hold
 	ctx    context.Context // ends, with a refusal as its cause, when it may go no further
 	refuse context.CancelCauseFunc
 	whole  chan struct{} // closed when its last byte has come
-	leave  func()
+	leave  func()        // says that its handler has returned
+
+	stream   context.Context // ends when gRPC has only output left to deal with
+	answered atomic.Bool     // its reply has begun
+	due      atomic.Int64    // when its reply must have gone, since origin; zero until its handler returns
 
 	ready  atomic.Int32 // messages that can be read without waiting
 	ended  atomic.Bool
@@ -35,6 +42,7 @@ type Arrival struct {
 	prefix   [messagePrefix]byte
 	filled   int   // of prefix
 	left     int   // of the message
+	surplus  int   // input that has come since it ended, and that its account does not bear
 	messages int32 // whole, and not yet in ready
 }
 
@@ -57,7 +65,7 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	}
 	open := Public(info.FullMethodName)
 	p, no := m.session.port.admission.Admit(m.session.conn, *cmp.Or(first(info.Header, "authorization"), new(string)), open, rank)
-	a := &Arrival{pass: p, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
+	a := &Arrival{pass: p, stream: ctx, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
 	if a.ctx, a.refuse = context.WithCancelCause(ctx); no != nil {
 		a.refuse(no)
 		return context.WithValue(ctx, arrivalKey{}, a), nil
@@ -70,8 +78,8 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 		a.most = unlimited
 		p.AsStream(a.refuse)
 	}
-	forget := m.follow(a)
-	leave := func() { forget(); p.Close() }
+	m.follow(a)
+	leave := func() { a.due.Store(int64(time.Since(origin) + ReadTimeout)) }
 	stop := context.AfterFunc(ctx, leave) // for a call that never reaches its handler
 	a.leave = func() { stop(); leave() }
 	return context.WithValue(ctx, arrivalKey{}, a), nil
@@ -88,11 +96,25 @@ func first(headers map[string][]string, names ...string) *string {
 }
 
 func (a *Arrival) add(n int) {
-	if no := a.pass.Read(n); no != nil {
-		a.refuse(no)
-	} else if a.pass.Unread() > a.most {
-		a.refuse(tooLarge())
+	no := a.pass.Read(n)
+	if no == nil && a.pass.Unread() > a.most {
+		no = tooLarge()
 	}
+	if no != nil {
+		a.refuse(no)
+	}
+	if a.stream.Err() != nil && a.answered.Load() {
+		if _, refused := errors.AsType[*refusal.Refusal](context.Cause(a.ctx)); refused || no != nil {
+			a.surplus += n
+		}
+	}
+}
+
+// overdue reports whether gRPC should drop what it still has of the call: its reply has
+// waited too long, or its peer goes on sending, which gRPC would keep while the reply waits.
+func (a *Arrival) overdue(now time.Duration) bool {
+	due := time.Duration(a.due.Load())
+	return due != 0 && now > due || a.surplus > admission.FreeBytes
 }
 
 // scan finds the ends of messages in the call's input.

@@ -18,6 +18,9 @@ import (
 // a new one, which spends a tenth of the call's cost on growing its stack.
 const workers = 256
 
+// writeQuota is how much of a stream's output gRPC keeps before a further message must wait.
+const writeQuota = 64 << 10
+
 func newGRPC() *grpc.Server {
 	s := grpc.NewServer(
 		grpc.InTapHandle(tapCall),
@@ -64,10 +67,20 @@ func guardUnary(handler grpc.MethodHandler) grpc.MethodHandler {
 		if err := a.await(); err != nil {
 			return nil, err
 		}
-		return handler(service, a.pass.Into(ctx), func(request any) error {
+		if no := a.pass.Lapsed(); no != nil {
+			return nil, no
+		}
+		reply, err := handler(service, a.pass.Into(ctx), func(request any) error {
 			_, err := decode(receive, request.(proto.Message))
 			return err
 		}, nil)
+		if err != nil {
+			return nil, err
+		}
+		if no := a.pass.Reply(proto.Size(reply.(proto.Message))); no != nil {
+			return nil, no
+		}
+		return reply, nil
 	}
 }
 
@@ -80,7 +93,7 @@ func guardStream(handler grpc.StreamHandler, waits bool) grpc.StreamHandler {
 			return err
 		}
 		defer a.pass.CountStream()()
-		stream := &guardedStream{inner, a, a.pass.Into(context.WithValue(a.ctx, arrivalKey{}, a))}
+		stream := &guardedStream{ServerStream: inner, Arrival: a, withPass: a.pass.Into(context.WithValue(a.ctx, arrivalKey{}, a))}
 		if !waits {
 			return handler(service, stream)
 		}
@@ -102,9 +115,22 @@ type guardedStream struct {
 	grpc.ServerStream
 	*Arrival
 	withPass context.Context
+	sent     int
 }
 
 func (s *guardedStream) Context() context.Context { return s.withPass }
+
+// SendMsg charges for all that has been sent, up to what gRPC keeps before it waits. A stream of parcels has its own account.
+func (s *guardedStream) SendMsg(message any) error {
+	if plain, ok := message.(proto.Message); ok {
+		size := proto.Size(plain)
+		s.sent = min(s.sent+size, size+writeQuota)
+		if no := s.pass.Reply(s.sent); no != nil {
+			return no
+		}
+	}
+	return s.ServerStream.SendMsg(message)
+}
 
 func (s *guardedStream) RecvMsg(message any) error {
 	size, err := decode(s.ServerStream.RecvMsg, message.(proto.Message))

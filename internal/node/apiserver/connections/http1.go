@@ -92,8 +92,13 @@ func (x *Exchange) Reply() *Reply {
 func (x *Exchange) Finish(no *refusal.Refusal) {
 	w, r, out := x.session, x.Request, x.Reply()
 	defer out.release()
-	if x.Pass != nil {
-		x.Pass.Close()
+	if p := x.Pass; p != nil && no == nil && out.body.Len() > admission.FreeBytes {
+		if no = p.Reply(out.body.Len()); no != nil {
+			out.body.Reset()
+		}
+		defer w.afterOutput(p.Close)
+	} else if p != nil {
+		p.Close()
 	}
 	if no != nil {
 		x.dialect.Refuse(out, no)
@@ -106,6 +111,15 @@ func (x *Exchange) Finish(no *refusal.Refusal) {
 	_ = w.SetWriteDeadline(time.Now().Add(ReadTimeout))
 	_, err := w.Write(out.encode(keep, r != nil && r.Method == http.MethodHead))
 	w.end(keep && err == nil, unread && err == nil)
+}
+
+// afterOutput calls f once all that has been written has gone to the socket, or has been given up.
+func (w *session) afterOutput(f func()) {
+	if w.link.Spilled() {
+		w.link.Post(f) // there is no turn before that
+	} else {
+		f()
+	}
 }
 
 // end follows a reply.

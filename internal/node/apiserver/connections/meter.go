@@ -4,15 +4,23 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 )
 
 const frameHeaderSize = 9
 
+type frameHeader [frameHeaderSize]byte
+
+func (h *frameHeader) parts() (kind http2.FrameType, flags http2.Flags, id uint32, length int) {
+	return http2.FrameType(h[3]), http2.Flags(h[4]), binary.BigEndian.Uint32(h[5:]) &^ (1 << 31), int(binary.BigEndian.Uint32(h[:]) >> 8)
+}
+
 // meter counts the bytes that each gRPC call is sent, as gRPC reads them. gRPC
 // itself would buffer a whole window for every call, and tells nobody how much
-// it holds. The meter reads only the lengths of frames and messages, and changes nothing.
+// it holds. The meter reads only the lengths of frames and messages. It also sees when each call
+// is really over (output.go).
 //
 // gRPC must read without a buffer of its own. Then, when it announces a call,
 // the last HEADERS frame to have passed is that call's. And when it asks for a
@@ -21,7 +29,7 @@ type meter struct {
 	net.Conn
 	session *session
 
-	header [frameHeaderSize]byte
+	header frameHeader
 	filled int // of header
 	left   int // of the preface or payload
 	padded bool
@@ -30,8 +38,13 @@ type meter struct {
 	to     *Arrival // whose DATA frame it is
 	opened uint32
 
+	amidHeaders bool // no other frame may come next
+	nextLook    time.Duration
+	resets      []byte // frames for gRPC, before any more of the peer's
+	out         output
+
 	mu    sync.Mutex
-	calls map[uint32]*Arrival
+	calls map[uint32]*Arrival // nil once it is closed
 }
 
 func newMeter(inner net.Conn, w *session) *meter {
@@ -48,8 +61,15 @@ func (m *meter) RemoteAddr() net.Addr { return meterAddr{m.Conn.RemoteAddr(), m}
 
 func (m *meter) Read(p []byte) (int, error) {
 	if m.left == 0 && m.to != nil {
-		m.to.deliver(m.ends)
+		if m.to.deliver(m.ends); m.to.surplus > 0 {
+			m.nextLook = 0
+		}
 		m.to = nil
+	}
+	if m.left == 0 && m.filled == 0 && !m.amidHeaders && m.resetsWait() {
+		n := copy(p, m.resets)
+		m.resets = m.resets[n:]
+		return n, nil
 	}
 	n, err := m.Conn.Read(p)
 	m.scan(p[:n])
@@ -80,19 +100,18 @@ func (m *meter) scan(p []byte) {
 }
 
 func (m *meter) begin() {
-	kind, flags := http2.FrameType(m.header[3]), http2.Flags(m.header[4])
-	id := binary.BigEndian.Uint32(m.header[5:]) &^ (1 << 31)
-	m.filled, m.left = 0, int(binary.BigEndian.Uint32(m.header[:])>>8)
+	kind, flags, id, length := m.header.parts()
+	m.filled, m.left = 0, length
+	m.amidHeaders = (kind == http2.FrameHeaders || kind == http2.FrameContinuation) && !flags.Has(http2.FlagHeadersEndHeaders)
 	m.to, m.padded, m.ends, m.data = nil, false, false, 0
-	if kind == http2.FrameHeaders {
+	switch kind {
+	case http2.FrameHeaders:
 		m.opened = id
+	case http2.FrameRSTStream:
+		m.end(id)
+	case http2.FrameData:
+		m.to = m.call(id)
 	}
-	if kind != http2.FrameData {
-		return
-	}
-	m.mu.Lock()
-	m.to = m.calls[id]
-	m.mu.Unlock()
 	if m.to == nil {
 		return
 	}
@@ -102,15 +121,40 @@ func (m *meter) begin() {
 	}
 }
 
-// follow counts the input of the call that has just been opened, until forget is called.
-func (m *meter) follow(a *Arrival) (forget func()) {
-	id := m.opened
+// follow keeps the account of the call that has just been opened, until it ends.
+func (m *meter) follow(a *Arrival) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.calls[id] = a
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		delete(m.calls, id)
+	if m.calls == nil {
+		a.pass.Close()
+		return
 	}
+	m.calls[m.opened] = a
+}
+
+func (m *meter) call(id uint32) *Arrival {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.calls[id]
+}
+
+func (m *meter) end(id uint32) {
+	m.mu.Lock()
+	a := m.calls[id]
+	delete(m.calls, id)
+	m.mu.Unlock()
+	if a != nil {
+		a.pass.Close()
+	}
+}
+
+func (m *meter) Close() error {
+	m.mu.Lock()
+	calls := m.calls
+	m.calls = nil
+	m.mu.Unlock()
+	for _, a := range calls {
+		a.pass.Close()
+	}
+	return m.Conn.Close()
 }

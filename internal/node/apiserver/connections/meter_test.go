@@ -32,7 +32,7 @@ func metered(from io.Reader, random *rand.Rand) (*meter, *Arrival) {
 	m := newMeter(dribble{from: io.MultiReader(bytes.NewReader([]byte(http2.ClientPreface)), from), random: random}, nil)
 	control := admission.New(cluster.Manifest, cluster.Coordinators[0], admission.DefaultLimits, false)
 	p, _ := control.Admit(new(admission.Conn), "", true, admission.AtWork)
-	a := &Arrival{pass: p, most: unlimited, whole: make(chan struct{})}
+	a := &Arrival{pass: p, stream: context.Background(), most: unlimited, whole: make(chan struct{})}
 	a.ctx, a.refuse = context.WithCancelCause(context.Background())
 	m.calls[1] = a
 	_, _ = io.ReadFull(m, make([]byte, len(http2.ClientPreface)))

@@ -53,6 +53,10 @@ func (s *Port) dispatch(x *Exchange) {
 			x.Finish(s.cfg.Stamped(no))
 			return
 		}
+		if no = x.Pass.Lapsed(); no != nil {
+			x.Finish(no)
+			return
+		}
 	}
 	to.Serve(x, body)
 }

@@ -23,22 +23,31 @@ import (
 // server, where the usual checks and bounds hold.
 
 func isGRPC(r *http.Request) bool {
-	return r.ProtoAtLeast(1, 1) && strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
+	return r.Method == http.MethodPost && r.ProtoAtLeast(1, 1) && strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 }
 
 // tunnel serves one such call, and reports whether another may follow.
 func (w *session) tunnel(r *http.Request) bool {
 	if w.pipe == nil {
 		w.pipe = &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, DialContext: w.dialGRPC}
+		// A reply that is not taken then stays with the gRPC server, on its call's account.
+		w.pipe.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 8 * admission.FreeBytes}
 		w.pipe.Protocols.SetUnencryptedHTTP2(true)
 		w.charge()
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	shared := &sharedReader{Reader: r.Body}
+	var watching sync.WaitGroup
+	shared := &sharedReader{Reader: r.Body, ended: func() {
+		watching.Go(func() {
+			w.awaitHangUp()
+			cancel()
+		})
+	}}
 	defer func() {
 		_ = w.SetReadDeadline(time.Now())
 		shared.stop()
+		watching.Wait()
 	}()
 	in := &body{Reader: shared}
 	r.URL.Scheme, r.URL.Host, r.RequestURI, r.Body = "http", "pipe", "", in
@@ -56,23 +65,42 @@ func (w *session) tunnel(r *http.Request) bool {
 	return in.done.Load() && !r.Close && w.port.closing.Err() == nil
 }
 
+// awaitHangUp returns when reading fails, or when the buffer is full of later requests, which it leaves there.
+// Without it, a call that has nothing to write would outlast its connection.
+func (w *session) awaitHangUp() {
+	for {
+		if _, err := w.in.Peek(w.in.Buffered() + 1); err != nil {
+			return
+		}
+	}
+}
+
 // sharedReader may still be read by the pipe's transport when tunnel drains it.
 type sharedReader struct {
-	io.Reader
-	mu sync.Mutex
+	io.Reader // nil once it has left the connection alone
+	ended     func()
+	mu        sync.Mutex
 }
 
 func (r *sharedReader) Read(p []byte) (int, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.Reader.Read(p)
+	if r.Reader == nil {
+		return 0, io.EOF
+	}
+	n, err := r.Reader.Read(p)
+	if err == io.EOF {
+		r.Reader = nil
+		r.ended()
+	}
+	return n, err
 }
 
 // stop leaves the connection to its turn's owner.
 func (r *sharedReader) stop() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.Reader = http.NoBody
+	r.Reader = nil
 }
 
 // writeChunked sends a response on as it comes, with its trailers.

@@ -37,18 +37,19 @@ const (
 // caller's pass in its context.
 type API struct {
 	pb.UnimplementedSignerServer
-	origin    ident.ClusterID // the first epoch's, to which credentials are bound
-	manifest  atomic.Pointer[published]
-	signer    service.Signer
-	keys      service.Keys
-	poller    service.Poller
-	closing   context.Context // ends when the server begins to stop
-	crew      *paced.Crew
-	intake    intake
-	refusals  refusalLog
-	streams   *streams
-	identity  *pb.Coordinator
-	lastStamp atomic.Pointer[spelledStamp]
+	origin     ident.ClusterID // the first epoch's, to which credentials are bound
+	manifest   atomic.Pointer[published]
+	signer     service.Signer
+	keys       service.Keys
+	poller     service.Poller
+	closing    context.Context // ends when the server begins to stop
+	crew       *paced.Crew
+	intake     intake
+	refusals   refusalLog
+	successors successorReader
+	streams    *streams
+	identity   *pb.Coordinator
+	lastStamp  atomic.Pointer[spelledStamp]
 }
 
 type spelledStamp struct {
@@ -76,7 +77,7 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 		Number:  uint32(cfg.Number),
 	}
 	a.SetManifest(cfg.Manifest)
-	a.streams = newStreams(a.news)
+	a.streams, a.successors = newStreams(a.news), make(successorReader, 1)
 	return a
 }
 

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -31,8 +33,10 @@ func (a *API) GetSignedState(ctx context.Context, in *pb.GetSignedStateRequest) 
 		return nil, refusal.Invalid("challenge", "must be 32 random bytes")
 	case epoch == nil || a.poller == nil:
 		return nil, refusal.Invalid("epoch", "is not the ID of an epoch in this coordinator's manifest")
-	case in.Policies && !operates(p.Client, epoch, in.Successor):
-		return nil, refusal.New(service.Denied, "only an operator of that epoch, or of a signed successor, may see the policies")
+	case in.Policies:
+		if no := a.checkOperator(ctx, epoch, in.Successor); no != nil {
+			return nil, no
+		}
 	}
 	state, err := a.poller.Poll(ctx, epoch.Cluster().ID, policy.Challenge(in.Challenge))
 	if err != nil {
@@ -53,18 +57,53 @@ func (a *API) GetSignedState(ctx context.Context, in *pb.GetSignedStateRequest) 
 	return reply, nil
 }
 
-// operates reports whether a client is an operator of an epoch, or of the successor in a text.
-func operates(client ident.Client, epoch *manifest.Manifest, successor string) bool {
-	cards := epoch.Parties
+// checkOperator refuses a caller who is not an operator of an epoch, or of the successor in a text.
+func (a *API) checkOperator(ctx context.Context, epoch *manifest.Manifest, successor string) *refusal.Refusal {
+	p, cards := admission.PassOf(ctx), epoch.Parties
 	if successor != "" {
-		next, err := manifest.Parse([]byte(successor))
-		if err != nil || next.Follows(epoch) != nil {
-			return false
+		next, no := a.successors.read(ctx, epoch, successor)
+		if no != nil {
+			return no
 		}
 		cards = next.Parties
 	}
-	return slices.ContainsFunc(cards, func(c manifest.Card) bool {
+	if !slices.ContainsFunc(cards, func(c manifest.Card) bool {
 		key, err := secret.ObserverKey(c.Admin)
-		return err == nil && key.ID() == client
-	})
+		return err == nil && key.ID() == p.Client
+	}) {
+		return notOperator()
+	}
+	return nil
+}
+
+func notOperator() *refusal.Refusal {
+	return refusal.New(service.Denied, "only an operator of that epoch, or of a signed successor, may see the policies")
+}
+
+// successorReader checks texts whose senders are not known until that is done, so anyone can make it work.
+// It takes them one at a time, and rests after each (rule 33).
+type successorReader chan struct{}
+
+const (
+	// readerRest is how many times as long it rests as it has worked.
+	readerRest     = 9
+	readerPatience = 500 * time.Millisecond
+)
+
+func (turn successorReader) read(ctx context.Context, epoch *manifest.Manifest, text string) (*manifest.Manifest, *refusal.Refusal) {
+	select {
+	case turn <- struct{}{}:
+	case <-time.After(readerPatience):
+		return nil, refusal.New(service.Retry, "other callers' successors are being checked")
+	}
+	began := time.Now()
+	defer func() { time.AfterFunc(readerRest*time.Since(began), func() { <-turn }) }()
+	if no := admission.PassOf(ctx).Work(textfile.Weight(text)); no != nil {
+		return nil, no
+	}
+	next, err := manifest.Parse([]byte(text))
+	if err != nil || next.Follows(epoch) != nil {
+		return nil, notOperator()
+	}
+	return next, nil
 }

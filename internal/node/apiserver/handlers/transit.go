@@ -5,6 +5,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/transit"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -18,6 +19,9 @@ func (a *API) TransitState() transit.State {
 	m := a.manifest.Load()
 	return transit.State{CanSign: a.news().ready, Cluster: a.identity.Cluster, Threshold: m.Threshold, Parties: len(m.Parties)}
 }
+
+// A listed name costs its place in a list that grows, and is then spelled in JSON and in the reply.
+const nameCost, nameCopies = 32, 4
 
 type forTransit struct{ *API }
 
@@ -54,14 +58,20 @@ func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
 }
 
 func (a forTransit) List(ctx context.Context, cursor string) (names []string, next string, _ error) {
+	p := admission.PassOf(ctx)
+	kept := p.Held()
 	page, err := a.ListKeys(ctx, &pb.ListKeysRequest{Group: new(service.DefaultGroup), Cursor: cursor, Limit: service.MaxPage})
 	if err != nil {
 		return nil, "", refusal.Of(err).Cause()
 	}
 	for _, key := range page.Keys {
 		if !key.Disabled {
-			names = append(names, key.Label)
+			names, kept = append(names, key.Label), kept+nameCost+nameCopies*len(key.Label)
 		}
+	}
+	// Only the names outlast the page.
+	if no := p.Work(kept - p.Held()); no != nil {
+		return nil, "", no.Cause()
 	}
 	return names, page.Next, nil
 }

@@ -1,0 +1,66 @@
+package connections
+
+import (
+	"encoding/binary"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// gRPC keeps a reply, with all else of its call, for as long as the peer's window stays shut. It
+// does not say when that ends, and has no deadline for it. So the meter follows its output too (rule 33).
+
+// lookEvery is how often a connection that has input is searched for overdue calls. One
+// that has none gets some with each keepalive ping.
+const lookEvery = time.Second
+
+// output is the meter's place in what gRPC writes.
+type output struct {
+	header frameHeader
+	filled int // of header
+	left   int // of the payload
+}
+
+// Write ends each call before its peer can hear so, and thus before that sends the next.
+func (m *meter) Write(whole []byte) (int, error) {
+	for o, p := &m.out, whole; len(p) > 0; {
+		skipped := min(o.left, len(p))
+		p, o.left = p[skipped:], o.left-skipped
+		n := copy(o.header[o.filled:], p)
+		if p, o.filled = p[n:], o.filled+n; o.filled < frameHeaderSize {
+			break
+		}
+		kind, flags, id, length := o.header.parts()
+		switch o.filled, o.left = 0, length; {
+		case kind == http2.FrameRSTStream, kind == http2.FrameHeaders && flags.Has(http2.FlagHeadersEndStream):
+			m.end(id)
+		case kind == http2.FrameHeaders:
+			if a := m.call(id); a != nil {
+				a.answered.Store(true)
+			}
+		}
+	}
+	return m.Conn.Write(whole)
+}
+
+// resetsWait reports whether gRPC is to be told to reset some calls. Closing the connection would do too,
+// but a proxy's is shared by many callers.
+func (m *meter) resetsWait() bool {
+	if now := time.Since(origin); len(m.resets) == 0 && now >= m.nextLook {
+		m.nextLook = now + lookEvery
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for id, a := range m.calls {
+			if a.overdue(now) {
+				m.resets = appendReset(m.resets, id)
+			}
+		}
+	}
+	return len(m.resets) > 0
+}
+
+// appendReset adds a window update of zero. Whoever gets one must reset that call, and no other (RFC 9113, 6.9).
+func appendReset(frames []byte, id uint32) []byte {
+	frames = append(frames, 0, 0, 4, byte(http2.FrameWindowUpdate), 0)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(frames, id), 0)
+}
