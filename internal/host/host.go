@@ -85,6 +85,8 @@ type File struct {
 type Volume struct {
 	ID         uint64
 	Size, Free int64
+	// Files and FreeFiles count inodes. Both are zero if it has no limit on them.
+	Files, FreeFiles uint64
 }
 
 // Disk is a party's data directory. Nothing read from it is believed (rule 3).
@@ -101,7 +103,8 @@ type Disk interface {
 	// Replace writes a whole file atomically and durably.
 	Replace(name string, data []byte) error
 	// Append adds to a file, creating it if need be. With sync, the file is
-	// durable on return. After an error, any prefix of data may be there.
+	// durable on return. After an error, any prefix of data may be there. A sync
+	// fails with fs.ErrNotExist if something else has deleted or replaced the file.
 	Append(name string, data []byte, sync bool) error
 	// Extend is a durable Append that costs less, for a file with one writer, whose data so far
 	// ends at offset. It may leave zeros after the data, up to about the file's expected size, and

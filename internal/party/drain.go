@@ -1,6 +1,9 @@
 package party
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"time"
 
 	"keelway.example/oncesig/internal/peers/presence"
@@ -13,29 +16,83 @@ const (
 	drainStragglers = 2 * time.Second
 	// drainRetries is how long after a share it waits for the retry of a request that has no result.
 	drainRetries = 10 * time.Second
+	// DrainWithin is the longest that Drain takes.
+	DrainWithin = 28 * time.Second
 	// FinishWithin is the longest that Finish waits for other parties.
 	FinishWithin = 1500 * time.Millisecond
 )
 
-// Drain asks coordinators to go elsewhere, and calls done once they have and
-// the disk is up to date. The party goes on serving whoever still needs it.
-func (p *Party) Drain(done func()) {
+// Drain asks coordinators to go elsewhere. It calls done once they have, enough other parties are
+// signing, and the disk is up to date, or else with the reason why not. The party goes on serving whoever still needs it.
+func (p *Party) Drain(done func(error)) {
+	ended := false
+	end := func(err error) {
+		if !ended {
+			ended = true
+			done(err)
+		}
+	}
+	p.host.After(DrainWithin, func() { end(p.undrained()) })
+	var check func()
+	check = func() {
+		switch {
+		case ended:
+		case p.space.Failing() != "":
+			end(errors.New(p.space.Failing()))
+		case p.needed():
+			p.host.After(presence.Period, check)
+		default:
+			p.leave(func() bool { return ended }, func(err error) {
+				if err != nil || !p.needed() {
+					end(err)
+				}
+				check()
+			})
+		}
+	}
+	p.withdraw()
+	check()
+}
+
+// Leave is Drain for a party that will stop in any case. It waits for as long as requests need the party.
+func (p *Party) Leave(done func()) {
+	p.withdraw()
+	p.leave(func() bool { return false }, func(error) { done() })
+}
+
+func (p *Party) withdraw() {
 	p.draining = true
 	p.book.Hurry()
 	for _, l := range p.links.All() {
 		p.links.Beat(l)
 	}
+}
+
+// leave waits until the coordinators have gone elsewhere and the disk is up to date, unless it is abandoned.
+func (p *Party) leave(abandoned func() bool, done func(error)) {
 	giveUpAt := p.host.Now() + drainStragglers
 	var check func()
 	check = func() {
-		early := p.host.Now() < giveUpAt
-		if early && !p.reserve.Saved() || !p.spends.Idle(drainQuiet) && (early || !p.dispensable()) {
+		switch early := p.host.Now() < giveUpAt; {
+		case abandoned():
+		case early && !p.reserve.Saved() || !p.spends.Idle(drainQuiet) && (early || !p.dispensable()):
 			p.host.After(presence.Period, check)
-			return
+		default:
+			p.flush(func(error) { p.awaitRetries(p.host.Now(), func() { p.flush(done) }) })
 		}
-		p.flush(func() { p.awaitRetries(p.host.Now(), func() { p.flush(done) }) })
 	}
 	p.host.After(drainQuiet, check)
+}
+
+// needed reports whether the party signs, and the others could not without it.
+func (p *Party) needed() bool { return p.notSigning() == "" && !p.dispensable() }
+
+// undrained says what holds a drain up.
+func (p *Party) undrained() error {
+	if p.needed() {
+		return fmt.Errorf("fewer than %d other parties are ready and staying, so stopping this one would stop all signing", p.cluster.Threshold)
+	}
+	return errors.New(cmp.Or(p.space.Hung(), "its work is not yet done and on its disk"))
 }
 
 // awaitRetries waits for requests that were left unfinished by a given time. A takeover
@@ -61,13 +118,18 @@ func (p *Party) Finish(done func()) {
 			return
 		}
 		p.spends.Abandon()
-		p.flush(done)
+		p.flush(func(err error) {
+			if err != nil {
+				p.host.Log().Error("party is stopping with records that its disk has not taken", "error", err)
+			}
+			done()
+		})
 	}
 	check()
 }
 
-func (p *Party) flush(done func()) {
-	p.journal.Flush(func() { p.results.Flush(func(error) { done() }) })
+func (p *Party) flush(done func(error)) {
+	p.journal.Flush(func(first error) { p.results.Flush(func(err error) { done(cmp.Or(first, err)) }) })
 }
 
 // dispensable reports whether enough other parties are serving, and mean to stay.

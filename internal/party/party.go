@@ -81,9 +81,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	t, box := cfg.Tuning, seal.NewBox(cfg.Secret.Sealing(), p.self.Party, p.self.Cell)
 	p.stocking = newStocking(h.Now(), &t, t.plan(p.cluster))
 	p.loadPolicies(d, box)
-	p.journal = journal.Open(h, d, box, p.self, t.JournalQuota)
-	p.results = results.Open(h, d, box, t.ResultsQuota, t.Retention)
-	p.keepSpace(d)
+	p.openStores(d, box)
 	p.keys = keys.Open(h, d, keys.Config{
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
 		Shown: p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
@@ -92,8 +90,8 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.watch = watch{journalStart: presence.Unread, known: map[ident.Peer]*incarnation{}}
 	p.serveRequests()
 	p.reserve = reserve.Open(reserve.Config{
-		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
-		BlockSize: t.BlockSize, ChunkBlocks: p.stocking.plan.chunkBlocks,
+		Host: p.space.Host, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
+		BlockSize: t.BlockSize, ChunkBlocks: p.stocking.plan.chunkBlocks, Room: p.space.ReserveRoom, Trouble: p.diskTrouble,
 	})
 	host.Every(h, presence.Period, p.tick)
 	p.loadManifests()
@@ -102,8 +100,8 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 }
 
 func (p *Party) tick() {
-	if err := p.journal.Err(); err != nil {
-		p.alarms.Raise(status.DiskFailing, p.self.Party, err.Error())
+	if why := p.space.Failing(); why != "" { // it may be over before the keeper's next turn
+		p.diskTrouble(why)
 	}
 	p.reviewMembers()
 	p.spends.Tick()

@@ -138,5 +138,5 @@ func (p *Party) full() bool {
 	for range p.lanes.Stocks(f.plan.lanePairs) {
 		return false
 	}
-	return !p.lanes.Resting() && (p.reserve.Status().Nonces >= f.plan.reservePairs || !p.reserve.Possible())
+	return !p.lanes.Resting() && (p.reserve.Status().Nonces >= f.plan.reservePairs || !p.reserve.Possible() || !p.reserve.Fits())
 }

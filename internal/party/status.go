@@ -25,7 +25,7 @@ func (p *Party) unready() string {
 func (p *Party) Status() status.Party {
 	s := status.Party{
 		Party: int(p.self.Party), Cell: int(p.self.Cell), Incarnation: p.self.Incarnation.String(),
-		Version: status.Version, UptimeSeconds: p.host.Now().Seconds(), Reason: p.notSigning(), Draining: p.draining,
+		Version: status.Version, UptimeSeconds: p.host.Now().Seconds(), Reason: p.unfit(), Draining: p.draining,
 		Keys: p.keys.Count(), PolicyVersion: p.policies.Version(p.self.Party), Links: p.links.Status(),
 
 		Lanes: p.lanes.Len(), LaneNonces: p.lanes.Stock(), Reserve: p.reserve.Status(),

@@ -1,20 +1,38 @@
 package party
 
 import (
+	"cmp"
+
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/reserve"
+	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-func (p *Party) keepSpace(d host.Disk) {
+// openStores opens the journal and the results, and has them looked after.
+func (p *Party) openStores(d host.Disk, box *seal.Box) {
+	t, jobs := &p.cfg.Tuning, space.Watch(p.host)
+	p.journal = journal.Open(jobs, d, box, p.self, t.JournalQuota)
+	p.journal.LimitBacklog(t.BacklogMemory / 4)
+	p.results = results.Open(jobs, d, box, t.ResultsQuota, t.Retention)
+	p.results.LimitBacklog(t.BacklogMemory - t.BacklogMemory/4)
 	p.space = space.Keep(space.Config{
-		Host: p.host, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: p.cfg.Tuning.JournalQuota, Retention: p.cfg.Tuning.Retention,
+		Host: jobs, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: t.JournalQuota, Retention: t.Retention,
+		ReserveDir: reserve.Dir, ReserveBytes: func() int64 { return p.reserve.Bytes() },
 		Raise: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
 }
 
+func (p *Party) diskTrouble(detail string) { p.alarms.Raise(status.DiskFailing, p.self.Party, detail) }
+
+// unfit says why the party does not count as ready. One whose disk hangs still signs if it is needed.
+func (p *Party) unfit() string { return cmp.Or(p.notSigning(), p.space.Hung()) }
+
 // notSigning says why the party serves no spend, or nothing if it does. One that
-// only lacks room still answers for the results that it has.
+// only cannot store more still answers for the results that it has.
 func (p *Party) notSigning() string {
 	if why := p.unready(); why != "" {
 		return why

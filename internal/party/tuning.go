@@ -26,23 +26,26 @@ type Tuning struct {
 	JournalQuota int64
 	ResultsQuota int64
 	NamesMemory  int64
-	Retention    time.Duration
-	StampLife    time.Duration
+	// BacklogMemory is for the records that wait for a slow disk.
+	BacklogMemory int64
+	Retention     time.Duration
+	StampLife     time.Duration
 }
 
 // DefaultTuning suits a party with the given pool. Small pools get small
 // blocks, so that every lane can lease to every coordinator.
 func DefaultTuning(pool int) Tuning {
 	return Tuning{
-		Pool:         pool,
-		BlockSize:    min(max(1<<bits.Len(uint(pool/2048)), 32), ident.MaxBlockSize),
-		Cores:        runtime.GOMAXPROCS(0),
-		OffloadRate:  40_000,
-		JournalQuota: space.NoQuota,
-		ResultsQuota: space.NoQuota,
-		NamesMemory:  400 << 20,
-		Retention:    24 * time.Hour,
-		StampLife:    10 * time.Minute,
+		Pool:          pool,
+		BlockSize:     min(max(1<<bits.Len(uint(pool/2048)), 32), ident.MaxBlockSize),
+		Cores:         runtime.GOMAXPROCS(0),
+		OffloadRate:   40_000,
+		JournalQuota:  space.NoQuota,
+		ResultsQuota:  space.NoQuota,
+		NamesMemory:   400 << 20,
+		BacklogMemory: 640 << 20,
+		Retention:     24 * time.Hour,
+		StampLife:     10 * time.Minute,
 	}
 }
 

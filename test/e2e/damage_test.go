@@ -35,8 +35,8 @@ const (
 	reserveDeed   = "reserve/deed"
 	reserveChunks = "reserve/????????????????????????????????"
 	policyCopies  = "policies/*"
-	anchors       = "*/anchor" // empty, like the next
-	anchored      = "anchored"
+	anchors       = "*/anchor"
+	anchored      = "anchored" // empty
 )
 
 var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies, anchors, anchored}

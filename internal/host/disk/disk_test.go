@@ -118,3 +118,27 @@ func TestManyFilesAtOnce(t *testing.T) {
 		t.Errorf("%d files stay open", len(d.files.files))
 	}
 }
+
+func TestAFileThatIsTakenAwayIsNeitherSyncedNorRead(t *testing.T) {
+	for how, take := range map[string]func(path string) error{
+		"deleted":  os.Remove,
+		"moved":    func(path string) error { return os.Rename(path, path+".old") },
+		"replaced": func(path string) error { return WriteFile(path, []byte("new")) },
+	} {
+		root := t.TempDir()
+		d := open(t, root)
+		for name, write := range map[string]func(offset int64) error{
+			"appended": func(int64) error { return d.Append("appended", []byte("old"), true) },
+			"extended": func(offset int64) error { return d.Extend("extended", offset, []byte("old"), 0) },
+		} {
+			start := make([]byte, 3)
+			must(t, errors.Join(write(0), d.ReadAt(name, start, 0), take(filepath.Join(root, name))))
+			if err := d.ReadAt(name, start, 0); err == nil && string(start) != "new" {
+				t.Errorf("a file that was %s and %s is still read", name, how)
+			}
+			if err := write(3); !errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("writing a file that was %s and %s gives %v", name, how, err)
+			}
+		}
+	}
+}

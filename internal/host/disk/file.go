@@ -2,6 +2,9 @@ package disk
 
 import (
 	"container/list"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -39,7 +42,37 @@ func (f *file) open(fd **os.File, flags int) (*os.File, error) {
 	return *fd, err
 }
 
+// named fails if something else has made the name refer to another file than fd, or to none.
+func (f *file) named(fd *os.File) error {
+	held, err := fd.Stat()
+	if err != nil {
+		return err
+	}
+	now, err := os.Stat(f.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(held, now) {
+		return fmt.Errorf("%s was deleted or replaced: %w", f.path, fs.ErrNotExist)
+	}
+	return err
+}
+
+// follow lets go of a reader that the name has left.
+func (f *file) follow() {
+	f.name.RLock()
+	fd, err := f.open(&f.reader, os.O_RDONLY)
+	left := err == nil && f.named(fd) != nil
+	f.name.RUnlock()
+	if left {
+		f.name.Lock()
+		defer f.name.Unlock()
+		f.reader.Close()
+		f.reader = nil
+	}
+}
+
 func (f *file) readAt(b []byte, offset int64) error {
+	if offset == 0 { // as in a check for damage
+		f.follow()
+	}
 	f.name.RLock()
 	defer f.name.RUnlock()
 	fd, err := f.open(&f.reader, os.O_RDONLY)
@@ -63,7 +96,10 @@ func (f *file) append(data []byte, sync bool) error {
 }
 
 func (f *file) sync(fd *os.File) error {
-	if err := syncData(fd); err != nil || f.listed.Load() {
+	if err := syncData(fd); err != nil {
+		return err
+	}
+	if err := f.named(fd); err != nil || f.listed.Load() {
 		return err
 	}
 	if err := syncDir(filepath.Dir(f.path)); err != nil {

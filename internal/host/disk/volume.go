@@ -40,7 +40,7 @@ func VolumeOf(dir string) (host.Volume, error) {
 func describe(device uint64, space *unix.Statfs_t) host.Volume {
 	// A file system with no limit, such as ramfs, reports no blocks.
 	const most = math.MaxInt64 / 4
-	v := host.Volume{ID: device, Size: most, Free: most}
+	v := host.Volume{ID: device, Size: most, Free: most, Files: space.Files, FreeFiles: space.Ffree}
 	if block := blockSize(space); space.Blocks > 0 && block > 0 {
 		v.Size, v.Free = int64(min(space.Blocks, most/block)*block), int64(min(space.Bavail, most/block)*block)
 	}

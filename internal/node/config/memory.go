@@ -28,9 +28,20 @@ func (p *Party) Names() Size {
 	return cmp.Or(p.NamesMemory, Size(float64(min(cmp.Or(p.Memory, PartyMemory), 1<<40))*namesShare))
 }
 
+// Backlog is how much RAM records may take while they wait for a slow disk: what the heap has left
+// beside the pool and the names. A party with the least memory takes a little from outside the heap's share.
+func (p *Party) Backlog() Size {
+	memory := min(cmp.Or(p.Memory, PartyMemory), 1<<40)
+	return max(Size(float64(memory)*HeapShare-p.fixedMemory())-p.Names(), memory/32)
+}
+
+func (p *Party) fixedMemory() float64 {
+	return partyBase + float64(min(cmp.Or(p.Pool, DefaultPool)/4, maxLanePairs))*pairMemory
+}
+
 // leastMemory allows for names whose room grows with the memory. It is a whole number of MiB.
 func (p *Party) leastMemory() Size {
-	fixed, share := partyBase+float64(min(cmp.Or(p.Pool, DefaultPool)/4, maxLanePairs))*pairMemory+float64(p.NamesMemory), HeapShare
+	fixed, share := p.fixedMemory()+float64(p.NamesMemory), HeapShare
 	if p.NamesMemory == 0 {
 		share -= namesShare
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -39,6 +40,15 @@ func TestANodeKeepsWithinItsCgroupAndMachine(t *testing.T) {
 		}
 		if err := m.FitCoordinator(&n); (err != nil) != (c.coordinator == refused) || err == nil && n.Memory != c.coordinator*mib {
 			t.Errorf("%+v: a coordinator takes %s: %v", c, n.Memory.text(), err)
+		}
+	}
+}
+
+func TestTheBacklogTakesOnlyWhatMemoryHasLeft(t *testing.T) {
+	for _, p := range []Party{{}, {Pool: 100_000, Node: Node{Memory: 128 << 20}}, {NamesMemory: 900 << 20}, {Node: Node{Memory: 459 << 20}}} {
+		memory := cmp.Or(p.Memory, PartyMemory)
+		if all := Size(p.fixedMemory()) + p.Names() + p.Backlog(); all > memory/10*9 || p.Backlog() < memory/32 {
+			t.Errorf("of %d bytes, the backlog has %d, and all together %d", memory, p.Backlog(), all)
 		}
 	}
 }

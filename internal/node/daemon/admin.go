@@ -23,7 +23,7 @@ type admin[Status any] struct {
 	status  func() Status
 	unready func() string // the reason, or empty
 	metrics http.Handler
-	drain   func() <-chan struct{} // nil for a coordinator
+	drain   func() <-chan error // nil for a coordinator
 }
 
 // serve listens on the addresses that cfg has, until stop is called.
@@ -90,7 +90,11 @@ func (a admin[Status]) routes() *http.ServeMux {
 	if a.drain != nil {
 		mux.HandleFunc("POST /drain", func(w http.ResponseWriter, r *http.Request) {
 			select {
-			case <-a.drain():
+			case err := <-a.drain():
+				if err != nil {
+					http.Error(w, "not drained: "+err.Error(), http.StatusServiceUnavailable)
+					return
+				}
 				fmt.Fprintln(w, "drained")
 			case <-r.Context().Done():
 			}

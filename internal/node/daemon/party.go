@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -97,7 +96,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	watchers := p.watchers(cfg, setup)
 	stopAdmin, err := admin[status.Party]{
-		status: p.status, unready: p.unready, drain: sync.OnceValue(p.drain),
+		status: p.status, unready: p.unready, drain: p.drain,
 		metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
 	}.serve(&cfg.Node)
 	if err != nil {
@@ -108,8 +107,11 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		"manifest_revision", m.Revision, "policy_version", setup.Policy.Version())
 
 	watch(ctx, p.Log(), watchers...)
+	p.Log().Info("draining")
+	left := make(chan struct{})
+	p.Step(func() { p.party.Leave(func() { close(left) }) })
 	select {
-	case <-p.drain(): // anew, since coordinators may have fallen back on a drained party
+	case <-left:
 	case <-time.After(stopWait):
 		p.Log().Warn("party is stopping while coordinators still use it")
 	}
@@ -163,7 +165,7 @@ func Tuning(cfg *config.Party) party.Tuning {
 	t.BlockSize = cmp.Or(cfg.BlockSize, t.BlockSize)
 	t.JournalQuota = cmp.Or(int64(cfg.JournalQuota), t.JournalQuota)
 	t.ResultsQuota = cmp.Or(int64(cfg.ResultsQuota), t.ResultsQuota)
-	t.NamesMemory = int64(cfg.Names())
+	t.NamesMemory, t.BacklogMemory = int64(cfg.Names()), int64(cfg.Backlog())
 	t.Retention = cmp.Or(cfg.Retention.Duration, t.Retention)
 	t.StampLife = cmp.Or(cfg.StampLife.Duration, t.StampLife)
 	return t
@@ -187,9 +189,9 @@ func (p *partyDaemon) unready() string {
 	return ""
 }
 
-func (p *partyDaemon) drain() <-chan struct{} {
+func (p *partyDaemon) drain() <-chan error {
 	p.Log().Info("draining")
-	drained := make(chan struct{})
-	p.Step(func() { p.party.Drain(func() { close(drained) }) })
+	drained := make(chan error, 1)
+	p.Step(func() { p.party.Drain(func(err error) { drained <- err }) })
 	return drained
 }

@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -67,7 +68,9 @@ func (e *exam) room(cfg *config.Party, used map[string]int64, took time.Duration
 	journalDir, resultsDir := filepath.Join(cfg.DataDir, journal.Dir), filepath.Join(cfg.DataDir, results.Dir)
 	forJournal, journalErr := disk.VolumeOf(journalDir)
 	forResults, resultsErr := disk.VolumeOf(resultsDir)
-	if err := cmp.Or(journalErr, resultsErr); err != nil {
+	reserveDir := filepath.Join(cfg.DataDir, reserve.Dir)
+	forReserve, reserveErr := disk.VolumeOf(reserveDir)
+	if err := cmp.Or(journalErr, resultsErr, reserveErr); err != nil {
 		e.fail("disk", err)
 		return
 	}
@@ -79,7 +82,10 @@ func (e *exam) room(cfg *config.Party, used map[string]int64, took time.Duration
 	detail := fmt.Sprintf("%s has %s free, a synced write takes %v", cfg.DataDir, size(min(forJournal.Free, forResults.Free)), took.Round(10*time.Microsecond))
 	switch {
 	case space.NearlyFull(forJournal) || space.NearlyFull(forResults):
-		e.add(Fail, "disk", detail, "the party signs nothing with so little: free some space")
+		e.add(Fail, "disk", detail, "the party signs nothing with so little: free some space, or some inodes")
+	case daemon.ReserveBytes(cfg)-used[reserveDir] > max(space.Spare(forReserve, used[resultsDir]+used[journalDir]), 0):
+		e.add(Warn, "disk", fmt.Sprintf("%s, and the pool takes %s", detail, size(daemon.ReserveBytes(cfg))),
+			"the party will keep fewer nonces in reserve: free some space, or lower pool")
 	case budget < quotas:
 		e.add(Warn, "disk", fmt.Sprintf("%s, and the quotas come to %s", detail, size(quotas)),
 			"the party will keep less: use a larger disk, or lower journal_quota and results_quota")

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -40,7 +42,7 @@ type files struct {
 	tip        tip    // counts the unsaved group
 	tipSegment uint64 // holds the last group that is surely durable
 	firstOwn   uint64 // the first segment of this run
-	damaged    string // a file in which load found more than a crash can leave
+	damaged    string // the last file in which it met more than a crash can leave
 
 	// A group whose write failed may be on the disk or not. It stays here and is
 	// written again as it is, so that the chain does not branch either way.
@@ -107,21 +109,23 @@ func (f *files) loadTip(s *Segment) (found bool, err error) {
 }
 
 // add links g to the chain and makes it durable, with one write and one sync.
-// It first starts a new segment if the current one is a fair part of room.
-func (f *files) add(g *Group, room int64) error {
+// It first starts a new segment if the current one is a fair part of room, or if fresh.
+func (f *files) add(g *Group, room int64, fresh bool) error {
 	g.Number, g.Start, g.Previous = f.tip.groups, f.tip.claims, f.tip.hash
 	g.UnixMS = max(f.disk.Time().UnixMilli(), 0)
 	f.unsaved = g.Append(f.unsaved[:0])
 	f.tip = tipAfter(g, f.unsaved)
 	full := min(maxSegmentBytes, max(room/8, 1))
-	if f.current.Size >= full {
+	if f.current.Size >= full || fresh && f.current.Size > 0 {
 		f.rotate()
 	}
 	f.page = f.current.File(f.box).Append(f.page[:0], f.current.Size, f.unsaved)
 	err := f.disk.Extend(f.current.Name(), f.current.Size, f.page, full)
 	f.wrote()
 	if err != nil {
-		f.current.failed = true
+		if f.current.failed = true; f.current.Size > int64(len(f.page)) && errors.Is(err, fs.ErrNotExist) {
+			f.damaged = f.current.Name()
+		}
 		f.rotate()
 		return err
 	}

@@ -10,6 +10,7 @@ package journal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -23,6 +24,8 @@ const (
 	repairInterval = 500 * time.Millisecond
 	// A party signs on while its disk hangs: this is 35 s of 30,000 a second.
 	maxQueuedItems = 1 << 20
+	// About what a claim that waits keeps in memory, and each of its items.
+	entryMemory, itemMemory = 1 << 10, 192
 )
 
 // ErrBacklog means that too many claims are waiting for a slow disk.
@@ -52,25 +55,32 @@ type Journal struct {
 	roomChanged             bool
 	bytes, unexported, lost int64
 	view                    view
+	undeleted               []Segment
+	deleting                bool
+	trouble                 error
 
 	writing      bool // a job has the files
 	gathering    bool
 	queue        []waiter
 	queuedItems  int
+	backlog      int64 // the memory that the queue may take
+	moveOn       bool  // the chain ends in a damaged file
 	releases     []Release
 	releasesAt   time.Duration // when the first of them came
 	releasesDue  bool
 	awaitingRide bool // endWait is set to run
-	flushes      []func()
+	flushes      []func(error)
 	handovers    []handover
 }
 
 // Open reads the end of the journal, and blocks while it does. Damage is logged
 // and never fatal; if the disk itself fails, Err says so until it works again.
 func Open(h host.Host, d host.Disk, box *seal.Box, self ident.Peer, quotaBytes int64) *Journal {
-	j := &Journal{host: h, run: self.Incarnation, files: &files{disk: d, box: box, log: h.Log()}, quota: quotaBytes}
+	j := &Journal{host: h, run: self.Incarnation, files: &files{disk: d, box: box, log: h.Log()}, quota: quotaBytes, backlog: math.MaxInt64}
 	j.room = Room{Spare: quotaBytes, Most: quotaBytes}
 	j.settle(j.files.load())
+	j.moveOn = j.files.damaged != ""
+	j.write()
 	return j
 }
 
@@ -82,7 +92,12 @@ func (j *Journal) Err() error { return j.err }
 
 // Full reports whether so much waits for the disk that no claim should be added.
 // It leaves a margin for those on their way.
-func (j *Journal) Full() bool { return j.queuedItems > maxQueuedItems-maxQueuedItems/16 }
+func (j *Journal) Full() bool {
+	return j.queuedItems > maxQueuedItems-maxQueuedItems/16 || int64(len(j.queue))*entryMemory+int64(j.queuedItems)*itemMemory > j.backlog
+}
+
+// LimitBacklog says how much memory may be held by claims that wait for the disk.
+func (j *Journal) LimitBacklog(bytes int64) { j.backlog = bytes }
 
 // Append records a claim, which must not change afterwards. In a later step,
 // once the claim is durable, done gets the journal's length up to and including
@@ -135,8 +150,8 @@ func (j *Journal) Handover(successor ident.ClusterID, done func(error)) {
 	j.write()
 }
 
-// Flush calls done, in a later step, once everything so far is durable or has failed.
-func (j *Journal) Flush(done func()) {
+// Flush calls done, in a later step, once everything so far is durable, or with the disk's error.
+func (j *Journal) Flush(done func(error)) {
 	j.flushes = append(j.flushes, done)
 	j.write()
 }
@@ -146,11 +161,10 @@ func (j *Journal) write() {
 	if j.writing || j.gathering {
 		return
 	}
-	urgent := len(j.queue)+len(j.handovers) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
+	urgent := j.moveOn || len(j.queue)+len(j.handovers) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
 	if j.err != nil || !urgent {
 		for _, h := range j.handovers {
-			err := j.err
-			j.host.After(0, func() { h.done(err) })
+			j.flushes = append(j.flushes, h.done)
 		}
 		j.flushed(j.flushes)
 		j.flushes, j.handovers = nil, nil
@@ -161,11 +175,11 @@ func (j *Journal) write() {
 	if len(j.handovers) > 0 {
 		h := j.handovers[0]
 		g.Successor, j.handovers = h.successor, j.handovers[1:]
-		flushes = append(flushes, func() { h.done(err) })
+		flushes = append(flushes, h.done)
 	}
-	room := j.room.Most
-	j.writing = true
-	j.host.Work(host.IO, func() { err = j.files.add(g, room) }, func() {
+	room, fresh := j.room.Most, j.moveOn
+	j.writing, j.moveOn = true, false
+	j.host.Work(host.IO, func() { err = j.files.add(g, room, fresh) }, func() {
 		j.writing = false
 		if j.settle(err); err == nil {
 			j.trim()
@@ -191,14 +205,15 @@ func (j *Journal) write() {
 	})
 }
 
-func (j *Journal) flushed(flushes []func()) {
+func (j *Journal) flushed(flushes []func(error)) {
+	err := j.err
 	for _, done := range flushes {
-		j.host.After(0, done)
+		j.host.After(0, func() { done(err) })
 	}
 }
 
 // take moves as much as fits from the queues into a group.
-func (j *Journal) take() (g *Group, taken []waiter, flushes []func()) {
+func (j *Journal) take() (g *Group, taken []waiter, flushes []func(error)) {
 	g = &Group{Run: j.run}
 	items := 0
 	for _, a := range j.queue {

@@ -137,7 +137,7 @@ func TestReleasesReachTheDisk(t *testing.T) {
 		"within a second":     func(r *rig) { r.host.Advance(time.Second) },
 		"on Flush": func(r *rig) {
 			flushed := false
-			for r.journal.Flush(func() { flushed = true }); !flushed; {
+			for r.journal.Flush(func(err error) { flushed = err == nil }); !flushed; {
 				r.host.Step()
 			}
 		},

@@ -1,7 +1,9 @@
 package journal
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"keelway.example/oncesig/internal/host"
 )
@@ -92,20 +94,41 @@ func (j *Journal) trim() {
 		f.bytes -= s.Size
 		j.lost += mark.unexported(s)
 	}
-	excess := f.older[:n:n]
+	j.undeleted = append(j.undeleted, f.older[:n]...)
 	f.older = f.older[n:]
 	j.look()
 	if j.roomChanged {
 		j.unexported, j.roomChanged = mark.Unexported(append(f.older, f.current)), false
 	}
-	if n == 0 {
-		return
+	if len(j.undeleted) > 0 && !j.deleting {
+		j.delete()
 	}
+}
+
+// delete removes the files that trim has given up. Those that it cannot are tried again after a pause.
+func (j *Journal) delete() {
+	excess, disk := j.undeleted, j.files.disk
+	j.undeleted, j.deleting = nil, true
+	var failure error
 	j.host.Work(host.IO, func() {
-		for _, s := range excess {
-			if err := f.disk.Remove(s.Name()); err != nil {
-				f.log.Warn("cannot delete an old journal file", "error", err)
-			}
+		excess = slices.DeleteFunc(excess, func(s Segment) bool {
+			err := disk.Remove(s.Name())
+			failure = cmp.Or(failure, err)
+			return err == nil
+		})
+	}, func() {
+		if j.undeleted = append(excess, j.undeleted...); failure == nil {
+			j.deleting = false
+			j.trim()
+			return
 		}
-	}, func() {})
+		j.trouble = fmt.Errorf("it cannot delete an old journal file: %w", failure)
+		j.host.After(repairInterval, j.delete)
+	})
+}
+
+// Trouble returns the last failure to delete a file, since it was last called.
+func (j *Journal) Trouble() (err error) {
+	err, j.trouble = j.trouble, nil
+	return err
 }

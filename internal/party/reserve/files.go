@@ -15,12 +15,14 @@ import (
 	"keelway.example/oncesig/internal/safety"
 )
 
+// Dir is the reserve's place in a party's data directory.
+const Dir = "reserve"
+
 // The deed names the panel and holds each chunk's secret. A chunk's file holds
 // only its commitments, so a move rewrites the deed and nothing else.
 const (
-	dir       = "reserve"
 	deedName  = "deed"
-	deedFile  = dir + "/" + deedName
+	deedFile  = Dir + "/" + deedName
 	deedKind  = "reserve deed v2"
 	chunkKind = "reserve chunk v1"
 	// Chunks in a deed of this kind have no custody. Its panel is seats that have all ended.
@@ -62,7 +64,7 @@ func (c *chunk) tag() []byte {
 
 func (c *chunk) name() string { return hex.EncodeToString(c.tag()) }
 
-func (c *chunk) file() string { return dir + "/" + c.name() }
+func (c *chunk) file() string { return Dir + "/" + c.name() }
 
 func (c *chunk) identity() []byte { return c.First.Append(c.tag()) }
 
@@ -88,9 +90,9 @@ func (r *Reserve) load() {
 			r.Host.Log().Warn("the reserve's deed is damaged, so its nonces are burned", "error", err)
 		}
 	}
-	files, err := r.Disk.List(dir)
+	files, err := r.Disk.List(Dir)
 	if err != nil {
-		r.Host.Log().Warn("the reserve cannot be listed", "error", err)
+		r.Trouble("the reserve cannot be listed, so its nonces are burned: " + err.Error())
 	}
 	d.chunks = slices.DeleteFunc(d.chunks, func(c *chunk) bool { return int(c.BlockSize) != r.BlockSize })
 	stray := map[string]bool{}
@@ -106,7 +108,7 @@ func (r *Reserve) load() {
 	var names []string
 	for _, f := range files {
 		if stray[f.Name] {
-			names = append(names, dir+"/"+f.Name)
+			names = append(names, Dir+"/"+f.Name)
 		}
 	}
 	r.removeFiles(names)
@@ -129,7 +131,7 @@ func (r *Reserve) save() {
 			r.saving = false
 			return
 		}
-		r.Host.Log().Warn("the reserve's deed cannot be written", "error", err)
+		r.Trouble("the reserve's deed cannot be written: " + err.Error())
 		r.Host.After(writePause, func() { r.saving, r.dirty = false, true })
 	})
 }
@@ -145,7 +147,7 @@ func (r *Reserve) write(m *making) {
 		r.writing -= c.pairs()
 		switch {
 		case err != nil:
-			r.Host.Log().Warn("a chunk of the reserve cannot be written", "error", err)
+			r.Trouble("a chunk of the reserve cannot be written: " + err.Error())
 			r.makeAt = r.Host.Now() + writePause
 		case c.First.Birth != r.id:
 			r.remove([]*chunk{c})
@@ -207,12 +209,19 @@ func (r *Reserve) removeFiles(names []string) {
 	if len(names) == 0 {
 		return
 	}
-	disk, log := r.Disk, r.Host.Log()
+	disk := r.Disk
+	var left []string
+	var failure error
 	r.Host.Work(host.IO, func() {
 		for _, name := range names {
 			if err := disk.Remove(name); err != nil {
-				log.Warn("a spent file of the reserve cannot be deleted", "error", err)
+				left, failure = append(left, name), err
 			}
 		}
-	}, func() {})
+	}, func() {
+		if failure != nil {
+			r.Trouble("a spent file of the reserve cannot be deleted: " + failure.Error())
+			r.Host.After(writePause, func() { r.removeFiles(left) })
+		}
+	})
 }

@@ -21,8 +21,13 @@ type making struct {
 
 // CanMake reports whether Make may be called.
 func (r *Reserve) CanMake() bool {
-	return !r.moving && r.drawable() && r.Host.Now() >= r.makeAt &&
+	return !r.moving && r.drawable() && r.Host.Now() >= r.makeAt && (r.Unfinished() || r.Fits()) &&
 		len(r.chunks) < wire.MaxSpans-64 && r.writing < 8*r.ChunkBlocks*r.BlockSize
+}
+
+// Fits reports whether the disk has room for another chunk.
+func (r *Reserve) Fits() bool {
+	return r.Bytes()+int64(r.ChunkBlocks*r.BlockSize)*commitmentBytes <= r.Room()
 }
 
 // Unfinished reports whether a chunk has been started and needs more calls of Make.

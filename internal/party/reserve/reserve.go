@@ -27,6 +27,10 @@ type Config struct {
 	Links       *presence.Links
 	// BlockSize and ChunkBlocks give the shape of new chunks.
 	BlockSize, ChunkBlocks int
+	// Room is the size that the reserve may grow to.
+	Room func() int64
+	// Trouble is told of each failure of the disk.
+	Trouble func(detail string)
 }
 
 // chunk is consecutive blocks that are stored, moved and drawn together.

@@ -57,14 +57,18 @@ type keeper struct {
 	bench *bench
 	host  *hosttest.Host
 	disk  *memdisk.Disk
+
+	room    int64
+	trouble string
 }
 
 func (b *bench) start(disk *memdisk.Disk) *keeper {
 	self := b.incarnate(1)
-	k := &keeper{bench: b, host: hosttest.New(uint64(b.starts)), disk: disk}
+	k := &keeper{bench: b, host: hosttest.New(uint64(b.starts)), disk: disk, room: 1 << 30}
 	k.Reserve = reserve.Open(reserve.Config{
 		Host: k.host, Disk: disk, Box: seal.NewBox(&seal.Key{1}, 1, 0), Incarnation: self, Cluster: fourOfSeven,
 		Links: presence.NewLinks(k.host, func(*presence.Link) wire.Beat { return wire.Beat{} }), BlockSize: 2, ChunkBlocks: 2,
+		Room: func() int64 { return k.room }, Trouble: func(detail string) { k.trouble = detail },
 	})
 	return k
 }
@@ -306,5 +310,25 @@ func TestAWitnessGrantsOnlyTheOwnersOwnSerials(t *testing.T) {
 	}
 	if !granted(1, wire.ClaimMove, 1) || granted(1, wire.ClaimDraw, 1) {
 		t.Error("a move and a draw did not exclude each other")
+	}
+}
+
+func TestAReserveKeepsToItsRoom(t *testing.T) {
+	k := newBench(t).start(memdisk.New(nil))
+	k.room = 2*chunkPairs*128 + 100
+	for k.pass(time.Second); k.CanMake() && k.Pairs() < stocked; k.host.Run() {
+		k.Make(func() {})
+	}
+	k.pass(time.Second)
+	k.expect("with room for two chunks", 2*chunkPairs)
+}
+
+func TestAChunkThatCannotBeWrittenIsReported(t *testing.T) {
+	k := newBench(t).stock()
+	k.disk.SetCapacity(0)
+	k.Make(func() {})
+	k.Make(func() {})
+	if k.host.Run(); k.trouble == "" {
+		t.Error("it is not")
 	}
 }

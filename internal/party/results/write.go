@@ -28,7 +28,7 @@ const (
 	// 30,000 records a second, and 20 s of their messages. Large messages are given up sooner.
 	MaxBacklog = 1<<20*recordMemory + maxBacklogBytes
 	// A record that waits keeps its request, and its batch the shares and receipts.
-	recordMemory, batchMemory = 512, 2 << 10
+	recordMemory, batchMemory = 384, 2 << 10
 	maxBacklogBytes           = 160 << 20
 	maxLargeBacklog           = 32 << 20
 	writeChunk                = 256 << 10

@@ -10,36 +10,42 @@ import (
 	"keelway.example/oncesig/internal/party/results"
 )
 
-// A directory that was deleted while the party was stopped looks like one whose files have
-// expired. So each store holds an empty file that never expires, and one more, outside them, says so.
+// A directory that was deleted looks like one whose files have expired, and a file of zeros like one that a
+// power cut has left. So each store holds a file that never expires or changes, and an empty one, outside them, says so.
 const (
 	// Anchor is the name of that file in the journal's and the results' directories.
-	Anchor   = "anchor"
-	anchored = "anchored"
+	Anchor = "anchor"
+	// Anchored is the empty one.
+	Anchored   = "anchored"
+	anchorText = "oncesig anchor v1\n"
 )
 
 // anchors is the job's knowledge of those files.
 type anchors struct {
 	placed bool
-	lost   []string // directories that had one, and had none at this start
+	lost   []string // directories that had one, and were found without it
 }
 
-// place writes the anchors that are missing. It does nothing once it has succeeded.
+// place writes the anchors that are missing or changed. Releases up to 0.4.0 left them empty.
 func (a *anchors) place(d host.Disk) {
-	if a.placed {
-		return
-	}
-	_, err := d.Read(anchored)
+	_, err := d.Read(Anchored)
 	had := err == nil
-	for _, name := range []string{path.Join(journal.Dir, Anchor), path.Join(results.Dir, Anchor), anchored} {
-		if _, err = d.Read(name); errors.Is(err, fs.ErrNotExist) {
-			if err = d.Replace(name, nil); had && err == nil {
-				a.lost = append(a.lost, path.Dir(name)+"/")
-			}
+	for _, dir := range []string{journal.Dir, results.Dir} {
+		name := path.Join(dir, Anchor)
+		text, err := d.Read(name)
+		missing := errors.Is(err, fs.ErrNotExist)
+		if err != nil && !missing {
+			return
 		}
-		if err != nil {
+		if string(text) == anchorText {
+			continue
+		}
+		if had && (missing || len(text) > 0) {
+			a.lost = append(a.lost, dir+"/")
+		}
+		if d.Replace(name, []byte(anchorText)) != nil {
 			return
 		}
 	}
-	a.placed = true
+	a.placed = had || d.Replace(Anchored, nil) == nil
 }

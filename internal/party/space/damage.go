@@ -4,7 +4,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"slices"
+	"path"
+	"strings"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
@@ -30,7 +31,7 @@ type probe struct {
 
 // nextProbes lists what this look is to read, for the journal and for the results.
 func (k *Keeper) nextProbes() (stores [2][]probe) {
-	turn, due := k.watch.looks/looksPerProbe, k.watch.looks%looksPerProbe == 0
+	turn, due := k.watch.looks/looksPerProbe+1, k.watch.looks%looksPerProbe == 0
 	if k.watch.looks++; !due {
 		return stores
 	}
@@ -44,7 +45,9 @@ func (k *Keeper) nextProbes() (stores [2][]probe) {
 
 // run is a job. A file that the disk cannot read just now counts as intact.
 func (w *watch) run(d host.Disk, stores [2][]probe) {
-	w.anchors.place(d)
+	if (w.looks-1)%looksPerProbe == 0 || !w.anchors.placed {
+		w.anchors.place(d)
+	}
 	for _, probes := range stores {
 		for i := range probes {
 			p := &probes[i]
@@ -58,21 +61,34 @@ func (w *watch) run(d host.Disk, stores [2][]probe) {
 }
 
 func (k *Keeper) judge(stores [2][]probe) {
-	if name := k.Journal.Damaged(); name != "" {
-		k.report(name)
+	for _, name := range append(k.watch.anchors.lost, k.Journal.Damaged(), k.Results.Damaged()) {
+		if name != "" {
+			k.report(name)
+		}
 	}
-	for _, dir := range k.watch.anchors.lost {
-		k.report(dir)
-	}
+	k.watch.anchors.lost = nil
 	for _, probes := range stores {
-		// A power cut can leave a new file blank, but not the oldest and the newest alike.
-		wiped := !slices.ContainsFunc(probes, func(p probe) bool { return !p.Own && p.found != pages.Blank })
+		wiped := k.watch.looks == 1 && allBlank(probes)
 		for _, p := range probes {
 			if p.found != pages.Intact && (p.Own || wiped || p.found == pages.Altered) && p.Kept() {
 				k.report(p.Name)
+				p.Abandon()
 			}
 		}
 	}
+}
+
+// allBlank reports whether more is blank than power cuts explain. One can leave new files so, and
+// those are the oldest in their turn. So this says something only at a start.
+func allBlank(probes []probe) bool {
+	begun := map[string]bool{}
+	for _, p := range probes {
+		if p.found != pages.Blank {
+			return false
+		}
+		begun[strings.TrimSuffix(p.Name, path.Ext(p.Name))] = true
+	}
+	return len(begun) >= 3
 }
 
 // maxReported bounds the memory of a party whose every file is damaged.

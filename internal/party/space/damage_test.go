@@ -3,14 +3,18 @@ package space_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
@@ -37,6 +41,9 @@ func TestOverwrittenFilesRaiseAnAlarm(t *testing.T) {
 				p := v.start(time.Hour)
 				v.run(5, false)
 				for _, f := range p.Files() {
+					if path.Base(f.Name) == space.Anchor && (running || how != "zeros") {
+						continue // only zeros that a power cut may have left need its word
+					}
 					if old, _ := p.Read(f.Name); strings.HasPrefix(f.Name, dir) && len(old) > 0 {
 						_ = p.Replace(f.Name, spoil(old))
 					}
@@ -90,6 +97,65 @@ func TestNoCrashOrEvictionIsTakenForDamage(t *testing.T) {
 			}
 			p.LoseUnsynced(func(n int) int { return random.IntN(n+1) >> random.IntN(12) })
 			p = v.restart(time.Hour)
+		}
+	}
+}
+
+// blank gives the newest files of results their lengths and no data, as a power cut can.
+func (p *party) blank(parts int) {
+	for _, suffix := range []string{".log", ".msg"} {
+		files := slices.DeleteFunc(p.Files(), func(f host.File) bool {
+			return !strings.HasPrefix(f.Name, results.Dir) || !strings.HasSuffix(f.Name, suffix)
+		})
+		for _, f := range files[len(files)-parts:] {
+			_ = p.Replace(f.Name, make([]byte, f.Size))
+		}
+	}
+}
+
+func TestAFileThatAPowerCutLeftBlankNeverRaisesAnAlarm(t *testing.T) {
+	for _, parts := range []int{1, 20} {
+		v := newVolume(t, 1<<30)
+		p := v.start(30 * time.Second)
+		for range parts {
+			v.run(1, false)
+			v.host.Advance(6 * time.Second)
+		}
+		p.blank(1)
+		p = v.restart(30 * time.Second)
+		if v.run(40, false); len(p.alarms) > 0 {
+			t.Errorf("as the last of %d, it raises %v", parts, p.alarms)
+		}
+	}
+}
+
+func TestResultsThatAreAllBlankRaiseAnAlarm(t *testing.T) {
+	v := newVolume(t, 1<<30)
+	p := v.start(time.Hour)
+	v.run(5, false)
+	if p.blank(5); v.restart(time.Hour).alarms[status.StorageDamaged] == "" {
+		t.Error("there is none")
+	}
+}
+
+func TestADamagedJournalFileCanBeTakenAway(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		v := newVolume(t, 1<<30)
+		p := v.start(time.Hour)
+		v.run(5, false)
+		name := journal.Segment{}.Name()
+		if p.Corrupt(name, 400); running {
+			v.run(6, false)
+		} else {
+			p = v.restart(time.Hour)
+		}
+		if !strings.HasPrefix(p.alarms[status.StorageDamaged], name) {
+			t.Fatalf("the alarms are %v", p.alarms)
+		}
+		length := p.Journal.Length()
+		_ = p.Remove(name)
+		if p = v.restart(time.Hour); p.Journal.Length() != length || len(p.alarms) > 0 {
+			t.Errorf("the journal had %d claims, and has %d, with alarms %v", length, p.Journal.Length(), p.alarms)
 		}
 	}
 }

@@ -3,10 +3,8 @@
 package space
 
 import (
-	"fmt"
+	"cmp"
 	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/journal"
@@ -21,42 +19,52 @@ const (
 	period = 500 * time.Millisecond
 	// With less than this free, and nothing more to give up, a party takes no new work.
 	lastBytes = 64 << 20
+	lastFiles = 64
 )
 
 // margin is left to the party's other files, and to what is written between two looks.
 func margin(v host.Volume) int64 { return min(v.Size/20, 1<<30) }
 
+// floor is what a party never deletes below, whatever else fills the volume. If it has
+// no space to grow to that, it stands aside.
+func floor(v host.Volume) int64 { return min(v.Size/16, 1<<30) }
+
 // Budget is how much of a volume a party may use for its journal and results, which
 // now take used bytes of it: nine tenths of that and of what is free. Parties that
-// share a volume thus settle on equal parts without knowing of each other, and never
-// fill it. But another program that does fill it cannot take a party's last records.
-func Budget(v host.Volume, used int64) int64 { return new(holding).budget(v, used) }
+// share a volume thus settle on equal parts without knowing of each other.
+func Budget(v host.Volume, used int64) int64 { return min(new(holding).budget(v, used), used+v.Free) }
 
 // holding is the most that a party has rightly had of a volume. It keeps up to an eighth of the
-// volume whatever others do, or a sixteenth once they eat well into the margin. It never grows on that
-// account, or enough parties would fill the volume themselves.
+// volume whatever others do, or only its floor once they eat well into the margin.
 type holding struct {
 	most  int64
 	known bool
 }
 
 func (h *holding) budget(v host.Volume, used int64) int64 {
-	fair := max((used+v.Free-margin(v))/10*9, 0)
+	fair := max((used+v.Free-margin(v))/10*9, floor(v))
 	if h.most = max(h.most, min(used, fair)); !h.known {
 		h.most, h.known = used, true
 	}
 	if v.Free < margin(v)/3*2 {
-		h.most = min(h.most, max(fair, v.Size/16))
+		h.most = min(h.most, fair)
 	}
 	return max(fair, min(h.most, v.Size/8, 1<<30))
 }
 
+// Spare is what the reserve may add to its volume, which leaves the margin and the
+// records' floor. They now take used bytes of the volume.
+func Spare(v host.Volume, used int64) int64 { return v.Free - margin(v) - max(floor(v)-used, 0) }
+
 // Config is what a Keeper looks after.
 type Config struct {
-	Host         host.Host
-	Disk         host.Disk
-	Journal      *journal.Journal
-	Results      *results.Store
+	Host    *Jobs
+	Disk    host.Disk
+	Journal *journal.Journal
+	Results *results.Store
+	// ReserveBytes is the size of the reserve, which is kept in ReserveDir.
+	ReserveBytes func() int64
+	ReserveDir   string
 	JournalQuota int64
 	Retention    time.Duration
 	Raise        func(kind status.AlarmKind, detail string)
@@ -68,6 +76,7 @@ type Keeper struct {
 	journalRoom int64 // that records which were not exported can count on
 	free        int64
 	cramped     bool
+	reserveRoom int64
 	held        struct{ journal, results holding } // the first counts both, on one volume
 	watch       watch
 }
@@ -76,25 +85,33 @@ type Keeper struct {
 func Keep(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg, journalRoom: cfg.JournalQuota}
 	k.look()
+	host.Every(k.Host, period, k.raise)
 	return k
 }
 
 func (k *Keeper) look() {
-	var forJournal, forResults host.Volume
-	var journalErr, resultsErr error
+	var forJournal, forResults, forReserve host.Volume
+	var journalErr, resultsErr, reserveErr error
 	var mark []byte
 	probes := k.nextProbes()
 	k.Host.Work(host.IO, func() {
 		forJournal, journalErr = k.Disk.Volume(journal.Dir)
 		forResults, resultsErr = k.Disk.Volume(results.Dir)
+		forReserve, reserveErr = k.Disk.Volume(k.ReserveDir)
 		mark, _ = k.Disk.Read(journal.MarkName) // without one, nothing counts as exported
 		k.watch.run(k.Disk, probes)
 	}, func() {
-		// A disk that cannot say keeps its last division; if it fails writes too, the journal says so.
-		if journalErr == nil && resultsErr == nil {
+		// A disk that cannot say keeps its last division.
+		if err := cmp.Or(journalErr, resultsErr, reserveErr); err != nil {
+			k.Raise(status.DiskFailing, "it cannot tell how full its disk is: "+err.Error())
+		} else {
 			k.divide(forJournal, forResults, journal.ParseMark(mark))
+			used := k.Journal.Bytes() + k.Results.Bytes()
+			if forReserve.ID != forJournal.ID && forReserve.ID != forResults.ID {
+				used = floor(forReserve)
+			}
+			k.reserveRoom = k.ReserveBytes() + Spare(forReserve, used)
 		}
-		k.raise()
 		k.judge(probes)
 		k.Host.After(period, k.look)
 	})
@@ -104,19 +121,19 @@ func (k *Keeper) look() {
 // results the rest, and exported records whatever results leave.
 func (k *Keeper) divide(forJournal, forResults host.Volume, exported journal.Mark) {
 	journalBytes, resultBytes := k.Journal.Bytes(), k.Results.Bytes()
-	room := journal.Room{Exported: exported}
+	given := journal.Room{Exported: exported}
 	if forJournal.ID == forResults.ID {
 		budget := k.held.journal.budget(forJournal, journalBytes+resultBytes)
 		unexported, _ := k.Journal.Unexported()
 		k.Results.SetRoom(budget - min(unexported, budget/2))
-		room.Spare = budget - k.Results.Bytes()
-		room.Most, k.journalRoom = max(room.Spare, budget/2), min(budget/2, k.JournalQuota)
+		given.Spare = budget - k.Results.Bytes()
+		given.Most, k.journalRoom = max(given.Spare, budget/2), min(budget/2, k.JournalQuota)
 	} else {
 		k.Results.SetRoom(k.held.results.budget(forResults, resultBytes))
-		room.Most = k.held.journal.budget(forJournal, journalBytes)
-		room.Spare, k.journalRoom = room.Most, min(room.Most, k.JournalQuota)
+		given.Most = k.held.journal.budget(forJournal, journalBytes)
+		given.Spare, k.journalRoom = given.Most, min(given.Most, k.JournalQuota)
 	}
-	k.Journal.SetRoom(room)
+	k.Journal.SetRoom(given)
 	k.free = min(forJournal.Free, forResults.Free)
 	gaveUp := k.Journal.Bytes()+k.Results.Bytes() < journalBytes+resultBytes
 	k.cramped = !gaveUp && (NearlyFull(forJournal) || NearlyFull(forResults))
@@ -124,37 +141,12 @@ func (k *Keeper) divide(forJournal, forResults host.Volume, exported journal.Mar
 }
 
 // NearlyFull reports whether a party stands aside rather than add to the volume.
-func NearlyFull(v host.Volume) bool { return v.Free < min(margin(v)/2, lastBytes) }
-
-// Full says why the party should take no new work, or nothing if it may.
-func (k *Keeper) Full() string {
-	if k.cramped {
-		return "its disk has next to no space left: " + size(k.free)
-	}
-	return k.Results.Full()
+func NearlyFull(v host.Volume) bool {
+	return v.Free < min(margin(v)/2, lastBytes) || v.FreeFiles < min(v.Files/40, lastFiles)
 }
 
-func (k *Keeper) raise() {
-	if why := k.Full(); k.cramped {
-		k.Raise(status.DiskFailing, why)
-	} else if why != "" {
-		k.Raise(status.StorageFull, why)
-	}
-	target := min(k.Retention, results.MaxRetention)
-	if kept, _ := k.Results.Retention(); kept < target {
-		k.Raise(status.ShortRetention, fmt.Sprintf("signatures last %v, not %v: there is room for %s of results",
-			kept.Round(time.Second), k.Retention, size(k.Results.Limit())))
-	} else if will, _ := k.Results.Forecast(); will < target && k.Results.Crowded() {
-		k.Raise(status.ShortRetention, fmt.Sprintf("at this rate signatures will last %v, not %v: there is room for %s of results",
-			will.Round(time.Second), k.Retention, size(k.Results.Limit())))
-	}
-	if kept, lost := k.Journal.Unexported(); kept > k.journalRoom/2 {
-		k.Raise(status.ExportOverdue, fmt.Sprintf("no audit export has the last %s of the journal, which is sure of room for %s; %s have been deleted unexported",
-			size(kept), size(k.journalRoom), size(lost)))
-	}
-}
-
-func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
+// ReserveRoom is the size that the reserve may grow to.
+func (k *Keeper) ReserveRoom() int64 { return k.reserveRoom }
 
 // Status is the state of the party's storage.
 func (k *Keeper) Status() status.Storage {

@@ -20,9 +20,10 @@ import (
 // volume is shared by some parties and a stranger.
 type volume struct {
 	*testing.T
-	host           *hosttest.Host
-	size, stranger int64
-	parties        []*party
+	host             *hosttest.Host
+	size, stranger   int64
+	files, freeFiles uint64
+	parties          []*party
 }
 
 func (v *volume) free() int64 {
@@ -33,16 +34,40 @@ func (v *volume) free() int64 {
 	return free
 }
 
+// hanging is a host whose jobs can be held back.
+type hanging struct {
+	host.Host
+	hung bool
+	held []func()
+}
+
+func (h *hanging) Work(class host.Class, job, done func()) {
+	if start := func() { h.Host.Work(class, job, done) }; h.hung {
+		h.held = append(h.held, start)
+	} else {
+		start()
+	}
+}
+
+func (h *hanging) release() {
+	held := h.held
+	h.hung, h.held = false, nil
+	for _, start := range held {
+		start()
+	}
+}
+
 type party struct {
 	*memdisk.Disk
 	*space.Keeper
-	volume *volume
-	alarms map[status.AlarmKind]string
-	signed []results.Query // one of each second
+	volume  *volume
+	hanging hanging
+	alarms  map[status.AlarmKind]string
+	signed  []results.Query // one of each second
 }
 
 func (p *party) Volume(string) (host.Volume, error) {
-	return host.Volume{Size: p.volume.size, Free: max(p.volume.free(), 0)}, nil
+	return host.Volume{Size: p.volume.size, Free: max(p.volume.free(), 0), Files: p.volume.files, FreeFiles: p.volume.freeFiles}, nil
 }
 
 func (v *volume) start(retention time.Duration) *party {
@@ -52,10 +77,12 @@ func (v *volume) start(retention time.Duration) *party {
 func (v *volume) startOn(d *memdisk.Disk, retention time.Duration) *party {
 	p, box := &party{Disk: d, volume: v, alarms: map[status.AlarmKind]string{}}, seal.NewBox(&seal.Key{}, 1, 0)
 	v.parties = append(v.parties, p)
+	h := space.Watch(&p.hanging)
+	p.hanging.Host = v.host
 	p.Keeper = space.Keep(space.Config{
-		Host: v.host, Disk: p, JournalQuota: space.NoQuota, Retention: retention,
-		Journal: journal.Open(v.host, p.Disk, box, ident.Peer{Party: 1}, space.NoQuota),
-		Results: results.Open(v.host, p.Disk, box, space.NoQuota, retention),
+		Host: h, Disk: p, ReserveBytes: func() int64 { return 0 }, JournalQuota: space.NoQuota, Retention: retention,
+		Journal: journal.Open(h, p.Disk, box, ident.Peer{Party: 1}, space.NoQuota),
+		Results: results.Open(h, p.Disk, box, space.NoQuota, retention),
 		Raise:   func(kind status.AlarmKind, detail string) { p.alarms[kind] = detail },
 	})
 	return p
@@ -63,17 +90,25 @@ func (v *volume) startOn(d *memdisk.Disk, retention time.Duration) *party {
 
 const perSecond = 200
 
-// sign stores a second's work under a stamp of its own, which closes.
+// sign records a second's work, and stores it.
 func (p *party) sign() {
-	var stamp ident.PanelID
-	p.volume.host.Random(stamp[:])
-	e, records := new(journal.Entry), make([]results.Record, perSecond)
-	for i := range records {
-		p.volume.host.Random(records[i].Name[:])
-		records[i].Result = wire.Result{HasMessage: true, Message: make([]byte, 250)}
+	e := new(journal.Entry)
+	for range perSecond {
 		e.Items = append(e.Items, journal.Item{Subject: wire.Subject{Name: strings.Repeat("n", 26)}})
 	}
 	p.Journal.Append(e, func(uint64, error) {})
+	p.store()
+}
+
+// store puts a second's results under a stamp of its own, which closes.
+func (p *party) store() {
+	var stamp ident.PanelID
+	p.volume.host.Random(stamp[:])
+	records := make([]results.Record, perSecond)
+	for i := range records {
+		p.volume.host.Random(records[i].Name[:])
+		records[i].Result = wire.Result{HasMessage: true, Message: make([]byte, 250)}
+	}
 	table := p.Results.Begin(stamp)
 	table.Put(records)
 	table.Close()
@@ -176,16 +211,59 @@ func TestARestartDoesNotShortenTheStatedRetention(t *testing.T) {
 }
 
 func TestPartiesNeverFillAVolumeThatTheirReservesShare(t *testing.T) {
-	for _, parties := range []int{7, 14} {
+	for _, parties := range []int{5, 7, 14} {
 		v := newVolume(t, 48<<20)
 		v.stranger = v.size * 6 / 10
 		for range parties {
 			v.start(time.Hour)
 		}
-		v.run(60, false) // which fails if any stops
+		if parties == 5 { // as many as have room for their floors
+			v.run(60, false) // which fails if any stops
+			continue
+		}
+		for i := range 60 {
+			for _, p := range v.parties {
+				if p.Full() == "" {
+					p.sign()
+				}
+				if v.host.Advance(time.Second / time.Duration(parties)); v.free() <= 0 {
+					t.Fatalf("after %d s, %d parties have filled the volume", i, parties)
+				}
+			}
+		}
+		for _, p := range v.parties {
+			if p.kept() != len(p.signed) || p.Status().UnexportedLostBytes > 0 || p.alarms[status.DiskFailing] == "" {
+				t.Errorf("one of %d parties keeps %d s of %d, with alarms %v", parties, p.kept(), len(p.signed), p.alarms)
+			}
+		}
 	}
 }
 
+func TestNothingIsDeletedBelowTheFloor(t *testing.T) {
+	for _, free := range []int64{7 << 20, 5 << 20, 0} { // the margin is 6.4 MiB, and the floor 8
+		v := newVolume(t, 128<<20)
+		p := v.start(time.Hour)
+		v.run(5, false)
+		v.stranger = v.free() - free
+		for range 50 {
+			if v.host.Advance(time.Second); p.Full() == "" {
+				p.sign()
+			}
+		}
+		if s := p.Status(); p.kept() != len(p.signed) || s.UnexportedLostBytes > 0 || s.ResultsBytes < int64(len(p.signed)-1)*perSecond*250 {
+			t.Errorf("with %d bytes free, %d s of %d are kept: %+v", free, p.kept(), len(p.signed), s)
+		}
+	}
+}
+
+func TestTheReserveIsLeftNeitherTheMarginNorTheFloor(t *testing.T) {
+	v := newVolume(t, 160<<20)
+	v.stranger = 140 << 20
+	p := v.start(time.Hour)
+	if v.host.Run(); p.ReserveRoom() != (20-8-10)<<20 {
+		t.Errorf("it has room for %d bytes", p.ReserveRoom())
+	}
+}
 func TestPartiesOnAFullVolumeMakeWayForWhatElseGrowsThere(t *testing.T) {
 	v := newVolume(t, 24<<20)
 	for range 7 {

@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"keelway.example/oncesig/internal/party"
 )
 
 func (w *world) drain(member *process) (drained func() bool) {
 	done := false
-	member.step(func(p *process) { p.party.Drain(func() { done = true }) })
+	member.step(func(p *process) { p.party.Drain(func(err error) { done = err == nil }) })
 	return func() bool { return done }
 }
 
@@ -31,5 +34,42 @@ func TestADrainEndsThoughARequestIsNeverRetried(t *testing.T) {
 		c1, _ := w.open()
 		_, member := w.lapsed(c1)
 		w.require(w.runUntil(11*time.Second, w.drain(member)), "the drain has not ended")
+	})
+}
+
+// mustFailToDrain requires a drain to end with an error that has the given words.
+func (w *world) mustFailToDrain(member *process, words string) {
+	var failure error
+	ended := false
+	member.step(func(p *process) { p.party.Drain(func(err error) { ended, failure = true, err }) })
+	w.require(w.runUntil(party.DrainWithin+time.Second, func() bool { return ended }), "the drain has not ended")
+	w.require(failure != nil && strings.Contains(failure.Error(), words), "the drain ended with %v", failure)
+}
+
+func TestADrainedPartyThatIsNeededAgainDoesNotDrain(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		w.require(w.runUntil(3*time.Second, w.drain(w.first(1))), "the first drain has not ended")
+		w.lastFour()
+		w.mustFailToDrain(w.first(1), "would stop all signing")
+	})
+}
+
+func TestAPartyWhoseDiskFailsDoesNotDrain(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.hangDisks(2)
+		p := w.first(1)
+		p.step(func(p *process) { p.disk.FailSyncs(errSync) })
+		six, seven := w.first(6), w.first(7)
+		w.kill(six)
+		w.kill(seven)
+		w.settle()
+		w.mustCarry(10, c1)
+		w.mustFailToDrain(p, errSync.Error())
+		w.revive(six)
+		w.revive(seven)
+		w.mustFailToDrain(w.first(2), "has not answered")
+		w.require(!w.first(2).party.Status().Ready, "a party whose disk hangs says that it is ready")
 	})
 }

@@ -108,7 +108,7 @@ func TestALiarThatLeasesShortBlocksIsLeftOut(t *testing.T) {
 // drainUnderTrickle drains party 1 while requests come under r's stamp, and
 // reports whether that ended within the time that SIGTERM allows.
 func (w *world) drainUnderTrickle(via *process, r request) (drained bool) {
-	w.first(1).step(func(p *process) { p.party.Drain(func() { drained = true }) })
+	w.first(1).step(func(p *process) { p.party.Leave(func() { drained = true }) })
 	for end := w.now + 3*time.Second; w.now < end && !w.failed(); w.run(100 * ms) {
 		r.id.Name += "+"
 		w.mustSign(via, r)
@@ -173,8 +173,8 @@ func drainWhileRestocking(t *testing.T, delay time.Duration) {
 		w.require(w.runUntil(recovery, func() bool { return p.party.Status().DrawnTotal > 0 }), "party 1 drew nothing")
 		w.run(delay)
 		p.step(func(p *process) {
-			p.party.Drain(func() {
-				drained = true
+			p.party.Drain(func(err error) {
+				drained = err == nil
 				w.after(0, func() { w.restart(p) })
 			})
 		})

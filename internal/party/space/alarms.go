@@ -1,0 +1,77 @@
+package space
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// Failing says why the disk cannot keep new records, or nothing if it can.
+func (k *Keeper) Failing() string {
+	switch {
+	case k.Journal.Err() != nil:
+		return "its journal cannot be written: " + k.Journal.Err().Error()
+	case k.Results.Err() != nil:
+		return "its results cannot be stored: " + k.Results.Err().Error()
+	case k.cramped:
+		return "its disk has next to no space, or no inodes, left: " + size(k.free) + " are free"
+	}
+	return ""
+}
+
+// Full says why the party should take no new work, or nothing if it may.
+func (k *Keeper) Full() string {
+	if k.Journal.Full() {
+		return cmp.Or(k.Failing(), "too many claims wait for its disk")
+	}
+	return cmp.Or(k.Failing(), k.Results.Full())
+}
+
+// Hung says for how long the disk has left a call unanswered, or nothing if it has not for long.
+func (k *Keeper) Hung() string {
+	if wait := k.Host.longest(); wait >= hungAfter {
+		return fmt.Sprintf("its disk has not answered for %v", wait.Truncate(time.Second))
+	}
+	return ""
+}
+
+// raise runs by the clock, for it must not wait for the disk that it reports on.
+func (k *Keeper) raise() {
+	k.Host.turn++
+	trouble := errors.Join(k.Journal.Trouble(), k.Results.Trouble())
+	failing := k.Failing()
+	if why := cmp.Or(failing, k.Hung()); why != "" {
+		k.Raise(status.DiskFailing, why)
+	} else if trouble != nil {
+		k.Raise(status.DiskFailing, trouble.Error())
+	}
+	if why := k.Full(); why != failing {
+		k.Raise(status.StorageFull, why)
+	}
+	k.raiseRetention()
+	if kept, lost := k.Journal.Unexported(); kept > k.journalRoom/2 {
+		k.Raise(status.ExportOverdue, fmt.Sprintf("no audit export has the last %s of the journal, which is sure of room for %s; %s have been deleted unexported",
+			size(kept), size(k.journalRoom), size(lost)))
+	}
+}
+
+func (k *Keeper) raiseRetention() {
+	target, dropped := min(k.Retention, results.MaxRetention), k.Results.MessagesDropped()
+	if kept, _ := k.Results.Retention(); kept < target {
+		k.Raise(status.ShortRetention, fmt.Sprintf("signatures last %v, not %v: there is room for %s of results",
+			kept.Round(time.Second), k.Retention, size(k.Results.Limit())))
+	} else if will, _ := k.Results.Forecast(); will < target && k.Results.Crowded() {
+		k.Raise(status.ShortRetention, fmt.Sprintf("at this rate signatures will last %v, not %v: there is room for %s of results",
+			will.Round(time.Second), k.Retention, size(k.Results.Limit())))
+	} else if dropped > 0 {
+		k.Raise(status.ShortRetention, fmt.Sprintf("%d signatures are stored without their messages, because the disk is behind", dropped))
+	}
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
