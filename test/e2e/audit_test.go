@@ -13,6 +13,7 @@ import (
 
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -41,7 +42,7 @@ func (c *cluster) exportAll(after ...string) (paths []string) {
 }
 
 // auditReport runs `audit verify`.
-func (c *cluster) auditReport(exports ...string) (report audit.Report) {
+func (c *cluster) auditReport(exports ...string) (report verdict.Report) {
 	c.t.Helper()
 	out, failed := c.Run(slices.Concat([]string{"audit", "verify", "--json", "--manifest", c.ManifestPath()}, exports)...)
 	if err := json.NewDecoder(strings.NewReader(out)).Decode(&report); err != nil || (failed != nil) != (len(report.Findings) > 0) {
@@ -209,7 +210,7 @@ func TestAuditCatchesAllSevenRestored(t *testing.T) {
 		c.signsWith(4, 5, 6, 7)
 		c.Stop(c.Parties...)
 	}
-	each := func(kind audit.Kind) (want []string) {
+	each := func(kind verdict.Kind) (want []string) {
 		for p := range 7 {
 			want = append(want, fmt.Sprintf("%s:%d", kind, p+1))
 		}
@@ -220,14 +221,14 @@ func TestAuditCatchesAllSevenRestored(t *testing.T) {
 	for i, n := range c.Parties {
 		c.Restore(n, old[i])
 	}
-	c.expectFindings(c.audit(before, c.exportAll()), each(audit.RolledBack)...)
+	c.expectFindings(c.audit(before, c.exportAll()), each(verdict.RolledBack)...)
 
 	c.Start(c.Parties...)
 	c.AwaitReady(c.Parties...)
 	everyoneSigns()
 	// A new history may also be shorter than the old one.
-	found := slices.DeleteFunc(c.audit(before, c.exportAll(before...)), func(f string) bool { return strings.HasPrefix(f, string(audit.RolledBack)) })
-	c.expectFindings(found, each(audit.Branched)...)
+	found := slices.DeleteFunc(c.audit(before, c.exportAll(before...)), func(f string) bool { return strings.HasPrefix(f, string(verdict.RolledBack)) })
+	c.expectFindings(found, each(verdict.Branched)...)
 }
 
 // Coordinator 1 reaches party 1, and coordinator 2 its clone.
@@ -263,6 +264,6 @@ func TestAuditCatchesAFork(t *testing.T) {
 func (c *cluster) groupsIn(export string) int {
 	c.t.Helper()
 	report := c.auditReport(export)
-	i := slices.IndexFunc(report.Parties, func(p audit.Coverage) bool { return p.Exports > 0 })
+	i := slices.IndexFunc(report.Parties, func(p verdict.Coverage) bool { return p.Exports > 0 })
 	return report.Parties[i].Groups
 }

@@ -3,45 +3,53 @@ package audit
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 )
 
-// checkChain looks for gaps, and for two groups that cannot be in one chain.
-func (v *verifier) checkChain(h *history) {
-	var last *group
-	// Branches never meet again, so only the start of a disagreement is news.
-	var next, disputedUpTo uint64
-	dispute := func(a, b *group) {
-		if disputedUpTo == 0 || a.number > disputedUpTo {
-			v.findings.addf(Branched, h.member,
-				"its journal has two histories, so it was forked, or rolled back and used again: group %d by incarnation %s (%s) and group %d by incarnation %s (%s)",
-				a.number, a.run, a.from.path, b.number, b.run, b.from.path)
-		}
-		disputedUpTo = b.number + 1
+// checkGaps looks for groups that no export has.
+func (v *verifier) checkGaps(h *history) {
+	if len(h.groups) == 0 {
+		return
 	}
-	for _, g := range h.groups {
-		switch {
-		case last == nil:
-			v.checkStart(h, g.number)
-		case g.number > next:
-			v.unproven.addf(Gap, h.member, gapFormat, next, g.number-1)
-		case g.number == last.number, g.previous != last.hash, g.start != last.start+uint64(len(last.claims)):
-			dispute(last, g)
-		}
-		last, next = g, g.number+1
+	spans := make([]span, len(h.groups))
+	for i, g := range h.groups {
+		spans[i] = span{g.number, g.number, g.previous}
+	}
+	v.checkStart(h, spans[0].first)
+	for _, detail := range gaps(spans, func(hash ident.Digest) bool { return h.hashes[hash] }) {
+		v.unproven.addf(verdict.Gap, h.member, "%s", detail)
 	}
 }
 
-const gapFormat = "groups %d to %d are in no export"
+// checkChain looks for two groups that cannot be in one chain.
+func (v *verifier) checkChain(h *history) {
+	// Branches never meet again, so only the start of a disagreement is news, or a further branch.
+	var disputedUpTo uint64
+	for i := 1; i < len(h.groups); i++ {
+		last, g := h.groups[i-1], h.groups[i]
+		sibling := g.number == last.number && g.previous == last.previous
+		if g.number > last.number+1 || g.number > last.number && g.previous == last.hash && g.start == last.start+uint64(len(last.claims)) {
+			continue
+		}
+		if sibling || disputedUpTo == 0 || last.number > disputedUpTo {
+			v.findings.addf(verdict.Branched, h.member,
+				"its journal has two histories, so it was forked, or rolled back and used again: group %d by incarnation %s (%s) and group %d by incarnation %s (%s)",
+				last.number, last.run, last.from.path, g.number, g.run, g.from.path)
+		}
+		disputedUpTo = g.number + 1
+	}
+}
 
 // checkStart tells a window that begins where it was asked to from one that lost its beginning.
 func (v *verifier) checkStart(h *history, first uint64) {
 	earliest := slices.MinFunc(h.exports, func(a, b *export) int { return cmp.Compare(a.header.After, b.header.After) })
 	if earliest.header.lostBefore(first) {
-		v.unproven.addf(Gap, h.member, gapFormat, earliest.header.After, first-1)
+		v.unproven.addf(verdict.Gap, h.member, gapFormat, earliest.header.After, first-1)
 	} else if first > 0 {
-		v.unproven.addf(LateStart, h.member, "its exports begin at group %d", first)
+		v.unproven.addf(verdict.LateStart, h.member, "its exports begin at group %d", first)
 	}
 }
 
@@ -53,7 +61,7 @@ func (h *header) lostBefore(first uint64) bool { return h.After > 0 && h.After <
 func (v *verifier) checkOrder(h *history) {
 	for _, later := range h.exports {
 		if later.end.Groups < later.header.After {
-			v.findings.addf(RolledBack, h.member, "%s ends at %d groups, but was made after an export with %d",
+			v.findings.addf(verdict.RolledBack, h.member, "%s ends at %d groups, but was made after an export with %d",
 				later.path, later.end.Groups, later.header.After)
 			continue
 		}
@@ -73,12 +81,12 @@ func (v *verifier) checkShorter(h *history, short, long *export) bool {
 	reused := slices.ContainsFunc(h.exports, func(x *export) bool { return x.header.Number == first && x.digest != short.digest })
 	switch {
 	case numbered && (first >= last || reused):
-		v.findings.addf(RolledBack, h.member, "%s ends at %d groups, but was made after %s, which has %d",
+		v.findings.addf(verdict.RolledBack, h.member, "%s ends at %d groups, but was made after %s, which has %d",
 			short.path, short.end.Groups, long.path, long.end.Groups)
 	case numbered, long.header.After >= short.end.Groups && long.header.After > 0:
 		return false // the clock stepped back between them
 	default:
-		v.unproven.addf(ShorterExport, h.member, "%s ends at %d groups, but by the exporter's clock was made after %s, which has %d",
+		v.unproven.addf(verdict.ShorterExport, h.member, "%s ends at %d groups, but by the exporter's clock was made after %s, which has %d",
 			short.path, short.end.Groups, long.path, long.end.Groups)
 	}
 	return true
@@ -92,8 +100,9 @@ func (v *verifier) checkReceipts() {
 		who   member
 		claim ident.Digest
 	}
-	noted, unseen := map[absence]bool{}, map[member]int{}
+	noted, unseen, stale := map[absence]bool{}, map[member]int{}, map[member]bool{}
 	for _, h := range v.histories {
+		finished := slices.MaxFunc(h.exports, func(a, b *export) int { return a.end.Finished.Compare(b.end.Finished) }).end.Finished
 		for _, c := range h.claims {
 			position := -1
 			for party := range c.signers.All() {
@@ -104,17 +113,20 @@ func (v *verifier) checkReceipts() {
 				}
 				theirs := other.byDigest[c.digest]
 				switch {
-				case theirs != nil && theirs.batch != c.batch && h.party < party:
-					v.findings.addf(RecordsDiffer, other.member, "its record of a claim (%s) differs from party %d's (%s)",
+				case theirs != nil && !theirs.agrees(c) && h.party < party:
+					v.findings.addf(verdict.RecordsDiffer, other.member, "its record of a claim (%s) differs from party %d's (%s)",
 						theirs.place(0), h.party, c.place(0))
 				case theirs != nil || !c.provesReceipts() || position >= len(c.release.Lengths) || c.release.Lengths[position] == 0:
 					continue
 				case other.byPlace[c.release.Lengths[position]] != nil:
-					v.findings.addf(DisownedClaim, other.member,
+					v.findings.addf(verdict.DisownedClaim, other.member,
 						"party %d has its receipt for a claim (%s) as number %d of its journal, which shows another there, so it was rolled back or forked",
 						h.party, c.place(0), c.release.Lengths[position])
 				default:
 					unseen[other.member]++
+					if c.release.Lengths[position] > other.reach && finished.Sub(time.UnixMilli(c.unixMS)) > staleAfter {
+						stale[other.member] = true
+					}
 				}
 				noted[absence{other.member, c.digest}] = true
 			}
@@ -122,10 +134,21 @@ func (v *verifier) checkReceipts() {
 	}
 	for _, h := range v.histories {
 		if n := unseen[h.member]; n > 0 {
-			v.unproven.addf(UnseenClaim, h.member,
+			v.unproven.addf(verdict.UnseenClaim, h.member,
 				"co-signers have its receipts for %d claims that its exports do not reach; if a newer export lacks them too and there is no gap, it was rolled back", n)
 		}
+		if stale[h.member] {
+			v.unproven.addf(verdict.StaleExport, h.member, "it signed on after its last export, over an hour before a co-signer's last; it may have stopped exporting")
+		}
 	}
+}
+
+// staleAfter is many turns of the timer that exports.
+const staleAfter = time.Hour
+
+// agrees reports whether two signers' records of a claim say the same. Format 1 lists no blocks.
+func (c *claim) agrees(o *claim) bool {
+	return c.batch == o.batch && (len(c.blocks) == 0 || len(o.blocks) == 0 || slices.Equal(c.blocks, o.blocks))
 }
 
 // provesReceipts reports whether the party had every signer's receipt for c.

@@ -21,8 +21,10 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -44,8 +46,9 @@ type Exported struct {
 	// all that it does hold was exported.
 	Restarted bool
 
-	reached  journal.Mark
-	followed bool // an earlier export
+	// Reached is the place of its last group, and Followed says that it was made after an earlier export.
+	Reached  journal.Mark
+	Followed bool
 }
 
 // Options say what an export holds, and in which form.
@@ -89,13 +92,17 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 		if after.header.Cell != head.Cell || after.header.Party != head.Party {
 			return Exported{}, fmt.Errorf("the earlier export is of party %d in cell %d", after.header.Party, after.header.Cell)
 		}
-		head.After, x.followed = after.end.Groups, true
+		head.After, x.Followed = after.end.Groups, true
 		if x.Restarted = after.end.Groups > 0 && !x.holds(after.end); !x.Restarted {
 			from = after.end
 		}
 	}
 	segments, err := x.list()
 	if err != nil {
+		return Exported{}, err
+	}
+	defer x.unpin()
+	if err := x.pin(segments); err != nil {
 		return Exported{}, err
 	}
 	x.out.begin(head)
@@ -114,7 +121,7 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 	if err := x.out.finish(&x.end); err != nil {
 		return Exported{}, err
 	}
-	x.Counts, x.reached = x.out.Counts, journal.Mark{Segment: x.end.Segment, Offset: x.end.Offset}
+	x.Counts, x.Reached = x.out.Counts, journal.Mark{Segment: x.end.Segment, Offset: x.end.Offset}
 	signature := ed25519.Sign(src.Secret.Identity(), hash.Sum([]byte(signingContext)))
 	return x.Exported, json.NewEncoder(w).Encode(line{Signature: signature})
 }
@@ -126,6 +133,7 @@ type exporter struct {
 	reader pages.Reader
 	out    *writer
 	end    end
+	pinned map[uint64]*os.File
 }
 
 func (x *exporter) list() ([]journal.Segment, error) {
@@ -137,7 +145,48 @@ func (x *exporter) list() ([]journal.Segment, error) {
 	for i, e := range entries {
 		files[i].Name = e.Name()
 	}
-	return journal.Segments(files), nil
+	segments := journal.Segments(files)
+	if len(segments) == 0 {
+		return nil, x.checkMounted()
+	}
+	return segments, nil
+}
+
+// checkMounted tells a party that has yet to sign from one whose journal is away. An
+// export without the journal would be signed evidence of a rollback.
+func (x *exporter) checkMounted() error {
+	dir := filepath.Join(x.DataDir, journal.Dir)
+	if err := disk.CheckLinks(dir); err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(x.DataDir, space.Anchored)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Join(dir, space.Anchor)); err != nil {
+		return fmt.Errorf("%s is not the journal that the party last had; is its volume mounted? (%w)", dir, err)
+	}
+	return nil
+}
+
+// pin opens the files in which the chain may end. The quota may delete them before their
+// turn, and an export that ended earlier than the journal did would look like a rollback.
+func (x *exporter) pin(segments []journal.Segment) error {
+	x.pinned = map[uint64]*os.File{}
+	for _, s := range slices.Backward(segments[max(len(segments)-2, 0):]) {
+		file, err := os.Open(filepath.Join(x.DataDir, s.Name()))
+		if err == nil {
+			x.pinned[s.Number] = file
+		} else if len(x.pinned) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *exporter) unpin() {
+	for _, file := range x.pinned {
+		file.Close()
+	}
 }
 
 // segmentFile is a pages.Source for one open segment.
@@ -152,9 +201,12 @@ func (f segmentFile) ReadAt(_ string, b []byte, offset int64) error {
 }
 
 func (x *exporter) open(s journal.Segment) (segmentFile, error) {
-	file, err := os.Open(filepath.Join(x.DataDir, s.Name()))
-	if err != nil {
-		return segmentFile{}, err
+	file := x.pinned[s.Number]
+	if delete(x.pinned, s.Number); file == nil {
+		var err error
+		if file, err = os.Open(filepath.Join(x.DataDir, s.Name())); err != nil {
+			return segmentFile{}, err
+		}
 	}
 	info, err := file.Stat()
 	if err != nil {

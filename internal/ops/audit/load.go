@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -41,6 +42,7 @@ type claim struct {
 	from     *export
 	line     int // zero if it is packed
 	group    uint64
+	unixMS   int64
 	entry    int
 	blocks   []ident.Block // of every signer
 	hearsay  bool          // it stands for the record of the signer whose nonces it has, but is a co-signer's
@@ -60,9 +62,9 @@ type batch struct {
 type request struct{ id, content [16]byte }
 
 func fingerprint(it *journal.Item) request {
-	var buffer [len(it.Stamp) + ident.MaxName]byte
+	var buffer [len(it.Stamp) + ident.MaxName + frost.MaxPath]byte
 	id := sha256.Sum256(append(append(buffer[:0], it.Stamp[:]...), it.Name...))
-	content := sha256.Sum256(append(append(buffer[:0], it.Key[:]...), it.MessageHash[:]...))
+	content := sha256.Sum256(append(append(append(buffer[:0], it.Key[:]...), it.MessageHash[:]...), it.Path...))
 	return request{id: [16]byte(id[:]), content: [16]byte(content[:])}
 }
 
@@ -119,7 +121,7 @@ func load(ctx context.Context, path string, m *manifest.Manifest, shared *batche
 			kept.releases[i].Items = slices.Clone(kept.releases[i].Items) // or it would keep its whole frame
 		}
 		for n, e := range g.Entries {
-			c := &claim{batch: shared.intern(e), from: x, group: g.Number, entry: n, nonces: e.Nonces, blocks: e.Blocks, admitted: wire.NewBits(len(e.Items))}
+			c := &claim{batch: shared.intern(e), from: x, group: g.Number, unixMS: g.UnixMS, entry: n, nonces: e.Nonces, blocks: e.Blocks, admitted: wire.NewBits(len(e.Items))}
 			for i := range e.Items {
 				if e.Items[i].Admitted {
 					c.admitted.Set(i)
@@ -161,7 +163,11 @@ func (c *claim) describe(m *manifest.Manifest, i int) string {
 	if r == nil {
 		return c.place(1 + i)
 	}
-	return fmt.Sprintf("%q with key %x and message hash %x (%s)", r.RequestID, r.Key[:8], r.MessageHash[:8], c.place(1+i))
+	key := fmt.Sprintf("%x", r.Key[:8])
+	if r.Path != "" {
+		key += fmt.Sprintf(" at path %q", r.Path)
+	}
+	return fmt.Sprintf("%q with key %s and message hash %x (%s)", r.RequestID, key, r.MessageHash[:8], c.place(1+i))
 }
 
 func (c *claim) findPacked(file io.Reader, m *manifest.Manifest, i int) (r *requestLine) {

@@ -1,16 +1,12 @@
 package audit
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
 
 	"keelway.example/oncesig/internal/host/disk"
-	"keelway.example/oncesig/internal/party/journal"
 )
 
 // CountName is the file that has a byte for each export of a data directory.
@@ -29,7 +25,7 @@ func (src Source) takeNumber() (number uint64, release func()) {
 		return 0, none
 	}
 	defer file.Close()
-	src.give(path)
+	src.Give(path)
 	lock, err := disk.Lock(path)
 	if err != nil {
 		return 0, none
@@ -43,51 +39,17 @@ func (src Source) takeNumber() (number uint64, release func()) {
 	return number, func() { lock.Close() }
 }
 
-// Series names the exports that follow one another: by their directory, or else as [ByHand].
-type Series string
-
-// ByHand is exports that a script chains for itself.
-const ByHand Series = "-"
-
-// ErrNotRegular means that an export is not one of those that the party goes by.
-var ErrNotRegular = errors.New("this is not the party's regular export")
-
-// Acknowledge tells the party that an export is safely written, so that it may delete
-// those records first and raises no alarm for them. The party goes by one series alone, or a
-// copy taken on the side would cost that series records. With adopt, this becomes the one.
-// So it does where there is none yet, unless it is new and an earlier release has left a mark.
-func (src Source) Acknowledge(x Exported, series Series, adopt bool) error {
-	if src.Copy {
-		return nil
-	}
-	path := filepath.Join(src.DataDir, journal.MarkName)
-	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !adopt {
-		return err
-	}
-	_, owner, _ := bytes.Cut(text, []byte("\n"))
-	switch regular := Series(owner); {
-	case adopt, regular == series, regular == "" && (x.followed || len(text) == 0):
-	case regular == "", regular == ByHand:
-		return ErrNotRegular
-	default:
-		return fmt.Errorf("%w, which goes to %s", ErrNotRegular, regular)
-	}
-	if x.Groups == 0 && len(text) == 0 { // a party that has yet to sign has no journal
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-			return err
-		}
-		src.give(filepath.Dir(path))
-	}
-	defer src.give(path)
-	return disk.WriteFile(path, append(x.reached.Text(), series...))
+// Give hands a file to the data directory's owner, in case root is exporting.
+func (src Source) Give(path string) {
+	_ = os.Lchown(path, OwnerOf(src.DataDir), -1) // anyone else owns it already, or may not
 }
 
-// give hands a file to the data directory's owner, in case root is exporting.
-func (src Source) give(path string) {
-	if info, err := os.Stat(src.DataDir); err == nil {
+// OwnerOf is a directory's user ID, or else -1, which changes no owner.
+func OwnerOf(dir string) int {
+	if info, err := os.Stat(dir); err == nil {
 		if owner, ok := info.Sys().(*syscall.Stat_t); ok {
-			_ = os.Lchown(path, int(owner.Uid), -1) // anyone else owns it already, or may not
+			return int(owner.Uid)
 		}
 	}
+	return -1
 }

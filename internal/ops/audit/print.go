@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit/files"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -20,7 +21,7 @@ import (
 // Print writes exports, or directories of them, as lines without signatures. A group that
 // several exports hold is written once, and a share counts as released if any of them says so.
 // Nothing is written until all have been checked. It returns their gaps, and the files that it skipped.
-func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []string) ([]Note, error) {
+func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []string) ([]verdict.Note, error) {
 	found, err := files.Find(paths)
 	if err != nil {
 		return nil, err
@@ -31,16 +32,23 @@ func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []str
 			return nil, err
 		}
 	}
-	missing := newNotes()
-	missing.addSkipped(found)
-	for _, who := range slices.SortedFunc(maps.Keys(p.trails), member.compare) {
-		for _, gap := range p.trails[who].lay() {
-			missing.addf(Gap, who, gapFormat, gap.first, gap.last)
-		}
+	for _, t := range p.trails {
+		t.lay()
 	}
 	for _, path := range found.Exports {
 		if err := p.print(ctx, out, path); err != nil {
 			return nil, err
+		}
+	}
+	missing := newNotes()
+	missing.addSkipped(found)
+	for _, who := range slices.SortedFunc(maps.Keys(p.trails), member.compare) {
+		t := p.trails[who]
+		if len(t.spans) > 0 && t.earliest.lostBefore(t.spans[0].first) {
+			missing.addf(verdict.Gap, who, gapFormat, t.earliest.After, t.spans[0].first-1)
+		}
+		for _, detail := range gaps(t.spans, func(hash ident.Digest) bool { return !t.unmet[hash] }) {
+			missing.addf(verdict.Gap, who, "%s", detail)
 		}
 	}
 	return missing.list, nil
@@ -53,13 +61,11 @@ type printer struct {
 	piped    map[string][]byte // what cannot be read again
 }
 
-// span is the groups from one number to another.
-type span struct{ first, last uint64 }
-
 // trail is what one member's exports have to do with each other.
 type trail struct {
 	earliest header // of the export that was meant to begin first
 	spans    []span
+	unmet    map[ident.Digest]bool      // the hashes that spans follow, until printing meets them
 	awaited  map[ident.Digest]bool      // claims whose export lacks their release
 	later    map[ident.Digest]wire.Bits // releases that such claims may need
 	shared   []span                     // of groups that are in several exports, in order
@@ -70,7 +76,7 @@ func (p *printer) trailOf(h header) *trail {
 	who := member{h.Cell, h.Party}
 	t := p.trails[who]
 	if t == nil {
-		t = &trail{earliest: h, awaited: map[ident.Digest]bool{}, later: map[ident.Digest]wire.Bits{}, printed: map[ident.Digest]bool{}}
+		t = &trail{earliest: h, unmet: map[ident.Digest]bool{}, awaited: map[ident.Digest]bool{}, later: map[ident.Digest]wire.Bits{}, printed: map[ident.Digest]bool{}}
 		p.trails[who] = t
 	}
 	if h.After < t.earliest.After {
@@ -113,12 +119,14 @@ func (p *printer) survey(ctx context.Context, path string) error {
 	var t *trail
 	var spans []span
 	open := map[ident.Digest]bool{}
-	visit := func(g *journal.Group, _ ident.Digest, _ int) error {
-		if n := len(spans) - 1; n >= 0 && spans[n].last+1 == g.Number {
+	var last ident.Digest
+	visit := func(g *journal.Group, hash ident.Digest, _ int) error {
+		if n := len(spans) - 1; n >= 0 && spans[n].last+1 == g.Number && g.Previous == last {
 			spans[n].last++
 		} else {
-			spans = append(spans, span{g.Number, g.Number})
+			spans = append(spans, span{g.Number, g.Number, g.Previous})
 		}
+		last = hash
 		for _, e := range g.Entries {
 			open[e.Claim] = true
 		}
@@ -138,27 +146,20 @@ func (p *printer) survey(ctx context.Context, path string) error {
 	return nil
 }
 
-// lay puts the spans side by side, to see where they overlap and where they leave gaps.
-func (t *trail) lay() (gaps []span) {
+// lay puts the spans side by side, to see where they overlap.
+func (t *trail) lay() {
 	slices.SortFunc(t.spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
 	var reach uint64
 	for i, s := range t.spans {
 		switch n := len(t.shared) - 1; {
-		case i == 0:
-			if t.earliest.lostBefore(s.first) {
-				gaps = append(gaps, span{t.earliest.After, s.first - 1})
-			}
-		case s.first > reach+1:
-			gaps = append(gaps, span{reach + 1, s.first - 1})
-		case s.first > reach:
+		case i == 0, s.first > reach:
 		case n >= 0 && s.first <= t.shared[n].last:
 			t.shared[n].last = max(t.shared[n].last, min(s.last, reach))
 		default:
-			t.shared = append(t.shared, span{s.first, min(s.last, reach)})
+			t.shared = append(t.shared, span{first: s.first, last: min(s.last, reach)})
 		}
-		reach = max(reach, s.last)
+		reach, t.unmet[s.previous] = max(reach, s.last), true
 	}
-	return gaps
 }
 
 // repeats reports whether the group has been printed, and notes that it now is.
@@ -182,7 +183,7 @@ func (p *printer) print(ctx context.Context, out io.Writer, path string) error {
 		w.begin(h)
 	}
 	reader.visit = func(g *journal.Group, hash ident.Digest, _ int) error {
-		if !t.repeats(g.Number, hash) {
+		if delete(t.unmet, hash); !t.repeats(g.Number, hash) {
 			w.add(g)
 		}
 		return w.err

@@ -19,6 +19,9 @@ import (
 
 var errPacking = fmt.Errorf("%w: its packed groups are malformed", files.ErrBadExport)
 
+// ErrOtherCluster means that an export cannot be checked with this manifest.
+var ErrOtherCluster = errors.New("it is from another cluster than the manifest's")
+
 // Cursor is where an export ended.
 type Cursor struct {
 	header header
@@ -138,7 +141,7 @@ func (p *parser) begin(h *header) error {
 	case h.Format != formatName && h.Format != formatV1:
 		return fmt.Errorf("its format is %q, and this release reads up to %q", h.Format, formatName)
 	case ident.ClusterID(h.Cluster) != p.manifest.Cluster().ID || p.manifest.Party(h.Party) == nil:
-		return errors.New("it is from another cluster than the manifest's")
+		return ErrOtherCluster
 	}
 	if p.header, p.begun = *h, true; p.started != nil {
 		p.started(*h)

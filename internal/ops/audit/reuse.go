@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -98,11 +99,11 @@ func (v *verifier) checkOverlap(a, b *claim) {
 		switch {
 		case !a.mayHaveReleased(i) || !b.mayHaveReleased(j):
 		case a.hearsay || b.hearsay:
-			v.unproven.add(CoSignedTwice, who, detail)
+			v.unproven.add(verdict.CoSignedTwice, who, detail)
 		case a.released(i) && b.released(j):
-			v.findings.add(RepeatedNonce, who, detail)
+			v.findings.add(verdict.RepeatedNonce, who, detail)
 		default:
-			v.unproven.add(ClaimedTwice, who, detail)
+			v.unproven.add(verdict.ClaimedTwice, who, detail)
 		}
 	}
 }
@@ -171,7 +172,7 @@ func (v *verifier) checkRequests() {
 			continue
 		}
 		first, second := consents[a.consent].example, consents[b.consent].example
-		v.findings.add(TwoMessages, member{cell: first.from.header.Cell}, func() string {
+		v.findings.add(verdict.TwoMessages, member{cell: first.from.header.Cell}, func() string {
 			return fmt.Sprintf("signers %s took %s, and signers %s took %s",
 				first.signers, first.describe(v.manifest, int(a.index)), second.signers, second.describe(v.manifest, int(b.index)))
 		})

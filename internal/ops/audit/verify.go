@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -14,6 +15,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit/files"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -32,7 +34,9 @@ func (m member) compare(o member) int {
 type history struct {
 	member
 	exports  []*export
-	groups   []*group // by number, each once
+	groups   []*group              // by number, each once, and those that follow one group together
+	hashes   map[ident.Digest]bool // of the groups
+	reach    uint64                // the journal's greatest length in them
 	claims   []*claim
 	byDigest map[ident.Digest]*claim
 	byPlace  map[uint64]*claim // by the journal's length up to and including it
@@ -47,7 +51,7 @@ type verifier struct {
 
 // Verify checks exports, or directories of them, of any parties, from any times and in any
 // order. A file that is no valid export is a finding; one that cannot be read is an error.
-func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*Report, error) {
+func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*verdict.Report, error) {
 	found, err := files.Find(paths)
 	if err != nil {
 		return nil, err
@@ -57,12 +61,13 @@ func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*Report,
 	if err := v.loadAll(ctx, m, found.Exports); err != nil {
 		return nil, err
 	}
-	report := &Report{Parties: []Coverage{}}
+	report := &verdict.Report{Parties: []verdict.Coverage{}}
 	for _, h := range v.histories {
 		h.index()
 		report.Parties = append(report.Parties, h.coverage())
 	}
 	for _, h := range v.histories {
+		v.checkGaps(h)
 		v.checkChain(h)
 		v.checkOrder(h)
 	}
@@ -92,7 +97,7 @@ func (v *verifier) loadAll(ctx context.Context, m *manifest.Manifest, paths []st
 	}
 	for i, x := range exports {
 		if errs[i] != nil {
-			v.findings.addf(BadExport, member{}, "%s: %v", paths[i], errs[i])
+			v.findings.addf(verdict.BadExport, member{}, "%s: %v", paths[i], errs[i])
 			continue
 		}
 		who := member{x.header.Cell, x.header.Party}
@@ -107,17 +112,20 @@ func (v *verifier) loadAll(ctx context.Context, m *manifest.Manifest, paths []st
 
 // index merges the exports, which may overlap, and gives each claim its release.
 func (h *history) index() {
-	seen, releases := map[ident.Digest]bool{}, map[ident.Digest]*journal.Release{}
+	releases := map[ident.Digest]*journal.Release{}
+	h.hashes = map[ident.Digest]bool{}
 	for _, x := range h.exports {
 		for _, g := range x.groups {
-			if !seen[g.hash] {
-				seen[g.hash] = true
+			if !h.hashes[g.hash] {
+				h.hashes[g.hash], h.reach = true, max(h.reach, g.start+uint64(len(g.claims)))
 				h.groups = append(h.groups, g)
 			}
 		}
 		x.groups = nil
 	}
-	slices.SortStableFunc(h.groups, func(a, b *group) int { return cmp.Compare(a.number, b.number) })
+	slices.SortStableFunc(h.groups, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(a.number, b.number), bytes.Compare(a.previous[:], b.previous[:]))
+	})
 	for _, g := range h.groups {
 		for i := range g.releases {
 			r := &g.releases[i]
@@ -142,8 +150,8 @@ func (c *claim) released(i int) bool { return c.release != nil && c.release.Item
 
 func (c *claim) unrecorded(i int) bool { return c.release == nil && c.admitted.Has(i) }
 
-func (h *history) coverage() Coverage {
-	total := Coverage{Cell: h.cell, Party: h.party, Exports: len(h.exports), Groups: len(h.groups), Claims: len(h.claims)}
+func (h *history) coverage() verdict.Coverage {
+	total := verdict.Coverage{Cell: h.cell, Party: h.party, Exports: len(h.exports), Groups: len(h.groups), Claims: len(h.claims)}
 	if len(h.groups) > 0 {
 		total.From, total.Until = time.UnixMilli(h.groups[0].unixMS).UTC(), time.UnixMilli(h.groups[len(h.groups)-1].unixMS).UTC()
 	}
@@ -170,7 +178,7 @@ func (v *verifier) checkPresence() {
 	for _, cell := range m.Cells {
 		for party := range m.Cluster().Everyone().All() {
 			if who := (member{cell.Number, party}); v.byMember[who] == nil {
-				v.unproven.addf(NoExport, who, "no export was given")
+				v.unproven.addf(verdict.NoExport, who, "no export was given")
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit"
+	"keelway.example/oncesig/internal/ops/audit/series"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -168,7 +169,7 @@ func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
 		text, _ := w.parties[1].disk.Read(journal.MarkName)
 		return journal.ParseMark(text)
 	}
-	try := func(series audit.Series, follows, adopt, moves bool) {
+	try := func(name series.Name, follows, adopt, moves bool) {
 		t.Helper()
 		var o audit.Options
 		if follows {
@@ -176,9 +177,9 @@ func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
 		}
 		w.sign(spend{})
 		before := mark()
-		err := src.Acknowledge(must(audit.Export(t.Context(), io.Discard, src, o)), series, adopt)
-		if (mark() != before) != moves || errors.Is(err, audit.ErrNotRegular) == moves {
-			t.Fatalf("%s moved the mark from %v to %v: %v", series, before, mark(), err)
+		err := series.Acknowledge(src, must(audit.Export(t.Context(), io.Discard, src, o)), name, adopt)
+		if (mark() != before) != moves || errors.Is(err, series.ErrNotRegular) == moves {
+			t.Fatalf("%s moved the mark from %v to %v: %v", name, before, mark(), err)
 		}
 	}
 	try("/kept", false, false, true)
@@ -187,7 +188,7 @@ func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
 	try("/kept", true, false, true)
 	try("/moved", true, true, true)
 	try("/kept", true, false, false)
-	try(audit.ByHand, true, true, true)
+	try(series.ByHand, true, true, true)
 	try("/look", true, false, false)
 	must(0, w.parties[1].disk.Replace(journal.MarkName, mark().Text())) // as an earlier release left it
 	try("/look", false, false, false)

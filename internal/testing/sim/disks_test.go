@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ops/audit"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -33,7 +34,7 @@ func (w *world) lastFour() {
 }
 
 // audit exports the journals of the last four, and verifies the exports together.
-func (w *world) audit(dir string) *audit.Report {
+func (w *world) audit(dir string) *verdict.Report {
 	var paths []string
 	for p := range set(1, 2, 3, 4).All() {
 		data, export := filepath.Join(dir, fmt.Sprint(p)), new(bytes.Buffer)

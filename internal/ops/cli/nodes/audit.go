@@ -6,17 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
-	"keelway.example/oncesig/internal/ops/audit/files"
+	"keelway.example/oncesig/internal/ops/audit/series"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -46,23 +44,26 @@ func newAuditExportCmd() *cobra.Command {
 			if dataDir != "" {
 				src.DataDir, src.Copy = dataDir, true
 			}
+			next := series.Next{Path: outPath}
 			if seriesDir != "" {
-				if afterPath, outPath, err = nextInSeries(seriesDir, src, time.Now(), compress); err != nil {
-					return err
-				}
+				next, err = series.NextIn(seriesDir, src, m, time.Now(), compress)
+			} else if afterPath != "" {
+				next.After, err = series.LoadCursor(afterPath, m)
 			}
-			after, err := auditCursor(afterPath, m)
 			if err != nil {
 				return err
 			}
-			sum, err := auditExportTo(cmd.Context(), outPath, cmd.OutOrStdout(), src, audit.Options{After: after, Compress: compress})
+			for _, why := range next.Unusable {
+				fmt.Fprintf(cmd.ErrOrStderr(), "passing over an export that cannot be read: %v\n", why)
+			}
+			sum, err := auditExportTo(cmd.Context(), next.Path, cmd.OutOrStdout(), src, audit.Options{After: next.After, Compress: compress})
 			if err != nil {
 				return err
 			}
 			describeExport(cmd.ErrOrStderr(), sum)
-			acknowledge(cmd.ErrOrStderr(), src, sum, seriesDir, regular, after != nil)
+			acknowledge(cmd.ErrOrStderr(), src, sum, seriesDir, regular, next.After != nil)
 			if seriesDir != "" {
-				fmt.Fprintln(cmd.OutOrStdout(), outPath)
+				fmt.Fprintln(cmd.OutOrStdout(), next.Path)
 			}
 			return nil
 		},
@@ -86,22 +87,22 @@ func newAuditExportCmd() *cobra.Command {
 
 // acknowledge tells the party of a regular export. The export is whole whatever comes of that.
 func acknowledge(w io.Writer, src audit.Source, sum audit.Exported, dir string, regular, chained bool) {
-	series, err := audit.ByHand, error(nil)
+	name, err := series.ByHand, error(nil)
 	switch {
 	case dir != "":
 		if dir, err = filepath.Abs(dir); err == nil {
 			dir, err = filepath.EvalSymlinks(dir)
 		}
-		series = audit.Series(dir)
+		name = series.Name(dir)
 	case !regular && (!chained || src.Copy):
 		return
 	case !regular:
-		err = audit.ErrNotRegular
+		err = series.ErrNotRegular
 	}
 	if err == nil {
-		err = src.Acknowledge(sum, series, regular)
+		err = series.Acknowledge(src, sum, name, regular)
 	}
-	if errors.Is(err, audit.ErrNotRegular) {
+	if errors.Is(err, series.ErrNotRegular) {
 		fmt.Fprintf(w, "%v, so the party keeps these records; if it should be, add --regular\n", err)
 	} else if err != nil {
 		fmt.Fprintf(w, "the export is whole, but the party cannot be told, and may raise export_overdue: %v\n", err)
@@ -124,61 +125,11 @@ func auditSource(configPath string) (audit.Source, *manifest.Manifest, error) {
 	return audit.Source{Secret: s, Cell: cfg.Cell, DataDir: cfg.DataDir}, m, s.Check(m)
 }
 
-const seriesTime = "20060102T150405.000Z"
-
-// nextInSeries finds the party's last export in dir, if any, and names the next.
-// Names hold the time, so none comes round again when files are moved away, but
-// they rise whatever the clock does.
-func nextInSeries(dir string, src audit.Source, now time.Time, compress bool) (last, next string, err error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return "", "", err
-	}
-	entries, err := os.ReadDir(dir)
-	prefix := fmt.Sprintf("cell%d-party%d-", src.Cell, src.Secret.Number)
-	for _, entry := range entries {
-		rest, ours := strings.CutPrefix(entry.Name(), prefix)
-		if !ours || !files.NamedAsExport(rest) {
-			continue
-		}
-		last = filepath.Join(dir, entry.Name())
-		if at, err := time.Parse(seriesTime, rest[:min(len(rest), len(seriesTime))]); err == nil && now.Sub(at) < time.Millisecond {
-			now = at.Add(time.Millisecond)
-		}
-	}
-	suffix := files.LinesSuffix
-	if compress {
-		suffix = files.PackedSuffix
-	}
-	return last, filepath.Join(dir, prefix+now.UTC().Format(seriesTime)+suffix), err
-}
-
-func auditCursor(path string, m *manifest.Manifest) (after *audit.Cursor, err error) {
-	if path == "" {
-		return after, nil
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	if after, err = audit.ReadCursor(file, m); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return after, nil
-}
-
-// auditExportTo never replaces a file: an earlier export may be the only
-// evidence of a rollback. It leaves none half written, which would be a finding.
 func auditExportTo(ctx context.Context, path string, stdout io.Writer, src audit.Source, o audit.Options) (audit.Exported, error) {
 	if path == "-" {
 		return audit.Export(ctx, stdout, src, o)
 	}
-	var sum audit.Exported
-	err := textfile.CreateWith(path, 0o600, func(w io.Writer) (err error) {
-		sum, err = audit.Export(ctx, w, src, o)
-		return err
-	})
-	return sum, err
+	return series.ExportFile(ctx, path, src, o)
 }
 
 func describeExport(w io.Writer, sum audit.Exported) {
@@ -247,7 +198,7 @@ func newAuditPrintCmd() *cobra.Command {
 			}
 			missing, err := audit.Print(cmd.Context(), cmd.OutOrStdout(), m, paths)
 			for _, note := range missing {
-				if fmt.Fprintln(cmd.ErrOrStderr(), note); note.Kind == audit.Gap {
+				if fmt.Fprintln(cmd.ErrOrStderr(), note); note.Kind == verdict.Gap {
 					err = errors.New("the exports have a gap, so signatures may be missing from these lines")
 				}
 			}

@@ -1,4 +1,5 @@
-package audit
+// Package verdict is what an audit concludes from exports.
+package verdict
 
 import (
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/ops/audit/files"
 )
 
 // Kind is a stable name for what a note is about.
@@ -32,13 +32,11 @@ const (
 	LateStart     Kind = "late-start"      // a party's exports begin after its journal did
 	SkippedFile   Kind = "skipped-file"    // a directory holds something that is no export
 	UnseenClaim   Kind = "unseen-claim"    // co-signers know of claims that a party's exports do not reach
+	StaleExport   Kind = "stale-export"    // and have for long
 	ClaimedTwice  Kind = "claimed-twice"   // two claims on a nonce, and a release is not recorded
 	CoSignedTwice Kind = "co-signed-twice" // two claims on a nonce, and only co-signers show one of them
 	ShorterExport Kind = "shorter-export"  // only a clock says that the shorter of two exports is the later
 )
-
-// notesOfAKind is how many notes of one kind about one party are spelled out.
-const notesOfAKind = 10
 
 // Note is one finding, or one thing unproven.
 type Note struct {
@@ -76,37 +74,6 @@ type Report struct {
 // WholeWindow reports whether nothing is unproven but what lies before or after the exports.
 func (r *Report) WholeWindow() bool {
 	return !slices.ContainsFunc(r.Unproven, func(n Note) bool { return n.Kind != LateStart && n.Kind != UnseenClaim })
-}
-
-// notes is a list that stays short however bad things are.
-type notes struct {
-	list []Note
-	seen map[Note][]int
-}
-
-func newNotes() notes { return notes{list: []Note{}, seen: map[Note][]int{}} }
-
-// add calls detail only if the note will be shown.
-func (n *notes) add(kind Kind, who member, detail func() string) {
-	note := Note{Kind: kind, Cell: who.cell, Party: who.party}
-	same := n.seen[note]
-	if len(same) >= notesOfAKind && kind != BadExport && kind != SkippedFile {
-		n.list[same[len(same)-1]].More++
-		return
-	}
-	n.seen[note] = append(same, len(n.list))
-	note.Detail = detail()
-	n.list = append(n.list, note)
-}
-
-func (n *notes) addf(kind Kind, who member, format string, args ...any) {
-	n.add(kind, who, func() string { return fmt.Sprintf(format, args...) })
-}
-
-func (n *notes) addSkipped(found *files.Found) {
-	for _, detail := range found.Skipped {
-		n.addf(SkippedFile, member{}, "%s", detail)
-	}
 }
 
 // WriteText writes the report for people.
