@@ -49,7 +49,7 @@ groups:
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="disk_failing"}) < 60
         labels: {severity: page}
         annotations:
-          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} cannot write its journal"
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has a disk that is full, fails or hangs"
           runbook: docs/runbook.md#disk_failing
 
       - alert: OncesigStorageFull

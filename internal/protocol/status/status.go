@@ -14,7 +14,7 @@ const (
 	StalePolicy AlarmKind = "stale_policy" // a party started with an old policy
 	HandingOver AlarmKind = "handing_over" // a party is dealing its shares to a successor
 	BadShare    AlarmKind = "bad_share"    // a party sent a wrong share or point
-	DiskFailing AlarmKind = "disk_failing" // a party cannot write its journal, and stands aside
+	DiskFailing AlarmKind = "disk_failing" // a party's disk is full, fails or hangs
 )
 
 // Alarm is a condition that one process saw in some party.

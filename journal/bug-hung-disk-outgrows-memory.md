@@ -1,0 +1,15 @@
+# While its disk hung, a party grew far past `memory`
+
+**Found by** a model tester (storage).
+
+A party with `memory = "128MiB"` took 256 MiB in 43 s, and was still ready.
+
+**Cause.** Each backlog was bounded by a constant, about a million records.
+
+**Fix.** The backlogs share what the heap has left beside the pool and the names: three quarters for results, and a quarter for the journal. The least `memory` stays as it was, so that no party which starts today is refused. Such a party gets a 32nd of its memory, from outside the heap's share.
+
+**Cost.** By default a party that signs everything at 30,000 a second stands aside after about 23 s of a hang, where it took 30 s.
+
+**Tests.** `TestTheBacklogKeepsToItsMemory`, `TestEitherBacklogStandsThePartyAsideWithinItsMemory`, `TestTheBacklogTakesOnlyWhatMemoryHasLeft`.
+
+State: fixed
