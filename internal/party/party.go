@@ -69,7 +69,8 @@ type Party struct {
 }
 
 // New opens the party's disk and starts it. It blocks, and must be the first step.
-func New(h host.Host, d host.Disk, cfg Config) *Party {
+func New(h host.Host, disk host.Disk, cfg Config) *Party {
+	d := &space.Faults{Disk: disk}
 	p := &Party{
 		cfg: cfg, cluster: cfg.Manifest.Cluster(),
 		self: cfg.Incarnation.Self(), seats: cfg.Incarnation.Seats(),
@@ -91,7 +92,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 	p.serveRequests()
 	p.reserve = reserve.Open(reserve.Config{
 		Host: p.space.Host, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
-		BlockSize: t.BlockSize, ChunkBlocks: p.stocking.plan.chunkBlocks, Room: p.space.ReserveRoom, Trouble: p.diskTrouble,
+		BlockSize: t.BlockSize, ChunkBlocks: p.stocking.plan.chunkBlocks, Room: p.space.ReserveRoom,
 	})
 	host.Every(h, presence.Period, p.tick)
 	p.loadManifests()
@@ -101,7 +102,7 @@ func New(h host.Host, d host.Disk, cfg Config) *Party {
 
 func (p *Party) tick() {
 	if why := p.space.Failing(); why != "" { // it may be over before the keeper's next turn
-		p.diskTrouble(why)
+		p.alarms.Raise(status.DiskFailing, p.self.Party, why)
 	}
 	p.reviewMembers()
 	p.spends.Tick()

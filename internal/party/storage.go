@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
@@ -13,7 +12,7 @@ import (
 )
 
 // openStores opens the journal and the results, and has them looked after.
-func (p *Party) openStores(d host.Disk, box *seal.Box) {
+func (p *Party) openStores(d *space.Faults, box *seal.Box) {
 	t, jobs := &p.cfg.Tuning, space.Watch(p.host)
 	p.journal = journal.Open(jobs, d, box, p.self, t.JournalQuota)
 	p.journal.LimitBacklog(t.BacklogMemory / 4)
@@ -25,8 +24,6 @@ func (p *Party) openStores(d host.Disk, box *seal.Box) {
 		Raise: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
 }
-
-func (p *Party) diskTrouble(detail string) { p.alarms.Raise(status.DiskFailing, p.self.Party, detail) }
 
 // unfit says why the party does not count as ready. One whose disk hangs still signs if it is needed.
 func (p *Party) unfit() string { return cmp.Or(p.notSigning(), p.space.Hung()) }

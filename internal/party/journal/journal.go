@@ -57,7 +57,6 @@ type Journal struct {
 	view                    view
 	undeleted               []Segment
 	deleting                bool
-	trouble                 error
 
 	writing      bool // a job has the files
 	gathering    bool

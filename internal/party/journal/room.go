@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -109,26 +108,14 @@ func (j *Journal) trim() {
 func (j *Journal) delete() {
 	excess, disk := j.undeleted, j.files.disk
 	j.undeleted, j.deleting = nil, true
-	var failure error
 	j.host.Work(host.IO, func() {
-		excess = slices.DeleteFunc(excess, func(s Segment) bool {
-			err := disk.Remove(s.Name())
-			failure = cmp.Or(failure, err)
-			return err == nil
-		})
+		excess = slices.DeleteFunc(excess, func(s Segment) bool { return disk.Remove(s.Name()) == nil })
 	}, func() {
-		if j.undeleted = append(excess, j.undeleted...); failure == nil {
+		if j.undeleted = append(excess, j.undeleted...); len(excess) == 0 {
 			j.deleting = false
 			j.trim()
 			return
 		}
-		j.trouble = fmt.Errorf("it cannot delete an old journal file: %w", failure)
 		j.host.After(repairInterval, j.delete)
 	})
-}
-
-// Trouble returns the last failure to delete a file, since it was last called.
-func (j *Journal) Trouble() (err error) {
-	err, j.trouble = j.trouble, nil
-	return err
 }

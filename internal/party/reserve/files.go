@@ -92,7 +92,7 @@ func (r *Reserve) load() {
 	}
 	files, err := r.Disk.List(Dir)
 	if err != nil {
-		r.Trouble("the reserve cannot be listed, so its nonces are burned: " + err.Error())
+		r.Host.Log().Warn("the reserve cannot be listed", "error", err)
 	}
 	d.chunks = slices.DeleteFunc(d.chunks, func(c *chunk) bool { return int(c.BlockSize) != r.BlockSize })
 	stray := map[string]bool{}
@@ -131,7 +131,7 @@ func (r *Reserve) save() {
 			r.saving = false
 			return
 		}
-		r.Trouble("the reserve's deed cannot be written: " + err.Error())
+		r.Host.Log().Warn("the reserve's deed cannot be written", "error", err)
 		r.Host.After(writePause, func() { r.saving, r.dirty = false, true })
 	})
 }
@@ -147,7 +147,7 @@ func (r *Reserve) write(m *making) {
 		r.writing -= c.pairs()
 		switch {
 		case err != nil:
-			r.Trouble("a chunk of the reserve cannot be written: " + err.Error())
+			r.Host.Log().Warn("a chunk of the reserve cannot be written", "error", err)
 			r.makeAt = r.Host.Now() + writePause
 		case c.First.Birth != r.id:
 			r.remove([]*chunk{c})
@@ -220,7 +220,7 @@ func (r *Reserve) removeFiles(names []string) {
 		}
 	}, func() {
 		if failure != nil {
-			r.Trouble("a spent file of the reserve cannot be deleted: " + failure.Error())
+			r.Host.Log().Warn("a spent file of the reserve cannot be deleted", "error", failure)
 			r.Host.After(writePause, func() { r.removeFiles(left) })
 		}
 	})

@@ -29,8 +29,6 @@ type Config struct {
 	BlockSize, ChunkBlocks int
 	// Room is the size that the reserve may grow to.
 	Room func() int64
-	// Trouble is told of each failure of the disk.
-	Trouble func(detail string)
 }
 
 // chunk is consecutive blocks that are stored, moved and drawn together.

@@ -58,8 +58,7 @@ type keeper struct {
 	host  *hosttest.Host
 	disk  *memdisk.Disk
 
-	room    int64
-	trouble string
+	room int64
 }
 
 func (b *bench) start(disk *memdisk.Disk) *keeper {
@@ -68,7 +67,7 @@ func (b *bench) start(disk *memdisk.Disk) *keeper {
 	k.Reserve = reserve.Open(reserve.Config{
 		Host: k.host, Disk: disk, Box: seal.NewBox(&seal.Key{1}, 1, 0), Incarnation: self, Cluster: fourOfSeven,
 		Links: presence.NewLinks(k.host, func(*presence.Link) wire.Beat { return wire.Beat{} }), BlockSize: 2, ChunkBlocks: 2,
-		Room: func() int64 { return k.room }, Trouble: func(detail string) { k.trouble = detail },
+		Room: func() int64 { return k.room },
 	})
 	return k
 }
@@ -321,14 +320,4 @@ func TestAReserveKeepsToItsRoom(t *testing.T) {
 	}
 	k.pass(time.Second)
 	k.expect("with room for two chunks", 2*chunkPairs)
-}
-
-func TestAChunkThatCannotBeWrittenIsReported(t *testing.T) {
-	k := newBench(t).stock()
-	k.disk.SetCapacity(0)
-	k.Make(func() {})
-	k.Make(func() {})
-	if k.host.Run(); k.trouble == "" {
-		t.Error("it is not")
-	}
 }

@@ -59,7 +59,7 @@ func startOwner(ws *witnesses, life byte, disk *memdisk.Disk) *owner {
 		Host: o.h, Disk: disk, Box: seal.NewBox(&seal.Key{}, 1, 0),
 		Incarnation: incarnate(1, life), Cluster: fourOfSeven,
 		Links: presence.NewLinks(o.h, func(*presence.Link) wire.Beat { return wire.Beat{} }), BlockSize: 1, ChunkBlocks: 1,
-		Room: func() int64 { return 1 << 30 }, Trouble: func(string) {},
+		Room: func() int64 { return 1 << 30 },
 	})
 	o.run(time.Second)
 	return o

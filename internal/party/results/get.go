@@ -52,6 +52,7 @@ type probe struct {
 	partial   bool // it covers only what could be read of the log
 
 	badIndex error
+	damaged  bool // a page of the log is not where it was written
 }
 
 type sought struct {
@@ -176,10 +177,18 @@ func (s *Store) aimAtIndex(pr *probe) bool {
 	return false
 }
 
+// maxReaders leaves most of the threads for disk work to the journal and the writers.
+const maxReaders = 16
+
 func (s *Store) read(probes []*probe) {
-	if len(probes) == 0 {
+	if len(probes) > 0 {
+		s.unread = append(s.unread, probes)
+	}
+	if len(s.unread) == 0 || s.readers == maxReaders {
 		return
 	}
+	probes, s.unread[0], s.unread = s.unread[0], nil, s.unread[1:]
+	s.readers++
 	s.host.Work(host.IO, func() {
 		r := readers.Get().(*pages.Reader) //nolint:forcetypeassert // the pool holds nothing else
 		defer readers.Put(r)
@@ -189,8 +198,8 @@ func (s *Store) read(probes []*probe) {
 	}, func() {
 		var again []*probe
 		for _, pr := range probes {
-			for _, one := range pr.sought {
-				s.troubled("read", one.err)
+			if pr.damaged && !pr.part.evicted() {
+				s.gone = pr.part.path(logKind)
 			}
 			if pr.badIndex == nil || pr.last {
 				pr.answer()
@@ -201,6 +210,7 @@ func (s *Store) read(probes []*probe) {
 				again = append(again, pr)
 			}
 		}
+		s.readers--
 		s.read(again)
 	})
 }
@@ -256,6 +266,7 @@ func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Rec
 	id := pr.part.partID
 	data, err := r.Read(s.disk, id.file(s.box, logKind), pr.size, int64(offset), page.MaxBytes)
 	if err != nil {
+		pr.damaged = pr.damaged || failure(err) == nil
 		return nil, failure(err)
 	}
 	if id.v1 {

@@ -2,7 +2,6 @@ package results
 
 import (
 	"cmp"
-	"fmt"
 
 	"keelway.example/oncesig/internal/host"
 )
@@ -19,26 +18,13 @@ type health struct {
 	unsynced []*part // their sync failed, and they have yet to be rewritten
 	syncErr  error
 
-	trouble error
-	gone    string // a file that was deleted or replaced while it was being written
+	gone string // the last file that a write or a read found to be damaged
 }
 
 // Err is not nil while the store cannot keep new records. It clears by itself.
 func (s *Store) Err() error { return cmp.Or(s.unlisted, s.failing, s.syncErr) }
 
-// Trouble returns the last failure since it was last called, of those that leave the store able to keep new records.
-func (s *Store) Trouble() (err error) {
-	err, s.trouble = s.trouble, nil
-	return err
-}
-
-func (s *Store) troubled(action string, err error) {
-	if err != nil {
-		s.trouble = fmt.Errorf("it cannot %s stored results: %w", action, err)
-	}
-}
-
-// Damaged names a file that something else took away while the store was writing it.
+// Damaged names a file that has lost what was synced to it, as no crash could have.
 func (s *Store) Damaged() string { return s.gone }
 
 // probe finds out whether the disk takes writes, when there are no records to show it.

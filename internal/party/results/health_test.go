@@ -101,15 +101,13 @@ func (d *undeleting) Remove(name string) error {
 	return d.Disk.Remove(name)
 }
 
-func TestAFailedDeletionIsReportedAndTriedAgain(t *testing.T) {
+func TestAFailedDeletionIsTriedAgain(t *testing.T) {
 	r := newRig(t, 1<<30)
 	d := &undeleting{Disk: r.disk}
 	r.openOn(d)
 	r.fill(1, 10)
 	d.err = fs.ErrPermission
-	if r.host.Advance(retention + time.Minute); !errors.Is(r.store.Trouble(), d.err) {
-		t.Error("no trouble is reported")
-	}
+	r.host.Advance(retention + time.Minute)
 	d.err = nil
 	if r.host.Advance(2 * time.Second); len(r.files("")) > 0 {
 		t.Errorf("%v are left", r.files(""))
@@ -160,5 +158,47 @@ func TestDroppedMessagesAreCounted(t *testing.T) {
 	r.store.Begin(stamp(1)).Put(sized(1, 0, 40<<20/ident.MaxMessage, ident.MaxMessage))
 	if r.store.MessagesDropped() == 0 || r.store.MessagesDropped() != 0 {
 		t.Error("want them counted once")
+	}
+}
+
+func TestDamageThatAReadMeetsIsReported(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.fill(1, 400)
+	r.restart(2)
+	if r.count(1, 0, 500); r.store.Damaged() != "" {
+		t.Errorf("%s is sound", r.store.Damaged())
+	}
+	r.disk.Corrupt(r.files(".log")[0], 8*20_000)
+	if r.count(1, 0, 400); r.store.Damaged() != r.files(".log")[0] {
+		t.Errorf("it names %q", r.store.Damaged())
+	}
+}
+
+// counting is a host that knows the most jobs that it has had at once.
+type counting struct {
+	host.Host
+	out, most int
+}
+
+func (h *counting) Work(class host.Class, job, done func()) {
+	h.out++
+	h.most = max(h.most, h.out)
+	h.Host.Work(class, job, func() {
+		h.out--
+		done()
+	})
+}
+
+func TestAStormOfReadsLeavesThreadsForWrites(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.fill(1, 400)
+	r.restart(2)
+	h, served := &counting{Host: r.host}, 0
+	r.store = results.Open(h, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), r.quota, retention)
+	for i := range 400 {
+		r.ask(1, i, i+1, func(signatures, _ int) { served += signatures })
+	}
+	if r.host.Run(); served != 400 || h.most > 32 {
+		t.Errorf("%d were served, by %d jobs at once", served, h.most)
 	}
 }

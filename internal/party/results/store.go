@@ -78,7 +78,9 @@ type Store struct {
 	parts   []*part // oldest first
 	next    uint64
 
-	ring recent.Ring
+	ring    recent.Ring
+	readers int        // jobs under way
+	unread  [][]*probe // that wait for one
 
 	health
 	room

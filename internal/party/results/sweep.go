@@ -18,9 +18,7 @@ type sweep struct {
 	cooled   []cold
 	after    []func(error)
 
-	// The job sets these.
-	undeleted          []string
-	removeErr, noteErr error
+	undeleted []string // set by the job
 }
 
 // partSync is the details of a part, which are to be made durable. Its writer syncs the log.
@@ -76,11 +74,11 @@ func (s *Store) startSweep() {
 func (w *sweep) run(d host.Disk) {
 	for _, name := range w.removals {
 		if err := d.Remove(name); err != nil {
-			w.undeleted, w.removeErr = append(w.undeleted, name), err
+			w.undeleted = append(w.undeleted, name)
 		}
 	}
 	if w.note != "" {
-		w.noteErr = d.Append(w.note, nil, true)
+		_ = d.Append(w.note, nil, true) // without it, results last longer
 	}
 	for i := range w.syncs {
 		ps := &w.syncs[i]
@@ -121,8 +119,6 @@ func rewrite(d host.Disk, name string) error {
 
 func (s *Store) endSweep(w *sweep) {
 	s.sweeping = false
-	s.troubled("delete", w.removeErr)
-	s.troubled("note the age of", w.noteErr)
 	if s.undeleted = append(s.undeleted, w.undeleted...); len(s.undeleted) > 0 {
 		s.wake()
 	}

@@ -175,7 +175,6 @@ func (s *Store) endIndex(p *part, built index.Image, partial bool, err error) {
 	case p.evicted():
 	case err != nil:
 		s.host.Log().Warn("cannot index stored results; will try again", "error", err)
-		s.troubled("index", err)
 		s.indexAfter = s.host.Now() + indexPause
 		// It goes last, so that one bad file holds up no other.
 		p.indexing, s.unindexed = true, slices.Insert(s.unindexed, 0, p)

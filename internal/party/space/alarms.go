@@ -2,7 +2,6 @@ package space
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
@@ -44,12 +43,9 @@ func (k *Keeper) Hung() string {
 // raise runs by the clock, for it must not wait for the disk that it reports on.
 func (k *Keeper) raise() {
 	k.Host.turn++
-	trouble := errors.Join(k.Journal.Trouble(), k.Results.Trouble())
 	failing := k.Failing()
-	if why := cmp.Or(failing, k.Hung()); why != "" {
+	if why := cmp.Or(failing, k.Hung(), k.Disk.take()); why != "" {
 		k.Raise(status.DiskFailing, why)
-	} else if trouble != nil {
-		k.Raise(status.DiskFailing, trouble.Error())
 	}
 	if why := k.Full(); why != failing {
 		k.Raise(status.StorageFull, why)

@@ -77,3 +77,18 @@ func TestAVolumeWithoutInodesIsFull(t *testing.T) {
 		t.Errorf("it says %q, with alarms %v", p.Full(), p.alarms)
 	}
 }
+
+func TestAFailureOfAnyFileRaisesAnAlarm(t *testing.T) {
+	v := newVolume(t, 1<<30)
+	p := v.start(time.Hour)
+	v.host.Run()
+	_, _ = p.Config.Disk.Read("keys/absent")
+	if v.host.Advance(time.Second); len(p.alarms) > 0 {
+		t.Errorf("a missing file raises %v", p.alarms)
+	}
+	p.SetCapacity(0)
+	_ = p.Config.Disk.Replace("keys/shares", []byte{1})
+	if v.host.Advance(time.Second); !strings.Contains(p.alarms[status.DiskFailing], "keys/shares") {
+		t.Errorf("a failed write raises %v", p.alarms)
+	}
+}

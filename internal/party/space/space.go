@@ -59,7 +59,7 @@ func Spare(v host.Volume, used int64) int64 { return v.Free - margin(v) - max(fl
 // Config is what a Keeper looks after.
 type Config struct {
 	Host    *Jobs
-	Disk    host.Disk
+	Disk    *Faults
 	Journal *journal.Journal
 	Results *results.Store
 	// ReserveBytes is the size of the reserve, which is kept in ReserveDir.
@@ -102,9 +102,7 @@ func (k *Keeper) look() {
 		k.watch.run(k.Disk, probes)
 	}, func() {
 		// A disk that cannot say keeps its last division.
-		if err := cmp.Or(journalErr, resultsErr, reserveErr); err != nil {
-			k.Raise(status.DiskFailing, "it cannot tell how full its disk is: "+err.Error())
-		} else {
+		if cmp.Or(journalErr, resultsErr, reserveErr) == nil {
 			k.divide(forJournal, forResults, journal.ParseMark(mark))
 			used := k.Journal.Bytes() + k.Results.Bytes()
 			if forReserve.ID != forJournal.ID && forReserve.ID != forResults.ID {

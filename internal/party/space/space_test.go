@@ -77,12 +77,12 @@ func (v *volume) start(retention time.Duration) *party {
 func (v *volume) startOn(d *memdisk.Disk, retention time.Duration) *party {
 	p, box := &party{Disk: d, volume: v, alarms: map[status.AlarmKind]string{}}, seal.NewBox(&seal.Key{}, 1, 0)
 	v.parties = append(v.parties, p)
-	h := space.Watch(&p.hanging)
+	h, watched := space.Watch(&p.hanging), &space.Faults{Disk: p}
 	p.hanging.Host = v.host
 	p.Keeper = space.Keep(space.Config{
-		Host: h, Disk: p, ReserveBytes: func() int64 { return 0 }, JournalQuota: space.NoQuota, Retention: retention,
-		Journal: journal.Open(h, p.Disk, box, ident.Peer{Party: 1}, space.NoQuota),
-		Results: results.Open(h, p.Disk, box, space.NoQuota, retention),
+		Host: h, Disk: watched, ReserveBytes: func() int64 { return 0 }, JournalQuota: space.NoQuota, Retention: retention,
+		Journal: journal.Open(h, watched, box, ident.Peer{Party: 1}, space.NoQuota),
+		Results: results.Open(h, watched, box, space.NoQuota, retention),
 		Raise:   func(kind status.AlarmKind, detail string) { p.alarms[kind] = detail },
 	})
 	return p
