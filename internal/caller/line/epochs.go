@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -17,6 +20,10 @@ import (
 
 // What an identity learns is kept beside its manifest, under these endings.
 const newestFile, rivalFile = ".newest", ".rival"
+
+// seenFile, with an epoch's ID, ends the name of a successor that is about to be stored. A process
+// writes it before it reads the others, so of two that store rivals at once, one sees both.
+const seenFile = ".seen-"
 
 const (
 	followEvery   = 100 * time.Millisecond // at most, on one connection
@@ -45,7 +52,7 @@ func (id *Identity) Recall(manifestPath string) error {
 	return id.Stopped()
 }
 
-// takeStored moves c by the two files, and returns what they hold, or nil.
+// takeStored moves c by the files, and returns what the two lasting ones hold, or nil.
 func (id *Identity) takeStored(c *chain) (newest, rival *manifest.Manifest, _ error) {
 	var errs error
 	load := func(ending string) *manifest.Manifest {
@@ -56,6 +63,13 @@ func (id *Identity) takeStored(c *chain) (newest, rival *manifest.Manifest, _ er
 			errs = errors.Join(errs, err)
 		}
 		return m
+	}
+	// These come first, since each is removed only once the newest has been stored.
+	entries, _ := os.ReadDir(filepath.Dir(id.path)) // one that cannot be listed still has the two
+	for _, entry := range entries {
+		if epoch, is := strings.CutPrefix(entry.Name(), filepath.Base(id.path)+seenFile); is && len(epoch) == 2*len(ident.ClusterID{}) {
+			load(seenFile + epoch)
+		}
 	}
 	newest, rival = load(newestFile), load(rivalFile)
 	return newest, rival, errs
@@ -80,6 +94,15 @@ func (id *Identity) follow(seen *manifest.Manifest) {
 	now := *id.chain.Load()
 	var newest, rival *manifest.Manifest
 	if id.path != "" {
+		if seen.Follows(now.Manifest) == nil {
+			note := fmt.Sprintf("%s%s%x", id.path, seenFile, seen.Cluster().ID)
+			_ = seen.Save(note) // as in store
+			defer func() {
+				if now.stopped == nil { // or else the other process may yet overwrite the only sign of it
+					os.Remove(note)
+				}
+			}()
+		}
 		newest, rival, _ = id.takeStored(&now) // a damaged file is replaced
 	}
 	id.take(&now, seen, (*manifest.Manifest).Follow)

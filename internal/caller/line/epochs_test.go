@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -62,6 +63,27 @@ func TestProcessesThatShareAManifestStopAtEachOthersRivals(t *testing.T) {
 	other.follow(h.succeed(first, 2).Manifest)
 	if _, err := h.load(); !errors.Is(err, errDenied) || other.Stopped() == nil {
 		t.Errorf("the second process says %v, and a restart %v", other.Stopped(), err)
+	}
+}
+
+func TestRivalsThatAreStoredAtOnceStopTheNextRun(t *testing.T) {
+	first := fixture.Seeded(1)
+	rivals := []*manifest.Manifest{home{T: t}.succeed(first, 1).Manifest, home{T: t}.succeed(first, 2).Manifest}
+	for range 10 {
+		h := newHome(t, first)
+		var following sync.WaitGroup
+		for i, id := range []*Identity{h.start(), h.start()} {
+			following.Go(func() { id.follow(rivals[i]) })
+		}
+		following.Wait()
+		if _, err := h.load(); !errors.Is(err, errDenied) {
+			t.Fatalf("a restart says %v", err)
+		}
+	}
+	h := newHome(t, first)
+	h.start().follow(rivals[0])
+	if left, _ := filepath.Glob(h.manifest + seenFile + "*"); len(left) > 0 {
+		t.Errorf("with no rival, it leaves %v", left)
 	}
 }
 
