@@ -139,7 +139,7 @@ func (r *Router) home() int {
 
 // publish ranks the cells: home, then the others, then those still settling. Each
 // coordinator of one home starts the others elsewhere, to share out its load.
-// A retired cell comes last, for when no listed one can sign yet.
+// A retired cell gives no stamps, since its IDs would be forgotten with it.
 func (r *Router) publish(all []*cell, now time.Time) {
 	v := &view{manifest: r.manifest, cluster: r.manifest.Cluster(), all: all}
 	v.maker = v.find(r.manifest.Cells[0].Number)
@@ -161,11 +161,6 @@ func (r *Router) publish(all []*cell, now time.Time) {
 		v.stamps = slices.Concat(v.usual[i:i+1], v.usual[:i], v.usual[i+1:])
 	}
 	v.stamps = append(v.stamps, unsettled...)
-	for _, c := range all {
-		if !c.retired.IsZero() {
-			v.stamps = append(v.stamps, c)
-		}
-	}
 	r.view.Store(v)
 }
 

@@ -84,7 +84,7 @@ func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
 
 	r.Adopt(listing(0, 2))
 	r.tendOnce(time.Now().Add(retirement / 2))
-	prefers(2, 0, 1)
+	prefers(2, 0)
 	refuses(service.Retry, service.Retry, service.Retry, service.OutcomeUnknown)
 	r.tendOnce(time.Now().Add(retirement + time.Second))
 	prefers(2, 0)
@@ -94,7 +94,7 @@ func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
 	r.Adopt(listing(0, 2, 3))
 	r.Adopt(listing(2, 3))
 	r.tendOnce(time.Now().Add(settling))
-	prefers(2, 3, 0)
+	prefers(2, 3)
 }
 
 func TestALookupThatReachedNoPartyIsNeverNotFound(t *testing.T) {
