@@ -9,10 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 func twoOfThree(cells int) testcluster.Options {
@@ -201,6 +203,26 @@ func TestTheRetirementCheckNeedsEveryCell(t *testing.T) {
 	next.Kill(next.Parties[3])
 	c.refuses("MISSING  the handover has ended", append(twin, "0s", "--out", receipt)...)
 	c.refuses("MISSING  your party in cell 101 ", first...)
+}
+
+func TestARevocationIsConfirmedOnlyInEveryEpochThatCanSign(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	next.awaitMove(c.api)
+	revoke := func(epoch *cluster) (await []string) {
+		operators := epoch.Cluster.Cluster
+		for p := range operators.Manifest.Cluster().Everyone().All() {
+			c.Must(operators.Amend(p, func(r *policy.Rules) { r.Disabled = []ident.Key{ident.Key(c.Keys[0].ID)} }))
+			c.Must(operators.Policies[p-1].Save(epoch.PolicyPath(p)))
+		}
+		return []string{"policy", "await", "--wait", "1s", "--key", c.Keys[0].ID.String(), "--manifest", epoch.ManifestPath(), "--admin-key", epoch.AdminPath(1)}
+	}
+	both := revoke(next)
+	c.awaitOutput(false, "in epoch 1: it does not withstand", 1, both...)
+	c.awaitOutput(false, "this epoch has a successor", 1, append(revoke(c), "--offline")...)
+	c.awaitOutput(true, "withstands: 1", 2, both...)
 }
 
 func TestARemovedCellStartsOnTheLatestManifest(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -66,16 +67,45 @@ could not undo that. Any policy files that are given must stop it too, and are w
 		if err != nil {
 			return err
 		}
-		revocation, err := f.gather(cmd.Context(), m, stops, given)
+		state, revocation, err := f.gather(cmd.Context(), oncall.Question{Epoch: m, Policies: true}, stops, given)
+		if err == nil {
+			err = f.report(revocation)
+		}
 		if err != nil {
 			return err
 		}
-		if fmt.Fprintln(cmd.OutOrStdout(), revocation); revocation.Withstands() < f.hosts {
-			return fmt.Errorf("it does not withstand %d yet; sign and install the policies, bring the parties above back, and run this again", f.hosts)
-		}
-		return nil
+		return f.checkOtherEpochs(m, state, stops)
 	}
 	return cmd
+}
+
+func (f *awaitFlags) report(r *oncall.Revocation) error {
+	if fmt.Fprintln(f.cmd.OutOrStdout(), r); r.Withstands() < f.hosts {
+		return fmt.Errorf("it does not withstand %d yet; sign and install the policies, bring the parties above back, and run this again", f.hosts)
+	}
+	return nil
+}
+
+// checkOtherEpochs fails unless the revocation holds in every epoch that can sign with the keys (rule 31).
+func (f *awaitFlags) checkOtherEpochs(m *manifest.Manifest, state *oncall.State, stops func(*policy.Signed) bool) error {
+	if state.Any(succeeded) {
+		return errors.New("this epoch has a successor, which has policies of its own; " +
+			"revoke there too, and run this with its manifest and a new admin key, which checks both epochs")
+	}
+	if _, err := os.Stat(recordBeside(f.cmd.Flag("admin-key").Value.String()).successor); err == nil {
+		fmt.Fprintln(f.cmd.ErrOrStderr(), "note: you have signed for a successor; revoke in its policies too, before the handover")
+	}
+	for epoch := state.History.InForce(); epoch.Predecessor != nil && !epoch.Retired; epoch = epoch.Source() {
+		fmt.Fprintf(f.cmd.OutOrStdout(), "\nepoch %d is not retired, and can sign too:\n", epoch.Source().Epoch())
+		_, revocation, err := f.gather(f.cmd.Context(), oncall.Question{Epoch: epoch.Source(), Policies: true, Successor: m}, stops, nil)
+		if err == nil {
+			err = f.report(revocation)
+		}
+		if err != nil {
+			return fmt.Errorf("in epoch %d: %w", epoch.Source().Epoch(), err)
+		}
+	}
+	return nil
 }
 
 func loadRevoking(m *manifest.Manifest, paths []string, stops func(*policy.Signed) bool) (given []*policy.Signed, _ error) {
@@ -135,23 +165,24 @@ func (f *awaitFlags) checkGroup(group string) error {
 	return err
 }
 
-func (f *awaitFlags) gather(ctx context.Context, m *manifest.Manifest, stops func(*policy.Signed) bool, given []*policy.Signed) (*oncall.Revocation, error) {
+func (f *awaitFlags) gather(ctx context.Context, q oncall.Question, stops func(*policy.Signed) bool, given []*policy.Signed,
+) (*oncall.State, *oncall.Revocation, error) {
 	c, err := f.open()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for deadline := time.Now().Add(f.wait); ; time.Sleep(200 * time.Millisecond) {
-		state, err := oncall.Latest(ctx, c, oncall.Question{Epoch: m, Policies: true})
+		state, err := oncall.Latest(ctx, c, q)
 		late := time.Now().After(deadline)
 		if errors.Is(err, oncall.ErrUnconfirmed) && !late {
 			continue
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		// The operator's own manifest may list a cell that the parties have yet to hear of.
-		state.History, _ = state.History.With(m)
-		if r := state.Revocation(stops, given...); late || r.Withstands() == m.Threshold-1 {
-			return r, nil
+		state.History, _ = state.History.With(q.Epoch)
+		if r := state.Revocation(stops, given...); late || r.Withstands() == q.Epoch.Threshold-1 {
+			return state, r, nil
 		}
 	}
 }
