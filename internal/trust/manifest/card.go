@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -157,12 +158,20 @@ func parseSigningKey(text textfile.Hex, field string) (ed25519.PublicKey, error)
 }
 
 // probe is any private key: X25519 fails with all of them for a point of small order.
-var probe, _ = ecdh.X25519().NewPrivateKey(make([]byte, 32))
+var probe, errProbe = ecdh.X25519().NewPrivateKey(make([]byte, 32))
+
+// CheckExchange fails if Go lets this process use no X25519 key, which no file is to blame for.
+func CheckExchange() error {
+	if errProbe != nil {
+		return fmt.Errorf("oncesig needs X25519, which GODEBUG=fips140=only forbids; use fips140=on, or call a gateway with a token (%w)", errProbe)
+	}
+	return nil
+}
 
 // ParseExchangeKey reads an X25519 public key with which agreement cannot fail.
 func ParseExchangeKey(text textfile.Hex, field string) (*ecdh.PublicKey, error) {
 	var raw [32]byte
-	if err := text.Into(raw[:], field); err != nil {
+	if err := cmp.Or(CheckExchange(), text.Into(raw[:], field)); err != nil {
 		return nil, err
 	}
 	key, err := ecdh.X25519().NewPublicKey(raw[:])

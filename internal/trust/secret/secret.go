@@ -19,6 +19,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // Reasons why a secret is refused.
@@ -36,6 +37,9 @@ var (
 type root struct{ key func() *seal.Key }
 
 func newRoot(rand io.Reader) (root, error) {
+	if err := manifest.CheckExchange(); err != nil {
+		return root{}, err
+	}
 	key := new(seal.Key)
 	if _, err := io.ReadFull(rand, key[:]); err != nil {
 		return root{}, fmt.Errorf("make a secret: %w", err)
@@ -90,6 +94,9 @@ func (r root) text(f textfile.Format, fields ...[]byte) rootText {
 }
 
 func (t rootText) open(f textfile.Format, fields ...[]byte) (root, error) {
+	if err := manifest.CheckExchange(); err != nil {
+		return root{}, err
+	}
 	key, check := new(seal.Key), make([]byte, 8)
 	if err := errors.Join(t.Root.Into(key[:], "root"), t.Check.Into(check, "check")); err != nil {
 		return root{}, fmt.Errorf("%w: %w", ErrDamaged, err)

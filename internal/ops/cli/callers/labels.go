@@ -10,10 +10,11 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
+	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -71,7 +72,7 @@ func readLabelsFile(cmd *cobra.Command, path string) ([]string, error) {
 func readLabels(r io.Reader) ([]string, error) {
 	var labels []string
 	firstAt := map[string]int{}
-	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	lines := bufio.NewScanner(transform.NewReader(r, textunicode.BOMOverride(transform.Nop)))
 	lines.Split(scanAnyLines)
 	n := 1
 	for ; lines.Scan(); n++ {
@@ -85,8 +86,8 @@ func readLabels(r io.Reader) ([]string, error) {
 			return nil, fmt.Errorf("line %d: %.60q looks like part of a query's or a list's layout; export the bare labels, as `psql -At` does (or put such a label in double quotes)", n, label)
 		case !alone:
 			return nil, fmt.Errorf("line %d: %.60q looks like a table's row or a comment; the file takes one label a line (put such a label in double quotes)", n, label)
-		case strings.ContainsAny(label, "\u00a0\u200b\ufeff"):
-			return nil, fmt.Errorf("line %d: %.60q has a no-break or zero-width space, so nobody could type it (such a label can be given as an argument)", n, label)
+		case strings.ContainsFunc(label, invisible):
+			return nil, fmt.Errorf("line %d: %+.60q has a no-break or zero-width space, or another mark that does not show, so nobody could type it (such a label can be given as an argument)", n, label)
 		case strings.ContainsRune(label, utf8.RuneError):
 			return nil, fmt.Errorf("line %d is not UTF-8 text; save the file as UTF-8", n)
 		case err != nil:
@@ -107,6 +108,11 @@ func readLabels(r io.Reader) ([]string, error) {
 		return nil, errors.New("no labels in it")
 	}
 	return labels, nil
+}
+
+// invisible is true for what looks like a plain space or like nothing, but for the joiners that some scripts and emoji are spelled with.
+func invisible(r rune) bool {
+	return r != ' ' && !unicode.Is(unicode.Join_Control, r) && unicode.In(r, unicode.Zs, unicode.Cf, unicode.Other_Default_Ignorable_Code_Point)
 }
 
 // onlyCell unquotes a line as a spreadsheet quotes one column, and reports
