@@ -7,6 +7,7 @@
 
 The flag library keeps a flag's last value. `command.Root` puts one wrapper around every flag of every command, which refuses a second, different value
 unless the flag is a list. A script that overrides a flag by repeating it must give it once.
+`oncesig dev` is the exception, and takes the last value: its flags guard nothing, and the first form of the fix broke a wrapper that gave a default pool and then its caller's.
 
 Test: `TestARepeatedFlagCountsOrIsRefused` in `internal/ops/cli`, which tries every flag of the tree.
 

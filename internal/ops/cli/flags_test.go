@@ -41,7 +41,7 @@ func TestARepeatedFlagCountsOrIsRefused(t *testing.T) {
 		if err := parse(given(first), given(first)); err != nil {
 			t.Errorf("%s, twice with one value: %v", where, err)
 		}
-		list := strings.HasSuffix(kind, "Slice") || strings.HasSuffix(kind, "Array")
+		list := strings.HasSuffix(kind, "Slice") || strings.HasSuffix(kind, "Array") || strings.HasPrefix(where, "oncesig dev ")
 		if err := parse(given(first), given(second)); list != (err == nil) {
 			t.Errorf("%s, a %s, with two values: %v", where, kind, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"keelway.example/oncesig/internal/protocol/status"
 )
@@ -46,7 +47,20 @@ func Root() *cobra.Command {
 	})
 	attach(root, "")
 	makeStrict(root)
+	allowOverrides(root)
 	return root
+}
+
+// Overridable is the annotation of a command whose flags guard nothing, and so may be given again.
+// A wrapper can then set defaults for its own caller to replace.
+const Overridable = "oncesig_overridable"
+
+func allowOverrides(root *cobra.Command) {
+	for _, cmd := range root.Commands() {
+		if _, ok := cmd.Annotations[Overridable]; ok {
+			cmd.Flags().VisitAll(func(f *pflag.Flag) { f.Value.(*strictValue).list = true })
+		}
+	}
 }
 
 // Group is a command that only holds others. Left to itself, cobra

@@ -33,8 +33,9 @@ func newDevCmd() *cobra.Command {
 An existing DIR is reopened with its keys. A node that dies stays down. Once a
 signature would succeed, DIR/dev.json has the token and each node's command.
 One machine holds every secret, so this is not for real keys.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{command.Overridable: ""},
+		RunE:        func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "", "`DIR` for secrets, disks and logs")
