@@ -190,7 +190,7 @@ func TestUnreadJSONRepliesStayOnTheirCallersAccount(t *testing.T) {
 		t.Fatalf("got %d %s", got.status, got.body)
 	}
 	var stuck []raw
-	for range 8 { // each asks for more than the kernel keeps
+	for range 24 { // the share has room for ten replies, and each asks for more than the kernel keeps
 		stuck = append(stuck, r.connect())
 		fmt.Fprint(stuck[len(stuck)-1], strings.Repeat(lookUp, 200))
 	}

@@ -26,7 +26,6 @@ type Pass struct {
 	// IdempotencyKey is the header of that name.
 	IdempotencyKey *string
 	evict          func(error)   // ends a stream; nil for other calls
-	base           int           // what the call costs before it holds anything
 	hoarding       *list.Element // under Control's mutex
 
 	mu               sync.Mutex
@@ -64,7 +63,6 @@ func (ctl *Control) Admit(c *Conn, authorization string, public bool, rank int32
 			p.Close()
 			return nil, no
 		}
-		p.base = callCost
 	}
 	return p, nil
 }
@@ -131,14 +129,13 @@ func (p *Pass) Work(n int) *refusal.Refusal { return p.change(&p.working, &p.con
 func (p *Pass) Held() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.working.need - p.base
+	return p.working.need
 }
 
-// Reply makes sure that the call is charged for a reply of a size, which it holds until the pass is closed.
-// One that is too large for any share can still be sent, while its caller holds little else.
-func (p *Pass) Reply(size int) *refusal.Refusal {
-	// A buffer may be twice as long as what it holds.
-	return p.Work(max(min(2*size, p.WorkingRoom()/4)-p.Held(), 0))
+// Settle charges a call whose work is done for what it holds until the pass is closed, which is mostly
+// its reply. One that is too large for any share can still be sent, while its caller holds little else.
+func (p *Pass) Settle(size int) *refusal.Refusal {
+	return p.Work(min(size, p.WorkingRoom()/4) - p.Held())
 }
 
 // Release gives back some of each, which cannot fail.

@@ -19,11 +19,15 @@ import (
 // messagePrefix is what gRPC puts before each message: a flag, and its length.
 const messagePrefix = 5
 
+// What gRPC keeps for a call, and for each of its headers beyond the text.
+const stateCost, headerCost = 3 << 10, 64
+
 var origin = time.Now()
 
 // Arrival is a gRPC call's way through admission. Its pass stays open until its last frame has been written.
 type Arrival struct {
 	pass   *admission.Pass
+	state  int             // what gRPC keeps of it besides input and output
 	most   int             // input that it may hold
 	ctx    context.Context // ends, with a refusal as its cause, when it may go no further
 	refuse context.CancelCauseFunc
@@ -77,6 +81,12 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	case streaming:
 		a.most = unlimited
 		p.AsStream(a.refuse)
+	}
+	a.state = stateCost
+	for name, values := range info.Header {
+		for _, value := range values {
+			a.state += headerCost + len(name) + len(value)
+		}
 	}
 	m.follow(a)
 	leave := func() { a.due.Store(int64(time.Since(origin) + ReadTimeout)) }

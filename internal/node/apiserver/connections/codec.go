@@ -80,10 +80,12 @@ func (p *unclearedPool) Get(size int) *[]byte {
 func (p *unclearedPool) Put(buffer *[]byte) { p.pool.Put(buffer) }
 
 // Marshal takes a parcel as well as a message.
-func (c codec) Marshal(source any) (mem.BufferSlice, error) {
+func (codec) Marshal(source any) (mem.BufferSlice, error) {
 	p, ok := source.(*Parcel)
 	if !ok {
-		return c.CodecV2.Marshal(source)
+		// gRPC's pool would round a large reply up to a megabyte, and its caller is charged only its size.
+		encoded, err := proto.Marshal(source.(proto.Message))
+		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
 	buffer := p.Get(proto.Size(p.Message))
 	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], p.Message)

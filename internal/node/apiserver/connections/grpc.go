@@ -77,7 +77,7 @@ func guardUnary(handler grpc.MethodHandler) grpc.MethodHandler {
 		if err != nil {
 			return nil, err
 		}
-		if no := a.pass.Reply(proto.Size(reply.(proto.Message))); no != nil {
+		if no := a.pass.Settle(a.state + proto.Size(reply.(proto.Message))); no != nil {
 			return nil, no
 		}
 		return reply, nil
@@ -124,10 +124,11 @@ func (s *guardedStream) Context() context.Context { return s.withPass }
 func (s *guardedStream) SendMsg(message any) error {
 	if plain, ok := message.(proto.Message); ok {
 		size := proto.Size(plain)
-		s.sent = min(s.sent+size, size+writeQuota)
-		if no := s.pass.Reply(s.sent); no != nil {
+		kept := min(s.sent+size, size+writeQuota)
+		if no := s.pass.Work(kept - s.sent); no != nil {
 			return no
 		}
+		s.sent = kept
 	}
 	return s.ServerStream.SendMsg(message)
 }

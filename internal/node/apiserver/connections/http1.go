@@ -93,7 +93,7 @@ func (x *Exchange) Finish(no *refusal.Refusal) {
 	w, r, out := x.session, x.Request, x.Reply()
 	defer out.release()
 	if p := x.Pass; p != nil && no == nil && out.body.Len() > admission.FreeBytes {
-		if no = p.Reply(out.body.Len()); no != nil {
+		if no = p.Settle(out.body.Len()); no != nil {
 			out.body.Reset()
 		}
 		defer w.afterOutput(p.Close)
