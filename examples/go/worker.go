@@ -71,7 +71,7 @@ func sign(ctx context.Context, c *client.Client, key client.KeyID, job string) (
 	for n := 1; ; n++ {
 		// The ID is stored before it is first sent. A replacement finds it there.
 		id, err := once(fmt.Sprintf("%s.id%d", job, n), func() (string, error) {
-			id, err := c.NewRequestID(ctx, fmt.Sprintf("%s/%d", filepath.Base(job), n))
+			id, err := c.NewRequestID(ctx, "") // a random name, since all clients share the names
 			return string(id), err
 		})
 		if err != nil {
@@ -89,30 +89,39 @@ func sign(ctx context.Context, c *client.Client, key client.KeyID, job string) (
 // two workers that race, both get the winner's. In SQL this is
 // UPDATE jobs SET id = COALESCE(id, $1) WHERE ... RETURNING id.
 func once(path string, makeValue func() (string, error)) (string, error) {
-	if stored, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
-		return string(stored), err
-	}
-	value, err := makeValue()
-	if err != nil {
-		return "", err
-	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return "", err
 	}
 	defer dir.Close()
-	draft, err := os.CreateTemp(dir.Name(), ".draft")
+	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		err = offer(path, makeValue)
+	}
 	if err != nil {
 		return "", err
+	}
+	stored, err := os.ReadFile(path)
+	// Whoever stored it may have died before its own sync, and then a power cut would take it back.
+	return string(stored), errors.Join(err, dir.Sync())
+}
+
+// offer puts a whole value at path, unless another worker has been quicker.
+func offer(path string, makeValue func() (string, error)) error {
+	value, err := makeValue()
+	if err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".draft")
+	if err != nil {
+		return err
 	}
 	defer os.Remove(draft.Name())
 	_, err = draft.WriteString(value)
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return "", err
+		return err
 	}
-	if err := os.Link(draft.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
-		return "", err
+	if err := os.Link(draft.Name(), path); !errors.Is(err, fs.ErrExist) {
+		return err
 	}
-	stored, err := os.ReadFile(path)
-	return string(stored), errors.Join(err, dir.Sync())
+	return nil
 }

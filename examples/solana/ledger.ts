@@ -1,14 +1,35 @@
 // The approver's durable count. One process owns the file, which only grows.
+import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
-import { dirname } from "node:path";
 import { promisify } from "node:util";
+import { syncDirectoryOf } from "../typescript/once.js";
 
 const append = promisify(fs.appendFile);
 const sync = promisify(fs.fdatasync);
 
+const today = () => new Date().toISOString().slice(0, 10);
+
+// Node has no flock(2), so util-linux's flock takes the lock on a copy of the descriptor.
+// The lock belongs to the open file, and so lasts until this process ends.
+function lock(file: number, path: string) {
+  const { error, status } = spawnSync("flock", ["--nonblock", "3"], { stdio: ["ignore", "ignore", "inherit", file] });
+  if (error) throw error;
+  if (status !== 0) throw new Error(`cannot lock ${path}: is another approver using it?`);
+}
+
+// Yields each line that has its line end. The file may be larger than any string or buffer.
+function* wholeLines(file: number): Generator<Buffer> {
+  const chunk = Buffer.alloc(1 << 20);
+  for (let at = 0, rest = Buffer.alloc(0), n; (n = fs.readSync(file, chunk, 0, chunk.length, at)); at += n) {
+    rest = Buffer.concat([rest, chunk.subarray(0, n)]);
+    for (let end; (end = rest.indexOf("\n") + 1); rest = rest.subarray(end)) yield rest.subarray(0, end);
+  }
+}
+
 export class Ledger {
   readonly #file: number;
-  readonly #counted = new Set<string>();
+  #day = today();
+  readonly #counted = new Set<string>(); // on that day
   readonly #spent = new Map<string, bigint>(); // by UTC day
   #unwritten = "";
   // Once a write fails this stays rejected, so nothing more is approved until a restart.
@@ -16,30 +37,31 @@ export class Ledger {
 
   constructor(path: string) {
     this.#file = fs.openSync(path, "a+");
-    const stored = fs.readFileSync(path);
-    // A crash may have cut the last line short. That one was never answered.
-    const whole = stored.subarray(0, stored.lastIndexOf("\n") + 1);
-    fs.ftruncateSync(this.#file, whole.length);
-    for (const line of whole.toString().split("\n").slice(0, -1)) {
-      const [request, day, amount] = JSON.parse(line);
+    lock(this.#file, path);
+    let length = 0;
+    for (const line of wholeLines(this.#file)) {
+      const [request, day, amount] = JSON.parse(line.toString());
       this.#add(request, day, BigInt(amount));
+      length += line.length;
     }
+    // A crash may have cut the last line short. That one was never answered.
+    fs.ftruncateSync(this.#file, length);
     fs.fsyncSync(this.#file);
-    const dir = fs.openSync(dirname(path), "r");
-    fs.fsyncSync(dir);
-    fs.closeSync(dir);
+    syncDirectoryOf(path);
   }
 
   #add(request: string, day: string, amount: bigint) {
-    this.#counted.add(request);
+    if (day === this.#day) this.#counted.add(request);
     this.#spent.set(day, (this.#spent.get(day) ?? 0n) + amount);
   }
 
-  // Counts a request once, and resolves to true when that is on disk. It resolves to false if
+  // Counts a request once a day, and resolves to true when that is on disk. It resolves to false if
   // the day's total would pass the limit. Nothing is ever given back.
   async count(request: string, amount: bigint, limit: bigint): Promise<boolean> {
+    const day = today();
+    if (day !== this.#day) this.#counted.clear();
+    this.#day = day;
     if (!this.#counted.has(request)) {
-      const day = new Date().toISOString().slice(0, 10);
       if ((this.#spent.get(day) ?? 0n) + amount > limit) return false;
       this.#add(request, day, amount);
       // All that arrives during one sync shares the next.

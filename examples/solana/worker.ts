@@ -1,28 +1,29 @@
 // Pays one job at most once, however many workers take it up and wherever they crash.
-// It prints the transaction's ID. After any failure, run it again.
+// It prints the transaction's ID. After any failure, run it again. It builds a second transaction only
+// on proof that the first can never be paid, and fails for as long as it has none.
 //
 //   ONCESIG_URL=... ONCESIG_TOKEN=... APPROVER_URL=... SOLANA_URL=... node dist/solana/worker.js JOB
 //
 // JOB is a JSON file with `key`, `to` and `lamports`, and its name must be unique. Files beside
 // it stand in for the columns of a job queue. CRASH_AT=built, signed or stored ends the worker there.
+import { randomUUID } from "node:crypto";
 import * as fs from "node:fs";
 import { basename } from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
 import * as kit from "@solana/kit";
 import { once } from "../typescript/once.js";
+import { Chain, type Lifetime } from "./chain.js";
 import { addressOf, build } from "./payment.js";
 
 // One transaction for the job. The message is in base64.
-interface Draft {
+interface Draft extends Lifetime {
   request_id: string;
   message: string;
-  lastValid: number;
 }
 
 const { ONCESIG_URL = "", ONCESIG_TOKEN, APPROVER_URL = "", SOLANA_URL = "", CRASH_AT } = process.env;
 const job = process.argv[2];
 const { key, to, lamports } = JSON.parse(fs.readFileSync(job, "utf8"));
-const solana = kit.createSolanaRpc(SOLANA_URL);
+const chain = new Chain(SOLANA_URL);
 const neverSigned = "never_signed";
 
 function reached(step: string) {
@@ -44,20 +45,18 @@ async function call(url: URL, body?: object, headers = {}): Promise<Record<strin
 // ../typescript/worker.ts shows how to retry across several gateways.
 const oncesig = (path: string, body?: object) => call(new URL(path, ONCESIG_URL.split(",")[0]), body, { Authorization: `Bearer ${ONCESIG_TOKEN}` });
 
-const expired = async (draft: Draft) => (await solana.getBlockHeight({ commitment: "finalized" }).send()) > draft.lastValid;
-
-async function newDraft(n: number): Promise<string> {
-  const { blockhash, lastValidBlockHeight } = (await solana.getLatestBlockhash().send()).value;
-  const message = build({ from: addressOf(key), to: kit.address(to), lamports: BigInt(lamports), memo: basename(job), blockhash });
+async function newDraft(): Promise<string> {
+  const lifetime = await chain.newLifetime();
+  const message = build({ from: addressOf(key), to: kit.address(to), lamports: BigInt(lamports), memo: basename(job), blockhash: kit.blockhash(lifetime.blockhash) });
   const { stamp } = await oncesig("/v1/stamp");
-  return JSON.stringify({ request_id: `${stamp}.${basename(job)}/${n}`, message: message.toString("base64"), lastValid: Number(lastValidBlockHeight) });
+  return JSON.stringify({ request_id: `${stamp}.${randomUUID()}`, message: message.toString("base64"), ...lifetime });
 }
 
 // Returns the draft's signature, or neverSigned. A refusal, even `denied`, says nothing of earlier tries.
 async function settle(draft: Draft): Promise<string> {
   const request = { key, request_id: draft.request_id, message: draft.message };
   let signature: string;
-  if (await expired(draft)) {
+  if (await chain.expired(draft)) {
     // An earlier try may have been signed, and have reached the chain. Only a cancel tells.
     const end = await oncesig("/v1/cancel", request);
     if (end.outcome === neverSigned) return neverSigned;
@@ -75,30 +74,20 @@ async function settle(draft: Draft): Promise<string> {
   return signature;
 }
 
-// Broadcasts until the transaction is final, or has expired and so never will be.
-async function land(draft: Draft, signature: Buffer): Promise<kit.Signature | undefined> {
-  const id = kit.signature(kit.getBase58Decoder().decode(signature));
-  const wire = Buffer.concat([Buffer.of(1), signature, Buffer.from(draft.message, "base64")]).toString("base64");
-  for (; ; await sleep(400)) {
-    const tooLate = await expired(draft); // asked first, or it could land between the two questions
-    const [status] = (await solana.getSignatureStatuses([id], { searchTransactionHistory: true }).send()).value;
-    if (status?.confirmationStatus === "finalized") {
-      if (status.err) throw new Error(`${id} failed on the chain`);
-      return id;
-    }
-    if (status) continue;
-    if (tooLate) return undefined;
-    await solana.sendTransaction(wire as kit.Base64EncodedWireTransaction, { encoding: "base64" }).send();
-  }
-}
-
-let paid: kit.Signature | undefined;
-for (let n = 1; !paid; n++) {
-  const draft: Draft = JSON.parse(await once(`${job}.draft${n}`, () => newDraft(n)));
+for (let n = 1; ; n++) {
+  const draft: Draft = JSON.parse(await once(`${job}.draft${n}`, newDraft));
   reached("built");
   // The signature is stored before it is broadcast, since it is the only name that the chain knows.
-  const signature = await once(`${job}.sig${n}`, () => settle(draft));
+  const stored = await once(`${job}.sig${n}`, () => settle(draft));
   reached("stored");
-  if (signature !== neverSigned) paid = await land(draft, Buffer.from(signature, "base64"));
+  if (stored === neverSigned) continue;
+  const signature = Buffer.from(stored, "base64");
+  const id = kit.signature(kit.getBase58Decoder().decode(signature));
+  const wire = Buffer.concat([Buffer.of(1), signature, Buffer.from(draft.message, "base64")]);
+  // The fate is stored too, since nodes forget.
+  const fate = await once(`${job}.fate${n}`, () => chain.land(id, wire, draft));
+  if (fate === "expired") continue;
+  if (fate !== "paid") throw new Error(`${id} failed on the chain`);
+  console.log(id);
+  break;
 }
-console.log(paid);

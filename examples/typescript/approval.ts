@@ -8,6 +8,8 @@ export interface Manifest {
   origin: string;
   parties: Node[];
   coordinators: Node[];
+  first_cell?: number;
+  predecessor?: Manifest;
 }
 
 interface Node {
@@ -61,11 +63,22 @@ function stampAndName(id: string): Buffer {
   return join(hex((bits >> 2n).toString(16).padStart(52, "0")), match[2]); // the last two bits are padding
 }
 
+// One set of parties.
+interface Epoch {
+  id: Buffer;
+  firstCell: number;
+  parties: Tag[];
+}
+
+function toSign({ id }: Epoch, { request_id, key = "", path, message = Buffer.alloc(0) }: Call): Buffer {
+  const domain = path ? join("oncesig1 path", f(path.normalize("NFC"))) : "oncesig1 sign";
+  return sha256(domain, id, hex(key), sha256(message), stampAndName(request_id));
+}
+
 export class Tagger {
   readonly publicKey: Buffer;
-  readonly #cluster: Buffer;
   readonly #origin: Buffer;
-  readonly #parties: Tag[];
+  readonly #epochs: Epoch[] = []; // newest first
   readonly #coordinators: { number: number; tag: Tag }[];
 
   // root is the client secret's, in hex.
@@ -73,35 +86,41 @@ export class Tagger {
     if (!/^[0-9a-f]{64}$/i.test(root)) throw new Error("the client secret has no root of 64 hex digits");
     const privateKey = privateX25519(hmac(hex(root), f("client approval")));
     this.publicKey = createPublicKey(privateKey).export({ format: "der", type: "spki" }).subarray(-32);
-    this.#cluster = hex(manifest.id);
     this.#origin = hex(manifest.origin);
     const tagFor = (id: Buffer, { approval }: Node) => {
       const shared = diffieHellman({ privateKey, publicKey: publicX25519(hex(approval)) });
       return tagWith(hmac(id, f("approval tag v1"), f(shared), f(this.publicKey), f(hex(approval))));
     };
-    this.#parties = [...manifest.parties].sort((a, b) => a.number - b.number).map((node) => tagFor(this.#cluster, node));
+    for (let epoch: Manifest | undefined = manifest; epoch; epoch = epoch.predecessor) {
+      const id = hex(epoch.id);
+      const parties = [...epoch.parties].sort((a, b) => a.number - b.number).map((node) => tagFor(id, node));
+      this.#epochs.push({ id, firstCell: epoch.first_cell ?? 0, parties });
+    }
     this.#coordinators = manifest.coordinators.map((node) => ({ number: node.number, tag: tagFor(this.#origin, node) }));
   }
 
   // Returns the call's `tags`, which tell each party that this client asked for it.
   tags(call: Call): Buffer {
-    if (!call.key || call.op === "lookup") return this.#tags(sha256("oncesig1 look", this.#cluster, stampAndName(call.request_id)));
-    return this.#tags(call.op === "cancel" ? sha256("oncesig1 stop", this.#toSign(call)) : this.#toSign(call));
+    const epoch = this.#epochOf(call);
+    if (!call.key || call.op === "lookup") return this.#tags(epoch, sha256("oncesig1 look", epoch.id, stampAndName(call.request_id)));
+    return this.#tags(epoch, call.op === "cancel" ? sha256("oncesig1 stop", toSign(epoch, call)) : toSign(epoch, call));
   }
 
   // Returns the `approval` with which this client lets another, known by its ID in hex, make a request to sign.
   approve(client: string, call: Call): Buffer {
-    return this.#tags(sha256("oncesig1 okay", hex(client), this.#toSign(call)));
+    const epoch = this.#epochOf(call);
+    return this.#tags(epoch, sha256("oncesig1 okay", hex(client), toSign(epoch, call)));
   }
 
-  #toSign({ request_id, key = "", path, message = Buffer.alloc(0) }: Call): Buffer {
-    const domain = path ? join("oncesig1 path", f(path.normalize("NFC"))) : "oncesig1 sign";
-    return sha256(domain, this.#cluster, hex(key), sha256(message), stampAndName(request_id));
+  // An ID stays with the parties that gave its stamp, whose last two bytes are their cell.
+  #epochOf(call: Call): Epoch {
+    const cell = stampAndName(call.request_id).readUInt16BE(24);
+    return this.#epochs.find((epoch) => epoch.firstCell <= cell)!;
   }
 
-  #tags(digest: Buffer): Buffer {
-    const prefix = this.#cluster.equals(this.#origin) ? "" : this.#cluster.subarray(0, 4);
-    return join(prefix, ...this.#parties.map((tag) => tag(digest)));
+  #tags({ id, parties }: Epoch, digest: Buffer): Buffer {
+    const prefix = id.equals(this.#origin) ? "" : id.subarray(0, 4);
+    return join(prefix, ...parties.map((tag) => tag(digest)));
   }
 
   // Returns the Authorization header for one try of these calls or, given none, of GET /v1/stamp.

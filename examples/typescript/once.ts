@@ -16,9 +16,14 @@ export async function once(path: string, makeValue: () => Promise<string>): Prom
     } finally {
       fs.unlinkSync(draft);
     }
-    const dir = fs.openSync(dirname(path), "r");
-    fs.fsyncSync(dir);
-    fs.closeSync(dir);
   }
+  // Whoever stored it may have died before its own sync, and then a power cut would take it back.
+  syncDirectoryOf(path);
   return fs.readFileSync(path, "utf8");
+}
+
+export function syncDirectoryOf(path: string) {
+  const dir = fs.openSync(dirname(path), "r");
+  fs.fsyncSync(dir);
+  fs.closeSync(dir);
 }

@@ -8,9 +8,8 @@
 // and ONCESIG_MANIFEST_JSON to a file with the output of `oncesig manifest verify --json`.
 //
 // Files beside JOB stand in for the columns of a job queue.
-import { createPublicKey, verify } from "node:crypto";
+import { createPublicKey, randomUUID, verify } from "node:crypto";
 import * as fs from "node:fs";
-import { basename } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Tagger, type Call } from "./approval.js";
 import { once } from "./once.js";
@@ -103,7 +102,7 @@ async function sign(key: string, job: string): Promise<string> {
     // The ID is stored before it is first sent. A replacement finds it there.
     const request_id = await once(`${job}.id${n}`, async () => {
       const { stamp } = await call<{ stamp: string }>("/v1/stamp");
-      return `${stamp}.${basename(job)}/${n}`;
+      return `${stamp}.${randomUUID()}`; // all clients share the names, so no file's name would do
     });
     try {
       const reply = await call<{ signature: string }>("/v1/sign", { key, request_id, message });

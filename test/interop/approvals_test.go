@@ -65,9 +65,12 @@ func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
 	root := regexp.MustCompile(`root = '(\w+)'`).FindSubmatch(s.read(cluster.ClientPath()))[1]
 	child, err := key.Derive("Zoë")
 	cluster.Must(err)
-	signs := func(epoch string) {
+	readManifest := func() {
 		verified := s.run("", testcluster.Binary(t), "manifest", "verify", "--json", "--manifest", settings.Manifest)
 		s.env = append(s.env, "ONCESIG_CLIENT="+cluster.ClientPath(), "ONCESIG_MANIFEST_JSON="+s.write("manifest.json", verified))
+	}
+	signs := func(epoch string) {
+		readManifest()
 		signature, err := try(epoch)
 		cluster.Must(err)
 		s.wantValid(key, "pay 5", signature)
@@ -84,6 +87,18 @@ func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
 	next := cluster.Successor(testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
 	_, err = cluster.HandOver(next, "--timeout", "3m")
 	cluster.Must(err)
+
+	// A job whose worker died before the succession is finished after it.
+	cluster.MoveTo(next, shared)
+	cluster.Restart(shared)
+	cluster.AwaitReady(shared)
+	readManifest()
+	lost := string(s.read(s.dir + "/first.sig"))
+	cluster.Must(os.Remove(s.dir + "/first.sig"))
+	if again, err := try("first"); strings.TrimSpace(again) != lost {
+		t.Errorf("the job had the signature %s, and then %s: %v", lost, again, err)
+	}
+
 	cluster.Must(next.Cluster.Revise(func(m *manifest.Contents) { m.Retired = true }))
 	cluster.MoveTo(next, shared)
 	cluster.Restart(shared)

@@ -49,6 +49,12 @@ func TestAReplacedWorkerGetsTheSameSignature(t *testing.T) {
 				t.Errorf("the first worker got %q, and its replacement %q", lost, again)
 			}
 
+			// Two jobs whose files have one name are still two jobs.
+			for _, owner := range []string{"alice", "bob"} {
+				cluster.Must(os.Mkdir(filepath.Join(s.dir, owner), 0o700))
+				s.wantValid(key, owner, s.run("", with(key.String(), s.write(owner+"/payout", owner))...))
+			}
+
 			// No party knows this stamp, as when a job has lain for too long.
 			old := s.write(language+"-old", "pay 6")
 			s.write(language+"-old.id1", ident.Stamp{Panel: ident.PanelID{1}}.String()+".old")
@@ -56,6 +62,19 @@ func TestAReplacedWorkerGetsTheSameSignature(t *testing.T) {
 			if _, err := os.Stat(old + ".id2"); err != nil {
 				t.Errorf("the new ID was not stored: %v", err)
 			}
+
+			// The worker that stored a value may have died before it synced the directory.
+			t.Run("syncs what it finds", func(t *testing.T) {
+				trace := filepath.Join(s.dir, "trace")
+				strace := []string{"strace", "-fy", "-e", "trace=fsync", "-o", trace}
+				if _, err := s.tryOnce("", append(strace, "true")...); err != nil {
+					t.Skipf("programs cannot be traced here: %v", err)
+				}
+				_, failed := s.try("", append(strace, with(key.String(), job)...)...)
+				if syncs, err := os.ReadFile(trace); failed != nil || !strings.Contains(string(syncs), "<"+s.dir+">") {
+					t.Errorf("want a sync of the job's directory, got %s, %v, %v", syncs, failed, err)
+				}
+			})
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -102,9 +103,11 @@ func startPayments(t *testing.T) *payments {
 	return p
 }
 
-func (p *payments) work(job, to, crashAt string) error {
+func (p *payments) work(job, to, crashAt string) error { return p.workAt(p.chain, job, to, crashAt) }
+
+func (p *payments) workAt(node, job, to, crashAt string) error {
 	file := p.write(job, fmt.Sprintf(`{"key": "%s", "to": %q, "lamports": %d}`, p.cluster.Keys[0].ID, to, payout))
-	_, err := p.try("", "env", "APPROVER_URL="+p.approver, "SOLANA_URL="+p.chain, "CRASH_AT="+crashAt, "node", p.program("worker"), file)
+	_, err := p.try("", "env", "APPROVER_URL="+p.approver, "SOLANA_URL="+node, "CRASH_AT="+crashAt, "timeout", "60", "node", p.program("worker"), file)
 	return err
 }
 
@@ -134,6 +137,74 @@ func (p *payments) approves(request any) bool {
 	return reply.Approval != ""
 }
 
+func (p *payments) wantPayouts(when string, jobs int) {
+	p.Helper()
+	var balance struct{ Value int }
+	p.cluster.Must(json.Unmarshal(p.rpc("getBalance", shop), &balance))
+	if balance.Value != jobs*payout {
+		p.Fatalf("after %s the shop has %d lamports, for %d jobs", when, balance.Value, jobs)
+	}
+}
+
+// node stands before the simulator, and lets edit replace each result.
+func (p *payments) node(edit func(method string, result json.RawMessage) any) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var call struct {
+			Method string `json:"method"`
+			Params []any  `json:"params,omitempty"`
+		}
+		var reply struct{ Result json.RawMessage }
+		_ = json.NewDecoder(r.Body).Decode(&call)
+		p.post(p.chain, call, &reply)
+		_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "result": edit(call.Method, reply.Result)})
+	}))
+	p.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestTheSolanaExampleTakesNoSilenceForProof(t *testing.T) {
+	p := startPayments(t)
+	noStatus := json.RawMessage(`{"context": {"slot": 0}, "value": [null]}`)
+	// This node has no status, and lists only some of the blocks.
+	forgetful := func(keep func(slots []int) []int) string {
+		return p.node(func(method string, result json.RawMessage) any {
+			var slots []int
+			switch method {
+			case "getSignatureStatuses":
+				return noStatus
+			case "getBlocksWithLimit":
+				_ = json.Unmarshal(result, &slots)
+				return keep(slots)
+			}
+			return result
+		})
+	}
+	p.cluster.Must(p.work("finished", shop, ""))
+	// This one is paid, but its worker dies before it learns that.
+	p.fails(p.work("interrupted", shop, "stored"), "crashed")
+	text, err := os.ReadFile(filepath.Join(p.dir, "interrupted.sig1"))
+	signature, notBase64 := base64.StdEncoding.DecodeString(string(text))
+	p.cluster.Must(errors.Join(err, notBase64))
+	p.rpc("sendTransaction", slices.Concat([]byte{1}, signature, p.draft("interrupted").Message))
+	p.rpc("expire") // which puts both in the very last block that may hold them
+	p.rpc("expire")
+
+	pruned := forgetful(func([]int) []int { return []int{} })
+	p.cluster.Must(p.workAt(pruned, "finished", shop, ""))
+	p.fails(p.workAt(pruned, "interrupted", shop, ""), "may have been paid")
+	withGap := forgetful(func(slots []int) []int { return slices.DeleteFunc(slots, func(slot int) bool { return slot == 2*151 }) })
+	p.fails(p.workAt(withGap, "interrupted", shop, ""), "may have been paid")
+	p.fails(p.workAt(forgetful(slices.Clone), "interrupted", shop, ""), "is in the block")
+	var caughtUp atomic.Bool
+	p.cluster.Must(p.workAt(p.node(func(method string, result json.RawMessage) any {
+		if method == "getSignatureStatuses" && !caughtUp.Swap(true) {
+			return noStatus
+		}
+		return result
+	}), "interrupted", shop, ""))
+	p.wantPayouts("nodes that are behind or have forgotten", 2)
+}
+
 func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*time.Minute {
 		time.Sleep(left) // the limit starts afresh at midnight, UTC
@@ -146,11 +217,8 @@ func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 	finish := func(job string) {
 		t.Helper()
 		p.cluster.Must(errors.Join(p.work(job, shop, ""), p.work(job, shop, "")))
-		var balance struct{ Value int }
-		p.cluster.Must(json.Unmarshal(p.rpc("getBalance", shop), &balance))
-		if paid++; balance.Value != paid*payout {
-			t.Fatalf("after %s the shop has %d lamports, for %d jobs", job, balance.Value, paid)
-		}
+		paid++
+		p.wantPayouts(job, paid)
 	}
 	finish("plain") // one draft is counted
 	p.fails(p.work("theft", outsider, ""), "allow-list")
@@ -177,11 +245,16 @@ func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 		t.Error("it approves a message with more in it, or another key than the payer's")
 	}
 
+	// A second approver, though it has a port of its own, must leave the ledger alone.
+	_, err = p.try("", "timeout", "30", "node", p.program("approver"), filepath.Join(p.dir, "settings.json"))
+	p.fails(err, "another approver")
+
 	// New IDs for one message race for the rest of the limit, after a crash in mid-write.
 	p.stopApprover()
 	ledger, err := os.ReadFile(filepath.Join(p.dir, "ledger"))
 	p.cluster.Must(err)
-	p.write("ledger", string(ledger)+`["cut sh`)
+	earlier := strings.Repeat(`["Zoë","2020-01-01","1"]`+"\n", 100_000) // more than is read at once
+	p.write("ledger", earlier+string(ledger)+`["cut sh`)
 	p.approver, p.stopApprover = p.serve("approver", filepath.Join(p.dir, "settings.json"))
 	var racers sync.WaitGroup
 	var approved atomic.Int64

@@ -1,6 +1,10 @@
 package manifest
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+
+	"keelway.example/oncesig/internal/base/ident"
+)
 
 // ForClients is what a client in another language needs of a manifest, in hex.
 type ForClients struct {
@@ -8,6 +12,9 @@ type ForClients struct {
 	Origin       string        `json:"origin"` // the first epoch's ID, to which credentials are bound
 	Parties      []ApprovalKey `json:"parties"`
 	Coordinators []ApprovalKey `json:"coordinators"`
+	// A request ID whose cell is below FirstCell is tagged for the Predecessor, or for one of its own.
+	FirstCell   ident.Cell  `json:"first_cell,omitempty"`
+	Predecessor *ForClients `json:"predecessor,omitempty"`
 }
 
 // ApprovalKey is the X25519 key with which a node agrees on tag keys.
@@ -25,5 +32,12 @@ func (m *Manifest) ForClients() ForClients {
 		}
 		return list
 	}
-	return ForClients{hex.EncodeToString(m.cluster.ID[:]), hex.EncodeToString(m.Origin().cluster.ID[:]), keys(m.Parties), keys(m.Coordinators)}
+	epoch := ForClients{
+		ID: hex.EncodeToString(m.cluster.ID[:]), Origin: hex.EncodeToString(m.Origin().cluster.ID[:]),
+		Parties: keys(m.Parties), Coordinators: keys(m.Coordinators),
+	}
+	if m.Predecessor != nil {
+		epoch.FirstCell, epoch.Predecessor = m.FirstCell, new(m.Predecessor.ForClients())
+	}
+	return epoch
 }
