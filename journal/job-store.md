@@ -21,6 +21,8 @@ can mend `fsync=off` or an unlogged table, so those are refused. A failover to a
 
 The first migration failed for one racing worker in eight. At the serializable level, its look at the catalogue was older than its lock.
 
+The transaction later proved to need [a timeout](bug-dead-worker-locks-its-jobs.md), and [its own `BEGIN` and `COMMIT`](bug-pooler-keeps-cancelled-statement.md).
+
 ## The cancelled state
 
 A new field in `JobState` would be dropped without a word by every store that users have written, and a worker of the last release would

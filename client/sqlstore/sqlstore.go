@@ -3,7 +3,8 @@
 //
 // It sets its own isolation level and synchronous_commit, and works behind a pooler in
 // session or transaction mode. It refuses a database that a crash could make forget a
-// commit. It cannot tell whether a failover would: promote only synchronous standbys.
+// commit, and sees for itself that the synchronous standbys have each one. It cannot know
+// which server a failover will choose: promote only a synchronous standby.
 package sqlstore
 
 import (
@@ -17,11 +18,12 @@ import (
 
 // Schema makes the table, or brings that of an earlier release up to date. Run it once, or add
 // it to your migrations. Delete a row only when its job can never be taken up again.
+// Jobs are compared as bytes, so that the index is sound on a standby with another C library.
 const Schema = `DO $$ BEGIN
 	PERFORM pg_advisory_xact_lock(hashtext('oncesig_jobs'));
 	IF to_regclass('oncesig_jobs') IS NULL THEN
 		CREATE TABLE IF NOT EXISTS oncesig_jobs (
-			job        text PRIMARY KEY,
+			job        text COLLATE "C" PRIMARY KEY,
 			digest     bytea NOT NULL,
 			request_id text NOT NULL,
 			signature  bytea NOT NULL
@@ -31,6 +33,10 @@ const Schema = `DO $$ BEGIN
 		ALTER TABLE oncesig_jobs ADD IF NOT EXISTS earlier_request_ids text[] NOT NULL DEFAULT '{}';
 	END IF;
 END $$`
+
+// At a stricter level, workers that race for a job would fail instead of waiting. The timeout
+// frees the row of a worker whose machine dies, which the server would not notice for hours.
+const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'`
 
 // The update always applies, so that the row is locked and returned even when another
 // worker's commit came after this statement began, and so that whatever is read is made durable.
@@ -46,6 +52,27 @@ RETURNING digest, request_id, signature,
 	current_setting('fsync') = 'on',
 	NOT EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (
 		SELECT 'oncesig_jobs'::regclass UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = 'oncesig_jobs'::regclass))`
+
+// A commit whose wait for standbys is cancelled reports success, with only a warning that database/sql
+// hides. So the store counts them as the server does, in the same message, which no pooler can split.
+const commit = `COMMIT; DO $$ DECLARE
+	standbys text := current_setting('synchronous_standby_names');
+	needed int;
+	written pg_lsn;
+BEGIN
+	IF standbys = '' THEN RETURN; END IF;
+	IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
+		RAISE 'sqlstore cannot see whether the synchronous standbys have a job; run: GRANT pg_read_all_stats TO %', quote_ident(current_user);
+	END IF;
+	needed := coalesce(substring(standbys FROM '([0-9]+)[[:space:]]*[(]')::int, 1);
+	written := pg_current_wal_flush_lsn();
+	WHILE (SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= written) < needed LOOP
+		IF clock_timestamp() > now() + '5s' THEN
+			RAISE 'the synchronous standbys have not confirmed the job, so after a failover it could be signed again';
+		END IF;
+		PERFORM pg_sleep(0.001), pg_stat_clear_snapshot();
+	END LOOP;
+END $$`
 
 // undefinedColumn is the SQLSTATE that the table of an earlier release gives.
 const undefinedColumn = "42703"
@@ -64,39 +91,40 @@ func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next
 	if !errors.As(err, &coded) || coded.SQLState() != undefinedColumn {
 		return state, err
 	}
-	if _, err := s.db.ExecContext(ctx, Schema); err != nil {
+	migrate := func(ctx context.Context, conn *sql.Conn) (sql.Result, error) { return conn.ExecContext(ctx, Schema) }
+	if _, err := inSession(ctx, s.db, migrate); err != nil {
 		return state, fmt.Errorf("oncesig_jobs is of an earlier release; have its owner run sqlstore.Schema: %w", err)
 	}
 	return s.swap(ctx, job, was, next)
 }
 
+// swap sends its own BEGIN and COMMIT. A sql.Tx whose context ends would roll back
+// first and close its statement afterwards, when a pooler has given the server to another.
 func (s *Store) swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
-	// At a stricter level, workers that race for a job would fail instead of waiting.
-	tx, err := s.db.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelReadCommitted})
-	if err != nil {
-		return client.JobState{}, err
-	}
-	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
-	state, err := swapIn(ctx, tx, job, was, next)
-	if err != nil {
-		return client.JobState{}, err
-	}
-	// A commit that is interrupted while it waits for a standby still reports success.
-	return state, errors.Join(tx.Commit(), ctx.Err())
+	next.Signature = append([]byte{}, next.Signature...) // it may outlive the call, and nil would be NULL
+	return inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (state client.JobState, err error) {
+		if _, err = conn.ExecContext(ctx, begin); err != nil {
+			return state, err
+		}
+		if state, err = swapIn(ctx, conn, job, was, next); err != nil {
+			return state, err
+		}
+		_, err = conn.ExecContext(ctx, commit)
+		return state, err
+	})
 }
 
 // swapIn prepares, runs and closes its statement within the transaction. A driver that is left
 // to itself keeps the statement for the next, which a pooler may give to another server.
-func swapIn(ctx context.Context, tx *sql.Tx, job string, was client.RequestID, next client.JobState) (state client.JobState, _ error) {
-	statement, err := tx.PrepareContext(ctx, swap)
+func swapIn(ctx context.Context, conn *sql.Conn, job string, was client.RequestID, next client.JobState) (state client.JobState, err error) {
+	statement, err := conn.PrepareContext(ctx, swap)
 	if err != nil {
 		return state, err
 	}
-	defer statement.Close()
+	defer func() { err = errors.Join(err, statement.Close()) }()
 	var digest []byte
 	var fsync, logged bool
-	signature := append([]byte{}, next.Signature...) // nil would be NULL
-	err = statement.QueryRowContext(ctx, job, string(was), next.Digest[:], string(next.RequestID), signature).
+	err = statement.QueryRowContext(ctx, job, string(was), next.Digest[:], string(next.RequestID), next.Signature).
 		Scan(&digest, &state.RequestID, &state.Signature, new(string), &fsync, &logged)
 	switch {
 	case err != nil:

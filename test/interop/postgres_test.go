@@ -22,6 +22,8 @@ import (
 // These ports only name Unix sockets in a database's own directory.
 const postgresPort, poolerPort = 5432, 6432
 
+var drivers = []string{"postgres", "pgx"}
+
 // database is a PostgreSQL server of a test's own.
 type database struct {
 	testing.TB
@@ -94,6 +96,16 @@ func (d *database) open(driver string, port int, schema ...string) *sql.DB {
 	}
 }
 
+func (d *database) startPooler(servers int) {
+	const pooler = "/usr/sbin/pgbouncer"
+	_, err := os.Stat(pooler)
+	need(d, "install Debian's pgbouncer", err)
+	d.open("postgres", postgresPort)
+	d.must(os.WriteFile(d.dir+"/pooler.ini", fmt.Appendf(nil, "[databases]\npostgres = host=%[1]s user=test\n[pgbouncer]\nunix_socket_dir = %[1]s\n"+
+		"auth_type = any\npool_mode = transaction\ndefault_pool_size = %d\nignore_startup_parameters = extra_float_digits\n", d.dir, servers), 0o644))
+	d.launch(pooler, "-q", "pooler.ini")
+}
+
 func (d *database) swap(db *sql.DB, job string, was, next client.RequestID) (client.RequestID, error) {
 	state, err := sqlstore.New(db).Swap(d.Context(), job, was, client.JobState{RequestID: next})
 	return state.RequestID, err
@@ -127,18 +139,12 @@ func TestADatabaseThatMayForgetIsRefused(t *testing.T) {
 
 // Each starts from the table of release 0.2.0, which racing workers must bring up to date.
 func TestWorkersAgreeBehindAPoolerAtAnyIsolationLevel(t *testing.T) {
-	const pooler = "/usr/sbin/pgbouncer"
 	const released = `DROP TABLE IF EXISTS oncesig_jobs;
 		CREATE TABLE oncesig_jobs (job text PRIMARY KEY, digest bytea NOT NULL, request_id text NOT NULL, signature bytea NOT NULL);
 		INSERT INTO oncesig_jobs VALUES ('0', decode(repeat('00', 32), 'hex'), 'released', '')`
-	_, err := os.Stat(pooler)
-	need(t, "install Debian's pgbouncer", err)
 	d := startPostgres(t, "default_transaction_isolation=serializable")
-	d.open("postgres", postgresPort)
-	d.must(os.WriteFile(d.dir+"/pooler.ini", fmt.Appendf(nil, "[databases]\npostgres = host=%[1]s user=test\n[pgbouncer]\nunix_socket_dir = %[1]s\n"+
-		"auth_type = any\npool_mode = transaction\ndefault_pool_size = 3\nignore_startup_parameters = extra_float_digits\n", d.dir), 0o644))
-	d.launch(pooler, "-q", "pooler.ini")
-	for _, driver := range []string{"postgres", "pgx"} {
+	d.startPooler(3)
+	for _, driver := range drivers {
 		db := d.open(driver, poolerPort, released)
 		for job := range 30 {
 			var workers sync.WaitGroup

@@ -1,0 +1,219 @@
+package interop_test
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/client/sqlstore"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+// relay listens at one of a database's ports, and passes connections on to another. If passes is
+// false for something that a client sends, that connection falls silent for good, and stays open.
+func (d *database) relay(port, to int, passes func(sent []byte) bool) {
+	socket := func(port int) string { return fmt.Sprintf("%s/.s.PGSQL.%d", d.dir, port) }
+	listener, err := net.Listen("unix", socket(port))
+	d.must(err)
+	d.must(os.Chmod(socket(port), 0o777))
+	ctx := d.Context()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	serve := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("unix", socket(to))
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go func() { _, _ = io.Copy(near, far) }()
+		for sent := make([]byte, 1<<16); ; {
+			n, err := near.Read(sent)
+			if err != nil {
+				return
+			}
+			if !passes(sent[:n]) {
+				<-ctx.Done()
+				return
+			}
+			_, _ = far.Write(sent[:n])
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go serve(near)
+		}
+	}()
+}
+
+func (d *database) await(db *sql.DB, condition string) {
+	d.Helper()
+	for end, holds := time.Now().Add(testcluster.Patience), false; !holds; time.Sleep(10 * time.Millisecond) {
+		if d.must(db.QueryRow("SELECT " + condition).Scan(&holds)); time.Now().After(end) {
+			d.Fatalf("it never held that %s", condition)
+		}
+	}
+}
+
+// startSwap offers a first ID in the background. Its function waits for the outcome.
+func (d *database) startSwap(ctx context.Context, db *sql.DB, job string) func() error {
+	done := make(chan error, 1)
+	go func() {
+		_, err := sqlstore.New(db).Swap(ctx, job, "", client.JobState{RequestID: "first"})
+		done <- err
+	}()
+	return func() error {
+		d.Helper()
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(testcluster.Patience):
+			d.Fatalf("the swap of %s hangs", job)
+			return nil
+		}
+	}
+}
+
+// The link falls silent at the commit. To the server that is a dead worker, and to the worker a dead server.
+func TestASilentLinkHoldsUpNeitherSide(t *testing.T) {
+	d := startPostgres(t)
+	direct := d.open("postgres", postgresPort)
+	var afterwards []func() error
+	for i, driver := range drivers {
+		ctx, leave := context.WithCancel(t.Context())
+		var cut atomic.Bool
+		d.relay(i+1, postgresPort, func(sent []byte) bool {
+			if !bytes.Contains(bytes.ToUpper(sent), []byte("COMMIT;")) && !bytes.Contains(bytes.ToUpper(sent), []byte("COMMIT\x00")) || cut.Swap(true) {
+				return true
+			}
+			leave()
+			return false
+		})
+		db := d.open(driver, i+1)
+		db.SetMaxOpenConns(1)
+		if err := d.startSwap(ctx, db, driver)(); !errors.Is(err, context.Canceled) {
+			t.Errorf("%s: %v", driver, err)
+		}
+		afterwards = append(afterwards, d.startSwap(t.Context(), direct, driver), d.startSwap(t.Context(), db, "another"))
+	}
+	// Another worker gets the job's row, and this one gets its only connection back.
+	for _, outcome := range afterwards {
+		d.must(outcome())
+	}
+}
+
+func TestIdleConnectionsToARestartedServerFailNoJob(t *testing.T) {
+	d := startPostgres(t)
+	db := d.open("postgres", postgresPort)
+	var conns []*sql.Conn
+	for range 8 {
+		conn, err := db.Conn(t.Context())
+		d.must(err)
+		conns = append(conns, conn)
+	}
+	for _, conn := range conns {
+		d.must(conn.Close())
+	}
+	d.crash()
+	d.start()
+	d.open("postgres", postgresPort)
+	d.must(d.startSwap(t.Context(), db, "job")())
+}
+
+// endingAt is a context that is cancelled when it is looked at for the nth time.
+type endingAt struct {
+	context.Context
+	looksLeft atomic.Int64
+	cancel    func()
+}
+
+func (e *endingAt) Done() <-chan struct{} {
+	if e.looksLeft.Add(-1) == 0 {
+		e.cancel()
+		time.Sleep(5 * time.Millisecond) // for whatever watches it to act first
+	}
+	return e.Context.Done()
+}
+
+func TestACallerThatLeavesSpoilsNoServerOfAPooler(t *testing.T) {
+	d := startPostgres(t)
+	d.startPooler(1)
+	for _, driver := range drivers {
+		db := d.open(driver, poolerPort)
+		for n := range 60 {
+			ctx, cancel := context.WithCancel(t.Context())
+			ending := &endingAt{Context: ctx, cancel: cancel}
+			ending.looksLeft.Store(int64(1 + n%12))
+			if err := d.startSwap(ending, db, fmt.Sprint(driver, n))(); err != nil && ctx.Err() == nil {
+				t.Errorf("%s: %v", driver, err)
+			}
+			cancel()
+			if _, err := db.Exec("DO $$ BEGIN ASSERT NOT EXISTS (SELECT FROM pg_prepared_statements); END $$"); err != nil {
+				t.Fatalf("with %s, a statement was left on the server: %v", driver, err)
+			}
+		}
+	}
+}
+
+func TestACommitThatTheStandbyLacksIsNoSuccess(t *testing.T) {
+	d := startPostgres(t)
+	admin := d.open("postgres", postgresPort, sqlstore.Schema+"; CREATE ROLE worker; GRANT ALL ON oncesig_jobs TO worker")
+	var stalled atomic.Bool
+	d.relay(1, postgresPort, func([]byte) bool { return !stalled.Load() })
+	if out, err := d.command(d.bin+"/pg_basebackup", "-N", "-R", "-c", "fast", "-h", d.dir, "-p", "1", "-U", "test", "-D", "standby").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	d.launch(d.bin+"/postgres", "-h", "", "-k", d.dir, "-p", "2", "-D", "standby")
+	exec := func(db *sql.DB, statement string) {
+		_, err := db.Exec(statement)
+		d.must(err)
+	}
+	for _, c := range []struct{ names, state string }{{"*", "sync"}, {`ANY 1 ("2", walreceiver)`, "quorum"}} {
+		exec(admin, "ALTER SYSTEM SET synchronous_standby_names = '"+c.names+"'")
+		exec(admin, "SELECT pg_reload_conf()")
+		d.await(admin, "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = '"+c.state+"')")
+		d.must(d.startSwap(t.Context(), admin, c.state)())
+	}
+
+	worker := d.open("postgres", postgresPort)
+	worker.SetMaxOpenConns(1)
+	exec(worker, "SET ROLE worker")
+	if err := d.startSwap(t.Context(), worker, "unseen")(); err == nil || !strings.Contains(err.Error(), "GRANT pg_read_all_stats TO worker") {
+		t.Errorf("a user who cannot see the standby got %v", err)
+	}
+	exec(admin, "GRANT pg_read_all_stats TO worker")
+	exec(worker, "SET ROLE worker")
+	d.must(d.startSwap(t.Context(), worker, "seen")())
+
+	pools := []*sql.DB{d.open(drivers[0], postgresPort), d.open(drivers[1], postgresPort)}
+	stalled.Store(true)
+	var outcomes []func() error
+	for i, db := range pools {
+		outcomes = append(outcomes, d.startSwap(t.Context(), db, drivers[i]))
+	}
+	const waiting = " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'"
+	d.await(admin, "count(*) = 2"+waiting)
+	exec(admin, "SELECT pg_cancel_backend(pid)"+waiting)
+	for i, outcome := range outcomes {
+		if err := outcome(); err == nil || !strings.Contains(err.Error(), "standbys have not confirmed") {
+			t.Errorf("%s: %v", drivers[i], err)
+		}
+	}
+}
+
+func TestJobsAreComparedAsBytes(t *testing.T) {
+	var collation string
+	err := postgres(t).QueryRow("SELECT collation_name FROM information_schema.columns WHERE table_name = 'oncesig_jobs' AND column_name = 'job'").Scan(&collation)
+	if collation != "C" {
+		t.Errorf("the collation is %q: %v", collation, err)
+	}
+}
