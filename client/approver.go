@@ -45,6 +45,9 @@ func (a *Approver) Approve(r Request) ([]byte, error) {
 		return nil, no
 	}
 	id, err := ident.ParseRequestID(string(r.ID))
+	if err == nil {
+		err = ident.CheckNewName(id.Name)
+	}
 	if err != nil {
 		return nil, invalid("request_id", err)
 	}

@@ -161,7 +161,7 @@ func (c *Client) NewRequestID(ctx context.Context, name string) (RequestID, erro
 	if name == "" {
 		name = strings.ToLower(rand.Text())
 	}
-	if err := ident.CheckName(name); err != nil {
+	if err := ident.CheckNewName(name); err != nil {
 		return "", invalid("name", err)
 	}
 	stamp := c.stamp()

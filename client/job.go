@@ -20,7 +20,7 @@ const MaxJobID = 100
 
 // Job is something that must get exactly one signature.
 type Job struct {
-	ID      string // your own, unique in its store: 1 to MaxJobID bytes of text
+	ID      string // your own, unique in its store: 1 to MaxJobID bytes of text that does not end in a space
 	Key     KeyID
 	Path    *string // if set, sign with Key's child at this path
 	Message []byte
@@ -102,6 +102,10 @@ type worker struct {
 // firstID marks the name of a job's first request ID. It is not a character of rand.Text.
 const firstID = "1"
 
+// blankID is offered to the store, which has no plain read, when no real ID can be. No party knows
+// its stamp, so nothing is ever signed under it, and a worker of any release replaces it.
+var blankID = RequestID(ident.RequestID{Name: "blank"}.String())
+
 // takeUp checks the job, and then stores a first request ID for it unless it has one.
 func (c *Client) takeUp(ctx context.Context, store JobStore, job Job) (*worker, error) {
 	if len(job.ID) > MaxJobID || ident.CheckName(job.ID) != nil {
@@ -119,11 +123,34 @@ func (c *Client) takeUp(ctx context.Context, store JobStore, job Job) (*worker, 
 	}
 	w := &worker{client: c, store: store, job: job, request: r}
 	w.digest = sha256.Sum256(slices.Concat(r.Key[:], []byte{byte(len(r.Path))}, []byte(r.Path), r.Message))
+	padded := ident.Padded(job.ID)
+	id := blankID
+	if !padded {
+		// Half the time is kept for the store, which can answer for a finished job with no cluster.
+		deadline, _ := ctx.Deadline()
+		half, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+		if made, err := w.makeID(half, firstID); err == nil {
+			id = made
+		} else if !errors.Is(err, ErrRetry) || ctx.Err() != nil {
+			return nil, err
+		}
+	}
+	switch err := w.swap(ctx, id, nil); {
+	case err != nil || w.request.ID != blankID || w.end.Outcome != "":
+		return w, err
+	case padded: // only a job that an earlier release took up may have such an ID
+		return nil, invalid("job", ident.ErrPadded)
+	}
 	return w, w.newID(ctx, firstID)
 }
 
+func (w *worker) makeID(ctx context.Context, mark string) (RequestID, error) {
+	return w.client.NewRequestID(ctx, w.job.ID+"/"+mark+strings.ToLower(rand.Text()))
+}
+
 func (w *worker) newID(ctx context.Context, mark string) error {
-	id, err := w.client.NewRequestID(ctx, w.job.ID+"/"+mark+strings.ToLower(rand.Text()))
+	id, err := w.makeID(ctx, mark)
 	if err != nil {
 		return err
 	}

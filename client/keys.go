@@ -59,7 +59,7 @@ func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, 
 // CheckLabels returns ErrInvalid if CreateKeys would, which checks the whole list first.
 func CheckLabels(group string, labels []string) error {
 	seen := make(map[string]bool, len(labels))
-	for _, label := range labels {
+	for _, label := range pb.Labels(labels) {
 		if err := CheckLabel(group, label); err != nil {
 			return err
 		}

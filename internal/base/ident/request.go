@@ -89,6 +89,24 @@ func CheckName(name string) error {
 	return nil
 }
 
+// ErrPadded is why a name that is [Padded] gets no new signature.
+var ErrPadded = errors.New("it ends in a space, so it may be another ID that was padded on its way, as by a CHAR(n) column; remove the space")
+
+// Padded reports whether a name ends in a space. Signing under it could give a job a second
+// signature, and so could trimming it, since earlier releases signed under such names.
+func Padded(name string) bool {
+	last, _ := utf8.DecodeLastRuneInString(name)
+	return unicode.IsSpace(last)
+}
+
+// CheckNewName is CheckName for a name that is yet to be signed.
+func CheckNewName(name string) error {
+	if err := CheckName(name); err != nil || !Padded(name) {
+		return err
+	}
+	return ErrPadded
+}
+
 // Ballot is one coordinator's hold on a name. Owner and Serial make it unique;
 // a takeover raises Round.
 type Ballot struct {

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"maps"
-	"math/bits"
 	"net/url"
 	"slices"
 	"strconv"
@@ -294,31 +293,21 @@ func decodeBase64(text []byte) ([]byte, error) {
 
 var unpadded = map[*base64.Encoding]*base64.Encoding{base64.StdEncoding: base64.RawStdEncoding, base64.URLEncoding: base64.RawURLEncoding}
 
-// looksLikeHex reports whether text that may be valid base64 was more likely
-// meant as hex. Without 0x that takes 16 characters, of one case and some
-// variety, a quarter of them digits: base64 of zeros is "AAAA", and of "www" "d3d3".
+// looksLikeHex reports whether text that may be valid base64 could be meant as hex. Without 0x
+// that takes 16 characters, at most half of them "A", which is how base64 spells zeros.
 func looksLikeHex(text []byte) bool {
 	prefixed := len(text) >= 2 && text[0] == '0' && text[1]|0x20 == 'x'
 	if prefixed {
 		text = text[2:]
 	}
-	var digits, length int
-	var lower, upper bool
-	var kinds uint64
+	length := 0
 	for _, c := range text {
 		switch {
-		case c == '\n' || c == '\r':
-			continue
-		case '0' <= c && c <= '9':
-			digits++
-		case 'a' <= c && c <= 'f':
-			lower = true
-		case 'A' <= c && c <= 'F':
-			upper = true
-		default:
+		case '0' <= c && c <= '9', 'a' <= c && c <= 'f', 'A' <= c && c <= 'F':
+			length++
+		case c != '\n' && c != '\r':
 			return false
 		}
-		length, kinds = length+1, kinds|1<<(c-'0')
 	}
-	return prefixed || length >= 16 && length%2 == 0 && (!lower || !upper) && 4*digits >= length && (bits.OnesCount64(kinds) > 4 || digits > length*3/4)
+	return prefixed || length >= 16 && 2*bytes.Count(text, []byte("A")) <= length
 }

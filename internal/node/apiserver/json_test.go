@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -45,6 +47,77 @@ func TestAnIdempotencyKeyIsTheRequestID(t *testing.T) {
 	}
 }
 
+func TestAnIdempotencyKeyKeepsItsOwnQuotes(t *testing.T) {
+	r := newRig(t)
+	body := fmt.Sprintf(`{"key":"%s","message":"aGk="}`, r.key)
+	for _, name := range []string{`refund "A-1"`, `refund "A-1`, `a\`, `a\"`, `""`} {
+		for _, header := range []string{r.id(name), strconv.Quote(r.id(name))} {
+			r.http.Transport = withHeader{"Idempotency-Key", header}
+			if got := r.do("POST", "/v1/sign", body); got.RequestID != r.id(name) {
+				t.Errorf("%s: got %s", header, got.body)
+			}
+		}
+	}
+	for _, form := range []string{`"%s`, `"%s""`, `""%s""`, `"%s\n"`, `"%s\"`, `"%s";a=1`} {
+		r.http.Transport = withHeader{"Idempotency-Key", fmt.Sprintf(form, r.id("x"))}
+		r.wantRefusal(r.do("POST", "/v1/sign", body), 400, service.Invalid, "request_id")
+	}
+}
+
+func TestAPaddedIDIsNeitherSignedNorCalledUnsigned(t *testing.T) {
+	r := newRig(t)
+	r.wantSignature(r.sign(r.id("payout"), nil), nil)
+	for _, pad := range []string{" ", "        ", "\u3000"} {
+		id := r.id("payout" + pad)
+		body := fmt.Sprintf(`{"key":"%s","request_id":"%s","message":""}`, r.key, id)
+		r.wantRefusal(r.get("/v1/requests/"+url.PathEscape(id)), 400, service.Invalid, "request_id")
+		for _, path := range []string{"/v1/sign", "/v1/lookup", "/v1/cancel"} {
+			r.wantRefusal(r.do("POST", path, body), 400, service.Invalid, "request_id")
+		}
+	}
+	if got := r.sign("payout ", nil); got.Suggested != "" {
+		t.Errorf("it suggests an ID that it would refuse: %s", got.body)
+	}
+}
+
+func TestADamagedIDIsNotOfferedANewStamp(t *testing.T) {
+	r := newRig(t)
+	id := r.id("payout")
+	for _, damaged := range []string{" " + id, "\ufeff" + id, `"` + id + `"`, id[1:], strings.Replace(id, ".", "%2E", 1)} {
+		got := r.do("POST", "/v1/sign", fmt.Sprintf(`{"key":"%s","request_id":"%s","message":""}`, r.key, strings.ReplaceAll(damaged, `"`, `\"`)))
+		if r.wantRefusal(got, 400, service.Invalid, "request_id"); got.Suggested != "" {
+			t.Errorf("%q: got %s", damaged, got.body)
+		}
+	}
+}
+
+func TestASignatureStoredUnderAPaddedIDCanBeFetched(t *testing.T) {
+	r := newRig(t)
+	stored := r.sign(r.id("old"), nil).Signature
+	r.Handle(func(call *service.Call) {
+		call.Signature = [64]byte(stored)
+		call.Caller.Answer(call)
+	})
+	body := r.signBody(r.id("old "), nil)
+	r.wantSignature(r.get("/v1/requests/"+url.PathEscape(r.id("old "))), nil)
+	r.wantSignature(r.do("POST", "/v1/lookup", body), nil)
+	r.wantSignature(r.do("POST", "/v1/cancel", body), nil)
+}
+
+func TestHexIsNotSignedAsBase64(t *testing.T) {
+	r := newRig(t)
+	sign := func(text string) reply {
+		return r.do("POST", "/v1/sign", fmt.Sprintf(`{"key":"%s","message":"%s"}`, r.key, text))
+	}
+	for _, text := range []string{
+		"deadbeefdeadbeef", "DEADBEEFDEADBEEF", "5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed", "00000000ffffffff",
+		"d3d3d3d3d3d3d3d3", "aaaaaaaaaaaaaaaa", "deadbeefdeadbeef123", `deadbeef\ndeadbeef`, "0xab",
+	} {
+		r.wantRefusal(sign(text), 400, service.Invalid, "message")
+	}
+	r.wantSignature(sign("AAAAAAAAAAAAAAAB"), append(make([]byte, 11), 1))
+}
+
 func TestAMessageInHex(t *testing.T) {
 	r := newRig(t)
 	for text, message := range map[string][]byte{"0xC0fe": {0xc0, 0xfe}, `c0\nfe\n`: {0xc0, 0xfe}, "0x": {}, "": {}} {
@@ -59,6 +132,9 @@ func TestBase64OfEveryLengthAndForm(t *testing.T) {
 		message := make([]byte, size)
 		_, _ = random.Read(message)
 		for i, message := range [][]byte{message, bytes.Repeat([]byte{byte(size)}, 48)} {
+			if i == 1 && (size == 'w' || size == 0xdd) {
+				continue // "d3d3…" and "3d3d…" are hex as well
+			}
 			encoding := []*base64.Encoding{base64.StdEncoding, base64.RawURLEncoding}[i]
 			for _, end := range []string{`\n`, "\n", "\r\n"} {
 				text := line.ReplaceAllString(encoding.EncodeToString(message), "${0}"+end) + end

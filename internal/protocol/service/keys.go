@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -137,7 +138,7 @@ func (r ListKeys) Check() *Refusal {
 	switch {
 	case r.Limit < 0 || r.Limit > MaxPage:
 		return invalid("limit: a page has 1 to %d keys, and %d were asked for", MaxPage, r.Limit)
-	case len(r.Cursor) > MaxCursor:
+	case len(r.Cursor) > MaxCursor || !utf8.ValidString(r.Cursor):
 		return invalid("cursor: not the value that an earlier page gave as next")
 	case r.Group == "":
 		return nil

@@ -74,7 +74,7 @@ func (a *API) settle(p *admission.Pass, o *order) {
 			p.Served()
 			continue
 		default:
-			o.refusals[i] = refusal.Of(o.calls[i].Refusal)
+			o.refusals[i] = refusal.Of(refusalOf(&o.calls[i]))
 			o.refusals[i].Body.RequestId = o.ins[i].RequestId
 		}
 		a.refusals.note(p.Caller, &o.calls[i], o.ins[i].RequestId, o.refusals[i].Body)

@@ -35,6 +35,9 @@ func (a *API) prepare(call *service.Call, who *admission.Caller, op service.Op, 
 	}
 	epoch := a.manifest.Load().EpochOf(call.ID.Stamp.Cell)
 	if op == service.Sign {
+		if ident.Padded(call.ID.Name) {
+			return refusal.Invalid("request_id", "%v. If it was signed with the space, a lookup or a cancel returns that signature", ident.ErrPadded)
+		}
 		if (in.CallId == 0) != (in.Try == 0) {
 			return refusal.Invalid("try", "give both call_id and try, neither of them zero, or leave both out")
 		}
@@ -124,10 +127,13 @@ func (a *API) refuseID(op service.Op, id string, err error) *refusal.Refusal {
 	switch {
 	case id == "":
 		return refusal.Invalid("request_id", "missing; a request ID is <stamp>.<name>")
+	case errors.Is(err, ident.ErrNoStamp) && strayStamp.MatchString(id):
+		return refusal.Invalid("request_id", "%q looks like an ID that was damaged on its way, as by quotes or a space before it; "+
+			"send it exactly as it was made, since it may have been signed", refusal.Clip(id))
 	case !errors.Is(err, ident.ErrNoStamp) || op != service.Sign:
 		return refusal.Invalid("request_id", "%v", err)
 	}
-	if bad := ident.CheckName(id); bad != nil {
+	if bad := ident.CheckNewName(id); bad != nil {
 		return refusal.Invalid("request_id", "%v; also, %v", err, bad)
 	}
 	stamp := a.stamp()

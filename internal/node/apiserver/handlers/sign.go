@@ -139,7 +139,10 @@ func (a *API) SignRows(ctx context.Context, r *pb.SignBatchRequest, unreadable F
 func (a *API) callOf(ctx context.Context, op service.Op, r *pb.SignRequest, idempotencyKey *string) (*pb.Call, *refusal.Refusal) {
 	in := &pb.Call{Key: r.Key, Path: r.Path, RequestId: r.GetRequestId(), Message: r.Message, Tags: r.Tags, Approval: r.Approval}
 	if r.RequestId == nil && idempotencyKey != nil {
-		in.RequestId = strings.Trim(*idempotencyKey, `"`)
+		var no *refusal.Refusal
+		if in.RequestId, no = idOfHeader(*idempotencyKey); no != nil {
+			return in, no
+		}
 	}
 	switch {
 	case r.Message != nil && r.MessageHex != nil:

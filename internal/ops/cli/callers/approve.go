@@ -35,19 +35,18 @@ It asks nobody, and judges nothing: read the message first. An approval cannot b
 	required(&card, "card", "the card `FILE` of the client that will send the request")
 	required(&key, "key", "the key's `ID`; an approver cannot look a label up")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, idErr := pasted(args[0])
 		keyID, keyErr := client.ParseKeyID(key)
 		message, messageErr := input.read(cmd)
 		identity, identityErr := client.LoadIdentity(manifest, own)
 		requester, cardErr := secret.LoadClientCard(card)
-		if err := errors.Join(idErr, keyErr, messageErr, identityErr, cardErr); err != nil {
+		if err := errors.Join(keyErr, messageErr, identityErr, cardErr); err != nil {
 			return err
 		}
 		approver, err := client.NewApprover(identity, requester.ID().String())
 		if err != nil {
 			return err
 		}
-		approval, err := approver.Approve(client.Request{ID: client.RequestID(id), Key: keyID, Path: string(*path), Message: message})
+		approval, err := approver.Approve(client.Request{ID: client.RequestID(pasted(args[0])), Key: keyID, Path: string(*path), Message: message})
 		if err != nil {
 			return err
 		}

@@ -87,6 +87,7 @@ func TestSignLookupAndVerifyCommands(t *testing.T) {
 		t.Errorf("the ID with a line end gave %q", again)
 	}
 	u.fails("ends in a space", "sign", "--key", key, "--request-id", id+" ", "-m", "pay 5")
+	u.fails("ends in a space", "cancel", id+" ", "--key", key, "-m", "pay 5")
 	u.fails("ends in a space", "request-id", "job-1\u00a0")
 	u.fails("is empty", "sign", "--key", "", "-m", "pay 5")
 	u.fails("needs a new ID", "sign", "--key", key, "--request-id", id, "-m", "pay 6")

@@ -11,7 +11,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -40,16 +39,12 @@ A second run may print another ID for the same name.`,
 		if len(args) == 1 && strings.TrimSpace(args[0]) == "" {
 			return errors.New("the name is empty; leave it out for a random one")
 		}
-		name, err := pasted(strings.Join(args, ""))
-		if err != nil {
-			return err
-		}
 		c, err := conn.Open()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		id, err := c.NewRequestID(cmd.Context(), name)
+		id, err := c.NewRequestID(cmd.Context(), pasted(strings.Join(args, "")))
 		if err != nil {
 			return err
 		}
@@ -60,15 +55,7 @@ A second run may print another ID for the same name.`,
 }
 
 // pasted takes a request ID or its name without the line end that a file leaves.
-// It refuses a final space, which is part of the name: an ID that was padded on
-// its way would get a second signature, and one that was trimmed would too.
-func pasted(text string) (string, error) {
-	text = strings.TrimRight(text, "\r\n")
-	if strings.TrimRightFunc(text, unicode.IsSpace) != text {
-		return "", fmt.Errorf("%.200q ends in a space, which would make it another request ID; remove the space", text)
-	}
-	return text, nil
-}
+func pasted(text string) string { return strings.TrimRight(text, "\r\n") }
 
 // messageFlags says which bytes are signed.
 type messageFlags struct{ text, file string }
@@ -166,10 +153,7 @@ func addRequestFlags(cmd *cobra.Command) *requestFlags {
 
 // use connects, and calls do with the request.
 func (f *requestFlags) use(cmd *cobra.Command, id string, do func(*client.Client, client.Request) error) (err error) {
-	if id, err = pasted(id); err != nil {
-		return err
-	}
-	r := client.Request{ID: client.RequestID(id), Path: string(*f.path)}
+	r := client.Request{ID: client.RequestID(pasted(id)), Path: string(*f.path)}
 	if r.Message, err = f.input.read(cmd); err != nil {
 		return err
 	}
@@ -262,16 +246,12 @@ By ID alone, a threshold of parties must hold it. With the key and the message, 
 				return printer.print(cmd.OutOrStdout(), r.ID, resultOf(r, signature))
 			})
 		}
-		given, err := pasted(args[0])
-		if err != nil {
-			return err
-		}
 		c, err := request.conn.Open()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		id := client.RequestID(given)
+		id := client.RequestID(pasted(args[0]))
 		result, err := c.Lookup(cmd.Context(), id)
 		if errors.Is(err, client.ErrMessageNeeded) || errors.Is(err, client.ErrMessageDropped) {
 			return fmt.Errorf("%w\nAsk again with --key, and --message or --in", err)

@@ -75,3 +75,12 @@ func TestALabelNeverStandsInForAKeyWithThatID(t *testing.T) {
 		}
 	}
 }
+
+func TestANumberWithLeadingZerosIsDecimal(t *testing.T) {
+	u := newAPIUser(t)
+	for text, want := range map[string]int{"010": 10, "+0012": 12, "09": 9, "0_10": 10} {
+		if out := u.run("keys", "create", "--dry-run", "--count", text, "--prefix", "c"); strings.Count(out, "new\t") != want {
+			t.Errorf("--count %s printed %q", text, out)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -56,7 +57,12 @@ func (v *strictValue) Set(text string) error {
 		return fmt.Errorf("it takes one value, and already has %.80q; run one command for each", v.given[0])
 	}
 	v.given = append(v.given, text)
+	if integer.MatchString(v.Type()) {
+		text = leadingZeros.ReplaceAllString(text, "$1$2") // to pflag they mean octal
+	}
 	return v.Value.Set(text)
 }
+
+var integer, leadingZeros = regexp.MustCompile(`^u?int\d*$`), regexp.MustCompile(`^([+-]?)0[0_]*(\d)`)
 
 const unsetAdvice = "if it comes from a variable, set that, and otherwise leave the flag out"

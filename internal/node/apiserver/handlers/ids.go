@@ -1,0 +1,39 @@
+package handlers
+
+import (
+	"regexp"
+	"strings"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+var (
+	// quotedKey is a string as RFC 8941 writes it, but for any text.
+	quotedKey = regexp.MustCompile(`^"((?:[^"\\]|\\["\\])*)"$`)
+	unescape  = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+	// strayStamp finds most of a stamp in text that is no ID. Such text is not a bare name to be stamped anew.
+	strayStamp = regexp.MustCompile(`(?i)[a-z2-7]{36}\.|[a-z2-7]{42}`)
+)
+
+// idOfHeader reads an Idempotency-Key. No ID begins with a quotation mark, so only a value that does is quoted.
+func idOfHeader(value string) (string, *refusal.Refusal) {
+	if !strings.HasPrefix(value, `"`) {
+		return value, nil
+	}
+	match := quotedKey.FindStringSubmatch(value)
+	if match == nil {
+		return value, refusal.Invalid("request_id",
+			`the Idempotency-Key header begins with ", so it must end with one, and each " or \ between them must follow a \; or send the ID with no quotes`)
+	}
+	return unescape.Replace(match[1]), nil
+}
+
+// refusalOf is a call's refusal, except that it never calls a padded ID unsigned: the ID that was meant may be signed.
+func refusalOf(call *service.Call) *service.Refusal {
+	if no := call.Refusal; no == nil || no.Code != service.NotFound && no.Code != service.NeverSigned || !ident.Padded(call.ID.Name) {
+		return no
+	}
+	return &service.Refusal{Code: service.Invalid, Message: "request_id: " + ident.ErrPadded.Error()}
+}

@@ -1,0 +1,17 @@
+# A retry through Vault's Transit API gets a second signature
+
+**Found by** a model, reading the journal.
+
+A Transit call has a key and a message, and no ID. To answer a retry alike, the signature would have to depend on those two alone.
+
+**Why there is no fix.** It could be computed from them, or remembered under them.
+
+- Nonces that are derived from the message leak a share as soon as one signer, or a rolled-back copy of it, varies its own. Safe deterministic schemes have each signer prove its nonce, and are another protocol with no pooled nonces.
+- Remembering fails when {1a, 2, 3, 4} and {1b, 5, 6, 7} each get the call, or all seven are restored from last week. Each group must sign a message that it has not seen, and nothing in the call says that it is a retry.
+  A cache, or an ID hashed from the message, would repeat the signature in quiet times and fail under the very faults that cause retries.
+
+Both signatures are valid and of one message, and no nonce is used twice. A call with an `Idempotency-Key` is refused, so that nobody counts on it.
+
+**Test.** None can pass. The promise of one signature is about request IDs.
+
+State: no fix
