@@ -116,14 +116,12 @@ func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 	opening, cancel := context.WithTimeout(ctx, line.DialTimeout)
 	stream, err := line.Connect(opening, c.cfg.Coordinators[conn.Link], line.Config{
 		Access: c.cfg.inner(), Hints: true, Linger: c.cfg.Linger, Heartbeat: true,
-		OnAnswers: func(answers []*pb.Answer, stored []uint64) { c.receive(conn, answers, stored) },
+		OnAnswers: func(batch *pb.AnswerBatch) { c.receive(conn, batch) },
 	})
 	if cancel(); err == nil {
 		defer context.AfterFunc(ctx, stream.Close)()
 		own.stream = stream
-		c.machine.Opened(c.lock(), conn, caller.Greeting{
-			News: stream.News(), Took: time.Since(began), Concludes: stream.Serves(pb.FeatureTries), Confirms: stream.Serves(pb.FeatureStored),
-		})
+		c.machine.Opened(c.lock(), conn, caller.Greeting{News: stream.News(), Took: time.Since(began), Concludes: stream.Serves(pb.FeatureTries)})
 		c.unlock()
 		stream.Run()
 		err = stream.Err()
@@ -137,13 +135,17 @@ func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 }
 
 // receive takes a batch from one of the streams.
-func (c *Client) receive(conn *caller.Conn, answers []*pb.Answer, stored []uint64) {
+func (c *Client) receive(conn *caller.Conn, batch *pb.AnswerBatch) {
 	c.machine.Heard(c.lock(), conn, lineOf(conn).stream.News())
 	defer c.unlock()
-	for _, a := range answers {
+	for _, a := range batch.Answers {
 		switch {
 		case a.Refusal == nil:
-			if signed := c.machine.Answered(conn, a.Ref, caller.Signed, nil); signed != nil {
+			verdict := caller.Offered
+			if a.Synced {
+				verdict = caller.Signed
+			}
+			if signed := c.machine.Answered(conn, a.Ref, verdict, nil); signed != nil {
 				c.check(callOf(signed), a)
 			}
 		case Code(a.Refusal.Code) == ErrRetry:
@@ -154,7 +156,7 @@ func (c *Client) receive(conn *caller.Conn, answers []*pb.Answer, stored []uint6
 			c.machine.Answered(conn, a.Ref, caller.Refused, line.RefusalOf(a.Refusal))
 		}
 	}
-	c.machine.Stored(conn, stored)
+	c.machine.Stored(conn, batch.Synced, batch.Stored)
 }
 
 // driver is the client as its machine sees it. Each method runs under the lock.
@@ -207,7 +209,12 @@ func (d *driver) Ended(t *caller.Try, answered bool, err error) {
 	d.ended = append(d.ended, Try{ID: call.request.ID, Coordinator: url, Began: d.clock.timeOf(began), Answered: answered, Err: blame(url, err)})
 }
 
-func (d *driver) Finish(c *caller.Call, err error) { (*Client)(d).finish(callOf(c), err) }
+func (d *driver) Finish(c *caller.Call, err error) {
+	if errors.Is(err, caller.ErrUnsynced) {
+		err = &Refusal{Code: ErrRetry, Message: err.Error()}
+	}
+	(*Client)(d).finish(callOf(c), err)
+}
 
 func (d *driver) Changed() {
 	close(d.change)

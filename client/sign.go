@@ -15,7 +15,7 @@ import (
 	"keelway.example/oncesig/internal/caller/line"
 )
 
-// Sign returns the verified signature of a message. It sends the same ID until it
+// Sign returns the verified signature of a message, which two parties then have on disk. It sends the same ID until it
 // has a signature or a final refusal, or ctx ends; it never makes another ID.
 // Calling it again with the same arguments is always safe.
 func (c *Client) Sign(ctx context.Context, id RequestID, key KeyID, message []byte) ([]byte, error) {
@@ -125,7 +125,7 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	select {
 	case <-done:
 	case <-ctx.Done():
-		// A signature that was taken first is returned after all.
+		// A call that ended first keeps its outcome.
 		if now := c.lock(); !call.Over() {
 			c.quit(now, call, ctx.Err())
 		}

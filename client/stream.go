@@ -75,9 +75,9 @@ func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, err
 		return nil, err
 	}
 	var answers []Answer
-	s, err := line.Connect(ctx, url, line.Config{Access: cfg.inner(), Linger: cfg.Linger, Heartbeat: cfg.Heartbeat, OnAnswers: func(batch []*pb.Answer, _ []uint64) {
+	s, err := line.Connect(ctx, url, line.Config{Access: cfg.inner(), Linger: cfg.Linger, Heartbeat: cfg.Heartbeat, OnAnswers: func(batch *pb.AnswerBatch) {
 		answers = answers[:0]
-		for _, in := range batch {
+		for _, in := range batch.Answers {
 			answers = append(answers, answerOf(in))
 		}
 		if cfg.OnAnswers != nil {

@@ -36,6 +36,8 @@ type Call struct {
 	tried    []*link // those that have failed it in this round
 	latest   *Try    // the only one whose answer it may take
 	first    Try
+	taken    *Try // whose signature is its own, for good
+	waiting  bool // its caller is
 	failure  Failure
 	appealed bool
 }
@@ -47,6 +49,8 @@ type Try struct {
 	Ref    uint64 // its answer repeats it
 	Number uint32 // from 1
 	Sent   time.Duration
+
+	synced bool // two parties have its signature on disk
 }
 
 // ID is what the coordinator knows the try by. It is zero unless the try must be taken or abandoned.
@@ -74,7 +78,7 @@ const (
 	sent                  // its latest try is under way
 	checking              // the driver is verifying that try's signature
 	paused                // it has failed, and keeps its turn for a while
-	kept                  // its caller has the signature, and the parties may not
+	kept                  // it has taken a signature, which too few parties are known to have
 )
 
 type event uint8
@@ -109,4 +113,4 @@ func (c *Call) on(e event) {
 }
 
 // Over reports whether the driver has been told of the call's end, or has quit it.
-func (c *Call) Over() bool { return c.state == ended || c.state == kept || c.Kind == HandOver }
+func (c *Call) Over() bool { return !c.waiting }

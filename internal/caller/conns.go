@@ -13,7 +13,6 @@ type Conn struct {
 
 	opened, closed bool
 	concludes      bool // its coordinator knows of tries
-	confirms       bool // and says when their signatures are stored
 	draining       bool
 
 	tries fifo[*Try] // in the order of their refs, with nil for those that have ended
@@ -110,7 +109,6 @@ type Greeting struct {
 	News
 	Took      time.Duration // since the dial
 	Concludes bool          // the coordinator knows of tries and hand-overs
-	Confirms  bool          // it says when a signature is stored
 }
 
 // Opened says that a coordinator has accepted a connection.
@@ -118,7 +116,7 @@ func (m *Machine) Opened(now time.Duration, conn *Conn, g Greeting) {
 	if m.advance(now); conn.closed {
 		return
 	}
-	conn.opened, conn.concludes, conn.confirms = true, g.Concludes, g.Confirms
+	conn.opened, conn.concludes = true, g.Concludes
 	m.ping(conn) // which also proves the caller
 	if l := m.links[conn.Link]; conn == l.conns[0] {
 		// Opening takes two round trips or more. That stands in until the first pong.
@@ -177,11 +175,11 @@ func (m *Machine) drop(l *link, err error, conns ...*Conn) {
 		m.driver.HangUp(conn)
 	}
 	if l.conns = slices.DeleteFunc(l.conns, func(c *Conn) bool { return c.closed }); len(l.conns) == 0 && err != nil {
-		m.orphan(l, nil, false)
+		m.orphan(l, nil)
 	}
 	m.regrade()
 	for _, conn := range conns {
-		m.orphan(l, conn, err == nil)
+		m.orphan(l, conn)
 		for _, t := range conn.tries.all() {
 			if t != nil {
 				m.lose(t, cmp.Or(err, ErrHungUp))

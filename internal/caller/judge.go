@@ -57,8 +57,9 @@ type link struct {
 	awayAt, backAt, ramp time.Duration
 	forgiven             bool // its ramp lasts only as long as it was away
 
-	kept   fifo[*Call]   // the answers taken from it, oldest first
-	owedAt time.Duration // when it was last told of an abandoned try
+	kept     fifo[*Call]   // the answers taken from it, oldest first
+	unsynced fifo[*Call]   // those of them whose callers wait
+	owedAt   time.Duration // when it was last told of an abandoned try
 }
 
 func newLink(number int) *link {
@@ -167,7 +168,7 @@ func (m *Machine) score(l *link, t *Try, verdict Verdict) {
 		}
 		return
 	}
-	if l.signedAt = m.now; t.Call.Kind == Sign && verdict == Signed && t.Number == 1 && !m.excused(l) {
+	if l.signedAt = m.now; t.Call.Kind == Sign && verdict <= Offered && t.Number == 1 && !m.excused(l) {
 		// A quiet caller's few answers must each count for more.
 		l.usual += (took - l.usual) / (16 - min(idle/margin, 15))
 		m.tally(l, t, took > promise)

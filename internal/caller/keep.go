@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// An answer that has been taken is kept until its coordinator says that the parties have stored
-// it. If that word does not come, for whatever reason, the answer is handed over (rule 12).
+// An answer that has been taken goes to its caller once two parties have synced it (rule 30), and
+// is kept until t have. If either word does not come, for whatever reason, it is handed over (rule 12).
 
 // await notes that a try has been answered with a signature. The word may come while that is being verified.
 func (c *Conn) await(t *Try) {
@@ -16,12 +16,19 @@ func (c *Conn) await(t *Try) {
 	c.unstored[t.Ref] = t
 }
 
-// Stored takes a batch's list of the tries whose signatures are stored, after its answers.
-func (m *Machine) Stored(conn *Conn, refs []uint64) {
-	for _, ref := range refs {
+// Stored takes a batch's lists of the tries whose signatures two parties have synced, and t, after its answers.
+func (m *Machine) Stored(conn *Conn, synced, stored []uint64) {
+	for _, ref := range synced {
 		if t := conn.unstored[ref]; t != nil {
-			if delete(conn.unstored, ref); t.Call.state == kept {
-				t.Call.on(finish)
+			if t.synced = true; t.Call.taken == t {
+				m.tell(t.Call, nil)
+			}
+		}
+	}
+	for _, ref := range stored {
+		if t := conn.unstored[ref]; t != nil {
+			if delete(conn.unstored, ref); t.Call.taken == t {
+				m.finish(t.Call, nil)
 			}
 		}
 	}
@@ -34,17 +41,24 @@ func (l *link) trimKept() {
 	}
 }
 
-// keep acknowledges an answer that has been taken.
+// keep takes an answer for good, and says so to its coordinator.
 func (m *Machine) keep(l *link, c *Call) {
 	t := c.latest
-	switch c.since = m.now; {
+	c.on(take)
+	c.yield()
+	if c.taken, c.since = t, m.now; t.synced {
+		m.tell(c, nil)
+	}
+	switch {
 	case t.Conn.unstored[t.Ref] == nil:
-		c.on(finish)
+		m.finish(c, nil)
 	case t.Conn.closed:
 		m.handOver(c)
 	default:
 		m.driver.Conclude(t, true)
-		l.kept.push(c)
+		if l.kept.push(c); c.waiting {
+			l.unsynced.push(c)
+		}
 	}
 }
 
@@ -56,60 +70,60 @@ func (m *Machine) patience() time.Duration {
 	return keepFor
 }
 
-// expire hands over the answers of a coordinator that has failed, and those that it has
-// not called stored in a batch which came late enough. The word has no batch of its own.
-func (m *Machine) expire(l *link) {
-	if l.kept.len() > 0 && (l.grade == Unready || l.grade == Silent) && m.now-l.awayAt > stuck {
-		m.orphan(l, nil, false)
+// hurry hands over the answers whose callers have waited too long for the word that they are synced.
+// That word still counts if it comes, so to be wrong costs only the hand-over.
+func (m *Machine) hurry(l *link) {
+	limit := l.roundTrip + l.news.Slack + max(m.cfg.Failover, l.news.Expected)
+	for ; l.unsynced.len() > 0; l.unsynced.pop() {
+		switch c := l.unsynced.front(); {
+		case c.state != kept || !c.waiting:
+		case l.grade > Unready && m.now-c.since <= limit:
+			return
+		default:
+			m.handOver(c)
+		}
 	}
-	for ; l.kept.len() > 0; l.trimKept() {
+}
+
+// expire hands over the answers of a coordinator that has failed, and those that it has
+// not called stored in a batch which came late enough. That word has no batch of its own.
+func (m *Machine) expire(l *link) {
+	if m.hurry(l); l.kept.len() > 0 && (l.grade == Unready || l.grade == Silent) && m.now-l.awayAt > stuck {
+		m.orphan(l, nil)
+	}
+	for l.trimKept(); l.kept.len() > 0; l.trimKept() {
 		c := l.kept.front()
-		switch conn, due := c.latest.Conn, c.since+m.patience(); {
-		case conn.heardOrIdle() <= due:
+		if conn, due := c.taken.Conn, c.since+m.patience(); conn.heardOrIdle() <= due {
 			// A main connection is pinged often enough anyway.
 			if m.closing || m.now > due && conn != l.conns[0] {
 				m.ping(conn)
 			}
 			return
-		case conn.confirms:
-			m.handOver(l.kept.pop())
-		default:
-			m.forget(c)
 		}
+		m.handOver(c)
 	}
 }
 
-// orphan deals with the answers that came by one connection, or by any if that is nil.
-// The newest are handed over first, since they are the least likely to have been published.
-func (m *Machine) orphan(l *link, conn *Conn, drained bool) {
+// orphan hands over the answers that came by one connection, or by any if that is nil.
+// The newest go first, since their callers may be waiting.
+func (m *Machine) orphan(l *link, conn *Conn) {
 	all := l.kept.all()
 	for _, c := range slices.Backward(all) {
-		switch {
-		case c.state != kept, conn != nil && c.latest.Conn != conn:
-		case drained && !conn.confirms:
-			m.forget(c)
-		default:
+		if c.state == kept && (conn == nil || c.taken.Conn == conn) {
 			m.handOver(c)
 		}
 	}
 	l.kept = fifo[*Call]{items: slices.DeleteFunc(all, func(c *Call) bool { return c.state != kept })}
 }
 
-// forget ends a kept answer whose coordinator has outlived it, and is of a release that never says more.
-func (m *Machine) forget(c *Call) {
-	delete(c.latest.Conn.unstored, c.latest.Ref)
-	c.on(finish)
-}
-
 func (m *Machine) handOver(c *Call) {
-	delete(c.latest.Conn.unstored, c.latest.Ref)
 	c.on(orphan)
-	c.Kind, c.Deadline, c.backoff = HandOver, m.now+handOverFor, firstPause
-	c.tried = append(c.tried[:0], m.links[c.latest.Conn.Link])
+	c.Kind, c.backoff = HandOver, firstPause
+	c.tried = append(c.tried[:0], m.links[c.taken.Conn.Link])
 	m.handOvers.push(c)
 	// Those at the front have waited longest, and so their signers have most likely rebuilt them.
 	for m.owing += c.Size; m.owing > maxOwing && m.handOvers.waiting(); {
-		m.finish(m.handOvers.pop(), nil)
+		m.finish(m.handOvers.pop(), ErrUnsynced)
 	}
 	m.soon()
 }

@@ -55,14 +55,10 @@ func TestTheAnswersOfAStalledStripeAreHandedOver(t *testing.T) {
 
 func TestNothingIsHandedOverInACalm(t *testing.T) {
 	for _, perSecond := range []float64{0.2, 2, 50, rate} {
-		for _, old := range []bool{false, true} {
-			w := newModel(1, 70*ms, 70*ms)
-			w.places[0].old = old
-			w.run(12*time.Second, perSecond)
-			if w.run(maxPing+time.Second, 0); len(w.calls) == 0 || len(w.handedOver) > 0 || w.links[0].kept.len() > 0 {
-				t.Errorf("at %v a second (an old coordinator: %v), %d of %d were handed over, and %d are kept",
-					perSecond, old, len(w.handedOver), len(w.calls), w.links[0].kept.len())
-			}
+		w := newModel(1, 70*ms, 70*ms)
+		w.run(12*time.Second, perSecond)
+		if w.run(maxPing+time.Second, 0); len(w.calls) == 0 || len(w.handedOver) > 0 || w.links[0].kept.len() > 0 {
+			t.Errorf("at %v a second, %d of %d were handed over, and %d are kept", perSecond, len(w.handedOver), len(w.calls), w.links[0].kept.len())
 		}
 	}
 }

@@ -19,6 +19,7 @@ var (
 	ErrSilent   = errors.New("it has stopped answering")
 	ErrHungUp   = errors.New("its connection was given up")
 	ErrBacklog  = errors.New("too many requests are waiting to be sent")
+	ErrUnsynced = errors.New("it was signed, but too few parties are known to have stored the signature")
 )
 
 // Driver does what a machine has decided. No method may block or call the machine.
@@ -35,7 +36,7 @@ type Driver interface {
 	Conclude(t *Try, taken bool)
 	// Ended reports the end of a try, which may come after its call's.
 	Ended(t *Try, answered bool, err error)
-	// Finish ends a call, with the answer that was last checked or else a final refusal.
+	// Finish ends a call, with the answer that was last checked or else a final refusal or ErrUnsynced.
 	Finish(c *Call, err error)
 	// Changed says that a link has another grade.
 	Changed()
@@ -154,7 +155,7 @@ func (m *Machine) Tick(now time.Duration) {
 func (m *Machine) Start(now time.Duration, c *Call) {
 	m.advance(now)
 	c.on(start)
-	c.since, c.backoff = now, firstPause
+	c.since, c.backoff, c.waiting = now, firstPause, true
 	m.active++
 	m.soon()
 	if c.Kind == Stamp {
@@ -167,9 +168,13 @@ func (m *Machine) Start(now time.Duration, c *Call) {
 }
 
 // Quit ends a call that is not over, because its caller has gone. It returns why the call
-// had no answer, which is nothing if no coordinator could be tried.
+// had no answer, which is nothing if no coordinator could be tried. A signature that the call
+// has taken is still seen to the parties.
 func (m *Machine) Quit(now time.Duration, c *Call) Failure {
 	m.advance(now)
+	if c.waiting, m.active = false, m.active-1; c.taken != nil {
+		return Failure{c.taken.Conn.Link, ErrUnsynced}
+	}
 	why := c.failure
 	switch {
 	case why.Err != nil:
@@ -181,8 +186,7 @@ func (m *Machine) Quit(now time.Duration, c *Call) Failure {
 	if c.state == sent || c.state == checking {
 		m.abandon(c.latest)
 	}
-	c.on(finish)
-	m.leave(c)
+	m.finish(c, nil)
 	m.pump()
 	return why
 }
@@ -211,7 +215,7 @@ func (m *Machine) Settled() bool {
 // Stop hangs up every connection. The machine must not be used again.
 func (m *Machine) Stop() {
 	for _, l := range m.links {
-		l.kept = fifo[*Call]{}
+		l.kept, l.unsynced = fifo[*Call]{}, fifo[*Call]{}
 		m.release(l)
 	}
 }

@@ -35,8 +35,7 @@ type place struct {
 	loss             float64         // of packets, each of which holds its connection up for 200 ms
 	signs            func(*Try) bool // nil for all
 	refuses          bool
-	stores           time.Duration // from an acknowledgement to the parties' word
-	old              bool          // of a release that never passes that word on
+	syncs, stores    time.Duration // from an acknowledgement to the word of two parties, and of four
 	sheds            float64       // the share of tries that it refuses
 	tries            int
 	conns            []*Conn
@@ -48,19 +47,20 @@ type pipe struct {
 	lost [2]time.Duration // when loss was last drawn; all that leaves in a millisecond shares a packet
 	owed int
 
-	stored  []*Try // for the next batch
-	stalled bool   // nothing gets through to the coordinator
+	synced, stored []*Try // for the next batch
+	stalled        bool   // nothing gets through to the coordinator
 }
 
 type errand struct {
 	Call
 	began, ended time.Duration
+	synced       bool // as the machine was told
 }
 
 func newModel(seed uint64, roundTrips ...time.Duration) *model {
 	w := &model{agenda: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(seed, 1)), handedOver: map[*Call]bool{}, stored: map[*Call]bool{}}
 	for _, roundTrip := range roundTrips {
-		w.places = append(w.places, &place{roundTrip: roundTrip, takes: 40 * ms, stores: 150 * ms, news: News{Stamp: "s", Ready: true, Expected: 40 * ms}})
+		w.places = append(w.places, &place{roundTrip: roundTrip, takes: 40 * ms, syncs: 3 * ms, stores: 150 * ms, news: News{Stamp: "s", Ready: true, Expected: 40 * ms}})
 	}
 	w.Machine = New(Config{Links: len(roundTrips), Failover: 70 * ms, Seed: seed}, w, 0)
 	return w
@@ -123,14 +123,18 @@ func pipeOf(conn *Conn) *pipe {
 }
 
 func (w *model) batch(conn *Conn, answers func()) {
-	news, stored := w.places[conn.Link].news, pipeOf(conn).stored
-	pipeOf(conn).stored = nil
+	news, synced, stored := w.places[conn.Link].news, pipeOf(conn).synced, pipeOf(conn).stored
+	pipeOf(conn).synced, pipeOf(conn).stored = nil, nil
 	w.carry(conn, 1, func() {
 		w.Heard(w.time, conn, news)
 		answers()
+		for _, t := range synced {
+			t.Call.Owner.(*errand).synced = true
+			w.Stored(conn, []uint64{t.Ref}, nil)
+		}
 		for _, t := range stored {
 			w.stored[t.Call] = true
-			w.Stored(conn, []uint64{t.Ref})
+			w.Stored(conn, nil, []uint64{t.Ref})
 		}
 	})
 }
@@ -152,7 +156,7 @@ func (w *model) Dial(conn *Conn) {
 		return
 	}
 	w.after(2*p.roundTrip, func() {
-		w.Opened(w.time, conn, Greeting{News: p.news, Took: 2 * p.roundTrip, Concludes: true, Confirms: !p.old})
+		w.Opened(w.time, conn, Greeting{News: p.news, Took: 2 * p.roundTrip, Concludes: true})
 		w.heartbeat(conn)
 	})
 }
@@ -178,7 +182,7 @@ func (w *model) Send(t *Try) {
 		w.after(p.takes, func() {
 			pipeOf(conn).owed--
 			w.batch(conn, func() {
-				if c := w.Answered(conn, t.Ref, Signed, nil); c != nil {
+				if c := w.Answered(conn, t.Ref, Offered, nil); c != nil {
 					w.Checked(w.time, c, nil)
 				}
 			})
@@ -187,13 +191,19 @@ func (w *model) Send(t *Try) {
 }
 
 func (w *model) Conclude(t *Try, taken bool) {
-	if p, line := w.places[t.Conn.Link], pipeOf(t.Conn); taken && !p.old {
-		w.after(p.roundTrip/2+p.stores, func() {
-			if !p.dead && !line.stalled && p.news.Ready {
-				line.stored = append(line.stored, t)
+	p, line := w.places[t.Conn.Link], pipeOf(t.Conn)
+	word := func(after time.Duration, say func()) {
+		w.after(p.roundTrip/2+after, func() {
+			if taken && !p.dead && !line.stalled && p.news.Ready {
+				say()
 			}
 		})
 	}
+	word(p.syncs, func() {
+		line.synced = append(line.synced, t)
+		w.batch(t.Conn, func() {})
+	})
+	word(p.stores, func() { line.stored = append(line.stored, t) })
 }
 
 func (w *model) Ping(conn *Conn) { w.carry(conn, 0, func() { w.batch(conn, func() {}) }) }
@@ -202,9 +212,11 @@ func (w *model) Drain(conn *Conn) {
 	w.carry(conn, 0, func() { w.carry(conn, 1, func() { w.Closed(w.time, conn, nil, false) }) })
 }
 
-func (w *model) Finish(c *Call, _ error) {
+func (w *model) Finish(c *Call, err error) {
 	e, _ := c.Owner.(*errand)
-	e.ended = w.time
+	if e.ended = w.time; err == nil && c.Kind != Stamp && c.Kind != Lookup && !e.synced && !w.stored[c] && !w.handedOver[c] {
+		panic("a signature was returned that no party is known to have")
+	}
 }
 
 func (*model) HangUp(*Conn)            {}

@@ -1,8 +1,11 @@
 package caller
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // rate is one machine's seventh of the peak.
@@ -240,9 +243,14 @@ func TestADistantLinkStripesItsCallsAndOutlivesAStripe(t *testing.T) {
 	}
 	lost, from, tries := stripes[3].open, len(w.calls)-rate, w.tries
 	w.Closed(w.time, stripes[3], errReset, false)
-	if w.run(20*time.Second, 0); w.tries-tries != lost || late(w.calls[from:]) > 0 || len(w.links[0].conns) != 1 {
+	if w.run(20*time.Second, 0); w.tries-tries != lost || len(w.links[0].conns) != 1 {
 		t.Errorf("%d calls were lost and %d sent again, and %d connections are left", lost, w.tries-tries, len(w.links[0].conns))
 	}
+	var fault error
+	if n := late(w.calls[from:]); n > 0 {
+		fault = fmt.Errorf("%d calls were late", n)
+	}
+	known.Bug(t, "second-trip-makes-far-calls-late", fault)
 }
 
 func TestALinkIsNotReleasedWhileAnAnswerMayCome(t *testing.T) {

@@ -35,14 +35,9 @@ func (m *Machine) tend() {
 	}
 }
 
-// owesLastWord reports whether a link must be drained before a stop. One that will say
+// owesLastWord reports whether a link must be drained before a stop. One that has yet to say
 // that its answers are stored needs only pings until it has.
-func (m *Machine) owesLastWord(l *link) bool {
-	if l.kept.len() > 0 {
-		return !l.conns[0].confirms
-	}
-	return l.owedAt > m.now-promise
-}
+func (m *Machine) owesLastWord(l *link) bool { return l.kept.len() == 0 && l.owedAt > m.now-promise }
 
 // faltering reports whether a link that has many calls has begun to keep them waiting.
 func (m *Machine) faltering(l *link) bool {

@@ -10,7 +10,8 @@ type Verdict uint8
 
 // The kinds of answer.
 const (
-	Signed  Verdict = iota // with a signature that nobody has verified
+	Signed  Verdict = iota // with a signature that nobody has verified, and two parties have synced
+	Offered                // the same, but no party has it yet
 	Retry                  // the same ID may be sent again
 	Refused                // for good
 	Unknown                // for good too, unless that coordinator cannot see the stamp's seats
@@ -19,7 +20,7 @@ const (
 // send makes the call's next try. From now on no earlier one is awaited.
 func (m *Machine) send(c *Call, to *link) {
 	if c.Kind == HandOver && !to.conns[0].concludes { // a coordinator of another release has other parties
-		m.finish(c, nil)
+		m.finish(c, ErrUnsynced)
 		return
 	}
 	t, number := &c.first, uint32(1)
@@ -52,7 +53,8 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 		m.budget += refund
 	}
 	switch {
-	case verdict == Signed && c.Kind != HandOver:
+	case verdict <= Offered && c.Kind != HandOver:
+		t.synced = verdict == Signed
 		if c.on(arrive); t.ID().Number != 0 {
 			conn.await(t)
 		}
@@ -93,9 +95,6 @@ func (m *Machine) Checked(now time.Duration, c *Call, flaw error) {
 	case t.ID().Number == 0:
 		m.finish(c, nil)
 	default:
-		c.on(take)
-		m.leave(c)
-		m.driver.Finish(c, nil)
 		m.keep(l, c)
 	}
 	m.pump()

@@ -1,6 +1,9 @@
 package caller
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // queue makes calls take turns, oldest first. A turn ends only with an answer, or with
 // the pause after a refusal, so the slower the cluster is, the less it is sent.
@@ -68,8 +71,8 @@ func (m *Machine) pump() {
 func (m *Machine) serve(q *queue, turns int) {
 	for q.running < turns && q.waiting() {
 		c := q.front()
-		if c.Kind == HandOver && (m.now > c.Deadline || m.closing && m.now > m.closeBy || m.denial() != nil) {
-			m.finish(q.pop(), nil)
+		if c.Kind == HandOver && (m.now-c.since > handOverFor || m.closing && m.now > m.closeBy || m.denial() != nil) {
+			m.finish(q.pop(), cmp.Or(m.denial(), ErrUnsynced))
 			continue
 		}
 		purse := m.purse(c)
@@ -150,19 +153,22 @@ func (c *Call) yield() {
 	}
 }
 
-// leave follows the end of a call, as its caller sees it.
-func (m *Machine) leave(c *Call) {
-	if c.yield(); c.Kind == HandOver {
-		m.owing -= c.Size
-	} else {
-		m.active--
+// tell ends a call as its caller sees it, if that is still waiting.
+func (m *Machine) tell(c *Call, err error) {
+	if c.waiting {
+		c.waiting, m.active = false, m.active-1
+		m.driver.Finish(c, err)
 	}
 }
 
 // finish ends a call that leaves nothing to keep.
 func (m *Machine) finish(c *Call, err error) {
 	c.on(finish)
-	if m.leave(c); c.Kind != HandOver {
-		m.driver.Finish(c, err)
+	if c.yield(); c.Kind == HandOver {
+		m.owing -= c.Size
 	}
+	if t := c.taken; t != nil {
+		delete(t.Conn.unstored, t.Ref)
+	}
+	m.tell(c, err)
 }

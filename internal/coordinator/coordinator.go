@@ -164,6 +164,8 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 		c.dispatcher.Leased(from, m)
 	case *wire.Findings:
 		c.calls.Findings(from, m)
+	case *wire.Synced:
+		c.calls.Synced(from, m)
 	case *wire.Lanes:
 		c.dispatcher.Lanes(link, m)
 	case *wire.Described:

@@ -128,6 +128,13 @@ var aftermathForgeries = map[string][]func(*fake){
 	"results-outlive": {
 		func(f *fake) { f.sign(f.fresh(quiet)) }, // and never asked for again
 		func(f *fake) { f.forget(sdk) },
+		func(f *fake) { f.forget(sdk, hit(killed, 100, 101, allNodes()...)...) },
+		func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, 1, coordinator(0))...) },
+		func(f *fake) { f.forget(sdk, hit(killed, 100, 110, append(allCoordinators(), 1)...)...) },
+		func(f *fake) {
+			f.forget(sdk, slices.Concat(hit(restored, 90, 200, 1), hit(killed, 100, 101, allNodes()...))...)
+		},
+		func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 1, 2, 3)...) },
 		func(f *fake) { f.forget(coordinator(0), planned(hit(killed, 100, 101, allNodes()...))...) },
 		func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, allCoordinators()...)...) },
 		func(f *fake) { f.forget(coordinator(0), hit(paused, 100, 104, allNodes()...)...) },
@@ -162,10 +169,10 @@ var aftermathForgeries = map[string][]func(*fake){
 
 func TestTheManualsLossesAreAllowed(t *testing.T) {
 	for name, lose := range map[string]func(*fake){
-		"four signers crash":           func(f *fake) { f.forget(sdk, hit(killed, 100, 101, 1, 2, 3, 4)...) },
-		"four disks are put back":      func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 1, 2, 3, 4)...) },
-		"a gateway and a signer die":   func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, 1, coordinator(0))...) },
-		"there is nobody to hand to":   func(f *fake) { f.forget(sdk, hit(killed, 100, 110, append(allCoordinators(), 1)...)...) },
+		"four disks are put back": func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 1, 2, 3, 4)...) },
+		"two are, and the other signers crash": func(f *fake) {
+			f.forget(sdk, slices.Concat(hit(restored, 90, 200, 1, 2), hit(killed, 100, 101, 3, 4))...)
+		},
 		"its cell's disks are emptied": func(f *fake) { f.forget(sdk); f.Discarded = []digest{digestOf(f.Calls[len(f.Calls)-1].ID)} },
 	} {
 		f := newFake()

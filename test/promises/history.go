@@ -10,16 +10,15 @@ import (
 
 // The limits that the documents state.
 const (
-	fast         = 250 * time.Millisecond
-	prompt       = time.Second
-	recovery     = 3 * time.Second
-	sdkLimit     = 2 * time.Second
-	rebuilding   = 10 * time.Second // of a signature that its coordinator never published
-	failover     = 70 * time.Millisecond
-	handOverWait = 9 * time.Second
-	handedOut    = 20 * time.Second // a stamp, before the next one
-	leastLife    = 30 * time.Second // of a stamp, however short the room
-	window       = 10 * time.Second
+	fast       = 250 * time.Millisecond
+	prompt     = time.Second
+	recovery   = 3 * time.Second
+	sdkLimit   = 2 * time.Second
+	rebuilding = 10 * time.Second // of a signature that its coordinator never published
+	failover   = 70 * time.Millisecond
+	handedOut  = 20 * time.Second // a stamp, before the next one
+	leastLife  = 30 * time.Second // of a stamp, however short the room
+	window     = 10 * time.Second
 )
 
 // subject is what a request ID gets bound to.

@@ -117,7 +117,7 @@ func (h *history) excusedLosses() (allowed, lost int) {
 	return allowed, lost
 }
 
-// mayBeLost follows the manual's list of the ways to lose a signature that was returned. No planned stop is among them.
+// mayBeLost follows the manual's list of the ways to lose a signature that was returned. No stop, kill, pause or cut is among them.
 func (h *history) mayBeLost(s *call, by time.Duration) bool {
 	if h.discarded[digestOf(s.ID)] {
 		return true
@@ -126,53 +126,23 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 		return true
 	}
 	around := span{h.born(s.ID), s.Time.To + time.Second}
-	exposed := span{around.From, around.To + rebuilding}
-	for _, f := range h.Faults { // they are noted as they end
-		if f.Time.overlaps(exposed) && f.Time.From+f.Blur >= around.From && f.Kind != restored && f.Kind != squeezed {
-			exposed.To = max(exposed.To, f.Time.To+rebuilding)
-		}
-	}
-	var forgot, hindered, untold, restarted set
+	var putBack, missed set
 	for _, f := range h.Faults {
-		if f.Kind == killed && f.Time.overlaps(exposed) && f.Time.From+f.Blur >= around.From && f.Time.From < by {
-			restarted |= setOf(f.Node)
-		}
 		switch struck := f.Time.From+f.Blur >= around.From; {
 		case f.Drained, !f.Time.overlaps(around):
 		case f.Kind == reshaped && struck:
 			return true
-		case f.Kind == restored && f.Time.To < by, f.Kind == forked, f.Kind == unwritable, f.Kind == killed && struck:
-			forgot |= setOf(f.Node)
-		case f.Kind == paused && struck, f.Kind == limping:
-			hindered |= setOf(f.Node)
-		case (f.Kind == severed && struck || f.Kind == slowed) && !f.Node.isParty():
-			untold |= setOf(f.Peer) // the result travels from the coordinator
+		case f.Kind == restored && f.Time.To < by, f.Kind == forked:
+			putBack |= setOf(f.Node)
+		case !f.Node.isParty() && (f.Node == s.Via || s.Via == sdk) && (struck || f.Kind == slowed || f.Kind == limping):
+			missed = setOf(allParties()...) // the result travels from the coordinator
+		case f.Kind == unwritable, f.Kind == killed && struck:
+			missed |= setOf(f.Node)
 		}
 	}
+	// Two parties have synced it when it is returned, and the other signers a moment later.
 	signers := setOf(allParties()...)
-	if restarted&signers != 0 && (s.Via != sdk || h.mayMissHandOver(around, restarted&signers)) { // so the signers cannot rebuild it
-		if h.unpublished(s, (forgot|hindered)&^signers) {
-			return true
-		}
-		forgot |= untold
-	}
-	return (forgot & signers).size() >= threshold
-}
-
-// unpublished reports whether the failure of some coordinators can have kept a signature from the parties.
-func (h *history) unpublished(s *call, failed set) bool {
-	if s.Via == sdk { // it hands the signature over
-		return failed.size() == h.Coordinators
-	}
-	return failed&setOf(s.Via) != 0
-}
-
-// mayMissHandOver reports whether an SDK that goes on running may be too late with a signature that it took:
-// its stamp closed as parties restarted, or a fault of a coordinator lasted longer than the parties wait.
-func (h *history) mayMissHandOver(around span, restarted set) bool {
-	return restarted.size() >= threshold || slices.ContainsFunc(h.Faults, func(f fault) bool {
-		return !f.Node.isParty() && f.Time.overlaps(around) && f.Time.length() > handOverWait
-	})
+	return (putBack&signers).size() >= 2 && ((putBack|missed)&signers).size() >= threshold
 }
 
 // restartsDenyNothing is "results-kept" for the moments after a coordinator has started, when it has not yet met every party.

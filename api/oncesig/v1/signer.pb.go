@@ -1086,7 +1086,7 @@ func (x *Try) GetNumber() uint32 {
 }
 
 // A signature that the caller took, and never heard to be stored. The coordinator
-// verifies it, and answers under the call's ref once the parties have stored it.
+// verifies it, and answers under the call's ref once two parties have it on disk.
 type HandOver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Call          *Call                  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
@@ -1265,7 +1265,10 @@ type Answer struct {
 	Path string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
 	// If asked for, 128 bytes that let a caller verify many signatures at once: an
 	// eighth of the signature's R, then an eighth of the key. Check them before use.
-	Hint          []byte `protobuf:"bytes,7,opt,name=hint,proto3" json:"hint,omitempty"`
+	Hint []byte `protobuf:"bytes,7,opt,name=hint,proto3" json:"hint,omitempty"`
+	// Whether two parties have the signature on disk. If not, it is an offer to a try: take it,
+	// and use it only once a batch lists its ref in synced or stored, or its hand-over is answered.
+	Synced        bool `protobuf:"varint,8,opt,name=synced,proto3" json:"synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1352,13 @@ func (x *Answer) GetHint() []byte {
 	return nil
 }
 
+func (x *Answer) GetSynced() bool {
+	if x != nil {
+		return x.Synced
+	}
+	return false
+}
+
 // Answers. A batch, perhaps empty, also comes when the stream opens and
 // whenever stamp or ready changes.
 type AnswerBatch struct {
@@ -1377,14 +1387,16 @@ type AnswerBatch struct {
 	ExpectedMicros uint32 `protobuf:"varint,10,opt,name=expected_micros,json=expectedMicros,proto3" json:"expected_micros,omitempty"`
 	// Whether this coordinator is too slow while its parties are not. Prefer another.
 	Behind bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
-	// The refs of tries whose signatures the parties have now stored, so that the caller
+	// The refs of tries whose signatures four parties now have on disk, so that the caller
 	// may forget them. They cause no batch of their own: ping if you cannot wait for the next.
 	Stored []uint64 `protobuf:"varint,12,rep,packed,name=stored,proto3" json:"stored,omitempty"`
 	// Whether parties have just failed. Answers are then late at every coordinator, so stay.
 	Shaken bool `protobuf:"varint,13,opt,name=shaken,proto3" json:"shaken,omitempty"`
 	// If not zero, many streams are sending often. While earlier calls are unanswered,
 	// leave about this long between batches, unless one has a call's later try.
-	GapMicros     uint32 `protobuf:"varint,14,opt,name=gap_micros,json=gapMicros,proto3" json:"gap_micros,omitempty"`
+	GapMicros uint32 `protobuf:"varint,14,opt,name=gap_micros,json=gapMicros,proto3" json:"gap_micros,omitempty"`
+	// The refs of tries whose signatures two parties now have on disk, so that they may be used.
+	Synced        []uint64 `protobuf:"varint,15,rep,packed,name=synced,proto3" json:"synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1515,6 +1527,13 @@ func (x *AnswerBatch) GetGapMicros() uint32 {
 		return x.GapMicros
 	}
 	return 0
+}
+
+func (x *AnswerBatch) GetSynced() []uint64 {
+	if x != nil {
+		return x.Synced
+	}
+	return nil
 }
 
 // A request for the stamp.
@@ -2685,7 +2704,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\tabandoned\x18\x06 \x03(\v2\x0f.oncesig.v1.TryR\tabandoned\x123\n" +
 	"\n" +
 	"hand_overs\x18\a \x03(\v2\x14.oncesig.v1.HandOverR\thandOvers\x12\x14\n" +
-	"\x05hints\x18\b \x01(\bR\x05hints\"\xbb\x01\n" +
+	"\x05hints\x18\b \x01(\bR\x05hints\"\xd3\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
@@ -2693,7 +2712,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\tR\x04path\x12\x12\n" +
-	"\x04hint\x18\a \x01(\fR\x04hint\"\xba\x03\n" +
+	"\x04hint\x18\a \x01(\fR\x04hint\x12\x16\n" +
+	"\x06synced\x18\b \x01(\bR\x06synced\"\xd2\x03\n" +
 	"\vAnswerBatch\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.oncesig.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x14\n" +
@@ -2711,7 +2731,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06stored\x18\f \x03(\x04R\x06stored\x12\x16\n" +
 	"\x06shaken\x18\r \x01(\bR\x06shaken\x12\x1d\n" +
 	"\n" +
-	"gap_micros\x18\x0e \x01(\rR\tgapMicros\"\x11\n" +
+	"gap_micros\x18\x0e \x01(\rR\tgapMicros\x12\x16\n" +
+	"\x06synced\x18\x0f \x03(\x04R\x06synced\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +

@@ -136,20 +136,10 @@ func (s *Stream) write() {
 // linger waits for more to send, and returns the time at which it meant to stop.
 func (s *Stream) linger(sent time.Time, timer *time.Timer) time.Time {
 	s.mu.Lock()
-	urgent, requests := s.outbox.ping || s.outbox.last, len(s.outbox.requests)
+	urgent := s.outbox.ping || s.outbox.last
 	s.mu.Unlock()
-	idle := s.unanswered.Load() <= 0
 	// With nothing unanswered there is no load to wait for.
-	if urgent || idle && requests > 0 {
-		return time.Now()
-	}
-	// A caller that waits for each answer is about to send its next call, which can carry its word.
-	if idle {
-		timer.Reset(max(s.cfg.Linger, s.pace.wantedGap()))
-		select {
-		case <-timer.C:
-		case <-s.wake:
-		}
+	if urgent || s.unanswered.Load() <= 0 {
 		return time.Now()
 	}
 	for last := sent; ; {
@@ -191,7 +181,7 @@ func (s *Stream) shed(requests []Request) {
 	for i := range requests {
 		answers[i] = &pb.Answer{Ref: requests[i].Ref, Refusal: why}
 	}
-	s.deliver(answers, nil)
+	s.deliver(&pb.AnswerBatch{Answers: answers})
 }
 
 // batcher holds the memory of a batch, which gRPC has copied when Send returns.

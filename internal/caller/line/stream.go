@@ -47,7 +47,7 @@ type Request struct {
 // Config is as client.StreamConfig, but its answers are the wire's.
 type Config struct {
 	Access
-	OnAnswers func(answers []*pb.Answer, stored []uint64)
+	OnAnswers func(*pb.AnswerBatch)
 	Linger    time.Duration
 	Heartbeat bool
 	Hints     bool // asks for them once the stream is busy
@@ -151,11 +151,11 @@ func (r *Request) Size() int {
 	return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) + len(r.Approval) + len(r.Signature)
 }
 
-func (s *Stream) deliver(answers []*pb.Answer, stored []uint64) {
-	s.unanswered.Add(-int64(len(answers)))
+func (s *Stream) deliver(batch *pb.AnswerBatch) {
+	s.unanswered.Add(-int64(len(batch.Answers)))
 	s.answering.Lock()
 	defer s.answering.Unlock()
-	s.cfg.OnAnswers(answers, stored)
+	s.cfg.OnAnswers(batch)
 }
 
 func (s *Stream) read() {
@@ -175,7 +175,7 @@ func (s *Stream) read() {
 		if anyOutdated(batch.Answers) {
 			err = s.conn.Follow(s.ctx)
 		}
-		if s.deliver(batch.Answers, batch.Stored); err != nil {
+		if s.deliver(batch); err != nil {
 			s.end(err)
 		}
 	}

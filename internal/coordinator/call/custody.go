@@ -1,7 +1,6 @@
 package call
 
 import (
-	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -12,104 +11,124 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// A caller keeps a signature until it hears that t parties have stored it (rule 12). To have
-// sent it is not enough: a link may lose it, or deliver it after the members have stopped
-// waiting. So the parties are asked. If they never confirm it, the caller hands it over.
+// No caller is given a signature until two parties have synced it (rule 30), however it was made
+// or found. A party acknowledges each row of a publication that it has synced. If that word does
+// not come, the signature is published again and the parties are asked (lodge.go).
 const (
-	// A coordinator that has more than auditRate calls a second asks once in an auditPeriod.
-	auditRate, auditPeriod = 20, 2 * timing.Heartbeat
-	// auditFor is how long it goes on asking, at longer and longer intervals.
-	auditFor = 1500 * time.Millisecond
+	copies = 2
+	// A keeper forgets a signature once t parties have synced it. For spreadFor that word also waits
+	// for the other parties, since a lookup by ID must still find t when some have failed.
+	spreadFor = 500 * time.Millisecond
+	// listenFor is how long acknowledgements are awaited.
+	listenFor = 1500 * time.Millisecond
 )
 
-// consignment is signatures under one stamp that travel to each party in one message. A
-// party has all of them or none, so it is asked about one, and whether that came another way.
+// deposit is a request's signature, from when it is taken for good. No later try may follow it.
+type deposit struct {
+	signed    bool
+	signature frost.Signature
+	holders   ident.PartySet // have synced it
+	awaited   ident.PartySet // were sent it while on time, and have not replied
+	spread    bool           // it has left for the parties that did not make it
+	found     bool           // it came from the parties' replies, and not from a batch or a caller
+	given     bool           // its caller knows that two parties have it
+}
+
+// consignment is the rows of one publication.
 type consignment struct {
-	sample            *Request
-	calls             []*service.Call
-	holders, seatless ident.PartySet
-	sentAt, askAt     time.Duration
+	ticket wire.Ticket
+	to     ident.Peer
+	at     time.Duration
+	rows   []*Request // nil once it is acknowledged
 }
 
 type custody struct {
-	consignments []*consignment
-	auditAt      time.Duration
+	consigned map[wire.Ticket]*consignment
+	// Both are oldest first. The overdue are no longer waited for, but may still be acknowledged.
+	fresh, overdue []*consignment
 }
 
-// consign adds a signature to the consignment for its stamp, among those from the given one on.
-func (t *Table) consign(r *Request, from int) {
-	if r.Call.Keeper == nil {
-		return
-	}
-	for _, c := range t.consignments[from:] {
-		if c.sample.Call.ID.Stamp == r.Call.ID.Stamp {
-			c.calls = append(c.calls, r.Call)
-			return
+// hold makes a verified signature the request's.
+func (r *Request) hold(signature frost.Signature) { r.signed, r.signature = true, signature }
+
+// consign sends a publication, whose rows are those of the requests.
+func (t *Table) consign(to ident.Peer, m *wire.Publish, rows []*Request) {
+	m.Ticket = host.NewTicket(t.Host)
+	c := &consignment{ticket: m.Ticket, to: to, at: t.Host.Now(), rows: rows}
+	t.consigned[c.ticket], t.fresh = c, append(t.fresh, c)
+	if t.Judge.Punctual().Has(to.Party) {
+		for _, r := range rows {
+			r.awaited = r.awaited.With(to.Party)
 		}
 	}
-	now := t.Host.Now()
-	t.consignments = append(t.consignments, &consignment{
-		sample: &Request{Call: r.Call}, calls: []*service.Call{r.Call}, sentAt: now, askAt: max(now, t.outbox.newsAt) + timing.Slack,
-	})
+	t.Host.Send(to, m)
 }
 
-// recover answers with a signature that no batch here made, which the given parties are known to have stored.
-func (t *Table) recover(r *Request, signature frost.Signature, holders ident.PartySet) {
-	if r.answered() {
-		return
-	}
-	if t.succeed(r, signature); holders.Len() < t.Cluster.Threshold {
-		t.consign(r, len(t.consignments))
-	} else if r.Call.Keeper != nil {
-		r.Call.Keeper.Stored(r.Call)
+// Synced takes a party's acknowledgement.
+func (t *Table) Synced(from ident.Peer, m *wire.Synced) {
+	if c := t.consigned[m.Ticket]; c != nil && c.to == from {
+		delete(t.consigned, c.ticket)
+		t.credit(c, m.Rows)
+		c.rows = nil
 	}
 }
 
-// audit asks about the consignments that are due.
-func (t *Table) audit(now time.Duration) {
-	if now < t.auditAt && t.Rate() > auditRate {
-		return
-	}
-	t.auditAt = host.Next(now, auditPeriod)
-	t.consignments = slices.DeleteFunc(t.consignments, func(c *consignment) bool { return c.calls == nil || now-c.sentAt > auditFor })
-	for _, c := range t.consignments {
-		if t.confirm(c); c.calls != nil && now >= c.askAt {
-			c.askAt = now + max(now-c.sentAt, t.Lanes.Latency())
-			t.pose(c.sample, wire.Recall, 0, t.Links.Live(t.Cluster.Everyone()&^c.holders&^c.seatless)).consignment = c
+// credit stops waiting for a consignment's party, which has synced the given rows.
+func (t *Table) credit(c *consignment, synced wire.Bits) {
+	for i, r := range c.rows {
+		if r.awaited = r.awaited.Without(c.to.Party); synced.Has(i) {
+			r.holders = r.holders.With(c.to.Party)
 		}
+		t.review(r)
 	}
 }
 
-// audited takes the replies so far about a consignment.
-func (t *Table) audited(q *inquiry) {
-	c := q.consignment
-	for p := range q.holding(c.sample.Call.Signature).All() {
-		if len(c.calls) == 1 || !q.findings[p].Stray() {
-			c.holders = c.holders.With(p)
+// expireConsignments gives up on acknowledgements that are late.
+func (t *Table) expireConsignments(now time.Duration) {
+	for len(t.fresh) > 0 && (t.fresh[0].rows == nil || now-t.fresh[0].at >= spreadFor) {
+		if c := t.fresh[0]; c.rows != nil {
+			t.credit(c, nil)
+			t.overdue = append(t.overdue, c)
 		}
+		t.fresh[0], t.fresh = nil, t.fresh[1:]
 	}
-	c.seatless |= q.with(wire.Closed)
-	t.confirm(c)
+	for len(t.overdue) > 0 && now-t.overdue[0].at >= listenFor {
+		delete(t.consigned, t.overdue[0].ticket)
+		t.overdue[0], t.overdue = nil, t.overdue[1:]
+	}
 }
 
-// confirm tells the callers once t parties have their signatures. For a while it waits for the
-// other parties too, since a lookup by ID must still find t when some have failed.
-func (t *Table) confirm(c *consignment) {
-	if c.holders.Len() < t.Cluster.Threshold || t.Host.Now()-c.sentAt < auditFor/3 && t.Judge.Punctual()&^c.holders&^c.seatless != 0 {
+// review tells a request's caller whatever its holders now allow.
+func (t *Table) review(r *Request) {
+	if r.holders.Len() >= copies {
+		t.give(r)
+	}
+	if r.given && r.keeper != nil && r.holders.Len() >= t.Cluster.Threshold && r.awaited == 0 && (r.spread || r.found) {
+		r.keeper.Stored(r.Call)
+		r.keeper = nil
+	}
+}
+
+// give lets a request's caller use its signature, unless that caller has been refused.
+func (t *Table) give(r *Request) {
+	switch {
+	case r.given || r.answered() && r.Call.Refusal != nil:
 		return
+	case !r.answered():
+		t.answer(r, r.signature, nil)
+		t.finish(r)
+	case r.keeper != nil: // the answer was an offer
+		r.keeper.Synced(r.Call)
 	}
-	for _, call := range c.calls {
-		call.Keeper.Stored(call)
-	}
-	c.calls = nil
+	r.given = true
 }
 
-// holding is the parties that report a signature as their result.
-func (q *inquiry) holding(signature frost.Signature) (set ident.PartySet) {
-	for p := range q.untried().All() {
-		if q.findings[p].Result.Signature == signature {
-			set = set.With(p)
-		}
-	}
-	return set
+// awaitAcknowledgements leaves a request whose signature is being published to wait for the parties' word.
+func (t *Table) awaitAcknowledgements(r *Request) {
+	t.Rest(r, max(timing.Straggler, timing.Deadline/2-r.Age(t.Host.Now())))
+}
+
+// mayPublish reports whether a seat that did not sign would take a result under the request's tags.
+func (r *Request) mayPublish() bool {
+	return r.Call.Op == service.Sign || r.Call.Op == service.HandOver
 }

@@ -22,8 +22,7 @@ type inquiry struct {
 	until    time.Duration
 	checking bool // a signature is being verified
 	over     bool
-
-	consignment *consignment // if that is what it is about; nothing then waits for it
+	room     int // that is left for its request's spend
 
 	waiting  ident.PartySet
 	answered ident.PartySet
@@ -53,17 +52,10 @@ type inquiries struct {
 
 func newInquiries() inquiries { return inquiries{sent: map[wire.Ticket]*sentInquiry{}} }
 
-// ask starts an inquiry. A seat with the name under way may hold it for the wait.
+// ask puts a question to those of the peers that are alive. A seat with the name under way may hold it for the wait.
 func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers iter.Seq[ident.Peer]) {
-	is := &t.inquiries
-	is.list = append(is.list, t.pose(r, purpose, wait, peers))
-	is.open += r.maySpend()
-}
-
-// pose queues a question for those of the peers that are alive.
-func (t *Table) pose(r *Request, purpose wire.Purpose, wait time.Duration, peers iter.Seq[ident.Peer]) *inquiry {
 	is, now := &t.inquiries, t.Host.Now()
-	q := &inquiry{request: r, until: now, question: wire.Question{
+	q := &inquiry{request: r, room: r.maySpend(), until: now, question: wire.Question{
 		Subject: r.subject(), Purpose: purpose, MessageHash: r.Call.MessageHash, Turn: r.ballot.Turn, Try: r.try, Wait: wait,
 	}}
 	if purpose == wire.Takeover { // so that no seat awaits a hand-over from this very call
@@ -84,7 +76,7 @@ func (t *Table) pose(r *Request, purpose wire.Purpose, wait time.Duration, peers
 		}
 		is.outgoing[i].inquiries = append(is.outgoing[i].inquiries, q)
 	}
-	return q
+	is.list, is.open = append(is.list, q), is.open+q.room
 }
 
 // everyone is one live incarnation of each party.
@@ -147,24 +139,20 @@ func (t *Table) consider(q *inquiry, punctual ident.PartySet) {
 	if q.over || q.checking {
 		return
 	}
-	if q.consignment != nil {
-		t.audited(q)
-		return
-	}
 	q.last = q.waiting == 0 || t.Host.Now() >= q.until
 	q.quiet = q.last || q.waiting&punctual == 0
 	if q.request.answered() || t.decide(q) {
 		q.over = true
-		t.inquiries.open -= q.request.maySpend()
+		t.inquiries.open -= q.room
 	}
 }
 
 func (t *Table) decide(q *inquiry) (moved bool) {
+	if q.request.signed {
+		return t.lodged(q)
+	}
 	switch q.question.Purpose {
 	case wire.Recall:
-		if q.request.Call.Op == service.HandOver {
-			return t.lodged(q)
-		}
 		return t.recalled(q)
 	case wire.Takeover:
 		return t.seized(q)
@@ -241,7 +229,7 @@ func (t *Table) tryResult(q *inquiry) bool {
 			}
 			t.Totals.RecalledTotal++
 			r.learn(true)
-			t.recover(r, signature, q.holding(signature))
+			t.recover(q, signature)
 		})
 		return true
 	}

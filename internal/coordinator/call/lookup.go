@@ -6,17 +6,12 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // lookUp finds what an ID yielded, and never signs (rule 14).
 func (t *Table) lookUp(r *Request) {
-	purpose := wire.Lookup
-	if r.Call.Op == service.Match {
-		purpose = wire.Match
-	}
-	t.ask(r, purpose, t.holderTime(), t.everyone())
+	t.ask(r, questions[r.Call.Op], t.holderTime(), t.everyone())
 }
 
 func (t *Table) found(q *inquiry) (moved bool) {
@@ -81,7 +76,7 @@ func (t *Table) tryVouched(q *inquiry) bool {
 			result.HasMessage = false // so that it is tried once
 			if r := q.request; valid && !r.answered() {
 				r.Call.Key, r.Call.Path, r.Call.Message, r.Call.MessageHash = result.Key, result.Path, result.Message, sha256.Sum256(result.Message)
-				t.succeed(r, result.Signature)
+				t.recover(q, result.Signature)
 			}
 		})
 		return true

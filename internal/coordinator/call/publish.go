@@ -14,20 +14,12 @@ import (
 // A signature is published once it is taken (rule 12). The members that made it need
 // only its sum, and repeats wait at their seats, so they are told at once. The other
 // parties may have nothing else to wake for, so they get several batches' news together.
-//
-// One rule covers every signature that its caller cannot take: it leaves for the parties
-// before it leaves for the caller.
 const (
 	// newsBatches is how many batches' news travels together under load.
 	newsBatches = 4
 	// maxUnsent is the most bytes waiting for a link that one dispatch explains.
 	maxUnsent = 512 << 10
 )
-
-type result struct {
-	request   *Request
-	signature frost.Signature
-}
 
 // Parcel is the verified signatures of one batch.
 type Parcel struct {
@@ -43,15 +35,16 @@ type Parcel struct {
 }
 
 type entry struct {
-	result
-	index int // in the batch
-	taken bool
+	request   *Request
+	signature frost.Signature
+	index     int // in the batch
+	taken     bool
 }
 
-// news is a signature for the parties that did not make it.
+// news is a request's signature, for the parties that did not make it.
 type news struct {
-	result
-	members []ident.Peer // nil for a stray, which never travels with a batch's news
+	request *Request
+	members []ident.Peer // nil unless a batch has just made it
 }
 
 type outbox struct {
@@ -67,6 +60,7 @@ type outbox struct {
 type told struct {
 	sums    wire.Sums
 	members []ident.Peer
+	rows    []*Request
 }
 
 // NewParcel begins the parcel of a batch of the given size.
@@ -76,12 +70,13 @@ func NewParcel(ticket wire.Ticket, members []ident.Peer, size int) *Parcel {
 
 // Put adds the verified signature of the batch's request at the index. Indexes must rise.
 func (p *Parcel) Put(index int, r *Request, signature frost.Signature, hint *wire.Points) {
-	if p.entries = append(p.entries, entry{result: result{r, signature}, index: index}); !r.answered() {
+	if p.entries = append(p.entries, entry{request: r, signature: signature, index: index}); !r.answered() {
 		r.Call.Hint = hint
 	}
 }
 
-// Signed answers a parcel's requests, and returns the parties that had refused any of them.
+// Signed publishes or offers the signatures of a parcel's requests.
+// It returns the parties that had refused any of them.
 func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 	o, now := &t.outbox, t.Host.Now()
 	p.madeAt, o.parcels = now, append(o.parcels, p)
@@ -93,7 +88,7 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 		}
 	}
 	if p.taken > 0 {
-		t.sendSums(func(other *Parcel) bool { return other == p }) // no later than the answers
+		t.sendSums(func(other *Parcel) bool { return other == p })
 	}
 	for i := range p.entries {
 		r := p.entries[i].request
@@ -103,11 +98,12 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 		t.Totals.SignedTotal++
 		r.learn(false)
 		if doubted |= r.doubted; r.callerDecides() {
+			r.Call.Offer = true
 			t.answer(r, p.entries[i].signature, nil)
 			r.state, r.offer, r.place = offered, p, i
 			p.open++
 		} else {
-			t.succeed(r, p.entries[i].signature)
+			t.awaitAcknowledgements(r)
 		}
 	}
 	return doubted
@@ -117,7 +113,9 @@ func (o *outbox) take(p *Parcel, place int, now time.Duration) {
 	if p.taken == 0 {
 		p.takenAt = now
 	}
-	p.entries[place].taken, p.taken, o.taken = true, p.taken+1, o.taken+1
+	e := &p.entries[place]
+	e.request.hold(e.signature)
+	e.taken, p.taken, o.taken = true, p.taken+1, o.taken+1
 }
 
 // expireOffers drops the tries whose callers have said nothing for too long.
@@ -164,32 +162,28 @@ func (t *Table) sendSums(due func(*Parcel) bool) {
 		if p.taken == 0 || !due(p) {
 			continue
 		}
-		if len(o.news)+p.taken > wire.MaxBatch {
-			t.sendNews() // so that no consignment is split
-		}
-		first := len(t.consignments)
+		rows := make([]*Request, 0, p.taken)
 		sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.taken)}
 		for i := range p.entries {
 			if e := &p.entries[i]; e.taken {
-				if o.news = append(o.news, news{e.result, p.members}); e.request.Call.Refusal == nil {
-					t.consign(e.request, first)
-				}
+				o.news, rows = append(o.news, news{e.request, p.members}), append(rows, e.request)
 				sums.Signed.Set(e.index)
 				sums.Sums, e.taken = append(sums.Sums, frost.Share(e.signature[len(frost.Share{}):])), false
 			}
 		}
-		o.sums, o.taken, p.taken = append(o.sums, told{sums, p.members}), o.taken-p.taken, 0
+		o.sums, o.taken, p.taken = append(o.sums, told{sums, p.members, rows}), o.taken-p.taken, 0
 	}
 	for group := range slices.Chunk(o.sums, wire.MaxBatch/8) {
 		for _, l := range t.Links.All() {
-			var m wire.Publish
+			var sums []wire.Sums
+			var rows []*Request
 			for i := range group {
 				if slices.Contains(group[i].members, l.Peer) {
-					m.Sums = append(m.Sums, group[i].sums)
+					sums, rows = append(sums, group[i].sums), append(rows, group[i].rows...)
 				}
 			}
-			if m.Sums != nil {
-				t.Host.Send(l.Peer, &wire.Publish{Sums: m.Sums})
+			if sums != nil {
+				t.consign(l.Peer, &wire.Publish{Sums: sums}, rows)
 			}
 		}
 	}
@@ -215,30 +209,39 @@ func (t *Table) announce(all ...news) {
 				continue
 			}
 			behind := t.Judge.Outage() && !punctual.Has(l.Peer.Party) || t.Host.Path(l.Peer).Unsent > maxUnsent
-			if o.whole = outcomes(o.whole[:0], group, l.Peer, behind); len(o.whole) > 0 {
-				m := &wire.Publish{Outcomes: o.whole}
-				if group[0].members == nil {
-					m.MarkStrays()
-				}
-				t.Host.Send(l.Peer, m)
+			if rows := lacking(group, l.Peer, behind); len(rows) > 0 {
+				o.whole = outcomes(o.whole[:0], rows, l.Peer.Party)
+				t.consign(l.Peer, &wire.Publish{Outcomes: o.whole}, rows)
 			}
 		}
 	}
+	for _, n := range all {
+		n.request.spread = true
+		t.review(n.request)
+	}
 }
 
-func outcomes(dst []wire.Outcome, all []news, to ident.Peer, behind bool) []wire.Outcome {
+// lacking is the requests whose news a party is to be sent.
+func lacking(all []news, to ident.Peer, behind bool) (rows []*Request) {
 	var members *ident.Peer // of the run of news that skip is for
 	skip := false
 	for i := range all {
 		n := &all[i]
 		if n.members == nil {
-			members, skip = nil, false
+			members, skip = nil, n.request.holders.Has(to.Party)
 		} else if members != &n.members[0] {
 			members, skip = &n.members[0], behind || slices.Contains(n.members, to)
 		}
-		if call := n.request.Call; !skip {
-			dst = append(dst, wire.Outcome{Subject: n.request.subject(), MessageHash: call.MessageHash, Signature: n.signature, Tag: call.Tags[to.Party-1]})
+		if !skip {
+			rows = append(slices.Grow(rows, len(all)-i), n.request)
 		}
+	}
+	return rows
+}
+
+func outcomes(dst []wire.Outcome, rows []*Request, to ident.Party) []wire.Outcome {
+	for _, r := range rows {
+		dst = append(dst, wire.Outcome{Subject: r.subject(), MessageHash: r.Call.MessageHash, Signature: r.signature, Tag: r.Call.Tags[to-1]})
 	}
 	return dst
 }

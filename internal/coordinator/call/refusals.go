@@ -20,6 +20,7 @@ var (
 	errAwaited    = refusal(service.Retry, "an earlier call may hold this ID's signature, and has yet to hand it over")
 	errOverloaded = refusal(service.Retry, "the cluster is overloaded")
 	errDeadline   = refusal(service.Retry, "no answer could be had in time")
+	errUnsynced   = refusal(service.Retry, "this ID has a signature, which too few parties have stored as yet")
 	errCatchingUp = refusal(service.Retry, "a party is catching up on keys")
 	errDivided    = refusal(service.Retry, "some parties refuse this request or are catching up, and too few others can be reached")
 	errSplit      = refusal(service.Retry, "some parties know this ID under another key or message, and too few others can be reached")

@@ -16,7 +16,9 @@
 //	seized     what do the seats keep of it?                takeover.go
 //	cancelled  the same, for a name that yields no more     takeover.go
 //	found      what did an ID yield?                        lookup.go
-//	lodged     has a signature that was handed over arrived? handover.go
+//	lodged     who has synced its signature?                lodge.go
+//
+// A request that has its signature rests, or asks that last question, until two parties have synced it (custody.go).
 package call
 
 import (
@@ -55,7 +57,6 @@ type Request struct {
 	early     bool // it came before its coordinator had met the parties
 	foreign   bool // another coordinator opened its stamp
 	contested bool // it has met another ballot
-	announced bool // it is a hand-over, whose signature has been sent to the parties
 	disputes  bool // a party has stored an invalid result for it
 
 	ballot  ballot.Ballot
@@ -63,9 +64,11 @@ type Request struct {
 	allowed ident.PartySet // all, or after a takeover the seats held
 	shunned ident.PartySet // better left out of its next attempt
 	votes
-	lapse *ballot.Lapse // its try, kept for a retry once it has been refused
-	offer *Parcel       // while it is offered
-	place int           // in that
+	deposit
+	keeper service.Keeper // until it has been told all
+	lapse  *ballot.Lapse  // its try, kept for a retry once it has been refused
+	offer  *Parcel        // while it is offered
+	place  int            // in that
 }
 
 // Weight is the work that a request makes, in short requests.
@@ -82,7 +85,7 @@ func (r *Request) Age(now time.Duration) time.Duration { return now - r.arrivedA
 
 // Deadline is the age at which it is refused (rule 15).
 func (r *Request) Deadline() time.Duration {
-	if r.contested {
+	if r.contested || r.signed {
 		return timing.ContestedDeadline
 	}
 	return timing.Deadline
@@ -96,9 +99,9 @@ func (r *Request) Fly(it *wire.Item) {
 	it.Offered = r.callerDecides()
 }
 
-// maySpend is 1 for a request to sign, and else 0.
+// maySpend is 1 for a request that is yet to be signed, and else 0.
 func (r *Request) maySpend() int {
-	if r.Call.Op == service.Sign {
+	if r.Call.Op == service.Sign && !r.signed {
 		return 1
 	}
 	return 0

@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Lanes is what a table needs to know of the lanes.
@@ -51,6 +52,7 @@ type Table struct {
 	again    []*Request // queued, and already let in
 	spare    []*Request // the last again, to be used again
 	resting  []*Request
+	storing  []*Request // resting too, but signed
 	hurried  bool
 	tries    map[uint64]*Request // by call ID, those whose callers gave one
 
@@ -65,7 +67,10 @@ type Table struct {
 
 // New returns an empty table.
 func New(cfg Config) *Table {
-	return &Table{Config: cfg, door: newDoor(), tries: map[uint64]*Request{}, inquiries: newInquiries()}
+	return &Table{
+		Config: cfg, door: newDoor(), tries: map[uint64]*Request{}, inquiries: newInquiries(),
+		custody: custody{consigned: map[wire.Ticket]*consignment{}},
+	}
 }
 
 // Submit starts the calls, each of which is answered once, within a second.
@@ -99,7 +104,7 @@ func (t *Table) admit(r *Request, call *service.Call, now time.Duration) *servic
 	if cl == nil {
 		return errOverloaded
 	}
-	*r = Request{Call: call, client: cl, arrivedAt: now, arrival: t.expired + len(t.arrivals), allowed: t.Cluster.Everyone(), early: !t.meet()}
+	*r = Request{Call: call, keeper: call.Keeper, client: cl, arrivedAt: now, arrival: t.expired + len(t.arrivals), allowed: t.Cluster.Everyone(), early: !t.meet()}
 	if call.Op == service.Sign {
 		t.takeUp(r)
 	}
@@ -135,7 +140,7 @@ func (t *Table) Hurried() bool { return t.hurried && t.Level() == admit.Calm }
 
 // Busy reports whether anything here has a time to keep.
 func (t *Table) Busy() bool {
-	return t.live.Used() > 0 || len(t.outbox.news) > 0 || len(t.consignments) > 0
+	return t.live.Used() > 0 || len(t.outbox.news) > 0 || len(t.fresh)+len(t.overdue) > 0
 }
 
 // InFlight is how many calls are under way.
@@ -149,6 +154,8 @@ func (t *Table) Aside() int { return len(t.resting)/2 + t.inquiries.open }
 func (t *Table) Begin(r *Request) (spend bool) {
 	switch op := r.Call.Op; {
 	case r.answered():
+	case r.signed:
+		t.lodge(r)
 	case op == service.Lookup || op == service.Match:
 		t.lookUp(r)
 	case op == service.Cancel:
@@ -187,8 +194,12 @@ func (t *Table) Hedge(r *Request) {
 
 // Rest is Again after a pause, which lasts until the next sweep at least.
 func (t *Table) Rest(r *Request, pause time.Duration) {
+	list := &t.resting
+	if r.signed {
+		list = &t.storing
+	}
 	if !r.answered() {
-		r.state, r.restUntil, t.resting = resting, t.Host.Now()+pause, append(t.resting, r)
+		r.state, r.restUntil, *list = resting, t.Host.Now()+pause, append(*list, r)
 	}
 }
 
@@ -198,7 +209,13 @@ func (t *Table) BackOff(r *Request) {
 }
 
 // Late refuses a request for which there is no time left.
-func (t *Table) Late(r *Request) { t.refuse(r, t.hindrance(errDeadline)) }
+func (t *Table) Late(r *Request) {
+	if r.signed {
+		t.refuse(r, t.hindrance(errUnsynced))
+	} else {
+		t.refuse(r, t.hindrance(errDeadline))
+	}
+}
 
 // Shed refuses the requests that have waited too long for room, before any nonce is claimed for them.
 func (t *Table) Shed(longest time.Duration) {
@@ -220,17 +237,22 @@ func (t *Table) Sweep() {
 	t.lapses.Trim(now)
 	t.expireOffers(now)
 	t.reconsider(now)
-	t.audit(now)
-	waiting := t.resting[:0]
-	for _, r := range t.resting {
+	t.expireConsignments(now)
+	t.resting, t.storing = t.rouse(t.resting, now), t.rouse(t.storing, now)
+}
+
+// rouse queues the requests that have rested for long enough, and returns the others.
+func (t *Table) rouse(resting []*Request, now time.Duration) []*Request {
+	waiting := resting[:0]
+	for _, r := range resting {
 		if now >= r.restUntil {
 			t.Again(r)
 		} else if !r.answered() {
 			waiting = append(waiting, r)
 		}
 	}
-	clear(t.resting[len(waiting):])
-	t.resting = waiting
+	clear(resting[len(waiting):])
+	return waiting
 }
 
 // expire refuses whatever has run out of time (rule 15). A coordinator that is cut
@@ -253,13 +275,6 @@ func (t *Table) expire(now time.Duration, cutOff bool) {
 	}
 }
 
-func (t *Table) succeed(r *Request, signature frost.Signature) {
-	if !r.answered() {
-		t.answer(r, signature, nil)
-		t.finish(r)
-	}
-}
-
 func (t *Table) refuse(r *Request, why *service.Refusal) {
 	if r.answered() {
 		return
@@ -267,7 +282,7 @@ func (t *Table) refuse(r *Request, why *service.Refusal) {
 	if r.early && deniesResult(why.Code) {
 		why = errStarting
 	}
-	if why.Code == service.Retry {
+	if why.Code == service.Retry && !r.signed { // a try that was published is taken for good (rule 30)
 		t.lapse(r)
 		if !r.askFirst {
 			t.recent.Forget(&r.Call.ID)

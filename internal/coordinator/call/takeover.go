@@ -72,8 +72,7 @@ func (t *Table) revive(q *inquiry, attempt *wire.Attempt, otherwise *service.Ref
 			t.refuse(r, otherwise)
 			return
 		}
-		t.announce(news{result: result{r, signature}})
-		t.recover(r, signature, 0)
+		t.recover(q, signature)
 	})
 }
 

@@ -127,7 +127,7 @@ func (d *Dispatcher) Review() {
 	if s := d.Stamps.Current(); s != nil {
 		if l := d.bestLane(s, d.Cluster.Everyone()); l != nil {
 			latency = max(l.Latency+l.Lag, 1)
-			expected = latency + d.Calls.DoorWait() + d.flights.spacing/2 + d.Host.Wait()
+			expected = latency + d.Judge.Near() + d.Calls.DoorWait() + d.flights.spacing/2 + d.Host.Wait()
 		}
 	}
 	d.ready.Store(latency != 0)

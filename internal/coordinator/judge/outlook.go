@@ -37,9 +37,9 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 	}
 	// A delay that even the near parties have gained is this machine's own, and its callers suffer it
 	// once more. The nearest may be on the same machine.
-	near := j.ranked(func(int) int { return 1 }, func(l *presence.Link) time.Duration { return l.RoundTrip + j.host.Path(l.Peer).Delay })
+	near := j.Near()
 	o.leastNear = min(o.leastNear, near)
-	o.felt = latency + near - o.leastNear
+	o.felt = latency + 2*near - o.leastNear
 
 	others := j.ranked(func(alive int) int { return alive / 2 }, func(l *presence.Link) time.Duration { return l.Beat.Felt })
 	limit, patience := behindFrom, fallsWithin
@@ -55,6 +55,11 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 		o.behind, o.agreedAt = seems, now
 	}
 	return o.behind
+}
+
+// Near is the round trip to the second nearest party, which a signature takes before it is given (rule 30).
+func (j *Judge) Near() time.Duration {
+	return j.ranked(func(int) int { return 1 }, func(l *presence.Link) time.Duration { return l.RoundTrip + j.host.Path(l.Peer).Delay })
 }
 
 // Felt is how long this coordinator's callers likely wait, less their own distance and its queue, or zero if it cannot sign.

@@ -20,9 +20,6 @@ var (
 	ErrSignature = errors.New("the hello is not signed by the identity in the manifest")
 )
 
-// oldestVersion is the oldest wire version that this build speaks.
-const oldestVersion = 3
-
 // Each end signs under its own label, so a hello cannot be sent back to its maker.
 const (
 	dialerLabel   = "oncesig hello v1 dialer"
@@ -40,7 +37,7 @@ type Hello struct {
 }
 
 func newHello(m *manifest.Manifest, self ident.Peer, class Class) Hello {
-	return Hello{Oldest: oldestVersion, Newest: wire.Version, Cluster: m.Cluster().ID, Peer: self, Class: class}
+	return Hello{Oldest: wire.Version, Newest: wire.Version, Cluster: m.Cluster().ID, Peer: self, Class: class}
 }
 
 func (h *Hello) fields(c *codec.Codec) {

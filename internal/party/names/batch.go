@@ -335,9 +335,8 @@ func (b *Batch) Dissolve(due func(ident.PanelID) bool) iter.Seq[*Entry] {
 // Paid reports whether every share that was released has had its sum.
 func (b *Batch) Paid() bool { return b.unpaid == 0 }
 
-// Complete stores the results that a coordinator's sums stand for. It hands rest those whose
-// names are entries, for [Stamp.Publish].
-func (b *Batch) Complete(m *wire.Sums, rest func(*Stamp, *Published)) {
+// Complete stores the results that a coordinator's sums stand for.
+func (b *Batch) Complete(m *wire.Sums, k *Keeping) {
 	sumOf, next := make([]int16, len(b.items)), 0
 	for i := range b.items {
 		sumOf[i] = noSum
@@ -353,17 +352,21 @@ func (b *Batch) Complete(m *wire.Sums, rest func(*Stamp, *Published)) {
 			sumOf[i] = int16(next - 1)
 			continue
 		}
-		rest(b.left[i].Stamp, &Published{Row: b.rows[i], Subject: &b.items[i].Subject, Signature: signature(b.shares[i].R, &m.Sums[next-1])})
+		k.note(next-1, k.Rest(b.left[i].Stamp, &Published{Row: b.rows[i], Subject: &b.items[i].Subject, Signature: signature(b.shares[i].R, &m.Sums[next-1])}))
 	}
 	for j := range b.runs {
-		if r := &b.runs[j]; r.stamp != nil {
-			r.store(&sums{columns: b.columns, positions: r.items, sumOf: sumOf, sums: m.Sums})
+		r := &b.runs[j]
+		if r.stamp == nil || !r.store(&sums{columns: b.columns, positions: r.items, sumOf: sumOf, sums: m.Sums}) {
+			continue
+		}
+		for _, i := range r.items {
+			k.note(int(sumOf[i]), sumOf[i] != noSum)
 		}
 	}
 }
 
-// store hands the table those of a run's names that have sums.
-func (r *run) store(rows *sums) {
+// store hands the table those of a run's names that have sums, and reports whether the store took any.
+func (r *run) store(rows *sums) bool {
 	s, bytes := r.stamp, r.bytes
 	summed := func(position int) *results.Name {
 		if rows.sumOf[r.items[position]] == noSum {
@@ -372,7 +375,7 @@ func (r *run) store(rows *sums) {
 		return &rows.rows[r.items[position]].Name
 	}
 	if !slices.ContainsFunc(r.items, func(i uint16) bool { return rows.sumOf[i] != noSum }) {
-		return
+		return false
 	}
 	for _, i := range r.items {
 		if rows.sumOf[i] != noSum {
@@ -380,14 +383,14 @@ func (r *run) store(rows *sums) {
 		}
 	}
 	if s.stage == closed {
-		return
+		return false
 	}
 	at := r.at
 	if r.placed { // its own positions went with an earlier part
 		at = s.Table.Move(len(r.items), summed)
 	}
 	r.placed, rows.owner = true, s.owners.number(&rows.sender.Incarnation)
-	s.Table.Place(at, rows, bytes)
+	return s.Table.Place(at, rows, bytes)
 }
 
 const noSum = -1

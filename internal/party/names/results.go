@@ -17,23 +17,25 @@ type Published struct {
 	Signature frost.Signature
 }
 
-// Doubt is why a result was not simply stored or ignored.
-type Doubt uint8
+// Fate is what became of a result that was published.
+type Fate uint8
 
-// The doubts.
+// The fates.
 const (
-	NoDoubt Doubt = iota
-	Rival         // the name has a result, which may be another
-	Suspect       // the name has had an invalid result, so this one counts only once verified
+	Ignored Fate = iota
+	Kept         // it is with the store
+	Rival        // the name has a result, which may be another
+	Suspect      // the name has had an invalid result, so this one counts only once verified
 )
 
 // Publish takes a result. A name's first ends all bidding for it, and stands unless it
 // proves invalid (rule 14). One that no policy allows any more counts only where the
 // seat released a share for that very request.
-func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Doubt) {
+func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
 	if s.stage == closed {
-		return nil, NoDoubt
+		return nil, Ignored
 	}
+	kept := false
 	switch e, settled := s.find(p.Name); {
 	case !p.Allowed && (e == nil || e.kept.Members == 0):
 	case e != nil && (e.settled || e.digest != p.Digest):
@@ -42,12 +44,15 @@ func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Doubt) {
 	case e != nil && e.wary:
 		return e, Suspect
 	case e != nil:
-		e.store(p)
+		kept = e.store(p)
 	case !s.Barred[sender]:
 		s.tallyOf(sender).names++
-		s.Table.Put([]results.Record{p.record()})
+		kept = s.Table.Put([]results.Record{p.record()})
 	}
-	return nil, NoDoubt
+	if kept {
+		return nil, Kept
+	}
+	return nil, Ignored
 }
 
 func (p *Published) record() results.Record {
@@ -58,7 +63,8 @@ func (p *Published) record() results.Record {
 }
 
 // store gives an entry its result. A wary one stays in memory, so that no older record can be undone in its turn.
-func (e *Entry) store(p *Published) {
+// It reports whether the store took the record.
+func (e *Entry) store(p *Published) bool {
 	s, record := e.Stamp, p.record()
 	if e.Request != nil {
 		record.Result.HasMessage, record.Result.Message = true, e.Request.Message
@@ -68,8 +74,8 @@ func (e *Entry) store(p *Published) {
 		e.payer.unsettled -= entryBytes + int64(len(record.Result.Message))
 		delete(s.entries, e.name)
 	}
-	s.Table.Put([]results.Record{record})
-	s.Changed(e)
+	defer s.Changed(e)
+	return s.Table.Put([]results.Record{record})
 }
 
 // Verified stores a signature that has been verified against the entry's Request.
@@ -77,20 +83,8 @@ func (e *Entry) Verified(signature frost.Signature) {
 	if r := e.Request; !e.settled && e.Stamp.stage != closed {
 		row := check.Row{Name: e.name, Request: r.Fingerprint, MessageHash: sha256.Sum256(r.Message)}
 		e.store(&Published{Row: row, Subject: &wire.Subject{Key: r.Key, Path: r.Path}, Signature: signature})
-		e.Stamp.noteStray(e.payer.coordinator, e.name)
 	}
 }
-
-// noteStray remembers that a name's result, if it has one, may have come apart from its batch.
-func (s *Stamp) noteStray(payer uint16, name results.Name) {
-	if _, settled := s.find(name); settled && !s.strays[name] {
-		s.strays[name] = true
-		s.tallyOf(payer).unsettled += strayBytes
-	}
-}
-
-// Stray reports whether a name's result may have come apart from its batch. A closed seat no longer knows.
-func (s *Stamp) Stray(name results.Name) bool { return s.stage == closed || s.strays[name] }
 
 // Undoable reports whether a name has a result that has never been verified here.
 func (s *Stamp) Undoable(name results.Name) bool {
@@ -123,30 +117,36 @@ func NewOutcomes(outcomes []wire.Outcome, rows []check.Row) *Outcomes {
 	return &Outcomes{outcomes, rows, groups(len(outcomes), func(i int) *ident.PanelID { return &outcomes[i].Stamp })}
 }
 
-// Store stores, as they came, the allowed results of new names. It hands rest the others, for [Stamp.Publish].
-func (o *Outcomes) Store(sender uint16, stamps func(ident.PanelID) *Stamp, rest func(*Stamp, *Published)) {
+// Keeping is the party's side of one publication.
+type Keeping struct {
+	// Rest takes the results that need [Stamp.Publish], and reports whether the store then has each.
+	Rest func(*Stamp, *Published) bool
+	// Kept gets the rows that the store has, counted from First.
+	Kept  wire.Bits
+	First int
+}
+
+func (k *Keeping) note(row int, kept bool) {
+	if kept {
+		k.Kept.Set(k.First + row)
+	}
+}
+
+// Store stores, as they came, the allowed results of new names.
+func (o *Outcomes) Store(sender uint16, stamps func(ident.PanelID) *Stamp, k *Keeping) {
 	fresh := make([]bool, len(o.outcomes))
 	for _, g := range o.groups {
 		s := stamps(g.id)
 		if s == nil {
 			continue
 		}
-		if !s.Barred[sender] {
-			s.storeNew(sender, &whole{o, g.items, fresh})
-		}
+		placed := !s.Barred[sender] && s.storeNew(sender, &whole{o, g.items, fresh})
 		for _, i := range g.items {
-			if !fresh[i] {
-				rest(s, new(o.published(i)))
+			if fresh[i] {
+				k.note(int(i), placed)
+			} else {
+				k.note(int(i), k.Rest(s, new(o.published(i))))
 			}
-		}
-	}
-}
-
-// NoteStrays follows Store, in the same step, if no batch of the sender's made the results.
-func (o *Outcomes) NoteStrays(sender uint16, stamps func(ident.PanelID) *Stamp) {
-	for i := range o.outcomes {
-		if s := stamps(o.outcomes[i].Stamp); s != nil {
-			s.noteStray(sender, o.rows[i].Name)
 		}
 	}
 }
@@ -163,7 +163,8 @@ type whole struct {
 	fresh     []bool // by outcome
 }
 
-func (s *Stamp) storeNew(sender uint16, w *whole) {
+// storeNew marks the results that are fresh, and reports whether the store took them.
+func (s *Stamp) storeNew(sender uint16, w *whole) bool {
 	count := 0
 	for _, i := range w.positions {
 		if w.fresh[i] = w.rows[i].Allowed; w.fresh[i] {
@@ -171,16 +172,14 @@ func (s *Stamp) storeNew(sender uint16, w *whole) {
 		}
 	}
 	if count == 0 {
-		return
+		return false
 	}
 	at := s.Table.Reserve(len(w.positions), w.name, func(position int) {
 		w.fresh[w.positions[position]] = false
 		count--
 	})
-	if count > 0 {
-		s.tallyOf(sender).names += int64(count)
-		s.Table.Place(at, w, 0)
-	}
+	s.tallyOf(sender).names += int64(count)
+	return count > 0 && s.Table.Place(at, w, 0)
 }
 
 func (w *whole) name(position int) *results.Name {

@@ -24,7 +24,6 @@ import (
 const (
 	entryBytes     = 320
 	cancelledBytes = 32
-	strayBytes     = 32
 )
 
 // Config is what a stamp's seat is built from.
@@ -47,7 +46,6 @@ type Stamp struct {
 	entries   map[results.Name]*Entry
 	runs      map[results.Reservation]*run
 	cancelled map[results.Name]bool
-	strays    map[results.Name]bool
 
 	lane    ident.PanelID // the last that was found to sit wholly in the panel
 	tallies []*tally
@@ -74,7 +72,6 @@ func New(cfg Config) *Stamp {
 	return &Stamp{
 		Config: cfg, id: cfg.Panel.ID(),
 		entries: map[results.Name]*Entry{}, runs: map[results.Reservation]*run{}, cancelled: map[results.Name]bool{},
-		strays: map[results.Name]bool{},
 	}
 }
 
@@ -91,7 +88,6 @@ func (s *Stamp) Wind() { s.stage = max(s.stage, closing) }
 func (s *Stamp) Close() {
 	s.stage = closed
 	s.Table.Close()
-	s.strays = nil
 	s.entries, s.runs, s.cancelled = map[results.Name]*Entry{}, map[results.Reservation]*run{}, map[results.Name]bool{}
 }
 

@@ -56,21 +56,24 @@ func (b *Book) GiveUp(batch *names.Batch) {
 	b.wake()
 }
 
-// Publish takes a coordinator's results.
+// Publish takes a coordinator's results, and acknowledges those that it stores once they are synced (rule 30).
 func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	defer b.wake()
 	sender := from.Coordinator
-	publish := func(s *names.Stamp, p *names.Published) { b.publish(sender, s, p) }
+	k := &names.Keeping{Kept: wire.NewBits(m.Rows()), Rest: func(s *names.Stamp, p *names.Published) bool { return b.publish(sender, s, p) }}
+	acknowledge := func() { b.Store.Synced(func() { b.Host.Send(from, &wire.Synced{Ticket: m.Ticket, Rows: k.Kept}) }) }
 	for i := range m.Sums {
 		id := batchID{from.Incarnation, m.Sums[i].Ticket}
 		if batch := b.unpaid.byID[id]; batch != nil {
-			if batch.Complete(&m.Sums[i], publish); batch.Paid() {
+			if batch.Complete(&m.Sums[i], k); batch.Paid() {
 				delete(b.unpaid.byID, id)
 			}
 		}
+		k.First += len(m.Sums[i].Sums)
 	}
 	n := len(m.Outcomes)
 	if n == 0 {
+		acknowledge()
 		return
 	}
 	var checked *check.Checked
@@ -87,9 +90,8 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 			delete(b.checking, sender)
 		}
 		checked.Confirm()
-		if outcomes.Store(sender, b.seat, publish); m.Strays() {
-			outcomes.NoteStrays(sender, b.seat)
-		}
+		outcomes.Store(sender, b.seat, k)
+		acknowledge()
 		b.wake()
 	}
 	if b.checking[sender] += n; b.Crowded() && b.checking[sender] <= maxChecking {
@@ -100,11 +102,17 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	done()
 }
 
-func (b *Book) publish(sender uint16, s *names.Stamp, p *names.Published) {
-	switch e, doubt := s.Publish(sender, p); doubt {
+// publish reports whether the store has the signature, though perhaps not yet on its disk.
+func (b *Book) publish(sender uint16, s *names.Stamp, p *names.Published) (kept bool) {
+	e, fate := s.Publish(sender, p)
+	switch fate {
 	case names.Rival:
+		if matches(b.Store.Recent(bare(s, p)), p) {
+			return true
+		}
 		b.weighRival(sender, s, p)
 	case names.Suspect:
 		b.verifyFirst(sender, e, p.Signature)
 	}
+	return fate == names.Kept
 }

@@ -63,6 +63,7 @@ func playBatches(c *clerk, dice *rand.Rand, spill bool) (seen []any) {
 		case move < 9 && len(released) > 0:
 			released[dice.IntN(len(released))].sum(dice.IntN(2), 2+dice.IntN(2), 4)
 		case move == 9:
+			c.host.Run() // so that both sides' disks are as far
 			seen = append(seen, c.ask(wire.Purpose(dice.IntN(5)), about(some())))
 		case move == 10:
 			o := c.outcome(valid)
@@ -76,6 +77,7 @@ func playBatches(c *clerk, dice *rand.Rand, spill bool) (seen []any) {
 			askAll(wire.Match)
 		}
 	}
+	c.host.Run()
 	seen = slices.Concat(seen, askAll(wire.Lookup), askAll(wire.Takeover))
 	c.host.Advance(time.Hour / 2)
 	c.Expire()

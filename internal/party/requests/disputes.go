@@ -82,17 +82,24 @@ func (b *Book) hearDispute(in *inquiry, i int) bool {
 	return true
 }
 
+func bare(s *names.Stamp, p *names.Published) results.Query {
+	return results.Query{Stamp: s.ID(), Name: p.Name, Bare: true}
+}
+
+// matches reports whether a record, which may be nil, is of the published signature and its request.
+func matches(stored *results.Record, p *names.Published) bool {
+	return stored != nil && stored.Result.Signature == p.Signature && stored.Request == p.Request
+}
+
 // weighRival lets a result replace an invalid one, at a seat that has the message.
 func (b *Book) weighRival(sender uint16, s *names.Stamp, p *names.Published) {
-	query := results.Query{Stamp: s.ID(), Name: p.Name, Bare: true}
-	same := func(stored *results.Record) bool { return stored != nil && stored.Result.Signature == p.Signature }
-	if same(b.Store.Recent(query)) || b.rivals[sender] >= maxRivals || b.barred[sender] {
+	if b.rivals[sender] >= maxRivals || b.barred[sender] {
 		return
 	}
 	b.rivals[sender]++
 	// Nearly all are copies, which the signature alone shows at a third of the cost.
-	b.read(ident.Peer{Coordinator: sender}, []results.Query{query}, func(found []*results.Record) {
-		if found[0] == nil || same(found[0]) {
+	b.read(ident.Peer{Coordinator: sender}, []results.Query{bare(s, p)}, func(found []*results.Record) {
+		if found[0] == nil || matches(found[0], p) {
 			b.rivals[sender]--
 		} else {
 			b.reviewRival(sender, s, p)

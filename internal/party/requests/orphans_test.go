@@ -55,6 +55,9 @@ func (f *family) run(d time.Duration) {
 			outbox := c.host.Outbox
 			c.host.Outbox = nil
 			for _, sent := range outbox {
+				if sent.Message.Type() == wire.TypeSynced { // which has no part of a signature
+					continue
+				}
 				m, ok := sent.Message.(*wire.Orphans)
 				if !ok || !sent.To.IsParty() {
 					f.Fatalf("%v was sent %+v", sent.To, sent.Message)
@@ -232,23 +235,5 @@ func TestACopyOfARecentResultCostsNoRead(t *testing.T) {
 	c.host.Advance(10 * time.Second)
 	if c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcome(valid)}}); len(c.reads.order) != 0 {
 		t.Error("the disk was asked")
-	}
-}
-
-func TestOnlyAResultThatCameWithItsBatchIsNoStray(t *testing.T) {
-	f := newFamily(t)
-	s := f.sign(f.call(), 1, 2, 3, 4)
-	s.sum(0)
-	f.run(sumsLife + 6*askEvery)
-	f.parties[4].publish(valid)
-	for i, want := range []bool{false, true, true, true, false} {
-		if found := f.parties[i].ask(wire.Recall); found.Result == nil || found.Stray() != want {
-			t.Errorf("party %d says %+v", i+1, found)
-		}
-	}
-	s.c.Seats.Drop(s.c.stamps[s.c.stamp].seat)
-	f.run(time.Second)
-	if found := s.c.ask(wire.Recall); found.Result == nil || !found.Stray() {
-		t.Errorf("a party without its seat says %+v", found)
 	}
 }

@@ -122,9 +122,7 @@ func (b *Book) disclose(in *inquiry, i int, stored *results.Record) wire.Finding
 		f.Verdict = wire.Conflict
 	default:
 		f.Result = &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: result.Signature}
-		if s := b.seat(q.Stamp); s == nil || s.Stray(row.Name) {
-			f.MarkStray()
-		}
 	}
+	f.Synced = f.Result != nil && !stored.Unsynced
 	return f
 }

@@ -70,10 +70,13 @@ type Call struct {
 
 	// Caller is told once, within a second, when Signature or Refusal is set.
 	Caller Caller
-	// Keeper, if set, holds on to the signature until it is told that the parties have it.
+	// Keeper must be set with Try. It holds on to the signature until it is told that the parties have it.
 	Keeper    Keeper
 	Signature [64]byte
-	Refusal   *Refusal
+	// Offer means that no party has Signature yet, so no program may be given it until the
+	// Keeper hears that it is synced. Two parties have synced any other signature (rule 30).
+	Offer   bool
+	Refusal *Refusal
 	// Hint, if set, is the signature's R and key as eighths, for a batch check (rule 18).
 	Hint *wire.Points
 	// Ref is the caller's own, to match the answer with its request.
@@ -89,8 +92,10 @@ type Caller interface {
 
 // Keeper is a caller that would hand a signature over (rule 12).
 type Keeper interface {
-	// Stored follows the call's Answer once t parties have its signature, and never comes if
-	// they do not say so within two seconds. It runs inside a step too.
+	// Synced follows an offer that was taken, once two parties have synced its signature.
+	Synced(call *Call)
+	// Stored follows, once t parties have. Neither comes if they do not say so within
+	// two seconds. Both run inside a step too.
 	Stored(call *Call)
 }
 

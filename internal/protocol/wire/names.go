@@ -139,9 +139,11 @@ func (r *Result) Fields(c *codec.Codec) {
 type Finding struct {
 	Index   uint16 // of the question in its inquiry
 	Verdict Verdict
-	Round   uint32  // of the holder, if Held; see also Stray
+	Round   uint32  // of the holder, if Held
 	Kept    Kept    // if Seized or Cancelled
 	Result  *Result // if Settled and the disk still has it
+	// Synced says that Result would outlast a power cut (rule 30).
+	Synced bool
 	// Unsigned, with Conflict, says that the seat has only been sent the other
 	// message. Other seats may then have signed this one.
 	Unsigned bool
@@ -176,6 +178,7 @@ func (f *Finding) fields(c *codec.Codec) {
 		c.Fixed(f.Kept.R[:])
 		c.Fixed(f.Kept.Share[:])
 	}
+	c.Bool(&f.Synced)
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Awaited)
 	stored := f.Result != nil
@@ -204,8 +207,9 @@ type Sums struct {
 	Sums   []frost.Share // of all the shares, for each item that was signed
 }
 
-// Publish hands signatures to a party for keeping (rule 12).
+// Publish hands signatures to a party for keeping (rule 12). Its rows are each sum in turn, and then each outcome.
 type Publish struct {
+	Ticket   Ticket
 	Sums     []Sums
 	Outcomes []Outcome
 }
@@ -215,6 +219,7 @@ func (*Publish) Type() Type { return TypePublish }
 
 // Fields implements Message.
 func (m *Publish) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
 	codec.List(c, &m.Sums, MaxBatch, func(s *Sums, c *codec.Codec) {
 		codec.Uint(c, &s.Ticket)
 		s.Signed.fields(c)
@@ -225,4 +230,29 @@ func (m *Publish) Fields(c *codec.Codec) {
 		c.Fixed(o.Signature[:])
 		c.Fixed(o.Tag[:])
 	})
+}
+
+// Rows counts the signatures.
+func (m *Publish) Rows() int {
+	n := len(m.Outcomes)
+	for i := range m.Sums {
+		n += len(m.Sums[i].Sums)
+	}
+	return n
+}
+
+// Synced answers Publish with the rows that the party has on its disk (rule 30). A party
+// whose write fails sends none.
+type Synced struct {
+	Ticket Ticket
+	Rows   Bits
+}
+
+// Type implements Message.
+func (*Synced) Type() Type { return TypeSynced }
+
+// Fields implements Message.
+func (m *Synced) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	c.Bytes((*[]byte)(&m.Rows), MaxMessage/len(frost.Share{})/8)
 }

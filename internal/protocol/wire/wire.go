@@ -9,7 +9,7 @@ import (
 )
 
 // Version is agreed when two processes connect.
-const Version = 4
+const Version = 5
 
 // MaxMessage is the largest encoded message, in bytes.
 const MaxMessage = 8 << 20
@@ -52,6 +52,7 @@ const (
 	TypeManifestCopy
 	TypeChallenge
 	TypeAcknowledgement
+	TypeSynced
 )
 
 type kind struct {
@@ -96,6 +97,7 @@ func init() {
 	register[Inquiry](false)
 	register[Findings](false)
 	register[Publish](true)
+	register[Synced](false)
 	register[StatusQuery](false)
 	register[StatusReply](false)
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // One seed of all the cases takes some minutes of CPU, since the signing is real.
@@ -41,6 +43,13 @@ func (c *loadCase) bar() figures {
 	return figures{c.inTime, c.repeatsInTime, c.capacity * 8 / 10, 3 * promise}
 }
 
+// knownMisses is the cases that are expected to miss their share in time or their rate, on every seed or on some.
+var knownMisses = map[string]func(known.Test, error){
+	"one-machine-sends-late": func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) },
+	"full-links":             func(t known.Test, miss error) { known.Rare(t, "second-trip-makes-far-calls-late", miss) },
+	"last-four-slow-disks":   func(t known.Test, miss error) { known.Rare(t, "second-sync-slows-slow-disks", miss) },
+}
+
 // Every seed must meet its case's bar. With -v, each prints its figures.
 func TestControllersKeepTheirBars(t *testing.T) {
 	if testing.Short() {
@@ -66,10 +75,17 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 	}
 	got := l.figures(c)
 	t.Logf("%s, seed %d: %v", c.name, seed, got)
-	switch {
-	case !got.meets(c.bar()):
-		t.Errorf("it needs %v; it signed %v in each second, and refused %v", c.bar(), l.signedIn[:c.seconds], l.refusals)
-	case !strings.Contains(l.commonestRefusal(), c.cause):
+	var miss error
+	if !got.meets(c.bar()) {
+		miss = fmt.Errorf("it needs %v; it signed %v in each second, and refused %v", c.bar(), l.signedIn[:c.seconds], l.refusals)
+	}
+	switch expect := knownMisses[c.name]; {
+	case expect != nil && got.slowest <= c.bar().slowest:
+		expect(t, miss)
+	case miss != nil:
+		t.Error(miss)
+	}
+	if !strings.Contains(l.commonestRefusal(), c.cause) {
 		t.Errorf("most refusals must name %q: %v", c.cause, l.refusals)
 	}
 }

@@ -23,6 +23,7 @@ type clients struct {
 	stamps   []ident.Stamp    // oldest first
 	requests []request        // all that were approved, oldest first
 	settled  map[request]bool // those that have had a final answer
+	given    []*call          // whose signatures a program may have used, oldest first
 	names    int
 	waiting  []*call
 	signed   int
@@ -71,12 +72,21 @@ func (c *call) Answer(*service.Call) {
 	if c.answered = true; c.Refusal == nil {
 		w.signed++
 	}
+	if c.Refusal == nil && !c.Offer {
+		c.Synced(nil)
+	}
 	w.settled[c.request] = w.settled[c.request] || c.final()
 	w.answered(c)
 	if c.then != nil {
 		w.after(0, func() { c.then(c) })
 	}
 }
+
+// Synced implements service.Keeper.
+func (c *call) Synced(*service.Call) { c.via.w.given = append(c.via.w.given, c) }
+
+// Stored implements service.Keeper.
+func (*call) Stored(*service.Call) {}
 
 // newRequest makes an ID with a coordinator's stamp. It reports false if that has none.
 func (w *world) newRequest(via *process, key ident.Key) (request, bool) {

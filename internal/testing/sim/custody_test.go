@@ -44,7 +44,9 @@ func TestAReturnedSignatureIsSafeWhileItsCallerLives(t *testing.T) {
 				w.kill((*replies)[0].from)
 				w.run(45 * time.Second)
 				for _, e := range errands {
-					w.require(e.signed() && w.mustSign(c2, e.request) == e.offer.Signature, "another signature was stored")
+					// It is returned in time, unless no party can be told of it.
+					w.require(e.signed() == (name != "its hand-overs are lost too"), "it was returned: %v", e.signed())
+					w.require(w.mustSign(c2, e.request) == e.offer.Signature, "another signature was stored")
 				}
 			})
 		})
@@ -54,6 +56,7 @@ func TestAReturnedSignatureIsSafeWhileItsCallerLives(t *testing.T) {
 // keeper notes which calls a coordinator has called stored.
 type keeper map[*service.Call]bool
 
+func (keeper) Synced(*service.Call)     {}
 func (k keeper) Stored(c *service.Call) { k[c] = true }
 
 // One batch has IDs of two stamps, and three parties sit in only the later. A member misses the publication.
@@ -145,7 +148,7 @@ func TestStoredSignaturesAreConfirmedInBulk(t *testing.T) {
 	})
 }
 
-// The publication of a batch is lost, and the one signature that its coordinator asks about reaches
+// The publication of a batch is lost, and one of its signatures reaches
 // the parties another way. Only the caller then has the others.
 func TestASignatureThatCameAnotherWayDoesNotSpeakForItsBatch(t *testing.T) {
 	for name, bring := range map[string]func(w *world, c2 *process, sample *call){
@@ -166,14 +169,10 @@ func TestASignatureThatCameAnotherWayDoesNotSpeakForItsBatch(t *testing.T) {
 				for _, c := range calls {
 					w.takeSilently(c)
 				}
-				inquiries := tap[*wire.Inquiry](w) // after those that vet a new client
 				c1.step(func(p *process) {
 					p.coordinator.Conclude(calls[0].Client, []ident.Try{calls[0].Try, calls[1].Try}, nil)
 				})
 				w.run(100 * ms)
-				w.require(len(*inquiries) > 0 && !slices.ContainsFunc(*inquiries, func(in sighting[*wire.Inquiry]) bool {
-					return len(in.m.Questions) != 1 || in.m.Questions[0].Name != calls[0].ID.Name
-				}), "the first was not asked about, or not alone")
 				bring(w, c2, calls[0])
 				w.run(2 * time.Second)
 				w.mustSign(c2, lookupOf(calls[0].request))

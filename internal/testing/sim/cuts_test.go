@@ -196,7 +196,7 @@ func TestAMessageThatWasSignedNeverConflicts(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		w.mustCarry(1, c2)
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
 		w.mustSign(c1, r)
 		signers := (*replies)[:4]

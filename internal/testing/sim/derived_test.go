@@ -41,7 +41,7 @@ func TestFourPartiesServeANewChildAndATakeoverFindsItsSignature(t *testing.T) {
 			w.kill(w.first(p))
 		}
 		w.settle()
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		r := w.freshChild(c1, "alice")
 		first := w.mustSign(c1, r)
 		w.kill(c1)

@@ -26,7 +26,7 @@ func (w *world) poison(from *process, r request) {
 func TestAnInvalidResultErasesNoShare(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		r := w.fresh(c1)
 		w.mustSign(c1, r)
 		w.poison(c1, r)
@@ -59,6 +59,7 @@ func TestAnInvalidResultThatComesFirstIsReplaced(t *testing.T) {
 		c1, c2 := w.open()
 		r := w.fresh(c1)
 		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.from() == c1 })
+		w.feignStorage(func(from *process) bool { return from == c1 })
 		w.mustSign(c1, r)
 		w.poison(c2, r)
 		release()

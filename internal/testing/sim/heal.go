@@ -115,6 +115,31 @@ func (w *world) demandFinalAnswers() {
 	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 {
 		return
 	}
+	w.finalAnswers(slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] }))
+}
+
+// demandSignatures requires every signature that a program was given to be given again, even
+// if one party's disk was put back (rule 30).
+func (w *world) demandSignatures() {
+	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 || threat.Tampered.Len() > 1 {
+		return
+	}
+	var requests []request
+	for _, c := range w.given {
+		if r := (request{id: c.ID, key: c.Key, path: c.Path, message: string(c.Message)}); !slices.Contains(requests, r) {
+			requests = append(requests, r)
+		}
+	}
+	last := w.finalAnswers(requests)
+	for _, r := range requests {
+		if w.mark(SignatureKept); !last[r].signed() {
+			w.fail(ErrLost, "%q: %v", r.id.Name, last[r].Refusal)
+		}
+	}
+}
+
+// finalAnswers sends each request until it is told something other than to retry.
+func (w *world) finalAnswers(requests []request) map[request]*call {
 	last := map[request]*call{}
 	var try func(request)
 	try = func(r request) {
@@ -128,7 +153,7 @@ func (w *world) demandFinalAnswers() {
 			c.then(c)
 		}
 	}
-	open := slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] })
+	open := slices.Clone(requests)
 	for _, r := range open {
 		try(r)
 	}
@@ -139,6 +164,7 @@ func (w *world) demandFinalAnswers() {
 		w.runUntil(time.Second, func() bool { return last[open[0]].answered })
 		w.fail(ErrStuck, "%q has no final answer: %v", open[0].id.Name, last[open[0]].Refusal)
 	}
+	return last
 }
 
 // demandReserves requires every party's reserve to have all its witnesses.

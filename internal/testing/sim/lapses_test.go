@@ -48,7 +48,7 @@ func TestALapsedBallotIsNotResumedAfterATakeover(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		r, member := w.lapsed(c1)
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		w.mustSign(c2, r)
 		w.kill(member)
 		w.run(50 * ms)
@@ -67,7 +67,7 @@ func TestALapsedBallotIsNotResumedAfterItsLateSignature(t *testing.T) {
 			_, ok := m.(*wire.Shares)
 			return ok
 		})
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		w.mustRefuse(c1, r, service.Retry)
 		release()
 		w.run(100 * ms)

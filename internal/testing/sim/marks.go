@@ -34,6 +34,7 @@ const (
 	CallMoved        Mark = "call went on to its next try"
 	TrySuperseded    Mark = "try met a later one"
 	HandedOver       Mark = "signature handed over"
+	SignatureKept    Mark = "signature given again at the end"
 	NeverSigned      Mark = "cancelled before it was signed"
 	CancelledLate    Mark = "cancel found the signature"
 	Drawn            Mark = "draw granted"
@@ -61,7 +62,7 @@ const (
 // Marks lists every mark.
 var Marks = []Mark{
 	Hedged, TakeoverAfresh, TakeoverRevived, TakeoverResult, TakeoverOutbid, TakeoverInDoubt, StampClosed, ResultFromDisk,
-	Conflicted, Denied, LookedUp, CallMoved, TrySuperseded, HandedOver, NeverSigned, CancelledLate,
+	Conflicted, Denied, LookedUp, CallMoved, TrySuperseded, HandedOver, SignatureKept, NeverSigned, CancelledLate,
 	Drawn, DrawRefused, Moved, MoveRefused, ReserveBurned, ReserveTrimmed,
 	OverlapRefused, ReceiptsFailed, JournalFailed, ReceiptMisrouted, RollbackAlarm, ForkAlarm, BadShareAlarm,
 	KeyMade, KeyFetched, MemoryCloned, ClonesSigned, Split, AllRestored, AllForked,

@@ -33,7 +33,7 @@ func TestTheSameIDThroughAnotherCoordinator(t *testing.T) {
 func TestACoordinatorDiesBeforeItPublishes(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		r := w.fresh(c1)
 		w.mustSign(c1, r)
 		w.kill(c1)
@@ -46,7 +46,7 @@ func TestACoordinatorDiesBeforeItPublishes(t *testing.T) {
 func TestAMemberAndTheCoordinatorBothDie(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
 		w.mustSign(c1, r)
 		w.kill(c1)
@@ -65,7 +65,7 @@ func TestADelayedSpendMeetsATakenSeat(t *testing.T) {
 			scenario(t, func(w *world) {
 				c1, c2 := w.open()
 				r := w.fresh(c1)
-				w.eaten = 1 << wire.TypePublish
+				w.loseResults()
 				slow, outsider, release := w.stallOneMember(c1, r)
 				if byTakeover {
 					w.kill(outsider)
@@ -120,7 +120,7 @@ func TestATakeoverNeverReusesABallot(t *testing.T) {
 			}
 		})
 		w.mustRefuse(c1, r, service.Retry)
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		w.await(append(w.submit(c1, r), w.submit(c2, r)...)...)
 		w.mustSign(c1, r)
 		w.require(takeovers >= 2, "there were %d takeovers", takeovers)
@@ -132,7 +132,7 @@ func TestATakeoverNeverReusesABallot(t *testing.T) {
 func TestAHedgeAbandonsTheAttemptThatItRaces(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		release, r := w.hold(func(pc parcel) bool { return pc.kind == wire.TypeShares }), w.fresh(c1)
 		first := w.submit(c1, r)[0]
 		w.run(20 * ms)
@@ -151,7 +151,7 @@ func TestAHedgeAbandonsTheAttemptThatItRaces(t *testing.T) {
 func TestAnAbandonedAttemptCompletesLate(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		spends, r := tap[*wire.Spend](w), w.fresh(c1)
 		release := w.hold(func(pc parcel) bool {
 			m, _ := wire.Decode(pc.encoded)

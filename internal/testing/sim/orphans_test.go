@@ -11,6 +11,7 @@ import (
 // unpublished has a coordinator return a signature of which no party is told.
 func (w *world) unpublished(via *process) (request, [64]byte) {
 	w.hold(func(pc parcel) bool { return pc.from() == via && wire.Type(pc.encoded[0]) == wire.TypePublish })
+	w.feignStorage(func(from *process) bool { return from == via })
 	r := w.fresh(via)
 	return r, w.mustSign(via, r)
 }

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"keelway.example/oncesig/internal/protocol/wire"
-)
+import "testing"
 
 // Each scenario here once kept healthy parties from signing.
 
@@ -35,7 +31,7 @@ func TestEveryMessageArrivesTwice(t *testing.T) {
 
 // orphan has a request signed by a coordinator that dies before it publishes.
 func (w *world) orphan(via *process) request {
-	w.eaten = 1 << wire.TypePublish
+	w.loseResults()
 	r := w.fresh(via)
 	w.mustSign(via, r)
 	w.kill(via)

@@ -108,7 +108,7 @@ func TestALookupDoesNotCallAnOpenStampClosed(t *testing.T) {
 func TestALookupSaysHowToGetAResultThatItCannotGive(t *testing.T) {
 	causes := map[string]func(w *world, via *process, r request){
 		"it was never published": func(w *world, via *process, r request) {
-			w.eaten = 1 << wire.TypePublish
+			w.loseResults()
 			w.mustSign(via, r)
 			w.kill(via)
 			w.eaten = 0
@@ -200,7 +200,7 @@ func TestOnePartyCannotRefuseATakeoverForGood(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		w.mustCarry(1, c2)
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		for _, verdict := range finalVerdicts {
 			w.filter = nil
 			replies, r := tap[*wire.Shares](w), w.fresh(c1)

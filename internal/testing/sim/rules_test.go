@@ -60,7 +60,7 @@ func meddle[M wire.Message](d *drill, change func(pc parcel, m M) bool) {
 // of, and returns its signers.
 func (d *drill) signUnpublished(t *testing.T) (signers ident.PartySet) {
 	t.Helper()
-	meddle(d, func(parcel, *wire.Publish) bool { return false })
+	d.loseResults()
 	meddle(d, func(pc parcel, _ *wire.Shares) bool {
 		signers = signers.With(pc.from().peer.Party)
 		return true

@@ -155,6 +155,23 @@ func (w *world) hold(match func(parcel) bool) (release func()) {
 	}
 }
 
+// feignStorage acknowledges the publications that match in their parties' names, whatever becomes
+// of them. Signatures are then given as if the parties that had synced them had lost their disks.
+func (w *world) feignStorage(match func(from *process) bool) {
+	w.spies = append(w.spies, func(from *process, to ident.Peer, message wire.Message) {
+		if m, ok := message.(*wire.Publish); ok && match(from) {
+			word := wire.Append(nil, &wire.Synced{Ticket: m.Ticket, Rows: bytes.Repeat([]byte{0xff}, len(wire.NewBits(m.Rows())))})
+			w.after(0, func() { from.step(func(p *process) { p.receive(to, word) }) })
+		}
+	})
+}
+
+// loseResults has signatures given that no seat hears of, until w.eaten is changed.
+func (w *world) loseResults() {
+	w.eaten = 1 << wire.TypePublish
+	w.feignStorage(func(*process) bool { return w.eaten&(1<<wire.TypePublish) != 0 })
+}
+
 // tap collects every message of one type that is sent from now on.
 func tap[M wire.Message](w *world) *[]sighting[M] {
 	seen := new([]sighting[M])

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/caller"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -155,6 +156,7 @@ func TestTheSDKPassesOverTheAnswerToAnEarlierTry(t *testing.T) {
 		w.settle()
 		w.require(w.mustSign(c1, lookupOf(r)) == e.offer.Signature, "another signature was stored")
 		w.require(e.signed() && e.offer.Try.Number == 2 && takeovers() == 0, "it took try %d, after %d takeovers", e.offer.Try.Number, takeovers())
+		w.require(e.Kind == caller.Sign, "it had to hand the signature over")
 	})
 }
 
@@ -179,9 +181,11 @@ func TestTheSDKHandsOverWhatItTook(t *testing.T) {
 				replies := tap[*wire.Shares](w)
 				s.silent, s.delay = true, func(*process, bool) time.Duration { return 10 * ms }
 				e := s.sign(r, time.Second)
-				w.awaitErrands(e)
+				w.runUntil(time.Second, func() bool { return e.offer != nil })
 				w.cutPower(c1)
 				w.kill((*replies)[0].from)
+				w.awaitErrands(e)
+				w.require(e.signed() && e.Kind == caller.HandOver, "it got %v, and is of kind %d", e.err, e.Kind)
 				if closing {
 					s.Close(w.now)
 					s.arm()

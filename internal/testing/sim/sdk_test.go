@@ -29,6 +29,9 @@ type sdk struct {
 	// forge is the chance that an answer's signature is spoiled on its way.
 	forge float64
 
+	// returned, if set, is called as a signature goes to its caller.
+	returned func()
+
 	errands []*errand
 }
 
@@ -45,11 +48,19 @@ func (e *errand) signed() bool { return e.Over() && e.err == nil }
 
 // stream keeps its order each way.
 type stream struct {
-	via     *process
-	in, out time.Duration // when each way is free
-	owed    int
-	closed  bool
-	stored  []uint64 // refs, for the next batch
+	via            *process
+	in, out        time.Duration // when each way is free
+	owed           int
+	closed         bool
+	synced, stored []uint64 // refs, for the next batch
+	wake           func()   // sends one
+}
+
+// Synced implements service.Keeper.
+func (st *stream) Synced(c *service.Call) {
+	if st.synced = append(st.synced, c.Ref); len(st.synced) == 1 {
+		st.via.w.after(0, st.wake)
+	}
 }
 
 // Stored implements service.Keeper.
@@ -120,12 +131,12 @@ func (s *sdk) fromDoor(conn *caller.Conn, f func(caller.News)) {
 		news.Stamp = stamp.String()
 	}
 	st.in = max(st.in, s.w.now+s.delay(st.via, false))
-	stored := st.stored
-	st.stored = nil
+	synced, stored := st.synced, st.stored
+	st.synced, st.stored = nil, nil
 	s.w.after(st.in-s.w.now, func() {
 		if !st.closed {
 			f(news)
-			s.Stored(conn, stored)
+			s.Stored(conn, synced, stored)
 			s.arm()
 		}
 	})
@@ -152,7 +163,7 @@ func (s *sdk) mind(conn *caller.Conn, wasReady bool) {
 }
 
 func (s *sdk) Dial(conn *caller.Conn) {
-	st, began := &stream{}, s.w.now
+	st, began := &stream{wake: func() { s.beat(conn) }}, s.w.now
 	conn.Owner = st
 	for _, p := range s.w.coordinators() {
 		if p.peer.Coordinator == s.order[conn.Link] && !p.paused {
@@ -168,7 +179,7 @@ func (s *sdk) Dial(conn *caller.Conn) {
 	}
 	s.mind(conn, st.via.coordinator.Ready())
 	s.fromDoor(conn, func(news caller.News) {
-		s.Opened(s.w.now, conn, caller.Greeting{News: news, Took: 4 * (s.w.now - began), Concludes: true, Confirms: true})
+		s.Opened(s.w.now, conn, caller.Greeting{News: news, Took: 4 * (s.w.now - began), Concludes: true})
 	})
 }
 
@@ -218,7 +229,11 @@ func (s *sdk) answer(t *caller.Try, c *call) {
 		s.Answered(t.Conn, t.Ref, caller.Retry, c.Refusal)
 		return
 	}
-	signed := s.Answered(t.Conn, t.Ref, caller.Signed, nil)
+	verdict := caller.Signed
+	if c.Offer {
+		verdict = caller.Offered
+	}
+	signed := s.Answered(t.Conn, t.Ref, verdict, nil)
 	if signed == nil {
 		return
 	}
@@ -256,6 +271,9 @@ func (s *sdk) Finish(c *caller.Call, err error) {
 	s.w.say("the SDK returns %.8x for %q", e.offer.Signature[:4], e.request.id.Name)
 	s.w.require(ed25519.Verify(e.request.key[:], []byte(e.request.message), e.offer.Signature[:]), "the SDK returned an invalid signature")
 	s.w.takeSilently(e.offer)
+	if e.offer.Synced(nil); s.returned != nil {
+		s.returned()
+	}
 }
 
 func (*sdk) Ended(*caller.Try, bool, error) {}

@@ -26,6 +26,7 @@ import (
 var (
 	ErrStuck    = errors.New("no progress")
 	ErrKeyLost  = errors.New("a confirmed key was lost")
+	ErrLost     = errors.New("a signature that was given was lost")
 	ErrRunaway  = errors.New("the processes never come to rest")
 	ErrPanic    = errors.New("a process panicked")
 	ErrGarbled  = errors.New("a process sent a message that does not decode")
@@ -227,6 +228,7 @@ func (w *world) recover() {
 	if up == w.cluster.Everyone() && w.attackers.liars == 0 {
 		w.demandReserves()
 		w.demandFinalAnswers()
+		w.demandSignatures()
 	}
 	if !w.runUntil(recovery, w.quiet) {
 		w.fail(ErrStuck, "%d calls have no answer", len(w.waiting))

@@ -8,7 +8,7 @@ import (
 // sendTry gives a coordinator one try of a call, whose answer is then the caller's to take or abandon.
 func (w *world) sendTry(via *process, r request, try ident.Try) *call {
 	c := w.newCall(via, r)
-	c.Try = try
+	c.Try, c.Keeper = try, c
 	return w.deliverCalls(via, c)[0]
 }
 

@@ -148,7 +148,7 @@ func TestALaterTryDoesNotInheritATakeover(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		r := w.fresh(c1)
-		w.eaten = 1 << wire.TypePublish
+		w.loseResults()
 		w.mustOffer(c1, r, 1)
 		w.mustSign(c2, r)
 		w.take(w.mustOffer(c1, r, 2))

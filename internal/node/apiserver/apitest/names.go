@@ -123,7 +123,7 @@ func (c *Cluster) sign(n *name, call *service.Call) service.Code {
 	if n.holder, n.latest = call.Try, new(call.Signature); call.Try.Call == 0 {
 		n.result = n.latest
 	} else {
-		c.tries[call.Try] = &try{call: call, signature: n.latest}
+		c.tries[call.Try], call.Offer = &try{call: call, signature: n.latest}, true
 	}
 	return ""
 }
@@ -136,6 +136,9 @@ func (c *Cluster) recall(n *name, call *service.Call) service.Code {
 }
 
 func confirm(call *service.Call) {
+	if call.Offer {
+		call.Keeper.Synced(call)
+	}
 	if call.Keeper != nil {
 		call.Keeper.Stored(call)
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/connections"
@@ -49,6 +48,7 @@ var features = []string{pb.FeatureTries, pb.FeatureStored, pb.FeatureCancel, pb.
 type stream struct {
 	mu       sync.Mutex
 	answered []*service.Call
+	synced   []uint64    // refs, which callers wait for
 	stored   []uint64    // refs, for the next batch
 	queued   atomic.Bool // a step is
 	beat     atomic.Bool // a heartbeat is due
@@ -124,6 +124,14 @@ func (s *stream) Answer(call *service.Call) {
 	s.wake()
 }
 
+// Synced implements service.Keeper.
+func (s *stream) Synced(call *service.Call) {
+	s.mu.Lock()
+	s.synced = append(s.synced, call.Ref)
+	s.mu.Unlock()
+	s.wake()
+}
+
 // Stored implements service.Keeper.
 func (s *stream) Stored(call *service.Call) {
 	s.mu.Lock()
@@ -131,12 +139,14 @@ func (s *stream) Stored(call *service.Call) {
 	s.mu.Unlock()
 }
 
-// takeStored returns as many refs as suit one batch.
-func (s *stream) takeStored() []uint64 {
+// takeRefs returns as many of a list as suit one batch.
+func (s *stream) takeRefs(list *[]uint64) []uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	refs := s.stored[:min(len(s.stored), maxOwedCalls)]
-	s.stored = rest(s.stored, len(refs))
+	refs := (*list)[:min(len(*list), maxOwedCalls)]
+	if *list = rest(*list, len(refs)); len(s.synced) > 0 {
+		s.wake()
+	}
 	return refs
 }
 
@@ -359,7 +369,7 @@ func (s *stream) write() (sent bool, _ error) {
 	} else {
 		s.ready = append(s.ready, s.answered...)
 	}
-	s.answered = nil
+	s.answered, s.due = nil, s.due || len(s.synced) > 0
 	s.mu.Unlock()
 	now := s.api.streams.news()
 	if s.due = s.beat.Swap(false) && s.owedCalls > 0 || s.due; len(s.ready)+len(s.rejected) == 0 && !s.due && now == s.told {
@@ -378,7 +388,8 @@ func (s *stream) write() (sent bool, _ error) {
 		batch = &out.batch
 		batch.Answers, batch.PeriodMicros, batch.DueMicros = s.settle(out), s.pace.period, s.pace.due
 		_, period := s.api.signer.Pace()
-		batch.Stored, batch.GapMicros = s.takeStored(), uint32(s.api.streams.crowd.Gap(period, s.api.signer.Outlook().Expected).Microseconds())
+		batch.Synced, batch.Stored = s.takeRefs(&s.synced), s.takeRefs(&s.stored)
+		batch.GapMicros = uint32(s.api.streams.crowd.Gap(period, s.api.signer.Outlook().Expected).Microseconds())
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
 	batch.Stamp, batch.Ready, batch.Behind, batch.Shaken = now.stamp, now.ready, now.behind, now.shaken
@@ -427,7 +438,7 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 			s.api.refusals.note(s.pass.Caller, call, "", slab[i].Refusal)
 		} else {
 			s.pass.Served()
-			offered = offered || call.Try != ident.Try{}
+			offered = offered || call.Offer
 		}
 		if s.hints && call.Hint != nil && call.Refusal == nil {
 			hints = append(append(hints, call.Hint.R[:]...), call.Hint.Key[:]...)
@@ -464,7 +475,7 @@ func (out *outgoing) fill(answer *pb.Answer, call *service.Call) {
 		answer.Refusal = out.refusal
 		return
 	}
-	answer.Signature = call.Signature[:]
+	answer.Signature, answer.Synced = call.Signature[:], !call.Offer
 	if call.Op == service.Lookup {
 		answer.Key, answer.Path, answer.Message = call.Key.String(), call.Path, call.Message
 	}

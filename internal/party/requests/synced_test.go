@@ -1,0 +1,84 @@
+package requests
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// acknowledged empties the outbox, and lists the rows that it calls synced.
+func (c *clerk) acknowledged() (rows []int) {
+	for _, sent := range c.host.Outbox {
+		if m, ok := sent.Message.(*wire.Synced); ok {
+			for i := range 8 * len(m.Rows) {
+				if m.Rows.Has(i) {
+					rows = append(rows, i)
+				}
+			}
+		}
+	}
+	c.host.Outbox = nil
+	return rows
+}
+
+func (c *clerk) named(name string) wire.Item {
+	it := c.bid(0, 1)
+	it.Name = name
+	return it
+}
+
+func (c *clerk) outcomeOf(name string, change func(*wire.Outcome)) wire.Outcome {
+	o := c.outcome(valid)
+	if o.Name = name; change != nil {
+		change(&o)
+	}
+	return o
+}
+
+func TestAPartyAcknowledgesOnlyTheRowsThatItHasSynced(t *testing.T) {
+	c := newClerk(t)
+	c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcomeOf("stored", nil)}})
+	c.host.Run()
+	c.acknowledged()
+	c.admits(c.named("bound"))
+	s := c.admit(c.named("not signed"), c.named("signed"))
+	s.release()
+	c.Publish(first, &wire.Publish{
+		Sums: []wire.Sums{
+			{Ticket: s.ticket + 1, Signed: wire.Bits{1}, Sums: []frost.Share{{}}},
+			{Ticket: s.ticket, Signed: wire.Bits{2}, Sums: []frost.Share{frost.Share(valid[32:])}},
+		},
+		Outcomes: []wire.Outcome{
+			c.outcomeOf("denied", func(o *wire.Outcome) { o.Tag = badTag }),
+			c.outcomeOf("new", nil),
+			c.outcomeOf("bound", func(o *wire.Outcome) { o.MessageHash[0]++ }),
+			c.outcomeOf("no seat", func(o *wire.Outcome) { o.Stamp[0]++ }),
+			c.outcomeOf("stored", nil),
+			c.outcomeOf("stored", func(o *wire.Outcome) { o.Signature[40]++ }),
+		},
+	})
+	if early := c.acknowledged(); early != nil {
+		t.Errorf("rows %v were acknowledged before the disk had them", early)
+	}
+	if c.host.Run(); !slices.Equal(c.acknowledged(), []int{1, 3, 6}) {
+		t.Error("it did not acknowledge just the sum that it could complete, the new result and the copy")
+	}
+}
+
+func TestAPartyThatCannotWriteAcknowledgesNothing(t *testing.T) {
+	c := newClerk(t)
+	c.disk.FailSyncs(errors.New("input/output error"))
+	for range 3 {
+		if c.publish(valid); c.acknowledged() != nil || c.ask(wire.Recall).Synced {
+			t.Fatal("a signature was called synced")
+		}
+	}
+	c.disk.FailSyncs(nil)
+	if c.host.Advance(2 * time.Second); !c.ask(wire.Recall).Synced {
+		t.Error("it is not called synced once the disk works")
+	}
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
+)
+
+// Each scenario here is about rule 30: no signature is given until two parties have synced it.
+
+// crashAll cuts the power of every party, so that nothing unsynced is left, and starts those that are given.
+func (w *world) crashAll(back ident.PartySet) {
+	for _, p := range w.parties() {
+		p.disk.LoseUnsynced(nil)
+		w.kill(p)
+	}
+	w.heal(back)
+	w.settle()
+}
+
+// holders is the parties that would still have a signature after a power cut.
+func (w *world) holders(via *process, r request) (holders ident.PartySet) {
+	w.crashAll(w.cluster.Everyone())
+	replies := tap[*wire.Findings](w)
+	w.ask(via, r)
+	w.settle()
+	for _, reply := range *replies {
+		if slices.ContainsFunc(reply.m.Findings, func(f wire.Finding) bool { return f.Result != nil }) {
+			holders = holders.With(reply.from.peer.Party)
+		}
+	}
+	return holders
+}
+
+// One disk is quick and the others are not, and the power fails in the very step that gives the signature.
+func TestTwoPartiesHaveSyncedWhatIsGiven(t *testing.T) {
+	again := func(op service.Op, rebuilt bool) func(*world, request, *process, *process, func()) {
+		return func(w *world, r request, c1, c2 *process, given func()) {
+			if offer := w.mustOffer(c1, r, 1); !rebuilt {
+				w.take(offer)
+			}
+			r.op = op
+			w.submit(c2, r)[0].then = func(c *call) {
+				w.require(c.signed(), "it was refused: %v", c.Refusal)
+				given()
+			}
+		}
+	}
+	for name, get := range map[string]func(w *world, r request, c1, c2 *process, given func()){
+		"a new request": func(w *world, r request, c1, _ *process, given func()) {
+			w.submit(c1, r)[0].then = func(*call) { given() }
+		},
+		"the SDK": func(w *world, r request, _, _ *process, given func()) {
+			s := w.newSDK(1, 2)
+			s.returned = given
+			s.sign(r, 2*time.Second)
+		},
+		"a hand-over": func(w *world, r request, c1, c2 *process, given func()) {
+			w.handOver(c2, w.mustOffer(c1, r, 1)).then = func(*call) { given() }
+		},
+		"a repeat":               again(service.Sign, false),
+		"a takeover":             again(service.Sign, true),
+		"a cancel":               again(service.Cancel, false),
+		"a cancel that rebuilds": again(service.Cancel, true),
+		"a lookup":               again(service.Lookup, false),
+		"a lookup by message":    again(service.Match, false),
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, c2 := w.open()
+				w.lastFour()
+				w.mustCarry(1, c1, c2)
+				for p := range set(2, 3, 4).All() {
+					w.first(p).slowness[host.IO] = 100 * ms
+				}
+				r, given := w.fresh(c1), false
+				get(w, r, c1, c2, func() {
+					given = true
+					for _, p := range w.parties() {
+						p.pause()
+					}
+				})
+				w.require(w.runUntil(recovery, func() bool { return given }), "no signature was given")
+				holders := w.holders(c2, r)
+				w.require(holders.Len() >= 2, "only %v had synced it", holders)
+			})
+		})
+	}
+}
+
+func TestNoSignatureIsGivenWhileOnlyOnePartyCanStoreIt(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.lastFour()
+		r := w.fresh(c1)
+		w.shortly(wire.TypePublish, func() { w.hangDisks(1, 2, 3) })
+		w.mustRefuse(c1, r, service.Retry)
+		for _, op := range []service.Op{service.Sign, service.Match, service.Lookup, service.Cancel} {
+			r.op = op
+			w.mustRefuse(c2, r, service.Retry)
+		}
+	})
+}
+
+// One party stores the signature, and is then out of reach. A next try would find the other seats free.
+func TestATryThatWasPublishedIsNeverFollowed(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustCarry(1, c1)
+		replies, r := tap[*wire.Shares](w), w.fresh(c1)
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypePublish || pc.to.owner == (*replies)[0].from }
+		w.mustRefuse(c1, r, service.Retry)
+		w.filter = nil
+		w.sever(c1, (*replies)[0].from.peer.Party)
+		w.settle()
+		made := sharesIn(replies)
+		w.ask(c1, r)
+		w.require(sharesIn(replies) == made, "it was signed again")
+		w.cuts = nil
+		w.settle()
+		w.mustSign(c1, r)
+	})
+}
+
+func TestTheSDKSaysRetryAndGoesOnHandingOver(t *testing.T) {
+	scenario(t, func(w *world) {
+		s, r, _, c2 := w.openSDK()
+		w.eaten = 1<<wire.TypePublish | 1<<wire.TypeOrphans
+		e := s.sign(r, time.Second)
+		w.awaitErrands(e)
+		w.require(!e.signed() && e.offer != nil, "it was returned, or never offered")
+		w.run(5 * time.Second)
+		w.eaten = 1 << wire.TypeOrphans
+		w.run(2 * time.Second)
+		w.crashAll(w.cluster.Everyone())
+		w.require(w.mustSign(c2, r) == e.offer.Signature, "another signature was stored")
+	})
+}
+
+// A party takes a copy only into an open seat, and only under the tags of a request to sign.
+func TestASoleCopyIsCopiedBeforeItIsGiven(t *testing.T) {
+	var fault error
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypePublish || pc.to.owner.peer.Party == 1 }
+		r := w.fresh(c1)
+		w.mustRefuse(c1, r, service.Retry)
+		w.crashAll(w.cluster.Everyone())
+		if w.mustSign(c2, r); w.holders(c2, r).Len() < 2 {
+			fault = errors.New("a signature was given that one party has")
+		}
+	})
+	known.Bug(t, "sole-copy-is-given", fault)
+}
