@@ -19,7 +19,7 @@ func (k *Keeper) Failing() string {
 	case k.Results.Err() != nil:
 		return "its results cannot be stored: " + k.Results.Err().Error()
 	case k.cramped:
-		return "its disk has next to no space, or no inodes, left: " + size(k.free) + " are free"
+		return "its disk has next to no " + k.lacks
 	}
 	return ""
 }

@@ -73,7 +73,7 @@ func TestAVolumeWithoutInodesIsFull(t *testing.T) {
 	v := newVolume(t, 1<<30)
 	v.files, v.freeFiles = 100_000, 10
 	p := v.start(time.Hour)
-	if v.host.Advance(time.Second); p.Full() == "" || p.alarms[status.DiskFailing] == "" {
+	if v.host.Advance(time.Second); !strings.Contains(p.Full(), "inodes") || p.alarms[status.DiskFailing] == "" {
 		t.Errorf("it says %q, with alarms %v", p.Full(), p.alarms)
 	}
 }

@@ -76,6 +76,7 @@ type Keeper struct {
 	journalRoom int64 // that records which were not exported can count on
 	free        int64
 	cramped     bool
+	lacks       string // what of, when it is
 	reserveRoom int64
 	held        struct{ journal, results holding } // the first counts both, on one volume
 	watch       watch
@@ -135,13 +136,18 @@ func (k *Keeper) divide(forJournal, forResults host.Volume, exported journal.Mar
 	k.free = min(forJournal.Free, forResults.Free)
 	gaveUp := k.Journal.Bytes()+k.Results.Bytes() < journalBytes+resultBytes
 	k.cramped = !gaveUp && (NearlyFull(forJournal) || NearlyFull(forResults))
+	if k.lacks = "space left: " + size(k.free); fewFiles(forJournal) || fewFiles(forResults) {
+		k.lacks = "inodes left"
+	}
 	k.Results.SetCramped(k.cramped)
 }
 
 // NearlyFull reports whether a party stands aside rather than add to the volume.
 func NearlyFull(v host.Volume) bool {
-	return v.Free < min(margin(v)/2, lastBytes) || v.FreeFiles < min(v.Files/40, lastFiles)
+	return v.Free < min(margin(v)/2, lastBytes) || fewFiles(v)
 }
+
+func fewFiles(v host.Volume) bool { return v.FreeFiles < min(v.Files/40, lastFiles) }
 
 // ReserveRoom is the size that the reserve may grow to.
 func (k *Keeper) ReserveRoom() int64 { return k.reserveRoom }
