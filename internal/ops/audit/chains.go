@@ -102,7 +102,7 @@ func (v *verifier) checkReceipts() {
 	}
 	noted, unseen, stale := map[absence]bool{}, map[member]int{}, map[member]bool{}
 	for _, h := range v.histories {
-		finished := slices.MaxFunc(h.exports, func(a, b *export) int { return a.end.Finished.Compare(b.end.Finished) }).end.Finished
+		old := h.longPast()
 		for _, c := range h.claims {
 			position := -1
 			for party := range c.signers.All() {
@@ -124,7 +124,7 @@ func (v *verifier) checkReceipts() {
 						h.party, c.place(0), c.release.Lengths[position])
 				default:
 					unseen[other.member]++
-					if c.release.Lengths[position] > other.reach && finished.Sub(time.UnixMilli(c.unixMS)) > staleAfter {
+					if c.release.Lengths[position] > other.reach && old(c) {
 						stale[other.member] = true
 					}
 				}
@@ -138,13 +138,23 @@ func (v *verifier) checkReceipts() {
 				"co-signers have its receipts for %d claims that its exports do not reach; if a newer export lacks them too and there is no gap, it was rolled back", n)
 		}
 		if stale[h.member] {
-			v.unproven.addf(verdict.StaleExport, h.member, "it signed on after its last export, over an hour before a co-signer's last; it may have stopped exporting")
+			v.unproven.addf(verdict.StaleExport, h.member, "it signed on after its last export, and a whole window or hour has passed since; it may have stopped exporting")
 		}
 	}
 }
 
 // staleAfter is many turns of the timer that exports.
 const staleAfter = time.Hour
+
+// longPast tells the claims that every other signer has had the time to export: those in
+// the export with which the party's window begins, or over an hour before its end.
+func (h *history) longPast() func(*claim) bool {
+	byEnd := func(a, b *export) int { return cmp.Compare(a.end.Groups, b.end.Groups) }
+	first, last := slices.MinFunc(h.exports, byEnd).end, slices.MaxFunc(h.exports, byEnd).end
+	return func(c *claim) bool {
+		return c.group < first.Groups && first.Groups < last.Groups || last.Finished.Sub(time.UnixMilli(c.unixMS)) > staleAfter
+	}
+}
 
 // agrees reports whether two signers' records of a claim say the same. Format 1 lists no blocks.
 func (c *claim) agrees(o *claim) bool {

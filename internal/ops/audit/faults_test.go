@@ -183,3 +183,12 @@ func TestAnExportByRootBelongsToThePartysUser(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowWithNothingNewFromAPartyThatSignedBeforeItIsNotWhole(t *testing.T) {
+	w := newWorld(t)
+	last := w.series(1)[0]
+	w.sign(spend{})
+	carried := w.exportAll()[1:]
+	w.sign(spend{})
+	w.expect("?unseen-claim:1 ?stale-export:1", slices.Concat([]string{last}, carried, w.exportAll()[1:])...)
+}
