@@ -18,6 +18,7 @@ func (p *Party) openStores(d *space.Faults, box *seal.Box) {
 	p.journal.LimitBacklog(t.BacklogMemory / 4)
 	p.results = results.Open(jobs, d, box, t.ResultsQuota, t.Retention)
 	p.results.LimitBacklog(t.BacklogMemory - t.BacklogMemory/4)
+	p.results.LimitRecent(t.RecentMemory)
 	p.space = space.Keep(space.Config{
 		Host: jobs, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: t.JournalQuota, Retention: t.Retention,
 		ReserveDir: reserve.Dir, ReserveBytes: func() int64 { return p.reserve.Bytes() },

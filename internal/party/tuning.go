@@ -26,10 +26,10 @@ type Tuning struct {
 	JournalQuota int64
 	ResultsQuota int64
 	NamesMemory  int64
-	// BacklogMemory is for the records that wait for a slow disk.
-	BacklogMemory int64
-	Retention     time.Duration
-	StampLife     time.Duration
+	// BacklogMemory is for the records that wait for a slow disk, and RecentMemory for the latest signatures.
+	BacklogMemory, RecentMemory int64
+	Retention                   time.Duration
+	StampLife                   time.Duration
 }
 
 // DefaultTuning suits a party with the given pool. Small pools get small
@@ -44,6 +44,7 @@ func DefaultTuning(pool int) Tuning {
 		ResultsQuota:  space.NoQuota,
 		NamesMemory:   400 << 20,
 		BacklogMemory: 640 << 20,
+		RecentMemory:  32 << 20,
 		Retention:     24 * time.Hour,
 		StampLife:     10 * time.Minute,
 	}

@@ -35,6 +35,9 @@ func (p *Party) Backlog() Size {
 	return max(Size(float64(memory)*HeapShare-p.fixedMemory())-p.Names(), memory/32)
 }
 
+// Recent is how much of its base the party may spend on a copy of its latest signatures.
+func (p *Party) Recent() Size { return cmp.Or(p.Memory, PartyMemory) / 16 }
+
 func (p *Party) fixedMemory() float64 {
 	return partyBase + float64(min(cmp.Or(p.Pool, DefaultPool)/4, maxLanePairs))*pairMemory
 }

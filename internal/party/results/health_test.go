@@ -202,3 +202,27 @@ func TestAStormOfReadsLeavesThreadsForWrites(t *testing.T) {
 		t.Errorf("%d were served, by %d jobs at once", served, h.most)
 	}
 }
+
+func TestRecentSignaturesKeepToTheirMemory(t *testing.T) {
+	const limit, each = 100 << 10, 400
+	r := newRig(t, 1<<30)
+	r.store.LimitRecent(limit)
+	for s := range 9 { // all but the first are written together
+		put(r.store.Begin(stamp(s)), s, 0, each)
+	}
+	r.host.Advance(time.Second)
+	kept := 0
+	for s := range 9 {
+		for i := range each {
+			if r.store.Recent(results.Query{Stamp: stamp(s), Name: record(s, i).Name, Bare: true}) == nil {
+				continue
+			}
+			if kept++; r.store.Recent(results.Query{Stamp: stamp(s), Name: record(s, i).Name, Bare: true}).Result.Signature != record(s, i).Result.Signature {
+				t.Fatalf("record %d of stamp %d has another's signature", i, s)
+			}
+		}
+	}
+	if kept == 0 || kept*88 > limit {
+		t.Errorf("%d are kept in memory", kept)
+	}
+}

@@ -73,6 +73,9 @@ type write struct {
 // LimitBacklog says how much memory may be held by records that wait for the disk.
 func (s *Store) LimitBacklog(bytes int64) { s.backlog.limit = min(bytes, MaxBacklog) }
 
+// LimitRecent says, before any record is put, how much memory the latest signatures may take.
+func (s *Store) LimitRecent(bytes int64) { s.ring.Fit(bytes) }
+
 // behind reports whether the backlog has room only for work that is under way.
 func (s *Store) behind() bool { return s.backlog.memory > s.backlog.limit-s.backlog.limit/8 }
 
@@ -161,6 +164,11 @@ func (s *Store) startWrite() {
 		p.jobs++
 		t.queued = false
 		writes[i] = write{table: t, part: p, batches: t.unwritten, recent: s.ring.SetAside(t.unwritten[0].first, t.count), size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
+	}
+	for i := range writes {
+		if !s.ring.Holds(writes[i].recent) { // or two jobs would fill the same rows
+			writes[i].recent = recent.Stretch{}
+		}
 	}
 	flushes := s.flushes
 	clear(s.queue)

@@ -5,6 +5,7 @@ package recent
 import (
 	"slices"
 	"sort"
+	"unsafe"
 
 	"keelway.example/oncesig/internal/crypto/frost"
 )
@@ -26,6 +27,7 @@ type Row struct {
 type Ring struct {
 	chunks [ringRows / chunkRows]*[chunkRows]Row // made as they are needed
 	next   uint64
+	halved int // how often its size is
 }
 
 // Stretch says that some records, from an ordinal on, are in the ring from a row on.
@@ -34,22 +36,32 @@ type Stretch struct {
 	row         uint64
 }
 
-func (r *Ring) at(s Stretch, ordinal uint32) *Row {
-	row := s.row + uint64(ordinal-s.first)
-	return &r.chunks[row%ringRows/chunkRows][row%chunkRows]
+// Fit makes the ring, before its first use, small enough for the given memory.
+func (r *Ring) Fit(bytes int64) {
+	for r.rows() > chunkRows && int64(r.rows())*int64(unsafe.Sizeof(Row{})) > bytes {
+		r.halved++
+	}
 }
 
-func (r *Ring) holds(s Stretch) bool { return r.next-s.row <= ringRows }
+func (r *Ring) rows() uint64 { return ringRows >> r.halved }
+
+func (r *Ring) at(s Stretch, ordinal uint32) *Row {
+	row := s.row + uint64(ordinal-s.first)
+	return &r.chunks[row%r.rows()/chunkRows][row%chunkRows]
+}
+
+// Holds reports whether no later stretch has taken any of its rows.
+func (r *Ring) Holds(s Stretch) bool { return r.next-s.row <= r.rows() }
 
 // SetAside makes room for the records with ordinals from first up to end, if the ring has so much.
 func (r *Ring) SetAside(first, end uint32) Stretch {
-	if end-first > ringRows {
+	if uint64(end-first) > r.rows() {
 		return Stretch{}
 	}
 	s := Stretch{first, end - first, r.next}
 	r.next += uint64(s.size)
 	for row := s.row / chunkRows * chunkRows; row < r.next; row += chunkRows {
-		if chunk := &r.chunks[row%ringRows/chunkRows]; *chunk == nil {
+		if chunk := &r.chunks[row%r.rows()/chunkRows]; *chunk == nil {
 			*chunk = new([chunkRows]Row)
 		}
 	}
@@ -78,7 +90,7 @@ func (l *List) Add(r *Ring, s Stretch) {
 	if s.size > 0 {
 		*l = append(*l, s)
 	}
-	if held := slices.IndexFunc(*l, r.holds); held > 0 {
+	if held := slices.IndexFunc(*l, r.Holds); held > 0 {
 		*l = (*l)[held:]
 	}
 }
@@ -86,7 +98,7 @@ func (l *List) Add(r *Ring, s Stretch) {
 // Find returns the row of a record, if the ring still has it.
 func (l List) Find(r *Ring, ordinal uint32, key uint64) *Row {
 	i := sort.Search(len(l), func(i int) bool { return l[i].first > ordinal }) - 1
-	if i < 0 || ordinal-l[i].first >= l[i].size || !r.holds(l[i]) || r.at(l[i], ordinal).Key != key {
+	if i < 0 || ordinal-l[i].first >= l[i].size || !r.Holds(l[i]) || r.at(l[i], ordinal).Key != key {
 		return nil
 	}
 	return r.at(l[i], ordinal)
