@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -16,7 +18,7 @@ import (
 
 // Epochs implements service.Signer with a [Router] for each epoch that is not
 // retired. They share nothing (rule 23): an ID goes to the epoch of its stamp's
-// cell, and new IDs to the newest epoch that has been able to sign.
+// cell, and new IDs to the newest epoch, once that has been able to sign or if it was there from the start.
 type Epochs struct {
 	cfg   Config
 	mu    sync.Mutex // held to make a new chain
@@ -28,7 +30,6 @@ type epoch struct {
 	id        ident.ClusterID
 	firstCell ident.Cell
 	unready   time.Time // when it last could not sign; guarded by the lock
-	known     bool      // from the start, so that it is not likely to be new
 }
 
 // chain is the epochs at one moment. It never changes.
@@ -57,7 +58,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 			next.foreign = append(next.foreign, living)
 			continue
 		}
-		x := &epoch{Router: New(e.cfg), id: living.Cluster().ID, firstCell: living.FirstCell, unready: time.Now(), known: old.stamping == nil}
+		x := &epoch{Router: New(e.cfg), id: living.Cluster().ID, firstCell: living.FirstCell, unready: time.Now()}
 		if i >= 0 {
 			x = old.epochs[i]
 		}
@@ -69,8 +70,9 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 		}
 		next.epochs = append(next.epochs, x)
 	}
+	// One that starts on a successor's manifest may have moved before, and the old epoch may be about to be retired.
 	if next.stamping = old.stamping; !slices.Contains(next.epochs, next.stamping) {
-		next.stamping = next.epochs[len(next.epochs)-1]
+		next.stamping = next.epochs[0]
 	}
 	next.lookouts = e.post(m, old.lookouts)
 	e.chain.Store(next)
@@ -122,7 +124,7 @@ func (e *Epochs) tendOnce(now time.Time) {
 	for _, x := range c.epochs[:slices.Index(c.epochs, c.stamping)] {
 		if !x.Ready() {
 			x.unready = now
-		} else if x.known || now.Sub(x.unready) > settling || !c.stamping.Ready() {
+		} else if now.Sub(x.unready) > settling || !c.stamping.Ready() {
 			moved := *c
 			moved.stamping = x
 			e.chain.Store(&moved)
@@ -188,13 +190,24 @@ func (e *Epochs) Ready() bool { return e.chain.Load().stamping.Ready() }
 // Unready is [Router.Unready] for the epoch that gets new IDs.
 func (e *Epochs) Unready() string { return e.chain.Load().stamping.Unready() }
 
-// Status implements service.Signer, for the epoch that gets new IDs.
+// Status implements service.Signer. It leads with the epoch that gets new IDs.
 func (e *Epochs) Status(ctx context.Context) (*status.Cluster, error) {
-	cluster, err := e.chain.Load().stamping.Status(ctx)
-	if err == nil {
-		cluster.Survivors = e.Survivors()
+	c := e.chain.Load()
+	all := make([]*status.Cluster, len(c.epochs))
+	var asking errgroup.Group
+	for i, x := range c.epochs {
+		asking.Go(func() (err error) {
+			all[i], err = x.Status(ctx)
+			return err
+		})
 	}
-	return cluster, err
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	i := slices.Index(c.epochs, c.stamping)
+	cluster := all[i]
+	cluster.Others, cluster.Survivors = slices.Delete(all, i, i+1), e.Survivors()
+	return cluster, nil
 }
 
 // Local is [Router.Local] for every epoch, oldest first.

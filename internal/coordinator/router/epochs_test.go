@@ -79,3 +79,11 @@ func TestNoKeyIsMadeInAnEpochThatGivesNoStampsYet(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACoordinatorThatStartsOnASuccessorGivesNoOldStamp(t *testing.T) {
+	next := successorOf(t, fixture.Seeded(1)).Manifest
+	e, _ := idleEpochs(next)
+	if e.tendOnce(time.Now()); e.chain.Load().stamping.firstCell != next.FirstCell {
+		t.Error("new IDs go to the old epoch")
+	}
+}

@@ -146,7 +146,7 @@ func (r *Router) Status(ctx context.Context) (*status.Cluster, error) {
 	for i, c := range v.all {
 		cells[i].Removed = v.manifest.Cell(c.number) == nil
 	}
-	return &status.Cluster{Threshold: v.cluster.Threshold, Parties: v.cluster.Parties, Cells: cells}, nil
+	return &status.Cluster{Epoch: v.manifest.Epoch(), Threshold: v.cluster.Threshold, Parties: v.cluster.Parties, Cells: cells}, nil
 }
 
 // Local is each cell's coordinator's account of itself.

@@ -3,6 +3,7 @@ package oncall
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"keelway.example/oncesig/client"
@@ -20,8 +21,10 @@ func Fetch(ctx context.Context, c *client.Client) (*status.Cluster, error) {
 	if err := json.Unmarshal(text, &cluster); err != nil {
 		return nil, fmt.Errorf("the coordinator's status: %w", err)
 	}
-	if len(cluster.Cells) == 0 || cluster.Parties < 1 || cluster.Parties > ident.MaxParties {
-		return nil, fmt.Errorf("the coordinator's status has %d cells of %d parties", len(cluster.Cells), cluster.Parties)
+	for _, epoch := range cluster.Epochs() {
+		if epoch == nil || len(epoch.Cells) == 0 || epoch.Parties < 1 || epoch.Parties > ident.MaxParties {
+			return nil, errors.New("the coordinator's status has an epoch with no cell, or with an impossible number of parties")
+		}
 	}
 	return &cluster, nil
 }

@@ -21,10 +21,12 @@ func Owners(c *status.Cluster, incarnation string) (parties []int) {
 			}
 		}
 	}
-	for _, cell := range c.Cells {
-		search(cell.Coordinator.Links, cell.Coordinator.Alarms)
-		for _, p := range cell.Parties {
-			search(p.Links, p.Alarms)
+	for _, epoch := range c.Epochs() {
+		for _, cell := range epoch.Cells {
+			search(cell.Coordinator.Links, cell.Coordinator.Alarms)
+			for _, p := range cell.Parties {
+				search(p.Links, p.Alarms)
+			}
 		}
 	}
 	slices.Sort(parties)

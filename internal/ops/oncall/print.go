@@ -18,6 +18,23 @@ import (
 // Print writes a table of each cell's parties, and then its alarms.
 func Print(w io.Writer, c *status.Cluster) error {
 	var out strings.Builder
+	printCells(&out, c)
+	for _, s := range c.Survivors {
+		fmt.Fprintf(&out, "ALARM old_party_answers: epoch %d is retired, but its party %d in cell %d still runs; end it and destroy its secret\n", s.Epoch, s.Party, s.Cell)
+	}
+	for _, other := range c.Others {
+		role := "is not retired, and answers for its own request IDs"
+		if other.Epoch > c.Epoch {
+			role = "gets no request IDs yet"
+		}
+		fmt.Fprintf(&out, "\nEpoch %d %s.\n\n", other.Epoch, role)
+		printCells(&out, other)
+	}
+	_, err := io.WriteString(w, out.String())
+	return err
+}
+
+func printCells(out *strings.Builder, c *status.Cluster) {
 	for i, cell := range c.Cells {
 		if i > 0 {
 			out.WriteString("\n")
@@ -28,20 +45,15 @@ func Print(w io.Writer, c *status.Cluster) error {
 		} else if !cell.Coordinator.Ready {
 			verdict = "CANNOT SIGN"
 		}
-		fmt.Fprintf(&out, "Cell %d %s: %d of %d parties ready (%d needed), %d lanes usable; coordinator version %s\n\n",
+		fmt.Fprintf(out, "Cell %d %s: %d of %d parties ready (%d needed), %d lanes usable; coordinator version %s\n\n",
 			cell.Coordinator.Cell, verdict, len(readyParties(cell)), c.Parties, c.Threshold, cell.Coordinator.Lanes, plain(cell.Coordinator.Version))
 		if why := cell.Coordinator.Hindrance; why != "" {
-			fmt.Fprintf(&out, "Requests are being refused: %s.\n\n", plain(why))
+			fmt.Fprintf(out, "Requests are being refused: %s.\n\n", plain(why))
 		}
-		printParties(&out, cell, c.Parties)
-		printSlowLinks(&out, cell)
-		printAlarms(&out, cell, c.Parties, len(c.Survivors) > 0)
+		printParties(out, cell, c.Parties)
+		printSlowLinks(out, cell)
+		printAlarms(out, cell, c.Parties, len(c.Survivors) > 0)
 	}
-	for _, s := range c.Survivors {
-		fmt.Fprintf(&out, "ALARM old_party_answers: epoch %d is retired, but its party %d in cell %d still runs; end it and destroy its secret\n", s.Epoch, s.Party, s.Cell)
-	}
-	_, err := io.WriteString(w, out.String())
-	return err
 }
 
 func readyParties(cell status.Cell) map[int]bool {

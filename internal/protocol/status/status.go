@@ -128,10 +128,16 @@ type Survivor struct {
 	Party int `json:"party"`
 }
 
-// Cluster is everything that a coordinator can see.
+// Cluster is everything that a coordinator can see, beginning with the epoch that gets new request IDs.
 type Cluster struct {
+	Epoch     int        `json:"epoch"`
 	Threshold int        `json:"threshold"`
 	Parties   int        `json:"parties"`
 	Cells     []Cell     `json:"cells"`
 	Survivors []Survivor `json:"survivors,omitempty"`
+	// Others is the other epochs that are not retired, during a succession.
+	Others []*Cluster `json:"other_epochs,omitempty"`
 }
+
+// Epochs is c and its Others.
+func (c *Cluster) Epochs() []*Cluster { return append([]*Cluster{c}, c.Others...) }

@@ -28,10 +28,12 @@ func (l *operatorLink) ending(m *manifest.Manifest) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, cell := range cluster.Cells {
-		for _, p := range cell.Parties {
-			if m.CheckEnding(string(p.HandoverEnd)) == nil {
-				return string(p.HandoverEnd), nil
+	for _, epoch := range cluster.Epochs() {
+		for _, cell := range epoch.Cells {
+			for _, p := range cell.Parties {
+				if m.CheckEnding(string(p.HandoverEnd)) == nil {
+					return string(p.HandoverEnd), nil
+				}
 			}
 		}
 	}

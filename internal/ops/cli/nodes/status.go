@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/protocol/status"
 )
 
 func init() {
@@ -25,8 +26,7 @@ func init() {
 
 func newStatusCmd() *cobra.Command {
 	var asJSON, safe bool
-	var party int
-	var gone []int
+	var r restart
 	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -39,13 +39,14 @@ func newStatusCmd() *cobra.Command {
 	conn.Public = true
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print everything as JSON")
 	cmd.Flags().BoolVar(&safe, "safe-to-restart", false, "succeed only if one party can restart with no failed request and no reserve lost")
-	cmd.Flags().IntVar(&party, "party", 0, "with --safe-to-restart: the party in question, which may be drained already")
-	cmd.Flags().IntSliceVar(&gone, "gone", nil, "with --safe-to-restart: `parties` that are gone for good; the restart then costs the reserves, which are made again")
+	cmd.Flags().IntVar(&r.party, "party", 0, "with --safe-to-restart: the party in question, which may be drained already")
+	cmd.Flags().IntSliceVar(&r.gone, "gone", nil, "with --safe-to-restart: `parties` that are gone for good; the restart then costs the reserves, which are made again")
+	cmd.Flags().IntVar(&r.epoch, "epoch", 0, "with --safe-to-restart, during a succession: the party's epoch (default: judge every epoch)")
 	cmd.Flags().DurationVar(&wait, "wait", 0, "with --safe-to-restart: how long to wait for that")
 	cmd.MarkFlagsMutuallyExclusive("json", "safe-to-restart")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if !safe && (party != 0 || wait != 0 || len(gone) > 0) {
-			return errors.New("--party, --gone and --wait go with --safe-to-restart")
+		if !safe && (r.party != 0 || r.epoch != 0 || wait != 0 || len(r.gone) > 0) {
+			return errors.New("--epoch, --party, --gone and --wait go with --safe-to-restart")
 		}
 		c, err := conn.Open()
 		if err != nil {
@@ -53,7 +54,8 @@ func newStatusCmd() *cobra.Command {
 		}
 		defer c.Close()
 		if safe {
-			return awaitSafeRestart(cmd.Context(), c, cmd.OutOrStdout(), party, slices.Compact(slices.Sorted(slices.Values(gone))), wait)
+			r.gone = slices.Compact(slices.Sorted(slices.Values(r.gone)))
+			return r.await(cmd.Context(), c, cmd.OutOrStdout(), wait)
 		}
 		cluster, err := oncall.Fetch(cmd.Context(), c)
 		if err != nil {
@@ -69,19 +71,47 @@ func newStatusCmd() *cobra.Command {
 	return cmd
 }
 
-func awaitSafeRestart(ctx context.Context, c *client.Client, out io.Writer, party int, gone []int, wait time.Duration) error {
+// restart is which party an operator would restart. Zero stands for any.
+type restart struct {
+	epoch, party int
+	gone         []int
+}
+
+// obstacles judges each epoch that the party may be of.
+func (r restart) obstacles(cluster *status.Cluster) (reasons []string, _ error) {
+	epochs := slices.DeleteFunc(cluster.Epochs(), func(c *status.Cluster) bool { return r.epoch != 0 && c.Epoch != r.epoch })
+	switch {
+	case len(epochs) == 0:
+		return nil, fmt.Errorf("this coordinator serves no epoch %d", r.epoch)
+	case len(epochs) > 1 && (r.party != 0 || len(r.gone) > 0):
+		return nil, errors.New("a succession is under way, so say with --epoch which parties --party and --gone mean")
+	}
+	for _, c := range epochs {
+		if r.party < 0 || r.party > c.Parties {
+			return nil, fmt.Errorf("--party is 1 to %d", c.Parties)
+		}
+		if slices.ContainsFunc(r.gone, func(p int) bool { return p < 1 || p > c.Parties || p == r.party }) {
+			return nil, fmt.Errorf("--gone takes other parties, from 1 to %d", c.Parties)
+		}
+		found := oncall.Obstacles(c, r.party, r.gone...)
+		if len(found) > 0 && len(epochs) > 1 {
+			reasons = append(reasons, fmt.Sprintf("in epoch %d (if your party is of another, name that with --epoch):", c.Epoch))
+		}
+		reasons = append(reasons, found...)
+	}
+	return reasons, nil
+}
+
+func (r restart) await(ctx context.Context, c *client.Client, out io.Writer, wait time.Duration) error {
 	for deadline := time.Now().Add(wait); ; time.Sleep(200 * time.Millisecond) {
 		cluster, err := oncall.Fetch(ctx, c)
 		if err != nil {
 			return err
 		}
-		if party < 0 || party > cluster.Parties {
-			return fmt.Errorf("--party is 1 to %d", cluster.Parties)
+		reasons, err := r.obstacles(cluster)
+		if err != nil {
+			return err
 		}
-		if slices.ContainsFunc(gone, func(p int) bool { return p < 1 || p > cluster.Parties || p == party }) {
-			return fmt.Errorf("--gone takes other parties, from 1 to %d", cluster.Parties)
-		}
-		reasons := oncall.Obstacles(cluster, party, gone...)
 		if len(reasons) == 0 {
 			_, err := fmt.Fprintln(out, "safe to restart one party")
 			return err
