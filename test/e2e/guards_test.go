@@ -221,8 +221,25 @@ func TestARevocationIsConfirmedOnlyInEveryEpochThatCanSign(t *testing.T) {
 	}
 	both := revoke(next)
 	c.awaitOutput(false, "in epoch 1: it does not withstand", 1, both...)
-	c.awaitOutput(false, "this epoch has a successor", 1, append(revoke(c), "--offline")...)
+	c.awaitOutput(false, "this epoch has a successor", 1, revoke(c)...)
 	c.awaitOutput(true, "withstands: 1", 2, both...)
+}
+
+func TestOldOperatorsSeeTheirEpochUntilItIsRetired(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	next.awaitMove(c.api)
+	as := []string{"--manifest", c.ManifestPath(), "--admin-key", c.AdminPath(1), "--policy", c.PolicyPath(1)}
+	c.does(append([]string{"policy", "disable-key", c.Keys[0].Label}, as...)...)
+	c.awaitOutput(true, "ALARM handing_over", 2, "status")
+
+	c.Kill(c.Party(3))
+	c.awaitOutput(true, "safe to restart", 1, "status", "--safe-to-restart", "--epoch", "2")
+	c.refuses("cell 0: party 3 does not answer", "status", "--safe-to-restart")
+	c.refuses("say with --epoch", "status", "--safe-to-restart", "--party", "1")
+	c.does(append([]string{"policy", "quarantine", c.Status(c.Party(1)).Incarnation}, as...)...)
 }
 
 func TestARemovedCellStartsOnTheLatestManifest(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,6 +22,7 @@ import (
 // It follows the cluster to each signed successor by itself.
 type Identity struct {
 	pinned    *manifest.Manifest
+	operator  bool // of the pinned epoch
 	tagger    *approval.Tagger
 	chain     atomic.Pointer[chain]
 	following sync.Mutex // held to make a new chain
@@ -30,6 +32,7 @@ type Identity struct {
 // NewIdentity pins a manifest.
 func NewIdentity(m *manifest.Manifest, client *secret.Client) *Identity {
 	id := &Identity{pinned: m, tagger: approval.NewTagger(client, m)}
+	id.operator = slices.Contains(secret.Observers(m), id.Client())
 	id.chain.Store(&chain{Manifest: m, maker: credential.NewMaker(m, id.tagger)})
 	return id
 }
@@ -49,13 +52,21 @@ func (id *Identity) mismatch(c *pb.Coordinator) error {
 	return nil
 }
 
+// keyEpoch is the epoch that the identity asks about keys. An operator's stays its own, since no other knows it.
+func (id *Identity) keyEpoch() *manifest.Manifest {
+	if id.operator {
+		return id.pinned
+	}
+	return id.chain.Load().Manifest
+}
+
 // Approve returns the tags for a call about keys, and the option that makes its
 // credential. A nil identity leaves both to the gateway.
 func (id *Identity) Approve(digest func(ident.ClusterID) ident.Digest) ([]byte, Covering) {
 	if id == nil {
 		return nil, Covering{}
 	}
-	m := id.chain.Load().Manifest
+	m := id.keyEpoch()
 	tags := id.tagger.AppendTags(nil, m, digest(m.Cluster().ID))
 	return tags, Covering{Subject: credential.KeyCall(digest(m.Origin().Cluster().ID), tags)}
 }

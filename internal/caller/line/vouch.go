@@ -55,5 +55,5 @@ func (id *Identity) vouched(r service.VouchKeys, given []*pb.Voucher) bool {
 		vouchers[i].Party = ident.Party(v.Party)
 		copy(vouchers[i].Signature[:], v.Signature)
 	}
-	return r.Vouched(id.chain.Load().Manifest, vouchers)
+	return r.Vouched(id.keyEpoch(), vouchers)
 }

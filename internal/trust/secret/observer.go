@@ -7,6 +7,9 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // Observer is the operator as a client, which every party lets look keys up and
@@ -27,4 +30,14 @@ func ObserverKey(admin ed25519.PublicKey) (ClientKey, error) {
 		return ClientKey{}, err
 	}
 	return ClientKey(point.BytesMontgomery()), nil
+}
+
+// Observers is the IDs by which an epoch's operators are known as clients.
+func Observers(m *manifest.Manifest) (ids []ident.Client) {
+	for _, card := range m.Parties {
+		if key, err := ObserverKey(card.Admin); err == nil {
+			ids = append(ids, key.ID())
+		}
+	}
+	return ids
 }

@@ -26,7 +26,7 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Reque
 	if no := p.Covers(func() credential.Subject { return credential.KeyCall(r.Digest(a.origin), tags) }); no != nil {
 		return none, no
 	}
-	epoch := a.manifest.Load().Manifest
+	epoch := a.manifest.Load().keysOf(p.Client)
 	consent := service.Approval{Epoch: epoch.FirstCell, Client: p.Client, Unproven: !p.Proven}
 	if no := approve(&consent.Tags, epoch, p.Caller, tags, r.Digest); no != nil {
 		return none, no

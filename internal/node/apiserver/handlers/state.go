@@ -59,18 +59,14 @@ func (a *API) GetSignedState(ctx context.Context, in *pb.GetSignedStateRequest) 
 
 // checkOperator refuses a caller who is not an operator of an epoch, or of the successor in a text.
 func (a *API) checkOperator(ctx context.Context, epoch *manifest.Manifest, successor string) *refusal.Refusal {
-	p, cards := admission.PassOf(ctx), epoch.Parties
 	if successor != "" {
 		next, no := a.successors.read(ctx, epoch, successor)
 		if no != nil {
 			return no
 		}
-		cards = next.Parties
+		epoch = next
 	}
-	if !slices.ContainsFunc(cards, func(c manifest.Card) bool {
-		key, err := secret.ObserverKey(c.Admin)
-		return err == nil && key.ID() == p.Client
-	}) {
+	if !slices.Contains(secret.Observers(epoch), admission.PassOf(ctx).Client) {
 		return notOperator()
 	}
 	return nil

@@ -59,7 +59,7 @@ could not undo that. Any policy files that are given must stop it too, and are w
 		if f.hosts < 0 || f.hosts >= m.Threshold {
 			return fmt.Errorf("--hosts is 0 to %d, since %d hostile hosts can undo any revocation", m.Threshold-1, m.Threshold)
 		}
-		stops, err := f.stops()
+		stops, err := f.stops(m)
 		if err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func loadRevoking(m *manifest.Manifest, paths []string, stops func(*policy.Signe
 
 // stops tells whether a policy forbids what the flags name. One that cannot be read
 // does not count, since a party of a later release may read it otherwise.
-func (f *awaitFlags) stops() (func(*policy.Signed) bool, error) {
+func (f *awaitFlags) stops(m *manifest.Manifest) (func(*policy.Signed) bool, error) {
 	if f.card == "" {
 		key, err := f.resolve(f.key, func(ident.Key) bool { return false })
 		return func(s *policy.Signed) bool { return s.Disables(key) }, err
@@ -135,7 +135,7 @@ func (f *awaitFlags) stops() (func(*policy.Signed) bool, error) {
 	key, err := secret.LoadClientCard(f.card)
 	group, onlyGroup := pb.Group(strings.TrimSpace(f.group)), f.cmd.Flags().Changed("group")
 	if err == nil && onlyGroup && group != policy.AnyGroup {
-		err = f.checkGroup(group)
+		err = f.checkGroup(m, group)
 	}
 	if !onlyGroup {
 		group = policy.AnyGroup
@@ -153,7 +153,10 @@ func (f *awaitFlags) stops() (func(*policy.Signed) bool, error) {
 }
 
 // checkGroup refuses a misspelt group, which every policy would deny.
-func (f *awaitFlags) checkGroup(group string) error {
+func (f *awaitFlags) checkGroup(m *manifest.Manifest, group string) error {
+	if state, err := f.state(m); err == nil && state.Any(succeeded) {
+		return nil // such an epoch lists no keys, and the command fails for it anyway
+	}
 	c, err := f.open()
 	if err != nil {
 		return err
