@@ -10,6 +10,6 @@ and it remembers a name only under its stamp, which was in the lost row. Remembe
 Nor can the first worker hold back. An asynchronous standby that is cut off, which is the one that loses commits, is not listed on the primary, and looks like no standby at all. Making the primary
 wait for a standby is `synchronous_standby_names`, and with that set [the store checks each commit](bug-job-commit-cancelled-before-standby.md).
 
-**Test.** None can pass. The store demands durable swaps, and the manual says which standby to promote.
+**Test.** `TestAJobOutlivesAFailoverToAnAsynchronousStandby` in `test/interop` shows it, and is expected to fail.
 
 State: no fix

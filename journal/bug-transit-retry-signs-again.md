@@ -12,6 +12,6 @@ A Transit call has a key and a message, and no ID. To answer a retry alike, the 
 
 Both signatures are valid and of one message, and no nonce is used twice. A call with an `Idempotency-Key` is refused, so that nobody counts on it.
 
-**Test.** None can pass. The promise of one signature is about request IDs.
+**Test.** `TestATransitRetryGetsTheSameSignature` in `test/interop` shows it, and is expected to fail.
 
 State: no fix

@@ -16,6 +16,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/client/sqlstore"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -169,9 +170,7 @@ func TestACommitThatTheStandbyLacksIsNoSuccess(t *testing.T) {
 	admin := d.open("postgres", postgresPort, sqlstore.Schema+"; CREATE ROLE worker; GRANT ALL ON oncesig_jobs TO worker")
 	var stalled atomic.Bool
 	d.relay(1, postgresPort, func([]byte) bool { return !stalled.Load() })
-	if out, err := d.command(d.bin+"/pg_basebackup", "-N", "-R", "-c", "fast", "-h", d.dir, "-p", "1", "-U", "test", "-D", "standby").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	d.copyForStandby(1)
 	d.launch(d.bin+"/postgres", "-h", "", "-k", d.dir, "-p", "2", "-D", "standby")
 	exec := func(db *sql.DB, statement string) {
 		_, err := db.Exec(statement)
@@ -215,5 +214,26 @@ func TestJobsAreComparedAsBytes(t *testing.T) {
 	err := postgres(t).QueryRow("SELECT collation_name FROM information_schema.columns WHERE table_name = 'oncesig_jobs' AND column_name = 'job'").Scan(&collation)
 	if collation != "C" {
 		t.Errorf("the collation is %q: %v", collation, err)
+	}
+}
+
+func TestAJobOutlivesAFailoverToAnAsynchronousStandby(t *testing.T) {
+	d := startPostgres(t)
+	primary := d.open("postgres", postgresPort)
+	d.copyForStandby(postgresPort) // it is cut off from here on
+	d.must(d.startSwap(t.Context(), primary, "job")())
+	d.crash()
+	d.must(os.Remove(d.dir + "/standby/standby.signal"))
+	d.launch(d.bin+"/postgres", "-h", "", "-k", d.dir, "-p", "2", "-D", "standby")
+	id, err := d.swap(d.open("postgres", 2), "job", "", "second")
+	if d.must(err); id != "first" {
+		err = fmt.Errorf("the job has the new request ID %q, so it would be signed again", id)
+	}
+	known.Bug(t, "job-lost-by-asynchronous-failover", err)
+}
+
+func (d *database) copyForStandby(port int) {
+	if out, err := d.command(d.bin+"/pg_basebackup", "-N", "-R", "-c", "fast", "-h", d.dir, "-p", fmt.Sprint(port), "-U", "test", "-D", "standby").CombinedOutput(); err != nil {
+		d.Fatalf("%v: %s", err, out)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -241,4 +242,21 @@ func TestTransitSignsBatchesAndRefusesByName(t *testing.T) {
 			t.Errorf("%s: got %d %.200s", name, status, reply)
 		}
 	}
+}
+
+func TestATransitRetryGetsTheSameSignature(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	key := cluster.Keys[0]
+	v := newTransitServer(newShell(t, cluster), cluster.Coordinators[0].URL(), cluster.Token)
+	var tries [2]struct{ Data struct{ Signature string } }
+	for i := range tries {
+		_, reply := v.call("POST", "transit/sign/"+key.Label, `{"input":"YQ=="}`)
+		cluster.Must(json.Unmarshal([]byte(reply), &tries[i]))
+		v.wantValid(key.ID, "a", strings.TrimPrefix(tries[i].Data.Signature, "vault:v1:"))
+	}
+	var fault error
+	if tries[0] != tries[1] {
+		fault = fmt.Errorf("one call got %v and %v", tries[0], tries[1])
+	}
+	known.Bug(t, "transit-retry-signs-again", fault)
 }
