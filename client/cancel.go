@@ -36,7 +36,7 @@ func (c *Client) Cancel(ctx context.Context, r Request) (Cancellation, error) {
 	if no := r.check(); no != nil {
 		return Cancellation{}, no
 	}
-	reply, err := unaryRequest(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.CancelResponse, error) {
+	reply, err := unaryRequest(ctx, c, r.ID, func(ctx context.Context, api pb.SignerClient) (*pb.CancelResponse, error) {
 		call := c.about(service.Cancel, &r)
 		reply, err := api.Cancel(ctx, &pb.CancelRequest{
 			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,
@@ -66,7 +66,7 @@ func (c *Client) LookupMessage(ctx context.Context, r Request) ([]byte, error) {
 	if no := r.check(); no != nil {
 		return nil, no
 	}
-	reply, err := unaryRequest(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.LookupResponse, error) {
+	reply, err := unaryRequest(ctx, c, r.ID, func(ctx context.Context, api pb.SignerClient) (*pb.LookupResponse, error) {
 		call := c.about(service.Match, &r)
 		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{
 			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,

@@ -6,11 +6,13 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/caller/line"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 )
 
@@ -40,4 +42,27 @@ func TestANamesSecondAddressIsReached(t *testing.T) {
 		t.Fatal(err)
 	}
 	stream.Close()
+}
+
+// slowNames answers only after the time that a coordinator gets to accept a connection.
+type slowNames struct{ address string }
+
+func (slowNames) Scheme() string                        { return "dns" }
+func (slowNames) ResolveNow(resolver.ResolveNowOptions) {}
+func (slowNames) Close()                                {}
+
+func (s slowNames) Build(_ resolver.Target, cc resolver.ClientConn, _ resolver.BuildOptions) (resolver.Resolver, error) {
+	time.AfterFunc(line.DialTimeout+time.Second, func() {
+		_ = cc.UpdateState(resolver.State{Addresses: []resolver.Address{{Addr: s.address}}})
+	})
+	return s, nil
+}
+
+func TestASlowNameServerIsWaitedFor(t *testing.T) {
+	cluster := apitest.NewCluster(t)
+	defer resolver.Register(resolver.Get("dns"))
+	resolver.Register(slowNames{cluster.Start(t, 1).Address})
+	c := must[*client.Client](t)(client.New(client.Config{Access: gateway, Coordinators: []string{"http://localhost:1"}, Timeout: patience}))
+	defer c.Close()
+	want(t, sign(t.Context(), c, keyOf(cluster), "x"), nil)
 }

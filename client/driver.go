@@ -113,12 +113,11 @@ func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 		awaitRedial(ctx)
 	}
 	own, began := lineOf(conn), time.Now()
-	opening, cancel := context.WithTimeout(ctx, line.DialTimeout)
-	stream, err := line.Connect(opening, c.cfg.Coordinators[conn.Link], line.Config{
-		Access: c.cfg.inner(), Hints: true, Linger: c.cfg.Linger, Heartbeat: true,
+	stream, err := line.Connect(ctx, c.cfg.Coordinators[conn.Link], line.Config{
+		Access: c.cfg.inner(), Hints: true, Linger: c.cfg.Linger, Heartbeat: true, Patience: line.DialTimeout,
 		OnAnswers: func(batch *pb.AnswerBatch) { c.receive(conn, batch) },
 	})
-	if cancel(); err == nil {
+	if err == nil {
 		defer context.AfterFunc(ctx, stream.Close)()
 		own.stream = stream
 		c.machine.Opened(c.lock(), conn, caller.Greeting{News: stream.News(), Took: time.Since(began), Concludes: stream.Serves(pb.FeatureTries)})

@@ -19,6 +19,13 @@ func TestACursorThatIsNotTextIsInvalid(t *testing.T) {
 	want(t, second(c.ListKeys(t.Context(), "", "\xff", 0)), client.ErrInvalid)
 }
 
+func TestAPaddedIDIsNotCalledUnsigned(t *testing.T) {
+	cluster := apitest.NewCluster(t)
+	c, id := connect(t, gateway, cluster.Start(t, 1)), client.Stamp(cluster.Stamp().String()).ID("payout ")
+	want(t, second(c.Sign(t.Context(), id, keyOf(cluster), nil)), client.ErrInvalid)
+	want(t, second(c.Lookup(t.Context(), id)), client.ErrInvalid)
+}
+
 func TestAPaddedJobIDIsRefusedUnlessItWasTakenUpBefore(t *testing.T) {
 	cluster := apitest.NewCluster(t)
 	c, ctx, store := connect(t, gateway, cluster.Start(t, 1)), t.Context(), &jobs{states: map[string]client.JobState{}}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -31,11 +32,37 @@ func unary[Reply any](ctx context.Context, c *Client, call func(context.Context,
 	return unaryInTurn(ctx, c, 0, readTry, call)
 }
 
-// unaryRequest is unary for a call about a request ID, which ends at the timeout as Sign does.
-func unaryRequest[Reply any](ctx context.Context, c *Client, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
+// unaryRequest is unary for a call about a request ID, which ends at the timeout as Sign does. When parties
+// are cut apart, only a coordinator that hands out the ID's stamp may reach its seats. While there is one,
+// no other's outcome_unknown is final.
+func unaryRequest[Reply any](ctx context.Context, c *Client, id RequestID, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()
-	return unary(ctx, c, call)
+	return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
+		reply, err := call(ctx, api)
+		cancelled, _ := any(reply).(*pb.CancelResponse)
+		if cancelled.GetOutcome() == pb.OutcomeUnknown || errors.Is(line.Explain("", err), ErrOutcomeUnknown) {
+			if sources := c.handingOut(id); len(sources) > 0 && !slices.Contains(sources, api) {
+				return nil, errors.New("it cannot tell the outcome, and the coordinator that hands out the ID's stamp has yet to say")
+			}
+		}
+		return reply, err
+	})
+}
+
+// handingOut lists the coordinators that answer, and whose current stamp is an ID's.
+func (c *Client) handingOut(id RequestID) (sources []pb.SignerClient) {
+	c.lock()
+	defer c.unlock()
+	stamp, _, _ := strings.Cut(string(id), ".")
+	for i := range c.cfg.Coordinators {
+		if l := c.machine.Link(i); l.Grade > caller.Silent {
+			if stream := lineOf(l.Conn).stream; strings.EqualFold(stream.News().Stamp, stamp) {
+				sources = append(sources, stream.Conn().API)
+			}
+		}
+	}
+	return sources
 }
 
 // order lists the coordinators that are connected, best first, with a signal for when that
@@ -146,13 +173,17 @@ func (c *Client) try(ctx context.Context, link int, timeout time.Duration, call 
 	defer abandon(nil)
 	go func() {
 		for ctx.Err() == nil {
+			var again <-chan time.Time
 			left, change := c.outdone(link)
-			if left {
+			if quiet := conn.Quiet(); left && quiet >= c.cfg.Failover {
 				abandon(errAbandoned)
+			} else if left { // it only seems silent, since its heartbeats wait behind a reply
+				again = time.After(c.cfg.Failover - quiet)
 			}
 			select {
 			case <-ctx.Done():
 			case <-change:
+			case <-again:
 			}
 		}
 	}()

@@ -3,6 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -84,5 +87,75 @@ func TestTheTimeoutRunsFromTheStartOfACall(t *testing.T) {
 		if err := call(); !errors.Is(err, client.ErrRetry) || !errors.Is(err, context.DeadlineExceeded) || tries.Load() > 1 {
 			t.Errorf("%s made %d tries, and returned %v", name, tries.Load(), err)
 		}
+	}
+}
+
+func TestACancelAsksTheCoordinatorThatHandsOutItsStamp(t *testing.T) {
+	near, far := apitest.NewCluster(t), apitest.NewCluster(t) // as if the parties were cut apart
+	first := near.Start(t, 1)
+	first.Handle(apitest.Refuse(service.OutcomeUnknown))
+	c := connect(t, gateway, first, far.Start(t, 2))
+	r := client.Request{ID: client.Stamp(far.Stamp().String()).ID("x"), Key: keyOf(far)}
+	await := func(what string, holds func() bool) {
+		for end := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) { // the second may be yet to connect
+			if time.Now().After(end) {
+				t.Fatalf("%s never went to the second coordinator", what)
+			}
+		}
+	}
+	for range 20 { // whichever connected first, most of these begin at the first in the list
+		await("a lookup", func() bool { return errors.Is(second(c.LookupMessage(t.Context(), r)), client.ErrNotFound) })
+	}
+	await("a cancel", func() bool {
+		return must[client.Cancellation](t)(c.Cancel(t.Context(), r)).Outcome == client.NeverSigned
+	})
+}
+
+// noListing is a key service that never has a page.
+type noListing struct{ service.Keys }
+
+func (noListing) List(context.Context, service.ListKeys, service.Approval) (service.KeyPage, error) {
+	return service.KeyPage{}, &service.Refusal{Code: service.Retry, Message: "busy"}
+}
+
+// trickle returns the URL of a link to an address that brings about 50 KB a second.
+func trickle(t *testing.T, address string) string {
+	listener := must[net.Listener](t)(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", address)
+			if err != nil {
+				return
+			}
+			go func() { _, _ = io.Copy(far, near); far.Close() }()
+			go func() {
+				defer near.Close()
+				for piece := make([]byte, 256); ; time.Sleep(5 * time.Millisecond) {
+					n, err := far.Read(piece)
+					if _, _ = near.Write(piece[:n]); err != nil {
+						return
+					}
+				}
+			}()
+		}
+	}()
+	return "http://" + listener.Addr().String()
+}
+
+func TestAPageThatIsArrivingIsNotAbandoned(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.NewCluster(t)
+	const keys = 500
+	for i := range keys {
+		cluster.Key(client.DefaultGroup, fmt.Sprint(i))
+	}
+	slow := trickle(t, cluster.Start(t, 1).Address)
+	quick := cluster.Start(t, 2, func(cfg *apiserver.Config) { cfg.Keys = noListing{cfg.Keys} })
+	cfg := client.Config{Access: gateway, Coordinators: []string{slow, quick.URL}, Timeout: patience, Failover: 300 * time.Millisecond}
+	c := must[*client.Client](t)(client.New(cfg))
+	defer c.Close()
+	if page, err := c.ListKeys(t.Context(), "", "", keys); len(page.Keys) != keys {
+		t.Errorf("got %d keys: %v", len(page.Keys), err)
 	}
 }

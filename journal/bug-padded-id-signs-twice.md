@@ -10,6 +10,6 @@ that is stored under one, and the command line lets both through. If they find n
 
 A program that ends its names in spaces on purpose must stop doing so.
 
-**Test.** `TestAPaddedIDIsNeitherSignedNorCalledUnsigned` and `TestASignatureStoredUnderAPaddedIDCanBeFetched` in `internal/node/apiserver`, and `TestAPaddedJobIDIsRefusedUnlessItWasTakenUpBefore` in `client`.
+**Test.** `TestAPaddedIDIsNeitherSignedNorCalledUnsigned` and `TestASignatureStoredUnderAPaddedIDCanBeFetched` in `internal/node/apiserver`, and `TestAPaddedIDIsNotCalledUnsigned` and `TestAPaddedJobIDIsRefusedUnlessItWasTakenUpBefore` in `client`.
 
 State: fixed

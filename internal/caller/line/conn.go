@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -25,7 +26,7 @@ import (
 const (
 	// A fixed window turns off gRPC's probing, which costs a ping for each batch.
 	flowWindow = 1 << 20
-	// DialTimeout is how long a coordinator gets to accept a stream, or to answer a keepalive.
+	// DialTimeout is how long a coordinator gets to accept a connection or a stream, or to answer a keepalive.
 	DialTimeout = 3 * time.Second
 	readBuffer  = 4 << 10
 )
@@ -39,17 +40,18 @@ type Access struct {
 
 // Conn is a gRPC connection to one coordinator.
 type Conn struct {
-	url    string
-	access Access
-	grpc   *grpc.ClientConn
-	API    pb.SignerClient
+	url     string
+	access  Access
+	grpc    *grpc.ClientConn
+	sockets *sockets
+	API     pb.SignerClient
 
 	following sync.Mutex
 	followed  time.Time // when it was last asked for the manifest
 }
 
 // dial starts no I/O.
-func dial(address string, access Access) (*Conn, error) {
+func dial(address string, access Access, patience time.Duration) (*Conn, error) {
 	target, secure, err := ParseURL(address)
 	if err != nil {
 		return nil, err
@@ -58,9 +60,11 @@ func dial(address string, access Access) (*Conn, error) {
 	if secure {
 		transport = credentials.NewTLS(access.TLS)
 	}
+	sockets := watchSockets(transport)
 	cc, err := grpc.NewClient("dns:///"+url.PathEscape(target), // which tries a name's addresses 250 ms apart
 		grpc.WithDisableServiceConfig(),
-		grpc.WithTransportCredentials(transport),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: cmp.Or(patience, 20*time.Second)}),
+		grpc.WithTransportCredentials(sockets),
 		grpc.WithStaticStreamWindowSize(flowWindow),
 		grpc.WithStaticConnWindowSize(4*flowWindow),
 		grpc.WithDisableRetry(),
@@ -72,7 +76,7 @@ func dial(address string, access Access) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{url: strings.TrimSpace(address), access: access, grpc: cc, API: pb.NewSignerClient(cc)}, nil
+	return &Conn{url: strings.TrimSpace(address), access: access, grpc: cc, sockets: sockets, API: pb.NewSignerClient(cc)}, nil
 }
 
 // ParseURL takes http://host:port or https://host[:port].

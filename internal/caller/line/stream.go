@@ -51,6 +51,9 @@ type Config struct {
 	Linger    time.Duration
 	Heartbeat bool
 	Hints     bool // asks for them once the stream is busy
+	// Patience, if set, limits the wait for a connection, and then for the greeting. Looking up
+	// the name does not count, since a resolver takes 5 s to pass over a name server that is silent.
+	Patience time.Duration
 }
 
 // Stream sends batches to one coordinator. It is safe for concurrent use.
@@ -78,7 +81,7 @@ type Stream struct {
 
 // Connect returns a stream that has yet to be run.
 func Connect(ctx context.Context, url string, cfg Config) (*Stream, error) {
-	c, err := dial(url, cfg.Access)
+	c, err := dial(url, cfg.Access, cfg.Patience)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +90,7 @@ func Connect(ctx context.Context, url string, cfg Config) (*Stream, error) {
 		s.pace = &pacer{start: time.Now()}
 	}
 	s.ctx, s.end = context.WithCancelCause(context.Background())
-	stop := context.AfterFunc(ctx, func() { s.end(Retry(c.url, fmt.Errorf("no answer: %w", ctx.Err()))) })
+	stop := context.AfterFunc(ctx, func() { s.giveUp(ctx.Err()) })
 	err = s.open()
 	if !stop() {
 		<-s.ctx.Done()
@@ -95,11 +98,13 @@ func Connect(ctx context.Context, url string, cfg Config) (*Stream, error) {
 	}
 	if err != nil {
 		s.end(err)
-		_ = c.grpc.Close()
+		c.hangUp()
 		return nil, err
 	}
 	return s, nil
 }
+
+func (s *Stream) giveUp(why error) { s.end(Retry(s.conn.url, fmt.Errorf("no answer: %w", why))) }
 
 // Run serves the stream until it ends.
 func (s *Stream) Run() {
@@ -107,7 +112,7 @@ func (s *Stream) Run() {
 	var writer sync.WaitGroup
 	writer.Go(s.write)
 	s.read()
-	_ = s.conn.grpc.Close()
+	s.conn.hangUp()
 	writer.Wait()
 }
 
@@ -116,9 +121,12 @@ func (s *Stream) open() error {
 	if s.wire, err = s.conn.API.SignStream(s.cfg.authorize(s.ctx, credential.SignStream)); err != nil {
 		return Explain(s.conn.url, err)
 	}
+	if s.cfg.Patience > 0 {
+		defer time.AfterFunc(s.cfg.Patience, func() { s.giveUp(context.DeadlineExceeded) }).Stop()
+	}
 	first, err := s.wire.Recv()
 	if err != nil {
-		return s.conn.explainOpening(s.ctx, err)
+		return cmp.Or(s.Err(), s.conn.explainOpening(s.ctx, err))
 	}
 	if id := s.cfg.Identity; id != nil {
 		s.proofs = id.chain.Load().maker.Stream(uint16(first.Coordinator), first.Challenge)

@@ -469,8 +469,8 @@ func (out *outgoing) fill(answer *pb.Answer, call *service.Call) {
 	answer.Ref = call.Ref
 	if call.Refusal != nil {
 		// In an overload nearly every call gets the same one.
-		if call.Refusal != out.cause {
-			out.cause, out.refusal = call.Refusal, refusal.Of(call.Refusal).Body
+		if cause := refusalOf(call); cause != out.cause {
+			out.cause, out.refusal = cause, refusal.Of(cause).Body
 		}
 		answer.Refusal = out.refusal
 		return
