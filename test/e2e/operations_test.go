@@ -38,6 +38,22 @@ func (c *cluster) awaitMetric(n *dev.Node, line string) {
 	})
 }
 
+func TestRefusalsThatReachNoCellAreCounted(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	via := c.Coordinators[0]
+	c.post(via, client.RequestID(ident.Stamp{Cell: 9}.String()+".job"), "of a cell that is not listed")
+	c.awaitMetric(via, `oncesig_coordinator_refused_total{cell="none",code="outcome_unknown"} 1`)
+
+	c.Kill(c.Parties...)
+	request, err := http.NewRequest(http.MethodPost, via.URL()+"/v1/sign", strings.NewReader(`{"label": "that nobody can look up", "message": ""}`))
+	c.Must(err)
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := web.Do(request)
+	c.Must(err)
+	response.Body.Close()
+	c.awaitMetric(via, `oncesig_coordinator_refused_total{cell="none",code="retry"} 1`)
+}
+
 func TestPolicyIsReloadedAndNeverGoesBack(t *testing.T) {
 	c := start(t, testcluster.Options{})
 	c.signs(c.Keys[0])

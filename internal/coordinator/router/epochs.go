@@ -153,7 +153,7 @@ func (e *Epochs) Submit(calls []*service.Call) {
 		}
 		switch x := c.of(cell); {
 		case slices.ContainsFunc(c.foreign, func(m *manifest.Manifest) bool { return m.Cell(cell) != nil }):
-			refuse(calls[:run], service.Retry, "the request ID is of an earlier epoch that does not list this coordinator; ask another")
+			x.refuse(calls[:run], service.Retry, "the request ID is of an earlier epoch that does not list this coordinator; ask another")
 		case x == c.epochs[0] && cell/manifest.CellsPerEpoch > x.firstCell/manifest.CellsPerEpoch && x.view.Load().find(cell) == nil:
 			x.refuseAhead(cell, slices.Clone(calls[:run]))
 		default:
@@ -170,10 +170,10 @@ func (x *epoch) refuseAhead(number ident.Cell, calls []*service.Call) {
 	first.Step(func() {
 		first.machine.Desk().Latest(func(latest bool) {
 			if latest {
-				refuseUnlisted(number, calls)
+				x.refuseUnlisted(number, calls)
 				return
 			}
-			refuse(calls, service.Retry, "the request ID seems to be of a successor whose manifest this coordinator lacks")
+			x.refuse(calls, service.Retry, "the request ID seems to be of a successor whose manifest this coordinator lacks")
 		})
 	})
 }

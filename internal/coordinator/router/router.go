@@ -46,6 +46,8 @@ type Config struct {
 	// Open makes the station for a new cell.
 	Open func(self ident.Peer, m *manifest.Manifest) Station
 	Log  *slog.Logger
+	// Refused counts the refusals that no cell gives.
+	Refused *service.Tally
 }
 
 // Router implements service.Signer over all cells. It serves once it has adopted a manifest.
@@ -82,7 +84,7 @@ func (r *Router) Submit(calls []*service.Call) {
 				c.spacing.Store(int64(c.machine.Spacing()))
 			})
 		} else {
-			refuseUnlisted(number, calls[:run])
+			r.refuseUnlisted(number, calls[:run])
 		}
 		calls = calls[run:]
 	}
@@ -90,15 +92,17 @@ func (r *Router) Submit(calls []*service.Call) {
 
 // refuseUnlisted has asked no party, so it cannot say that nothing was signed:
 // this coordinator's manifest may be behind, or the cell gone with its results.
-func refuseUnlisted(number ident.Cell, calls []*service.Call) {
-	refuse(calls, service.OutcomeUnknown, fmt.Sprintf("the request ID belongs to cell %d, which is not in this coordinator's manifest; "+
+func (r *Router) refuseUnlisted(number ident.Cell, calls []*service.Call) {
+	r.refuse(calls, service.OutcomeUnknown, fmt.Sprintf("the request ID belongs to cell %d, which is not in this coordinator's manifest; "+
 		"ask a coordinator that has it, or send the same message under a new ID", number))
 }
 
-func refuse(calls []*service.Call, code service.Code, message string) {
+func (r *Router) refuse(calls []*service.Call, code service.Code, message string) {
 	refusal := &service.Refusal{Code: code, Message: message}
 	for _, call := range calls {
-		call.Refusal = refusal
+		if call.Refusal = refusal; !call.Stranger {
+			r.cfg.Refused.Add(code, 1)
+		}
 		call.Caller.Answer(call)
 	}
 }

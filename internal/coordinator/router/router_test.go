@@ -29,7 +29,7 @@ func (unlinked) Stop()                     {}
 func idleRouter(t *testing.T) (*Router, func(...ident.Cell) *manifest.Manifest) {
 	c := fixture.Seeded(1)
 	open := func(ident.Peer, *manifest.Manifest) Station { return unlinked{hosttest.New(1)} }
-	return New(Config{Number: 2, Open: open, Log: slog.New(slog.DiscardHandler)}), func(numbers ...ident.Cell) *manifest.Manifest {
+	return New(Config{Number: 2, Open: open, Log: slog.New(slog.DiscardHandler), Refused: new(service.Tally)}), func(numbers ...ident.Cell) *manifest.Manifest {
 		var cells []manifest.Cell
 		for _, n := range numbers {
 			cell := manifest.Cell{Number: n}
@@ -106,5 +106,9 @@ func TestALookupThatReachedNoPartyIsNeverNotFound(t *testing.T) {
 		if got := (<-answered).Refusal; got == nil || got.Code != want {
 			t.Errorf("cell %d: got %v, want %s", cell, got, want)
 		}
+	}
+	r.Submit([]*service.Call{{ID: ident.RequestID{Stamp: ident.Stamp{Cell: 1}, Name: "n"}, Stranger: true, Caller: make(answers, 1)}})
+	if got := r.cfg.Refused.Counts(); len(got) != 1 || got[service.OutcomeUnknown] != 1 {
+		t.Errorf("of the refusals that no cell counts, it counts %v", got)
 	}
 }

@@ -48,6 +48,8 @@ type Config struct {
 	Limits admission.Limits
 	TLS    *tls.Config  // nil: plain
 	Log    *slog.Logger // for refusals; nil: none
+	// Refused counts the refusals that the server gives without the Signer.
+	Refused *service.Tally
 }
 
 // Server serves the public API.
@@ -62,6 +64,7 @@ type Server struct {
 // New returns a server that is not listening yet.
 func New(cfg Config) *Server {
 	s := &Server{control: admission.New(cfg.Manifest, cfg.Secret, cmp.Or(cfg.Limits, admission.DefaultLimits), cfg.TLS != nil)}
+	s.control.Refused = cfg.Refused
 	var closing context.Context
 	closing, s.close = context.WithCancel(context.Background())
 	s.api = handlers.New(closing, &s.crew, handlers.Config{Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Log: cfg.Log})

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/metrics"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -39,7 +40,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	if err != nil {
 		return err
 	}
-	api.Limits, api.Log = limits, log
+	api.Limits, api.Log, api.Refused = limits, log, new(service.Tally)
 	gateways, err := loadGateways(cfg, log)
 	if err != nil {
 		return err
@@ -62,7 +63,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	}
 	defer listener.Close()
 
-	r, latency := newRouter(cfg, api.Secret.Number, credentials, log), metrics.NewLatency()
+	r, latency := newRouter(cfg, api.Secret.Number, credentials, log, api.Refused), metrics.NewLatency()
 	r.Adopt(api.Manifest)
 	defer r.Close()
 	api.Signer, api.Keys, api.Poller = timedSigner{r, latency}, r.Keys(), r
@@ -72,7 +73,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 		server.SetManifest(m)
 	}))
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r, latency, anyRefused(watchers)),
+		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r, latency, api.Refused, anyRefused(watchers)),
 	}.serve(&cfg.Node)
 	if err != nil {
 		return err

@@ -13,11 +13,11 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-func newRouter(cfg *config.Coordinator, number uint16, credentials *transport.Credentials, log *slog.Logger) *router.Epochs {
+func newRouter(cfg *config.Coordinator, number uint16, credentials *transport.Credentials, log *slog.Logger, refused *service.Tally) *router.Epochs {
 	open := func(self ident.Peer, m *manifest.Manifest) router.Station {
 		return cellStation{newStation(self, credentials, m, &cfg.Node, log)}
 	}
-	return router.NewEpochs(router.Config{Number: number, Home: cfg.Cell, Open: open, Log: log})
+	return router.NewEpochs(router.Config{Number: number, Home: cfg.Cell, Open: open, Log: log, Refused: refused})
 }
 
 // cellStation implements router.Station.

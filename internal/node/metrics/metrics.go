@@ -21,6 +21,7 @@ import (
 // refusalCodes are exported even at zero, so that a rate can see the first one.
 var refusalCodes = []service.Code{
 	service.Retry, service.Conflict, service.OutcomeUnknown, service.Denied, service.UnknownKey, service.Invalid, service.NotFound,
+	service.Cancelled, service.MessageNeeded, service.MessageDropped,
 }
 
 // scrape collects metrics that share some labels.
@@ -154,11 +155,15 @@ type Epochs interface {
 }
 
 // Coordinator serves a coordinator's metrics.
-func Coordinator(source Epochs, latency *Latency, reloadFailed func() bool) http.Handler {
+func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, reloadFailed func() bool) http.Handler {
 	return handler(reloadFailed, latency.seconds, collector(func(out chan<- prometheus.Metric) {
 		all := scrape{out: out, prefix: "coordinator_"}
 		all.gauge("ready", "Whether a signature would succeed.", flag(source.Ready()))
 		all.gauge("old_parties", "Parties of a retired epoch that still answer.", float64(len(source.Survivors())))
+		refused := unrouted.Counts()
+		for _, code := range refusalCodes {
+			all.with("cell", "none").with("code", string(code)).counter("refused", "Refusals.", refused[code])
+		}
 		for _, c := range source.Local() {
 			s := all.with("cell", strconv.Itoa(c.Cell))
 			s.gauge("cell_ready", "Whether the cell can sign.", flag(c.Ready))

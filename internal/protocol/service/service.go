@@ -67,6 +67,8 @@ type Call struct {
 	// Unproven means that the credential may have been replayed. The call then
 	// takes a stranger's place in the queue, not Client's.
 	Unproven bool
+	// Stranger means that the parties are not known to have served the caller, so its refusals raise no alert.
+	Stranger bool
 
 	// Caller is told once, within a second, when Signature or Refusal is set.
 	Caller Caller

@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/node/paced"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -30,6 +31,9 @@ import (
 // stands by goes back to the lobby.
 type Control struct {
 	*callers
+	// Refused must be set before the first call, or be nil.
+	Refused *service.Tally
+
 	handshakes bool // a refusal costs one
 
 	mu         sync.Mutex

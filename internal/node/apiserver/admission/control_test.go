@@ -10,6 +10,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/paced"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 func bareControl(size int) *Control {
@@ -103,5 +104,21 @@ func TestConnectionsThatGrowStayWithinTheRoom(t *testing.T) {
 	}
 	if len(all) < 500 || len(ctl.conns) < 99 {
 		t.Errorf("%d light connections had room, and then %d heavy ones", len(all), len(ctl.conns))
+	}
+}
+
+func TestACallThatFindsNoRoomIsCountedUnlessItIsAStrangers(t *testing.T) {
+	ctl, known := bareControl(HTTP2Cost), new(Caller)
+	ctl.Refused = new(service.Tally)
+	known.Client = ident.Client{1}
+	known.Served()
+	for _, who := range []*Caller{known, nobody} {
+		p := &Pass{identity: identity{Caller: who, Proven: true}, control: ctl, owner: who.share(true)}
+		if p.Work(1<<20) == nil {
+			t.Fatal("it found room in an empty pool")
+		}
+	}
+	if got := ctl.Refused.Counts()[service.Retry]; got != 1 {
+		t.Errorf("%d refusals are counted", got)
 	}
 }

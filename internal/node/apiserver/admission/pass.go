@@ -56,7 +56,7 @@ func (ctl *Control) Admit(c *Conn, authorization string, public bool, rank int32
 	}
 	p := &Pass{identity: id, conn: c, control: ctl, owner: id.share(id.Proven)}
 	if !ctl.place(c, p.owner, rank) {
-		return nil, refusal.New(service.Retry, tooManyConns).AndClose()
+		return nil, p.Count(refusal.New(service.Retry, tooManyConns).AndClose(), 1)
 	}
 	if c.calls.Add(1) > 1 {
 		if no := p.Work(callCost); no != nil {
@@ -65,6 +65,15 @@ func (ctl *Control) Admit(c *Conn, authorization string, public bool, rank int32
 		}
 	}
 	return p, nil
+}
+
+// Count notes that n requests get a refusal before any cell has seen them, and returns it.
+// It leaves out strangers and malformed requests, which say nothing of the service.
+func (p *Pass) Count(no *refusal.Refusal, n int) *refusal.Refusal {
+	if !p.Stranger() && !no.Has(service.Invalid) {
+		p.control.Refused.Add(service.Code(no.Body.Code), n)
+	}
+	return no
 }
 
 // Lapsed refuses a call whose token has been removed since its headers came.
@@ -156,8 +165,10 @@ func (p *Pass) change(h *holding, pool *admit.Pool, n int) *refusal.Refusal {
 			pool.Give(p.owner, -more)
 		case pool.Take(p.owner, more+spare):
 			pool.Give(p.owner, spare)
-		default:
+		case p.evict != nil: // a stream counts the calls that it turns away
 			return refusal.New(service.Retry, tooManyCalls)
+		default:
+			return p.Count(refusal.New(service.Retry, tooManyCalls), 1)
 		}
 		if h.taken += more; h == &p.reading && p.evict != nil {
 			p.file(more < 0)

@@ -55,7 +55,7 @@ func (a *API) submit(p *admission.Pass, o *order, done func()) *refusal.Refusal 
 			o.refusals[i] = a.prepare(call, p.Caller, o.op, in)
 		}
 		if o.refusals[i] == nil {
-			call.Caller, call.Unproven, taken = o, !proven, append(taken, call)
+			call.Caller, call.Unproven, call.Stranger, taken = o, !proven, p.Stranger(), append(taken, call)
 		}
 	}
 	if o.left.Store(int32(len(taken))); len(taken) == 0 {
@@ -70,6 +70,7 @@ func (a *API) settle(p *admission.Pass, o *order) {
 	for i := range o.calls {
 		switch {
 		case o.refusals[i] != nil:
+			_ = p.Count(o.refusals[i], 1)
 		case o.calls[i].Refusal == nil:
 			p.Served()
 			continue

@@ -55,11 +55,11 @@ func (a *API) StartSign(p *admission.Pass, r *pb.SignRequest, finish func(proto.
 func (a *API) submitOne(ctx context.Context, r *pb.SignRequest, o *order, done func()) *refusal.Refusal {
 	p := admission.PassOf(ctx)
 	in, no := a.callOf(ctx, service.Sign, r, p.IdempotencyKey)
-	if no == nil {
-		o.ins, o.refusals = []*pb.Call{in}, make([]*refusal.Refusal, 1)
-		no = a.submit(p, o, done)
-	}
 	if no != nil {
+		return a.Stamped(p.Count(no, 1))
+	}
+	o.ins, o.refusals = []*pb.Call{in}, make([]*refusal.Refusal, 1)
+	if no := a.submit(p, o, done); no != nil {
 		return a.Stamped(no)
 	}
 	return nil

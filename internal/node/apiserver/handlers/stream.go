@@ -278,10 +278,10 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 		if no != nil {
 			s.api.refusals.note(s.pass.Caller, call, in.RequestId, no.Body)
 			s.pass.Release(0, weightOf(in.Lookup, in.Message))
-			s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: no.Body})
+			s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: s.pass.Count(no, 1).Body})
 			continue
 		}
-		if call.Caller, call.Unproven = s, !proven; call.Try.Number != 0 {
+		if call.Caller, call.Unproven, call.Stranger = s, !proven, !proven || !s.pass.Accepted.Load(); call.Try.Number != 0 {
 			call.Keeper = s
 		}
 		s.owedBytes += weight(call)
@@ -298,6 +298,7 @@ func (s *stream) turnAway(ins []*pb.Call, why *refusal.Refusal) *refusal.Refusal
 	if no := s.pass.Read(len(ins) * refusedCost); no != nil {
 		return no
 	}
+	why = s.pass.Count(why, len(ins))
 	for _, in := range ins {
 		s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: why.Body})
 	}
