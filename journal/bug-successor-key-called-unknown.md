@@ -6,8 +6,8 @@
 
 **Cause.** A party that knew of a successor still claimed to have every key. The coordinator also made keys in the successor for two seconds before it gave out that epoch's stamps.
 
-**Fix.** Such a party calls no key unknown, and lists none. Other cells rest on its word, and so answer `retry` too. A coordinator makes no key in an epoch until that gets its new IDs. The cost is that from step 5 until a coordinator has the successor's manifest, listings and mistyped keys get `retry` there. An ID with an old stamp and a new key gets `retry` until its stamp closes.
+**Fix.** Such a party calls no key unknown, and lists none. Other cells rest on its word, and so answer `retry` too. A coordinator makes no key in an epoch until that gets its new IDs. The cost is that from step 5 until a coordinator has the successor's manifest, listings and mistyped keys get `retry` there. A first form of the fix left an ID with an old stamp and a new key at `retry` until the retirement. Parties have a verdict for that case, and a coordinator that serves the successor turns it into `outcome_unknown`, so that the caller takes a new ID.
 
-**Test.** `TestAnEpochWithASuccessorCallsNoKeyUnknown` in internal/keys, and `TestNoKeyIsMadeInAnEpochThatGivesNoStampsYet` in internal/coordinator/router.
+**Test.** `TestAnEpochWithASuccessorCallsNoKeyUnknown` in internal/keys, `TestAnOldIDWithASuccessorsKeyIsToldToTakeANewOne` in test/e2e, and `TestNoKeyIsMadeInAnEpochThatGivesNoStampsYet` in internal/coordinator/router.
 
 State: fixed

@@ -84,6 +84,12 @@ func New(h host.Host, cfg Config) *Coordinator {
 // Desk is where keys are made and listed.
 func (c *Coordinator) Desk() *desk.Desk { return c.desk }
 
+// SetSuccessor is for a later epoch that this process serves too. The parties then honour its removals.
+func (c *Coordinator) SetSuccessor(m *manifest.Manifest) {
+	c.calls.Succeeded = true
+	c.relay.AdoptManifest(m)
+}
+
 // SetStandby changes Config.Standby.
 func (c *Coordinator) SetStandby(standby bool) { c.dispatcher.Standby = standby }
 

@@ -242,6 +242,30 @@ func TestOldOperatorsSeeTheirEpochUntilItIsRetired(t *testing.T) {
 	c.does(append([]string{"policy", "quarantine", c.Status(c.Party(1)).Incarnation}, as...)...)
 }
 
+func TestAnOldIDWithASuccessorsKeyIsToldToTakeANewOne(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next, moved, behind := c.successor(twoOfThree(1)), c.Coordinators[0], c.Coordinators[1]
+	id := c.newID(c.api)
+	c.handOver(next)
+	c.MoveTo(next.Cluster, moved)
+	next.awaitMove(c.Client(moved))
+	made, err := c.Client(moved).CreateKeys(t.Context(), "", []string{"fresh"}, nil)
+	c.Must(err)
+	for via, want := range map[*dev.Node]string{moved: "outcome_unknown: this ID is of an earlier epoch", behind: "retry: this epoch lacks the key"} {
+		c.Await(func() error {
+			r := post(via.URL(), c.Token, made[0].ID, id, "with a new key")
+			got := string(r.Code) + ": " + r.Message
+			if strings.HasPrefix(got, want) {
+				return nil
+			}
+			if r.Code != "retry" {
+				t.Fatalf("%s answers %s", via.Name, got)
+			}
+			return r.err()
+		})
+	}
+}
+
 func TestARemovedCellStartsOnTheLatestManifest(t *testing.T) {
 	c := start(t, twoOfThree(1))
 	old := slices.Clone(c.Parties)

@@ -40,6 +40,8 @@ var (
 	errDisabled    = refusal(service.Denied, "the operators have disabled this key")
 	errUnapproved  = refusal(service.Denied, "this client's requests for this key need a second client's approval, which is missing or is for another request")
 	errUnknownKey  = refusal(service.UnknownKey, "the cluster has no such key")
+	errOutlived    = refusal(service.OutcomeUnknown, "this ID is of an earlier epoch, which lacks this key; send the same message under a new ID")
+	errLeftBehind  = refusal(service.Retry, "this epoch lacks the key, and has a successor whose manifest this coordinator lacks")
 	errNotFound    = refusal(service.NotFound, "nothing has been signed under this request ID")
 	errBadHandOver = refusal(service.Invalid, "the signature that was handed over is not valid for this key and message")
 )
@@ -60,6 +62,8 @@ type votes struct {
 	overtaken ident.PartySet // are held by a later try of its call
 
 	disablers, demanders ident.PartySet // deniers that blame the key, and the approval
+
+	outlived bool // some of the keyless know of a successor
 
 	permitters ident.PartySet // let the client use the key (rule 16)
 	blockers   ident.PartySet // refused a spend because of another ballot
@@ -83,6 +87,9 @@ func (r *Request) hear(p ident.Party, verdict wire.Verdict) {
 		r.demanders |= who
 	case wire.UnknownKey:
 		object(&r.keyless)
+	case wire.Outlived:
+		object(&r.keyless)
+		r.outlived = true
 	case wire.Unsure:
 		object(&r.unsure)
 	case wire.Conflict:
@@ -110,6 +117,10 @@ func (t *Table) objection(r *Request, fallback *service.Refusal) *service.Refusa
 		return errConflict
 	case denials >= quorum || denials > 1 && denials > t.Judge.Alive().Len()/2:
 		return r.denial()
+	case r.keyless.Len() >= quorum && r.outlived && t.Succeeded:
+		return errOutlived
+	case r.keyless.Len() >= quorum && r.outlived:
+		return errLeftBehind
 	case r.keyless.Len() >= quorum:
 		return errUnknownKey
 	case r.unsure.Len() >= quorum:

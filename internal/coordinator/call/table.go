@@ -37,6 +37,8 @@ type Config struct {
 	Lanes   Lanes
 	Roll    admit.Roll
 	Totals  *status.Coordinator
+	// Succeeded means that this coordinator serves a later epoch too, so that a new ID would be of that.
+	Succeeded bool
 	// Advance ends every step that a table's job begins.
 	Advance func()
 }

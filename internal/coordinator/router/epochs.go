@@ -89,10 +89,10 @@ func (e *Epochs) listedIn(earlier, m *manifest.Manifest) bool {
 	return card != nil && card.Fingerprint() == m.Coordinator(e.cfg.Number).Fingerprint()
 }
 
-// show tells an epoch's parties of a successor, whose removals they then honour.
+// show tells an epoch's cells of a successor.
 func (x *epoch) show(successor *manifest.Manifest) {
 	for _, c := range x.view.Load().all {
-		c.Step(func() { c.machine.Relay().AdoptManifest(successor) })
+		c.Step(func() { c.machine.SetSuccessor(successor) })
 	}
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	Keys   Keys
 	// Unknown reports whether a key that the party lacks does not exist. It is a step.
 	Unknown func(ident.Key) bool
+	// Outlived, unless nil, reports whether only a successor could have such a key. It is a step.
+	Outlived func() bool
 	// Gate and Explain, which logs a refusal, are called in jobs.
 	Gate    func() Gate
 	Explain func(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID)
@@ -175,8 +177,12 @@ func (k *Checked) Confirm() {
 }
 
 func (c *Checker) missing(key ident.Key) wire.Verdict {
-	if c.Keys.Find(key) == nil && c.Unknown(key) {
+	switch {
+	case c.Keys.Find(key) != nil:
+	case c.Unknown(key):
 		return wire.UnknownKey
+	case c.Outlived != nil && c.Outlived():
+		return wire.Outlived
 	}
 	return wire.Unsure
 }

@@ -138,6 +138,7 @@ const (
 	Disabled                  // the key is disabled
 	Unapproved                // the policy names an approver, whose tag is missing or wrong (rule 28)
 	Superseded                // a later try of the same call holds the name (rule 12)
+	Outlived                  // the party has every key of its epoch and not this one, which the epoch's successor may have
 )
 
 // Fault is why a whole batch yielded nothing.
