@@ -146,8 +146,8 @@ func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
 // Dropped is the fingerprints of c's coordinators that are not among those kept.
 func (c *Contents) Dropped(kept []Card) (cards []ident.Digest) {
 	for _, card := range c.Coordinators {
-		if was := card.Fingerprint(); !slices.ContainsFunc(kept, card.same) {
-			cards = append(cards, was)
+		if !slices.ContainsFunc(kept, card.same) {
+			cards = append(cards, card.Fingerprint())
 		}
 	}
 	return cards
