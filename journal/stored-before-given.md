@@ -1,0 +1,45 @@
+# Give no signature until two parties have synced it
+
+## The problem
+
+A coordinator answered as it published. [Orphans](orphans.md) and [custody](custody.md) each closed one window in which the signature could then be lost, and testers found five more. Rule 30 closes the cause.
+
+## How the coordinator learns what is synced
+
+| Option | Verdict |
+|---|---|
+| Ask about one signature of each batch, as before | A party judges each row, so a sample spoke for rows that it had dropped. |
+| Ask about every signature | Seven questions for each, and a poll until the sync has ended. It remains as the fallback. |
+| **Each party answers a publication with a bit for each row** | Kept. It is one small message for each publication, and it changes the wire. |
+
+The marks for strays, which patched the sample, are deleted. Orphans and the SDK's custody stay: the first spares a retry `outcome_unknown`, and the second gets a signature from two copies to four.
+
+## Where a party syncs
+
+| Option | Verdict |
+|---|---|
+| The sweeper syncs on demand | Two jobs in turn, and a failed sync cannot be repeated, since the kernel may have dropped the pages. |
+| One log for all stamps | One sync for a round in place of seven, but a new stored format. Not built. |
+| **The writer syncs each stamp's log as it appends** | Kept. Written then means synced, and a failed sync is a failed write, which goes again into a new file. |
+
+Keys and messages are still synced once a second, so a power cut can cost a lookup by ID its message.
+
+## What the SDK does
+
+It returns an offer on the word `synced`, which has a batch of its own. If that is overdue by a round trip and the failover time, it hands the signature over while it goes on listening. A wrong guess thus costs a verification and no time.
+
+## The trap
+
+A coordinator keeps the try of a request that it refused, so that the caller's retry can replace it. A published try must not be kept: the next would find four free seats, and sign again. `TestATryThatWasPublishedIsNeverFollowed` catches that break, and `TestTwoPartiesHaveSyncedWhatIsGiven` an acknowledgement that comes before the sync.
+
+## The cost
+
+@COST@
+
+In the simulator, 26 of the 29 timed cases still meet their bars. The others are open bugs: [two for the second trip](bug-second-trip-makes-far-calls-late.md), and [one for the second sync](bug-second-sync-slows-slow-disks.md).
+
+The stronger form, in which four parties hold the signature too, was to be kept only if no timed case then failed. This form already fails three, and that one adds the lane's whole round trip to every call, so we did not build it.
+
+## A wrong guess
+
+We meant the SDK to forget a signature at two copies. But the nearest two parties share the coordinator's site, and may die with it. The signature is then safe and out of reach, so the SDK still keeps it until four have it.
