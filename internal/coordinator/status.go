@@ -8,12 +8,13 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const (
-	statusPatience = 500 * time.Millisecond
+	statusPatience = presence.LongestTrip + 100*time.Millisecond
 	// statusPause is the least time between the starts of two polls. Anyone may
 	// ask for the status, and each poll costs every party a long reply.
 	statusPause = 25 * time.Millisecond

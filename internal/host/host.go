@@ -47,6 +47,8 @@ type Host interface {
 	// it. Where wall clocks agree, multiples of Phase fall together on all hosts.
 	// It stands still during a step, so a peer that a step found alive stays so.
 	Now() time.Duration
+	// Clock is what Now would be in a step that began now. Any goroutine may call it.
+	Clock() time.Duration
 	// Random fills b. A memory clone gets the same bytes (rule 4).
 	Random(b []byte)
 	// Send encodes m before it returns, unless m is [wire.Heavy]. The message may be lost.

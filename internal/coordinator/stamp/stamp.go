@@ -20,6 +20,10 @@ const (
 	renewAfter = 20 * time.Second
 	// renewBy is the age from which a stamp gives way even to one with fewer seats.
 	renewBy = renewAfter + 2*reopenPause
+	// withdrawAt is the age from which a stamp is not handed out. A party may close it two seconds later.
+	withdrawAt = renewBy + 2*reopenPause
+	// gatherFor is how long the other parties have to come into reach, once t have.
+	gatherFor = 600 * time.Millisecond
 	// reopenPause follows an opening that left out a party which is up.
 	reopenPause = 2 * time.Second
 
@@ -64,27 +68,39 @@ type Book struct {
 	openedAt time.Duration
 	tried    ident.Panel // the candidates of the last opening
 	triedAt  time.Duration
-	handed   atomic.Pointer[ident.Stamp]
+	tooFewAt time.Duration // when fewer than t parties were last in reach
+	handed   atomic.Pointer[offer]
+}
+
+type offer struct {
+	stamp ident.Stamp
+	until time.Duration
 }
 
 // Handed is the stamp for new request IDs. Any goroutine may call it.
 func (b *Book) Handed() (ident.Stamp, bool) {
-	if s := b.handed.Load(); s != nil {
-		return *s, true
+	// A process that wakes from a pause is asked before its first step.
+	if o := b.handed.Load(); o != nil && b.Host.Clock() < o.until {
+		return o.stamp, true
 	}
 	return ident.Stamp{}, false
 }
 
 // New returns a book with no stamp.
 func New(cfg Config) *Book {
-	return &Book{Config: cfg, byID: map[ident.PanelID]*Stamp{}, opener: panels.Opener{Host: cfg.Host}}
+	return &Book{Config: cfg, byID: map[ident.PanelID]*Stamp{}, opener: panels.Opener{Host: cfg.Host, Links: cfg.Links}, tooFewAt: cfg.Host.Now()}
 }
 
 // Opener takes the parties' replies about a stamp that is being opened.
 func (b *Book) Opener() *panels.Opener { return &b.opener }
 
-// Current is this coordinator's newest stamp, or nil.
-func (b *Book) Current() *Stamp { return b.current }
+// Current is this coordinator's newest stamp, or nil if that may be about to close.
+func (b *Book) Current() *Stamp {
+	if b.Host.Now()-b.openedAt >= withdrawAt {
+		return nil
+	}
+	return b.current
+}
 
 func (b *Book) find(id ident.PanelID) *Stamp {
 	if b.current != nil && b.current.id == id {
@@ -143,7 +159,12 @@ func (b *Book) Tend() {
 	if newcomer || !b.Ready() {
 		pause = presence.Period
 	}
-	if due && len(candidates.Seats) >= b.Cluster.Threshold && !b.opener.Busy() && now-b.triedAt >= pause {
+	if len(candidates.Seats) < b.Cluster.Threshold {
+		b.tooFewAt = now
+	}
+	// Callers that have been waiting all take the first stamp, and one restart would close it if it had only t seats.
+	gathered := len(candidates.Seats) == b.Cluster.Parties || now-b.tooFewAt >= gatherFor
+	if due && gathered && !b.opener.Busy() && now-b.triedAt >= pause {
 		b.tried, b.triedAt = candidates, now
 		b.opener.Open(candidates, b.Cluster.Threshold, b.opened)
 	}
@@ -187,11 +208,11 @@ func (b *Book) Hand() {
 	if b.current == nil {
 		return
 	}
-	stamp := ident.Stamp{Cell: b.Cell, Panel: b.current.id}
+	o := offer{ident.Stamp{Cell: b.Cell, Panel: b.current.id}, b.openedAt + withdrawAt}
 	if b.seated().Len() < b.Cluster.Threshold {
 		b.handed.Store(nil)
-	} else if old := b.handed.Load(); old == nil || *old != stamp {
-		b.handed.Store(&stamp)
+	} else if old := b.handed.Load(); old == nil || *old != o {
+		b.handed.Store(&o)
 	}
 }
 

@@ -59,6 +59,9 @@ func New(seed uint64) *Host {
 // Now implements host.Host.
 func (h *Host) Now() time.Duration { return h.now }
 
+// Clock implements host.Host.
+func (h *Host) Clock() time.Duration { return h.now }
+
 // Time is a wall clock that moves with Now, for a disk.
 func (h *Host) Time() time.Time { return time.Unix(1_800_000_000, 0).Add(h.now) }
 

@@ -182,7 +182,7 @@ func (p *Process) Stop() {
 // Now implements host.Host.
 func (p *Process) Now() time.Duration { return p.now }
 
-// Clock is what Now would be in a step that began now. Any goroutine may call it.
+// Clock implements host.Host.
 func (p *Process) Clock() time.Duration { return p.loop.Clock() }
 
 // Random implements host.Host.

@@ -78,7 +78,7 @@ type Reserve struct {
 
 // Open reads the reserve from the disk. It blocks. Whatever cannot be read is burned.
 func Open(cfg Config) *Reserve {
-	r := &Reserve{Config: cfg, self: cfg.Incarnation.Self(), Opener: panels.Opener{Host: cfg.Host}, claims: map[wire.Ticket]*claim{}}
+	r := &Reserve{Config: cfg, self: cfg.Incarnation.Self(), Opener: panels.Opener{Host: cfg.Host, Links: cfg.Links}, claims: map[wire.Ticket]*claim{}}
 	r.load()
 	// A restored or cloned disk would name new blocks as another incarnation already has,
 	// and the seats would grant only one of each. A jump makes that rare.

@@ -6,15 +6,17 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// patience is how long each of an opening's two rounds waits for stragglers.
-const patience = 400 * time.Millisecond
+// Each of an opening's two rounds waits for stragglers for patience, or for a far party's round trip and leeway.
+const patience, leeway = 400 * time.Millisecond, 100 * time.Millisecond
 
 // Opener opens one panel at a time on other processes' seats.
 type Opener struct {
 	Host    host.Host
+	Links   *presence.Links
 	current *opening
 }
 
@@ -38,7 +40,17 @@ func (o *Opener) Open(candidates ident.Panel, atLeast int, done func(*ident.Pane
 	for i := range candidates.Seats {
 		o.Host.Send(candidates.Peer(i), &wire.OpenSeat{Ticket: op.ticket, Kind: candidates.Kind})
 	}
-	o.Host.After(patience, func() { o.join(op) })
+	o.Host.After(o.wait(&candidates), func() { o.join(op) })
+}
+
+func (o *Opener) wait(asked *ident.Panel) time.Duration {
+	wait := patience
+	for i := range asked.Seats {
+		if l := o.Links.Find(asked.Peer(i)); l != nil {
+			wait = max(wait, min(l.RoundTrip, presence.LongestTrip)+leeway)
+		}
+	}
+	return wait
 }
 
 // Opened takes a candidate's seat number.
@@ -73,7 +85,7 @@ func (o *Opener) join(op *opening) {
 	for i := range op.panel.Seats {
 		o.Host.Send(op.panel.Peer(i), &wire.Join{Ticket: op.ticket, Panel: op.panel})
 	}
-	o.Host.After(patience, func() { o.finish(op) })
+	o.Host.After(o.wait(&op.panel), func() { o.finish(op) })
 }
 
 // Joined takes a seat's confirmation.

@@ -5,13 +5,14 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 func TestAnOpeningLeavesOutStragglers(t *testing.T) {
 	for _, c := range []struct{ opened, joined, want int }{{5, 5, 5}, {4, 4, 4}, {5, 4, 5}, {3, 3, 0}, {5, 3, 0}} {
 		h, asked := hosttest.New(1), ident.Panel{Kind: ident.KindStamp, Seats: []ident.Seat{{Party: 1}, {Party: 2}, {Party: 3}, {Party: 4}, {Party: 5}}}
-		o := Opener{Host: h}
+		o := Opener{Host: h, Links: presence.NewLinks(h, nil)}
 		var sizes []int
 		o.Open(asked, 4, func(p *ident.Panel) {
 			if sizes = append(sizes, 0); p != nil {

@@ -17,6 +17,8 @@ import (
 const (
 	// Period is the time between ticks.
 	Period = host.Phase
+	// LongestTrip is the longest round trip between two nodes that work together.
+	LongestTrip = 700 * time.Millisecond
 	// silence is the lag at which a peer counts as gone.
 	silence = 600 * time.Millisecond
 	// distanceSpan holds enough beats for one of them to have met no queue.

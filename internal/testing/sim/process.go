@@ -157,6 +157,9 @@ func (p *process) receive(from ident.Peer, encoded []byte) {
 // Now implements host.Host.
 func (p *process) Now() time.Duration { return p.now }
 
+// Clock implements host.Host.
+func (p *process) Clock() time.Duration { return p.clock.read(p.w.now) }
+
 // Random implements host.Host.
 func (p *process) Random(b []byte) { _, _ = p.stream.Read(b) }
 

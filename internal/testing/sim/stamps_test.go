@@ -67,3 +67,53 @@ func TestAStampIsRenewedWithoutPartiesThatGiveNoSeat(t *testing.T) {
 		w.require(c1.coordinator.Local().Unseated == nil, "the parties are still left out")
 	})
 }
+
+// Three parties are far away, so their links come up last.
+func TestACoordinatorsFirstStampSeatsEveryParty(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		c1 = w.restart(c1)
+		w.sever(c1, 5, 6, 7)
+		w.after(250*ms, func() { w.cuts = nil })
+		r := w.fresh(c1)
+		w.restart(w.first(1))
+		w.settle()
+		w.mustSign(c2, r)
+	})
+}
+
+func TestAStampThatMayHaveClosedIsNotHandedOut(t *testing.T) {
+	for name, leave := range map[string]func(*world, *process){
+		"after a cut":   func(w *world, c1 *process) { w.sever(c1, 1, 2, 3, 4, 5, 6, 7) },
+		"after a pause": func(_ *world, c1 *process) { c1.pause() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				w.tuning.StampLife = 30 * time.Second
+				c1, _ := w.open()
+				old := w.fresh(c1)
+				leave(w, c1)
+				w.run(32 * time.Second)
+				w.cuts = nil
+				w.after(0, c1.resume)
+				for range 3000 {
+					stamp, ok := c1.coordinator.Stamp()
+					w.require(!ok || stamp != old.id.Stamp, "the closed stamp is handed out")
+					w.run(ms)
+				}
+				w.mustSign(c1, w.fresh(c1))
+			})
+		})
+	}
+}
+
+func TestAPartyWithinTheLongestTripGetsASeat(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		for far := w.first(7); far.lag < 225*ms; w.run(300 * ms) {
+			far.lag += 25 * ms
+		}
+		w.run(30 * time.Second)
+		w.require(c1.coordinator.Local().Unseated == nil, "parties %v have no seat", c1.coordinator.Local().Unseated)
+	})
+}

@@ -192,6 +192,7 @@ func (ts *twins) launch(first, second task) {
 }
 
 func (t *twin) Now() time.Duration              { return t.of.now }
+func (t *twin) Clock() time.Duration            { return t.of.now }
 func (t *twin) Random(b []byte)                 { _, _ = t.stream.Read(b) }
 func (t *twin) After(d time.Duration, f func()) { t.ask(task{delay: d, then: f}) }
 func (t *twin) Work(class host.Class, job, done func()) {
