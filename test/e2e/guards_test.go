@@ -117,6 +117,9 @@ func TestASuccessorUndoesNoChangeToTheOldEpoch(t *testing.T) {
 	c.awaitLog(c.Coordinators[0], "the successor is out of date")
 	c.MoveTo(c.Cluster, c.Coordinators[0])
 
+	for _, p := range next.Parties {
+		next.awaitLog(p, "manifest_revision") // it has started, and a signer can ask it
+	}
 	next.enacts(next.drafts("--predecessor", c.ManifestPath()))
 	if m := next.Cluster.Cluster.Manifest; m.Coordinator(2) != nil {
 		t.Fatal("the removed coordinator is still listed")
