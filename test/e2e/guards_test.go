@@ -76,6 +76,11 @@ func TestAnOperatorSignsNoRivalOfARevisionThatIsNotInstalledYet(t *testing.T) {
 	c.installs(rival)
 	c.awaitRevision()
 	c.does(c.signing(1, c.drafts("--remove-coordinator", "2"))...)
+
+	// The draft may lie where an operator's own copy would.
+	home := t.TempDir()
+	c.Must(errors.Join(os.Symlink(c.AdminPath(2), filepath.Join(home, "admin.key")), os.Rename(c.drafts("--remove-coordinator", "2"), filepath.Join(home, "manifest.toml"))))
+	c.does("manifest", "sign", "--manifest", filepath.Join(home, "manifest.toml"), "--admin-key", filepath.Join(home, "admin.key"))
 }
 
 func TestAnEpochIsPassedOverOnlyOnEvidenceThatItsHandoverNeverEnded(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -92,7 +91,7 @@ func (f *awaitFlags) checkOtherEpochs(m *manifest.Manifest, state *oncall.State,
 		return errors.New("this epoch has a successor, which has policies of its own; " +
 			"revoke there too, and run this with its manifest and a new admin key, which checks both epochs")
 	}
-	if _, err := os.Stat(recordBeside(f.cmd.Flag("admin-key").Value.String()).successor); err == nil {
+	if recordBeside(f.cmd.Flag("admin-key").Value.String()).succeeded(m) {
 		fmt.Fprintln(f.cmd.ErrOrStderr(), "note: you have signed for a successor; revoke in its policies too, before the handover")
 	}
 	for epoch := state.History.InForce(); epoch.Predecessor != nil && !epoch.Retired; epoch = epoch.Source() {

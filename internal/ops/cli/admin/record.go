@@ -32,7 +32,11 @@ func (r ownRecord) vet(draft, latest *manifest.Manifest) error {
 		}
 		return draft.Revises(earlier)
 	}
-	switch err := cmp.Or(consult(r.held, manifest.Load, follows), consult(r.signed, manifest.LoadDraft, follows)); {
+	held := consult(r.held, manifest.Load, follows)
+	if latest != nil && errors.Is(held, manifest.ErrUnsigned) { // it may be this very draft, and the parties' word stands in for it
+		held = nil
+	}
+	switch err := cmp.Or(held, consult(r.signed, manifest.LoadDraft, follows)); {
 	case err == nil:
 		return nil
 	case latest == nil:
@@ -52,6 +56,12 @@ func (r ownRecord) vetSuccessor(draft *manifest.Manifest) error {
 		return fmt.Errorf("you have signed for successor %.8x, and a rival of it would stop clients and could give a label two keys\n"+
 			"If its handover cannot end, draft with --unfinished. %s", earlier.Cluster().ID, moveAway)
 	})
+}
+
+// succeeded reports whether the operator has signed for a successor of an epoch. The record outlasts that epoch's admin key.
+func (r ownRecord) succeeded(epoch *manifest.Manifest) bool {
+	next, err := manifest.LoadDraft(r.successor)
+	return err == nil && next.Predecessor != nil && next.Predecessor.Descends(epoch)
 }
 
 // cells is where the operator's own copy of an epoch's manifest has its parties.
