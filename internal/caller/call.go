@@ -40,6 +40,7 @@ type Call struct {
 	waiting  bool // its caller is
 	failure  Failure
 	appealed bool
+	returns  int // how often it has moved back to a coordinator that it had left
 }
 
 // Try is one sending of a call to one coordinator.

@@ -42,6 +42,7 @@ type link struct {
 	cost  time.Duration // what a new call would likely take
 
 	roundTrip, usual   time.Duration // moving averages of the time to a pong, and to a signature
+	leastTrip          time.Duration // what the last wait for a first batch showed the round trip to be at least
 	pongs              int           // on this connection
 	arrears            time.Duration // by how much a pong, or the bulk of the answers, is overdue
 	gap                time.Duration // the longest between its recent batches, while it owed answers
@@ -81,6 +82,9 @@ func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
 		l.roundTrip += min(now-conn.pingedAt-l.roundTrip, margin) / time.Duration(l.pongs)
 		l.arrears = 0
 	}
+	if conn.fresh && conn == l.conns[0] {
+		l.noteWait(now-conn.quietFrom, conn.pinged)
+	}
 	if conn.open > 0 && !conn.fresh {
 		l.gap = max(l.gap, now-l.readyAt)
 	}
@@ -100,6 +104,15 @@ func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
 		m.giveStamps()
 		m.pump()
 	}
+}
+
+// noteWait takes the time for which an idle connection has owed its first batch. A caller that keeps
+// calling sends no pings, so this is all that shows it a longer route. One long wait may be a freeze.
+func (l *link) noteWait(wait time.Duration, pong bool) {
+	if !pong {
+		wait -= heartbeat + l.news.Slack
+	}
+	l.roundTrip, l.leastTrip = max(l.roundTrip, min(wait, l.leastTrip, overdue)), wait
 }
 
 // excused reports whether late answers are the parties' doing, and would be as late elsewhere.

@@ -32,6 +32,7 @@ type place struct {
 	roundTrip, takes time.Duration
 	news             News
 	dead             bool            // nothing arrives
+	upload           time.Duration   // that a try takes to leave the caller
 	loss             float64         // of packets, each of which holds its connection up for 200 ms
 	signs            func(*Try) bool // nil for all
 	refuses          bool
@@ -171,6 +172,9 @@ func (w *model) Send(t *Try) {
 		return
 	}
 	w.tries, p.tries = w.tries+1, p.tries+1
+	if line := pipeOf(conn); p.upload > 0 {
+		line.free[0] = max(line.free[0], w.time+p.roundTrip/2) + p.upload
+	}
 	w.carry(conn, 0, func() {
 		if p.refuses || p.sheds > 0 && w.random.Float64() < p.sheds {
 			w.batch(conn, func() { w.Answered(conn, t.Ref, Retry, errRefused) })

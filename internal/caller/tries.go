@@ -160,6 +160,8 @@ func (m *Machine) rescue(l *link) {
 				conn.open--
 				m.lose(t, ErrNoAnswer)
 			case !t.awaited():
+			case silence >= 0 && silence < stuck*time.Duration(t.Call.returns) && l.grade != Unready:
+				// It has left coordinators that were only slow to reach, and must not go to and fro for ever.
 			case gone || silence >= 0:
 				m.move(t, gone, Failing, never)
 			case min(age, m.now-l.signedAt) > stalled && !m.crowded(l):
@@ -208,6 +210,9 @@ func (m *Machine) move(t *Try, gone bool, least Grade, within time.Duration) {
 	}
 	if !slices.Contains(c.tried, from) {
 		c.tried = append(c.tried, from)
+	}
+	if slices.Contains(c.tried, to) {
+		c.returns++
 	}
 	m.pay(c, gone)
 	m.tally(from, t, true)

@@ -10,6 +10,8 @@ const (
 	comfortable = 180 * time.Millisecond
 	// margin is how much two times may differ and still count as alike.
 	margin = 25 * time.Millisecond
+	// heartbeat is the longest that a coordinator which owes answers goes without a batch.
+	heartbeat = 50 * time.Millisecond
 	// guess stands in for the time at a coordinator that reports none.
 	guess = 75 * time.Millisecond
 	// memory is about how long a coordinator's answers count for or against it.
