@@ -1,0 +1,55 @@
+package manual_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	expectedFailure = regexp.MustCompile(`\bknown\.(?:Bug|Rare)\(\w+, "([a-z0-9-]+)"`)
+	bugState        = regexp.MustCompile(`(?m)^State: (fixed|open|no bug|no fix)$`)
+)
+
+// expectedFailures is the bugs that some test is marked with.
+func expectedFailures(t *testing.T) map[string]bool {
+	names := map[string]bool{}
+	for _, root := range []string{"client", "internal", "test"} {
+		err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, "_test.go") {
+				return err
+			}
+			text, err := os.ReadFile(path)
+			for _, m := range expectedFailure.FindAllSubmatch(text, -1) {
+				names[string(m[1])] = true
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return names
+}
+
+func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
+	t.Chdir("../..")
+	_, issues, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	tested := expectedFailures(t)
+	for _, page := range pages(t, "journal/bug-*.md") {
+		name, state := strings.TrimSuffix(strings.TrimPrefix(page, "journal/bug-"), ".md"), bugState.FindStringSubmatch(prose(t, page))
+		if state == nil {
+			t.Errorf("%s has no line that gives its state", page)
+		} else if open, listed := state[1] == "open", strings.Contains(issues, "]("+page+")"); open != listed || open != tested[name] {
+			t.Errorf("%s is %s; among the README's known issues: %v; a test is expected to fail: %v", name, state[1], listed, tested[name])
+		}
+		delete(tested, name)
+	}
+	for name := range tested {
+		t.Errorf("a test is expected to fail for %s, which has no page in the journal", name)
+	}
+}
