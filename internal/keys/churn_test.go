@@ -55,6 +55,9 @@ func (c *churn) failf(format string, args ...any) {
 	for _, x := range c.parties() {
 		var runs []string
 		for _, r := range x.store.Runs() {
+			if r.Keys == 0 {
+				continue
+			}
 			key := x.store.Entry(x.store.ShareOf(r, 0))
 			runs = append(runs, fmt.Sprintf("%s=%.4v/revision %d/%s", key.Label, key.ID, r.Revision, []string{"void", "unconfirmed", "confirmed"}[r.Standing()]))
 		}

@@ -176,10 +176,7 @@ func TestAnInheritedKeyWhoseLabelIsTakenGetsNone(t *testing.T) {
 		n := newNetwork(t, 2, 3, seed)
 		lost := n.create("a", "b")
 		backup := n.party(3).disk.Snapshot()
-		for _, x := range n.parties() {
-			n.kill(x)
-		}
-		n.startCell(0)
+		n.rollBackToFirstStart()
 		next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
 		n.handOver(next)
 		keys := append(n.createAt(next, "a").value, lost[1])

@@ -6,6 +6,7 @@
 package keys
 
 import (
+	"errors"
 	"fmt"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -68,7 +69,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 		Self: cfg.Self, Manifest: cfg.Manifest, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Serving: func() bool { return cfg.Gate() != nil }, Closing: func() { k.maker.AbandonAll() },
 		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows,
-		Stalled: func(detail string) { k.alarm(status.HandoverStalled, detail) },
+		Stalled: k.stalled,
 	})
 	k.copier = catchup.New(h, catchup.Config{
 		Self: cfg.Self, Manifest: cfg.Manifest, Store: k.store, Busy: busy, Awaiting: k.Awaiting,
@@ -76,7 +77,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	})
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{
-		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.succession.Closed, Voucher: k.voucherFor,
+		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.closed, Voucher: k.voucherFor,
 	})
 	h.After(0, k.tick)
 	return k
@@ -85,6 +86,24 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 func (k *Holder) installed(r *store.Run) {
 	k.maker.Installed(r)
 	k.succession.Installed(r)
+}
+
+// errAwaitingBlank is for a successor's party that may have lost keys which no handover would bring back.
+var errAwaitingBlank = errors.New("it awaits the keys of the last epoch, on a disk that may have been lost; if the handover had ended before, " +
+	"restore the successor's latest backup, and otherwise finish the handover (docs/runbook.md#keys-missing)")
+
+func (k *Holder) closed(group string, labels []string) error {
+	if k.Awaiting() && k.copier.Blank() != nil {
+		return errAwaitingBlank
+	}
+	return k.succession.Closed(group, labels)
+}
+
+func (k *Holder) stalled(detail string) {
+	if k.copier.Blank() != nil {
+		detail = errAwaitingBlank.Error()
+	}
+	k.alarm(status.HandoverStalled, detail)
 }
 
 func (k *Holder) clashed(labels []store.Name) {
@@ -125,6 +144,14 @@ func (k *Holder) Group(s *Share) string { return k.store.Group(s) }
 // Usable reports whether the party has caught up with t-1 peers since it
 // started, and so may sign. It is safe in jobs.
 func (k *Holder) Usable() bool { return k.copier.Usable() }
+
+// Hindrance says why the party is not [Holder.Usable]. It is a step.
+func (k *Holder) Hindrance() string {
+	if err := k.copier.Blank(); err != nil {
+		return "it is catching up on keys: " + err.Error()
+	}
+	return "it is catching up on keys"
+}
 
 // Unknown reports whether a key does not exist. If it takes word from other parties to tell,
 // it reports false and asks them, so that it can say so when the request comes again. It is a step.

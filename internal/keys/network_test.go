@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/handover"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -75,6 +76,7 @@ type network struct {
 	rng    *rand.Rand
 	tagger *approval.Tagger
 	later  map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
+	begun  []*fixture.Cluster              // the epochs that have started a cell
 	nodes  []*node
 	flying []packet
 	now    time.Duration
@@ -98,10 +100,35 @@ func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
 
 func (n *network) epochOf(cell ident.Cell) *fixture.Cluster { return cmp.Or(n.later[cell], n.Cluster) }
 
+// startCell starts a cell on empty disks. The first cell of an epoch is marked as new, but only once.
 func (n *network) startCell(cell ident.Cell) {
-	for p := range n.epochOf(cell).Manifest.Cluster().Everyone().All() {
-		n.startParty(cell, p, memdisk.New(nil))
+	e := n.epochOf(cell)
+	first := !slices.Contains(n.begun, e)
+	n.begun = append(n.begun, e)
+	for p := range e.Manifest.Cluster().Everyone().All() {
+		if first {
+			n.startParty(cell, p, newDisk())
+		} else {
+			n.startParty(cell, p, memdisk.New(nil))
+		}
 	}
+}
+
+// rollBackToFirstStart puts every party back on the disk that the cluster began with, which nothing can notice.
+func (n *network) rollBackToFirstStart() {
+	parties := n.parties()
+	for _, x := range parties {
+		n.kill(x)
+	}
+	for _, x := range parties {
+		n.startParty(x.peer.Cell, x.peer.Party, newDisk())
+	}
+}
+
+// newDisk is that of a new epoch's party.
+func newDisk() *memdisk.Disk {
+	d := memdisk.New(nil)
+	return must(d, store.FirstStart.Put(d))
 }
 
 func (n *network) newCell(cell ident.Cell) manifest.Cell {

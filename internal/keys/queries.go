@@ -28,6 +28,11 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	}
 	answer := answerer(func(a wire.KeyAnswer) {
 		a.Ticket = m.Ticket
+		// A power cut must not make the party forget that it has shown a key.
+		if slices.ContainsFunc(a.Keys, func(key wire.KeyEntry) bool { return k.store.Unrecorded(key.ID) }) {
+			k.store.WhenRecorded(func() { k.respond(from, &a) })
+			return
+		}
 		k.respond(from, &a)
 	})
 	gate, cluster := k.cfg.Gate(), k.member.Cluster.ID

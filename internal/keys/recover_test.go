@@ -83,7 +83,7 @@ func TestUsableNeedsThresholdAndCertainNeedsAll(t *testing.T) {
 		n.kill(x)
 	}
 	for p := ident.Party(1); p <= 7; p++ {
-		n.startParty(0, p, memdisk.New(nil))
+		n.startParty(0, p, newDisk())
 		if n.pass(0); n.party(1).Usable() != (p >= 4) || n.party(1).copier.Certain() != (p == 7) {
 			t.Fatalf("with %d up: usable %t, certain %t", p, n.party(1).Usable(), n.party(1).copier.Certain())
 		}
@@ -272,9 +272,7 @@ func TestRollbackOfEveryoneKeepsBothKeysOfALabel(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	backup := n.party(1).disk.Snapshot()
-	for _, x := range n.parties() {
-		n.wipe(x)
-	}
+	n.rollBackToFirstStart()
 	keys = append(keys, n.create("a")...)
 	n.restartOn(n.party(1), backup)
 	n.pass(time.Second)

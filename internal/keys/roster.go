@@ -13,9 +13,7 @@ import (
 func NewRoster(m *manifest.Manifest) *dkg.Roster { return m.Roster() }
 
 // NewMember returns a party's side of key generation.
-func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member {
-	return NewRoster(m).Member(self.Number, self.Identity(), self.Encryption(), self.Sealing().Derive("key generation"))
-}
+func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member { return store.NewMember(m, self) }
 
 // NewFiles returns the keys that a party keeps on d for one cell.
 func NewFiles(d host.Disk, m *manifest.Manifest, self *secret.Party, cell ident.Cell) *store.Files {

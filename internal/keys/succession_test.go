@@ -525,10 +525,7 @@ func TestAKeyThatTurnsUpLateIsHandedOverToo(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.someKeys()
 	whole := n.party(3).disk.Snapshot()
-	for _, x := range n.parties() {
-		n.kill(x)
-	}
-	n.startCell(0)
+	n.rollBackToFirstStart()
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
 	n.handOver(next)
 	n.restartOn(n.party(3), whole)

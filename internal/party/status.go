@@ -16,7 +16,7 @@ func (p *Party) unready() string {
 	case p.keys.Awaiting():
 		return "it awaits the keys of the last epoch"
 	case !p.keys.Usable():
-		return "it is catching up on keys"
+		return p.keys.Hindrance()
 	}
 	return ""
 }

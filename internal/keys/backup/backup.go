@@ -13,7 +13,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,8 +20,6 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
-	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -58,17 +55,20 @@ func Load(manifestPath, secretPath string, cell ident.Cell) (o Operator, err err
 
 // Report says what a backup holds and what was done with it.
 type Report struct {
-	Keys        int            // in sound transcripts
-	Transcripts int            // that are sound
-	Sound       []ident.Digest // their IDs
-	Written     int            // transcripts that were added or mended
-	// Held describes the keys, except after an export.
+	Keys        int // in sound transcripts
+	Transcripts int // that are sound
+	Written     int // transcripts that were added or mended
+	// Held describes the keys, except after an export. Those that no client was told of have no label.
 	Held []service.KeyInfo
+	// InDoubt counts the labels that have several keys, of which none is known to be confirmed.
+	InDoubt int
 	// Exporter made the last export, at Exported. Both are zero without a sound index.
 	Exporter ident.Party
 	Exported time.Time
 	// Problems lists the files that are missing or unsound. The rest were still used.
 	Problems []error
+
+	runs []*run
 }
 
 // Export adds to the backup in dir each transcript of the party's data directory
@@ -85,6 +85,10 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	}
 	backup, report := os.DirFS(dir), &Report{Exporter: o.Secret.Number, Exported: now}
 	x, err := o.readIndex(backup)
+	standings := x.byID()
+	for _, id := range own {
+		standings[id] = max(standings[id], standingAt(reader, id))
+	}
 	switch {
 	case errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion):
 		return nil, fmt.Errorf("%w; export to another directory", err)
@@ -95,8 +99,8 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if err != nil {
 		return nil, err
 	}
-	roster := keys.NewRoster(o.Manifest)
-	err = report.each(ctx, ids, func(id ident.Digest) outcome { return o.exportOne(reader, roster, to, id) })
+	roster := o.Manifest.Roster()
+	err = report.each(ctx, ids, standings, func(id ident.Digest) outcome { return o.exportOne(reader, roster, to, id) })
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +109,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 		report.Problems = append(report.Problems, unread)
 	}
 	// The index goes last, so that an interrupted export leaves a sound backup.
-	return report, o.writeFile(to, indexName, o.newIndex(ids, now))
+	return report, o.writeFile(to, indexName, o.newIndex(ids, standings, now))
 }
 
 func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, to directory, id ident.Digest) outcome {
@@ -136,75 +140,14 @@ func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, to directo
 // Verify checks that the backup is whole, that all n parties signed each
 // transcript, and that the party's own shares in it are right.
 func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
-	files := keys.NewFiles(nil, o.Manifest, o.Secret, o.Cell)
+	files := o.files(nil)
 	return o.recoverAll(ctx, backup, files, func(ident.Digest, *store.Recovered) (bool, error) { return false, nil })
-}
-
-// Holds lists the transcripts in a party's data directory.
-func (o Operator) Holds(data fs.FS) ([]ident.Digest, error) {
-	_, own, err := store.OpenReader(data, o.Secret, o.Cell)
-	return own, err
-}
-
-// Lacking counts the transcripts of which the backup has no sound copy.
-func (r *Report) Lacking(ids []ident.Digest) int { return absent(ids, r.Sound) }
-
-// Beyond counts the backup's sound transcripts that are not among these.
-func (r *Report) Beyond(ids []ident.Digest) int { return absent(r.Sound, ids) }
-
-func absent(ids, from []ident.Digest) int {
-	missing := map[ident.Digest]bool{}
-	for _, id := range ids {
-		missing[id] = true
-	}
-	for _, id := range from {
-		delete(missing, id)
-	}
-	return len(missing)
-}
-
-// Restore is Verify, and also writes to the disk of a stopped party each sound
-// transcript that it lacks. It is also the operator's word that those keys were confirmed,
-// and, if the backup is whole, that the cell now has every key (rule 29).
-func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk) (*Report, error) {
-	files := keys.NewFiles(d, o.Manifest, o.Secret, o.Cell)
-	_, _ = files.List() // what cannot be read is written again
-	var mu sync.Mutex
-	var group []*store.Recovered
-	var added []ident.Digest
-	waiting := 0
-	report, err := o.recoverAll(ctx, backup, files, func(id ident.Digest, got *store.Recovered) (bool, error) {
-		if _, err := files.Read(id); err == nil {
-			return false, nil
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		added = append(added, id)
-		if group, waiting = append(group, got), waiting+got.Len(); waiting < dkg.MaxKeys {
-			return true, nil
-		}
-		full := group
-		group, waiting = nil, 0
-		return true, files.Save(full...)
-	})
-	if err != nil {
-		return report, err
-	}
-	if err := files.Save(group...); err != nil {
-		return report, err
-	}
-	var wholeAt uint64
-	if _, is := o.Manifest.KeyCell(o.Cell); is && len(report.Problems) == 0 {
-		wholeAt = o.Manifest.Revision
-	}
-	_, err = files.Confirm(wholeAt, added)
-	return report, err
 }
 
 func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Files,
 	keep func(ident.Digest, *store.Recovered) (written bool, err error),
 ) (*Report, error) {
-	report, roster := new(Report), keys.NewRoster(o.Manifest)
+	report, roster := new(Report), o.Manifest.Roster()
 	var listed []ident.Digest
 	x, indexErr := o.readIndex(backup)
 	if indexErr == nil {
@@ -219,7 +162,8 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Fil
 	if len(ids) == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrNoBackup, indexErr)
 	}
-	return report, report.each(ctx, ids, func(id ident.Digest) outcome {
+	defer report.describe()
+	return report, report.each(ctx, ids, x.byID(), func(id ident.Digest) outcome {
 		rec, err := o.readRecord(backup, roster, id)
 		if err != nil {
 			return outcome{problem: err}
@@ -237,9 +181,11 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Fil
 func withFiles(backup fs.FS, ids []ident.Digest) ([]ident.Digest, error) {
 	present, err := store.ListIDs(backup, transcriptDir)
 	ids = append(present, ids...)
-	slices.SortFunc(ids, func(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(ids, compareIDs)
 	return slices.Compact(ids), err
 }
+
+func compareIDs(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) }
 
 // outcome is what became of one transcript.
 type outcome struct {
@@ -251,7 +197,7 @@ type outcome struct {
 }
 
 // each handles transcripts on all cores, and adds up their outcomes in order.
-func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident.Digest) outcome) error {
+func (r *Report) each(ctx context.Context, ids []ident.Digest, standings map[ident.Digest]standing, handle func(ident.Digest) outcome) error {
 	outcomes := make([]outcome, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -272,8 +218,7 @@ func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident
 			r.Problems = append(r.Problems, o.problem)
 			continue
 		}
-		r.Keys, r.Held = r.Keys+o.keys, append(r.Held, o.held...)
-		r.Transcripts, r.Sound = r.Transcripts+1, append(r.Sound, ids[i])
+		r.Keys, r.Transcripts, r.runs = r.Keys+o.keys, r.Transcripts+1, append(r.runs, &run{ids[i], standings[ids[i]], o.held})
 		if o.written {
 			r.Written++
 		}
@@ -283,7 +228,7 @@ func (r *Report) each(ctx context.Context, ids []ident.Digest, handle func(ident
 
 func (o Operator) readRecord(backup fs.FS, roster *dkg.Roster, id ident.Digest) (*dkg.Record, error) {
 	name := store.FileName(transcriptDir, id)
-	plain, err := o.readFile(backup, name)
+	plain, _, err := o.readFile(backup, name)
 	if err != nil {
 		return nil, err
 	}
@@ -294,26 +239,26 @@ func (o Operator) readRecord(backup fs.FS, roster *dkg.Roster, id ident.Digest) 
 	return rec, nil
 }
 
-func (o Operator) readFile(backup fs.FS, name string) ([]byte, error) {
+func (o Operator) readFile(backup fs.FS, name string) (_ []byte, version int, _ error) {
 	if info, err := fs.Stat(backup, name); err == nil && (info.Size() > maxEnvelope || !info.Mode().IsRegular()) {
-		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+		return nil, 0, fmt.Errorf("%s: %w", name, ErrDamaged)
 	}
 	file, err := fs.ReadFile(backup, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+		return nil, 0, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	plain, err := disclose(o.Secret, name, file)
+	plain, version, err := disclose(o.Secret, name, file)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return nil, 0, fmt.Errorf("%s: %w", name, err)
 	}
-	return plain, nil
+	return plain, version, nil
 }
 
 func (o Operator) writeFile(to directory, name string, plain []byte) error {
-	file, err := enclose(o.Manifest, name, plain)
+	file, err := enclose(o.Manifest, name, versionOf(name), plain)
 	if err != nil {
 		return err
 	}

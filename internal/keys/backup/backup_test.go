@@ -79,7 +79,8 @@ func (s *site) save(rec *dkg.Record) {
 	d := must(disk.Open(s.data))
 	defer d.Close()
 	files := keys.NewFiles(d, s.Manifest, s.Parties[0], 0)
-	s.check(files.Save(must(files.Recover(rec))))
+	got := must(files.Recover(rec))
+	s.check(errors.Join(files.Save(got), files.EndRestore(store.Standings{Confirmed: []ident.Digest{got.ID()}}, false)))
 }
 
 func (s *site) export() *Report {
@@ -102,11 +103,11 @@ func TestOneBackupRestoresEveryPartyInAnyCell(t *testing.T) {
 	for p := 1; p <= 7; p++ {
 		o, d := s.operator(p), memdisk.New(nil)
 		o.Cell = ident.Cell(p % 2)
-		r := must(o.Restore(t.Context(), os.DirFS(s.dir), d))
+		r := must(o.Restore(t.Context(), os.DirFS(s.dir), d, nil))
 		if r.Keys != 3 || r.Written != 2 || len(r.Problems) > 0 || r.Exporter != 1 || !r.Exported.Equal(noon) {
 			t.Fatalf("party %d: %+v", p, r)
 		}
-		if again := must(o.Restore(t.Context(), os.DirFS(s.dir), d)); again.Written != 0 {
+		if again := must(o.Restore(t.Context(), os.DirFS(s.dir), d, nil)); again.Written != 0 {
 			t.Errorf("a second restore wrote %d transcripts", again.Written)
 		}
 		holder := keys.Open(hosttest.New(1), d, keys.Config{Manifest: s.Manifest, Secret: o.Secret, Self: ident.Peer{Cell: o.Cell, Party: o.Secret.Number}})
@@ -118,7 +119,7 @@ func TestOneBackupRestoresEveryPartyInAnyCell(t *testing.T) {
 	}
 	full := memdisk.New(nil)
 	full.SetCapacity(100)
-	if _, err := s.operator(1).Restore(t.Context(), os.DirFS(s.dir), full); !errors.Is(err, memdisk.ErrFull) {
+	if _, err := s.operator(1).Restore(t.Context(), os.DirFS(s.dir), full, nil); !errors.Is(err, memdisk.ErrFull) {
 		t.Errorf("onto a full disk: got %v", err)
 	}
 }
@@ -203,7 +204,7 @@ func TestAnExportNamesAConfirmedRunOfWhichNothingElseIsLeft(t *testing.T) {
 	s.export()
 	s.data = t.TempDir()
 	d := must(disk.Open(s.data))
-	must(s.operator(1).Restore(t.Context(), os.DirFS(s.dir), d))
+	must(s.operator(1).Restore(t.Context(), os.DirFS(s.dir), d, nil))
 	s.check(d.Close())
 	s.makeKeys("c")
 	s.check(errors.Join(os.RemoveAll(s.dir), os.RemoveAll(filepath.Join(s.data, "keys/shares")), os.Remove(filepath.Join(s.data, "keys/transcripts/0000000001.v2.log"))))
@@ -271,7 +272,7 @@ func TestDamageIsNoticedSparesTheRestAndIsMended(t *testing.T) {
 		}
 	}
 	forge := func(name string, plain []byte) func() {
-		return func() { s.write(name, must(enclose(s.Manifest, name, plain))) }
+		return func() { s.write(name, must(enclose(s.Manifest, name, versionOf(name), plain))) }
 	}
 	rec.Endorsements[3][0] ^= 1
 	for what, c := range map[string]struct {
@@ -287,11 +288,11 @@ func TestDamageIsNoticedSparesTheRestAndIsMended(t *testing.T) {
 		"a deletion":          {func() { s.check(os.Remove(filepath.Join(s.dir, name))) }, 2},
 		"a false signature":   {forge(name, codec.Append(nil, rec.Fields)), 2},
 		"the index":           {flip(indexName, -1), 3},
-		"a forged index":      {forge(indexName, codec.Append(nil, (&index{party: 1}).fields)), 3},
+		"a forged index":      {forge(indexName, codec.Append(nil, (&index{version: indexVersion, party: 1}).fields)), 3},
 		"no index":            {func() { s.check(os.Remove(filepath.Join(s.dir, indexName))) }, 3},
 	} {
 		c.damage()
-		if r := must(s.operator(5).Restore(t.Context(), os.DirFS(s.dir), memdisk.New(nil))); len(r.Problems) != 1 || r.Keys != c.keys {
+		if r := must(s.operator(5).Restore(t.Context(), os.DirFS(s.dir), memdisk.New(nil), nil)); len(r.Problems) != 1 || r.Keys != c.keys {
 			t.Errorf("%s: %+v", what, r)
 		}
 		s.export()
@@ -304,16 +305,56 @@ func TestDamageIsNoticedSparesTheRestAndIsMended(t *testing.T) {
 func FuzzFile(f *testing.F) {
 	s := newSite(f, 1)
 	o := s.operator(1)
-	plain := o.newIndex([]ident.Digest{{1}}, noon)
-	f.Add(must(enclose(s.Manifest, indexName, plain)), false)
+	plain := o.newIndex([]ident.Digest{{1}}, nil, noon)
+	f.Add(must(enclose(s.Manifest, indexName, indexVersion, plain)), false)
 	f.Add(plain, true)
 	f.Fuzz(func(t *testing.T, file []byte, enclosed bool) {
 		if enclosed {
-			file = must(enclose(s.Manifest, indexName, file))
+			file = must(enclose(s.Manifest, indexName, indexVersion, file))
 		}
 		backup := fstest.MapFS{indexName: {Data: file}}
 		if x, err := o.readIndex(backup); err == nil && !slices.Equal(x.ids, []ident.Digest{{1}}) {
 			t.Fatal("an index that nobody signed was read")
 		}
 	})
+}
+
+// Such a directory has no log of standings, and its release told clients of all that it held.
+func TestARestoreMigratesAnOlderDirectoryFirst(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	s.check(os.RemoveAll(filepath.Join(s.data, "keys/confirmed")))
+	s.export()
+	d := must(disk.Open(s.data))
+	defer d.Close()
+	must(s.operator(1).Restore(t.Context(), os.DirFS(s.dir), d, nil))
+	if held := must(s.operator(1).Survey(os.DirFS(s.data))); len(held.confirmed) != 1 {
+		t.Errorf("%d of the party's own runs are confirmed", len(held.confirmed))
+	}
+}
+
+func TestABackupIsComparedWithWhatThePartyStillHas(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	s.export()
+	s.check(errors.Join(os.RemoveAll(filepath.Join(s.data, "keys/transcripts")), os.RemoveAll(filepath.Join(s.data, "keys/shares"))))
+	if lost := s.verify().Beyond(must(s.operator(1).Survey(os.DirFS(s.data)))); lost != 1 {
+		t.Errorf("the party is said to have lost %d transcripts", lost)
+	}
+}
+
+func TestAnExportRaisesAStandingAndLowersNone(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	sure, unsure := s.data, t.TempDir()
+	s.check(errors.Join(os.CopyFS(unsure, os.DirFS(sure)), os.RemoveAll(filepath.Join(unsure, "keys/confirmed"))))
+	d := must(disk.Open(unsure))
+	s.check(errors.Join(keys.NewFiles(d, s.Manifest, s.Parties[0], 0).EndRestore(store.Standings{WholeAt: 1}, true), d.Close()))
+	held := must(s.operator(1).Survey(os.DirFS(sure)))
+	for i, data := range []string{unsure, sure, unsure} {
+		s.data = data
+		if s.export(); (s.verify().Behind(held) > 0) != (i == 0) {
+			t.Errorf("after export %d, the backup is behind by %d transcripts", i, s.verify().Behind(held))
+		}
+	}
 }

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	magic       = "oncesig backup"
-	version     = 1
-	maxEnvelope = 256 << 20
+	magic             = "oncesig backup"
+	transcriptVersion = 1
+	indexVersion      = 2 // adds standings
+	maxEnvelope       = 256 << 20
 )
 
 // Reasons why a file of a backup does not open.
@@ -52,8 +53,16 @@ func (e *envelope) info(name string) []byte {
 	return fmt.Appendf(nil, "%s v%d %x %s", magic, e.version, e.cluster, name)
 }
 
+// versionOf is the version in which a file is written.
+func versionOf(name string) int {
+	if name == indexName {
+		return indexVersion
+	}
+	return transcriptVersion
+}
+
 // enclose encrypts the contents of the file with the given name.
-func enclose(m *manifest.Manifest, name string, plain []byte) ([]byte, error) {
+func enclose(m *manifest.Manifest, name string, version int, plain []byte) ([]byte, error) {
 	e := &envelope{magic: [len(magic)]byte([]byte(magic)), version: version, cluster: m.Cluster().ID}
 	var key seal.Key
 	rand.Read(key[:])
@@ -74,28 +83,28 @@ func enclose(m *manifest.Manifest, name string, plain []byte) ([]byte, error) {
 
 // disclose undoes enclose. Anyone can make an envelope, so its contents must
 // prove themselves.
-func disclose(self *secret.Party, name string, file []byte) ([]byte, error) {
+func disclose(self *secret.Party, name string, file []byte) (_ []byte, version int, _ error) {
 	var e envelope
 	err := codec.Decode(file, e.fields)
 	switch {
-	case string(e.magic[:]) == magic && e.version > version:
-		return nil, ErrVersion
+	case string(e.magic[:]) == magic && e.version > versionOf(name):
+		return nil, 0, ErrVersion
 	case err != nil || len(e.keys) < int(self.Number):
-		return nil, ErrDamaged
+		return nil, 0, ErrDamaged
 	case e.cluster != self.Cluster():
-		return nil, ErrCluster
+		return nil, 0, ErrCluster
 	}
 	private, err := hpke.NewDHKEMPrivateKey(self.Encryption())
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	key, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES256GCM(), e.info(name), e.keys[self.Number-1])
 	if err != nil || len(key) != len(seal.Key{}) {
-		return nil, ErrDamaged
+		return nil, 0, ErrDamaged
 	}
 	plain, err := seal.NewBox((*seal.Key)(key), 0, 0).Open(nil, magic, codec.Append(nil, e.header), e.body)
 	if err != nil {
-		return nil, ErrDamaged
+		return nil, 0, ErrDamaged
 	}
-	return plain, nil
+	return plain, e.version, nil
 }

@@ -12,19 +12,29 @@ import (
 
 const indexName = "index"
 
-// index lists a backup's transcripts, so that a missing file is noticed. The
-// party that exported last signs it.
+// index lists a backup's transcripts, so that a missing file is noticed, and says which are
+// confirmed. The party that exported last signs it.
 type index struct {
+	version   int // of its file; the first has no standings
 	party     ident.Party
 	unix      int64
 	ids       []ident.Digest
+	standings []standing
 	signature [ed25519.SignatureSize]byte
 }
 
 func (x *index) contents(c *codec.Codec) {
+	const most = maxEnvelope / len(ident.Digest{})
 	codec.Uint(c, &x.party)
 	codec.Uint(c, &x.unix)
-	codec.List(c, &x.ids, maxEnvelope/len(ident.Digest{}), func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
+	codec.List(c, &x.ids, most, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
+	if x.version >= indexVersion {
+		codec.List(c, &x.standings, most, func(s *standing, c *codec.Codec) {
+			codec.Uint(c, s)
+			c.Require(*s <= confirmed)
+		})
+		c.Require(len(x.standings) == len(x.ids))
+	}
 }
 
 func (x *index) fields(c *codec.Codec) {
@@ -33,21 +43,35 @@ func (x *index) fields(c *codec.Codec) {
 }
 
 func (x *index) signed(cluster ident.ClusterID) []byte {
-	return codec.Append(append([]byte("oncesig backup index v1"), cluster[:]...), x.contents)
+	return codec.Append(append(fmt.Appendf(nil, "oncesig backup index v%d", x.version), cluster[:]...), x.contents)
 }
 
-func (o Operator) newIndex(ids []ident.Digest, now time.Time) []byte {
-	x := &index{party: o.Secret.Number, unix: now.Unix(), ids: ids}
+// byID gives the standing of each run. x may be nil.
+func (x *index) byID() map[ident.Digest]standing {
+	all := map[ident.Digest]standing{}
+	if x != nil {
+		for i, s := range x.standings {
+			all[x.ids[i]] = s
+		}
+	}
+	return all
+}
+
+func (o Operator) newIndex(ids []ident.Digest, standings map[ident.Digest]standing, now time.Time) []byte {
+	x := &index{version: indexVersion, party: o.Secret.Number, unix: now.Unix(), ids: ids}
+	for _, id := range ids {
+		x.standings = append(x.standings, standings[id])
+	}
 	copy(x.signature[:], ed25519.Sign(o.Secret.Identity(), x.signed(o.Secret.Cluster())))
 	return codec.Append(nil, x.fields)
 }
 
 func (o Operator) readIndex(backup fs.FS) (*index, error) {
-	plain, err := o.readFile(backup, indexName)
+	plain, version, err := o.readFile(backup, indexName)
 	if err != nil {
 		return nil, err
 	}
-	x := new(index)
+	x := &index{version: version}
 	if codec.Decode(plain, x.fields) != nil || o.Manifest.Party(x.party) == nil ||
 		!ed25519.Verify(o.Manifest.Party(x.party).Identity, x.signed(o.Secret.Cluster()), x.signature[:]) {
 		return nil, fmt.Errorf("%s: %w", indexName, ErrDamaged)

@@ -26,7 +26,7 @@ func (c *Copier) InStep() bool {
 			peers = peers.With(s.peer.Party)
 		}
 	}
-	return c.assurance == wire.Certain && c.store.Saved() && maker && peers.Len() >= c.cluster.Threshold-1
+	return c.assurance == wire.Certain && c.store.Saved() && c.store.Recorded() && maker && peers.Len() >= c.cluster.Threshold-1
 }
 
 // Fetched reports whether the party has heard from a peer, and has all that its sources could deliver.

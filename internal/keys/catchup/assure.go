@@ -158,7 +158,7 @@ func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
 		return word, true
 	case !c.Makes() || heard.Len() < c.cluster.Threshold-1:
 		return wire.Unassured, final
-	case c.anyUnconfirmed(func(r *store.Run) bool { return r.Claimed || !r.Own }): // others may have confirmed it
+	case c.anyUnconfirmed(func(r *store.Run) bool { return r.Claimed() || r.Presumed || r.Forgotten }): // a client may know it
 		return wire.Unassured, false
 	case !final:
 		return min(c.assurance, wire.Listable), false

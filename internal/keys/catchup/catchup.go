@@ -58,6 +58,8 @@ type Copier struct {
 	missedAfter time.Duration
 
 	filled    bool // it is not of a new cell that has yet to copy the keys
+	founder   bool // it started with the mark of a new epoch
+	refilled  bool // it has copied all from a twin that is whole
 	newcomer  bool // it started with no keys, and has not been usable since
 	fetched   bool
 	assurance wire.Assurance
@@ -91,6 +93,7 @@ type source struct {
 type news struct {
 	version, revision, wholeAt uint64
 	rebuilding, filled, ready  bool
+	restored, refilled         bool
 }
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
@@ -106,13 +109,10 @@ func New(h host.Host, cfg Config) *Copier {
 		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, awaiting: cfg.Awaiting,
 		succeeded: cfg.Succeeded, late: cfg.Late,
 		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{},
-		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Manifest.Predecessor != nil,
-		asking: asking{absent: map[ident.Key]time.Duration{}},
+		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
+		founder: cfg.Store.Marked(store.FirstStart), asking: asking{absent: map[ident.Key]time.Duration{}},
 	}
-	if _, is := c.manifest.KeyCell(c.self.Cell); is && c.store.Older() {
-		c.store.SetWhole(c.manifest.Revision)
-	}
-	c.reviewWhole()
+	c.openWhole()
 	return c
 }
 
@@ -199,7 +199,7 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 }
 
 func (c *Copier) news() news {
-	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(), c.store.Rebuilding(), c.filled, c.ready()}
+	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(), c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled}
 }
 
 // catalog is a page of the party's catalog, with its present state.
@@ -209,7 +209,7 @@ func (c *Copier) catalog(from int) *wire.Catalog {
 	m := &wire.Catalog{Total: len(runs), From: min(from, len(runs)), State: &wire.KeyState{
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(),
-		Ready: c.ready(), Judged: len(runs),
+		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: len(runs),
 	}}
 	for _, r := range runs[m.From:min(m.From+wire.MaxCatalogPage, len(runs))] {
 		m.Entries = append(m.Entries, r.CatalogEntry)
@@ -220,7 +220,8 @@ func (c *Copier) catalog(from int) *wire.Catalog {
 			break
 		}
 		m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{
-			Position: r.Position, OnDisk: r.OnDisk(), Leads: c.Makes() && r.Revision != c.manifest.Revision && c.store.Leads(r),
+			Position: r.Position, OnDisk: r.OnDisk(), Presumed: r.Presumed,
+			Leads: c.Makes() && r.Revision != c.manifest.Revision && c.store.Leads(r),
 		})
 	}
 	return m

@@ -12,14 +12,14 @@ import (
 
 // The lowest cell makes keys, and the second would if the first left the manifest. A party of
 // the first confirms a run once its twin in the second has it on disk, and its twins take its
-// word. Clients believe t parties, so every key that they know is in both cells. A cell that
-// becomes one of the two is whole once it has copied all from one that was (rule 29).
+// word. Clients believe t parties, so every key that they know is in both cells (rule 29).
 
 // listing is what a source has said of a run that is not confirmed here.
 type listing struct {
 	id        ident.Digest
 	position  int
 	confirmed bool
+	presumed  bool   // the source restored it from a backup that does not say
 	backed    bool   // the source had it on disk, while it took itself for this cell's second
 	ledAt     uint64 // the revision under which the source was ready, and put it before any rival
 }
@@ -47,6 +47,7 @@ func (c *Copier) readStandings(s *source, state *wire.KeyState) {
 	for _, l := range s.listings {
 		if u, unconfirmed := said[l.position]; l.position < state.Judged {
 			l.confirmed = l.confirmed || !unconfirmed
+			l.presumed = l.presumed || u.Presumed
 			l.backed = l.backed || u.OnDisk && c.backs(state)
 			if u.Leads && state.Ready {
 				l.ledAt = max(l.ledAt, state.Revision)
@@ -65,8 +66,12 @@ func (c *Copier) adoptStandings(s *source) {
 		case l.confirmed && c.isTwin(s):
 			c.store.Confirm(r)
 		case l.confirmed:
-			c.store.Claim(r)
+			// One of t is honest, and has confirmed it in the usual way.
+			if c.store.Claim(r, s.peer.Party); r.Claimants.Len() >= c.cluster.Threshold {
+				c.store.Confirm(r)
+			}
 		case r.Standing() != store.Confirmed:
+			r.Presumed = r.Presumed || l.presumed && c.isTwin(s)
 			return false
 		}
 		delete(s.listed, l.id)
@@ -74,10 +79,24 @@ func (c *Copier) adoptStandings(s *source) {
 	})
 }
 
+// adoptClaims confirms what a peer has, for a party that has nothing but that peer's word for having every key.
+func (c *Copier) adoptClaims(peer ident.Party) {
+	for _, r := range c.store.Unconfirmed() {
+		if r.Claimants.Has(peer) {
+			c.store.Confirm(r)
+		}
+	}
+}
+
+// twinIn reports whether a twin in that cell passes a test.
+func (c *Copier) twinIn(cell ident.Cell, test func(*source) bool) bool {
+	return slices.ContainsFunc(c.sources, func(s *source) bool { return s.peer.Cell == cell && test(s) })
+}
+
 // second reports whether there is no second cell, or a twin there passes a test.
 func (c *Copier) second(test func(*source) bool) bool {
 	cells := c.manifest.Cells
-	return len(cells) == 1 || slices.ContainsFunc(c.sources, func(s *source) bool { return s.peer.Cell == cells[1].Number && test(s) })
+	return len(cells) == 1 || c.twinIn(cells[1].Number, test)
 }
 
 // confirm confirms the runs that it can, if the party is in the cell that makes keys.
@@ -91,7 +110,8 @@ func (c *Copier) confirm() {
 			continue
 		}
 		// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
-		unrivalled := current && r.Claimed || whole && r.Revision == c.manifest.Revision && (r.Own || current) || c.unanimous(r)
+		unrivalled := current && r.Claimed() || whole && r.Revision == c.manifest.Revision && (r.Own || current) || c.unanimous(r) ||
+			r.Presumed && !r.Contested() && c.assurance == wire.Certain && c.ready()
 		if unrivalled && c.store.Kept(r) &&
 			c.second(func(s *source) bool { return s.listed[r.ID] != nil && s.listed[r.ID].backed }) &&
 			c.store.Leads(r) {
@@ -115,58 +135,6 @@ func (c *Copier) unanimous(r *store.Run) bool {
 		}
 	}
 	return ready.Len() == c.cluster.Parties-1 && c.ready() && !c.store.Rebuilding()
-}
-
-// Whole reports whether the party is in one of the two lowest cells, and has been given every
-// key that was confirmed before its cell became one.
-func (c *Copier) Whole() bool { return c.store.WholeAt() >= c.manifest.Revision }
-
-func (c *Copier) reviewWhole() {
-	since, is := c.manifest.KeyCell(c.self.Cell)
-	if is && !c.Whole() && (since == 1 || c.store.WholeAt() >= max(since, 1) || c.copiedAll(since)) {
-		c.store.SetWhole(c.manifest.Revision)
-	}
-	c.filled = c.filled || c.Whole()
-}
-
-// offeredWhole is the WholeAt that others may copy from. A party that has not caught up may have lost keys since.
-func (c *Copier) offeredWhole() uint64 {
-	if !c.Usable() {
-		return 0
-	}
-	return c.store.WholeAt()
-}
-
-// copiedAll reports whether the party has all that was listed by sources that were whole up to a revision.
-// One twin will do, since it is the same operator's. Of peers it takes t, since any one operator may lack a key.
-func (c *Copier) copiedAll(since uint64) bool {
-	if since == 0 {
-		since = c.manifest.Revision
-	}
-	var whole ident.PartySet
-	for _, s := range c.sources {
-		if !c.has(s, s.total) {
-			continue
-		}
-		// A source with an earlier revision might yet confirm a key without this cell.
-		hadAll := s.state.WholeAt > 0 && s.state.WholeAt+1 >= since && s.state.Revision >= since
-		switch {
-		case c.isTwin(s) && hadAll:
-			return true
-		case !c.isTwin(s) && s.state.WholeAt >= since:
-			whole = whole.With(s.peer.Party)
-		}
-	}
-	return whole.Len() >= c.cluster.Threshold
-}
-
-// Unfilled is an error unless the party is whole.
-func (c *Copier) Unfilled() error {
-	if c.Whole() {
-		return nil
-	}
-	return fmt.Errorf("cell %d has not copied the keys from a cell that has them all; start that cell, listed in the manifest, "+
-		"or if it is lost for good, restore the latest backup to this one", c.self.Cell)
 }
 
 // MayMake is an error unless the party can tell which labels are free, and could confirm new keys for them.

@@ -3,61 +3,20 @@ package store
 import (
 	"slices"
 
-	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/keys/transcripts"
 )
-
-const (
-	confirmationVersion = 1
-	maxConfirmed        = 1 << 16 // runs in one record
-)
-
-// confirmation is a record of the log in confirmedDir. Losing one costs only time,
-// since the party then confirms those runs again before it speaks of them.
-type confirmation struct {
-	wholeAt uint64
-	runs    []ident.Digest
-}
-
-func (x *confirmation) fields(c *codec.Codec) {
-	version := confirmationVersion
-	codec.Uint(c, &version)
-	c.Require(version == confirmationVersion)
-	codec.Uint(c, &x.wholeAt)
-	codec.List(c, &x.runs, maxConfirmed, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
-}
-
-func readConfirmations(log *frames, from transcripts.Source, each func(*confirmation)) (bytes int64, _ error) {
-	return log.read(from, func(_ ident.Digest, plain []byte) error {
-		var c confirmation
-		err := codec.Decode(plain, c.fields)
-		if err == nil {
-			each(&c)
-		}
-		return err
-	})
-}
-
-// Confirm records durably that runs are confirmed, and that the party had every key
-// under a revision of the manifest. It returns the bytes written. Calls must take turns.
-func (fs *Files) Confirm(wholeAt uint64, runs []ident.Digest) (int, error) {
-	var data []byte
-	for len(data) == 0 || len(runs) > 0 {
-		c := confirmation{wholeAt, runs[:min(len(runs), maxConfirmed)]}
-		data, runs = append(data, fs.confirmed.frame(ident.Digest{}, codec.Append(nil, c.fields))...), runs[len(c.runs):]
-	}
-	return len(data), fs.confirmed.append(fs.disk, data, true)
-}
 
 // confirmations is the store's knowledge of which runs are confirmed, and of whether it has them all.
 type confirmations struct {
 	unconfirmed []*Run                // in the order of the catalog; may still hold some that are confirmed
 	recorded    map[ident.Digest]bool // confirmed by the log, and not held now
+	presumed    map[ident.Digest]bool
 	wholeAt     uint64
 	older       bool // the directory was last used by a release that kept no such log
+	forgetful   bool // the log was absent or damaged at the start
+	marks       map[Mark]bool
 
-	unrecorded      []ident.Digest
+	unrecorded      []*Run
 	recordedWholeAt uint64
 	begun           bool // the log has a record
 	recording       bool
@@ -66,29 +25,32 @@ type confirmations struct {
 }
 
 func (st *Store) loadConfirmations() {
-	bytes, err := readConfirmations(st.Files.confirmed, st.Files.disk, func(c *confirmation) {
-		st.begun, st.wholeAt = true, max(st.wholeAt, c.wholeAt)
-		for _, id := range c.runs {
-			st.recorded[id] = true
-		}
-	})
-	if st.diskBytes += bytes; err != nil {
-		st.host.Log().Warn("part of the log of confirmed keys is unreadable; they will be confirmed again", "err", err)
+	l := readStandings(st.Files.confirmed, st.Files.disk)
+	if st.diskBytes += l.bytes; l.err != nil {
+		st.host.Log().Warn("part of the log of confirmed keys is unreadable; they will be confirmed again", "err", l.err)
 	}
-	st.recordedWholeAt, st.older = st.wholeAt, bytes == 0 && err == nil
+	st.recorded, st.presumed, st.begun = l.confirmed, l.presumed, l.records > 0
+	st.wholeAt, st.recordedWholeAt, st.older, st.forgetful = l.wholeAt, l.wholeAt, l.absent(), l.absent() || l.err != nil
 }
 
-// migrate confirms a run that an older release left on this disk, since that one told clients of all that it held.
+// migrate takes a run that was on this disk at the start. It confirms one that an older release
+// left, since that release told clients of all that it held.
 func (st *Store) migrate(r *Run) {
-	if st.older && r.Revision == 0 {
+	if r.Forgotten = st.forgetful; st.older && r.Revision == 0 {
 		st.Confirm(r)
 	}
 }
 
+// Unlogged reports whether the party started with keys, and with no log of their standings.
+func (st *Store) Unlogged() bool { return st.older && (len(st.Runs()) > 0 || st.Rebuilding()) }
+
 // Older reports whether the party started on the keys of a release that did not record whether it had them all.
 func (st *Store) Older() bool {
-	return st.older && (len(st.Runs()) > 0 || st.Rebuilding()) && !slices.ContainsFunc(st.Runs(), func(r *Run) bool { return r.Revision > 0 })
+	return st.Unlogged() && !slices.ContainsFunc(st.Runs(), func(r *Run) bool { return r.Revision > 0 })
 }
+
+// Missing is the number of runs that the party once confirmed, and does not hold.
+func (st *Store) Missing() int { return len(st.recorded) }
 
 // Unconfirmed returns the runs that are unconfirmed or void, in the order of the catalog.
 func (st *Store) Unconfirmed() []*Run {
@@ -103,16 +65,16 @@ func (st *Store) Unconfirmed() []*Run {
 func (st *Store) Confirm(r *Run) {
 	if r.Standing() != Confirmed {
 		r.stand(Confirmed)
-		st.unrecorded = append(st.unrecorded, r.ID)
+		r.unrecorded, st.unrecorded = true, append(st.unrecorded, r)
 		st.settle(r)
 		st.record()
 	}
 }
 
 // Claim notes that a peer calls a run confirmed. That may be a lie, so it only lets the run be confirmed in the usual way.
-func (st *Store) Claim(r *Run) {
-	if r.Standing() != Confirmed && !r.Claimed {
-		r.Claimed = true
+func (st *Store) Claim(r *Run, by ident.Party) {
+	first := !r.Claimed()
+	if r.Claimants = r.Claimants.With(by); first && r.Standing() != Confirmed {
 		r.stand(Unconfirmed)
 		st.settle(r)
 	}
@@ -135,7 +97,20 @@ func (st *Store) SetWhole(revision uint64) {
 	if revision > st.wholeAt {
 		st.wholeAt = revision
 		st.version++
+		st.record()
 	}
+}
+
+// Recorded reports whether the log has all that is confirmed.
+func (st *Store) Recorded() bool { return !st.recording && len(st.unrecorded) == 0 }
+
+// Unrecorded reports whether a key is confirmed, and the log does not say so yet.
+func (st *Store) Unrecorded(key ident.Key) bool {
+	if st.Recorded() {
+		return false
+	}
+	s := st.Find(key)
+	return s != nil && st.RunOf(s).unrecorded
 }
 
 // WhenRecorded calls done once all that is confirmed now has been written to the log, or has failed to be.
@@ -160,17 +135,27 @@ func (st *Store) record() {
 	if st.Saved() {
 		wholeAt = st.wholeAt
 	}
+	if st.recordedWholeAt > 0 {
+		st.Unmark(FirstStart)
+	}
 	if st.recording || !st.mayRecord() || st.begun && len(st.unrecorded) == 0 && wholeAt == st.recordedWholeAt {
 		return
 	}
 	runs, waiters := st.unrecorded, st.waiters
 	st.recording, st.unrecorded, st.waiters = true, nil, nil
+	x := Standings{WholeAt: wholeAt}
+	for _, r := range runs {
+		x.Confirmed = append(x.Confirmed, r.ID)
+	}
 	var bytes int
 	var err error
-	st.UseDisk(func() { bytes, err = st.Files.Confirm(wholeAt, runs) }, func() {
+	st.UseDisk(func() { bytes, err = st.Files.record(x) }, func() {
 		if st.recording = false; err != nil {
 			st.unrecorded = append(runs, st.unrecorded...)
 		} else {
+			for _, r := range runs {
+				r.unrecorded = false
+			}
 			st.begun, st.recordedWholeAt, st.diskBytes = true, wholeAt, st.diskBytes+int64(bytes)
 			st.record()
 		}

@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/transcripts"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -36,6 +37,11 @@ type Files struct {
 
 	certified, pending *transcripts.Dir
 	shares, confirmed  *frames
+}
+
+// NewMember returns a party's side of key generation.
+func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member {
+	return m.Roster().Member(self.Number, self.Identity(), self.Encryption(), self.Sealing().Derive("key generation"))
 }
 
 // NewFiles returns the keys that a party keeps on d for one cell.

@@ -34,23 +34,33 @@ type Run struct {
 	Position int    // in the catalog
 	Revision uint64 // of the manifest that it was made under; zero if inherited, or made before that was recorded
 	Own      bool   // this incarnation took part in it to the end
-	Claimed  bool   // a peer says that it is confirmed
+
+	Claimants ident.PartySet // the peers that say that it is confirmed
+	Presumed  bool           // it came from a backup that does not say whether it was
+	Forgotten bool           // the party may have confirmed it, in a record that is lost
 
 	// In a handover.
 	Sources  []ident.Digest
 	Estate   int // keys, by a closing
 	HeldBack []dkg.LabelHash
 
-	standing atomic.Uint32
-	contests []*contest
-	first    uint32        // position of its first share in the table
-	lost     bool          // its file is missing or damaged
-	unsaved  *writes       // kept in RAM until the disk takes it
-	waiters  []func(error) // for the next attempt to save it
+	standing   atomic.Uint32
+	unrecorded bool // it is confirmed, and the log does not say so yet
+	contests   []*contest
+	first      uint32        // position of its first share in the table
+	lost       bool          // its file is missing or damaged
+	unsaved    *writes       // kept in RAM until the disk takes it
+	waiters    []func(error) // for the next attempt to save it
 }
 
 // Standing is safe in jobs.
 func (r *Run) Standing() Standing { return Standing(r.standing.Load()) }
+
+// Claimed reports whether any peer says that the run is confirmed.
+func (r *Run) Claimed() bool { return r.Claimants != 0 }
+
+// Contested reports whether another key was made for any of the run's labels.
+func (r *Run) Contested() bool { return len(r.contests) > 0 }
 
 func (r *Run) stand(s Standing) { r.standing.Store(uint32(s)) }
 
@@ -90,7 +100,7 @@ func (t *Table) enter(position uint32, name Name) {
 
 // backing puts an unconfirmed run that a peer has confirmed before one that none has.
 func (r *Run) backing() int {
-	if r.Claimed && r.Standing() == Unconfirmed {
+	if r.Claimed() && r.Standing() == Unconfirmed {
 		return 1
 	}
 	return 0
@@ -114,7 +124,7 @@ func (t *Table) decide(r *Run) (clashes []Name) {
 			case t.at(p).id == winner.id || t.RunOf(winner).Standing() != Confirmed:
 			case loser.Standing() == Confirmed:
 				clashes = append(clashes, Name{t.Group(winner), string(t.label(winner))})
-			case loser.Standing() == Unconfirmed && !loser.Claimed && len(loser.Sources) == 0:
+			case loser.Standing() == Unconfirmed && !loser.Claimed() && len(loser.Sources) == 0:
 				loser.stand(Void)
 				t.decide(loser)
 			}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
@@ -19,6 +21,10 @@ type Reader struct {
 	certified *transcripts.Dir
 	// Known is how many runs the party's other logs name. Each of those is among the IDs, even if it is lost.
 	Known int
+	// Found is the IDs that are not lost.
+	Found []ident.Digest
+
+	standings *standingsLog
 }
 
 // OpenReader finds the transcripts that a party keeps in dir for one cell, and returns their IDs.
@@ -26,9 +32,13 @@ type Reader struct {
 // After an error, the reader has what the other files hold.
 func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []ident.Digest, error) {
 	from, box := readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell)
-	held := knownRuns(from, box) // first, since a running party writes them last
-	r := &Reader{certified: transcripts.New(from, box, transcriptDir), Known: len(held)}
+	// The other two logs come first, since a running party writes them last.
+	standings := readStandings(&frames{box: box, dir: confirmedDir}, from)
+	held := slices.Collect(maps.Keys(standings.confirmed))
+	_, _ = readShares(&frames{box: box, dir: shareDir}, from, func(s *shareSet) { held = append(held, s.id) })
+	r := &Reader{certified: transcripts.New(from, box, transcriptDir), Known: len(held), standings: standings}
 	found, err := r.certified.Load()
+	r.Found = slices.Clone(found.IDs)
 	listed := map[ident.Digest]bool{}
 	for _, id := range found.IDs {
 		listed[id] = true
@@ -41,11 +51,10 @@ func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []iden
 	return r, found.IDs, err
 }
 
-// knownRuns is the runs in as much of the other two logs as can be read.
-func knownRuns(from transcripts.Source, box *seal.Box) (ids []ident.Digest) {
-	_, _ = readConfirmations(&frames{box: box, dir: confirmedDir}, from, func(c *confirmation) { ids = append(ids, c.runs...) })
-	_, _ = readShares(&frames{box: box, dir: shareDir}, from, func(s *shareSet) { ids = append(ids, s.id) })
-	return ids
+// Confirmed reports whether the party has recorded a run as confirmed, and if not, whether it can tell.
+func (r *Reader) Confirmed(id ident.Digest) (confirmed, known bool) {
+	l := r.standings
+	return l.confirmed[id], l.confirmed[id] || !l.absent() && !l.presumed[id]
 }
 
 // Read returns a transcript with its certificate.

@@ -75,10 +75,11 @@ type Store struct {
 func Open(h host.Host, files *Files, events Events) *Store {
 	st := &Store{
 		Table: newTable(), Files: files, host: h, events: events, byID: map[ident.Digest]*Run{}, rebuilds: map[ident.Digest]bool{},
-		confirmations: confirmations{recorded: map[ident.Digest]bool{}},
+		confirmations: confirmations{marks: map[Mark]bool{}},
 		locking:       locking{locks: map[ident.Digest]*Lock{}, locked: map[Name]*Lock{}},
 	}
 	st.loadConfirmations()
+	st.loadMarks()
 	st.loadShares()
 	st.loadTranscripts()
 	st.loadLocks()
@@ -123,7 +124,7 @@ func (st *Store) Err() error { return st.saveErr }
 func (r *Run) OnDisk() bool { return r != nil && r.unsaved == nil && !r.lost }
 
 // Kept reports whether a run has reached a disk: this one, or if this one fails, that of a peer that confirms it.
-func (st *Store) Kept(r *Run) bool { return r.unsaved == nil || st.saveErr != nil && r.Claimed }
+func (st *Store) Kept(r *Run) bool { return r.unsaved == nil || st.saveErr != nil && r.Claimed() }
 
 // Bytes is about how much of the disk the keys take.
 func (st *Store) Bytes() int64 { return st.diskBytes }
@@ -186,7 +187,7 @@ func (st *Store) hold(s *shareSet) *Run {
 	}
 	r := &Run{
 		CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, Revision: s.revision,
-		Sources: s.sources, Estate: s.estate, HeldBack: s.heldBack,
+		Sources: s.sources, Estate: s.estate, HeldBack: s.heldBack, Presumed: st.presumed[s.id],
 	}
 	if r.stand(Unconfirmed); st.recorded[r.ID] {
 		r.stand(Confirmed)

@@ -76,6 +76,9 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 	defer dir.Close()
+	if err := moveFirstStart(cfg, setup.Manifest, dir); err != nil {
+		return err
+	}
 	m, self := setup.Manifest, setup.Incarnation.Self()
 	listener, err := listen(cmp.Or(cfg.Listen, cell.Addresses[self.Party-1]))
 	if err != nil {

@@ -96,7 +96,8 @@ func (l *Layout) saveSecrets(c *fixture.Cluster, token string) error {
 		disk.WriteFile(l.TokenPath(), []byte(token+"\n")),
 	}
 	for i, s := range c.Parties {
-		errs = append(errs, s.Save(l.SecretPath(ident.Peer{Party: s.Number})),
+		path := l.SecretPath(ident.Peer{Party: s.Number})
+		errs = append(errs, s.Save(path), secret.MarkFirstStart(path),
 			c.Admins[i].Save(l.AdminPath(s.Number)), c.Policies[i].Save(l.PolicyPath(s.Number)))
 	}
 	for _, s := range c.Coordinators {

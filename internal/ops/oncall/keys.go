@@ -14,6 +14,7 @@ import (
 const inStepWait = 10 * time.Second
 
 // KeysHeld returns the status of a party once that has every key that the other parties hold.
+// If the party answers and does not get that far, its status comes with the error.
 // Nothing else can tell which keys there are: a cluster that is stopped has them still.
 func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, error) {
 	for deadline := time.Now().Add(inStepWait); ; {
@@ -29,8 +30,10 @@ func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, e
 			return nil, fmt.Errorf("something other than this party answers at %s", own)
 		case party.KeysInStep:
 			return party, nil
+		case time.Now().After(deadline) && party.Reason != "":
+			return party, fmt.Errorf("the party is not ready: %s", party.Reason)
 		case time.Now().After(deadline):
-			return nil, errors.New("the party is still copying keys from the others, or cannot reach enough of them")
+			return party, errors.New("the party is still copying keys from the others, or cannot reach enough of them")
 		}
 		select {
 		case <-ctx.Done():

@@ -129,7 +129,7 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 		add("it has the keys that clients know", errors.New("give each client's list with --keys"))
 	}
 	for _, path := range x.Lists {
-		listed, err := readList(path)
+		listed, err := ReadList(path)
 		add(fmt.Sprintf("it has the %d keys of %s", len(listed), path), cmp.Or(err, holds(held, listed)))
 	}
 	return items
@@ -177,8 +177,8 @@ func holds(held map[ident.Key]service.KeyInfo, listed []service.KeyInfo) error {
 	return nil
 }
 
-// readList reads lines of a key's ID, alone or with its group and label after tabs.
-func readList(path string) (keys []service.KeyInfo, _ error) {
+// ReadList reads lines of a key's ID, alone or with its group and label after tabs.
+func ReadList(path string) (keys []service.KeyInfo, _ error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ func TestAListIsComparedWithWhatIsHeld(t *testing.T) {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		listed, err := readList(path)
+		listed, err := ReadList(path)
 		if err == nil {
 			err = holds(map[ident.Key]service.KeyInfo{key.ID: key}, listed)
 		}

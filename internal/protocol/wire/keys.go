@@ -200,6 +200,11 @@ type KeyState struct {
 	WholeAt  uint64     // the last revision under which its cell had every key; zero if none
 	Ready    bool       // it is whole, and has all that its twin in the second cell lists
 
+	// How a cell that is not whole may become so (rule 32).
+	Founder  bool // it started with the mark of a new epoch
+	Restored bool // its operator has restored a whole backup to it
+	Refilled bool // it has copied all from a twin that is whole
+
 	// Every run at a position below Judged is confirmed, but for those in Unconfirmed.
 	Judged      int
 	Unconfirmed []UnconfirmedRun
@@ -213,6 +218,7 @@ type KeyState struct {
 type UnconfirmedRun struct {
 	Position int
 	OnDisk   bool
+	Presumed bool // it came from a backup that does not say whether it was confirmed
 	Leads    bool // it is of an earlier revision, and the party knows of no rival that comes before it
 }
 
@@ -225,10 +231,14 @@ func (s *KeyState) fields(c *codec.Codec) {
 	c.Bool(&s.Second)
 	codec.Uint(c, &s.WholeAt)
 	c.Bool(&s.Ready)
+	c.Bool(&s.Founder)
+	c.Bool(&s.Restored)
+	c.Bool(&s.Refilled)
 	codec.Uint(c, &s.Judged)
 	codec.List(c, &s.Unconfirmed, MaxCatalogPage, func(u *UnconfirmedRun, c *codec.Codec) {
 		codec.Uint(c, &u.Position)
 		c.Bool(&u.OnDisk)
+		c.Bool(&u.Presumed)
 		c.Bool(&u.Leads)
 	})
 	codec.Uint(c, &s.Echo)

@@ -53,6 +53,11 @@ func buildImage(s shape) (*image, error) {
 	}
 	im := &image{shape: s, fixture: f, cluster: f.Manifest.Cluster(), tagger: approval.NewTagger(f.Client, f.Manifest)}
 	w := newWorld(0, im)
+	for p := range im.cluster.Everyone().All() {
+		if err := store.FirstStart.Put(w.disks[p]); err != nil {
+			return nil, err
+		}
+	}
 	w.boot(1)
 	w.create(w.coordinators()[0], "first", "second")
 	if !w.runUntil(recovery, func() bool { return len(w.confirmed) == 2 }) {

@@ -24,6 +24,12 @@ func (m *Manifest) KeyCell(number ident.Cell) (since uint64, is bool) {
 	return m.Cells[i].Since, true
 }
 
+// Original reports whether a cell has been the lowest ever since its epoch began.
+func (m *Manifest) Original(number ident.Cell) bool {
+	since, _ := m.KeyCell(number)
+	return since == 1 && number == m.Cells[0].Number && (m.Revision == 1 || number == m.FirstCell)
+}
+
 // dateKeyCells sets Since in a revision that follows another. It leaves out what KeyCell can infer.
 func (m *Manifest) dateKeyCells(before *Manifest) {
 	for i := range m.Cells {

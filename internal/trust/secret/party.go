@@ -164,8 +164,14 @@ func (p *Party) Save(path string) error { return partyFormat.Create(path, p.enco
 // LoadParty reads a party's secret. Nothing may run on it before [Party.Check].
 func LoadParty(path string) (*Party, error) { return textfile.Load(partyFormat, path, parseParty) }
 
-// PinFile pins the secret at path to m's cluster. This is the only change
-// ever made to a secret file, and it keeps the root.
+// FirstStartPath is where the mark of a new epoch lies, beside the secret at path, until the party first starts (rule 32).
+func FirstStartPath(path string) string { return path + ".first-start" }
+
+// MarkFirstStart makes that mark, which is an empty file.
+func MarkFirstStart(path string) error { return partyFormat.Replace(FirstStartPath(path), nil) }
+
+// PinFile pins the secret at path to m's cluster, and makes the mark of its first start.
+// This is the only change ever made to a secret file, and it keeps the root.
 func PinFile(path string, m *manifest.Manifest, earlier ...*manifest.Manifest) (*Party, error) {
 	p, err := LoadParty(path)
 	if err != nil {
@@ -174,6 +180,9 @@ func PinFile(path string, m *manifest.Manifest, earlier ...*manifest.Manifest) (
 	pinned, err := p.Pin(m, earlier...)
 	if err != nil || p.Pinned() {
 		return pinned, err
+	}
+	if err := MarkFirstStart(path); err != nil {
+		return nil, err
 	}
 	return pinned, partyFormat.Replace(path, pinned.encode())
 }

@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -89,7 +90,10 @@ func newPartyPinCmd() *cobra.Command {
 		Long: `Tie a party's secret to one cluster, for good. A party does not start before this.
 
 The ID is the one that "oncesig manifest show" prints. First confirm it with every
-other operator, by a path that does not go through whoever assembled the manifest.`,
+other operator, by a path that does not go through whoever assembled the manifest.
+
+Pinning also makes the file SECRET.first-start, which tells the party that the cluster
+is new. Move it to "first-start" in the party's data directory, and keep no copy.`,
 		Args: cobra.NoArgs,
 	}
 	manifestPath, loadEarlier := manifestFileFlag(cmd), earlierFlag(cmd)
@@ -114,6 +118,10 @@ other operator, by a path that does not go through whoever assembled the manifes
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "party %d is pinned to cluster %x\nkeep a copy of %s offline: without it this party's shares are lost\n",
 			party.Number, id, *secretPath)
+		if mark, err := os.Stat(secret.FirstStartPath(*secretPath)); err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "move %s to %s in the party's data directory, and keep no copy: it says that the cluster is new\n",
+				mark.Name(), store.FirstStart)
+		}
 		return nil
 	}
 	return cmd

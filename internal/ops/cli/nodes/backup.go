@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/doctor"
 	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/ops/retire"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
@@ -29,11 +30,13 @@ func newBackupCmd() *cobra.Command {
 	cmd := command.Group("backup", "Export, verify and restore the keys")
 	cmd.Long = "A backup is a directory that may be stored anywhere. Any one operator's backup\n" +
 		"restores every party, each with its own secret."
+	restore := newBackupAction("restore", "Give a stopped party the keys that it lacks", restoreBackup)
+	restore.Flags().String("keys", "", "a `file` of the keys that clients were given, as \"oncesig keys list\" prints them, for a backup that does not say which are confirmed")
 	cmd.AddCommand(
 		newBackupAction("export", "Add the party's new keys to a backup; the party may be running", exportBackup),
 		newBackupAction("verify", "Check that a backup is whole and holds the party's shares", verifyBackup),
 		newBackupAction("list", "Verify a backup, and print the ID, group and label of each key", verifyBackup),
-		newBackupAction("restore", "Give a stopped party the keys that it lacks", restoreBackup),
+		restore,
 	)
 	return cmd
 }
@@ -54,6 +57,16 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 	if owner, other := doctor.OtherOwner(dataDir); other && owner != 0 {
 		return nil, fmt.Errorf("%s belongs to user %d, who could not read what user %d writes there; restore as the party's user", dataDir, owner, os.Geteuid())
 	}
+	var known []ident.Key
+	if path := cmd.Flag("keys").Value.String(); path != "" {
+		listed, err := retire.ReadList(path)
+		if err != nil {
+			return nil, fmt.Errorf("--keys: %w", err)
+		}
+		for _, key := range listed {
+			known = append(known, key.ID)
+		}
+	}
 	d, err := disk.Open(dataDir)
 	if errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("%w; stop the party first", err)
@@ -62,7 +75,7 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 		return nil, err
 	}
 	defer d.Close()
-	return o.Restore(cmd.Context(), os.DirFS(dir), d)
+	return o.Restore(cmd.Context(), os.DirFS(dir), d, known)
 }
 
 func newBackupAction(verb, short string, act backupAction) *cobra.Command {
@@ -101,21 +114,19 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 	return cmd
 }
 
-// holding is what a party had when it was in step with the others, or why that is not known.
+// holding is what a party had, and why it is not known to have been in step with the others.
 type holding struct {
 	*status.Party
-	ids []ident.Digest
+	backup.Holding
 	err error
 }
 
 func askHolding(ctx context.Context, o backup.Operator, cfg *config.Party) (h holding) {
-	if h.Party, h.err = oncall.KeysHeld(ctx, oncall.Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number}); h.err != nil {
-		return h
-	}
+	h.Party, h.err = oncall.KeysHeld(ctx, oncall.Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number})
 	// A damaged log matters only if it hides something.
 	var unread error
-	if h.ids, unread = o.Holds(os.DirFS(cfg.DataDir)); len(h.ids) < h.KeyTranscripts {
-		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, len(h.ids), h.KeyTranscripts), unread)
+	if h.Holding, unread = o.Survey(os.DirFS(cfg.DataDir)); h.err == nil && len(h.Known) < h.KeyTranscripts {
+		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, len(h.Known), h.KeyTranscripts), unread)
 	}
 	return h
 }
@@ -123,21 +134,23 @@ func askHolding(ctx context.Context, o backup.Operator, cfg *config.Party) (h ho
 // compareBackup fails unless a backup and the cluster have the same keys. A backup outlives
 // every disk, so it is also what notices that all the parties have lost some.
 func compareBackup(cmd *cobra.Command, r *backup.Report, held holding, askAgain func() holding) error {
-	if held.err == nil && r.Lacking(held.ids) > 0 {
-		return fmt.Errorf("the backup lacks keys: the cluster holds %d in %d transcripts; export again, "+
+	if held.err == nil && r.Lacking(held.Known)+r.Behind(held.Holding) > 0 {
+		return fmt.Errorf("the backup lacks keys, or word that they are confirmed: the cluster holds %d in %d transcripts; export again, "+
 			"after restarting the party if its files were damaged", held.Keys, held.KeyTranscripts)
 	}
-	if held.err == nil && r.Beyond(held.ids) > 0 { // they may have been made meanwhile
+	if held.err == nil && r.Beyond(held.Holding) > 0 { // they may have been made meanwhile
 		held = askAgain()
 	}
-	switch {
+	switch beyond := r.Beyond(held.Holding); {
+	case held.err != nil && held.Party != nil && beyond > 0:
+		return fmt.Errorf("the party lacks %d of the backup's transcripts, so unless another has them the cluster has lost keys; keep this backup; %w", beyond, held.err)
 	case held.err != nil:
 		return fmt.Errorf("the backup may lack keys: %w; mend that, or pass --offline to accept it as it is", held.err)
-	case r.Beyond(held.ids) > 0:
+	case beyond > 0:
 		return fmt.Errorf("the cluster has lost keys: no party that is up has %d of the backup's transcripts; "+
-			"make no key, keep this backup, and run `oncesig backup restore`", r.Beyond(held.ids))
+			"make no key, keep this backup, and run `oncesig backup restore`", beyond)
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that the cluster holds\n", r.Keys)
+	fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that the cluster holds\n", held.Keys)
 	return nil
 }
 
@@ -146,7 +159,7 @@ func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error 
 	if verb == "list" {
 		lines := bufio.NewWriter(out) // it keeps the first error for Flush
 		for _, key := range r.Held {
-			if key.Label == "" { // it was inherited without one
+			if key.Label == "" {
 				fmt.Fprintln(lines, key.ID)
 			} else {
 				fmt.Fprintf(lines, "%v\t%s\t%s\n", key.ID, key.Group, key.Label)
@@ -163,6 +176,10 @@ func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error 
 	}
 	if verb == "export" || verb == "restore" {
 		fmt.Fprintf(out, "%d transcripts written\n", r.Written)
+	}
+	if verb == "restore" && r.InDoubt > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%d labels have two keys each, and the backup does not say which was confirmed; the party will ask the others, "+
+			"but if every disk was lost, restore again with --keys\n", r.InDoubt)
 	}
 	for _, problem := range r.Problems {
 		fmt.Fprintln(cmd.ErrOrStderr(), problem)

@@ -1,0 +1,138 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// A party makes keys, lists them or calls one unknown only while it is whole, and an empty disk is no
+// evidence of that (rule 32). Wholeness begins with the marks of a new epoch or with a restore, and
+// otherwise comes only by copying from those that have it (rule 29).
+
+// Whole reports whether the party is in one of the two lowest cells, and has been given every
+// key that was confirmed before its cell became one, and has lost none that it confirmed.
+func (c *Copier) Whole() bool {
+	return c.store.WholeAt() >= c.manifest.Revision && c.store.Missing() == 0
+}
+
+// original reports whether the party's cell has made every key of its epoch. Each
+// of its parties then stored each key, so any one that is whole has them all.
+func (c *Copier) original() bool { return c.manifest.Original(c.self.Cell) }
+
+// openWhole takes a disk with keys and no log of standings for whole where no key can have passed it by.
+func (c *Copier) openWhole() {
+	if _, is := c.manifest.KeyCell(c.self.Cell); is && c.store.Older() || c.original() && c.store.Unlogged() {
+		c.store.SetWhole(c.manifest.Revision)
+	}
+	c.reviewWhole()
+}
+
+func (c *Copier) reviewWhole() {
+	since, is := c.manifest.KeyCell(c.self.Cell)
+	if is && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
+		c.store.SetWhole(c.manifest.Revision)
+	}
+	c.filled = c.filled || c.Whole() || c.founder && c.Makes()
+	// A party of another cell may fall behind once keys are made again.
+	if c.Makes() || c.twinIn(c.Maker(), func(s *source) bool { return s.state != nil && s.state.WholeAt >= c.manifest.Revision }) {
+		c.store.Unmark(store.Restored)
+	}
+}
+
+// offeredWhole is the WholeAt that others may copy from. A party that has not caught up may have lost keys since,
+// and those who copy a presumed run would leave it out of listings.
+func (c *Copier) offeredWhole() uint64 {
+	if !c.Usable() || c.store.Missing() > 0 || c.anyUnconfirmed(func(r *store.Run) bool { return r.Presumed }) {
+		return 0
+	}
+	return c.store.WholeAt()
+}
+
+// offeredRestore reports whether the party's twins may take it that it has every key, as its operator has said.
+func (c *Copier) offeredRestore() bool {
+	return c.store.Marked(store.Restored) && c.Usable() && c.store.Missing() == 0
+}
+
+// peersThat returns the peers in the party's cell that pass a test, and from which it has all that they list.
+func (c *Copier) peersThat(test func(*source) bool) (peers ident.PartySet) {
+	for _, s := range c.sources {
+		if !c.isTwin(s) && c.has(s, s.total) && test(s) {
+			peers = peers.With(s.peer.Party)
+		}
+	}
+	return peers
+}
+
+// unfounded is the parties that are not known to have started with the mark of a new epoch, or to be whole.
+func (c *Copier) unfounded() ident.PartySet {
+	marked := c.peersThat(func(s *source) bool { return s.state.Founder || s.state.WholeAt > 0 })
+	return c.cluster.Everyone().Without(c.self.Party) &^ marked
+}
+
+// founded takes every party's mark, so that one that was left lying about passes no empty cell for new.
+func (c *Copier) founded() bool {
+	return c.founder && c.Makes() && c.store.WholeAt() == 0 && c.unfounded() == 0
+}
+
+// copiedAll reports whether the party has all that was listed by sources that have every key between them.
+func (c *Copier) copiedAll(since uint64) bool {
+	if since == 0 {
+		since = c.manifest.Revision
+	}
+	whole := func(s *source) bool { return s.state.WholeAt >= since }
+	restored := slices.ContainsFunc(c.sources, func(s *source) bool { return c.isTwin(s) && c.has(s, s.total) && s.state.Restored })
+	if !c.original() { // any one operator may lack a key, and a twin is the same operator's
+		return restored || c.copiedTwin(since) || c.peersThat(whole).Len() >= c.cluster.Threshold
+	}
+	if i := slices.IndexFunc(c.sources, func(s *source) bool { return !c.isTwin(s) && c.has(s, s.total) && whole(s) }); i >= 0 {
+		c.adoptClaims(c.sources[i].peer.Party)
+		return true
+	}
+	// Only t parties of another cell are sure to have each key, and a whole party here speaks for all.
+	c.refilled = c.refilled || c.copiedTwin(since)
+	return restored || c.refilled && c.peersThat(func(s *source) bool { return s.state.Refilled }).Len() >= c.cluster.Threshold-1
+}
+
+// copiedTwin reports whether the party has all that was listed by a twin that was whole up to a revision.
+func (c *Copier) copiedTwin(since uint64) bool {
+	// A twin that has left the two lowest cells may lack later keys, which the other of the two would have.
+	others := !slices.ContainsFunc(c.manifest.Cells[:min(2, len(c.manifest.Cells))], func(cell manifest.Cell) bool {
+		return cell.Number != c.self.Cell && !c.twinIn(cell.Number, func(s *source) bool { return c.has(s, s.total) })
+	})
+	return slices.ContainsFunc(c.sources, func(s *source) bool {
+		// A source with an earlier revision might yet confirm a key without this cell.
+		return c.isTwin(s) && c.has(s, s.total) && s.state.WholeAt > 0 && s.state.WholeAt+1 >= since && s.state.Revision >= since &&
+			(others || s.state.WholeAt >= c.manifest.Revision)
+	})
+}
+
+// Unfilled is an error unless the party is whole.
+func (c *Copier) Unfilled() error {
+	const restore = "restore the latest backup with `oncesig backup restore`"
+	switch {
+	case c.Whole():
+		return nil
+	case c.store.Missing() > 0:
+		return fmt.Errorf("it has lost %d transcripts of confirmed keys; if no other party has them, %s", c.store.Missing(), restore)
+	case c.founder && c.Makes() && c.store.WholeAt() == 0:
+		return fmt.Errorf("a new cluster needs all its parties up, each with its %s file, and it waits for %v", store.FirstStart, c.unfounded())
+	case c.original():
+		return errors.New("it has not copied the keys from a party that has them all; start one that has kept its disk, or if every disk is lost, " +
+			restore + "; a new cluster needs each party's " + string(store.FirstStart) + " file (docs/runbook.md#keys-missing)")
+	}
+	return fmt.Errorf("cell %d has not copied the keys from a cell that has them all; start that cell, listed in the manifest, "+
+		"or if it is lost for good, restore the latest backup to %d parties of this one", c.self.Cell, c.cluster.Threshold)
+}
+
+// Blank is an error if nothing shows the party to be either new or whole.
+func (c *Copier) Blank() error {
+	if c.founder || !c.Makes() {
+		return nil
+	}
+	return c.Unfilled()
+}

@@ -1,0 +1,196 @@
+package keys
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+func (n *network) revive(nodes []*node) {
+	for _, x := range nodes {
+		n.startParty(x.peer.Cell, x.peer.Party, x.disk)
+	}
+	n.pass(2 * time.Second)
+}
+
+func TestEmptyDisksAreNoNewCluster(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	n.pass(time.Second)
+	kept := n.party(3)
+	if _, err := kept.disk.Read(string(store.FirstStart)); err == nil {
+		t.Error("the mark of a new cluster outlives its first start")
+	}
+	n.wipeAll(n.parties())
+	n.checkRefuses(0, keys[0], "backup restore")
+
+	// Nor do marks that were left lying about make one, unless every party has its own.
+	n.restartOn(n.party(1), newDisk())
+	n.restartOn(n.party(2), newDisk())
+	n.pass(time.Second)
+	n.checkRefuses(0, keys[0], "first-start")
+
+	n.restartOn(n.party(3), kept.disk)
+	n.pass(time.Second)
+	n.checkNamed(0, append(keys, n.create("b")...))
+}
+
+func TestAnEmptyCellIsNotWholeOnceTheOtherIsRemoved(t *testing.T) {
+	for _, assembled := range []bool{false, true} {
+		for empty := range ident.Cell(2) {
+			n := newNetwork(t, 2, 3, 1)
+			if n.addCell(1); assembled { // with both cells in its first revision
+				n.killAll(n.parties())
+				n.Manifest.Revision, n.Manifest.Cells[1].Since, n.begun = 1, 0, nil
+				n.startCell(0)
+				n.startCell(1)
+			}
+			keys := n.create("a")
+			other := n.cell(1 - empty)
+			n.killAll(other)
+			n.wipeAll(n.cell(empty))
+			n.settle(empty)
+			n.checkRefuses(empty, keys[0], "restore")
+			n.revive(other)
+			n.checkNamed(empty, keys)
+		}
+	}
+}
+
+// Only two of the second cell's three have the key, and the third is the first to be back.
+func TestOneTwinDoesNotRefillTheFirstCell(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.pass(time.Second)
+	n.meddle = func(p *packet) bool { return p.to != n.cell(1)[0] || p.from.peer.Cell == 0 && p.from.peer.Party != 1 }
+	keys := n.create("a")
+	lagging := n.cell(1)[0]
+	n.killAll(n.cell(1)[1:])
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+	n.wipeAll(n.cell(0))
+	if lagging.Count() > 0 || !lagging.Usable() {
+		t.Fatal("the party has the key, or knows that it may not")
+	}
+	n.settle(0)
+	n.checkRefuses(0, keys[0], "restore")
+}
+
+func TestARemovedCellDoesNotRefillTheFirstWhileTheSecondIsAway(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	n.pass(time.Second)
+	removed := n.cell(1)
+	n.killAll(removed)
+	n.settle(0, 2)
+	keys := n.create("a")
+	second := n.cell(2)
+	n.killAll(second)
+	n.wipeAll(n.cell(0))
+	n.revive(removed)
+	n.checkRefuses(0, keys[0], "restore")
+	n.revive(second)
+	n.checkNamed(0, keys)
+}
+
+func TestAPartyThatHasLostConfirmedKeysIsNotWhole(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	dir, parties := n.export(n.party(1), false), n.parties()
+	n.killAll(parties)
+	for _, x := range parties {
+		x.disk = without(x.disk, transcriptDir, "keys/shares", pendingDir)
+	}
+	n.revive(parties)
+	n.checkRefuses(0, keys[0], "has lost 1 transcripts")
+	n.restoreOn(n.party(1), dir, n.party(1).disk)
+	n.checkNamed(0, keys)
+}
+
+func TestAWipedSuccessorMakesNoKeyAfterASecondHandover(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.handOver(next)
+	keys = append(keys, n.createAt(next, "b").value...)
+	cell, dir := next.Manifest.Cells[0].Number, n.export(n.partiesOf(next)[0], false)
+	n.wipeAll(n.partiesOf(next))
+	if o := n.createAt(next, "b"); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "latest backup") {
+		t.Errorf("creating gave %v, %v", o.value, o.refusal)
+	}
+	n.handOver(next)
+	n.retire(next)
+	n.checkRefuses(cell, keys[1], "backup restore")
+	n.restoreOn(n.parties()[0], dir, n.parties()[0].disk)
+	n.checkNamed(cell, keys)
+}
+
+func TestAKeyThatEnoughPeersConfirmNeedsNoTwin(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	n.addCell(1)
+	n.pass(time.Second)
+	n.killAll(n.cell(1)[4:])
+	keys := n.create("a")
+	n.pass(time.Second)
+	n.killAll(n.cell(0)[:3])
+	n.checkNamed(0, keys)
+}
+
+func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		n := newNetwork(t, 2, 3, 1)
+		n.addCell(1)
+		keys := n.create("a")
+		first := n.cell(0)
+		n.strand(0, "b")
+		if n.killAll(n.cell(1)); removed {
+			n.settle(0)
+			first = first[:2]
+		}
+		n.revive(first)
+		n.checkNamed(0, keys)
+		if o := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "c"}); o.code() != service.UnknownKey {
+			t.Errorf("a label that was never made gives %v", o.refusal)
+		}
+	}
+}
+
+func TestNoKeyIsShownBeforeItsStandingIsOnDisk(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.pass(time.Second)
+	n.meddle = func(p *packet) bool { return p.from.peer.Cell == 0 || p.m.Type() != wire.TypeCatalog }
+	n.tryCreate("a")
+	for _, x := range n.cell(0) {
+		x.stalled = true
+	}
+	n.meddle = nil
+	n.pass(5 * time.Second)
+	if runs := n.party(1).store.Runs(); len(runs) != 1 || runs[0].Standing() != store.Confirmed {
+		t.Fatal("the key is not confirmed in memory")
+	}
+	desk := n.coordinator(1).desk
+	if find, list := call(n, desk.Find, service.FindKey{Group: "g", Label: "a"}), call(n, desk.List, service.ListKeys{}); find.refusal == nil || list.refusal == nil {
+		t.Errorf("after a power cut, listings would leave out the key of %v and %v", find.value, list.value)
+	}
+}
+
+func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.create("a")
+	first := n.cell(0)
+	n.killAll(n.parties())
+	for _, x := range first {
+		x.disk = without(x.disk, confirmedDir)
+	}
+	n.revive(first)
+	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.code() != service.Retry {
+		t.Errorf("listing gave %v", o.value)
+	}
+}
