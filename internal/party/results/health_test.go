@@ -204,8 +204,15 @@ func TestAStormOfReadsLeavesThreadsForWrites(t *testing.T) {
 }
 
 func TestRecentSignaturesKeepToTheirMemory(t *testing.T) {
+	for seed := range uint64(4) { // which orders the writers
+		fillSmallRing(t, seed)
+	}
+}
+
+func fillSmallRing(t *testing.T, seed uint64) {
 	const limit, each = 100 << 10, 400
 	r := newRig(t, 1<<30)
+	r.restart(seed)
 	r.store.LimitRecent(limit)
 	for s := range 9 { // all but the first are written together
 		put(r.store.Begin(stamp(s)), s, 0, each)
@@ -222,7 +229,7 @@ func TestRecentSignaturesKeepToTheirMemory(t *testing.T) {
 			}
 		}
 	}
-	if kept == 0 || kept*88 > limit {
+	if kept != 2*each || kept*88 > limit {
 		t.Errorf("%d are kept in memory", kept)
 	}
 }
