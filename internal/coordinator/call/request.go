@@ -85,8 +85,11 @@ func (r *Request) Age(now time.Duration) time.Duration { return now - r.arrivedA
 
 // Deadline is the age at which it is refused (rule 15).
 func (r *Request) Deadline() time.Duration {
-	if r.contested || r.signed {
+	switch {
+	case r.contested:
 		return timing.ContestedDeadline
+	case r.signed:
+		return timing.SignedDeadline
 	}
 	return timing.Deadline
 }

@@ -20,6 +20,8 @@ const (
 	Deadline = Promise * 12 / 5
 	// ContestedDeadline is for a request that has met another ballot, and must wait for it.
 	ContestedDeadline = 3*Promise - Spacing
+	// SignedDeadline is for one that waits only for the parties' disks. Slow disks space the batches, and so the sweeps, widely.
+	SignedDeadline = 3*Promise - WideSpacing - Slack
 	// Hopeless is a batch's time from which its requests begin to miss their deadline.
 	Hopeless = Deadline * 3 / 4
 	// Lapse is how long a refused request's ballot is kept for the next try.
