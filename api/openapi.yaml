@@ -397,7 +397,7 @@ components:
             $ref: '#/components/schemas/Key'
           type: array
         vouchers:
-          description: For a request with tags, unchecked. If too few are right, call VouchKeys.
+          description: For a request with tags, unchecked, and with no challenge. If too few are right, or to be sure that no key is disabled, call VouchKeys.
           items:
             $ref: '#/components/schemas/Voucher'
           type: array
@@ -699,6 +699,10 @@ components:
     VouchKeysRequest:
       description: A request for the parties' word on some keys.
       properties:
+        challenge:
+          description: 32 fresh random bytes, which the parties then sign too. Without them the vouchers may be old ones, and do not show whether a key is disabled.
+          format: byte
+          type: string
         keys:
           description: 1 to 1,000 keys, each with its ID, label and group. Required.
           items:

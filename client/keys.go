@@ -84,7 +84,7 @@ func (c *Client) create(ctx context.Context, turn int, r service.CreateKeys) ([]
 		if err != nil {
 			return nil, err
 		}
-		return reply, c.cfg.Identity.inner().ConfirmWith(ctx, api, reply.Vouchers, r.Group, reply.Keys...)
+		return reply, c.cfg.Identity.inner().Confirm(ctx, api, r.Group, reply.Keys...)
 	})
 	if err != nil {
 		return nil, err

@@ -48,6 +48,16 @@ func (f thief) Vouch(ctx context.Context, r service.VouchKeys, a service.Approva
 	return vouchers, nil
 }
 
+// keyCalls are the ways to learn the key of the customer alice.
+func keyCalls(c *client.Client, id client.KeyID) map[string]func(context.Context) error {
+	return map[string]func(context.Context) error{
+		"create": func(ctx context.Context) error { return second(c.CreateKeys(ctx, "customers", []string{"alice"}, nil)) },
+		"list":   func(ctx context.Context) error { return second(c.ListKeys(ctx, "customers", "", 0)) },
+		"find":   func(ctx context.Context) error { return second(c.FindKey(ctx, "customers", "alice")) },
+		"get":    func(ctx context.Context) error { return second(c.GetKey(ctx, id)) },
+	}
+}
+
 func TestASharedCoordinatorCannotSubstituteAKey(t *testing.T) {
 	cluster := apitest.NewCluster(t)
 	own := cluster.Key("customers", "alice")
@@ -58,14 +68,7 @@ func TestASharedCoordinatorCannotSubstituteAKey(t *testing.T) {
 		liar := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Keys = thief{cluster, key} })
 		access := client.Access{Identity: cluster.Identity(t, cluster.Client)}
 		alone := connect(t, access, liar)
-		for verb, call := range map[string]func(context.Context) error{
-			"create": func(ctx context.Context) error {
-				return second(alone.CreateKeys(ctx, "customers", []string{"alice"}, nil))
-			},
-			"list": func(ctx context.Context) error { return second(alone.ListKeys(ctx, "customers", "", 0)) },
-			"find": func(ctx context.Context) error { return second(alone.FindKey(ctx, "customers", "alice")) },
-			"get":  func(ctx context.Context) error { return second(alone.GetKey(ctx, client.KeyID{2})) },
-		} {
+		for verb, call := range keyCalls(alone, client.KeyID{2}) {
 			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 			if call(ctx) == nil {
 				t.Errorf("%s: %s took it", name, verb)
@@ -79,36 +82,56 @@ func TestASharedCoordinatorCannotSubstituteAKey(t *testing.T) {
 	}
 }
 
-// encloser sends some parties' vouchers with the keys that it makes, and counts the calls for more.
-type encloser struct {
-	*apitest.Cluster
-	parties int
-	asked   *atomic.Int32
+// repeater is a coordinator that has kept what the parties said of a key before they disabled it.
+// It shows the vouchers that it kept, and those that anyone could have had with no challenge.
+type repeater struct {
+	thief
+	disabled *atomic.Bool
+	kept     *atomic.Pointer[[]service.Voucher]
+	keeps    bool
 }
 
-func (f encloser) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
-	made, err := f.Cluster.Create(ctx, r, a)
-	made.Vouchers = []service.Voucher{{Party: 7}} // a false one
-	for _, p := range f.Parties[:f.parties] {
-		digest := service.VouchKeys{Keys: made.Keys}.Digest(f.Manifest.Cluster().ID)
-		made.Vouchers = append(made.Vouchers, service.NewVoucher(p.Number, p.Identity(), digest))
+func (f repeater) timeless() (vouchers []service.Voucher) {
+	for _, p := range f.Parties {
+		vouchers = append(vouchers, service.NewVoucher(p.Number, p.Identity(), service.VouchKeys{Keys: []service.KeyInfo{f.key}}.Digest(f.Manifest.Cluster().ID)))
 	}
-	return made, err
+	return vouchers
 }
 
-func (f encloser) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
-	f.asked.Add(1)
-	return f.Cluster.Vouch(ctx, r, a)
+func (f repeater) Create(context.Context, service.CreateKeys, service.Approval) (service.Created, error) {
+	return service.Created{Keys: []service.KeyInfo{f.key}, Vouchers: f.timeless()}, nil
 }
 
-func TestVouchersThatComeWithNewKeysSaveACall(t *testing.T) {
+func (f repeater) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
+	switch {
+	case !f.disabled.Load():
+		vouchers, err := f.Cluster.Vouch(ctx, r, a)
+		f.kept.Store(&vouchers)
+		return vouchers, err
+	case f.keeps:
+		return *f.kept.Load(), nil
+	}
+	return f.timeless(), nil
+}
+
+func TestOldVouchersDoNotShowThatAKeyIsStillLive(t *testing.T) {
 	cluster := apitest.NewCluster(t)
-	for _, parties := range []int{3, 4} {
-		keys := encloser{cluster, parties, new(atomic.Int32)}
+	key := cluster.Key("customers", "alice")
+	for _, keeps := range []bool{true, false} {
+		keys := repeater{thief{cluster, key}, new(atomic.Bool), new(atomic.Pointer[[]service.Voucher]), keeps}
 		server := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Keys = keys })
-		c := connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, server)
-		if _, err := c.CreateKeys(t.Context(), "", []string{"alice"}, nil); err != nil || (keys.asked.Load() == 0) != (parties == 4) {
-			t.Errorf("with %d vouchers: %d calls for more, and %v", parties, keys.asked.Load(), err)
+		calls := keyCalls(connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, server), client.KeyID(key.ID))
+		for verb, call := range calls {
+			keys.disabled.Store(false)
+			if err := call(t.Context()); err != nil {
+				t.Fatalf("%s, with fresh vouchers: %v", verb, err)
+			}
+			keys.disabled.Store(true)
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			if call(ctx) == nil {
+				t.Errorf("%s took old vouchers", verb)
+			}
+			cancel()
 		}
 	}
 }

@@ -108,7 +108,8 @@ func (k *Holder) stalled(detail string) {
 
 func (k *Holder) clashed(labels []store.Name) {
 	k.host.Log().Error("some labels have two keys, so every party once lost one; both keys sign", "group", labels[0].Group, "labels", len(labels))
-	k.alarm(status.LabelClash, fmt.Sprintf("label %q of group %q has two confirmed keys, and names only one; both sign", labels[0].Label, labels[0].Group))
+	// Anyone may read an alarm, so it names no label and no group.
+	k.alarm(status.LabelClash, fmt.Sprintf("%d or more labels have two confirmed keys each, and name only one; both sign, and both are listed", len(labels)))
 }
 
 func (k *Holder) alarm(kind status.AlarmKind, detail string) {

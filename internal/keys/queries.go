@@ -147,7 +147,7 @@ func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKe
 	if verdict, ok := k.mayVouch(gate, client, r.Keys, sure); !ok {
 		return wire.KeyAnswer{Verdict: verdict}
 	}
-	signature := k.voucher(r.Keys)
+	signature := k.voucher(r)
 	return wire.KeyAnswer{Voucher: signature[:]}
 }
 
@@ -166,12 +166,12 @@ func (k *Holder) voucherFor(client ident.Client, keys []service.KeyInfo) func([]
 	if _, ok := k.mayVouch(k.cfg.Gate(), client, keys, false); !ok {
 		return nil
 	}
-	return k.voucher
+	return func(some []service.KeyInfo) dkg.Endorsement { return k.voucher(service.VouchKeys{Keys: some}) }
 }
 
 // voucher is safe in jobs.
-func (k *Holder) voucher(keys []service.KeyInfo) dkg.Endorsement {
-	return service.NewVoucher(k.cfg.Self.Party, k.cfg.Secret.Identity(), service.VouchKeys{Keys: keys}.Digest(k.member.Cluster.ID)).Signature
+func (k *Holder) voucher(r service.VouchKeys) dkg.Endorsement {
+	return service.NewVoucher(k.cfg.Self.Party, k.cfg.Secret.Identity(), r.Digest(k.member.Cluster.ID)).Signature
 }
 
 func (k *Holder) verificationShares(key ident.Key, answer answerer) {

@@ -1758,7 +1758,8 @@ func (x *CreateKeysRequest) GetTags() []byte {
 type CreateKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// For a request with tags, unchecked. If too few are right, call VouchKeys.
+	// For a request with tags, unchecked, and with no challenge. If too few are
+	// right, or to be sure that no key is disabled, call VouchKeys.
 	Vouchers      []*Voucher `protobuf:"bytes,2,rep,name=vouchers,proto3" json:"vouchers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2013,7 +2014,10 @@ type VouchKeysRequest struct {
 	// 1 to 1,000 keys, each with its ID, label and group. Required.
 	Keys []*Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Omit it with a bearer token.
-	Tags          []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
+	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
+	// 32 fresh random bytes, which the parties then sign too. Without them the
+	// vouchers may be old ones, and do not show whether a key is disabled.
+	Challenge     []byte `protobuf:"bytes,3,opt,name=challenge,proto3,oneof" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2058,6 +2062,13 @@ func (x *VouchKeysRequest) GetKeys() []*Key {
 func (x *VouchKeysRequest) GetTags() []byte {
 	if x != nil {
 		return x.Tags
+	}
+	return nil
+}
+
+func (x *VouchKeysRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
 	}
 	return nil
 }
@@ -2764,10 +2775,13 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12\x17\n" +
 	"\x04path\x18\x03 \x01(\tH\x00R\x04path\x88\x01\x01B\a\n" +
-	"\x05_path\"K\n" +
+	"\x05_path\"|\n" +
 	"\x10VouchKeysRequest\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12\x12\n" +
-	"\x04tags\x18\x02 \x01(\fR\x04tags\"D\n" +
+	"\x04tags\x18\x02 \x01(\fR\x04tags\x12!\n" +
+	"\tchallenge\x18\x03 \x01(\fH\x00R\tchallenge\x88\x01\x01B\f\n" +
+	"\n" +
+	"_challenge\"D\n" +
 	"\x11VouchKeysResponse\x12/\n" +
 	"\bvouchers\x18\x01 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"=\n" +
 	"\aVoucher\x12\x14\n" +
@@ -2937,6 +2951,7 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[20].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[22].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[24].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -2,6 +2,7 @@ package line
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,18 +16,15 @@ var errUnvouched = errors.New("the parties do not vouch for the keys that the co
 
 // Confirm has the parties sign for keys that a coordinator returned, which must be
 // in group unless that is empty. A failure is the coordinator's, so the caller
-// tries another. A nil identity trusts its gateway.
+// tries another. The challenge keeps it from showing vouchers from before a key was disabled.
+// A nil identity trusts its gateway.
 func (id *Identity) Confirm(ctx context.Context, api pb.SignerClient, group string, keys ...*pb.Key) error {
-	return id.ConfirmWith(ctx, api, nil, group, keys...)
-}
-
-// ConfirmWith asks for vouchers only if those that came with the keys will not do.
-func (id *Identity) ConfirmWith(ctx context.Context, api pb.SignerClient, given []*pb.Voucher, group string, keys ...*pb.Key) error {
 	if id == nil {
 		return nil
 	}
 	for some := range slices.Chunk(keys, service.MaxLabels) {
-		var r service.VouchKeys
+		r := service.VouchKeys{Challenge: make([]byte, service.ChallengeSize)}
+		rand.Read(r.Challenge)
 		for _, key := range some {
 			parsed, err := ident.ParseKey(key.Id)
 			if err != nil || group != "" && key.Group != group {
@@ -34,11 +32,8 @@ func (id *Identity) ConfirmWith(ctx context.Context, api pb.SignerClient, given 
 			}
 			r.Keys = append(r.Keys, service.KeyInfo{ID: parsed, Group: key.Group, Label: key.Label, Disabled: key.Disabled})
 		}
-		if id.vouched(r, given) {
-			continue
-		}
 		tags, cover := id.Approve(r.Digest)
-		reply, err := api.VouchKeys(ctx, &pb.VouchKeysRequest{Keys: some, Tags: tags}, cover)
+		reply, err := api.VouchKeys(ctx, &pb.VouchKeysRequest{Keys: some, Tags: tags, Challenge: r.Challenge}, cover)
 		if err != nil {
 			return fmt.Errorf("%w: %s", errUnvouched, err.Error())
 		}

@@ -13,7 +13,15 @@ import (
 // VouchKeys asks the parties to sign that 1 to MaxLabels keys are theirs, under
 // these groups and labels. Without that, a coordinator could give a client a
 // thief's public key in place of its own.
-type VouchKeys struct{ Keys []KeyInfo }
+type VouchKeys struct {
+	Keys []KeyInfo
+	// Challenge is empty, or ChallengeSize random bytes. A key's ID, group and label never change, but
+	// only a voucher that covers a fresh challenge shows that the key has not been disabled since.
+	Challenge []byte
+}
+
+// ChallengeSize is the length of a VouchKeys' challenge.
+const ChallengeSize = 32
 
 // Voucher is one party's signature on a VouchKeys.
 type Voucher struct {
@@ -33,12 +41,19 @@ func (r *VouchKeys) Fields(c *codec.Codec) {
 		k.naming(c)
 		c.Bool(&k.Disabled)
 	})
+	c.Bytes(&r.Challenge, ChallengeSize)
+	c.Require(len(r.Challenge)%ChallengeSize == 0)
 }
 
-// Digest is what the client tags, and what the parties vouch for: the keys, and
-// then the position of each that is disabled.
+// Digest is what the client tags, and what the parties vouch for: any challenge,
+// the keys, and then the position of each that is disabled.
 func (r VouchKeys) Digest(cluster ident.ClusterID) ident.Digest {
-	return approval.Other(cluster, "vouch for keys", codec.Append(nil, func(c *codec.Codec) {
+	purpose := "vouch for keys"
+	if len(r.Challenge) > 0 {
+		purpose = "vouch for keys now"
+	}
+	return approval.Other(cluster, purpose, codec.Append(nil, func(c *codec.Codec) {
+		c.Fixed(r.Challenge)
 		codec.List(c, &r.Keys, MaxLabels, (*KeyInfo).naming)
 		for i := range r.Keys {
 			if r.Keys[i].Disabled {

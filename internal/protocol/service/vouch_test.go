@@ -20,18 +20,21 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the test vector")
 
-const vectorFile = "../../../api/voucher-vector.json"
-
 // The bytes are put together as docs/vouchers.md says, with none of the product's encoders.
 func TestAVoucherSignsWhatTheManualSays(t *testing.T) {
+	checkVector(t, "../../../api/voucher-vector.json", "vouch for keys", nil)
+	checkVector(t, "../../../api/voucher-challenge-vector.json", "vouch for keys now", bytes.Repeat([]byte{3}, 32))
+}
+
+func checkVector(t *testing.T, vectorFile, purpose string, challenge []byte) {
 	c := fixture.Seeded(1)
 	id := c.Manifest.Cluster().ID
-	request := service.VouchKeys{Keys: []service.KeyInfo{
+	request := service.VouchKeys{Challenge: challenge, Keys: []service.KeyInfo{
 		{ID: ident.Key(bytes.Repeat([]byte{1}, 32)), Group: "default", Label: "trésor"},
 		{ID: ident.Key(bytes.Repeat([]byte{2}, 32)), Group: "customers", Label: strings.Repeat("x", 128), Disabled: true},
 	}}
 	var keys, vouchers []map[string]any
-	body := binary.AppendUvarint(nil, uint64(len(request.Keys)))
+	body := binary.AppendUvarint(slices.Clone(challenge), uint64(len(request.Keys)))
 	for _, key := range request.Keys {
 		body = append(body, key.ID[:]...)
 		body = append(binary.AppendUvarint(body, uint64(len(key.Group))), key.Group...)
@@ -40,7 +43,7 @@ func TestAVoucherSignsWhatTheManualSays(t *testing.T) {
 	}
 	body = binary.AppendUvarint(body, 1)
 	bodyHash := sha256.Sum256(body)
-	digest := sha256.Sum256(slices.Concat([]byte("oncesig1 misc"), id[:], bodyHash[:], []byte("vouch for keys")))
+	digest := sha256.Sum256(slices.Concat([]byte("oncesig1 misc"), id[:], bodyHash[:], []byte(purpose)))
 	signed := append([]byte("oncesig voucher v1"), digest[:]...)
 
 	for _, party := range c.Parties[:c.Manifest.Threshold] {
@@ -50,10 +53,14 @@ func TestAVoucherSignsWhatTheManualSays(t *testing.T) {
 		}
 		vouchers = append(vouchers, map[string]any{"party": party.Number, "identity": hex.EncodeToString(identity), "signature": hex.EncodeToString(v.Signature[:])})
 	}
-	got, err := json.MarshalIndent(map[string]any{
+	vector := map[string]any{
 		"id": hex.EncodeToString(id[:]), "keys": keys, "body": hex.EncodeToString(body), "digest": hex.EncodeToString(digest[:]),
 		"signed": hex.EncodeToString(signed), "vouchers": vouchers,
-	}, "", "  ")
+	}
+	if challenge != nil {
+		vector["challenge"] = hex.EncodeToString(challenge)
+	}
+	got, err := json.MarshalIndent(vector, "", "  ")
 	if got = append(got, '\n'); err == nil && *update {
 		err = os.WriteFile(vectorFile, got, 0o644)
 	}

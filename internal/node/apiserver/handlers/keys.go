@@ -111,7 +111,10 @@ func (a *API) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchK
 	if no := admission.PassOf(ctx).Work(len(r.Keys) * itemCost); no != nil {
 		return nil, no
 	}
-	var request service.VouchKeys
+	if r.Challenge != nil && len(r.Challenge) != service.ChallengeSize {
+		return nil, refusal.Invalid("challenge", "must be %d random bytes", service.ChallengeSize)
+	}
+	request := service.VouchKeys{Challenge: r.Challenge}
 	for i, key := range r.Keys {
 		id, err := ident.ParseKey(key.Id)
 		if err != nil {
