@@ -84,18 +84,15 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 		return nil, err
 	}
 	backup, report := os.DirFS(dir), &Report{Exporter: o.Secret.Number, Exported: now}
-	x, err := o.readIndex(backup)
-	standings := x.byID()
+	inv := o.takeInventory(backup)
+	if errors.Is(inv.err, ErrCluster) || errors.Is(inv.err, ErrVersion) {
+		return nil, fmt.Errorf("%w; export to another directory", inv.err)
+	}
+	standings := inv.standings
 	for _, id := range own {
 		standings[id] = max(standings[id], standingAt(reader, id))
 	}
-	switch {
-	case errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion):
-		return nil, fmt.Errorf("%w; export to another directory", err)
-	case err == nil:
-		own = append(own, x.ids...)
-	}
-	ids, err := withFiles(backup, own)
+	ids, err := withFiles(backup, inv.listed())
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +106,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 		report.Problems = append(report.Problems, unread)
 	}
 	// The index goes last, so that an interrupted export leaves a sound backup.
-	return report, o.writeFile(to, indexName, o.newIndex(ids, standings, now))
+	return report, o.replaceIndex(to, inv, o.newIndex(ids, standings, now))
 }
 
 func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, to directory, id ident.Digest) outcome {
@@ -148,22 +145,21 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Fil
 	keep func(ident.Digest, *store.Recovered) (written bool, err error),
 ) (*Report, error) {
 	report, roster := new(Report), o.Manifest.Roster()
-	var listed []ident.Digest
-	x, indexErr := o.readIndex(backup)
-	if indexErr == nil {
-		listed, report.Exporter, report.Exported = x.ids, x.party, time.Unix(x.unix, 0)
+	inv := o.takeInventory(backup)
+	if report.Problems = inv.problems; inv.err == nil {
+		report.Exporter, report.Exported = inv.party, time.Unix(inv.unix, 0)
 	} else {
-		report.Problems = append(report.Problems, fmt.Errorf("%w (so missing files cannot be noticed)", indexErr))
+		report.Problems = append(report.Problems, fmt.Errorf("%w (so missing files may go unnoticed)", inv.err))
 	}
-	ids, err := withFiles(backup, listed)
+	ids, err := withFiles(backup, inv.listed())
 	if err != nil {
 		return nil, err
 	}
 	if len(ids) == 0 {
-		return nil, fmt.Errorf("%w: %w", ErrNoBackup, indexErr)
+		return nil, fmt.Errorf("%w: %w", ErrNoBackup, inv.err)
 	}
 	defer report.describe()
-	return report, report.each(ctx, ids, x.byID(), func(id ident.Digest) outcome {
+	return report, report.each(ctx, ids, inv.standings, func(id ident.Digest) outcome {
 		rec, err := o.readRecord(backup, roster, id)
 		if err != nil {
 			return outcome{problem: err}

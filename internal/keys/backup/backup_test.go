@@ -313,7 +313,7 @@ func FuzzFile(f *testing.F) {
 			file = must(enclose(s.Manifest, indexName, indexVersion, file))
 		}
 		backup := fstest.MapFS{indexName: {Data: file}}
-		if x, err := o.readIndex(backup); err == nil && !slices.Equal(x.ids, []ident.Digest{{1}}) {
+		if x, err := o.readIndex(backup, indexName); err == nil && !slices.Equal(x.ids, []ident.Digest{{1}}) {
 			t.Fatal("an index that nobody signed was read")
 		}
 	})

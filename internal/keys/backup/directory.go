@@ -12,7 +12,7 @@ import (
 
 // directory is a backup that is being written. All that goes into it takes the directory's own
 // group and permissions, so that operators who share it can read and mend each other's files.
-// There is no lock, since each file appears in one step and two exports write the same contents.
+// There is no lock, since each file appears in one step, and two exports write the same transcripts.
 type directory struct {
 	path  string
 	mode  fs.FileMode

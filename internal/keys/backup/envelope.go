@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -55,7 +56,7 @@ func (e *envelope) info(name string) []byte {
 
 // versionOf is the version in which a file is written.
 func versionOf(name string) int {
-	if name == indexName {
+	if strings.HasPrefix(name, indexName) {
 		return indexVersion
 	}
 	return transcriptVersion

@@ -46,13 +46,11 @@ func (x *index) signed(cluster ident.ClusterID) []byte {
 	return codec.Append(append(fmt.Appendf(nil, "oncesig backup index v%d", x.version), cluster[:]...), x.contents)
 }
 
-// byID gives the standing of each run. x may be nil.
+// byID gives the standing of each run.
 func (x *index) byID() map[ident.Digest]standing {
 	all := map[ident.Digest]standing{}
-	if x != nil {
-		for i, s := range x.standings {
-			all[x.ids[i]] = s
-		}
+	for i, s := range x.standings {
+		all[x.ids[i]] = s
 	}
 	return all
 }
@@ -66,15 +64,15 @@ func (o Operator) newIndex(ids []ident.Digest, standings map[ident.Digest]standi
 	return codec.Append(nil, x.fields)
 }
 
-func (o Operator) readIndex(backup fs.FS) (*index, error) {
-	plain, version, err := o.readFile(backup, indexName)
+func (o Operator) readIndex(backup fs.FS, name string) (*index, error) {
+	plain, version, err := o.readFile(backup, name)
 	if err != nil {
 		return nil, err
 	}
 	x := &index{version: version}
 	if codec.Decode(plain, x.fields) != nil || o.Manifest.Party(x.party) == nil ||
 		!ed25519.Verify(o.Manifest.Party(x.party).Identity, x.signed(o.Secret.Cluster()), x.signature[:]) {
-		return nil, fmt.Errorf("%s: %w", indexName, ErrDamaged)
+		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
 	}
 	return x, nil
 }

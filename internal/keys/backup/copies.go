@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+)
+
+// Of two exports at once, the slower replaces the index with one that may know less. So each first writes a
+// copy under a name of its own, and removes only the copies that it has read. Readers add all of them up.
+// That needs no lock, which a share may lack and a paused export would hold.
+
+const copyPrefix = indexName + "-"
+
+// inventory is all that the index and its copies say.
+type inventory struct {
+	*index    // nil if it is not sound
+	err       error
+	standings map[ident.Digest]standing // of every transcript that any of them lists
+	copies    []string                  // those that an export may remove
+	problems  []error                   // with copies
+}
+
+func (o Operator) takeInventory(backup fs.FS) inventory {
+	inv := inventory{standings: map[ident.Digest]standing{}}
+	inv.index, inv.err = o.readIndex(backup, indexName)
+	inv.add(inv.index)
+	names, _ := fs.Glob(backup, copyPrefix+"*") // the pattern is sound
+	for _, name := range names {
+		x, err := o.readIndex(backup, name)
+		if inv.add(x); err != nil && !errors.Is(err, fs.ErrNotExist) { // a later copy may just have taken its place
+			inv.problems = append(inv.problems, err)
+		}
+		if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion) {
+			inv.copies = append(inv.copies, name)
+		}
+	}
+	return inv
+}
+
+func (inv *inventory) add(x *index) {
+	if x == nil {
+		return
+	}
+	said := x.byID()
+	for _, id := range x.ids {
+		inv.standings[id] = max(inv.standings[id], said[id])
+	}
+}
+
+func (inv *inventory) listed() []ident.Digest { return slices.Collect(maps.Keys(inv.standings)) }
+
+// replaceIndex writes an index that has all that an inventory had.
+func (o Operator) replaceIndex(to directory, inv inventory, plain []byte) error {
+	for _, name := range []string{copyPrefix + rand.Text(), indexName} {
+		if err := o.writeFile(to, name, plain); err != nil {
+			return err
+		}
+	}
+	for _, name := range inv.copies {
+		os.Remove(filepath.Join(to.path, name)) // one that stays does no harm
+	}
+	return nil
+}
