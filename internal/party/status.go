@@ -1,6 +1,12 @@
 package party
 
-import "keelway.example/oncesig/internal/protocol/status"
+import (
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
 
 // unready says why the party serves no spend or inquiry, or nothing if it does.
 func (p *Party) unready() string {
@@ -21,6 +27,15 @@ func (p *Party) unready() string {
 	return ""
 }
 
+// hearsKeyCells reports whether the party is linked to its twins in the two lowest cells. Either of those
+// may be making keys, under a revision that the party has been cut off from (rule 31).
+func (p *Party) hearsKeyCells() bool {
+	cells, linked := p.Manifest().Cells, p.policies.Parties()
+	return !slices.ContainsFunc(cells[:min(len(cells), 2)], func(c manifest.Cell) bool {
+		return c.Number != p.self.Cell && !slices.ContainsFunc(linked, func(twin ident.Peer) bool { return twin.Cell == c.Number })
+	})
+}
+
 // Status is the party's account of itself.
 func (p *Party) Status() status.Party {
 	s := status.Party{
@@ -38,9 +53,9 @@ func (p *Party) Status() status.Party {
 		GeneratedTotal: p.stocking.generated, DrawnTotal: p.stocking.drawn, Alarms: p.alarms.Status(),
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
-	s.KeysInStep, s.KeyTranscripts = p.keys.InStep(), p.keys.Transcripts()
+	s.KeysInStep, s.KeyTranscripts = p.keys.InStep() && p.hearsKeyCells(), p.keys.Transcripts()
 	s.ManifestRevision = p.policies.History().Latest().Revision
-	s.HandoverEnd = p.policies.ending
+	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()
 	s.Stamps, s.Names = p.book.Size()
 	s.StampLifeSeconds = p.book.Lifetime().Seconds()
 	return s

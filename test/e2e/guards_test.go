@@ -191,7 +191,7 @@ func TestTheRetirementCheckNeedsEveryCell(t *testing.T) {
 	check := func(index int) []string {
 		was, now := c.Parties[index], next.Parties[index]
 		old, backup, audit := c.file("old"), c.file("new"), c.file("audit")
-		c.backup("export", was, old, "3 keys")
+		c.backup("export", was, old, "all 3 keys that this epoch holds")
 		c.backup("export", now, backup, "3 keys")
 		c.does("audit", "export", "--config", was.Config, "--out", audit)
 		return []string{
@@ -287,4 +287,12 @@ func TestARemovedCellStartsOnTheLatestManifest(t *testing.T) {
 	c.Start(added...)
 	c.Start(old...)
 	c.awaitOutput(true, c.Keys[0].ID.String(), 1, "keys", "create", c.Keys[0].Label, "fresh")
+}
+
+func TestAnExportNeedsWordFromTheCellThatWouldTakeOver(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	export := []string{"backup", "export", "--config", c.Party(1).Config, c.file("backup")}
+	c.awaitOutput(true, "that is all 3 keys that the cluster holds", 1, export...)
+	c.Kill(c.Parties[3])
+	c.awaitOutput(false, "its twin in one of the two lowest cells", 1, export...)
 }

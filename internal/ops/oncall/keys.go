@@ -33,7 +33,7 @@ func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, e
 		case time.Now().After(deadline) && party.Reason != "":
 			return party, fmt.Errorf("the party is not ready: %s", party.Reason)
 		case time.Now().After(deadline):
-			return party, errors.New("the party is still copying keys from the others, or cannot reach enough of them")
+			return party, errors.New("the party is still copying keys from the others, or cannot reach enough of its own cell, or its twin in one of the two lowest cells")
 		}
 		select {
 		case <-ctx.Done():

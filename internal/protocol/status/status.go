@@ -58,10 +58,12 @@ type Party struct {
 	Draining       bool    `json:"draining"`
 	Keys           int     `json:"keys"`
 	KeyTranscripts int     `json:"key_transcripts"`
-	KeysInStep     bool    `json:"keys_in_step"` // it has every key that the parties it can reach list
+	KeysInStep     bool    `json:"keys_in_step"` // it has every key that its peers, and its twins in the two lowest cells, list
 	PolicyVersion  uint64  `json:"policy_version"`
 	// ManifestRevision is the latest that it has, from its host or from a peer.
 	ManifestRevision uint64 `json:"manifest_revision"`
+	// Succeeded means that its epoch has a successor, and makes no more keys.
+	Succeeded bool `json:"succeeded,omitempty"`
 	// HandoverEnd is, in a successor, the certificate that the handover to it has ended.
 	HandoverEnd []byte `json:"handover_end,omitempty"`
 	Links       []Link `json:"links"`

@@ -150,7 +150,11 @@ func compareBackup(cmd *cobra.Command, r *backup.Report, held holding, askAgain 
 		return fmt.Errorf("the cluster has lost keys: no party that is up has %d of the backup's transcripts; "+
 			"make no key, keep this backup, and run `oncesig backup restore`", beyond)
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that the cluster holds\n", held.Keys)
+	holder := "the cluster holds"
+	if held.Succeeded {
+		holder = "this epoch holds; it has a successor, whose keys need a backup of their own"
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that %s\n", held.Keys, holder)
 	return nil
 }
 
