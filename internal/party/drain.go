@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/peers/presence"
 )
 
@@ -78,7 +79,7 @@ func (p *Party) leave(abandoned func() bool, done func(error)) {
 		case early && !p.reserve.Saved() || !p.spends.Idle(drainQuiet) && (early || !p.dispensable()):
 			p.host.After(presence.Period, check)
 		default:
-			p.flush(func(error) { p.awaitRetries(p.host.Now(), func() { p.flush(done) }) })
+			p.flush(func(error) { p.awaitRetries(p.host.Now(), abandoned, func() { p.flush(done) }) })
 		}
 	}
 	p.host.After(drainQuiet, check)
@@ -92,17 +93,43 @@ func (p *Party) undrained() error {
 	if p.needed() {
 		return fmt.Errorf("fewer than %d other parties are ready and staying, so stopping this one would stop all signing", p.cluster.Threshold)
 	}
+	if waiting, away := p.rebuilding(p.host.Now()); waiting && away != 0 {
+		return fmt.Errorf("it holds shares of signatures that are not yet stored, and cannot rebuild them while parties %v are out of reach", away)
+	}
 	return errors.New(cmp.Or(p.space.Hung(), "its work is not yet done and on its disk"))
 }
 
 // awaitRetries waits for requests that were left unfinished by a given time. A takeover
 // that could not ask this member would find their last attempts in doubt (rule 13).
-func (p *Party) awaitRetries(by time.Duration, done func()) {
-	if !p.book.Unfinished(p.host.Now()-drainRetries, by) {
-		done()
-		return
+func (p *Party) awaitRetries(by time.Duration, abandoned func() bool, done func()) {
+	if waiting, _ := p.rebuilding(by); !waiting {
+		if !p.book.Unfinished(p.host.Now()-drainRetries, by) {
+			done()
+			return
+		}
 	}
-	p.host.After(presence.Period, func() { p.awaitRetries(by, done) })
+	if !abandoned() {
+		p.host.After(presence.Period, func() { p.awaitRetries(by, abandoned, done) })
+	}
+}
+
+// rebuilding reports whether an orphan from before a given time can still become a signature, which takes all
+// its members, and which of that one's are out of reach. A member that has started again has lost its share.
+func (p *Party) rebuilding(by time.Duration) (waiting bool, away ident.PartySet) {
+	waiting = p.book.Orphan(by, func(others []ident.Peer) bool {
+		away = 0
+		for _, peer := range others {
+			if p.links.Find(peer).Alive(p.host.Now()) {
+				continue
+			}
+			if p.links.Best(peer.Party) != nil {
+				return false
+			}
+			away = away.With(peer.Party)
+		}
+		return true
+	})
+	return waiting, away
 }
 
 // Finish is for a party that is about to stop, drained or not. It takes no more spends, and

@@ -2,6 +2,7 @@ package party
 
 import (
 	"fmt"
+	"io/fs"
 	"sync/atomic"
 	"time"
 
@@ -66,6 +67,24 @@ func (p *Party) keep(k *keeping, name string, take func() snapshot) {
 
 func policyFile(p ident.Party) string { return fmt.Sprintf("policies/%d", p) }
 
+func openPolicy(box *seal.Box, party ident.Party, sealed []byte) ([]byte, error) {
+	return box.Open(nil, policyKind, []byte{byte(party)}, sealed)
+}
+
+// Foreign reports whether a data directory was written with another box, as of another party, cell or
+// epoch. It goes by the copies of policies, which every party writes when it starts.
+func Foreign(dir fs.FS, box *seal.Box) (foreign bool) {
+	for party := ident.Party(1); party <= ident.MaxParties; party++ {
+		if sealed, err := fs.ReadFile(dir, policyFile(party)); err == nil {
+			if _, err := openPolicy(box, party, sealed); err == nil {
+				return false
+			}
+			foreign = true
+		}
+	}
+	return foreign
+}
+
 // loadPolicies writes each copy again, since the last incarnation may have died before it synced.
 func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 	ps := &p.policies
@@ -75,7 +94,7 @@ func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 	for party := range p.cluster.Everyone().All() {
 		// A copy that is missing or damaged comes back from a peer.
 		if sealed, err := d.Read(policyFile(party)); err == nil {
-			if text, err := box.Open(nil, policyKind, []byte{byte(party)}, sealed); err == nil {
+			if text, err := openPolicy(box, party, sealed); err == nil {
 				if signed, err := policy.Parse(p.cfg.Manifest, party, text); err == nil {
 					ps.Adopt(signed)
 				}

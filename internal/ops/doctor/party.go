@@ -25,6 +25,7 @@ func (e *exam) party(ctx context.Context, cfg *config.Party) {
 	if self == nil {
 		return
 	}
+	e.contents(cfg, self)
 	signed := e.policy(cfg.Policy, m, self.Number)
 	cell := m.Cell(cfg.Cell)
 	if cell == nil {

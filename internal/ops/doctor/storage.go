@@ -12,14 +12,17 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 const (
@@ -61,6 +64,14 @@ func (e *exam) disk(cfg *config.Party) {
 		slowest = max(slowest, took)
 	}
 	e.room(cfg, used, slowest)
+}
+
+// contents refuses a data directory that the party could not read, and would take for a damaged one of its own.
+func (e *exam) contents(cfg *config.Party, self *secret.Party) {
+	if party.Foreign(os.DirFS(cfg.DataDir), seal.NewBox(self.Sealing(), self.Number, cfg.Cell)) {
+		e.add(Fail, "data", fmt.Sprintf("%s was not written by party %d in cell %d with this secret, or is badly damaged", cfg.DataDir, self.Number, cfg.Cell),
+			"check data_dir, cell and secret: a party that starts there writes over what it cannot read")
+	}
 }
 
 // room reports what the disk would let the party keep.

@@ -165,6 +165,11 @@ func (s *Stamp) Unfinished(from, to time.Duration) bool {
 		func(b *Batch) bool { return within(b.admittedAt) })
 }
 
+// Orphan reports whether a test passes for the other members of some orphan that was admitted by a given time.
+func (s *Stamp) Orphan(by time.Duration, test func(others []ident.Peer) bool) bool {
+	return s.any(func(e *Entry) bool { return e.Orphaned() && e.admittedAt <= by && test(e.Others()) }, func(*Batch) bool { return false })
+}
+
 // any reports whether some entry, or the batch of some run that was released, passes a test.
 func (s *Stamp) any(entry func(*Entry) bool, batch func(*Batch) bool) bool {
 	for _, r := range s.runs {

@@ -45,6 +45,11 @@ type parcel struct {
 // Hurry has every share rebuilt as soon as its result is overdue, since the party is about to stop.
 func (b *Book) Hurry() { b.orphans.hurried = true }
 
+// Orphan is [names.Stamp.Orphan] for every stamp.
+func (b *Book) Orphan(by time.Duration, test func(others []ident.Peer) bool) bool {
+	return slices.ContainsFunc(b.order, func(s *stamp) bool { return s.Orphan(by, test) })
+}
+
 func (b *Book) hurried(id ident.PanelID) bool {
 	s := b.stamps[id]
 	return b.orphans.hurried || s != nil && !s.Open()

@@ -59,7 +59,10 @@ func (k *Keeper) raise() {
 
 func (k *Keeper) raiseRetention() {
 	target, dropped := min(k.Retention, results.MaxRetention), k.Results.MessagesDropped()
-	if kept, _ := k.Results.Retention(); kept < target {
+	kept, _ := k.Results.Retention()
+	// What went early stays missing for long after there is room again, which is no cause for an alarm.
+	short := kept < k.kept || k.Results.Bytes() >= k.Results.Limit()/4*3
+	if k.kept = kept; kept < target && short {
 		k.Raise(status.ShortRetention, fmt.Sprintf("signatures last %v, not %v: there is room for %s of results",
 			kept.Round(time.Second), k.Retention, size(k.Results.Limit())))
 	} else if will, _ := k.Results.Forecast(); will < target && k.Results.Crowded() {

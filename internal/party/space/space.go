@@ -78,6 +78,7 @@ type Keeper struct {
 	cramped     bool
 	lacks       string // what of, when it is
 	reserveRoom int64
+	kept        time.Duration                      // the retention at the last turn
 	held        struct{ journal, results holding } // the first counts both, on one volume
 	watch       watch
 }
@@ -85,6 +86,7 @@ type Keeper struct {
 // Keep starts a Keeper.
 func Keep(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg, journalRoom: cfg.JournalQuota}
+	k.kept, _ = k.Results.Retention()
 	k.look()
 	host.Every(k.Host, period, k.raise)
 	return k

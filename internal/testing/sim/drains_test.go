@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/party"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 func (w *world) drain(member *process) (drained func() bool) {
@@ -71,5 +73,33 @@ func TestAPartyWhoseDiskFailsDoesNotDrain(t *testing.T) {
 		w.revive(seven)
 		w.mustFailToDrain(w.first(2), "has not answered")
 		w.require(!w.first(2).party.Status().Ready, "a party whose disk hangs says that it is ready")
+	})
+}
+
+func TestADrainNeverPassesWhileAnOrphanAwaitsAFrozenMember(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		shares := tap[*wire.Shares](w)
+		r, signature := w.unpublished(c1)
+		leaving, away := (*shares)[0].from, (*shares)[1].from
+		w.kill(c1)
+		away.pause()
+		w.mustFailToDrain(leaving, fmt.Sprintf("parties %v are out of reach", set(away.peer.Party)))
+		away.resume()
+		w.require(w.runUntil(5*time.Second, w.drain(leaving)), "the drain has not ended")
+		w.kill(leaving)
+		w.settle()
+		w.require(w.mustSign(c2, r) == signature, "a retry got another signature")
+	})
+}
+
+func TestADrainDoesNotWaitForAShareThatARestartHasLost(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		shares := tap[*wire.Shares](w)
+		w.unpublished(c1)
+		w.kill(c1)
+		w.restart((*shares)[1].from)
+		w.require(w.runUntil(11*time.Second, w.drain((*shares)[0].from)), "the drain has not ended")
 	})
 }
