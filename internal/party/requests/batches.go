@@ -61,7 +61,8 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	defer b.wake()
 	sender := from.Coordinator
 	k := &names.Keeping{Kept: wire.NewBits(m.Rows()), Rest: func(s *names.Stamp, p *names.Published) bool { return b.publish(sender, s, p) }}
-	acknowledge := func() { b.Store.Synced(func() { b.Host.Send(from, &wire.Synced{Ticket: m.Ticket, Rows: k.Kept}) }) }
+	reply := &wire.Synced{Ticket: m.Ticket, Rows: k.Kept} // all that may wait for a hung disk, and so not m
+	acknowledge := func() { b.Store.Synced(func() { b.Host.Send(from, reply) }) }
 	for i := range m.Sums {
 		id := batchID{from.Incarnation, m.Sums[i].Ticket}
 		if batch := b.unpaid.byID[id]; batch != nil {
