@@ -176,7 +176,7 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 		c.dispatcher.Lanes(link, m)
 	case *wire.Described:
 		c.stamps.Described(from, m)
-		c.dispatcher.Hurry() // requests may be waiting for it
+		c.dispatcher.HurryShortly() // requests may be waiting for it
 	case *wire.SeatOpened:
 		c.stamps.Opener().Opened(from, m)
 	case *wire.Joined:

@@ -22,7 +22,6 @@ type inquiry struct {
 	until    time.Duration
 	checking bool // a signature is being verified
 	over     bool
-	room     int // that is left for its request's spend
 
 	waiting  ident.PartySet
 	answered ident.PartySet
@@ -47,7 +46,7 @@ type inquiries struct {
 	sent     map[wire.Ticket]*sentInquiry
 	order    []*sentInquiry // oldest first
 	list     []*inquiry
-	open     int // those whose requests may go on to a spend
+	open     int // those that are not over
 }
 
 func newInquiries() inquiries { return inquiries{sent: map[wire.Ticket]*sentInquiry{}} }
@@ -55,7 +54,7 @@ func newInquiries() inquiries { return inquiries{sent: map[wire.Ticket]*sentInqu
 // ask puts a question to those of the peers that are alive. A seat with the name under way may hold it for the wait.
 func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers iter.Seq[ident.Peer]) {
 	is, now := &t.inquiries, t.Host.Now()
-	q := &inquiry{request: r, room: r.maySpend(), until: now, question: wire.Question{
+	q := &inquiry{request: r, until: now, question: wire.Question{
 		Subject: r.subject(), Purpose: purpose, MessageHash: r.Call.MessageHash, Turn: r.ballot.Turn, Try: r.try, Wait: wait,
 	}}
 	if purpose == wire.Takeover { // so that no seat awaits a hand-over from this very call
@@ -76,7 +75,7 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers 
 		}
 		is.outgoing[i].inquiries = append(is.outgoing[i].inquiries, q)
 	}
-	is.list, is.open = append(is.list, q), is.open+q.room
+	is.list, is.open = append(is.list, q), is.open+1
 }
 
 // everyone is one live incarnation of each party.
@@ -143,7 +142,7 @@ func (t *Table) consider(q *inquiry, punctual ident.PartySet) {
 	q.quiet = q.last || q.waiting&punctual == 0
 	if q.request.answered() || t.decide(q) {
 		q.over = true
-		t.inquiries.open -= q.room
+		t.inquiries.open--
 	}
 }
 

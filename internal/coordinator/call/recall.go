@@ -132,6 +132,8 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 		t.object(r, why)
 	case r.Stamp == nil && q.last && r.deniers != 0:
 		t.refuse(r, errDivided)
+	case r.Stamp == nil && q.waiting != 0 && (q.answered|q.waiting).Len() == quorum: // each is needed, however far
+		return false
 	case r.Stamp == nil && q.last:
 		t.Rest(r, timing.Poll)
 	case r.Stamp == nil:

@@ -102,14 +102,6 @@ func (r *Request) Fly(it *wire.Item) {
 	it.Offered = r.callerDecides()
 }
 
-// maySpend is 1 for a request that is yet to be signed, and else 0.
-func (r *Request) maySpend() int {
-	if r.Call.Op == service.Sign && !r.signed {
-		return 1
-	}
-	return 0
-}
-
 // answered reports whether its caller has been told.
 func (r *Request) answered() bool { return r.state >= offered }
 

@@ -148,7 +148,8 @@ func (t *Table) Busy() bool {
 // InFlight is how many calls are under way.
 func (t *Table) InFlight() int { return t.live.Used() }
 
-// Aside is the room to leave for requests that are in no batch, and soon may be.
+// Aside is the room to leave for requests that are past the door and in no batch. Lookups count
+// too: clients take turns only at the door, and nothing waits there until the room has run out.
 func (t *Table) Aside() int { return len(t.resting)/2 + t.inquiries.open }
 
 // Begin takes a queued request's next step, unless that is a spend: then it reports

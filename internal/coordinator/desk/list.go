@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -25,11 +26,16 @@ func (d *Desk) List(r service.ListKeys, a service.Approval, done func(service.Ke
 			done(service.KeyPage{}, refusal)
 			return
 		}
-		if page, decided := mergePages(answers, after, d.cluster.Threshold, r.PageSize()); decided {
-			done(page, nil)
-			return
-		}
-		done(service.KeyPage{}, refuse(service.Retry, "the parties do not agree on which keys there are yet"))
+		// Full pages take a tenth of a second to merge, for which no step may last (rule 33).
+		var page service.KeyPage
+		var decided bool
+		d.host.Work(host.Background, func() { page, decided = mergePages(answers, after, d.cluster.Threshold, r.PageSize()) }, func() {
+			if decided {
+				done(page, nil)
+			} else {
+				done(service.KeyPage{}, refuse(service.Retry, "the parties do not agree on which keys there are yet"))
+			}
+		})
 	})
 }
 

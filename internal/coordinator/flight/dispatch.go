@@ -35,27 +35,28 @@ type route struct {
 
 // choice remembers the lane for requests that are alike.
 type choice struct {
-	stamp *stamp.Stamp
-	among ident.PartySet
 	route *route // nil if there is no lane
 
 	standing call.Standing // why there is none
 }
 
+type likeness struct {
+	stamp *stamp.Stamp
+	among ident.PartySet
+}
+
 // sorter sorts the requests of one dispatch by lane.
 type sorter struct {
-	choices []choice
+	choices map[likeness]choice
 	routes  []*route
 }
 
 func (d *Dispatcher) choose(rt *sorter, r *call.Request) choice {
-	among := r.Among()
-	for _, ch := range rt.choices {
-		if ch.stamp == r.Stamp && ch.among == among {
-			return ch
-		}
+	like := likeness{r.Stamp, r.Among()}
+	ch, chosen := rt.choices[like]
+	if chosen {
+		return ch
 	}
-	ch := choice{stamp: r.Stamp, among: among}
 	if l := d.laneFor(r); l != nil {
 		for _, known := range rt.routes {
 			if known.lane == l {
@@ -69,7 +70,10 @@ func (d *Dispatcher) choose(rt *sorter, r *call.Request) choice {
 	} else {
 		ch.standing = d.Calls.Standing(r.Stamp)
 	}
-	rt.choices = append(rt.choices, ch)
+	if rt.choices == nil {
+		rt.choices = map[likeness]choice{}
+	}
+	rt.choices[like] = ch
 	return ch
 }
 

@@ -145,6 +145,9 @@ func (d *Dispatcher) warn() {
 // Hurry has the next Advance look at everything that waits.
 func (d *Dispatcher) Hurry() { d.sweepAt = 0 }
 
+// HurryShortly is Hurry for news that may come by the thousand, and so shares one look.
+func (d *Dispatcher) HurryShortly() { d.sweepAt = min(d.sweepAt, d.Host.Now()+minSpacing/2) }
+
 // Advance does whatever is due, and sets a timer if more will be. Every step
 // that moves a request ends with it.
 func (d *Dispatcher) Advance() {

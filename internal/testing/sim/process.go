@@ -31,11 +31,12 @@ type process struct {
 	liar        *hostile.Liar
 	cheat       *hostile.Coordinator
 
-	seed   [32]byte
-	stream *rand.ChaCha8
-	log    *slog.Logger
-	clock  clock
-	now    time.Duration // during a step
+	seed     [32]byte
+	stream   *rand.ChaCha8
+	log      *slog.Logger
+	clock    clock
+	now      time.Duration // during a step
+	readings int           // of that
 
 	tasks    map[int]*task // timers, jobs and their callbacks
 	lastTask int
@@ -155,7 +156,10 @@ func (p *process) receive(from ident.Peer, encoded []byte) {
 }
 
 // Now implements host.Host.
-func (p *process) Now() time.Duration { return p.now }
+func (p *process) Now() time.Duration {
+	p.readings++
+	return p.now
+}
 
 // Clock implements host.Host.
 func (p *process) Clock() time.Duration { return p.clock.read(p.w.now) }

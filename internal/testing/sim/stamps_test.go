@@ -115,5 +115,10 @@ func TestAPartyWithinTheLongestTripGetsASeat(t *testing.T) {
 		}
 		w.run(30 * time.Second)
 		w.require(c1.coordinator.Local().Unseated == nil, "parties %v have no seat", c1.coordinator.Local().Unseated)
+		w.killAll(4, 5, 6)
+		w.settle()
+		asked := tap[*wire.Spend](w)
+		w.insistOn(c1, w.fresh(c1))
+		w.require(len(*asked) > 0, "the client was never accepted")
 	})
 }
