@@ -18,13 +18,22 @@ type Target struct {
 	Address string
 }
 
+// attempt is how a dial goes about it.
+type attempt struct {
+	patience time.Duration // for its handshakes
+	from     int           // which of the name's addresses it begins with
+}
+
 func (n *Network) keepDialing(ctx context.Context, t Target) {
 	var reported time.Time
-	patience := minHandshake
+	try := attempt{patience: minHandshake}
 	for first := true; first || pause(ctx, redialPause); first = false {
-		err := n.dial(ctx, t, patience)
-		if patience = min(2*patience, maxHandshake); !errors.Is(err, errSlowHandshake) {
-			patience = minHandshake
+		err := n.dial(ctx, t, try)
+		if try.patience = min(2*try.patience, maxHandshake); !errors.Is(err, errSlowHandshake) {
+			try.patience = minHandshake
+		}
+		if err != nil { // what accepts connections at this address may not be the party
+			try.from++
 		}
 		if err == nil {
 			reported = time.Time{}
@@ -37,7 +46,7 @@ func (n *Network) keepDialing(ctx context.Context, t Target) {
 
 // dial serves one connection of each class until any fails. Its error is nil if
 // they were made.
-func (n *Network) dial(ctx context.Context, t Target, patience time.Duration) error {
+func (n *Network) dial(ctx context.Context, t Target, try attempt) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var all, connecting sync.WaitGroup
@@ -45,7 +54,7 @@ func (n *Network) dial(ctx context.Context, t Target, patience time.Duration) er
 	connecting.Add(int(among))
 	for class := range among {
 		all.Go(func() {
-			c, err := n.connect(ctx, t, class, patience)
+			c, err := n.connect(ctx, t, class, try)
 			if err != nil {
 				cancel(err)
 			}
@@ -67,14 +76,14 @@ func (n *Network) dial(ctx context.Context, t Target, patience time.Duration) er
 	return nil
 }
 
-func (n *Network) connect(ctx context.Context, t Target, class Class, patience time.Duration) (*conn, error) {
-	tcp, err := ConnectTCP(ctx, t.Address)
+func (n *Network) connect(ctx context.Context, t Target, class Class, try attempt) (*conn, error) {
+	tcp, err := connectFrom(ctx, t.Address, try.from)
 	if err != nil {
 		return nil, err
 	}
 	var session *Session
 	began := time.Now()
-	s, err := greet(ctx, tcp, patience, func(s *socket) (err error) {
+	s, err := greet(ctx, tcp, try.patience, func(s *socket) (err error) {
 		session, err = n.credentials.Connect(s, n.manifest.Load(), n.self, class, t)
 		return err
 	})
@@ -91,6 +100,10 @@ var lookUp = net.DefaultResolver.LookupHost
 // now and then without giving up on earlier ones. So a dead address hides no other,
 // and a healed path is found quickly however long its round trip is.
 func ConnectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+	return connectFrom(ctx, address, 0)
+}
+
+func connectFrom(ctx context.Context, address string, first int) (*net.TCPConn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	name, port, err := net.SplitHostPort(address)
@@ -107,7 +120,7 @@ func ConnectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 		err     error
 	}
 	outcomes, failed := make(chan outcome), map[string]bool{}
-	for i := 0; ; i++ {
+	for i := first; ; i++ {
 		if next := addresses[i%len(addresses)]; !failed[next] {
 			go func() {
 				conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", net.JoinHostPort(next, port))

@@ -2,11 +2,18 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"syscall"
 	"testing"
 	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
 // startMute returns the port of a listener that answers no SYN, since its queue is full.
@@ -49,5 +56,34 @@ func TestEveryAddressOfANameIsTried(t *testing.T) {
 		if err == nil {
 			conn.Close()
 		}
+	}
+}
+
+// Each address accepts a connection and drops it, as a forwarder with nothing behind it does.
+func TestAnAddressThatIsNotThePartyHidesNoOther(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	defer stop()
+	addresses, port := []string{"127.0.0.2", "127.0.0.3"}, 0
+	for _, address := range addresses {
+		l, err := net.Listen("tcp", fmt.Sprint(address, ":", port))
+		if err != nil {
+			t.Skip("loopback has only one address")
+		}
+		defer l.Close()
+		port = l.Addr().(*net.TCPAddr).Port
+		go func() {
+			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+				if conn.Close(); address == addresses[1] {
+					stop()
+				}
+			}
+		}()
+	}
+	defer func(was func(context.Context, string) ([]string, error)) { lookUp = was }(lookUp)
+	lookUp = func(context.Context, string) ([]string, error) { return addresses, nil }
+	c := must(fixture.New(rand.Reader, 2, 3, 1, frost.RFC9591))
+	n := New(ident.Peer{Coordinator: 1}, must(NewCredentials(c.Coordinators[0])), c.Manifest, slog.New(slog.DiscardHandler))
+	if n.keepDialing(ctx, Target{Party: 2, Address: fmt.Sprint("party.test:", port)}); !errors.Is(ctx.Err(), context.Canceled) {
+		t.Error("the second address was never tried")
 	}
 }

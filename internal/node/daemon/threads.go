@@ -18,6 +18,8 @@ const (
 	// them as soon as those it has are busier than widenAbove.
 	idealLoad  = 0.35
 	widenAbove = 0.6
+	// A look that comes starvedFrom late shows that the process wants more than the kernel lets it use.
+	starvedFrom = host.Phase / 4
 	// narrowEvery is how many looks at the load lie between two narrowings.
 	narrowEvery = 40
 
@@ -42,11 +44,11 @@ type gearbox struct {
 	sum         float64
 }
 
-// look takes the cores that were used since the last look.
-func (g *gearbox) look(load float64) {
+// look takes the cores that were used since the last look, and how late this one is.
+func (g *gearbox) look(load float64, overslept time.Duration) {
 	g.looks, g.sum = g.looks+1, g.sum+load
 	switch mean := g.sum / float64(g.looks); {
-	case load > widenAbove*float64(g.threads):
+	case load > widenAbove*float64(g.threads) || overslept >= starvedFrom:
 		g.gear = gear{g.full, g.hurry || load > hurryAbove}
 	case g.looks == narrowEvery:
 		g.gear = gear{min(max(int(mean/idealLoad)+1, g.least), g.full), mean > hurryAbove}
@@ -68,7 +70,7 @@ func tendRuntime(ctx context.Context, r role) {
 		nap := host.Phase - time.Duration(then.UnixNano())%host.Phase
 		time.Sleep(nap - time.Since(then))
 		now, total, before := time.Now(), cpuTime(), box.gear
-		box.look(float64(total-used) / float64(max(now.Sub(then), host.Phase)))
+		box.look(float64(total-used)/float64(max(now.Sub(then), host.Phase)), now.Sub(then)-nap)
 		holdup.Process.Look(slog.Default(), holdup.Look{Now: now.Sub(began), Overslept: now.Sub(then) - nap, Collecting: collected.since(before.threads)})
 		then, used = now, total
 		runtime.GOMAXPROCS(box.threads)

@@ -17,10 +17,19 @@ func TestGearFollowsLoad(t *testing.T) {
 		{1.5, narrowEvery, gear{5, true}},
 	} {
 		for range c.looks {
-			box.look(c.load)
+			box.look(c.load, 0)
 		}
 		if box.gear != c.want {
 			t.Fatalf("after %d looks at %v cores: %+v, want %+v", c.looks, c.load, box.gear, c.want)
+		}
+	}
+}
+
+func TestAProcessThatWaitsForItsThreadGetsMore(t *testing.T) {
+	box := gearbox{gear: gear{threads: 1}, least: 1, full: 5}
+	for i := range 3 * narrowEvery {
+		if box.look(0.34, starvedFrom); box.threads != 5 {
+			t.Fatalf("at look %d it has %d threads", i, box.threads)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // envelope is what Vault wraps every reply in.
@@ -72,8 +73,32 @@ func decode[Parameters any](body []byte, into *Parameters) error {
 	if err := decoder.Decode(into); err != nil {
 		return badRequest("unsupported parameter or malformed JSON: %.200v", err)
 	}
-	if decoder.More() {
+	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
 		return badRequest("malformed JSON: more follows the object")
 	}
+	return checkNames(json.NewDecoder(bytes.NewReader(body)))
+}
+
+// checkNames reads one value that is well formed. Package json takes a name in any case,
+// and the last of several, so a proxy that checks "input" could be shown another than is signed.
+func checkNames(decoder *json.Decoder) error {
+	opening, _ := decoder.Token()
+	if opening != json.Delim('{') && opening != json.Delim('[') {
+		return nil
+	}
+	for seen := map[string]bool{}; decoder.More(); {
+		if opening == json.Delim('{') {
+			token, _ := decoder.Token()
+			name, _ := token.(string)
+			if seen[name] || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789_") != "" {
+				return badRequest("unsupported or repeated parameter: %.64q", name)
+			}
+			seen[name] = true
+		}
+		if err := checkNames(decoder); err != nil {
+			return err
+		}
+	}
+	_, _ = decoder.Token()
 	return nil
 }

@@ -137,7 +137,7 @@ func (ss *Spends) prepare(spends []waiter, first bool) {
 		}
 		now := ss.Host.Now()
 		if first {
-			ss.gathering.pace += ((now-begun)/time.Duration(max(size, fewest)) - ss.gathering.pace) / 8
+			ss.gathering.pace += (max(now-begun, 0)/time.Duration(max(size, fewest)) - ss.gathering.pace) / 8
 		}
 		for _, v := range spends {
 			s := v.spend

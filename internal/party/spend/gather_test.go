@@ -103,3 +103,15 @@ func TestAGatheringIsCutIntoEvenJobs(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatGoesBackMakesNoPaceNegative(t *testing.T) {
+	m := newMember(t)
+	m.h.Skip(time.Minute)
+	m.Spend(m.coordinator, leasedTo(m.coordinator, m.batch(0)))
+	for m.h.Step() {
+		m.h.Skip(-time.Second)
+	}
+	if m.gathering.pace < 0 {
+		t.Errorf("the pace is %v, by which the next job would divide", m.gathering.pace)
+	}
+}
