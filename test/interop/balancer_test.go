@@ -158,6 +158,31 @@ func TestTheBalancerHidesAFrozenAndADeadGateway(t *testing.T) {
 	b.Signal(syscall.SIGCONT, b.Coordinators[0])
 }
 
+// No gateway answers, so the call ends only when the balancer has tried three and lost patience with each.
+func TestTheBalancerWaitsNoMinuteForOneKey(t *testing.T) {
+	b := newBalanced(t, 0, false)
+	caller := b.caller()
+	b.Await(func() error { return b.sign(caller, "warm") })
+	b.Signal(syscall.SIGSTOP, b.Coordinators...)
+	defer b.Signal(syscall.SIGCONT, b.Coordinators...)
+	caller.Timeout = 30 * time.Second
+	response, err := caller.Get("https://" + b.address + "/v1/keys?label=treasury")
+	b.Must(err)
+	b.Must(response.Body.Close())
+}
+
+func TestTheBalancerTellsAStalledRequestToRetry(t *testing.T) {
+	b := newBalanced(t, 0, false)
+	conn, err := tls.Dial("tcp", b.address, &tls.Config{RootCAs: b.trust.RootCAs})
+	b.Must(err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "POST /v1/sign HTTP/1.1\r\nHost: x\r\nContent-Length: 100\r\n\r\n{")
+	b.Must(err)
+	if reply, _ := io.ReadAll(conn); !strings.Contains(string(reply), `{"code":"retry"`) {
+		t.Errorf("it got %s", reply)
+	}
+}
+
 var (
 	balancerConns = flag.Int("balancer-conns", 9500, "connections in BenchmarkBalancer")
 	balancerRate  = flag.Int("balancer-rate", 10_000, "calls a second in BenchmarkBalancer")
