@@ -1,14 +1,17 @@
 package keys
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 func (n *network) revive(nodes []*node) {
@@ -193,4 +196,38 @@ func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
 	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.code() != service.Retry {
 		t.Errorf("listing gave %v", o.value)
 	}
+}
+
+func TestOneRestoredPartyRefillsTwoCellsThatWereAddedLater(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	keys := n.create("a")
+	dir := n.export(n.party(1), false)
+	n.dropFirstCell()
+	n.wipeAll(n.parties())
+	n.restoreOn(n.cell(1)[0], dir, memdisk.New(nil))
+	n.pass(time.Minute)
+	var fault error
+	if x := n.cell(1)[1]; !x.copier.Whole() {
+		n.checkHeld(x, keys)
+		fault = errors.New("its peers have the keys, and may neither list nor make any")
+	}
+	known.Bug(t, "later-cells-need-four-restores", fault)
+}
+
+func TestTranscriptsThatEveryPartyHasLostRaiseAnAlarm(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.create("a")
+	parties := n.parties()
+	n.killAll(parties)
+	for _, x := range parties {
+		x.disk = without(x.disk, transcriptDir, pendingDir)
+	}
+	n.revive(parties)
+	var fault error
+	if n.pass(20 * time.Second); len(n.party(2).alarms) == 0 {
+		fault = errors.New("there is no alarm")
+	}
+	known.Bug(t, "lost-transcripts-no-alarm", fault)
 }

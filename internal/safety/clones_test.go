@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 var otherPoints = commit(new(mint).nonces(ident.Block{Index: 1}, new(seal.Key)), 1)[0]
@@ -76,4 +78,28 @@ func TestAClaimCoversTheSerialsThatWereGranted(t *testing.T) {
 	if digests[0] != digests[1] {
 		t.Error("the digest followed a change to the batch")
 	}
+}
+
+// Two shares under one nonce, with different factors, give the key share away.
+func TestAFaultInOneCloneReleasesNoSecondShare(t *testing.T) {
+	var shares [2][]frost.Share
+	for clone := range shares {
+		in, partner := incarnate(1, 0), incarnate(2, 0)
+		seats := seatAll(ident.KindLane, 0, in, partner)
+		block, other := in.NewBlock(seats[0], callerBlockSize), partner.NewBlock(seats[1], callerBlockSize)
+		s := prepared(in, seats[0], block, batchOf(block.id, other.id, 0, 1))
+		s.inputs[0].messageHash[0] += byte(clone) // which the binding factor hashes
+		job, done := Prepare(s)
+		job()
+		_ = done() // Release says if it failed
+		shares[clone] = sharesOf(s, receiptOf(prepared(partner, seats[1], other, batchOf(block.id, other.id, 0, 1)), in))
+	}
+	if len(shares[0]) != 1 {
+		t.Fatal("the sound clone released nothing")
+	}
+	var fault error
+	if len(shares[1]) > 0 && shares[1][0] != shares[0][0] {
+		fault = errors.New("the clones released different shares under one nonce")
+	}
+	known.Bug(t, "clone-and-fault-leak-a-share", fault)
 }

@@ -19,6 +19,7 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // withHeader adds a header to each request.
@@ -215,4 +216,23 @@ func TestABatchAsksOnceForItsLabels(t *testing.T) {
 			t.Errorf("result %d: %v", i, result)
 		}
 	}
+}
+
+// Each further round of questions costs a round trip, and the call has no deadline of its own.
+func TestUnknownLabelsOfABatchTakeFewRoundTrips(t *testing.T) {
+	asked := new(finds)
+	r := newRig(t, func(cfg *apiserver.Config) { asked.Keys, cfg.Keys = cfg.Keys, asked })
+	ctx, api := r.dial()
+	batch := new(pb.SignBatchRequest)
+	for i := range 1000 {
+		batch.Requests = append(batch.Requests, &pb.SignRequest{Label: fmt.Sprint("none-", i), Message: []byte{}})
+	}
+	if _, err := api.SignBatch(ctx, batch); err != nil {
+		t.Fatal(err)
+	}
+	var fault error
+	if n := asked.count.Load(); n > 4*64 {
+		fault = fmt.Errorf("%d labels were asked for alone, 64 at a time", n)
+	}
+	known.Bug(t, "label-batch-hangs", fault)
 }

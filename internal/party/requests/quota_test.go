@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 func (c *clerk) large(size int) wire.Item {
@@ -132,4 +134,16 @@ func TestStampsCloseEarlyRatherThanFillTheDisk(t *testing.T) {
 	if life := c.Lifetime(); life < LeastLife || life > 100*time.Second || len(c.Panel(light).Seats) == 0 {
 		t.Errorf("stamps are said to last %v, and a light user's has %d seats", life, len(c.Panel(light).Seats))
 	}
+}
+
+func TestACoordinatorThatFillsAnothersOldStampGoesOnUnderItsOwn(t *testing.T) {
+	c := newClerk(t)
+	c.publishMany(2, c.stampOf(1), 100_000)
+	c.host.Advance(LeastLife + time.Second)
+	c.Expire()
+	var fault error
+	if c.fill(2, c.stampOf(2), 1) == 0 {
+		fault = errors.New("it may add no name until that stamp has grown old")
+	}
+	known.Bug(t, "foreign-stamps-bar-coordinator", fault)
 }

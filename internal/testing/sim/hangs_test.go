@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
+)
+
+// Each scenario here has one caller's work, or a slow link, hold everything else up.
+
+// The readings of the clock stand for the coordinator's work, since it reads it for each stamp that it looks at.
+func TestIDsOfManyClosedStampsCostWorkInProportion(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.mustCarry(1, c1)
+		requests := make([]request, 300)
+		for i := range requests {
+			requests[i] = w.fresh(c1)
+			requests[i].id.Stamp.Panel = ident.PanelID{byte(i), byte(i >> 8), 1}
+		}
+		before := c1.readings
+		calls := w.submit(c1, requests...)
+		w.await(calls...)
+		for _, c := range calls {
+			w.require(c.final(), "an old ID got %v", c.Refusal)
+		}
+		each := (c1.readings - before) / len(requests)
+		w.require(each < 2000, "the clock was read %d times for each ID", each)
+	})
+}
+
+// The flood's verifications are slow, as they are on a coordinator whose cores they fill.
+func TestAFloodOfLookupsWaitsAtTheDoor(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		r := w.fresh(c1)
+		w.mustSign(c1, r)
+		w.settle()
+		c1.slowness[host.Sign] = time.Second
+		asked := tap[*wire.Inquiry](w)
+		const flood = 10000
+		for range flood / 100 {
+			lookups := make([]request, 100)
+			for i := range lookups {
+				lookups[i] = lookupOf(r)
+			}
+			w.submit(c1, lookups...)
+			w.run(ms / 10)
+		}
+		w.run(20 * ms)
+		questions := 0
+		for _, in := range *asked {
+			questions += len(in.m.Questions)
+		}
+		w.require(questions/w.cluster.Parties < flood/2, "%d lookups were let in at once", questions/w.cluster.Parties)
+	})
+}
+
+// A party closes a link that has 24 MiB waiting.
+func TestLookupsOfLargeMessagesDoNotSwampALink(t *testing.T) {
+	known.Bug(t, "large-lookups-break-links", faultIn(t, func(w *world, c1, _ *process) error {
+		r, shares := w.fresh(c1), tap[*wire.Shares](w)
+		r.message = strings.Repeat("x", ident.MaxMessage)
+		w.mustSign(c1, r)
+		w.settle()
+		waiting := 0
+		w.filter = func(pc parcel) bool {
+			if pc.kind == wire.TypeFindings && pc.from() == (*shares)[0].from {
+				waiting += len(pc.encoded)
+			}
+			return pc.kind != wire.TypeFindings
+		}
+		for range 2000 {
+			w.submit(c1, lookupOf(r))
+		}
+		if w.run(500 * ms); waiting > 24<<20 {
+			return fmt.Errorf("a party sent %d MiB that its coordinator had yet to read", waiting>>20)
+		}
+		return nil
+	}))
+}
+
+func TestAListingIsRefusedWithinASecond(t *testing.T) {
+	known.Bug(t, "late-refusals-about-keys", faultIn(t, func(w *world, c1, _ *process) error {
+		for p := range set(1, 2, 3, 4).All() {
+			w.first(p).pause()
+		}
+		r, a, answered := service.ListKeys{Group: service.DefaultGroup}, service.Approval{Client: w.tagger.Client()}, false
+		w.tagger.Tags(r.Digest(w.cluster.ID), &a.Tags)
+		c1.step(func(p *process) {
+			p.coordinator.Desk().List(r, a, func(service.KeyPage, *service.Refusal) { answered = true })
+		})
+		if !w.runUntil(time.Second, func() bool { return answered }) {
+			return errors.New("it has no answer after a second")
+		}
+		return nil
+	}))
+}
+
+// queue holds up every message of one type, as a thin link does once a backlog stands on it.
+func (w *world) queue(kind wire.Type, wait time.Duration) {
+	w.filter = func(pc parcel) bool {
+		if pc.kind == kind {
+			w.after(wait, pc.deliver)
+		}
+		return pc.kind != kind
+	}
+}
+
+func TestCommitmentsThatComeLateAreUsed(t *testing.T) {
+	known.Bug(t, "thin-link-never-recovers", faultIn(t, func(w *world, c1, _ *process) error {
+		w.queue(wire.TypeLeased, 2500*ms)
+		if c1 = w.restart(c1); !w.runUntil(30*time.Second, c1.coordinator.Ready) {
+			return errors.New("the coordinator is not ready after 30 s")
+		}
+		return nil
+	}))
+}
+
+func TestKeysThatComeLateAreUsed(t *testing.T) {
+	known.Bug(t, "key-catch-up-livelock", faultIn(t, func(w *world, _, _ *process) error {
+		w.queue(new(wire.Fetched).Type(), 3500*ms)
+		if p := w.replace(7, w.newDisk(nil, 0)); !w.runUntil(40*time.Second, func() bool { return p.party.Status().Keys == len(w.confirmed) }) {
+			return errors.New("the party lacks keys after 40 s")
+		}
+		return nil
+	}))
+}
+
+func TestAPolicyThatIsOnItsWayIsAskedForLessAndLess(t *testing.T) {
+	known.Bug(t, "large-policy-thin-link", faultIn(t, func(w *world, _, _ *process) error {
+		w.queue(wire.TypePolicyCopy, 10*time.Second)
+		copies := tap[*wire.PolicyCopy](w)
+		w.replace(7, w.newDisk(nil, 0))
+		if w.run(10 * time.Second); len(*copies) > 8*(w.cluster.Parties-1) {
+			return fmt.Errorf("%d copies of six policies were sent", len(*copies))
+		}
+		return nil
+	}))
+}
