@@ -31,7 +31,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 |---|---|---|---|
 | [Releasing a share is the vote](request-ids.md) | Paxos on the signature | Paxos adds 20 to 50 ms, and had the higher median in all 15 pairs of runs | Yes |
 | [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
-| [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | Yes |
+| [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | Yes, but [acknowledgements](stored-before-given.md) replaced its sample |
 | [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
 | [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
@@ -138,3 +138,179 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
 | [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
 | [Operating it](operating.md) | What went wrong when the manual was followed from start to end |
+
+## Mending faults
+
+| Decision |
+|---|
+| [Take no empty disk for a new cluster, and restore only what was confirmed](empty-disks.md) |
+| [Proving that a Solana transaction never landed](solana-proof.md) |
+| [Give no signature until two parties have synced it](stored-before-given.md) |
+| [Whose word each guard of a revision or succession has](whose-word.md) |
+
+## Bugs
+
+Each entry says who found the bug, its cause, and the test that shows it.
+
+### Open
+
+- [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
+- [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)
+- [A cancel says `outcome_unknown` for a signature that is about to be stored](bug-cancel-unknown-just-after-signature.md)
+- [A request is refused as `cancelled`, and the ID is then signed](bug-cancelled-then-signed.md)
+- [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
+- [A memory clone and one fault in computation can leak a key share](bug-clone-and-fault-leak-a-share.md)
+- [`outcome_unknown` is said while the parties that hold the signature deny the request](bug-denying-holder-counts-as-empty.md)
+- [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](bug-far-party-blocks-final-answer.md)
+- [A coordinator that signs IDs of another's stamps stops signing once `names_memory` is full](bug-foreign-stamps-bar-coordinator.md)
+- [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](bug-fork-passes-for-ended-signer.md)
+- [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
+- [A batch with many unknown labels is answered after more than a second](bug-label-batch-hangs.md)
+- [A burst of lookups of large messages cuts the coordinator off from its parties](bug-large-lookups-break-links.md)
+- [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
+- [With too few parties, a listing is refused only after 5 s](bug-late-refusals-about-keys.md)
+- [With two cells that were both added later, one restored party is not enough](bug-later-cells-need-four-restores.md)
+- [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
+- [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
+- [With the transcripts lost at all seven parties, nothing says so](bug-lost-transcripts-no-alarm.md)
+- [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
+- [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
+- [A signature that only one party has is given, if no other can take a copy](bug-sole-copy-is-given.md)
+- [Behind a thin link, a restarted coordinator fetches commitments for ever](bug-thin-link-never-recovers.md)
+- [`outcome_unknown` is said while the parties that hold the signature are up but not ready](bug-unready-holder-not-awaited.md)
+- [A lookup with the wrong message gets only `retry`](bug-wrong-message-lookup-never-ends.md)
+
+### Shown to have no fix
+
+- [Four old parties that lie or have lost a key can end a handover without it](bug-handover-ends-without-some-keys.md)
+- [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
+- [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
+
+### Fixed
+
+- [After all seven parties started on empty directories, a label got a second key](bug-all-disks-lost-label-moves.md)
+- [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](bug-approver-list-stalls-all-parties.md)
+- [One `audit export` as root stopped the timer's exports for good](bug-audit-export-by-root-stops-timer.md)
+- [`audit export` signed an empty export while the journal's volume was away](bug-audit-export-without-journal-volume.md)
+- [After a party's disk was replaced, the audit missed holes in its exports](bug-audit-gap-hidden-after-new-disk.md)
+- [`audit verify` missed a request ID that two derived keys had signed](bug-audit-misses-two-paths.md)
+- [A party that had stopped exporting passed `audit verify --strict` with status 3](bug-audit-window-passes-silent-party.md)
+- [`policy await` confirmed a revocation while another epoch could still sign](bug-await-ignores-other-epoch.md)
+- [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](bug-balancer-holds-key-reads-a-minute.md)
+- [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
+- [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
+- [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
+- [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
+- [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
+- [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)
+- [After a long cut, a coordinator handed out a stamp that had closed](bug-closed-stamp-handed-out.md)
+- [`--count 0100` made 64 keys](bug-count-read-as-octal.md)
+- [Killing all nodes lost signatures that callers had been given](bug-crash-forgets-signatures.md)
+- [A cursor that was not UTF-8 gave `ErrRetry`](bug-cursor-not-utf8-retried.md)
+- [The runbook's cure for `storage_damaged` dropped audit records, and made the party look rolled back](bug-damaged-journal-cure-forks-the-audit.md)
+- [When a worker's machine died, some of its jobs were locked for two hours](bug-dead-worker-locks-its-jobs.md)
+- [When another program took the margin, a party deleted records far below its promised floor](bug-deletes-below-floor.md)
+- [`doctor` passed on another party's data directory](bug-doctor-passes-foreign-directory.md)
+- [`party drain` passed while the party held the only way to rebuild some signatures](bug-drain-passes-with-orphans.md)
+- [The command line read `--group ""` as the group `default`](bug-empty-group-is-default.md)
+- [The example workers gave two jobs one request ID](bug-example-workers-share-an-id.md)
+- [The example workers used a stored value whose directory might not be synced](bug-example-workers-trust-unsynced-link.md)
+- [Two exports at once left an index that lacked the newest key](bug-export-at-once-forgets-index-entry.md)
+- [`backup export` passed in a first cell that was cut off, while the cluster had keys that the backup lacked](bug-export-passes-in-cut-off-cell.md)
+- [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](bug-far-caller-never-signs.md)
+- [A party over 400 ms away never got a seat, though the manual allows 700 ms](bug-far-party-never-seated.md)
+- [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](bug-fips-only-blames-manifest.md)
+- [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](bug-further-successor-id-outcome-unknown.md)
+- [`succession run` waited for ever for an old cell that had been removed](bug-handover-stuck-after-old-cell-removed.md)
+- [A `HEAD` with a gRPC content type got a body, which broke other callers' requests behind a proxy](bug-head-reply-has-body.md)
+- [A gRPC health watch over HTTP/1.1 was never ended, so the coordinator's memory grew without bound](bug-health-watch-leaks.md)
+- [Some hex messages of 16 characters or more were signed as base64](bug-hex-message-signed-as-base64.md)
+- [A hung disk raised no alarm while it hung](bug-hung-disk-no-alarm.md)
+- [While its disk hung, a party grew far past `memory`](bug-hung-disk-outgrows-memory.md)
+- [An `Idempotency-Key` that ended in a quotation mark named another ID](bug-idempotency-key-loses-quote.md)
+- [The job table's index depended on the C library's order of text](bug-job-column-collation.md)
+- [`SignJob` gave a job two signatures after failover to a synchronous standby](bug-job-commit-cancelled-before-standby.md)
+- [A party went on syncing into a journal file that had been deleted or replaced](bug-journal-deleted-while-running.md)
+- [A few listings at once stalled all signing at the coordinator](bug-key-listings-stall-signing.md)
+- [A confirmed key could not be found or listed with six parties up](bug-key-unreadable-with-six-up.md)
+- [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
+- [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
+- [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
+- [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
+- [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
+- [Lookups of old results could take every thread for disk work, ahead of the journal](bug-lookups-take-every-disk-thread.md)
+- [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)
+- [A returned signature was lost when its stamp closed while one of its signers was out of reach](bug-lost-without-any-restart.md)
+- [Moving a token between two clients' files shut the second client out for good](bug-moved-token-kills-file.md)
+- [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](bug-new-coordinator-old-ids-outcome-unknown.md)
+- [A coordinator's restart lost an old cell that was added after the successor's draft](bug-old-cell-forgotten-on-restart.md)
+- [After step 5 of a succession, the revocation commands failed for the old epoch, which still signs](bug-old-epoch-revocation-cannot-be-awaited.md)
+- [Retrying a batch of old IDs froze the coordinator for up to 24 s](bug-old-ids-hang-coordinator.md)
+- [During a handover from two cells, a listing left out keys that the one before it had returned](bug-old-listing-omits-late-key.md)
+- [After a handover, the old epoch's second cell could go on to make keys](bug-old-second-cell-never-closes.md)
+- [A coordinator could hide that a stored key is disabled, by repeating old vouchers](bug-old-vouchers-hide-a-disabled-key.md)
+- [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
+- [A planned stop lost returned signatures while a fellow signer was frozen](bug-planned-stop-loses-orphans.md)
+- [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](bug-pooler-keeps-cancelled-statement.md)
+- [A file that a power cut had left blank raised `storage_damaged` a day later](bug-power-cut-false-damage-later.md)
+- [A damaged page of signatures raised no alarm, even when a request needed it](bug-read-damage-no-alarm.md)
+- [An empty first cell whose second cell was removed gave confirmed labels new keys](bug-rebuilt-first-cell-makes-second-key.md)
+- [A party with the least `memory` outgrew it on a sound disk](bug-recent-ring-outgrows-memory.md)
+- [Refusals that reached no cell were not counted, so no alert fired for them](bug-refusals-not-counted-no-page.md)
+- [A removed cell would not start on the latest manifest](bug-removed-cell-cannot-start.md)
+- [A removed cell went on giving stamps while no listed cell could sign](bug-removed-cell-gives-stamps.md)
+- [A coordinator that was removed during a succession came back, and signed](bug-removed-coordinator-returns-in-successor.md)
+- [A gateway that the successor had removed signed again in the old epoch](bug-removed-gateway-signs-in-old-epoch.md)
+- [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](bug-removed-token-still-signs.md)
+- [A repeated flag was silently dropped, so `policy await` confirmed a revocation that was not made](bug-repeated-flag-revokes-less.md)
+- [A party filled its own volume with its reserve, and then signed nothing](bug-reserve-fills-volume.md)
+- [A coordinator's restart sent new IDs back to the old epoch, and the retirement lost their signatures](bug-restart-stamps-old-epoch.md)
+- [A restore onto a data directory of 0.2.0 made every label unusable until all seven parties were up](bug-restore-before-upgrade-unconfirms-keys.md)
+- [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](bug-restore-confirms-stranded-keys.md)
+- [Restoring a backup to one party made void keys confirmed everywhere](bug-restore-confirms-void-keys.md)
+- [After a restore to a party of a third cell, labels got second keys](bug-restore-in-third-cell.md)
+- [Restoring a backup to one party moved confirmed labels to void keys](bug-restore-moves-label.md)
+- [With two cells, a cell that was restored alone found no label](bug-restore-one-cell-of-two.md)
+- [A restore that was interrupted and run again left labels and listings at `retry` for good](bug-restore-run-twice-leaves-keys-unconfirmed.md)
+- [A party that could not write its results signed on, and said that all was well](bug-results-unwritable-no-alarm.md)
+- [`succession check` allowed the retirement although the successor's second cell had never run](bug-retire-check-ignores-new-second-cell.md)
+- [`succession check` allowed the retirement while the old epoch's second cell was signing](bug-retire-check-ignores-other-cells.md)
+- [With a void key in the old epoch, `succession check` could never pass](bug-retire-check-never-passes-with-void-keys.md)
+- [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](bug-revoked-group-blocks-listing.md)
+- [Two rival revisions gave a label a second key](bug-rival-revisions-second-key.md)
+- [Given the cluster's URL, operators signed two revisions of one number](bug-rival-revisions-with-url.md)
+- [Two client processes that stored rival successors at once could hide one](bug-rivals-stored-at-once.md)
+- [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](bug-safe-to-restart-ignores-old-epoch.md)
+- [With the first name server silent, the SDK never connected](bug-sdk-first-name-server-dead.md)
+- [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](bug-sdk-stops-signing-after-reroute.md)
+- [Starting the Solana approver a second time erased approvals from the running one's ledger](bug-second-approver-start-erases-ledger.md)
+- [An empty second cell of a cluster's first revision gave confirmed labels new keys](bug-second-cell-of-first-revision-passes-for-whole.md)
+- [A second `party drain` said that the party could be stopped, without looking](bug-second-drain-checks-nothing.md)
+- [`short_retention` stayed on after `results_quota` was raised](bug-short-retention-outlasts-its-cure.md)
+- [With `lib/pq`, `SignJob` ignored its deadline while PostgreSQL was silent](bug-signjob-hangs-on-silent-database.md)
+- [An export that the quota outran was reported as `rolled-back`](bug-slow-export-looks-rolled-back.md)
+- [The Solana approver could not start on a ledger of over 512 MB](bug-solana-ledger-too-large-to-load.md)
+- [The Solana worker paid a finished job again once the node had pruned its history](bug-solana-pays-again-after-pruning.md)
+- [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
+- [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
+- [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
+- [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](bug-status-shows-label-to-stranger.md)
+- [A stream was told `stored` for signatures that only one party had](bug-stored-for-refused-key.md)
+- [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)
+- [One create that was cut short stopped all listing, with all seven parties up](bug-stranded-key-stops-listing-seven-up.md)
+- [One create that was cut short stopped all listing while a party was down](bug-stranded-key-stops-listing.md)
+- [One call by a stranger took a core of a coordinator for minutes](bug-stranger-successor-burns-cores.md)
+- [The old epoch called a key unknown that its successor had confirmed](bug-successor-key-called-unknown.md)
+- [For a signed ID with a stray first character, the refusal suggested a new ID](bug-suggested-id-signs-twice.md)
+- [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](bug-token-printed-by-fmt-and-slog.md)
+- [Transit took `INPUT` for `input`, and signed its value](bug-transit-reads-names-in-any-case.md)
+- [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)
+- [`--unfinished` was accepted after the handover had ended](bug-unfinished-accepted-after-handover.md)
+- [After a failed listing, the next restart deleted that run's signatures](bug-unlisted-results-expire-at-once.md)
+- [One failed listing of results/ at a start was never repeated](bug-unlisted-results-for-good.md)
+- [gRPC replies that were left unread were in no account and had no deadline](bug-unread-replies-pass-memory.md)
+- [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](bug-vault-list-never-fits.md)
+- [`backup verify` passed against a cluster that had lost its keys](bug-verify-passes-though-keys-are-lost.md)
+- [`oncesig verify --key ID` said `valid` for a signature by another key](bug-verify-trusts-hex-label.md)
+- [A successor that had lost its disks asked for a second handover, which gave its labels second keys](bug-wiped-successor-told-to-hand-over-again.md)
+- [A coordinator that had just started handed out a stamp with only four seats](bug-young-coordinator-narrow-stamp.md)

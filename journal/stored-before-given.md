@@ -34,7 +34,16 @@ A coordinator keeps the try of a request that it refused, so that the caller's r
 
 ## The cost
 
-@COST@
+`bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 20` ran on one 32-core machine, for c0fd6de and efd53fa in turns. Keys were skewed, and every signature was verified. All seven parties shared one disk.
+
+| | c0fd6de | With rule 30 |
+|---|---|---|
+| p50, ms | 24.3, 29.4, 23.8 | 30.5, 33.8, 31.0 |
+| p99, ms | 38.4, over 250, 37.4 | 44.5, 73.7, 45.6 |
+| CPU for a signature, in V | 2.66, 2.87, 2.96 | 3.07, 3.08, 3.44 |
+| In time, in the worst 10 s | 100%, 91.7%, 100% | 100% in all |
+
+The host withheld much CPU during the second run of c0fd6de. So the rule costs about 7 ms, and about a seventh more CPU, nearly all at the parties. These callers bring no tries, and the SDK's second round trip comes on top. The cost when three machines fail has yet to be measured.
 
 In the simulator, 26 of the 29 timed cases still meet their bars. The others are open bugs: [two for the second trip](bug-second-trip-makes-far-calls-late.md), and [one for the second sync](bug-second-sync-slows-slow-disks.md).
 
