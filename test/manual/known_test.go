@@ -35,6 +35,7 @@ func expectedFailures(t *testing.T) map[string]bool {
 	return names
 }
 
+// A bug that has no fix is among the README's limits, and may have such a test too.
 func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 	t.Chdir("../..")
 	_, issues, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
@@ -44,7 +45,7 @@ func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 		name, state := strings.TrimSuffix(strings.TrimPrefix(page, "journal/bug-"), ".md"), bugState.FindStringSubmatch(prose(t, page))
 		if state == nil {
 			t.Errorf("%s has no line that gives its state", page)
-		} else if open, listed := state[1] == "open", strings.Contains(issues, "]("+page+")"); open != listed || open != tested[name] {
+		} else if open, listed := state[1] == "open", strings.Contains(issues, "]("+page+")"); open != listed || open != tested[name] && state[1] != "no fix" {
 			t.Errorf("%s is %s; among the README's known issues: %v; a test is expected to fail: %v", name, state[1], listed, tested[name])
 		}
 		delete(tested, name)
