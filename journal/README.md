@@ -162,7 +162,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone and one fault in computation can leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [`outcome_unknown` is said while the parties that hold the signature deny the request](bug-denying-holder-counts-as-empty.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](bug-far-party-blocks-final-answer.md)
-- [A coordinator that signs IDs of another's stamps stops signing once `names_memory` is full](bug-foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](bug-fork-passes-for-ended-signer.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [A batch with many unknown labels is answered after more than a second](bug-label-batch-hangs.md)
@@ -220,6 +219,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](bug-far-caller-never-signs.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](bug-far-party-never-seated.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](bug-fips-only-blames-manifest.md)
+- [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](bug-foreign-stamps-bar-coordinator.md)
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](bug-further-successor-id-outcome-unknown.md)
 - [`succession run` waited for ever for an old cell that had been removed](bug-handover-stuck-after-old-cell-removed.md)
 - [A `HEAD` with a gRPC content type got a body, which broke other callers' requests behind a proxy](bug-head-reply-has-body.md)
@@ -237,6 +237,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
+- [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](bug-lookups-take-every-disk-thread.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)

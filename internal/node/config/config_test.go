@@ -76,6 +76,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{&Party{}, party + "results_quota = '1 B'", "results_quota is at least"},
 		{&Party{}, party + "journal_quota = '1 KB'", "journal_quota is at least"},
 		{&Party{}, party + "stamp_life = '2s'", "stamp_life is at least 30s"},
+		{&Party{}, party + "stamp_life = '3h'", "stamp_life is at most 2h"},
 		{&Party{}, party + "retention = '200000d'", "under 290 years"},
 		{&Party{}, party + "block_size = 1", "pool is at most"},
 		{&Party{}, party + "pool = 9223372036854775807", "pool is at most"},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 	"net"
 
 	"github.com/dustin/go-humanize"
@@ -17,6 +18,8 @@ const (
 	minNames = 1 << 20
 	// A coordinator hands a stamp out for 20 s, and it must outlast that.
 	minStampLife = requests.LeastLife
+	// A party keeps 512 stamps of a coordinator, which opens 360 in this time, and more when parties restart.
+	maxStampLife = 2 * time.Hour
 	// The reserve's deed and its survey list every chunk, of up to 16 blocks.
 	maxBlocks = 1 << 16
 )
@@ -44,6 +47,8 @@ func (p *Party) checkLimits() error {
 	}
 	if life := p.StampLife.Duration; life > 0 && life < minStampLife {
 		errs = append(errs, fmt.Errorf("stamp_life is at least %v, or stamps would close while they are handed out", minStampLife))
+	} else if life > maxStampLife {
+		errs = append(errs, fmt.Errorf("stamp_life is at most %v, for a party keeps no more stamps than a coordinator opens in that time", maxStampLife))
 	}
 	pool, block := cmp.Or(p.Pool, DefaultPool), cmp.Or(p.BlockSize, 1024)
 	if block > 0 && pool/block > maxBlocks {

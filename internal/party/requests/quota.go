@@ -65,9 +65,22 @@ func (l *ledger) victim(order []*stamp) *stamp {
 	return slices.MaxFunc(own, func(x, y *stamp) int { return cmp.Compare(x.unsettled(), y.unsettled()) })
 }
 
-// makeRoom closes stamps while the book is too large, but none of a coordinator
-// that uses no more than half an even share (rule 15). If only such stamps are
-// left, others have filled them, and those may add nothing until there is room.
+// filledBy reports whether most of a stamp's memory was added by coordinators that have each added over some bytes in all.
+func (l *ledger) filledBy(s *stamp, over int64) bool {
+	var balance int64
+	for coordinator, u := range s.Usage() {
+		if l.by[coordinator].added > over {
+			balance += u.Total
+		} else {
+			balance -= u.Total
+		}
+	}
+	return balance > 0
+}
+
+// makeRoom closes stamps while the book is too large (rule 15). A coordinator that uses no more than half
+// an even share loses only stamps that heavier ones have filled, and none that may still be handed out.
+// If no such stamp is left, the heavier ones may add nothing until there is room.
 func (b *Book) makeRoom() {
 	clear(b.barred)
 	l := ledger{by: map[uint16]usage{}}
@@ -79,10 +92,14 @@ func (b *Book) makeRoom() {
 	for l.total > b.Memory {
 		s := l.victim(open)
 		if l.weight(s) <= assured {
-			for coordinator, u := range l.by {
-				b.barred[coordinator] = u.added > assured
+			i := slices.IndexFunc(open, func(s *stamp) bool { return b.mature(s) && l.filledBy(s, assured) })
+			if i < 0 {
+				for coordinator, u := range l.by {
+					b.barred[coordinator] = u.added > assured
+				}
+				return
 			}
-			return
+			s = open[i]
 		}
 		l.count(s, -1)
 		b.cutShort(s)
@@ -100,12 +117,15 @@ func (b *Book) spareDisk() {
 	}
 	little := total / int64(4*max(len(open), 1))
 	for _, s := range open {
-		if bytes := s.Table.Bytes(); total > b.Store.OpenRoom() && bytes >= little && b.Host.Now()-s.openedAt >= LeastLife {
+		if bytes := s.Table.Bytes(); total > b.Store.OpenRoom() && bytes >= little && b.mature(s) {
 			total -= bytes
 			b.cutShort(s)
 		}
 	}
 }
+
+// mature reports whether a stamp is no longer handed out, and its last calls have had time to end.
+func (b *Book) mature(s *stamp) bool { return b.Host.Now()-s.openedAt >= LeastLife }
 
 // cutShort closes a stamp before its time.
 func (b *Book) cutShort(s *stamp) {

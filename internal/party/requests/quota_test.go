@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 func (c *clerk) large(size int) wire.Item {
@@ -136,14 +134,18 @@ func TestStampsCloseEarlyRatherThanFillTheDisk(t *testing.T) {
 	}
 }
 
-func TestACoordinatorThatFillsAnothersOldStampGoesOnUnderItsOwn(t *testing.T) {
+// Behind a balancer, callers take stamps at one coordinator and sign at another.
+func TestACoordinatorThatFillsAnothersOldStampsGoesOn(t *testing.T) {
 	c := newClerk(t)
+	light := c.stamp
+	c.fill(1, light, 10)
 	c.publishMany(2, c.stampOf(1), 100_000)
 	c.host.Advance(LeastLife + time.Second)
 	c.Expire()
-	var fault error
-	if c.fill(2, c.stampOf(2), 1) == 0 {
-		fault = errors.New("it may add no name until that stamp has grown old")
+	if c.fill(2, c.stampOf(2), 1) == 0 || c.fill(2, c.stampOf(1), 1) == 0 {
+		t.Error("it may add no name until that stamp has grown old")
 	}
-	known.Bug(t, "foreign-stamps-bar-coordinator", fault)
+	if life := c.Lifetime(); life > 2*LeastLife || c.Panel(light).Seats == nil {
+		t.Errorf("stamps are said to last %v, and one that it did not fill has %d seats", life, len(c.Panel(light).Seats))
+	}
 }
