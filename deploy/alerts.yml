@@ -73,6 +73,13 @@ groups:
           summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} holds two confirmed keys for one label"
           runbook: docs/runbook.md#label_clash
 
+      - alert: OncesigTranscriptsLost
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="transcripts_lost"}) < 60
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has lost key transcripts, and no other party has given them back"
+          runbook: docs/runbook.md#transcripts_lost
+
       - alert: OncesigHandoverStalled
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="handover_stalled"}) < 60
         labels: {severity: ticket}

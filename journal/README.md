@@ -171,7 +171,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With two cells that were both added later, one restored party is not enough](bug-later-cells-need-four-restores.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
-- [With the transcripts lost at all seven parties, nothing says so](bug-lost-transcripts-no-alarm.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [A signature that only one party has is given, if no other can take a copy](bug-sole-copy-is-given.md)
@@ -241,6 +240,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](bug-lookups-take-every-disk-thread.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)
+- [With the transcripts lost at all seven parties, nothing said so](bug-lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](bug-lost-without-any-restart.md)
 - [Moving a token between two clients' files shut the second client out for good](bug-moved-token-kills-file.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](bug-new-coordinator-old-ids-outcome-unknown.md)

@@ -1,11 +1,16 @@
 package keys
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // A stranger may read the status.
@@ -16,4 +21,65 @@ func TestAnAlarmNamesNoLabelOrGroup(t *testing.T) {
 	if said == "" || strings.Contains(said, "alice") || strings.Contains(said, "banking") {
 		t.Errorf("the alarm says %q", said)
 	}
+}
+
+// checkLoss demands that each party has lost so many transcripts, and that it raises the alarm just if it has.
+func (n *network) checkLoss(want int) {
+	n.t.Helper()
+	for _, x := range n.parties() {
+		x.alarms = nil
+	}
+	n.pass(lossAlarmAfter + time.Second)
+	for _, x := range n.parties() {
+		if x.LostTranscripts() != want || slices.Contains(x.alarms, status.TranscriptsLost) != (want > 0) {
+			n.t.Fatalf("%v has lost %d transcripts, want %d, and raises %v", x.peer, x.LostTranscripts(), want, slices.Compact(x.alarms))
+		}
+	}
+}
+
+func TestTranscriptsThatEveryPartyHasLostRaiseAnAlarm(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	dir := n.export(n.party(1), false)
+	n.restartOn(n.party(1), without(n.party(1).disk, transcriptDir, pendingDir))
+	n.checkLoss(0) // its peers mend that
+
+	parties := n.parties()
+	var disks []*memdisk.Disk
+	for _, x := range parties {
+		disks = append(disks, without(x.disk.Snapshot(), transcriptDir, pendingDir))
+	}
+	disks[2] = without(disks[2], "keys/shares")
+	n.killAll(parties) // which would cut the logs of shares short
+	for i, x := range parties {
+		x.disk = disks[i]
+	}
+	n.revive(parties)
+	n.checkLoss(1)
+	n.checkHeld(n.party(parties[0].peer.Party), keys)
+
+	n.restoreOn(n.party(1), dir, n.party(1).disk)
+	n.pass(5 * time.Second)
+	n.checkLoss(0)
+	x := n.restartOn(n.party(2), memdisk.New(nil))
+	n.pass(time.Second)
+	n.checkHeld(x, keys)
+}
+
+func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedWithinMinutes(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	const runs = 3 * wire.MaxFetch // a slow pass reads a third of them each minute
+	for i := range runs {
+		n.create(fmt.Sprint(i))
+	}
+	n.pass(5 * time.Second)
+	for _, x := range n.parties() {
+		for _, file := range must(x.disk.List(transcriptDir)) {
+			if err := x.disk.Remove(transcriptDir + "/" + file.Name); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	n.pass(store.RescrubEvery)
+	n.checkLoss(runs)
 }

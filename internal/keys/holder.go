@@ -8,6 +8,7 @@ package keys
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
@@ -22,6 +23,9 @@ import (
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
 )
+
+// lossAlarmAfter is how long peers have to give a lost transcript back.
+const lossAlarmAfter = 10 * time.Second
 
 // Share is a party's part in one key.
 type Share = store.Share
@@ -54,6 +58,9 @@ type Holder struct {
 
 	requests map[ident.Peer]int // unanswered, for each identity
 	listing
+
+	lost     int           // transcripts, at the last tick
+	mendedAt time.Duration // when that number was last zero, or fell
 }
 
 // Open loads a party's keys from d. It blocks. Damage is never fatal: whatever
@@ -112,6 +119,18 @@ func (k *Holder) clashed(labels []store.Name) {
 	k.alarm(status.LabelClash, fmt.Sprintf("%d or more labels have two confirmed keys each, and name only one; both sign, and both are listed", len(labels)))
 }
 
+// watchLosses raises an alarm for transcripts that stay lost. Nothing else would show it while the shares sign.
+func (k *Holder) watchLosses() {
+	lost, now := k.store.Lost(), k.host.Now()
+	if lost == 0 || lost < k.lost {
+		k.mendedAt = now
+	}
+	if k.lost = lost; now > k.mendedAt+lossAlarmAfter {
+		k.alarm(status.TranscriptsLost, fmt.Sprintf("it has lost %d key transcripts, and no other party has given them back, "+
+			"so a new disk may get no shares of those keys; replace no disk until a backup is restored", lost))
+	}
+}
+
 func (k *Holder) alarm(kind status.AlarmKind, detail string) {
 	if k.cfg.Alarm != nil {
 		k.cfg.Alarm(kind, detail)
@@ -163,6 +182,9 @@ func (k *Holder) InStep() bool { return k.copier.InStep() }
 
 // Transcripts is the number of certified transcripts held.
 func (k *Holder) Transcripts() int { return len(k.store.Runs()) }
+
+// LostTranscripts is the number that the disk has lost, and that have yet to come back. It is a step.
+func (k *Holder) LostTranscripts() int { return k.store.Lost() }
 
 // Awaiting reports whether the party's epoch still waits for its predecessor's keys. It is a step.
 func (k *Holder) Awaiting() bool { return k.succession.Awaiting() }
@@ -246,4 +268,5 @@ func (k *Holder) tick() {
 	k.store.Tick()
 	k.succession.Tick()
 	k.copier.Tick()
+	k.watchLosses()
 }

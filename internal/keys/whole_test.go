@@ -215,19 +215,3 @@ func TestOneRestoredPartyRefillsTwoCellsThatWereAddedLater(t *testing.T) {
 	}
 	known.Bug(t, "later-cells-need-four-restores", fault)
 }
-
-func TestTranscriptsThatEveryPartyHasLostRaiseAnAlarm(t *testing.T) {
-	n := newNetwork(t, 2, 3, 1)
-	n.create("a")
-	parties := n.parties()
-	n.killAll(parties)
-	for _, x := range parties {
-		x.disk = without(x.disk, transcriptDir, pendingDir)
-	}
-	n.revive(parties)
-	var fault error
-	if n.pass(20 * time.Second); len(n.party(2).alarms) == 0 {
-		fault = errors.New("there is no alarm")
-	}
-	known.Bug(t, "lost-transcripts-no-alarm", fault)
-}

@@ -54,6 +54,7 @@ func (p *Party) Status() status.Party {
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.KeysInStep, s.KeyTranscripts = p.keys.InStep() && p.hearsKeyCells(), p.keys.Transcripts()
+	s.LostTranscripts = p.keys.LostTranscripts()
 	s.ManifestRevision = p.policies.History().Latest().Revision
 	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()
 	s.Stamps, s.Names = p.book.Size()

@@ -48,6 +48,7 @@ type Store struct {
 	byID      map[ident.Digest]*Run
 	diskBytes int64
 	version   uint64
+	lost      map[*Run]bool // held in memory, while their transcripts are missing or damaged
 
 	unsaved      []*Run // and not being saved
 	unsavedBytes int
@@ -75,6 +76,7 @@ type Store struct {
 func Open(h host.Host, files *Files, events Events) *Store {
 	st := &Store{
 		Table: newTable(), Files: files, host: h, events: events, byID: map[ident.Digest]*Run{}, rebuilds: map[ident.Digest]bool{},
+		lost:          map[*Run]bool{},
 		confirmations: confirmations{marks: map[Mark]bool{}},
 		locking:       locking{locks: map[ident.Digest]*Lock{}, locked: map[Name]*Lock{}},
 	}
@@ -104,6 +106,26 @@ func (st *Store) Run(id ident.Digest) *Run { return st.byID[id] }
 
 // Needs reports whether the party lacks a run, or has lost its file.
 func (st *Store) Needs(id ident.Digest) bool { r := st.byID[id]; return r == nil || r.lost }
+
+// Lost is the number of transcripts that the disk once had and now lacks, void ones aside.
+// The party may sign on with their shares, but could not give them to a new disk.
+func (st *Store) Lost() int {
+	lost := st.Missing()
+	for r := range st.lost {
+		if r.Standing() != Void {
+			lost++
+		}
+	}
+	return lost
+}
+
+func (st *Store) setLost(r *Run, lost bool) {
+	if r.lost = lost; lost {
+		st.lost[r] = true
+	} else {
+		delete(st.lost, r)
+	}
+}
 
 // Rebuilding reports whether the party's own disk is about to yield more runs.
 func (st *Store) Rebuilding() bool { return len(st.rebuilds) > 0 }
@@ -156,7 +178,7 @@ func (st *Store) runErrands() {
 func Short(id ident.Digest) string { return hex.EncodeToString(id[:8]) }
 
 func (st *Store) loadShares() {
-	bytes, err := readShares(st.Files.shares, st.Files.disk, func(s *shareSet) { st.hold(s).lost = true })
+	bytes, err := readShares(st.Files.shares, st.Files.disk, func(s *shareSet) { st.setLost(st.hold(s), true) })
 	if st.diskBytes += bytes; err != nil {
 		st.host.Log().Warn("part of the share log is unreadable; transcripts make up for it", "err", err)
 	}
@@ -170,12 +192,12 @@ func (st *Store) loadTranscripts() {
 	st.diskBytes += found.Bytes
 	for _, id := range found.IDs {
 		if r := st.byID[id]; r != nil {
-			r.lost = false
+			st.setLost(r, false)
 		} else {
 			st.toRebuild, st.rebuilds[id] = append(st.toRebuild, id), true
 		}
 	}
-	if len(found.Damaged) > 0 || slices.ContainsFunc(st.Runs(), func(r *Run) bool { return r.lost }) {
+	if len(found.Damaged) > 0 || len(st.lost) > 0 {
 		st.host.Log().Warn("a key transcript is damaged, missing or half written; peers will be asked for what is lacking", "files", found.Damaged)
 	}
 }
@@ -214,7 +236,7 @@ func (st *Store) Install(got *Recovered) *Run {
 	default:
 		w.frame = nil
 	}
-	r.lost = false
+	st.setLost(r, false)
 	if r.unsaved == nil {
 		r.unsaved, st.unsaved = &w, append(st.unsaved, r)
 		st.unsavedBytes += w.size()
@@ -347,7 +369,7 @@ func (st *Store) Read(runs []*Run, done func([]*dkg.Record)) {
 		for i, r := range runs {
 			if errs[i] != nil && !r.lost && r.unsaved == nil {
 				st.host.Log().Warn("a key transcript is damaged; peers will be asked for it", "err", errs[i])
-				r.lost = true
+				st.setLost(r, true)
 				st.events.Lost(r)
 			}
 		}
@@ -356,7 +378,7 @@ func (st *Store) Read(runs []*Run, done func([]*dkg.Record)) {
 }
 
 // scrub reads the transcripts in turn, so that damage is mended while peers
-// still have good copies. The first pass is brisk and later ones are slow.
+// still have good copies. The first pass is brisk, and later ones are slow until they meet a loss.
 func (st *Store) scrub() {
 	if st.scrubbing || len(st.Runs()) == 0 || st.host.Now() < st.scrubAfter {
 		return
@@ -370,9 +392,16 @@ func (st *Store) scrub() {
 		st.scrubAfter = st.host.Now() + RescrubEvery
 	}
 	st.scrubbing = true
-	read := func() { st.Read(batch, func([]*dkg.Record) { st.scrubbing = false }) }
-	if st.scrubAfter > 0 {
-		st.UseDisk(st.Files.certified.Notice, read)
+	slow, known, gone := st.scrubAfter > 0, len(st.lost), false
+	read := func() {
+		st.Read(batch, func([]*dkg.Record) {
+			if st.scrubbing = false; gone || slow && len(st.lost) > known {
+				st.scrubbed, st.scrubAfter = 0, 0
+			}
+		})
+	}
+	if slow {
+		st.UseDisk(func() { gone = st.Files.certified.Notice() }, read)
 	} else {
 		read()
 	}

@@ -343,8 +343,9 @@ func (r *Dir) forget(file string) {
 	delete(r.files, file)
 }
 
-// Notice forgets what lay in files that have gone. Reading would not show that, while they are open.
-func (r *Dir) Notice() {
+// Notice forgets what lay in files that have gone, and reports whether any have.
+// Reading would not show that, while they are open.
+func (r *Dir) Notice() bool {
 	r.mu.Lock()
 	gone := maps.Clone(r.files)
 	r.mu.Unlock()
@@ -353,7 +354,7 @@ func (r *Dir) Notice() {
 		delete(gone, r.dir+"/"+f.Name)
 	}
 	if err != nil || len(gone) == 0 {
-		return
+		return false
 	}
 	for file := range gone {
 		r.forget(file)
@@ -363,6 +364,7 @@ func (r *Dir) Notice() {
 	for id, places := range r.places {
 		r.places[id] = slices.DeleteFunc(slices.Clone(places), func(at place) bool { return gone[at.file] })
 	}
+	return true
 }
 
 // ParseName returns the ID that a file is named after, if any.

@@ -42,6 +42,8 @@ func TestObstacles(t *testing.T) {
 		}, ""},
 		{0, func(c *status.Cell) { c.Parties[1].Draining = true }, "party 2 is draining"},
 		{2, func(c *status.Cell) { c.Parties[1].Draining = true }, ""},
+		{2, func(c *status.Cell) { c.Parties[0].LostTranscripts = 3 }, "party 1 has lost 3 key transcripts"},
+		{2, func(c *status.Cell) { c.Parties[1].LostTranscripts = 3 }, "party 2 has lost 3 key transcripts"},
 		{0, func(c *status.Cell) { c.Parties[1].Ready = false }, "party 2 is not ready"},
 		{0, func(c *status.Cell) { c.Parties[0].Reserve.Whole = false }, "party 1 has not yet moved"},
 		{0, func(c *status.Cell) { c.Parties[0].Reserve.Unconfirmed = 1 }, "party 1 is still having"},

@@ -53,6 +53,9 @@ func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
 
 func obstacle(p status.Party, cell status.Cell, restarting int, gone []int) string {
 	switch {
+	case p.LostTranscripts > 0 && (p.Party != restarting || p.Ready):
+		return fmt.Sprintf("has lost %d key transcripts, so a party that comes back on a new disk may get no shares of their keys "+
+			"(docs/runbook.md#transcripts_lost)", p.LostTranscripts)
 	case p.Party == restarting && (p.Draining || !p.Ready):
 		return "" // it has nothing more to give
 	case p.Draining:

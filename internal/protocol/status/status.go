@@ -48,18 +48,19 @@ type Reserve struct {
 
 // Party is one party's account of itself. Totals count from its start.
 type Party struct {
-	Party          int     `json:"party"`
-	Cell           int     `json:"cell"`
-	Incarnation    string  `json:"incarnation"`
-	Version        string  `json:"version"`
-	UptimeSeconds  float64 `json:"uptime_seconds"`
-	Ready          bool    `json:"ready"`
-	Reason         string  `json:"reason,omitempty"` // why it is not ready
-	Draining       bool    `json:"draining"`
-	Keys           int     `json:"keys"`
-	KeyTranscripts int     `json:"key_transcripts"`
-	KeysInStep     bool    `json:"keys_in_step"` // it has every key that its peers, and its twins in the two lowest cells, list
-	PolicyVersion  uint64  `json:"policy_version"`
+	Party           int     `json:"party"`
+	Cell            int     `json:"cell"`
+	Incarnation     string  `json:"incarnation"`
+	Version         string  `json:"version"`
+	UptimeSeconds   float64 `json:"uptime_seconds"`
+	Ready           bool    `json:"ready"`
+	Reason          string  `json:"reason,omitempty"` // why it is not ready
+	Draining        bool    `json:"draining"`
+	Keys            int     `json:"keys"`
+	KeyTranscripts  int     `json:"key_transcripts"`
+	LostTranscripts int     `json:"lost_transcripts"` // that its disk has lost, and it has yet to get back
+	KeysInStep      bool    `json:"keys_in_step"`     // it has every key that its peers, and its twins in the two lowest cells, list
+	PolicyVersion   uint64  `json:"policy_version"`
 	// ManifestRevision is the latest that it has, from its host or from a peer.
 	ManifestRevision uint64 `json:"manifest_revision"`
 	// Succeeded means that its epoch has a successor, and makes no more keys.
