@@ -168,7 +168,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A burst of lookups of large messages cuts the coordinator off from its parties](bug-large-lookups-break-links.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
 - [With too few parties, a listing is refused only after 5 s](bug-late-refusals-about-keys.md)
-- [With two cells that were both added later, one restored party is not enough](bug-later-cells-need-four-restores.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
@@ -235,6 +234,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
+- [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
@@ -260,6 +260,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Refusals that reached no cell were not counted, so no alert fired for them](bug-refusals-not-counted-no-page.md)
 - [A removed cell would not start on the latest manifest](bug-removed-cell-cannot-start.md)
 - [A removed cell went on giving stamps while no listed cell could sign](bug-removed-cell-gives-stamps.md)
+- [A removed cell passed an empty one for whole, and a label got a second key](bug-removed-cell-refills-with-stale-keys.md)
 - [A coordinator that was removed during a succession came back, and signed](bug-removed-coordinator-returns-in-successor.md)
 - [A gateway that the successor had removed signed again in the old epoch](bug-removed-gateway-signs-in-old-epoch.md)
 - [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](bug-removed-token-still-signs.md)

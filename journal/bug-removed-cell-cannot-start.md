@@ -6,7 +6,7 @@
 
 **Cause.** A party took its own and its peers' addresses from the host's file alone.
 
-**Fix.** It stores the last revision that listed its cell, and starts from that. An empty data directory is still refused, with advice to give an earlier manifest.
+**Fix.** It stores the last revision that listed its cell, and starts from that. An empty data directory is still refused, with advice to give an earlier manifest. Making keys again also [takes a restore](bug-removed-cell-refills-with-stale-keys.md).
 
 **Test.** `TestARemovedCellStartsOnTheLatestManifest` in test/e2e.
 

@@ -303,9 +303,10 @@ func TestACellThatWasNeverFilledMakesNoKeyHoweverLongItWaits(t *testing.T) {
 			t.Errorf("%s: it passes for having every key", name)
 		}
 		n.meddle = nil
-		n.pass(2 * time.Second)
+		x := n.cell(c.empty)[0]
+		n.restoreOn(x, n.export(n.cell(1 - c.empty)[0], false), x.disk)
 		if got := call(n, desk.create, wanting("a", "b")); got.refusal != nil || got.value[0] != keys[0] {
-			t.Errorf("%s: once it has heard from the other, it gives %v", name, got)
+			t.Errorf("%s: once the other's backup is restored, it gives %v", name, got)
 		}
 	}
 }

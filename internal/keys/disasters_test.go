@@ -29,12 +29,6 @@ type disasters struct {
 
 type disasterMarks struct{ cells, restores, wholly, successors atomic.Int64 }
 
-func (d *disasters) everywhere(visit func(ident.Peer, *machine)) {
-	for cell := range ident.Cell(churnCells) {
-		d.each(cell, visit)
-	}
-}
-
 func (d *disasters) wipe(peer ident.Peer, m *machine) {
 	d.halt(peer, m)
 	m.disk = memdisk.New(nil)
@@ -147,23 +141,25 @@ func (d *disasters) loseAll() {
 	}
 	dir := d.export(from, old)
 	d.notef("%v exports, old: %t, and every disk is lost", from.peer.Identity(), old)
-	d.everywhere(d.wipe)
+	for cell := range ident.Cell(churnCells) {
+		if d.Manifest.Cell(cell) != nil || d.rng.IntN(2) == 0 {
+			d.each(cell, d.wipe)
+			continue
+		}
+		d.notef("but for those of the removed cell %d, which starts", cell)
+		d.each(cell, d.install)
+		d.each(cell, d.boot)
+	}
 	d.calm()
 	d.probe()
 	var known []ident.Key
 	if must(d.operator(from.peer).Verify(d.t.Context(), os.DirFS(dir))).InDoubt > 0 {
 		known = append(slices.Collect(maps.Values(d.confirmed)), ident.Key{})
 	}
-	to, count := d.anyListed(), 1
-	if !d.Manifest.Original(d.Manifest.Cells[0].Number) {
-		count = d.Manifest.Threshold
-	}
-	for range count {
-		d.notef("it is restored to %v", to)
-		d.restoreTo(to, dir, known...)
-		d.probe()
-		to.Party = to.Party%ident.Party(len(d.Parties)) + 1
-	}
+	to := d.anyListed()
+	d.notef("it is restored to %v", to)
+	d.restoreTo(to, dir, known...)
+	d.probe()
 	d.counts.wholly.Add(1)
 	if d.pass(catchup.RemindEvery); !d.calm() {
 		d.failf("the restore has not brought the cluster back")

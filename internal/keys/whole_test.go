@@ -1,17 +1,16 @@
 package keys
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 func (n *network) revive(nodes []*node) {
@@ -60,6 +59,8 @@ func TestAnEmptyCellIsNotWholeOnceTheOtherIsRemoved(t *testing.T) {
 			n.settle(empty)
 			n.checkRefuses(empty, keys[0], "restore")
 			n.revive(other)
+			n.checkRefuses(empty, service.KeyInfo{Label: "b"}, "restore")
+			n.restoreOn(n.cell(empty)[0], n.export(n.cell(1 - empty)[0], false), n.cell(empty)[0].disk)
 			n.checkNamed(empty, keys)
 		}
 	}
@@ -87,16 +88,17 @@ func TestARemovedCellDoesNotRefillTheFirstWhileTheSecondIsAway(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
+	keys := n.create("a")
 	n.pass(time.Second)
 	removed := n.cell(1)
 	n.killAll(removed)
 	n.settle(0, 2)
-	keys := n.create("a")
+	keys = append(keys, n.create("b")...)
 	second := n.cell(2)
 	n.killAll(second)
 	n.wipeAll(n.cell(0))
 	n.revive(removed)
-	n.checkRefuses(0, keys[0], "restore")
+	n.checkRefuses(0, keys[1], "restore")
 	n.revive(second)
 	n.checkNamed(0, keys)
 }
@@ -199,19 +201,73 @@ func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
 }
 
 func TestOneRestoredPartyRefillsTwoCellsThatWereAddedLater(t *testing.T) {
+	forBothFormats(t, func(t *testing.T, old bool) {
+		for _, restored := range []ident.Cell{1, 2, 3} {
+			n := newNetwork(t, 3, 5, 1)
+			n.addCell(1)
+			n.addCell(2)
+			n.addCell(3)
+			keys := n.create("a")
+			dir := n.export(n.party(1), old)
+			n.killAll(n.cell(0))
+			n.settle(1, 2, 3)
+			n.wipeAll(n.parties())
+			n.restoreOn(n.cell(restored)[0], dir, memdisk.New(nil))
+			n.pass(catchup.RemindEvery)
+			n.checkNamed(1, keys)
+			for _, x := range n.parties() {
+				if x.peer.Cell < 3 && !x.copier.Whole() || x.store.Marked(store.Restored) {
+					t.Errorf("after a restore in cell %d, %v is not whole, or keeps its mark", restored, x.peer)
+				}
+			}
+		}
+	})
+}
+
+func TestAPeersRestoreIsNoWordForACellWhoseTwinsAreAway(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
-	keys := n.create("a")
-	dir := n.export(n.party(1), false)
-	n.dropFirstCell()
-	n.wipeAll(n.parties())
-	n.restoreOn(n.cell(1)[0], dir, memdisk.New(nil))
-	n.pass(time.Minute)
-	var fault error
-	if x := n.cell(1)[1]; !x.copier.Whole() {
-		n.checkHeld(x, keys)
-		fault = errors.New("its peers have the keys, and may neither list nor make any")
+	n.create("a")
+	stale := n.export(n.party(1), false)
+	keys := n.create("b")
+	n.pass(time.Second)
+	n.killAll(n.cell(0))
+	n.settle(1, 2)
+	n.killAll(n.cell(2))
+	n.wipeAll(n.cell(1))
+	n.restoreOn(n.cell(1)[0], stale, memdisk.New(nil))
+	n.checkRefuses(1, keys[0], "")
+}
+
+func TestARemovedCellPassesNoEmptyCellForWhole(t *testing.T) {
+	for left := range ident.Cell(2) {
+		n := newNetwork(t, 2, 3, 1)
+		n.addCell(1)
+		keys := n.create("a")
+		removed := n.cell(1 - left)
+		n.settle(left)
+		n.killAll(removed)
+		desk := n.startDesk(left, 3)
+		keys = append(keys, call(n, desk.create, wanting("b")).value...)
+		dir := n.export(n.cell(left)[0], false)
+		n.wipeAll(n.cell(left))
+		n.revive(removed)
+		n.checkRefuses(left, keys[1], "restore")
+		n.restoreOn(n.cell(left)[0], dir, n.cell(left)[0].disk)
+		n.checkNamed(left, keys)
 	}
-	known.Bug(t, "later-cells-need-four-restores", fault)
+}
+
+func TestACellThatIsLeftAloneInMidCopyFinishesIt(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+	n.addCell(1)
+	n.pass(time.Second)
+	n.settle(1)
+	n.checkRefuses(1, keys[0], "restore")
+	n.meddle = nil
+	n.pass(2 * catchup.RemindEvery)
+	n.checkNamed(1, keys)
 }

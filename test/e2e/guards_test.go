@@ -284,8 +284,13 @@ func TestARemovedCellStartsOnTheLatestManifest(t *testing.T) {
 		c.awaitLog(p, "this cell is retired")
 	}
 	c.Stop(old...)
-	c.Start(added...)
+	c.Start(added[1:]...)
 	c.Start(old...)
+	c.awaitOutput(true, c.Keys[0].ID.String(), 1, "keys", "show", c.Keys[0].Label) // only the removed cell can have given it
+	backup := c.file("backup")
+	c.does("backup", "export", "--offline", "--config", old[0].Config, backup)
+	c.does("backup", "restore", "--config", added[0].Config, backup)
+	c.Start(added[0])
 	c.awaitOutput(true, c.Keys[0].ID.String(), 1, "keys", "create", c.Keys[0].Label, "fresh")
 }
 

@@ -56,10 +56,12 @@ type Copier struct {
 	serial      uint64                // of the last KeyState sent
 	remindAfter time.Duration
 	missedAfter time.Duration
+	lastWhole   map[ident.Cell]uint64 // the last revision under which this process saw each twin whole
 
 	filled    bool // it is not of a new cell that has yet to copy the keys
 	founder   bool // it started with the mark of a new epoch
 	refilled  bool // it has copied all from a twin that is whole
+	relaying  bool // it has copied all from a restored twin, and says so to its peers
 	newcomer  bool // it started with no keys, and has not been usable since
 	fetched   bool
 	assurance wire.Assurance
@@ -108,7 +110,7 @@ func New(h host.Host, cfg Config) *Copier {
 	c := &Copier{
 		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, awaiting: cfg.Awaiting,
 		succeeded: cfg.Succeeded, late: cfg.Late,
-		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{},
+		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{}, lastWhole: map[ident.Cell]uint64{},
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
 		founder: cfg.Store.Marked(store.FirstStart), asking: asking{absent: map[ident.Key]time.Duration{}},
 	}

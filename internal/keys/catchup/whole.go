@@ -33,15 +33,29 @@ func (c *Copier) openWhole() {
 }
 
 func (c *Copier) reviewWhole() {
+	for _, s := range c.sources {
+		if c.isTwin(s) && c.wholeNow(s) {
+			c.lastWhole[s.peer.Cell] = s.state.WholeAt
+		}
+	}
 	since, is := c.manifest.KeyCell(c.self.Cell)
 	if is && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
 		c.store.SetWhole(c.manifest.Revision)
 	}
 	c.filled = c.filled || c.Whole() || c.founder && c.Makes()
-	// A party of another cell may fall behind once keys are made again.
-	if c.Makes() || c.twinIn(c.Maker(), func(s *source) bool { return s.state != nil && s.state.WholeAt >= c.manifest.Revision }) {
+	if (c.relaying || c.store.Marked(store.Restored)) && c.restoreServed() {
+		c.relaying = false
 		c.store.Unmark(store.Restored)
 	}
+}
+
+// restoreServed reports whether others no longer need the word of a restore. A party outside the cell that
+// makes keys may fall behind once they are made again, so it leaves that word to its twin there.
+func (c *Copier) restoreServed() bool {
+	if c.Makes() {
+		return c.original() || c.peersThat(c.wholeNow).Len() == c.cluster.Parties-1
+	}
+	return c.twinIn(c.Maker(), c.wholeNow)
 }
 
 // offeredWhole is the WholeAt that others may copy from. A party that has not caught up may have lost keys since,
@@ -53,9 +67,9 @@ func (c *Copier) offeredWhole() uint64 {
 	return c.store.WholeAt()
 }
 
-// offeredRestore reports whether the party's twins may take it that it has every key, as its operator has said.
+// offeredRestore reports whether others may take it that the party has every key, as its operator has said.
 func (c *Copier) offeredRestore() bool {
-	return c.store.Marked(store.Restored) && c.Usable() && c.store.Missing() == 0
+	return (c.relaying || c.store.Marked(store.Restored)) && c.Usable() && c.store.Missing() == 0
 }
 
 // peersThat returns the peers in the party's cell that pass a test, and from which it has all that they list.
@@ -85,29 +99,51 @@ func (c *Copier) copiedAll(since uint64) bool {
 		since = c.manifest.Revision
 	}
 	whole := func(s *source) bool { return s.state.WholeAt >= since }
-	restored := slices.ContainsFunc(c.sources, func(s *source) bool { return c.isTwin(s) && c.has(s, s.total) && s.state.Restored })
-	if !c.original() { // any one operator may lack a key, and a twin is the same operator's
-		return restored || c.copiedTwin(since) || c.peersThat(whole).Len() >= c.cluster.Threshold
+	if slices.ContainsFunc(c.sources, func(s *source) bool {
+		return c.isTwin(s) && c.has(s, s.total) && s.state.Restored && c.manifest.Cell(s.peer.Cell) != nil
+	}) {
+		c.relaying = c.Makes()
+		return true
 	}
-	if i := slices.IndexFunc(c.sources, func(s *source) bool { return !c.isTwin(s) && c.has(s, s.total) && whole(s) }); i >= 0 {
+	// Each party of the original cell stored every key. In another cell any one operator may lack some, unless it has just
+	// restored them. That may be a lie, which matters only if the party's own twins have lost keys too.
+	if i := slices.IndexFunc(c.sources, func(s *source) bool {
+		return !c.isTwin(s) && c.has(s, s.total) && whole(s) && (c.original() || s.state.Restored && c.Makes() && c.copiedKeyCells())
+	}); i >= 0 {
 		c.adoptClaims(c.sources[i].peer.Party)
 		return true
 	}
+	if !c.original() { // a twin is the same operator's
+		return c.copiedTwin() || c.peersThat(whole).Len() >= c.cluster.Threshold
+	}
 	// Only t parties of another cell are sure to have each key, and a whole party here speaks for all.
-	c.refilled = c.refilled || c.copiedTwin(since)
-	return restored || c.refilled && c.peersThat(func(s *source) bool { return s.state.Refilled }).Len() >= c.cluster.Threshold-1
+	c.refilled = c.refilled || c.copiedTwin()
+	return c.refilled && c.peersThat(func(s *source) bool { return s.state.Refilled }).Len() >= c.cluster.Threshold-1
 }
 
-// copiedTwin reports whether the party has all that was listed by a twin that was whole up to a revision.
-func (c *Copier) copiedTwin(since uint64) bool {
-	// A twin that has left the two lowest cells may lack later keys, which the other of the two would have.
-	others := !slices.ContainsFunc(c.manifest.Cells[:min(2, len(c.manifest.Cells))], func(cell manifest.Cell) bool {
-		return cell.Number != c.self.Cell && !c.twinIn(cell.Number, func(s *source) bool { return c.has(s, s.total) })
-	})
+// copiedTwin reports whether the party has all that was listed by a twin that has every key.
+//
+// A twin that has left the two lowest cells lacks the keys made since, and an empty disk does not show that there
+// are none. It counts only if this process saw it leave, for no key has been made since without this process.
+func (c *Copier) copiedTwin() bool {
 	return slices.ContainsFunc(c.sources, func(s *source) bool {
-		// A source with an earlier revision might yet confirm a key without this cell.
-		return c.isTwin(s) && c.has(s, s.total) && s.state.WholeAt > 0 && s.state.WholeAt+1 >= since && s.state.Revision >= since &&
-			(others || s.state.WholeAt >= c.manifest.Revision)
+		if !c.isTwin(s) || !c.has(s, s.total) || s.state.WholeAt == 0 {
+			return false
+		}
+		sawLeave := c.Makes() && c.lastWhole[s.peer.Cell]+1 == c.manifest.Revision && s.state.Revision == c.manifest.Revision
+		return c.wholeNow(s) || sawLeave && c.copiedKeyCells()
+	})
+}
+
+// wholeNow reports whether a source is whole under the latest revision that either side knows.
+func (c *Copier) wholeNow(s *source) bool {
+	return s.state != nil && s.state.WholeAt >= max(c.manifest.Revision, s.state.Revision)
+}
+
+// copiedKeyCells reports whether the party has all that its twins in the two lowest cells list.
+func (c *Copier) copiedKeyCells() bool {
+	return !slices.ContainsFunc(c.manifest.Cells[:min(2, len(c.manifest.Cells))], func(cell manifest.Cell) bool {
+		return cell.Number != c.self.Cell && !c.twinIn(cell.Number, func(s *source) bool { return c.has(s, s.total) })
 	})
 }
 
@@ -125,8 +161,8 @@ func (c *Copier) Unfilled() error {
 		return errors.New("it has not copied the keys from a party that has them all; start one that has kept its disk, or if every disk is lost, " +
 			restore + "; a new cluster needs each party's " + string(store.FirstStart) + " file (docs/runbook.md#keys-missing)")
 	}
-	return fmt.Errorf("cell %d has not copied the keys from a cell that has them all; start that cell, listed in the manifest, "+
-		"or if it is lost for good, restore the latest backup to %d parties of this one", c.self.Cell, c.cluster.Threshold)
+	return fmt.Errorf("cell %d has not copied the keys from a cell that has them all; start the other of the two lowest cells, "+
+		"or if that is lost or removed, %s (docs/runbook.md#keys-missing)", c.self.Cell, restore)
 }
 
 // Blank is an error if nothing shows the party to be either new or whole.
