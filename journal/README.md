@@ -193,6 +193,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`audit verify` missed a request ID that two derived keys had signed](bug-audit-misses-two-paths.md)
 - [A party that had stopped exporting passed `audit verify --strict` with status 3](bug-audit-window-passes-silent-party.md)
 - [`policy await` confirmed a revocation while another epoch could still sign](bug-await-ignores-other-epoch.md)
+- [`policy await` left the old epoch out once a retirement was signed](bug-await-trusts-undelivered-retirement.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](bug-balancer-holds-key-reads-a-minute.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
@@ -214,6 +215,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The example workers used a stored value whose directory might not be synced](bug-example-workers-trust-unsynced-link.md)
 - [Two exports at once left an index that lacked the newest key](bug-export-at-once-forgets-index-entry.md)
 - [`backup export` passed in a first cell that was cut off, while the cluster had keys that the backup lacked](bug-export-passes-in-cut-off-cell.md)
+- [`backup export` said "that is all" without a key, if its party had just been cut off or paused](bug-export-vouches-on-stale-word.md)
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](bug-far-caller-never-signs.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](bug-far-party-never-seated.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](bug-fips-only-blames-manifest.md)

@@ -180,6 +180,9 @@ func (k *Holder) Unknown(key ident.Key) bool { return k.copier.Unknown(key) }
 // InStep reports whether the party has on disk every key that any linked party lists, and t-1 peers at least. It is a step.
 func (k *Holder) InStep() bool { return k.copier.InStep() }
 
+// Refresh passes done whether the party is in step on word that is newer than the call. It is a step.
+func (k *Holder) Refresh(done func(inStep bool)) { k.copier.Refresh(done) }
+
 // Transcripts is the number of certified transcripts held.
 func (k *Holder) Transcripts() int { return len(k.store.Runs()) }
 

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -270,4 +271,33 @@ func TestACellThatIsLeftAloneInMidCopyFinishesIt(t *testing.T) {
 	n.meddle = nil
 	n.pass(2 * catchup.RemindEvery)
 	n.checkNamed(1, keys)
+}
+
+func (n *network) refresh(x *node) (inStep bool) {
+	done := false
+	x.Refresh(func(ok bool) { done, inStep = true, ok })
+	n.until("a refresh", func() bool { return done })
+	return inStep
+}
+
+func TestAPartyThatWasJustCutOffIsNotInStepForABackup(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	keys := n.create("a")
+	n.pass(time.Second)
+	for cell := range ident.Cell(3) {
+		x := n.cell(cell)[0]
+		n.meddle = func(p *packet) bool { return p.to != x && p.from != x }
+		if cell > 0 {
+			keys = append(keys, n.create(fmt.Sprint("during cut ", cell))...)
+		}
+		if !x.InStep() || n.refresh(x) {
+			t.Errorf("%v has noticed the cut, or is in step all the same", x.peer)
+		}
+		if n.meddle = nil; !n.refresh(x) {
+			t.Errorf("%v is not in step after the cut", x.peer)
+		}
+		n.checkHeld(x, keys)
+	}
 }

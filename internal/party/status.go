@@ -61,3 +61,12 @@ func (p *Party) Status() status.Party {
 	s.StampLifeSeconds = p.book.Lifetime().Seconds()
 	return s
 }
+
+// StatusOfKeys passes done the party's status, in which KeysInStep rests on word from the others that is newer than the call.
+func (p *Party) StatusOfKeys(done func(status.Party)) {
+	p.keys.Refresh(func(inStep bool) {
+		s := p.Status()
+		s.KeysInStep = s.KeysInStep && inStep
+		done(s)
+	})
+}

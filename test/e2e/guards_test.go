@@ -213,23 +213,25 @@ func TestTheRetirementCheckNeedsEveryCell(t *testing.T) {
 	c.refuses("MISSING  your party in cell 101 ", first...)
 }
 
+// disablesFirstKey has every operator of an epoch disable a cluster's first key, and returns the command that confirms it.
+func (c *cluster) disablesFirstKey(of *cluster) (await []string) {
+	operators, key := c.Cluster.Cluster, of.Keys[0].ID
+	for p := range operators.Manifest.Cluster().Everyone().All() {
+		c.Must(operators.Amend(p, func(r *policy.Rules) { r.Disabled = []ident.Key{ident.Key(key)} }))
+		c.Must(operators.Policies[p-1].Save(c.PolicyPath(p)))
+	}
+	return []string{"policy", "await", "--wait", "1s", "--key", key.String(), "--manifest", c.ManifestPath(), "--admin-key", c.AdminPath(1)}
+}
+
 func TestARevocationIsConfirmedOnlyInEveryEpochThatCanSign(t *testing.T) {
 	c := start(t, twoOfThree(1)).separate()
 	next := c.successor(twoOfThree(1))
 	c.handOver(next)
 	c.MoveTo(next.Cluster, c.Coordinators...)
 	next.awaitMove(c.api)
-	revoke := func(epoch *cluster) (await []string) {
-		operators := epoch.Cluster.Cluster
-		for p := range operators.Manifest.Cluster().Everyone().All() {
-			c.Must(operators.Amend(p, func(r *policy.Rules) { r.Disabled = []ident.Key{ident.Key(c.Keys[0].ID)} }))
-			c.Must(operators.Policies[p-1].Save(epoch.PolicyPath(p)))
-		}
-		return []string{"policy", "await", "--wait", "1s", "--key", c.Keys[0].ID.String(), "--manifest", epoch.ManifestPath(), "--admin-key", epoch.AdminPath(1)}
-	}
-	both := revoke(next)
+	both := next.disablesFirstKey(c)
 	c.awaitOutput(false, "in epoch 1: it does not withstand", 1, both...)
-	c.awaitOutput(false, "this epoch has a successor", 1, revoke(c)...)
+	c.awaitOutput(false, "this epoch has a successor", 1, c.disablesFirstKey(c)...)
 	c.awaitOutput(true, "withstands: 1", 2, both...)
 }
 
@@ -300,4 +302,19 @@ func TestAnExportNeedsWordFromTheCellThatWouldTakeOver(t *testing.T) {
 	c.awaitOutput(true, "that is all 3 keys that the cluster holds", 1, export...)
 	c.Kill(c.Parties[3])
 	c.awaitOutput(false, "its twin in one of the two lowest cells", 1, export...)
+}
+
+func TestARetirementThatNoCoordinatorHasExcusesNoEpoch(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	next.awaitMove(c.api)
+	retired := c.file("retired.toml")
+	c.awaitOutput(true, "retired", 1, "manifest", "revise", "--manifest", next.ManifestPath(), "--out", retired, "--retire")
+	next.enacts(retired)
+	await := next.disablesFirstKey(c)
+	c.awaitOutput(false, "lacks the retirement of epoch 1", 1, await...)
+	c.MoveTo(next.Cluster, c.Coordinators...)
+	c.awaitOutput(true, "withstands: 1", 1, await...)
 }

@@ -54,6 +54,7 @@ type Copier struct {
 	coming      map[ident.Digest]bool // being fetched
 	serving     map[ident.Peer]int    // unanswered fetches, for each identity
 	serial      uint64                // of the last KeyState sent
+	refreshes   wire.Ticket           // the echo of the last
 	remindAfter time.Duration
 	missedAfter time.Duration
 	lastWhole   map[ident.Cell]uint64 // the last revision under which this process saw each twin whole
@@ -72,10 +73,11 @@ type Copier struct {
 
 // source is a linked party, and how much of its catalog this party has.
 type source struct {
-	peer  ident.Peer
-	state *wire.KeyState // its latest; nil until it is heard
-	read  int            // entries of its catalog
-	total int
+	peer   ident.Peer
+	state  *wire.KeyState // its latest; nil until it is heard
+	read   int            // entries of its catalog
+	total  int
+	echoed wire.Ticket // the last refresh that it has answered
 
 	told      int  // entries of this party's catalog that it has been sent
 	toldOf    news // what it was last sent
@@ -244,6 +246,7 @@ func (c *Copier) readCatalog(from ident.Peer, m *wire.Catalog) {
 		c.readEntries(s, m)
 		c.readStandings(s, m.State)
 		c.readEcho(s, m)
+		c.readRefresh(s, m.State)
 	}
 	c.Advance()
 }

@@ -142,9 +142,15 @@ func (c *Copier) wholeNow(s *source) bool {
 
 // copiedKeyCells reports whether the party has all that its twins in the two lowest cells list.
 func (c *Copier) copiedKeyCells() bool {
-	return !slices.ContainsFunc(c.manifest.Cells[:min(2, len(c.manifest.Cells))], func(cell manifest.Cell) bool {
-		return cell.Number != c.self.Cell && !c.twinIn(cell.Number, func(s *source) bool { return c.has(s, s.total) })
+	return !slices.ContainsFunc(c.otherKeyCells(), func(cell manifest.Cell) bool {
+		return !c.twinIn(cell.Number, func(s *source) bool { return c.has(s, s.total) })
 	})
+}
+
+// otherKeyCells is the two lowest cells, less the party's own.
+func (c *Copier) otherKeyCells() []manifest.Cell {
+	lowest := slices.Clone(c.manifest.Cells[:min(2, len(c.manifest.Cells))])
+	return slices.DeleteFunc(lowest, func(cell manifest.Cell) bool { return cell.Number == c.self.Cell })
 }
 
 // Unfilled is an error unless the party is whole.

@@ -23,7 +23,8 @@ type admin[Status any] struct {
 	status  func() Status
 	unready func() string // the reason, or empty
 	metrics http.Handler
-	drain   func() <-chan error // nil for a coordinator
+	drain   func() <-chan error  // nil for a coordinator
+	keys    func() <-chan Status // likewise; it asks the other parties first
 }
 
 // serve listens on the addresses that cfg has, until stop is called.
@@ -87,6 +88,16 @@ func (a admin[Status]) routes() *http.ServeMux {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(a.status()) // fails only if the caller has gone
 	}))
+	if a.keys != nil {
+		mux.HandleFunc("GET /keys", func(w http.ResponseWriter, r *http.Request) {
+			select {
+			case s := <-a.keys():
+				w.Header().Set("Content-Type", "application/json")
+				_ = json.NewEncoder(w).Encode(s) // likewise
+			case <-r.Context().Done():
+			}
+		})
+	}
 	if a.drain != nil {
 		mux.HandleFunc("POST /drain", func(w http.ResponseWriter, r *http.Request) {
 			select {

@@ -99,7 +99,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	watchers := p.watchers(cfg, setup)
 	stopAdmin, err := admin[status.Party]{
-		status: p.status, unready: p.unready, drain: p.drain,
+		status: p.status, unready: p.unready, drain: p.drain, keys: p.statusOfKeys,
 		metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
 	}.serve(&cfg.Node)
 	if err != nil {
@@ -181,6 +181,12 @@ type partyDaemon struct {
 }
 
 func (p *partyDaemon) status() status.Party { return ask(p.station, p.party.Status) }
+
+func (p *partyDaemon) statusOfKeys() <-chan status.Party {
+	answer := make(chan status.Party, 1)
+	p.Step(func() { p.party.StatusOfKeys(func(s status.Party) { answer <- s }) })
+	return answer
+}
 
 func (p *partyDaemon) unready() string {
 	switch s := p.status(); {

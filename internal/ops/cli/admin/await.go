@@ -94,7 +94,10 @@ func (f *awaitFlags) checkOtherEpochs(m *manifest.Manifest, state *oncall.State,
 	if recordBeside(f.cmd.Flag("admin-key").Value.String()).succeeded(m) {
 		fmt.Fprintln(f.cmd.ErrOrStderr(), "note: you have signed for a successor; revoke in its policies too, before the handover")
 	}
-	for epoch := state.History.InForce(); epoch.Predecessor != nil && !epoch.Retired; epoch = epoch.Source() {
+	for epoch := state.History.InForce(); epoch.Predecessor != nil; epoch = epoch.Source() {
+		if epoch.Retired {
+			return f.checkDelivered(epoch)
+		}
 		fmt.Fprintf(f.cmd.OutOrStdout(), "\nepoch %d is not retired, and can sign too:\n", epoch.Source().Epoch())
 		_, revocation, err := f.gather(f.cmd.Context(), oncall.Question{Epoch: epoch.Source(), Policies: true, Successor: m}, stops, nil)
 		if err == nil {
@@ -102,6 +105,22 @@ func (f *awaitFlags) checkOtherEpochs(m *manifest.Manifest, state *oncall.State,
 		}
 		if err != nil {
 			return fmt.Errorf("in epoch %d: %w", epoch.Source().Epoch(), err)
+		}
+	}
+	return nil
+}
+
+// checkDelivered fails while the coordinator serves an epoch that m retires. Only coordinators
+// show old parties their retirement, so until then those sign on under their own policies.
+func (f *awaitFlags) checkDelivered(m *manifest.Manifest) error {
+	cluster, err := oncall.Fetch(f.cmd.Context(), f.client)
+	if err != nil {
+		return err
+	}
+	for _, served := range cluster.Epochs() {
+		if served.Epoch < m.Epoch() {
+			return fmt.Errorf("the coordinator lacks the retirement of epoch %d, which can still sign; "+
+				"install it on every coordinator, and run this again", served.Epoch)
 		}
 	}
 	return nil
