@@ -74,7 +74,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	})
 	k.succession = succession.Open(h, d, succession.Config{
 		Self: cfg.Self, Manifest: cfg.Manifest, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
-		Serving: func() bool { return cfg.Gate() != nil }, Closing: func() { k.maker.AbandonAll() },
+		Gate: cfg.Gate, Closing: func() { k.maker.AbandonAll() },
 		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows,
 		Stalled: k.stalled,
 	})

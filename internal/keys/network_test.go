@@ -72,14 +72,15 @@ type packet struct {
 // network runs holders and desks on one goroutine, in an order drawn from a seed.
 type network struct {
 	*fixture.Cluster
-	t      testing.TB
-	rng    *rand.Rand
-	tagger *approval.Tagger
-	later  map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
-	begun  []*fixture.Cluster              // the epochs that have started a cell
-	nodes  []*node
-	flying []packet
-	now    time.Duration
+	t       testing.TB
+	rng     *rand.Rand
+	tagger  *approval.Tagger
+	later   map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
+	begun   []*fixture.Cluster              // the epochs that have started a cell
+	nodes   []*node
+	flying  []packet
+	now     time.Duration
+	relayed bool // whether parties hold each other's policies
 	// meddle sees each packet as it is sent, may change it, and says whether it arrives.
 	meddle func(p *packet) bool
 }
@@ -158,11 +159,13 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 	x := n.newNode(ident.Peer{Cell: cell, Party: p})
 	e := n.epochOf(cell)
 	var gate *policy.Gate
-	var applied *policy.Signed
+	var applied []*policy.Signed
 	alarm := func(kind status.AlarmKind, _ string) { x.alarms = append(x.alarms, kind) }
 	x.disk, x.Holder = d, Open(stallable{x.Host, x}, d, Config{Manifest: e.Manifest, Secret: e.Parties[p-1], Self: x.peer, Alarm: alarm, Gate: func() *policy.Gate {
-		if applied != e.Policies[p-1] {
-			applied, gate = e.Policies[p-1], e.Gate(p)
+		if !slices.Equal(applied, e.Policies) {
+			if applied, gate = slices.Clone(e.Policies), e.Gate(p); n.relayed {
+				gate = gate.Among(e.Manifest, applied)
+			}
 		}
 		return gate
 	}})

@@ -81,6 +81,7 @@ type pass struct {
 	*Courier
 	receivers []ident.Peer
 	dealers   []ident.Peer // in rising order
+	agreeing  []ident.Peer // the old parties that leave the same keys
 	lister    ident.Peer   // the dealer that supplies the list and the transcripts
 	closing   wire.Close
 
@@ -164,6 +165,7 @@ func (p *pass) choose(old []ident.Peer, replies []*wire.HandoverReply, estate dk
 			p.closing.HeldBack[old[i].Party-1] = r.HeldBack
 		}
 	}
+	p.agreeing = slices.Clone(p.dealers)
 	p.lister, p.dealers = p.dealers[0], p.dealers[:p.old.Threshold]
 	slices.SortFunc(p.dealers, ident.Peer.Compare)
 }
@@ -236,6 +238,8 @@ func (p *pass) work() {
 	case p.listed < p.progress.Keys:
 		p.faults[p.lister.Party]++
 		p.again(fmt.Sprintf("old party %d lists less than it holds", p.lister.Party))
+	case p.ended == 0 && p.endorsers() < p.old.Threshold:
+		p.vet(0)
 	case p.ended == 0:
 		p.confirm(func(t wire.Ticket) wire.Message {
 			m := p.closing

@@ -37,9 +37,11 @@ type giver struct {
 	successor *manifest.Manifest
 	furthest  *manifest.Manifest // of all the successors that it has heard of
 	recorded  ident.ClusterID    // the last successor that BeforeDealing has passed
+	vetted    map[ident.Party]vetting
 }
 
 func (p *Party) openGiver(d host.Disk) {
+	p.vetted = map[ident.Party]vetting{}
 	ids, err := d.Read(closedFile)
 	// A file that cannot be read may be there, and making keys beside a successor could give a label two.
 	p.disk, p.closed, p.closedOnDisk = d, !errors.Is(err, fs.ErrNotExist), err == nil
@@ -150,7 +152,9 @@ func (p *Party) declare(m *wire.Will, reply replier) {
 		}
 		p.uncertified(func(answer wire.HandoverReply) { // first, so that a run that is certified meanwhile is not missed
 			p.sumUp(successor, func(e dkg.Estate) {
-				answer.Estate, answer.Endorsement = e, p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
+				if answer.Estate = e; p.upheld(successor.Cluster) {
+					answer.Endorsement = p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
+				}
 				reply(answer)
 			})
 		})

@@ -117,6 +117,9 @@ func (p *Party) held(m *wire.HeldQuery, reply replier) {
 	for _, source := range m.Sources {
 		answer.Held = append(answer.Held, p.inherited[source].OnDisk())
 	}
+	if own := p.Gate().Own(); m.Policy && own != nil {
+		answer.Policy = own.Bytes()
+	}
 	reply(answer)
 }
 

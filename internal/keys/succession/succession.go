@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // carryQuota bounds one coordinator's unanswered steps of a handover, which are large.
@@ -27,8 +28,8 @@ type Config struct {
 	Member   *dkg.Member
 	Store    *store.Store
 	Roster   func(*manifest.Manifest) *dkg.Roster
-	Serving  func() bool // false while the party is starting or once it is retired
-	Closing  func()      // called when the party stops making keys
+	Gate     func() *policy.Gate // nil while the party is starting or once it is retired
+	Closing  func()              // called when the party stops making keys
 	Stalled  func(detail string)
 	// BeforeDealing, if not nil, is called before the first share goes to a successor. An error stops that.
 	BeforeDealing func(successor *manifest.Manifest, done func(error))
@@ -94,6 +95,8 @@ func (p *Party) Receive(from ident.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Will:
 		p.step(from, m.Ticket, func(r replier) { p.declare(m, r) })
+	case *wire.Vet:
+		p.step(from, m.Ticket, func(r replier) { p.vet(m, r) })
 	case *wire.Bequeath:
 		p.step(from, m.Ticket, func(r replier) { p.deal(m, r) })
 	case *wire.HeldQuery:
@@ -114,7 +117,7 @@ func (p *Party) step(from ident.Peer, ticket wire.Ticket, step func(replier)) {
 	switch p.carrying[from.Identity()]++; {
 	case p.carrying[from.Identity()] > carryQuota:
 		reply.run().Refuse(wire.KeyLater, errors.New("it is overloaded"))
-	case !p.Serving():
+	case p.Gate() == nil:
 		reply.run().Refuse(wire.KeyLater, errors.New("it is starting, or has been retired"))
 	case !p.Copier.Makes():
 		reply.run().Refuse(wire.KeyFailed, fmt.Errorf("by its manifest, cell %d takes part in a handover, and it is in cell %d", p.Copier.Maker(), p.Self.Cell))

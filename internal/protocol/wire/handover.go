@@ -14,6 +14,7 @@ const (
 	TypeInherit
 	TypeClose
 	TypeHandoverReply
+	TypeVet
 )
 
 func init() {
@@ -23,9 +24,10 @@ func init() {
 	register[Inherit](true)
 	register[Close](true)
 	register[HandoverReply](true)
+	register[Vet](true)
 }
 
-const maxManifest = 2 << 20
+const maxManifest, maxPolicy = 2 << 20, 4 << 20
 
 // Will shows an old party its successor, which ends its making of keys, and asks what it leaves.
 type Will struct {
@@ -44,6 +46,25 @@ func (m *Will) Fields(c *codec.Codec) {
 	c.Bytes(&m.Successor, maxManifest)
 	c.Bool(&m.List)
 	codec.Uint(c, &m.From)
+}
+
+// Vet shows an old party the policy of one new party, which must undo no revocation.
+type Vet struct {
+	Ticket    Ticket
+	Successor []byte
+	Party     ident.Party
+	Policy    []byte
+}
+
+// Type implements Message.
+func (*Vet) Type() Type { return TypeVet }
+
+// Fields implements Message.
+func (m *Vet) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	c.Bytes(&m.Successor, maxManifest)
+	codec.Uint(c, &m.Party)
+	c.Bytes(&m.Policy, maxPolicy)
 }
 
 // Bequeath asks an old party to deal the keys of some transcripts to its successor.
@@ -74,6 +95,7 @@ type HeldQuery struct {
 	Ticket   Ticket
 	Revision uint64 // of the successor's manifest, which the party must have
 	Sources  []ident.Digest
+	Policy   bool // whether to send the party's policy too
 }
 
 // Type implements Message.
@@ -84,6 +106,7 @@ func (m *HeldQuery) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.Revision)
 	codec.List(c, &m.Sources, MaxCatalogPage, digestFields)
+	c.Bool(&m.Policy)
 }
 
 // Inherit asks a new party to check the old parties' dealings, and to store their sum.
@@ -147,7 +170,7 @@ type HandoverReply struct {
 	RunReply
 	Blame ident.Party // a dealer, after an Inherit that failed
 
-	// After a Will, with the Endorsement.
+	// After a Will, with the Endorsement if every new policy has passed a Vet.
 	Estate      dkg.Estate
 	Uncertified []StoredRun
 	HeldBack    []dkg.LabelHash // the labels of those runs
@@ -159,8 +182,9 @@ type HandoverReply struct {
 	Unlabelled []int
 
 	// After a HeldQuery.
-	Held  []bool
-	Ended bool
+	Held   []bool
+	Ended  bool
+	Policy []byte
 }
 
 // Type implements Message.
@@ -185,4 +209,5 @@ func (m *HandoverReply) Fields(c *codec.Codec) {
 	dkg.PositionFields(c, &m.Unlabelled, dkg.MaxKeys)
 	codec.List(c, &m.Held, MaxCatalogPage, func(b *bool, c *codec.Codec) { c.Bool(b) })
 	c.Bool(&m.Ended)
+	c.Bytes(&m.Policy, maxPolicy)
 }

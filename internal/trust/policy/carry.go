@@ -100,12 +100,78 @@ func (c *Client) needsApprover(group string) bool {
 
 // suffices reports whether t of all would sign with no more approval than c asks for.
 func (c *Client) suffices(group string, all []Client, t int) bool {
-	given, approved := c.ApproverFor(group)
 	content := 0
 	for i := range all {
-		if wanted, needed := all[i].ApproverFor(group); all[i].Uses(group) && (!needed || approved && wanted == given) {
+		if c.contents(&all[i], group) {
 			content++
 		}
 	}
 	return content >= t
+}
+
+// contents reports whether another policy's entry would sign with no more approval than c asks for.
+func (c *Client) contents(other *Client, group string) bool {
+	given, approved := c.ApproverFor(group)
+	wanted, needed := other.ApproverFor(group)
+	return other.Uses(group) && (!needed || approved && wanted == given)
+}
+
+// Own is the policy of the gate's party, or nil.
+func (g *Gate) Own() *Signed {
+	if g.self == nil {
+		return nil
+	}
+	for _, s := range g.held {
+		if s.party == g.self.Number {
+			return s
+		}
+	}
+	return nil
+}
+
+// Upheld is an error if a successor's policy allows something that [Revokers] of the gate's
+// policies forbid. What [Carry] makes of those policies passes. Its cost grows with their size.
+func (g *Gate) Upheld(by *Signed) error {
+	if by.unreadable != nil {
+		return by.unreadable
+	}
+	for _, c := range by.rules.Clients {
+		if err := g.upheldFor(&c); err != nil {
+			return fmt.Errorf("it lets client %q %w", c.Name, err)
+		}
+	}
+	for _, s := range g.held {
+		for _, key := range s.rules.Disabled {
+			if len(by.rules.Clients) > 0 && !by.Disables(key) && g.Stopped(key) {
+				return fmt.Errorf("it does not disable key %v", key)
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Gate) upheldFor(c *Client) error {
+	id, groups := c.Key.ID(), c.named()
+	revoked := func(forbids func(old *Client) bool) bool {
+		against := g.whose(func(s *Signed) bool { return forbids(s.clients[id]) })
+		return against != 0 && against.Len() >= g.revokers
+	}
+	for _, s := range g.held {
+		groups = append(groups, s.clients[id].named()...)
+	}
+	for _, group := range sortedSet(groups, strings.Compare) {
+		switch {
+		case !c.Uses(group):
+		case revoked(func(old *Client) bool { return !old.Uses(group) }):
+			return fmt.Errorf("use group %q", group)
+		case revoked(func(old *Client) bool { return !c.contents(old, group) }):
+			return fmt.Errorf("sign in group %q without its approver", group)
+		}
+	}
+	for _, group := range c.Create {
+		if revoked(func(old *Client) bool { return !old.creates(group) }) {
+			return fmt.Errorf("make keys in group %q", group)
+		}
+	}
+	return nil
 }

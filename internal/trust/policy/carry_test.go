@@ -97,3 +97,30 @@ func TestASuccessorDropsAnApproverOnlyIfFourPoliciesDo(t *testing.T) {
 		t.Errorf("where nothing could sign it carried %+v", rules)
 	}
 }
+
+func TestASuccessorsPolicyMustUpholdEachKindOfRevocation(t *testing.T) {
+	approver := fixture.Seeded(2).Client.Public()
+	for what, takeAway := range map[string]func(*policy.Rules){
+		"a client":         func(r *policy.Rules) { r.Clients = nil },
+		"a group":          func(r *policy.Rules) { r.Clients[0].Use = []string{"a"} },
+		"creation":         func(r *policy.Rules) { r.Clients[0].Create = []string{"a"} },
+		"a key":            func(r *policy.Rules) { r.Disabled = []ident.Key{disabled} },
+		"signing alone":    func(r *policy.Rules) { r.Clients[0].Guard([]string{"*"}, approver) },
+		"the same, in one": func(r *policy.Rules) { r.Clients[0].Guard([]string{"a"}, approver) },
+	} {
+		c := fixture.Seeded(1)
+		stale := c.Policies[6]
+		for p := range c.Manifest.Cluster().Everyone().All() {
+			if err := c.Amend(p, takeAway); err != nil {
+				t.Fatal(err)
+			}
+			gate := c.Gate(7).Among(c.Manifest, c.Policies)
+			if err := gate.Upheld(stale); (err == nil) != (p < 4) {
+				t.Errorf("once %d have revoked %s, an earlier policy gives %v", p, what, err)
+			}
+			if err := gate.Upheld(c.Policies[0]); err != nil {
+				t.Errorf("once %d have revoked %s, a revoker's policy gives %v", p, what, err)
+			}
+		}
+	}
+}
