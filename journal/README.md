@@ -19,7 +19,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Keep most nonces sealed on disk, with peers as witnesses](keeping-a-pool.md) | Memory only | A restart costs 62 to 83 s of CPU, against over 143 s | Yes |
 | [Put all that safety rests on in one package that distrusts its callers](trusted-core.md) | A proof across four packages | Reading found slips elsewhere that would each have reused a nonce | Yes |
 | [Copy a spend's inputs at the claim](planted-outside.md) | Share the caller's memory | One planted bug reused 3,360 nonces, and now reuses none | Yes |
-| [A memory clone together with a fault is not defended against](clones-and-faults.md) | Members confirm their challenges | 99.2% in time against the rival's 98.0%, when three are cut off (simulated). The rival was built and taken out. | Yes |
+| [The coordinator's fingerprints guard against a clone with a fault](clones-and-faults.md) | Members confirm their challenges | No wait between members, for one more group commitment at the coordinator. The rival kept 98.0% in time when three were cut off (simulated). | Yes |
 | [A block carries its owner's MAC for each peer](lease-titles.md) | Owners announce each lease | Argued: twelve more messages, which race the batch | Yes |
 | [Send an unsynced receipt after 10 ms, and release on two synced](slow-disk.md) | Wait for every disk | With two slow disks 100% were in time; one used to leave 0% | Yes |
 | [Write one journal page for whatever arrived during the last write](spend-journal.md) | A sync for each spend | 0.55 ms for 1,000 spends, and 0.16 ms for one | Yes |
@@ -159,7 +159,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A cancel says `outcome_unknown` for a signature that is about to be stored](bug-cancel-unknown-just-after-signature.md)
 - [A request is refused as `cancelled`, and the ID is then signed](bug-cancelled-then-signed.md)
 - [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
-- [A memory clone and one fault in computation can leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [`outcome_unknown` is said while the parties that hold the signature deny the request](bug-denying-holder-counts-as-empty.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](bug-far-party-blocks-final-answer.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](bug-fork-passes-for-ended-signer.md)
@@ -200,6 +199,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
 - [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
+- [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](bug-closed-stamp-handed-out.md)
 - [`--count 0100` made 64 keys](bug-count-read-as-octal.md)

@@ -4,7 +4,7 @@
 
 Two memory clones of a party can both release a share for one claim. That is harmless while the shares are equal. But a share is d + e·ρ + λ·s·c, and the claim covered only the inputs of ρ, λ and c. If one clone computed any of them wrongly, the difference of the two shares gave the key share s, or the nonce e.
 
-## Options
+## The first defence
 
 The limit was 3% of CPU and 3 ms.
 
@@ -39,10 +39,27 @@ The design is commit `0b4c70d`. It looked to be just within the limit, so it was
 | The same: p99 in the second after the fault | 166 ms | 283 ms |
 | The same: the parties' CPU for a signature | 119 us | 131 us |
 
-The machines' rows are one run each, at 30,000 a second with 1,500-byte packets and 0.1% loss, so their differences are within what such runs vary by. The simulated ones are exact, and bisect to that commit. The cost is over 3 ms whenever there is a queue, so it went. The second computation went with it, since alone it covers very little. A clone together with a fault is thus undefended, and the threat model says so.
+The machines' rows are one run each, at 30,000 a second with 1,500-byte packets and 0.1% loss, so their differences are within what such runs vary by. The simulated ones are exact, and bisect to that commit. The cost is over 3 ms whenever there is a queue, so it went. The second computation went with it, since alone it covers very little.
 
 Confirming to the nearest member only would cost almost no time. It would not hold if that member were broken too, and we did not build it.
 
-## What even that design left
+## The defence that stayed
 
-The same fault in both computations is not caught. Nor is a change to the key share or the nonce's seed in one clone's memory, before it is read. Checking each share against its public verification share would catch both, for about as much again as the group commitment.
+The members need not tell each other what they computed. They need only one value that both clones must match, and the claim can carry it. So the coordinator computes each signature's scalars, and sends a 16-byte fingerprint of them. A member still computes its own, and compares after it has made the share. Two clones that both release had one claim, so one fingerprint, and so the same scalars. That holds whatever the coordinator sent: a lie only stops the batch. Receipts leave as early as before.
+
+| Choice | Rival | Why |
+|---|---|---|
+| A fingerprint for each request | One for the batch | A member prepares only what it admitted. One hash would make it do curve work for refused requests, and for keys that it lacks. |
+| 16 bytes | 32 | A fault must hit a given value, which takes 2^128 tries. |
+| The coordinator works in a job | In its step | A batch of large messages would hold up every call. A lane's leases now queue behind its batches, since one that overtook a batch could give up its block. |
+| The second pass derives the nonces again | Copy them | A flipped bit in one clone's nonce shows that bit, and many such bits give the key share. |
+
+One guess was wrong. A wrong binding factor in one of two clones does not give the solver the key share, since it brings in e as a second unknown. It takes a third share. The test uses three clones for that fault.
+
+## The cost
+
+The coordinator does one signer's public curve work for each signature, before the batch leaves, and derives each child key a second time.
+
+## What is left
+
+The same fault in both passes is not caught, nor a second fault that skips a comparison. Nor is a change to a block's seed in one clone's memory. That gives a share under an unrelated nonce, which says nothing of the key share.

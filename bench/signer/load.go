@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/process"
@@ -168,6 +169,7 @@ func (f *feeder) spend() {
 				inquiry.Questions = append(inquiry.Questions, wire.Question{Subject: it.Subject, MessageHash: hash, Tag: m.Tags[i], Wait: time.Second})
 			}
 		}
+		m.Fingerprint(frost.FROST3)
 		if f.Send(f.party, m); inquiry.Questions != nil {
 			f.Send(f.party, inquiry)
 		}

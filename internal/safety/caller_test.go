@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -19,8 +20,17 @@ const callerBlockSize = 2
 var (
 	twoOfThree = ident.Cluster{Threshold: 2, Parties: 3}
 	somePoints = commit(new(mint).nonces(ident.Block{}, new(seal.Key)), 1)[0]
+	someID     = ident.Key(encoded(somePoints.D))
 	someKey    = Key{Secret: new(frost.KeyShare), Point: &somePoints.D, Public: new(ident.Digest)}
 )
+
+func encoded(p curve.Eighth) curve.Encoded {
+	var out [1]curve.Encoded
+	if err := curve.Encode(out[:], []curve.Eighth{p}); err != nil {
+		panic(err)
+	}
+	return out[0]
+}
 
 func incarnate(p ident.Party, life byte) *Incarnation {
 	return Clone(Config{Cluster: twoOfThree, Binding: frost.FROST3, Party: p, Secret: &seal.Key{}}, &seal.Key{1: byte(p), 2: life})
@@ -40,17 +50,23 @@ func seatAll(kind ident.Kind, owner ident.Party, members ...*Incarnation) (seats
 
 // batchOf asks for one signature under party 1's block and the partner's.
 func batchOf(own, partner ident.Block, offset uint32, message byte) *wire.Spend {
-	return &wire.Spend{
+	m := &wire.Spend{
 		Blocks: []ident.Block{own, partner}, Offset: offset, Commitments: []frost.Commitment{somePoints},
-		Items: []wire.Item{{Subject: wire.Subject{Key: ident.Key{9}}, Message: []byte{message}}},
+		Items: []wire.Item{{Subject: wire.Subject{Key: someID}, Message: []byte{message}}},
 	}
+	m.Fingerprint(frost.FROST3)
+	return m
 }
 
 // prepared takes a batch as far as Release, or returns nil.
 func prepared(in *Incarnation, lane *Seat, block *Block, m *wire.Spend) *Spend {
-	s := in.Claim(lane, block, ident.Peer{}, m, func(int) Key { return someKey })
+	return preparedWith(in, lane, block, m, someKey)
+}
+
+func preparedWith(in *Incarnation, lane *Seat, block *Block, m *wire.Spend, key Key) *Spend {
+	s := in.Claim(lane, block, ident.Peer{}, m, func(int) Key { return key })
 	if s != nil {
-		_ = s.Examine() // there is no derived key
+		_ = s.Examine() // Release says if it failed
 		s.Admit([]int{0})
 		job, done := Prepare(s)
 		job()
@@ -69,7 +85,8 @@ func sharesOf(s *Spend, receipts ...*Receipt) (shares []frost.Share) {
 	var places [ident.MaxParties]*Receipt
 	copy(places[1:], receipts)
 	if job, err := s.Release(&places); err == nil {
-		for _, signed := range job() {
+		all, _ := job() // none, if it failed
+		for _, signed := range all {
 			shares = append(shares, signed.Share)
 		}
 	}
@@ -201,7 +218,9 @@ func TestErasingABlockLeavesAReleaseUnderWayAlone(t *testing.T) {
 		if i == 1 {
 			block.Erase()
 		}
-		shares[i] = job()
+		if shares[i], err = job(); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if len(shares[0]) != 1 || !slices.Equal(shares[0], shares[1]) {
 		t.Error("the share changed")

@@ -1,16 +1,13 @@
 package safety
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 var otherPoints = commit(new(mint).nonces(ident.Block{Index: 1}, new(seal.Key)), 1)[0]
@@ -24,6 +21,7 @@ func cloneShares(key Key, mistake func(*wire.Spend)) []frost.Share {
 	batch := func() *wire.Spend {
 		m := batchOf(block.id, other.id, 0, 1)
 		m.Items[0].Path = "child"
+		m.Fingerprint(frost.FROST3)
 		return m
 	}
 	m := batch()
@@ -40,12 +38,12 @@ func cloneShares(key Key, mistake func(*wire.Spend)) []frost.Share {
 func TestABatchThatChangesAfterItsClaimGivesTheSameShare(t *testing.T) {
 	want := cloneShares(someKey, func(*wire.Spend) {})
 	key := someKey
-	one, _ := new(curve.Scalar).SetCanonicalBytes(append([]byte{1}, make([]byte, 31)...))
 	for what, mistake := range map[string]func(*wire.Spend){
 		"message":     func(m *wire.Spend) { m.Items[0].Message[0]++ },
 		"path":        func(m *wire.Spend) { m.Items[0].Path = "" },
 		"commitments": func(m *wire.Spend) { m.Commitments[0] = otherPoints },
-		"key share":   func(*wire.Spend) { *key.Secret = frost.NewKeyShare(one) },
+		"fingerprint": func(m *wire.Spend) { m.Fingerprints[0][0]++ },
+		"key share":   func(*wire.Spend) { *key.Secret = frost.NewKeyShare(&one) },
 	} {
 		key.Secret = new(frost.KeyShare)
 		if got := cloneShares(key, mistake); len(got) != 1 || !slices.Equal(got, want) {
@@ -59,6 +57,18 @@ func TestAClaimCoversTheChildThatSigns(t *testing.T) {
 	key.Point = &otherPoints.D
 	if cloneShares(key, func(*wire.Spend) {}) != nil {
 		t.Error("a share was released for another child than its witness derived")
+	}
+	var digests [2]ident.Digest
+	for i, key := range []Key{someKey, key} {
+		in := incarnate(1, 0)
+		lane := seatAll(ident.KindLane, 0, in, incarnate(2, 0))[0]
+		block := in.NewBlock(lane, callerBlockSize)
+		m := batchOf(block.id, ident.Block{Party: 2}, 0, 1)
+		m.Items[0].Path = "child"
+		digests[i] = preparedWith(in, lane, block, m, key).Digest()
+	}
+	if digests[0] == digests[1] {
+		t.Error("two children have one claim")
 	}
 }
 
@@ -78,28 +88,4 @@ func TestAClaimCoversTheSerialsThatWereGranted(t *testing.T) {
 	if digests[0] != digests[1] {
 		t.Error("the digest followed a change to the batch")
 	}
-}
-
-// Two shares under one nonce, with different factors, give the key share away.
-func TestAFaultInOneCloneReleasesNoSecondShare(t *testing.T) {
-	var shares [2][]frost.Share
-	for clone := range shares {
-		in, partner := incarnate(1, 0), incarnate(2, 0)
-		seats := seatAll(ident.KindLane, 0, in, partner)
-		block, other := in.NewBlock(seats[0], callerBlockSize), partner.NewBlock(seats[1], callerBlockSize)
-		s := prepared(in, seats[0], block, batchOf(block.id, other.id, 0, 1))
-		s.inputs[0].messageHash[0] += byte(clone) // which the binding factor hashes
-		job, done := Prepare(s)
-		job()
-		_ = done() // Release says if it failed
-		shares[clone] = sharesOf(s, receiptOf(prepared(partner, seats[1], other, batchOf(block.id, other.id, 0, 1)), in))
-	}
-	if len(shares[0]) != 1 {
-		t.Fatal("the sound clone released nothing")
-	}
-	var fault error
-	if len(shares[1]) > 0 && shares[1][0] != shares[0][0] {
-		fault = errors.New("the clones released different shares under one nonce")
-	}
-	known.Bug(t, "clone-and-fault-leak-a-share", fault)
 }

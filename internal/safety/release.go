@@ -16,6 +16,8 @@ var (
 	ErrAwaited    = errors.New("a member's receipt has not come")
 	ErrOtherClaim = errors.New("a member granted another claim")
 	ErrOutOfTurn  = errors.New("the spend is not at that stage")
+	// ErrMiscomputed is a fault in this member's work or in the coordinator's, or a lie of the coordinator's.
+	ErrMiscomputed = errors.New("the shares are not those that the claim calls for")
 )
 
 // Prepare does the public curve work for the admitted items of some spends of one
@@ -94,7 +96,11 @@ type Signed struct {
 // Release is the only way to a nonce. It needs every other member's receipt (rule 8).
 // The job that it returns computes the shares of the items that all the members
 // admitted. Each of the two works once (rule 9).
-func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() []Signed, err error) {
+//
+// Two memory clones may both get this far with one claim, and if their shares differed
+// those would give the key share away. So the job gives [ErrMiscomputed] and no share
+// unless this member's scalars are those that the claim names, and two passes agree.
+func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Signed, error), err error) {
 	if s.released || s.round == nil || s.block.nonces == nil || s.lane.dropped {
 		return nil, ErrOutOfTurn
 	}
@@ -104,20 +110,37 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() []Sign
 	s.released = true
 	// The job has copies, since the block may be erased while it runs.
 	nonces, witnesses, round, first := new(*s.block.nonces), *receipts, s.round, s.first
-	return sync.OnceValue(func() []Signed {
-		work, shares := borrow(), make([]Signed, 0, len(s.admitted))
-		defer scratches.Put(work)
+	pass := func(work *scratch, shares []Signed) []Signed {
 		work.pairs = slices.Grow(work.pairs[:0], len(s.inputs))[:len(s.inputs)]
 		defer clear(work.pairs)
 		nonces.Pairs(work.pairs, int(s.batch.Offset))
-		nonces.Wipe()
 		for j, item := range s.admitted {
 			if !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
-				signed := Signed{Admitted: j, Share: round.Sign(first+j, uint8(s.in.self.Party), &s.inputs[item].secret, &work.pairs[item])}
+				signed := Signed{Admitted: j, Share: sign(round, first+j, uint8(s.in.self.Party), &s.inputs[item].secret, &work.pairs[item])}
 				signed.R, signed.Point = round.GroupCommitment(first + j)
 				shares = append(shares, signed)
 			}
 		}
 		return shares
+	}
+	return sync.OnceValues(func() ([]Signed, error) {
+		work := borrow()
+		defer scratches.Put(work)
+		shares := pass(work, make([]Signed, 0, len(s.admitted)))
+		work.again = pass(work, work.again[:0])
+		defer clear(work.again)
+		nonces.Wipe()
+		// This comes last, so that it also sees a scalar that changed while it waited.
+		strays := func(signed Signed) bool {
+			return round.Fingerprint(first+signed.Admitted) != s.inputs[s.admitted[signed.Admitted]].fingerprint
+		}
+		if !slices.Equal(shares, work.again) || slices.ContainsFunc(shares, strays) {
+			clear(shares)
+			return nil, ErrMiscomputed
+		}
+		return shares, nil
 	}), nil
 }
+
+// sign is a variable so that a test can plant a fault in the last step.
+var sign = (*frost.Round).Sign

@@ -50,12 +50,13 @@ type input struct {
 	path        string
 	message     []byte
 	messageHash ident.Digest
+	fingerprint frost.Fingerprint // the coordinator's, which enters no share
 }
 
 // Spans returns every member's serials in a batch, or nil if it does not fit the lane.
 func (in *Incarnation) Spans(lane *Seat, m *wire.Spend) []ident.Span {
 	n, members := len(m.Items), len(lane.panel.Seats)
-	if n == 0 || len(m.Commitments) != n*in.binding.Width(members) || len(m.Blocks) != members || uint64(m.Offset)+uint64(n) > ident.MaxBlockSize {
+	if n == 0 || len(m.Fingerprints) != n || len(m.Commitments) != n*in.binding.Width(members) || len(m.Blocks) != members || uint64(m.Offset)+uint64(n) > ident.MaxBlockSize {
 		return nil
 	}
 	spans := make([]ident.Span, members)
@@ -85,7 +86,7 @@ func (in *Incarnation) Claim(lane *Seat, block *Block, coordinator ident.Peer, m
 	if !in.Burn(lane, block, m) {
 		return nil
 	}
-	batch := wire.Spend{Ticket: m.Ticket, Blocks: slices.Clone(m.Blocks), Offset: m.Offset, Items: m.Items, Commitments: m.Commitments}
+	batch := wire.Spend{Ticket: m.Ticket, Blocks: slices.Clone(m.Blocks), Offset: m.Offset, Items: m.Items, Commitments: m.Commitments, Fingerprints: m.Fingerprints}
 	return &Spend{in: in, lane: lane, block: block, batch: batch, key: key, coordinator: coordinator.Incarnation}
 }
 
@@ -100,6 +101,7 @@ func (s *Spend) copyInputs() {
 		in, start := &s.inputs[i], len(messages)
 		messages = append(messages, items[i].Message...)
 		in.id, in.path, in.message = items[i].Key, items[i].Path, messages[start:]
+		in.fingerprint = s.batch.Fingerprints[i]
 		if in.key = s.key(i); in.key.Secret != nil {
 			in.secret = *in.key.Secret
 		}
@@ -111,7 +113,8 @@ type scratch struct {
 	digester curve.Digester
 	text     []byte
 	requests []frost.Request
-	pairs    []frost.Nonce // wiped between uses
+	pairs    []frost.Nonce // wiped between uses, as is the next
+	again    []Signed
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -136,15 +139,15 @@ func (s *Spend) Examine() (err error) {
 			work.text = s.appendClaim(work.text[:0])
 			s.digest = sha256.Sum256(work.text)
 		}
-		s.batch.Items = nil
+		s.batch.Items, s.batch.Fingerprints = nil, nil
 	})
 	return err
 }
 
-// appendClaim covers every input of every share. The lane's ID covers the signers.
+// appendClaim covers every input of every share, and a hash of what must be computed from them. The lane's ID covers the signers.
 func (s *Spend) appendClaim(text []byte) []byte {
 	m := &s.batch
-	text = append(append(text, "oncesig spend v3"...), s.in.cluster.ID[:]...)
+	text = append(append(text, "oncesig spend v4"...), s.in.cluster.ID[:]...)
 	text = append(append(text, byte(s.in.binding)), s.lane.id[:]...)
 	text = append(text, s.coordinator[:]...)
 	for _, block := range m.Blocks {
@@ -168,6 +171,7 @@ func (s *Spend) appendClaim(text []byte) []byte {
 			text = append(text, child.Key[:]...)
 		}
 		text = append(text, s.inputs[i].messageHash[:]...)
+		text = append(text, in.fingerprint[:]...)
 		text = binary.AppendUvarint(text, uint64(it.Turn.Round))
 		text = binary.AppendUvarint(text, it.Turn.Serial)
 		text = binary.AppendUvarint(text, uint64(it.Attempt))

@@ -218,20 +218,29 @@ func (d *Dispatcher) send(l *lane, requests []*call.Request, taken nonces, now t
 			m.Approvals = make([]ident.Tag, len(requests))
 		}
 	}
+	ready, binding := l.outbox.reserve(), d.Binding
+	d.Host.Work(host.Sign, func() { m.Fingerprint(binding) }, func() { ready(func() { d.post(b, m) }) })
+	d.flights.add(b, weight, now)
+	d.picker.Sent(&l.Lane, len(requests), now)
+	l.rate.Add(now, float64(len(requests)))
+	d.Totals.BatchesTotal++
+}
+
+// post sends each member its copy of a batch, unless that has been given up meanwhile.
+func (d *Dispatcher) post(b *batch, m *wire.Spend) {
+	if d.flights.byTicket[b.ticket] != b {
+		return
+	}
 	m.Freeze(&d.encoded)
-	for seat, peer := range l.peers {
-		for owner, tags := range taken.leaseTags {
+	for seat, peer := range b.lane.peers {
+		for owner, tags := range b.nonces.leaseTags {
 			m.LeaseTags[owner] = tags[seat]
 		}
-		for i, r := range requests {
+		for i, r := range b.requests {
 			if m.Tags[i] = r.Call.Tags[peer.Party-1]; r.Call.Approval != nil {
 				m.Approvals[i] = r.Call.Approval[peer.Party-1]
 			}
 		}
 		d.Host.Send(peer, m)
 	}
-	d.flights.add(b, weight, now)
-	d.picker.Sent(&l.Lane, len(requests), now)
-	l.rate.Add(now, float64(len(requests)))
-	d.Totals.BatchesTotal++
 }

@@ -27,6 +27,7 @@ type lane struct {
 	links   []*presence.Link // nil unless the party lists the lane
 	heldBy  *stamp.Stamp     // the last stamp found to seat all the members
 	offset  int              // next pair in every member's first block
+	outbox  outbox
 
 	rate    presence.Fading
 	usedAt  time.Duration

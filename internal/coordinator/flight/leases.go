@@ -208,7 +208,7 @@ func (d *Dispatcher) surrender(l *lane) {
 		if l.links[i] != nil && m.done < m.want {
 			m.drop()
 			m.done, m.want = m.next, m.next
-			d.Host.Send(m.peer, &wire.Lease{Lane: l.id, Done: m.done, Want: m.want})
+			d.sendLease(l, m.peer, &wire.Lease{Lane: l.id, Done: m.done, Want: m.want})
 		}
 	}
 }
@@ -237,7 +237,7 @@ func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 		want = min(max(want, done+d.target(l, m, now)), want+more)
 		if done != m.done || want != m.want || m.next < want && now-m.askedAt > askAgainAfter {
 			m.done, m.want, m.askedAt = done, want, now
-			d.Host.Send(m.peer, &wire.Lease{Lane: l.id, Done: done, Want: want})
+			d.sendLease(l, m.peer, &wire.Lease{Lane: l.id, Done: done, Want: want})
 		}
 	}
 }

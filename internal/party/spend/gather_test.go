@@ -20,11 +20,11 @@ func sharesOf(t *testing.T, loaded bool, change func(*wire.Spend)) (shares [3][]
 		m.gathering.number, m.account(ident.Peer{Coordinator: 2}).gathered = 1, 1
 	}
 	for ticket := range wire.Ticket(len(shares)) {
-		s := leasedTo(m.coordinator, m.batch(ticket))
+		s := m.batch(ticket)
 		if s.Offset = 2 * uint32(ticket); ticket == 1 {
 			change(s)
 		}
-		m.Spend(m.coordinator, s)
+		m.Spend(m.coordinator, leasedTo(m.coordinator, s))
 	}
 	if m.h.Run(); loaded && sent[*wire.Receipt](m) != nil {
 		t.Error("a batch did not wait for company")

@@ -46,7 +46,14 @@ func (ss *Spends) sign(s *spend) {
 	s.stage = signing
 	w, withPoints := s.work, s.lane.Self == 0
 	var d *draft
-	ss.compute(ss.Crowded(), func() { d = w.draft(job(), withPoints) }, func() {
+	ss.compute(ss.Crowded(), func() {
+		var signed []safety.Signed
+		signed, err = job()
+		d = w.draft(signed, withPoints)
+	}, func() {
+		if err != nil {
+			ss.abort(s, wire.FaultInvalid)
+		}
 		if s.stage == over {
 			clear(d.shares)
 		} else {

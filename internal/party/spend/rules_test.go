@@ -158,8 +158,9 @@ func (m *member) batch(ticket wire.Ticket) *wire.Spend {
 	return s
 }
 
-// leasedTo gives the batch the lease tags that its blocks' owners would have issued to holder.
+// leasedTo gives the batch the lease tags that its blocks' owners would have issued to holder, and its fingerprints.
 func leasedTo(holder ident.Peer, s *wire.Spend) *wire.Spend {
+	s.Fingerprint(frost.FROST3)
 	s.LeaseTags = nil
 	for _, block := range s.Blocks {
 		s.LeaseTags = append(s.LeaseTags, incarnationOf(block.Party).Tag(peerOf(1), lane.LeaseFields(s.Lane, block, holder)))
@@ -281,6 +282,7 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 		"hiding commitment":   func(_ *member, s *wire.Spend) { s.Commitments[1].D = s.Commitments[0].D },
 		"binding commitment":  func(_ *member, s *wire.Spend) { s.Commitments[1].E = s.Commitments[0].E },
 		"a peer's block":      func(_ *member, s *wire.Spend) { s.Blocks[2].Index++ },
+		"fingerprint":         func(_ *member, s *wire.Spend) { s.Fingerprints[1][0]++ },
 		"offset":              func(_ *member, s *wire.Spend) { s.Offset++ },
 		"order":               func(_ *member, s *wire.Spend) { slices.Reverse(s.Items) },
 		"round":               func(_ *member, s *wire.Spend) { s.Items[1].Turn.Round++ },
@@ -292,7 +294,10 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 		m := newMember(t)
 		s := m.batch(1)
 		m.party.Share.Point = s.Commitments[0].D
+		held := make([]frost.Fingerprint, 2) // they would otherwise stand in for the inputs that they follow
+		s.Fingerprints = held
 		change(m, s)
+		leasedTo(m.coordinator, s).Fingerprints = held
 		claim := m.spend(s).Claim
 		if twin, known := claims[claim]; known {
 			t.Errorf("changing %s gives the same claim as changing %s", input, twin)
@@ -503,5 +508,16 @@ func TestACoordinatorsIncarnationsShareOneTrickle(t *testing.T) {
 	}
 	if got := len(sent[*wire.Leased](m)); got != 1 {
 		t.Errorf("with its allowance used up, a coordinator was leased %d blocks at once", got)
+	}
+}
+
+func TestABatchWithAWrongFingerprintIsRefusedWhole(t *testing.T) {
+	m := newMember(t)
+	s := leasedTo(m.coordinator, m.batch(1))
+	s.Fingerprints[1][0]++
+	m.vouch(m.spend(s), 2, 3, 4)
+	m.wantShares(0, "with a wrong fingerprint")
+	if replies := sent[*wire.Shares](m); len(replies) != 1 || replies[0].Fault != wire.FaultInvalid {
+		t.Errorf("the coordinator was told %+v", replies)
 	}
 }

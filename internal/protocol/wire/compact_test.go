@@ -36,9 +36,9 @@ func TestCompactListsComeBack(t *testing.T) {
 }
 
 func TestARequestTakesLittleBesidesItsMessage(t *testing.T) {
-	const n, most = 100, 142 // 80 of commitments, 32 of key, 16 of tag
+	const n, most = 100, 158 // 80 of commitments, 32 of key, 16 of tag, 16 of fingerprint
 	m := mixedSpend(n, 1)
-	m.Tags = make([]ident.Tag, n)
+	m.Tags, m.Fingerprints = make([]ident.Tag, n), make([]frost.Fingerprint, n)
 	for i := range m.Items {
 		m.Items[i] = Item{Subject: Subject{Name: fmt.Sprint("payment-", 10000+i), Key: ident.Key{byte(i)}}, Turn: Turn{Serial: 1 << 20}}
 	}

@@ -71,6 +71,8 @@ type Spend struct {
 	Offset      uint32
 	Items       []Item
 	Commitments []frost.Commitment // as frost.Binding.Combine returns them
+	// Fingerprints has one for each item. A member only compares them with its own (rule 17).
+	Fingerprints []frost.Fingerprint
 
 	// The rest is the recipient's own.
 	LeaseTags []ident.Tag // one for each block
@@ -108,6 +110,20 @@ func (m *Spend) body(c *codec.Codec) {
 		c.Bytes(&it.Message, ident.MaxMessage)
 	})
 	commitmentList(c, &m.Commitments, MaxBatch*ident.MaxParties)
+	codec.List(c, &m.Fingerprints, MaxBatch, func(f *frost.Fingerprint, c *codec.Codec) { c.Fixed(f[:]) })
+}
+
+// Fingerprint works out the batch's Fingerprints from the rest of it. It suits a job.
+func (m *Spend) Fingerprint(binding frost.Binding) {
+	signers, orders, width := make([]uint8, len(m.Blocks)), make([]frost.Order, len(m.Items)), binding.Width(len(m.Blocks))
+	for i, block := range m.Blocks {
+		signers[i] = uint8(block.Party)
+	}
+	for i := range min(len(orders), len(m.Commitments)/max(width, 1)) {
+		it := &m.Items[i]
+		orders[i] = frost.Order{Key: curve.Encoded(it.Key), Path: it.Path, Message: it.Message, Commitments: m.Commitments[i*width:][:width]}
+	}
+	m.Fingerprints = binding.Fingerprints(signers, orders)
 }
 
 // Freeze encodes what all the recipients share, once, into buf. Only the recipient's own

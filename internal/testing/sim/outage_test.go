@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -16,6 +17,7 @@ func TestAClosedLinkCountsTowardsAnOutage(t *testing.T) {
 		if r := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
 			w.filter = w.acrossSites
 			c1, _ := w.open()
+			c1.slowness[host.Sign] = -ms // its jobs take no time, so a batch leaves at the moment that it is made
 			w.settle()
 			w.slowest(c1)
 			diedAt := w.now

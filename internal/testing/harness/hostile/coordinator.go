@@ -194,6 +194,12 @@ func (c *Coordinator) delay() time.Duration {
 
 func (c *Coordinator) post(b batch) {
 	for _, p := range b {
+		// Members would release nothing for a changed batch that kept its old fingerprints.
+		binding := frost.RFC9591
+		if len(p.spend.Commitments) == len(p.spend.Fingerprints) {
+			binding = frost.FROST3
+		}
+		p.spend.Fingerprint(binding)
 		switch {
 		case !c.plays(Reorder):
 			c.Host.Send(p.to, p.spend)
