@@ -163,10 +163,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](bug-far-party-blocks-final-answer.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](bug-fork-passes-for-ended-signer.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
-- [A batch with many unknown labels is answered after more than a second](bug-label-batch-hangs.md)
 - [A burst of lookups of large messages cuts the coordinator off from its parties](bug-large-lookups-break-links.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
-- [With too few parties, a listing is refused only after 5 s](bug-late-refusals-about-keys.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
@@ -233,9 +231,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party went on syncing into a journal file that had been deleted or replaced](bug-journal-deleted-while-running.md)
 - [A few listings at once stalled all signing at the coordinator](bug-key-listings-stall-signing.md)
 - [A confirmed key could not be found or listed with six parties up](bug-key-unreadable-with-six-up.md)
+- [A batch with many unknown labels was answered after more than a second](bug-label-batch-hangs.md)
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
+- [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](bug-late-refusals-about-keys.md)
 - [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)

@@ -66,6 +66,7 @@ func New(h host.Host, cfg Config) *Coordinator {
 	c.links = presence.NewLinks(h, d.Beat)
 	c.host, c.relay = c.links.Host(), relay.New(h, cfg.Manifest, func(*policy.Signed) {})
 	c.judge = judge.New(h, c.links, cluster)
+	c.desk.Alive = c.judge.Alive
 	c.stamps = stamp.New(stamp.Config{
 		Host: c.host, Cell: cfg.Self.Cell, Cluster: cluster, Links: c.links, Judge: c.judge, Ready: d.Ready, Renewed: d.Review,
 	})

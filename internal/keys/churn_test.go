@@ -191,6 +191,12 @@ func (c *churn) ask(via ident.Cell) {
 	}
 	find, get, list, again := service.FindKey{Group: "g", Label: label}, service.GetKey{ID: owed[label]}, service.ListKeys{}, wanting(label)
 	desk.Find(find, c.approve(find), one)
+	findAll := service.FindKeys{Names: []service.FindKey{find}}
+	desk.FindAll(findAll, c.approve(findAll), func(found []service.Finding, _ *service.Refusal) {
+		for _, f := range found {
+			one(f.Key, f.Refusal)
+		}
+	})
 	desk.Get(get, c.approve(get), one)
 	c.desks[via].recall(again, c.approve(again), func(keys []service.KeyInfo, _ *service.Refusal) { c.told(via, keys...) })
 	desk.List(list, c.approve(list), func(page service.KeyPage, refusal *service.Refusal) {

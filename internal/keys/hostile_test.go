@@ -285,11 +285,11 @@ func TestFewerThanThresholdCannotMisleadALookUp(t *testing.T) {
 		t.Errorf("list: got %v", o)
 	}
 	findAll := service.FindKeys{Names: []service.FindKey{find}}
-	if o := call(n, n.coordinator(1).desk.FindAll, findAll); !slices.Equal(o.value, keys[:1]) {
+	if o := call(n, n.coordinator(1).desk.FindAll, findAll); !slices.Equal(o.value, []service.Finding{{Key: keys[0]}}) {
 		t.Errorf("find all: got %v", o)
 	}
 	n.kill(n.party(7))
-	if o := call(n, n.coordinator(1).desk.FindAll, findAll); o.code() != service.Retry {
+	if o := call(n, n.coordinator(1).desk.FindAll, findAll); o.value[0].Refusal == nil || o.value[0].Refusal.Code != service.Retry {
 		t.Errorf("find all among three honest parties: got %v", o)
 	}
 	if o := call(n, n.coordinator(1).desk.Find, find); o.code() != service.Retry {

@@ -56,7 +56,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		gate.MaySee(m.Client, find.Group):
 		k.lookUp(answer, func(sure bool) wire.KeyAnswer { return k.find(gate, m.Client, find, sure) })
 	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)):
-		answer(k.findAll(gate, m.Client, findAll))
+		k.lookUp(answer, func(sure bool) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, sure) })
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
 		k.list(gate, m.Client, list, answer)
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
@@ -72,7 +72,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 // lookUp answers at once if it can. Otherwise it looks again once the party has made sure
 // that it has every key, or has failed to.
 func (k *Holder) lookUp(answer answerer, look func(sure bool) wire.KeyAnswer) {
-	if a := look(false); a.Verdict != wire.KeyLater {
+	if a := look(false); a.Verdict != wire.KeyLater && !slices.Contains(a.Each, wire.KeyLater) {
 		answer(a)
 		return
 	}
@@ -100,10 +100,15 @@ func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKe
 	return a
 }
 
-// findAll leaves out what the party cannot tell at once, so its answer shows no label to be free.
-func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys) (a wire.KeyAnswer) {
-	for _, name := range r.Names {
-		a.Keys = append(a.Keys, k.find(gate, client, name, false).Keys...)
+func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys, sure bool) wire.KeyAnswer {
+	a := wire.KeyAnswer{Keys: make([]wire.KeyEntry, len(r.Names)), Each: make([]wire.KeyVerdict, len(r.Names))}
+	for i, name := range r.Names {
+		one := wire.KeyAnswer{Verdict: wire.KeyDenied}
+		if gate.MaySee(client, name.Group) {
+			one = k.find(gate, client, name, sure)
+		}
+		a.Each[i] = one.Verdict
+		copy(a.Keys[i:], one.Keys)
 	}
 	return a
 }

@@ -80,11 +80,12 @@ func TestClientSeesOnlyItsGroups(t *testing.T) {
 		t.Error("a client learned of another group's keys")
 	}
 	names := service.FindKeys{Names: []service.FindKey{{Group: "f", Label: "a"}, {Group: "g", Label: "absent"}, {Group: "g", Label: "a"}}}
-	if got := call(n, desk.FindAll, names); !slices.Equal(got.value, own) {
+	if got := call(n, desk.FindAll, names).value; got[0].Refusal.Code != service.Denied || got[1].Refusal.Code != service.UnknownKey ||
+		got[2] != (service.Finding{Key: own[0]}) {
 		t.Errorf("find all: got %v", got)
 	}
 	var refusal *service.Refusal
-	desk.FindAll(names, service.Approval{Client: n.tagger.Client()}, func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
+	desk.FindAll(names, service.Approval{Client: n.tagger.Client()}, func(_ []service.Finding, r *service.Refusal) { refusal = r })
 	if n.pass(0); refusal == nil || refusal.Code != service.Denied {
 		t.Errorf("find all without tags: got %v", refusal)
 	}

@@ -4,6 +4,7 @@ package desk
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 type Desk struct {
 	// Clients are those with a share of their own, here and in signing.
 	Clients admit.Roll
+	// Alive is the parties whose heartbeats come. Unless it is set, that is all that are linked.
+	Alive func() ident.PartySet
 
 	host     host.Host
 	manifest *manifest.Manifest // for the parties' cards, which no revision changes
@@ -39,10 +42,12 @@ type Desk struct {
 
 // New returns the desk for one cell.
 func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
-	return &Desk{
+	d := &Desk{
 		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{},
 		Clients: admit.Roll{}, ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
 	}
+	d.Alive = d.linked
+	return d
 }
 
 // share is whose share a call takes.
@@ -72,6 +77,9 @@ func (d *Desk) LinkDown(peer ident.Peer) {
 		if slices.Contains(c.peers, peer) {
 			d.retry(c, fmt.Sprintf("party %d went away", peer.Party))
 		}
+	}
+	for _, ticket := range slices.Sorted(maps.Keys(d.polls)) {
+		d.review(ticket)
 	}
 }
 

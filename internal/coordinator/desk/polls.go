@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +15,10 @@ import (
 const (
 	maxPolls    = wire.KeyRequestQuota - 2*runsAtOnce
 	pollTimeout = 900 * time.Millisecond
-	listTimeout = 5 * time.Second // a party's first listing sorts all its keys
+	// A party's first listing sorts all its keys, and a page may be large. So a listing
+	// goes on for longer, but only while enough parties show that they are alive.
+	listTimeout = 5 * time.Second
+	listWatch   = 100 * time.Millisecond
 )
 
 // ownShare is that of the coordinator's own questions.
@@ -65,6 +67,7 @@ func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done
 	ticket, timeout := host.NewTicket(d.host), pollTimeout
 	if kind == wire.QueryList {
 		timeout = listTimeout
+		d.host.After(pollTimeout, func() { d.watch(ticket) })
 	}
 	d.polls[ticket] = p
 	for _, peer := range d.links {
@@ -72,6 +75,17 @@ func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done
 	}
 	d.host.After(timeout, func() { d.close(ticket) })
 	return p
+}
+
+// watch closes a poll once the parties that are alive cannot complete it.
+func (d *Desk) watch(ticket wire.Ticket) {
+	switch p := d.polls[ticket]; {
+	case p == nil:
+	case len(p.answers)+(p.waiting&d.Alive()).Len() < d.cluster.Threshold:
+		d.close(ticket)
+	default:
+		d.host.After(listWatch, func() { d.watch(ticket) })
+	}
 }
 
 func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
@@ -99,7 +113,7 @@ func (d *Desk) count(p *poll, m *wire.KeyAnswer) {
 	p.answers = append(p.answers, m)
 	same := slices.DeleteFunc(slices.Clone(p.answers), func(o *wire.KeyAnswer) bool {
 		return o.More != m.More || len(o.Voucher) != len(m.Voucher) ||
-			!slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Shares, m.Shares)
+			!slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Each, m.Each) || !slices.Equal(o.Shares, m.Shares)
 	})
 	if len(same) >= d.cluster.Threshold {
 		delete(d.polls, m.Ticket)
@@ -135,7 +149,7 @@ func (d *Desk) close(ticket wire.Ticket) {
 	switch {
 	case p == nil:
 	case p.denials > d.cluster.Parties-d.cluster.Threshold:
-		p.done(nil, false, refuse(service.Denied, "the parties' policies do not let this client see that"))
+		p.done(nil, false, denied())
 	case len(p.answers) < d.cluster.Threshold:
 		p.done(nil, false, refuse(service.Retry, "fewer than %d parties can answer yet; some may be down or catching up", d.cluster.Threshold))
 	default:
@@ -149,27 +163,57 @@ func (d *Desk) Find(r service.FindKey, a service.Approval, done func(service.Key
 		done(service.KeyInfo{}, refusal)
 		return
 	}
-	unknown := refuse(service.UnknownKey, "group %q has no key labelled %q", r.Group, r.Label)
-	d.lookUp(wire.QueryFind, codec.Append(nil, r.Fields), a, unknown, done)
+	d.lookUp(wire.QueryFind, codec.Append(nil, r.Fields), a, unlabelled(r), done)
+}
+
+func unlabelled(r service.FindKey) *service.Refusal {
+	return refuse(service.UnknownKey, "group %q has no key labelled %q", r.Group, r.Label)
+}
+
+func denied() *service.Refusal {
+	return refuse(service.Denied, "the parties' policies do not let this client see that")
 }
 
 // FindAll looks up many labels with one question.
-func (d *Desk) FindAll(r service.FindKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
+func (d *Desk) FindAll(r service.FindKeys, a service.Approval, done func([]service.Finding, *service.Refusal)) {
 	if refusal := r.Check(); refusal != nil {
 		done(nil, refusal)
 		return
 	}
-	d.ask(wire.QueryFindAll, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
-		if !same {
-			done(nil, cmp.Or(refusal, refuse(service.Retry, "the parties do not agree on those keys yet")))
+	d.ask(wire.QueryFindAll, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, _ bool, refusal *service.Refusal) {
+		if refusal != nil {
+			done(nil, refusal)
 			return
 		}
-		keys := make([]service.KeyInfo, len(answers[0].Keys))
-		for i, key := range answers[0].Keys {
-			keys[i] = service.KeyInfo(key)
+		answers = slices.DeleteFunc(answers, func(a *wire.KeyAnswer) bool { return len(a.Keys) != len(r.Names) || len(a.Each) != len(r.Names) })
+		found := make([]service.Finding, len(r.Names))
+		for i, name := range r.Names {
+			found[i] = d.tally(answers, i, name)
 		}
-		done(keys, nil)
+		done(found, nil)
 	})
+}
+
+// tally judges the i-th name of the answers by itself, so that a key which is being made holds up no other.
+func (d *Desk) tally(answers []*wire.KeyAnswer, i int, name service.FindKey) service.Finding {
+	for _, one := range answers {
+		agree := 0
+		for _, other := range answers {
+			if other.Each[i] == one.Each[i] && other.Keys[i] == one.Keys[i] {
+				agree++
+			}
+		}
+		switch {
+		case one.Each[i] == wire.KeyDenied && agree > d.cluster.Parties-d.cluster.Threshold:
+			return service.Finding{Refusal: denied()}
+		case one.Each[i] != wire.KeyDone || agree < d.cluster.Threshold:
+		case one.Keys[i] == wire.KeyEntry{}:
+			return service.Finding{Refusal: unlabelled(name)}
+		default:
+			return service.Finding{Key: service.KeyInfo(one.Keys[i])}
+		}
+	}
+	return service.Finding{Refusal: refuse(service.Retry, "the parties cannot tell yet, or do not agree, which key has that label")}
 }
 
 // Get looks up the key with an ID.

@@ -39,7 +39,7 @@ func (b blocking) Find(ctx context.Context, r service.FindKey, a service.Approva
 	return wait(ctx, b, (*Desk).Find, r, a)
 }
 
-func (b blocking) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (b blocking) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
 	return wait(ctx, b, (*Desk).FindAll, r, a)
 }
 

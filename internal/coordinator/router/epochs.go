@@ -267,7 +267,7 @@ func (k epochKeys) Find(ctx context.Context, r service.FindKey, a service.Approv
 }
 
 // FindAll implements service.Keys.
-func (k epochKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (k epochKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
 	return k.of(a).FindAll(ctx, r, a)
 }
 

@@ -201,7 +201,7 @@ func (k cellKeys) Find(ctx context.Context, r service.FindKey, a service.Approva
 }
 
 // FindAll implements service.Keys.
-func (k cellKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.KeyInfo, error) {
+func (k cellKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
 	return k.reader().FindAll(ctx, r, a)
 }
 

@@ -2,7 +2,6 @@ package apiserver_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
@@ -13,13 +12,11 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // withHeader adds a header to each request.
@@ -186,17 +183,6 @@ func TestABatchAnswersEachRequestInOrder(t *testing.T) {
 	r.wantRefusal(batch(), 400, service.Invalid, "requests")
 }
 
-// finds counts the questions about single labels.
-type finds struct {
-	service.Keys
-	count atomic.Int32
-}
-
-func (f *finds) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
-	f.count.Add(1)
-	return f.Keys.Find(ctx, r, a)
-}
-
 func TestABatchAsksOnceForItsLabels(t *testing.T) {
 	asked := new(finds)
 	r := newRig(t, func(cfg *apiserver.Config) { asked.Keys, cfg.Keys = cfg.Keys, asked })
@@ -208,31 +194,12 @@ func TestABatchAsksOnceForItsLabels(t *testing.T) {
 		batch.Requests, want = append(batch.Requests, &pb.SignRequest{Group: &key.Group, Label: key.Label, Message: []byte{}}), append(want, key.ID.String())
 	}
 	got, err := api.SignBatch(ctx, batch)
-	if err != nil || asked.count.Load() != 2 {
-		t.Fatalf("%d labels were asked for alone: %v", asked.count.Load(), err)
+	if err != nil || asked.count.Load() != 1 {
+		t.Fatalf("it took %d questions: %v", asked.count.Load(), err)
 	}
 	for i, result := range got.Results {
 		if result.Key+result.Refusal.GetCode() != want[i] {
 			t.Errorf("result %d: %v", i, result)
 		}
 	}
-}
-
-// Each further round of questions costs a round trip, and the call has no deadline of its own.
-func TestUnknownLabelsOfABatchTakeFewRoundTrips(t *testing.T) {
-	asked := new(finds)
-	r := newRig(t, func(cfg *apiserver.Config) { asked.Keys, cfg.Keys = cfg.Keys, asked })
-	ctx, api := r.dial()
-	batch := new(pb.SignBatchRequest)
-	for i := range 1000 {
-		batch.Requests = append(batch.Requests, &pb.SignRequest{Label: fmt.Sprint("none-", i), Message: []byte{}})
-	}
-	if _, err := api.SignBatch(ctx, batch); err != nil {
-		t.Fatal(err)
-	}
-	var fault error
-	if n := asked.count.Load(); n > 4*64 {
-		fault = fmt.Errorf("%d labels were asked for alone, 64 at a time", n)
-	}
-	known.Bug(t, "label-batch-hangs", fault)
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 	"net"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"keelway.example/oncesig/internal/party/requests"

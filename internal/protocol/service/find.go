@@ -12,6 +12,12 @@ const MaxFinds = 1024
 // FindKeys asks for the keys with up to MaxFinds labels.
 type FindKeys struct{ Names []FindKey }
 
+// Finding is the answer for one of those labels.
+type Finding struct {
+	Key     KeyInfo
+	Refusal *Refusal
+}
+
 // Fields codes the request.
 func (r *FindKeys) Fields(c *codec.Codec) { codec.List(c, &r.Names, MaxFinds, (*FindKey).Fields) }
 

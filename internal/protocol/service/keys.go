@@ -59,8 +59,8 @@ type Keys interface {
 	List(ctx context.Context, r ListKeys, a Approval) (KeyPage, error)
 	// Find returns the key with a label, or refuses with UnknownKey.
 	Find(ctx context.Context, r FindKey, a Approval) (KeyInfo, error)
-	// FindAll returns those of the keys that Find would. It does not say why the others are missing.
-	FindAll(ctx context.Context, r FindKeys, a Approval) ([]KeyInfo, error)
+	// FindAll returns what Find would for each name, in order.
+	FindAll(ctx context.Context, r FindKeys, a Approval) ([]Finding, error)
 	// Get returns the key with an ID, or refuses with UnknownKey.
 	Get(ctx context.Context, r GetKey, a Approval) (KeyInfo, error)
 	// Vouch returns t parties' signatures on the keys, or refuses with UnknownKey.

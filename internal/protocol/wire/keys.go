@@ -121,6 +121,8 @@ type KeyAnswer struct {
 	Ticket  Ticket
 	Verdict KeyVerdict
 	Keys    []KeyEntry
+	// Each is the verdict for each name of a QueryFindAll. Keys then has an entry for each, which is empty if it has no key.
+	Each    []KeyVerdict
 	More    bool           // the listing goes on
 	Shares  []curve.Eighth // verification shares, by party
 	Voucher []byte         // the party's signature; empty if one of the keys is not as described
@@ -137,6 +139,7 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 		e.Fields(c)
 		c.Bool(&e.Disabled)
 	})
+	codec.List(c, &m.Each, MaxKeyPage, func(v *KeyVerdict, c *codec.Codec) { codec.Uint(c, v) })
 	c.Bool(&m.More)
 	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
 	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))

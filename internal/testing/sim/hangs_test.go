@@ -89,7 +89,8 @@ func TestLookupsOfLargeMessagesDoNotSwampALink(t *testing.T) {
 }
 
 func TestAListingIsRefusedWithinASecond(t *testing.T) {
-	known.Bug(t, "late-refusals-about-keys", faultIn(t, func(w *world, c1, _ *process) error {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
 		for p := range set(1, 2, 3, 4).All() {
 			w.first(p).pause()
 		}
@@ -98,11 +99,8 @@ func TestAListingIsRefusedWithinASecond(t *testing.T) {
 		c1.step(func(p *process) {
 			p.coordinator.Desk().List(r, a, func(service.KeyPage, *service.Refusal) { answered = true })
 		})
-		if !w.runUntil(time.Second, func() bool { return answered }) {
-			return errors.New("it has no answer after a second")
-		}
-		return nil
-	}))
+		w.require(w.runUntil(time.Second, func() bool { return answered }), "it has no answer after a second")
+	})
 }
 
 // queue holds up every message of one type, as a thin link does once a backlog stands on it.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -149,16 +150,16 @@ func (c *Cluster) Find(_ context.Context, r service.FindKey, a service.Approval)
 }
 
 // FindAll implements service.Keys.
-func (c *Cluster) FindAll(_ context.Context, r service.FindKeys, a service.Approval) (keys []service.KeyInfo, _ error) {
+func (c *Cluster) FindAll(_ context.Context, r service.FindKeys, a service.Approval) (found []service.Finding, _ error) {
 	if refusal := cmp.Or(r.Check(), c.approved(a, r.Digest(c.Manifest.Cluster().ID))); refusal != nil {
 		return nil, refusal
 	}
 	for _, name := range r.Names {
-		if key, err := c.first(nil, func(k service.KeyInfo) bool { return k.Group == name.Group && k.Label == name.Label }); err == nil {
-			keys = append(keys, key)
-		}
+		key, err := c.first(nil, func(k service.KeyInfo) bool { return k.Group == name.Group && k.Label == name.Label })
+		refusal, _ := errors.AsType[*service.Refusal](err)
+		found = append(found, service.Finding{Key: key, Refusal: refusal})
 	}
-	return keys, nil
+	return found, nil
 }
 
 // Get implements service.Keys.

@@ -45,6 +45,7 @@ type API struct {
 	closing    context.Context // ends when the server begins to stop
 	crew       *paced.Crew
 	intake     intake
+	finder     finder
 	refusals   refusalLog
 	successors successorReader
 	streams    *streams

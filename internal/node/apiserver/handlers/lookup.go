@@ -19,7 +19,7 @@ func (a *API) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupRespon
 
 // LookupMessage implements pb.SignerServer.
 func (a *API) LookupMessage(ctx context.Context, r *pb.LookupMessageRequest) (*pb.LookupResponse, error) {
-	in, no := a.callOf(ctx, service.Match, &pb.SignRequest{
+	in, no := a.oneCall(ctx, service.Match, &pb.SignRequest{
 		Key: r.Key, RequestId: &r.RequestId, Message: r.Message, MessageHex: r.MessageHex, Tags: r.Tags, Path: r.Path, Label: r.Label, Group: r.Group,
 	}, nil)
 	if no != nil {
@@ -41,7 +41,7 @@ func (a *API) lookUp(ctx context.Context, op service.Op, in *pb.Call) (*pb.Looku
 
 // Cancel implements pb.SignerServer.
 func (a *API) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelResponse, error) {
-	in, no := a.callOf(ctx, service.Cancel, &pb.SignRequest{
+	in, no := a.oneCall(ctx, service.Cancel, &pb.SignRequest{
 		Key: r.Key, RequestId: &r.RequestId, Message: r.Message, MessageHex: r.MessageHex, Tags: r.Tags, Path: r.Path, Label: r.Label, Group: r.Group,
 	}, nil)
 	if no != nil {

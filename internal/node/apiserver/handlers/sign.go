@@ -7,8 +7,8 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -22,8 +22,8 @@ const (
 	notForBatch = "Idempotency-Key cannot stand for a batch; give each request its own request_id"
 )
 
-// findsAtOnce bounds the questions to the parties for the labels of one batch.
-const findsAtOnce = 64
+// errDelayed stands in for the refusal of a request that waits for its label, while the others are signed.
+var errDelayed = new(refusal.Refusal)
 
 // Sign implements pb.SignerServer.
 func (a *API) Sign(ctx context.Context, r *pb.SignRequest) (*pb.SignResponse, error) {
@@ -54,7 +54,7 @@ func (a *API) StartSign(p *admission.Pass, r *pb.SignRequest, finish func(proto.
 
 func (a *API) submitOne(ctx context.Context, r *pb.SignRequest, o *order, done func()) *refusal.Refusal {
 	p := admission.PassOf(ctx)
-	in, no := a.callOf(ctx, service.Sign, r, p.IdempotencyKey)
+	in, no := a.oneCall(ctx, service.Sign, r, p.IdempotencyKey)
 	if no != nil {
 		return a.Stamped(p.Count(no, 1))
 	}
@@ -94,33 +94,36 @@ func (a *API) SignRows(ctx context.Context, r *pb.SignBatchRequest, unreadable F
 	if no := p.Work(n * itemCost); no != nil {
 		return nil, a.Stamped(no)
 	}
-	a.learnLabels(ctx, r.Requests)
+	labels := a.startSearch(p, time.Now(), r.Requests...)
 	ins, refusals := make([]*pb.Call, n), make([]*refusal.Refusal, n)
-	var finding errgroup.Group
-	finding.SetLimit(findsAtOnce)
-	for i, request := range r.Requests {
-		read := func() error {
-			ins[i], refusals[i] = a.callOf(ctx, service.Sign, request, nil)
-			if p.IdempotencyKey != nil && request.RequestId == nil {
-				refusals[i] = refusal.Invalid("request_id", notForBatch)
-			}
-			if refusals[i] = cmp.Or(unreadable[i], refusals[i]); refusals[i] != nil {
-				ins[i].RequestId = request.GetRequestId()
-			}
-			return nil
+	read := func(i int) {
+		request := r.Requests[i]
+		ins[i], refusals[i] = a.callOf(p, labels, service.Sign, request, nil)
+		if p.IdempotencyKey != nil && request.RequestId == nil {
+			refusals[i] = refusal.Invalid("request_id", notForBatch)
 		}
-		if request.Label != "" && !knowsLabel(p, request) {
-			finding.Go(read)
-		} else {
-			_ = read()
+		if refusals[i] = cmp.Or(unreadable[i], refusals[i]); refusals[i] != nil {
+			ins[i].RequestId = request.GetRequestId()
 		}
 	}
-	_ = finding.Wait() // each has its own refusal
+	var delayed []int // they hold up no other
+	for i, request := range r.Requests {
+		if labels.delays(request) {
+			delayed, ins[i], refusals[i] = append(delayed, i), new(pb.Call), errDelayed
+		} else {
+			read(i)
+		}
+	}
 	// Nobody can tell what an unreadable row was meant to be, nor so what the credential should cover.
-	o := &order{ins: ins, refusals: refusals, garbled: len(unreadable) > 0}
-	if no := a.serve(p, o); no != nil {
+	o, done := &order{ins: ins, refusals: refusals, garbled: len(unreadable) > 0}, make(chan struct{})
+	if no := a.submit(p, o, func() { close(done) }); no != nil {
 		return nil, a.Stamped(no)
 	}
+	for _, i := range delayed {
+		read(i)
+	}
+	<-done
+	a.settle(p, o)
 	calls := o.calls
 	reply := &pb.SignBatchResponse{Results: make([]*pb.SignResult, n), Stamp: a.stamp()}
 	for i := range n {
@@ -134,9 +137,19 @@ func (a *API) SignRows(ctx context.Context, r *pb.SignBatchRequest, unreadable F
 	return reply, nil
 }
 
+// oneCall is callOf for a call of one request.
+func (a *API) oneCall(ctx context.Context, op service.Op, r *pb.SignRequest, idempotencyKey *string) (*pb.Call, *refusal.Refusal) {
+	p := admission.PassOf(ctx)
+	var labels *search
+	if r.Label != "" {
+		labels = a.startSearch(p, time.Now(), r)
+	}
+	return a.callOf(p, labels, op, r, idempotencyKey)
+}
+
 // callOf puts a request in the form that a stream takes. It returns a call even
 // with a refusal, since a credential covers all the calls of a batch.
-func (a *API) callOf(ctx context.Context, op service.Op, r *pb.SignRequest, idempotencyKey *string) (*pb.Call, *refusal.Refusal) {
+func (a *API) callOf(p *admission.Pass, labels *search, op service.Op, r *pb.SignRequest, idempotencyKey *string) (*pb.Call, *refusal.Refusal) {
 	in := &pb.Call{Key: r.Key, Path: r.Path, RequestId: r.GetRequestId(), Message: r.Message, Tags: r.Tags, Approval: r.Approval}
 	if r.RequestId == nil && idempotencyKey != nil {
 		var no *refusal.Refusal
@@ -159,7 +172,7 @@ func (a *API) callOf(ctx context.Context, op service.Op, r *pb.SignRequest, idem
 	case r.Label != "" && r.Key != "":
 		return in, refusal.Invalid("label", "give this or key, not both")
 	case r.Label != "":
-		key, no := a.labelled(ctx, r.Group, r.Label)
+		key, no := labels.key(p, r.Group, r.Label)
 		if no != nil {
 			return in, no
 		}
@@ -173,7 +186,7 @@ func (a *API) callOf(ctx context.Context, op service.Op, r *pb.SignRequest, idem
 		return in, unset("request_id", newID)
 	case idempotencyKey != nil:
 		return in, refusal.Invalid("request_id", "the Idempotency-Key header is empty; give an ID, or leave the header out to %s", newID)
-	case admission.PassOf(ctx).Tagger != nil:
+	case p.Tagger != nil:
 		stamp := a.stamp()
 		if stamp == "" {
 			return in, refusal.New(service.Retry, noStampOpen)

@@ -2,6 +2,7 @@ package handlers
 
 import (
 	"context"
+	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -50,7 +51,8 @@ func live(key service.KeyInfo) (ident.Key, error) {
 }
 
 func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
-	key, no := a.labelled(ctx, nil, name)
+	p := admission.PassOf(ctx)
+	key, no := a.startSearch(p, time.Now(), &pb.SignRequest{Label: name}).key(p, nil, name)
 	if no != nil {
 		return key, no.Cause()
 	}
