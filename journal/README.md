@@ -198,6 +198,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
 - [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
+- [The core signed with whatever key share it was handed](bug-key-share-unchecked.md)
+- [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](bug-closed-stamp-handed-out.md)
 - [`--count 0100` made 64 keys](bug-count-read-as-octal.md)

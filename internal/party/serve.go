@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/party/spend"
+	"keelway.example/oncesig/internal/protocol/status"
 )
 
 // serveRequests builds the path that a request takes through the party.
@@ -32,6 +33,9 @@ func (p *Party) serveRequests() {
 	p.spends = spend.New(spend.Config{
 		Host: p.host, Incarnation: cfg.Incarnation, Binding: cfg.Manifest.Binding, Lanes: p.lanes, Book: p.book,
 		Journal: p.journal, Checker: checker, Serving: p.serving, RoundTrip: p.roundTrip, Crowded: crowded,
+		Damaged: func() {
+			p.alarms.Raise(status.BadShare, p.self.Party, "one of its key shares has changed in memory, and signs nothing")
+		},
 	})
 }
 

@@ -49,8 +49,10 @@ func TestTheCoreIsSmallAndHasNoClockDiskOrNetwork(t *testing.T) {
 
 // Go cannot export a name to some packages only, so this test does.
 func TestNothingInTheProductGoesRoundTheCore(t *testing.T) {
-	barred := []string{"frost.NewNonces", "frost.Nonces", "frost.Nonce", "safety.Clone", "safety.NewChannels", "safety.NewSeats"}
+	barred := []string{"frost.NewNonces", "frost.Nonces", "frost.Nonce", "safety.Clone", "safety.NewChannels", "safety.NewSeats", "frost.NewBond"}
 	exempt := []string{"internal/safety/", "internal/testing/", "cmd/oncesig-unprotected/"}
+	// These check a share against its commitments, read it from a sealed record, or stand in for both.
+	bonders := []string{"../../internal/crypto/dkg/transcript.go", "../../internal/keys/store/files.go", "../../internal/party/check/checktest/checktest.go"}
 	for _, root := range []string{"../../internal", "../../cmd", "../../client"} {
 		walk(t, root, func(path string, file *ast.File, _ int) {
 			if slices.ContainsFunc(exempt, func(dir string) bool { return strings.HasPrefix(path, "../../"+dir) }) {
@@ -58,7 +60,8 @@ func TestNothingInTheProductGoesRoundTheCore(t *testing.T) {
 			}
 			for node := range ast.Preorder(file) {
 				if selector, ok := node.(*ast.SelectorExpr); ok {
-					if pkg, ok := selector.X.(*ast.Ident); ok && slices.Contains(barred, pkg.Name+"."+selector.Sel.Name) {
+					if pkg, ok := selector.X.(*ast.Ident); ok && slices.Contains(barred, pkg.Name+"."+selector.Sel.Name) &&
+						(selector.Sel.Name != "NewBond" || !slices.Contains(bonders, path)) {
 						t.Errorf("%s uses %s.%s", path, pkg.Name, selector.Sel.Name)
 					}
 				}

@@ -21,7 +21,7 @@ var (
 	twoOfThree = ident.Cluster{Threshold: 2, Parties: 3}
 	somePoints = commit(new(mint).nonces(ident.Block{}, new(seal.Key)), 1)[0]
 	someID     = ident.Key(encoded(somePoints.D))
-	someKey    = Key{Secret: new(frost.KeyShare), Point: &somePoints.D, Public: new(ident.Digest)}
+	someKey    = keyOf(curve.Scalar{})
 )
 
 func encoded(p curve.Eighth) curve.Encoded {
@@ -245,6 +245,22 @@ func TestAChunkEndsBeforeItsSerialsDo(t *testing.T) {
 	if !in.NewChunk(c, ident.PanelID{}, math.MaxUint32-2, 2, 1) || in.NewChunk(c, ident.PanelID{}, math.MaxUint32, 2, 1) ||
 		in.NewChunk(c, ident.PanelID{}, 0, MaxChunkBlocks+1, 1) || in.NewChunk(c, ident.PanelID{}, 0, 1, ident.MaxBlockSize+1) {
 		t.Error("a chunk has nonces outside the span that is claimed for it")
+	}
+}
+
+func TestALaneEndsBeforeItsSerialsDo(t *testing.T) {
+	in := incarnate(1, 0)
+	lane := seatAll(ident.KindLane, 0, in, incarnate(2, 0))[0]
+	if in.NewBlock(lane, 1); lane.Full() {
+		t.Error("a new lane is full")
+	}
+	lane.born = math.MaxUint32 - 1<<20
+	if !lane.Full() {
+		t.Error("a lane goes on with few serials left")
+	}
+	lane.born = math.MaxUint32
+	if last, next := in.NewBlock(lane, 1), in.NewBlock(lane, 1); next.id.Index < last.id.Index || !lane.Full() {
+		t.Error("the serials began again")
 	}
 }
 

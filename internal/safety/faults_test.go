@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 )
 
@@ -108,9 +109,8 @@ func (sc scene) clone(own, other *frost.Fingerprint) *clone {
 }
 
 func keyOf(secret curve.Scalar) Key {
-	key := someKey
-	key.Secret = new(frost.NewKeyShare(&secret))
-	return key
+	share := frost.NewKeyShare(&secret)
+	return Key{Secret: &share, Point: &somePoints.D, Public: new(ident.Digest), Bond: new(frost.NewBond(&share, ident.Digest{}))}
 }
 
 // lastStep is the clone's own, glitch and all.
@@ -217,6 +217,20 @@ func TestAMemberUsesNoValueOfTheCoordinators(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAKeyShareSignsOnlyForTheVerificationSharesThatItWasCheckedAgainst(t *testing.T) {
+	another := keyOf(one)
+	*another.Bond = frost.NewBond(another.Secret, ident.Digest{1})
+	for name, key := range map[string]Key{"a wiped share": {Secret: new(frost.KeyShare), Bond: keyOf(someSecret).Bond}, "another key's share": another} {
+		key.Point, key.Public = someKey.Point, someKey.Public
+		if cloneShares(key, func(*wire.Spend) {}) != nil {
+			t.Errorf("%s signed", name)
+		}
+	}
+	if cloneShares(keyOf(someSecret), func(*wire.Spend) {}) == nil {
+		t.Error("the right share did not sign")
+	}
 }
 
 func TestABatchNeedsAFingerprintForEachItem(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package safety is all that "no nonce twice" rests on. It has no clock, disk,
-// network or tuning. It believes its [Config], a [Key]'s secret, and which party
+// network or tuning. It believes its [Config], a [Key]'s bond, and which party
 // an incarnation belongs to. Short of those, any order of calls, with any
 // arguments, may waste nonces and cannot reuse one.
 //

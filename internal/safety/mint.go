@@ -58,7 +58,7 @@ func (in *Incarnation) NewBlock(lane *Seat, size int) *Block {
 	defer clear(fresh[:])
 	in.mint.fresh(&fresh)
 	id := ident.Block{Party: in.self.Party, Birth: lane.id, Index: lane.born}
-	lane.born++
+	lane.born = max(lane.born, lane.born+1) // it never comes round again, and the seat is Full long before it sticks
 	return &Block{id: id, lane: lane.id, size: size, nonces: in.mint.nonces(id, &fresh)}
 }
 

@@ -18,6 +18,7 @@ var (
 	ErrOutOfTurn  = errors.New("the spend is not at that stage")
 	// ErrMiscomputed is a fault in this member's work or in the coordinator's, or a lie of the coordinator's.
 	ErrMiscomputed = errors.New("the shares are not those that the claim calls for")
+	ErrKeyShare    = errors.New("a key share is not the one that was checked against its verification share")
 )
 
 // Prepare does the public curve work for the admitted items of some spends of one
@@ -100,6 +101,7 @@ type Signed struct {
 // Two memory clones may both get this far with one claim, and if their shares differed
 // those would give the key share away. So the job gives [ErrMiscomputed] and no share
 // unless this member's scalars are those that the claim names, and two passes agree.
+// If a key share has lost its bond, it gives [ErrKeyShare] with the other items' shares.
 func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Signed, error), err error) {
 	if s.released || s.round == nil || s.block.nonces == nil || s.lane.dropped {
 		return nil, ErrOutOfTurn
@@ -137,6 +139,13 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Sig
 		if !slices.Equal(shares, work.again) || slices.ContainsFunc(shares, strays) {
 			clear(shares)
 			return nil, ErrMiscomputed
+		}
+		unbonded := func(signed Signed) bool {
+			in := &s.inputs[s.admitted[signed.Admitted]]
+			return frost.NewBond(&in.secret, in.public) != in.bond
+		}
+		if kept := slices.DeleteFunc(shares, unbonded); len(kept) < len(shares) {
+			return kept, ErrKeyShare
 		}
 		return shares, nil
 	}), nil

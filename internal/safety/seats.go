@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"math"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -67,8 +68,9 @@ func (s *Seat) grant(spans ...ident.Span) bool {
 // free reports whether grant would succeed.
 func (s *Seat) free(span ident.Span) bool { return s.joined && !s.dropped && s.grants.free(span) }
 
-// Full reports whether the seat can take no claim on a new panel of birth.
-func (s *Seat) Full() bool { return len(s.grants) >= maxLines }
+// Full reports whether the seat can take no claim on a new panel of birth, or is running out of
+// serials for its own blocks. Its lane should then give way to a new one.
+func (s *Seat) Full() bool { return len(s.grants) >= maxLines || s.born > math.MaxUint32/2 }
 
 // account is what a seat counts against.
 type account struct {

@@ -12,12 +12,13 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Key is a party's part in one key, or zero if it has none. Secret is believed to
-// be the share that Public covers.
+// Key is a party's part in one key, or zero if it has none. Secret signs only if
+// Bond shows that it was checked against the verification shares that Public covers.
 type Key struct {
 	Secret *frost.KeyShare
 	Point  *curve.Eighth // the group key
 	Public *ident.Digest // covers all verification shares
+	Bond   *frost.Bond
 }
 
 // Spend is a batch whose serials this member's seat has granted (rule 8). It goes
@@ -46,6 +47,8 @@ type Spend struct {
 type input struct {
 	key         Key
 	secret      frost.KeyShare
+	public      ident.Digest
+	bond        frost.Bond
 	id          ident.Key
 	path        string
 	message     []byte
@@ -103,7 +106,7 @@ func (s *Spend) copyInputs() {
 		in.id, in.path, in.message = items[i].Key, items[i].Path, messages[start:]
 		in.fingerprint = s.batch.Fingerprints[i]
 		if in.key = s.key(i); in.key.Secret != nil {
-			in.secret = *in.key.Secret
+			in.secret, in.public, in.bond = *in.key.Secret, *in.key.Public, *in.key.Bond
 		}
 	}
 }
@@ -155,17 +158,14 @@ func (s *Spend) appendClaim(text []byte) []byte {
 	}
 	text = binary.BigEndian.AppendUint32(text, m.Offset)
 	for i := range m.Items {
-		it, in, public := &m.Items[i], &s.inputs[i], ident.Digest{}
-		if key := &in.key; key.Secret != nil {
-			public = *key.Public
-		}
+		it, in := &m.Items[i], &s.inputs[i]
 		if i > 0 && it.Client == m.Items[i-1].Client && it.Stamp == m.Items[i-1].Stamp {
 			text = append(text, 0)
 		} else {
 			text = append(append(append(text, 1), it.Client[:]...), it.Stamp[:]...)
 		}
 		text = appendText(appendText(text, it.Name), in.path)
-		text = append(append(text, in.id[:]...), public[:]...)
+		text = append(append(text, in.id[:]...), in.public[:]...)
 		if in.path != "" {
 			child := s.Signer(i)
 			text = append(text, child.Key[:]...)

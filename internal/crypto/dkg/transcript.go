@@ -129,6 +129,7 @@ type Key struct {
 	ID     ident.Key
 	Point  curve.Eighth // the public key
 	Public ident.Digest // hash of the commitments, which fix every verification share
+	Bond   frost.Bond   // of Secret to Public
 }
 
 // Open decrypts the member's shares, one for each label, and checks them
@@ -169,6 +170,7 @@ func (m *Member) Open(t *Transcript) ([]Key, error) {
 			Secret: frost.NewKeyShare(&shares[i]), ID: ident.Key(encoded[0][i]),
 			Point: t.Commitments[0][i], Public: sha256.Sum256(all),
 		}
+		keys[i].Bond = frost.NewBond(&keys[i].Secret, keys[i].Public)
 	}
 	return keys, nil
 }

@@ -122,6 +122,9 @@ func keyFields(k *dkg.Key, c *codec.Codec) {
 	c.Fixed(k.ID[:])
 	c.Fixed(k.Point[:])
 	c.Fixed(k.Public[:])
+	if c.Reading() {
+		k.Bond = frost.NewBond(&k.Secret, k.Public)
+	}
 }
 
 // writes is what saving one run writes. Any part may be missing.

@@ -18,6 +18,7 @@ type Share struct {
 	Secret frost.KeyShare
 	Point  curve.Eighth // the group key
 	Public ident.Digest // hash of the key's commitments, hence of all verification shares
+	Bond   frost.Bond   // of Secret to Public
 
 	id        ident.Key
 	run       uint32 // position in the catalog
@@ -209,7 +210,7 @@ func (t *Table) add(r *Run, group string, labels []string, keys []dkg.Key) {
 		position, s := t.size, t.at(t.size)
 		t.size++
 		*s = Share{
-			Secret: key.Secret, Point: key.Point, Public: key.Public, id: key.ID, run: uint32(r.Position), group: number,
+			Secret: key.Secret, Point: key.Point, Public: key.Public, Bond: key.Bond, id: key.ID, run: uint32(r.Position), group: number,
 			labelAt: t.addText(labels[i]), column: uint16(i), labelSize: uint8(len(labels[i])),
 		}
 		if slot, other := t.probeID(&s.id); other != 0 {

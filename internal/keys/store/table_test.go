@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
@@ -54,7 +55,7 @@ func TestTableIsSmall(t *testing.T) {
 	before, table := heap(), newTable()
 	fill(table, 0, 70) // just after the indexes have doubled
 	order := table.ExtendOrder(nil, table.count)
-	if perKey := (heap() - before) / int64(len(order)); perKey > 250 {
+	if perKey := (heap() - before) / int64(len(order)); perKey > 266 {
 		t.Errorf("%d bytes a key", perKey)
 	}
 	runtime.KeepAlive(table)
@@ -98,6 +99,7 @@ func fakeFiles(v *Files, s *shareSet) writes {
 
 func FuzzShareLog(f *testing.F) {
 	c, want := fixture.Seeded(1), fakeRun(0, 2)
+	want.keys[1].Bond = frost.NewBond(&want.keys[1].Secret, want.keys[1].Public) // reading makes it
 	v := NewFiles(nil, nil, c.Parties[0], 0)
 	f.Add(fakeFiles(v, want).frame)
 	f.Add(codec.Append(nil, want.fields))

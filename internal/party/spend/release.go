@@ -51,7 +51,9 @@ func (ss *Spends) sign(s *spend) {
 		signed, err = job()
 		d = w.draft(signed, withPoints)
 	}, func() {
-		if err != nil {
+		if errors.Is(err, safety.ErrKeyShare) {
+			ss.Damaged()
+		} else if err != nil {
 			ss.abort(s, wire.FaultInvalid)
 		}
 		if s.stage == over {

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/party/journal"
@@ -519,5 +521,26 @@ func TestABatchWithAWrongFingerprintIsRefusedWhole(t *testing.T) {
 	m.wantShares(0, "with a wrong fingerprint")
 	if replies := sent[*wire.Shares](m); len(replies) != 1 || replies[0].Fault != wire.FaultInvalid {
 		t.Errorf("the coordinator was told %+v", replies)
+	}
+}
+
+// damagedKeys has a share for the key that starts with 8, which has changed since it was checked.
+type damagedKeys struct{ *checktest.Party }
+
+func (d damagedKeys) Find(key ident.Key) *keys.Share {
+	if key[0] == 8 {
+		return &keys.Share{Secret: frost.NewKeyShare(new(curve.ScalarOf(1))), Bond: d.Share.Bond}
+	}
+	return d.Party.Find(key)
+}
+
+func TestADamagedKeyShareIsReportedAndSpoilsNoOtherRequest(t *testing.T) {
+	m, reports := newMember(t), 0
+	m.Checker.Keys, m.Damaged = damagedKeys{m.party}, func() { reports++ }
+	s := m.batch(1)
+	s.Items[0].Key[0] = 8
+	m.vouch(m.spend(s), 2, 3, 4)
+	if replies := sent[*wire.Shares](m); reports != 1 || !slices.Equal(replies[0].Verdicts, []wire.Verdict{wire.Withheld, wire.Released}) {
+		t.Errorf("after %d reports, the coordinator was told %+v", reports, replies[0])
 	}
 }

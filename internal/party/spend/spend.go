@@ -171,7 +171,7 @@ func (ss *Spends) spendOf(l *ledger, ticket wire.Ticket) *spend {
 
 func (w *work) key(item int) (key safety.Key) {
 	if share := w.keys[item]; share != nil {
-		key = safety.Key{Secret: &share.Secret, Point: &share.Point, Public: &share.Public}
+		key = safety.Key{Secret: &share.Secret, Point: &share.Point, Public: &share.Public, Bond: &share.Bond}
 	}
 	return key
 }

@@ -3,6 +3,7 @@ package checktest
 
 import (
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party/check"
@@ -49,6 +50,7 @@ type Party struct {
 // New returns a party and its checker. The test may replace the gate.
 func New() (*Party, *check.Checker) {
 	p := &Party{Gate: &Gate{Stranger}}
+	p.Share.Bond = frost.NewBond(&p.Share.Secret, p.Share.Public)
 	return p, check.New(check.Config{
 		Secret: seal.Key{2}, Keys: p, Gate: func() check.Gate { return p.Gate },
 		Unknown: func(ident.Key) bool { return true },
