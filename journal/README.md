@@ -210,6 +210,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [When another program took the margin, a party deleted records far below its promised floor](bug-deletes-below-floor.md)
 - [`doctor` passed on another party's data directory](bug-doctor-passes-foreign-directory.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](bug-drain-passes-with-orphans.md)
+- [A new party that lost its disk early left a successor that listed and made no key](bug-early-lost-disk-strands-successor.md)
 - [The command line read `--group ""` as the group `default`](bug-empty-group-is-default.md)
 - [The example workers gave two jobs one request ID](bug-example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](bug-example-workers-trust-unsynced-link.md)
@@ -219,6 +220,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](bug-far-caller-never-signs.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](bug-far-party-never-seated.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](bug-fips-only-blames-manifest.md)
+- [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](bug-first-cell-not-zero-never-refills.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](bug-foreign-stamps-bar-coordinator.md)
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](bug-further-successor-id-outcome-unknown.md)
 - [`succession run` waited for ever for an old cell that had been removed](bug-handover-stuck-after-old-cell-removed.md)
@@ -278,6 +280,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Restoring a backup to one party moved confirmed labels to void keys](bug-restore-moves-label.md)
 - [With two cells, a cell that was restored alone found no label](bug-restore-one-cell-of-two.md)
 - [A restore that was interrupted and run again left labels and listings at `retry` for good](bug-restore-run-twice-leaves-keys-unconfirmed.md)
+- [An old epoch that was restored forgot its successor, and a label got two keys](bug-restored-old-epoch-forgets-successor.md)
 - [A party that could not write its results signed on, and said that all was well](bug-results-unwritable-no-alarm.md)
 - [`succession check` allowed the retirement although the successor's second cell had never run](bug-retire-check-ignores-new-second-cell.md)
 - [`succession check` allowed the retirement while the old epoch's second cell was signing](bug-retire-check-ignores-other-cells.md)

@@ -301,3 +301,18 @@ func TestAPartyThatWasJustCutOffIsNotInStepForABackup(t *testing.T) {
 		n.checkHeld(x, keys)
 	}
 }
+
+func TestAHandoverWaitsForEveryNewPartysMark(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	lost := n.restartOn(n.partiesOf(next)[0], memdisk.New(nil)) // before they have met
+	x := n.startCourier(next.Manifest)
+	if n.pass(time.Minute); x.courier.Progress().Ended || !strings.Contains(x.courier.Progress().Trouble, "first-start") {
+		t.Fatalf("the handover gives %+v", x.courier.Progress())
+	}
+	n.restartOn(lost, newDisk())
+	n.awaitEnd(x)
+	n.retire(next)
+	n.checkNamed(next.Manifest.Cells[0].Number, keys)
+}

@@ -7,6 +7,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -64,6 +65,11 @@ func (p *Party) loadManifests() {
 		for _, m := range storedManifests(sealed, ps.box, ps.Examined) {
 			p.noteListing(m)
 			ps.AdoptManifest(m)
+		}
+	}
+	if text, err := ps.disk.Read(store.SuccessorFile); err == nil {
+		if successor, err := manifest.Parse(text); err == nil {
+			ps.AdoptManifest(successor)
 		}
 	}
 	if ps.Revised = p.applyManifests; p.Manifest() != p.cfg.Manifest || p.retired() {

@@ -318,3 +318,38 @@ func TestARetirementThatNoCoordinatorHasExcusesNoEpoch(t *testing.T) {
 	c.MoveTo(next.Cluster, c.Coordinators...)
 	c.awaitOutput(true, "withstands: 1", 1, await...)
 }
+
+func TestAnOldEpochThatIsRestoredStillMakesNoKey(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	backup := c.file("backup")
+	c.backup("export", c.Party(1), backup, "3 keys")
+	c.handOver(c.successor(twoOfThree(1)))
+	c.awaitOutput(false, "does not say that this epoch has a successor", 1, "backup", "verify", "--config", c.Party(1).Config, backup)
+	c.backup("export", c.Party(1), backup, "3 keys")
+	c.Kill(slices.Concat(c.Parties, c.Coordinators)...)
+	for _, p := range c.Parties {
+		c.Must(os.RemoveAll(p.DataDir))
+	}
+	c.does("backup", "restore", "--config", c.Party(1).Config, backup)
+	c.Start(slices.Concat(c.Parties, c.Coordinators)...)
+	c.Await(func() error { return c.post(c.Coordinators[0], "", "after").err() })
+	c.Await(func() error {
+		if slices.ContainsFunc(c.Parties, func(p *dev.Node) bool { return !c.Status(p).Succeeded }) {
+			return errors.New("a party does not know of the successor")
+		}
+		return nil
+	})
+}
+
+func TestAClusterBeginsWithCellZero(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	dir, cards := t.TempDir(), []string{}
+	for _, n := range []string{"1", "2", "3"} {
+		c.does("party", "init", "--number", n, "--dir", filepath.Join(dir, n))
+		cards = append(cards, filepath.Join(dir, n, "party"+n+".card"))
+	}
+	c.does("coordinator", "init", "--number", "1", "--dir", dir)
+	assemble := append([]string{"manifest", "assemble", "--manifest", c.file("new.toml"), filepath.Join(dir, "coordinator1.card")}, cards...)
+	c.refuses("first cell is number 0", append(assemble, "--cell", "1=a.invalid:1,b.invalid:1,c.invalid:1")...)
+	c.does(append(assemble, "--cell", "0=a.invalid:1,b.invalid:1,c.invalid:1")...)
+}

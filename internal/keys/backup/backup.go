@@ -39,6 +39,9 @@ type Operator struct {
 	Manifest *manifest.Manifest
 	Secret   *secret.Party
 	Cell     ident.Cell
+	// Successor is a later epoch that the party has been shown, or nil. A backup keeps
+	// it, since a restored party that had forgotten it would make keys again.
+	Successor *manifest.Manifest
 }
 
 // Load reads a party's manifest and secret, and checks them against each other.
@@ -68,8 +71,12 @@ type Report struct {
 	// Problems lists the files that are missing or unsound. The rest were still used.
 	Problems []error
 
-	runs []*run
+	runs      []*run
+	successor []byte
 }
+
+// Succeeded reports whether the backup says that its epoch has a successor.
+func (r *Report) Succeeded() bool { return len(r.successor) > 0 }
 
 // Export adds to the backup in dir each transcript of the party's data directory
 // that it lacks or has damaged. Nothing is ever removed, so an export from a
@@ -105,8 +112,11 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if unread != nil && (len(report.Problems) > 0 || reader.Known == 0) {
 		report.Problems = append(report.Problems, unread)
 	}
+	if report.successor = inv.successor; o.Successor != nil {
+		report.successor = o.Successor.Bytes()
+	}
 	// The index goes last, so that an interrupted export leaves a sound backup.
-	return report, o.replaceIndex(to, inv, o.newIndex(ids, standings, now))
+	return report, o.replaceIndex(to, inv, o.newIndex(ids, standings, report.successor, now))
 }
 
 func (o Operator) exportOne(reader *store.Reader, roster *dkg.Roster, to directory, id ident.Digest) outcome {
@@ -146,7 +156,7 @@ func (o Operator) recoverAll(ctx context.Context, backup fs.FS, files *store.Fil
 ) (*Report, error) {
 	report, roster := new(Report), o.Manifest.Roster()
 	inv := o.takeInventory(backup)
-	if report.Problems = inv.problems; inv.err == nil {
+	if report.Problems, report.successor = inv.problems, inv.successor; inv.err == nil {
 		report.Exporter, report.Exported = inv.party, time.Unix(inv.unix, 0)
 	} else {
 		report.Problems = append(report.Problems, fmt.Errorf("%w (so missing files may go unnoticed)", inv.err))

@@ -23,6 +23,7 @@ type inventory struct {
 	*index    // nil if it is not sound
 	err       error
 	standings map[ident.Digest]standing // of every transcript that any of them lists
+	successor []byte                    // as the first of them that names one has it
 	copies    []string                  // those that an export may remove
 	problems  []error                   // with copies
 }
@@ -47,6 +48,9 @@ func (o Operator) takeInventory(backup fs.FS) inventory {
 func (inv *inventory) add(x *index) {
 	if x == nil {
 		return
+	}
+	if len(inv.successor) == 0 {
+		inv.successor = x.successor
 	}
 	said := x.byID()
 	for _, id := range x.ids {

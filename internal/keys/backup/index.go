@@ -8,6 +8,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 const indexName = "index"
@@ -20,6 +21,7 @@ type index struct {
 	unix      int64
 	ids       []ident.Digest
 	standings []standing
+	successor []byte // the manifest of a later epoch, if the party had been shown one
 	signature [ed25519.SignatureSize]byte
 }
 
@@ -34,6 +36,7 @@ func (x *index) contents(c *codec.Codec) {
 			c.Require(*s <= confirmed)
 		})
 		c.Require(len(x.standings) == len(x.ids))
+		c.Bytes(&x.successor, manifest.MaxBytes)
 	}
 }
 
@@ -55,8 +58,8 @@ func (x *index) byID() map[ident.Digest]standing {
 	return all
 }
 
-func (o Operator) newIndex(ids []ident.Digest, standings map[ident.Digest]standing, now time.Time) []byte {
-	x := &index{version: indexVersion, party: o.Secret.Number, unix: now.Unix(), ids: ids}
+func (o Operator) newIndex(ids []ident.Digest, standings map[ident.Digest]standing, successor []byte, now time.Time) []byte {
+	x := &index{version: indexVersion, party: o.Secret.Number, unix: now.Unix(), ids: ids, successor: successor}
 	for _, id := range ids {
 		x.standings = append(x.standings, standings[id])
 	}

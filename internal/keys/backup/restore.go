@@ -27,6 +27,9 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 		return nil, err
 	}
 	report, err := o.saveAll(ctx, backup, files)
+	if err == nil && report.Succeeded() {
+		err = d.Replace(store.SuccessorFile, report.successor)
+	}
 	if err == nil && known != nil {
 		err = report.settle(known)
 	}

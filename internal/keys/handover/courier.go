@@ -186,6 +186,10 @@ func (p *pass) list(from int) {
 			return &wire.HeldQuery{Ticket: t, Revision: p.revision, Sources: ids}
 		}
 		p.askAll(p.receivers, query, p.again, func(replies []*wire.HandoverReply) {
+			if why := unfounded(replies); why != "" {
+				p.again(why)
+				return
+			}
 			for i, lot := range lots {
 				p.sort(lot, count(replies, func(r *wire.HandoverReply) bool { return i < len(r.Held) && r.Held[i] }))
 			}
@@ -201,6 +205,17 @@ func (p *pass) list(from int) {
 			}
 		})
 	})
+}
+
+// unfounded says why a new epoch is not yet known to be new, if that is so. It could hold the keys, but list and make none (rule 32).
+func unfounded(replies []*wire.HandoverReply) (why string) {
+	for _, r := range replies {
+		if r.Whole {
+			return ""
+		}
+		why = cmp.Or(why, r.Detail)
+	}
+	return why
 }
 
 func count(replies []*wire.HandoverReply, match func(*wire.HandoverReply) bool) (n int) {

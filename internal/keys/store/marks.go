@@ -14,6 +14,9 @@ const (
 	Restored Mark = "keys/restored"
 )
 
+// SuccessorFile is where a restore leaves the manifest of a successor that its backup names.
+const SuccessorFile = "keys/succession/successor"
+
 // Put makes the mark on the disk of a party that has not started. It blocks.
 func (m Mark) Put(d host.Disk) error { return d.Replace(string(m), nil) }
 

@@ -114,6 +114,9 @@ func (p *Party) held(m *wire.HeldQuery, reply replier) {
 		reply.run().Refuse(wire.KeyLater, fmt.Errorf("it has revision %d of the successor's manifest; install revision %d there", p.Manifest.Revision, m.Revision))
 		return
 	}
+	if answer.Whole = p.Copier.Whole(); !answer.Whole && p.Copier.Blank() == nil {
+		answer.Detail = p.Copier.Unfilled().Error()
+	}
 	for _, source := range m.Sources {
 		answer.Held = append(answer.Held, p.inherited[source].OnDisk())
 	}

@@ -181,9 +181,10 @@ type HandoverReply struct {
 	Sources    []dkg.Record
 	Unlabelled []int
 
-	// After a HeldQuery.
+	// After a HeldQuery, with a Detail if the party waits for the marks of a new epoch.
 	Held   []bool
 	Ended  bool
+	Whole  bool
 	Policy []byte
 }
 
@@ -209,5 +210,6 @@ func (m *HandoverReply) Fields(c *codec.Codec) {
 	dkg.PositionFields(c, &m.Unlabelled, dkg.MaxKeys)
 	codec.List(c, &m.Held, MaxCatalogPage, func(b *bool, c *codec.Codec) { c.Bool(b) })
 	c.Bool(&m.Ended)
+	c.Bool(&m.Whole)
 	c.Bytes(&m.Policy, maxPolicy)
 }

@@ -106,6 +106,10 @@ func newManifestAssembleCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// Only by that number can later revisions tell which cell has made every key.
+		if m.Cells[0].Number != m.FirstCell {
+			return fmt.Errorf("a cluster's first cell is number %d; give --cell %[1]d=HOST:PORT,... for it", m.FirstCell)
+		}
 		return showManifestOnce(cmd, m, m.Create(*path))
 	}
 	return cmd

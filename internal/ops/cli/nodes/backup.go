@@ -18,7 +18,9 @@ import (
 	"keelway.example/oncesig/internal/ops/doctor"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/ops/retire"
+	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 func init() { command.Register("", newBackupCmd) }
@@ -95,6 +97,7 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		o.Successor = storedSuccessor(o, cfg.DataDir)
 		var before holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
 			before = askHolding(cmd.Context(), o, &cfg)
@@ -109,9 +112,21 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := printBackupReport(cmd, verb, report); err != nil || offline {
 			return err
 		}
+		if o.Successor != nil && !report.Succeeded() {
+			return errors.New("the backup does not say that this epoch has a successor, so a party that is restored from it would make keys again; export again")
+		}
 		return compareBackup(cmd, report, before, func() holding { return askHolding(cmd.Context(), o, &cfg) })
 	}
 	return cmd
+}
+
+// storedSuccessor is the furthest later epoch in a party's data directory, or nil.
+func storedSuccessor(o backup.Operator, dataDir string) *manifest.Manifest {
+	history := manifest.NewHistory(o.Manifest)
+	for _, m := range party.StoredManifests(os.DirFS(dataDir), o.Secret, o.Cell) {
+		history, _ = history.With(m)
+	}
+	return history.Successor()
 }
 
 // holding is what a party had, and why it is not known to have been in step with the others.
