@@ -316,6 +316,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Transit took `INPUT` for `input`, and signed its value](bug-transit-reads-names-in-any-case.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)
 - [`--unfinished` was accepted after the handover had ended](bug-unfinished-accepted-after-handover.md)
+- [`--unfinished` could pass over an epoch that had made keys, or went on to](bug-unfinished-evidence-goes-stale.md)
 - [After a failed listing, the next restart deleted that run's signatures](bug-unlisted-results-expire-at-once.md)
 - [One failed listing of results/ at a start was never repeated](bug-unlisted-results-for-good.md)
 - [gRPC replies that were left unread were in no account and had no deadline](bug-unread-replies-pass-memory.md)

@@ -21,6 +21,6 @@ The other direction is safe: the old operators sealed the successor, which can a
 
 The first idea was to repeat `--old-config`. That needs every cell's data directory on one host, and cells exist to be on different hosts. Asking the twin over the network would have put the audit's reader into the party. So each host writes a small file, unsigned, since it passes between one operator's own machines.
 
-## What is left
+## Passing over an epoch
 
-A handover that ends after the operators have signed to pass over it would still lose that epoch's keys. It takes the lost party's return, and a `succession run` against the page. If four parties of a whole epoch are started on empty disks while the other three stay down, they too say that it is unfinished.
+Two gaps were left at first, and [are closed](bug-unfinished-evidence-goes-stale.md). What remains takes four parties of one epoch that are rolled back to before the handover's end while the other three are down. That looks just like an unfinished epoch with three parties lost, which must be rescued.

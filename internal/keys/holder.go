@@ -152,6 +152,19 @@ func (k *Holder) Succeeded() bool { return k.succession.Succeeded() }
 // Unended reports whether the party is a successor's, and has no sign that the handover has ended. It is a step.
 func (k *Holder) Unended() bool { return k.succession.Unended() }
 
+// Blank reports whether nothing shows the party's disk to be either new or whole. It is a step.
+func (k *Holder) Blank() bool { return k.copier.Blank() != nil }
+
+// PassOver takes its operator's word that a further successor is to take this epoch's place. Unless the handover
+// has ended, the party then helps to end none, and makes no key. It is a step, and calls done once that is on disk.
+func (k *Holder) PassOver(done func(error)) {
+	if !k.Unended() {
+		done(nil)
+		return
+	}
+	k.store.Mark(store.PassedOver, done)
+}
+
 // Find returns the party's share of a key, or nil. It is safe in jobs.
 func (k *Holder) Find(key ident.Key) *Share { return k.store.Find(key) }
 

@@ -27,3 +27,6 @@ func (p *Party) awaitEnding() {
 		}
 	})
 }
+
+// PassOver is [keys.Holder.PassOver].
+func (p *Party) PassOver(done func(error)) { p.keys.PassOver(done) }

@@ -150,7 +150,7 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 // Acknowledge is the party's signed word for the files that outlast its restart.
 func (p *Party) Acknowledge(fresh policy.Challenge) []byte {
 	held := p.policies.synced
-	held.Succeeded, held.Awaiting = p.keys.Succeeded(), p.keys.Unended()
+	held.Succeeded, held.Awaiting, held.Blank = p.keys.Succeeded(), p.keys.Unended(), p.keys.Blank()
 	return held.Acknowledge(p.cfg.Secret, p.self.Cell, fresh)
 }
 

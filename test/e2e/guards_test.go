@@ -83,9 +83,9 @@ func TestAnOperatorSignsNoRivalOfARevisionThatIsNotInstalledYet(t *testing.T) {
 	c.does("manifest", "sign", "--manifest", filepath.Join(home, "manifest.toml"), "--admin-key", filepath.Join(home, "admin.key"))
 }
 
-func TestAnEpochIsPassedOverOnlyOnEvidenceThatItsHandoverNeverEnded(t *testing.T) {
-	c := start(t, twoOfThree(1)).separate()
-	next, dir := c.successor(twoOfThree(1)), t.TempDir()
+// passesOver returns the command with which an epoch's first operator signs for a further successor.
+func (c *cluster) passesOver(next *cluster) []string {
+	dir := c.t.TempDir()
 	next.Must(next.Succeed(dir, 2, 3)) // only for its cards
 	cards, err := manifest.Load((&dev.Layout{Dir: dir}).ManifestPath())
 	c.Must(err)
@@ -95,11 +95,18 @@ func TestAnEpochIsPassedOverOnlyOnEvidenceThatItsHandoverNeverEnded(t *testing.T
 	c.Must(err)
 	draft := c.file("further.toml")
 	c.Must(further.Save(draft))
-	sign := append(next.signing(1, draft), "--hand-over-to", fmt.Sprintf("%x", further.Cluster().ID), "--secret", next.SecretPath(next.Party(1).Peer))
+	return append(next.signing(1, draft), "--hand-over-to", fmt.Sprintf("%x", further.Cluster().ID), "--secret", next.SecretPath(next.Party(1).Peer))
+}
+
+func TestAnEpochIsPassedOverOnlyOnEvidenceThatItsHandoverNeverEnded(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	sign := c.passesOver(next)
 	offline := append(slices.Clone(sign), "--offline")
 
+	next.Stop(next.Party(1))                        // or else its operator's signature would bar the handover below
 	c.awaitOutput(true, "handed by", 2, offline...) // on the word of its own parties
-	next.Stop(next.Parties...)
+	next.Stop(next.Parties[1:]...)
 	c.does(sign...) // on that of the old ones
 	c.refuses("may have made keys", offline...)
 
@@ -108,6 +115,35 @@ func TestAnEpochIsPassedOverOnlyOnEvidenceThatItsHandoverNeverEnded(t *testing.T
 	c.refuses("has ended", sign...)
 	next.Stop(next.Parties...)
 	c.refuses("may have made keys", sign...)
+
+	// Empty disks do not know that it has ended, or even begun.
+	c.Kill(slices.Concat(c.Parties, c.Coordinators)...)
+	empty := slices.Concat(next.Parties[:2], c.Parties[:2])
+	for _, p := range empty {
+		c.Must(os.RemoveAll(p.DataDir))
+	}
+	next.Start(empty[:2]...)
+	c.Start(slices.Concat(empty[2:], c.Coordinators)...)
+	c.awaitOutput(false, "only 0 answer in its first cell and have kept their disks", 1, sign...)
+}
+
+func TestAHandoverCannotEndOnceItsEpochIsPassedOver(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	next.awaitLog(next.Party(1), "party started")
+	c.awaitOutput(true, "handed by", 2, c.passesOver(next)...)
+	next.Kill(next.Party(1))
+	next.Start(next.Party(1))
+	c.Await(func() error {
+		_, err := c.HandOver(next.Cluster, "--timeout", "3s")
+		if err == nil {
+			t.Fatal("the handover has ended, so the epoch can make keys that the further successor will lack")
+		}
+		if !strings.Contains(err.Error(), "passes over this epoch") {
+			return err
+		}
+		return nil
+	})
 }
 
 func TestASuccessorUndoesNoChangeToTheOldEpoch(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -19,8 +20,8 @@ const (
 	maxInquiryFrames = 1 + manifest.MaxFiles
 )
 
-// Answerer gives the frames that answer an operator's question. None may be empty.
-type Answerer func(question []byte) [][]byte
+// Answerer gives the frames that answer the question of one party's operator. None may be empty.
+type Answerer func(operator ident.Party, question []byte) [][]byte
 
 // Answer names what answers operators. It precedes Serve, and without it they are turned away.
 func (n *Network) Answer(answer Answerer) { n.answer = answer }
@@ -30,14 +31,16 @@ func (n *Network) serveInquiry(s *socket) error {
 		return err
 	}
 	m := n.manifest.Load()
+	var operator ident.Party
 	conn := tls.Server(s, n.credentials.pinned(func(state tls.ConnectionState) bool {
-		return n.answer != nil && slices.ContainsFunc(m.Parties, func(card manifest.Card) bool { return shows(card.Admin, state) })
+		operator = ident.Party(1 + slices.IndexFunc(m.Parties, func(card manifest.Card) bool { return shows(card.Admin, state) }))
+		return n.answer != nil && operator != 0
 	}))
 	question, err := readFrame(conn, new([headerSize]byte), maxHello)
 	if err != nil {
 		return err
 	}
-	for _, frame := range append(n.answer(question), nil) {
+	for _, frame := range append(n.answer(operator, question), nil) {
 		if err := WriteFrame(conn, frame); err != nil {
 			return err
 		}

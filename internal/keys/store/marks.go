@@ -3,15 +3,16 @@ package store
 import "keelway.example/oncesig/internal/host"
 
 // Mark is an empty file in the data directory that carries an operator's word (rule 32).
-// The party removes it once it has served.
 type Mark string
 
-// The marks.
+// The marks. The party removes the first two once they have served.
 const (
 	// FirstStart says that the party's epoch is new, and has made no key.
 	FirstStart Mark = "first-start"
 	// Restored says that a whole backup was restored here.
 	Restored Mark = "keys/restored"
+	// PassedOver says that the operator has signed for a further successor, in place of the party's unfinished epoch.
+	PassedOver Mark = "keys/passed-over"
 )
 
 // SuccessorFile is where a restore leaves the manifest of a successor that its backup names.
@@ -21,7 +22,7 @@ const SuccessorFile = "keys/succession/successor"
 func (m Mark) Put(d host.Disk) error { return d.Replace(string(m), nil) }
 
 func (st *Store) loadMarks() {
-	for _, m := range []Mark{FirstStart, Restored} {
+	for _, m := range []Mark{FirstStart, Restored, PassedOver} {
 		_, err := st.Files.disk.Read(string(m))
 		st.marks[m] = err == nil
 	}
@@ -29,6 +30,13 @@ func (st *Store) loadMarks() {
 
 // Marked reports whether the party has a mark.
 func (st *Store) Marked(m Mark) bool { return st.marks[m] }
+
+// Mark makes a mark, which counts at once, and calls done when it is on disk.
+func (st *Store) Mark(m Mark, done func(error)) {
+	st.marks[m] = true
+	var err error
+	st.UseDisk(func() { err = m.Put(st.Files.disk) }, func() { done(err) })
+}
 
 // Unmark removes a mark, if the party has it.
 func (st *Store) Unmark(m Mark) {

@@ -22,6 +22,7 @@ const maxOffers = 2 * carryQuota
 var (
 	errFirstEpoch = errors.New("its epoch has no predecessor")
 	errRetired    = errors.New("its manifest says that the last epoch is retired")
+	errPassedOver = errors.New("its operator has signed for a further successor that passes over this epoch")
 	errAwaiting   = errors.New("it awaits the keys of the last epoch; run `oncesig succession run`")
 )
 
@@ -196,6 +197,10 @@ func (p *Party) offer(l *store.Lock, reply create.Responder) {
 func (p *Party) close(m *wire.Close, reply create.Responder) {
 	if p.predecessor == nil {
 		reply.Refuse(wire.KeyFailed, errFirstEpoch)
+		return
+	}
+	if p.Store.Marked(store.PassedOver) {
+		reply.Refuse(wire.KeyDenied, errPassedOver)
 		return
 	}
 	var heldBack []dkg.LabelHash

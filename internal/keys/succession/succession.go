@@ -73,6 +73,8 @@ func (p *Party) Closed(group string, labels []string) error {
 	switch {
 	case p.closed:
 		return errClosed
+	case p.Store.Marked(store.PassedOver):
+		return errPassedOver
 	case p.Awaiting():
 		return errAwaiting
 	}

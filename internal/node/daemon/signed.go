@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -64,8 +65,17 @@ func (p *partyDaemon) followParty(ctx context.Context) {
 }
 
 // answerOperator takes a challenge, and gives the party's signed list of its files and then its manifests (rule 27).
-func (p *partyDaemon) answerOperator(challenge []byte) (frames [][]byte) {
-	if len(challenge) != len(policy.Challenge{}) {
+func (p *partyDaemon) answerOperator(operator ident.Party, question []byte) (frames [][]byte) {
+	challenge := question[:min(len(question), len(policy.Challenge{}))]
+	switch rest := string(question[len(challenge):]); {
+	case rest == policy.PassOver && operator == p.self.Party:
+		marked := make(chan error, 1)
+		p.Step(func() { p.party.PassOver(func(err error) { marked <- err }) })
+		if err := <-marked; err != nil {
+			p.Log().Error("cannot record that this epoch is passed over", "err", err)
+			return nil
+		}
+	case rest != "" || len(challenge) != len(policy.Challenge{}):
 		return nil
 	}
 	var revisions []*manifest.Manifest

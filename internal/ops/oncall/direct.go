@@ -2,6 +2,7 @@ package oncall
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -57,4 +59,28 @@ func (p Parties) SignedState(ctx context.Context, request *pb.GetSignedStateRequ
 		return nil, errors.Join(fmt.Errorf("no party answers at its address in the manifest, such as %s", targets[0].Address), errs[0])
 	}
 	return state, nil
+}
+
+// PassOver tells the operator's own party, in each cell, that it signs for a further successor.
+// It returns the answers, and leaves out a party that is not running.
+func (p Parties) PassOver(ctx context.Context) (answers []*policy.Holding, _ error) {
+	for _, cell := range p.Epoch.Cells {
+		var fresh policy.Challenge
+		rand.Read(fresh[:])
+		own := transport.Target{Cell: cell.Number, Party: p.Admin.Party, Address: cell.Addresses[p.Admin.Party-1]}
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		frames, err := transport.Inquire(ctx, p.Epoch, p.Admin.Key(), own, append(fresh[:], policy.PassOver...))
+		if cancel(); err != nil {
+			continue
+		}
+		if len(frames) == 0 {
+			return nil, fmt.Errorf("your party in cell %d cannot record it on its disk; stop that party for good", cell.Number)
+		}
+		held, err := policy.ParseHolding(p.Epoch, own.Cell, own.Party, fresh, frames[0])
+		if err != nil {
+			return nil, err
+		}
+		answers = append(answers, held)
+	}
+	return answers, nil
 }

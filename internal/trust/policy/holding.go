@@ -25,10 +25,15 @@ type Holding struct {
 	Succeeded bool
 	// Awaiting means that it is a successor's, and lacks the certificate of the handover's end.
 	Awaiting bool
+	// Blank means that its disk may have been lost, and with it any sign of a successor or of that end.
+	Blank bool
 }
 
 // Challenge is random bytes that a command draws, so that no earlier answer can be shown to it.
 type Challenge [32]byte
+
+// PassOver follows the challenge when an operator tells its own party that it signs for a further successor.
+const PassOver = "pass over"
 
 // Fields codes the holding.
 func (h *Holding) Fields(c *codec.Codec) {
@@ -38,6 +43,7 @@ func (h *Holding) Fields(c *codec.Codec) {
 	codec.List(c, &h.Manifests, manifest.MaxFiles, (*ident.Edition).Fields)
 	c.Bool(&h.Succeeded)
 	c.Bool(&h.Awaiting)
+	c.Bool(&h.Blank)
 }
 
 func holdingStatement(cluster ident.ClusterID, cell ident.Cell, fresh Challenge, body []byte) []byte {

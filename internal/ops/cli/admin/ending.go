@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -60,20 +61,35 @@ func succeeded(h *policy.Holding) bool { return h.Succeeded }
 // proveUnfinished is for an operator of the epoch that would be passed over, t of whom must sign. A handover's
 // end takes t old parties and all new ones, so either set can show that it has not come. The source may be nil.
 func (l *operatorLink) proveUnfinished(m *manifest.Manifest, source *oncall.State) error {
-	if source != nil && !source.Any(succeeded) && source.Makers(func(h *policy.Holding) bool { return !h.Succeeded }) >= m.Source().Threshold {
+	if source != nil && !source.Any(succeeded) && source.Makers(func(h *policy.Holding) bool { return !h.Succeeded && !h.Blank }) >= m.Source().Threshold {
 		return nil
 	}
-	awaiting := func(h *policy.Holding) bool { return h.Awaiting }
+	awaiting := func(h *policy.Holding) bool { return h.Awaiting && !h.Blank }
 	state, err := oncall.Latest(l.cmd.Context(), l.signer.parties(m), oncall.Question{Epoch: m})
 	switch {
 	case err != nil:
-	case state.Any(func(h *policy.Holding) bool { return !awaiting(h) }):
+	case state.Any(func(h *policy.Holding) bool { return !h.Awaiting }):
 		return errEnded(m)
 	case state.Makers(awaiting) >= m.Threshold:
 		return nil
 	default:
-		err = fmt.Errorf("only %d answer in its first cell", state.Makers(awaiting))
+		err = fmt.Errorf("only %d answer in its first cell and have kept their disks", state.Makers(awaiting))
 	}
 	return fmt.Errorf("epoch %d may have made keys, unless %d of its parties say that its handover never ended: %w\n"+
 		"Start each of them that is left, on its own data directory, and sign again", m.Epoch(), m.Threshold, err)
+}
+
+// keepUnfinished makes that evidence last. A handover's end and a new key each take every
+// party of the epoch, so one that has its operator's word is enough to prevent them.
+func (l *operatorLink) keepUnfinished(m *manifest.Manifest) error {
+	answers, err := l.signer.parties(m).PassOver(l.cmd.Context())
+	switch {
+	case err != nil:
+		return fmt.Errorf("epoch %d must make no key once it is passed over: %w", m.Epoch(), err)
+	case slices.ContainsFunc(answers, func(h *policy.Holding) bool { return !h.Awaiting }):
+		return errEnded(m)
+	case len(answers) < len(m.Cells):
+		fmt.Fprintf(l.cmd.ErrOrStderr(), "note: your party of epoch %d does not answer; see that it never runs again\n", m.Epoch())
+	}
+	return nil
 }

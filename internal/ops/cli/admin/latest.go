@@ -24,7 +24,7 @@ type signer struct {
 }
 
 // parties asks an epoch's parties at their own addresses.
-func (s *signer) parties(epoch *manifest.Manifest) oncall.Asker {
+func (s *signer) parties(epoch *manifest.Manifest) oncall.Parties {
 	// A draft may move or remove the cells that are running.
 	return oncall.Parties{Epoch: epoch, Admin: s.admin, Cells: slices.Concat(epoch.Cells, s.own.cells(epoch))}
 }
@@ -100,7 +100,10 @@ func (l *operatorLink) vetHandOver(draft *manifest.Manifest) error {
 	}
 	switch {
 	case skipped:
-		return l.proveUnfinished(draft.Predecessor, source)
+		if err := l.proveUnfinished(draft.Predecessor, source); err != nil {
+			return err
+		}
+		return l.keepUnfinished(draft.Predecessor)
 	case draft.Unfinished && !l.offline && l.where.Located():
 		return l.refuseEnded(draft.Predecessor)
 	}
