@@ -32,6 +32,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Releasing a share is the vote](request-ids.md) | Paxos on the signature | Paxos adds 20 to 50 ms, and had the higher median in all 15 pairs of runs | Yes |
 | [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
 | [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | Yes, but [acknowledgements](stored-before-given.md) replaced its sample |
+| [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Testers found twelve answers that came too soon or never | Yes |
 | [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
 | [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
@@ -154,34 +155,26 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ### Open
 
-- [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
-- [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)
-- [A cancel says `outcome_unknown` for a signature that is about to be stored](bug-cancel-unknown-just-after-signature.md)
-- [A request is refused as `cancelled`, and the ID is then signed](bug-cancelled-then-signed.md)
-- [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
-- [`outcome_unknown` is said while the parties that hold the signature deny the request](bug-denying-holder-counts-as-empty.md)
-- [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](bug-far-party-blocks-final-answer.md)
-- [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](bug-fork-passes-for-ended-signer.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [A burst of lookups of large messages cuts the coordinator off from its parties](bug-large-lookups-break-links.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
-- [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
-- [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [A signature that only one party has is given, if no other can take a copy](bug-sole-copy-is-given.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](bug-thin-link-never-recovers.md)
-- [`outcome_unknown` is said while the parties that hold the signature are up but not ready](bug-unready-holder-not-awaited.md)
-- [A lookup with the wrong message gets only `retry`](bug-wrong-message-lookup-never-ends.md)
 
 ### Shown to have no fix
 
 - [Four old parties that lie or have lost a key can end a handover without it](bug-handover-ends-without-some-keys.md)
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
+- [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
+- [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
+- [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 
 ### Fixed
 
+- [A lookup of a call that its caller had abandoned waited about 3 s](bug-abandoned-lookup-waits.md)
 - [After all seven parties started on empty directories, a label got a second key](bug-all-disks-lost-label-moves.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](bug-approver-list-stalls-all-parties.md)
 - [One `audit export` as root stopped the timer's exports for good](bug-audit-export-by-root-stops-timer.md)
@@ -194,7 +187,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](bug-balancer-holds-key-reads-a-minute.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
+- [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
+- [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)
+- [A cancel says `outcome_unknown` for a signature that is about to be stored](bug-cancel-unknown-just-after-signature.md)
+- [A request is refused as `cancelled`, and the ID is then signed](bug-cancelled-then-signed.md)
+- [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
 - [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
@@ -208,6 +206,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The runbook's cure for `storage_damaged` dropped audit records, and made the party look rolled back](bug-damaged-journal-cure-forks-the-audit.md)
 - [When a worker's machine died, some of its jobs were locked for two hours](bug-dead-worker-locks-its-jobs.md)
 - [When another program took the margin, a party deleted records far below its promised floor](bug-deletes-below-floor.md)
+- [`outcome_unknown` is said while the parties that hold the signature deny the request](bug-denying-holder-counts-as-empty.md)
 - [`doctor` passed on another party's data directory](bug-doctor-passes-foreign-directory.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](bug-drain-passes-with-orphans.md)
 - [A new party that lost its disk early left a successor that listed and made no key](bug-early-lost-disk-strands-successor.md)
@@ -218,10 +217,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`backup export` passed in a first cell that was cut off, while the cluster had keys that the backup lacked](bug-export-passes-in-cut-off-cell.md)
 - [`backup export` said "that is all" without a key, if its party had just been cut off or paused](bug-export-vouches-on-stale-word.md)
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](bug-far-caller-never-signs.md)
+- [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](bug-far-party-blocks-final-answer.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](bug-far-party-never-seated.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](bug-fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](bug-first-cell-not-zero-never-refills.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](bug-foreign-stamps-bar-coordinator.md)
+- [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](bug-fork-passes-for-ended-signer.md)
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](bug-further-successor-id-outcome-unknown.md)
 - [`succession run` waited for ever for an old cell that had been removed](bug-handover-stuck-after-old-cell-removed.md)
 - [A `HEAD` with a gRPC content type got a body, which broke other callers' requests behind a proxy](bug-head-reply-has-body.md)
@@ -244,6 +245,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
+- [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
+- [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](bug-lookups-take-every-disk-thread.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)
 - [With the transcripts lost at all seven parties, nothing said so](bug-lost-transcripts-no-alarm.md)
@@ -297,6 +300,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [An empty second cell of a cluster's first revision gave confirmed labels new keys](bug-second-cell-of-first-revision-passes-for-whole.md)
 - [A second `party drain` said that the party could be stopped, without looking](bug-second-drain-checks-nothing.md)
 - [`short_retention` stayed on after `results_quota` was raised](bug-short-retention-outlasts-its-cure.md)
+- [A request for an ID that was signed and then cancelled got `cancelled`](bug-signed-id-called-cancelled.md)
 - [With `lib/pq`, `SignJob` ignored its deadline while PostgreSQL was silent](bug-signjob-hangs-on-silent-database.md)
 - [An export that the quota outran was reported as `rolled-back`](bug-slow-export-looks-rolled-back.md)
 - [The Solana approver could not start on a ledger of over 512 MB](bug-solana-ledger-too-large-to-load.md)
@@ -320,8 +324,10 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a failed listing, the next restart deleted that run's signatures](bug-unlisted-results-expire-at-once.md)
 - [One failed listing of results/ at a start was never repeated](bug-unlisted-results-for-good.md)
 - [gRPC replies that were left unread were in no account and had no deadline](bug-unread-replies-pass-memory.md)
+- [`outcome_unknown` is said while the parties that hold the signature are up but not ready](bug-unready-holder-not-awaited.md)
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](bug-vault-list-never-fits.md)
 - [`backup verify` passed against a cluster that had lost its keys](bug-verify-passes-though-keys-are-lost.md)
 - [`oncesig verify --key ID` said `valid` for a signature by another key](bug-verify-trusts-hex-label.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](bug-wiped-successor-told-to-hand-over-again.md)
+- [A lookup with the wrong message gets only `retry`](bug-wrong-message-lookup-never-ends.md)
 - [A coordinator that had just started handed out a stamp with only four seats](bug-young-coordinator-narrow-stamp.md)

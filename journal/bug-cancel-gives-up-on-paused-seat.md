@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-Nothing asks whether a seat that is away could make up the four. There was no time to fix it.
+Nothing asked whether a seat that was away could make up the four.
 
-Test, expected to fail: `TestACancelWaitsForAPausedSeat` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). A cancel is told `retry` while one could.
 
-State: open
+**Test.** `TestACancelWaitsForAPausedSeat` in `internal/testing/sim`.
+
+State: fixed

@@ -2,8 +2,12 @@
 
 **Found by** a model tester (request IDs).
 
-An attempt that one member never joined counts as if it might once have been complete. There was no time to fix it.
+A cancel stopped a member between its receipt and its release, when others had released their shares. Only that member's word then says that the attempt was never complete, and one liar could so hide a signature. That word is still not enough.
 
-Test, expected to fail: `TestACancelThatOvertakesAMemberSaysNeverSigned` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). A seat lets the spends that it has admitted finish before it answers a cancel. A member releases only if all four admitted the spend, so with no fault all release or none does. Doubt remains if a member's receipts are held up for longer than a hedge takes.
 
-State: open
+The first test of this bug held one member's receipts for ever, and could be passed only by trusting that member. It now holds them for 70 ms, and `TestASeatReleasesNothingOnceItHasAnsweredACancel` keeps the first case.
+
+**Test.** `TestACancelThatOvertakesAMemberLeavesNoDoubt` and `TestNoCancelThatRacesItsRequestEndsInDoubt` in `internal/testing/sim`.
+
+State: fixed

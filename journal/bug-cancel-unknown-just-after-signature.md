@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-A cancel waits neither for a member that is away, nor for a hand-over. There was no time to fix it.
+A cancel waited neither for a member that was away, nor for a hand-over.
 
-Test, expected to fail: `TestACancelWaitsForASignatureThatIsOnItsWay` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). It waits for both, as a request to sign does.
 
-State: open
+**Test.** `TestACancelWaitsForASignatureThatIsOnItsWay` in `internal/testing/sim`.
+
+State: fixed

@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-One cancelled seat turns a refusal into `cancelled`, while a forked party's original counts as ended. There was no time to fix it.
+One cancelled seat turned any final refusal into `cancelled`, while a forked party's original counted as ended.
 
-Test, expected to fail: `TestAnIDThatWasCalledCancelledIsNotSigned` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). `cancelled` takes cancelled seats that leave no lane, counting every seat that has not itself said that it is closed. Short of that, the answer is `retry` and then `outcome_unknown`.
 
-State: open
+**Test.** `TestAnIDThatWasCalledCancelledIsNotSigned` in `internal/testing/sim`.
+
+State: fixed

@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-A seat that is away is taken into account only if the name was cancelled. There was no time to fix it.
+A seat that was away was taken into account only if the name was cancelled.
 
-Test, expected to fail: `TestAChangedMessageIsNotSentOnWhileTheFirstCanBeSigned` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). While the stamp may be open, no call is told `outcome_unknown` until every seat has spoken or seems to have ended.
 
-State: open
+**Test.** `TestAChangedMessageIsNotSentOnWhileTheFirstCanBeSigned` in `internal/testing/sim`.
+
+State: fixed

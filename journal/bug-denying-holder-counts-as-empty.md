@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-A party that denies a request counts as having looked. There was no time to fix it.
+A party that denied a request counted as having looked.
 
-Test, expected to fail: `TestHoldersThatDenyARequestHaveNotLooked` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). `outcome_unknown` takes four parties that did look, so one of them has any signature that four have stored.
 
-State: open
+**Test.** `TestHoldersThatDenyARequestHaveNotLooked` in `internal/testing/sim`.
+
+State: fixed

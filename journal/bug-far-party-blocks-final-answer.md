@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-That party counts as in reach, and is not waited for long enough. There was no time to fix it.
+A party counted as in reach up to 600 ms, and was waited for up to about 340 ms. Between the two it blocked every final answer.
 
-Test, expected to fail: `TestOneFarPartyBlocksNoFinalAnswer` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). A question stays open until the deadline for a party that the answer needs. One whose replies never fit is given up after 30 s.
 
-State: open
+**Test.** `TestOneFarPartyBlocksNoFinalAnswer` in `internal/testing/sim`.
+
+State: fixed

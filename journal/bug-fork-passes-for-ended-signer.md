@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-A coordinator that reaches the copy takes the original for ended. There was no time to fix it.
+A coordinator that reached the copy took the original for ended.
 
-Test, expected to fail: `TestAForkedSignerDoesNotPassForEnded` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). A seat that another party still reaches has not ended, and a copy's reply does not speak for it.
 
-State: open
+**Test.** `TestAForkedSignerDoesNotPassForEnded` in `internal/testing/sim`.
+
+State: fixed

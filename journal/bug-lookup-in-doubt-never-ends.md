@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-Any seat with a holder makes a lookup wait, even if a member of its attempt has ended. There was no time to fix it.
+Any seat with a holder made a lookup wait, even if a member of its attempt had ended, or had never released a share.
 
-Test, expected to fail: `TestALookupOfAnIDInDoubtEnds` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). A lookup judges the attempt as a takeover does. It says `outcome_unknown` once the attempt is lost and its call can no longer try again, and `not_found` if it never finished.
 
-State: open
+**Test.** `TestALookupOfAnIDInDoubtEnds`, `TestALookupWaitsForACallThatMayTryAgain` and `TestALookupOfAnAttemptThatNeverFinishedEnds` in `internal/testing/sim`.
+
+State: fixed

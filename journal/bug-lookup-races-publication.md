@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-Replies from before the result arrived are judged as final. There was no time to fix it.
+Replies from before the result had arrived were judged as final.
 
-Test, expected to fail: `TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). A seat that is held says which attempt it keeps a share of. The lookup is told `retry` while such members would make up the four, and asks once more before it believes seats that knew of nothing.
 
-State: open
+**Test.** `TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage` in `internal/testing/sim`.
+
+State: fixed

@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-A party that says that it is not ready is no longer waited for. There was no time to fix it.
+A party that said that it was not ready was no longer waited for. Nor was one that was paused, once the stamp had closed.
 
-Test, expected to fail: `TestHoldersThatAreNotReadyAreAwaited` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). Both are waited for, for 30 s. A party whose reads fail, which used to be waited for for ever, gets the same 30 s.
 
-State: open
+**Test.** `TestHoldersThatAreNotReadyAreAwaited`, `TestHoldersThatArePausedAreAwaitedButNotForEver` and `TestAPartyThatNeverLooksHoldsNoAnswerUpForEver` in `internal/testing/sim`.
+
+State: fixed

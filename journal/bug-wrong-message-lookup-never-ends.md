@@ -2,8 +2,10 @@
 
 **Found by** a model tester (request IDs).
 
-Parties that replied with a conflict are counted as out of reach. There was no time to fix it.
+Parties that replied with a conflict were counted as out of reach.
 
-Test, expected to fail: `TestALookupWithTheWrongMessageEnds` in `internal/testing/sim`.
+**Fix,** as part of [one ruling](one-ruling.md). A lookup gets `id_conflict` on the same word as a request to sign.
 
-State: open
+**Test.** `TestALookupWithTheWrongMessageEnds` in `internal/testing/sim`.
+
+State: fixed

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -35,7 +36,7 @@ func replies(letters string) *Findings {
 	return f
 }
 
-func TestDecide(t *testing.T) {
+func TestWhatATakeoverAllows(t *testing.T) {
 	for _, c := range []struct {
 		what, replies, afresh string
 		complete              rune
@@ -55,28 +56,27 @@ func TestDecide(t *testing.T) {
 		{"a share from outside its attempt", "----a00", "", 0},
 		{"the same, with four replies", "---0a00", "4567", 0},
 	} {
-		d := Decide(replies(c.replies), 4)
-		if d.Afresh != set(c.afresh) || (d.Complete != nil) != (c.complete != 0) || d.Complete != nil && *d.Complete != attempts[c.complete] {
-			t.Errorf("%s: got %+v", c.what, d)
+		afresh, complete := replies(c.replies).Afresh(4), replies(c.replies).Complete(wire.Seized, 4)
+		if afresh != set(c.afresh) || (complete != nil) != (c.complete != 0) || complete != nil && *complete != attempts[c.complete] {
+			t.Errorf("%s: got seats %v, and attempt %+v", c.what, afresh, complete)
 		}
 	}
 }
 
-func TestStuck(t *testing.T) {
+func TestATakeoverThatAllowsNothing(t *testing.T) {
 	for _, c := range []struct {
-		replies, viable, reachable, objectors, rivals string
-		want                                          Impasse
+		replies, unheard string
+		want             Answer
 	}{
-		{"aaaH000", "1234567", "1234567", "", "", Contested},
-		{"aaa-000", "1234567", "123567", "", "", SeatAway},
-		{"aaa-000", "123567", "123567", "", "", InDoubt},
-		{"aaaS000", "1234567", "1234567", "", "", InDoubt},
-		{"000C---", "1234", "1234", "4", "4", InDoubt},
-		{"000----", "1234", "1234", "4", "", Divided},
-		{"aaaC000", "1234567", "1234567", "4", "4", Divided}, // party 4 is lying
+		{"aaa-000", "4", UnderWay},
+		{"aaa-000", "", InDoubt},
+		{"aaaS000", "", InDoubt},
+		{"000C---", "", Conflict},
+		{"000----", "4", Signable},
+		{"aaaC000", "", UnderWay}, // party 4 is lying
 	} {
-		seats := Seats{set(c.viable), set(c.reachable), set(c.objectors), set(c.rivals)}
-		if got := Stuck(replies(c.replies), seats); got != c.want {
+		given := Case{Op: service.Sign, Cluster: seven, Findings: replies(c.replies), Seats: seven.Everyone(), Unheard: set(c.unheard)}
+		if got, _ := given.Rule(); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}

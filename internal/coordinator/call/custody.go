@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
@@ -15,7 +16,6 @@ import (
 // or found. A party acknowledges each row of a publication that it has synced. If that word does
 // not come, the signature is published again and the parties are asked (lodge.go).
 const (
-	copies = 2
 	// A keeper forgets a signature once t parties have synced it. For spreadFor that word also waits
 	// for the other parties, since a lookup by ID must still find t when some have failed.
 	spreadFor = 500 * time.Millisecond
@@ -100,7 +100,7 @@ func (t *Table) expireConsignments(now time.Duration) {
 
 // review tells a request's caller whatever its holders now allow.
 func (t *Table) review(r *Request) {
-	if r.holders.Len() >= copies {
+	if r.holders.Len() >= ballot.Copies {
 		t.give(r)
 	}
 	if r.given && r.keeper != nil && r.holders.Len() >= t.Cluster.Threshold && r.awaited == 0 && (r.spread || r.found) {

@@ -2,15 +2,16 @@ package call
 
 import (
 	"crypto/ed25519"
-	"iter"
 	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/ballot"
+	"keelway.example/oncesig/internal/coordinator/stamp"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -23,9 +24,11 @@ type inquiry struct {
 	checking bool // a signature is being verified
 	over     bool
 
+	asked    [ident.MaxParties + 1]*presence.Link
 	waiting  ident.PartySet
 	answered ident.PartySet
 	invalid  ident.PartySet // their results did not verify
+	spoilt   bool           // nor did the sum of a complete attempt
 	findings ballot.Findings
 
 	// quiet says that only silent parties have yet to reply, so a request may move on.
@@ -51,8 +54,8 @@ type inquiries struct {
 
 func newInquiries() inquiries { return inquiries{sent: map[wire.Ticket]*sentInquiry{}} }
 
-// ask puts a question to those of the peers that are alive. A seat with the name under way may hold it for the wait.
-func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers iter.Seq[ident.Peer]) {
+// ask puts a question to every party that is alive. A seat with the name under way may hold it for the wait.
+func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration) {
 	is, now := &t.inquiries, t.Host.Now()
 	q := &inquiry{request: r, until: now, question: wire.Question{
 		Subject: r.subject(), Purpose: purpose, MessageHash: r.Call.MessageHash, Turn: r.ballot.Turn, Try: r.try, Wait: wait,
@@ -60,14 +63,16 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers 
 	if purpose == wire.Takeover { // so that no seat awaits a hand-over from this very call
 		q.question.Try = r.Call.Try
 	}
-	if r.state = asking; r.disputes && purpose == wire.Takeover {
+	if r.state = asking; r.disputes && mayDispute(purpose) {
 		q.question.Disputes, q.question.Message = true, r.Call.Message
 	}
-	for peer := range peers {
-		link := t.Links.Find(peer)
-		if !link.Alive(now) {
+	for party := range t.Cluster.Everyone().All() {
+		link := t.linkTo(party, r.Stamp)
+		if link == nil {
 			continue
 		}
+		peer := link.Peer
+		q.asked[party] = link
 		q.waiting, q.until = q.waiting.With(peer.Party), max(q.until, now+min(link.RoundTrip, timing.LongestTrip)+max(wait, timing.Straggler))
 		i := slices.IndexFunc(is.outgoing, func(s *sentInquiry) bool { return s.peer == peer })
 		if i < 0 {
@@ -78,8 +83,23 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration, peers 
 	is.list, is.open = append(is.list, q), is.open+1
 }
 
-// everyone is one live incarnation of each party.
-func (t *Table) everyone() iter.Seq[ident.Peer] { return t.Links.Live(t.Cluster.Everyone()) }
+// mayDispute reports whether a question is worth the message that lets a seat undo an invalid result.
+func mayDispute(purpose wire.Purpose) bool { return purpose != wire.Recall && purpose != wire.Lookup }
+
+// linkTo returns a live link to a party, or nil. Among its copies it prefers the one with the
+// seat in the stamp, which may be nil, unless only another is ready.
+func (t *Table) linkTo(p ident.Party, s *stamp.Stamp) *presence.Link {
+	best := t.Links.Best(p)
+	if best == nil || s == nil || s.Includes(best.Peer) {
+		return best
+	}
+	for _, l := range t.Links.All() {
+		if l.Peer.Party == p && l.Beat.Ready && l.Alive(t.Host.Now()) && s.Includes(l.Peer) {
+			return l
+		}
+	}
+	return best
+}
 
 // SendQuestions sends those that wait. Questions to one party travel together.
 func (t *Table) SendQuestions() {
@@ -117,14 +137,19 @@ func (t *Table) Findings(from ident.Peer, m *wire.Findings) {
 	}
 	for i := range m.Findings {
 		f := &m.Findings[i]
-		if int(f.Index) >= len(sent.inquiries) || f.Verdict == wire.Unread {
+		if int(f.Index) >= len(sent.inquiries) {
 			continue
 		}
 		q := sent.inquiries[f.Index]
 		if q.over || !q.waiting.Has(from.Party) {
 			continue
 		}
-		q.findings[from.Party], q.answered, q.waiting = f, q.answered.With(from.Party), q.waiting.Without(from.Party)
+		if q.waiting = q.waiting.Without(from.Party); f.Verdict != wire.Unread {
+			q.findings[from.Party], q.answered = f, q.answered.With(from.Party)
+		}
+		if len(t.patience.debts) > 0 && q.findings.Looked().Has(from.Party) {
+			t.patience.looked(q, from.Party)
+		}
 		if q.request.hear(from.Party, f.Verdict); f.Verdict == wire.Closed && q.request.Stamp != nil {
 			q.request.Stamp.NoteClosed(from)
 		}
@@ -177,13 +202,8 @@ func (t *Table) reconsider(now time.Duration) {
 	}
 }
 
-// with is the parties whose finding has the verdict.
-func (q *inquiry) with(verdict wire.Verdict) ident.PartySet { return q.findings.With(verdict) }
-
-// incomplete reports whether a party that did not answer might have had the result.
-func (q *inquiry) incomplete(threshold int) bool {
-	return q.waiting != 0 || q.answered.Len() < threshold
-}
+// with is the parties whose finding has one of the verdicts.
+func (q *inquiry) with(verdicts ...wire.Verdict) ident.PartySet { return q.findings.With(verdicts...) }
 
 // verify checks a signature outside the step, holding the inquiry meanwhile.
 func (t *Table) verify(q *inquiry, key ident.Key, path string, message []byte, signature frost.Signature, then func(valid bool)) {

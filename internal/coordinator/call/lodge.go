@@ -37,7 +37,7 @@ func (t *Table) republish(r *Request) {
 // lodge takes the next step for a signature that too few parties have acknowledged.
 func (t *Table) lodge(r *Request) {
 	t.republish(r)
-	t.ask(r, questions[r.Call.Op], 0, t.everyone())
+	t.ask(r, questions[r.Call.Op], 0)
 }
 
 // lodged decides on a request that has its signature, and waits for the parties to have it too.
@@ -46,7 +46,7 @@ func (t *Table) lodged(q *inquiry) (moved bool) {
 	r.holders |= q.synced(r.signature)
 	t.review(r)
 	age := r.Age(t.Host.Now())
-	switch why := t.objection(r, nil); {
+	switch why := t.objection(r); {
 	case r.answered():
 	case why != nil:
 		t.object(r, why)
@@ -56,12 +56,8 @@ func (t *Table) lodged(q *inquiry) (moved bool) {
 		t.Rest(r, max(timing.Slack, age/2))
 	case r.holders != 0:
 		t.give(r) // no other party in reach can take a copy
-	case q.incomplete(t.Cluster.Threshold):
-		t.Rest(r, age)
-	case q.answered != t.Cluster.Everyone():
-		t.refuse(r, errStampApart)
 	default:
-		t.refuse(r, errClosed)
+		return t.conclude(q, nil)
 	}
 	return true
 }

@@ -1,7 +1,6 @@
 package call
 
 import (
-	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -31,7 +30,7 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 		}
 		r.doubted, explained = r.doubted.With(p), true
 	}
-	switch why := t.objection(r, nil); {
+	switch why := t.objection(r); {
 	case r.answered():
 	case why != nil:
 		t.object(r, why)
@@ -77,21 +76,17 @@ func (t *Table) Stranded(r *Request, s Standing) {
 	}
 }
 
-// obstacle says why waiting for a lane would not help a request, if it would not.
+// obstacle says why waiting for a lane would not help a request, if it would not. It is never final.
 func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 	switch quorum := t.Cluster.Threshold; {
 	case s.alive.Len() < quorum:
 		return errTooFew
 	case s.viable.Len() < quorum:
-		return errClosed
+		return errStampApart
 	case !r.Stamp.Described():
 		return nil
-	case (s.viable &^ r.stoppers).Len() < quorum:
-		return errCancelled
 	case s.reachable.Len() < quorum:
 		return errStampApart
-	case (s.viable &^ r.rivals &^ r.stoppers).Len() < quorum: // neither kind ever relents
-		return errSplit
 	case (s.reachable &^ r.objectors).Len() < quorum:
 		return errDivided
 	case (s.reachable&s.ready).Len() < quorum && r.Age(t.Host.Now()) > timing.Heartbeat:
@@ -105,7 +100,7 @@ func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 // that of a hedge, or of its caller's next try (rule 13).
 func (t *Table) recall(r *Request) {
 	spread := time.Duration(host.Uint64(t.Host) % uint64(timing.HoldSpread))
-	t.ask(r, wire.Recall, t.holderTime()+spread, t.everyone())
+	t.ask(r, wire.Recall, t.holderTime()+spread)
 }
 
 func (t *Table) holderTime() time.Duration {
@@ -127,7 +122,7 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 	r.ballot.Meet(&q.findings)
 	// A reply that is overdue is being held.
 	r.contested = r.contested || held != 0 || q.last && q.waiting != 0 && q.with(wire.Vacant) != 0
-	switch why := t.objection(r, nil); {
+	switch why := t.objection(r); {
 	case why != nil:
 		t.object(r, why)
 	case r.Stamp == nil && q.last && r.deniers != 0:
@@ -176,12 +171,8 @@ func (t *Table) spendOn(r *Request, inTheWay ident.PartySet) {
 func (t *Table) blocked(q *inquiry) (moved bool) {
 	r := q.request
 	switch why := t.obstacle(r, t.Standing(r.Stamp)); {
-	case why != nil && !q.last:
-		return false
-	case why == errSplit && q.rivalMaySign(t.Cluster.Threshold):
-		t.outlastRival(r)
 	case why != nil:
-		t.giveUp(q, why)
+		return t.conclude(q, why)
 	case q.with(wire.Held)|q.with(wire.Settled) != 0 || t.outwaited(r):
 		t.takeOver(r)
 	case q.last && q.waiting&t.Judge.Punctual() != 0 && r.contested:
@@ -190,18 +181,6 @@ func (t *Table) blocked(q *inquiry) (moved bool) {
 		t.spendOn(r, 0)
 	}
 	return true
-}
-
-// rivalMaySign reports whether another message, whose spend has reached some seats, may be on its way to the rest.
-func (q *inquiry) rivalMaySign(threshold int) bool {
-	return q.with(wire.Conflict) != 0 && !q.rivalSigned() && (q.request.rivals|q.with(wire.Vacant)).Len() >= threshold
-}
-
-// rivalMaySignUnseen reports whether another message could be signed with the help of seats that did not reply.
-func (t *Table) rivalMaySignUnseen(q *inquiry) bool {
-	r := q.request
-	unheard := t.Standing(r.Stamp).viable &^ q.answered &^ r.stoppers &^ r.rivals
-	return r.rivals != 0 && unheard != 0 && (r.rivals|q.with(wire.Vacant)|unheard).Len() >= t.Cluster.Threshold
 }
 
 // outlastRival gives another message's spend the time to arrive, which makes this request a
@@ -213,44 +192,4 @@ func (t *Table) outlastRival(r *Request) {
 	}
 	r.askFirst, r.contested = true, true
 	t.Rest(r, timing.Poll)
-}
-
-// giveUp refuses a request for which every party was asked, and none gave a result.
-func (t *Table) giveUp(q *inquiry, why *service.Refusal) {
-	r := q.request
-	switch {
-	case q.untried() != 0: // too few have let the client see it
-		why = errDivided
-	case why.Code == service.Retry && why != errSplit:
-	case q.incomplete(t.Cluster.Threshold):
-		why = errDeadline
-	case q.rivalSigned():
-		// The ID is lost either way, and one party may hold the last copy of its result.
-		// To say that there is none would invite a signature on the changed message.
-		why = errConflict
-	case why == errSplit && r.stoppers != 0 && t.rivalMaySignUnseen(q): // so the ID may yet get a signature
-	case r.stoppers != 0 && r.Call.Op == service.Sign:
-		why = errCancelled // and not a reason to sign under a new ID
-	case why == errSplit && q.with(wire.Conflict) != 0:
-		why = errInDoubt
-	}
-	if why.Code == service.OutcomeUnknown && r.Call.Op != service.Cancel && q.awaited() {
-		why = errAwaited
-	}
-	t.object(r, t.objection(r, why))
-}
-
-// rivalSigned reports whether a party has a share or a result for another message.
-func (q *inquiry) rivalSigned() bool {
-	for p := range q.with(wire.Conflict).All() {
-		if !q.findings[p].Unsigned {
-			return true
-		}
-	}
-	return false
-}
-
-// awaited reports whether a seat says that a caller may yet hand the signature over.
-func (q *inquiry) awaited() bool {
-	return slices.ContainsFunc(q.findings[:], func(f *wire.Finding) bool { return f != nil && f.Awaited })
 }

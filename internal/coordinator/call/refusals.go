@@ -16,7 +16,8 @@ var (
 	errStampApart = refusal(service.Retry, "too few of the parties that know this ID's stamp are reachable")
 	errStarting   = refusal(service.Retry, "this coordinator has just started, and has yet to hear from every party")
 	errUnready    = refusal(service.Retry, "too few parties are ready to sign; `oncesig status` gives their reasons")
-	errSeatAway   = refusal(service.Retry, "an earlier try of this ID is unfinished, and a party that knows how it ended is unreachable")
+	errSeatAway   = refusal(service.Retry, "a party that may know how this ID stands is unreachable")
+	errUnread     = refusal(service.Retry, "a party that may have this ID's signature is unreachable, busy or not ready")
 	errAwaited    = refusal(service.Retry, "an earlier call may hold this ID's signature, and has yet to hand it over")
 	errOverloaded = refusal(service.Retry, "the cluster is overloaded")
 	errDeadline   = refusal(service.Retry, "no answer could be had in time")
@@ -33,7 +34,7 @@ var (
 	errConflict    = refusal(service.Conflict, "this request ID is bound to another key or message")
 	errClosed      = refusal(service.OutcomeUnknown, "this ID's stamp has closed and no result is stored; send the same message under a new ID")
 	errInDoubt     = refusal(service.OutcomeUnknown, "a signature may have been made and can no longer be found; send the same message under a new ID")
-	errUnclear     = refusal(service.OutcomeUnknown, "this ID will yield no new signature, but one may have been made and can no longer be found")
+	errUnclear     = refusal(service.OutcomeUnknown, "this ID may have a signature that the parties in reach cannot find; treat it as signed")
 	errCancelled   = refusal(service.Cancelled, "this ID was cancelled and yields no new signature; cancel it again to learn whether it had one")
 	errNeverSigned = refusal(service.NeverSigned, "this ID has no signature, and never will")
 	errDenied      = refusal(service.Denied, "the parties' policies do not let this client use this key")
@@ -107,10 +108,10 @@ func (r *Request) hear(p ident.Party, verdict wire.Verdict) {
 	}
 }
 
-// objection is the refusal on which t parties agree, or else the fallback. Fewer
+// objection is the refusal on which t parties agree, if there is one. Fewer
 // might all be lying. A denial tells the caller nothing false about the request,
 // so most of the parties that are up are enough for one.
-func (t *Table) objection(r *Request, fallback *service.Refusal) *service.Refusal {
+func (t *Table) objection(r *Request) *service.Refusal {
 	quorum, denials := t.Cluster.Threshold, r.deniers.Len()
 	switch {
 	case r.rivals.Len() >= quorum:
@@ -126,7 +127,7 @@ func (t *Table) objection(r *Request, fallback *service.Refusal) *service.Refusa
 	case r.unsure.Len() >= quorum:
 		return errCatchingUp
 	}
-	return fallback
+	return nil
 }
 
 // denial gives the cause that most of the deniers give.

@@ -18,6 +18,7 @@
 //	found      what did an ID yield?                        lookup.go
 //	lodged     who has synced its signature?                lodge.go
 //
+// Replies that give no signature and allow no spend all lead to one ruling (answers.go).
 // A request that has its signature rests, or asks that last question, until two parties have synced it (custody.go).
 package call
 
@@ -46,18 +47,19 @@ const (
 // Request is a call under way.
 type Request struct {
 	Call  *service.Call
-	Stamp *stamp.Stamp // nil until the client is vetted, and for a lookup
+	Stamp *stamp.Stamp // nil until the client is vetted, and for most lookups
 
-	client    *client
-	arrivedAt time.Duration
-	restUntil time.Duration
-	arrival   int // its number among all that came
-	state     state
-	askFirst  bool // it is likely a repeat, or has been blocked
-	early     bool // it came before its coordinator had met the parties
-	foreign   bool // another coordinator opened its stamp
-	contested bool // it has met another ballot
-	disputes  bool // a party has stored an invalid result for it
+	client     *client
+	arrivedAt  time.Duration
+	restUntil  time.Duration
+	arrival    int // its number among all that came
+	state      state
+	askFirst   bool // it is likely a repeat, or has been blocked
+	early      bool // it came before its coordinator had met the parties
+	foreign    bool // another coordinator opened its stamp
+	contested  bool // it has met another ballot
+	askedAgain bool // after replies that may have been stale
+	disputes   bool // a party has stored an invalid result for it
 
 	ballot  ballot.Ballot
 	try     ident.Try      // that its spends carry; zero under a takeover's ballot

@@ -62,6 +62,7 @@ type Table struct {
 	calls     uint64 // the last call ID drawn here
 	lapses    ballot.Lapses
 	inquiries inquiries
+	patience  patience
 	outbox    outbox
 	handed    []*Request // hand-overs that wait for a job
 	checking  bool       // one such job is under way
@@ -70,7 +71,7 @@ type Table struct {
 // New returns an empty table.
 func New(cfg Config) *Table {
 	return &Table{
-		Config: cfg, door: newDoor(), tries: map[uint64]*Request{}, inquiries: newInquiries(),
+		Config: cfg, door: newDoor(), tries: map[uint64]*Request{}, inquiries: newInquiries(), patience: newPatience(),
 		custody: custody{consigned: map[wire.Ticket]*consignment{}},
 	}
 }

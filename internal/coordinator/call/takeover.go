@@ -2,10 +2,8 @@ package call
 
 import (
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -20,46 +18,40 @@ func (t *Table) takeOver(r *Request) {
 	r.ballot, r.try = t.ballots.Above(r.ballot), ident.Try{}
 	r.allowed, r.shunned, r.blockers = 0, 0, 0
 	t.Totals.TakeoversTotal++
-	t.ask(r, wire.Takeover, 0, t.Stamps.Reach(r.Stamp))
+	t.ask(r, wire.Takeover, 0)
 }
 
 func (t *Table) seized(q *inquiry) (moved bool) {
 	if t.tryResult(q) {
 		return false
 	}
-	r := q.request
-	switch d := ballot.Decide(&q.findings, t.Cluster.Threshold); {
-	case d.Complete != nil:
-		t.revive(q, d.Complete, errInDoubt)
-		return false
-	case d.Afresh != 0 && (q.quiet || t.Lanes.Has(r.Stamp, d.Afresh&^r.objectors)):
-		r.allowed, r.askFirst = d.Afresh, false
-		t.Again(r)
-		return true
-	case !q.last:
+	r, quorum := q.request, t.Cluster.Threshold
+	if complete := q.findings.Complete(wire.Seized, quorum); complete != nil && !q.spoilt {
+		t.revive(q, complete)
 		return false
 	}
-	r.ballot.Meet(&q.findings)
-	seats := ballot.Seats{Objectors: r.objectors, Rivals: r.rivals | r.stoppers}
-	seats.Viable, seats.Reachable = t.Stamps.Seats(r.Stamp)
-	switch impasse := ballot.Stuck(&q.findings, seats); {
+	if seats := q.findings.Afresh(quorum); seats != 0 && (q.quiet || t.Lanes.Has(r.Stamp, seats&^r.objectors)) {
+		r.allowed, r.askFirst = seats, false
+		t.Again(r)
+		return true
+	}
+	if !q.last {
+		return false
+	}
+	switch r.ballot.Meet(&q.findings); {
 	case r.disputes && !q.question.Disputes:
 		t.takeOver(r) // with the message, so that the seats can see their results to be invalid
-	case impasse == ballot.Contested:
+	case q.with(wire.Held) != 0: // by a higher ballot
 		t.Rest(r, timing.Poll)
-	case impasse == ballot.SeatAway:
-		t.refuse(r, errSeatAway)
-	case impasse == ballot.Divided:
-		t.object(r, t.objection(r, errDivided))
 	default:
-		t.giveUp(q, errInDoubt)
+		return t.conclude(q, nil)
 	}
 	return true
 }
 
 // revive rebuilds the signature of a complete attempt. A caller may hold it, so no
 // other may be made, even if a member's share is now wrong.
-func (t *Table) revive(q *inquiry, attempt *wire.Attempt, otherwise *service.Refusal) {
+func (t *Table) revive(q *inquiry, attempt *wire.Attempt) {
 	r := q.request
 	var shares []frost.Share
 	for member := range attempt.Members.All() {
@@ -69,7 +61,7 @@ func (t *Table) revive(q *inquiry, attempt *wire.Attempt, otherwise *service.Ref
 	signature := frost.Signature(append(attempt.R[:len(attempt.R):len(attempt.R)], z[:]...))
 	t.verify(q, r.Call.Key, r.Call.Path, r.Call.Message, signature, func(valid bool) {
 		if !valid {
-			t.refuse(r, otherwise)
+			q.spoilt = true
 			return
 		}
 		t.recover(q, signature)
@@ -81,39 +73,16 @@ func (t *Table) cancel(r *Request) {
 	if r.Stamp == nil && t.trusts(r) && !t.findStamp(r) {
 		return
 	}
-	t.ask(r, wire.Cancel, 0, t.everyone())
+	t.ask(r, wire.Cancel, t.holderTime())
 }
 
 func (t *Table) cancelled(q *inquiry) (moved bool) {
 	if t.tryResult(q) {
 		return false
 	}
-	r, quorum, marked := q.request, t.Cluster.Threshold, q.with(wire.Cancelled)
-	complete, shared := ballot.Remains(&q.findings, quorum)
-	switch why := t.objection(r, nil); {
-	case why != nil:
-		t.object(r, why)
-	case complete != nil:
-		t.revive(q, complete, errUnclear)
+	if complete := q.findings.Complete(wire.Cancelled, t.Cluster.Threshold); complete != nil && !q.spoilt {
+		t.revive(q, complete)
 		return false
-	case !q.last:
-		return false
-	case marked.Len() >= quorum && !shared && q.with(wire.Settled)&^q.invalid == 0 && !q.rivalSigned():
-		t.refuse(r, errNeverSigned)
-	case (t.Cluster.Everyone() &^ marked &^ r.rivals &^ t.gone(q)).Len() >= quorum:
-		t.refuse(r, errStampApart) // the others could still sign it
-	default:
-		t.giveUp(q, errUnclear)
 	}
-	return true
-}
-
-// gone is the parties whose seats will never again admit the request.
-func (t *Table) gone(q *inquiry) ident.PartySet {
-	gone := q.with(wire.Closed) | q.with(wire.Settled)&^q.invalid
-	if s := q.request.Stamp; s != nil {
-		viable, _ := t.Stamps.Seats(s)
-		gone |= t.Cluster.Everyone() &^ viable
-	}
-	return gone
+	return t.conclude(q, nil)
 }

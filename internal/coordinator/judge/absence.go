@@ -4,12 +4,10 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
-
-// hopeFor is how long a party that fell silent is expected back with its seats.
-const hopeFor = 30 * time.Second
 
 // absence is a party's last lost link. It chooses between two refusals, "retry"
 // and "outcome unknown"; no rule rests on it. The zero value stands for a party
@@ -22,15 +20,38 @@ type absence struct {
 // Lost notes that a link is about to be removed.
 func (j *Judge) Lost(l *presence.Link) {
 	if now := j.host.Now(); l != nil {
-		j.absences[l.Peer.Party] = absence{since: now, hungUp: l.Alive(now)}
+		j.absences[l.Peer.Party] = absence{since: now - l.Lag(now), hungUp: l.Alive(now)}
 	}
 }
 
-// Ended reports whether an incarnation's seats are not worth waiting for.
+// Ended reports whether an incarnation's seats are not worth waiting for. One that another
+// party still reaches has not ended, even if a copy answers for it here.
 func (j *Judge) Ended(peer ident.Peer) bool {
-	a := j.absences[peer.Party]
-	return j.links.Replaced(peer) ||
-		j.links.Find(peer) == nil && (a.hungUp || j.host.Now()-a.since > hopeFor) && !j.heardOf(peer)
+	return (j.links.Replaced(peer) || !j.hopedFor(peer.Party, j.links.Find(peer))) && !j.heardOf(peer)
+}
+
+// Expected is the parties that are out of reach, and worth waiting for.
+func (j *Judge) Expected() (parties ident.PartySet) {
+	for _, l := range j.links.All() {
+		if j.hopedFor(l.Peer.Party, l) {
+			parties = parties.With(l.Peer.Party)
+		}
+	}
+	for p := range j.cluster.Everyone().All() {
+		if j.hopedFor(p, nil) {
+			parties = parties.With(p)
+		}
+	}
+	return parties &^ j.Alive()
+}
+
+// hopedFor judges a party by a link to it, or by the last that was lost if that is nil.
+func (j *Judge) hopedFor(p ident.Party, l *presence.Link) bool {
+	if l != nil {
+		return l.Lag(j.host.Now()) <= timing.Hope
+	}
+	a := j.absences[p]
+	return !a.hungUp && j.host.Now()-a.since <= timing.Hope
 }
 
 // heardOf reports whether another party still reaches the peer.

@@ -2,7 +2,6 @@
 package stamp
 
 import (
-	"iter"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -268,23 +267,11 @@ func (b *Book) Seats(s *Stamp) (viable, reachable ident.PartySet) {
 // Described reports whether the stamp's seats are known.
 func (s *Stamp) Described() bool { return s.panel.Seats != nil }
 
+// Parties is those that were given seats in a stamp that has been described.
+func (s *Stamp) Parties() ident.PartySet { return s.panel.Parties() }
+
 // Closed is the parties that have said that they have no seat in the stamp.
 func (s *Stamp) Closed() ident.PartySet { return s.closed }
 
 // Includes reports whether a peer was given a seat in the stamp.
 func (s *Stamp) Includes(peer ident.Peer) bool { return s.panel.Index(peer) >= 0 }
-
-// Reach yields one incarnation of each party that can be reached: the one with the seat, or else any.
-func (b *Book) Reach(s *Stamp) iter.Seq[ident.Peer] {
-	return func(yield func(ident.Peer) bool) {
-		others := b.Cluster.Everyone()
-		for i := range s.panel.Seats {
-			if peer := s.panel.Peer(i); b.Links.Find(peer).Alive(b.Host.Now()) {
-				if others = others.Without(peer.Party); !yield(peer) {
-					return
-				}
-			}
-		}
-		b.Links.Live(others)(yield)
-	}
-}

@@ -261,6 +261,7 @@ func (b *Batch) follow(item int, e *Entry) {
 // land ends the batch's flights for an entry.
 func (b *Batch) land(e *Entry) {
 	e.flights = slices.DeleteFunc(e.flights, func(f flight) bool { return f.batch == b })
+	e.spared = e.spared && len(e.flights) > 0
 	e.Stamp.Changed(e)
 }
 

@@ -21,6 +21,7 @@ type Entry struct {
 	holder ident.Ballot
 	try    ident.Try // the holder's
 	kept   wire.Kept
+	keptAt time.Duration // when its spend was admitted
 	// If that share's signature was offered to a caller: its call ID, and until when it may hand that over.
 	offeredTo    uint64
 	offeredUntil time.Duration
@@ -28,6 +29,7 @@ type Entry struct {
 	Request *Request
 
 	flights    []flight      // admitted, and neither released nor given up
+	spared     bool          // the name is cancelled, but those may finish, since no cancel has had its reply
 	admitted   bool          // some spend ever was
 	admittedAt time.Duration // the last spend or takeover
 
@@ -100,7 +102,7 @@ func (e *Entry) admits(b *bid) (verdict wire.Verdict, ok bool) {
 		return wire.Settled, false
 	case e.Stamp.stage != open:
 		return wire.Closed, false
-	case e.Stamp.cancelled[e.name]:
+	case e.Stamp.cancelled[e.name] && !e.spares(b):
 		return wire.Cancelled, false
 	case e.holder == ident.Ballot{}:
 	case e.holder == b.ballot:
@@ -112,6 +114,26 @@ func (e *Entry) admits(b *bid) (verdict wire.Verdict, ok bool) {
 		return wire.Held, false
 	}
 	return wire.Withheld, true
+}
+
+func (e *Entry) spares(b *bid) bool {
+	return e.spared && slices.Contains(e.flights, b.flight)
+}
+
+// stopped reports whether the seat has cancelled the name, and will release nothing more for it.
+func (e *Entry) stopped() bool { return e.Stamp.cancelled[e.name] && !e.spared }
+
+// show is a finding that says which attempt the seat keeps a share of, and gives no part of a signature.
+func (e *Entry) show(verdict wire.Verdict, now time.Duration) wire.Finding {
+	f := wire.Finding{Verdict: verdict, Flying: len(e.flights) > 0 && verdict != wire.Cancelled}
+	if verdict == wire.Held {
+		f.Round = e.holder.Round
+	}
+	if e.kept.Members != 0 {
+		f.Kept.Attempt = wire.Attempt{Ballot: e.kept.Ballot, Number: e.kept.Number, Members: e.kept.Members}
+		f.Age, f.Tried = now-e.keptAt, e.try.Number != 0
+	}
+	return f
 }
 
 // refereed reports whether this seat is the referee between a bid and another call's
@@ -132,7 +154,7 @@ func (f *flight) live(now time.Duration) bool { return now < f.batch.refereedUnt
 
 // keep records a share that is being released: its ballot becomes the holder.
 func (e *Entry) keep(b *bid, kept wire.Kept, it *wire.Item, row *check.Row) {
-	e.holder, e.try, e.kept = b.ballot, b.try, kept
+	e.holder, e.try, e.kept, e.keptAt = b.ballot, b.try, kept, b.batch.admittedAt
 	e.orphan = orphan{listed: e.orphan.listed}
 	if e.offeredTo, e.offeredUntil = b.try.Call, 0; it.Offered {
 		e.offeredUntil = b.batch.admittedAt + lastHandOver
@@ -165,32 +187,49 @@ func (s *Stamp) Seize(sender uint16, row *check.Row, ballot ident.Ballot, now ti
 	switch {
 	case e == nil:
 		return refusal
-	case s.cancelled[row.Name]:
-		return wire.Finding{Verdict: wire.Cancelled}
-	case e.holder.Compare(ballot) > 0:
-		return wire.Finding{Verdict: wire.Held, Round: e.holder.Round}
+	case e.stopped():
+		return e.show(wire.Cancelled, now)
+	case e.spared || e.holder.Compare(ballot) > 0:
+		return e.show(wire.Held, now)
 	}
 	e.holder, e.try, e.admittedAt = ballot, ident.Try{}, now
 	return wire.Finding{Verdict: wire.Seized, Kept: e.kept}
 }
 
-// Cancel applies rule 13: the name admits nothing more, and the asker learns the share kept.
+// Mark begins a cancel: the name admits no more spends. If it returns an entry, the question may be held
+// until that changes, or until the given time, so that spends which were admitted can finish. Their other
+// members may have released shares already, and with some released and some not, the ID would stay in doubt.
+func (s *Stamp) Mark(sender uint16, row *check.Row, wait time.Duration) (_ *Entry, until time.Duration) {
+	e, _ := s.bind(sender, row)
+	if e == nil || e.stopped() || len(e.flights) == 0 {
+		return nil, 0
+	}
+	s.mark(sender, row.Name)
+	e.spared = true
+	return e, e.admittedAt + wait
+}
+
+func (s *Stamp) mark(sender uint16, name results.Name) {
+	if !s.cancelled[name] {
+		s.cancelled[name] = true
+		s.tallyOf(sender).unsettled += cancelledBytes
+	}
+}
+
+// Cancel applies rule 13: the name releases nothing more, and the asker learns the share kept.
 // A name with a result is marked too, since that result may prove invalid and be undone.
 func (s *Stamp) Cancel(sender uint16, row *check.Row) wire.Finding {
 	e, finding := s.bind(sender, row)
 	if e == nil && (finding.Verdict != wire.Settled || s.stage != open) {
 		return finding
 	}
-	if !s.cancelled[row.Name] {
-		if s.Barred[sender] {
-			return wire.Finding{Verdict: wire.Withheld}
-		}
-		s.cancelled[row.Name] = true
-		s.tallyOf(sender).unsettled += cancelledBytes
+	if !s.cancelled[row.Name] && s.Barred[sender] {
+		return wire.Finding{Verdict: wire.Withheld}
 	}
-	if e == nil {
+	if s.mark(sender, row.Name); e == nil {
 		return finding
 	}
+	e.spared = false
 	s.Changed(e)
 	return wire.Finding{Verdict: wire.Cancelled, Kept: e.kept}
 }
@@ -203,25 +242,28 @@ func (s *Stamp) Peek(asker ident.Incarnation, q *wire.Question, row *check.Row, 
 		own = flight{ballot: q.Turn.Ballot(asker), try: q.Try}
 	}
 	rival := func(f flight) bool { return f.live(now) && f.ballot != own.ballot && !own.try.Follows(f.try) }
-	verdict := wire.Vacant
 	switch e, settled := s.find(row.Name); {
 	case settled:
-		verdict = wire.Settled
+		return wire.Finding{Verdict: wire.Settled}, nil, 0
 	case s.stage != open:
 		return e.atClosing(), nil, 0
 	case e == nil:
+		return wire.Finding{Verdict: wire.Vacant}, nil, 0
 	case q.Purpose != wire.Lookup && e.digest != row.Digest:
 		return e.conflict(), nil, 0
-	case s.cancelled[row.Name]: // it says which attempt it keeps a share of, and no part of a signature
-		attempt := wire.Attempt{Ballot: e.kept.Ballot, Number: e.kept.Number, Members: e.kept.Members}
-		return wire.Finding{Verdict: wire.Cancelled, Kept: wire.Kept{Attempt: attempt}}, nil, 0
+	case e.stopped():
+		return e.show(wire.Cancelled, now), nil, 0
+	case e.spared:
+		return e.show(wire.Held, now), e, e.admittedAt + q.Wait
 	case own.try.Follows(e.try), e.holder == own.ballot && e.holder != ident.Ballot{}:
+		return e.show(wire.Vacant, now), nil, 0
 	case e.try.Follows(own.try):
-		verdict = wire.Superseded
+		return e.show(wire.Superseded, now), nil, 0
 	case e.holder != ident.Ballot{}:
-		return wire.Finding{Verdict: wire.Held, Round: e.holder.Round}, e, e.admittedAt + q.Wait
+		return e.show(wire.Held, now), e, e.admittedAt + q.Wait
 	case slices.ContainsFunc(e.flights, rival):
-		return wire.Finding{Verdict: wire.Held}, e, min(e.admittedAt+q.Wait, e.flights[slices.IndexFunc(e.flights, rival)].batch.refereedUntil)
+		return e.show(wire.Held, now), e, min(e.admittedAt+q.Wait, e.flights[slices.IndexFunc(e.flights, rival)].batch.refereedUntil)
+	default:
+		return e.show(wire.Vacant, now), nil, 0
 	}
-	return wire.Finding{Verdict: verdict}, nil, 0
 }

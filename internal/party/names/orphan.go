@@ -30,6 +30,7 @@ type orphan struct {
 	dead     bool
 	weighing bool // a signature is being verified
 	asking   *asking
+	soughtAt time.Duration // when a lookup had the first round begin
 }
 
 // asking is one round of questions.
@@ -84,6 +85,15 @@ func (e *Entry) Say(word wire.Word, value frost.Share) wire.Orphan {
 func (e *Entry) Look(now time.Duration) wire.Orphan {
 	e.orphan.asking = &asking{at: now, keepers: ident.PartySet(0).With(e.Stamp.Self)}
 	return e.Say(wire.Look, frost.Share{})
+}
+
+// Seek is for a lookup that has waited for the holder in vain. It reports whether to begin the first round of
+// questions now, and returns when a lookup had that begin, or zero.
+func (e *Entry) Seek(now time.Duration) (begin bool, since time.Duration) {
+	if begin = e.Orphaned() && e.orphan.asking == nil && len(e.flights) == 0; begin {
+		e.orphan.soughtAt = now
+	}
+	return begin, e.orphan.soughtAt
 }
 
 // fence is a takeover that never signs. A cancelled name needs none, and is none the worse for it.

@@ -31,6 +31,7 @@ func TestAnInvalidResultIsUndoneWhole(t *testing.T) {
 			for i, c := range []*clerk{clean, poisoned} {
 				if last = nil; seize {
 					findings[i] = c.put(from, c.question(wire.Takeover, about(bid)))[0]
+					findings[i].Age = 0 // an undo keeps no times
 					continue
 				}
 				last = c.admitFrom(from, bid)

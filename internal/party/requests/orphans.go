@@ -110,6 +110,21 @@ func (b *Book) askAboutOrphans() {
 	b.post()
 }
 
+// seek asks at once about a share whose result a lookup has waited for, since its caller may
+// have gone. It returns when a lookup had that done, or zero.
+func (b *Book) seek(e *names.Entry) time.Duration {
+	others := e.Others()
+	if b.Strained() || b.orphans.verifying >= maxVerifying || slices.ContainsFunc(others, func(p ident.Peer) bool { return !b.Alive(p) }) {
+		return 0
+	}
+	begin, since := e.Seek(b.Host.Now())
+	if begin {
+		b.tell(e.Look(since), others...)
+		b.post()
+	}
+	return since
+}
+
 // Orphans takes another party's words.
 func (b *Book) Orphans(from ident.Peer, m *wire.Orphans) {
 	var asked []*wire.Orphan

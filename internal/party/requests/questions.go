@@ -96,11 +96,17 @@ func (b *Book) find(in *inquiry, i int) (_ wire.Finding, held bool) {
 		return wire.Finding{Verdict: wire.Closed}, false
 	case q.Purpose == wire.Takeover:
 		return s.Seize(in.asker.Coordinator, row, q.Turn.Ballot(in.asker.Incarnation), now), false
-	case q.Purpose == wire.Cancel:
+	}
+	if q.Wait = min(q.Wait, maxWait); q.Purpose == wire.Cancel {
+		if e, until := s.Mark(in.asker.Coordinator, row, q.Wait); e != nil && until > now && b.hold(in, i, e, until) {
+			return wire.Finding{}, true
+		}
 		return s.Cancel(in.asker.Coordinator, row), false
 	}
-	q.Wait = min(q.Wait, maxWait)
 	f, e, until := s.Peek(in.asker.Incarnation, q, row, now)
+	if e != nil && until <= now && q.Purpose != wire.Recall { // whose asker will take the name over
+		until = b.seek(e) + q.Wait
+	}
 	return f, e != nil && until > now && b.hold(in, i, e, until)
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -18,11 +19,12 @@ func TestAHeldQuestionIsAnsweredWhenItsNameMovesOn(t *testing.T) {
 		then func(*clerk, *spent)
 		want wire.Verdict
 	}{
-		"its sum":       {func(_ *clerk, s *spent) { s.release(); s.sum(0) }, wire.Settled},
-		"its outcome":   {func(c *clerk, _ *spent) { c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcome(valid)}}) }, wire.Settled},
-		"given up":      {func(c *clerk, s *spent) { c.GiveUp(s.Batch) }, wire.Vacant},
-		"stuck":         {func(c *clerk, _ *spent) { c.host.Advance(refereeWait + holdGrain) }, wire.Vacant},
-		"its wait ends": {func(c *clerk, s *spent) { s.release(); c.host.Advance(patience) }, wire.Held},
+		"its sum":     {func(_ *clerk, s *spent) { s.release(); s.sum(0) }, wire.Settled},
+		"its outcome": {func(c *clerk, _ *spent) { c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcome(valid)}}) }, wire.Settled},
+		"given up":    {func(c *clerk, s *spent) { c.GiveUp(s.Batch) }, wire.Vacant},
+		"stuck":       {func(c *clerk, _ *spent) { c.host.Advance(refereeWait + holdGrain) }, wire.Vacant},
+		// A lookup waits once more, while the members rebuild the signature.
+		"its wait ends": {func(c *clerk, s *spent) { s.release(); c.host.Advance(2 * patience) }, wire.Held},
 		"cancelled": {func(c *clerk, _ *spent) {
 			c.Answer(first, &wire.Inquiry{Questions: []wire.Question{c.question(wire.Cancel)}})
 		}, wire.Cancelled},
@@ -59,7 +61,7 @@ func TestAWaitRunsFromTheLastAdmission(t *testing.T) {
 	if c.host.Advance(holdGrain); len(c.findings()) != 1 {
 		t.Error("the question waited too long")
 	}
-	if f := c.ask(wire.Recall, waiting); f.Verdict != wire.Held || f.Kept != (wire.Kept{}) {
+	if f := c.ask(wire.Recall, waiting); f.Verdict != wire.Held || f.Kept.Share != (frost.Share{}) || f.Kept.R != [32]byte{} {
 		t.Errorf("with a stale holder, a recall got %+v", f)
 	}
 }

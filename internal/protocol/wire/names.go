@@ -59,7 +59,8 @@ type Question struct {
 	// A Takeover gains no hold by it.
 	Try ident.Try
 	// Wait lets a seat with the name under way hold the question, until that long after
-	// the seat last admitted a spend or a takeover of the name (rule 13).
+	// the seat last admitted a spend or a takeover of the name (rule 13). A Cancel waits only
+	// for spends that the seat has admitted.
 	Wait time.Duration
 	// Disputes says that a stored result is invalid. The party checks that against Message.
 	Disputes bool
@@ -140,7 +141,7 @@ type Finding struct {
 	Index   uint16 // of the question in its inquiry
 	Verdict Verdict
 	Round   uint32  // of the holder, if Held
-	Kept    Kept    // if Seized or Cancelled
+	Kept    Kept    // less R and the share, unless a takeover has seized the seat or a cancel asks
 	Result  *Result // if Settled and the disk still has it
 	// Synced says that Result would outlast a power cut (rule 30).
 	Synced bool
@@ -149,6 +150,12 @@ type Finding struct {
 	Unsigned bool
 	// Awaited says that another call may have taken a signature, and may yet hand it over (rule 12).
 	Awaited bool
+	// Flying says that the seat has admitted a spend, and may yet release a share for it.
+	Flying bool
+	// With Kept, Age is the time since that share's spend was admitted, and Tried says that the
+	// holder is a call's try, which its next may succeed.
+	Age   time.Duration
+	Tried bool
 }
 
 // Findings answers some of an Inquiry's questions, each once. A party that is not ready
@@ -171,13 +178,18 @@ func (f *Finding) fields(c *codec.Codec) {
 	codec.Uint(c, &f.Index)
 	codec.Uint(c, &f.Verdict)
 	codec.Uint(c, &f.Round)
-	if f.Verdict == Seized || f.Verdict == Cancelled {
+	kept := f.Kept.Members != 0
+	if c.Bool(&kept); kept {
 		ballotFields(&f.Kept.Ballot, c)
 		codec.Uint(c, &f.Kept.Number)
 		codec.Uint(c, &f.Kept.Members)
 		c.Fixed(f.Kept.R[:])
 		c.Fixed(f.Kept.Share[:])
+		codec.Uint(c, &f.Age)
+		c.Bool(&f.Tried)
+		c.Require(f.Kept.Members != 0)
 	}
+	c.Bool(&f.Flying)
 	c.Bool(&f.Synced)
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Awaited)

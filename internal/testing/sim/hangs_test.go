@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -73,10 +74,11 @@ func TestLookupsOfLargeMessagesDoNotSwampALink(t *testing.T) {
 		w.settle()
 		waiting := 0
 		w.filter = func(pc parcel) bool {
-			if pc.kind == wire.TypeFindings && pc.from() == (*shares)[0].from {
+			unread := pc.kind == wire.TypeFindings && pc.from() == (*shares)[0].from
+			if unread {
 				waiting += len(pc.encoded)
 			}
-			return pc.kind != wire.TypeFindings
+			return !unread
 		}
 		for range 2000 {
 			w.submit(c1, lookupOf(r))
@@ -143,4 +145,21 @@ func TestAPolicyThatIsOnItsWayIsAskedForLessAndLess(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// faultIn runs the scenario of an open bug, and returns the fault that it saw.
+func faultIn(t *testing.T, script func(w *world, c1, c2 *process) error) (fault error) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a scenario runs in one goroutine, and takes long under the race detector")
+	}
+	t.Parallel()
+	if err := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
+		fault = script(w, c1, c2)
+	}).Err; err != nil {
+		t.Fatal(err)
+	}
+	return fault
 }

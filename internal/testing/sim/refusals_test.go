@@ -111,7 +111,7 @@ func TestALookupSaysHowToGetAResultThatItCannotGive(t *testing.T) {
 			w.loseResults()
 			w.mustSign(via, r)
 			w.kill(via)
-			w.eaten = 0
+			w.eaten = 1 << wire.TypeOrphans
 		},
 		"its signers have lost it": func(w *world, via *process, r request) {
 			replies := tap[*wire.Shares](w)

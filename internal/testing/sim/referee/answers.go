@@ -7,6 +7,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 )
 
@@ -26,13 +27,40 @@ type history struct {
 	cancelled bool // a client has asked for that
 	never     bool // and has been told that there is no signature
 
-	signers []release
+	signers  []release
+	complete bool             // some attempt has had every share released
+	ended    *service.Refusal // the last that said that none would from then on
+	away     ident.PartySet   // unless one of these took part
 }
 
 // release is who released a share, and when.
 type release struct {
 	ident.Peer
 	at time.Duration
+	of attempt
+}
+
+type attempt struct {
+	coordinator ident.Peer
+	turn        wire.Turn
+	number      uint32
+}
+
+// share notes a release. The last of an attempt makes a signature, whether or not anyone is given it.
+func (r *Referee) share(h *history, s release, name string) {
+	h.signers = append(h.signers, s)
+	var members ident.PartySet
+	for _, signer := range h.signers {
+		if signer.of == s.of {
+			members = members.With(signer.Party)
+		}
+	}
+	if members.Len() < r.cluster.Threshold {
+		return
+	}
+	if h.complete = true; h.ended != nil && members&h.away == 0 && r.Threat.Broken == 0 && !r.Threat.Dishonest {
+		r.fault(ErrFalseRefusal, "%q was signed after %v", name, h.ended)
+	}
 }
 
 // Asked is a call that a coordinator has been given.
@@ -136,7 +164,12 @@ func (r *Referee) refused(a *Asked) {
 	}
 	var untrue bool
 	switch call.Refusal.Code {
-	case service.Retry, service.OutcomeUnknown:
+	case service.Retry:
+	case service.OutcomeUnknown:
+		// It rests on seats that seem to have ended, as those of a party may that is forked or out of reach.
+		if h.ended == nil && r.Threat.Tampered == 0 && call.Op != service.HandOver {
+			h.ended, h.away = call.Refusal, r.Threat.Lost
+		}
 	case service.Conflict:
 		others := h.requests
 		if r.mentioned[requestOf(call)] {
@@ -152,9 +185,10 @@ func (r *Referee) refused(a *Asked) {
 		// Only the members of the lane keep the message, and no disk here is short of room.
 		untrue = call.Op != service.Lookup || !h.made || !r.forgotten(h)
 	case service.Cancelled:
-		untrue = !h.cancelled
+		untrue, h.ended, h.away = !h.cancelled, call.Refusal, 0
 	case service.NeverSigned:
-		untrue, h.never = call.Op != service.Cancel || h.made, true
+		untrue = call.Op != service.Cancel || h.made || h.complete
+		h.never, h.ended, h.away = true, call.Refusal, 0
 	case service.UnknownKey:
 		// Nobody can tell a key that never was from one that every party in reach has lost.
 		untrue = r.Threat.Tampered.Len() < r.cluster.Threshold || r.Threat.Tampered|r.Threat.Lost != r.cluster.Everyone()

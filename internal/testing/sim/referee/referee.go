@@ -167,12 +167,12 @@ func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message
 		if found := r.waits.Result(); found.Early > 0 && r.Threat.Broken == 0 {
 			r.fault(ErrUnwitnessed, "%s", found.Examples[0])
 		}
-		r.released(from, r.spends[key], m)
+		r.released(from, to, r.spends[key], m)
 		delete(r.spends, key)
 	}
 }
 
-func (r *Referee) released(from capture.Process, spend *wire.Spend, m *wire.Shares) {
+func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spend, m *wire.Shares) {
 	for i, verdict := range m.Verdicts {
 		if verdict != wire.Released {
 			continue
@@ -191,7 +191,7 @@ func (r *Referee) released(from capture.Process, spend *wire.Spend, m *wire.Shar
 		}
 		r.shared[req.name] = req
 		h := r.historyOf(ident.RequestID{Stamp: ident.Stamp{Panel: it.Stamp}, Name: it.Name})
-		h.signers = append(h.signers, release{from.Peer, r.Now()})
+		r.share(h, release{from.Peer, r.Now(), attempt{to, it.Turn, it.Attempt}}, it.Name)
 	}
 }
 

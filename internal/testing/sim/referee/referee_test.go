@@ -58,18 +58,23 @@ func release(r *referee.Referee, message string, share byte) {
 	r.Sent(party, asker, &wire.Shares{Block: ident.Block{Party: 1}, Verdicts: []wire.Verdict{wire.Released}, Shares: []frost.Share{{share}}})
 }
 
+// signAll has parties 1 and 2 release shares. They have no receipts, which the referee objects to unless some party is broken.
+func signAll(r *referee.Referee) {
+	r.Approve(signed("pay"))
+	r.Threat.Broken = 1 << 3
+	spend := &wire.Spend{Items: []wire.Item{{Subject: wire.Subject{Name: "job", Key: key}, Message: []byte("pay")}}}
+	for _, p := range []ident.Party{1, 2} {
+		member := capture.Process{Peer: ident.Peer{Party: p}}
+		r.Deliver(asker, member, spend, func() {})
+		r.Sent(member, asker, &wire.Shares{Verdicts: []wire.Verdict{wire.Released}})
+	}
+	r.Threat.Broken = 0
+}
+
 // dropped has parties 1 and 2 release shares, some parties end after a while, and a lookup hear that the message is gone.
 func dropped(made bool, after time.Duration, ended ...ident.Party) func(*referee.Referee) {
 	return func(r *referee.Referee) {
-		r.Approve(signed("pay"))
-		r.Threat.Broken = 1 << 3 // so that the shares need no receipts
-		spend := &wire.Spend{Items: []wire.Item{{Subject: wire.Subject{Name: "job", Key: key}, Message: []byte("pay")}}}
-		for _, p := range []ident.Party{1, 2} {
-			member := capture.Process{Peer: ident.Peer{Party: p}}
-			r.Deliver(asker, member, spend, func() {})
-			r.Sent(member, asker, &wire.Shares{Verdicts: []wire.Verdict{wire.Released}})
-		}
-		r.Threat.Broken = 0
+		signAll(r)
 		if made {
 			answer(r, signed("pay"))
 		}
@@ -136,6 +141,12 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{name: "an unknown key that all in reach have lost", threat: referee.Threat{Tampered: 0b0110, Lost: 0b1000}, play: unknownKey},
 		{name: "a false not found", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) {
 			answer(r, signed("pay"), refused(service.NotFound))
+		}},
+		{name: "never signed, of a signature that nobody was given", want: referee.ErrFalseRefusal, play: func(r *referee.Referee) {
+			signAll(r)
+			call := refused(service.NeverSigned)
+			call.Op = service.Cancel
+			answer(r, call)
 		}},
 		{name: "a false alarm", threat: referee.Threat{Tampered: 1 << 2}, want: referee.ErrFalseAlarm, play: func(r *referee.Referee) {
 			r.Alarm(status.RolledBack, 1, "")

@@ -1,0 +1,385 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/sim/referee"
+)
+
+// In each scenario here a final answer could come too soon, or never (rule 31).
+
+// warm is a scenario whose two coordinators have each signed something.
+func warm(t *testing.T, script func(w *world, c1, c2 *process)) {
+	t.Helper()
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
+		script(w, c1, c2)
+	})
+}
+
+func (w *world) mustHaveGot(c *call, code service.Code) {
+	w.require(c.Refusal != nil && c.Refusal.Code == code, "%q got %v, not %s", c.ID.Name, c.Refusal, code)
+}
+
+// insistOn sends a request some times, or until it gets a final answer.
+func (w *world) insistOn(via *process, r request) (last *call) {
+	for range 10 {
+		if last = w.ask(via, r); last.final() {
+			break
+		}
+	}
+	return last
+}
+
+func changed(r request) request {
+	r.message += " changed"
+	return r
+}
+
+// signedByFour has a request signed and stored while only the given parties are up.
+func (w *world) signedByFour(via *process, parties ident.PartySet) request {
+	w.heal(parties)
+	w.settle()
+	r := w.fresh(via)
+	w.mustSign(via, r)
+	w.settle()
+	return r
+}
+
+func TestACancelWaitsForAPausedSeat(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.fresh(c1)
+		w.lastFour()
+		w.heal(w.cluster.Everyone())
+		w.first(4).pause()
+		w.settle()
+		early := w.ask(c1, cancelOf(r))
+		w.first(4).resume()
+		w.settle()
+		w.mustRefuse(c1, cancelOf(r), service.NeverSigned)
+		w.mustHaveGot(early, service.Retry)
+	})
+}
+
+func TestACancelWaitsForASignatureThatIsOnItsWay(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		w.sever(c1, 5, 6, 7)
+		w.sever(c2, 1)
+		w.settle()
+		offer := w.mustOffer(c1, w.fresh(c1), 1)
+		early := w.ask(c2, cancelOf(offer.request))
+		w.take(offer)
+		w.settle()
+		w.mustSign(c2, cancelOf(offer.request))
+		w.mustHaveGot(early, service.Retry)
+	})
+}
+
+// Three members have released their shares, and the fourth gets its receipts after the cancel.
+func TestACancelThatOvertakesAMemberLeavesNoDoubt(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		_, _, release := w.stallOneMember(c1, r)
+		w.after(50*ms, release)
+		signature := w.mustSign(c2, cancelOf(r))
+		w.require(w.mustSign(c2, r) == signature, "the request got another signature")
+	})
+}
+
+// Each cancel leaves a little later than the last, so that it meets its request at every stage.
+func TestNoCancelThatRacesItsRequestEndsInDoubt(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		signed, never := 0, 0
+		for i := range 300 {
+			r := w.fresh(c1)
+			signing := w.submit(c1, r)[0]
+			w.run(time.Duration(i) * w.latency / 50)
+			cancel := w.ask(c2, cancelOf(r))
+			if w.await(signing); cancel.signed() {
+				signed++
+				w.require(signing.signed() && signing.Signature == cancel.Signature, "a signed ID's request got %v", signing.Refusal)
+			} else {
+				never++
+				w.mustHaveGot(cancel, service.NeverSigned)
+				w.mustHaveGot(signing, service.Cancelled)
+			}
+		}
+		w.require(signed > 0 && never > 0, "%d were signed and %d were not", signed, never)
+	})
+}
+
+func TestAnIDThatWasCalledCancelledIsNotSigned(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		w.divide(set(1, 2, 3, 4))
+		w.fork(1, w.snapshot(1).snapshot(), 2)
+		w.run(32 * time.Second)
+		w.ask(c2, cancelOf(r))
+		w.mustRefuse(c2, r, service.OutcomeUnknown)
+		w.mustSign(c1, r)
+	})
+}
+
+func TestAChangedMessageIsNotSentOnWhileTheFirstCanBeSigned(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		w.restart(w.first(7))
+		w.sever(c1, 5, 6, 7)
+		w.settle()
+		w.filter = func(pc parcel) bool {
+			return pc.kind != wire.TypeInquiry && (pc.kind != wire.TypeSpend || pc.to.owner.peer.Party != 4)
+		}
+		w.mustRefuse(c1, r, service.Retry)
+		w.filter = nil
+		w.first(4).pause()
+		w.settle()
+		told := w.insistOn(c2, changed(r))
+		w.first(4).resume()
+		w.settle()
+		w.mustSign(c1, r)
+		w.mustHaveGot(told, service.Retry)
+	})
+}
+
+func TestHoldersThatAreNotReadyAreAwaited(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.signedByFour(c1, set(4, 5, 6, 7))
+		w.heal(0)
+		w.heal(w.cluster.Everyone())
+		w.replace(4, w.snapshots[4][0])
+		for p := range set(5, 6, 7).All() {
+			w.sever(w.first(p), 1, 2, 3, 4)
+		}
+		w.run(3 * time.Second)
+		early := w.ask(c1, r)
+		w.cuts = nil
+		w.run(3 * time.Second)
+		w.mustSign(c1, r)
+		w.mustHaveGot(early, service.Retry)
+	})
+}
+
+func TestHoldersThatDenyARequestHaveNotLooked(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.signedByFour(c1, set(1, 2, 3, 4))
+		w.heal(set(1, 2, 3, 5, 6, 7))
+		w.settle()
+		w.rewrite(set(1, 2, 3), finding(wire.Finding{Verdict: wire.Unapproved}))
+		w.mustHaveGot(w.ask(c1, r), service.Retry)
+	})
+}
+
+func TestAForkedSignerDoesNotPassForEnded(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		w.sever(c1, 5, 6, 7)
+		w.sever(c2, 1)
+		twin := w.fork(1, w.snapshot(1).snapshot(), 0)
+		w.cuts = append(w.cuts, cut{c1, twin}, cut{twin, c1})
+		for _, e := range c2.ends {
+			if e.far.owner == w.first(1) {
+				w.reset(e)
+			}
+		}
+		w.run(3 * time.Second)
+		r := w.orphan(c1)
+		early := w.ask(c2, r)
+		w.run(6 * time.Second)
+		w.mustSign(c2, r)
+		w.mustHaveGot(early, service.Retry)
+	})
+}
+
+func TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		w.sever(c1, 5, 6, 7)
+		w.settle()
+		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner.peer.Party > 2 })
+		r := w.fresh(c1)
+		w.mustSign(c1, r)
+		w.eaten = 1 << wire.TypeOrphans // or the other two members would get it from these
+		early := w.ask(c1, lookupOf(r))
+		w.eaten = 0
+		release()
+		w.settle()
+		w.mustSign(c1, lookupOf(r))
+		w.mustHaveGot(early, service.Retry)
+	})
+}
+
+func TestOneFarPartyBlocksNoFinalAnswer(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.fresh(c1)
+		w.heal(set(5, 6, 7))
+		w.heal(w.cluster.Everyone())
+		for far := w.first(7); far.lag < 225*ms; w.run(300 * ms) {
+			far.lag += 25 * ms
+		}
+		w.settle()
+		w.mustHaveGot(w.insistOn(c1, r), service.OutcomeUnknown)
+	})
+}
+
+func TestALookupOfAnIDInDoubtEnds(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r, member := w.inDoubt(c1)
+		w.restart(member)
+		w.run(45 * time.Second)
+		w.mustRefuse(c2, r, service.OutcomeUnknown)
+		w.mustHaveGot(w.insistOn(c2, lookupOf(r)), service.OutcomeUnknown)
+	})
+}
+
+func TestALookupWithTheWrongMessageEnds(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.fresh(c1)
+		w.sever(c1, 5, 6, 7)
+		w.settle()
+		w.mustSign(c1, r)
+		w.settle()
+		w.cuts = nil
+		w.replace(4, w.snapshots[4][0])
+		w.run(3 * time.Second)
+		r = changed(r)
+		r.op = service.Match
+		w.mustHaveGot(w.insistOn(c1, r), service.Conflict)
+	})
+}
+
+// The only parties that have the signature are paused, and its stamp has closed.
+func TestHoldersThatArePausedAreAwaitedButNotForEver(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.signedByFour(c1, set(4, 5, 6, 7))
+		w.heal(0)
+		w.heal(w.cluster.Everyone())
+		w.replace(4, w.snapshots[4][0])
+		w.run(3 * time.Second)
+		for p := range set(5, 6, 7).All() {
+			w.first(p).pause()
+		}
+		w.run(20 * time.Second)
+		for _, asked := range []request{r, cancelOf(r), lookupOf(r), matchOf(r)} {
+			w.mustRefuse(c1, asked, service.Retry)
+		}
+		w.run(20 * time.Second)
+		for _, asked := range []request{r, cancelOf(r), lookupOf(r), matchOf(r)} {
+			w.mustRefuse(c1, asked, service.OutcomeUnknown)
+		}
+	})
+}
+
+func TestAPartyThatNeverLooksHoldsNoAnswerUpForEver(t *testing.T) {
+	for name, spoil := range map[string]func(*world){
+		"its reads fail": func(w *world) { w.rewrite(set(7), finding(wire.Finding{Verdict: wire.Unread})) },
+		"its reads hang": func(w *world) {
+			w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFindings || pc.from().peer.Party != 7 }
+		},
+		"it is not ready": func(w *world) { w.sever(w.restart(w.first(7)), 1, 2, 3, 4, 5, 6) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, _ *process) {
+				r := w.fresh(c1)
+				w.heal(set(5, 6, 7))
+				w.heal(w.cluster.Everyone())
+				w.settle()
+				spoil(w)
+				since := w.now
+				for w.run(time.Second); !w.ask(c1, r).final() && w.now-since < time.Minute; {
+					w.run(time.Second)
+				}
+				w.require(w.now-since > 30*time.Second && w.now-since < 35*time.Second, "the answer came after %v", w.now-since)
+				w.mustRefuse(c1, lookupOf(r), service.OutcomeUnknown)
+			})
+		})
+	}
+}
+
+// A member ends in mid-signing. A lookup takes nothing over, so the call's next try is still signed.
+func TestALookupWaitsForACallThatMayTryAgain(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		replies, r := tap[*wire.Shares](w), w.fresh(c1)
+		w.mustOffer(c1, r, 1)
+		w.restart((*replies)[0].from)
+		w.run(15 * time.Second)
+		w.mustRefuse(c2, lookupOf(r), service.Retry)
+		w.take(w.mustOffer(c2, r, 2))
+	})
+}
+
+// One member gets its receipts only after it has answered the cancel. Its word alone rules the signature out.
+func TestASeatReleasesNothingOnceItHasAnsweredACancel(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r, replies := w.fresh(c1), tap[*wire.Shares](w)
+		_, _, release := w.stallOneMember(c1, r)
+		w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
+		release()
+		w.settle()
+		w.require(sharesIn(replies) == w.cluster.Threshold-1, "%d shares were released", sharesIn(replies))
+	})
+}
+
+func TestALookupOfAnAttemptThatNeverFinishedEnds(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		w.stallOneMember(c1, r)
+		w.kill(c1)
+		w.run(3 * time.Second)
+		w.mustRefuse(c2, lookupOf(r), service.NotFound)
+		w.filter = nil
+		w.mustSign(c2, r)
+	})
+}
+
+// Its members would otherwise take three seconds to count their shares as orphans.
+func TestALookupOfAnAbandonedCallIsAnsweredInTime(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		for _, asking := range []func(request) request{lookupOf, matchOf} {
+			offer, since := w.mustOffer(c1, w.fresh(c1), 1), w.now
+			w.require(w.mustSign(c2, asking(offer.request)) == offer.Signature, "the lookup got another signature")
+			w.require(w.now-since < promise, "the lookup took %v", w.now-since)
+			next := w.sendTry(c1, offer.request, try(2))
+			w.await(next)
+			w.require(next.signed() && next.Signature == offer.Signature, "the call's next try got another signature, or %v", next.Refusal)
+		}
+	})
+}
+
+// The refusal is made up, and given to the referee alone.
+func TestTheRefereeSeesASignatureThatFollowsAFinalAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a scenario runs in one goroutine, and takes long under the race detector")
+	}
+	for _, code := range []service.Code{service.OutcomeUnknown, service.Cancelled} {
+		err := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
+			c1, _ := w.open()
+			r := w.fresh(c1)
+			told := &service.Call{ID: r.id, Key: r.key, Path: r.path, Message: []byte(r.message), Refusal: &service.Refusal{Code: code}}
+			w.referee.Cancel(told)
+			w.referee.Answer(w.referee.Ask(told))
+			w.mustSign(c1, r)
+		}).Err
+		if !errors.Is(err, referee.ErrFalseRefusal) {
+			t.Errorf("after %s: %v", code, err)
+		}
+	}
+}
+
+// The cancel has rebuilt the signature, and its publication is late.
+func TestASignedIDIsNotCalledCancelled(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		offer := w.mustOffer(c1, r, 1)
+		w.eaten = 1 << wire.TypePublish
+		w.mustRefuse(c2, cancelOf(r), service.Retry)
+		w.mustRefuse(c2, r, service.Retry)
+		w.eaten = 0
+		w.run(4 * time.Second)
+		w.require(w.mustSign(c2, r) == offer.Signature, "the request got another signature")
+	})
+}

@@ -1,0 +1,14 @@
+# An ID that nobody was given a signature for can end as `outcome_unknown`
+
+**Found by** the harness, in runs with restarts and power cuts.
+
+There are two ways to it.
+
+- A request is told `retry`, and restarts then leave its stamp fewer than four seats. In one run 1,010 of 2.1 million ended so. The four or more seats that have ended could have signed it, and what they knew was in memory only. No disk can say otherwise, since a host may have put it back.
+- A caller brings no call ID, and its coordinator dies together with a signer. Two such losses in 18 s left 3 to 4 in 10,000 in doubt. The other three signers keep their shares, and nobody is left who knows whether the fourth was released and the signature used.
+
+Rule 30 seems to settle the second, since a signature that was given is on two disks. But those may be the disks of the signer that died and of another that is down or was put back. To sign afresh would then give the ID a second signature, which is worse than doubt. The SDK's call IDs avoid this case.
+
+**Test.** `TestARefusedRequestEndsClearlyAfterRestarts` and `TestAMemberDiesWithItsCoordinatorAndStaysDown` in `internal/testing/sim` show that the answer is final, and comes as soon as it can.
+
+State: no fix
