@@ -25,3 +25,24 @@ func TestALaterEpochsUnitsDifferOnlyInTheirNames(t *testing.T) {
 		}
 	}
 }
+
+// Hiding paths is not enough: it misses those that appear after the coordinator has started.
+func TestACoordinatorSharesNoUserWithAParty(t *testing.T) {
+	t.Chdir("../..")
+	userOf := func(unit string) string {
+		text, err := os.ReadFile("deploy/" + unit)
+		_, rest, found := strings.Cut(string(text), "\nUser=")
+		if err != nil || !found {
+			t.Fatalf("%s names no user: %v", unit, err)
+		}
+		user, _, _ := strings.Cut(rest, "\n")
+		return user
+	}
+	user := userOf("oncesig-coordinator.service")
+	if user == userOf("oncesig-party.service") {
+		t.Errorf("both run as %s", user)
+	}
+	if guide, err := os.ReadFile("docs/setup.md"); err != nil || !strings.Contains(string(guide), "chown "+user+": /etc/oncesig/coordinator.secret") {
+		t.Errorf("the guide does not give %s its secret: %v", user, err)
+	}
+}

@@ -23,7 +23,7 @@ journal_has() { journalctl --sync && journalctl -u "$1" -o cat | grep "$2"; }
 logged() { journal_has oncesig-party "$1"; }
 
 # in_coordinator COMMAND... sees what an intruder in the coordinator would.
-in_coordinator() { nsenter --mount --target "$(property coordinator MainPID)" setpriv --reuid oncesig --regid oncesig --clear-groups "$@"; }
+in_coordinator() { nsenter --mount --target "$(property coordinator MainPID)" setpriv --reuid oncesig-coordinator --regid oncesig-coordinator --clear-groups "$@"; }
 
 check_units() {
 	local who block
@@ -35,7 +35,7 @@ check_units() {
 	systemd-analyze security --no-pager | grep oncesig
 	holds "the cluster signs" signs
 	holds "doctor passes the party" as_node doctor --timeout 30s --config /etc/oncesig/party.toml
-	holds "doctor passes the coordinator" as_node doctor --timeout 30s --config /etc/oncesig/coordinator.toml
+	holds "doctor passes the coordinator" runuser -u oncesig-coordinator -- /usr/local/bin/oncesig doctor --timeout 30s --config /etc/oncesig/coordinator.toml
 
 	holds "the coordinator reads its own secret" in_coordinator test -r /etc/oncesig/coordinator.secret
 	holds "but not the party's" fails in_coordinator grep -q root /etc/oncesig/party.secret
