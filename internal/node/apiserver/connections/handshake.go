@@ -21,11 +21,11 @@ const coresPerHandshake = 4
 // writing the reply, and only a few are there at once. None waits for its peer meanwhile.
 type secure struct {
 	config    *tls.Config
-	computing turnstile
+	computing *fairTurnstile
 }
 
 func newSecure(config *tls.Config) *secure {
-	s := &secure{config.Clone(), turnstile{free: max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1)}}
+	s := &secure{config.Clone(), newFairTurnstile(max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))}
 	// gRPC clients offer h2 alone, so this order sends everyone else to HTTP/1.1.
 	s.config.NextProtos = []string{"http/1.1", "h2"}
 	s.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -37,15 +37,15 @@ func newSecure(config *tls.Config) *secure {
 // records is what a connection's TLS reads and writes.
 type records struct {
 	*paced.Conn
-	session   *session
-	secure    *secure
-	computing bool
-	begun     bool
-	plain     []byte // what came first, if that was not TLS
+	session *session
+	secure  *secure
+	leave   func() // set while it computes
+	begun   bool
+	plain   []byte // what came first, if that was not TLS
 }
 
 func (r *records) beginComputing() error {
-	if r.computing = r.secure.computing.enter(ReadTimeout); !r.computing {
+	if r.leave = r.secure.computing.enter(r.RemoteAddr(), ReadTimeout); r.leave == nil {
 		return net.ErrClosed
 	}
 	// A goroutine that is woken runs next, so a line of these would pass all others.
@@ -58,9 +58,9 @@ func (r *records) beginComputing() error {
 
 // endComputing may be called at any time.
 func (r *records) endComputing() {
-	if r.computing {
-		r.computing = false
-		r.secure.computing.leave()
+	if r.leave != nil {
+		r.leave()
+		r.leave = nil
 	}
 }
 
