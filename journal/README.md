@@ -155,6 +155,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ### Open
 
+- [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
+- [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
+- [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [A burst of lookups of large messages cuts the coordinator off from its parties](bug-large-lookups-break-links.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
@@ -165,10 +168,16 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ### Shown to have no fix
 
+- [A memory clone on each side of a split gives one request ID two signatures](bug-clone-and-split-sign-twice.md)
+- [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
+- [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
+- [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
 - [Four old parties that lie or have lost a key can end a handover without it](bug-handover-ends-without-some-keys.md)
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
+- [A host in a restart loop costs the other parties nonces and CPU](bug-restart-loop-burns-nonces.md)
+- [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
 - [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 
@@ -196,6 +205,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
 - [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
+- [A coordinator ran as the same user as a party on its host](bug-coordinator-shares-partys-user.md)
+- [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](bug-cut-off-party-serves-revoked-client.md)
+- [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
 - [The core signed with whatever key share it was handed](bug-key-share-unchecked.md)
 - [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)

@@ -17,7 +17,7 @@ around them:
 
 A user of its own for the coordinator would be simpler and stronger. It was passed over because anyone who followed the
 guide has files owned by `oncesig`, and the new unit would not start on them. The price: the paths are hidden when the
-coordinator starts, so it must restart if a party arrives later.
+coordinator starts, so it must restart if a party arrives later. It [has its own now](bug-coordinator-shares-partys-user.md).
 
 ## Status needed a secret that no operator had
 

@@ -27,6 +27,7 @@ func (p *Party) serveRequests() {
 	p.book = requests.NewBook(requests.Config{
 		Host: p.host, Self: p.self.Party, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
 		Alive:    func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
+		CutOff:   p.cutOff,
 		Strained: func() bool { return p.spends.Strained() },
 		Life:     t.StampLife, Memory: t.NamesMemory,
 	})
@@ -37,6 +38,16 @@ func (p *Party) serveRequests() {
 			p.alarms.Raise(status.BadShare, p.self.Party, "one of its key shares has changed in memory, and signs nothing")
 		},
 	})
+}
+
+// cutOff reports whether this party and those that answer it are fewer than t. Any t include
+// one whose operator has signed a revocation.
+func (p *Party) cutOff() bool {
+	heard := 1
+	for range p.links.Live(p.cluster.Everyone().Without(p.self.Party)) {
+		heard++
+	}
+	return heard < p.cluster.Threshold
 }
 
 // roundTrip is the longest from this party to another member of a lane.

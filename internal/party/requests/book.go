@@ -34,6 +34,8 @@ type Config struct {
 	Checker *check.Checker
 	// Alive reports whether a peer answers.
 	Alive func(ident.Peer) bool
+	// CutOff, if set, reports whether too few peers answer for the party to be sure of hearing of a revocation.
+	CutOff func() bool
 	// Crowded reports whether steps should leave what they can to jobs.
 	Crowded func() bool
 	// Strained reports whether spends wait for cores.

@@ -80,6 +80,13 @@ func (b *Book) serve(in *inquiry) {
 }
 
 func (b *Book) reply(in *inquiry, findings []wire.Finding) {
+	if b.CutOff != nil && b.CutOff() {
+		for i, f := range findings {
+			if f.Result != nil { // its client may have been revoked (rule 16)
+				findings[i] = wire.Finding{Index: f.Index, Verdict: wire.Unread}
+			}
+		}
+	}
 	if len(findings) > 0 {
 		b.Host.Send(in.asker, &wire.Findings{Ticket: in.Ticket, Findings: findings})
 	}

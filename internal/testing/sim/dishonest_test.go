@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// These scenarios show what a dishonest coordinator can still do.
+
+// inquire has a coordinator put a question of its own making to every party.
+func (w *world) inquire(from *process, r request, purpose wire.Purpose, turn wire.Turn) {
+	c := w.newCall(from, r)
+	subject := wire.Subject{Client: c.Client, Stamp: r.id.Stamp.Panel, Name: r.id.Name, Key: r.key, Path: r.path}
+	for _, p := range w.parties() {
+		q := wire.Question{Subject: subject, Purpose: purpose, MessageHash: c.MessageHash, Turn: turn, Tag: c.Tags[p.peer.Party-1]}
+		from.Send(p.peer, &wire.Inquiry{Ticket: 1, Questions: []wire.Question{q}})
+	}
+	w.run(100 * ms)
+}
+
+func TestAnIDSeizedWithTheHighestBallotCanStillBeCancelled(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.referee.Threat.Dishonest = true
+		r := w.fresh(c1)
+		w.inquire(c1, r, wire.Takeover, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
+		w.require(!w.ask(c2, r).signed(), "the ID was not blocked")
+		w.mustRefuse(c2, cancelOf(r), service.NeverSigned)
+	})
+}
+
+func TestAnInvalidResultDoesNotOutlastTheShares(t *testing.T) {
+	known.Bug(t, "invalid-result-outlasts-shares", faultIn(t, func(w *world, c1, c2 *process) error {
+		w.referee.Threat.Dishonest = true
+		w.loseResults()
+		r := w.fresh(c1)
+		w.mustSign(c1, r)
+		w.poison(c1, r)
+		w.kill(c1)
+		w.eaten = 0
+		for range 4 { // time enough to rebuild an orphan
+			w.settle()
+		}
+		w.heal(0)
+		w.heal(w.cluster.Everyone())
+		w.settle()
+		if c := w.insistOn(c2, r); !c.signed() {
+			return c.Refusal
+		}
+		return nil
+	}))
+}
+
+func TestAPartyThatIsCutOffShowsARevokedClientNothing(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		r := w.fresh(c1)
+		w.mustSign(c1, r)
+		w.settle()
+		w.leaveOneLane(5, 6, 7)
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypePolicyCopy || pc.from().peer.IsParty() } // no coordinator relays them
+		w.revoke(func(r *policy.Rules) { r.Clients = nil }, set(1, 2, 3, 4))
+		w.settle()
+		w.settle()
+		replies := tap[*wire.Findings](w)
+		w.inquire(c1, r, wire.Recall, wire.Turn{})
+		w.require(len(*replies) >= 4, "only %d parties replied", len(*replies))
+		for _, s := range *replies {
+			shown := slices.ContainsFunc(s.m.Findings, func(f wire.Finding) bool { return f.Result != nil })
+			w.require(!shown, "%v gave the coordinator a revoked client's signature", s.from)
+		}
+	})
+}
