@@ -172,14 +172,23 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
 - [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
 - [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
+- [A first cell that is cut off from its own removal leaves later keys out of listings](bug-cut-off-cell-lists-too-few.md)
 - [Four old parties that lie or have lost a key can end a handover without it](bug-handover-ends-without-some-keys.md)
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
+- [Making keys can stop until an operator acts](bug-key-creation-stops-for-good.md)
+- [Two keys that 0.2.0 made for one label both count as confirmed](bug-label-had-two-keys-before-upgrade.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [A host in a restart loop costs the other parties nonces and CPU](bug-restart-loop-burns-nonces.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
+- [A rollback of all seven parties raises no alarm if the coordinators restart too](bug-rollback-of-all-goes-unseen.md)
+- [Four parties that are rolled back to before a key call it unknown](bug-rolled-back-quorum-calls-key-unknown.md)
 - [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
+
+### Shown to be no bug
+
+- [`status` exits with 0 when a cell cannot sign](bug-status-exits-with-zero.md)
 
 ### Fixed
 
@@ -208,6 +217,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A coordinator ran as the same user as a party on its host](bug-coordinator-shares-partys-user.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](bug-cut-off-party-serves-revoked-client.md)
 - [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
+- [A first cell that was cut off from its own removal called new keys unknown](bug-cut-off-cell-calls-key-unknown.md)
 - [The core signed with whatever key share it was handed](bug-key-share-unchecked.md)
 - [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)
@@ -254,6 +264,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](bug-late-refusals-about-keys.md)
 - [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)
+- [One lying party could give a label to a key that was never confirmed](bug-liar-revives-void-key.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
@@ -265,6 +276,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](bug-lost-without-any-restart.md)
 - [Moving a token between two clients' files shut the second client out for good](bug-moved-token-kills-file.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](bug-new-coordinator-old-ids-outcome-unknown.md)
+- [With `--offline`, operators whose copies were stale could sign a rival revision](bug-offline-signers-sign-rivals.md)
 - [A coordinator's restart lost an old cell that was added after the successor's draft](bug-old-cell-forgotten-on-restart.md)
 - [After step 5 of a succession, the revocation commands failed for the old epoch, which still signs](bug-old-epoch-revocation-cannot-be-awaited.md)
 - [Retrying a batch of old IDs froze the coordinator for up to 24 s](bug-old-ids-hang-coordinator.md)
@@ -340,6 +352,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](bug-vault-list-never-fits.md)
 - [`backup verify` passed against a cluster that had lost its keys](bug-verify-passes-though-keys-are-lost.md)
 - [`oncesig verify --key ID` said `valid` for a signature by another key](bug-verify-trusts-hex-label.md)
+- [Many large calls for vouchers made signing late at other coordinators](bug-vouchers-stall-signing.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](bug-wiped-successor-told-to-hand-over-again.md)
 - [A lookup with the wrong message gets only `retry`](bug-wrong-message-lookup-never-ends.md)
 - [A coordinator that had just started handed out a stamp with only four seats](bug-young-coordinator-narrow-stamp.md)

@@ -46,10 +46,7 @@ A cell that is left alone before it is whole makes no key for good. The way out 
 
 ## What is left
 
-- Two keys that `f6f2fef` made for one label record no revision. If both disks are upgraded, both count as confirmed, the lower ID wins as before, and the alarm is raised.
-- Standings are counted by operator. We can construct a history that still moves a label, with the alarm: one operator's parties are away through two changes of the making cell, and each of those cells strands a key for that label. The simulation has not reached it.
-- A lying peer can call a void run confirmed. That raises the alarm falsely. It moves a label only if the void run is the later of two that were stranded for that label.
-- A cell that has not been given the latest manifest may ask a former making cell, and call a new key unknown.
+Four cases were left at first. [A liar's void run](bug-liar-revives-void-key.md) and [a former making cell's `unknown_key`](bug-cut-off-cell-calls-key-unknown.md) are fixed. [Two keys that `f6f2fef` made](bug-label-had-two-keys-before-upgrade.md) have no fix. The fourth, in which one operator is away through two changes of the making cell, is told with the first.
 
 ## Figures
 

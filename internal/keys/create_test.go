@@ -243,7 +243,11 @@ func TestALabelThatExistsNeedsOnlyTheThreshold(t *testing.T) {
 			if o := n.tryCreate("a", "c"); o.code() != service.Retry {
 				t.Errorf("with a new label: got %v, %v", o.value, o.refusal)
 			}
-			if o := call(n, n.coordinator(1).desk.Get, service.GetKey{}); o.code() != service.UnknownKey {
+			want := service.UnknownKey
+			if len(n.Manifest.Cells) > 1 { // which may have taken over, and made it
+				want = service.Retry
+			}
+			if o := call(n, n.coordinator(1).desk.Get, service.GetKey{}); o.code() != want {
 				t.Errorf("a key that does not exist: got %v", o.refusal)
 			}
 		})

@@ -116,7 +116,7 @@ func (k *Holder) stalled(detail string) {
 func (k *Holder) clashed(labels []store.Name) {
 	k.host.Log().Error("some labels have two keys, so every party once lost one; both keys sign", "group", labels[0].Group, "labels", len(labels))
 	// Anyone may read an alarm, so it names no label and no group.
-	k.alarm(status.LabelClash, fmt.Sprintf("%d or more labels have two confirmed keys each, and name only one; both sign, and both are listed", len(labels)))
+	k.alarm(status.LabelClash, fmt.Sprintf("%d or more labels have two keys each that some party calls confirmed, and name only one; both sign", len(labels)))
 }
 
 // watchLosses raises an alarm for transcripts that stay lost. Nothing else would show it while the shares sign.

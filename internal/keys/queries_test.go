@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,5 +157,27 @@ func TestEachCallOfARunGetsVouchersForItsOwnKeys(t *testing.T) {
 		if !o.done || o.refusal != nil || !(service.VouchKeys{Keys: o.value.Keys}).Vouched(n.Manifest, o.value.Vouchers) {
 			t.Errorf("got %+v", o)
 		}
+	}
+}
+
+func TestOnlyAFewLargeQuestionsAreWithThePartiesAtOnce(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	large := service.VouchKeys{Keys: slices.Repeat(n.create(strings.Repeat("x", ident.MaxName)), 1000)}
+	sent := 0
+	n.meddle = func(p *packet) bool {
+		if m, ok := p.m.(*wire.KeyQuery); ok && p.to == n.party(1) {
+			sent += len(m.Request)
+		}
+		return true
+	}
+	var calls []*outcome[[]service.Voucher]
+	for range 300 {
+		calls = append(calls, begin(n, n.coordinator(1).desk.Vouch, large))
+	}
+	if n.pass(0); sent > 2<<20 || len(calls[0].value) < 2 || calls[299].code() != service.Retry {
+		t.Errorf("a party got %d bytes at once; the first call gave %v, and the last %v", sent, calls[0].refusal, calls[299].refusal)
+	}
+	if o := call(n, n.coordinator(1).desk.Vouch, large); o.refusal != nil {
+		t.Errorf("afterwards a call gives %v", o.refusal)
 	}
 }

@@ -277,9 +277,9 @@ func TestRollbackOfEveryoneKeepsBothKeysOfALabel(t *testing.T) {
 	n.restartOn(n.party(1), backup)
 	n.pass(time.Second)
 	n.checkSettled(keys)
-	slices.SortFunc(keys, func(a, b service.KeyInfo) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	if got := n.create("a"); got[0] != keys[0] || !strings.Contains(n.party(2).Logged(), "two keys") {
-		t.Errorf("got %v, want %v and an error in the log", got, keys[0])
+	// One party's word moves no label.
+	if got := n.create("a"); got[0] != keys[1] || !strings.Contains(n.party(2).Logged(), "two keys") {
+		t.Errorf("got %v, want %v and an error in the log", got, keys[1])
 	}
 	if slices.ContainsFunc(n.parties(), func(x *node) bool { return !slices.Contains(x.alarms, status.LabelClash) }) {
 		t.Error("some party has raised no alarm")

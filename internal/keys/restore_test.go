@@ -120,8 +120,7 @@ func TestARestoreDoesNotConfirmAStrandedKey(t *testing.T) {
 }
 
 // withLaterVoidKey returns a cluster in which label a has a confirmed key, and a void one of a later revision.
-func withLaterVoidKey(t *testing.T) (*network, []service.KeyInfo) {
-	n := newNetwork(t, 2, 3, 1)
+func withLaterVoidKey(n *network) (*network, []service.KeyInfo) {
 	n.addCell(1)
 	n.addCell(2)
 	n.pass(time.Second)
@@ -138,7 +137,7 @@ func withLaterVoidKey(t *testing.T) (*network, []service.KeyInfo) {
 
 func TestARestoreDoesNotConfirmAVoidKey(t *testing.T) {
 	forBothFormats(t, func(t *testing.T, old bool) {
-		n, keys := withLaterVoidKey(t)
+		n, keys := withLaterVoidKey(newNetwork(t, 2, 3, 1))
 		n.restoreOn(n.party(1), n.export(n.party(1), old), memdisk.New(nil))
 		for cell := range ident.Cell(3) {
 			n.checkNamed(cell, keys)
@@ -148,7 +147,7 @@ func TestARestoreDoesNotConfirmAVoidKey(t *testing.T) {
 
 func TestAVoidKeyStaysVoidWhenEveryDiskIsLost(t *testing.T) {
 	forBothFormats(t, func(t *testing.T, old bool) {
-		n, keys := withLaterVoidKey(t)
+		n, keys := withLaterVoidKey(newNetwork(t, 2, 3, 1))
 		dir := n.export(n.party(1), old)
 		n.wipeAll(n.parties())
 		restore := func(known ...ident.Key) {
@@ -166,7 +165,7 @@ func TestAVoidKeyStaysVoidWhenEveryDiskIsLost(t *testing.T) {
 
 func TestABackupListsAVoidKeyWithoutItsLabel(t *testing.T) {
 	forBothFormats(t, func(t *testing.T, old bool) {
-		n, keys := withLaterVoidKey(t)
+		n, keys := withLaterVoidKey(newNetwork(t, 2, 3, 1))
 		o, dir := n.operator(n.party(1).peer), os.DirFS(n.export(n.party(1), old))
 		held := must(o.Verify(t.Context(), dir)).Held
 		if len(held) != 2 || !old && !slices.Contains(held, keys[0]) || slices.ContainsFunc(held, func(key service.KeyInfo) bool { return key.Label != "" && key != keys[0] }) {

@@ -160,7 +160,8 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 		}
 		n.revive(first)
 		n.checkNamed(0, keys)
-		if o := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "c"}); o.code() != service.UnknownKey {
+		want := map[bool]service.Code{true: service.UnknownKey, false: service.Retry}[removed] // the second cell might have it
+		if o := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "c"}); o.code() != want {
 			t.Errorf("a label that was never made gives %v", o.refusal)
 		}
 	}

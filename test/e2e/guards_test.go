@@ -69,6 +69,7 @@ func TestAnOperatorSignsNoRivalOfARevisionThatIsNotInstalledYet(t *testing.T) {
 	first, rival := c.drafts("--remove-cell", "0"), c.drafts("--remove-cell", "1")
 	c.does(c.signing(1, first)...)
 	c.refuses("is a rival of a revision that the parties do not have yet", c.signing(1, rival)...)
+	c.refuses("your own files do not vouch", append(c.signing(1, rival), "--offline")...)
 
 	// Once the others have settled it, the record holds nobody back.
 	c.does(c.signing(3, rival)...)

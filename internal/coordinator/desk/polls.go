@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	maxPolls    = wire.KeyRequestQuota - 2*runsAtOnce
-	pollTimeout = 900 * time.Millisecond
+	maxPolls = wire.KeyRequestQuota - 2*runsAtOnce
+	// A large question counts as many, since each party reads it in a step (rule 33).
+	bytesPerPoll = 4 << 10
+	pollTimeout  = 900 * time.Millisecond
 	// A party's first listing sorts all its keys, and a page may be large. So a listing
 	// goes on for longer, but only while enough parties show that they are alive.
 	listTimeout = 5 * time.Second
@@ -50,8 +52,9 @@ func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done
 	if kind == wire.QueryShares {
 		share = ownShare
 	}
+	weight := 1 + len(request)/bytesPerPoll
 	p := &poll{waiting: d.linked(), done: func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
-		if d.asking.Give(share, 1); refusal == nil {
+		if d.asking.Give(share, weight); refusal == nil {
 			d.Clients.Accept(a.Client)
 		}
 		done(answers, same, refusal)
@@ -60,7 +63,7 @@ func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done
 	case p.waiting.Len() < d.cluster.Threshold:
 		done(nil, false, refuse(service.Retry, "fewer than %d parties can be reached", d.cluster.Threshold))
 		return p
-	case !d.asking.Take(share, 1):
+	case !d.asking.Take(share, weight):
 		done(nil, false, refuse(service.Retry, "too many questions about keys are in flight"))
 		return p
 	}

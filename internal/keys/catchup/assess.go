@@ -13,7 +13,21 @@ func (c *Copier) Usable() bool { return c.usable.Load() }
 // Certain reports whether a key that the party lacks does not exist, without its asking anyone.
 // That is never so outside the cell that makes keys, or once the epoch has a successor.
 func (c *Copier) Certain() bool {
-	return c.assurance == wire.Certain && c.Makes() && c.store.Unfinished() == 0 && !c.succeeded()
+	return c.assurance == wire.Certain && c.Makes() && c.store.Unfinished() == 0 && !c.succeeded() && c.unchallenged()
+}
+
+// unchallenged reports whether the party's twin in the second cell, if there is one, still leaves the making of
+// keys to this cell. One that is out of reach may be making them, under a revision that removes this cell (rule 31).
+func (c *Copier) unchallenged() bool {
+	return c.second(func(s *source) bool { return c.backs(s.state) })
+}
+
+// own is the party's assurance, as far as it may give that to others.
+func (c *Copier) own() wire.Assurance {
+	if !c.unchallenged() {
+		return min(c.assurance, wire.Listable)
+	}
+	return c.assurance
 }
 
 // InStep reports whether the party has on disk all that every linked party lists, and is linked

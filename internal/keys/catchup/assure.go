@@ -46,7 +46,7 @@ func (c *Copier) Assure(done func(wire.Assurance)) {
 	case c.succeeded():
 		done(wire.Unassured)
 	case c.Makes() && (c.assurance == wire.Unassured || c.store.Unfinished() == 0 && !c.anyUnconfirmed(func(*store.Run) bool { return true })):
-		done(c.assurance)
+		done(c.own())
 	case len(c.waiters) >= maxWaiting || c.awaiting():
 		done(wire.Unassured)
 	default:
@@ -163,7 +163,7 @@ func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
 	case !final:
 		return min(c.assurance, wire.Listable), false
 	}
-	return c.assurance, true
+	return c.own(), true
 }
 
 // lacksConfirmed reports whether the party has only a lock on one of the first so many runs that a source calls confirmed.

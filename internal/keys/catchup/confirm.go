@@ -82,7 +82,7 @@ func (c *Copier) adoptStandings(s *source) {
 // adoptClaims confirms what a peer has, for a party that has nothing but that peer's word for having every key.
 func (c *Copier) adoptClaims(peer ident.Party) {
 	for _, r := range c.store.Unconfirmed() {
-		if r.Claimants.Has(peer) {
+		if r.Claimants.Has(peer) && !r.Contested() { // a rival waits for the other peers' word
 			c.store.Confirm(r)
 		}
 	}
@@ -110,7 +110,7 @@ func (c *Copier) confirm() {
 			continue
 		}
 		// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
-		unrivalled := current && r.Claimed() || whole && r.Revision == c.manifest.Revision && (r.Own || current) || c.unanimous(r) ||
+		unrivalled := current && r.Claimed() && !c.store.Disputed(r) || whole && r.Revision == c.manifest.Revision && (r.Own || current) || c.unanimous(r) ||
 			r.Presumed && !r.Contested() && c.assurance == wire.Certain && c.ready()
 		if unrivalled && c.store.Kept(r) &&
 			c.second(func(s *source) bool { return s.listed[r.ID] != nil && s.listed[r.ID].backed }) &&

@@ -112,7 +112,7 @@ func (t *Table) precedence(a, b uint32) int {
 	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(y.backing(), x.backing()), cmp.Compare(y.Revision, x.Revision), bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
 }
 
-// decide gives out the contested labels of a run, and returns those that have two confirmed keys.
+// decide gives out the contested labels of a run, and returns those that have, or are said to have, two confirmed keys.
 func (t *Table) decide(r *Run) (clashes []Name) {
 	for _, c := range r.contests {
 		first := slices.MinFunc(c.positions, t.precedence)
@@ -124,7 +124,10 @@ func (t *Table) decide(r *Run) (clashes []Name) {
 			case t.at(p).id == winner.id || t.RunOf(winner).Standing() != Confirmed:
 			case loser.Standing() == Confirmed:
 				clashes = append(clashes, Name{t.Group(winner), string(t.label(winner))})
-			case loser.Standing() == Unconfirmed && !loser.Claimed() && len(loser.Sources) == 0:
+			case loser.Standing() == Unconfirmed && len(loser.Sources) == 0:
+				if loser.Claimed() { // by too few to rule out a lie
+					clashes = append(clashes, Name{t.Group(winner), string(t.label(winner))})
+				}
 				loser.stand(Void)
 				t.decide(loser)
 			}
@@ -138,6 +141,13 @@ func (t *Table) outranked(r *Run) bool {
 	return slices.ContainsFunc(r.contests, func(c *contest) bool {
 		winner := t.RunOf(t.at(slices.MinFunc(c.positions, t.precedence)))
 		return winner != r && winner.Standing() == Unconfirmed
+	})
+}
+
+// Disputed reports whether a peer calls some rival of a run confirmed.
+func (t *Table) Disputed(r *Run) bool {
+	return slices.ContainsFunc(r.contests, func(c *contest) bool {
+		return slices.ContainsFunc(c.positions, func(p uint32) bool { rival := t.RunOf(t.at(p)); return rival != r && rival.Claimed() })
 	})
 }
 
