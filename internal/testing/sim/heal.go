@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	amongLiars = 30 * time.Second
 	// mending is how long all n have to get witnesses for their reserves again.
 	mending = 10 * time.Second
+	// lastWord is how long any t have to end every call about an ID (rule 31).
+	lastWord = 35 * time.Second
 )
 
 // heal ends every fault, and leaves one run of each given party and none of the
@@ -115,7 +118,27 @@ func (w *world) demandFinalAnswers() {
 	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 {
 		return
 	}
-	w.finalAnswers(slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] }))
+	w.finalAnswers(slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] }), mending)
+}
+
+// demandEnds requires each kind of call about some of the IDs to get a final answer from the parties that are up.
+func (w *world) demandEnds() {
+	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 {
+		return
+	}
+	var sample []request
+	for range min(len(w.requests), 8) {
+		sample = append(sample, pick(w, w.requests...))
+	}
+	for _, op := range []service.Op{service.Lookup, service.Match, pick(w, service.Sign, service.Cancel), service.Cancel, service.Sign} {
+		var calls []request
+		for _, r := range sample {
+			if r.op = op; !slices.Contains(calls, r) {
+				calls = append(calls, r)
+			}
+		}
+		w.finalAnswers(calls, lastWord)
+	}
 }
 
 // demandSignatures requires every signature that a program was given to be given again, even
@@ -130,7 +153,7 @@ func (w *world) demandSignatures() {
 			requests = append(requests, r)
 		}
 	}
-	last := w.finalAnswers(requests)
+	last := w.finalAnswers(requests, mending)
 	for _, r := range requests {
 		if w.mark(SignatureKept); !last[r].signed() {
 			w.fail(ErrLost, "%q: %v", r.id.Name, last[r].Refusal)
@@ -139,7 +162,7 @@ func (w *world) demandSignatures() {
 }
 
 // finalAnswers sends each request until it is told something other than to retry.
-func (w *world) finalAnswers(requests []request) map[request]*call {
+func (w *world) finalAnswers(requests []request, limit time.Duration) map[request]*call {
 	last := map[request]*call{}
 	var try func(request)
 	try = func(r request) {
@@ -157,7 +180,7 @@ func (w *world) finalAnswers(requests []request) map[request]*call {
 	for _, r := range open {
 		try(r)
 	}
-	if !w.runUntil(mending, func() bool {
+	if !w.runUntil(limit, func() bool {
 		open = slices.DeleteFunc(open, func(r request) bool { return last[r].final() })
 		return len(open) == 0
 	}) && !w.failed() {

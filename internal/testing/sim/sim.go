@@ -230,6 +230,7 @@ func (w *world) recover() {
 		w.demandFinalAnswers()
 		w.demandSignatures()
 	}
+	w.demandEnds()
 	if !w.runUntil(recovery, w.quiet) {
 		w.fail(ErrStuck, "%d calls have no answer", len(w.waiting))
 	}
