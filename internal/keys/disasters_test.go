@@ -187,7 +187,16 @@ func (d *disasters) succeed() {
 	d.make(d.Manifest.Cells[0].Number)
 	d.run(d.rng.IntN(60 * len(d.Parties)))
 	d.notef("the keys are handed over")
-	d.handOver(next)
+	if d.handOver(next); d.rng.IntN(2) == 0 {
+		d.told(cell, d.createAt(next, "before the loss").value...)
+		d.pass(time.Second)
+		dir := d.export(d.partiesOf(next)[0], false)
+		d.notef("the successor loses every disk, and is handed the keys again")
+		d.wipeAll(d.partiesOf(next))
+		d.handOver(next)
+		d.told(cell, d.createAt(next, "before the loss").value...)
+		d.restoreOn(d.partiesOf(next)[0], dir, d.partiesOf(next)[0].disk)
+	}
 	d.retire(next)
 	d.pass(time.Second)
 	d.checkLabels(cell, false)
