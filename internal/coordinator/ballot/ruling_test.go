@@ -235,7 +235,8 @@ func TestWhatASeatSaysOfItsHolderPutsAnAnswerOff(t *testing.T) {
 		{"a caller may hand it over", service.Cancel, "CCCxccc", func(f *wire.Finding) { f.Awaited = true }, Awaited},
 		{"no caller took a dead attempt", service.Cancel, "CCCcccc", func(f *wire.Finding) { f.Awaited = true }, InDoubt},
 		{"members are about to get the result", service.Lookup, "kSSSvvv", func(f *wire.Finding) { f.Age = time.Second }, UnderWay},
-		{"they never did", service.Lookup, "kSSSvvv", func(*wire.Finding) {}, MessageNeeded},
+		{"no party would give its message", service.Lookup, "kSSSSSS", func(f *wire.Finding) { f.Age = time.Second }, MessageDropped},
+		{"a member never got the result", service.Lookup, "kSSSvvv", func(*wire.Finding) {}, MessageNeeded},
 	} {
 		given := c.view.asCase(c.op)
 		given.Findings[1] = new(*given.Findings[1])
