@@ -159,7 +159,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
-- [A burst of lookups of large messages cuts the coordinator off from its parties](bug-large-lookups-break-links.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
@@ -261,6 +260,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A batch with many unknown labels was answered after more than a second](bug-label-batch-hangs.md)
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
+- [A burst of lookups of large messages cut the coordinator off from its parties](bug-large-lookups-break-links.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](bug-late-refusals-about-keys.md)
 - [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)

@@ -8,6 +8,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/catchup"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -393,6 +394,9 @@ func TestNoKeyIsShownBeforeItsCertificateIsOnDisk(t *testing.T) {
 	n.pass(time.Second)
 	if o := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"}); n.party(1).Count() != 2 || o.refusal == nil {
 		t.Errorf("a key that a power cut would leave unfinished was found: %v", o.value)
+	}
+	if keys := n.party(1).store; keys.RunOf(keys.Named("g", "a")).Standing() == store.Confirmed {
+		t.Error("it is confirmed, which a twin would take on trust")
 	}
 }
 

@@ -42,6 +42,7 @@ type sentInquiry struct {
 	at        time.Duration
 	peer      ident.Peer
 	inquiries []*inquiry
+	whole     []uint16 // the questions that may yet bring a large message
 }
 
 type inquiries struct {
@@ -49,10 +50,13 @@ type inquiries struct {
 	sent     map[wire.Ticket]*sentInquiry
 	order    []*sentInquiry // oldest first
 	list     []*inquiry
-	open     int // those that are not over
+	open     int                // those that are not over
+	whole    map[ident.Peer]int // questions that may yet bring a large message
 }
 
-func newInquiries() inquiries { return inquiries{sent: map[wire.Ticket]*sentInquiry{}} }
+func newInquiries() inquiries {
+	return inquiries{sent: map[wire.Ticket]*sentInquiry{}, whole: map[ident.Peer]int{}}
+}
 
 // ask puts a question to every party that is alive. A seat with the name under way may hold it for the wait.
 func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration) {
@@ -107,14 +111,15 @@ func (t *Table) SendQuestions() {
 	for _, out := range is.outgoing {
 		for group := range slices.Chunk(out.inquiries, wire.MaxQuestions) {
 			m := &wire.Inquiry{Ticket: host.NewTicket(t.Host), Questions: make([]wire.Question, len(group))}
+			sent := &sentInquiry{ticket: m.Ticket, at: t.Host.Now(), peer: out.peer, inquiries: group}
 			for i, q := range group {
 				call, question := q.request.Call, &m.Questions[i]
 				*question = q.question
+				question.Whole = question.Purpose == wire.Lookup && is.takeRoom(sent, uint16(i))
 				if question.Tag = call.Tags[out.peer.Party-1]; call.Approval != nil {
 					question.Approval = call.Approval[out.peer.Party-1]
 				}
 			}
-			sent := &sentInquiry{ticket: m.Ticket, at: t.Host.Now(), peer: out.peer, inquiries: group}
 			is.sent[m.Ticket], is.order = sent, append(is.order, sent)
 			t.Host.Send(out.peer, m)
 		}
@@ -130,6 +135,7 @@ func (t *Table) Findings(from ident.Peer, m *wire.Findings) {
 	}
 	punctual := t.Judge.Punctual()
 	if len(m.Findings) == 0 { // the party is not ready
+		t.inquiries.freeRoom(sent, every)
 		for _, q := range sent.inquiries {
 			q.waiting = q.waiting.Without(from.Party)
 			t.consider(q, punctual)
@@ -141,6 +147,8 @@ func (t *Table) Findings(from ident.Peer, m *wire.Findings) {
 			continue
 		}
 		q := sent.inquiries[f.Index]
+		t.inquiries.freeRoom(sent, func(i uint16) bool { return i == f.Index })
+		q.request.large = q.request.large || f.Large
 		if q.over || !q.waiting.Has(from.Party) {
 			continue
 		}
@@ -198,6 +206,7 @@ func (t *Table) reconsider(now time.Duration) {
 	is.list = slices.DeleteFunc(is.list, func(q *inquiry) bool { return q.over })
 	for len(is.order) > 0 && now-is.order[0].at > timing.ContestedDeadline {
 		delete(is.sent, is.order[0].ticket)
+		is.freeRoom(is.order[0], every)
 		is.order[0], is.order = nil, is.order[1:]
 	}
 }

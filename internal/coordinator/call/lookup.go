@@ -2,6 +2,7 @@ package call
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -11,6 +12,34 @@ import (
 func (t *Table) lookUp(r *Request) {
 	t.ask(r, questions[r.Call.Op], t.holderTime())
 }
+
+// takeRoom reports whether a lookup may bring a large message from a party (rule 33). Half
+// of the room is kept for those that are known to have one, so that others cannot crowd them out.
+func (is *inquiries) takeRoom(sent *sentInquiry, question uint16) bool {
+	room := wire.MaxWhole / 2
+	if sent.inquiries[question].request.large {
+		room = wire.MaxWhole
+	}
+	if is.whole[sent.peer] >= room {
+		return false
+	}
+	is.whole[sent.peer]++
+	sent.whole = append(sent.whole, question)
+	return true
+}
+
+// freeRoom gives back the room of the questions that will bring nothing more.
+func (is *inquiries) freeRoom(sent *sentInquiry, over func(question uint16) bool) {
+	before := len(sent.whole)
+	if sent.whole = slices.DeleteFunc(sent.whole, over); len(sent.whole) == before {
+		return
+	}
+	if is.whole[sent.peer] -= before - len(sent.whole); is.whole[sent.peer] == 0 {
+		delete(is.whole, sent.peer)
+	}
+}
+
+func every(uint16) bool { return true }
 
 func (t *Table) found(q *inquiry) (moved bool) {
 	if byID := q.question.Purpose == wire.Lookup; byID && t.tryVouched(q) || !byID && t.tryResult(q) {

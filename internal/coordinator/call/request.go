@@ -60,6 +60,7 @@ type Request struct {
 	contested  bool // it has met another ballot
 	askedAgain bool // after replies that may have been stale
 	disputes   bool // a party has stored an invalid result for it
+	large      bool // a party has a large message for it
 
 	ballot  ballot.Ballot
 	try     ident.Try      // that its spends carry; zero under a takeover's ballot

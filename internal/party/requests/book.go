@@ -76,7 +76,7 @@ func NewBook(cfg Config) *Book {
 		Config: cfg, stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{},
 		unpaid: unpaid{byID: map[batchID]*names.Batch{}}, checking: map[uint16]int{},
 		holding: holding{on: map[*names.Entry][]*held{}, by: map[uint16]int{}},
-		reads:   reads{by: map[ident.Peer]int{}}, rivals: map[uint16]int{},
+		reads:   reads{by: map[ident.Peer]int{}, whole: map[ident.Peer]int{}}, rivals: map[uint16]int{},
 	}
 }
 

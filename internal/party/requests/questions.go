@@ -43,10 +43,14 @@ func (b *Book) serve(in *inquiry) {
 	in.ready = nil
 	var unread []wire.Finding
 	var queries []results.Query
+	room := b.roomForLarge(in.asker)
 	for _, i := range ready {
 		f, held := b.find(in, i)
 		q, name := &in.Questions[i], in.Rows[i].Name
-		query := results.Query{Stamp: q.Stamp, Name: name, Bare: q.Purpose != wire.Lookup}
+		if q.Whole = q.Whole && room > 0; q.Whole {
+			room--
+		}
+		query := results.Query{Stamp: q.Stamp, Name: name, Bare: q.Purpose != wire.Lookup, Small: !q.Whole}
 		if s := b.seat(q.Stamp); s != nil && in.Rows[i].Allowed {
 			f.Awaited = s.Awaits(name, q.Try, b.Host.Now())
 		}
@@ -126,10 +130,13 @@ func (b *Book) disclose(in *inquiry, i int, stored *results.Record) wire.Finding
 		f.Verdict = row.Verdict
 	case q.Purpose == wire.Lookup && stored.Bare: // nothing says any more whose key it was
 	case q.Purpose == wire.Lookup:
-		if verdict, ok := b.Checker.MayRead(q.Subject, &result); ok {
-			f.Result = &result
-		} else {
+		switch verdict, ok := b.Checker.MayRead(q.Subject, &result); {
+		case !ok:
 			f.Verdict = verdict
+		case stored.Large() && !q.Whole:
+			f.Verdict, f.Large = wire.Unread, true
+		default:
+			f.Result = &result
 		}
 	case !stored.Answers(row.Request, &q.Subject, q.MessageHash):
 		f.Verdict = wire.Conflict

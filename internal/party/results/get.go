@@ -23,6 +23,8 @@ type Query struct {
 	Name  Name
 	// Bare says that the signature will do, which spares reading the details.
 	Bare bool
+	// Small spares reading a large message.
+	Small bool
 
 	// Unread is set by Get if it gives no record, and yet cannot say that there is none.
 	Unread bool
@@ -282,7 +284,9 @@ func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Rec
 	var all page.Details
 	if data, err = read(detailsKind, page.ReadHead(data).Details); err == nil && codec.Decode(data, all.Fields) == nil && position < len(all) {
 		record.Complete(&all[position])
-		if data, err = read(largeKind, all[position].Large); err == nil {
+		if large := all[position].Large; q.Small {
+			record.Skipped = large.Length > 0
+		} else if data, err = read(largeKind, large); err == nil {
 			record.SetMessage(data)
 		}
 	}

@@ -65,7 +65,12 @@ type Question struct {
 	// Disputes says that a stored result is invalid. The party checks that against Message.
 	Disputes bool
 	Message  []byte
+	// Whole says that the asker of a Lookup has room for a large message.
+	Whole bool
 }
+
+// MaxWhole is how many Whole questions a coordinator may have with one party (rule 33).
+const MaxWhole = 64
 
 // MaxQuestions keeps one inquiry, and its findings, messages and all, within MaxMessage.
 const MaxQuestions = 96
@@ -94,6 +99,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		}
 		tryFields(&q.Try, c)
 		codec.Uint(c, &q.Wait)
+		c.Bool(&q.Whole)
 		if c.Bool(&q.Disputes); q.Disputes {
 			c.Bytes(&q.Message, ident.MaxMessage)
 		}
@@ -145,6 +151,8 @@ type Finding struct {
 	Result  *Result // if Settled and the disk still has it
 	// Synced says that Result would outlast a power cut (rule 30).
 	Synced bool
+	// Large, with Unread, says that the result has a large message, for which there was no room.
+	Large bool
 	// Unsigned, with Conflict, says that the seat has only been sent the other
 	// message. Other seats may then have signed this one.
 	Unsigned bool
@@ -189,6 +197,7 @@ func (f *Finding) fields(c *codec.Codec) {
 		c.Bool(&f.Tried)
 		c.Require(f.Kept.Members != 0)
 	}
+	c.Bool(&f.Large)
 	c.Bool(&f.Flying)
 	c.Bool(&f.Synced)
 	c.Bool(&f.Unsigned)

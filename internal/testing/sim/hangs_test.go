@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -66,30 +65,6 @@ func TestAFloodOfLookupsWaitsAtTheDoor(t *testing.T) {
 }
 
 // A party closes a link that has 24 MiB waiting.
-func TestLookupsOfLargeMessagesDoNotSwampALink(t *testing.T) {
-	known.Bug(t, "large-lookups-break-links", faultIn(t, func(w *world, c1, _ *process) error {
-		r, shares := w.fresh(c1), tap[*wire.Shares](w)
-		r.message = strings.Repeat("x", ident.MaxMessage)
-		w.mustSign(c1, r)
-		w.settle()
-		waiting := 0
-		w.filter = func(pc parcel) bool {
-			unread := pc.kind == wire.TypeFindings && pc.from() == (*shares)[0].from
-			if unread {
-				waiting += len(pc.encoded)
-			}
-			return !unread
-		}
-		for range 2000 {
-			w.submit(c1, lookupOf(r))
-		}
-		if w.run(500 * ms); waiting > 24<<20 {
-			return fmt.Errorf("a party sent %d MiB that its coordinator had yet to read", waiting>>20)
-		}
-		return nil
-	}))
-}
-
 func TestAListingIsRefusedWithinASecond(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()

@@ -35,7 +35,11 @@ type Record struct {
 	// Get sets these. A Bare result is only a signature.
 	Bare, UndoLost bool
 	Unsynced       bool // it has yet to reach the disk
+	Skipped        bool // it has a large message, which was not read
 }
+
+// Large reports whether the record has a large message.
+func (r *Record) Large() bool { return r.Skipped || len(r.Result.Message) > LargeMessage }
 
 // MaxUndo bounds Record.Undo.
 const MaxUndo = 128
