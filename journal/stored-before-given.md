@@ -43,7 +43,19 @@ A coordinator keeps the try of a request that it refused, so that the caller's r
 | CPU for a signature, in V | 2.66, 2.87, 2.96 | 3.07, 3.08, 3.44 |
 | In time, in the worst 10 s | 100%, 91.7%, 100% | 100% in all |
 
-The host withheld much CPU during the second run of c0fd6de. So the rule costs about 7 ms, and about a seventh more CPU, nearly all at the parties. These callers bring no tries, and the SDK's second round trip comes on top. The cost when three machines fail has yet to be measured.
+The host withheld much CPU during the second run of c0fd6de. So the rule costs about 7 ms, and about a seventh more CPU, nearly all at the parties. These callers bring no tries, and the SDK's second round trip comes on top.
+
+`bin/oncesig-harness run workloads/network/machines-freeze.json --seconds 32` ran in the same way, for c0fd6de and 6ce7311. It sends the peak through the SDK across three sites, and freezes three machines for 12 s.
+
+| | c0fd6de | With rule 30 |
+|---|---|---|
+| p50, ms | 745, 94, 90 | 139, 119, 152 |
+| p99, ms | 28,312, 172, 164 | 319, 223, 426 |
+| CPU for a signature, in V | 3.99, 3.75, 3.62 | 4.38, 4.02, 4.14 |
+| First tries in time, in the worst 10 s | 0.01%, 99.55%, 99.70% | 92.03%, 98.56%, 57.83% |
+| Seconds that the cores waited for their host | 602, 131, 113 | 171, 27, 135 |
+
+No run of either met the workload's bar of 99.7%, and the host starved the first. But even its quietest run with rule 30 missed the promised 99%, which c0fd6de kept in two of three. The rule adds 25 ms or more to the median here, and so takes most of the room that failover had.
 
 In the simulator, 26 of the 29 timed cases still meet their bars. The others are open bugs: [two for the second trip](bug-second-trip-makes-far-calls-late.md), and [one for the second sync](bug-second-sync-slows-slow-disks.md).
 
