@@ -164,6 +164,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [A signature that only one party has is given, if no other can take a copy](bug-sole-copy-is-given.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](bug-thin-link-never-recovers.md)
+- [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 
 ### Shown to have no fix
 

@@ -93,7 +93,7 @@ func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 		other := d.otherLane(b)
 		return other != nil && d.rank(other, now).Tier == pick.Sound && late.Lag > other.Risk
 	}
-	if d.outlasted(b, now-b.SentAt) {
+	if d.outlasted(b, now-b.SentAt) || d.heldUp(b, now-b.SentAt) {
 		d.overdue(b, now)
 		b.lane.stuckAt = now
 		return true
@@ -124,6 +124,34 @@ func (d *Dispatcher) outlasted(b *batch, age time.Duration) bool {
 		age > patience(other.Latency*3/2) && age+other.Latency < timing.Deadline
 }
 
+// heldUp reports whether a batch is past its time, and some member shows or says that another is the cause.
+// If a lane can do without the accused, there is no need to wait as long as for a batch that may only be slow.
+func (d *Dispatcher) heldUp(b *batch, age time.Duration) bool {
+	if age <= b.lane.Latency+timing.Grace || !d.Judge.Steady(b.lane.links) {
+		return false
+	}
+	r := b.requests[0]
+	for i := range b.lane.links {
+		if accused := d.accusedBy(b, i); accused != 0 && d.Has(r.Stamp, r.Among()&^accused) {
+			return true
+		}
+	}
+	return false
+}
+
+// accusedBy is the members that one member holds to be keeping a batch from its end.
+// One that has replied had all the receipts, so the others have the batch and could have replied too.
+func (d *Dispatcher) accusedBy(b *batch, member int) ident.PartySet {
+	link := b.lane.links[member]
+	if b.replies[member] != nil {
+		return d.Judge.Withholding(b.lane.links, link, b.missing())
+	}
+	if link == nil {
+		return 0
+	}
+	return d.Judge.Withholding(b.lane.links, link, link.Beat.Awaited)
+}
+
 // overdue learns from a late batch, once, whether or not it is hedged.
 func (d *Dispatcher) overdue(b *batch, now time.Duration) {
 	if b.late {
@@ -136,19 +164,22 @@ func (d *Dispatcher) overdue(b *batch, now time.Duration) {
 		return
 	}
 	// A member that has replied had the others' receipts, so its word is against those that have not.
-	for range b.replied {
-		d.picker.Suspect(b.missing(), now)
+	// But one that alone has replied may be keeping its own from them.
+	if b.replied > 1 {
+		for range b.replied {
+			d.picker.Suspect(b.missing(), now)
+		}
 	}
-	for i, link := range b.lane.links {
-		if b.replies[i] == nil {
-			d.accuse(b.lane.peers[i].Party, d.Judge.Withholding(b.lane.links, link), now)
+	for i, peer := range b.lane.peers {
+		accused := d.accusedBy(b, i)
+		if d.accuse(peer.Party, accused, now); b.replies[i] == nil {
+			d.picker.Suspect(accused, now)
 		}
 	}
 }
 
 // accuse takes one member's word against others. Whoever is at fault, no lane with both of them works.
 func (d *Dispatcher) accuse(accuser ident.Party, accused ident.PartySet, now time.Duration) {
-	d.picker.Suspect(accused, now)
 	for _, l := range d.lanes.list {
 		if l.Parties.Has(accuser) && l.Parties&accused != 0 {
 			l.Discord(now)

@@ -192,19 +192,28 @@ func (j *Judge) unheard(from, to *presence.Link, now time.Duration) time.Duratio
 	}
 }
 
-// Withholding is the members that one blames for holding a batch up. One that withholds its receipts
-// is the only one that can reply, so the others' word counts, between parties that have no excuse.
-func (j *Judge) Withholding(members []*presence.Link, accuser *presence.Link) ident.PartySet {
+// Steady reports whether no member has lately been late. One that stalls holds up the others too.
+func (j *Judge) Steady(members []*presence.Link) bool {
+	return !slices.ContainsFunc(members, func(l *presence.Link) bool { return !j.steady(l) })
+}
+
+func (j *Judge) steady(l *presence.Link) bool {
+	return l != nil && j.host.Now()-j.lateAt[l.Peer.Party] > timing.Promise
+}
+
+// Withholding is the blamed members against whom an accuser's word counts. It counts only between
+// parties that have no excuse for holding a batch up, such as a silence or a queue.
+func (j *Judge) Withholding(members []*presence.Link, accuser *presence.Link, blamed ident.PartySet) ident.PartySet {
 	var unexcused ident.PartySet
 	for _, l := range members {
-		if l != nil && j.host.Now()-j.lateAt[l.Peer.Party] > timing.Promise && WaitAt(l) < timing.QueueTarget/2 {
+		if j.steady(l) && WaitAt(l) < timing.QueueTarget/2 {
 			unexcused = unexcused.With(l.Peer.Party)
 		}
 	}
 	if accuser == nil || !unexcused.Has(accuser.Peer.Party) {
 		return 0
 	}
-	return accuser.Beat.Awaited & unexcused
+	return blamed & unexcused
 }
 
 // Overslept notes how late a timer ran.

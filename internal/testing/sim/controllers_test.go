@@ -71,6 +71,7 @@ type loadCase struct {
 	repeatsInTime     float64
 	capacity, settled int
 	cause             string // that most refusals must name
+	withheld          bool   // its bar is below the promise, which is a known bug
 }
 
 func steadily(rate float64) func(time.Duration) float64 {
@@ -105,8 +106,8 @@ var loadCases = []loadCase{
 		l.after(2*time.Second, func() { l.each(set(2, 5, 7), (*process).resume) })
 	}},
 	{name: "three-cut-off", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.leaveOneLane(1, 4, 6) }},
-	{name: "three-withhold", seconds: 6, inTime: 0.5, strike: func(l *loaded) { l.mute = set(1, 4, 6) }},
-	{name: "three-withhold-receipts", seconds: 6, inTime: 0.5, strike: func(l *loaded) { l.grudging = set(1, 4, 6) }},
+	{name: "three-withhold", seconds: 6, inTime: 0.8, withheld: true, strike: func(l *loaded) { l.mute = set(1, 4, 6) }},
+	{name: "three-withhold-receipts", seconds: 6, inTime: 0.8, withheld: true, strike: func(l *loaded) { l.grudging = set(1, 4, 6) }},
 	{name: "one-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.pairTime[4] *= 20 }},
 	{name: "one-link-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.lag[4] = 150 * ms }},
 	{name: "one-machine-sends-late", seconds: 4, inTime: 0.975, strike: func(l *loaded) {
