@@ -112,12 +112,17 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Sig
 	s.released = true
 	// The job has copies, since the block may be erased while it runs.
 	nonces, witnesses, round, first := new(*s.block.nonces), *receipts, s.round, s.first
+	var damaged error
 	pass := func(work *scratch, shares []Signed) []Signed {
 		work.pairs = slices.Grow(work.pairs[:0], len(s.inputs))[:len(s.inputs)]
 		defer clear(work.pairs)
 		nonces.Pairs(work.pairs, int(s.batch.Offset))
 		for j, item := range s.admitted {
 			if !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
+				if in := &s.inputs[item]; frost.NewBond(&in.secret, in.public) != in.bond {
+					damaged = ErrKeyShare
+					continue
+				}
 				signed := Signed{Admitted: j, Share: sign(round, first+j, uint8(s.in.self.Party), &s.inputs[item].secret, &work.pairs[item])}
 				signed.R, signed.Point = round.GroupCommitment(first + j)
 				shares = append(shares, signed)
@@ -140,14 +145,7 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Sig
 			clear(shares)
 			return nil, ErrMiscomputed
 		}
-		unbonded := func(signed Signed) bool {
-			in := &s.inputs[s.admitted[signed.Admitted]]
-			return frost.NewBond(&in.secret, in.public) != in.bond
-		}
-		if kept := slices.DeleteFunc(shares, unbonded); len(kept) < len(shares) {
-			return kept, ErrKeyShare
-		}
-		return shares, nil
+		return shares, damaged
 	}), nil
 }
 
