@@ -219,6 +219,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
 - [A first cell that was cut off from its own removal called new keys unknown](bug-cut-off-cell-calls-key-unknown.md)
 - [The core signed with whatever key share it was handed](bug-key-share-unchecked.md)
+- [A party that was killed in its first moments lost its `first-start` mark](bug-kill-at-first-start-loses-mark.md)
 - [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](bug-closed-stamp-handed-out.md)
@@ -346,6 +347,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)
 - [`--unfinished` was accepted after the handover had ended](bug-unfinished-accepted-after-handover.md)
 - [`--unfinished` could pass over an epoch that had made keys, or went on to](bug-unfinished-evidence-goes-stale.md)
+- [One unknown label made a gateway refuse sound requests by label](bug-unknown-label-refuses-good-rows.md)
 - [After a failed listing, the next restart deleted that run's signatures](bug-unlisted-results-expire-at-once.md)
 - [One failed listing of results/ at a start was never repeated](bug-unlisted-results-for-good.md)
 - [gRPC replies that were left unread were in no account and had no deadline](bug-unread-replies-pass-memory.md)

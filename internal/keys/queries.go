@@ -2,6 +2,7 @@ package keys
 
 import (
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -18,6 +19,9 @@ type listing struct {
 	order   []uint32 // table positions in the order of wire.KeyEntry.Compare; the running job's alone
 	waiting []func()
 }
+
+// foundWait leaves a gateway the time to sign with the labels that were found.
+const foundWait = 100 * time.Millisecond
 
 type answerer func(wire.KeyAnswer)
 
@@ -70,17 +74,28 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 }
 
 // lookUp answers at once if it can. Otherwise it looks again once the party has made sure
-// that it has every key, or has failed to.
+// that it has every key, or has failed to. Labels that it has found wait less long for the others.
 func (k *Holder) lookUp(answer answerer, look func(sure bool) wire.KeyAnswer) {
-	if a := look(false); a.Verdict != wire.KeyLater && !slices.Contains(a.Each, wire.KeyLater) {
-		answer(a)
+	first := look(false)
+	if first.Verdict != wire.KeyLater && !slices.Contains(first.Each, wire.KeyLater) {
+		answer(first)
 		return
+	}
+	answered := false
+	once := func(sure bool) {
+		if !answered {
+			answered = true
+			answer(look(sure))
+		}
+	}
+	if slices.Contains(first.Each, wire.KeyDone) {
+		k.host.After(foundWait, func() { once(false) })
 	}
 	k.copier.Assure(func(a wire.Assurance) {
 		if a != wire.Certain {
 			k.copier.Missed()
 		}
-		answer(look(a == wire.Certain))
+		once(a == wire.Certain)
 	})
 }
 

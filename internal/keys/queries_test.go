@@ -181,3 +181,14 @@ func TestOnlyAFewLargeQuestionsAreWithThePartiesAtOnce(t *testing.T) {
 		t.Errorf("afterwards a call gives %v", o.refusal)
 	}
 }
+
+func TestALabelThatIsInDoubtDoesNotHoldUpTheOthers(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("known")
+	n.newPuppet().all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore) // so that no party is sure of its own
+	n.party(3).paused = true
+	o := begin(n, n.coordinator(1).desk.FindAll, service.FindKeys{Names: []service.FindKey{{Group: "g", Label: "known"}, {Group: "g", Label: "typo"}}})
+	if n.pass(150 * time.Millisecond); len(o.value) != 2 || o.value[0].Key != keys[0] {
+		t.Fatalf("got %v, %v", o.value, o.refusal)
+	}
+}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,15 +14,19 @@ import (
 )
 
 // moveFirstStart moves the mark that pinning left beside the secret into the data directory, if
-// the party is of its epoch's first cell. It goes from there first, so that it cannot serve twice.
+// the party is of its epoch's first cell. A kill midway leaves both, and the next start repeats the move.
+// The party does not start until the first has gone, so that it cannot serve twice.
 func moveFirstStart(cfg *config.Party, m *manifest.Manifest, d host.Disk) error {
 	mark := secret.FirstStartPath(cfg.Secret)
 	if info, _ := os.Lstat(mark); info == nil || !m.Original(cfg.Cell) {
 		return nil
 	}
+	if err := store.FirstStart.Put(d); err != nil {
+		return err
+	}
 	if err := os.Remove(mark); err != nil {
 		return fmt.Errorf("%w; if this is the cluster's first start, move that file to %s, and otherwise delete it",
-			err, filepath.Join(cfg.DataDir, string(store.FirstStart)))
+			errors.Join(err, d.Remove(string(store.FirstStart))), filepath.Join(cfg.DataDir, string(store.FirstStart)))
 	}
-	return store.FirstStart.Put(d)
+	return nil
 }
