@@ -86,6 +86,11 @@ func planned(faults []fault) []fault {
 	return faults
 }
 
+func (f *fake) blameAnotherCell() {
+	f.Faults = append(f.Faults, fault{Kind: emptied, Cell: 1, Time: seconds(100, 100)})
+	f.Alarms = append(f.Alarms, alarm{Kind: "rolled_back", Cell: 2, Party: 1, Raised: seconds(101, 102)})
+}
+
 var aftermathForgeries = map[string][]func(*fake){
 	"valid": {
 		func(f *fake) { f.cancel(f.first(), quiet, wasSigned).GotID = f.first().ID },
@@ -124,10 +129,28 @@ var aftermathForgeries = map[string][]func(*fake){
 		func(f *fake) { f.again(f.first(), quiet).refuse(cancelled) },
 		func(f *fake) { f.about(matchCall, f.first(), quiet).refuse(outcomeUnknown) },
 		func(f *fake) { f.lookup(f.first(), quiet).refuse(needed) },
+		func(f *fake) { f.lookup(f.first(), quiet).refuse(needed).Time.To += prompt },
+		func(f *fake) { f.lookup(f.sign(f.fresh(quiet)), quiet+fast).refuse(needed) },
+		func(f *fake) { f.again(f.sign(f.fresh(quiet)), quiet+fast).refuse(cancelled) },
+		func(f *fake) { f.lookup(f.sign(f.fresh(f.lose(paused, way{from: 1}))), 120*time.Second).refuse(needed) },
+		func(f *fake) { // it was raced, and one party was down
+			s := f.sign(f.fresh(f.lose(killed, way{from: 1})))
+			f.again(s, s.Due).refuse(conflict).Message.Size++
+			f.lookup(s, 120*time.Second).refuse(needed)
+		},
+		func(f *fake) { f.again(f.first(), f.lose(killed, way{from: 1})).refuse(outcomeUnknown) },
+		func(f *fake) {
+			f.again(f.first(), f.lose(severed, outward(allParties()[:4], allNodes())...)).refuse(outcomeUnknown)
+		},
+		func(f *fake) {
+			f.Weather = []weather{{Time: span{quiet, quiet}, Stall: prompt}}
+			f.again(f.first(), quiet).refuse(outcomeUnknown)
+		},
 	},
 	"results-outlive": {
 		func(f *fake) { f.sign(f.fresh(quiet)) }, // and never asked for again
 		func(f *fake) { f.forget(sdk) },
+		func(f *fake) { f.forget(sdk, fault{Kind: reshaped, Time: seconds(100, 101)}) },
 		func(f *fake) { f.forget(sdk, hit(killed, 100, 101, allNodes()...)...) },
 		func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, 1, coordinator(0))...) },
 		func(f *fake) { f.forget(sdk, hit(killed, 100, 110, append(allCoordinators(), 1)...)...) },
@@ -146,9 +169,16 @@ var aftermathForgeries = map[string][]func(*fake){
 			f.forget(coordinator(0), slices.Concat(hit(killed, 100, 101, coordinator(0)), hit(killed, 115, 116, 1))...)
 		},
 	},
-	"alarm-true": {func(f *fake) { // its disk was old, but whole
-		f.Alarms = append(f.Alarms, alarm{Kind: "storage_damaged", Party: 1, Raised: seconds(10, 11)})
-	}},
+	"alarm-true": {
+		func(f *fake) { // its disk was old, but whole
+			f.Alarms = append(f.Alarms, alarm{Kind: "storage_damaged", Party: 1, Raised: seconds(10, 11)})
+		},
+		func(f *fake) { // it has long had room again
+			f.Alarms = append(f.Alarms, alarm{Kind: "short_retention", Party: 1, Raised: seconds(400, 401)})
+		},
+		(*fake).blameAnotherCell,
+	},
+	"alarm-due": {(*fake).blameAnotherCell},
 	"stamp-closes": {func(f *fake) { f.sign(f.probe()) }},
 	"every-cell": {
 		func(f *fake) { f.Calls[len(f.Calls)-1].Keys = nil },

@@ -144,7 +144,7 @@ func (h *host) returnEmpty([]node) {
 		h.discard(c)
 		now := h.rec.now()
 		h.list(c)
-		h.note(fault{Kind: emptied, Time: span{now, now}})
+		h.note(fault{Kind: emptied, Cell: c.number, Time: span{now, now}})
 	})
 }
 

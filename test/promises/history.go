@@ -19,6 +19,8 @@ const (
 	handedOut  = 20 * time.Second // a stamp, before the next one
 	leastLife  = 30 * time.Second // of a stamp, however short the room
 	window     = 10 * time.Second
+	awaited    = 30 * time.Second // a party that is silent
+	copies     = 2                // on disk, of a signature that is returned
 )
 
 // subject is what a request ID gets bound to.
@@ -255,10 +257,5 @@ func (h *history) mayBeScarce(lookup *call) bool {
 			lacking |= setOf(f.Node)
 		}
 	}
-	lost := (lacking & setOf(allParties()...)).size()
-	// A seat that met another message first ignores the result, so only the four signers are sure to have had it.
-	raced := slices.ContainsFunc(h.byID[lookup.ID], func(o *call) bool {
-		return o.Kind == signCall && o.subject() != s.subject() && o.Time.From < s.Time.To
-	})
-	return lost > parties-threshold || raced && lost > 0
+	return (lacking & setOf(allParties()...)).size() > parties-threshold
 }

@@ -221,6 +221,7 @@ type fault struct {
 	// AlarmDue means that a peer or a coordinator which stayed up was in a position to notice.
 	AlarmDue bool
 	Peer     node // the other end of a link
+	Cell     int  // that was emptied
 	Tampered bool // its disk was damaged, or is another party's
 	Crowded  bool // it was squeezed so hard that it had no room for all its signatures either
 	Drained  bool // it was stopped by SIGTERM, so it ran on for much of the span
@@ -240,6 +241,7 @@ type episode struct {
 // alarm is one that status showed.
 type alarm struct {
 	Kind   string
+	Cell   int
 	Party  node
 	Detail string
 	Raised span // its age puts it somewhere in here

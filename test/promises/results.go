@@ -69,25 +69,57 @@ func stampsClose(h *history, v *verdict) {
 	}
 }
 
+// resultsKept judges every final answer about an ID whose signature had been returned, during faults too.
 func resultsKept(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
 		s := h.signedBefore(c)
-		if s == nil || c.Closed || c.Barred != "" || !c.Code.final() || !h.calm(c.Time) || h.mayBeLost(s, c.Time.To) {
+		if s == nil || c.Closed || c.Barred != "" || !c.Code.final() || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(c.Time) {
 			return
 		}
 		switch {
 		case c.Kind == signCall && c.subject() != s.subject():
 			v.require(c.Code == conflict, "%v, after %v", c, s)
 		case c.Kind != lookupCall && c.subject() == s.subject():
-			// "cancelled" says to ask again, and may overtake the result on its way to the parties.
-			v.require(c.signed() || c.Code == cancelled && c.Time.From < s.Time.To+prompt, "%v, after %v", c, s)
-		case c.Kind == lookupCall && c.Time.From > s.Time.To+prompt: // so may a lookup
-			// It takes four parties, and a slow answer shows that one was waited for in vain.
-			few := c.Code == needed && (c.scarce || c.Time.length() > fast || !h.calm(span{h.born(c.ID), s.Time.To + prompt}))
-			few = few || c.Code == needed && h.wasCrowded(span{s.Time.From, c.Time.To}) // some may have dropped its details
-			v.require(c.signed() || few || c.Code == dropped && h.wasSqueezed(s, c), "%v, after %v", c, s)
+			v.require(c.signed(), "%v, after %v", c, s)
+		case c.Kind == lookupCall:
+			gone := c.Code == dropped && (h.wasSqueezed(s, c) || h.signersFailed(s))
+			v.require(c.signed() || gone || c.Code == needed && h.mayNeedMessage(s, c), "%v, after %v", c, s)
 		}
 	})
+}
+
+// mayBeOutOfReach reports whether a call in s may have gone without both of the parties that are sure to have a signature.
+// One that is only paused, cut off or slow is waited for.
+func (h *history) mayBeOutOfReach(s span) bool {
+	var gone set
+	for _, f := range h.Faults {
+		switch {
+		case !f.Time.overlaps(span{s.From - recovery, s.To}):
+		case f.Kind == reshaped, f.Kind == forked && !f.Node.isParty():
+			return true
+		case f.Kind == killed, f.Kind == forked:
+			gone |= setOf(f.Node)
+		case s.To-f.Time.From > awaited && f.Kind != squeezed:
+			gone |= setOf(f.Node, f.Peer)
+		}
+	}
+	return (gone & setOf(allParties()...)).size() >= copies
+}
+
+// signersFailed reports whether all four signers may have lost a signature's message before they had stored it.
+func (h *history) signersFailed(s *call) bool {
+	var lacking set
+	for _, f := range h.Faults {
+		if f.Time.overlaps(span{h.born(s.ID), s.Time.To + prompt}) && (f.isOutage() && f.Kind != paused && !f.Drained || f.Kind == restored || f.Kind == forked) {
+			lacking |= setOf(f.Node)
+		}
+	}
+	return (lacking&setOf(allParties()...)).size() >= threshold
+}
+
+// mayNeedMessage reports whether a lookup by ID alone may fail to get four parties' word for a signature's message.
+func (h *history) mayNeedMessage(s, lookup *call) bool {
+	return h.signersFailed(s) || h.wasCrowded(span{s.Time.From, lookup.Time.To}) || lookup.scarce || !h.calm(lookup.Time)
 }
 
 // resultsOutliveStamps demands that every returned signature was asked for again once its stamp had closed, and was given.
@@ -130,8 +162,6 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 	for _, f := range h.Faults {
 		switch struck := f.Time.From+f.Blur >= around.From; {
 		case f.Drained, !f.Time.overlaps(around):
-		case f.Kind == reshaped && struck:
-			return true
 		case f.Kind == restored && f.Time.To < by, f.Kind == forked:
 			putBack |= setOf(f.Node)
 		case !f.Node.isParty() && (f.Node == s.Via || s.Via == sdk) && (struck || f.Kind == slowed || f.Kind == limping):
@@ -142,7 +172,7 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 	}
 	// Two parties have synced it when it is returned, and the other signers a moment later.
 	signers := setOf(allParties()...)
-	return (putBack&signers).size() >= 2 && ((putBack|missed)&signers).size() >= threshold
+	return (putBack&signers).size() >= copies && ((putBack|missed)&signers).size() >= threshold
 }
 
 // restartsDenyNothing is "results-kept" for the moments after a coordinator has started, when it has not yet met every party.
@@ -154,7 +184,7 @@ func restartsDenyNothing(h *history, v *verdict) {
 		}
 		lately := span{c.Time.From - recovery, c.Time.To}
 		if h.did(killed, c.Via, lately) && h.partiesSound(lately) && !h.mayBeLost(s, c.Time.To) {
-			v.require(c.signed() || c.Code == cancelled && c.Time.From < s.Time.To+prompt, "%v, after %v", c, s)
+			v.require(c.signed(), "%v, after %v", c, s)
 		}
 	})
 }

@@ -246,7 +246,7 @@ func alarmsWhenDue(h *history, v *verdict) {
 			}), "no alarm for %+v", f)
 		} else if f.Kind == emptied { // the coordinators remember it
 			v.require(slices.ContainsFunc(h.Alarms, func(a alarm) bool {
-				return a.Kind == alarmOf[restored] && a.Raised.overlaps(h.noticed(f))
+				return a.Kind == alarmOf[restored] && a.Cell == f.Cell && a.Raised.overlaps(h.noticed(f))
 			}), "no alarm for %+v", f)
 		}
 	}
@@ -259,10 +259,10 @@ func noFalseAlarms(h *history, v *verdict) {
 				return f.Tampered && a.Party == f.Node && a.Raised.To > f.Time.To
 			}
 			if f.Kind == emptied {
-				return a.Kind == alarmOf[restored] && a.Raised.overlaps(h.noticed(f))
+				return a.Kind == alarmOf[restored] && a.Cell == f.Cell && a.Raised.overlaps(h.noticed(f))
 			}
-			if a.Kind == "short_retention" { // it stands until the signatures that were deleted would have expired
-				return f.Crowded && a.Party == f.Node && a.Raised.To > f.Time.From
+			if a.Kind == "short_retention" {
+				return f.Crowded && a.Party == f.Node && a.Raised.overlaps(h.noticed(f))
 			}
 			// A clone starts from a copy that has since fallen behind, so it is rolled back as well.
 			fits := a.Kind == alarmOf[f.Kind] || f.Kind == forked && a.Kind == alarmOf[restored]

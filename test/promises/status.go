@@ -38,26 +38,27 @@ func (a *api) status(via node) map[int]cellStatus {
 	if err != nil || json.Unmarshal(text, &s) != nil {
 		return nil
 	}
-	cells, shown := map[int]cellStatus{}, alarms{}
+	cells := map[int]cellStatus{}
 	for _, cell := range s.Cells {
-		cells[cell.Coordinator.Cell], shown = cell, append(shown, cell.Coordinator.Alarms...)
+		cells[cell.Coordinator.Cell] = cell
+		shown := cell.Coordinator.Alarms
 		for _, p := range cell.Parties {
 			shown = append(shown, p.Alarms...)
 		}
+		rec.edit(func(r *record) {
+			for _, s := range shown {
+				age := time.Duration(s.Age * float64(time.Second))
+				r.addAlarm(alarm{s.Kind, cell.Coordinator.Cell, s.Party, s.Detail, span{asked - age, rec.now() - age}})
+			}
+		})
 	}
-	rec.edit(func(r *record) {
-		for _, s := range shown {
-			age := time.Duration(s.Age * float64(time.Second))
-			r.addAlarm(alarm{s.Kind, s.Party, s.Detail, span{asked - age, rec.now() - age}})
-		}
-	})
 	return cells
 }
 
 // addAlarm keeps one entry for each raising, with the tightest bounds on its time.
 func (r *record) addAlarm(a alarm) {
 	for i := range r.Alarms {
-		if b := &r.Alarms[i]; a.Kind == b.Kind && a.Party == b.Party && a.Detail == b.Detail && a.Raised.overlaps(b.Raised) {
+		if b := &r.Alarms[i]; a.Kind == b.Kind && a.Cell == b.Cell && a.Party == b.Party && a.Detail == b.Detail && a.Raised.overlaps(b.Raised) {
 			b.Raised = span{max(a.Raised.From, b.Raised.From), min(a.Raised.To, b.Raised.To)}
 			return
 		}
