@@ -126,6 +126,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The harness carries real packets](network-harness.md) | Delay whole messages | It had passed a workload that kept 21.7% in time on real machines | Yes |
 | [The harness judges after the load](lighter-harness.md) | Judge as it goes | Verifying alone took 2.3 cores | Yes |
 | [The harness's sessions find failures for themselves](measuring-sticks.md) | Tell them | Argued: real callers have only silence to go by | Yes |
+| [A check excuses only what the manual does](excuses.md) | Excuse what failed | The checks had passed with 101 bugs present | Yes |
 | [Treat a test that fails on a slow machine as a finding](slow-machines.md) | Blame the machine | Several such failures were faults of the product | Yes |
 
 ## Records of runs and reviews
@@ -157,12 +158,14 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
+- [Seven distant coordinators that are all flooded share a cell unevenly](bug-far-floods-share-unevenly.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [A signature that only one party has is given, if no other can take a copy](bug-sole-copy-is-given.md)
+- [Calls stay late for a moment after one of the last four parties wakes](bug-stall-of-last-four-lingers.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](bug-thin-link-never-recovers.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 

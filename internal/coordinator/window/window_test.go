@@ -1,11 +1,13 @@
 package window
 
 import (
-	"cmp"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 const ms = time.Millisecond
@@ -64,7 +66,7 @@ func (c cell) run(offered int, windows int) (signed []int, longest time.Duration
 	return signed, longest
 }
 
-// knownMisses has today's figure for each bar that is not met. Remove an entry once it is.
+// knownMisses has a floor for each case that is expected to miss its bar.
 var knownMisses = map[string]int{"seven far floods": 19500}
 
 func TestEachWindowGetsItsShareInTime(t *testing.T) {
@@ -83,11 +85,15 @@ func TestEachWindowGetsItsShareInTime(t *testing.T) {
 		{"a delay that no queue causes", cell{rate: 200000, network: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
 	} {
 		signed, longest := c.cell.run(c.offered, c.windows)
-		for _, n := range signed {
-			if n < cmp.Or(knownMisses[c.what], c.each) || longest > c.longest {
-				t.Errorf("%s: signed %v a second, within %v", c.what, signed, longest)
-				break
-			}
+		var miss error
+		if slices.Min(signed) < c.each || longest > c.longest {
+			miss = fmt.Errorf("%s: signed %v a second, within %v", c.what, signed, longest)
+		}
+		switch floor := knownMisses[c.what]; {
+		case floor > 0 && slices.Min(signed) >= floor && longest <= c.longest:
+			known.Bug(t, "far-floods-share-unevenly", miss)
+		case miss != nil:
+			t.Error(miss)
 		}
 	}
 }

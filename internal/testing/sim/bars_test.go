@@ -43,11 +43,18 @@ func (c *loadCase) bar() figures {
 	return figures{c.inTime, c.repeatsInTime, c.capacity * 8 / 10, 3 * promise}
 }
 
-// knownMisses is the cases that are expected to miss their share in time or their rate, on every seed or on some.
-var knownMisses = map[string]func(known.Test, error){
-	"one-machine-sends-late": func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) },
-	"full-links":             func(t known.Test, miss error) { known.Rare(t, "second-trip-makes-far-calls-late", miss) },
-	"last-four-slow-disks":   func(t known.Test, miss error) { known.Rare(t, "second-sync-slows-slow-disks", miss) },
+// knownMiss is a case that is expected to miss its bar, on every seed or on some. It must still reach the floor.
+type knownMiss struct {
+	inTime      float64
+	worstSecond int
+	expect      func(known.Test, error)
+}
+
+var knownMisses = map[string]knownMiss{
+	"one-machine-sends-late": {0.6, 0, func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) }},
+	"full-links":             {0, 14000, func(t known.Test, miss error) { known.Rare(t, "second-trip-makes-far-calls-late", miss) }},
+	"last-four-slow-disks":   {0, 7000, func(t known.Test, miss error) { known.Rare(t, "second-sync-slows-slow-disks", miss) }},
+	"last-four-stall":        {0.6, 0, func(t known.Test, miss error) { known.Rare(t, "stall-of-last-four-lingers", miss) }},
 }
 
 // Every seed must meet its case's bar. With -v, each prints its figures.
@@ -79,9 +86,9 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 	if !got.meets(c.bar()) {
 		miss = fmt.Errorf("it needs %v; it signed %v in each second, and refused %v", c.bar(), l.signedIn[:c.seconds], l.refusals)
 	}
-	switch expect := knownMisses[c.name]; {
-	case expect != nil && got.slowest <= c.bar().slowest:
-		expect(t, miss)
+	switch k := knownMisses[c.name]; {
+	case k.expect != nil && got.meets(figures{k.inTime, c.repeatsInTime, k.worstSecond, c.bar().slowest}):
+		k.expect(t, miss)
 	case miss != nil:
 		t.Error(miss)
 	}

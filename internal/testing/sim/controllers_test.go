@@ -128,8 +128,8 @@ var loadCases = []loadCase{
 	{name: "full-links", seconds: 4, capacity: 20000, prepare: lastFour, strike: func(l *loaded) {
 		l.rate, l.linkTime, l.pairTime = steadily(2*lastFourRate), l.pairTime, l.linkTime
 	}},
-	{name: "last-four-stall", seconds: 3, inTime: 0.6, prepare: lastFour, strike: func(l *loaded) {
-		l.first(5).pause()
+	{name: "last-four-stall", seconds: 3, inTime: 0.834, prepare: lastFour, strike: func(l *loaded) {
+		l.first(5).pause() // no service is owed until it resumes
 		l.after(400*ms, l.first(5).resume)
 	}},
 	{name: "last-four-slow-party", seconds: 6, capacity: 2000, settled: 2, cause: "party 5", prepare: lastFour, strike: func(l *loaded) { l.pairTime[5] *= 10 }},

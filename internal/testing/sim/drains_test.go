@@ -11,9 +11,9 @@ import (
 )
 
 func (w *world) drain(member *process) (drained func() bool) {
-	done := false
-	member.step(func(p *process) { p.party.Drain(func(err error) { done = err == nil }) })
-	return func() bool { return done }
+	member.drained = false
+	member.step(func(p *process) { p.party.Drain(func(err error) { p.drained = err == nil }) })
+	return func() bool { return member.drained }
 }
 
 // Only its members can tell another coordinator how a request's last attempt ended.
@@ -28,6 +28,33 @@ func TestADrainWaitsForTheRetryOfAnUnfinishedRequest(t *testing.T) {
 		}
 		w.mustSign(c2, r)
 		w.require(w.runUntil(time.Second, drained), "the drain has not ended")
+	})
+}
+
+func TestAPlannedStopOfEveryPartyKeepsTheMessage(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		r := w.fresh(c1)
+		w.mustSign(c1, r)
+		var parties []*process
+		for p := range w.cluster.Everyone().All() {
+			parties = append(parties, w.first(p))
+			w.first(p).step(func(p *process) {
+				p.party.Leave(func() {
+					p.party.Finish(func() {
+						p.drained = true
+						w.after(0, func() { w.cutPower(p) })
+					})
+				})
+			})
+		}
+		w.run(7 * time.Second)
+		for _, p := range parties {
+			w.require(p.drained, "%v has not stopped", p)
+			w.revive(p)
+		}
+		w.settle()
+		w.mustSign(c1, lookupOf(r))
 	})
 }
 

@@ -140,7 +140,9 @@ func (w *world) end(p *process, noticed time.Duration) {
 		return
 	}
 	w.say("kill %v", p)
-	w.referee.End(p.peer)
+	if !p.drained {
+		w.referee.End(p.peer)
+	}
 	w.lose(p, p)
 	p.dead, p.past, p.backlog = true, nil, nil
 	w.processes = slices.DeleteFunc(w.processes, func(o *process) bool { return o == p })

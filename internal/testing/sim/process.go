@@ -30,6 +30,7 @@ type process struct {
 	coordinator *coordinator.Coordinator
 	liar        *hostile.Liar
 	cheat       *hostile.Coordinator
+	drained     bool // so its end excuses no loss
 
 	seed     [32]byte
 	stream   *rand.ChaCha8

@@ -89,7 +89,7 @@ func TestSignLookupAndVerifyCommands(t *testing.T) {
 	u.fails("ends in a space", "sign", "--key", key, "--request-id", id+" ", "-m", "pay 5")
 	u.fails("ends in a space", "cancel", id+" ", "--key", key, "-m", "pay 5")
 	u.fails("ends in a space", "request-id", "job-1\u00a0")
-	u.fails("is empty", "sign", "--key", "", "-m", "pay 5")
+	u.fails(`"--key" flag: it is empty`, "sign", "--key", "", "-m", "pay 5")
 	u.fails("needs a new ID", "sign", "--key", key, "--request-id", id, "-m", "pay 6")
 	u.fails(id, "sign", "--key", key, "--request-id", "job-1", "-m", "pay 5")
 	u.fails(`"--request-id" flag: it is empty`, "sign", "--key", key, "--request-id", "", "-m", "pay 5")
