@@ -28,7 +28,7 @@ paths:
           description: Success.
         default:
           $ref: '#/components/responses/Refusal'
-      summary: Stops a request ID from ever giving a new signature, and says whether it has given one. It never signs, and is safe to repeat.
+      summary: Stops a request ID from ever giving a new signature, and says whether it has given one. Treat outcome_unknown as signed. It never signs, and is safe to repeat.
   /v1/coordinator:
     get:
       operationId: GetCoordinator
@@ -100,7 +100,7 @@ paths:
           description: Success.
         default:
           $ref: '#/components/responses/Refusal'
-      summary: Returns a key for each label, making those that do not exist yet. It needs every party, and is safe to repeat.
+      summary: Returns a key for each label, making those that do not exist yet. Making one needs every party. It is safe to repeat.
   /v1/keys/{id}:
     get:
       operationId: GetKey
@@ -334,7 +334,7 @@ components:
         - request_id
       type: object
     CancelResponse:
-      description: What became of a request ID that will give no new signature.
+      description: What became of a request ID that was cancelled.
       properties:
         key:
           description: The ID of the key that the request named.
@@ -553,7 +553,7 @@ components:
       description: An explicit no.
       properties:
         code:
-          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found, message_dropped or cancelled. Required.'
+          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found, message_needed, message_dropped or cancelled. Required.'
           type: string
         field:
           description: With code invalid, the field at fault. With retry, tags if they are for another epoch.

@@ -25,9 +25,11 @@ const MaxPage = service.MaxPage
 const createsAtOnce = 16
 
 // CreateKeys returns a key for each label, in order, making those that do not
-// exist yet. After any failure, call it again: a label never gets a second key.
+// exist yet. After any failure, call it again: a label keeps its key, unless every
+// copy of that key is lost (docs/keys.md).
 // A label whose key is disabled gets ErrDenied.
-// It needs every party. progress, if not nil, is told each time some more are done.
+// A new key needs every party, and labels that all exist need four.
+// progress, if not nil, is told each time some more are done.
 func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, progress func(more int)) ([]Key, error) {
 	group, labels = pb.Group(group), pb.Labels(labels)
 	if err := CheckLabels(group, labels); err != nil {

@@ -56,7 +56,7 @@ groups:
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="storage_full"}) < 60
         labels: {severity: page}
         annotations:
-          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has no room for more signatures"
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} signs nothing new: its disk is too small or too slow"
           runbook: docs/runbook.md#storage_full
 
       - alert: OncesigStorageDamaged

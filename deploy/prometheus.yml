@@ -1,5 +1,6 @@
 # An admin listener answers on loopback only, so Prometheus runs on the node's
-# host, as a server or as an agent that forwards with remote_write.
+# host, as a server or as an agent that forwards with remote_write. To scrape
+# from another host, give the node a monitor address.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

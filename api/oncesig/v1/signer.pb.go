@@ -27,7 +27,7 @@ const (
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to do: retry, id_conflict, outcome_unknown, denied, unknown_key,
-	// invalid, not_found, message_dropped or cancelled. Required.
+	// invalid, not_found, message_needed, message_dropped or cancelled. Required.
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// The cause, for people. Required.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
@@ -828,7 +828,7 @@ func (x *CancelRequest) GetGroup() string {
 	return ""
 }
 
-// What became of a request ID that will give no new signature.
+// What became of a request ID that was cancelled.
 type CancelResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1360,7 +1360,7 @@ func (x *Answer) GetSynced() bool {
 }
 
 // Answers. A batch, perhaps empty, also comes when the stream opens and
-// whenever stamp or ready changes.
+// whenever stamp, ready, behind or shaken changes.
 type AnswerBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`

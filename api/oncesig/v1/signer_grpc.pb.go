@@ -59,12 +59,13 @@ type SignerClient interface {
 	// signs. One party that holds it is enough, where Lookup needs a threshold.
 	LookupMessage(ctx context.Context, in *LookupMessageRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	// Stops a request ID from ever giving a new signature, and says whether it has
-	// given one. It never signs, and is safe to repeat.
+	// given one. Treat outcome_unknown as signed. It never signs, and is safe to
+	// repeat.
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
 	// Returns the stamp for new request IDs.
 	GetStamp(ctx context.Context, in *GetStampRequest, opts ...grpc.CallOption) (*GetStampResponse, error)
-	// Returns a key for each label, making those that do not exist yet. It needs
-	// every party, and is safe to repeat.
+	// Returns a key for each label, making those that do not exist yet. Making one
+	// needs every party. It is safe to repeat.
 	CreateKeys(ctx context.Context, in *CreateKeysRequest, opts ...grpc.CallOption) (*CreateKeysResponse, error)
 	// Returns a page of keys, in byte order of group and then label.
 	ListKeys(ctx context.Context, in *ListKeysRequest, opts ...grpc.CallOption) (*ListKeysResponse, error)
@@ -266,12 +267,13 @@ type SignerServer interface {
 	// signs. One party that holds it is enough, where Lookup needs a threshold.
 	LookupMessage(context.Context, *LookupMessageRequest) (*LookupResponse, error)
 	// Stops a request ID from ever giving a new signature, and says whether it has
-	// given one. It never signs, and is safe to repeat.
+	// given one. Treat outcome_unknown as signed. It never signs, and is safe to
+	// repeat.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	// Returns the stamp for new request IDs.
 	GetStamp(context.Context, *GetStampRequest) (*GetStampResponse, error)
-	// Returns a key for each label, making those that do not exist yet. It needs
-	// every party, and is safe to repeat.
+	// Returns a key for each label, making those that do not exist yet. Making one
+	// needs every party. It is safe to repeat.
 	CreateKeys(context.Context, *CreateKeysRequest) (*CreateKeysResponse, error)
 	// Returns a page of keys, in byte order of group and then label.
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
