@@ -162,6 +162,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
+- [A signature whose ID was raced by another message is not stored by every party](bug-raced-result-has-few-copies.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [A signature that only one party has is given, if no other can take a copy](bug-sole-copy-is-given.md)

@@ -11,7 +11,7 @@ Each in the checker has a forged record that now fails.
 | Any final refusal of a signed ID during a fault, or after a stall of the machine | `results-kept` judges it, unless two parties are down or forked, have been silent for 30 s, or a cell is changing |
 | `cancelled`, and any answer to a lookup, in the second after a signature | Judged like any other |
 | `message_needed`, if it took over 250 ms | Judged like any other |
-| `message_needed`, if any fault had met the signing, or the ID was raced and one party was away | Four parties must have been hit |
+| `message_needed`, if any fault had met the signing | Four parties must have been hit |
 | Any loss of a signature while a cell was killed | Only if its disks were emptied |
 | `short_retention` at any time after a shortage of room | Only during it |
 | `rolled_back` about any cell, after one was emptied | Only about that cell |
@@ -29,6 +29,10 @@ The three timed cases that rule 30 made miss had no floor at all, and now have o
 - Bars of 97.5% over four seconds are 99% over ten.
 - `memory-clones` waives `one_signature` while the clone lives, as the second promise does. A race through a clone is [an open bug](bug-clone-race-signs-twice.md) with a test of its own.
 - The referee drops some rules once a party lies or is cloned. It drops them for the rest of the run, which is longer than the threat model needs.
+
+## An excuse for an open bug
+
+A lookup of a raced ID may be refused once one party lacks the result. Without that excuse the deck `nodes` failed at once, so it is now [an open bug](bug-raced-result-has-few-copies.md) with a test of its own.
 
 ## Excuses that stay for lack of time
 

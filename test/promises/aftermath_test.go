@@ -133,11 +133,6 @@ var aftermathForgeries = map[string][]func(*fake){
 		func(f *fake) { f.lookup(f.sign(f.fresh(quiet)), quiet+fast).refuse(needed) },
 		func(f *fake) { f.again(f.sign(f.fresh(quiet)), quiet+fast).refuse(cancelled) },
 		func(f *fake) { f.lookup(f.sign(f.fresh(f.lose(paused, way{from: 1}))), 120*time.Second).refuse(needed) },
-		func(f *fake) { // it was raced, and one party was down
-			s := f.sign(f.fresh(f.lose(killed, way{from: 1})))
-			f.again(s, s.Due).refuse(conflict).Message.Size++
-			f.lookup(s, 120*time.Second).refuse(needed)
-		},
 		func(f *fake) { f.again(f.first(), f.lose(killed, way{from: 1})).refuse(outcomeUnknown) },
 		func(f *fake) {
 			f.again(f.first(), f.lose(severed, outward(allParties()[:4], allNodes())...)).refuse(outcomeUnknown)
@@ -178,7 +173,7 @@ var aftermathForgeries = map[string][]func(*fake){
 		},
 		(*fake).blameAnotherCell,
 	},
-	"alarm-due": {(*fake).blameAnotherCell},
+	"alarm-due":    {(*fake).blameAnotherCell},
 	"stamp-closes": {func(f *fake) { f.sign(f.probe()) }},
 	"every-cell": {
 		func(f *fake) { f.Calls[len(f.Calls)-1].Keys = nil },

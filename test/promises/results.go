@@ -114,7 +114,7 @@ func (h *history) signersFailed(s *call) bool {
 			lacking |= setOf(f.Node)
 		}
 	}
-	return (lacking&setOf(allParties()...)).size() >= threshold
+	return (lacking & setOf(allParties()...)).size() >= threshold
 }
 
 // mayNeedMessage reports whether a lookup by ID alone may fail to get four parties' word for a signature's message.
