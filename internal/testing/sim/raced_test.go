@@ -32,7 +32,7 @@ func lookUpAfterThreeDie(t *testing.T, raced bool) error {
 		w.settle()
 		for _, r := range signed {
 			if c := w.ask(c1, lookupOf(r)); !c.signed() {
-				return fmt.Errorf("%q: %v", r.id.Name, c.Refusal)
+				return fmt.Errorf("%q: %w", r.id.Name, c.Refusal)
 			}
 		}
 		return nil
