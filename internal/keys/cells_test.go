@@ -304,6 +304,10 @@ func TestACellThatWasNeverFilledMakesNoKeyHoweverLongItWaits(t *testing.T) {
 			t.Errorf("%s: it passes for having every key", name)
 		}
 		n.meddle = nil
+		n.pass(2 * time.Second)
+		for _, x := range n.cell(c.empty) {
+			n.checkHeld(x, keys) // so it signs without a restore
+		}
 		x := n.cell(c.empty)[0]
 		n.restoreOn(x, n.export(n.cell(1 - c.empty)[0], false), x.disk)
 		if got := call(n, desk.create, wanting("a", "b")); got.refusal != nil || got.value[0] != keys[0] {

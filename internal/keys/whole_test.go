@@ -61,6 +61,9 @@ func TestAnEmptyCellIsNotWholeOnceTheOtherIsRemoved(t *testing.T) {
 			n.checkRefuses(empty, keys[0], "restore")
 			n.revive(other)
 			n.checkRefuses(empty, service.KeyInfo{Label: "b"}, "restore")
+			for _, x := range n.cell(empty) {
+				n.checkHeld(x, keys) // so it signs without a restore
+			}
 			n.restoreOn(n.cell(empty)[0], n.export(n.cell(1 - empty)[0], false), n.cell(empty)[0].disk)
 			n.checkNamed(empty, keys)
 		}

@@ -68,6 +68,7 @@ func TestATakeoverThatAllowsNothing(t *testing.T) {
 		replies, unheard string
 		want             Answer
 	}{
+		{"aaaH000", "", Signable},
 		{"aaa-000", "4", UnderWay},
 		{"aaa-000", "", InDoubt},
 		{"aaaS000", "", InDoubt},

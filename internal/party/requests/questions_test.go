@@ -19,12 +19,11 @@ func TestAHeldQuestionIsAnsweredWhenItsNameMovesOn(t *testing.T) {
 		then func(*clerk, *spent)
 		want wire.Verdict
 	}{
-		"its sum":     {func(_ *clerk, s *spent) { s.release(); s.sum(0) }, wire.Settled},
-		"its outcome": {func(c *clerk, _ *spent) { c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcome(valid)}}) }, wire.Settled},
-		"given up":    {func(c *clerk, s *spent) { c.GiveUp(s.Batch) }, wire.Vacant},
-		"stuck":       {func(c *clerk, _ *spent) { c.host.Advance(refereeWait + holdGrain) }, wire.Vacant},
-		// A lookup waits once more, while the members rebuild the signature.
-		"its wait ends": {func(c *clerk, s *spent) { s.release(); c.host.Advance(2 * patience) }, wire.Held},
+		"its sum":       {func(_ *clerk, s *spent) { s.release(); s.sum(0) }, wire.Settled},
+		"its outcome":   {func(c *clerk, _ *spent) { c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcome(valid)}}) }, wire.Settled},
+		"given up":      {func(c *clerk, s *spent) { c.GiveUp(s.Batch) }, wire.Vacant},
+		"stuck":         {func(c *clerk, _ *spent) { c.host.Advance(refereeWait + holdGrain) }, wire.Vacant},
+		"its wait ends": {func(c *clerk, s *spent) { s.release(); c.host.Advance(patience) }, wire.Held},
 		"cancelled": {func(c *clerk, _ *spent) {
 			c.Answer(first, &wire.Inquiry{Questions: []wire.Question{c.question(wire.Cancel)}})
 		}, wire.Cancelled},
@@ -37,7 +36,9 @@ func TestAHeldQuestionIsAnsweredWhenItsNameMovesOn(t *testing.T) {
 			if now := seat.put(first, other, seat.question(purpose, waiting)); len(now) != 1 || now[0].Index != 0 || now[0].Verdict != wire.Vacant {
 				t.Fatalf("at once, two questions got %+v", now)
 			}
-			c.then(seat, s)
+			if c.then(seat, s); c.want == wire.Held && purpose != wire.Recall {
+				seat.host.Advance(patience) // a lookup waits once more, while the members rebuild the signature
+			}
 			held := slices.DeleteFunc(seat.findings(), func(f wire.Finding) bool { return f.Index != 1 })
 			if len(held) != 1 || held[0].Verdict != c.want || (held[0].Result != nil) != (c.want == wire.Settled) || held[0].Kept.Share != (wire.Kept{}).Share {
 				t.Errorf("%s: a question of purpose %d got %+v", name, purpose, held)

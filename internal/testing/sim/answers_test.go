@@ -213,6 +213,26 @@ func TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage(t *testing.T) {
 	})
 }
 
+func TestALookupGetsASignatureWhosePublicationIsLateOrLost(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		w.sever(c1, 5, 6, 7)
+		w.settle()
+		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner.peer.Party > 2 })
+		r := w.fresh(c1)
+		w.require(w.mustSign(c1, r) == w.mustSign(c1, lookupOf(r)), "with the publication late, the lookup got another signature")
+		release()
+		w.cuts = nil
+		w.settle()
+
+		r = w.fresh(c1)
+		w.loseResults()
+		signature := w.mustSign(c1, r)
+		w.kill(c1)
+		w.eaten = 0
+		w.require(w.mustSign(c2, lookupOf(r)) == signature, "with the publication lost, the lookup got another signature")
+	})
+}
+
 func TestOneFarPartyBlocksNoFinalAnswer(t *testing.T) {
 	warm(t, func(w *world, c1, _ *process) {
 		r := w.fresh(c1)
