@@ -160,14 +160,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [Seven distant coordinators that are all flooded share a cell unevenly](bug-far-floods-share-unevenly.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
-- [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
 - [A signature whose ID was raced by another message is not stored by every party](bug-raced-result-has-few-copies.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [A signature that only one party has is given, if no other can take a copy](bug-sole-copy-is-given.md)
 - [Calls stay late for a moment after one of the last four parties wakes](bug-stall-of-last-four-lingers.md)
-- [Behind a thin link, a restarted coordinator fetches commitments for ever](bug-thin-link-never-recovers.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 
 ### Shown to have no fix
@@ -222,6 +220,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](bug-cut-off-party-serves-revoked-client.md)
 - [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
 - [A first cell that was cut off from its own removal called new keys unknown](bug-cut-off-cell-calls-key-unknown.md)
+- [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [The core signed with whatever key share it was handed](bug-key-share-unchecked.md)
 - [A party that was killed in its first moments lost its `first-start` mark](bug-kill-at-first-start-loses-mark.md)
 - [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
@@ -346,6 +345,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One call by a stranger took a core of a coordinator for minutes](bug-stranger-successor-burns-cores.md)
 - [The old epoch called a key unknown that its successor had confirmed](bug-successor-key-called-unknown.md)
 - [For a signed ID with a stray first character, the refusal suggested a new ID](bug-suggested-id-signs-twice.md)
+- [Behind a thin link, a restarted coordinator fetches commitments for ever](bug-thin-link-never-recovers.md)
 - [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](bug-token-printed-by-fmt-and-slog.md)
 - [Transit took `INPUT` for `input`, and signed its value](bug-transit-reads-names-in-any-case.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)

@@ -1,9 +1,13 @@
 # Behind a thin link, a restarted coordinator fetches commitments for ever
 
-**Found by** the network.
+**Found by** a model tester, of the network.
 
-A block that takes over 2 s is given up and asked for again, at the back of the same queue. There was no time to fix it.
+Behind 20 Mbit/s, a restarted coordinator kept its link full and had 3 of 35 lanes. It signed nothing once a party died.
 
-Test, expected to fail: `TestCommitmentsThatComeLateAreUsed` in `internal/testing/sim`.
+**Cause.** A block that took over 2 s was given up and asked for again, at the back of the same queue.
 
-State: open
+**Fix.** A coordinator waits for each party twice as long as its last block took, from 2 to 64 s. A block that was given up counts too, though it cannot be used, since its party burns it. Silence lengthens no wait, and a party that is slow on purpose delays only its own lanes.
+
+Test: `TestCommitmentsThatComeLateAreUsed` in `internal/testing/sim`.
+
+State: fixed

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"keelway.example/oncesig/internal/base/backoff"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/judge"
@@ -50,10 +51,12 @@ type lanes struct {
 	blockSize  int           // of the last block received
 	stockAt    time.Duration // when laneFor may next stock a lane
 	idleAt     time.Duration // when an idle lane may next be leased a block
+	// patience is how long each party's blocks are awaited, by its identity.
+	patience map[ident.Peer]backoff.Wait
 }
 
 func newLanes() lanes {
-	return lanes{byID: map[ident.PanelID]*lane{}, versions: map[ident.Peer]uint64{}}
+	return lanes{byID: map[ident.PanelID]*lane{}, versions: map[ident.Peer]uint64{}, patience: map[ident.Peer]backoff.Wait{}}
 }
 
 func (l *lane) member(peer ident.Peer) int {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/backoff"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/call"
 	"keelway.example/oncesig/internal/coordinator/pick"
@@ -37,7 +38,7 @@ const (
 
 	restockPrice  = 200 * time.Millisecond
 	askAgainAfter = 500 * time.Millisecond
-	giveUpAfter   = 2 * time.Second
+	giveUpAfter   = 2 * time.Second // or later, if the party's blocks have been slow to come
 )
 
 // supply is the blocks leased from one member for one lane.
@@ -48,6 +49,8 @@ type supply struct {
 	done, want uint64 // as last sent
 	askedAt    time.Duration
 	movedAt    time.Duration
+	wantedAt   time.Duration // when want last rose
+	missedAt   time.Duration // wantedAt of the first blocks given up since one was taken, or zero
 }
 
 // drop gives up every block held or on its way.
@@ -62,11 +65,19 @@ func (d *Dispatcher) Leased(from ident.Peer, m *wire.Leased) {
 		return
 	}
 	s := &l.members[l.member(from)].supply
+	// A block that is given up is burnt, and the next joins the back of the same queue. So the
+	// wait follows the time that blocks take, or on a thin link none would be in time (rule 33).
+	switch {
+	case m.Number < s.next && s.missedAt != 0:
+		d.lanes.patience[from.Identity()] = backoff.Fit(giveUpAfter, d.Host.Now()-s.missedAt)
+	case m.Number >= s.next && m.Number+1 == s.want:
+		d.lanes.patience[from.Identity()] = backoff.Fit(giveUpAfter, d.Host.Now()-s.wantedAt)
+	}
 	if m.Number < s.next || m.Number >= s.want || m.Block.Party != from.Party || len(m.Commitments) == 0 || len(m.LeaseTags) != len(l.members) {
 		return
 	}
 	s.blocks, s.size, s.next, s.movedAt = append(s.blocks, m), len(m.Commitments), m.Number+1, d.Host.Now()
-	d.lanes.blockSize = s.size
+	d.lanes.blockSize, s.missedAt = s.size, 0
 	if len(s.blocks) == 1 {
 		d.Hurry() // requests may be waiting for a lane
 		if !d.Ready() {
@@ -228,13 +239,16 @@ func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 		}
 		if m.next >= m.want {
 			m.movedAt = now
-		} else if now-m.movedAt > giveUpAfter && len(m.blocks) == 0 {
+		} else if len(m.blocks) == 0 && now-m.movedAt > d.lanes.patience[m.peer.Identity()].Of(giveUpAfter) {
 			m.drop()
-			m.movedAt = now
+			m.movedAt, m.missedAt = now, cmp.Or(m.missedAt, m.wantedAt)
 		}
 		done := m.oldest()
 		want := max(m.want, done)
 		want = min(max(want, done+d.target(l, m, now)), want+more)
+		if want > m.want {
+			m.wantedAt = now
+		}
 		if done != m.done || want != m.want || m.next < want && now-m.askedAt > askAgainAfter {
 			m.done, m.want, m.askedAt = done, want, now
 			d.sendLease(l, m.peer, &wire.Lease{Lane: l.id, Done: done, Want: want})

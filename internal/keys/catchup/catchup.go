@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/base/backoff"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/store"
@@ -86,6 +87,7 @@ type source struct {
 
 	wanted     []wish
 	fetches    []*fetch
+	wait       backoff.Wait  // before a new fetch is repeated
 	quietUntil time.Duration // it failed to answer
 	hopeUntil  time.Duration // it is new, or has lately delivered
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/backoff"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
@@ -12,10 +13,10 @@ import (
 )
 
 const (
-	// FetchTimeout is how long a source may take to deliver.
+	// FetchTimeout is how long a source may take to deliver, before the others may be asked.
 	FetchTimeout = 3 * time.Second
 	fetchRetry   = 2 * time.Second
-	fetchAgain   = time.Second // a fetch is repeated this often, in case it or its answer was lost
+	fetchAgain   = time.Second // a fetch is repeated no sooner, in case it or its answer was lost
 	// FetchesAtOnce is for each source.
 	FetchesAtOnce = 2
 	serveQuota    = 4 * FetchesAtOnce
@@ -34,9 +35,11 @@ type wish struct {
 type fetch struct {
 	ticket   wire.Ticket
 	ids      []ident.Digest
-	deadline time.Duration
+	sentAt   time.Duration
 	againAt  time.Duration
+	wait     backoff.Wait
 	answered bool
+	overdue  bool // its transcripts are left to the others, but its answer is still used
 }
 
 // Want asks every source for a transcript whose file has been lost.
@@ -46,47 +49,85 @@ func (c *Copier) Want(r *store.Run) {
 	}
 }
 
-// pursue repeats or gives up a source's unanswered fetches.
+// pursue repeats a source's unanswered fetches. An overdue one keeps its place while it is
+// of use, so that no more is asked of a link than it has delivered (rule 33).
 func (c *Copier) pursue(s *source, now time.Duration) {
 	s.wanted = slices.DeleteFunc(s.wanted, func(w wish) bool { return !c.store.Needs(w.ID) })
 	for _, f := range slices.Clone(s.fetches) {
-		if !f.answered && now > f.deadline {
-			s.quietUntil = now + fetchRetry
+		if !f.answered && !f.overdue && now > f.sentAt+FetchTimeout {
+			c.release(s, f)
+			f.overdue, s.quietUntil = true, now+fetchRetry
+		}
+		if !f.answered && f.overdue && !slices.ContainsFunc(f.ids, c.store.Needs) {
 			c.endFetch(s, f)
 		} else if !f.answered && now >= f.againAt {
-			f.againAt = now + fetchAgain
-			c.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
+			f.wait.Double()
+			c.send(s, f)
 		}
 	}
+}
+
+func (c *Copier) send(s *source, f *fetch) {
+	f.againAt = c.host.Now() + f.wait.Of(fetchAgain)
+	c.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
 }
 
 func (c *Copier) startFetches(s *source, now time.Duration) {
-	for len(s.fetches) < FetchesAtOnce && now >= s.quietUntil && !c.store.Backlogged() {
-		f, keys := &fetch{deadline: now + FetchTimeout, againAt: now + fetchAgain}, 0
-		for _, w := range s.wanted {
-			if c.coming[w.ID] || now < w.notBefore || c.store.Rebuilds(w.ID) || c.store.Expects(w.ID) {
-				continue
-			}
-			if keys += w.Keys; keys > dkg.MaxKeys || len(f.ids) == wire.MaxFetch {
-				break
-			}
-			f.ids, c.coming[w.ID] = append(f.ids, w.ID), true
+	for len(s.wanted) > 0 && len(s.fetches) < FetchesAtOnce && now >= s.quietUntil && !c.store.Backlogged() {
+		// What is overdue may yet come, so it is asked of a second source last.
+		ids := c.choose(s, now, overdueFrom(c.sources...))
+		if len(ids) == 0 {
+			ids = c.choose(s, now, overdueFrom(s))
 		}
-		if len(f.ids) == 0 {
+		if len(ids) == 0 {
 			return
 		}
-		f.ticket, s.fetches = host.NewTicket(c.host), append(s.fetches, f)
-		c.host.Send(s.peer, &wire.Fetch{Ticket: f.ticket, IDs: f.ids})
+		f := &fetch{ticket: host.NewTicket(c.host), ids: ids, sentAt: now, wait: s.wait}
+		s.fetches = append(s.fetches, f)
+		c.send(s, f)
 	}
 }
 
-// endFetch leaves whatever the source did not deliver to the others for a while.
+// choose claims the transcripts of a source's next fetch.
+func (c *Copier) choose(s *source, now time.Duration, except map[ident.Digest]bool) (ids []ident.Digest) {
+	keys := 0
+	for _, w := range s.wanted {
+		if c.coming[w.ID] || except[w.ID] || now < w.notBefore || c.store.Rebuilds(w.ID) || c.store.Expects(w.ID) {
+			continue
+		}
+		if keys += w.Keys; keys > dkg.MaxKeys || len(ids) == wire.MaxFetch {
+			break
+		}
+		ids, c.coming[w.ID] = append(ids, w.ID), true
+	}
+	return ids
+}
+
+func overdueFrom(sources ...*source) map[ident.Digest]bool {
+	ids := map[ident.Digest]bool{}
+	for _, s := range sources {
+		for _, f := range s.fetches {
+			if f.overdue {
+				for _, id := range f.ids {
+					ids[id] = true
+				}
+			}
+		}
+	}
+	return ids
+}
+
 func (c *Copier) endFetch(s *source, f *fetch) {
 	s.fetches = slices.DeleteFunc(s.fetches, func(o *fetch) bool { return o == f })
+	c.release(s, f)
+}
+
+// release leaves whatever the source did not deliver to the others for a while.
+func (c *Copier) release(s *source, f *fetch) {
 	missing := map[ident.Digest]bool{}
 	for _, id := range f.ids {
-		if delete(c.coming, id); c.store.Needs(id) {
-			missing[id] = true
+		if missing[id] = c.store.Needs(id); !f.overdue { // or another fetch may have claimed it since
+			delete(c.coming, id)
 		}
 	}
 	for i := range s.wanted {
@@ -130,7 +171,7 @@ func (c *Copier) takeFetched(from ident.Peer, m *wire.Fetched) {
 		return
 	}
 	f := s.fetches[i]
-	f.answered = true
+	f.answered, s.wait = true, backoff.Fit(fetchAgain, c.host.Now()-f.sentAt)
 	jobs := 1
 	done := func() {
 		if jobs--; jobs == 0 {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -91,23 +90,23 @@ func (w *world) queue(kind wire.Type, wait time.Duration) {
 }
 
 func TestCommitmentsThatComeLateAreUsed(t *testing.T) {
-	known.Bug(t, "thin-link-never-recovers", faultIn(t, func(w *world, c1, _ *process) error {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
 		w.queue(wire.TypeLeased, 2500*ms)
-		if c1 = w.restart(c1); !w.runUntil(30*time.Second, c1.coordinator.Ready) {
-			return errors.New("the coordinator is not ready after 30 s")
-		}
-		return nil
-	}))
+		c1 = w.restart(c1)
+		w.require(w.runUntil(30*time.Second, c1.coordinator.Ready), "the coordinator is not ready after 30 s")
+	})
 }
 
 func TestKeysThatComeLateAreUsed(t *testing.T) {
-	known.Bug(t, "key-catch-up-livelock", faultIn(t, func(w *world, _, _ *process) error {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
 		w.queue(new(wire.Fetched).Type(), 3500*ms)
-		if p := w.replace(7, w.newDisk(nil, 0)); !w.runUntil(40*time.Second, func() bool { return p.party.Status().Keys == len(w.confirmed) }) {
-			return errors.New("the party lacks keys after 40 s")
-		}
-		return nil
-	}))
+		p := w.replace(7, w.newDisk(nil, 0))
+		w.require(w.runUntil(40*time.Second, func() bool { return p.party.Status().Keys == len(w.confirmed) }), "the party lacks keys after 40 s")
+	})
 }
 
 func TestAPolicyThatIsOnItsWayIsAskedForLessAndLess(t *testing.T) {
