@@ -154,6 +154,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 
 Each entry says who found the bug, its cause, and the test that shows it.
 
+[Some open bugs](untested-bugs.md) have no test, and no entry of their own, yet.
+
 ### Open
 
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)

@@ -60,6 +60,14 @@ One guess was wrong. A wrong binding factor in one of two clones does not give t
 
 The coordinator does one signer's public curve work for each signature, before the batch leaves, and derives each child key a second time.
 
+`bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 15` ran on one 32-core machine, for a65fb67 and ea08ded in turns. Keys were skewed, and every signature was verified. Every request of every run was in time.
+
+| | Before | With fingerprints |
+|---|---|---|
+| p50, ms | 29.9, 29.9, 30.2 | 33.3, 31.0, 31.2 |
+| p99, ms | 44.0, 44.5, 44.5 | 49.1, 45.1, 45.1 |
+| CPU for a signature, in V | 3.17, 3.40, 3.13 | 3.73, 3.65, 3.76 |
+
 ## What is left
 
 The same fault in both passes is not caught, nor a second fault that skips a comparison. Nor is a change to a block's seed in one clone's memory. That gives a share under an unrelated nonce, which says nothing of the key share.
