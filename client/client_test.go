@@ -181,9 +181,11 @@ func TestConcurrentCallsShareBatches(t *testing.T) {
 	}
 	calls.Wait()
 	took := time.Since(began) // a call that has waited for over a second may be sent again
-	if calls, batches := co.Calls.Load(), co.Batches.Load(); calls < 1000 || calls > 1000 && took < time.Second || batches > 500 {
+	// On a busy machine the word that a signature is synced comes late, and it is handed over, which signs nothing.
+	if calls, batches := co.Signs.Load(), co.Batches.Load(); calls < 1000 || calls > 1000 && took < time.Second || batches > 500 {
 		t.Errorf("%d calls came in %d batches within %v", calls, batches, took)
 	}
+	t.Logf("%d hand-overs", co.Calls.Load()-co.Signs.Load())
 }
 
 // faults are the ways in which a coordinator can fail a request.

@@ -29,6 +29,8 @@ type Coordinator struct {
 	Period atomic.Int64
 	// Calls and Batches count what has reached the signer.
 	Calls, Batches atomic.Int64
+	// Signs counts those of the calls that ask for a signature to be made.
+	Signs atomic.Int64
 	// Taken and Abandoned count the tries that it has heard of. If it is Deaf, it then publishes nothing.
 	Taken, Abandoned atomic.Int64
 	Deaf             atomic.Bool
@@ -116,6 +118,9 @@ func (co *Coordinator) Submit(calls []*service.Call) {
 	co.Calls.Add(int64(len(calls)))
 	co.Batches.Add(1)
 	for _, call := range calls {
+		if call.Op == service.Sign {
+			co.Signs.Add(1)
+		}
 		(*co.handler.Load())(call)
 	}
 }
