@@ -39,7 +39,7 @@ func TestASignatureThatOnlyABatchWouldAcceptIsRefused(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	co.Handle(func(call *service.Call) {
-		if co.Calls.Load() > 2 {
+		if co.Signs.Load() > 2 {
 			cancel() // the twisted one is being asked for again
 		}
 		call.Key, call.Message, call.Signature = ident.Key(key), message, [64]byte(signatures[call.ID.Name])
