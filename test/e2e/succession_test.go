@@ -169,6 +169,8 @@ func TestNothingOfSigningCrossesEpochs(t *testing.T) {
 			t.Fatal("the old party has no reserve to hand on")
 		}
 		next.Restore(p, c.Snapshot(c.Parties[i]))
+		// The party may have moved its mark to the disk that has just been replaced.
+		c.Must(os.WriteFile(filepath.Join(p.DataDir, "first-start"), nil, 0o600))
 	}
 	next.Start(next.Parties...)
 	for _, p := range next.Parties {

@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -79,7 +80,7 @@ func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...fun
 	go func() { served <- co.Server.Serve(freezableListener{listener, co}) }()
 	t.Cleanup(func() {
 		co.Kill()
-		if err := <-served; err != nil {
+		if err := <-served; err != nil && !errors.Is(err, net.ErrClosed) { // it may be killed before it has begun
 			t.Errorf("Serve: %v", err)
 		}
 	})
