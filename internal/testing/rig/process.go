@@ -21,6 +21,8 @@ type Process struct {
 	cmd             *exec.Cmd
 	done            chan struct{}
 	killed, stopped atomic.Bool
+	log             string
+	logged          int64 // the log's size before the process began
 }
 
 // Start runs argv with its output appended to a log file. With a disk, the
@@ -31,7 +33,11 @@ func Start(argv []string, logPath string, watched *Disk) (*Process, error) {
 		return nil, err
 	}
 	defer log.Close()
-	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), done: make(chan struct{})}
+	before, err := log.Stat()
+	if err != nil {
+		return nil, err
+	}
+	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), done: make(chan struct{}), log: logPath, logged: before.Size()}
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, childAttributes()
 	started := make(chan error)
 	go func() {
@@ -71,10 +77,18 @@ func (p *Process) Running() bool {
 
 // Crash says how the process ended, if it did so by itself or failed to stop cleanly.
 func (p *Process) Crash() error {
-	if p.Running() || p.killed.Load() || p.stopped.Load() && p.cmd.ProcessState.Success() {
+	if p.Running() || p.killed.Load() || p.stopped.Load() && (p.cmd.ProcessState.Success() || p.neverBegan()) {
 		return nil
 	}
 	return errors.New(p.cmd.ProcessState.String())
+}
+
+// neverBegan reports whether SIGTERM ended the process before its first line of log.
+// No program can catch a signal in its first moments.
+func (p *Process) neverBegan() bool {
+	status, _ := p.cmd.ProcessState.Sys().(syscall.WaitStatus)
+	log, err := os.Stat(p.log)
+	return status.Signal() == syscall.SIGTERM && err == nil && log.Size() == p.logged
 }
 
 // Signal does nothing if the process has ended.

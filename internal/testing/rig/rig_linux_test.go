@@ -123,6 +123,22 @@ func TestCrashIsReported(t *testing.T) {
 	}
 }
 
+func TestAProcessMayDieOfAStopOnlyBeforeItHasBegun(t *testing.T) {
+	log := filepath.Join(t.TempDir(), "log")
+	begun := must(rig.Start([]string{"/bin/sh", "-c", "echo started; exec sleep 1000"}, log, nil))
+	for len(must(os.ReadFile(log))) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	begun.Stop()
+	if <-begun.Done(); begun.Crash() == nil {
+		t.Error("a process that had begun died of the signal, and passed for stopped")
+	}
+	starting := must(rig.Start([]string{"/bin/sleep", "1000"}, log, nil))
+	starting.Stop()
+	<-starting.Done()
+	check(t, starting.Crash())
+}
+
 func TestRunsShareAMachine(t *testing.T) {
 	a, b := must(rig.NewScratch("")), must(rig.NewScratch(""))
 	if a.Dir == b.Dir || must(a.Address()) == must(b.Address()) {
