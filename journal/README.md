@@ -321,6 +321,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With a void key in the old epoch, `succession check` could never pass](bug-retire-check-never-passes-with-void-keys.md)
 - [A revocation in the old epoch, after the new policies were made, was not carried over](bug-revocation-not-carried-over.md)
 - [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](bug-revoked-group-blocks-listing.md)
+- [Two `manifest sign` commands at once each signed a rival revision](bug-rival-revisions-at-once.md)
 - [Two rival revisions gave a label a second key](bug-rival-revisions-second-key.md)
 - [Given the cluster's URL, operators signed two revisions of one number](bug-rival-revisions-with-url.md)
 - [Two client processes that stored rival successors at once could hide one](bug-rivals-stored-at-once.md)

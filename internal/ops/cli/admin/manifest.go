@@ -21,7 +21,6 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
-	"keelway.example/oncesig/internal/trust/secret"
 )
 
 func init() {
@@ -261,10 +260,11 @@ func newManifestSignCmd() *cobra.Command {
 		if has := shortDigest(m); cmd.Flags().Changed("digest") && !strings.EqualFold(strings.TrimSpace(*digest), has) {
 			return fmt.Errorf("this is not the draft that you confirmed: its digest is %s", has)
 		}
-		admin, err := secret.LoadAdmin(*adminPath)
+		admin, lock, err := takeAdminKey(*adminPath)
 		if err != nil {
 			return err
 		}
+		defer lock.Close()
 		if admin.Gives(m) || handOver.to != "" {
 			err = handOver.sign(m, admin)
 		} else {

@@ -14,7 +14,6 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -44,16 +43,8 @@ func asOperator(cmd *cobra.Command, run func(m *manifest.Manifest, admin *secret
 		if err != nil {
 			return err
 		}
-		admin, err := secret.LoadAdmin(*adminPath)
+		admin, lock, err := takeAdminKey(*adminPath)
 		if err != nil {
-			return err
-		}
-		// Two commands at once would sign two policies of one version, and one
-		// change, perhaps a revocation, would be lost.
-		lock, err := disk.Lock(*adminPath)
-		if errors.Is(err, disk.ErrLocked) {
-			return fmt.Errorf("another command is using %s; try again when it ends", *adminPath)
-		} else if err != nil {
 			return err
 		}
 		defer lock.Close()

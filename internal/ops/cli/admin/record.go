@@ -4,11 +4,28 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
+
+// takeAdminKey loads an admin key, and keeps other commands from it until lock is closed. Two at
+// once would each miss what the other signs: a rival revision, or a policy of the same version.
+func takeAdminKey(path string) (_ *secret.Admin, lock io.Closer, _ error) {
+	admin, err := secret.LoadAdmin(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	lock, err = disk.Lock(path)
+	if errors.Is(err, disk.ErrLocked) {
+		err = fmt.Errorf("another command is using %s; try again when it ends", path)
+	}
+	return admin, lock, err
+}
 
 // ownRecord is what an operator knows without the cluster or a shared folder: its own copy of the
 // manifest, the last revision that it signed, and the last successor. They lie beside its admin key.
