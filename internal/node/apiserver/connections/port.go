@@ -76,10 +76,10 @@ func (s *Port) RegisterService(desc *grpc.ServiceDesc, service any) {
 func (s *Port) Serve(l net.Listener) error {
 	s.accepting.Lock()
 	defer s.accepting.Unlock()
-	defer context.AfterFunc(s.closing, func() { _ = l.Close() })()
 	if s.closing.Err() != nil {
 		return l.Close()
 	}
+	defer context.AfterFunc(s.closing, func() { _ = l.Close() })()
 	// A handoff fails only when its server has closed it.
 	go func() { _ = s.grpc.Serve(s.toGRPC) }()
 	go s.sweep()
