@@ -3,11 +3,14 @@ package apitest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver"
@@ -50,10 +53,10 @@ type Coordinator struct {
 // may change its configuration first.
 func (c *Cluster) Start(t testing.TB, number int, edits ...func(*apiserver.Config)) *Coordinator {
 	t.Helper()
-	return c.StartAt(t, "127.0.0.1:0", number, edits...)
+	return c.StartAt(t, reserve(t), number, edits...)
 }
 
-// StartAt is Start at a given address.
+// StartAt is Start at the address of a coordinator that was killed.
 func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...func(*apiserver.Config)) *Coordinator {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
@@ -76,15 +79,37 @@ func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...fun
 		co.URL = "https://" + co.Address
 	}
 	co.Server = apiserver.New(cfg)
-	served := make(chan error)
-	go func() { served <- co.Server.Serve(freezableListener{listener, co}) }()
+	served, accepting := make(chan error), make(chan struct{})
+	go func() {
+		served <- co.Server.Serve(freezableListener{listener, co, sync.OnceFunc(func() { close(accepting) })})
+	}()
+	<-accepting // or else Kill might return with the port still open
 	t.Cleanup(func() {
 		co.Kill()
-		if err := <-served; err != nil && !errors.Is(err, net.ErrClosed) { // it may be killed before it has begun
+		if err := <-served; err != nil {
 			t.Errorf("Serve: %v", err)
 		}
 	})
 	return co
+}
+
+// reserve returns an address that the kernel gives to nobody else until the test ends, even
+// while its coordinator is down. A socket that is bound, and does not listen, holds it.
+func reserve(t testing.TB) string {
+	t.Helper()
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = unix.Close(fd) })
+	unix.CloseOnExec(fd)
+	err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	name, nameErr := unix.Getsockname(fd)
+	bound, ok := name.(*unix.SockaddrInet4)
+	if err != nil || !ok {
+		t.Fatal(errors.Join(err, nameErr))
+	}
+	return fmt.Sprint("127.0.0.1:", bound.Port)
 }
 
 // Shared is an edit that takes away the client key.
@@ -163,10 +188,12 @@ func (co *Coordinator) Status(context.Context) (*status.Cluster, error) {
 
 type freezableListener struct {
 	net.Listener
-	co *Coordinator
+	co        *Coordinator
+	accepting func()
 }
 
 func (l freezableListener) Accept() (net.Conn, error) {
+	l.accepting()
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
