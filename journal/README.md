@@ -216,6 +216,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A request is refused as `cancelled`, and the ID is then signed](bug-cancelled-then-signed.md)
 - [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
+- [After a clash, a restore lost the other labels of a call, or stopped all listing](bug-clash-costs-other-labels.md)
 - [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [A coordinator ran as the same user as a party on its host](bug-coordinator-shares-partys-user.md)

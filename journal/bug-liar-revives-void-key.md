@@ -6,7 +6,7 @@
 
 **Cause.** One peer's word revived a void run, so that a key which every party had lost could come back from one old disk. Of two confirmed keys, the later revision wins.
 
-**Fix.** A run whose label has a confirmed key stays void unless four peers or a twin call it confirmed. Fewer only raise the alarm. A party on a new disk confirms neither of two keys that peers dispute, until four agree. By reading, this also contains the history in which one operator is away through two changes of the making cell: what that operator alone confirms no longer spreads.
+**Fix.** A run whose label has a confirmed key cannot take it unless four peers or a twin call the run confirmed. A party on a new disk confirms neither of two keys that peers dispute, until four agree. By reading, this also contains the history in which one operator is away through two changes of the making cell: what that operator alone confirms no longer spreads. At first the whole run stayed void, which [cost its other labels](bug-clash-costs-other-labels.md).
 
 Ranking the two keys otherwise would not help, since the void one may be the earlier or the later.
 

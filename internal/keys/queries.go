@@ -157,10 +157,10 @@ func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share, sure
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	case !gate.MaySee(client, k.Group(s)):
 		return wire.KeyAnswer{Verdict: wire.KeyDenied}
-	case k.store.RunOf(s).Standing() != store.Confirmed || k.succession.Late(k.store.RunOf(s)):
+	case !k.store.MayShow(k.store.RunOf(s)) || k.succession.Late(k.store.RunOf(s)):
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	}
-	return markDisabled(gate, wire.KeyAnswer{Keys: []wire.KeyEntry{k.store.Entry(s)}})
+	return markDisabled(gate, wire.KeyAnswer{Keys: []wire.KeyEntry{k.store.Shown(s)}})
 }
 
 func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKeys, sure bool) wire.KeyAnswer {

@@ -88,6 +88,9 @@ func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
 		}
 		n.restart(n.party(5))
 		check(true)
+		if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); !slices.Equal(o.value.Keys, keys) {
+			t.Fatalf("seed %d: listing gives %v, %v", seed, o.value, o.refusal)
+		}
 
 		// An operator loses every disk while another is away, so too few can tell it which key is the right one.
 		away := of(2)

@@ -19,7 +19,7 @@ type Holding struct {
 // Survey reads a party's data directory. After an error, it has what the other files show.
 func (o Operator) Survey(data fs.FS) (Holding, error) {
 	reader, own, err := store.OpenReader(data, o.Secret, o.Cell)
-	unsure := func(id ident.Digest) bool { return standingAt(reader, id) != confirmed }
+	unsure := func(id ident.Digest) bool { return standingAt(reader, id) < confirmed }
 	return Holding{Known: own, found: reader.Found, confirmed: slices.DeleteFunc(slices.Clone(own), unsure)}, err
 }
 

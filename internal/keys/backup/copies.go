@@ -54,7 +54,7 @@ func (inv *inventory) add(x *index) {
 	}
 	said := x.byID()
 	for _, id := range x.ids {
-		inv.standings[id] = max(inv.standings[id], said[id])
+		inv.standings[id] = higher(inv.standings[id], said[id])
 	}
 }
 

@@ -33,7 +33,7 @@ func (x *index) contents(c *codec.Codec) {
 	if x.version >= indexVersion {
 		codec.List(c, &x.standings, most, func(s *standing, c *codec.Codec) {
 			codec.Uint(c, s)
-			c.Require(*s <= confirmed)
+			c.Require(*s <= mostJunior)
 		})
 		c.Require(len(x.standings) == len(x.ids))
 		c.Bytes(&x.successor, manifest.MaxBytes)

@@ -36,7 +36,12 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 	if err != nil {
 		return report, err
 	}
-	standings := store.Standings{WholeAt: wholeAt, Confirmed: report.with(confirmed), Presumed: report.with(unstated)}
+	standings := store.Standings{WholeAt: wholeAt, Presumed: report.with(unstated)}
+	for _, x := range report.runs {
+		if isConfirmed(x) {
+			standings.Add(x.id, store.Rank(x.standing-confirmed))
+		}
+	}
 	return report, files.EndRestore(standings, len(report.Problems) == 0 && report.InDoubt == 0)
 }
 

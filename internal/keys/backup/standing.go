@@ -15,13 +15,22 @@ type standing uint8
 const (
 	unstated    standing = iota // an older release exported it, or no index lists it
 	unconfirmed                 // or void
-	confirmed
+	confirmed                   // and each value beyond is a rank further behind
+	mostJunior  = confirmed + standing(store.MaxRank)
 )
 
+// higher is the one of two standings that takes precedence.
+func higher(a, b standing) standing {
+	if min(a, b) >= confirmed {
+		return min(a, b)
+	}
+	return max(a, b)
+}
+
 func standingAt(party *store.Reader, id ident.Digest) standing {
-	switch is, known := party.Confirmed(id); {
+	switch rank, is, known := party.Confirmed(id); {
 	case is:
-		return confirmed
+		return confirmed + standing(rank)
 	case known:
 		return unconfirmed
 	}
@@ -59,23 +68,24 @@ func rivals(runs []*run) map[store.Name][]*run {
 	return contested
 }
 
-func isConfirmed(r *run) bool { return r.standing == confirmed }
+func isConfirmed(r *run) bool { return r.standing >= confirmed }
 
 // describe fills in Held and InDoubt. A key that was not confirmed, or may have lost its label to another, is given none.
 func (r *Report) describe() {
-	contested := map[*run]bool{}
+	contested, best := map[*run]bool{}, map[store.Name]standing{}
 	r.Held, r.InDoubt = nil, 0
-	for _, runs := range rivals(r.runs) {
+	for name, runs := range rivals(r.runs) {
 		if !slices.ContainsFunc(runs, isConfirmed) {
 			r.InDoubt++
 		}
 		for _, x := range runs {
-			contested[x] = true
+			contested[x], best[name] = true, higher(best[name], x.standing)
 		}
 	}
 	for _, x := range r.runs {
 		for _, key := range x.keys {
-			if x.standing == unconfirmed || x.standing == unstated && contested[x] {
+			behind := higher(x.standing, best[store.Name{Group: key.Group, Label: key.Label}]) != x.standing
+			if x.standing == unconfirmed || x.standing == unstated && contested[x] || behind {
 				key.Label = ""
 			}
 			r.Held = append(r.Held, key)
@@ -108,10 +118,10 @@ func (r *Report) settle(known []ident.Key) error {
 	return nil
 }
 
-// with returns the IDs of the sound runs that have one of those standings.
+// with returns the IDs of the sound runs that have one of those standings, whatever their ranks.
 func (r *Report) with(standings ...standing) (ids []ident.Digest) {
 	for _, x := range r.runs {
-		if slices.Contains(standings, x.standing) {
+		if slices.Contains(standings, min(x.standing, confirmed)) {
 			ids = append(ids, x.id)
 		}
 	}

@@ -56,7 +56,7 @@ func (c *Copier) Assure(done func(wire.Assurance)) {
 }
 
 func (c *Copier) anyUnconfirmed(test func(*store.Run) bool) bool {
-	return slices.ContainsFunc(c.store.Unconfirmed(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed && test(r) })
+	return slices.ContainsFunc(c.store.Unsettled(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed && test(r) })
 }
 
 // Unknown reports whether a key that the party lacks does not exist. If it takes word from others
@@ -166,7 +166,11 @@ func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
 	return c.own(), true
 }
 
-// lacksConfirmed reports whether the party has only a lock on one of the first so many runs that a source calls confirmed.
+// lacksConfirmed reports whether the party has only a lock on one of the first so many runs that a source calls confirmed,
+// or has yet to find the place of a junior one.
 func (c *Copier) lacksConfirmed(s *source, runs int) bool {
-	return slices.ContainsFunc(s.listings, func(l *listing) bool { return l.confirmed && l.position < runs })
+	return slices.ContainsFunc(s.listings, func(l *listing) bool {
+		r := c.store.Run(l.id)
+		return l.confirmed && l.position < runs && (r == nil || r.Standing() != store.Confirmed)
+	})
 }

@@ -220,13 +220,13 @@ func (c *Copier) catalog(from int) *wire.Catalog {
 	for _, r := range runs[m.From:min(m.From+wire.MaxCatalogPage, len(runs))] {
 		m.Entries = append(m.Entries, r.CatalogEntry)
 	}
-	for _, r := range c.store.Unconfirmed() {
+	for _, r := range c.store.Unsettled() {
 		if len(m.State.Unconfirmed) == wire.MaxCatalogPage {
 			m.State.Judged = r.Position
 			break
 		}
 		m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{
-			Position: r.Position, OnDisk: r.OnDisk(), Presumed: r.Presumed,
+			Position: r.Position, OnDisk: r.OnDisk(), Presumed: r.Presumed, Rank: uint8(r.Rank()),
 			Leads: c.Makes() && r.Revision != c.manifest.Revision && c.store.Leads(r),
 		})
 	}
@@ -315,7 +315,7 @@ func (c *Copier) expectsNews(s *source) bool {
 	_, keyCell := c.manifest.KeyCell(c.self.Cell)
 	return !c.filled || keyCell && !c.Whole() || s.state != nil && s.state.Rebuilding ||
 		c.isTwin(s) && s.state != nil && s.state.Revision < c.manifest.Revision && c.manifest.Cell(s.peer.Cell) != nil ||
-		slices.ContainsFunc(c.store.Unconfirmed(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed })
+		slices.ContainsFunc(c.store.Unsettled(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed })
 }
 
 // tell sends a source what is new. Peers take part in this cell's runs, and news of each would

@@ -14,18 +14,19 @@ import (
 // the first confirms a run once its twin in the second has it on disk, and its twins take its
 // word. Clients believe t parties, so every key that they know is in both cells (rule 29).
 
-// listing is what a source has said of a run that is not confirmed here.
+// listing is what a source has said of a run that is not settled here.
 type listing struct {
 	id        ident.Digest
 	position  int
 	confirmed bool
+	rank      store.Rank
 	presumed  bool   // the source restored it from a backup that does not say
 	backed    bool   // the source had it on disk, while it took itself for this cell's second
 	ledAt     uint64 // the revision under which the source was ready, and put it before any rival
 }
 
 func (c *Copier) noteListed(s *source, id ident.Digest, position int) {
-	if r := c.store.Run(id); s.listed[id] == nil && (r == nil || r.Standing() != store.Confirmed) {
+	if r := c.store.Run(id); s.listed[id] == nil && (r == nil || !r.Settled()) {
 		l := &listing{id: id, position: position}
 		s.listed[id], s.listings = l, append(s.listings, l)
 	}
@@ -46,7 +47,9 @@ func (c *Copier) readStandings(s *source, state *wire.KeyState) {
 	}
 	for _, l := range s.listings {
 		if u, unconfirmed := said[l.position]; l.position < state.Judged {
-			l.confirmed = l.confirmed || !unconfirmed
+			if rank := store.Rank(u.Rank); (!unconfirmed || rank > 0) && (!l.confirmed || rank < l.rank) {
+				l.confirmed, l.rank = true, rank
+			}
 			l.presumed = l.presumed || u.Presumed
 			l.backed = l.backed || u.OnDisk && c.backs(state)
 			if u.Leads && state.Ready {
@@ -63,14 +66,18 @@ func (c *Copier) adoptStandings(s *source) {
 		switch {
 		case r == nil:
 			return false
+		case r.Settled():
+		case l.confirmed && l.rank > 0:
+			c.store.Claim(r, s.peer.Party, l.rank)
+			return false
 		case l.confirmed && c.isTwin(s):
 			c.store.Confirm(r)
 		case l.confirmed:
 			// One of t is honest, and has confirmed it in the usual way.
-			if c.store.Claim(r, s.peer.Party); r.Claimants.Len() >= c.cluster.Threshold {
+			if c.store.Claim(r, s.peer.Party, 0); r.Backers() >= c.cluster.Threshold {
 				c.store.Confirm(r)
 			}
-		case r.Standing() != store.Confirmed:
+		default:
 			r.Presumed = r.Presumed || l.presumed && c.isTwin(s)
 			return false
 		}
@@ -81,8 +88,8 @@ func (c *Copier) adoptStandings(s *source) {
 
 // adoptClaims confirms what a peer has, for a party that has nothing but that peer's word for having every key.
 func (c *Copier) adoptClaims(peer ident.Party) {
-	for _, r := range c.store.Unconfirmed() {
-		if r.Claimants.Has(peer) && !r.Contested() { // a rival waits for the other peers' word
+	for _, r := range c.store.Unsettled() {
+		if r.Vouched = r.Vouched || r.Claimants.Has(peer); r.Vouched && !r.Contested() { // a rival waits for the other peers' word
 			c.store.Confirm(r)
 		}
 	}
@@ -99,26 +106,45 @@ func (c *Copier) second(test func(*source) bool) bool {
 	return len(cells) == 1 || c.twinIn(cells[1].Number, test)
 }
 
-// confirm confirms the runs that it can, if the party is in the cell that makes keys.
+// confirm confirms the runs that it can.
 func (c *Copier) confirm() {
-	if !c.Makes() {
-		return
-	}
-	whole, current := c.Whole(), c.Current()
-	for _, r := range c.store.Unconfirmed() {
-		if c.late(r) { // its twins would take its word
-			continue
-		}
-		// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
-		unrivalled := current && r.Claimed() && !c.store.Disputed(r) || whole && r.Revision == c.manifest.Revision && (r.Own || current) || c.unanimous(r) ||
-			r.Presumed && !r.Contested() && c.assurance == wire.Certain && c.ready()
-		if unrivalled && c.store.Kept(r) &&
-			c.second(func(s *source) bool { return s.listed[r.ID] != nil && s.listed[r.ID].backed }) &&
-			c.store.Leads(r) {
-			c.store.Confirm(r)
+	var ready []*store.Run
+	for _, r := range c.store.Unsettled() {
+		if r.Standing() == store.Unconfirmed && (c.attested(r) || c.Makes() && c.confirmable(r)) {
+			ready = append(ready, r)
 		}
 	}
+	c.store.ConfirmBehind(ready)
 }
+
+// attested reports whether a twin or t peers have confirmed a run that is outvoted here.
+func (c *Copier) attested(r *store.Run) bool {
+	return r.Outvoted() && (r.Claimants.Has(c.self.Party) || r.Claimants.Len() >= c.cluster.Threshold) && !c.store.Disputed(r)
+}
+
+// confirmable reports whether a party of the cell that makes keys may confirm a run by its own judgement.
+func (c *Copier) confirmable(r *store.Run) bool {
+	if c.late(r) { // its twins would take its word
+		return false
+	}
+	backed := r.Vouched || c.second(func(s *source) bool { return s.listed[r.ID] != nil && s.listed[r.ID].backed })
+	if !backed || !c.store.Kept(r) {
+		return false
+	}
+	// A peer that has a run may be about to deliver its rival.
+	current := c.Current() && (!r.Claimed() || !slices.ContainsFunc(c.sources, c.delivering))
+	if current && r.Claimed() && !c.store.Disputed(r) && len(c.store.Blockers(r)) == 0 {
+		return true
+	}
+	junior := r.Claimed() && r.Backers() == 0
+	// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
+	unrivalled := c.Whole() && r.Revision == c.manifest.Revision && (r.Own || current && !junior) || c.unanimous(r) ||
+		r.Presumed && !r.Contested() && c.assurance == wire.Certain && c.ready()
+	return unrivalled && c.store.Leads(r)
+}
+
+// delivering reports whether a source lists more than the party has, and is new or has lately delivered.
+func (c *Copier) delivering(s *source) bool { return c.host.Now() < s.hopeUntil && !c.settled(s) }
 
 // ready reports whether the party is whole, and has all that its twin in the second cell lists.
 func (c *Copier) ready() bool {
@@ -153,6 +179,8 @@ func (c *Copier) WhyUnconfirmed(r *store.Run) error {
 	switch {
 	case !c.Whole():
 		return c.Unfilled()
+	case r.Claimed() && c.store.Disputed(r):
+		return errors.New("its peers do not agree which of two keys has one of the labels; start every party (docs/runbook.md#label_clash)")
 	case r.Revision != c.manifest.Revision && !c.unanimous(r):
 		return errors.New("a key that was left unconfirmed under an earlier revision needs every party of the two lowest cells up, on this revision")
 	case len(c.manifest.Cells) > 1:

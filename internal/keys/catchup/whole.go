@@ -59,9 +59,9 @@ func (c *Copier) restoreServed() bool {
 }
 
 // offeredWhole is the WholeAt that others may copy from. A party that has not caught up may have lost keys since,
-// and those who copy a presumed run would leave it out of listings.
+// and those who copy a run that it has yet to confirm would leave that out of listings, or wait for the second cell.
 func (c *Copier) offeredWhole() uint64 {
-	if !c.Usable() || c.store.Missing() > 0 || c.anyUnconfirmed(func(r *store.Run) bool { return r.Presumed }) {
+	if !c.Usable() || c.store.Missing() > 0 || c.anyUnconfirmed(func(r *store.Run) bool { return r.Presumed || r.Vouched }) {
 		return 0
 	}
 	return c.store.WholeAt()

@@ -136,7 +136,7 @@ func (k *Maker) survey(request *service.CreateKeys) (answer wire.RunReply, free 
 			return answer, nil, wire.KeyFailed, k.store.Err()
 		case !r.OnDisk():
 			return answer, nil, wire.KeyLater, errors.New("it does not have the keys on disk yet")
-		case r.Standing() != store.Confirmed && obstacle == nil:
+		case !k.store.MayShow(r) && obstacle == nil:
 			obstacle = k.Copier.WhyUnconfirmed(r)
 		}
 		answer.Keys[i] = share.Key()

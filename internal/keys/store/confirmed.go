@@ -8,13 +8,13 @@ import (
 
 // confirmations is the store's knowledge of which runs are confirmed, and of whether it has them all.
 type confirmations struct {
-	unconfirmed []*Run                // in the order of the catalog; may still hold some that are confirmed
-	recorded    map[ident.Digest]bool // confirmed by the log, and not held now
-	presumed    map[ident.Digest]bool
-	wholeAt     uint64
-	older       bool // the directory was last used by a release that kept no such log
-	forgetful   bool // the log was absent or damaged at the start
-	marks       map[Mark]bool
+	unsettled []*Run                // in the order of the catalog; may still hold some that are settled
+	recorded  map[ident.Digest]Rank // confirmed by the log, and not held now
+	presumed  map[ident.Digest]bool
+	wholeAt   uint64
+	older     bool // the directory was last used by a release that kept no such log
+	forgetful bool // the log was absent or damaged at the start
+	marks     map[Mark]bool
 
 	unrecorded      []*Run
 	recordedWholeAt uint64
@@ -52,18 +52,35 @@ func (st *Store) Older() bool {
 // Missing is the number of runs that the party once confirmed, and does not hold.
 func (st *Store) Missing() int { return len(st.recorded) }
 
-// Unconfirmed returns the runs that are unconfirmed or void, in the order of the catalog.
-func (st *Store) Unconfirmed() []*Run {
-	confirmed := func(r *Run) bool { return r.Standing() == Confirmed }
-	if slices.ContainsFunc(st.unconfirmed, confirmed) {
-		st.unconfirmed = slices.DeleteFunc(slices.Clone(st.unconfirmed), confirmed)
+// Unsettled returns the runs that are unconfirmed, void or junior, in the order of the catalog.
+func (st *Store) Unsettled() []*Run {
+	if slices.ContainsFunc(st.unsettled, (*Run).Settled) {
+		st.unsettled = slices.DeleteFunc(slices.Clone(st.unsettled), (*Run).Settled)
 	}
-	return st.unconfirmed
+	return st.unsettled
 }
 
 // Confirm gives a run's keys their labels for good, and lets clients be told of them.
-func (st *Store) Confirm(r *Run) {
-	if r.Standing() != Confirmed {
+func (st *Store) Confirm(r *Run) { st.confirmAt(r, 0) }
+
+// ConfirmBehind confirms runs that are ready for it, each behind the rivals that were confirmed before the call.
+func (st *Store) ConfirmBehind(ready []*Run) {
+	ranks := map[*Run]Rank{}
+	for _, r := range ready {
+		if !st.waits(r, ready) {
+			ranks[r] = r.due
+		}
+	}
+	for _, r := range ready {
+		if rank, ok := ranks[r]; ok {
+			st.confirmAt(r, rank)
+		}
+	}
+}
+
+func (st *Store) confirmAt(r *Run, rank Rank) {
+	if r.Standing() != Confirmed || rank < r.Rank() {
+		r.rank.Store(uint32(rank))
 		r.stand(Confirmed)
 		r.unrecorded, st.unrecorded = true, append(st.unrecorded, r)
 		st.settle(r)
@@ -71,10 +88,15 @@ func (st *Store) Confirm(r *Run) {
 	}
 }
 
+// MayShow reports whether a client may be told of a run's keys. The rival that a junior one is behind may be among the missing.
+func (st *Store) MayShow(r *Run) bool {
+	return r.Standing() == Confirmed && (r.Rank() == 0 || st.Missing() == 0)
+}
+
 // Claim notes that a peer calls a run confirmed. That may be a lie, so it only lets the run be confirmed in the usual way.
-func (st *Store) Claim(r *Run, by ident.Party) {
+func (st *Store) Claim(r *Run, by ident.Party, rank Rank) {
 	first := !r.Claimed()
-	if r.Claimants = r.Claimants.With(by); first && r.Standing() != Confirmed {
+	if r.Claimants, r.claimed[by] = r.Claimants.With(by), rank; first && r.Standing() != Confirmed {
 		r.stand(Unconfirmed)
 		st.settle(r)
 	}
@@ -145,7 +167,7 @@ func (st *Store) record() {
 	st.recording, st.unrecorded, st.waiters = true, nil, nil
 	x := Standings{WholeAt: wholeAt}
 	for _, r := range runs {
-		x.Confirmed = append(x.Confirmed, r.ID)
+		x.Add(r.ID, r.Rank())
 	}
 	var bytes int
 	var err error

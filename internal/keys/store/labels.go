@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -19,7 +20,7 @@ type Standing uint32
 
 // The standings.
 const (
-	// Void is a run that was never confirmed, and one of whose labels has gone to a confirmed key.
+	// Void is a run that nobody calls confirmed, and one of whose labels has gone to a confirmed key.
 	// It loses all its labels, since no client was told of any. Its keys still sign.
 	Void Standing = iota
 	// Unconfirmed is a run that the next cell may lack, so no client may be told of it yet.
@@ -28,6 +29,13 @@ const (
 	Confirmed
 )
 
+// Rank orders confirmed runs that share a label, lowest first. A run that is confirmed on the word of fewer than t peers,
+// after a rival was, is junior: its rank is above zero. So a lie can give out only labels that have no confirmed key.
+type Rank uint8
+
+// MaxRank is shared by runs that would be more junior still.
+const MaxRank Rank = 100
+
 // Run is a certified transcript whose shares are in the table.
 type Run struct {
 	wire.CatalogEntry
@@ -35,7 +43,8 @@ type Run struct {
 	Revision uint64 // of the manifest that it was made under; zero if inherited, or made before that was recorded
 	Own      bool   // this incarnation took part in it to the end
 
-	Claimants ident.PartySet // the peers that say that it is confirmed
+	Claimants ident.PartySet // the peers that say that it is confirmed, and the party itself if a twin calls it junior
+	Vouched   bool           // one of those made the party whole
 	Presumed  bool           // it came from a backup that does not say whether it was
 	Forgotten bool           // the party may have confirmed it, in a record that is lost
 
@@ -45,7 +54,10 @@ type Run struct {
 	HeldBack []dkg.LabelHash
 
 	standing   atomic.Uint32
-	unrecorded bool // it is confirmed, and the log does not say so yet
+	rank       atomic.Uint32
+	due        Rank                       // the least that would put it behind each confirmed rival
+	claimed    [ident.MaxParties + 1]Rank // by each claimant
+	unrecorded bool                       // it is confirmed, and the log does not say so yet
 	contests   []*contest
 	first      uint32        // position of its first share in the table
 	lost       bool          // its file is missing or damaged
@@ -55,6 +67,25 @@ type Run struct {
 
 // Standing is safe in jobs.
 func (r *Run) Standing() Standing { return Standing(r.standing.Load()) }
+
+// Rank is that of a confirmed run, and otherwise zero. It is safe in jobs.
+func (r *Run) Rank() Rank { return Rank(r.rank.Load()) }
+
+// Settled reports whether nothing can raise the run's standing or improve its rank.
+func (r *Run) Settled() bool { return r.Standing() == Confirmed && r.Rank() == 0 }
+
+// Outvoted reports whether the run could be confirmed only as a junior, unless t peers or a twin say otherwise.
+func (r *Run) Outvoted() bool { return r.Standing() != Confirmed && r.due > 0 }
+
+// Backers counts the claimants that do not call the run junior.
+func (r *Run) Backers() (n int) {
+	for p := range r.Claimants.All() {
+		if r.claimed[p] == 0 {
+			n++
+		}
+	}
+	return n
+}
 
 // Claimed reports whether any peer says that the run is confirmed.
 func (r *Run) Claimed() bool { return r.Claimants != 0 }
@@ -98,42 +129,74 @@ func (t *Table) enter(position uint32, name Name) {
 	}
 }
 
-// backing puts an unconfirmed run that a peer has confirmed before one that none has.
+// backing puts an unconfirmed run that a peer has confirmed before one that none has, unless it is outvoted.
 func (r *Run) backing() int {
-	if r.Claimed() && r.Standing() == Unconfirmed {
+	switch {
+	case r.Outvoted():
+		return -1
+	case r.Claimed() && r.Standing() == Unconfirmed:
 		return 1
 	}
 	return 0
 }
 
-// precedence puts first the key that gets a label. Two are confirmed only after every party has lost one.
+// precedence puts first the key that gets a label. Two are confirmed only after every party has lost one, or one has lied.
 func (t *Table) precedence(a, b uint32) int {
 	x, y := t.RunOf(t.at(a)), t.RunOf(t.at(b))
-	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(y.backing(), x.backing()), cmp.Compare(y.Revision, x.Revision), bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
+	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(x.Rank(), y.Rank()),
+		cmp.Compare(y.backing(), x.backing()), cmp.Compare(y.Revision, x.Revision), bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
 }
 
-// decide gives out the contested labels of a run, and returns those that have, or are said to have, two confirmed keys.
-func (t *Table) decide(r *Run) (clashes []Name) {
-	for _, c := range r.contests {
-		first := slices.MinFunc(c.positions, t.precedence)
-		winner := t.at(first)
-		slot, _ := t.probeLabel(winner.group, t.label(winner))
-		slot.Store(first + 1)
-		for _, p := range c.positions {
-			switch loser := t.RunOf(t.at(p)); {
-			case t.at(p).id == winner.id || t.RunOf(winner).Standing() != Confirmed:
-			case loser.Standing() == Confirmed:
-				clashes = append(clashes, Name{t.Group(winner), string(t.label(winner))})
-			case loser.Standing() == Unconfirmed && len(loser.Sources) == 0:
-				if loser.Claimed() { // by too few to rule out a lie
-					clashes = append(clashes, Name{t.Group(winner), string(t.label(winner))})
+// rivals yields each run that has another key for a label of r, once for each such label.
+func (t *Table) rivals(r *Run) iter.Seq[*Run] {
+	return func(yield func(*Run) bool) {
+		for _, c := range r.contests {
+			own := t.at(c.positions[slices.IndexFunc(c.positions, func(p uint32) bool { return t.RunOf(t.at(p)) == r })])
+			for _, p := range c.positions {
+				if s := t.at(p); s.id != own.id && !yield(t.RunOf(s)) {
+					return
 				}
-				loser.stand(Void)
-				t.decide(loser)
+			}
+		}
+	}
+}
+
+// decide draws the consequences for a run and its rivals of which are confirmed, and gives out their contested labels.
+// It returns those of the run's that have, or are said to have, two confirmed keys.
+func (t *Table) decide(r *Run) (clashes []Name) {
+	changed := []*Run{r}
+	for rival := range t.rivals(r) {
+		if r.yieldTo(rival); rival.yieldTo(r) {
+			changed = append(changed, rival)
+		}
+	}
+	for _, x := range changed {
+		for _, c := range x.contests {
+			first := slices.MinFunc(c.positions, t.precedence)
+			winner := t.at(first)
+			slot, _ := t.probeLabel(winner.group, t.label(winner))
+			slot.Store(first + 1)
+			if x == r && t.RunOf(winner).Standing() == Confirmed && slices.ContainsFunc(c.positions, func(p uint32) bool {
+				loser := t.RunOf(t.at(p))
+				return t.at(p).id != winner.id && (loser.Standing() == Confirmed || loser.Claimed())
+			}) {
+				clashes = append(clashes, Name{t.Group(winner), string(t.label(winner))})
 			}
 		}
 	}
 	return clashes
+}
+
+// yieldTo puts an unconfirmed run behind a confirmed rival, and reports whether that changed anything.
+func (r *Run) yieldTo(rival *Run) bool {
+	if r.Standing() == Confirmed || rival.Standing() != Confirmed {
+		return false
+	}
+	was := r.due
+	if r.due = max(r.due, min(rival.Rank()+1, MaxRank)); !r.Claimed() && len(r.Sources) == 0 {
+		r.stand(Void)
+	}
+	return r.due != was
 }
 
 // outranked reports whether an unconfirmed key comes before one of a run's, and so must be settled first.
@@ -144,11 +207,63 @@ func (t *Table) outranked(r *Run) bool {
 	})
 }
 
-// Disputed reports whether a peer calls some rival of a run confirmed.
+// preferred reports whether some peer puts x before y.
+func preferred(x, y *Run) bool { return x.Claimants&^y.Claimants != 0 || ordered(x, y) }
+
+// ordered reports whether some peer calls both runs confirmed, and y the more junior.
+func ordered(x, y *Run) bool {
+	for p := range (x.Claimants & y.Claimants).All() {
+		if x.claimed[p] < y.claimed[p] {
+			return true
+		}
+	}
+	return false
+}
+
+// anyRival reports whether an unconfirmed rival of a run passes a test.
+func (t *Table) anyRival(r *Run, test func(*Run) bool) bool {
+	for rival := range t.rivals(r) {
+		if rival.Standing() == Unconfirmed && test(rival) {
+			return true
+		}
+	}
+	return false
+}
+
+// Disputed reports whether an unconfirmed rival must be settled before a run, since a peer puts it first.
+// A run that is outvoted, as a liar's would be, also waits for one that is not, unless the peers say that both are junior.
 func (t *Table) Disputed(r *Run) bool {
-	return slices.ContainsFunc(r.contests, func(c *contest) bool {
-		return slices.ContainsFunc(c.positions, func(p uint32) bool { rival := t.RunOf(t.at(p)); return rival != r && rival.Claimed() })
+	return t.anyRival(r, func(rival *Run) bool {
+		switch {
+		case rival.Outvoted() == r.Outvoted():
+			return preferred(rival, r)
+		case rival.Outvoted():
+			return ordered(rival, r)
+		}
+		return rival.Own || preferred(rival, r) || !ordered(r, rival)
 	})
+}
+
+// waits reports whether a run must be left out when those in ready are confirmed. Rivals between which no peer
+// chooses are confirmed together, for the first would otherwise make the other junior. Those of a dispute never are.
+func (t *Table) waits(r *Run, ready []*Run) bool {
+	return t.anyRival(r, func(rival *Run) bool {
+		if slices.Contains(ready, rival) {
+			return t.Disputed(r)
+		}
+		return rival.Claimed() && rival.Outvoted() == r.Outvoted() && !preferred(r, rival) && !preferred(rival, r)
+	})
+}
+
+// Shown describes a share's key to a client. A junior run's key has no label where another key has that. It is safe in jobs.
+func (t *Table) Shown(s *Share) wire.KeyEntry {
+	e := t.Entry(s)
+	if t.RunOf(s).Rank() > 0 && s.labelSize > 0 {
+		if _, v := t.probeLabel(s.group, t.label(s)); t.at(v-1).id != s.id {
+			e.Label = ""
+		}
+	}
+	return e
 }
 
 // Labelled reports whether a share's label names its key. It is for steps only.

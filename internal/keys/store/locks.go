@@ -99,9 +99,9 @@ func (st *Store) Expects(id ident.Digest) bool {
 }
 
 // yields reports whether a transcript that awaits its certificate must give way to a run that has one of its labels.
-// It need not for an older run that nobody calls confirmed, since it may be confirmed elsewhere itself.
+// It need not for an older run that nobody calls confirmed, since it may be confirmed elsewhere itself, nor for one that is outvoted.
 func yields(t *dkg.Transcript, to *Run) bool {
-	return to.Standing() != Void && (to.Standing() == Confirmed || to.Claimed() || to.Revision >= t.Revision)
+	return to.Standing() == Confirmed || !to.Outvoted() && (to.Claimed() || to.Revision >= t.Revision)
 }
 
 // Taken reports whether any label of t has a lock, or a key that t must give way to.

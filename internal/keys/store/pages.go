@@ -52,6 +52,7 @@ func (t *Table) Page(order []uint32, r service.ListKeys, after wire.KeyEntry, sh
 		case r.Group != "" && t.Group(s) != r.Group:
 			return a
 		case s.labelSize == 0 || t.RunOf(s).Standing() != Confirmed || !show(s) || t.Find(s.id) != s:
+		case t.RunOf(s).Rank() > 0 && t.Shown(s).Label == "":
 		case len(a.Keys) == r.PageSize():
 			a.More = true
 			return a

@@ -51,10 +51,11 @@ func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []iden
 	return r, found.IDs, err
 }
 
-// Confirmed reports whether the party has recorded a run as confirmed, and if not, whether it can tell.
-func (r *Reader) Confirmed(id ident.Digest) (confirmed, known bool) {
+// Confirmed reports whether the party has recorded a run as confirmed, and with which rank, and if not, whether it can tell.
+func (r *Reader) Confirmed(id ident.Digest) (_ Rank, confirmed, known bool) {
 	l := r.standings
-	return l.confirmed[id], l.confirmed[id] || !l.absent() && !l.presumed[id]
+	rank, confirmed := l.confirmed[id]
+	return rank, confirmed, confirmed || !l.absent() && !l.presumed[id]
 }
 
 // Read returns a transcript with its certificate.

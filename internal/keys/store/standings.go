@@ -11,6 +11,7 @@ import (
 const (
 	standingsVersion = 1
 	presumedVersion  = 2       // adds Presumed
+	juniorVersion    = 3       // adds Junior
 	maxStandings     = 1 << 16 // runs of each kind in one record
 )
 
@@ -20,36 +21,71 @@ type Standings struct {
 	WholeAt   uint64 // a revision of the manifest under which the party had every key
 	Confirmed []ident.Digest
 	Presumed  []ident.Digest // restored from a backup that does not say whether they were confirmed
+	Junior    []Junior
 }
+
+// Junior is a confirmed run whose rank is above zero.
+type Junior struct {
+	ID   ident.Digest
+	Rank Rank
+}
+
+// Add lists a confirmed run.
+func (x *Standings) Add(id ident.Digest, rank Rank) {
+	if rank == 0 {
+		x.Confirmed = append(x.Confirmed, id)
+	} else {
+		x.Junior = append(x.Junior, Junior{id, rank})
+	}
+}
+
+func (x *Standings) runs() int { return len(x.Confirmed) + len(x.Presumed) + len(x.Junior) }
 
 func (x *Standings) fields(c *codec.Codec) {
 	version := standingsVersion
 	if len(x.Presumed) > 0 {
 		version = presumedVersion
 	}
+	if len(x.Junior) > 0 {
+		version = juniorVersion
+	}
 	codec.Uint(c, &version)
-	c.Require(version == standingsVersion || version == presumedVersion)
+	c.Require(version >= standingsVersion && version <= juniorVersion)
 	codec.Uint(c, &x.WholeAt)
 	id := func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) }
-	if codec.List(c, &x.Confirmed, maxStandings, id); version == presumedVersion {
+	if codec.List(c, &x.Confirmed, maxStandings, id); version >= presumedVersion {
 		codec.List(c, &x.Presumed, maxStandings, id)
+	}
+	if version >= juniorVersion {
+		codec.List(c, &x.Junior, maxStandings, func(j *Junior, c *codec.Codec) {
+			id(&j.ID, c)
+			codec.Uint(c, &j.Rank)
+			c.Require(j.Rank <= MaxRank)
+		})
 	}
 }
 
 // standingsLog is what all the sound records of that log say.
 type standingsLog struct {
-	wholeAt             uint64
-	confirmed, presumed map[ident.Digest]bool
-	records             int
-	bytes               int64
-	err                 error
+	wholeAt   uint64
+	confirmed map[ident.Digest]Rank
+	presumed  map[ident.Digest]bool
+	records   int
+	bytes     int64
+	err       error
 }
 
 // absent reports whether there is no log: it was lost, or the directory is new, or a release that kept none used it last.
 func (l *standingsLog) absent() bool { return l.bytes == 0 && l.err == nil }
 
+// has reports whether the log confirms a run with that rank, or a better one.
+func (l *standingsLog) has(id ident.Digest, rank Rank) bool {
+	own, ok := l.confirmed[id]
+	return ok && own <= rank
+}
+
 func readStandings(log *frames, from transcripts.Source) *standingsLog {
-	l := &standingsLog{confirmed: map[ident.Digest]bool{}, presumed: map[ident.Digest]bool{}}
+	l := &standingsLog{confirmed: map[ident.Digest]Rank{}, presumed: map[ident.Digest]bool{}}
 	l.bytes, l.err = log.read(from, func(_ ident.Digest, plain []byte) error {
 		var x Standings
 		if err := codec.Decode(plain, x.fields); err != nil {
@@ -57,7 +93,12 @@ func readStandings(log *frames, from transcripts.Source) *standingsLog {
 		}
 		l.records, l.wholeAt = l.records+1, max(l.wholeAt, x.WholeAt)
 		for _, id := range x.Confirmed {
-			l.confirmed[id] = true
+			l.confirmed[id] = 0
+		}
+		for _, j := range x.Junior {
+			if !l.has(j.ID, j.Rank) {
+				l.confirmed[j.ID] = j.Rank
+			}
 		}
 		for _, id := range x.Presumed {
 			l.presumed[id] = true
@@ -70,15 +111,21 @@ func readStandings(log *frames, from transcripts.Source) *standingsLog {
 // record adds to the log durably, and returns the bytes written. Calls must take turns.
 func (fs *Files) record(rest Standings) (int, error) {
 	var data []byte
-	for len(data) == 0 || len(rest.Confirmed)+len(rest.Presumed) > 0 {
-		x := Standings{Confirmed: rest.Confirmed[:min(len(rest.Confirmed), maxStandings)], Presumed: rest.Presumed[:min(len(rest.Presumed), maxStandings)]}
-		rest.Confirmed, rest.Presumed = rest.Confirmed[len(x.Confirmed):], rest.Presumed[len(x.Presumed):]
-		if len(rest.Confirmed)+len(rest.Presumed) == 0 { // so that a torn write does not claim it
+	for len(data) == 0 || rest.runs() > 0 {
+		x := Standings{Confirmed: takeSome(&rest.Confirmed), Presumed: takeSome(&rest.Presumed), Junior: takeSome(&rest.Junior)}
+		if rest.runs() == 0 { // so that a torn write does not claim it
 			x.WholeAt = rest.WholeAt
 		}
 		data = append(data, fs.confirmed.frame(ident.Digest{}, codec.Append(nil, x.fields))...)
 	}
 	return len(data), fs.confirmed.append(fs.disk, data, true)
+}
+
+// takeSome cuts from a list as much as one record holds.
+func takeSome[T any](list *[]T) (some []T) {
+	n := min(len(*list), maxStandings)
+	some, *list = (*list)[:n], (*list)[n:]
+	return some
 }
 
 // BeginRestore comes before a restore writes anything. If the directory has no log of standings, it
@@ -118,13 +165,14 @@ func (fs *Files) BeginRestore(wholeAt uint64) error {
 // whole is the operator's word that the party has every key (rule 32).
 func (fs *Files) EndRestore(x Standings, whole bool) error {
 	l := readStandings(fs.confirmed, fs.disk)
-	x.Confirmed = slices.DeleteFunc(slices.Clone(x.Confirmed), func(id ident.Digest) bool { return l.confirmed[id] })
-	x.Presumed = slices.DeleteFunc(slices.Clone(x.Presumed), func(id ident.Digest) bool { return l.confirmed[id] || l.presumed[id] })
+	x.Confirmed = slices.DeleteFunc(slices.Clone(x.Confirmed), func(id ident.Digest) bool { return l.has(id, 0) })
+	x.Junior = slices.DeleteFunc(slices.Clone(x.Junior), func(j Junior) bool { return l.has(j.ID, j.Rank) })
+	x.Presumed = slices.DeleteFunc(slices.Clone(x.Presumed), func(id ident.Digest) bool { return l.has(id, MaxRank) || l.presumed[id] })
 	if !whole {
 		x.WholeAt = 0
 	}
 	var err error
-	if len(x.Confirmed)+len(x.Presumed) > 0 || x.WholeAt > l.wholeAt {
+	if x.runs() > 0 || x.WholeAt > l.wholeAt {
 		_, err = fs.record(x)
 	}
 	if err != nil || !whole {

@@ -211,11 +211,14 @@ func (st *Store) hold(s *shareSet) *Run {
 		CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, Revision: s.revision,
 		Sources: s.sources, Estate: s.estate, HeldBack: s.heldBack, Presumed: st.presumed[s.id],
 	}
-	if r.stand(Unconfirmed); st.recorded[r.ID] {
+	r.stand(Unconfirmed)
+	if rank, ok := st.recorded[r.ID]; ok {
+		r.rank.Store(uint32(rank))
 		r.stand(Confirmed)
 		delete(st.recorded, r.ID)
-	} else {
-		st.unconfirmed = append(st.unconfirmed, r)
+	}
+	if !r.Settled() {
+		st.unsettled = append(st.unsettled, r)
 	}
 	st.byID[s.id] = r
 	st.add(r, s.group, s.labels, s.keys)

@@ -217,12 +217,13 @@ type KeyState struct {
 	Assurance Assurance
 }
 
-// UnconfirmedRun is a run whose keys a party tells no client of.
+// UnconfirmedRun is a run whose keys a party tells no client of, or that has lost a label.
 type UnconfirmedRun struct {
 	Position int
 	OnDisk   bool
-	Presumed bool // it came from a backup that does not say whether it was confirmed
-	Leads    bool // it is of an earlier revision, and the party knows of no rival that comes before it
+	Presumed bool  // it came from a backup that does not say whether it was confirmed
+	Leads    bool  // it is of an earlier revision, and the party knows of no rival that comes before it
+	Rank     uint8 // if above zero, it is confirmed after all, but behind a rival
 }
 
 func (s *KeyState) fields(c *codec.Codec) {
@@ -243,6 +244,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 		c.Bool(&u.OnDisk)
 		c.Bool(&u.Presumed)
 		c.Bool(&u.Leads)
+		codec.Uint(c, &u.Rank)
 	})
 	codec.Uint(c, &s.Echo)
 	codec.Uint(c, &s.Assurance)
