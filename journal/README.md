@@ -172,11 +172,13 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ### Shown to have no fix
 
+- [Two alarms can be raised although nobody did what they name](bug-alarm-without-a-culprit.md)
 - [A memory clone on each side of a split gives one request ID two signatures](bug-clone-and-split-sign-twice.md)
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
 - [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
 - [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
 - [A first cell that is cut off from its own removal leaves later keys out of listings](bug-cut-off-cell-lists-too-few.md)
+- [A flood of approved requests shortens other callers' stamps and retention](bug-flood-shortens-retention.md)
 - [Four old parties that lie or have lost a key can end a handover without it](bug-handover-ends-without-some-keys.md)
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
 - [Making keys can stop until an operator acts](bug-key-creation-stops-for-good.md)
@@ -189,9 +191,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Four parties that are rolled back to before a key call it unknown](bug-rolled-back-quorum-calls-key-unknown.md)
 - [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
+- [An upgrade across wire versions leaves unsigned IDs in doubt](bug-upgrade-leaves-ids-in-doubt.md)
 
 ### Shown to be no bug
 
+- [After a crash, the audit cannot say whether a share was released](bug-audit-leaves-release-unrecorded.md)
 - [`status` exits with 0 when a cell cannot sign](bug-status-exits-with-zero.md)
 
 ### Fixed
@@ -341,6 +345,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
+- [A drained restart on a starved cluster left requests in doubt](bug-starved-drain-leaves-doubt.md)
 - [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](bug-status-shows-label-to-stranger.md)
 - [A stream was told `stored` for signatures that only one party had](bug-stored-for-refused-key.md)
 - [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)
