@@ -7,9 +7,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
@@ -114,17 +118,34 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
 	c := startWithQuotas(t, 0, 64<<10)
 	c.Stop(c.Parties[4:]...)
+	// A full store closes a stamp that is 30 s old. So this one is new, and the requests go in batches.
+	const together = 32
+	c.Restart(c.Coordinators[0])
+	c.AwaitReady(c.Coordinators[0])
+	began := time.Now()
 	signed := []reply{c.signs(c.Keys[0])}
+	var calls sync.WaitGroup
 	for c.Status(c.Party(1)).Ready && len(signed) < 2000 {
-		if r := c.post(c.Coordinators[0], "", "hello"); r.Code == "" {
-			signed = append(signed, r)
-		} else if r.Code != client.ErrRetry {
-			t.Fatal(r.err())
+		replies := make([]reply, together)
+		for i := range replies {
+			calls.Go(func() { replies[i] = c.post(c.Coordinators[0], "", "hello") })
+		}
+		calls.Wait()
+		for _, r := range replies {
+			if r.Code == "" {
+				signed = append(signed, r)
+			} else if r.Code != client.ErrRetry {
+				t.Fatal(r.err())
+			}
 		}
 	}
 	c.awaitAlarm(status.StorageFull, 1)
-	if same := c.retried(signed); same != len(signed) {
-		t.Fatalf("%d of %d signatures are left", same, len(signed))
+	var same atomic.Int64
+	for some := range slices.Chunk(signed, len(signed)/together+1) {
+		calls.Go(func() { same.Add(int64(c.retried(some))) })
+	}
+	if calls.Wait(); int(same.Load()) != len(signed) {
+		t.Fatalf("%d of %d signatures are left after %v", same.Load(), len(signed), time.Since(began))
 	}
 
 	// Once their stamps have closed they may go, and the operator is told.
