@@ -56,7 +56,11 @@ func TestTrafficAtEveryOffset(t *testing.T) {
 	}
 	for offset := range 100 {
 		before := s.Result().Found
-		if s.Traffic(slices.Concat(noise(offset), secret[:31], noise(offset), secret[1:]), somewhere); s.Result().Found != before && offset > 0 {
+		between := noise(offset)
+		for offset > 0 && (between[0] == secret[31] || between[offset-1] == secret[0]) { // which would make it whole
+			between = noise(offset)
+		}
+		if s.Traffic(slices.Concat(noise(offset), secret[:31], between, secret[1:]), somewhere); s.Result().Found != before && offset > 0 {
 			t.Fatalf("found part of a secret at %d", offset)
 		}
 		if s.Traffic(slices.Concat(noise(offset), secret), somewhere); s.Result().Found == before {
