@@ -185,6 +185,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Two keys that 0.2.0 made for one label both count as confirmed](bug-label-had-two-keys-before-upgrade.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
+- [Under TLS, most callers beyond the room for connections are not told why they cannot connect](bug-no-room-no-refusal-under-tls.md)
 - [A host in a restart loop costs the other parties nonces and CPU](bug-restart-loop-burns-nonces.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
 - [A rollback of all seven parties raises no alarm if the coordinators restart too](bug-rollback-of-all-goes-unseen.md)
@@ -225,6 +226,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [A coordinator ran as the same user as a party on its host](bug-coordinator-shares-partys-user.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](bug-cut-off-party-serves-revoked-client.md)
+- [A full coordinator closed gRPC connections without a word, and so cut calls off](bug-full-coordinator-cuts-calls-off.md)
+- [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](bug-harness-caps-calls-of-a-crowd.md)
 - [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
 - [A first cell that was cut off from its own removal called new keys unknown](bug-cut-off-cell-calls-key-unknown.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)

@@ -17,15 +17,15 @@ import (
 )
 
 // secureRig calls hook where a handshake computes.
-func secureRig(t *testing.T, hook func()) (*rig, *tls.Config) {
+func secureRig(t *testing.T, hook func(), limit ...func(*apiserver.Config)) (*rig, *tls.Config) {
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
-	r := newRig(t, func(cfg *apiserver.Config) {
+	r := newRig(t, append(limit, func(cfg *apiserver.Config) {
 		cfg.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			hook()
 			return &donor.TLS.Certificates[0], nil
 		}}
-	})
+	})...)
 	r.http.Transport = trusting(donor)
 	config := trusting(donor).TLSClientConfig
 	config.ServerName = "example.com"

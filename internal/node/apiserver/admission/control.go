@@ -61,6 +61,8 @@ type Conn struct {
 	Shaking atomic.Bool  // it is in its handshake, and a shutdown must end that
 	rank    atomic.Int32 // changed under Control's mutex
 	used    atomic.Int32 // the highest rank that it has earned since the last sweep
+	// Dismiss, if set, closes it to make room, and tells its peer. It must not wait.
+	Dismiss atomic.Pointer[func()]
 
 	// Control's mutex guards the rest.
 	cost      int // zero once it has left
@@ -125,7 +127,22 @@ func (ctl *Control) unlock() {
 	ctl.evicted = nil
 	ctl.mu.Unlock()
 	for _, c := range evicted {
-		_ = c.Socket.Close()
+		if dismiss := c.Dismiss.Load(); dismiss != nil {
+			(*dismiss)()
+		} else {
+			_ = c.Socket.Close()
+		}
+	}
+}
+
+// Reprieve begins a new connection's grace again, once it is its turn for a handshake. It may have
+// waited long for that, and to close it now would waste the handshake and cut off its first call.
+func (ctl *Control) Reprieve(c *Conn) {
+	ctl.mu.Lock()
+	defer ctl.mu.Unlock()
+	if c.cost != 0 {
+		c.safeUntil = time.Now().Add(grace)
+		ctl.lobby.MoveToBack(c.element)
 	}
 }
 
@@ -219,7 +236,9 @@ func (ctl *Control) place(c *Conn, share ident.Client, rank int32) bool {
 	ctl.mu.Lock()
 	defer ctl.mu.Unlock()
 	switch held := c.rank.Load(); {
-	case c.cost == 0 || held >= rank: // it has been closed meanwhile, or placed
+	case c.cost == 0: // it is being closed, so the call could not be answered
+		return false
+	case held >= rank: // it has been placed meanwhile
 	case held == StandingBy:
 		ctl.move(c, rank)
 	case rank == AtWork && ctl.take(share, c.cost, nil), rank == StandingBy && ctl.places.Take(share, c.cost):

@@ -53,6 +53,7 @@ func (r *records) beginComputing() error {
 	if r.Gone() { // its peer has tired of waiting
 		return net.ErrClosed
 	}
+	r.session.port.admission.Reprieve(r.session.conn)
 	return nil
 }
 

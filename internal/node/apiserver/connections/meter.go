@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 const frameHeaderSize = 9
@@ -43,8 +46,10 @@ type meter struct {
 	resets      []byte // frames for gRPC, before any more of the peer's
 	out         output
 
-	mu    sync.Mutex
-	calls map[uint32]*Arrival // nil once it is closed
+	mu        sync.Mutex
+	calls     map[uint32]*Arrival // nil once it is closed
+	taken     uint32              // the last call that was admitted
+	dismissed bool                // and no other will be
 }
 
 func newMeter(inner net.Conn, w *session) *meter {
@@ -125,11 +130,12 @@ func (m *meter) begin() {
 func (m *meter) follow(a *Arrival) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.calls == nil {
+	if m.calls == nil || m.dismissed {
+		a.refuse(refusal.New(service.Retry, noRoom))
 		a.pass.Close()
 		return
 	}
-	m.calls[m.opened] = a
+	m.calls[m.opened], m.taken = a, m.opened
 }
 
 func (m *meter) call(id uint32) *Arrival {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/paced"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
@@ -107,4 +108,17 @@ func FuzzMeter(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A client sends again each call that is later than the one named, so none of those may be served.
+func TestNoCallIsTakenAfterADismissal(t *testing.T) {
+	m, late := metered(bytes.NewReader(nil), rand.New(rand.NewPCG(1, 2)))
+	near, far := net.Pipe()
+	m.Conn, m.session = near, &session{conn: &admission.Conn{Socket: paced.SocketOf(near)}}
+	go m.dismiss()
+	_, _ = io.Copy(io.Discard, far)
+	m.opened = 3
+	if m.follow(late); late.Refusal() == nil || m.call(3) != nil {
+		t.Error("it was taken")
+	}
 }

@@ -2,6 +2,7 @@ package connections
 
 import (
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -16,6 +17,8 @@ const lookEvery = time.Second
 
 // output is the meter's place in what gRPC writes.
 type output struct {
+	sync.Mutex
+	begun  bool
 	header frameHeader
 	filled int // of header
 	left   int // of the payload
@@ -23,6 +26,9 @@ type output struct {
 
 // Write ends each call before its peer can hear so, and thus before that sends the next.
 func (m *meter) Write(whole []byte) (int, error) {
+	m.out.Lock()
+	defer m.out.Unlock()
+	m.out.begun = true
 	for o, p := &m.out, whole; len(p) > 0; {
 		skipped := min(o.left, len(p))
 		p, o.left = p[skipped:], o.left-skipped
@@ -41,6 +47,34 @@ func (m *meter) Write(whole []byte) (int, error) {
 		}
 	}
 	return m.Conn.Write(whole)
+}
+
+const (
+	noRoom = "this coordinator has no room for the connection; use fewer, or another coordinator"
+	// farewell is how long a dismissed connection's last output may take.
+	farewell = 100 * time.Millisecond
+)
+
+// dismiss closes the connection to make room. A call may be on its way, so it first says which was
+// the last that it took. That refuses all later ones, and gRPC's clients send them again (RFC 9113, 6.8).
+func (m *meter) dismiss() {
+	socket := m.session.conn.Socket
+	defer socket.Close()
+	defer time.AfterFunc(farewell, func() { _ = socket.Close() }).Stop()
+	m.mu.Lock()
+	m.dismissed = true
+	last := m.taken
+	m.mu.Unlock()
+	m.out.Lock()
+	defer m.out.Unlock()
+	if m.out.filled > 0 || m.out.left > 0 { // amid a long reply
+		return
+	}
+	frames := http2.NewFramer(m.Conn, nil)
+	if !m.out.begun {
+		_ = frames.WriteSettings() // if that fails, so does the next
+	}
+	_ = frames.WriteGoAway(last, http2.ErrCodeNo, []byte("retry: "+noRoom))
 }
 
 // resetsWait reports whether gRPC is to be told to reset some calls. Closing the connection would do too,

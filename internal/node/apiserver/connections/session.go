@@ -97,7 +97,9 @@ func (w *session) step() time.Time {
 		w.greeted, w.http2 = true, true
 		w.charge()
 		w.link.Release(func() {
-			w.port.toGRPC.give(newMeter(handed{w}, w))
+			m := newMeter(handed{w}, w)
+			w.conn.Dismiss.Store(new(func() { w.port.cfg.Crew.Go(m.dismiss) }))
+			w.port.toGRPC.give(m)
 			w.port.serving.Done()
 		})
 	default:

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -159,9 +160,7 @@ func (c *h2) flush() {
 		c.flushing, c.spare = true, append(c.spare[:0], c.out.Bytes()...)
 		c.out.Reset()
 		c.mu.Unlock()
-		if _, err := c.conn.Write(c.spare); err != nil {
-			c.close()
-		}
+		_, _ = c.conn.Write(c.spare) // the reader fails too, once it has read the server's last words
 		c.mu.Lock()
 		c.flushing = false
 	}
@@ -254,6 +253,9 @@ func (c *h2) read(taken *int) error {
 		}
 	case *http2.GoAwayFrame:
 		err = fmt.Errorf("the coordinator is closing the connection: %v %s", f.ErrCode, f.DebugData())
+		if why, ok := strings.CutPrefix(string(f.DebugData()), "retry: "); ok {
+			err = &dismissal{last: f.LastStreamID, why: why}
+		}
 	}
 	if ended && r != nil {
 		if delete(c.open, r.id); len(r.unsent) > 0 {
@@ -314,7 +316,15 @@ func (r *rpc) receive(data []byte) {
 	}
 }
 
-// call makes a unary call.
+// dismissal ends a connection for which there is no room. It refuses every call after the last that was taken.
+type dismissal struct {
+	last uint32
+	why  string
+}
+
+func (d *dismissal) Error() string { return d.why }
+
+// call makes a unary call. Its error is a dismissal only if that refuses this call.
 func (c *h2) call(ctx context.Context, method, authorization string, request []byte) (reply []byte, trailers []hpack.HeaderField, err error) {
 	var got []byte
 	ended := make(chan []hpack.HeaderField, 1)
@@ -326,11 +336,17 @@ func (c *h2) call(ctx context.Context, method, authorization string, request []b
 		select {
 		case trailers = <-ended:
 		case <-ctx.Done():
-			return nil, nil, ctx.Err()
+			if c.cause() == nil {
+				return nil, nil, ctx.Err()
+			}
+			trailers = <-ended
 		}
 	}
-	if trailers == nil {
-		return nil, nil, errors.Join(errors.New("the call was cut off"), c.cause())
+	if trailers != nil {
+		return got, trailers, nil
 	}
-	return got, trailers, nil
+	if no, ok := errors.AsType[*dismissal](c.cause()); ok && (r.id == 0 || r.id > no.last) {
+		return nil, nil, no
+	}
+	return nil, nil, errors.New(fmt.Sprint("the call was cut off: ", c.cause()))
 }

@@ -2,10 +2,13 @@ package load
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"net"
 	"sync"
 	"testing"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -57,5 +60,31 @@ func TestH2KeepsToTheServersLimits(t *testing.T) {
 	server.Stop()
 	if _, _, err := c.call(t.Context(), "/a/b", "", nil); err == nil {
 		t.Error("a call outlived its connection")
+	}
+}
+
+func TestADismissalRefusesOnlyTheCallsThatWereNotTaken(t *testing.T) {
+	for debug, refuses := range map[string]bool{"retry: no room": true, "": false} {
+		near, far := net.Pipe()
+		c, ended := newH2(near, "http", "test"), []chan error{make(chan error), make(chan error)}
+		server := http2.NewFramer(far, far)
+		for i, end := range ended {
+			go func() {
+				_, _, err := c.call(t.Context(), "/a/b", "", nil)
+				end <- err
+			}()
+			if i == 0 {
+				must(io.ReadFull(far, make([]byte, len(http2.ClientPreface))))
+			}
+			for must(server.ReadFrame()).Header().Type != http2.FrameData {
+			}
+		}
+		_ = server.WriteGoAway(1, http2.ErrCodeNo, []byte(debug))
+		for i, end := range ended {
+			err := <-end
+			if _, refused := errors.AsType[*dismissal](err); err == nil || refused != (refuses && i == 1) {
+				t.Errorf("after %q, call %d ended with %v", debug, i, err)
+			}
+		}
 	}
 }

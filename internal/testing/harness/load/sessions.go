@@ -295,8 +295,9 @@ func (d *Driver) broke(l *line) {
 		a := l.pending[ref]
 		a.target.owed--
 		// An idle connection may not learn that its coordinator died until it is next used.
-		stale := d.now()-a.sent <= d.cfg.Workload.Pass.Answer.Duration() && d.cfg.Down(l.target.Name, l.heard, d.now())
-		if over || !d.cfg.Outside && !stale {
+		young := d.now()-a.sent <= d.cfg.Workload.Pass.Answer.Duration()
+		stale := young && d.cfg.Down(l.target.Name, l.heard, d.now())
+		if over && !young || !over && !d.cfg.Outside && !stale {
 			d.timeAnswer(a, never)
 		}
 		if s := a.request.stream; !a.moved && !over {
@@ -401,7 +402,9 @@ func (d *Driver) send(l *line, a *attempt, now time.Duration) {
 	}
 	a.sent, a.target = now, l.target
 	err := l.link.Send(client.Request{Ref: d.serial, ID: r.id, Key: d.cfg.Keys[r.key], Path: pathOf(r.stream.spec, r.id), Message: a.message})
-	switch {
+	switch _, dismissed := errors.AsType[*dismissal](err); {
+	case dismissed: // it was not sent, and the line is about to break
+		r.stream.park(a)
 	case errors.Is(err, client.ErrInvalid):
 		d.record.Refusals[string(client.ErrInvalid)]++
 		d.finish(r)

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/url"
@@ -41,10 +40,11 @@ type unary struct {
 	caller  caller
 	answers func([]client.Answer)
 	ctx     context.Context
-	end     context.CancelFunc
+	end     context.CancelCauseFunc
 	done    chan struct{}
 	calls   sync.WaitGroup
-	pooled  bool // it brought a connection to a pool, and so room for another call
+	pooled  bool // it brought a connection to a pool
+	counts  bool // it is pooled or a session's, and so brings room for another call
 	ended   bool // under the desk's lock
 }
 
@@ -54,13 +54,13 @@ type desk struct {
 
 	mu      sync.Mutex
 	workers int
-	pool    int // connections, if the links share them
+	links   int // that count
 	queue   []func()
 }
 
-// callsAtOnce bounds a desk's open calls. Without a bound, one stall leaves so
-// many goroutines and sockets that the harness never catches up. Time in the
-// queue counts as latency.
+// callsAtOnce bounds a desk's open calls, beyond one for each session. Without a bound, one stall
+// leaves so many goroutines and sockets that the harness never catches up. Time in the queue counts
+// as latency, so a bound that did not grow with the sessions would fail calls that take only 35 ms.
 const callsAtOnce = 1024
 
 var errBacklog = errors.New("too many requests are waiting to be sent")
@@ -71,7 +71,7 @@ func (c *Client) dialUnary(ctx context.Context, to Coordinator, dial func(contex
 		return nil, err
 	}
 	found, _ := c.desks.LoadOrStore(string(to.API)+" "+to.URL, &desk{})
-	u := &unary{answers: answers, done: make(chan struct{}), pooled: to.Token != ""}
+	u := &unary{answers: answers, done: make(chan struct{}), pooled: to.Token != "", counts: to.Token != "" || to.Session}
 	u.desk, _ = found.(*desk)
 	if u.caller, err = dial(ctx, to, address); err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (c *Client) dialUnary(ctx context.Context, to Coordinator, dial func(contex
 		return nil, err
 	}
 	u.resize(1)
-	u.ctx, u.end = context.WithCancel(context.Background())
+	u.ctx, u.end = context.WithCancelCause(context.Background())
 	if context.AfterFunc(u.ctx, u.wrapUp); !to.Session {
 		go u.watch()
 	}
@@ -89,10 +89,10 @@ func (c *Client) dialUnary(ctx context.Context, to Coordinator, dial func(contex
 }
 
 func (u *unary) resize(by int) {
-	if u.pooled {
+	if u.counts {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		u.pool += by
+		u.links += by
 	}
 }
 
@@ -106,7 +106,7 @@ func (u *unary) refresh(ctx context.Context) error {
 
 // watch keeps the stamp fresh, and notices a coordinator that dies while idle.
 func (u *unary) watch() {
-	defer u.end()
+	defer u.end(nil)
 	for err := error(nil); err == nil; err = u.refresh(u.ctx) {
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -124,13 +124,13 @@ func (u *unary) wrapUp() {
 
 func (u *unary) Stamp() client.Stamp   { return client.Stamp(*u.latest.Load()) }
 func (u *unary) Done() <-chan struct{} { return u.done }
-func (u *unary) Close()                { u.end() }
+func (u *unary) Close()                { u.end(nil) }
 
 func (u *unary) Send(r client.Request) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.ended {
-		return u.ctx.Err()
+		return context.Cause(u.ctx)
 	}
 	if len(u.queue) > backlog {
 		return errBacklog
@@ -140,7 +140,7 @@ func (u *unary) Send(r client.Request) error {
 		defer u.calls.Done()
 		u.call(&r)
 	})
-	if u.workers < cmp.Or(u.pool, callsAtOnce) {
+	if u.workers < u.links || !u.pooled && u.workers < u.links+callsAtOnce {
 		u.workers++
 		go u.work()
 	}
@@ -162,9 +162,14 @@ func (d *desk) work() {
 
 func (u *unary) call(r *client.Request) {
 	a, err := u.caller.sign(u.ctx, r)
-	if err != nil {
-		u.end()
-		return
+	no, dismissed := errors.AsType[*dismissal](err)
+	if dismissed {
+		a = answer{Code: string(client.ErrRetry), Message: no.why}
 	}
-	u.answers([]client.Answer{a.to(r.Ref)})
+	if err == nil || dismissed {
+		u.answers([]client.Answer{a.to(r.Ref)})
+	}
+	if err != nil {
+		u.end(err)
+	}
 }
