@@ -166,7 +166,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A signature whose ID was raced by another message is not stored by every party](bug-raced-result-has-few-copies.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
-- [A signature that only one party has is given, if no other can take a copy](bug-sole-copy-is-given.md)
 - [Calls stay late for a moment after one of the last four parties wakes](bug-stall-of-last-four-lingers.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 
@@ -346,6 +345,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The Solana approver could not start on a ledger of over 512 MB](bug-solana-ledger-too-large-to-load.md)
 - [The Solana worker paid a finished job again once the node had pruned its history](bug-solana-pays-again-after-pruning.md)
 - [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
+- [A signature that only one party had was given, if no other could take a copy](bug-sole-copy-is-given.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
 - [A drained restart on a starved cluster left requests in doubt](bug-starved-drain-leaves-doubt.md)

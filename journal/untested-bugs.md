@@ -4,7 +4,6 @@ Model testers showed each of these on the real programs, with a control that hol
 
 | Finder's area | How it showed | Cause |
 |---|---|---|
-| The core | 10 of 939 returned signatures were lost with one disk, after three of a stamp's four seats had paused. | `lodged` in `internal/coordinator/call` takes 120 ms of silence to mean that a seat can take no copy. It is a wider trigger of [the sole copy](bug-sole-copy-is-given.md). |
 | The core | An unsigned ID got only `retry` for 75 s, beside a signed one of its stamp, while one party could not read a file. | Any answer under the stamp clears that party's debt, so its 30 s start again. |
 | The core | The same for 90 s, with one party dead and two frozen in turn. | Each return starts the 30 s again, and what the party said is forgotten. |
 | Changed tests, in the test network only | An unknown key got `retry` with three parties of the first cell down, and another's twin. | `unchallenged` in `internal/keys/catchup` needs each party's own twin. |

@@ -167,6 +167,8 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 		p.takeOffers(from, m)
 	case *wire.Orphans:
 		p.book.Orphans(from, m)
+	case *wire.Copy:
+		p.book.Copy(from, m)
 	case *wire.Withdrawal:
 		if !p.quarantined(from) {
 			p.host.Send(from, p.cfg.Incarnation.Witness(from, m))

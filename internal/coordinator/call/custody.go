@@ -29,6 +29,8 @@ type deposit struct {
 	signature frost.Signature
 	holders   ident.PartySet // have synced it
 	awaited   ident.PartySet // were sent it while on time, and have not replied
+	passTo    ident.PartySet // take no publication of it, so its one holder is to send them copies
+	copied    bool           // a party has synced such a copy, and so had that holder
 	spread    bool           // it has left for the parties that did not make it
 	found     bool           // it came from the parties' replies, and not from a batch or a caller
 	given     bool           // its caller knows that two parties have it
@@ -100,7 +102,7 @@ func (t *Table) expireConsignments(now time.Duration) {
 
 // review tells a request's caller whatever its holders now allow.
 func (t *Table) review(r *Request) {
-	if r.holders.Len() >= ballot.Copies {
+	if r.holders.Len() >= ballot.Copies || r.copied {
 		t.give(r)
 	}
 	if r.given && r.keeper != nil && r.holders.Len() >= t.Cluster.Threshold && r.awaited == 0 && (r.spread || r.found) {

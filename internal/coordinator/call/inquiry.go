@@ -116,6 +116,9 @@ func (t *Table) SendQuestions() {
 				call, question := q.request.Call, &m.Questions[i]
 				*question = q.question
 				question.Whole = question.Purpose == wire.Lookup && is.takeRoom(sent, uint16(i))
+				if q.request.passTo != 0 && q.request.holders.Has(out.peer.Party) {
+					question.PassTo, question.Message = q.recipients(), call.Message
+				}
 				if question.Tag = call.Tags[out.peer.Party-1]; call.Approval != nil {
 					question.Approval = call.Approval[out.peer.Party-1]
 				}

@@ -20,7 +20,8 @@ func (t *Table) recover(q *inquiry, signature frost.Signature) {
 		return
 	}
 	r.hold(signature)
-	r.holders, r.found = q.synced(signature), true
+	r.found = true
+	q.countHolders()
 	if t.review(r); !r.answered() {
 		t.republish(r)
 	}
@@ -43,7 +44,7 @@ func (t *Table) lodge(r *Request) {
 // lodged decides on a request that has its signature, and waits for the parties to have it too.
 func (t *Table) lodged(q *inquiry) (moved bool) {
 	r := q.request
-	r.holders |= q.synced(r.signature)
+	q.countHolders()
 	t.review(r)
 	age := r.Age(t.Host.Now())
 	switch why := t.objection(r); {
@@ -52,14 +53,34 @@ func (t *Table) lodged(q *inquiry) (moved bool) {
 		t.object(r, why)
 	case !q.last:
 		return false
-	case q.takers()&^r.holders != 0 || r.holders == 0 && r.Call.Op != service.HandOver:
-		t.Rest(r, max(timing.Slack, age/2))
-	case r.holders != 0:
-		t.give(r) // no other party in reach can take a copy
-	default:
+	case r.holders == 0 && q.takers() == 0 && r.Call.Op == service.HandOver:
 		return t.conclude(q, nil)
+	case r.holders != 0 && r.passTo == 0 && q.lacking() != 0 && (q.takers()&^r.holders == 0 || age > timing.Deadline/2):
+		// A party that has stored another signature shows its copy only in a dispute.
+		r.passTo, r.disputes = q.lacking(), r.disputes || q.untried() != q.holding(r.signature)
+		t.Rest(r, 0)
+	default:
+		t.Rest(r, max(timing.Slack, age/2))
 	}
 	return true
+}
+
+// lacking is the parties that have looked, and could take a copy of the request's signature.
+func (q *inquiry) lacking() ident.PartySet {
+	if q.request.Call.Op == service.Lookup { // for which t parties have it, and have only to sync it
+		return 0
+	}
+	return q.findings.Looked() &^ q.holding(q.request.signature)
+}
+
+// recipients is those of the parties that were asked to whom a holder is to pass the signature on.
+func (q *inquiry) recipients() (to []wire.Recipient) {
+	for p := range q.request.passTo.All() {
+		if l := q.asked[p]; l != nil {
+			to = append(to, wire.Recipient{Party: p, Incarnation: l.Peer.Incarnation, Tag: q.request.Call.Tags[p-1]})
+		}
+	}
+	return to
 }
 
 // takers is the parties that have the request's signature, or would store it if it were published.
@@ -88,12 +109,12 @@ func (q *inquiry) holding(signature frost.Signature) (set ident.PartySet) {
 	return set
 }
 
-// synced is those of them that have it on their disks.
-func (q *inquiry) synced(signature frost.Signature) (set ident.PartySet) {
-	for p := range q.holding(signature).All() {
+// countHolders notes who has the request's signature on disk.
+func (q *inquiry) countHolders() {
+	r := q.request
+	for p := range q.holding(r.signature).All() {
 		if q.findings[p].Synced {
-			set = set.With(p)
+			r.holders, r.copied = r.holders.With(p), r.copied || q.findings[p].Copied
 		}
 	}
-	return set
 }

@@ -83,7 +83,7 @@ func (b *Book) serve(in *inquiry) {
 	})
 }
 
-func (b *Book) reply(in *inquiry, findings []wire.Finding) {
+func (b *Book) send(in *inquiry, findings []wire.Finding) {
 	if b.CutOff != nil && b.CutOff() {
 		for i, f := range findings {
 			if f.Result != nil { // its client may have been revoked (rule 16)
@@ -144,5 +144,8 @@ func (b *Book) disclose(in *inquiry, i int, stored *results.Record) wire.Finding
 		f.Result = &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: result.Signature}
 	}
 	f.Synced = f.Result != nil && !stored.Unsynced
+	if f.Synced && len(q.PassTo) > 0 && q.Purpose != wire.Lookup {
+		b.passOn(in.asker.Coordinator, q, result.Signature)
+	}
 	return f
 }

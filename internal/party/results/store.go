@@ -78,6 +78,8 @@ type Store struct {
 	parts   []*part // oldest first
 	next    uint64
 
+	copyTables int // that are open (copies.go)
+
 	ring    recent.Ring
 	readers int        // jobs under way
 	unread  [][]*probe // that wait for one

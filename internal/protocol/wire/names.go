@@ -64,9 +64,18 @@ type Question struct {
 	Wait time.Duration
 	// Disputes says that a stored result is invalid. The party checks that against Message.
 	Disputes bool
-	Message  []byte
+	// PassTo asks a party that has synced the result to check it against Message, and send these a Copy.
+	PassTo  []Recipient
+	Message []byte
 	// Whole says that the asker of a Lookup has room for a large message.
 	Whole bool
+}
+
+// Recipient is another party of the cell, and the question's tag for it.
+type Recipient struct {
+	Party       ident.Party
+	Incarnation ident.Incarnation
+	Tag         ident.Tag
 }
 
 // MaxWhole is how many Whole questions a coordinator may have with one party (rule 33).
@@ -100,7 +109,12 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		tryFields(&q.Try, c)
 		codec.Uint(c, &q.Wait)
 		c.Bool(&q.Whole)
-		if c.Bool(&q.Disputes); q.Disputes {
+		codec.List(c, &q.PassTo, ident.MaxParties, func(to *Recipient, c *codec.Codec) {
+			codec.Uint(c, &to.Party)
+			c.Fixed(to.Incarnation[:])
+			c.Fixed(to.Tag[:])
+		})
+		if c.Bool(&q.Disputes); q.Disputes || len(q.PassTo) > 0 {
 			c.Bytes(&q.Message, ident.MaxMessage)
 		}
 	})
@@ -151,6 +165,8 @@ type Finding struct {
 	Result  *Result // if Settled and the disk still has it
 	// Synced says that Result would outlast a power cut (rule 30).
 	Synced bool
+	// Copied says that Result came in a Copy, so that another party has synced it too.
+	Copied bool
 	// Large, with Unread, says that the result has a large message, for which there was no room.
 	Large bool
 	// Unsigned, with Conflict, says that the seat has only been sent the other
@@ -200,6 +216,7 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Large)
 	c.Bool(&f.Flying)
 	c.Bool(&f.Synced)
+	c.Bool(&f.Copied)
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Awaited)
 	stored := f.Result != nil
@@ -218,6 +235,29 @@ type Outcome struct {
 	MessageHash ident.Digest
 	Signature   frost.Signature
 	Tag         ident.Tag
+}
+
+func (o *Outcome) fields(c *codec.Codec) {
+	c.Fixed(o.MessageHash[:])
+	c.Fixed(o.Signature[:])
+	c.Fixed(o.Tag[:])
+}
+
+// Copy passes a signature that one party has synced on to another (rule 30).
+type Copy struct {
+	Outcome
+	Purpose Purpose // of the question that Tag is for
+}
+
+// Type implements Message.
+func (*Copy) Type() Type { return TypeCopy }
+
+// Fields implements Message.
+func (m *Copy) Fields(c *codec.Codec) {
+	new(subjects).fields(&m.Subject, c)
+	m.fields(c)
+	codec.Uint(c, &m.Purpose)
+	c.Require(m.Purpose <= Cancel)
 }
 
 // Sums completes signatures of a spend for its members, who know the rest. Those of
@@ -246,11 +286,7 @@ func (m *Publish) Fields(c *codec.Codec) {
 		s.Signed.fields(c)
 		codec.List(c, &s.Sums, MaxBatch, shareFields)
 	})
-	subjectList(c, &m.Outcomes, MaxBatch, func(o *Outcome) *Subject { return &o.Subject }, func(o *Outcome, c *codec.Codec) {
-		c.Fixed(o.MessageHash[:])
-		c.Fixed(o.Signature[:])
-		c.Fixed(o.Tag[:])
-	})
+	subjectList(c, &m.Outcomes, MaxBatch, func(o *Outcome) *Subject { return &o.Subject }, (*Outcome).fields)
 }
 
 // Rows counts the signatures.

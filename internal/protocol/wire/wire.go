@@ -53,6 +53,7 @@ const (
 	TypeChallenge
 	TypeAcknowledgement
 	TypeSynced
+	TypeCopy
 )
 
 type kind struct {
@@ -98,6 +99,7 @@ func init() {
 	register[Findings](false)
 	register[Publish](true)
 	register[Synced](false)
+	register[Copy](true)
 	register[StatusQuery](false)
 	register[StatusReply](false)
 }

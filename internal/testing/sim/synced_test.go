@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // Each scenario here is about rule 30: no signature is given until two parties have synced it.
@@ -144,18 +142,87 @@ func TestTheSDKSaysRetryAndGoesOnHandingOver(t *testing.T) {
 	})
 }
 
-// A party takes a copy only into an open seat, and only under the tags of a request to sign.
+// soleCopy has a request signed that only the given party hears of.
+func (w *world) soleCopy(via *process, holder ident.Party) request {
+	w.filter = func(pc parcel) bool {
+		return pc.kind != wire.TypeCopy && pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party == holder)
+	}
+	r := w.fresh(via)
+	w.mustRefuse(via, r, service.Retry)
+	return r
+}
+
+// wipe gives a party the disk that it had before anything was signed.
+func (w *world) wipe(p ident.Party) {
+	w.replace(p, w.snapshots[p][0])
+	w.run(3 * time.Second)
+}
+
 func TestASoleCopyIsCopiedBeforeItIsGiven(t *testing.T) {
-	var fault error
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		w.filter = func(pc parcel) bool { return pc.kind != wire.TypePublish || pc.to.owner.peer.Party == 1 }
-		r := w.fresh(c1)
-		w.mustRefuse(c1, r, service.Retry)
-		w.crashAll(w.cluster.Everyone())
-		if w.mustSign(c2, r); w.holders(c2, r).Len() < 2 {
-			fault = errors.New("a signature was given that one party has")
-		}
+	for name, op := range map[string]service.Op{"a repeat": service.Sign, "a cancel": service.Cancel, "a lookup by message": service.Match} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, c2 *process) {
+				r := w.soleCopy(c1, 1)
+				w.crashAll(w.cluster.Everyone())
+				asked := r
+				asked.op = op
+				signature := w.mustSign(c2, asked)
+				w.require(w.holders(c2, r).Len() >= 2, "a signature was given that one party has")
+				w.wipe(1)
+				w.require(w.mustSign(c1, r) == signature, "the request got another signature")
+				w.mustRefuse(c1, changed(r), service.Conflict)
+				w.mustRefuse(c1, lookupOf(r), service.MessageDropped)
+			})
+		})
+	}
+}
+
+// The other signers have ended, and a lookup's tags store nothing in the seats that are left.
+func TestALookupHasASoleCopyCopiedUnderAnOpenStamp(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		w.sever(c1, 5, 6, 7)
+		w.settle()
+		r := w.soleCopy(c1, 1)
+		w.heal(set(1, 5, 6, 7))
+		w.settle()
+		signature := w.mustSign(c2, matchOf(r))
+		w.wipe(1)
+		w.require(w.mustSign(c2, matchOf(r)) == signature, "the lookup got another signature")
 	})
-	known.Bug(t, "sole-copy-is-given", fault)
+}
+
+// The stamp has four seats, and three of them pause between their shares and the publication.
+func TestPausedSignersDoNotLeaveOneCopy(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		w.lastFour()
+		w.heal(w.cluster.Everyone())
+		w.settle()
+		w.when(wire.TypePublish, func(*process, ident.Peer) {
+			for p := range set(2, 3, 4).All() {
+				w.first(p).pause()
+			}
+		})
+		w.eaten = 1 << wire.TypeCopy
+		w.mustRefuse(c1, r, service.Retry)
+		w.mustRefuse(c1, r, service.Retry)
+		w.eaten = 0
+		given := w.insistOn(c1, r)
+		w.require(given.signed(), "with four parties up, it got %v", given.Refusal)
+		w.crashAll(w.cluster.Everyone())
+		w.wipe(1)
+		w.require(w.mustSign(c2, r) == given.Signature, "the request got another signature")
+	})
+}
+
+// A copy is served for as long as a result is, and would otherwise be copied again whenever all but one had expired.
+func TestACopyIsGivenThoughItIsTheLast(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.soleCopy(c1, 1)
+		w.crashAll(w.cluster.Everyone())
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeCopy || pc.to.owner.peer.Party == 2 }
+		w.mustSign(c2, r)
+		w.wipe(1)
+		w.mustSign(c2, r)
+	})
 }
