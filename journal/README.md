@@ -326,6 +326,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`succession check` allowed the retirement although the successor's second cell had never run](bug-retire-check-ignores-new-second-cell.md)
 - [`succession check` allowed the retirement while the old epoch's second cell was signing](bug-retire-check-ignores-other-cells.md)
 - [With a void key in the old epoch, `succession check` could never pass](bug-retire-check-never-passes-with-void-keys.md)
+- [An unsigned ID got `retry` for as long as parties came and went](bug-retry-never-ends-while-parties-come-and-go.md)
 - [A revocation in the old epoch, after the new policies were made, was not carried over](bug-revocation-not-carried-over.md)
 - [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](bug-revoked-group-blocks-listing.md)
 - [Two `manifest sign` commands at once each signed a rival revision](bug-rival-revisions-at-once.md)

@@ -4,8 +4,6 @@ Model testers showed each of these on the real programs, with a control that hol
 
 | Finder's area | How it showed | Cause |
 |---|---|---|
-| The core | An unsigned ID got only `retry` for 75 s, beside a signed one of its stamp, while one party could not read a file. | Any answer under the stamp clears that party's debt, so its 30 s start again. |
-| The core | The same for 90 s, with one party dead and two frozen in turn. | Each return starts the 30 s again, and what the party said is forgotten. |
 | Changed tests, in the test network only | An unknown key got `retry` with three parties of the first cell down, and another's twin. | `unchallenged` in `internal/keys/catchup` needs each party's own twin. |
 | Backups | Four parties in each of two later cells were not enough for a restore. | `copiedAll` needs the same four in both. |
 

@@ -28,6 +28,9 @@ func (t *Table) conclude(q *inquiry, obstacle *service.Refusal) (moved bool) {
 	c := t.caseOf(q)
 	answer, awaits := c.Rule()
 	t.patience.wait(q, awaits&c.Owing, t.Host.Now())
+	if answer == ballot.Unread && awaits != 0 {
+		t.patience.delay(r, t.Host.Now())
+	}
 	switch why := refusals[answer]; {
 	case awaits&q.waiting&t.Judge.Punctual() != 0: // however far or slow it is, until the deadline
 		return false
@@ -102,6 +105,9 @@ func (t *Table) caseOf(q *inquiry) *ballot.Case {
 	c.Unheard = viable &^ heard &^ givenUp
 	if s := r.Stamp; s != nil {
 		c.Unheard &^= s.Closed()
+	}
+	if t.patience.exhausted(r) {
+		c.Owing, c.Expected = 0, 0
 	}
 	return c
 }

@@ -21,6 +21,7 @@ func (t *Table) recover(q *inquiry, signature frost.Signature) {
 	}
 	r.hold(signature)
 	r.found = true
+	t.patience.found(r)
 	q.countHolders()
 	if t.review(r); !r.answered() {
 		t.republish(r)

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"crypto/sha256"
 	"maps"
 	"time"
 
@@ -11,13 +12,17 @@ import (
 
 // A party that is in reach and does not look holds final answers up for as long as one that is silent.
 // After that it counts as down, or one bad disk would keep every caller waiting for ever (rule 31).
+//
+// That count starts again when the party returns, or looks for another name. So each ID also has a
+// count of its own, of the time for which it has waited for any parties to look at their disks.
 const (
 	// longestGap is the most that the time between two questions counts for. A party that
 	// is busy at two moments may have been well between them.
 	longestGap = timing.Hope / 6
-	// rememberFor and maxDebts bound what is kept of that.
+	// rememberFor, maxDebts and maxDelays bound what is kept of that.
 	rememberFor = 10 * time.Minute
 	maxDebts    = 1 << 14
+	maxDelays   = 1 << 16
 )
 
 // debt is a party's failure to look under one stamp. It may read another's results well.
@@ -28,14 +33,34 @@ type debt struct {
 
 type waited struct{ total, last time.Duration }
 
+// note adds the time since the last question about a key, if there is room to know of it.
+func note[K comparable](all map[K]waited, key K, limit int, now time.Duration) {
+	if w, known := all[key]; known {
+		all[key] = waited{w.total + min(now-w.last, longestGap), now}
+	} else if len(all) < limit {
+		all[key] = waited{last: now}
+	}
+}
+
+// delayed stands for a request ID.
+type delayed struct {
+	stamp ident.PanelID
+	name  ident.Digest
+}
+
+func (r *Request) delayed() delayed {
+	return delayed{r.Call.ID.Stamp.Panel, sha256.Sum256([]byte(r.Call.ID.Name))}
+}
+
 type patience struct {
 	debts        map[debt]waited
+	delays       map[delayed]waited
 	unreadySince map[*presence.Link]time.Duration
 	tidyAt       time.Duration
 }
 
 func newPatience() patience {
-	return patience{debts: map[debt]waited{}, unreadySince: map[*presence.Link]time.Duration{}}
+	return patience{debts: map[debt]waited{}, delays: map[delayed]waited{}, unreadySince: map[*presence.Link]time.Duration{}}
 }
 
 func (q *inquiry) debt(p ident.Party) debt { return debt{q.asked[p].Peer, q.question.Stamp} }
@@ -43,14 +68,26 @@ func (q *inquiry) debt(p ident.Party) debt { return debt{q.asked[p].Peer, q.ques
 // wait notes that an answer is held up by some of the parties that were asked.
 func (ps *patience) wait(q *inquiry, parties ident.PartySet, now time.Duration) {
 	for p := range parties.All() {
-		if q.asked[p] == nil {
-			continue
+		if q.asked[p] != nil {
+			note(ps.debts, q.debt(p), maxDebts, now)
 		}
-		if w, known := ps.debts[q.debt(p)]; known {
-			ps.debts[q.debt(p)] = waited{w.total + min(now-w.last, longestGap), now}
-		} else if len(ps.debts) < maxDebts {
-			ps.debts[q.debt(p)] = waited{last: now}
-		}
+	}
+}
+
+// delay notes that only parties which have not looked keep a request from its final answer.
+func (ps *patience) delay(r *Request, now time.Duration) {
+	note(ps.delays, r.delayed(), maxDelays, now)
+}
+
+// exhausted reports whether a request's ID has waited long enough for them.
+func (ps *patience) exhausted(r *Request) bool {
+	return len(ps.delays) > 0 && ps.delays[r.delayed()].total > timing.Hope
+}
+
+// found starts that count again, since a party that has the ID's signature has looked.
+func (ps *patience) found(r *Request) {
+	if len(ps.delays) > 0 {
+		delete(ps.delays, r.delayed())
 	}
 }
 
@@ -81,5 +118,7 @@ func (ps *patience) watch(links *presence.Links, now time.Duration) {
 	if now >= ps.tidyAt {
 		ps.tidyAt = now + longestGap
 		maps.DeleteFunc(ps.debts, func(_ debt, w waited) bool { return now-w.last > rememberFor })
+		full := len(ps.delays) == maxDelays // then those that have had their answer, or are asked about no more, make room
+		maps.DeleteFunc(ps.delays, func(_ delayed, w waited) bool { return now-w.last > rememberFor || full && now-w.last > timing.Hope })
 	}
 }

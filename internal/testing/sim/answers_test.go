@@ -403,3 +403,50 @@ func TestASignedIDIsNotCalledCancelled(t *testing.T) {
 		w.require(w.mustSign(c2, r) == offer.Signature, "the request got another signature")
 	})
 }
+
+// Each fault lets up often enough to start a party's own 30 s again.
+func TestPartiesThatComeAndGoHoldNoAnswerUpForEver(t *testing.T) {
+	for name, each := range map[string]func(w *world, via *process, signed request, round int){
+		"one reads a neighbour's file": func(w *world, via *process, signed request, _ int) {
+			w.filter = nil
+			w.mustSign(via, signed)
+			w.run(300 * ms)
+			w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFindings || pc.from().peer.Party != 7 }
+		},
+		"one reads all else": func(w *world, via *process, signed request, _ int) {
+			w.filter = nil
+			signed.id.Name += " unknown"
+			w.mustRefuse(via, signed, service.OutcomeUnknown)
+			w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFindings || pc.from().peer.Party != 7 }
+		},
+		"two are paused in turn": func(w *world, _ *process, _ request, round int) {
+			if round == 0 {
+				w.kill(w.first(7))
+			}
+			w.first(ident.Party(5 + round%2)).pause()
+			w.first(ident.Party(6 - round%2)).resume()
+		},
+		"one restarts before it is ready": func(w *world, _ *process, _ request, _ int) {
+			w.sever(w.restart(w.first(7)), 1, 2, 3, 4, 5, 6)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, _ *process) {
+				signed, r := w.fresh(c1), w.fresh(c1)
+				w.mustSign(c1, signed)
+				w.settle()
+				w.heal(set(5, 6, 7))
+				w.heal(w.cluster.Everyone())
+				w.settle()
+				since := w.now
+				for round := 0; w.now-since < time.Minute; round++ {
+					each(w, c1, signed, round)
+					if w.run(time.Second); w.ask(c1, r).final() {
+						break
+					}
+				}
+				w.require(w.now-since > 30*time.Second && w.now-since < 37*time.Second, "the answer came after %v", w.now-since)
+			})
+		})
+	}
+}
