@@ -163,7 +163,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Seven distant coordinators that are all flooded share a cell unevenly](bug-far-floods-share-unevenly.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
-- [A signature whose ID was raced by another message is not stored by every party](bug-raced-result-has-few-copies.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Calls stay late for a moment after one of the last four parties wakes](bug-stall-of-last-four-lingers.md)
@@ -301,6 +300,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A planned stop lost returned signatures while a fellow signer was frozen](bug-planned-stop-loses-orphans.md)
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](bug-pooler-keeps-cancelled-statement.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](bug-power-cut-false-damage-later.md)
+- [A signature whose ID was raced by another message was not stored by every party](bug-raced-result-has-few-copies.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](bug-read-damage-no-alarm.md)
 - [An empty first cell whose second cell was removed gave confirmed labels new keys](bug-rebuilt-first-cell-makes-second-key.md)
 - [A party with the least `memory` outgrew it on a sound disk](bug-recent-ring-outgrows-memory.md)

@@ -1,13 +1,13 @@
-# A signature whose ID was raced by another message is not stored by every party
+# A signature whose ID was raced by another message was not stored by every party
 
 **Found by** the independent checker, once [its excuse](excuses.md) for this was taken out.
 
-Three messages raced for one ID, and one was signed. Eleven seconds later three disks were wiped. With all seven parties up again, a lookup by ID alone got `message_needed`, while the request itself still got its signature. An ID that was not raced survives that, since every party stores its result.
+**How it showed.** Three messages raced for one ID, and one was signed. Eleven seconds later three disks were wiped, and a lookup by ID alone got `message_needed`. An ID that was not raced survives that, since every party stores its result.
 
-A seat that met another message first ignores the result, so only the four signers are sure to have it. A lookup by ID needs four copies, and the loss of four disks can lose the signature.
+**Cause.** A seat that had met another message first ignored the result, so only the four signers were sure to have it.
 
-No fix was tried, for lack of time. The checker has its excuse back until then.
+**Fix.** Such a seat stores the result, unless it has released a share for the other message. It notes that message's digest beside the result. If the result proves invalid, the seat is bound to its first message again, so a dishonest coordinator cannot free it to sign a second.
 
-Test, expected to fail: `TestARacedResultReachesEveryParty` in `internal/testing/sim`.
+**Tests.** `TestARacedResultReachesEveryParty` and `TestASeatThatMetAnotherMessageKeepsTheResult` in `internal/testing/sim`, and `TestAnInvalidResultOfAnotherMessageLeavesTheSeatBound` in `internal/party/requests`. The checker's excuse is gone.
 
-State: open
+State: fixed

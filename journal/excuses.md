@@ -13,6 +13,7 @@ Each in the checker has a forged record that now fails.
 | `message_needed`, if it took over 250 ms | Judged like any other |
 | `message_needed`, if any fault had met the signing | Four parties must have been hit |
 | Any loss of a signature while a cell was killed | Only if its disks were emptied |
+| `message_needed` for a raced ID, once one party lacked the result | Judged like any other, since [that bug](bug-raced-result-has-few-copies.md) was fixed |
 | `short_retention` at any time after a shortage of room | Only during it |
 | `rolled_back` about any cell, after one was emptied | Only about that cell |
 | In the simulator, `message_dropped` after a planned stop | The referee is not told that a drained party has ended |
@@ -29,10 +30,6 @@ The three timed cases that rule 30 made miss had no floor at all, and now have o
 - Bars of 97.5% over four seconds are 99% over ten.
 - `memory-clones` waives `one_signature` while the clone lives, as the second promise does. A race through a clone is [an open bug](bug-clone-race-signs-twice.md) with a test of its own.
 - The referee drops some rules once a party lies or is cloned. It drops them for the rest of the run, which is longer than the threat model needs.
-
-## An excuse for an open bug
-
-A lookup of a raced ID may be refused once one party lacks the result. Without that excuse the deck `nodes` failed at once, so it is now [an open bug](bug-raced-result-has-few-copies.md) with a test of its own.
 
 ## Excuses that stay for lack of time
 

@@ -258,9 +258,5 @@ func (h *history) mayBeScarce(lookup *call) bool {
 		}
 	}
 	lost := (lacking & setOf(allParties()...)).size()
-	// Only the four signers are sure to have had a raced result. This goes with journal/bug-raced-result-has-few-copies.md.
-	raced := slices.ContainsFunc(h.byID[lookup.ID], func(o *call) bool {
-		return o.Kind == signCall && o.subject() != s.subject() && o.Time.From < s.Time.To
-	})
-	return lost > parties-threshold || raced && lost > 0
+	return lost > parties-threshold
 }

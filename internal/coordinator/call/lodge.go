@@ -94,6 +94,10 @@ func (q *inquiry) takers() ident.PartySet {
 			if r.mayPublish() || r.Call.Op == service.Cancel && f.Kept.Members != 0 {
 				takers = takers.With(p)
 			}
+		case wire.Conflict:
+			if r.mayPublish() && f.Unsigned {
+				takers = takers.With(p)
+			}
 		default:
 		}
 	}

@@ -30,7 +30,8 @@ const (
 
 // Publish takes a result. A name's first ends all bidding for it, and stands unless it
 // proves invalid (rule 14). One that no policy allows any more counts only where the
-// seat released a share for that very request.
+// seat released a share for that very request. A seat that only met another message first
+// takes it too, since other seats may have signed this one.
 func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
 	if s.stage == closed {
 		return nil, Ignored
@@ -38,9 +39,10 @@ func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
 	kept := false
 	switch e, settled := s.find(p.Name); {
 	case !p.Allowed && (e == nil || e.kept.Members == 0):
-	case e != nil && (e.settled || e.digest != p.Digest):
+	case e != nil && (e.settled || e.digest != p.Digest && (e.kept.Members != 0 || e.wary)):
 	case settled:
 		return nil, Rival
+	case e != nil && e.wary && e.Request == nil: // so it has nothing to verify against
 	case e != nil && e.wary:
 		return e, Suspect
 	case e != nil:
@@ -70,7 +72,7 @@ func (e *Entry) store(p *Published) bool {
 		record.Result.HasMessage, record.Result.Message = true, e.Request.Message
 	}
 	if e.settled = true; !e.wary {
-		record.Undo = s.appendUndo(nil, e, &p.Signature)
+		record.Undo = s.appendUndo(nil, e, p)
 		e.payer.unsettled -= entryBytes + int64(len(record.Result.Message))
 		delete(s.entries, e.name)
 	}
@@ -81,7 +83,7 @@ func (e *Entry) store(p *Published) bool {
 // Verified stores a signature that has been verified against the entry's Request.
 func (e *Entry) Verified(signature frost.Signature) {
 	if r := e.Request; !e.settled && e.Stamp.stage != closed {
-		row := check.Row{Name: e.name, Request: r.Fingerprint, MessageHash: sha256.Sum256(r.Message)}
+		row := check.Row{Name: e.name, Digest: e.digest, Request: r.Fingerprint, MessageHash: sha256.Sum256(r.Message)}
 		e.store(&Published{Row: row, Subject: &wire.Subject{Key: r.Key, Path: r.Path}, Signature: signature})
 	}
 }
@@ -95,13 +97,15 @@ func (s *Stamp) Undoable(name results.Name) bool {
 // Undo makes a name as it was before its stored result, which has proved invalid, came.
 // It leaves out the holder's try, so that only a takeover can succeed the holder.
 func (s *Stamp) Undo(payer uint16, row *check.Row, subject *wire.Subject, message []byte, stored *results.Record) *Entry {
-	var was Entry
+	was := Entry{digest: row.Digest}
 	if !s.Undoable(row.Name) || !s.restore(&was, stored.Undo, &stored.Result.Signature) {
 		return nil
 	}
-	e := s.add(row.Name, row.Digest, payer)
+	e := s.add(row.Name, was.digest, payer)
 	e.holder, e.kept, e.admitted, e.wary = was.holder, was.kept, true, true
-	e.remember(subject, message, row)
+	if e.digest == row.Digest {
+		e.remember(subject, message, row)
+	}
 	return e
 }
 

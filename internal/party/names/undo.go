@@ -17,6 +17,7 @@ const (
 	hasShare    // whose ballot is the holder, and whose R the result's, unless:
 	otherBallot // the share's follows
 	otherR
+	otherDigest // follows the holder, in place of a share
 )
 
 // owners numbers the coordinators' incarnations that a stamp's undos name.
@@ -52,12 +53,16 @@ func (s *Stamp) appendBallot(dst []byte, b *ident.Ballot) []byte {
 	return appendBallot(dst, s.owners.number(&b.Owner), wire.Turn{Round: b.Round, Serial: b.Serial})
 }
 
-func (s *Stamp) appendUndo(dst []byte, e *Entry, result *frost.Signature) []byte {
-	if e.holder == (ident.Ballot{}) && e.kept.Members == 0 {
+func (s *Stamp) appendUndo(dst []byte, e *Entry, result *Published) []byte {
+	if e.holder == (ident.Ballot{}) && e.kept.Members == 0 && e.digest == result.Digest {
 		return dst
 	}
 	flags := len(dst)
 	dst = s.appendBallot(append(dst, hasHolder), &e.holder)
+	if e.digest != result.Digest {
+		dst[flags] |= otherDigest
+		return append(dst, e.digest[:]...)
+	}
 	if e.kept.Members == 0 {
 		return dst
 	}
@@ -67,14 +72,14 @@ func (s *Stamp) appendUndo(dst []byte, e *Entry, result *frost.Signature) []byte
 		dst[flags] |= otherBallot
 		dst = s.appendBallot(dst, &e.kept.Ballot)
 	}
-	if e.kept.R != curve.Encoded(result[:]) {
+	if e.kept.R != curve.Encoded(result.Signature[:]) {
 		dst[flags] |= otherR
 		dst = append(dst, e.kept.R[:]...)
 	}
 	return dst
 }
 
-// restore fills in the holder and the share that appendUndo wrote.
+// restore fills in the holder, and the share or the digest, that appendUndo wrote.
 func (s *Stamp) restore(e *Entry, undo []byte, result *frost.Signature) bool {
 	ballot := func(b *ident.Ballot, c *codec.Codec) {
 		var owner uint64
@@ -88,7 +93,10 @@ func (s *Stamp) restore(e *Entry, undo []byte, result *frost.Signature) bool {
 	return len(undo) == 0 || codec.Decode(undo, func(c *codec.Codec) {
 		var flags uint8
 		codec.Uint(c, &flags)
-		if ballot(&e.holder, c); flags&hasShare == 0 {
+		if ballot(&e.holder, c); flags&otherDigest != 0 {
+			c.Fixed(e.digest[:])
+		}
+		if flags&hasShare == 0 {
 			return
 		}
 		e.kept.Ballot, e.kept.R = e.holder, curve.Encoded(result[:])

@@ -103,6 +103,25 @@ func TestAResultForAnotherMessageDisplacesNothing(t *testing.T) {
 	}
 }
 
+func TestAnInvalidResultOfAnotherMessageLeavesTheSeatBound(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		c := newClerk(t)
+		rival := c.bid(0, 1)
+		rival.Message = []byte("other")
+		if c.admits(rival); held {
+			c.ask(wire.Takeover, func(q *wire.Question) { q.MessageHash = sha256.Sum256(rival.Message) })
+		}
+		c.publish(frost.Signature{1})
+		c.expect("a recall", c.ask(wire.Recall).Verdict, wire.Settled)
+		c.expect("a dispute", c.ask(wire.Takeover, disputing).Verdict, wire.Conflict)
+		c.publish(frost.Signature{2})
+		c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{{Subject: c.subject(), MessageHash: sha256.Sum256(rival.Message)}}})
+		if c.host.Advance(time.Second); c.admits(rival) == held {
+			t.Errorf("held %v: the seat is not as it was", held)
+		}
+	}
+}
+
 // A client could find two requests for one ID whose digests begin alike, in 2^48 hashes.
 func TestAResultIsNotUndoneByARequestWithANearDigest(t *testing.T) {
 	c, other := newClerk(t), []byte("pay more")

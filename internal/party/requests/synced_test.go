@@ -44,7 +44,7 @@ func TestAPartyAcknowledgesOnlyTheRowsThatItHasSynced(t *testing.T) {
 	c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcomeOf("stored", nil)}})
 	c.host.Run()
 	c.acknowledged()
-	c.admits(c.named("bound"))
+	c.release(c.named("bound"))
 	s := c.admit(c.named("not signed"), c.named("signed"))
 	s.release()
 	c.Publish(first, &wire.Publish{

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // lookUpAfterThreeDie signs some IDs, raced by another message or not, and looks each up at the last four parties.
@@ -46,5 +44,7 @@ func TestAResultReachesEveryParty(t *testing.T) {
 }
 
 func TestARacedResultReachesEveryParty(t *testing.T) {
-	known.Bug(t, "raced-result-has-few-copies", lookUpAfterThreeDie(t, true))
+	if err := lookUpAfterThreeDie(t, true); err != nil {
+		t.Error(err)
+	}
 }

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// A seat that met another message first keeps no copy of the result.
-func TestASeatThatMetAnotherMessageKeepsNoResult(t *testing.T) {
+func TestASeatThatMetAnotherMessageKeepsTheResult(t *testing.T) {
 	for name, raced := range map[string]bool{"alone": false, "raced": true} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
@@ -46,11 +44,7 @@ func TestASeatThatMetAnotherMessageKeepsNoResult(t *testing.T) {
 				}
 				w.heal(up)
 				w.settle()
-				if raced {
-					w.mustRefuse(c1, lookupOf(r), service.MessageNeeded)
-				} else {
-					w.mustSign(c1, lookupOf(r))
-				}
+				w.mustSign(c1, lookupOf(r))
 				w.require(w.mustSign(c1, matchOf(r)) == signature && w.mustSign(c1, r) == signature, "another signature")
 			})
 		})
