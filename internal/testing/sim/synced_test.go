@@ -113,7 +113,9 @@ func TestATryThatWasPublishedIsNeverFollowed(t *testing.T) {
 		c1, _ := w.open()
 		w.mustCarry(1, c1)
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
-		w.filter = func(pc parcel) bool { return pc.kind != wire.TypePublish || pc.to.owner == (*replies)[0].from }
+		w.filter = func(pc parcel) bool {
+			return pc.kind != wire.TypeCopy && (pc.kind != wire.TypePublish || pc.to.owner == (*replies)[0].from)
+		}
 		w.mustRefuse(c1, r, service.Retry)
 		w.filter = nil
 		w.sever(c1, (*replies)[0].from.peer.Party)
