@@ -52,13 +52,18 @@ func Binary(t testing.TB) string {
 	return binary
 }
 
-// Test ports lie below the kernel's own range, so that no outgoing connection
-// takes the port of a node that is down.
-const (
-	firstPort  = 24200
-	portBlocks = 16
-	// BlockPorts is the number of ports that Ports reserves.
-	BlockPorts = 49
+// BlockPorts is the number of ports that Ports reserves.
+const BlockPorts = 49
+
+// blocks is a range of ports, which all test processes share.
+type blocks struct{ first, count int }
+
+// Test ports lie below the kernel's own range, so that no outgoing connection takes the port of a node
+// that is down. The number of blocks also bounds the machine's load. Whatever a test needs beside its
+// first cluster has a range of its own, or tests that each held one block could all wait for a second.
+var (
+	forClusters = blocks{24200, 14}
+	forOthers   = blocks{25000, 6}
 )
 
 var nextBlock atomic.Uint32
@@ -66,16 +71,21 @@ var nextBlock atomic.Uint32
 func init() { nextBlock.Store(rand.Uint32()) }
 
 // Ports reserves BlockPorts ports until the test ends, and returns the first.
-// Listening on the port before them tells other test processes to keep off.
 func Ports(t testing.TB) int {
 	t.Helper()
+	return forOthers.reserve(t)
+}
+
+// reserve listens on the port before a block, which tells other test processes to keep off.
+func (b blocks) reserve(t testing.TB) int {
+	t.Helper()
 	for deadline := time.Now().Add(5 * Patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		guard := firstPort + int(nextBlock.Add(1)%portBlocks)*(BlockPorts+1)
+		guard := b.first + int(nextBlock.Add(1)%uint32(b.count))*(BlockPorts+1)
 		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", guard)); err == nil {
 			t.Cleanup(func() { l.Close() })
 			return guard + 1
 		}
 	}
-	t.Fatalf("no free block of ports from %d up", firstPort)
+	t.Fatalf("no free block of ports from %d up", b.first)
 	return 0
 }

@@ -88,7 +88,12 @@ func Start(t testing.TB, o Options) *Cluster {
 // keeps the secrets and disks that dir holds.
 func Open(t testing.TB, dir string, plan dev.Plan) *Cluster {
 	t.Helper()
-	c, first, used := &Cluster{t: t}, Ports(t), 0
+	return open(t, dir, plan, forClusters.reserve(t))
+}
+
+func open(t testing.TB, dir string, plan dev.Plan, first int) *Cluster {
+	t.Helper()
+	c, used := &Cluster{t: t}, 0
 	var err error
 	c.rig, err = rig.LayOut(dir, plan, func() (string, error) {
 		if used++; used > BlockPorts {

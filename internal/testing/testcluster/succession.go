@@ -12,7 +12,7 @@ func (c *Cluster) Successor(o Options) *Cluster {
 	dir := c.t.TempDir()
 	c.Must(c.Succeed(dir, o.Threshold, o.Parties))
 	o.Coordinators = len(c.Coordinators)
-	next := Open(c.t, dir, o.plan())
+	next := open(c.t, dir, o.plan(), Ports(c.t))
 	next.Keys, next.Coordinators = c.Keys, c.Coordinators
 	next.Start(next.Parties...)
 	return next
