@@ -148,6 +148,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Take no empty disk for a new cluster, and restore only what was confirmed](empty-disks.md) |
 | [Proving that a Solana transaction never landed](solana-proof.md) |
 | [Give no signature until two parties have synced it](stored-before-given.md) |
+| [Which warnings became safe defaults](warnings.md) |
 | [Whose word each guard of a revision or succession has](whose-word.md) |
 
 ## Bugs
@@ -288,6 +289,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With the transcripts lost at all seven parties, nothing said so](bug-lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](bug-lost-without-any-restart.md)
 - [Moving a token between two clients' files shut the second client out for good](bug-moved-token-kills-file.md)
+- [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](bug-new-cell-id-outcome-unknown.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](bug-new-coordinator-old-ids-outcome-unknown.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](bug-offline-signers-sign-rivals.md)
 - [A coordinator's restart lost an old cell that was added after the successor's draft](bug-old-cell-forgotten-on-restart.md)

@@ -47,9 +47,10 @@ type Config struct {
 
 // Holder is a party's keys, and its side of making them.
 type Holder struct {
-	cfg    Config
-	host   host.Host
-	member *dkg.Member
+	cfg      Config
+	host     host.Host
+	member   *dkg.Member
+	revision *manifest.Manifest // in force
 
 	store      *store.Store
 	copier     *catchup.Copier
@@ -66,7 +67,7 @@ type Holder struct {
 // Open loads a party's keys from d. It blocks. Damage is never fatal: whatever
 // is missing is fetched again.
 func Open(h host.Host, d host.Disk, cfg Config) *Holder {
-	k := &Holder{cfg: cfg, host: h, member: NewMember(cfg.Manifest, cfg.Secret), requests: map[ident.Peer]int{}}
+	k := &Holder{cfg: cfg, host: h, revision: cfg.Manifest, member: NewMember(cfg.Manifest, cfg.Secret), requests: map[ident.Peer]int{}}
 	busy := func() bool { runs, _ := k.maker.Open(); return runs > 0 }
 	k.store = store.Open(h, store.NewFiles(d, k.member, cfg.Secret, cfg.Self.Cell), store.Events{
 		Installed: k.installed, Clashed: k.clashed, Busy: busy,
@@ -139,6 +140,7 @@ func (k *Holder) alarm(kind status.AlarmKind, detail string) {
 
 // SetManifest takes a later revision. It is a step.
 func (k *Holder) SetManifest(m *manifest.Manifest) {
+	k.revision = m
 	k.succession.SetManifest(m)
 	k.copier.SetManifest(m)
 }

@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -47,13 +48,14 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	var get service.GetKey
 	var vouch service.VouchKeys
 	var create service.CreateKeys
+	var cell ident.Cell
 	switch {
 	case m.Kind == wire.QueryShares && len(m.Request) == len(ident.Key{}):
 		k.verificationShares(ident.Key(m.Request), answer)
-	case m.Kind == wire.QueryLatest && !k.succession.Succeeded():
-		answer(wire.KeyAnswer{})
-	case gate == nil, m.Kind == wire.QueryLatest:
+	case gate == nil:
 		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+	case m.Kind == wire.QueryNoCell && codec.Decode(m.Request, func(c *codec.Codec) { codec.Uint(c, &cell) }) == nil:
+		answer(k.noCell(cell))
 	case m.Kind == wire.QueryGet && codec.Decode(m.Request, get.Fields) == nil && approved(get.Digest(cluster)):
 		k.lookUp(answer, func(sure bool) wire.KeyAnswer { return k.get(gate, m.Client, get, sure) })
 	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&
@@ -71,6 +73,15 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	default:
 		answer(wire.KeyAnswer{Verdict: wire.KeyDenied})
 	}
+}
+
+// noCell says whether the IDs of a cell that a coordinator does not list may be refused for good.
+func (k *Holder) noCell(cell ident.Cell) wire.KeyAnswer {
+	ofLaterEpoch := cell/manifest.CellsPerEpoch > k.revision.FirstCell/manifest.CellsPerEpoch
+	if k.revision.Cell(cell) != nil || ofLaterEpoch && k.succession.Succeeded() {
+		return wire.KeyAnswer{Verdict: wire.KeyLater}
+	}
+	return wire.KeyAnswer{}
 }
 
 // lookUp answers at once if it can. Otherwise it looks again once the party has made sure

@@ -10,6 +10,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -116,4 +117,32 @@ func TestAnIDOfARemovedCellIsRefusedForGood(t *testing.T) {
 	if _, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, []byte("pay")); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestACoordinatorThatLacksANewCellGivesNoFinalAnswerForItsIDs(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
+	behind, stale := c.Coordinators[0], c.file("stale.toml")
+	c.Must(c.Cluster.Cluster.Manifest.Save(stale))
+	added, err := c.AddCell(1)
+	c.Must(err)
+	c.Start(added...)
+	current := c.Client(c.Coordinators[1])
+	id := c.idIn(1, current)
+	c.signsAlike(id, c.Keys[0], current)
+
+	c.Must(c.Host(behind).Edit(nil, func(cfg *config.Coordinator) { cfg.Manifest = stale }))
+	c.Restart(behind)
+	c.AwaitReady(behind)
+	if got := c.post(behind, id, "pay"); got.Code != client.ErrRetry {
+		t.Errorf("a signed ID gets %+v", got)
+	}
+
+	c.Must(c.RemoveCell(1))
+	c.Stop(added...)
+	c.Await(func() error {
+		if got := c.post(behind, id, "pay"); got.Code != client.ErrOutcomeUnknown {
+			return fmt.Errorf("once the cell is removed, its ID gets %+v", got)
+		}
+		return nil
+	})
 }

@@ -253,10 +253,11 @@ func (d *Desk) VerificationShares(key ident.Key, done func(byParty []curve.Eight
 	})
 }
 
-// Latest passes done whether t parties say that their epoch has no successor. If so,
-// none can sign yet: a handover needs t of them too.
-func (d *Desk) Latest(done func(bool)) {
-	d.ask(wire.QueryLatest, nil, service.Approval{Unproven: true}, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same) })
+// NoCell passes done whether t parties say that a cell is in neither their manifest nor a successor's.
+// If so, it signs nothing: it gets its keys from t of them, who must know of it first.
+func (d *Desk) NoCell(cell ident.Cell, done func(bool)) {
+	request := codec.Append(nil, func(c *codec.Codec) { codec.Uint(c, &cell) })
+	d.ask(wire.QueryNoCell, request, service.Approval{Unproven: true}, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same) })
 }
 
 // Vouch gathers t parties' signatures on some keys.

@@ -151,30 +151,19 @@ func (e *Epochs) Submit(calls []*service.Call) {
 		for run < len(calls) && calls[run].ID.Stamp.Cell == cell {
 			run++
 		}
-		switch x := c.of(cell); {
-		case slices.ContainsFunc(c.foreign, func(m *manifest.Manifest) bool { return m.Cell(cell) != nil }):
+		if x := c.of(cell); c.isForeign(cell, x) {
 			x.refuse(calls[:run], service.Retry, "the request ID is of an earlier epoch that does not list this coordinator; ask another")
-		case x == c.epochs[0] && cell/manifest.CellsPerEpoch > x.firstCell/manifest.CellsPerEpoch && x.view.Load().find(cell) == nil:
-			x.refuseAhead(cell, slices.Clone(calls[:run]))
-		default:
+		} else {
 			x.Submit(calls[:run])
 		}
 		calls = calls[run:]
 	}
 }
 
-// refuseAhead sends callers to the coordinators whose owners have installed the successor.
-// A removed cell may have had the same number, and only the parties can tell.
-func (x *epoch) refuseAhead(number ident.Cell, calls []*service.Call) {
-	first := x.view.Load().maker
-	first.Step(func() {
-		first.machine.Desk().Latest(func(latest bool) {
-			if latest {
-				x.refuseUnlisted(number, calls)
-				return
-			}
-			x.refuse(calls, service.Retry, "the request ID seems to be of a successor whose manifest this coordinator lacks")
-		})
+// isForeign reports whether a cell is of a living epoch that does not list this coordinator, and not of x.
+func (c *chain) isForeign(cell ident.Cell, x *epoch) bool {
+	return slices.ContainsFunc(c.foreign, func(m *manifest.Manifest) bool {
+		return m.FirstCell <= cell && (cell < x.firstCell || x.firstCell < m.FirstCell)
 	})
 }
 

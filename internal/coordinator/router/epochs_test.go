@@ -54,7 +54,7 @@ func TestAnIDOfAnEpochThatIsOutOfReachGetsRetry(t *testing.T) {
 		}
 	}
 	old := fixture.Seeded(1)
-	check(old.Manifest, 1, service.OutcomeUnknown)
+	check(old.Manifest, 1, service.Retry)
 	check(old.Manifest, 100, service.Retry)
 	check(old.Manifest, 200, service.Retry)
 
@@ -64,7 +64,12 @@ func TestAnIDOfAnEpochThatIsOutOfReachGetsRetry(t *testing.T) {
 		t.Fatal(err)
 	}
 	check(next.Manifest, 0, service.Retry)
-	check(next.Manifest, 1, service.OutcomeUnknown)
+	check(next.Manifest, 1, service.Retry) // the old epoch may have added it since the draft
+
+	if err := next.Revise(func(c *manifest.Contents) { c.Retired = true }); err != nil {
+		t.Fatal(err)
+	}
+	check(next.Manifest, 0, service.OutcomeUnknown)
 }
 
 func TestNoKeyIsMadeInAnEpochThatGivesNoStampsYet(t *testing.T) {

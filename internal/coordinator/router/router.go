@@ -84,17 +84,34 @@ func (r *Router) Submit(calls []*service.Call) {
 				c.spacing.Store(int64(c.machine.Spacing()))
 			})
 		} else {
-			r.refuseUnlisted(number, calls[:run])
+			r.refuseUnlisted(v, number, calls[:run])
 		}
 		calls = calls[run:]
 	}
 }
 
-// refuseUnlisted has asked no party, so it cannot say that nothing was signed:
-// this coordinator's manifest may be behind, or the cell gone with its results.
-func (r *Router) refuseUnlisted(number ident.Cell, calls []*service.Call) {
-	r.refuse(calls, service.OutcomeUnknown, fmt.Sprintf("the request ID belongs to cell %d, which is not in this coordinator's manifest; "+
-		"ask a coordinator that has it, or send the same message under a new ID", number))
+// refuseUnlisted gives a final answer only for a cell that has gone, with its results: by the
+// parties' word, since this coordinator's manifest may be behind, or by a retirement (rule 31).
+func (r *Router) refuseUnlisted(v *view, number ident.Cell, calls []*service.Call) {
+	answer := func(gone bool) {
+		if gone {
+			r.refuse(calls, service.OutcomeUnknown, fmt.Sprintf("the request ID belongs to cell %d, which is not in the cluster; "+
+				"send the same message under a new ID", number))
+			return
+		}
+		r.refuse(calls, service.Retry, fmt.Sprintf("the request ID belongs to cell %d, which may be in a manifest that this coordinator lacks; "+
+			"ask another", number))
+	}
+	if number < v.manifest.FirstCell {
+		answer(true)
+		return
+	}
+	asked := v.maker
+	if !asked.machine.Ready() {
+		asked = cmp.Or(v.serving(), asked)
+	}
+	calls = slices.Clone(calls)
+	asked.Step(func() { asked.machine.Desk().NoCell(number, answer) })
 }
 
 func (r *Router) refuse(calls []*service.Call, code service.Code, message string) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
 			t.Errorf("it prefers the cells %v, want %v", got, want)
 		}
 	}
-	refuses := func(want ...service.Code) {
+	serves := func(want ...bool) {
 		t.Helper()
 		var calls []*service.Call
 		answered := make(answers, len(want))
@@ -70,7 +71,8 @@ func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
 		}
 		r.Submit(calls)
 		for range calls {
-			if call := <-answered; call.Refusal == nil || call.Refusal.Code != want[call.ID.Stamp.Cell] {
+			call := <-answered
+			if call.Refusal == nil || call.Refusal.Code != service.Retry || strings.Contains(call.Refusal.Message, "coordinator lacks") == want[call.ID.Stamp.Cell] {
 				t.Errorf("cell %d: %v", call.ID.Stamp.Cell, call.Refusal)
 			}
 		}
@@ -85,10 +87,10 @@ func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
 	r.Adopt(listing(0, 2))
 	r.tendOnce(time.Now().Add(retirement / 2))
 	prefers(2, 0)
-	refuses(service.Retry, service.Retry, service.Retry, service.OutcomeUnknown)
+	serves(true, true, true, false)
 	r.tendOnce(time.Now().Add(retirement + time.Second))
 	prefers(2, 0)
-	refuses(service.Retry, service.OutcomeUnknown, service.Retry)
+	serves(true, false, true)
 
 	// Another cell's coming and going leaves this coordinator where it is.
 	r.Adopt(listing(0, 2, 3))
@@ -100,15 +102,15 @@ func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
 func TestALookupThatReachedNoPartyIsNeverNotFound(t *testing.T) {
 	r, listing := idleRouter(t)
 	r.Adopt(listing(0))
-	for cell, want := range []service.Code{service.Retry, service.OutcomeUnknown} {
+	for cell := range 2 {
 		answered := make(answers, 1)
 		r.Submit([]*service.Call{{Op: service.Lookup, ID: ident.RequestID{Stamp: ident.Stamp{Cell: ident.Cell(cell)}, Name: "n"}, Caller: answered}})
-		if got := (<-answered).Refusal; got == nil || got.Code != want {
-			t.Errorf("cell %d: got %v, want %s", cell, got, want)
+		if got := (<-answered).Refusal; got == nil || got.Code != service.Retry {
+			t.Errorf("cell %d: got %v", cell, got)
 		}
 	}
 	r.Submit([]*service.Call{{ID: ident.RequestID{Stamp: ident.Stamp{Cell: 1}, Name: "n"}, Stranger: true, Caller: make(answers, 1)}})
-	if got := r.cfg.Refused.Counts(); len(got) != 1 || got[service.OutcomeUnknown] != 1 {
+	if got := r.cfg.Refused.Counts(); len(got) != 1 || got[service.Retry] != 1 {
 		t.Errorf("of the refusals that no cell counts, it counts %v", got)
 	}
 }

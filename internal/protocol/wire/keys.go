@@ -76,7 +76,7 @@ const (
 	QueryShares                       // a key ID; needs no client's approval
 	QueryVouch                        // service.VouchKeys
 	QueryMade                         // service.CreateKeys; the answer has a key for every label, or none
-	QueryLatest                       // no request or approval; KeyDone if the party has been shown no successor
+	QueryNoCell                       // a cell's number, and no approval; KeyDone if neither the manifest nor a successor can have it
 	QueryFindAll                      // service.FindKeys
 )
 
