@@ -299,6 +299,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a handover, the old epoch's second cell could go on to make keys](bug-old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](bug-old-vouchers-hide-a-disabled-key.md)
 - [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
+- [With `lib/pq`, a worker that was paused still locked a job](bug-paused-worker-locks-job.md)
 - [A planned stop lost returned signatures while a fellow signer was frozen](bug-planned-stop-loses-orphans.md)
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](bug-pooler-keeps-cancelled-statement.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](bug-power-cut-false-damage-later.md)

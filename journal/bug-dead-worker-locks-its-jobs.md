@@ -4,8 +4,7 @@
 
 A worker that vanished between its update and its commit left the row locked until TCP's keepalive gave up.
 
-**Fix.** Each transaction sets `idle_in_transaction_session_timeout` to 5 s as it begins. A worker that is paused for longer in mid-swap gets an error, and calls again.
-One message with no open transaction would be better, but `pgx` returns rows only from a prepared statement.
+**Fix.** A timeout of 5 s for idle transactions came first, and [left a gap](bug-paused-worker-locks-job.md). The update and its commit are now one message.
 
 **Test.** `TestASilentLinkHoldsUpNeitherSide` in `test/interop`.
 

@@ -34,27 +34,38 @@ const Schema = `DO $$ BEGIN
 	END IF;
 END $$`
 
-// At a stricter level, workers that race for a job would fail instead of waiting. The timeout
-// frees the row of a worker whose machine dies, which the server would not notice for hours.
-const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'`
-
-// The update always applies, so that the row is locked and returned even when another
-// worker's commit came after this statement began, and so that whatever is read is made durable.
-// The setting lasts for the transaction, and only remote_apply is stronger.
-const swap = `INSERT INTO oncesig_jobs AS j (job, digest, request_id, signature) VALUES ($1, $3, $4, $5)
+// swap is one message, so the row is never locked while the server waits for a worker that may be
+// paused or dead. At a stricter level, workers that race for a job would fail instead of waiting.
+// The update always applies, so that whatever the row holds is made durable, and only remote_apply
+// is stronger than the setting. The second transaction keeps a pooler from changing servers, and its
+// timeout frees the server of a worker that dies.
+const swap = `BEGIN ISOLATION LEVEL READ COMMITTED;
+SELECT set_config('synchronous_commit', CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
+INSERT INTO oncesig_jobs AS j (job, digest, request_id, signature) VALUES (%[1]s, %[3]s, %[4]s, %[5]s)
 ON CONFLICT (job) DO UPDATE SET
-	request_id = CASE WHEN j.request_id = $2 AND j.signature = '' THEN $4 ELSE j.request_id END,
-	signature  = CASE WHEN j.request_id = $2 AND j.signature = '' THEN $5 ELSE j.signature END,
-	earlier_request_ids = CASE WHEN j.request_id = $2 AND j.signature = '' AND $2 <> $4
-		THEN j.earlier_request_ids || j.request_id ELSE j.earlier_request_ids END
-RETURNING digest, request_id, signature,
-	set_config('synchronous_commit', CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true),
+	request_id = CASE WHEN j.request_id = %[2]s AND j.signature = '' THEN excluded.request_id ELSE j.request_id END,
+	signature  = CASE WHEN j.request_id = %[2]s AND j.signature = '' THEN excluded.signature ELSE j.signature END,
+	earlier_request_ids = CASE WHEN j.request_id = %[2]s AND j.signature = '' AND j.request_id <> excluded.request_id
+		THEN j.earlier_request_ids || j.request_id ELSE j.earlier_request_ids END;
+COMMIT;
+BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'`
+
+// A message of several statements takes no parameters, so its values are written in hex.
+// Text is then decoded as a parameter would be.
+func bytesLiteral(b []byte) string { return fmt.Sprintf("decode('%x', 'hex')", b) }
+
+func textLiteral[T ~string](text T) string {
+	return "convert_from(" + bytesLiteral([]byte(text)) + ", pg_client_encoding())"
+}
+
+const read = `SELECT digest, request_id, signature,
 	current_setting('fsync') = 'on',
 	NOT EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (
-		SELECT 'oncesig_jobs'::regclass UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = 'oncesig_jobs'::regclass))`
+		SELECT 'oncesig_jobs'::regclass UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = 'oncesig_jobs'::regclass))
+FROM oncesig_jobs WHERE job = $1`
 
 // A commit whose wait for standbys is cancelled reports success, with only a warning that database/sql
-// hides. So the store counts them as the server does, in the same message, which no pooler can split.
+// hides. So the store counts them as the server does, once it has read the row, and on the same server.
 const commit = `COMMIT; DO $$ DECLARE
 	standbys text := current_setting('synchronous_standby_names');
 	needed int;
@@ -101,12 +112,12 @@ func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next
 // swap sends its own BEGIN and COMMIT. A sql.Tx whose context ends would roll back
 // first and close its statement afterwards, when a pooler has given the server to another.
 func (s *Store) swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
-	next.Signature = append([]byte{}, next.Signature...) // it may outlive the call, and nil would be NULL
+	message := fmt.Sprintf(swap, textLiteral(job), textLiteral(was), bytesLiteral(next.Digest[:]), textLiteral(next.RequestID), bytesLiteral(next.Signature))
 	return inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (state client.JobState, err error) {
-		if _, err = conn.ExecContext(ctx, begin); err != nil {
+		if _, err = conn.ExecContext(ctx, message); err != nil {
 			return state, err
 		}
-		if state, err = swapIn(ctx, conn, job, was, next); err != nil {
+		if state, err = readIn(ctx, conn, job); err != nil {
 			return state, err
 		}
 		_, err = conn.ExecContext(ctx, commit)
@@ -114,25 +125,24 @@ func (s *Store) swap(ctx context.Context, job string, was client.RequestID, next
 	})
 }
 
-// swapIn prepares, runs and closes its statement within the transaction. A driver that is left
+// readIn prepares, runs and closes its statement within the transaction. A driver that is left
 // to itself keeps the statement for the next, which a pooler may give to another server.
-func swapIn(ctx context.Context, conn *sql.Conn, job string, was client.RequestID, next client.JobState) (state client.JobState, err error) {
-	statement, err := conn.PrepareContext(ctx, swap)
+func readIn(ctx context.Context, conn *sql.Conn, job string) (state client.JobState, err error) {
+	statement, err := conn.PrepareContext(ctx, read)
 	if err != nil {
 		return state, err
 	}
 	defer func() { err = errors.Join(err, statement.Close()) }()
 	var digest []byte
 	var fsync, logged bool
-	err = statement.QueryRowContext(ctx, job, string(was), next.Digest[:], string(next.RequestID), next.Signature).
-		Scan(&digest, &state.RequestID, &state.Signature, new(string), &fsync, &logged)
+	err = statement.QueryRowContext(ctx, job).Scan(&digest, &state.RequestID, &state.Signature, &fsync, &logged)
 	switch {
 	case err != nil:
 	case !fsync:
 		err = errors.New("PostgreSQL has fsync off, so after a power cut a job could be signed again")
 	case !logged:
 		err = errors.New("oncesig_jobs is unlogged or temporary, so after a crash a job could be signed again")
-	case copy(state.Digest[:], digest) != len(next.Digest):
+	case copy(state.Digest[:], digest) != len(state.Digest):
 		err = errors.New("the job's row is damaged")
 	}
 	return state, err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"strings"
@@ -109,6 +110,50 @@ func TestASilentLinkHoldsUpNeitherSide(t *testing.T) {
 	// Another worker gets the job's row, and this one gets its only connection back.
 	for _, outcome := range afterwards {
 		d.must(outcome())
+	}
+}
+
+// The worker stops for good after each message of a swap in turn. The server runs no timer after some.
+func TestAWorkerThatStopsAfterAnyMessageLocksNoJob(t *testing.T) {
+	d := startPostgres(t)
+	direct, port := d.open("postgres", postgresPort), 10
+	for _, driver := range drivers {
+		for passed, whole := int64(1), false; !whole; passed++ {
+			var left atomic.Int64
+			left.Store(math.MaxInt64)
+			ctx, leave := context.WithCancel(t.Context())
+			port++
+			d.relay(port, postgresPort, func([]byte) bool {
+				if left.Add(-1) >= 0 {
+					return true
+				}
+				leave()
+				return false
+			})
+			db, job := d.open(driver, port), fmt.Sprint(driver, passed)
+			left.Store(passed)
+			whole = d.startSwap(ctx, db, job)() == nil
+			var idle int
+			d.must(direct.QueryRow("SELECT count(*) FROM pg_stat_activity WHERE state LIKE 'idle%' AND backend_xid IS NOT NULL").Scan(&idle))
+			if idle > 0 {
+				t.Fatalf("with %s, the server holds a row after %d writes, and waits for the worker", driver, passed)
+			}
+			d.must(d.startSwap(t.Context(), direct, job)())
+		}
+	}
+}
+
+func TestAJobsNameIsStoredAsAParameterWouldBe(t *testing.T) {
+	d := startPostgres(t)
+	for _, driver := range drivers {
+		db, job := d.open(driver, postgresPort), driver+` '); DROP TABLE oncesig_jobs; -- \ $1 %s é 鍵`
+		id, err := d.swap(db, job, "", `it's \x00 é`)
+		d.must(err)
+		var stored client.RequestID
+		d.must(db.QueryRow("SELECT request_id FROM oncesig_jobs WHERE job = $1", job).Scan(&stored))
+		if id != `it's \x00 é` || stored != id {
+			t.Errorf("%s: got %q, and stored %q", driver, id, stored)
+		}
 	}
 }
 
