@@ -19,8 +19,8 @@ const (
 	Signed Outcome = pb.OutcomeSigned
 	// NeverSigned means that no signature exists, and none will.
 	NeverSigned Outcome = pb.OutcomeNeverSigned
-	// OutcomeUnknown means that a signature may exist, or may yet be made by parties that
-	// have been out of reach for 30 s. Treat the request as signed.
+	// OutcomeUnknown means that a signature may exist, and that no new one will be made.
+	// Treat the request as signed.
 	OutcomeUnknown Outcome = pb.OutcomeUnknown
 )
 

@@ -162,6 +162,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [Seven distant coordinators that are all flooded share a cell unevenly](bug-far-floods-share-unevenly.md)
+- [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
@@ -368,6 +369,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`--unfinished` was accepted after the handover had ended](bug-unfinished-accepted-after-handover.md)
 - [`--unfinished` could pass over an epoch that had made keys, or went on to](bug-unfinished-evidence-goes-stale.md)
 - [One unknown label made a gateway refuse sound requests by label](bug-unknown-label-refuses-good-rows.md)
+- [A party crashed when it could not list its results](bug-unlisted-results-crash-party.md)
 - [After a failed listing, the next restart deleted that run's signatures](bug-unlisted-results-expire-at-once.md)
 - [One failed listing of results/ at a start was never repeated](bug-unlisted-results-for-good.md)
 - [gRPC replies that were left unread were in no account and had no deadline](bug-unread-replies-pass-memory.md)

@@ -148,6 +148,8 @@ func TestEveryFinalAnswerIsTrue(t *testing.T) {
 			return "it may have been signed"
 		case answer == NeverSigned && (op != service.Cancel || v.count("kC") > 0 || v.lane("vhrRoed")):
 			return "it may be signed yet, or was once"
+		case op == service.Cancel && v.lane("oedOE"):
+			return "some lane has no party that replied to it"
 		case answer == NotFound:
 		case answer == Cancelled && (v.count("cC") == 0 || v.lane("vhkSoed") || v.count("r") > 0 && v.lane("vroed")):
 			return "some lane has not cancelled it"

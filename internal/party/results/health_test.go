@@ -125,6 +125,9 @@ func TestAFailedListingIsTriedAgainBeforeAnythingIsWritten(t *testing.T) {
 	if r.host.Advance(5 * time.Second); !errors.Is(r.store.Err(), errAiling) || !errors.Is(r.flush(), errAiling) {
 		t.Errorf("Err is %v, and Flush gives %v", r.store.Err(), r.flush())
 	}
+	if signatures, _ := r.store.Forecast(); signatures != retention {
+		t.Errorf("with nothing written, signatures will last %v", signatures)
+	}
 	d.suffix = ""
 	if r.host.Advance(5 * time.Second); r.store.Err() != nil || r.unread(3, 0) {
 		t.Errorf("the listing works again, and Err is %v", r.store.Err())

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/sim/referee"
 )
 
@@ -125,6 +127,36 @@ func TestAnIDThatWasCalledCancelledIsNotSigned(t *testing.T) {
 		w.mustRefuse(c2, r, service.OutcomeUnknown)
 		w.mustSign(c1, r)
 	})
+}
+
+// cancelAcrossASplit cancels an ID on one side of a long split, and then sends its request to the other.
+func (w *world) cancelAcrossASplit(c1, c2 *process, far ident.PartySet, forked bool) error {
+	r := w.fresh(c1)
+	if w.divide(far); forked {
+		w.fork(1, w.snapshot(1).snapshot(), 2)
+	}
+	w.run(32 * time.Second)
+	if cancel := w.insistOn(c2, cancelOf(r)); cancel.final() && w.insistOn(c1, r).signed() {
+		return fmt.Errorf("it was signed after %w", cancel.Refusal)
+	}
+	return nil
+}
+
+func TestNoSplitLetsACancelledIDBeSigned(t *testing.T) {
+	for _, far := range []ident.PartySet{set(1, 2, 3), set(1, 2, 3, 4)} {
+		t.Run(fmt.Sprint(far), func(t *testing.T) {
+			warm(t, func(w *world, c1, c2 *process) {
+				err := w.cancelAcrossASplit(c1, c2, far, false)
+				w.require(err == nil, "%v", err)
+			})
+		})
+	}
+}
+
+func TestNoForkLetsACancelledIDBeSigned(t *testing.T) {
+	known.Bug(t, "fork-signs-after-cancel", faultIn(t, func(w *world, c1, c2 *process) error {
+		return w.cancelAcrossASplit(c1, c2, set(1, 2, 3, 4), true)
+	}))
 }
 
 func TestAChangedMessageIsNotSentOnWhileTheFirstCanBeSigned(t *testing.T) {

@@ -20,7 +20,7 @@ type Meter struct {
 	past []reading // the first is from before the window, or from the start
 }
 
-// Note takes a reading. The other methods need one.
+// Note takes a reading.
 func (m *Meter) Note(age time.Duration) {
 	m.past = append(m.past, reading{age, m.Written})
 	for len(m.past) > 1 && age-m.past[1].at >= window {
@@ -28,13 +28,21 @@ func (m *Meter) Note(age time.Duration) {
 	}
 }
 
+// first is the oldest reading. A store that cannot list its files has taken none.
+func (m *Meter) first() reading {
+	if len(m.past) == 0 {
+		return reading{}
+	}
+	return m.past[0]
+}
+
 // Lately is what was written in the window.
 func (m *Meter) Lately() Written {
-	return Written{m.Signatures - m.past[0].Signatures, m.Details - m.past[0].Details}
+	return Written{m.Signatures - m.first().Signatures, m.Details - m.first().Details}
 }
 
 // Lasts is how long it takes to fill some room, when so many bytes took the window, or else longest.
 func (m *Meter) Lasts(age time.Duration, room, written int64, longest time.Duration) time.Duration {
-	took := min(max(age-m.past[0].at, minWindow), window)
+	took := min(max(age-m.first().at, minWindow), window)
 	return time.Duration(min(float64(took)*float64(room)/float64(max(written, 1)), float64(longest)))
 }
