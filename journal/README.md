@@ -282,6 +282,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One lying party could give a label to a key that was never confirmed](bug-liar-revives-void-key.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
+- [A lookup by ID got `message_needed` though four parties had the signature, and one its message](bug-lookup-by-id-fails-after-power-cut.md)
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)

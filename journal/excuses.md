@@ -17,6 +17,7 @@ Each in the checker has a forged record that now fails.
 | `short_retention` at any time after a shortage of room | Only during it |
 | `rolled_back` about any cell, after one was emptied | Only about that cell |
 | In the simulator, `message_dropped` after a planned stop | The referee is not told that a drained party has ended |
+| In the simulator, `outcome_unknown` or `message_needed` for a signature that was returned | The referee notes who says that it has synced each one. The first is untrue if two of those disks are whole and one of their parties is linked, unless the coordinator may have waited 30 s. The second is untrue after the faults, if four such parties are up and one has the message. That found [a bug](bug-lookup-by-id-fails-after-power-cut.md). |
 | Bars of 50% and 60% in time, and a lowered floor for seven floods | The true bars are expected failures of [three](bug-withholding-parties-make-calls-late.md) [open](bug-stall-of-last-four-lingers.md) [bugs](bug-far-floods-share-unevenly.md). Each keeps a floor no lower than its old bar. |
 
 The three timed cases that rule 30 made miss had no floor at all, and now have one each.
@@ -33,9 +34,8 @@ The three timed cases that rule 30 made miss had no floor at all, and now have o
 
 ## Excuses that stay for lack of time
 
-The manual does not give these. All but the first two belong to timed checks, which need a quiet machine to tighten.
+The manual does not give these. All but the first belong to timed checks, which need a quiet machine to tighten.
 
-- The referee does not call `outcome_unknown` or `message_needed` untrue for a signature that was returned. The checker does.
 - A stall of the machine still ends a calm for `open-id-signs` and `refusal-true`.
 - No service is owed while a cell changes, or to SDK calls just after four clones die. Races are timed from their sending.
 - One new ID in 10,000 may end in doubt, and 1% of key reads may fail.

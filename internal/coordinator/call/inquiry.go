@@ -64,6 +64,9 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration) {
 	q := &inquiry{request: r, until: now, question: wire.Question{
 		Subject: r.subject(), Purpose: purpose, MessageHash: r.Call.MessageHash, Turn: r.ballot.Turn, Try: r.try, Wait: wait,
 	}}
+	if g := r.guess; g != nil && !r.signed {
+		q.question.Key, q.question.Path, q.question.MessageHash = g.Key, g.Path, g.MessageHash
+	}
 	if purpose == wire.Takeover { // so that no seat awaits a hand-over from this very call
 		q.question.Try = r.Call.Try
 	}

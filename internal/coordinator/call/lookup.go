@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -45,7 +46,25 @@ func (t *Table) found(q *inquiry) (moved bool) {
 	if byID := q.question.Purpose == wire.Lookup; byID && t.tryVouched(q) || !byID && t.tryResult(q) {
 		return false
 	}
+	if r := q.request; r.Call.Op == service.Lookup && r.guess == nil && q.quiet {
+		if r.guess = q.likeliest(t.Cluster.Threshold); r.guess != nil {
+			t.Again(r)
+			return true
+		}
+	}
 	return t.conclude(q, nil)
+}
+
+// likeliest is the result with a message that most parties report, if those that have lost
+// the keys of their results would make that t. A power cut loses the last second's.
+func (q *inquiry) likeliest(t int) (best *wire.Result) {
+	most := t - 1 - (q.with(wire.Settled) &^ q.untried()).Len()
+	for p := range q.untried().All() {
+		if result := q.findings[p].Result; result.HasMessage && q.reporting(result).Len() > most {
+			best, most = result, q.reporting(result).Len()
+		}
+	}
+	return best
 }
 
 // tryVouched verifies a result for a caller that has only the ID, and answers with it. A signature

@@ -62,6 +62,8 @@ type Request struct {
 	disputes   bool // a party has stored an invalid result for it
 	large      bool // a party has a large message for it
 
+	guess *wire.Result // of a lookup by ID: one party's, for others that have only the signature
+
 	ballot  ballot.Ballot
 	try     ident.Try      // that its spends carry; zero under a takeover's ballot
 	allowed ident.PartySet // all, or after a takeover the seats held

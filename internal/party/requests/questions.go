@@ -125,10 +125,14 @@ func (b *Book) find(in *inquiry, i int) (_ wire.Finding, held bool) {
 func (b *Book) disclose(in *inquiry, i int, stored *results.Record) wire.Finding {
 	q, row, result := &in.Questions[i], &in.Rows[i], stored.Result
 	f := wire.Finding{Index: uint16(i), Verdict: wire.Settled}
+	guessed := stored.Bare && stored.Request == row.Request
+	if guessed {
+		result.Key, result.Path = q.Key, q.Path
+	}
 	switch {
 	case !row.Allowed:
 		f.Verdict = row.Verdict
-	case q.Purpose == wire.Lookup && stored.Bare: // nothing says any more whose key it was
+	case q.Purpose == wire.Lookup && stored.Bare && !guessed: // nothing says any more whose key it was
 	case q.Purpose == wire.Lookup:
 		switch verdict, ok := b.Checker.MayRead(q.Subject, &result); {
 		case !ok:

@@ -47,7 +47,8 @@ const (
 	Cancel                  // rule 13, under a cancel's tag
 )
 
-// Question is about one name. A Lookup has no Key or MessageHash.
+// Question is about one name. A Lookup needs no Key or MessageHash, but
+// a party that has lost those of its result vouches for it if they are right.
 type Question struct {
 	Subject
 	Purpose     Purpose

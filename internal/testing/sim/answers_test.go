@@ -422,6 +422,51 @@ func TestTheRefereeSeesASignatureThatFollowsAFinalAnswer(t *testing.T) {
 	}
 }
 
+func TestTheRefereeSeesAStoredSignatureDenied(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a scenario runs in one goroutine, and takes long under the race detector")
+	}
+	t.Parallel()
+	for _, c := range []struct {
+		code     service.Code
+		tampered ident.PartySet
+		want     error
+	}{
+		{service.OutcomeUnknown, set(1, 2, 3, 4, 5), referee.ErrFalseRefusal},
+		{service.OutcomeUnknown, set(1, 2, 3, 4, 5, 6), nil},
+		{service.MessageNeeded, set(1, 2, 3), referee.ErrFalseRefusal},
+		{service.MessageNeeded, set(1, 2, 3, 4), nil},
+	} {
+		err := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
+			c1, _ := w.open()
+			r := w.fresh(c1)
+			w.mustSign(c1, r)
+			w.settle()
+			w.calmFrom, w.referee.Threat.Tampered = w.now, c.tampered
+			told := w.newCall(c1, lookupOf(r))
+			told.asked, told.Refusal = w.referee.Ask(&told.Call), &service.Refusal{Code: c.code}
+			told.Answer(nil)
+		}).Err
+		if !errors.Is(err, c.want) {
+			t.Errorf("%s, with the disks of %v put back: %v", c.code, c.tampered, err)
+		}
+	}
+}
+
+// Keys are synced later than signatures, so one of the last four parties has only the signature.
+func TestALookupByIDOutlastsOnePowerCut(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		w.lastFour()
+		r := w.fresh(c1)
+		signature := w.mustSign(c1, r)
+		w.run(20 * ms)
+		w.first(1).disk.LoseUnsynced(nil)
+		w.restart(w.first(1))
+		w.run(3 * time.Second)
+		w.require(w.mustSign(c1, lookupOf(r)) == signature, "the lookup got another signature")
+	})
+}
+
 // The cancel has rebuilt the signature, and its publication is late.
 func TestASignedIDIsNotCalledCancelled(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/sim/referee"
@@ -27,6 +28,7 @@ type clients struct {
 	names    int
 	waiting  []*call
 	signed   int
+	calmFrom time.Duration // when the parties had recovered from the last fault, once there are no more
 }
 
 func newClients(im *image) clients {
@@ -67,6 +69,7 @@ func (c *call) Answer(*service.Call) {
 	w.note(c.via, c.Signature[:])
 	if c.via.honest() {
 		w.referee.Threat.Lost = w.lostSince(c.madeAt)
+		w.referee.Threat.Awaited, w.referee.Threat.Well = w.owedTo(c)
 		w.referee.Answer(c.asked)
 	}
 	if c.answered = true; c.Refusal == nil {
@@ -80,6 +83,25 @@ func (c *call) Answer(*service.Call) {
 	if c.then != nil {
 		w.after(0, func() { c.then(c) })
 	}
+}
+
+// owedTo is the parties whose signatures a call's answer must allow for, as in [referee.Threat].
+func (w *world) owedTo(c *call) (awaited, well ident.PartySet) {
+	if c.Refusal == nil || c.Refusal.Code == service.Retry {
+		return 0, 0
+	}
+	for _, p := range w.parties() {
+		if c.via.linked(p.peer) {
+			awaited = awaited.With(p.peer.Party)
+		}
+	}
+	switch {
+	case w.calmFrom != 0 && c.madeAt >= w.calmFrom:
+		return awaited, awaited
+	case max(c.via.now, c.via.clock.highest) < timing.Hope:
+		return awaited, 0
+	}
+	return 0, 0
 }
 
 // Synced implements service.Keeper.

@@ -222,6 +222,7 @@ func (w *world) recover() {
 	}
 	w.heal(up)
 	w.demandProgress(limit)
+	w.calmFrom = w.now
 	for range min(len(w.requests), 4) {
 		w.submit(pick(w, w.coordinators()...), pick(w, w.requests...))
 	}

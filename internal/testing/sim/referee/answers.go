@@ -31,6 +31,7 @@ type history struct {
 	complete bool             // some attempt has had every share released
 	ended    *service.Refusal // the last that said that none would from then on
 	away     ident.PartySet   // unless one of these took part
+	holders
 }
 
 // release is who released a share, and when.
@@ -69,6 +70,7 @@ type Asked struct {
 	answered bool
 	// wasSigned means that a client held the ID's signature before this call.
 	wasSigned bool
+	before    holders
 }
 
 func requestOf(call *service.Call) request {
@@ -104,7 +106,8 @@ func (r *Referee) mention(call *service.Call) {
 
 // Ask notes that a coordinator is being given a call.
 func (r *Referee) Ask(call *service.Call) *Asked {
-	return &Asked{call: call, wasSigned: r.historyOf(call.ID).signed}
+	h := r.historyOf(call.ID)
+	return &Asked{call: call, wasSigned: h.signed, before: h.holders}
 }
 
 // Overdue notes that an undisturbed coordinator has had the call for longer than Patience.
@@ -166,6 +169,7 @@ func (r *Referee) refused(a *Asked) {
 	switch call.Refusal.Code {
 	case service.Retry:
 	case service.OutcomeUnknown:
+		untrue = r.kept(a.before)
 		// It rests on seats that seem to have ended, as those of a party may that is forked or out of reach.
 		if h.ended == nil && r.Threat.Tampered == 0 && call.Op != service.HandOver {
 			h.ended, h.away = call.Refusal, r.Threat.Lost
@@ -180,7 +184,7 @@ func (r *Referee) refused(a *Asked) {
 		untrue = !reads || a.wasSigned
 	case service.MessageNeeded:
 		_, shared := r.shared[name{call.ID.Stamp.Panel, call.ID.Name}]
-		untrue = call.Op != service.Lookup || !shared
+		untrue = call.Op != service.Lookup || !shared || r.vouched(a.before)
 	case service.MessageDropped:
 		// Only the members of the lane keep the message, and no disk here is short of room.
 		untrue = call.Op != service.Lookup || !h.made || !r.forgotten(h)

@@ -38,6 +38,9 @@ type Threat struct {
 	Tampered ident.PartySet
 	// Lost parties were out of some party's reach during the call that is being judged, or shortly before.
 	Lost ident.PartySet
+	// Awaited parties are linked to that call's coordinator, which cannot yet have waited 30 s for
+	// them. Those that are Well have also met no fault for some seconds.
+	Awaited, Well ident.PartySet
 	// Broken parties lie, or have memory clones.
 	Broken ident.PartySet
 	// Dishonest means that some coordinator is.
@@ -64,6 +67,7 @@ type Referee struct {
 	shared    map[name]request // what honest parties have released shares for
 	history   map[name]*history
 	ended     map[ident.Peer]time.Duration
+	custody
 }
 
 type name struct {
@@ -97,6 +101,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
 		approved: map[request]bool{}, mentioned: map[request]bool{}, shared: map[name]request{}, history: map[name]*history{},
 		ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
+		custody: custody{map[spendKey][]*history{}, map[spendKey][]*history{}, map[spendKey][]*history{}},
 	}
 }
 
@@ -120,6 +125,7 @@ func (r *Referee) Judge() (*capture.Verdict, error) {
 
 // Deliver watches a party that does not lie take a message, which receive hands to it.
 func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Message, receive func()) {
+	r.noteRows(from, to, message)
 	switch m := message.(type) {
 	case *wire.Receipt:
 		if r.issued[issue{from, to.Peer, m.MAC}] {
@@ -148,6 +154,7 @@ func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Mess
 func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message) {
 	r.capture.Observe(from, capture.Process{Peer: to}, message)
 	r.waits.Sent(from.Peer, to, message)
+	r.noteWord(from, to, message)
 	switch m := message.(type) {
 	case *wire.Receipt:
 		r.issued[issue{from.Peer, to, m.MAC}] = true
@@ -173,6 +180,10 @@ func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message
 }
 
 func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spend, m *wire.Shares) {
+	rows := make([]*history, len(m.Verdicts))
+	if len(m.Shares) > 0 {
+		r.batches[spendKey{from, to, m.Ticket}] = rows
+	}
 	for i, verdict := range m.Verdicts {
 		if verdict != wire.Released {
 			continue
@@ -190,8 +201,8 @@ func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spen
 			r.fault(ErrTwoMessages, "%v released a share of %q for the name %q, which had one for another", from, it.Message, it.Name)
 		}
 		r.shared[req.name] = req
-		h := r.historyOf(ident.RequestID{Stamp: ident.Stamp{Panel: it.Stamp}, Name: it.Name})
-		r.share(h, release{from.Peer, r.Now(), attempt{to, it.Turn, it.Attempt}}, it.Name)
+		rows[i] = r.historyAt(&it.Subject)
+		r.share(rows[i], release{from.Peer, r.Now(), attempt{to, it.Turn, it.Attempt}}, it.Name)
 	}
 }
 

@@ -1,0 +1,99 @@
+package referee
+
+import (
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/harness/capture"
+)
+
+// custody follows which parties have said that they have synced each signature (rule 30).
+type custody struct {
+	// The IDs in the rows of each batch that has had its shares, each publication and each inquiry.
+	batches, publications, inquiries map[spendKey][]*history
+}
+
+// holders is the parties that have said so of one ID.
+type holders struct {
+	own, copied ident.PartySet
+	withMessage []ident.Peer // processes that had also signed it
+}
+
+func (r *Referee) historyAt(s *wire.Subject) *history {
+	return r.historyOf(ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name})
+}
+
+// noteRows takes a message that a party may answer with its word on some signatures.
+func (r *Referee) noteRows(from ident.Peer, to capture.Process, message wire.Message) {
+	var rows []*history
+	switch m := message.(type) {
+	case *wire.Inquiry:
+		for i := range m.Questions {
+			rows = append(rows, r.historyAt(&m.Questions[i].Subject))
+		}
+		r.inquiries[spendKey{to, from, m.Ticket}] = rows
+	case *wire.Publish:
+		for _, sums := range m.Sums {
+			end := len(rows) + len(sums.Sums)
+			for i, h := range r.batches[spendKey{to, from, sums.Ticket}] {
+				if sums.Signed.Has(i) && len(rows) < end {
+					rows = append(rows, h)
+				}
+			}
+			rows = append(rows, make([]*history, end-len(rows))...)
+		}
+		for i := range m.Outcomes {
+			rows = append(rows, r.historyAt(&m.Outcomes[i].Subject))
+		}
+		r.publications[spendKey{to, from, m.Ticket}] = rows
+	}
+}
+
+// noteWord takes a message in which a party may give that word.
+func (r *Referee) noteWord(from capture.Process, to ident.Peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Synced:
+		key := spendKey{from, to, m.Ticket}
+		for i, h := range r.publications[key] {
+			if h != nil && m.Rows.Has(i) {
+				h.hold(from.Peer)
+			}
+		}
+		delete(r.publications, key)
+	case *wire.Findings:
+		rows := r.inquiries[spendKey{from, to, m.Ticket}]
+		for _, f := range m.Findings {
+			switch {
+			case !f.Synced || int(f.Index) >= len(rows):
+			case f.Copied:
+				rows[f.Index].copied = rows[f.Index].copied.With(from.Party)
+			default:
+				rows[f.Index].hold(from.Peer)
+			}
+		}
+	}
+}
+
+func (h *history) hold(p ident.Peer) {
+	if !h.own.Has(p.Party) && slices.ContainsFunc(h.signers, func(s release) bool { return s.Peer == p }) {
+		h.withMessage = append(h.withMessage, p)
+	}
+	h.own = h.own.With(p.Party)
+}
+
+// kept reports whether a call should have been given its signature, or been told to wait for it.
+// A coordinator waits for no party that alone has not looked, so two of the disks must be whole.
+func (r *Referee) kept(before holders) bool {
+	whole := (before.own | before.copied) &^ r.Threat.Tampered
+	return whole.Len() >= 2 && whole&r.Threat.Awaited != 0
+}
+
+// vouched reports whether t parties that are well had a signature, and one of them its message.
+func (r *Referee) vouched(before holders) bool {
+	well := before.own & r.Threat.Well &^ r.Threat.Tampered
+	return well.Len() >= r.cluster.Threshold && slices.ContainsFunc(before.withMessage, func(p ident.Peer) bool {
+		_, ended := r.ended[p]
+		return well.Has(p.Party) && !ended
+	})
+}
