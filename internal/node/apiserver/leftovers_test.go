@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"runtime/pprof"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -180,6 +183,23 @@ func TestInputIsNotKeptForACallThatHasEnded(t *testing.T) {
 	t.Error("the call was not reset")
 }
 
+// connectNarrowly has the kernel keep about one large reply. With loopback's own segments it keeps dozens.
+func (r *rig) connectNarrowly() net.Conn {
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		_ = socket.Control(func(fd uintptr) {
+			err = errors.Join(syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1024),
+				syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096))
+		})
+		return err
+	}}
+	conn, err := dialer.Dial("tcp", r.Address)
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
 func TestUnreadJSONRepliesStayOnTheirCallersAccount(t *testing.T) {
 	r := newRig(t, func(cfg *apiserver.Config) { cfg.Limits = apiserver.Limits{Memory: 8 << 20, Connections: 64} })
 	id, message := r.id("x"), make([]byte, ident.MaxMessage)
@@ -189,9 +209,9 @@ func TestUnreadJSONRepliesStayOnTheirCallersAccount(t *testing.T) {
 	if got := probe.ask("%s", lookUp); got.status != 200 {
 		t.Fatalf("got %d %s", got.status, got.body)
 	}
-	var stuck []raw
+	var stuck []net.Conn
 	for range 24 { // the share has room for ten replies, and each asks for more than the kernel keeps
-		stuck = append(stuck, r.connect())
+		stuck = append(stuck, r.connectNarrowly())
 		fmt.Fprint(stuck[len(stuck)-1], strings.Repeat(lookUp, 200))
 	}
 	r.until("the caller's share was full", func() bool { return probe.ask("%s", lookUp).Code == "retry" })
