@@ -119,10 +119,18 @@ func (m *Machine) orphan(l *link, conn *Conn) {
 func (m *Machine) handOver(c *Call) {
 	c.on(orphan)
 	c.Kind, c.backoff = HandOver, firstPause
-	c.tried = append(c.tried[:0], m.links[c.taken.Conn.Link])
+	from := m.links[c.taken.Conn.Link]
+	c.tried, m.owing = append(c.tried[:0], from), m.owing+c.Size
+	// If its caller waits, it moves as freely as a first try whose coordinator is gone.
+	if c.waiting && (from.grade <= Unready || c.taken.Conn.closed) {
+		if to := m.pick(c.tried); to != nil && to.grade >= Failing {
+			m.send(c, to)
+			return
+		}
+	}
 	m.handOvers.push(c)
 	// Those at the front have waited longest, and so their signers have most likely rebuilt them.
-	for m.owing += c.Size; m.owing > maxOwing && m.handOvers.waiting(); {
+	for m.owing > maxOwing && m.handOvers.waiting() {
 		m.finish(m.handOvers.pop(), ErrUnsynced)
 	}
 	m.soon()

@@ -131,3 +131,25 @@ func TestAPlannedStopWaitsForWhatIsOwed(t *testing.T) {
 		w.mustBeSafe(t, w.calls)
 	}
 }
+
+func TestHandOversWhoseCallersWaitAreNotPaced(t *testing.T) {
+	w := sites(1)
+	w.places[0].syncs, w.places[0].news.Expected = 150*ms, 160*ms
+	w.run(time.Second, 2*rate)
+	var waiting []*errand
+	for _, e := range w.calls {
+		if e.state == kept && !e.Over() {
+			waiting = append(waiting, e)
+		}
+	}
+	w.places[0].dead = true
+	w.reset(w.places[0])
+	if w.run(30*ms, 0); len(waiting) < rate/4 {
+		t.Fatalf("only %d callers were waiting", len(waiting))
+	}
+	for i, e := range waiting {
+		if !e.Over() {
+			t.Fatalf("caller %d of %d still waits", i, len(waiting))
+		}
+	}
+}

@@ -62,6 +62,7 @@ func (s *Stream) Conclude(try ident.Try, taken bool) {
 	}
 	if taken {
 		s.outbox.taken = append(s.outbox.taken, try)
+		signal(s.took)
 	} else {
 		s.outbox.abandoned = append(s.outbox.abandoned, try)
 	}
@@ -112,6 +113,7 @@ func (s *Stream) write() {
 		out, s.outbox = s.outbox, outbox{requests: out.requests[:0], taken: out.taken[:0], abandoned: out.abandoned[:0]}
 		quiet(s.wake)
 		quiet(s.full)
+		quiet(s.took)
 		s.mu.Unlock()
 		hints := s.unanswered.Add(int64(len(out.requests))) >= leastHinted && s.cfg.Hints
 		if out.ping && s.wire.Send(s.proofs.Prove(&pb.CallBatch{})) != nil {
@@ -147,10 +149,7 @@ func (s *Stream) linger(sent time.Time, timer *time.Timer) time.Time {
 		if !paced {
 			slot = last.Add(max(s.pace.least(s.cfg.Linger), s.gap()/2))
 		}
-		timer.Reset(time.Until(slot))
-		select {
-		case <-timer.C:
-		case <-s.full:
+		if timer.Reset(time.Until(slot)); s.fillsBefore(timer) {
 			time.Sleep(s.cfg.Linger - time.Since(sent))
 			return time.Now()
 		}
@@ -161,6 +160,32 @@ func (s *Stream) linger(sent time.Time, timer *time.Timer) time.Time {
 		default:
 			return time.Now()
 		}
+	}
+}
+
+// fillsBefore waits for the timer, unless the queue fills first. The word that an answer was taken
+// does not wait with the requests, since its caller gets the signature only a trip later (rule 30).
+func (s *Stream) fillsBefore(timer *time.Timer) bool {
+	for {
+		select {
+		case <-timer.C:
+			return false
+		case <-s.full:
+			return true
+		case <-s.took:
+			s.sendTaken()
+		}
+	}
+}
+
+func (s *Stream) sendTaken() {
+	s.mu.Lock()
+	taken := s.outbox.taken
+	s.outbox.taken = nil
+	s.mu.Unlock()
+	for len(taken) > 0 {
+		// The next batch meets any error too.
+		_ = s.wire.Send(s.proofs.Prove(&pb.CallBatch{Taken: encodeTries(nil, &taken)}))
 	}
 }
 

@@ -66,6 +66,7 @@ type Stream struct {
 	done   chan struct{}
 	wake   chan struct{}
 	full   chan struct{}      // the queue has reached ampleBytes
+	took   chan struct{}      // the queue has the word that an answer was taken
 	proofs *credential.Stream // nil with a token
 	pace   *pacer             // nil if the linger is fixed
 
@@ -85,7 +86,7 @@ func Connect(ctx context.Context, url string, cfg Config) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
+	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1), full: make(chan struct{}, 1), took: make(chan struct{}, 1)}
 	if s.cfg.Linger = cmp.Or(cfg.Linger, DefaultLinger); cfg.Linger == 0 {
 		s.pace = &pacer{start: time.Now()}
 	}

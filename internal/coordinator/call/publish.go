@@ -28,10 +28,9 @@ type Parcel struct {
 	size    int // of the batch
 	entries []entry
 
-	madeAt  time.Duration
-	open    int           // entries that are offered to their callers
-	taken   int           // entries that the members have yet to be told of
-	takenAt time.Duration // of the first of those
+	madeAt time.Duration
+	open   int // entries that are offered to their callers
+	taken  int // entries that the members have yet to be told of
 }
 
 type entry struct {
@@ -48,12 +47,14 @@ type news struct {
 }
 
 type outbox struct {
-	parcels []*Parcel // with entries that are open or taken; oldest first
-	taken   int       // of all of them
+	parcels []*Parcel     // with entries that are open or taken; oldest first
+	taken   int           // of all of them
+	takenAt time.Duration // of the first of those
+	whole   bool          // one of those parcels has no more to wait for
 	news    []news
 	newsAt  time.Duration
 	sums    []told         // scratch
-	whole   []wire.Outcome // scratch
+	results []wire.Outcome // scratch
 }
 
 // told is some of a batch's sums, on their way to its members.
@@ -88,7 +89,7 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 		}
 	}
 	if p.taken > 0 {
-		t.sendSums(func(other *Parcel) bool { return other == p })
+		t.sendSums()
 	}
 	for i := range p.entries {
 		r := p.entries[i].request
@@ -110,8 +111,8 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 }
 
 func (o *outbox) take(p *Parcel, place int, now time.Duration) {
-	if p.taken == 0 {
-		p.takenAt = now
+	if o.taken == 0 {
+		o.takenAt = now
 	}
 	e := &p.entries[place]
 	e.request.hold(e.signature)
@@ -134,13 +135,24 @@ func (t *Table) expireOffers(now time.Duration) {
 	o.parcels = slices.DeleteFunc(o.parcels, func(p *Parcel) bool { return p.open+p.taken == 0 })
 }
 
-// Publish sends what is due, where batches go out with the given spacing. A batch's callers take
-// their answers at different times, and a member does least work if it hears of them all at once.
+// Tell sends the members the sums that are due, where batches go out with the given spacing, and returns when
+// more will be, or zero. Callers wait for that trip (rule 30), so it does not wait for the next batch. But a member
+// does least work if it hears of a batch's sums together, so the first callers wait a moment for the others.
+func (t *Table) Tell(spacing time.Duration) (next time.Duration) {
+	o := &t.outbox
+	if o.taken == 0 {
+		return 0
+	}
+	if at := o.takenAt + min(spacing, timing.Spacing)/4; !o.whole && t.Host.Now() < at {
+		return at
+	}
+	t.sendSums()
+	return 0
+}
+
+// Publish sends the other parties their news, if that is due.
 func (t *Table) Publish(spacing time.Duration) {
 	o, now := &t.outbox, t.Host.Now()
-	if o.taken > 0 {
-		t.sendSums(func(p *Parcel) bool { return p.open == 0 || now-p.takenAt >= spacing })
-	}
 	if len(o.news) > 0 && (now >= o.newsAt || len(o.news) >= wire.MaxBatch/2) {
 		if spacing > 0 {
 			o.newsAt = host.Next(now, newsBatches*spacing)
@@ -152,14 +164,15 @@ func (t *Table) Publish(spacing time.Duration) {
 // Flush sends all that the parties are owed.
 func (t *Table) Flush() {
 	t.outbox.newsAt = 0
+	t.Tell(0)
 	t.Publish(0)
 }
 
-// sendSums tells the members of the parcels that are due what has been taken since they were last told.
-func (t *Table) sendSums(due func(*Parcel) bool) {
+// sendSums tells the members what has been taken since they were last told.
+func (t *Table) sendSums() {
 	o := &t.outbox
 	for _, p := range o.parcels {
-		if p.taken == 0 || !due(p) {
+		if p.taken == 0 {
 			continue
 		}
 		rows := make([]*Request, 0, p.taken)
@@ -188,7 +201,7 @@ func (t *Table) sendSums(due func(*Parcel) bool) {
 		}
 	}
 	clear(o.sums)
-	o.sums = o.sums[:0]
+	o.sums, o.whole = o.sums[:0], false
 }
 
 func (t *Table) sendNews() {
@@ -210,8 +223,8 @@ func (t *Table) announce(all ...news) {
 			}
 			behind := t.Judge.Outage() && !punctual.Has(l.Peer.Party) || t.Host.Path(l.Peer).Unsent > maxUnsent
 			if rows := lacking(group, l.Peer, behind); len(rows) > 0 {
-				o.whole = outcomes(o.whole[:0], rows, l.Peer.Party)
-				t.consign(l.Peer, &wire.Publish{Outcomes: o.whole}, rows)
+				o.results = outcomes(o.results[:0], rows, l.Peer.Party)
+				t.consign(l.Peer, &wire.Publish{Outcomes: o.results}, rows)
 			}
 		}
 	}

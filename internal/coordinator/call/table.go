@@ -135,7 +135,7 @@ func (t *Table) Due() []*Request {
 
 // Pending reports whether the next dispatch has anything to send.
 func (t *Table) Pending() bool {
-	return t.queue.Len() > 0 || len(t.again) > 0 || len(t.inquiries.outgoing) > 0 || t.outbox.taken > 0
+	return t.queue.Len() > 0 || len(t.again) > 0 || len(t.inquiries.outgoing) > 0
 }
 
 // Hurried reports whether a call that has moved here or been hedged, and so lost much of its time, waits for the next dispatch.

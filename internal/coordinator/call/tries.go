@@ -87,6 +87,8 @@ func (t *Table) abandon(r *Request) {
 
 // close ends an offer.
 func (t *Table) close(r *Request) {
-	r.offer.open--
+	if r.offer.open--; r.offer.open == 0 && r.offer.taken > 0 {
+		t.outbox.whole = true
+	}
 	t.finish(r)
 }

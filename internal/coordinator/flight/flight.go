@@ -171,6 +171,9 @@ func (d *Dispatcher) Advance() {
 		f.nextAt = soon
 		f.hurries.Add(now, 1)
 	}
+	if at := d.Calls.Tell(f.spacing); at != 0 {
+		d.wake(at)
+	}
 	if now >= f.nextAt || d.Calls.Waiting() >= fullBatch {
 		d.dispatch(now)
 		d.Calls.SendQuestions()

@@ -164,3 +164,19 @@ func TestCoordinatorsThatAreSlowInTurnAreNeverAllBehind(t *testing.T) {
 		t.Errorf("%d were behind at once", most)
 	}
 }
+
+func TestAPartyThatHasFallenSilentIsNotNear(t *testing.T) {
+	c := newCell()
+	near := func() time.Duration {
+		for i, l := range c.links.All() {
+			l.RoundTrip = time.Duration(i) * time.Millisecond
+		}
+		return c.Near()
+	}
+	if got := near(); got != time.Millisecond {
+		t.Errorf("the second nearest party is %v away", got)
+	}
+	if c.run(timing.Heartbeat, parties(1, 3), 0); near() != 4*time.Millisecond {
+		t.Errorf("with the nearest three silent, it is %v away", near())
+	}
+}

@@ -58,8 +58,16 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 }
 
 // Near is the round trip to the second nearest party, which a signature takes before it is given (rule 30).
+// One that has fallen silent is only as near as the farthest, so that calls which must move go where two are left.
 func (j *Judge) Near() time.Duration {
-	return j.ranked(func(int) int { return 1 }, func(l *presence.Link) time.Duration { return l.RoundTrip + j.host.Path(l.Peer).Delay })
+	trip := func(l *presence.Link) time.Duration { return l.RoundTrip + j.host.Path(l.Peer).Delay }
+	farthest := j.ranked(func(alive int) int { return alive }, trip)
+	return j.ranked(func(int) int { return 1 }, func(l *presence.Link) time.Duration {
+		if j.Of(j.lag(l)).State >= Doubtful {
+			return farthest
+		}
+		return trip(l)
+	})
 }
 
 // Felt is how long this coordinator's callers likely wait, less their own distance and its queue, or zero if it cannot sign.

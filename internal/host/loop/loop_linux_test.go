@@ -52,11 +52,11 @@ func TestAlarmsSetFromManyGoroutinesAllRingAndNoneEarly(t *testing.T) {
 }
 
 // watch returns a function that sends one datagram, and a channel that is told of each.
-func watch(t *testing.T, l *Loop, lazy bool) (send func(), got chan struct{}) {
+func watch(t *testing.T, l *Loop) (send func(), got chan struct{}) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK, 0)
 	got = make(chan struct{}, 1000)
 	if err == nil {
-		err = l.Watch(pair[0], lazy, func() bool {
+		err = l.Watch(pair[0], func() bool {
 			_, err := unix.Read(pair[0], make([]byte, 1))
 			if err == nil {
 				got <- struct{}{}
@@ -72,33 +72,16 @@ func watch(t *testing.T, l *Loop, lazy bool) (send func(), got chan struct{}) {
 }
 
 func TestEveryDatagramIsReadAndThenTheLoopSleeps(t *testing.T) {
-	for _, lazy := range []bool{false, true} {
-		l, c := start(t)
-		send, got := watch(t, l, lazy)
-		for i := range 25 {
-			send()
-			await(t, got)
-			time.Sleep(time.Duration(i) * time.Millisecond) // across the end of a lazy pause
-		}
-		for before, tries := int64(-1), 0; before != c.rounds.Load(); tries++ {
-			if before = c.rounds.Load(); tries == 100 {
-				t.Fatal("it keeps waking")
-			}
-			time.Sleep(5 * lazyPause)
-		}
-	}
-}
-
-func TestABusyLazySocketWakesTheLoopSeldom(t *testing.T) {
-	l, _ := start(t)
-	send, got := watch(t, l, true)
-	began, exchanges := l.Clock(), 0
-	for ; l.Clock()-began < 20*lazyPause; exchanges++ {
+	l, c := start(t)
+	send, got := watch(t, l)
+	for range 25 {
 		send()
 		await(t, got)
-		time.Sleep(lazyPause / 8)
 	}
-	if exchanges > 50 { // of 160 if each woke it; a slow machine only makes fewer
-		t.Errorf("it woke for %d datagrams", exchanges)
+	for before, tries := int64(-1), 0; before != c.rounds.Load(); tries++ {
+		if before = c.rounds.Load(); tries == 100 {
+			t.Fatal("it keeps waking")
+		}
+		time.Sleep(50 * time.Millisecond)
 	}
 }

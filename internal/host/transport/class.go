@@ -12,7 +12,7 @@ type Class uint8
 const (
 	Urgent Class = iota
 	Bulk
-	// Results are a steady stream that only repeats wait for. Only coordinators' links have this class.
+	// Results are a steady stream that must not hold up batches. Only coordinators' links have this class.
 	Results
 	classes
 )

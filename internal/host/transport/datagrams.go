@@ -115,7 +115,7 @@ func (d *datagrams) control(frame []byte) {
 
 // aim points the session at an address, from a new socket. Without one, packets stay on TCP.
 func (d *datagrams) aim(now time.Duration, from, to netip.AddrPort) {
-	socket, err := udp.Dial(from, to, d.loop, d.conn.class == Results, func() bool {
+	socket, err := udp.Dial(from, to, d.loop, func() bool {
 		more := d.read()
 		d.conn.inbox.deliver(true)
 		return more

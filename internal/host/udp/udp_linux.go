@@ -55,7 +55,7 @@ func Listen(at netip.AddrPort) (*net.UDPConn, error) {
 
 // Dial connects from any port or, at a listener, from the listener's own.
 // Each peer then has its own buffer, which strangers cannot fill.
-func Dial(from, to netip.AddrPort, l *loop.Loop, lazy bool, readable func() (more bool)) (*Socket, error) {
+func Dial(from, to netip.AddrPort, l *loop.Loop, readable func() (more bool)) (*Socket, error) {
 	var dialer net.Dialer
 	if from.IsValid() {
 		dialer = net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(from), Control: sharePort}
@@ -73,7 +73,7 @@ func Dial(from, to netip.AddrPort, l *loop.Loop, lazy bool, readable func() (mor
 	s.segment.Level, s.segment.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	s.segment.SetLen(unix.CmsgLen(2))
 	s.message.Control = (*byte)(unsafe.Pointer(&s.segment))
-	if err := l.Watch(s.fd, lazy, readable); err != nil {
+	if err := l.Watch(s.fd, readable); err != nil {
 		s.Close()
 		return nil, err
 	}

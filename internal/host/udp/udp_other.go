@@ -17,7 +17,7 @@ func Room() int { return 0 }
 
 func Listen(netip.AddrPort) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 
-func Dial(_, _ netip.AddrPort, _ *loop.Loop, _ bool, _ func() bool) (*Socket, error) {
+func Dial(_, _ netip.AddrPort, _ *loop.Loop, _ func() bool) (*Socket, error) {
 	return nil, errors.ErrUnsupported
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -227,4 +229,50 @@ func TestACopyIsGivenThoughItIsTheLast(t *testing.T) {
 		w.wipe(1)
 		w.mustSign(c2, r)
 	})
+}
+
+// The coordinator is busy enough to space its batches. One caller of a batch may be slow to take its answer.
+func TestATakenSignatureDoesNotWaitForTheNextBatch(t *testing.T) {
+	for name, c := range map[string]struct {
+		takers int
+		within time.Duration
+	}{"all take it": {2, 0}, "one is slow": {1, timing.Spacing / 4}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				w.size(256, 8)
+				c1, _ := w.open()
+				var calls uint64
+				newTry := func() *call {
+					c := w.newCall(c1, w.fresh(c1))
+					calls++
+					c.Try, c.Keeper = ident.Try{Call: calls, Number: 1}, c
+					return c
+				}
+				load := func(length time.Duration) {
+					for end := w.now + length; w.now < end && !w.failed(); w.run(ms / 8) {
+						w.deliverCalls(c1, newTry())
+					}
+				}
+				load(150 * ms)
+				w.run(host.Next(w.now, timing.Spacing) - w.now + ms)
+				offers := w.deliverCalls(c1, newTry(), newTry()) // alone in their batch
+				w.run(timing.Spacing)
+				load(4 * timing.Spacing) // which ends just after a batch has left
+				w.require(offers[0].signed() && offers[1].signed(), "they were not offered")
+				w.require(c1.coordinator.Spacing() == timing.Spacing, "batches are %v apart", c1.coordinator.Spacing())
+				published := tap[*wire.Publish](w)
+				for _, offer := range offers[:c.takers] {
+					w.take(offer)
+				}
+				w.run(c.within + ms/10)
+				told := false
+				for _, p := range *published {
+					for _, batch := range p.m.Sums {
+						told = told || slices.Contains(batch.Sums, frost.Share(offers[0].Signature[32:]))
+					}
+				}
+				w.require(told, "the members have not been told")
+			})
+		})
+	}
 }
