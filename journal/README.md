@@ -128,6 +128,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The harness's sessions find failures for themselves](measuring-sticks.md) | Tell them | Argued: real callers have only silence to go by | Yes |
 | [A check excuses only what the manual does](excuses.md) | Excuse what failed | The checks had passed with 101 bugs present | Yes |
 | [Treat a test that fails on a slow machine as a finding](slow-machines.md) | Blame the machine | Several such failures were faults of the product | Yes |
+| [Mend the cause of each test that fails now and then](flaky-tests.md) | Retry, or wait longer | Two of the causes were faults of the product, and one was a deadlock among the tests | Yes |
 
 ## Records of runs and reviews
 
@@ -356,6 +357,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
 - [A drained restart on a starved cluster left requests in doubt](bug-starved-drain-leaves-doubt.md)
 - [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](bug-status-shows-label-to-stranger.md)
+- [A coordinator that was stopped as it started could end with an error](bug-stop-at-start-ends-in-error.md)
 - [A stream was told `stored` for signatures that only one party had](bug-stored-for-refused-key.md)
 - [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)
 - [One create that was cut short stopped all listing, with all seven parties up](bug-stranded-key-stops-listing-seven-up.md)

@@ -1,0 +1,34 @@
+# Tests that failed now and then
+
+## The problem
+
+Three runs of `.ci/run` in a row failed, each in other tests that usually pass. One such failure refuses a whole change.
+
+## Method
+
+We ran CI's steps in loops on six cores, with two to four times CI's load on each, and read the newer tests for races. Several copies of one
+race-built test binary at once found more than repeats did. The 96 newer planted breaks outside the simulator were each tried 2 to 30 times, and were caught every time.
+
+No test got a retry, a skip or a wider limit. [An earlier hunt](slow-machines.md) has the rest.
+
+## Causes
+
+| Test | Cause | Fix |
+|---|---|---|
+| Any that stops a node just after its start | SIGTERM came before the program could catch it, and the rig took that for a crash. | A process may die of a stop until its first line of log. |
+| `TestCallersMoveToASuccessorOfAnotherShape` | [A party that was killed during its first start lost its mark.](bug-kill-at-first-start-loses-mark.md) | In the product: the mark is copied before it is removed. |
+| `TestNothingOfSigningCrossesEpochs` | The test replaced a disk to which the mark had just been moved. | It writes the mark again. |
+| Any that kills a stand-in coordinator at once | [`Serve` closed its listener twice](bug-stop-at-start-ends-in-error.md). The tests first excused that error. | In the product. The excuse is gone. |
+| Two tests that restart a stand-in coordinator | Its port had gone to someone else, or was not yet closed. | A bound socket holds the port, and a start waits until it accepts. |
+| Three tests of the SDK that count calls | On a busy machine the SDK hands signatures over, and those were counted as tries. | They count requests to sign. |
+| Tests that need a second block of ports | About 25 hold one block while they wait for another, and there were 16. Run alone, 18 of them all waited for each other. | Second blocks have a range of their own. |
+| `TestAFullStoreRefusesWorkAndKeepsOpenStamps` | It signed and checked one request at a time. That took over 30 s, after which a full store rightly closes a stamp. | It takes a new stamp and sends 32 at a time. On starved cores that took 11 and 18 s, where the old form failed twice of two. |
+| `TestUnreadJSONRepliesStayOnTheirCallersAccount` | Loopback keeps dozens of replies for each connection, and making them all outlasted the wait. It failed 7 of 8 times on starved cores. | The connections have small segments and buffers. It passed 20 of 20, and failed 6 of 6 without the product's accounting. |
+| `TestTrafficAtEveryOffset`, with `-count` | A byte of noise completed the secret. | Such noise is drawn again. |
+
+## What is left
+
+`TestLargeMessagesCostNoSignature` once met the alarm `disk_failing`, when several parties at once said that their disk had not answered for 18 s. Other work shared that disk, so the
+alarm was most likely true. It has not been seen again, and the test is unchanged.
+
+`TestALinkLeavesLossyUDP` and `TestRunThroughEveryFaultInPackets` are unchanged too. [They fail with 20 busy loops on two cores](transport.md#lossy-udp-on-a-starved-machine).
