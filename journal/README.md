@@ -277,6 +277,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [A burst of lookups of large messages cut the coordinator off from its parties](bug-large-lookups-break-links.md)
+- [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](bug-large-lookups-silence-parties.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](bug-late-refusals-about-keys.md)
 - [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)

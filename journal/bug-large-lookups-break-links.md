@@ -6,6 +6,8 @@ Nothing counted the bytes that lookups bring back. Each signer sent all of a 64 
 
 A coordinator now lets each party have 64 lookups that may bring a message of over 2 KiB. For any other, the party says that it has such a message, and neither reads nor sends it. That counts as not having looked, so the lookup is asked again or gets `retry`. A party keeps to the same bound by itself, and sends no large message behind 1 MiB of backlog.
 
+[A later fix](bug-large-lookups-silence-parties.md) replaced the coordinator's part of this.
+
 Tests: `TestLookupsOfLargeMessagesDoNotSwampALink` and `TestLookupsThatFindNoRoomForALargeMessageAskAgain` in `internal/testing/sim`.
 
 State: fixed

@@ -169,6 +169,8 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 		return
 	case *wire.Leased:
 		c.dispatcher.Leased(from, m)
+	case *wire.LargeFindings:
+		c.calls.Findings(from, &m.Findings)
 	case *wire.Findings:
 		c.calls.Findings(from, m)
 	case *wire.Synced:

@@ -21,7 +21,8 @@ type inquiry struct {
 	request  *Request
 	question wire.Question // less the recipient's tags
 	until    time.Duration
-	checking bool // a signature is being verified
+	source   ident.Party // is asked for a large message too, unless zero
+	checking bool        // a signature is being verified
 	over     bool
 
 	asked    [ident.MaxParties + 1]*presence.Link
@@ -50,18 +51,18 @@ type inquiries struct {
 	sent     map[wire.Ticket]*sentInquiry
 	order    []*sentInquiry // oldest first
 	list     []*inquiry
-	open     int                // those that are not over
-	whole    map[ident.Peer]int // questions that may yet bring a large message
+	open     int // those that are not over
+	fetching int // questions that may yet bring a large message
 }
 
 func newInquiries() inquiries {
-	return inquiries{sent: map[wire.Ticket]*sentInquiry{}, whole: map[ident.Peer]int{}}
+	return inquiries{sent: map[wire.Ticket]*sentInquiry{}}
 }
 
 // ask puts a question to every party that is alive. A seat with the name under way may hold it for the wait.
 func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration) {
 	is, now := &t.inquiries, t.Host.Now()
-	q := &inquiry{request: r, until: now, question: wire.Question{
+	q := &inquiry{request: r, until: now, source: t.source(r), question: wire.Question{
 		Subject: r.subject(), Purpose: purpose, MessageHash: r.Call.MessageHash, Turn: r.ballot.Turn, Try: r.try, Wait: wait,
 	}}
 	if g := r.guess; g != nil && !r.signed {
@@ -79,7 +80,9 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration) {
 			continue
 		}
 		peer := link.Peer
-		q.asked[party] = link
+		if q.asked[party] = link; party == q.source {
+			is.fetching++
+		}
 		q.waiting, q.until = q.waiting.With(peer.Party), max(q.until, now+min(link.RoundTrip, timing.LongestTrip)+max(wait, timing.Straggler))
 		i := slices.IndexFunc(is.outgoing, func(s *sentInquiry) bool { return s.peer == peer })
 		if i < 0 {
@@ -118,7 +121,9 @@ func (t *Table) SendQuestions() {
 			for i, q := range group {
 				call, question := q.request.Call, &m.Questions[i]
 				*question = q.question
-				question.Whole = question.Purpose == wire.Lookup && is.takeRoom(sent, uint16(i))
+				if question.Whole = out.peer.Party == q.source; question.Whole {
+					sent.whole = append(sent.whole, uint16(i))
+				}
 				if q.request.passTo != 0 && q.request.holders.Has(out.peer.Party) {
 					question.PassTo, question.Message = q.recipients(), call.Message
 				}
@@ -154,7 +159,6 @@ func (t *Table) Findings(from ident.Peer, m *wire.Findings) {
 		}
 		q := sent.inquiries[f.Index]
 		t.inquiries.freeRoom(sent, func(i uint16) bool { return i == f.Index })
-		q.request.large = q.request.large || f.Large
 		if q.over || !q.waiting.Has(from.Party) {
 			continue
 		}

@@ -5,39 +5,38 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
+// A large message is fetched apart, from one party, once enough have reported its signature (rule 33).
+// maxFetching is how many may be on their way.
+const maxFetching = 32
+
 // lookUp finds what an ID yielded, and never signs (rule 14).
 func (t *Table) lookUp(r *Request) {
+	if r.sources != 0 && t.inquiries.fetching >= maxFetching {
+		t.Rest(r, 0)
+		return
+	}
 	t.ask(r, questions[r.Call.Op], t.holderTime())
 }
 
-// takeRoom reports whether a lookup may bring a large message from a party (rule 33). Half
-// of the room is kept for those that are known to have one, so that others cannot crowd them out.
-func (is *inquiries) takeRoom(sent *sentInquiry, question uint16) bool {
-	room := wire.MaxWhole / 2
-	if sent.inquiries[question].request.large {
-		room = wire.MaxWhole
+// source is the party that a request's next question is to fetch its large message from, or zero.
+func (t *Table) source(r *Request) ident.Party {
+	sources := slices.Collect((r.sources & t.Judge.Punctual()).All())
+	if len(sources) == 0 || r.signed {
+		return 0
 	}
-	if is.whole[sent.peer] >= room {
-		return false
-	}
-	is.whole[sent.peer]++
-	sent.whole = append(sent.whole, question)
-	return true
+	return sources[host.Uint64(t.Host)%uint64(len(sources))]
 }
 
 // freeRoom gives back the room of the questions that will bring nothing more.
 func (is *inquiries) freeRoom(sent *sentInquiry, over func(question uint16) bool) {
 	before := len(sent.whole)
-	if sent.whole = slices.DeleteFunc(sent.whole, over); len(sent.whole) == before {
-		return
-	}
-	if is.whole[sent.peer] -= before - len(sent.whole); is.whole[sent.peer] == 0 {
-		delete(is.whole, sent.peer)
-	}
+	sent.whole = slices.DeleteFunc(sent.whole, over)
+	is.fetching -= before - len(sent.whole)
 }
 
 func every(uint16) bool { return true }
@@ -46,25 +45,39 @@ func (t *Table) found(q *inquiry) (moved bool) {
 	if byID := q.question.Purpose == wire.Lookup; byID && t.tryVouched(q) || !byID && t.tryResult(q) {
 		return false
 	}
-	if r := q.request; r.Call.Op == service.Lookup && r.guess == nil && q.quiet {
-		if r.guess = q.likeliest(t.Cluster.Threshold); r.guess != nil {
-			t.Again(r)
-			return true
-		}
+	r := q.request
+	if r.Call.Op != service.Lookup {
+		return t.conclude(q, nil)
 	}
-	return t.conclude(q, nil)
+	switch best, sources := q.likeliest(t.Cluster.Threshold); {
+	case q.waiting.Has(q.source) && t.Judge.Punctual().Has(q.source): // however long its message takes, until the deadline
+		return false
+	case best == nil && sources != 0 && q.quiet:
+		r.sources = sources
+		t.Rest(r, 0)
+	case best != nil && r.guess == nil && q.quiet:
+		r.guess = best
+		t.Again(r)
+	default:
+		return t.conclude(q, nil)
+	}
+	return true
 }
 
-// likeliest is the result with a message that most parties report, if those that have lost
-// the keys of their results would make that t. A power cut loses the last second's.
-func (q *inquiry) likeliest(t int) (best *wire.Result) {
-	most := t - 1 - (q.with(wire.Settled) &^ q.untried()).Len()
+// likeliest looks at the results that t parties report, counting those that have lost the keys of theirs, as
+// a power cut does of the last second's. It returns the most reported that has its message, and who has a large one.
+func (q *inquiry) likeliest(t int) (best *wire.Result, sources ident.PartySet) {
+	least, most := t-(q.with(wire.Settled)&^q.untried()).Len(), 0
 	for p := range q.untried().All() {
-		if result := q.findings[p].Result; result.HasMessage && q.reporting(result).Len() > most {
-			best, most = result, q.reporting(result).Len()
+		switch f, reports := q.findings[p], q.reporting(q.findings[p].Result).Len(); {
+		case reports < least:
+		case f.Large:
+			sources = sources.With(p)
+		case f.Result.HasMessage && reports > most:
+			best, most = f.Result, reports
 		}
 	}
-	return best
+	return best, sources
 }
 
 // tryVouched verifies a result for a caller that has only the ID, and answers with it. A signature

@@ -60,9 +60,10 @@ type Request struct {
 	contested  bool // it has met another ballot
 	askedAgain bool // after replies that may have been stale
 	disputes   bool // a party has stored an invalid result for it
-	large      bool // a party has a large message for it
 
-	guess *wire.Result // of a lookup by ID: one party's, for others that have only the signature
+	// For a lookup by ID: who has its large message, and a result for those that have only the signature.
+	sources ident.PartySet
+	guess   *wire.Result
 
 	ballot  ballot.Ballot
 	try     ident.Try      // that its spends carry; zero under a takeover's ballot

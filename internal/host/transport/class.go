@@ -12,7 +12,8 @@ type Class uint8
 const (
 	Urgent Class = iota
 	Bulk
-	// Results are a steady stream that must not hold up batches. Only coordinators' links have this class.
+	// Results are a steady stream that must not hold up batches, and the large messages
+	// of lookups the other way. Only coordinators' links have this class.
 	Results
 	classes
 )
@@ -29,7 +30,7 @@ func classOf(t wire.Type, among Class) Class {
 	switch {
 	case !t.Bulk():
 		return Urgent
-	case t == wire.TypePublish && Results < among:
+	case (t == wire.TypePublish || t == wire.TypeLargeFindings) && Results < among:
 		return Results
 	}
 	return Bulk

@@ -4,6 +4,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -91,8 +92,20 @@ func (b *Book) send(in *inquiry, findings []wire.Finding) {
 			}
 		}
 	}
-	if len(findings) > 0 {
-		b.Host.Send(in.asker, &wire.Findings{Ticket: in.Ticket, Findings: findings})
+	var large []wire.Finding
+	small := findings[:0]
+	for _, f := range findings {
+		if f.Result != nil && len(f.Result.Message) > page.LargeMessage {
+			large = append(large, f)
+		} else {
+			small = append(small, f)
+		}
+	}
+	if len(small) > 0 {
+		b.Host.Send(in.asker, &wire.Findings{Ticket: in.Ticket, Findings: small})
+	}
+	if len(large) > 0 {
+		b.Host.Send(in.asker, &wire.LargeFindings{Findings: wire.Findings{Ticket: in.Ticket, Findings: large}})
 	}
 }
 
@@ -138,7 +151,8 @@ func (b *Book) disclose(in *inquiry, i int, stored *results.Record) wire.Finding
 		case !ok:
 			f.Verdict = verdict
 		case stored.Large() && !q.Whole:
-			f.Verdict, f.Large = wire.Unread, true
+			result.HasMessage, result.Message = false, nil
+			f.Result, f.Large = &result, true
 		default:
 			f.Result = &result
 		}

@@ -168,7 +168,7 @@ type Finding struct {
 	Synced bool
 	// Copied says that Result came in a Copy, so that another party has synced it too.
 	Copied bool
-	// Large, with Unread, says that the result has a large message, for which there was no room.
+	// Large says that Result has a large message, which was not asked for or had no room.
 	Large bool
 	// Unsigned, with Conflict, says that the seat has only been sent the other
 	// message. Other seats may then have signed this one.
@@ -198,6 +198,12 @@ func (m *Findings) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.List(c, &m.Findings, MaxQuestions, (*Finding).fields)
 }
+
+// LargeFindings is those that bring large messages, which heartbeats must not wait behind.
+type LargeFindings struct{ Findings }
+
+// Type implements Message.
+func (*LargeFindings) Type() Type { return TypeLargeFindings }
 
 func (f *Finding) fields(c *codec.Codec) {
 	codec.Uint(c, &f.Index)

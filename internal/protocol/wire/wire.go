@@ -54,6 +54,7 @@ const (
 	TypeAcknowledgement
 	TypeSynced
 	TypeCopy
+	TypeLargeFindings
 )
 
 type kind struct {
@@ -97,6 +98,7 @@ func init() {
 	register[Described](false)
 	register[Inquiry](false)
 	register[Findings](false)
+	register[LargeFindings](true)
 	register[Publish](true)
 	register[Synced](false)
 	register[Copy](true)
