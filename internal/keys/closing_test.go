@@ -253,3 +253,35 @@ func TestNoShareIsDealtUntilTheHandoverIsRecorded(t *testing.T) {
 	n.awaitEnd(courier)
 	n.checkInherited(next, keys)
 }
+
+func TestARetirementMakesUpForABackupThatLacksTheHandoversEnd(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a", "b")
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	courier, one := n.startCourier(next.Manifest), n.partiesOf(next)[0]
+	for one.Count() < len(keys) || !one.store.Saved() || !one.store.Recorded() {
+		if !n.step() {
+			n.tick()
+		}
+	}
+	if !one.Unended() {
+		t.Fatal("the backup would have the handover's end")
+	}
+	dir := n.export(one, false)
+	n.awaitEnd(courier)
+	certificate := n.ending(one)
+	if err := next.Revise(func(c *manifest.Contents) { c.Retired, c.Ending = true, string(certificate) }); err != nil {
+		t.Fatal(err)
+	}
+	n.retire(next)
+	n.wipeAll(n.partiesOf(next))
+	if slices.ContainsFunc(n.partiesOf(next), func(x *node) bool { return !x.Unended() }) {
+		t.Fatal("an empty disk has the handover's end")
+	}
+	n.restoreOn(n.partiesOf(next)[0], dir, memdisk.New(nil))
+	n.pass(5 * time.Second)
+	if slices.ContainsFunc(n.partiesOf(next), (*node).Awaiting) {
+		t.Fatal("a party still awaits an epoch that is retired")
+	}
+	n.checkSettled(keys)
+}

@@ -37,6 +37,7 @@ type receiver struct {
 	heldBack    map[dkg.LabelHash]bool
 	ended       bool // it has the closing, and has fetched what came before
 	progressAt  time.Duration
+	recalled    bool // it has looked for the closing in the manifest
 }
 
 func (p *Party) openReceiver() {
@@ -66,10 +67,35 @@ func (p *Party) HeldBack(group, label string) bool {
 
 // Tick raises the alarm for a handover that has stopped, as it does while any new party is away.
 func (p *Party) Tick() {
+	p.recallClosing()
 	if p.Awaiting() && p.host.Now() > p.progressAt+StallAfter {
 		p.Stalled(fmt.Sprintf("the handover has not ended, and this party has been given no key for %v, so none can be made; run `oncesig succession run` "+
 			"with every new party up, or if one is lost for good, sign a further successor", (p.host.Now() - p.progressAt).Round(time.Minute)))
 	}
+}
+
+// recallClosing takes the end of the handover from a retirement, since every disk and the backup may have
+// lost it, and no old party is left to make it again. An empty disk takes it only with the keys.
+func (p *Party) recallClosing() {
+	certificate := p.Manifest.Ending
+	if p.recalled || certificate == "" || p.closing != nil && !p.Store.Needs(p.closing.ID) || p.Store.WholeAt() == 0 {
+		return
+	}
+	p.recalled = true
+	var got *store.Recovered
+	var err error
+	p.host.Work(host.Background, func() {
+		var rec dkg.Record
+		if err = codec.Decode([]byte(certificate), rec.Fields); err == nil {
+			got, err = p.Store.Files.Recover(&rec)
+		}
+	}, func() {
+		if err != nil {
+			p.host.Log().Error("cannot take the end of the handover from the manifest", "err", err)
+			return
+		}
+		p.Store.Install(got)
+	})
 }
 
 // Installed records what a run that has just come has brought. What comes before the end
