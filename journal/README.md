@@ -309,6 +309,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A file that a power cut had left blank raised `storage_damaged` a day later](bug-power-cut-false-damage-later.md)
 - [A signature whose ID was raced by another message was not stored by every party](bug-raced-result-has-few-copies.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](bug-read-damage-no-alarm.md)
+- [One failed read at a party's start made it invent a successor](bug-read-error-invents-successor.md)
 - [An empty first cell whose second cell was removed gave confirmed labels new keys](bug-rebuilt-first-cell-makes-second-key.md)
 - [A party with the least `memory` outgrew it on a sound disk](bug-recent-ring-outgrows-memory.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](bug-refusals-not-counted-no-page.md)
@@ -364,6 +365,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One create that was cut short stopped all listing, with all seven parties up](bug-stranded-key-stops-listing-seven-up.md)
 - [One create that was cut short stopped all listing while a party was down](bug-stranded-key-stops-listing.md)
 - [One call by a stranger took a core of a coordinator for minutes](bug-stranger-successor-burns-cores.md)
+- [A successor's backup was useless without one file that holds no key](bug-successor-backup-lacks-ending.md)
 - [The old epoch called a key unknown that its successor had confirmed](bug-successor-key-called-unknown.md)
 - [For a signed ID with a stray first character, the refusal suggested a new ID](bug-suggested-id-signs-twice.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](bug-thin-link-never-recovers.md)

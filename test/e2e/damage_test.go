@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -289,4 +291,25 @@ func TestDamageUnderLoadFailsNoRequest(t *testing.T) {
 	if same := c.retried(signed); same != len(signed) {
 		t.Errorf("%d of %d results are left, though party 7 has them all", same, len(signed))
 	}
+}
+
+func TestAPartyTakesNoUnreadableFileForAbsent(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	one := c.Party(1)
+	c.Await(func() error { _, err := os.Stat(filepath.Join(one.DataDir, "policies/2")); return err })
+	c.Stop(one)
+	for _, name := range []string{"keys/succession/closed", "keys/passed-over", "policies/manifests", "policies/2"} {
+		path := filepath.Join(one.DataDir, name)
+		c.Must(errors.Join(os.RemoveAll(path), os.MkdirAll(path, 0o700))) // which not even root can read as a file
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		out, _ := exec.CommandContext(ctx, testcluster.Binary(t), "party", "--config", one.Config).CombinedOutput()
+		if cancel(); !strings.Contains(string(out), "cannot read the data directory: read "+path) {
+			t.Fatalf("with %s unreadable: %s", name, out)
+		}
+		c.Must(os.Remove(path))
+	}
+	c.Start(one)
+	c.AwaitReady(one)
+	_, err := c.api.CreateKeys(t.Context(), "", []string{"afterwards"}, nil)
+	c.Must(err)
 }

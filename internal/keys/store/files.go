@@ -29,6 +29,9 @@ const (
 	revisedSharesVersion  = 3 // adds revision and heldBack
 )
 
+// Logs are the directories in which the store notices what it cannot read, and gets that back from peers.
+var Logs = []string{transcriptDir, pendingDir, shareDir, confirmedDir}
+
 // Files is a party's keys on disk. Its methods block.
 type Files struct {
 	disk   host.Disk

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -88,10 +89,14 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, log), revised: make(chan struct{}, 1)}
 	p.cell, setup.Revised = cell, p.noteRevised
 	defer p.close()
+	data := &opening{Disk: hook[host.Disk](hooks.Disk, dir)}
 	p.Step(func() {
-		p.party = party.New(hook[host.Host](hooks.Host, p.Process), hook[host.Disk](hooks.Disk, dir), setup)
+		p.party = party.New(hook[host.Host](hooks.Host, p.Process), data, setup)
 		p.party.SetManifest(file)
 	})
+	if err := data.end(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	p.start(hook[host.Machine](hooks.Machine, p.party))
 	p.net.Answer(p.answerOperator)
 	p.net.Serve(listener)
