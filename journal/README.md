@@ -162,13 +162,17 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
+- [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
 - [Seven distant coordinators that are all flooded share a cell unevenly](bug-far-floods-share-unevenly.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
+- [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
+- [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Calls stay late for a moment after one of the last four parties wakes](bug-stall-of-last-four-lingers.md)
+- [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 
 ### Shown to have no fix
@@ -176,7 +180,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Two alarms can be raised although nobody did what they name](bug-alarm-without-a-culprit.md)
 - [A memory clone on each side of a split gives one request ID two signatures](bug-clone-and-split-sign-twice.md)
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
-- [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
 - [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
 - [A first cell that is cut off from its own removal leaves later keys out of listings](bug-cut-off-cell-lists-too-few.md)
 - [A flood of approved requests shortens other callers' stamps and retention](bug-flood-shortens-retention.md)
@@ -184,15 +187,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
 - [Making keys can stop until an operator acts](bug-key-creation-stops-for-good.md)
 - [Two keys that 0.2.0 made for one label both count as confirmed](bug-label-had-two-keys-before-upgrade.md)
-- [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
-- [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [Under TLS, most callers beyond the room for connections are not told why they cannot connect](bug-no-room-no-refusal-under-tls.md)
 - [A host in a restart loop costs the other parties nonces and CPU](bug-restart-loop-burns-nonces.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
 - [A rollback of all seven parties raises no alarm if the coordinators restart too](bug-rollback-of-all-goes-unseen.md)
 - [Four parties that are rolled back to before a key call it unknown](bug-rolled-back-quorum-calls-key-unknown.md)
 - [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
-- [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](bug-upgrade-leaves-ids-in-doubt.md)
 
 ### Shown to be no bug
@@ -303,6 +303,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a handover, the old epoch's second cell could go on to make keys](bug-old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](bug-old-vouchers-hide-a-disabled-key.md)
 - [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
+- [After a coordinator's pause, a paused seat passed for one that had ended](bug-paused-seat-passes-for-ended.md)
 - [With `lib/pq`, a worker that was paused still locked a job](bug-paused-worker-locks-job.md)
 - [A planned stop lost returned signatures while a fellow signer was frozen](bug-planned-stop-loses-orphans.md)
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](bug-pooler-keeps-cancelled-statement.md)

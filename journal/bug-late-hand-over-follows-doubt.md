@@ -6,8 +6,14 @@ The SDK had returned a signature that no party had. Its coordinator and a signer
 
 No program is now given a signature [until two parties have synced it](stored-before-given.md), so one that is still to be handed over has been given to nobody. But the hand-over may still arrive after the repeat's answer, and its caller then gets the signature.
 
-A paused caller looks like a dead one, so no wait rules that out, and every call must end. To refuse the hand-over, the parties would have to forget a signature that an older SDK has returned. `outcome_unknown` says that a signature may exist, so it is still true.
+`outcome_unknown` says that a signature may exist, so it is still true. But the job has two signatures of one message where one would do.
 
-**Test.** `TestTwoPartiesHaveSyncedWhatIsGiven` and `TestARepeatIsToldToRetryWhileAHandOverMayCome` in `internal/testing/sim`.
+| Option | Verdict |
+|---|---|
+| Wait longer | A paused caller looks like a dead one, and every call must end. |
+| The SDK drops an offer that is over 9 s old | It would lose the signature whenever the parties are away for that long, though nobody else has asked. |
+| Seats that have told a repeat of doubt refuse the hand-over | It takes a further round before `outcome_unknown`, and four copies in place of two, since seats out of reach would still take it. An older SDK has returned the signature already, so hand-overs would have to say which kind they are. Not built. |
 
-State: no fix
+**Test**, expected to fail: `TestNoHandOverFollowsOutcomeUnknown` in `internal/testing/sim`.
+
+State: open

@@ -2,10 +2,12 @@
 
 **Found by** the independent checker, after a member was paused during publication, and while parties were dropping messages for want of room.
 
-A signature does not name its ID, so fewer than four parties could pass another's off as this one's. With fewer copies in reach, the lookup must bring key and message. A seat that met another message first, or a party that was down, has no copy. Where the four would soon be there, the lookup now [waits for them](bug-lookup-races-publication.md).
+A signature does not name its ID, so fewer than four parties could pass another's off as this one's. With fewer copies in reach, the lookup must bring key and message. A party that was down has no copy. Where the four would soon be there, the lookup now [waits for them](bug-lookup-races-publication.md).
 
 `message_dropped` says that no party has the message, so it takes a reply from all seven. While one is out of reach, or fewer than four still have the signature, the answer is `message_needed`, which asks the same of the caller.
 
-**Test.** `TestThreePartiesCannotAnswerALookup` and `TestASeatThatMetAnotherMessageKeepsNoResult` in `internal/testing/sim`.
+Two causes of too few copies are mended: [a race](bug-raced-result-has-few-copies.md), and [a crash that lost a result's key](bug-lookup-by-id-fails-after-power-cut.md). To do with fewer than four, each result would have to carry its four signers' own signatures on the ID and R, with a proof of its place in their batch. That is a new stored format several times the size, and is not built.
 
-State: no fix
+**Test**, expected to fail: `TestALookupByIDNeedsOnlyOneSigner` in `internal/testing/sim`. `TestThreePartiesCannotAnswerALookup` shows why three parties' bare word will not do.
+
+State: open

@@ -9,6 +9,8 @@ There are two ways to it.
 
 Rule 30 seems to settle the second, since a signature that was given is on two disks. But those may be the disks of the signer that died and of another that is down or was put back. To sign afresh would then give the ID a second signature, which is worse than doubt. The SDK's call IDs avoid this case.
 
-**Test.** `TestARefusedRequestEndsClearlyAfterRestarts` and `TestAMemberDiesWithItsCoordinatorAndStaysDown` in `internal/testing/sim` show that the answer is final, and comes as soon as it can.
+The first way has no fix. The second could have one: each member leaves its share with other seats before it releases it, so that a takeover can rebuild the signature without it. That adds a round trip to every signature, and the shares of abandoned tries would have to stay hidden from three broken parties. It is not built.
 
-State: no fix
+**Test**, expected to fail: `TestAnIDOutlastsItsCoordinatorAndOneSigner` in `internal/testing/sim`. `TestARefusedRequestEndsClearlyAfterRestarts` shows that the first way's answer is final.
+
+State: open

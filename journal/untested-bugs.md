@@ -15,7 +15,3 @@ A second reader found that these show only that no fix was built. The remedies a
 |---|---|
 | [A cut-off cell lists too few keys](bug-cut-off-cell-lists-too-few.md) | Refuse, at a cost in availability |
 | [A rolled-back quorum calls a key unknown](bug-rolled-back-quorum-calls-key-unknown.md) | Say `retry` while a party is unheard |
-| [A late hand-over follows doubt](bug-late-hand-over-follows-doubt.md) | Refuse it from SDKs that wait for `synced` |
-| [A lookup by ID needs four copies](bug-lookup-by-id-needs-four-copies.md) | Members attest to the ID and R |
-| [An unsigned ID ends in doubt](bug-unsigned-id-ends-in-doubt.md), in its second way | Members copy their shares before they release them |
-| [A coordinator blocks an ID](bug-coordinator-blocks-an-id.md) | Bound the ballots |

@@ -17,10 +17,14 @@ type absence struct {
 	hungUp bool // the link closed while it was in good health, as when a process ends
 }
 
+// heardWithin is how lately a party must have heard this process for its closing a link to mean that it has
+// ended. One that hears nothing for a little longer gives the link up, and its last beats are then still to be read.
+const heardWithin = time.Second
+
 // Lost notes that a link is about to be removed.
 func (j *Judge) Lost(l *presence.Link) {
 	if now := j.host.Now(); l != nil {
-		j.absences[l.Peer.Party] = absence{since: now - l.Lag(now), hungUp: l.Alive(now)}
+		j.absences[l.Peer.Party] = absence{since: now - l.Lag(now), hungUp: l.Alive(now) && now-l.Beat.Echo < heardWithin}
 	}
 }
 

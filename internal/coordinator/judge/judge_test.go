@@ -180,3 +180,22 @@ func TestAPartyThatHasFallenSilentIsNotNear(t *testing.T) {
 		t.Errorf("with the nearest three silent, it is %v away", near())
 	}
 }
+
+// A coordinator that wakes from a pause reads a party's last beats, and then finds that it has closed the link.
+func TestAPartyThatGaveUpOnAPausedCoordinatorHasNotEnded(t *testing.T) {
+	for pause, ended := range map[time.Duration]bool{0: true, 1500 * time.Millisecond: false} {
+		c, peer := newCell(), ident.Peer{Party: 1}
+		l := c.links.Find(peer)
+		c.links.Beat(l)
+		sent := c.Outbox[len(c.Outbox)-1].Message.(*wire.Beat).Sent
+		c.Skip(pause)
+		c.links.Take(l, &wire.Beat{Sent: l.Beat.Sent + 1, Echo: sent, Next: timing.Heartbeat})
+		if !l.Alive(c.Now()) {
+			t.Fatalf("after %v the link does not seem well", pause)
+		}
+		c.Lost(l)
+		if c.links.Down(peer); c.Ended(peer) != ended || c.Expected().Has(1) == ended {
+			t.Errorf("after a pause of %v, Ended is %v and %v are expected", pause, c.Ended(peer), c.Expected())
+		}
+	}
+}

@@ -35,6 +35,19 @@ func TestAnIDSeizedWithTheHighestBallotCanStillBeCancelled(t *testing.T) {
 	})
 }
 
+func TestAnIDSeizedWithTheHighestBallotIsSignedOnceItsSeizerHasGone(t *testing.T) {
+	known.Bug(t, "coordinator-blocks-an-id", faultIn(t, func(w *world, c1, c2 *process) error {
+		w.referee.Threat.Dishonest = true
+		r := w.fresh(c1)
+		w.inquire(c1, r, wire.Takeover, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
+		w.kill(c1)
+		if c := w.insistOn(c2, r); !c.signed() {
+			return c.Refusal
+		}
+		return nil
+	}))
+}
+
 func TestAnInvalidResultDoesNotOutlastTheShares(t *testing.T) {
 	known.Bug(t, "invalid-result-outlasts-shares", faultIn(t, func(w *world, c1, c2 *process) error {
 		w.referee.Threat.Dishonest = true

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // outcome_unknown has its caller sign under a new ID. So it must not be said while a signature is on its way.
@@ -191,4 +193,47 @@ func TestNoRaceLeavesASignedIDInDoubt(t *testing.T) {
 		t.Logf("%d IDs were called unknown, and %d of them were signed", doubtful, signed)
 		w.require(signed == 0, "a signed ID was called unknown")
 	})
+}
+
+func TestNoHandOverFollowsOutcomeUnknown(t *testing.T) {
+	known.Bug(t, "late-hand-over-follows-doubt", faultIn(t, func(w *world, c1, c2 *process) error {
+		taken := w.takenAndUnpublished(c1)
+		w.run(10 * time.Second)
+		w.mustRefuse(c2, taken.request, service.OutcomeUnknown)
+		handed := w.handOver(c2, taken)
+		if w.await(handed); handed.signed() {
+			return errors.New("the first caller was given its signature after a repeat had been sent on to a new ID")
+		}
+		return nil
+	}))
+}
+
+// No party hears of the signature, so its caller is not given it.
+func TestAnIDOutlastsItsCoordinatorAndOneSigner(t *testing.T) {
+	known.Bug(t, "unsigned-id-ends-in-doubt", faultIn(t, func(w *world, c1, c2 *process) error {
+		replies, r := tap[*wire.Shares](w), w.fresh(c1)
+		w.eaten = 1 << wire.TypePublish
+		w.mustRefuse(c1, r, service.Retry)
+		w.kill(c1)
+		w.restart((*replies)[0].from)
+		w.eaten = 0
+		w.run(3 * time.Second)
+		if c := w.insistOn(c2, r); !c.signed() {
+			return fmt.Errorf("with six seats left: %w", c.Refusal)
+		}
+		return nil
+	}))
+}
+
+func TestALookupByIDNeedsOnlyOneSigner(t *testing.T) {
+	known.Bug(t, "lookup-by-id-needs-four-copies", faultIn(t, func(w *world, c1, _ *process) error {
+		r := w.signedByFour(c1, set(1, 2, 3, 4))
+		w.heal(set(1, 2, 3, 5, 6, 7))
+		w.run(3 * time.Second)
+		w.mustSign(c1, matchOf(r))
+		if c := w.insistOn(c1, lookupOf(r)); !c.signed() {
+			return fmt.Errorf("with three signers up: %w", c.Refusal)
+		}
+		return nil
+	}))
 }
