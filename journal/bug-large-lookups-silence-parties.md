@@ -8,8 +8,10 @@
 
 **Fix.** Parties report such a result without its message. The coordinator then fetches that from one of them, 32 at a time, on a connection that nothing else uses in that direction.
 
+The first version fetched for ever when the message had been dropped, as `TestLargeMessagesCostNoSignature` showed. A party now reports only a message whose file it has, and one that has read in vain is not asked again.
+
 **Cost.** A lookup by ID of a message over 2 KiB takes one more round trip.
 
-**Test.** `TestALargeMessageComesOnceAndNotAheadOfHeartbeats` in `internal/testing/sim`.
+**Tests.** `TestALargeMessageComesOnceAndNotAheadOfHeartbeats` and `TestALookupOfALargeMessageThatIsGoneEnds` in `internal/testing/sim`.
 
 State: fixed

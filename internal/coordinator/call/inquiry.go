@@ -162,6 +162,7 @@ func (t *Table) Findings(from ident.Peer, m *wire.Findings) {
 		if q.over || !q.waiting.Has(from.Party) {
 			continue
 		}
+		q.noteLarge(from.Party, f)
 		if q.waiting = q.waiting.Without(from.Party); f.Verdict != wire.Unread {
 			q.findings[from.Party], q.answered = f, q.answered.With(from.Party)
 		}

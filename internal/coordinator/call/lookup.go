@@ -32,6 +32,15 @@ func (t *Table) source(r *Request) ident.Party {
 	return sources[host.Uint64(t.Host)%uint64(len(sources))]
 }
 
+// noteLarge stops believing that a party has a large message once it has read it in vain, as from a damaged file.
+func (q *inquiry) noteLarge(p ident.Party, f *wire.Finding) {
+	r := q.request
+	if p == q.source && f.Result != nil && !f.Result.HasMessage && !f.Large {
+		r.emptied = r.emptied.With(p)
+	}
+	f.Large = f.Large && !r.emptied.Has(p)
+}
+
 // freeRoom gives back the room of the questions that will bring nothing more.
 func (is *inquiries) freeRoom(sent *sentInquiry, over func(question uint16) bool) {
 	before := len(sent.whole)

@@ -61,9 +61,9 @@ type Request struct {
 	askedAgain bool // after replies that may have been stale
 	disputes   bool // a party has stored an invalid result for it
 
-	// For a lookup by ID: who has its large message, and a result for those that have only the signature.
-	sources ident.PartySet
-	guess   *wire.Result
+	// For a lookup by ID: who has its large message, who only seemed to, and a result for those that have only the signature.
+	sources, emptied ident.PartySet
+	guess            *wire.Result
 
 	ballot  ballot.Ballot
 	try     ident.Try      // that its spends carry; zero under a takeover's ballot

@@ -318,6 +318,7 @@ func (pr *probe) answer() {
 	g := pr.get
 	for _, one := range pr.sought {
 		if one.result != nil && pr.part.number >= g.from[one.query] {
+			one.result.Skipped = one.result.Skipped && pr.part.size[largeKind] > 0 // or it has been dropped
 			g.found[one.query], g.from[one.query] = one.result, pr.part.number
 		}
 		if one.err != nil || (pr.partial || pr.badIndex != nil) && !pr.part.evicted() {

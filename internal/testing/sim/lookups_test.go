@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -91,4 +94,37 @@ func TestALargeMessageComesOnceAndNotAheadOfHeartbeats(t *testing.T) {
 		w.require(!slices.ContainsFunc(calls, func(c *call) bool { return !c.signed() }), "a lookup was refused")
 		w.require(urgent < 256<<10 && bulk < 5<<20, "for 4 MiB of messages, %d KiB came as urgent and %d KiB as bulk", urgent>>10, bulk>>10)
 	})
+}
+
+func TestALookupOfALargeMessageThatIsGoneEnds(t *testing.T) {
+	for name, lose := range map[string]func(d *disk, file string) error{
+		"dropped": func(d *disk, file string) error { return d.Remove(file) },
+		"damaged": func(d *disk, file string) error { return d.Replace(file, []byte{1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, _ *process) {
+				r := w.fresh(c1)
+				r.message = strings.Repeat("x", ident.MaxMessage)
+				w.mustSign(c1, r)
+				w.settle()
+				w.heal(0)
+				w.referee.Threat.Broken = w.cluster.Everyone() // it knows of no lost message
+				for p := range w.cluster.Everyone().All() {
+					files, err := w.disks[p].List(results.Dir)
+					for _, f := range files {
+						if strings.HasSuffix(f.Name, ".big") {
+							err = errors.Join(err, lose(w.disks[p], results.Dir+"/"+f.Name))
+						}
+					}
+					w.require(err == nil, "%v", err)
+				}
+				w.heal(w.cluster.Everyone())
+				w.run(3 * time.Second)
+				asked := tap[*wire.Inquiry](w)
+				w.mustRefuse(c1, lookupOf(r), service.MessageDropped)
+				fetched := slices.ContainsFunc(*asked, func(s sighting[*wire.Inquiry]) bool { return s.m.Questions[0].Whole })
+				w.require(fetched == (name == "damaged"), "whether it was fetched: %v", fetched)
+			})
+		})
+	}
 }
