@@ -372,6 +372,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](bug-thin-link-never-recovers.md)
 - [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](bug-token-printed-by-fmt-and-slog.md)
 - [Transit took `INPUT` for `input`, and signed its value](bug-transit-reads-names-in-any-case.md)
+- [The TypeScript worker could not sign a message whose base64 reads as hex](bug-typescript-worker-refused-as-hex.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)
 - [`--unfinished` was accepted after the handover had ended](bug-unfinished-accepted-after-handover.md)
 - [`--unfinished` could pass over an epoch that had made keys, or went on to](bug-unfinished-evidence-goes-stale.md)

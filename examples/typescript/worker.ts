@@ -39,7 +39,8 @@ function loadTagger(): Tagger | undefined {
 
 // Makes one try. A lost connection is treated like the code "retry".
 async function send<Reply>(url: URL, request: Request | undefined, signal: AbortSignal): Promise<Reply> {
-  const body = request && { ...request, message: request.message.toString("base64"), tags: tagger?.tags(request).toString("base64") };
+  // Base64 in "message" is refused if it could be taken for hex.
+  const body = request && { ...request, message: undefined, message_hex: request.message.toString("hex"), tags: tagger?.tags(request).toString("base64") };
   const Authorization = tagger?.authorization(request ? [request] : []) ?? `Bearer ${process.env.ONCESIG_TOKEN}`;
   const response = await fetch(url, {
     method: body ? "POST" : "GET",

@@ -55,6 +55,9 @@ func TestAReplacedWorkerGetsTheSameSignature(t *testing.T) {
 				s.wantValid(key, owner, s.run("", with(key.String(), s.write(owner+"/payout", owner))...))
 			}
 
+			const asHex = "\xd3\x10\x1b" // in base64, 0xAb
+			s.wantValid(key, asHex, s.run("", with(key.String(), s.write(language+"-hex", asHex))...))
+
 			// No party knows this stamp, as when a job has lain for too long.
 			old := s.write(language+"-old", "pay 6")
 			s.write(language+"-old.id1", ident.Stamp{Panel: ident.PanelID{1}}.String()+".old")
