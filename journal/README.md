@@ -173,6 +173,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Calls stay late for a moment after one of the last four parties wakes](bug-stall-of-last-four-lingers.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
+- [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 
 ### Shown to have no fix
@@ -188,10 +189,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Making keys can stop until an operator acts](bug-key-creation-stops-for-good.md)
 - [Two keys that 0.2.0 made for one label both count as confirmed](bug-label-had-two-keys-before-upgrade.md)
 - [Under TLS, most callers beyond the room for connections are not told why they cannot connect](bug-no-room-no-refusal-under-tls.md)
+- [A restore that is out of date passes for the latest, if nothing newer is left](bug-old-restore-passes-for-latest.md)
 - [A host in a restart loop costs the other parties nonces and CPU](bug-restart-loop-burns-nonces.md)
+- [Four parties that are rolled back to before a key call it unknown](bug-rolled-back-quorum-calls-key-unknown.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
 - [A rollback of all seven parties raises no alarm if the coordinators restart too](bug-rollback-of-all-goes-unseen.md)
-- [Four parties that are rolled back to before a key call it unknown](bug-rolled-back-quorum-calls-key-unknown.md)
 - [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](bug-upgrade-leaves-ids-in-doubt.md)
 
@@ -199,6 +201,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [After a crash, the audit cannot say whether a share was released](bug-audit-leaves-release-unrecorded.md)
 - [`status` exits with 0 when a cell cannot sign](bug-status-exits-with-zero.md)
+- [Three leads about keys that were no bugs](bug-three-leads-on-keys.md)
 
 ### Fixed
 
@@ -227,6 +230,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [A coordinator ran as the same user as a party on its host](bug-coordinator-shares-partys-user.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](bug-cut-off-party-serves-revoked-client.md)
+- [`--safe-to-restart` said safe for a minute after transcripts were deleted](bug-deleted-transcripts-pass-for-safe.md)
+- [An export from a party that had not started since its restore left out the successor](bug-export-drops-restored-successor.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](bug-full-coordinator-cuts-calls-off.md)
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](bug-harness-caps-calls-of-a-crowd.md)
 - [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
@@ -326,8 +331,10 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A restore onto a data directory of 0.2.0 made every label unusable until all seven parties were up](bug-restore-before-upgrade-unconfirms-keys.md)
 - [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](bug-restore-confirms-stranded-keys.md)
 - [Restoring a backup to one party made void keys confirmed everywhere](bug-restore-confirms-void-keys.md)
+- [`backup restore --keys` took a backup that lacked some of those keys for whole](bug-restore-ignores-missing-keys.md)
 - [After a restore to a party of a third cell, labels got second keys](bug-restore-in-third-cell.md)
 - [Restoring a backup to one party moved confirmed labels to void keys](bug-restore-moves-label.md)
+- [Once the first cell had been replaced, a restore needed the same four parties in both cells](bug-restore-needs-same-four-twins.md)
 - [With two cells, a cell that was restored alone found no label](bug-restore-one-cell-of-two.md)
 - [A restore that was interrupted and run again left labels and listings at `retry` for good](bug-restore-run-twice-leaves-keys-unconfirmed.md)
 - [An old epoch that was restored forgot its successor, and a label got two keys](bug-restored-old-epoch-forgets-successor.md)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -66,20 +67,36 @@ func TestTranscriptsThatEveryPartyHasLostRaiseAnAlarm(t *testing.T) {
 	n.checkHeld(x, keys)
 }
 
-func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedWithinMinutes(t *testing.T) {
+// harmedRuns is so many that a slow pass reads a third of them each minute.
+const harmedRuns = 3 * wire.MaxFetch
+
+// harmTranscripts does something to each file of transcripts, under running parties.
+func harmTranscripts(t *testing.T, harm func(d *memdisk.Disk, name string, size int64) error) *network {
 	n := newNetwork(t, 2, 3, 1)
-	const runs = 3 * wire.MaxFetch // a slow pass reads a third of them each minute
-	for i := range runs {
+	for i := range harmedRuns {
 		n.create(fmt.Sprint(i))
 	}
 	n.pass(5 * time.Second)
 	for _, x := range n.parties() {
 		for _, file := range must(x.disk.List(transcriptDir)) {
-			if err := x.disk.Remove(transcriptDir + "/" + file.Name); err != nil {
+			if err := harm(x.disk, transcriptDir+"/"+file.Name, file.Size); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
+	return n
+}
+
+func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce(t *testing.T) {
+	n := harmTranscripts(t, func(d *memdisk.Disk, name string, _ int64) error { return d.Remove(name) })
+	if n.pass(store.NoticeEvery + 2*catchup.Period); n.party(1).LostTranscripts() != harmedRuns {
+		t.Errorf("it has missed %d of %d", n.party(1).LostTranscripts(), harmedRuns)
+	}
+	n.checkLoss(harmedRuns)
+}
+
+func TestTranscriptsThatAreDamagedUnderRunningPartiesAreAllMissedWithinMinutes(t *testing.T) {
+	n := harmTranscripts(t, func(d *memdisk.Disk, name string, size int64) error { return d.Replace(name, make([]byte, size)) })
 	n.pass(store.RescrubEvery)
-	n.checkLoss(runs)
+	n.checkLoss(harmedRuns)
 }

@@ -106,6 +106,9 @@ func TestAClashCostsNoOtherLabelOfItsCall(t *testing.T) {
 		n.retire(next)
 		n.pass(time.Second)
 		n.checkKept("after a succession", keys)
+		if o := call(n, n.coordinator(1).desk.Get, service.GetKey{ID: lost[0].ID}); o.value.ID != lost[0].ID {
+			t.Errorf("in the successor, the key that lost its label gives %v", o.refusal)
+		}
 	})
 }
 

@@ -154,7 +154,7 @@ func (d *disasters) loseAll() {
 	d.probe()
 	var known []ident.Key
 	if must(d.operator(from.peer).Verify(d.t.Context(), os.DirFS(dir))).InDoubt > 0 {
-		known = append(slices.Collect(maps.Values(d.confirmed)), ident.Key{})
+		known = slices.AppendSeq([]ident.Key{}, maps.Values(d.confirmed))
 	}
 	to := d.anyListed()
 	d.notef("it is restored to %v", to)

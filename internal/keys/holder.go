@@ -201,6 +201,9 @@ func (k *Holder) Refresh(done func(inStep bool)) { k.copier.Refresh(done) }
 // Transcripts is the number of certified transcripts held.
 func (k *Holder) Transcripts() int { return len(k.store.Runs()) }
 
+// RecordedRuns is the number of runs that its disk calls confirmed. It is a step.
+func (k *Holder) RecordedRuns() uint64 { return k.store.RecordedRuns() }
+
 // LostTranscripts is the number that the disk has lost, and that have yet to come back. It is a step.
 func (k *Holder) LostTranscripts() int { return k.store.Lost() }
 

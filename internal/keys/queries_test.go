@@ -192,3 +192,20 @@ func TestALabelThatIsInDoubtDoesNotHoldUpTheOthers(t *testing.T) {
 		t.Fatalf("got %v, %v", o.value, o.refusal)
 	}
 }
+
+func TestASilentTwinHoldsUpNoLabelThatIsFound(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	keys := n.create("known")
+	desk := n.startDesk(1, 3).desk
+	n.pass(time.Second)
+	for _, x := range n.cell(0) {
+		x.paused = true
+	}
+	for range 3 { // the later ones come in the middle of a round
+		o := begin(n, desk.FindAll, service.FindKeys{Names: []service.FindKey{{Group: "g", Label: "known"}, {Group: "g", Label: "typo"}}})
+		if n.pass(150 * time.Millisecond); len(o.value) != 2 || o.value[0].Key != keys[0] || o.value[1].Refusal.Code != service.Retry {
+			t.Fatalf("got %v, %v", o.value, o.refusal)
+		}
+	}
+}

@@ -251,3 +251,31 @@ func TestARestoreInAThirdCellDoesNotSpeakForLaterKeys(t *testing.T) {
 	n.pass(time.Second)
 	n.checkRefuses(0, keys[0], "backup restore")
 }
+
+func TestABackupThatLacksAListedKeyIsNotWhole(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	stale := n.export(n.party(1), false)
+	keys = append(keys, n.create("b")...)
+	report := must(n.operator(n.party(1).peer).Restore(t.Context(), os.DirFS(stale), memdisk.New(nil), []ident.Key{keys[0].ID, keys[1].ID}))
+	if len(report.Problems) != 1 || !strings.Contains(report.Problems[0].Error(), keys[1].ID.String()) {
+		t.Errorf("the restore finds %v", report.Problems)
+	}
+	n.wipeAll(n.parties())
+	n.restoreOn(n.party(1), stale, n.party(1).disk, keys[0].ID, keys[1].ID)
+	n.checkRefuses(0, keys[1], "restore")
+	n.restoreOn(n.party(1), stale, n.party(1).disk, keys[0].ID)
+	n.checkNamed(0, keys[:1])
+}
+
+func TestAThirdCellsExportRefillsTheOthers(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	keys := n.create("a")
+	n.pass(time.Second)
+	n.wipeAll(slices.Concat(n.cell(0), n.cell(1)))
+	n.checkRefuses(0, service.KeyInfo{Label: "b"}, "backup restore")
+	n.restoreOn(n.party(1), n.export(n.cell(2)[0], false), n.party(1).disk)
+	n.checkNamed(0, append(keys, n.create("b")...))
+}

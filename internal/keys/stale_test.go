@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -59,6 +60,100 @@ func TestACellThatIsCutOffFromItsRemovalListsEveryKey(t *testing.T) {
 		fault = errors.New("its listing leaves out a key that the other cell has made")
 	}
 	known.Bug(t, "cut-off-cell-lists-too-few", fault)
+}
+
+// rollBackTwo makes a key, and then puts two of three parties back to before it while the third is away.
+func rollBackTwo(t *testing.T) (n *network, old, late service.KeyInfo, keeper *node) {
+	n = newNetwork(t, 2, 3, 1)
+	old = n.create("old")[0]
+	n.pass(time.Second)
+	disks := []*memdisk.Disk{n.party(1).disk.Snapshot(), n.party(2).disk.Snapshot()}
+	late, keeper = n.create("late")[0], n.party(3)
+	n.beat()
+	n.killAll(n.parties())
+	n.startParty(0, 1, disks[0])
+	n.startParty(0, 2, disks[1])
+	n.beat()
+	return n, old, late, keeper
+}
+
+// beat lets a second pass, and tells the desks what the parties' heartbeats would.
+func (n *network) beat() {
+	n.pass(time.Second)
+	for _, x := range n.nodes {
+		for _, p := range n.parties() {
+			if x.desk != nil {
+				x.desk.NoteRuns(p.peer.Party, p.RecordedRuns())
+			}
+		}
+	}
+}
+
+// denials counts the ways in which a coordinator hides a key.
+func (n *network) denials(x *node, key service.KeyInfo) (count int) {
+	name := service.FindKey{Group: key.Group, Label: key.Label}
+	list := call(n, x.desk.List, service.ListKeys{})
+	for _, hidden := range []bool{
+		call(n, x.desk.Find, name).code() == service.UnknownKey,
+		call(n, x.desk.FindAll, service.FindKeys{Names: []service.FindKey{name}}).value[0].Refusal.Code == service.UnknownKey,
+		call(n, x.desk.Get, service.GetKey{ID: key.ID}).code() == service.UnknownKey,
+		call(n, x.desk.Vouch, service.VouchKeys{Keys: []service.KeyInfo{key}}).code() == service.UnknownKey,
+		list.refusal == nil && !slices.Contains(list.value.Keys, key),
+	} {
+		if hidden {
+			count++
+		}
+	}
+	return count
+}
+
+func TestACoordinatorThatSawARollbackHidesNoKey(t *testing.T) {
+	n, old, late, keeper := rollBackTwo(t)
+	x := n.coordinator(2) // which took no part in making it
+	if denials := n.denials(x, late); denials > 0 {
+		t.Errorf("it hides the key in %d ways", denials)
+	}
+	if o := call(n, x.desk.Find, service.FindKey{Group: "g", Label: "old"}); o.value != old {
+		t.Errorf("an older key gives %v", o.refusal)
+	}
+	n.revive([]*node{keeper})
+	n.beat()
+	if o := call(n, x.desk.List, service.ListKeys{}); !slices.Contains(o.value.Keys, late) {
+		t.Errorf("with every party back, listing gives %v, %v", o.value, o.refusal)
+	}
+}
+
+func TestACoordinatorStopsWaitingForAKeyThatEveryPartyHasLost(t *testing.T) {
+	n, _, late, _ := rollBackTwo(t)
+	n.startParty(0, 3, memdisk.New(nil))
+	n.beat()
+	n.kill(n.party(3))
+	if denials := n.denials(n.coordinator(1), late); denials != 5 {
+		t.Errorf("only %d of its answers are final", denials)
+	}
+}
+
+func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
+	n, _, late, _ := rollBackTwo(t)
+	x := n.restart(n.coordinator(1))
+	var fault error
+	if n.beat(); n.denials(x, late) > 0 {
+		fault = errors.New("it hides a key that the absent party has")
+	}
+	known.Bug(t, "rolled-back-quorum-calls-key-unknown", fault)
+}
+
+func TestAnUnknownKeyNeedsOnlyTPartiesOfEachCell(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	n.addCell(1)
+	n.create("a")
+	n.killAll(slices.Concat(n.cell(0)[4:], n.cell(1)[:1]))
+	n.pass(time.Second)
+	var fault error
+	if o := call(n, n.coordinator(1).desk.Get, service.GetKey{}); o.code() != service.UnknownKey {
+		fault = o.refusal
+	}
+	known.Bug(t, "unknown-key-needs-same-twins", fault)
 }
 
 func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/catchup"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -408,6 +409,21 @@ func (n *network) lie(x *node, asked *wire.Bequeath, r *wire.HandoverReply) {
 	}
 }
 
+// markIfUnfounded is for a successor that lost disks before all its parties had met. The handover
+// must then wait, and name the file that is missing. Its operators make that, as the runbook says.
+func (n *network) markIfUnfounded(next *fixture.Cluster) {
+	parties := n.partiesOf(next)
+	if slices.ContainsFunc(parties, func(x *node) bool { return x.copier.Whole() }) || !slices.ContainsFunc(parties, func(x *node) bool { return !x.Blank() }) {
+		return
+	}
+	x := n.startCourier(next.Manifest)
+	n.until("a call for the marks", func() bool { return strings.Contains(x.courier.Progress().Trouble, string(store.FirstStart)) })
+	n.kill(x)
+	for _, x := range slices.DeleteFunc(parties, func(x *node) bool { return !x.Blank() }) {
+		n.restartOn(x, must(x.disk, store.FirstStart.Put(x.disk)))
+	}
+}
+
 // Two couriers serve each of two rival successors, while hosts crash, roll back,
 // wipe and fork parties, the network loses and repeats, and old parties lie for good.
 func TestHandoversUnderEveryFault(t *testing.T) {
@@ -474,6 +490,7 @@ func TestHandoversUnderEveryFault(t *testing.T) {
 			n.until("the late call's answer", func() bool { return late.done })
 			n.pass(2 * catchup.RemindEvery)
 			next := rivals[seed%2]
+			n.markIfUnfounded(next)
 			n.handOver(next)
 			if s := n.party(ident.Party(from[1])).store.Named("g", "late"); s != nil {
 				keys = append(keys, service.KeyInfo{ID: s.Key(), Group: "g", Label: "late"})

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -227,6 +228,23 @@ func TestOneRestoredPartyRefillsTwoCellsThatWereAddedLater(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARestoreNeedsNoTwinButTheRestoredPartys(t *testing.T) {
+	for _, restored := range []ident.Cell{1, 2} {
+		n := newNetwork(t, 4, 7, 1)
+		n.addCell(1)
+		n.addCell(2)
+		keys := n.create("a")
+		dir := n.export(n.party(1), false)
+		n.killAll(n.cell(0))
+		n.settle(1, 2)
+		n.killAll(slices.Concat(n.cell(1)[4:], n.cell(2)[1:4]))
+		n.wipeAll(n.parties())
+		n.restoreOn(n.cell(restored)[0], dir, memdisk.New(nil))
+		n.pass(catchup.RemindEvery)
+		n.checkNamed(1, keys)
+	}
 }
 
 func TestAPeersRestoreIsNoWordForACellWhoseTwinsAreAway(t *testing.T) {

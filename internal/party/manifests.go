@@ -46,14 +46,24 @@ func storedManifests(sealed []byte, box *seal.Box, known func(ident.Edition) boo
 	return files
 }
 
-// StoredManifests reads the revisions in a party's data directory. It may have them from
-// its peers, and they include the last that listed its cell.
-func StoredManifests(data fs.FS, self *secret.Party, cell ident.Cell) []*manifest.Manifest {
-	sealed, err := fs.ReadFile(data, manifestsFile)
+// StoredManifests reads the revisions in a party's data directory. It may have them from its
+// peers, and they include the last that listed its cell, and a successor that a restore has left.
+func StoredManifests(data fs.FS, self *secret.Party, cell ident.Cell) (files []*manifest.Manifest) {
+	if sealed, err := fs.ReadFile(data, manifestsFile); err == nil {
+		files = storedManifests(sealed, seal.NewBox(self.Sealing(), self.Number, cell), func(ident.Edition) bool { return false })
+	}
+	return append(files, restoredSuccessor(fs.ReadFile(data, store.SuccessorFile))...)
+}
+
+// restoredSuccessor is the manifest in store.SuccessorFile, if reading that gave one.
+func restoredSuccessor(text []byte, err error) []*manifest.Manifest {
 	if err != nil {
 		return nil
 	}
-	return storedManifests(sealed, seal.NewBox(self.Sealing(), self.Number, cell), func(ident.Edition) bool { return false })
+	if successor, err := manifest.Parse(text); err == nil {
+		return []*manifest.Manifest{successor}
+	}
+	return nil
 }
 
 // loadManifests takes up what earlier incarnations learnt, which the host's file may
@@ -67,10 +77,8 @@ func (p *Party) loadManifests() {
 			ps.AdoptManifest(m)
 		}
 	}
-	if text, err := ps.disk.Read(store.SuccessorFile); err == nil {
-		if successor, err := manifest.Parse(text); err == nil {
-			ps.AdoptManifest(successor)
-		}
+	for _, successor := range restoredSuccessor(ps.disk.Read(store.SuccessorFile)) {
+		ps.AdoptManifest(successor)
 	}
 	if ps.Revised = p.applyManifests; p.Manifest() != p.cfg.Manifest || p.retired() {
 		p.applyManifests()

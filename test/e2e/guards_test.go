@@ -367,7 +367,12 @@ func TestAnOldEpochThatIsRestoredStillMakesNoKey(t *testing.T) {
 	for _, p := range c.Parties {
 		c.Must(os.RemoveAll(p.DataDir))
 	}
+	// It must also pass through an export from a party that has not started since its restore.
+	again := c.file("again")
 	c.does("backup", "restore", "--config", c.Party(1).Config, backup)
+	c.does("backup", "export", "--offline", "--config", c.Party(1).Config, again)
+	c.Must(os.RemoveAll(c.Party(1).DataDir))
+	c.does("backup", "restore", "--config", c.Party(1).Config, again)
 	c.Start(slices.Concat(c.Parties, c.Coordinators)...)
 	c.Await(func() error { return c.post(c.Coordinators[0], "", "after").err() })
 	c.Await(func() error {

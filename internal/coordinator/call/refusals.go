@@ -1,6 +1,8 @@
 package call
 
 import (
+	"cmp"
+
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -123,7 +125,7 @@ func (t *Table) objection(r *Request) *service.Refusal {
 	case r.keyless.Len() >= quorum && r.outlived:
 		return errLeftBehind
 	case r.keyless.Len() >= quorum:
-		return errUnknownKey
+		return cmp.Or(t.DoubtKeys(), errUnknownKey)
 	case r.unsure.Len() >= quorum:
 		return errCatchingUp
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	Totals  *status.Coordinator
 	// Succeeded means that this coordinator serves a later epoch too, so that a new ID would be of that.
 	Succeeded bool
+	// DoubtKeys is the refusal to give in place of unknown_key, or nil.
+	DoubtKeys func() *service.Refusal
 	// Advance ends every step that a table's job begins.
 	Advance func()
 }

@@ -38,6 +38,7 @@ type Desk struct {
 	polls       map[wire.Ticket]*poll
 
 	ordering, asking admit.Pool // of labels and of questions under way
+	holdings
 }
 
 // New returns the desk for one cell.

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -22,7 +23,7 @@ func (d *Desk) List(r service.ListKeys, a service.Approval, done func(service.Ke
 		return
 	}
 	d.ask(wire.QueryList, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, _ bool, refusal *service.Refusal) {
-		if refusal != nil {
+		if refusal = cmp.Or(refusal, d.Doubt()); refusal != nil {
 			done(service.KeyPage{}, refusal)
 			return
 		}

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -211,7 +212,7 @@ func (d *Desk) tally(answers []*wire.KeyAnswer, i int, name service.FindKey) ser
 			return service.Finding{Refusal: denied()}
 		case one.Each[i] != wire.KeyDone || agree < d.cluster.Threshold:
 		case one.Keys[i] == wire.KeyEntry{}:
-			return service.Finding{Refusal: unlabelled(name)}
+			return service.Finding{Refusal: cmp.Or(d.Doubt(), unlabelled(name))}
 		default:
 			return service.Finding{Key: service.KeyInfo(one.Keys[i])}
 		}
@@ -234,7 +235,7 @@ func (d *Desk) lookUp(kind wire.QueryKind, request []byte, a service.Approval, u
 		case !same:
 			done(service.KeyInfo{}, refuse(service.Retry, "the parties do not agree on that key yet"))
 		case len(answers[0].Keys) == 0:
-			done(service.KeyInfo{}, unknown)
+			done(service.KeyInfo{}, cmp.Or(d.Doubt(), unknown))
 		default:
 			done(service.KeyInfo(answers[0].Keys[0]), nil)
 		}
@@ -274,7 +275,7 @@ func (d *Desk) Vouch(r service.VouchKeys, a service.Approval, done func([]servic
 		case refusal != nil:
 			done(nil, refusal)
 		case same:
-			done(nil, refuse(service.UnknownKey, "one of the keys does not exist, or has another group, label or state"))
+			done(nil, cmp.Or(d.Doubt(), refuse(service.UnknownKey, "one of the keys does not exist, or has another group, label or state")))
 		default:
 			done(nil, refuse(service.Retry, "the parties do not agree on those keys yet"))
 		}

@@ -104,6 +104,13 @@ func (r *Report) settle(known []ident.Key) error {
 			x.standing, raised[x] = confirmed, true
 		}
 	}
+	for _, key := range r.Held {
+		delete(told, key.ID)
+	}
+	if i := slices.IndexFunc(known, func(key ident.Key) bool { return told[key] }); i >= 0 {
+		r.Problems = append(r.Problems, fmt.Errorf("the backup lacks %d of the listed keys, such as %v, so the party is not taken to have every key; "+
+			"restore a later backup, or take them off the list to give them up, which frees their labels", len(told), known[i]))
+	}
 	for name, runs := range rivals(r.runs) {
 		winners := slices.DeleteFunc(slices.Clone(runs), func(x *run) bool { return !isConfirmed(x) })
 		if len(winners) > 1 && slices.ContainsFunc(winners, func(x *run) bool { return raised[x] }) {

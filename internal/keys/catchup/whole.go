@@ -106,9 +106,9 @@ func (c *Copier) copiedAll(since uint64) bool {
 		return true
 	}
 	// Each party of the original cell stored every key. In another cell any one operator may lack some, unless it has just
-	// restored them. That may be a lie, which matters only if the party's own twins have lost keys too.
+	// restored them. That may be a lie, which matters only if the party's own twin has lost keys too, or is away.
 	if i := slices.IndexFunc(c.sources, func(s *source) bool {
-		return !c.isTwin(s) && c.has(s, s.total) && whole(s) && (c.original() || s.state.Restored && c.Makes() && c.copiedKeyCells())
+		return !c.isTwin(s) && c.has(s, s.total) && whole(s) && (c.original() || s.state.Restored && c.Makes() && c.copiedSecond(s))
 	}); i >= 0 {
 		c.adoptClaims(c.sources[i].peer.Party)
 		return true
@@ -119,6 +119,12 @@ func (c *Copier) copiedAll(since uint64) bool {
 	// Only t parties of another cell are sure to have each key, and a whole party here speaks for all.
 	c.refilled = c.refilled || c.copiedTwin()
 	return c.refilled && c.peersThat(func(s *source) bool { return s.state.Refilled }).Len() >= c.cluster.Threshold-1
+}
+
+// copiedSecond reports whether a party of the lowest cell has all that its twin in the second lists,
+// or if that twin is away, whether a peer says so of its own.
+func (c *Copier) copiedSecond(peer *source) bool {
+	return c.copiedKeyCells() || peer.state.Ready && c.Current() && !c.second(func(*source) bool { return true })
 }
 
 // copiedTwin reports whether the party has all that was listed by a twin that has every key.

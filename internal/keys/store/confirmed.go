@@ -17,6 +17,7 @@ type confirmations struct {
 	marks     map[Mark]bool
 
 	unrecorded      []*Run
+	recordedRuns    uint64
 	recordedWholeAt uint64
 	begun           bool // the log has a record
 	recording       bool
@@ -30,6 +31,7 @@ func (st *Store) loadConfirmations() {
 		st.host.Log().Warn("part of the log of confirmed keys is unreadable; they will be confirmed again", "err", l.err)
 	}
 	st.recorded, st.presumed, st.begun = l.confirmed, l.presumed, l.records > 0
+	st.recordedRuns = uint64(len(l.confirmed))
 	st.wholeAt, st.recordedWholeAt, st.older, st.forgetful = l.wholeAt, l.wholeAt, l.absent(), l.absent() || l.err != nil
 }
 
@@ -126,6 +128,9 @@ func (st *Store) SetWhole(revision uint64) {
 // Recorded reports whether the log has all that is confirmed.
 func (st *Store) Recorded() bool { return !st.recording && len(st.unrecorded) == 0 }
 
+// RecordedRuns is the number of runs that the log confirms.
+func (st *Store) RecordedRuns() uint64 { return st.recordedRuns }
+
 // Unrecorded reports whether a key is confirmed, and the log does not say so yet.
 func (st *Store) Unrecorded(key ident.Key) bool {
 	if st.Recorded() {
@@ -176,7 +181,10 @@ func (st *Store) record() {
 			st.unrecorded = append(runs, st.unrecorded...)
 		} else {
 			for _, r := range runs {
-				r.unrecorded = false
+				if r.unrecorded = false; !r.logged {
+					r.logged = true
+					st.recordedRuns++
+				}
 			}
 			st.begun, st.recordedWholeAt, st.diskBytes = true, wholeAt, st.diskBytes+int64(bytes)
 			st.record()

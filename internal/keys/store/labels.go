@@ -58,6 +58,7 @@ type Run struct {
 	due        Rank                       // the least that would put it behind each confirmed rival
 	claimed    [ident.MaxParties + 1]Rank // by each claimant
 	unrecorded bool                       // it is confirmed, and the log does not say so yet
+	logged     bool                       // the log confirms it, with any rank
 	contests   []*contest
 	first      uint32        // position of its first share in the table
 	lost       bool          // its file is missing or damaged

@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +29,8 @@ const (
 	SaveRetry = time.Second
 	// RescrubEvery is the pause between checks of the transcripts, after the first pass.
 	RescrubEvery = time.Minute
+	// NoticeEvery is the pause between looks for transcripts' files that have gone. Each thousand files add as much again.
+	NoticeEvery = time.Second
 )
 
 // Events are what a Store tells its owner. Each is called in a step.
@@ -60,9 +64,10 @@ type Store struct {
 	rebuilding int
 	rebuilds   map[ident.Digest]bool // waiting or under way
 
-	scrubbed   int
-	scrubbing  bool
-	scrubAfter time.Duration
+	scrubbed    int
+	scrubbing   bool
+	scrubAfter  time.Duration
+	noticeAfter time.Duration
 
 	errands  []errand // waiting
 	underway int
@@ -98,6 +103,7 @@ func (st *Store) Tick() {
 	st.record()
 	st.sweepLocks()
 	st.scrub()
+	st.notice()
 	st.rebuild()
 }
 
@@ -215,6 +221,7 @@ func (st *Store) hold(s *shareSet) *Run {
 	if rank, ok := st.recorded[r.ID]; ok {
 		r.rank.Store(uint32(rank))
 		r.stand(Confirmed)
+		r.logged = true
 		delete(st.recorded, r.ID)
 	}
 	if !r.Settled() {
@@ -370,14 +377,21 @@ func (st *Store) Read(runs []*Run, done func([]*dkg.Record)) {
 		}
 	}, func() {
 		for i, r := range runs {
-			if errs[i] != nil && !r.lost && r.unsaved == nil {
-				st.host.Log().Warn("a key transcript is damaged; peers will be asked for it", "err", errs[i])
-				st.setLost(r, true)
-				st.events.Lost(r)
+			if errs[i] != nil {
+				st.lose(r, errs[i])
 			}
 		}
 		done(records)
 	})
+}
+
+// lose notes that the disk has failed to give a run's transcript.
+func (st *Store) lose(r *Run, why error) {
+	if !r.lost && r.unsaved == nil {
+		st.host.Log().Warn("a key transcript is damaged; peers will be asked for it", "err", why)
+		st.setLost(r, true)
+		st.events.Lost(r)
+	}
 }
 
 // scrub reads the transcripts in turn, so that damage is mended while peers
@@ -395,17 +409,28 @@ func (st *Store) scrub() {
 		st.scrubAfter = st.host.Now() + RescrubEvery
 	}
 	st.scrubbing = true
-	slow, known, gone := st.scrubAfter > 0, len(st.lost), false
-	read := func() {
-		st.Read(batch, func([]*dkg.Record) {
-			if st.scrubbing = false; gone || slow && len(st.lost) > known {
-				st.scrubbed, st.scrubAfter = 0, 0
+	slow, known := st.scrubAfter > 0, len(st.lost)
+	st.Read(batch, func([]*dkg.Record) {
+		if st.scrubbing = false; slow && len(st.lost) > known {
+			st.scrubbed, st.scrubAfter = 0, 0
+		}
+	})
+}
+
+// notice counts as lost the transcripts whose files have gone. Guards rest on that count, so it cannot wait for a slow scrub.
+func (st *Store) notice() {
+	if len(st.Runs()) == 0 || st.host.Now() < st.noticeAfter {
+		return
+	}
+	st.noticeAfter = math.MaxInt64
+	var files int
+	var gone []ident.Digest
+	st.UseDisk(func() { files, gone = st.Files.certified.Notice() }, func() {
+		st.noticeAfter = st.host.Now() + NoticeEvery*time.Duration(1+files/1000)
+		for _, id := range gone {
+			if r := st.byID[id]; r != nil {
+				st.lose(r, fs.ErrNotExist)
 			}
-		})
-	}
-	if slow {
-		st.UseDisk(func() { gone = st.Files.certified.Notice() }, read)
-	} else {
-		read()
-	}
+		}
+	})
 }

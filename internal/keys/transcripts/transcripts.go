@@ -343,9 +343,9 @@ func (r *Dir) forget(file string) {
 	delete(r.files, file)
 }
 
-// Notice forgets what lay in files that have gone, and reports whether any have.
-// Reading would not show that, while they are open.
-func (r *Dir) Notice() bool {
+// Notice forgets what lay in files that have gone, which reading would not show while they are open.
+// It returns the number of files that are left, and the transcripts that none of them has.
+func (r *Dir) Notice() (left int, lost []ident.Digest) {
 	r.mu.Lock()
 	gone := maps.Clone(r.files)
 	r.mu.Unlock()
@@ -354,7 +354,7 @@ func (r *Dir) Notice() bool {
 		delete(gone, r.dir+"/"+f.Name)
 	}
 	if err != nil || len(gone) == 0 {
-		return false
+		return len(files), nil
 	}
 	for file := range gone {
 		r.forget(file)
@@ -363,8 +363,12 @@ func (r *Dir) Notice() bool {
 	defer r.mu.Unlock()
 	for id, places := range r.places {
 		r.places[id] = slices.DeleteFunc(slices.Clone(places), func(at place) bool { return gone[at.file] })
+		if len(places) > 0 && len(r.places[id]) == 0 {
+			lost = append(lost, id)
+		}
 	}
-	return true
+	slices.SortFunc(lost, func(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) })
+	return len(files), lost
 }
 
 // ParseName returns the ID that a file is named after, if any.

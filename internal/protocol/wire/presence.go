@@ -26,6 +26,7 @@ type Beat struct {
 	Leaving       bool // it asks to be used only as a last resort
 	JournalStart  uint64
 	JournalLength uint64
+	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
 	Policy        uint64         // version of its own policy
 	GivenPolicy   uint64         // version that its host last gave it, which a peer's copy may have replaced
 	Delay         time.Duration  // its recent time from spend to receipt
@@ -61,6 +62,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	c.Bool(&m.Leaving)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalLength)
+	codec.Uint(c, &m.KeyRuns)
 	codec.Uint(c, &m.Policy)
 	codec.Uint(c, &m.GivenPolicy)
 	codec.Uint(c, &m.Delay)

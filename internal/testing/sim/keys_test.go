@@ -154,6 +154,9 @@ func TestAKeyIsUnknownOnlyWhileEveryPartyInReachHasLostIt(t *testing.T) {
 			w.replace(p, early[p])
 		}
 		w.settle()
+		w.mustRefuse(c1, late(), service.Retry)
+		c1 = w.restart(c1) // so that nothing in reach has seen the key
+		w.settle()
 		w.mustRefuse(c1, late(), service.UnknownKey)
 		w.create(c1, "late") // confirm fails the run if the label gets another key
 		w.settle()

@@ -1,0 +1,46 @@
+package desk
+
+import (
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// holdings is how many confirmed runs each party has recorded. That falls only if its disk is lost or rolled back.
+type holdings struct{ latest, most [ident.MaxParties + 1]uint64 }
+
+// NoteRuns takes a party's word for how many confirmed runs it has recorded.
+func (d *Desk) NoteRuns(p ident.Party, runs uint64) {
+	d.latest[p], d.most[p] = runs, max(d.most[p], runs)
+	forgetful := d.forgetful()
+	if forgetful.Len() < d.cluster.Threshold || d.linked() != d.cluster.Everyone() {
+		return
+	}
+	var theirs, anyones uint64
+	for p := range d.cluster.Everyone().All() {
+		if anyones = max(anyones, d.latest[p]); forgetful.Has(p) {
+			theirs = max(theirs, d.latest[p])
+		}
+	}
+	if theirs == anyones { // nobody has more to give them, so it is no use waiting
+		d.most = d.latest
+	}
+}
+
+// forgetful is the linked parties that have fewer runs than they had.
+func (d *Desk) forgetful() (parties ident.PartySet) {
+	for p := range d.linked().All() {
+		if d.latest[p] < d.most[p] {
+			parties = parties.With(p)
+		}
+	}
+	return parties
+}
+
+// Doubt is a refusal while t parties have lost keys that another may have, and otherwise nil. They cannot
+// tell that themselves, so it takes the place of their word that a key is unknown, or that a list is whole (rule 31).
+func (d *Desk) Doubt() *service.Refusal {
+	if forgetful := d.forgetful(); forgetful.Len() >= d.cluster.Threshold {
+		return refuse(service.Retry, "parties %v have fewer keys than they had, and have yet to copy them from the others; start every party", forgetful)
+	}
+	return nil
+}
