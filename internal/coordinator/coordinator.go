@@ -165,7 +165,7 @@ func (c *Coordinator) Receive(from ident.Peer, m wire.Message) {
 	case *wire.Beat:
 		if c.links.Take(link, m) {
 			c.watchJournal(from, m)
-			c.desk.NoteRuns(from.Party, m.KeyRuns)
+			c.desk.NoteRuns(from, m.KeyRuns)
 		}
 		return
 	case *wire.Leased:

@@ -262,7 +262,7 @@ func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, s
 		return
 	}
 	step(func(reply wire.RunReply) {
-		reply.Ticket, reply.Step = ticket, m.Type()
+		reply.Ticket, reply.Step, reply.KeyRuns = ticket, m.Type(), k.RecordedRuns()
 		k.respond(from, &reply)
 	})
 	k.copier.Advance()

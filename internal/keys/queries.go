@@ -32,13 +32,16 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		return
 	}
 	answer := answerer(func(a wire.KeyAnswer) {
-		a.Ticket = m.Ticket
+		respond := func() {
+			a.Ticket, a.KeyRuns = m.Ticket, k.RecordedRuns()
+			k.respond(from, &a)
+		}
 		// A power cut must not make the party forget that it has shown a key.
 		if slices.ContainsFunc(a.Keys, func(key wire.KeyEntry) bool { return k.store.Unrecorded(key.ID) }) {
-			k.store.WhenRecorded(func() { k.respond(from, &a) })
+			k.store.WhenRecorded(respond)
 			return
 		}
-		k.respond(from, &a)
+		respond()
 	})
 	gate, cluster := k.cfg.Gate(), k.member.Cluster.ID
 	approved := func(d ident.Digest) bool { return gate.Approved(m.Client, d, m.Tag) }

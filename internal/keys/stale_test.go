@@ -83,7 +83,7 @@ func (n *network) beat() {
 	for _, x := range n.nodes {
 		for _, p := range n.parties() {
 			if x.desk != nil {
-				x.desk.NoteRuns(p.peer.Party, p.RecordedRuns())
+				x.desk.NoteRuns(p.peer, p.RecordedRuns())
 			}
 		}
 	}

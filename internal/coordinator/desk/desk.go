@@ -91,10 +91,11 @@ func (d *Desk) Receive(from ident.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.RunReply:
-		if !d.sparesReply(from, m) {
+		if d.raiseRuns(from.Party, m.KeyRuns); !d.sparesReply(from, m) {
 			d.runReply(from, m)
 		}
 	case *wire.KeyAnswer:
+		d.raiseRuns(from.Party, m.KeyRuns)
 		d.answer(from.Party, m)
 	}
 }

@@ -5,12 +5,23 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// holdings is how many confirmed runs each party has recorded. That falls only if its disk is lost or rolled back.
-type holdings struct{ latest, most [ident.MaxParties + 1]uint64 }
+// holdings is how many confirmed runs each party has recorded. That falls only if it restarts on a lost or older disk.
+type holdings struct {
+	latest, most [ident.MaxParties + 1]uint64
+	beating      [ident.MaxParties + 1]ident.Peer
+}
 
-// NoteRuns takes a party's word for how many confirmed runs it has recorded.
-func (d *Desk) NoteRuns(p ident.Party, runs uint64) {
-	d.latest[p], d.most[p] = runs, max(d.most[p], runs)
+// raiseRuns takes a count that came with an answer, so that no key is shown before it is counted.
+func (d *Desk) raiseRuns(p ident.Party, runs uint64) {
+	d.latest[p], d.most[p] = max(d.latest[p], runs), max(d.most[p], runs)
+}
+
+// NoteRuns takes the count in a party's heartbeat.
+func (d *Desk) NoteRuns(from ident.Peer, runs uint64) {
+	if d.beating[from.Party] != from {
+		d.beating[from.Party], d.latest[from.Party] = from, 0
+	}
+	d.raiseRuns(from.Party, runs)
 	forgetful := d.forgetful()
 	if forgetful.Len() < d.cluster.Threshold || d.linked() != d.cluster.Everyone() {
 		return

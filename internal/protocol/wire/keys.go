@@ -126,6 +126,7 @@ type KeyAnswer struct {
 	More    bool           // the listing goes on
 	Shares  []curve.Eighth // verification shares, by party
 	Voucher []byte         // the party's signature; empty if one of the keys is not as described
+	KeyRuns uint64         // as in a Beat
 }
 
 // Type implements Message.
@@ -143,6 +144,7 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 	c.Bool(&m.More)
 	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
 	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))
+	codec.Uint(c, &m.KeyRuns)
 }
 
 // CatalogQuery asks a party for a page of its catalog.

@@ -137,6 +137,7 @@ type RunReply struct {
 	Revision   uint64 // of the manifest, which goes into the transcript
 	// Vouchers are for the keys of each part, if every label has one and the party would vouch for it.
 	Vouchers []dkg.Endorsement
+	KeyRuns  uint64 // as in a Beat
 }
 
 // Type implements Message.
@@ -155,4 +156,5 @@ func (m *RunReply) Fields(c *codec.Codec) {
 	c.Bytes(&m.Dealing, dkg.MaxTranscript)
 	codec.Uint(c, &m.Revision)
 	codec.List(c, &m.Vouchers, dkg.MaxKeys, (*dkg.Endorsement).Fields)
+	codec.Uint(c, &m.KeyRuns)
 }
