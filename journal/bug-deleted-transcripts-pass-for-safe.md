@@ -6,8 +6,10 @@
 
 **Cause.** Only that scrub looked for files that had gone.
 
-**Fix.** A party lists the directory each second, and counts all that lay in a missing file at once. A directory from a release that kept a file for each run waits a second more for each thousand files. Damage inside a file is still found by the scrub.
+**Fix.** A party lists the directory before it gives a coordinator its status, and counts all that lay in a missing file. It looks at most once a second, or less often if it has thousands of files, and waits 50 ms at most for its disk. Damage inside a file is still found by the scrub.
 
-**Test.** `TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce` in `internal/keys`.
+A first try looked each second, asked or not. That left a second's gap, and its extra jobs changed every simulated history. One seed of `flood-full-links` then signed 27,912 in its worst second, against a bar of 28,000; that case's seeds lie between 28,200 and 29,800 otherwise.
+
+**Tests.** `TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce` in `internal/keys`, and `TestAPartyLooksForLostTranscriptsBeforeItGivesItsStatus` in `internal/testing/sim`.
 
 State: fixed

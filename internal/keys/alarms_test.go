@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/memdisk"
-	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -89,9 +89,16 @@ func harmTranscripts(t *testing.T, harm func(d *memdisk.Disk, name string, size 
 
 func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce(t *testing.T) {
 	n := harmTranscripts(t, func(d *memdisk.Disk, name string, _ int64) error { return d.Remove(name) })
-	if n.pass(store.NoticeEvery + 2*catchup.Period); n.party(1).LostTranscripts() != harmedRuns {
-		t.Errorf("it has missed %d of %d", n.party(1).LostTranscripts(), harmedRuns)
+	missed := map[ident.Party]int{}
+	n.party(2).stalled = true
+	for _, x := range n.parties()[:2] {
+		x.LookForLosses(func() { missed[x.peer.Party] = x.LostTranscripts() })
 	}
+	if n.pass(100 * time.Millisecond); missed[1] != harmedRuns || len(missed) != 2 {
+		t.Errorf("of %d, the parties that have answered have missed %v", harmedRuns, missed)
+	}
+	n.restart(n.party(2))
+	n.pass(store.RescrubEvery) // party 3 is not asked
 	n.checkLoss(harmedRuns)
 }
 

@@ -24,8 +24,11 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-// lossAlarmAfter is how long peers have to give a lost transcript back.
-const lossAlarmAfter = 10 * time.Second
+const (
+	// lossAlarmAfter is how long peers have to give a lost transcript back.
+	lossAlarmAfter = 10 * time.Second
+	lookWait       = 50 * time.Millisecond // for a disk, while a coordinator waits for the status
+)
 
 // Share is a party's part in one key.
 type Share = store.Share
@@ -206,6 +209,20 @@ func (k *Holder) RecordedRuns() uint64 { return k.store.RecordedRuns() }
 
 // LostTranscripts is the number that the disk has lost, and that have yet to come back. It is a step.
 func (k *Holder) LostTranscripts() int { return k.store.Lost() }
+
+// LookForLosses brings LostTranscripts up to date, since guards rest on it (rule 31). It is a step, and calls done soon even if the disk hangs.
+func (k *Holder) LookForLosses(done func()) {
+	called := false
+	once := func() {
+		if !called {
+			called = true
+			done()
+		}
+	}
+	if k.store.Notice(once); !called {
+		k.host.After(lookWait, once)
+	}
+}
 
 // Awaiting reports whether the party's epoch still waits for its predecessor's keys. It is a step.
 func (k *Holder) Awaiting() bool { return k.succession.Awaiting() }

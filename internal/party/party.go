@@ -198,9 +198,11 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 	case *wire.Describe:
 		p.host.Send(from, &wire.Described{Stamp: m.Stamp, Panel: p.book.Panel(m.Stamp)})
 	case *wire.StatusQuery:
-		if text, err := json.Marshal(p.Status()); err == nil {
-			p.host.Send(from, &wire.StatusReply{Ticket: m.Ticket, JSON: text})
-		}
+		p.keys.LookForLosses(func() {
+			if text, err := json.Marshal(p.Status()); err == nil {
+				p.host.Send(from, &wire.StatusReply{Ticket: m.Ticket, JSON: text})
+			}
+		})
 	}
 }
 

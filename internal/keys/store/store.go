@@ -29,7 +29,7 @@ const (
 	SaveRetry = time.Second
 	// RescrubEvery is the pause between checks of the transcripts, after the first pass.
 	RescrubEvery = time.Minute
-	// NoticeEvery is the pause between looks for transcripts' files that have gone. Each thousand files add as much again.
+	// NoticeEvery is the least pause between looks for transcripts' files that have gone. Each thousand files add as much again.
 	NoticeEvery = time.Second
 )
 
@@ -103,7 +103,6 @@ func (st *Store) Tick() {
 	st.record()
 	st.sweepLocks()
 	st.scrub()
-	st.notice()
 	st.rebuild()
 }
 
@@ -409,17 +408,26 @@ func (st *Store) scrub() {
 		st.scrubAfter = st.host.Now() + RescrubEvery
 	}
 	st.scrubbing = true
-	slow, known := st.scrubAfter > 0, len(st.lost)
-	st.Read(batch, func([]*dkg.Record) {
-		if st.scrubbing = false; slow && len(st.lost) > known {
-			st.scrubbed, st.scrubAfter = 0, 0
-		}
-	})
+	slow := st.scrubAfter > 0
+	read := func() {
+		known := len(st.lost)
+		st.Read(batch, func([]*dkg.Record) {
+			if st.scrubbing = false; slow && len(st.lost) > known {
+				st.scrubbed, st.scrubAfter = 0, 0
+			}
+		})
+	}
+	if slow {
+		st.Notice(read)
+	} else {
+		read()
+	}
 }
 
-// notice counts as lost the transcripts whose files have gone. Guards rest on that count, so it cannot wait for a slow scrub.
-func (st *Store) notice() {
+// Notice counts as lost the transcripts whose files have gone, unless it has just looked, and then calls done.
+func (st *Store) Notice(done func()) {
 	if len(st.Runs()) == 0 || st.host.Now() < st.noticeAfter {
+		done()
 		return
 	}
 	st.noticeAfter = math.MaxInt64
@@ -432,5 +440,6 @@ func (st *Store) notice() {
 				st.lose(r, fs.ErrNotExist)
 			}
 		}
+		done()
 	})
 }

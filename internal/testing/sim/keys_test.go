@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -165,5 +166,22 @@ func TestAKeyIsUnknownOnlyWhileEveryPartyInReachHasLostIt(t *testing.T) {
 		w.mustSign(c1, late())
 		w.run(recovery)
 		w.require(w.lostSince(w.now) == set(6, 7), "a party that is back would still excuse unknown_key")
+	})
+}
+
+func TestAPartyLooksForLostTranscriptsBeforeItGivesItsStatus(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.settle()
+		for _, p := range w.parties() {
+			files, _ := p.disk.List("keys/transcripts")
+			for _, file := range files {
+				w.require(p.disk.Remove("keys/transcripts/"+file.Name) == nil, "%v cannot be removed", file)
+			}
+		}
+		var told []status.Party
+		c1.step(func(p *process) { p.coordinator.Status(func(s status.Cell) { told = s.Parties }) })
+		w.runUntil(recovery, func() bool { return told != nil })
+		w.require(len(told) == 7 && !slices.ContainsFunc(told, func(p status.Party) bool { return p.LostTranscripts == 0 }), "some party has missed none")
 	})
 }
