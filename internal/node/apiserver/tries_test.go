@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -49,8 +51,22 @@ func (r *rig) until(what string, done func() bool) {
 	}
 }
 
+// lateToHear is a signer that hears of no try until its context ends.
+type lateToHear struct {
+	service.Signer
+	deaf context.Context
+}
+
+func (s lateToHear) Conclude(client ident.Client, taken, abandoned []ident.Try) {
+	<-s.deaf.Done()
+	s.Signer.Conclude(client, taken, abandoned)
+}
+
 func TestATrysSignatureIsPublishedOnceItIsTaken(t *testing.T) {
-	r := newRig(t)
+	// Once the signer has heard, the stream rightly has a batch to send, which says that the signature is synced.
+	deaf, hear := context.WithCancel(t.Context())
+	defer hear()
+	r := newRig(t, func(cfg *apiserver.Config) { cfg.Signer = lateToHear{cfg.Signer, deaf} })
 	stream := r.open()
 	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1), r.tried(2, "b", 8, 1), r.tried(3, "c", 9, 0), r.tried(4, "d", 0, 1)}})
 	got := r.answers(stream, 4)
@@ -62,6 +78,7 @@ func TestATrysSignatureIsPublishedOnceItIsTaken(t *testing.T) {
 	if batch, err := stream.Recv(); !errors.Is(err, io.EOF) {
 		t.Errorf("word of tries is no ping, but got %v, %v", batch, err)
 	}
+	hear()
 	r.until("both are concluded", func() bool { return r.Taken.Load()+r.Abandoned.Load() == 2 })
 	taken, _ := r.cluster.Published(r.id("a"))
 	if _, abandoned := r.cluster.Published(r.id("b")); abandoned || !bytes.Equal(taken[:], got[1].Signature) {
