@@ -2,18 +2,13 @@ package interop_test
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"flag"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -31,16 +26,14 @@ import (
 // balanced is three gateways under TLS, behind HAProxy with the shipped configuration.
 type balanced struct {
 	*testcluster.Cluster
-	address string
-	trust   *tls.Config
-	stamp   client.Stamp
-	delay   atomic.Int64 // of all that the first gateway sends, if it has a detour
+	*balancer
+	stamp client.Stamp
+	delay atomic.Int64 // of all that the first gateway sends, if it has a detour
 }
 
 // newBalanced can put a detour before the first gateway, which stands for its network.
 func newBalanced(t testing.TB, pool int, detour bool) *balanced {
-	_, err := exec.LookPath("haproxy")
-	need(t, "install it", err)
+	needHAProxy(t)
 	b := &balanced{Cluster: testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Coordinators: 3}, Pool: pool})}
 	b.AwaitSeated(b.Parties...)
 	id, err := b.Client().NewRequestID(t.Context(), "x")
@@ -50,16 +43,8 @@ func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 	// Everything serves this server's certificate, which is for loopback.
 	donor := httptest.NewTLSServer(nil)
 	defer donor.Close()
-	b.trust = donor.Client().Transport.(*http.Transport).TLSClientConfig
-	b.trust.ClientSessionCache = tls.NewLRUClientSessionCache(1) // to open thousands of connections sooner
-	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
-	b.Must(err)
-	pair := filepath.Join(b.Dir, "pair.pem")
-	b.Must(os.WriteFile(pair, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
-
-	b.address = fmt.Sprint("127.0.0.1:", testcluster.Ports(t))
-	edits := []string{"bind :443", "bind " + b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair}
+	pair := writePair(t, donor)
+	var gateways []string
 	for i, n := range b.Coordinators {
 		var cfg config.Coordinator
 		b.Must(config.Load(n.Config, &cfg))
@@ -69,17 +54,11 @@ func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 		if i == 0 && detour {
 			address = b.detour(t, address)
 		}
-		edits = append(edits, n.Name+".example.com:8443", address)
+		gateways = append(gateways, address)
 	}
 	b.Restart(b.Coordinators...)
 	b.AwaitReady(b.Coordinators...)
-	shipped, err := os.ReadFile("../../deploy/haproxy.cfg")
-	b.Must(err)
-	haproxy := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", filepath.Join(b.Dir, "haproxy.cfg"))
-	b.Must(os.WriteFile(haproxy.Args[3], []byte("global\n nbthread 4\n"+strings.NewReplacer(edits...).Replace(string(shipped))), 0o600))
-	haproxy.Stderr = t.Output()
-	b.Must(haproxy.Start())
-	t.Cleanup(func() { _ = haproxy.Wait() })
+	b.balancer = startBalancer(t, donor, pair, gateways)
 	first := b.caller()
 	b.Await(func() error { return b.sign(first, "first") })
 	return b
@@ -111,11 +90,6 @@ func (b *balanced) detour(t testing.TB, to string) string {
 		}
 	}()
 	return l.Addr().String()
-}
-
-// caller has one connection.
-func (b *balanced) caller() *http.Client {
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: b.trust}, Timeout: testcluster.Patience}
 }
 
 // sign makes one try.

@@ -1,0 +1,152 @@
+package interop_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+// balancer is HAProxy with the shipped configuration.
+type balancer struct {
+	address string
+	trust   *tls.Config
+}
+
+func needHAProxy(t testing.TB) {
+	_, err := exec.LookPath("haproxy")
+	need(t, "install it", err)
+}
+
+// writePair saves a server's certificate and key in one file.
+func writePair(t testing.TB, donor *httptest.Server) string {
+	pair := filepath.Join(t.TempDir(), "pair.pem")
+	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
+	if err == nil {
+		err = os.WriteFile(pair, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}),
+			pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pair
+}
+
+func startBalancer(t testing.TB, donor *httptest.Server, pair string, gateways []string) *balancer {
+	b := &balancer{address: fmt.Sprint("127.0.0.1:", testcluster.Ports(t)), trust: donor.Client().Transport.(*http.Transport).TLSClientConfig}
+	b.trust.ClientSessionCache = tls.NewLRUClientSessionCache(1) // to open thousands of connections sooner
+	edits := []string{"bind :443", "bind " + b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair}
+	for i, address := range gateways {
+		edits = append(edits, fmt.Sprintf("c%d.example.com:8443", i+1), address)
+	}
+	haproxy := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", filepath.Join(t.TempDir(), "haproxy.cfg"))
+	haproxy.Stderr = t.Output()
+	shipped, err := os.ReadFile("../../deploy/haproxy.cfg")
+	if err == nil {
+		err = os.WriteFile(haproxy.Args[3], []byte("global\n nbthread 4\n"+strings.NewReplacer(edits...).Replace(string(shipped))), 0o600)
+	}
+	if err == nil {
+		err = haproxy.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = haproxy.Wait() })
+	return b
+}
+
+// caller has one connection.
+func (b *balancer) caller() *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: b.trust}, Timeout: testcluster.Patience}
+}
+
+// The gateways are one stand-in, which answers when the test lets it. It holds calls that make keys,
+// since the balancer waits a minute for those.
+func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
+	const crowd, leastServed = 150, 50
+	needHAProxy(t)
+	var tries, held atomic.Int32
+	var gate atomic.Pointer[chan struct{}]
+	serve := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/keys":
+			held.Add(1)
+			<-*gate.Load()
+		case r.URL.Path == "/late" && tries.Add(1)%3 != 0: // two tries time out
+			<-r.Context().Done()
+		}
+	})
+	gateway, checks := httptest.NewUnstartedServer(serve), httptest.NewServer(serve)
+	gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
+	gateway.StartTLS()
+	t.Cleanup(gateway.Close)
+	t.Cleanup(checks.Close)
+	address := gateway.Listener.Addr().String() + " port " + checks.URL[strings.LastIndexByte(checks.URL, ':')+1:]
+	b := startBalancer(t, gateway, writePair(t, gateway), []string{address, address, address})
+	post := func(caller *http.Client, path string) string {
+		response, err := caller.Post("https://"+b.address+path, "", nil)
+		if err != nil {
+			return err.Error()
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return fmt.Sprint(response.StatusCode, " ", string(body))
+	}
+	await := func(what string, done func() bool) {
+		for begun := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+			if time.Since(begun) > testcluster.Patience {
+				t.Errorf("gave up waiting until %s", what)
+				return
+			}
+		}
+	}
+	first := b.caller()
+	await("it listened", func() bool { return post(first, "/v1/transit/keys/slow-or-not") == "200 " })
+
+	// rush returns how many of a crowd of calls were refused, while all the others were under way.
+	callers := make([]*http.Client, crowd)
+	rush := func() int32 {
+		var refused atomic.Int32
+		var calls sync.WaitGroup
+		open := make(chan struct{})
+		gate.Store(&open)
+		held.Store(0)
+		for i := range callers {
+			if callers[i] == nil {
+				callers[i] = b.caller()
+			}
+			calls.Go(func() {
+				if got := post(callers[i], "/v1/keys"); got == `503 {"code":"retry","message":"the balancer is behind"}` {
+					refused.Add(1)
+				} else if got != "200 " {
+					t.Error("a call got ", got)
+				}
+			})
+		}
+		await("every call was held or refused", func() bool { return held.Load()+refused.Load() >= crowd })
+		close(open)
+		calls.Wait()
+		return refused.Load()
+	}
+	if refused := rush(); refused != 0 {
+		t.Errorf("%d calls of a sudden crowd were refused, though none had been late", refused)
+	}
+	await("a call was answered late", func() bool { return post(first, "/late") == "200 " })
+	if refused := rush(); refused == 0 || refused > crowd-leastServed {
+		t.Errorf("after a late call, %d of %d were refused", refused, crowd)
+	}
+}
