@@ -166,7 +166,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Seven distant coordinators that are all flooded share a cell unevenly](bug-far-floods-share-unevenly.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
-- [A party behind a thin link does not finish fetching large policies](bug-large-policy-thin-link.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
@@ -284,6 +283,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A burst of lookups of large messages cut the coordinator off from its parties](bug-large-lookups-break-links.md)
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](bug-large-lookups-silence-parties.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
+- [A party behind a thin link did not finish fetching large policies](bug-large-policy-thin-link.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](bug-late-refusals-about-keys.md)
 - [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)
 - [One lying party could give a label to a key that was never confirmed](bug-liar-revives-void-key.md)
@@ -365,6 +365,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A signature that only one party had was given, if no other could take a copy](bug-sole-copy-is-given.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
+- [A HAProxy that was short of CPU collapsed, and did not recover](bug-starved-balancer-never-recovers.md)
 - [A drained restart on a starved cluster left requests in doubt](bug-starved-drain-leaves-doubt.md)
 - [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](bug-status-shows-label-to-stranger.md)
 - [A coordinator that was stopped as it started could end with an error](bug-stop-at-start-ends-in-error.md)

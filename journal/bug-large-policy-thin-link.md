@@ -1,11 +1,15 @@
-# A party behind a thin link does not finish fetching large policies
+# A party behind a thin link did not finish fetching large policies
 
-**Found by** the network.
+**Found by** a model tester (the network).
 
-Each policy is asked for again every 500 ms, however much is under way.
+**Cause.** Each policy was asked for again every 500 ms, however much was under way.
 
-**Tried.** Doubling the wait for each peer and edition passed the test below. But after 5 s of lost copies a party then took over 1.5 s to recover, which `TestOneHostCannotShowResultsToARevokedClient` forbids. A fix must tell a copy that is lost from one that is queued. One wait for each operator would also let a false listing hold up a revocation.
+**Tried.** Doubling the wait made a party take over 1.5 s to recover from lost copies, which `TestOneHostCannotShowResultsToARevokedClient` forbids. One wait for each operator would also let a false listing hold up a revocation.
 
-Test, expected to fail: `TestAPolicyThatIsOnItsWayIsAskedForLessAndLess` in `internal/testing/sim`.
+**Fix.** A peer is asked for one copy at a time. If that is overdue, it is asked for an echo, which is small and waits in the same queue. An echo that comes first shows that the copy was lost. Other peers are asked meanwhile, as before, so a liar still costs one turn.
 
-State: open
+**Cost.** A node with one peer fetches several policies a round trip apart.
+
+**Tests.** `TestAPolicyThatIsOnItsWayIsAskedForLessAndLess` and `TestAPartyBehindAThinLinkGetsEveryLargePolicy` in `internal/testing/sim`.
+
+State: fixed

@@ -44,15 +44,12 @@ type Relay struct {
 	examined map[ident.Edition]bool // valid manifests, kept or not
 	has      policy.Holding
 
-	topics [ident.MaxParties + 1]topic
-	peers  []*peer
-	level  map[ident.Cell]ident.PartySet
-	polls  polls
-}
-
-type topic struct {
-	askAt time.Duration
-	asks  int
+	askAt   [ident.MaxParties + 1]time.Duration // by topic
+	probeAt time.Duration
+	turns   uint64 // numbers each question
+	peers   []*peer
+	level   map[ident.Cell]ident.PartySet
+	polls   polls
 }
 
 type peer struct {
@@ -61,6 +58,7 @@ type peer struct {
 	tellAt time.Duration
 	owes   [ident.MaxParties + 1]bool // by topic
 	sent   [ident.MaxParties + 1]delivery
+	errand
 }
 
 type delivery struct {
@@ -125,7 +123,7 @@ func (r *Relay) Adopt(s *policy.Signed) {
 	if s.Edition().Compare(r.has.Policies[party]) <= 0 {
 		return
 	}
-	r.policies[party], r.has.Policies[party], r.topics[party].askAt = s, s.Edition(), 0
+	r.policies[party], r.has.Policies[party], r.askAt[party] = s, s.Edition(), 0
 	if r.adopted != nil {
 		r.adopted(s)
 	}
@@ -138,7 +136,7 @@ func (r *Relay) AdoptManifest(m *manifest.Manifest) {
 		return
 	}
 	var kept bool
-	r.examined[m.Edition()], r.topics[manifests].askAt = true, 0
+	r.examined[m.Edition()], r.askAt[manifests] = true, 0
 	if r.history, kept = r.history.With(m); !kept {
 		return
 	}
@@ -177,7 +175,7 @@ func (r *Relay) find(id ident.Peer) *peer {
 // LinkUp takes any peer, of any cell.
 func (r *Relay) LinkUp(id ident.Peer) {
 	r.LinkDown(id)
-	r.peers = append(r.peers, &peer{Peer: id})
+	r.peers = append(r.peers, &peer{Peer: id, errand: newErrand(r.turns)})
 	r.tell(r.peers[len(r.peers)-1], wire.Listing{})
 }
 
@@ -194,7 +192,9 @@ func (r *Relay) Receive(from ident.Peer, message wire.Message) bool {
 			r.takeListing(p, m)
 		}
 	case *wire.PolicyCopy:
-		if m.Party != manifests && r.collect(from, m.Party) {
+		if m.Echo != 0 {
+			r.takeEcho(from, m.Echo)
+		} else if m.Party != manifests && r.collect(from, m.Party) {
 			examine(r, func() (*policy.Signed, error) { return policy.Parse(r.epoch, m.Party, m.Signed) }, r.Adopt)
 		}
 	case *wire.ManifestCopy:
@@ -226,6 +226,7 @@ func (r *Relay) takeListing(p *peer, m *wire.Listing) {
 func (r *Relay) collect(from ident.Peer, topic ident.Party) (owed bool) {
 	if p := r.find(from); p != nil && int(topic) < len(p.owes) {
 		owed, p.owes[topic] = p.owes[topic], false
+		p.settle(p.asked[topic])
 	}
 	return owed
 }
@@ -287,32 +288,6 @@ func (r *Relay) noteLevel(p *peer) {
 	r.level[p.Cell] = r.level[p.Cell].With(p.Party)
 }
 
-// fetch goes round the peers that list a file, so a liar costs one turn.
-func (r *Relay) fetch() {
-	for topic := range ident.Party(len(r.epoch.Parties) + 1) {
-		t := &r.topics[topic]
-		if r.host.Now() < t.askAt {
-			continue
-		}
-		var ahead []*peer
-		for _, p := range r.peers {
-			if r.lacks(p, topic).Version != 0 {
-				ahead = append(ahead, p)
-			}
-		}
-		if len(ahead) == 0 {
-			continue
-		}
-		p := ahead[t.asks%len(ahead)]
-		t.askAt, t.asks, p.owes[topic] = r.host.Now()+patience, t.asks+1, true
-		if topic == manifests {
-			r.tell(p, wire.Listing{WantedManifest: r.lacks(p, topic)})
-		} else {
-			r.tell(p, wire.Listing{Wanted: ident.PartySet(0).With(topic)})
-		}
-	}
-}
-
 func (r *Relay) give(p *peer, asked *wire.Listing) {
 	for party := range (asked.Wanted & r.epoch.Cluster().Everyone()).All() {
 		if s := r.policies[party]; s != nil && r.due(&p.sent[party], s.Edition()) {
@@ -322,6 +297,9 @@ func (r *Relay) give(p *peer, asked *wire.Listing) {
 	// Manifests have no order in which a peer must ask, so each one waits its turn.
 	if i := slices.Index(r.has.Manifests, asked.WantedManifest); i >= 0 && r.due(&p.sent[manifests], r.has.Manifests[0]) {
 		r.host.Send(p.Peer, &wire.ManifestCopy{Text: r.history.Files()[i].Bytes()})
+	}
+	if asked.Echo != 0 {
+		r.host.Send(p.Peer, &wire.PolicyCopy{Echo: asked.Echo})
 	}
 }
 

@@ -84,6 +84,8 @@ func (m *Beat) Fields(c *codec.Codec) {
 type PolicyCopy struct {
 	Party  ident.Party
 	Signed []byte
+	// Echo is a Listing's, in place of a policy. It waits behind the copies that were sent before it.
+	Echo uint64
 }
 
 // Type implements Message.
@@ -93,6 +95,7 @@ func (*PolicyCopy) Type() Type { return TypePolicyCopy }
 func (m *PolicyCopy) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Party)
 	c.Bytes(&m.Signed, MaxMessage)
+	codec.Uint(c, &m.Echo)
 }
 
 // StatusQuery asks a party how it is.

@@ -14,6 +14,8 @@ type Listing struct {
 	Ask            bool
 	Wanted         ident.PartySet // policies
 	WantedManifest ident.Edition
+	// Echo, unless it is zero, asks for an empty PolicyCopy that repeats it.
+	Echo uint64
 }
 
 // Type implements Message.
@@ -25,6 +27,7 @@ func (m *Listing) Fields(c *codec.Codec) {
 	c.Bool(&m.Ask)
 	codec.Uint(c, &m.Wanted)
 	m.WantedManifest.Fields(c)
+	codec.Uint(c, &m.Echo)
 }
 
 // ManifestCopy hands the text of a manifest to a peer that asked for it.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // Each scenario here has one caller's work, or a slow link, hold everything else up.
@@ -110,15 +108,36 @@ func TestKeysThatComeLateAreUsed(t *testing.T) {
 }
 
 func TestAPolicyThatIsOnItsWayIsAskedForLessAndLess(t *testing.T) {
-	known.Bug(t, "large-policy-thin-link", faultIn(t, func(w *world, _, _ *process) error {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
 		w.queue(wire.TypePolicyCopy, 10*time.Second)
 		copies := tap[*wire.PolicyCopy](w)
 		w.replace(7, w.newDisk(nil, 0))
-		if w.run(10 * time.Second); len(*copies) > 8*(w.cluster.Parties-1) {
-			return fmt.Errorf("%d copies of six policies were sent", len(*copies))
+		w.run(10 * time.Second)
+		w.require(len(*copies) <= 8*(w.cluster.Parties-1), "%d copies of six policies were sent", len(*copies))
+	})
+}
+
+// Each copy takes 2 s of a link that they share, as one of 2 MiB does at 8 Mbit/s.
+func TestAPartyBehindAThinLinkGetsEveryLargePolicy(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		var free time.Duration
+		w.filter = func(pc parcel) bool {
+			if pc.kind != wire.TypePolicyCopy {
+				return true
+			}
+			if free = max(free, w.now); len(pc.encoded) > 20 { // it is no echo
+				free += 2 * time.Second
+			}
+			w.after(free-w.now, pc.deliver)
+			return false
 		}
-		return nil
-	}))
+		p := w.replace(7, w.newDisk(nil, 0))
+		w.require(w.runUntil(30*time.Second, func() bool { return p.party.Status().Ready }), "the party is not ready after 30 s")
+		w.require(free-w.now < 20*time.Second, "copies will fill its link for %v more", free-w.now)
+	})
 }
 
 // faultIn runs the scenario of an open bug, and returns the fault that it saw.
