@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -165,6 +166,19 @@ func (m *Machine) watch(l *link, fading float64) {
 	}
 	l.silent = silent && m.now-heard >= m.cfg.Failover
 }
+
+// noteWay counts an answer by whether it took much longer than its coordinator and the distance explain.
+func (m *Machine) noteWay(l *link, t *Try) {
+	if m.now-t.Sent > l.roundTrip+cmp.Or(l.news.Expected, guess)+l.news.Slack+2*margin {
+		m.held++
+	} else {
+		m.prompt++
+	}
+}
+
+// jammed reports whether most answers are held up on their way, as when the caller's own link has a queue.
+// Whatever is sent again then waits there too, and keeps that queue from ever clearing.
+func (m *Machine) jammed() bool { return m.held > max(m.prompt, 1) }
 
 // score learns from the answer to a try that was still awaited.
 func (m *Machine) score(l *link, t *Try, verdict Verdict) {

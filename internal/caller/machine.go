@@ -71,6 +71,7 @@ type Machine struct {
 
 	// These fade over about a second, so each is also a rate.
 	calls, bytes float64
+	prompt, held float64 // answers, by whether the way there or back held them up
 
 	// How many further tries, and how many hand-overs, may be sent.
 	budget, handOverBudget float64
@@ -133,6 +134,7 @@ func (m *Machine) Tick(now time.Duration) {
 	fading := 1 / (1 + float64(now-m.ticked)/float64(memory))
 	m.earn((now - m.ticked).Seconds())
 	m.calls, m.bytes, m.ticked = m.calls*fading, m.bytes*fading, now
+	m.prompt, m.held = m.prompt*fading, m.held*fading
 	m.due = now + idleTick
 	for _, l := range m.links {
 		m.watch(l, fading)

@@ -46,10 +46,10 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 	}
 	m.driver.Ended(t, true, refusal)
 	c, l := t.Call, m.links[conn.Link]
-	if !t.awaited() { // rule 12: it was abandoned, and a later try may be signed
+	if m.noteWay(l, t); !t.awaited() { // rule 12: it was abandoned, and a later try may be signed
 		return nil
 	}
-	if m.score(l, t, verdict); verdict != Retry && c.turn == &m.retries {
+	if m.score(l, t, verdict); verdict != Retry && c.turn == &m.retries && !m.jammed() {
 		m.budget += refund
 	}
 	switch {
@@ -182,14 +182,14 @@ func (m *Machine) rescue(l *link) {
 // affords reports whether a call may have another try at once. A first try whose coordinator
 // is surely gone is replaced for nothing.
 func (m *Machine) affords(c *Call, gone bool) bool {
-	return m.budget >= 1 || gone && c.latest.Number == 1
+	return m.budget >= 1 || gone && c.latest.Number == 1 && !m.jammed()
 }
 
 func (m *Machine) pay(c *Call, gone bool) bool {
 	if !m.affords(c, gone) {
 		return false
 	}
-	if !gone || c.latest.Number > 1 {
+	if !gone || c.latest.Number > 1 || m.jammed() {
 		m.budget--
 	}
 	return true

@@ -49,7 +49,7 @@ func (m *Machine) purse(c *Call) *float64 {
 	switch {
 	case c.latest == nil || m.closing || !m.serving():
 		return nil
-	case c.Kind == HandOver:
+	case c.Kind == HandOver && !m.jammed():
 		return &m.handOverBudget
 	}
 	return &m.budget
