@@ -352,6 +352,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](bug-safe-to-restart-ignores-old-epoch.md)
 - [With the first name server silent, the SDK never connected](bug-sdk-first-name-server-dead.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](bug-sdk-stops-signing-after-reroute.md)
+- [After a second's outage, an SDK client whose uplink was two thirds full never signed again](bug-sdk-uplink-never-recovers.md)
 - [Starting the Solana approver a second time erased approvals from the running one's ledger](bug-second-approver-start-erases-ledger.md)
 - [An empty second cell of a cluster's first revision gave confirmed labels new keys](bug-second-cell-of-first-revision-passes-for-whole.md)
 - [A second `party drain` said that the party could be stopped, without looking](bug-second-drain-checks-nothing.md)

@@ -44,6 +44,7 @@ type link struct {
 
 	roundTrip, usual   time.Duration // moving averages of the time to a pong, and to a signature
 	leastTrip          time.Duration // what the last wait for a first batch showed the round trip to be at least
+	distance           time.Duration // the round trip, but slow to grow, so that a queue does not pass for it
 	pongs              int           // on this connection
 	arrears            time.Duration // by how much a pong, or the bulk of the answers, is overdue
 	gap                time.Duration // the longest between its recent batches, while it owed answers
@@ -169,7 +170,7 @@ func (m *Machine) watch(l *link, fading float64) {
 
 // noteWay counts an answer by whether it took much longer than its coordinator and the distance explain.
 func (m *Machine) noteWay(l *link, t *Try) {
-	if m.now-t.Sent > l.roundTrip+cmp.Or(l.news.Expected, guess)+l.news.Slack+2*margin {
+	if m.now-t.Sent > l.distance+cmp.Or(l.news.Expected, guess)+l.news.Slack+2*margin {
 		m.held++
 	} else {
 		m.prompt++

@@ -122,7 +122,7 @@ func (m *Machine) handOver(c *Call) {
 	from := m.links[c.taken.Conn.Link]
 	c.tried, m.owing = append(c.tried[:0], from), m.owing+c.Size
 	// If its caller waits, it moves as freely as a first try whose coordinator is gone.
-	if c.waiting && (from.grade <= Unready || c.taken.Conn.closed) {
+	if c.waiting && (from.grade <= Unready || c.taken.Conn.closed) && !m.jammed() {
 		if to := m.pick(c.tried); to != nil && to.grade >= Failing {
 			m.send(c, to)
 			return

@@ -78,6 +78,8 @@ type Machine struct {
 	// mostHandOvers is the most that have waited since none did. It sets their pace.
 	mostHandOvers int
 	owing         int // the bytes of all hand-overs
+	// wary says that those include some from a jam, which at their usual pace would bring it back.
+	wary bool
 
 	turn int // counts the calls that could go to one of several links
 }
@@ -133,6 +135,9 @@ func (m *Machine) Tick(now time.Duration) {
 	}
 	fading := 1 / (1 + float64(now-m.ticked)/float64(memory))
 	m.earn((now - m.ticked).Seconds())
+	for _, l := range m.links {
+		l.distance = min(l.roundTrip, l.distance+(now-m.ticked)/creep)
+	}
 	m.calls, m.bytes, m.ticked = m.calls*fading, m.bytes*fading, now
 	m.prompt, m.held = m.prompt*fading, m.held*fading
 	m.due = now + idleTick

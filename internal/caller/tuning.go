@@ -19,6 +19,8 @@ const (
 	// tolerated is the share of a coordinator's calls that may be late or refused. It is above
 	// the share of repeats, which can be slow through no fault of the coordinator.
 	tolerated = 0.03
+	// A round trip counts as distance only as fast as time passes, divided by creep.
+	creep = 100
 	// excuseEvery is how often a coordinator may put a second of late answers down to its parties.
 	excuseEvery = 4 * time.Second
 	// turnCalls go to one of several equal coordinators before the next has its turn. A message costs far

@@ -41,6 +41,7 @@ func (m *Machine) earn(seconds float64) {
 	// The first few go at once. They are the newest, which alone are likely to be needed.
 	pace := minSavings + max(m.calls, float64(m.mostHandOvers))/handOverSpan.Seconds()
 	m.handOverBudget = min(m.handOverBudget+pace*seconds, minSavings+pace*savedFor.Seconds())
+	m.wary = m.jammed() || m.wary && m.owing > 0 && m.busy()
 }
 
 // purse is the budget that pays for a waiting call's next try, or nil if that is free. Probes
@@ -49,7 +50,7 @@ func (m *Machine) purse(c *Call) *float64 {
 	switch {
 	case c.latest == nil || m.closing || !m.serving():
 		return nil
-	case c.Kind == HandOver && !m.jammed():
+	case c.Kind == HandOver && !m.wary:
 		return &m.handOverBudget
 	}
 	return &m.budget
