@@ -327,6 +327,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](bug-removed-token-still-signs.md)
 - [A repeated flag was silently dropped, so `policy await` confirmed a revocation that was not made](bug-repeated-flag-revokes-less.md)
 - [A party filled its own volume with its reserve, and then signed nothing](bug-reserve-fills-volume.md)
+- [Holders whose links to a coordinator were reset passed for ended](bug-reset-holders-pass-for-ended.md)
 - [A coordinator's restart sent new IDs back to the old epoch, and the retirement lost their signatures](bug-restart-stamps-old-epoch.md)
 - [A restore onto a data directory of 0.2.0 made every label unusable until all seven parties were up](bug-restore-before-upgrade-unconfirms-keys.md)
 - [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](bug-restore-confirms-stranded-keys.md)

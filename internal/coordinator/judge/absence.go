@@ -41,8 +41,10 @@ func (j *Judge) Expected() (parties ident.PartySet) {
 			parties = parties.With(l.Peer.Party)
 		}
 	}
+	reached := j.reached()
 	for p := range j.cluster.Everyone().All() {
-		if j.hopedFor(p, nil) {
+		// A link that was reset on its way looks like the end of a process, but for the others' word.
+		if j.hopedFor(p, nil) || j.host.Now()-j.absences[p].since <= timing.Hope && reached.Has(p) {
 			parties = parties.With(p)
 		}
 	}
@@ -66,6 +68,18 @@ func (j *Judge) heardOf(peer ident.Peer) bool {
 		}
 	}
 	return false
+}
+
+// reached is the parties of which some party in reach still hears an incarnation.
+func (j *Judge) reached() (parties ident.PartySet) {
+	for _, l := range j.links.All() {
+		if l.Alive(j.host.Now()) {
+			for _, r := range l.Beat.Reach {
+				parties = parties.With(r.Party)
+			}
+		}
+	}
+	return parties
 }
 
 // reach is what a party says of its link to a peer, or nil if it has none.

@@ -276,3 +276,26 @@ func TestATakenSignatureDoesNotWaitForTheNextBatch(t *testing.T) {
 		})
 	}
 }
+
+// A firewall resets the coordinator's links to both holders, as if their processes had ended.
+func TestHoldersThatOnlyTheOtherPartiesReachAreAwaited(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		w.filter = func(pc parcel) bool {
+			return pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party <= 2)
+		}
+		r := w.fresh(c1)
+		signature := w.mustSign(c1, r)
+		w.crashAll(w.cluster.Everyone())
+		w.sever(c2, 1, 2)
+		for _, e := range c2.ends {
+			if w.blocked(c2, e.far.owner) {
+				w.reset(e)
+			}
+		}
+		w.settle()
+		w.mustRefuse(c2, r, service.Retry)
+		w.heal(w.cluster.Everyone())
+		w.settle()
+		w.require(w.mustSign(c2, r) == signature, "the request got another signature")
+	})
+}
