@@ -118,10 +118,12 @@ func (c *Case) unvouched(s survey) (Answer, ident.PartySet) {
 	f, t := c.Findings, c.Cluster.Threshold
 	// A member that keeps its share soon gets the result, from its coordinator or as an orphan's.
 	soon := f.keepers(t) & f.where(func(_ ident.Party, reply *wire.Finding) bool { return reply.Age < timing.Lapse })
+	// Copies rest on one party's word, and say nothing of the signers' disks.
+	copies := f.where(func(_ ident.Party, reply *wire.Finding) bool { return reply.Copied })
 	switch message := f.where(func(_ ident.Party, reply *wire.Finding) bool {
 		return reply.Result != nil && (reply.Result.HasMessage || reply.Large)
 	}); {
-	case s.settled.Len() >= t && s.looked == c.Cluster.Everyone() && message == 0:
+	case s.settled.Len() >= t && s.looked == c.Cluster.Everyone() && message == 0 && copies == 0:
 		return MessageDropped, 0
 	case s.flying || soon != 0 && (s.settled|soon|c.Owing).Len() >= t:
 		return UnderWay, c.Owing

@@ -95,7 +95,7 @@ func (b *Book) withCopy(in *inquiry, f wire.Finding, copied *results.Record) wir
 	case q.Purpose != wire.Lookup && f.Verdict == wire.Closed:
 		f.Verdict = wire.Conflict
 	case q.Purpose == wire.Lookup && (f.Verdict == wire.Closed || f.Verdict == wire.Vacant && f.Kept.Members == 0):
-		f.Verdict = wire.Settled
+		f.Verdict, f.Copied = wire.Settled, true
 	}
 	return f
 }

@@ -166,7 +166,7 @@ type Finding struct {
 	Result  *Result // if Settled and the disk still has it
 	// Synced says that Result would outlast a power cut (rule 30).
 	Synced bool
-	// Copied says that Result came in a Copy, so that another party has synced it too.
+	// Copied says that the party has only a Copy, so that another party has synced it too.
 	Copied bool
 	// Large says that Result has a large message, which was not asked for or had no room.
 	Large bool

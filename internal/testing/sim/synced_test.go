@@ -175,7 +175,7 @@ func TestASoleCopyIsCopiedBeforeItIsGiven(t *testing.T) {
 				w.wipe(1)
 				w.require(w.mustSign(c1, r) == signature, "the request got another signature")
 				w.mustRefuse(c1, changed(r), service.Conflict)
-				w.mustRefuse(c1, lookupOf(r), service.MessageDropped)
+				w.mustRefuse(c1, lookupOf(r), service.MessageNeeded)
 			})
 		})
 	}
