@@ -134,6 +134,9 @@ func (s *guardedStream) SendMsg(message any) error {
 }
 
 func (s *guardedStream) RecvMsg(message any) error {
+	if err := s.Refusal(); err != nil { // or gRPC might refuse the message first, in words of its own
+		return err
+	}
 	size, err := decode(s.ServerStream.RecvMsg, message.(proto.Message))
 	s.ready.Add(-1)
 	s.pass.Release(size+messagePrefix, 0)
