@@ -128,7 +128,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The harness's sessions find failures for themselves](measuring-sticks.md) | Tell them | Argued: real callers have only silence to go by | Yes |
 | [A check excuses only what the manual does](excuses.md) | Excuse what failed | The checks had passed with 101 bugs present | Yes |
 | [Treat a test that fails on a slow machine as a finding](slow-machines.md) | Blame the machine | Several such failures were faults of the product | Yes |
-| [Mend the cause of each test that fails now and then](flaky-tests.md) | Retry, or wait longer | Two of the causes were faults of the product, and one was a deadlock among the tests | Yes |
+| [Mend the cause of each test that fails now and then](flaky-tests.md) | Retry, or wait longer | Three of the causes were faults of the product, and one was a deadlock among the tests | Yes |
 
 ## Records of runs and reviews
 
@@ -307,6 +307,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [During a handover from two cells, a listing left out keys that the one before it had returned](bug-old-listing-omits-late-key.md)
 - [After a handover, the old epoch's second cell could go on to make keys](bug-old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](bug-old-vouchers-hide-a-disabled-key.md)
+- [An oversized batch on a stream sometimes got gRPC's own error](bug-oversized-batch-gets-no-code.md)
 - [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](bug-paused-seat-passes-for-ended.md)
 - [With `lib/pq`, a worker that was paused still locked a job](bug-paused-worker-locks-job.md)

@@ -6,8 +6,8 @@ Three runs of `.ci/run` in a row failed, each in other tests that usually pass. 
 
 ## Method
 
-We ran CI's steps in loops on six cores, with two to four times CI's load on each, and read the newer tests for races. Several copies of one
-race-built test binary at once found more than repeats did. The 96 newer planted breaks outside the simulator were each tried 2 to 30 times, and were caught every time.
+We ran CI's steps in loops on six cores, with two to four times CI's load on each, and read the newer tests for races. Whole runs found little. More came from running
+several copies of one race-built test binary at once, and from repeating each quick test alone, hundreds of times. The 96 newer planted breaks outside the simulator were each tried 2 to 30 times, and were caught every time.
 
 No test got a retry, a skip or a wider limit. [An earlier hunt](slow-machines.md) has the rest.
 
@@ -24,11 +24,15 @@ No test got a retry, a skip or a wider limit. [An earlier hunt](slow-machines.md
 | Tests that need a second block of ports | About 25 hold one block while they wait for another, and there were 16. Run alone, 18 of them all waited for each other. | Second blocks have a range of their own. |
 | `TestAFullStoreRefusesWorkAndKeepsOpenStamps` | It signed and checked one request at a time. That took over 30 s, after which a full store rightly closes a stamp. | It takes a new stamp and sends 32 at a time. On starved cores that took 11 and 18 s, where the old form failed twice of two. |
 | `TestUnreadJSONRepliesStayOnTheirCallersAccount` | Loopback keeps dozens of replies for each connection, and making them all outlasted the wait. It failed 7 of 8 times on starved cores. | The connections have small segments and buffers. It passed 20 of 20, and failed 6 of 6 without the product's accounting. |
+| `TestATrysSignatureIsPublishedOnceItIsTaken` | It demands that no batch comes before the stream's end. In 3 of 300 runs the word that the signature was synced did, rightly. | The signer hears of the try only after that end. None of 1,000 runs failed. |
+| `TestAnOversizedBatchEndsOnlyItsStream` | [A read raced the refusal.](bug-oversized-batch-gets-no-code.md) | In the product. |
 | `TestTrafficAtEveryOffset`, with `-count` | A byte of noise completed the secret. | Such noise is drawn again. |
 
 ## What is left
 
 `TestLargeMessagesCostNoSignature` once met the alarm `disk_failing`, when several parties at once said that their disk had not answered for 18 s. Other work shared that disk, so the
 alarm was most likely true. It has not been seen again, and the test is unchanged.
+
+With race-built nodes and about twenty clusters on six cores, the restart drill and `TestCallersMoveToASuccessorOfAnotherShape` ran out of their minute. Callers got only `retry`. CI gives each such cluster six cores.
 
 `TestALinkLeavesLossyUDP` and `TestRunThroughEveryFaultInPackets` are unchanged too. [They fail with 20 busy loops on two cores](transport.md#lossy-udp-on-a-starved-machine).
