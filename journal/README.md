@@ -297,6 +297,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)
 - [With the transcripts lost at all seven parties, nothing said so](bug-lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](bug-lost-without-any-restart.md)
+- [A lookup was told that a message is no longer kept, while a signer had it](bug-message-dropped-while-a-member-has-it.md)
 - [Moving a token between two clients' files shut the second client out for good](bug-moved-token-kills-file.md)
 - [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](bug-new-cell-id-outcome-unknown.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](bug-new-coordinator-old-ids-outcome-unknown.md)

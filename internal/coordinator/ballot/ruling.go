@@ -123,7 +123,10 @@ func (c *Case) unvouched(s survey) (Answer, ident.PartySet) {
 	switch message := f.where(func(_ ident.Party, reply *wire.Finding) bool {
 		return reply.Result != nil && (reply.Result.HasMessage || reply.Large)
 	}); {
-	case s.settled.Len() >= t && s.looked == c.Cluster.Everyone() && message == 0 && copies == 0:
+	case s.settled.Len() >= t && s.looked == c.Cluster.Everyone() && message == 0:
+		if copies|f.keepers(t) != 0 { // and a member that keeps its share has the message too
+			return MessageNeeded, 0
+		}
 		return MessageDropped, 0
 	case s.flying || soon != 0 && (s.settled|soon|c.Owing).Len() >= t:
 		return UnderWay, c.Owing

@@ -237,7 +237,9 @@ func TestWhatASeatSaysOfItsHolderPutsAnAnswerOff(t *testing.T) {
 		{"a caller may hand it over", service.Cancel, "CCCxccc", func(f *wire.Finding) { f.Awaited = true }, Awaited},
 		{"no caller took a dead attempt", service.Cancel, "CCCcccc", func(f *wire.Finding) { f.Awaited = true }, InDoubt},
 		{"members are about to get the result", service.Lookup, "kSSSvvv", func(f *wire.Finding) { f.Age = time.Second }, UnderWay},
-		{"no party would give its message", service.Lookup, "kSSSSSS", func(f *wire.Finding) { f.Age = time.Second }, MessageDropped},
+		{"only a member that missed the result has its message", service.Lookup, "kSSSSSS", func(f *wire.Finding) { f.Age = time.Second }, MessageNeeded},
+		{"no party has its message", service.Lookup, "SSSSSSS", func(*wire.Finding) {}, MessageDropped},
+		{"a party has only a copy", service.Lookup, "SSSSSSS", func(f *wire.Finding) { f.Copied = true }, MessageNeeded},
 		{"a member never got the result", service.Lookup, "kSSSvvv", func(*wire.Finding) {}, MessageNeeded},
 	} {
 		given := c.view.asCase(c.op)
