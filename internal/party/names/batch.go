@@ -353,15 +353,17 @@ func (b *Batch) Complete(m *wire.Sums, k *Keeping) {
 			sumOf[i] = int16(next - 1)
 			continue
 		}
-		k.note(next-1, k.Rest(b.left[i].Stamp, &Published{Row: b.rows[i], Subject: &b.items[i].Subject, Signature: signature(b.shares[i].R, &m.Sums[next-1])}))
+		s := b.left[i].Stamp
+		k.note(s, next-1, k.Rest(s, &Published{Row: b.rows[i], Subject: &b.items[i].Subject, Signature: signature(b.shares[i].R, &m.Sums[next-1])}))
 	}
 	for j := range b.runs {
 		r := &b.runs[j]
-		if r.stamp == nil || !r.store(&sums{columns: b.columns, positions: r.items, sumOf: sumOf, sums: m.Sums}) {
+		s := r.stamp // which the run lets go of with its last name
+		if s == nil || !r.store(&sums{columns: b.columns, positions: r.items, sumOf: sumOf, sums: m.Sums}) {
 			continue
 		}
 		for _, i := range r.items {
-			k.note(int(sumOf[i]), sumOf[i] != noSum)
+			k.note(s, int(sumOf[i]), sumOf[i] != noSum)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package names
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -128,11 +129,16 @@ type Keeping struct {
 	// Kept gets the rows that the store has, counted from First.
 	Kept  wire.Bits
 	First int
+	// Tables gets the tables that have those rows.
+	Tables []*results.Table
 }
 
-func (k *Keeping) note(row int, kept bool) {
-	if kept {
-		k.Kept.Set(k.First + row)
+func (k *Keeping) note(s *Stamp, row int, kept bool) {
+	if !kept {
+		return
+	}
+	if k.Kept.Set(k.First + row); !slices.Contains(k.Tables, s.Table) {
+		k.Tables = append(k.Tables, s.Table)
 	}
 }
 
@@ -147,9 +153,9 @@ func (o *Outcomes) Store(sender uint16, stamps func(ident.PanelID) *Stamp, k *Ke
 		placed := !s.Barred[sender] && s.storeNew(sender, &whole{o, g.items, fresh})
 		for _, i := range g.items {
 			if fresh[i] {
-				k.note(int(i), placed)
+				k.note(s, int(i), placed)
 			} else {
-				k.note(int(i), k.Rest(s, new(o.published(i))))
+				k.note(s, int(i), k.Rest(s, new(o.published(i))))
 			}
 		}
 	}

@@ -62,7 +62,7 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	sender := from.Coordinator
 	k := &names.Keeping{Kept: wire.NewBits(m.Rows()), Rest: func(s *names.Stamp, p *names.Published) bool { return b.publish(sender, s, p) }}
 	reply := &wire.Synced{Ticket: m.Ticket, Rows: k.Kept} // all that may wait for a hung disk, and so not m
-	acknowledge := func() { b.Store.Synced(func() { b.Host.Send(from, reply) }) }
+	acknowledge := func() { b.Store.Synced(k.Tables, func() { b.Host.Send(from, reply) }) }
 	for i := range m.Sums {
 		id := batchID{from.Incarnation, m.Sums[i].Ticket}
 		if batch := b.unpaid.byID[id]; batch != nil {

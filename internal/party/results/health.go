@@ -39,7 +39,7 @@ func (s *Store) probe() {
 			err = s.disk.Remove(probeName)
 		}
 	}, func() {
-		if s.probing = false; !s.writing && len(s.queue) == 0 {
+		if s.probing = false; s.idle() {
 			s.setFailing(err)
 			if err != nil {
 				s.pause(failurePause)

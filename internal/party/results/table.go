@@ -28,7 +28,10 @@ type Table struct {
 
 	unwritten []batch // the first of these may be with the writer
 	recent    recent.List
-	queued    bool // listed in writer.queue
+	queued    bool   // listed in writer.queue
+	writing   bool   // a job has some of them
+	failure   error  // of its last write
+	waits     []wait // oldest first
 	live      *part
 	parts     []*part // its own, by first ordinal
 }

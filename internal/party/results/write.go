@@ -40,17 +40,15 @@ const (
 	maxLogBytes  = 1<<32 - 1
 )
 
-// writer is the state of the jobs that append to logs. They start together, and no two have the same stamp.
+// writer is the state of the jobs that append to logs. No two have the same stamp, and none waits for another.
 type writer struct {
 	queue     []*Table // those with records that no job has taken
 	backlog   struct{ records, bytes, memory, limit int64 }
-	writing   bool
+	writes    [maxWriters][]*write // each job's, while it runs
 	pausing   bool
 	dropped   int
 	lightened int // messages that were given up
-	flushes   []func(error)
-	// Those who wait for the next writes to be synced, and for the ones under way.
-	waiters, served []func()
+	waiters   int
 
 	buffers [maxWriters]buffers // each job's
 }
@@ -128,6 +126,19 @@ func (s *Store) list(t *Table) {
 	}
 }
 
+// waiter is someone who waits for some tables' records to be synced.
+type waiter struct {
+	left int // tables
+	err  error
+	done func(error)
+}
+
+// wait is a waiter's interest in one table's records, up to an ordinal.
+type wait struct {
+	*waiter
+	end uint32
+}
+
 // Flush calls done, in a later step, once the records put so far are durable,
 // or with the reason why they may not be.
 func (s *Store) Flush(done func(error)) {
@@ -135,79 +146,124 @@ func (s *Store) Flush(done func(error)) {
 		s.host.After(0, func() { done(err) })
 		return
 	}
-	s.flushes = append(s.flushes, done)
+	tables := slices.Clone(s.queue)
+	for w := range s.writing {
+		tables = append(tables, w.table)
+	}
+	s.await(tables, func(failure error) {
+		failure = cmp.Or(failure, s.failing)
+		s.afterSweep = append(s.afterSweep, func(err error) { done(cmp.Or(failure, err)) })
+		s.evict()
+	})
+}
+
+// Synced calls done, perhaps at once, when the signatures put so far in some tables would outlast
+// a power cut (rule 30). It never does if a write fails first, or the disk is far behind.
+func (s *Store) Synced(tables []*Table, done func()) {
+	if s.failing != nil || s.waiters >= maxWaiters {
+		return
+	}
+	s.await(tables, func(err error) {
+		if err == nil {
+			done()
+		}
+	})
+}
+
+func (s *Store) await(tables []*Table, done func(error)) {
+	w := &waiter{done: done}
+	for _, t := range tables {
+		if len(t.unwritten) > 0 {
+			w.left, t.waits = w.left+1, append(t.waits, wait{w, t.count})
+		}
+	}
+	if w.left == 0 {
+		done(nil)
+		return
+	}
+	s.waiters++
 	s.startWrite()
 }
 
-// Synced calls done, perhaps at once, when the signatures put so far would outlast a power
-// cut (rule 30). It never does if a write fails first, or the disk is far behind.
-func (s *Store) Synced(done func()) {
-	switch {
-	case s.failing != nil || len(s.waiters)+len(s.served) >= maxWaiters:
-	case len(s.queue) > 0:
-		s.waiters = append(s.waiters, done)
-		s.startWrite()
-	case s.writing:
-		s.served = append(s.served, done)
-	default:
-		done()
+// release tells those who wait for a table what its last write has settled.
+func (s *Store) release(t *Table) {
+	for err := t.failure; len(t.waits) > 0 && (err != nil || len(t.unwritten) == 0 || t.waits[0].end <= t.unwritten[0].first); {
+		w := t.waits[0].waiter
+		t.waits[0], t.waits = wait{}, t.waits[1:]
+		if w.left, w.err = w.left-1, cmp.Or(w.err, err); w.left == 0 {
+			s.waiters--
+			w.done(w.err)
+		}
 	}
 }
 
-func (s *Store) startWrite() {
-	if s.writing || s.unlisted != nil || len(s.flushes)+len(s.waiters) == 0 && (s.pausing || len(s.queue) == 0) {
-		return
-	}
-	writes := make([]write, len(s.queue))
-	for i, t := range s.queue {
-		p := s.livePart(t)
-		p.jobs++
-		t.queued = false
-		writes[i] = write{table: t, part: p, batches: t.unwritten, recent: s.ring.SetAside(t.unwritten[0].first, t.count), size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
-	}
-	for i := range writes {
-		if !s.ring.Holds(writes[i].recent) { // or two jobs would fill the same rows
-			writes[i].recent = recent.Stretch{}
-		}
-	}
-	flushes := s.flushes
-	clear(s.queue)
-	s.queue, s.flushes, s.writing = s.queue[:0], nil, true
-	s.served, s.waiters = s.waiters, nil
-	shares := share(writes)
-	left := len(shares)
-	for n, own := range shares {
-		s.host.Work(host.IO, func() {
-			for _, w := range own {
-				w.err = s.buffers[n].appendPages(s, w)
-			}
-		}, func() {
-			if left--; left > 0 {
+// writing yields the writes that are under way.
+func (s *Store) writing(yield func(*write) bool) {
+	for _, own := range s.writes {
+		for _, w := range own {
+			if !yield(w) {
 				return
 			}
-			s.endWrite(writes)
-			for _, done := range flushes {
-				failure := s.failing
-				s.afterSweep = append(s.afterSweep, func(err error) { done(cmp.Or(failure, err)) })
-			}
-			s.evict()
-			s.startWrite()
-		})
+		}
 	}
 }
 
-// share deals the writes out to at least one job and at most maxWriters, each to the job that has least.
-func share(writes []write) [][]*write {
-	var records [maxWriters]int
-	shares := make([][]*write, max(min(maxWriters, len(writes)), 1))
-	for i := range writes {
-		n := slices.Index(records[:], slices.Min(records[:len(shares)]))
-		shares[n] = append(shares[n], &writes[i])
-		for _, b := range writes[i].batches {
-			records[n] += b.size
+// idle reports whether nothing is being written, or waits to be.
+func (s *Store) idle() bool {
+	for range s.writing {
+		return false
+	}
+	return len(s.queue) == 0
+}
+
+// startWrite deals the tables that are due out to the jobs that are free, each to the one that has least.
+func (s *Store) startWrite() {
+	var free []int
+	for n, own := range s.writes {
+		if own == nil {
+			free = append(free, n)
 		}
 	}
-	return shares
+	if len(free) == 0 || s.unlisted != nil {
+		return
+	}
+	var records [maxWriters]uint32
+	s.queue = slices.DeleteFunc(s.queue, func(t *Table) bool {
+		if t.writing || s.pausing && len(t.waits) == 0 {
+			return false
+		}
+		n := slices.MinFunc(free, func(a, b int) int { return cmp.Compare(records[a], records[b]) })
+		s.writes[n], records[n] = append(s.writes[n], s.beginWrite(t)), records[n]+t.count-t.unwritten[0].first
+		return true
+	})
+	for _, n := range free {
+		if own := s.writes[n]; own != nil {
+			s.host.Work(host.IO, func() {
+				for _, w := range own {
+					w.err = s.buffers[n].appendPages(s, w)
+				}
+			}, func() {
+				s.writes[n] = nil
+				s.endWrite(own)
+				s.evict()
+				s.startWrite()
+			})
+		}
+	}
+}
+
+func (s *Store) beginWrite(t *Table) *write {
+	p := s.livePart(t)
+	p.jobs++
+	t.queued, t.writing = false, true
+	w := &write{table: t, part: p, batches: t.unwritten, size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
+	for other := range s.writing {
+		if !s.ring.Spares(other.recent, t.count-t.unwritten[0].first) { // or two jobs would fill the same rows
+			return w
+		}
+	}
+	w.recent = s.ring.SetAside(t.unwritten[0].first, t.count)
+	return w
 }
 
 // livePart is the part that t's next records go to.
@@ -232,13 +288,12 @@ func (s *Store) livePart(t *Table) *part {
 	return t.live
 }
 
-func (s *Store) endWrite(writes []write) {
+func (s *Store) endWrite(writes []*write) {
 	var failure error
 	waited := s.backlog.records
-	for i := range writes {
-		w := &writes[i]
+	for _, w := range writes {
 		w.part.jobs--
-		if w.err != nil {
+		if w.table.writing, w.table.failure = false, w.err; w.err != nil {
 			if failure = w.err; errors.Is(failure, fs.ErrNotExist) {
 				s.gone = w.part.path(logKind)
 			}
@@ -247,15 +302,16 @@ func (s *Store) endWrite(writes []write) {
 			s.written(w)
 		}
 	}
-	if s.writing = false; len(writes) > 0 {
-		s.setFailing(failure)
+	// One stamp's success says nothing of another's records, which have yet to be written again.
+	for _, t := range s.queue {
+		failure = cmp.Or(failure, t.failure)
 	}
-	served := s.served
-	if s.served = nil; s.failing != nil {
-		served, s.waiters = nil, nil
+	for w := range s.writing {
+		failure = cmp.Or(failure, w.table.failure)
 	}
-	for _, done := range served {
-		done()
+	s.setFailing(failure)
+	for _, w := range writes {
+		s.release(w.table)
 	}
 	switch {
 	case s.failing != nil:
@@ -274,7 +330,7 @@ func (s *Store) pause(d time.Duration) {
 	s.pausing = true
 	s.host.After(d, func() {
 		s.pausing = false
-		if s.startWrite(); s.failing != nil && !s.writing {
+		if s.startWrite(); s.failing != nil && s.idle() {
 			s.probe()
 		}
 	})
