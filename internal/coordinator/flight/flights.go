@@ -16,16 +16,17 @@ import (
 
 // flights is the batches that are with the parties.
 type flights struct {
-	byTicket map[wire.Ticket]*batch
-	list     []*batch      // oldest first
-	spacing  time.Duration // of batches
-	pace     time.Duration // the part of that which load and distance call for
-	idle     bool          // nothing waited for a dispatch when the last step ended
-	lastAt   time.Duration // when a dispatch last sent a batch
-	nextAt   time.Duration
-	rate     presence.Fading
-	hurries  presence.Fading
-	window   window.Window // also counts the batches that are being verified
+	byTicket   map[wire.Ticket]*batch
+	list       []*batch      // oldest first
+	spacing    time.Duration // of batches
+	pace       time.Duration // the part of that which load and distance call for
+	idle       bool          // nothing waited for a dispatch when the last step ended
+	lastAt     time.Duration // when a dispatch last sent a batch
+	nextAt     time.Duration
+	strandedAt time.Duration // when every lane last waited for a silent member
+	rate       presence.Fading
+	hurries    presence.Fading
+	window     window.Window // also counts the batches that are being verified
 }
 
 func newFlights() flights {
@@ -67,10 +68,27 @@ func (d *Dispatcher) backedUp(now time.Duration) bool {
 	return l != nil && l.Queue > timing.QueueTarget*3/2
 }
 
+// stranded reports whether every lane waits for a silent member.
+func (d *Dispatcher) stranded(now time.Duration) (some bool) {
+	for _, l := range d.lanes.list {
+		if l.serving(now) {
+			if d.refresh(l).Lag <= timing.Silence {
+				return false
+			}
+			some = true
+		}
+	}
+	return some
+}
+
 // hedge abandons the batches that another attempt would finish sooner (rule 12).
 // After a stall of this process, every link looks late until it has been read.
 func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 	f := &d.flights
+	if len(f.list) > 0 && !stalled && d.stranded(now) {
+		f.strandedAt = now
+		f.window.Hold(now)
+	}
 	for _, b := range slices.Clone(f.list) {
 		switch age := now - b.SentAt; {
 		case b.bereft(now):
@@ -93,7 +111,8 @@ func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 		other := d.otherLane(b)
 		return other != nil && d.rank(other, now).Tier == pick.Sound && late.Lag > other.Risk
 	}
-	if d.outlasted(b, now-b.SentAt) || d.heldUp(b, now-b.SentAt) {
+	// A member that has just woken still has the batch, and another attempt would only queue behind it.
+	if age := now - max(b.SentAt, d.flights.strandedAt); d.outlasted(b, age) || d.heldUp(b, age) {
 		d.overdue(b, now)
 		b.lane.stuckAt = now
 		return true

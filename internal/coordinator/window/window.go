@@ -22,6 +22,9 @@ const (
 	// bonus is the share that a window keeps on top of its fit, for each time that
 	// it could double before it reached the usual size.
 	bonus, usual = 0.07, 4096
+	// It gives that share up again for each time that it has doubled beyond large. The coordinator that
+	// is first in each beat meets the least queue, and its window would otherwise be several times the last one's.
+	large = 1024
 )
 
 // Batch is the window's record of one batch.
@@ -37,6 +40,7 @@ type Window struct {
 	size      float64
 	load      int
 	pressedAt time.Duration // when an overload last showed
+	heldAt    time.Duration
 	// floor is the time that batches take however few there are, where the network does not explain it.
 	floor              time.Duration
 	latency, deviation time.Duration
@@ -99,6 +103,7 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 	allowed := min(base+timing.QueueTarget, timing.Hopeless)
 	fit, full := float64(b.company)*float64(allowed)/float64(took), float64(b.company) > w.size/2
 	switch {
+	case b.SentAt < w.heldAt: // it waited for a party to wake
 	case took > allowed:
 		if full || queued || took >= timing.Hopeless { // otherwise the delay is not this window's doing
 			w.shrink(b, fit, now)
@@ -109,6 +114,14 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 		w.size = max(w.size, min(fit, w.size+2*float64(b.Weight), most))
 	case full || fit > w.size:
 		w.approach(b, min(fit, 2*w.size))
+	}
+}
+
+// Hold is for while no batch can end. More would only stand between the
+// parties and the calls that can still be in time when they wake.
+func (w *Window) Hold(now time.Duration) {
+	if w.load >= first {
+		w.size, w.pressedAt, w.heldAt = min(w.size, float64(w.load)), now, now
 	}
 }
 
@@ -127,6 +140,7 @@ func (w *Window) shrink(b Batch, fit float64, now time.Duration) {
 // different things. The bonus is worth more to a small window, so that the
 // coordinators' shares even out.
 func (w *Window) approach(b Batch, fit float64) {
-	w.size += (fit*(1+bonus*math.Log2(usual/w.size)) - w.size) * float64(b.Weight) / float64(b.company)
+	doublings := math.Log2(usual/w.size) - max(0, math.Log2(w.size/large))
+	w.size += (fit*(1+bonus*doublings) - w.size) * float64(b.Weight) / float64(b.company)
 	w.size = min(max(w.size, least), most)
 }

@@ -1,13 +1,11 @@
 package window
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 const ms = time.Millisecond
@@ -66,9 +64,6 @@ func (c cell) run(offered int, windows int) (signed []int, longest time.Duration
 	return signed, longest
 }
 
-// knownMisses has a floor for each case that is expected to miss its bar.
-var knownMisses = map[string]int{"seven far floods": 19500}
-
 func TestEachWindowGetsItsShareInTime(t *testing.T) {
 	for _, c := range []struct {
 		what             string
@@ -85,15 +80,8 @@ func TestEachWindowGetsItsShareInTime(t *testing.T) {
 		{"a delay that no queue causes", cell{rate: 200000, network: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
 	} {
 		signed, longest := c.cell.run(c.offered, c.windows)
-		var miss error
 		if slices.Min(signed) < c.each || longest > c.longest {
-			miss = fmt.Errorf("%s: signed %v a second, within %v", c.what, signed, longest)
-		}
-		switch floor := knownMisses[c.what]; {
-		case floor > 0 && slices.Min(signed) >= floor && longest <= c.longest:
-			known.Bug(t, "far-floods-share-unevenly", miss)
-		case miss != nil:
-			t.Error(miss)
+			t.Errorf("%s: signed %v a second, within %v", c.what, signed, longest)
 		}
 	}
 }
@@ -110,5 +98,25 @@ func TestHedgesStopAtWhatAFailoverTakes(t *testing.T) {
 	}
 	if hedged < rate/4 || hedged > rate/2 || !w.MayHedge(now+5*time.Second) {
 		t.Errorf("it allowed %d of a second's %d", hedged, rate)
+	}
+}
+
+func TestAStallOfTheOnlyLaneNeitherFillsNorShrinksTheWindow(t *testing.T) {
+	const now = 10 * time.Second
+	w := New()
+	few := w.Send(now, 70*ms, first/2)
+	if w.Hold(now + ms); w.Room() < first {
+		t.Errorf("under a light load it left room for %d", w.Room())
+	}
+	many := w.Send(now+2*ms, 70*ms, first)
+	if w.Hold(now + 100*ms); w.Room() != 0 {
+		t.Errorf("it left room for %d", w.Room())
+	}
+	for _, b := range []Batch{few, many} {
+		w.End(b)
+		w.Observe(b, now+500*ms, true)
+	}
+	if w.Room() != few.Weight+many.Weight {
+		t.Errorf("after the stall it has room for %d", w.Room())
 	}
 }

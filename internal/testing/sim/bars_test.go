@@ -53,8 +53,6 @@ type knownMiss struct {
 var knownMisses = map[string]knownMiss{
 	"one-machine-sends-late": {0.6, 0, func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) }},
 	"full-links":             {0, 14000, func(t known.Test, miss error) { known.Rare(t, "second-trip-makes-far-calls-late", miss) }},
-	"last-four-slow-disks":   {0, 7000, func(t known.Test, miss error) { known.Rare(t, "second-sync-slows-slow-disks", miss) }},
-	"last-four-stall":        {0.6, 0, func(t known.Test, miss error) { known.Rare(t, "stall-of-last-four-lingers", miss) }},
 }
 
 // Every seed must meet its case's bar. With -v, each prints its figures.
