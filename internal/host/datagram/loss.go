@@ -10,6 +10,8 @@ import (
 const (
 	longMemory  = 1 << 14 // packets
 	shortMemory = 5 * time.Second
+	// A loss that is far above the usual one for suddenMemory is a change in the path, and the usual one is forgotten.
+	suddenMemory = 150 * time.Millisecond
 	// doubt is the loss that a link is charged with in advance, so that one which
 	// has carried little starts with parity.
 	doubt = 0.05
@@ -51,13 +53,17 @@ func (c *census) update(now time.Duration, s *seen) (packets, lost int) {
 
 // lossMeter measures one direction's loss, before any repair.
 type lossMeter struct {
-	long, short congestion.Tally
-	at          time.Duration
+	long, short, sudden congestion.Tally
+	at                  time.Duration
 }
 
 func (m *lossMeter) add(now time.Duration, packets, lost int) {
 	m.long.Add(max(0, 1-float64(packets)/longMemory), packets, lost)
 	m.short.Add(max(0, 1-float64(now-m.at)/float64(shortMemory)), packets, lost)
+	m.sudden.Add(max(0, 1-float64(now-m.at)/float64(suddenMemory)), packets, lost)
+	if usual := m.recent() * m.sudden.Packets; m.sudden.Lost > 2*usual+4*math.Sqrt(usual)+4 {
+		m.short = m.sudden
+	}
 	m.at = now
 }
 

@@ -39,6 +39,23 @@ func TestLossyUDPIsLeftForSoundTCP(t *testing.T) {
 	})
 }
 
+func TestTheMeterFollowsASuddenLoss(t *testing.T) {
+	var m lossMeter
+	now := time.Duration(0)
+	run := func(length time.Duration, lost int) {
+		for end := now + length; now < end; now += 20 * ms {
+			m.add(now, 20, lost)
+		}
+	}
+	run(10*time.Second, 0)
+	if run(20*ms, 3); m.above(doubtfulLoss) || m.expected() > 0.01 {
+		t.Errorf("after one short burst it expects %.3f", m.expected())
+	}
+	if run(200*ms, 6); !m.above(doubtfulLoss) || m.expected() < 0.15 {
+		t.Errorf("after 200 ms of losing 0.3 it expects %.3f", m.expected())
+	}
+}
+
 func TestJitterOnBothWaysHidesNoVerdict(t *testing.T) {
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.every(130*ms, time.Minute, func() { b.freeze(time.Duration(60+a.rand.IntN(60)) * ms) }) // as when it is short of cores
