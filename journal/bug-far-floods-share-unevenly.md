@@ -1,11 +1,20 @@
-# Seven distant coordinators that are all flooded share a cell unevenly
+# Seven distant coordinators that were all flooded shared a cell unevenly
 
 **Found by** the model of the coordinators' windows. Its test had passed on a lowered floor.
 
-Seven coordinators, 70 ms from a cell that signs 200,000 a second, are each offered 90,000. Each should sign at least 22,000, and the worst signs about 19,500. The cell stays busy, and what is signed is in time.
+Seven coordinators, 70 ms from a cell that signs 200,000 a second, are each offered 90,000. Each should sign at least 22,000. They signed from 19,500 to 57,100.
 
-Each window is steered alone, from its own delays, and nothing evens them out. No fix was tried, for lack of time.
+**Cause.** The coordinator that is first in each beat meets about 10 ms less queue than the last. A bonus for small windows works against that, but it was too weak where windows are large.
 
-Test, expected to fail: `TestEachWindowGetsItsShareInTime` in `internal/coordinator/window`. It still fails outright below 19,500.
+**Fix.** The bonus falls twice as fast above a size of 1,024. The seven now sign from 26,000 to 31,100.
 
-State: open
+| Tried | Result |
+|---|---|
+| Twice the bonus at every size | Slow parties took 270 ms, against a bar of 250 |
+| Nearly three times above 1,024 | The queue fell so low that one window grew freely, and took 90,000 |
+
+Shares are still not equal. Over 16 cells of 35,000 to 400,000 a second, 1 to 120 ms away, the least share rose in twelve, stayed in one and fell in three. It is now 30 to 96% of an even one, where it was 37 to 95%.
+
+**Test.** `TestEachWindowGetsItsShareInTime` in `internal/coordinator/window`.
+
+State: fixed

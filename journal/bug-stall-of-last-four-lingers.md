@@ -1,11 +1,15 @@
-# Calls stay late for a moment after one of the last four parties wakes
+# Calls stayed late for a moment after one of the last four parties woke
 
 **Found by** reading the simulator's bars, which asked for 60% in time.
 
-With three parties down, a fourth freezes for 400 ms of the case's three seconds. Nothing is owed in that time, which is 13.3% of the calls. The fourth promise allows 1% of ten seconds more, so the bar is 83.4%. Seed 1 has 77.7%, and [nine seeds of ten](ten-seeds.md) missed it in an earlier release. So calls that come after the party has woken are late too.
+With three parties down, a fourth freezes for 400 ms of the case's three seconds. Nothing is owed in that time, which is 13.3% of the calls. The fourth promise allows 1% of ten seconds more, so the bar is 83.4%. Seeds 1 to 3 had 77 to 79%.
 
-The cause was not traced, for lack of time.
+**Cause.** Coordinators sent the whole stall's calls, about 5,000, into the silent party's queue. When it woke they sent some of them again, since those now looked lost, and took the delay for overload. For 300 ms the parties signed calls that were late already, and fresh ones were refused.
 
-Test, expected to fail on most seeds: `TestControllersKeepTheirBars` (`last-four-stall`) in `internal/testing/sim`. It still fails outright below 60%.
+**Fix.** While every lane has a silent member, a window that has 512 requests or more in flight takes no more. A batch's time for a hedge starts again when the stall ends, and its delay does not shrink the window. Ten seeds now have 85.4 to 87.0%.
 
-State: open
+**Cost.** At a high load, most calls that come during such a stall get `retry` when it ends, where they used to get a late signature. About as many are refused in all.
+
+**Tests.** `TestControllersKeepTheirBars` (`last-four-stall`) in `internal/testing/sim`, and `TestAStallOfTheOnlyLaneNeitherFillsNorShrinksTheWindow` in `internal/coordinator/window`.
+
+State: fixed
