@@ -1,13 +1,13 @@
-# With three slow disks among the last four parties, the second sync cost throughput
+# With three slow disks among the last four parties, the second sync makes signing uneven
 
 **Found by** the timed tests, when [rule 30](stored-before-given.md) was built.
 
-A signature waits for two journals, and then for two result stores. With three disks that take up to 300 ms, one of those is slow each time, and some requests ran out of time. The worst second had 9,804 to 11,661 signatures over ten seeds, against a bar of 10,320, which two seeds missed.
+A signature waits for two journals, and then for two result stores. With three disks that take up to 300 ms, one of those is slow each time. The worst second must have 10,320 of the 12,900 signatures that are asked for.
 
-**Cause.** A party wrote all its stamps in one round, which lasted as long as its slowest sync. An acknowledgement waited for the round under way, and then for the next.
+**What was done.** A party wrote all its stamps in one round, which lasted as long as its slowest sync. Each stamp's writes now follow only one another, and an acknowledgement waits only for the stamps that its rows are in. `TestAStampWaitsForNoOtherStampsSync` shows that.
 
-**Fix.** Each stamp's writes follow only one another. An acknowledgement waits for the stamps that its rows are in, and for no others.
+**What is left.** Two seeds of ten still miss, with 9,391 and 10,218. The first of those refuses nothing: its answers come in lumps, one for each sync, and the second before had 15,274. To smooth them a file would need several syncs under way at once.
 
-**Tests.** `TestControllersKeepTheirBars` (`last-four-slow-disks`) in `internal/testing/sim`, and `TestAStampWaitsForNoOtherStampsSync` in `internal/party/results`.
+**Test**, expected to fail on some seeds: `TestControllersKeepTheirBars` (`last-four-slow-disks`) in `internal/testing/sim`.
 
-State: fixed
+State: open

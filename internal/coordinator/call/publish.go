@@ -12,8 +12,9 @@ import (
 )
 
 // A signature is published once it is taken (rule 12). The members that made it need
-// only its sum, and repeats wait at their seats, so they are told at once. The other
-// parties may have nothing else to wake for, so they get several batches' news together.
+// only its sum, and repeats wait at their seats, so they are told at once. So are those
+// that are nearer, since callers wait for two copies (rule 30). The other parties may have
+// nothing else to wake for, so they get several batches' news together.
 const (
 	// newsBatches is how many batches' news travels together under load.
 	newsBatches = 4
@@ -43,7 +44,7 @@ type entry struct {
 // news is a request's signature, for the parties that did not make it.
 type news struct {
 	request *Request
-	members []ident.Peer // nil unless a batch has just made it
+	members []ident.Peer // those who have been told; nil unless a batch has just made it
 }
 
 type outbox struct {
@@ -175,16 +176,20 @@ func (t *Table) sendSums() {
 		if p.taken == 0 {
 			continue
 		}
-		rows := make([]*Request, 0, p.taken)
+		rows, nearer := make([]*Request, 0, p.taken), t.Judge.Nearer(p.members)
+		first := append(slices.Clip(p.members), nearer...)
 		sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.taken)}
 		for i := range p.entries {
 			if e := &p.entries[i]; e.taken {
-				o.news, rows = append(o.news, news{e.request, p.members}), append(rows, e.request)
+				o.news, rows = append(o.news, news{e.request, first}), append(rows, e.request)
 				sums.Signed.Set(e.index)
 				sums.Sums, e.taken = append(sums.Sums, frost.Share(e.signature[len(frost.Share{}):])), false
 			}
 		}
 		o.sums, o.taken, p.taken = append(o.sums, told{sums, p.members, rows}), o.taken-p.taken, 0
+		for _, peer := range nearer {
+			t.sendWhole(peer, rows)
+		}
 	}
 	for group := range slices.Chunk(o.sums, wire.MaxBatch/8) {
 		for _, l := range t.Links.All() {
@@ -215,7 +220,7 @@ func (t *Table) sendNews() {
 // A party that has likely died, or whose link is behind, is spared those that other parties have.
 // Otherwise, the less it were used the more it would be sent, and it would never catch up.
 func (t *Table) announce(all ...news) {
-	o, now, punctual := &t.outbox, t.Host.Now(), t.Judge.Punctual()
+	now, punctual := t.Host.Now(), t.Judge.Punctual()
 	for group := range slices.Chunk(all, wire.MaxBatch) {
 		for _, l := range t.Links.All() {
 			if !l.Alive(now) {
@@ -223,8 +228,7 @@ func (t *Table) announce(all ...news) {
 			}
 			behind := t.Judge.Outage() && !punctual.Has(l.Peer.Party) || t.Host.Path(l.Peer).Unsent > maxUnsent
 			if rows := lacking(group, l.Peer, behind); len(rows) > 0 {
-				o.results = outcomes(o.results[:0], rows, l.Peer.Party)
-				t.consign(l.Peer, &wire.Publish{Outcomes: o.results}, rows)
+				t.sendWhole(l.Peer, rows)
 			}
 		}
 	}
@@ -232,6 +236,12 @@ func (t *Table) announce(all ...news) {
 		n.request.spread = true
 		t.review(n.request)
 	}
+}
+
+func (t *Table) sendWhole(to ident.Peer, rows []*Request) {
+	o := &t.outbox
+	o.results = outcomes(o.results[:0], rows, to.Party)
+	t.consign(to, &wire.Publish{Outcomes: o.results}, rows)
 }
 
 // lacking is the requests whose news a party is to be sent.

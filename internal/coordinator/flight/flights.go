@@ -68,11 +68,11 @@ func (d *Dispatcher) backedUp(now time.Duration) bool {
 	return l != nil && l.Queue > timing.QueueTarget*3/2
 }
 
-// stranded reports whether every lane waits for a silent member.
+// stranded reports whether every lane waits for a member that has stopped beating.
 func (d *Dispatcher) stranded(now time.Duration) (some bool) {
 	for _, l := range d.lanes.list {
 		if l.serving(now) {
-			if d.refresh(l).Lag <= timing.Silence {
+			if !slices.ContainsFunc(l.links, func(link *presence.Link) bool { return link.Quiet(now) > timing.Silence }) {
 				return false
 			}
 			some = true

@@ -1,8 +1,10 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/peers/presence"
 )
@@ -60,14 +62,36 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 // Near is the round trip to the second nearest party, which a signature takes before it is given (rule 30).
 // One that has fallen silent is only as near as the farthest, so that calls which must move go where two are left.
 func (j *Judge) Near() time.Duration {
-	trip := func(l *presence.Link) time.Duration { return l.RoundTrip + j.host.Path(l.Peer).Delay }
-	farthest := j.ranked(func(alive int) int { return alive }, trip)
+	farthest := j.ranked(func(alive int) int { return alive }, j.trip)
 	return j.ranked(func(int) int { return 1 }, func(l *presence.Link) time.Duration {
 		if j.Of(j.lag(l)).State >= Doubtful {
 			return farthest
 		}
-		return trip(l)
+		return j.trip(l)
 	})
+}
+
+func (j *Judge) trip(l *presence.Link) time.Duration { return l.RoundTrip + j.host.Path(l.Peer).Delay }
+
+// Nearer is the parties outside a lane through which its signatures would have two copies clearly sooner.
+func (j *Judge) Nearer(members []ident.Peer) (others []ident.Peer) {
+	takes := func(l *presence.Link) time.Duration { return j.trip(l) + max(0, j.lag(l)-timing.Slack) }
+	second := func(int) int { return 1 }
+	least, without := j.ranked(second, takes), j.ranked(second, func(l *presence.Link) time.Duration {
+		if slices.Contains(members, l.Peer) {
+			return takes(l)
+		}
+		return far
+	})
+	if least+timing.SameCost >= without {
+		return nil
+	}
+	for _, l := range j.links.All() {
+		if l.Alive(j.host.Now()) && takes(l) <= least && !slices.Contains(members, l.Peer) {
+			others = append(others, l.Peer)
+		}
+	}
+	return others
 }
 
 // Felt is how long this coordinator's callers likely wait, less their own distance and its queue, or zero if it cannot sign.

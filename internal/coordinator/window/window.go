@@ -22,9 +22,9 @@ const (
 	// bonus is the share that a window keeps on top of its fit, for each time that
 	// it could double before it reached the usual size.
 	bonus, usual = 0.07, 4096
-	// It gives that share up again for each time that it has doubled beyond large. The coordinator that
+	// It gives up the share excess for each time that it has doubled beyond large. The coordinator that
 	// is first in each beat meets the least queue, and its window would otherwise be several times the last one's.
-	large = 1024
+	large, excess = 2048, 0.12
 )
 
 // Batch is the window's record of one batch.
@@ -140,7 +140,7 @@ func (w *Window) shrink(b Batch, fit float64, now time.Duration) {
 // different things. The bonus is worth more to a small window, so that the
 // coordinators' shares even out.
 func (w *Window) approach(b Batch, fit float64) {
-	doublings := math.Log2(usual/w.size) - max(0, math.Log2(w.size/large))
-	w.size += (fit*(1+bonus*doublings) - w.size) * float64(b.Weight) / float64(b.company)
+	fit *= 1 + bonus*math.Log2(usual/w.size) - excess*max(0, math.Log2(w.size/large))
+	w.size += (fit - w.size) * float64(b.Weight) / float64(b.company)
 	w.size = min(max(w.size, least), most)
 }

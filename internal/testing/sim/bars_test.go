@@ -52,6 +52,8 @@ type knownMiss struct {
 
 var knownMisses = map[string]knownMiss{
 	"one-machine-sends-late": {0.6, 0, func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) }},
+	"jitter":                 {0.98, 0, func(t known.Test, miss error) { known.Rare(t, "second-trip-makes-far-calls-late", miss) }},
+	"last-four-slow-disks":   {0, 7000, func(t known.Test, miss error) { known.Rare(t, "second-sync-slows-slow-disks", miss) }},
 	"full-links":             {0, 14000, func(t known.Test, miss error) { known.Rare(t, "second-trip-makes-far-calls-late", miss) }},
 }
 

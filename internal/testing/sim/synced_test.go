@@ -299,3 +299,28 @@ func TestHoldersThatOnlyTheOtherPartiesReachAreAwaited(t *testing.T) {
 		w.require(w.mustSign(c2, r) == signature, "the request got another signature")
 	})
 }
+
+// Party 5 shares a site with the coordinator and party 4, and is in no lane that works.
+func TestANearPartyHearsOfSignaturesAsSoonAsTheMembers(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.size(256, 8)
+		w.filter = w.acrossSites
+		_, c2 := w.open()
+		w.sever(w.first(5), 1, 2, 3, 6, 7)
+		w.run(2 * time.Second)
+		load := func() {
+			for range 200 {
+				w.submit(c2, w.fresh(c2))
+				w.run(2 * ms)
+			}
+		}
+		load()
+		published := tap[*wire.Publish](w)
+		load()
+		var to [ident.MaxParties + 1]int
+		for _, p := range *published {
+			to[p.to.Party]++
+		}
+		w.require(to[4] > 10 && to[5] >= to[4] && to[7] < to[4]/2, "the parties were sent %v publications", to[1:8])
+	})
+}
