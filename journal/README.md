@@ -163,14 +163,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
-- [Seven distant coordinators that are all flooded share a cell unevenly](bug-far-floods-share-unevenly.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
-- [With three slow disks among the last four parties, the second sync costs throughput](bug-second-sync-slows-slow-disks.md)
+- [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
-- [Calls stay late for a moment after one of the last four parties wakes](bug-stall-of-last-four-lingers.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 - [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
@@ -231,6 +229,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](bug-cut-off-party-serves-revoked-client.md)
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](bug-deleted-transcripts-pass-for-safe.md)
 - [An export from a party that had not started since its restore left out the successor](bug-export-drops-restored-successor.md)
+- [Seven distant coordinators that were all flooded shared a cell unevenly](bug-far-floods-share-unevenly.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](bug-full-coordinator-cuts-calls-off.md)
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](bug-harness-caps-calls-of-a-crowd.md)
 - [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
@@ -368,6 +367,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
 - [A signature that only one party had was given, if no other could take a copy](bug-sole-copy-is-given.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
+- [Calls stayed late for a moment after one of the last four parties woke](bug-stall-of-last-four-lingers.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
 - [A HAProxy that was short of CPU collapsed, and did not recover](bug-starved-balancer-never-recovers.md)
 - [A drained restart on a starved cluster left requests in doubt](bug-starved-drain-leaves-doubt.md)
