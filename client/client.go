@@ -72,6 +72,7 @@ type Client struct {
 	cfg     settings
 	stop    sync.Once
 	streams sync.WaitGroup
+	lobby   chan struct{} // the new calls that wait for mu
 
 	mu        sync.Mutex // taken by lock
 	machine   *caller.Machine
@@ -110,7 +111,7 @@ func New(cfg Config) (*Client, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	c := &Client{cfg: settle(cfg), clock: clock{last: time.Now()}, change: make(chan struct{})}
+	c := &Client{cfg: settle(cfg), clock: clock{last: time.Now()}, change: make(chan struct{}), lobby: make(chan struct{}, lobbySize)}
 	c.machine = caller.New(caller.Config{
 		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: randomID(),
 	}, (*driver)(c), 0)
@@ -164,24 +165,30 @@ func (c *Client) NewRequestID(ctx context.Context, name string) (RequestID, erro
 	if err := ident.CheckNewName(name); err != nil {
 		return "", invalid("name", err)
 	}
-	stamp := c.stamp()
+	stamp, err := c.stamp(ctx)
 	if stamp == "" {
 		var cancel context.CancelFunc
 		ctx, cancel = bound(ctx, c.cfg.Timeout)
 		defer cancel()
 	}
-	for ; stamp == ""; stamp = c.stamp() {
+	for ; stamp == "" && err == nil; stamp, err = c.stamp(ctx) {
 		if err := c.run(ctx, &call{Call: caller.Call{Kind: caller.Stamp}}); err != nil {
 			return "", err
 		}
 	}
+	if err != nil {
+		return "", err
+	}
 	return stamp.ID(name), nil
 }
 
-func (c *Client) stamp() Stamp {
-	now := c.lock()
+func (c *Client) stamp(ctx context.Context) (Stamp, error) {
+	now, err := c.enter(ctx)
+	if err != nil {
+		return "", err
+	}
 	defer c.unlock()
-	return Stamp(c.machine.Stamp(now))
+	return Stamp(c.machine.Stamp(now)), nil
 }
 
 // trouble says why no coordinator can be tried. It is final only if none gives hope. It needs the lock.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -32,6 +31,27 @@ func (c *clock) timeOf(d time.Duration) time.Time { return c.last.Add(d - c.now)
 func (c *Client) lock() time.Duration {
 	c.mu.Lock()
 	return c.clock.advance(time.Now())
+}
+
+// lobbySize new calls may wait for the lock. No wait for a mutex can be given up, and in a program
+// that calls faster than its cores can serve, the line for it would hold every call past its deadline.
+const lobbySize = 64
+
+// enter is lock for a new call. It fails, without the lock, if the call's time runs out first.
+func (c *Client) enter(ctx context.Context) (time.Duration, error) {
+	select {
+	case c.lobby <- struct{}{}:
+	default:
+		ctx, cancel := bound(ctx, c.cfg.Timeout)
+		defer cancel()
+		select {
+		case c.lobby <- struct{}{}:
+		case <-ctx.Done():
+			return 0, line.GaveUp(ctx.Err(), caller.ErrBacklog)
+		}
+	}
+	defer func() { <-c.lobby }()
+	return c.lock(), nil
 }
 
 // unlock sets the timer for the machine's next tick, and then tells others what the machine did.
@@ -87,30 +107,10 @@ func callOf(c *caller.Call) *call {
 	return call
 }
 
-// redials spaces the redials of all this process's clients. Thousands that find no room
-// at a coordinator would otherwise take the cores from those that did.
-var redials struct {
-	sync.Mutex
-	next time.Time
-}
-
-const redialGap = 2 * time.Millisecond
-
-func awaitRedial(ctx context.Context) {
-	redials.Lock()
-	wait := max(time.Until(redials.next), 0)
-	redials.next = time.Now().Add(wait + redialGap)
-	redials.Unlock()
-	select {
-	case <-time.After(wait):
-	case <-ctx.Done():
-	}
-}
-
 // serve holds one stream, from its dial to its end.
 func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 	if again {
-		awaitRedial(ctx)
+		redials.await(ctx)
 	}
 	own, began := lineOf(conn), time.Now()
 	stream, err := line.Connect(ctx, c.cfg.Coordinators[conn.Link], line.Config{

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -137,9 +138,11 @@ func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest f
 // AllKeys yields every key of a group, or of all groups. It stops after an error.
 func (c *Client) AllKeys(ctx context.Context, group string) iter.Seq2[Key, error] {
 	return func(yield func(Key, error) bool) {
+		var pager service.Pager
 		for cursor := ""; ; {
-			page, err := c.ListKeys(ctx, group, cursor, MaxPage)
-			if err != nil {
+			begun := time.Now()
+			page, err := c.ListKeys(ctx, group, cursor, pager.Size())
+			if pager.Took(time.Since(begun)); err != nil {
 				yield(Key{}, err)
 				return
 			}

@@ -110,16 +110,23 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	defer doneChannels.Put(done)
 	call.Owner, call.Size, call.done = call, new(call.request.inner()).Size(), done
 	call.Stamp, _, _ = strings.Cut(string(call.request.ID), ".")
-	timeout, roll := c.cfg.Timeout, &c.timed
+	begun, timeout, roll := time.Now(), c.cfg.Timeout, &c.timed
 	if deadline, ok := ctx.Deadline(); ok {
-		timeout, roll = time.Until(deadline), &c.untimed
+		timeout, roll = deadline.Sub(begun), &c.untimed
 	}
-	call.began = c.lock()
+	now, err := c.enter(ctx)
+	if err != nil {
+		if c.cfg.OnTry != nil && call.Kind != caller.Stamp {
+			c.cfg.OnTry(Try{ID: call.request.ID, Began: begun, Err: err})
+		}
+		return err
+	}
+	call.began = now - c.clock.last.Sub(begun)
 	call.Deadline = call.began + min(timeout, math.MaxInt64/2)
 	if roll.add(call); c.closed {
 		c.finish(call, ErrClosed)
 	} else {
-		c.machine.Start(call.began, &call.Call)
+		c.machine.Start(now, &call.Call)
 	}
 	c.unlock()
 	select {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
@@ -41,5 +42,34 @@ func TestALongListOfLabelsIsSharedWithTheStandby(t *testing.T) {
 		if keys, err := c.CreateKeys(ctx, "", labels, nil); err != nil || len(keys) != len(labels) {
 			t.Fatalf("no list was shared; the last gave %d keys and %v", len(keys), err)
 		}
+	}
+}
+
+// thinListing is a key service behind a link that is too slow for large pages.
+type thinListing struct{ service.Keys }
+
+func (k thinListing) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
+	if r.Limit > 1500 {
+		return service.KeyPage{}, &service.Refusal{Code: service.Retry, Message: "it did not come in time"}
+	}
+	time.Sleep(300 * time.Millisecond)
+	return k.Keys.List(ctx, r, a)
+}
+
+func TestAllKeysComeOverALinkThatIsTooSlowForLargePages(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.NewCluster(t)
+	const keys = 2100
+	for i := range keys {
+		cluster.Key("many", fmt.Sprint(i))
+	}
+	c, got := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Keys = thinListing{cfg.Keys} })), 0
+	for _, err := range c.AllKeys(t.Context(), "many") {
+		if got++; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got != keys {
+		t.Errorf("got %d keys", got)
 	}
 }

@@ -180,6 +180,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
 - [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
 - [A first cell that is cut off from its own removal leaves later keys out of listings](bug-cut-off-cell-lists-too-few.md)
+- [A party that dies of a fatal runtime error leaves only exit status 2](bug-fatal-error-says-nothing.md)
 - [A flood of approved requests shortens other callers' stamps and retention](bug-flood-shortens-retention.md)
 - [Four old parties that lie or have lost a key can end a handover without it](bug-handover-ends-without-some-keys.md)
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
@@ -197,7 +198,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ### Shown to be no bug
 
 - [After a crash, the audit cannot say whether a share was released](bug-audit-leaves-release-unrecorded.md)
+- [Four stalls of early builds were never traced](bug-old-stalls-never-traced.md)
 - [`status` exits with 0 when a cell cannot sign](bug-status-exits-with-zero.md)
+- [A call on a raw stream can go unanswered at a coordinator's planned stop](bug-stream-call-crosses-stop.md)
 - [Three leads about keys that were no bugs](bug-three-leads-on-keys.md)
 
 ### Fixed
@@ -219,6 +222,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
 - [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)
 - [A cancel says `outcome_unknown` for a signature that is about to be stored](bug-cancel-unknown-just-after-signature.md)
+- [Redials that had been cancelled held up the rest of a program's](bug-cancelled-redials-keep-their-place.md)
 - [A request is refused as `cancelled`, and the ID is then signed](bug-cancelled-then-signed.md)
 - [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
@@ -287,6 +291,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)
 - [One lying party could give a label to a key that was never confirmed](bug-liar-revives-void-key.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
+- [A listing of 10,000 keys failed at a coordinator behind a thin link](bug-listing-never-fits-thin-link.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [A lookup by ID got `message_needed` though four parties had the signature, and one its message](bug-lookup-by-id-fails-after-power-cut.md)
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
@@ -352,6 +357,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Given the cluster's URL, operators signed two revisions of one number](bug-rival-revisions-with-url.md)
 - [Two client processes that stored rival successors at once could hide one](bug-rivals-stored-at-once.md)
 - [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](bug-safe-to-restart-ignores-old-epoch.md)
+- [SDK calls ran far past their deadline in a program that called faster than its cores could serve](bug-sdk-calls-overrun-deadline.md)
 - [With the first name server silent, the SDK never connected](bug-sdk-first-name-server-dead.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](bug-sdk-stops-signing-after-reroute.md)
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](bug-sdk-uplink-never-recovers.md)
@@ -388,7 +394,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)
 - [`--unfinished` was accepted after the handover had ended](bug-unfinished-accepted-after-handover.md)
 - [`--unfinished` could pass over an epoch that had made keys, or went on to](bug-unfinished-evidence-goes-stale.md)
+- [A file with 30,000 unknown keys took 18 s or more to refuse](bug-unknown-keys-slow-to-refuse.md)
 - [One unknown label made a gateway refuse sound requests by label](bug-unknown-label-refuses-good-rows.md)
+- [One client's made-up stamps could shut out IDs of other coordinators' stamps](bug-unknown-stamps-fill-the-book.md)
 - [A party crashed when it could not list its results](bug-unlisted-results-crash-party.md)
 - [After a failed listing, the next restart deleted that run's signatures](bug-unlisted-results-expire-at-once.md)
 - [One failed listing of results/ at a start was never repeated](bug-unlisted-results-for-good.md)

@@ -70,7 +70,7 @@ func (f Format) Decode(text []byte, body Body) error {
 	if len(bytes.TrimSpace(text)) == 0 {
 		return fmt.Errorf("%w: it is empty, and should be a %s", ErrSyntax, f.Name)
 	}
-	o := outlineOf(text, body)
+	o := outlineOf(text, body, false)
 	var h Header
 	if err := toml.Unmarshal(text[:o.sound], &h); err != nil {
 		return f.syntaxError(err)

@@ -40,19 +40,34 @@ type outline struct {
 	// unknown means that the line has a key which the body lacks, and crowded that it passes maxNested.
 	unknown, crowded bool
 	nested           int
+	// key is the unknown one, after the name of its table. With fold, letter case does not matter.
+	key  []string
+	fold bool
+}
+
+// Check refuses what would be slow to decode into body, for a text that has no Format and whose
+// keys may be in any letter case. It returns the first line at fault, or zero, and its key if that is unknown.
+func Check(text []byte, body any) (line int, unknown []string) {
+	if o := outlineOf(text, body, true); o.unknown || o.crowded {
+		return bytes.Count(text[:o.sound], []byte("\n")) + 1, o.key
+	}
+	return 0, nil
 }
 
 // outlineOf stops at a fault of syntax, which it leaves to the decoder.
-func outlineOf(text []byte, body Body) outline {
-	o, root := outline{sound: len(text)}, fieldsOf(reflect.TypeOf(body))
+func outlineOf(text []byte, body any, fold bool) outline {
+	o, root := outline{sound: len(text), fold: fold}, fieldsOf(reflect.TypeOf(body))
 	var p unstable.Parser
 	p.Reset(text)
+	var heading []string
 	for table := root; p.NextExpression(); {
 		line := p.Expression()
 		if line.Kind == unstable.KeyValue {
-			o.value(o.follow(table, line), line.Value(), false)
+			if o.value(o.follow(table, line), line.Value(), false); o.unknown {
+				o.key = append(heading, o.key...)
+			}
 		} else {
-			table = o.follow(root, line)
+			table, heading = o.follow(root, line), keyOf(line)
 		}
 		if o.unknown || o.crowded {
 			key := line.Key()
@@ -67,10 +82,22 @@ func outlineOf(text []byte, body Body) outline {
 // follow returns the fields under a node's key, which may have dots.
 func (o *outline) follow(table fields, keyed *unstable.Node) fields {
 	for key := keyed.Key(); key.Next() && !o.unknown; {
-		table = table[string(key.Node().Data)]
-		o.unknown = table == nil
+		name := string(key.Node().Data)
+		if o.fold {
+			name = strings.ToLower(name)
+		}
+		if table = table[name]; table == nil {
+			o.unknown, o.key = true, keyOf(keyed)
+		}
 	}
 	return table
+}
+
+func keyOf(keyed *unstable.Node) (parts []string) {
+	for key := keyed.Key(); key.Next(); {
+		parts = append(parts, string(key.Node().Data))
+	}
+	return parts
 }
 
 func (o *outline) value(under fields, value *unstable.Node, listed bool) {

@@ -114,11 +114,11 @@ func (b *Book) Own(id ident.PanelID) bool {
 	return s != nil && s.own
 }
 
-// Of returns the stamp with an ID, or nil if it is new and the book is full.
+// Of returns the stamp with an ID, or nil if it is new and the book is full of stamps that parties have described.
 func (b *Book) Of(id ident.PanelID) *Stamp {
 	s := b.find(id)
 	if s == nil {
-		if len(b.list) >= maxStamps {
+		if len(b.list) >= maxStamps && !b.makeRoom() {
 			return nil
 		}
 		s = b.add(id)
@@ -126,6 +126,36 @@ func (b *Book) Of(id ident.PanelID) *Stamp {
 	}
 	s.usedAt = b.Host.Now()
 	return s
+}
+
+// makeRoom forgets the older half of the stamps that nobody has described. Any client can make those up,
+// and must not shut out the stamps of other coordinators (rule 33).
+func (b *Book) makeRoom() bool {
+	unknown := 0
+	for _, s := range b.list {
+		if !s.Described() {
+			unknown++
+		}
+	}
+	left := (unknown + 1) / 2
+	b.forget(func(s *Stamp) bool {
+		if s.Described() {
+			return false
+		}
+		left--
+		return left >= 0
+	})
+	return unknown > 0
+}
+
+func (b *Book) forget(gone func(*Stamp) bool) {
+	b.list = slices.DeleteFunc(b.list, func(s *Stamp) bool {
+		if !gone(s) {
+			return false
+		}
+		delete(b.byID, s.id)
+		return true
+	})
 }
 
 func (b *Book) add(id ident.PanelID) *Stamp {
@@ -139,12 +169,8 @@ func (b *Book) Tend() {
 	now := b.Host.Now()
 	if now >= b.tidyAt {
 		b.tidyAt = now + unknownIdle
-		b.list = slices.DeleteFunc(b.list, func(s *Stamp) bool {
-			idle := s != b.current && (now-s.usedAt > stampIdle || s.panel.Seats == nil && now-s.usedAt > unknownIdle)
-			if idle {
-				delete(b.byID, s.id)
-			}
-			return idle
+		b.forget(func(s *Stamp) bool {
+			return s != b.current && (now-s.usedAt > stampIdle || s.panel.Seats == nil && now-s.usedAt > unknownIdle)
 		})
 	}
 	candidates := ident.Panel{Kind: ident.KindStamp, Cell: b.Cell}

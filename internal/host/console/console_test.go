@@ -34,6 +34,11 @@ var acts = map[string]func(word uint64){
 		defer EndOnPanic()
 		panic(fmt.Sprintf("%x", word))
 	},
+	"panic in a group": func(word uint64) {
+		var g Group
+		g.Go(func() { holding(word, func(word uint64) { panic(fmt.Sprintf("%x", word)) }) })
+		g.Wait()
+	},
 	"panic elsewhere": func(word uint64) { panic(fmt.Sprintf("%x", word)) },
 	"fatal error":     func(uint64) { new(sync.Mutex).Unlock() },
 	"SIGABRT":         func(uint64) { raise(syscall.SIGABRT) },
@@ -94,7 +99,7 @@ func TestNoWayOfCrashingPrintsAStackWord(t *testing.T) {
 }
 
 func TestACrashAndSIGQUITStillSayWhere(t *testing.T) {
-	for name, want := range map[string]int{"panic in a step": crashStatus, "SIGQUIT": 0} {
+	for name, want := range map[string]int{"panic in a step": crashStatus, "panic in a group": crashStatus, "SIGQUIT": 0} {
 		if output, status := perform(t, "shielded "+name); status != want || !strings.Contains(output, "console.holding:") {
 			t.Errorf("%s: status %d:\n%s", name, status, output)
 		}

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // crashStatus is the runtime's own exit status after a panic.
@@ -28,6 +29,17 @@ func EndOnPanic() {
 	slog.Error("crashed", fields...)
 	Flush()
 	os.Exit(crashStatus)
+}
+
+// Group is a sync.WaitGroup whose goroutines say where they panic.
+type Group struct{ sync.WaitGroup }
+
+// Go starts f, under EndOnPanic.
+func (g *Group) Go(f func()) {
+	g.WaitGroup.Go(func() {
+		defer EndOnPanic()
+		f()
+	})
 }
 
 // LogGoroutines logs where every goroutine is, one line for all that are in one place.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/datagram"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -159,6 +160,7 @@ func (c *conn) flush() {
 
 // flushSlowly sends what the socket still holds, then frames, then the backlog.
 func (c *conn) flushSlowly(frames []byte, sent bool) {
+	defer console.EndOnPanic()
 	for more := true; more; {
 		var err error
 		if !sent {

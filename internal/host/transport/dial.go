@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/console"
 )
 
 // Target is a party to keep a link with.
@@ -49,7 +50,8 @@ func (n *Network) keepDialing(ctx context.Context, t Target) {
 func (n *Network) dial(ctx context.Context, t Target, try attempt) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var all, connecting sync.WaitGroup
+	var all console.Group
+	var connecting sync.WaitGroup
 	among := classesBetween(n.self, ident.Peer{Party: t.Party})
 	connecting.Add(int(among))
 	for class := range among {

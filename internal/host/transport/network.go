@@ -64,7 +64,7 @@ type Network struct {
 
 	ctx     context.Context
 	cancel  context.CancelFunc
-	running sync.WaitGroup
+	running console.Group
 
 	turn    Turn
 	machine host.Machine

@@ -49,8 +49,11 @@ func parse(data []byte, dir string, into File) error {
 	data = beforeQuotes.ReplaceAllFunc(bytes.TrimPrefix(data, []byte("\uFEFF")), func(text []byte) []byte {
 		return bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" "))
 	})
+	if err := checkFields(data, into); err != nil {
+		return err
+	}
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(into); err != nil {
-		return explain(err)
+		return errors.New(textfile.Explain(err))
 	}
 	if err := errors.Join(into.check(), checkUnits(data)); err != nil {
 		return err
@@ -63,16 +66,16 @@ func parse(data []byte, dir string, into File) error {
 	return nil
 }
 
-// explain adds the line and field, which the decoder's own messages leave out.
-func explain(err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := &unknown.Errors[0]
-		line, _ := first.Position()
-		hint := ""
-		if len(first.Key()) > 1 {
-			hint = "; the node's own settings go above the first table"
-		}
-		return fmt.Errorf("line %d: unknown field %q%s", line, strings.Join(first.Key(), "."), hint)
+// checkFields comes before the decoder, whose time grows as the square of the unknown ones.
+func checkFields(data []byte, into File) error {
+	switch line, key := textfile.Check(data, into); {
+	case line == 0:
+		return nil
+	case key == nil:
+		return fmt.Errorf("line %d: too many tables are written inside lists; write each as [[name]]", line)
+	case len(key) > 1:
+		return fmt.Errorf("line %d: unknown field %q; the node's own settings go above the first table", line, strings.Join(key, "."))
+	default:
+		return fmt.Errorf("line %d: unknown field %q", line, key[0])
 	}
-	return errors.New(textfile.Explain(err))
 }

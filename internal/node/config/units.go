@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
+
+	"keelway.example/oncesig/internal/base/textfile"
 )
 
 // Size is a number of bytes, written as "512 MiB" or "2GB".
@@ -52,7 +55,7 @@ func (s Size) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d B", in
 func checkUnits(data []byte) error {
 	var fields map[string]any
 	if err := toml.Unmarshal(data, &fields); err != nil {
-		return explain(err)
+		return errors.New(textfile.Explain(err))
 	}
 	for field, value := range fields {
 		switch strings.ToLower(field) {

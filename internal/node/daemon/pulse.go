@@ -28,6 +28,7 @@ func stuck() bool { return stuckMachines.Load() > 0 }
 func startPulse(step func(func())) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
+		defer console.EndOnPanic()
 		for range loop.Beats(ctx, pulsePeriod) {
 			takePulse(step)
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -53,6 +54,7 @@ func (p *partyDaemon) followParty(ctx context.Context) {
 	}
 	follow()
 	go func() {
+		defer console.EndOnPanic()
 		for {
 			select {
 			case <-ctx.Done():

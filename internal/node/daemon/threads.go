@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/process"
 	"keelway.example/oncesig/internal/node/holdup"
 )
@@ -62,6 +63,7 @@ func (g *gearbox) look(load float64, overslept time.Duration) {
 // load needs. With threads to spare, each hand-off between goroutines wakes one,
 // which on a virtual machine takes longer than the work handed over.
 func tendRuntime(ctx context.Context, r role) {
+	defer console.EndOnPanic()
 	full := runtime.GOMAXPROCS(0)
 	box := gearbox{gear: gear{threads: full}, least: r.threads, full: full}
 	began, used, collected := time.Now(), cpuTime(), collectorTime{}

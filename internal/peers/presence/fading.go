@@ -12,12 +12,12 @@ type Fading struct {
 	at       time.Duration
 }
 
-// Value is the quantity now.
+// Value is the quantity now. A clock that goes back does not make it grow.
 func (f *Fading) Value(now time.Duration) float64 {
 	if f.value == 0 {
 		return 0
 	}
-	return f.value * math.Exp2(float64(f.at-now)/float64(f.HalfLife))
+	return f.value * math.Exp2(float64(min(f.at-now, 0))/float64(f.HalfLife))
 }
 
 // Add raises the quantity by x, or lowers it no further than zero.

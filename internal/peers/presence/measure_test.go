@@ -29,3 +29,10 @@ func TestARoundTripFollowsANewRouteAndNotAPauseOrAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatGoesBackMakesNothingGrow(t *testing.T) {
+	f := Fading{HalfLife: time.Second}
+	if f.Add(time.Hour, 8); f.Value(0) != 8 || f.Value(time.Hour+time.Second) != 4 {
+		t.Errorf("it was %v an hour before, and %v a second later", f.Value(0), f.Value(time.Hour+time.Second))
+	}
+}

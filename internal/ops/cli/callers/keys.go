@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/ops/cli/command"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 func init() {
@@ -154,9 +156,11 @@ func newKeysListCmd() *cobra.Command {
 			return err
 		}
 		defer c.Close()
+		var pager service.Pager
 		for {
-			page, err := c.ListKeys(cmd.Context(), group, cursor, cmp.Or(limit, client.MaxPage))
-			if err != nil {
+			begun := time.Now()
+			page, err := c.ListKeys(cmd.Context(), group, cursor, cmp.Or(limit, pager.Size()))
+			if pager.Took(time.Since(begun)); err != nil {
 				return err
 			}
 			if err := printer.print(cmd.OutOrStdout(), page.Keys...); err != nil || page.Next == "" {
