@@ -101,16 +101,28 @@ func TestCellsSettleRetireAndAreForgotten(t *testing.T) {
 
 func TestALookupThatReachedNoPartyIsNeverNotFound(t *testing.T) {
 	r, listing := idleRouter(t)
-	r.Adopt(listing(0))
-	for cell := range 2 {
+	lookUp := func(cell ident.Cell, want service.Code) {
+		t.Helper()
 		answered := make(answers, 1)
-		r.Submit([]*service.Call{{Op: service.Lookup, ID: ident.RequestID{Stamp: ident.Stamp{Cell: ident.Cell(cell)}, Name: "n"}, Caller: answered}})
-		if got := (<-answered).Refusal; got == nil || got.Code != service.Retry {
-			t.Errorf("cell %d: got %v", cell, got)
+		r.Submit([]*service.Call{{Op: service.Lookup, ID: ident.RequestID{Stamp: ident.Stamp{Cell: cell}, Name: "n"}, Caller: answered}})
+		if got := (<-answered).Refusal; got == nil || got.Code != want {
+			t.Errorf("cell %d: got %v, want %s", cell, got, want)
 		}
 	}
+	r.Adopt(listing(0))
+	lookUp(0, service.Retry)
+	lookUp(1, service.Retry)
 	r.Submit([]*service.Call{{ID: ident.RequestID{Stamp: ident.Stamp{Cell: 1}, Name: "n"}, Stranger: true, Caller: make(answers, 1)}})
 	if got := r.cfg.Refused.Counts(); len(got) != 1 || got[service.Retry] != 1 {
 		t.Errorf("of the refusals that no cell counts, it counts %v", got)
 	}
+
+	// A retired epoch's cells have gone, and may have signed it.
+	next := successorOf(t, fixture.Seeded(1))
+	if err := next.Revise(func(c *manifest.Contents) { c.Retired = true }); err != nil {
+		t.Fatal(err)
+	}
+	r, _ = idleRouter(t)
+	r.Adopt(next.Manifest)
+	lookUp(0, service.OutcomeUnknown)
 }
