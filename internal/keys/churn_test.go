@@ -298,6 +298,15 @@ func (c *churn) heal() {
 	}
 }
 
+func (c *churn) live() {
+	c.pass(time.Second)
+	c.revise(1)
+	for range 25 {
+		c.event()
+	}
+	c.heal()
+}
+
 func newChurn(t *testing.T, seed uint64, reached *churnMarks) *churn {
 	shape := [][2]int{{2, 3}, {2, 3}, {2, 3}, {3, 5}, {2, 3}, {2, 3}, {4, 7}}[seed%7]
 	c := &churn{
@@ -327,13 +336,7 @@ func TestALabelKeepsItsKeyWhileCellsComeAndGo(t *testing.T) {
 		for seed := range *churnSeeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				c := newChurn(t, seed, &reached)
-				c.pass(time.Second)
-				c.revise(1)
-				for range 25 {
-					c.event()
-				}
-				c.heal()
+				newChurn(t, seed, &reached).live()
 			})
 		}
 	})

@@ -2,7 +2,11 @@ package keys
 
 import (
 	"errors"
+	"fmt"
+	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -195,4 +199,83 @@ func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
 		n.revive(away)
 		check(true)
 	}
+}
+
+// Each honest party is away while the other is told that one of the two keys is confirmed.
+func TestALiarCannotHaveTwoStrandedKeysConfirmedInTurn(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	n.pass(time.Second)
+	first := n.cell(0)
+	n.strand(0, "a")
+	n.settle(1, 2)
+	second := n.cell(1)
+	n.strand(1, "a")
+	n.settle(0, 2)
+	var claimed ident.Key
+	lie := func(p *packet) bool {
+		if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 1 && p.to.peer.Party != 1 {
+			m.State.Unconfirmed = nil
+			for _, r := range p.from.store.Runs() {
+				if p.from.store.ShareOf(r, 0).Key() != claimed {
+					m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{Position: r.Position, OnDisk: true})
+				}
+			}
+		}
+		return true
+	}
+	shown := func() (key ident.Key) { // by party 2, which with the liar is enough for a client
+		if keys := n.party(2).store; keys.Named("g", "a") != nil && keys.MayShow(keys.RunOf(keys.Named("g", "a"))) {
+			key = keys.Named("g", "a").Key()
+		}
+		return key
+	}
+
+	third := n.partiesNumbered(3)
+	n.killAll(third)
+	n.meddle, claimed = lie, first[0].store.Named("g", "a").Key()
+	n.revive(first[:2])
+	before, away := shown(), n.partiesNumbered(2)
+	n.killAll(away)
+
+	claimed = second[0].store.Named("g", "a").Key()
+	n.revive(slices.Concat(third, first[2:], second[:1]))
+	n.pass(10 * time.Second)
+	n.revive(away)
+	if after := shown(); after == (ident.Key{}) || before != (ident.Key{}) && after != before {
+		t.Errorf("a client could be given %v for the label, and then %v", before, after)
+	}
+}
+
+// fallible is a test whose fatal error ends only its goroutine.
+type fallible struct {
+	testing.TB
+	err error
+}
+
+func (f *fallible) Fatalf(format string, args ...any) {
+	first, _, _ := strings.Cut(fmt.Sprintf(format, args...), ", after:")
+	f.err = errors.New(first)
+	runtime.Goexit()
+}
+
+// The seeds are those of 700 that showed it.
+func TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies(t *testing.T) {
+	var faults error
+	for _, seed := range []uint64{109, 323, 355} {
+		c, f := newChurn(t, seed, new(churnMarks)), &fallible{TB: t}
+		usual := c.meddle
+		c.t, c.meddle = f, func(p *packet) bool {
+			if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 1 && p.to.peer.Party != 1 {
+				m.State.Unconfirmed = slices.DeleteFunc(m.State.Unconfirmed, func(wire.UnconfirmedRun) bool { return seed/7%2|uint64(c.rng.IntN(2)) == 1 })
+			}
+			return usual(p)
+		}
+		var history sync.WaitGroup
+		history.Go(c.live)
+		history.Wait()
+		faults = errors.Join(faults, f.err)
+	}
+	known.Rare(t, "liar-confirms-stranded-key", faults)
 }

@@ -133,14 +133,20 @@ func (c *Copier) confirmable(r *store.Run) bool {
 	}
 	// A peer that has a run may be about to deliver its rival.
 	current := c.Current() && (!r.Claimed() || !slices.ContainsFunc(c.sources, c.delivering))
-	if current && r.Claimed() && !c.store.Disputed(r) && len(c.store.Blockers(r)) == 0 {
+	if current && r.Claimed() && !c.store.Disputed(r) && len(c.store.Blockers(r)) == 0 && c.believable(r) {
 		return true
 	}
 	junior := r.Claimed() && r.Backers() == 0
 	// Another cell may have made a rival to a run of an earlier revision, and any one operator may have confirmed that.
-	unrivalled := c.Whole() && r.Revision == c.manifest.Revision && (r.Own || current && !junior) || c.unanimous(r) ||
+	unrivalled := c.Whole() && r.Revision == c.manifest.Revision && (r.Own || current && !junior) || c.unanimous(r, 0) ||
 		r.Presumed && !r.Contested() && c.assurance == wire.Certain && c.ready()
 	return unrivalled && c.store.Leads(r)
+}
+
+// believable reports whether a few peers' claims on a run are enough. Where another cell has made keys too,
+// a liar could otherwise have two stranded runs confirmed, each while the other's party is away.
+func (c *Copier) believable(r *store.Run) bool {
+	return c.original() || r.Revision == c.manifest.Revision || r.Vouched || r.Outvoted() || c.unanimous(r, r.Claimants)
 }
 
 // delivering reports whether a source lists more than the party has, and is new or has lately delivered.
@@ -151,10 +157,10 @@ func (c *Copier) ready() bool {
 	return c.Whole() && c.second(func(s *source) bool { return c.backs(s.state) && c.has(s, s.total) })
 }
 
-// unanimous reports whether every party of the cell is ready under this revision, and puts a run before any rival.
+// unanimous reports whether every party of the cell, besides some, is ready under this revision, and puts a run before any rival.
 // Whoever confirms the run will never say that of a rival, so no two are confirmed in this way.
-func (c *Copier) unanimous(r *store.Run) bool {
-	var ready ident.PartySet
+func (c *Copier) unanimous(r *store.Run, besides ident.PartySet) bool {
+	ready := besides.Without(c.self.Party)
 	for _, s := range c.sources {
 		if l := s.listed[r.ID]; l != nil && !c.isTwin(s) && l.ledAt == c.manifest.Revision {
 			ready = ready.With(s.peer.Party)
@@ -181,7 +187,7 @@ func (c *Copier) WhyUnconfirmed(r *store.Run) error {
 		return c.Unfilled()
 	case r.Claimed() && c.store.Disputed(r):
 		return errors.New("its peers do not agree which of two keys has one of the labels; start every party (docs/runbook.md#label_clash)")
-	case r.Revision != c.manifest.Revision && !c.unanimous(r):
+	case r.Revision != c.manifest.Revision && !c.unanimous(r, 0):
 		return errors.New("a key that was left unconfirmed under an earlier revision needs every party of the two lowest cells up, on this revision")
 	case len(c.manifest.Cells) > 1:
 		return c.errSecond()
