@@ -347,6 +347,8 @@ func TestAPartyThatNeverLooksHoldsNoAnswerUpForEver(t *testing.T) {
 				}
 				w.require(w.now-since > 30*time.Second && w.now-since < 35*time.Second, "the answer came after %v", w.now-since)
 				w.mustRefuse(c1, lookupOf(r), service.OutcomeUnknown)
+				r.id.Name += " and another"
+				w.mustRefuse(c1, r, service.OutcomeUnknown)
 			})
 		})
 	}

@@ -67,6 +67,7 @@ func TestAnInvalidResultThatComesFirstIsReplaced(t *testing.T) {
 		w.heal(0) // every stamp closes, and every share that was kept is gone
 		w.heal(w.cluster.Everyone())
 		w.settle()
+		w.mustSign(c2, lookupOf(r)) // which disputes nothing
 		w.mustSign(c2, r)
 	})
 }

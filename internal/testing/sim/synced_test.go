@@ -28,9 +28,11 @@ func (w *world) crashAll(back ident.PartySet) {
 // holders is the parties that would still have a signature after a power cut.
 func (w *world) holders(via *process, r request) (holders ident.PartySet) {
 	w.crashAll(w.cluster.Everyone())
-	replies := tap[*wire.Findings](w)
+	replies, eaten := tap[*wire.Findings](w), w.eaten
+	w.eaten |= 1 << wire.TypeCopy // or asking would make more of them
 	w.ask(via, r)
 	w.settle()
+	w.eaten = eaten
 	for _, reply := range *replies {
 		if slices.ContainsFunc(reply.m.Findings, func(f wire.Finding) bool { return f.Result != nil }) {
 			holders = holders.With(reply.from.peer.Party)
