@@ -220,6 +220,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
+- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
 - [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)
 - [A cancel says `outcome_unknown` for a signature that is about to be stored](bug-cancel-unknown-just-after-signature.md)
@@ -239,6 +240,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](bug-harness-caps-calls-of-a-crowd.md)
 - [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
 - [A first cell that was cut off from its own removal called new keys unknown](bug-cut-off-cell-calls-key-unknown.md)
+- [In a database that is not UTF8, two drivers gave one job two signatures](bug-job-name-depends-on-driver.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [The core signed with whatever key share it was handed](bug-key-share-unchecked.md)
 - [A party that was killed in its first moments lost its `first-start` mark](bug-kill-at-first-start-loses-mark.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The store closed its prepared statement while it held the row. `lib/pq` sends `Close` and `Sync` in two writes, and PostgreSQL runs no idle timer between them.
 
-**Fix.** The update and its commit are one message, so the server never waits for a worker while it holds a row. Such a message takes no parameters, so its values are written in hex. The row is read afterwards, and the number of round trips is the same.
+**Fix.** The update and its commit are one message, so the server never waits for a worker while it holds a row. Such a message takes no parameters, so its values are written in hex. The row is read afterwards. A second tester found that the read's lock on the table met the same gap, and held up an `ALTER TABLE` with every job behind it. That lock is now given up first, for one more round trip.
 
 **Test.** `TestAWorkerThatStopsAfterAnyMessageLocksNoJob` and `TestAJobsNameIsStoredAsAParameterWouldBe` in `test/interop`.
 

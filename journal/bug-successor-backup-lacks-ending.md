@@ -6,7 +6,7 @@
 
 **Cause.** Only that transcript told a party that the handover had ended, and only the old parties could make it again.
 
-**Fix.** The retirement carries the same certificate, so a party that lacks it takes it from the manifest. It does so only on a disk that has been whole, so that an empty one still passes for nothing.
+**Fix.** The retirement carries the same certificate, so a party that lacks it takes it from the manifest. It does so only on a disk that has been whole, and has as many keys as were handed over. A first form lacked the count, and a model tester got second keys from it, by putting all seven disks back to before the handover.
 
 **Test.** `TestARetirementMakesUpForABackupThatLacksTheHandoversEnd` in internal/keys.
 

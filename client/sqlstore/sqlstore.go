@@ -12,6 +12,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"keelway.example/oncesig/client"
 )
@@ -38,17 +39,20 @@ END $$`
 // paused or dead. At a stricter level, workers that race for a job would fail instead of waiting.
 // The update always applies, so that whatever the row holds is made durable, and only remote_apply
 // is stronger than the setting. The second transaction keeps a pooler from changing servers, and its
-// timeout frees the server of a worker that dies.
+// timeout frees the server of a worker that dies. Outside UTF8, drivers spell a name that is not ASCII
+// in different ways, so such a job is not begun.
 const swap = `BEGIN ISOLATION LEVEL READ COMMITTED;
 SELECT set_config('synchronous_commit', CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
-INSERT INTO oncesig_jobs AS j (job, digest, request_id, signature) VALUES (%[1]s, %[3]s, %[4]s, %[5]s)
+INSERT INTO oncesig_jobs AS j (job, digest, request_id, signature) SELECT %[1]s, %[3]s, %[4]s, %[5]s
+WHERE %[6]t OR getdatabaseencoding() = 'SQL_ASCII' OR getdatabaseencoding() = 'UTF8' AND pg_client_encoding() = 'UTF8'
+	OR EXISTS (SELECT FROM oncesig_jobs WHERE job = %[1]s)
 ON CONFLICT (job) DO UPDATE SET
 	request_id = CASE WHEN j.request_id = %[2]s AND j.signature = '' THEN excluded.request_id ELSE j.request_id END,
 	signature  = CASE WHEN j.request_id = %[2]s AND j.signature = '' THEN excluded.signature ELSE j.signature END,
 	earlier_request_ids = CASE WHEN j.request_id = %[2]s AND j.signature = '' AND j.request_id <> excluded.request_id
 		THEN j.earlier_request_ids || j.request_id ELSE j.earlier_request_ids END;
 COMMIT;
-BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'`
+BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'; SAVEPOINT reading`
 
 // A message of several statements takes no parameters, so its values are written in hex.
 // Text is then decoded as a parameter would be.
@@ -112,7 +116,8 @@ func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next
 // swap sends its own BEGIN and COMMIT. A sql.Tx whose context ends would roll back
 // first and close its statement afterwards, when a pooler has given the server to another.
 func (s *Store) swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
-	message := fmt.Sprintf(swap, textLiteral(job), textLiteral(was), bytesLiteral(next.Digest[:]), textLiteral(next.RequestID), bytesLiteral(next.Signature))
+	message := fmt.Sprintf(swap, textLiteral(job), textLiteral(was), bytesLiteral(next.Digest[:]), textLiteral(next.RequestID),
+		bytesLiteral(next.Signature), utf8.RuneCountInString(job) == len(job))
 	return inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (state client.JobState, err error) {
 		if _, err = conn.ExecContext(ctx, message); err != nil {
 			return state, err
@@ -136,7 +141,12 @@ func readIn(ctx context.Context, conn *sql.Conn, job string) (state client.JobSt
 	var digest []byte
 	var fsync, logged bool
 	err = statement.QueryRowContext(ctx, job).Scan(&digest, &state.RequestID, &state.Signature, &fsync, &logged)
+	if err == nil { // which unlocks the table, since the server runs no timer while lib/pq closes a statement
+		_, err = conn.ExecContext(ctx, "ROLLBACK TO reading")
+	}
 	switch {
+	case errors.Is(err, sql.ErrNoRows):
+		err = errors.New("a job whose ID is not ASCII needs a database and a connection in UTF8, or another driver could sign it again")
 	case err != nil:
 	case !fsync:
 		err = errors.New("PostgreSQL has fsync off, so after a power cut a job could be signed again")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/succession"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -258,6 +259,11 @@ func TestARetirementMakesUpForABackupThatLacksTheHandoversEnd(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a", "b")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.pass(2 * time.Second)
+	founded := map[ident.Party]*memdisk.Disk{}
+	for _, x := range n.partiesOf(next) {
+		founded[x.peer.Party] = x.disk.Snapshot()
+	}
 	courier, one := n.startCourier(next.Manifest), n.partiesOf(next)[0]
 	for one.Count() < len(keys) || !one.store.Saved() || !one.store.Recorded() {
 		if !n.step() {
@@ -274,10 +280,18 @@ func TestARetirementMakesUpForABackupThatLacksTheHandoversEnd(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.retire(next)
-	n.wipeAll(n.partiesOf(next))
-	if slices.ContainsFunc(n.partiesOf(next), func(x *node) bool { return !x.Unended() }) {
-		t.Fatal("an empty disk has the handover's end")
+	stillWait := func(disks string) {
+		if n.pass(2 * time.Second); slices.ContainsFunc(n.partiesOf(next), func(x *node) bool { return !x.Unended() }) {
+			t.Fatalf("%s has the handover's end", disks)
+		}
 	}
+	n.killAll(n.partiesOf(next))
+	for p := range next.Manifest.Cluster().Everyone().All() {
+		n.startParty(one.peer.Cell, p, founded[p])
+	}
+	stillWait("a disk from before the handover")
+	n.wipeAll(n.partiesOf(next))
+	stillWait("an empty disk")
 	n.restoreOn(n.partiesOf(next)[0], dir, memdisk.New(nil))
 	n.pass(5 * time.Second)
 	if slices.ContainsFunc(n.partiesOf(next), (*node).Awaiting) {

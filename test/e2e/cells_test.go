@@ -145,4 +145,11 @@ func TestACoordinatorThatLacksANewCellGivesNoFinalAnswerForItsIDs(t *testing.T) 
 		}
 		return nil
 	})
+
+	// The other coordinator serves that cell for a while yet.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if got, err := c.Client(behind).Cancel(ctx, client.Request{ID: id, Key: c.Keys[0].ID, Message: []byte("pay")}); err == nil {
+		t.Errorf("a cancel that stops nothing gives %+v", got)
+	}
 }

@@ -141,6 +141,7 @@ func TestAWorkerThatStopsAfterAnyMessageLocksNoJob(t *testing.T) {
 			d.must(d.startSwap(t.Context(), direct, job)())
 		}
 	}
+	d.await(direct, "NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'oncesig_jobs'::regclass)")
 }
 
 func TestAJobsNameIsStoredAsAParameterWouldBe(t *testing.T) {
@@ -153,6 +154,28 @@ func TestAJobsNameIsStoredAsAParameterWouldBe(t *testing.T) {
 		d.must(db.QueryRow("SELECT request_id FROM oncesig_jobs WHERE job = $1", job).Scan(&stored))
 		if id != `it's \x00 é` || stored != id {
 			t.Errorf("%s: got %q, and stored %q", driver, id, stored)
+		}
+	}
+}
+
+func TestAJobThatDriversSpellDifferentlyIsNotBegun(t *testing.T) {
+	d := startPostgres(t)
+	d.open("postgres", postgresPort, "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE 'C'")
+	for _, driver := range drivers {
+		db, err := sql.Open(driver, fmt.Sprintf("user=test dbname=latin sslmode=disable host=%s port=%d", d.dir, postgresPort))
+		d.must(err)
+		t.Cleanup(func() { db.Close() })
+		_, err = db.Exec(sqlstore.Schema)
+		d.must(err)
+		if _, err := d.swap(db, "müller", "", "first"); err == nil || !strings.Contains(err.Error(), "UTF8") {
+			t.Errorf("%s began it: %v", driver, err)
+		}
+		_, err = db.Exec("INSERT INTO oncesig_jobs VALUES ($1, $2, 'earlier', '')", "schön "+driver, make([]byte, 32))
+		d.must(err)
+		for job, want := range map[string]client.RequestID{"schön " + driver: "earlier", "mueller": "first"} {
+			if id, err := d.swap(db, job, "", "first"); id != want {
+				t.Errorf("with %s, %s has %q: %v", driver, job, id, err)
+			}
 		}
 	}
 }

@@ -37,7 +37,7 @@ type receiver struct {
 	heldBack    map[dkg.LabelHash]bool
 	ended       bool // it has the closing, and has fetched what came before
 	progressAt  time.Duration
-	recalled    bool // it has looked for the closing in the manifest
+	recalled    *recalled
 }
 
 func (p *Party) openReceiver() {
@@ -74,28 +74,43 @@ func (p *Party) Tick() {
 	}
 }
 
-// recallClosing takes the end of the handover from a retirement, since every disk and the backup may have
-// lost it, and no old party is left to make it again. An empty disk takes it only with the keys.
+// recalled is the closing that a retirement carries.
+type recalled struct {
+	closing *store.Recovered // nil until it has been read, and once it is installed
+	estate  int
+}
+
+// recallClosing takes the end of the handover from a retirement, since every disk and the backup may have lost
+// it, and no old party is left to make it again. It does so only on a disk that has as many keys as were handed over.
 func (p *Party) recallClosing() {
-	certificate := p.Manifest.Ending
-	if p.recalled || certificate == "" || p.closing != nil && !p.Store.Needs(p.closing.ID) || p.Store.WholeAt() == 0 {
-		return
+	switch certificate, r := p.Manifest.Ending, p.recalled; {
+	case certificate == "" || p.closing != nil && !p.Store.Needs(p.closing.ID) || p.Store.WholeAt() == 0:
+	case r == nil:
+		p.recalled = new(recalled)
+		var read recalled
+		var err error
+		p.host.Work(host.Background, func() { read, err = p.readClosing(certificate) }, func() {
+			if *p.recalled = read; err != nil {
+				p.host.Log().Error("cannot take the end of the handover from the manifest", "err", err)
+			}
+		})
+	case r.closing != nil && p.Store.Count() >= r.estate:
+		p.Store.Install(r.closing)
+		r.closing = nil
 	}
-	p.recalled = true
-	var got *store.Recovered
-	var err error
-	p.host.Work(host.Background, func() {
-		var rec dkg.Record
-		if err = codec.Decode([]byte(certificate), rec.Fields); err == nil {
-			got, err = p.Store.Files.Recover(&rec)
-		}
-	}, func() {
-		if err != nil {
-			p.host.Log().Error("cannot take the end of the handover from the manifest", "err", err)
-			return
-		}
-		p.Store.Install(got)
-	})
+}
+
+func (p *Party) readClosing(certificate string) (recalled, error) {
+	var rec dkg.Record
+	if err := codec.Decode([]byte(certificate), rec.Fields); err != nil {
+		return recalled{}, err
+	}
+	t, err := p.Member.Parse(rec.Transcript)
+	if err != nil {
+		return recalled{}, err
+	}
+	closing, err := p.Store.Files.Recover(&rec)
+	return recalled{closing, t.Estate.Keys}, err
 }
 
 // Installed records what a run that has just come has brought. What comes before the end
