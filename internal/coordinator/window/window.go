@@ -40,7 +40,9 @@ type Window struct {
 	size      float64
 	load      int
 	pressedAt time.Duration // when an overload last showed
-	heldAt    time.Duration
+	// After a stall no more than held may be in flight, for a while.
+	held   int
+	heldAt time.Duration
 	// floor is the time that batches take however few there are, where the network does not explain it.
 	floor              time.Duration
 	latency, deviation time.Duration
@@ -57,7 +59,12 @@ func New() Window {
 func (w *Window) Size() int { return int(w.size) }
 
 // Room is the weight that may still be sent. It is negative after the window has shrunk.
-func (w *Window) Room() int { return int(w.size) - w.load }
+func (w *Window) Room() int {
+	if w.held > 0 {
+		return min(w.Size(), w.held) - w.load
+	}
+	return w.Size() - w.load
+}
 
 // Latency is the time that batches have lately taken.
 func (w *Window) Latency() time.Duration { return w.latency }
@@ -69,7 +76,7 @@ func (w *Window) Longest() time.Duration { return w.latency + 4*w.deviation }
 func (w *Window) Send(now, network time.Duration, weight int) Batch {
 	if w.load += weight; now-w.pressedAt >= timing.Calm {
 		w.size = max(w.size, first+restingRate*min(network, timing.LongestTrip).Seconds())
-	} else if w.Room() < w.Size()/8 {
+	} else if w.Size()-w.load < w.Size()/8 {
 		w.pressedAt = now // the overload is not over
 	}
 	return Batch{SentAt: now, Weight: weight, network: network, company: w.load}
@@ -93,6 +100,9 @@ func (w *Window) MayHedge(now time.Duration) bool {
 // Observe learns from a batch that has been answered, or has been awaited in vain
 // until now. With queued, a member says that it has more work than it can do.
 func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
+	if now-w.heldAt > timing.Promise {
+		w.held = 0
+	}
 	took := max(now-b.SentAt, 1)
 	w.deviation += ((took - w.latency).Abs() - w.deviation) / 4
 	w.latency += (took - w.latency) / 8
@@ -118,10 +128,10 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 }
 
 // Hold is for while no batch can end. More would only stand between the
-// parties and the calls that can still be in time when they wake.
+// parties and the calls that can still be in time when they wake. It is no overload: a longer route looks the same at first.
 func (w *Window) Hold(now time.Duration) {
 	if w.load >= first {
-		w.size, w.pressedAt, w.heldAt = min(w.size, float64(w.load)), now, now
+		w.held, w.heldAt = w.load, now
 	}
 }
 

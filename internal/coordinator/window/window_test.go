@@ -109,14 +109,20 @@ func TestAStallOfTheOnlyLaneNeitherFillsNorShrinksTheWindow(t *testing.T) {
 		t.Errorf("under a light load it left room for %d", w.Room())
 	}
 	many := w.Send(now+2*ms, 70*ms, first)
+	size := w.Size()
 	if w.Hold(now + 100*ms); w.Room() != 0 {
 		t.Errorf("it left room for %d", w.Room())
 	}
 	for _, b := range []Batch{few, many} {
 		w.End(b)
-		w.Observe(b, now+500*ms, true)
+		w.Observe(b, now+300*ms, true)
 	}
 	if w.Room() != few.Weight+many.Weight {
-		t.Errorf("after the stall it has room for %d", w.Room())
+		t.Errorf("just after the stall it has room for %d", w.Room())
+	}
+	fresh := w.Send(now+400*ms, 70*ms, 1)
+	w.End(fresh)
+	if w.Observe(fresh, now+480*ms, false); w.Room() < size {
+		t.Errorf("long after it has room for %d of %d", w.Room(), size)
 	}
 }
