@@ -289,8 +289,8 @@ func TestALoneFaultyCoordinatorGivesRetryAndNoSignature(t *testing.T) {
 			defer cancel()
 			signature, err := c.Sign(ctx, id, keyOf(cluster), nil)
 			want(t, err, client.ErrRetry, context.DeadlineExceeded)
-			if signature != nil || errors.Is(err, client.ErrBadSignature) != (name == "lies") || co.Signs.Load() > 20 {
-				t.Errorf("signature %x after %d tries, with %v", signature, co.Signs.Load(), err)
+			if signature != nil || errors.Is(err, client.ErrBadSignature) != (name == "lies") || co.Calls.Load() > 20 {
+				t.Errorf("signature %x after %d tries, with %v", signature, co.Calls.Load(), err)
 			}
 		})
 	}
