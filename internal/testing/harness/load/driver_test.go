@@ -27,6 +27,8 @@ type fakeCluster struct {
 	shared      int // connections
 	api         workload.API
 	paused      int // the number of a coordinator that answers no probe
+	// dismisses says whether a request meets a connection that has had to make way.
+	dismisses func(client.Request) bool
 
 	mu     sync.Mutex
 	stamps int
@@ -90,9 +92,17 @@ func (l *fakeLink) serve() {
 	}
 }
 
-func (l *fakeLink) Send(r client.Request) error { l.calls <- r; return nil }
-func (l *fakeLink) Done() <-chan struct{}       { return l.done }
-func (l *fakeLink) Close()                      { l.close() }
+func (l *fakeLink) Send(r client.Request) error {
+	if l.dismisses != nil && l.dismisses(r) {
+		l.close()
+		return &dismissal{}
+	}
+	l.calls <- r
+	return nil
+}
+
+func (l *fakeLink) Done() <-chan struct{} { return l.done }
+func (l *fakeLink) Close()                { l.close() }
 
 func (l *fakeLink) Stamp() client.Stamp {
 	l.mu.Lock()
@@ -149,6 +159,25 @@ func TestRetriesKeepTheirIDAndAim(t *testing.T) {
 	}
 	if all, one := r.Windows[0].Total(), r.Windows[1].Total(); all != (Served{r.Requests, r.Requests}) || one.Requests < r.Requests/4 || one.Requests > r.Requests*3/4 {
 		t.Fatalf("windows %+v", r.Windows)
+	}
+}
+
+func TestARequestThatIsDismissedTwiceIsNotForgotten(t *testing.T) {
+	for name, shared := range map[string]int{"own lines": 0, "shared lines": 1} {
+		t.Run(name, func(t *testing.T) {
+			var first client.RequestID
+			times := 0
+			c := &fakeCluster{shared: shared, dismisses: func(r client.Request) bool {
+				if first = cmp.Or(first, r.ID); r.ID != first || times == 2 {
+					return false
+				}
+				times++
+				return true
+			}}
+			if c.run(t, steady, patient); len(c.sentTo[first]) == 0 {
+				t.Errorf("after %d dismissals it was never sent", times)
+			}
+		})
 	}
 }
 

@@ -225,10 +225,9 @@ func (d *Driver) opened(l *line, link Link, from *tie) {
 		default:
 		}
 	}
-	for _, a := range l.parked {
+	for _, a := range unpark(&l.parked) {
 		d.send(l, a, d.now())
 	}
-	l.parked = nil
 	d.rehome()
 }
 
@@ -287,6 +286,12 @@ func (s *stream) park(a *attempt) {
 	signal(l.wanted)
 }
 
+// unpark empties a list before its attempts are sent, since a dismissal parks them again.
+func unpark(parked *[]*attempt) (all []*attempt) {
+	all, *parked = *parked, nil
+	return all
+}
+
 // broke moves a line's sessions, and resends what they had not been answered.
 func (d *Driver) broke(l *line) {
 	l.link = nil
@@ -328,10 +333,9 @@ func (d *Driver) rehome() {
 				s.homes[i] = reachable[d.random.IntN(len(reachable))].live(d.random.IntN(d.cfg.Connections))
 			}
 		}
-		for _, a := range s.parked {
+		for _, a := range unpark(&s.parked) {
 			d.send(s.homes[a.request.session], a, d.now())
 		}
-		s.parked = nil
 	}
 }
 
