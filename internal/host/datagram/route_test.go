@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // overSeeds runs a case on ten seeds, in a room and across sites.
@@ -91,6 +93,44 @@ func TestHeavyLossOfAllPacketsIsCoveredByParity(t *testing.T) {
 			t.Errorf("in the end the p99 was %v", p99)
 		}
 	})
+}
+
+// The fourth promise allows 100 ms of late calls in ten seconds.
+func TestASuddenHeavyLossMakesFewMessagesLate(t *testing.T) {
+	const delay, every = 35 * ms, 12500 * time.Microsecond
+	a, b := newWorld(t, 1).connect(Urgent, road{delay: delay})
+	a.run(time.Second)
+	a.every(every, 6*time.Second, func() { a.send(7000 + a.rand.IntN(14000)) })
+	a.run(3 * time.Second)
+	a.road.loss, b.road.loss = 0.3, 0.3
+	a.run(5 * time.Second)
+	var late time.Duration
+	for _, took := range b.delays {
+		if took > delay+40*ms {
+			late += every
+		}
+	}
+	var miss error
+	if late > 100*ms {
+		miss = fmt.Errorf("the messages of %v were late", late)
+	}
+	known.Bug(t, "lossy-udp-makes-calls-late", miss)
+}
+
+// The bound is that of TestHeavyLossOfAllPacketsIsCoveredByParity, and the seeds are others.
+func TestHeavyLossIsCoveredByParityOnMoreSeeds(t *testing.T) {
+	t.Parallel()
+	var miss error
+	for seed := uint64(10); seed < 50 && miss == nil; seed++ {
+		a, b := newWorld(t, seed).connect(Urgent, road{delay: 35 * ms})
+		a.run(time.Second)
+		a.road.loss, b.road.loss, a.tlsLoss, b.tlsLoss = 0.15, 0.15, 0.15, 0.15
+		converse(a, b, 10*time.Second)
+		if p99 := max(quantile(lastHalf(a.delays), 0.99), quantile(lastHalf(b.delays), 0.99)); p99 > 3*a.road.delay+10*ms {
+			miss = fmt.Errorf("on seed %d the p99 was %v", seed, p99)
+		}
+	}
+	known.Rare(t, "lossy-udp-makes-calls-late", miss)
 }
 
 // A peer that takes no messages still answers probes on both ways.

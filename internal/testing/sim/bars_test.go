@@ -99,3 +99,21 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 		t.Errorf("most refusals must name %q: %v", c.cause, l.refusals)
 	}
 }
+
+// It is the case step-to-80%, with one spend in a hundred lost.
+func TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it signs at a real rate")
+	}
+	t.Parallel()
+	c := loadCase{seconds: 1, prepare: idle, strike: func(l *loaded) { l.rate, l.lossy = steadily(0.8*cellRate), 0.01 }}
+	l, err := c.run(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var miss error
+	if l.shareInTime() < 0.99 {
+		miss = fmt.Errorf("%v, and it refused %v", l.figures(&c), l.refusals)
+	}
+	known.Rare(t, "leap-in-load-makes-calls-late", miss)
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -41,5 +42,22 @@ func TestAReturnStartsNoRushOfRefill(t *testing.T) {
 			}
 		}
 		w.require(2*quick > len(tl.waits), "only %d of %d requests have moved to a nearer lane", quick, len(tl.waits))
+	})
+}
+
+// Every lane and every reserve is burned.
+func TestSigningIsSoonInTimeAfterAllSevenRestart(t *testing.T) {
+	underLoad(t, func(w *world) {
+		const rate = 30000
+		w.filter = w.acrossSites
+		tl := w.atScale(4, false)
+		tl.carry(rate, time.Second)
+		w.killAll(1, 2, 3, 4, 5, 6, 7)()
+		tl.carry(rate, 2*time.Second)
+		tl.carry(0, time.Second)
+		w.require(len(tl.waits) > 0 && slices.Max(tl.waits) < time.Second, "of %d signatures, one took over a second", len(tl.waits))
+		tl.waits, tl.refused = nil, 0
+		tl.carry(rate, 3*time.Second)
+		tl.demand(t, "while all seven restock", 1)
 	})
 }
