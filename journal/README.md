@@ -166,8 +166,10 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
+- [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
 - [A lying party can have a stranded key confirmed, after cells have died while making keys](bug-liar-confirms-stranded-key.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
+- [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
@@ -191,6 +193,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A restore that is out of date passes for the latest, if nothing newer is left](bug-old-restore-passes-for-latest.md)
 - [A host in a restart loop costs the other parties nonces and CPU](bug-restart-loop-burns-nonces.md)
 - [Four parties that are rolled back to before a key call it unknown](bug-rolled-back-quorum-calls-key-unknown.md)
+- [The peak is missed when machines get too little CPU](bug-starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
 - [A rollback of all seven parties raises no alarm if the coordinators restart too](bug-rollback-of-all-goes-unseen.md)
 - [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
@@ -359,6 +362,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Two rival revisions gave a label a second key](bug-rival-revisions-second-key.md)
 - [Given the cluster's URL, operators signed two revisions of one number](bug-rival-revisions-with-url.md)
 - [Two client processes that stored rival successors at once could hide one](bug-rivals-stored-at-once.md)
+- [Calls were late, and refusals too, while restarted parties made their nonces again](bug-rush-of-refill-after-restarts.md)
 - [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](bug-safe-to-restart-ignores-old-epoch.md)
 - [SDK calls ran far past their deadline in a program that called faster than its cores could serve](bug-sdk-calls-overrun-deadline.md)
 - [With the first name server silent, the SDK never connected](bug-sdk-first-name-server-dead.md)

@@ -8,6 +8,8 @@ With three parties down, a fourth freezes for 400 ms of the case's three seconds
 
 **Fix.** While every lane has a silent member, a window that has 512 requests or more in flight takes no more. A batch's time for a hedge starts again when the stall ends, and its delay does not shrink the window. Ten seeds now have 85.4 to 87.0%.
 
+**A wrong guess.** The first fix cut the window itself. A route that grows by 140 ms looks like a stall at first, and the window then went on shrinking, to a sixth of the load. The hold now ends 250 ms after the stall, and leaves the window as it was.
+
 **Cost.** At a high load, most calls that come during such a stall get `retry` when it ends, where they used to get a late signature. About as many are refused in all.
 
 **Tests.** `TestControllersKeepTheirBars` (`last-four-stall`) in `internal/testing/sim`, and `TestAStallOfTheOnlyLaneNeitherFillsNorShrinksTheWindow` in `internal/coordinator/window`.

@@ -1,0 +1,20 @@
+# Calls are late for a moment when a coordinator's load leaps
+
+**Found by** the project's own runs.
+
+| Leap | How it showed |
+|---|---|
+| A batch is lost just as the load passes 8,000 a second | [It is hedged late](surge.md#the-price). In the simulator 97.7% of that second is in time, and its calls get `retry`. |
+| Three coordinators restart, and their sessions all connect elsewhere | In one run of `coordinator-restarts.json`, the second restart left 94.9% of its 10 s in time |
+| A step from idle, with new connections or to 260,000 a second | [The first seconds are late](balancer.md) |
+| A cell is lost, or is overloaded | [Its requests get `retry`](cells.md) until callers have moved |
+| A crowd of SDK clients leaves a frozen coordinator | They [move up to 750 ms later](front-door.md), since a crowd's heartbeats are spaced out |
+| A handover begins at the peak | [One run kept 98%](one-machine-runs.md). Its late seconds were not found, so it may not belong here. |
+
+**Cause.** After a leap, a coordinator cannot tell a lost batch from one that waits in the queue which the leap has built, and a hedge would lengthen that queue. So it hedges only for a member that has stopped beating. Where callers must also connect, their handshakes take the cores that signing needs.
+
+No fix was tried, for lack of time. The last four rows were not measured again, and only the first has a test.
+
+**Test**, expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime` in `internal/testing/sim`.
+
+State: open
