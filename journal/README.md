@@ -164,7 +164,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
-- [A dishonest coordinator's invalid result can outlast the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
 - [A lying party can have a stranded key confirmed, after cells have died while making keys](bug-liar-confirms-stranded-key.md)
@@ -244,6 +243,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One address's flood of TLS hellos delayed everyone's new connections](bug-hello-flood-delays-others.md)
 - [A first cell that was cut off from its own removal called new keys unknown](bug-cut-off-cell-calls-key-unknown.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](bug-job-name-depends-on-driver.md)
+- [A dishonest coordinator's invalid result outlasted the shares of the real one](bug-invalid-result-outlasts-shares.md)
 - [A party behind a thin link never finishes copying the keys](bug-key-catch-up-livelock.md)
 - [The core signed with whatever key share it was handed](bug-key-share-unchecked.md)
 - [A party that was killed in its first moments lost its `first-start` mark](bug-kill-at-first-start-loses-mark.md)

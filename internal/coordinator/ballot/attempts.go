@@ -87,3 +87,25 @@ func (f *Findings) Afresh(threshold int) ident.PartySet {
 	}
 	return seized
 }
+
+// Salvagers is the parties that show the share which lay beside an invalid result.
+func (f *Findings) Salvagers() ident.PartySet {
+	return f.where(func(p ident.Party, reply *wire.Finding) bool {
+		return reply.Verdict == wire.Settled && reply.Kept.Members.Has(p) && reply.Kept.R != wire.Attempt{}.R
+	})
+}
+
+// Salvaged is like Complete, for an attempt of which some shares lay beside invalid results when their
+// seats ended. Those come without their ballots, so R alone tells the attempt.
+func (f *Findings) Salvaged(threshold int) *wire.Attempt {
+	for p := range f.Salvagers().All() {
+		attempt := &f[p].Kept.Attempt
+		same := f.where(func(_ ident.Party, reply *wire.Finding) bool {
+			return reply.Kept.Members == attempt.Members && reply.Kept.R == attempt.R
+		})
+		if attempt.Members.Len() == threshold && same.Covers(attempt.Members) {
+			return attempt
+		}
+	}
+	return nil
+}

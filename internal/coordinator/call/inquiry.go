@@ -72,7 +72,9 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration) {
 		q.question.Try = r.Call.Try
 	}
 	if r.state = asking; r.disputes && mayDispute(purpose) {
-		q.question.Disputes, q.question.Message = true, r.Call.Message
+		if q.question.Disputes, q.question.Message = true, r.Call.Message; r.signed {
+			q.question.Instead = &r.signature
+		}
 	}
 	for party := range t.Cluster.Everyone().All() {
 		link := t.linkTo(party, r.Stamp)
@@ -94,7 +96,7 @@ func (t *Table) ask(r *Request, purpose wire.Purpose, wait time.Duration) {
 }
 
 // mayDispute reports whether a question is worth the message that lets a seat undo an invalid result.
-func mayDispute(purpose wire.Purpose) bool { return purpose != wire.Recall && purpose != wire.Lookup }
+func mayDispute(purpose wire.Purpose) bool { return purpose != wire.Lookup }
 
 // linkTo returns a live link to a party, or nil. Among its copies it prefers the one with the
 // seat in the stamp, which may be nil, unless only another is ready.
@@ -270,6 +272,10 @@ func (t *Table) tryResult(q *inquiry) bool {
 			r.learn(true)
 			t.recover(q, signature)
 		})
+		return true
+	}
+	if attempt := q.findings.Salvaged(t.Cluster.Threshold); attempt != nil && !q.spoilt {
+		t.revive(q, attempt)
 		return true
 	}
 	return false

@@ -171,6 +171,8 @@ func (t *Table) spendOn(r *Request, inTheWay ident.PartySet) {
 func (t *Table) blocked(q *inquiry) (moved bool) {
 	r := q.request
 	switch why := t.obstacle(r, t.Standing(r.Stamp)); {
+	case q.findings.Salvagers() != 0 && q.with(wire.Held) != 0: // seats that are too few to sign may keep the other shares
+		t.takeOver(r)
 	case why != nil:
 		return t.conclude(q, why)
 	case q.with(wire.Held)|q.with(wire.Settled) != 0 || t.outwaited(r):

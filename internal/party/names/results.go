@@ -99,7 +99,7 @@ func (s *Stamp) Undoable(name results.Name) bool {
 // It leaves out the holder's try, so that only a takeover can succeed the holder.
 func (s *Stamp) Undo(payer uint16, row *check.Row, subject *wire.Subject, message []byte, stored *results.Record) *Entry {
 	was := Entry{digest: row.Digest}
-	if !s.Undoable(row.Name) || !s.restore(&was, stored.Undo, &stored.Result.Signature) {
+	if !s.Undoable(row.Name) || !restore(&was, stored, s.owners.at) {
 		return nil
 	}
 	e := s.add(row.Name, was.digest, payer)

@@ -7,11 +7,12 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// An undo is a name's holder and kept share, stored beside its result. It is read
-// only by the seat that wrote it, and leaves out what the result repeats.
+// An undo is a name's holder and kept share, stored beside its result. Only the seat
+// that wrote it can tell whose the ballots are. It leaves out what the result repeats.
 const (
 	hasHolder   = 1 << iota
 	hasShare    // whose ballot is the holder, and whose R the result's, unless:
@@ -79,16 +80,34 @@ func (s *Stamp) appendUndo(dst []byte, e *Entry, result *Published) []byte {
 	return dst
 }
 
+// KeptBeside is the share that a seat kept beside a stored result, less its ballot. It needs no seat.
+func KeptBeside(stored *results.Record) wire.Kept {
+	var e Entry
+	if !restore(&e, stored, func(uint64) (_ ident.Incarnation, known bool) { return ident.Incarnation{}, true }) {
+		return wire.Kept{}
+	}
+	e.kept.Ballot = ident.Ballot{}
+	return e.kept
+}
+
+func (o *owners) at(number uint64) (_ ident.Incarnation, known bool) {
+	if number >= uint64(len(o.list)) {
+		return ident.Incarnation{}, false
+	}
+	return o.list[number], true
+}
+
 // restore fills in the holder, and the share or the digest, that appendUndo wrote.
-func (s *Stamp) restore(e *Entry, undo []byte, result *frost.Signature) bool {
+func restore(e *Entry, stored *results.Record, ownerAt func(uint64) (ident.Incarnation, bool)) bool {
+	undo, result := stored.Undo, &stored.Result.Signature
 	ballot := func(b *ident.Ballot, c *codec.Codec) {
 		var owner uint64
 		codec.Uint(c, &owner)
 		codec.Uint(c, &b.Round)
 		codec.Uint(c, &b.Serial)
-		if c.Require(owner < uint64(len(s.owners.list))); owner < uint64(len(s.owners.list)) {
-			b.Owner = s.owners.list[owner]
-		}
+		var known bool
+		b.Owner, known = ownerAt(owner)
+		c.Require(known)
 	}
 	return len(undo) == 0 || codec.Decode(undo, func(c *codec.Codec) {
 		var flags uint8

@@ -16,7 +16,8 @@ import (
 // To verify every result at every party would cost more than signing does. So a
 // seat stores a result unverified, and beside it all that it knew of the name. It
 // verifies only when the result is disputed, or a different one is published. An
-// invalid result is then undone, as though it had never come.
+// invalid result is then undone, as though it had never come. Once the seat is gone, the
+// party shows the share that it kept instead, and takes the signature that is rebuilt from it.
 
 // maxRivals bounds one coordinator's results that wait to be checked.
 const maxRivals = 2 * wire.MaxBatch
@@ -34,8 +35,8 @@ func (b *Book) verify(class host.Class, key ident.Key, path string, message []by
 }
 
 // stored reads a name's result, and gives nil unless it is p's request's and can be undone.
-func (b *Book) stored(asker uint16, s *names.Stamp, p *names.Published, then func(*results.Record)) {
-	b.read(ident.Peer{Coordinator: asker}, []results.Query{{Stamp: s.ID(), Name: p.Name}}, func(found []*results.Record) {
+func (b *Book) stored(asker uint16, stamp ident.PanelID, p *names.Published, then func(*results.Record)) {
+	b.read(ident.Peer{Coordinator: asker}, []results.Query{{Stamp: stamp, Name: p.Name}}, func(found []*results.Record) {
 		if r := found[0]; r != nil && !r.UndoLost && r.Request == p.Request {
 			then(r)
 		} else {
@@ -60,8 +61,8 @@ func (b *Book) review(payer uint16, s *names.Stamp, p *names.Published, stored *
 func (b *Book) hearDispute(in *inquiry, i int) bool {
 	q, row, asker := &in.Questions[i], &in.Rows[i], in.asker.Coordinator
 	s := b.seat(q.Stamp)
-	if !q.Disputes || !row.Allowed || q.Purpose == wire.Lookup || s == nil || b.barred[asker] || b.rivals[asker] >= maxRivals ||
-		sha256.Sum256(q.Message) != q.MessageHash || !s.Undoable(row.Name) {
+	if !q.Disputes || !row.Allowed || q.Purpose == wire.Lookup || b.barred[asker] || b.rivals[asker] >= maxRivals ||
+		sha256.Sum256(q.Message) != q.MessageHash || s != nil && !s.Undoable(row.Name) {
 		return false
 	}
 	b.rivals[asker]++
@@ -72,14 +73,41 @@ func (b *Book) hearDispute(in *inquiry, i int) bool {
 		b.serve(in)
 		b.wake()
 	}
-	b.stored(asker, s, p, func(stored *results.Record) {
-		if stored == nil {
+	b.stored(asker, q.Stamp, p, func(stored *results.Record) {
+		switch {
+		case stored == nil:
 			reviewed()
-			return
+		case s == nil:
+			b.salvage(in, i, stored, reviewed)
+		default:
+			b.review(asker, s, p, stored, q.Message, reviewed)
 		}
-		b.review(asker, s, p, stored, q.Message, reviewed)
 	})
 	return true
+}
+
+// salvage is review for a result that no seat is left to undo.
+func (b *Book) salvage(in *inquiry, i int, stored *results.Record, done func()) {
+	q := &in.Questions[i]
+	b.verify(host.Background, q.Key, q.Path, q.Message, stored.Result.Signature, func(valid bool) {
+		if !valid {
+			if in.salvaged == nil {
+				in.salvaged = map[int]wire.Kept{}
+			}
+			in.salvaged[i] = names.KeptBeside(stored)
+		}
+		if valid || q.Instead == nil {
+			done()
+			return
+		}
+		b.verify(host.Background, q.Key, q.Path, q.Message, *q.Instead, func(valid bool) {
+			if valid {
+				result := wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: *q.Instead, HasMessage: true, Message: q.Message}
+				b.Store.PutLate(q.Stamp, results.Record{Name: stored.Name, Request: stored.Request, Result: result})
+			}
+			done()
+		})
+	})
 }
 
 func bare(s *names.Stamp, p *names.Published) results.Query {
@@ -108,7 +136,7 @@ func (b *Book) weighRival(sender uint16, s *names.Stamp, p *names.Published) {
 }
 
 func (b *Book) reviewRival(sender uint16, s *names.Stamp, p *names.Published) {
-	b.stored(sender, s, p, func(stored *results.Record) {
+	b.stored(sender, s.ID(), p, func(stored *results.Record) {
 		if stored == nil || !stored.Result.HasMessage {
 			b.rivals[sender]--
 			return

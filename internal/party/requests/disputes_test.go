@@ -81,6 +81,33 @@ func TestAValidResultWithstandsADispute(t *testing.T) {
 	}
 }
 
+func TestAClosedStampShowsAShareAndTakesAResultOnlyForAnInvalidOne(t *testing.T) {
+	closedWith := func(signature frost.Signature) *clerk {
+		c := newClerk(t)
+		c.release(c.bid(0, 1))
+		c.publish(signature)
+		c.host.Advance(2 * time.Minute)
+		c.Expire()
+		return c
+	}
+	instead := func(signature frost.Signature) func(*wire.Question) {
+		return func(q *wire.Question) { q.Instead = &signature }
+	}
+	c := closedWith(valid)
+	c.expectResult("a dispute of a valid result", c.ask(wire.Recall, disputing, instead(frost.Signature{1})), valid)
+
+	c = closedWith(frost.Signature{1})
+	if f := c.ask(wire.Recall, disputing, func(q *wire.Question) { q.Tag = badTag }); f.Kept.Members != 0 {
+		t.Errorf("a stranger got %+v", f)
+	}
+	if f := c.ask(wire.Recall, disputing, instead(frost.Signature{2})); f.Kept.Share != c.keptFor(c.bid(0, 1)).Share || f.Result.Signature != (frost.Signature{1}) {
+		t.Errorf("a dispute with another invalid result got %+v", f)
+	}
+	c.ask(wire.Recall, disputing, instead(valid))
+	c.host.Advance(2 * time.Minute)
+	c.expectResult("once it was replaced, a lookup", c.ask(wire.Lookup), valid)
+}
+
 func TestAValidResultReplacesAnInvalidOneForGood(t *testing.T) {
 	c := newClerk(t)
 	c.release(c.bid(0, 1))

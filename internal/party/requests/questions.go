@@ -14,6 +14,8 @@ type inquiry struct {
 	*check.Checked
 	asker ident.Peer
 	ready []int // questions to look at, now or again
+	// salvaged is the shares beside results that have proved invalid, by question.
+	salvaged map[int]wire.Kept
 }
 
 var deeds = [...]check.Deed{
@@ -160,6 +162,7 @@ func (b *Book) disclose(in *inquiry, i int, stored *results.Record) wire.Finding
 		f.Verdict = wire.Conflict
 	default:
 		f.Result = &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: result.Signature}
+		f.Kept = in.salvaged[i]
 	}
 	f.Synced = f.Result != nil && !stored.Unsynced
 	if f.Synced && len(q.PassTo) > 0 && q.Purpose != wire.Lookup {

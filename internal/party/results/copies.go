@@ -5,8 +5,8 @@ import "keelway.example/oncesig/internal/base/ident"
 // A copy is a signature that another party has passed on, and that no seat here took. It is filed
 // under the complements of its stamp and name, so that nothing takes it for this party's own result.
 
-// maxCopyTables bounds the stamps whose copies are being written.
-const maxCopyTables = 256
+// maxLateTables bounds the tables that are open for copies and late results.
+const maxLateTables = 256
 
 // Copy is the query for a copy of what q asks for.
 func (q Query) Copy() Query {
@@ -28,18 +28,23 @@ func (s *Store) HasCopies(stamp ident.PanelID) bool {
 // PutCopy stores a copy, unless the same one has just been stored or there is no room.
 func (s *Store) PutCopy(stamp ident.PanelID, r Record) {
 	q := Query{Stamp: stamp, Name: r.Name}.Copy()
-	t := s.tables[q.Stamp]
+	r.Name = q.Name
+	s.PutLate(q.Stamp, r)
+}
+
+// PutLate is PutCopy for a result of a stamp that has closed, which then takes the place of any earlier one.
+func (s *Store) PutLate(stamp ident.PanelID, r Record) {
+	t := s.tables[stamp]
 	switch {
-	case s.Recent(q) != nil, t == nil && s.copyTables == maxCopyTables, t != nil && t.closed:
+	case s.Recent(Query{Stamp: stamp, Name: r.Name, Bare: true}) != nil, t == nil && s.lateTables == maxLateTables, t != nil && t.closed:
 		return
 	case t == nil:
-		t = s.Begin(q.Stamp)
-		s.copyTables++
+		t = s.Begin(stamp)
+		s.lateTables++
 		s.host.After(partLife, func() {
-			s.copyTables--
+			s.lateTables--
 			t.Close()
 		})
 	}
-	r.Name = q.Name
 	t.Put([]Record{r})
 }

@@ -78,7 +78,7 @@ type Store struct {
 	parts   []*part // oldest first
 	next    uint64
 
-	copyTables int // that are open (copies.go)
+	lateTables int // that are open (copies.go)
 
 	ring    recent.Ring
 	readers int        // jobs under way

@@ -65,6 +65,8 @@ type Question struct {
 	Wait time.Duration
 	// Disputes says that a stored result is invalid. The party checks that against Message.
 	Disputes bool
+	// Instead is the valid signature, if the asker has it.
+	Instead *frost.Signature
 	// PassTo asks a party that has synced the result to check it against Message, and send these a Copy.
 	PassTo  []Recipient
 	Message []byte
@@ -115,6 +117,13 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 			c.Fixed(to.Incarnation[:])
 			c.Fixed(to.Tag[:])
 		})
+		instead := q.Instead != nil
+		if c.Bool(&instead); instead && c.Reading() {
+			q.Instead = new(frost.Signature)
+		}
+		if instead {
+			c.Fixed(q.Instead[:])
+		}
 		if c.Bool(&q.Disputes); q.Disputes || len(q.PassTo) > 0 {
 			c.Bytes(&q.Message, ident.MaxMessage)
 		}
@@ -162,7 +171,7 @@ type Finding struct {
 	Index   uint16 // of the question in its inquiry
 	Verdict Verdict
 	Round   uint32  // of the holder, if Held
-	Kept    Kept    // less R and the share, unless a takeover has seized the seat or a cancel asks
+	Kept    Kept    // less R and the share, unless a takeover has seized the seat, a cancel asks, or Result is invalid
 	Result  *Result // if Settled and the disk still has it
 	// Synced says that Result would outlast a power cut (rule 30).
 	Synced bool

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/known"
@@ -49,25 +50,42 @@ func TestAnIDSeizedWithTheHighestBallotIsSignedOnceItsSeizerHasGone(t *testing.T
 }
 
 func TestAnInvalidResultDoesNotOutlastTheShares(t *testing.T) {
-	known.Bug(t, "invalid-result-outlasts-shares", faultIn(t, func(w *world, c1, c2 *process) error {
-		w.referee.Threat.Dishonest = true
-		w.loseResults()
-		r := w.fresh(c1)
-		w.mustSign(c1, r)
-		w.poison(c1, r)
-		w.kill(c1)
-		w.eaten = 0
-		for range 4 { // time enough to rebuild an orphan
-			w.settle()
-		}
-		w.heal(0)
-		w.heal(w.cluster.Everyone())
-		w.settle()
-		if c := w.insistOn(c2, r); !c.signed() {
-			return c.Refusal
-		}
-		return nil
-	}))
+	for name, c := range map[string]struct {
+		op     service.Op
+		remain ident.PartySet // the others restart
+	}{
+		"a repeat": {service.Sign, 0}, "a cancel": {service.Cancel, 0}, "a lookup by message": {service.Match, 0},
+		"a repeat, with six seats left":   {service.Sign, set(2, 3, 4, 5, 6, 7)},
+		"a repeat, with three seats left": {service.Sign, set(2, 3, 4)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, c2 *process) {
+				w.referee.Threat.Dishonest = true
+				w.sever(c1, 5, 6, 7)
+				w.settle()
+				w.loseResults()
+				r := w.fresh(c1)
+				signature := w.mustSign(c1, r)
+				w.cuts = nil
+				w.poison(c1, r)
+				w.kill(c1)
+				w.eaten = 0
+				for range 4 { // time enough to rebuild an orphan
+					w.settle()
+				}
+				w.heal(c.remain)
+				w.heal(w.cluster.Everyone())
+				w.settle()
+				asked := r
+				asked.op = c.op
+				got := w.insistOn(c2, asked)
+				w.require(got.signed() && got.Signature == signature, "it got another signature, or %v", got.Refusal)
+				w.crashAll(w.cluster.Everyone())
+				w.wipe(1)
+				w.require(w.mustSign(c2, r) == signature, "another signature was stored")
+			})
+		})
+	}
 }
 
 func TestAPartyThatIsCutOffShowsARevokedClientNothing(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -152,7 +153,7 @@ func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Mess
 
 // Sent takes a message from a party that does not lie, delivered or not.
 func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message) {
-	r.capture.Observe(from, capture.Process{Peer: to}, message)
+	r.capture.Observe(from, capture.Process{Peer: to}, r.ownShares(from.Party, message))
 	r.waits.Sent(from.Peer, to, message)
 	r.noteWord(from, to, message)
 	switch m := message.(type) {
@@ -177,6 +178,17 @@ func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message
 		r.released(from, to, r.spends[key], m)
 		delete(r.spends, key)
 	}
+}
+
+// ownShares leaves out of a party's findings the shares that it reads from its disk, if it has ever lied.
+// A run that lied may have made them, and nothing that such a run sends is seen.
+func (r *Referee) ownShares(from ident.Party, message wire.Message) wire.Message {
+	m, is := message.(*wire.Findings)
+	if !is || !r.Threat.Broken.Has(from) {
+		return message
+	}
+	own := slices.DeleteFunc(slices.Clone(m.Findings), func(f wire.Finding) bool { return f.Verdict == wire.Settled })
+	return &wire.Findings{Ticket: m.Ticket, Findings: own}
 }
 
 func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spend, m *wire.Shares) {
