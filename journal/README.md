@@ -160,6 +160,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ### Open
 
+- [A cancel that brings another message says `outcome_unknown`, and the first is then signed](bug-cancel-with-other-message-then-signed.md)
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
@@ -298,6 +299,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One lying party could give a label to a key that was never confirmed](bug-liar-revives-void-key.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A listing of 10,000 keys failed at a coordinator behind a thin link](bug-listing-never-fits-thin-link.md)
+- [After a coordinator's pause of over 30 s, a party that was paused for 3 s passed for ended](bug-long-pause-spends-the-wait.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [A lookup by ID got `message_needed` though four parties had the signature, and one its message](bug-lookup-by-id-fails-after-power-cut.md)
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)

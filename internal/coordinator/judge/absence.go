@@ -44,7 +44,7 @@ func (j *Judge) Expected() (parties ident.PartySet) {
 	reached := j.reached()
 	for p := range j.cluster.Everyone().All() {
 		// A link that was reset on its way looks like the end of a process, but for the others' word.
-		if j.hopedFor(p, nil) || j.host.Now()-j.absences[p].since <= timing.Hope && reached.Has(p) {
+		if j.hopedFor(p, nil) || j.lately(j.absences[p].since) && reached.Has(p) {
 			parties = parties.With(p)
 		}
 	}
@@ -54,10 +54,25 @@ func (j *Judge) Expected() (parties ident.PartySet) {
 // hopedFor judges a party by a link to it, or by the last that was lost if that is nil.
 func (j *Judge) hopedFor(p ident.Party, l *presence.Link) bool {
 	if l != nil {
-		return l.Lag(j.host.Now()) <= timing.Hope
+		return j.lately(j.host.Now() - l.Lag(j.host.Now()))
 	}
 	a := j.absences[p]
-	return !a.hungUp && j.host.Now()-a.since <= timing.Hope
+	return !a.hungUp && j.lately(a.since)
+}
+
+// Tick notices this process's own long pauses. It must be called several times a second.
+func (j *Judge) Tick() {
+	now := j.host.Now()
+	if now-j.tickedAt > heardWithin {
+		j.wokeAt = now
+	}
+	j.tickedAt = now
+}
+
+// lately reports whether a party that was last heard at some time is still worth waiting for.
+// After a pause of its own, this process cannot tell how long any party has been away.
+func (j *Judge) lately(heard time.Duration) bool {
+	return j.host.Now()-max(heard, j.wokeAt) <= timing.Hope
 }
 
 // heardOf reports whether another party still reaches the peer.

@@ -53,6 +53,8 @@ type Judge struct {
 	calmAt      time.Duration
 
 	stalledUntil time.Duration // follows a timer that ran late
+	tickedAt     time.Duration
+	wokeAt       time.Duration // from its last long pause
 	cutOffAt     time.Duration // when it began to seem so, or zero
 	outlook      outlook
 }

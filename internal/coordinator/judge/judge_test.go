@@ -199,3 +199,16 @@ func TestAPartyThatGaveUpOnAPausedCoordinatorHasNotEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestACoordinatorsOwnPauseIsNoPartysAbsence(t *testing.T) {
+	c, peer, pause := newCell(), ident.Peer{Party: 1}, timing.Hope+2*time.Second
+	c.Skip(pause)
+	c.Tick()
+	c.Lost(c.links.Find(peer))
+	if c.links.Down(peer); c.Ended(peer) || c.Expected() != parties(1, 7) {
+		t.Errorf("on waking, Ended is %v and %v are expected", c.Ended(peer), c.Expected())
+	}
+	if c.run(pause, 0, 0); !c.Ended(peer) || c.Expected() != 0 {
+		t.Errorf("later, Ended is %v and %v are expected", c.Ended(peer), c.Expected())
+	}
+}

@@ -159,6 +159,33 @@ func TestNoForkLetsACancelledIDBeSigned(t *testing.T) {
 	}))
 }
 
+func TestACancelWithAnotherMessageStopsTheFirst(t *testing.T) {
+	t.Parallel()
+	err := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
+		c1, c2 := w.open()
+		w.mustCarry(1, c1, c2)
+		w.sever(c1, 5, 6, 7)
+		w.settle()
+		r := w.fresh(c1)
+		w.filter = func(pc parcel) bool {
+			return pc.from() != c1 || pc.kind == wire.TypeBeat || pc.to.owner.peer.Party == 4
+		}
+		w.mustRefuse(c1, r, service.Retry)
+		w.filter = nil
+		w.divide(set(1, 2, 3))
+		w.run(32 * time.Second)
+		w.insistOn(c2, cancelOf(changed(r)))
+		w.heal(w.cluster.Everyone())
+		w.sever(c1, 5, 6, 7)
+		w.run(3 * time.Second)
+		w.insistOn(c1, r)
+	}).Err
+	if err != nil && !errors.Is(err, referee.ErrFalseRefusal) {
+		t.Fatal(err)
+	}
+	known.Bug(t, "cancel-with-other-message-then-signed", err)
+}
+
 func TestAChangedMessageIsNotSentOnWhileTheFirstCanBeSigned(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r := w.fresh(c1)
