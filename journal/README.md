@@ -170,6 +170,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lying party can have a stranded key confirmed, after cells have died while making keys](bug-liar-confirms-stranded-key.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
+- [A stream that is refused in mid-upload can be reset before it is told why](bug-reset-overtakes-refusal.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)

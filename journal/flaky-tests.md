@@ -30,9 +30,12 @@ No test got a retry, a skip or a wider limit. [An earlier hunt](slow-machines.md
 
 ## What is left
 
+`TestAnOversizedBatchEndsOnlyItsStream` has [a second, far rarer cause](bug-reset-overtakes-refusal.md), which is open.
+
 `TestLargeMessagesCostNoSignature` once met the alarm `disk_failing`, when several parties at once said that their disk had not answered for 18 s. Other work shared that disk, so the
 alarm was most likely true. It has not been seen again, and the test is unchanged.
 
-With race-built nodes and about twenty clusters on six cores, the restart drill and `TestCallersMoveToASuccessorOfAnotherShape` ran out of their minute. Callers got only `retry`. CI gives each such cluster six cores.
+With race-built nodes, and other work filling the same six cores several times over, the restart drill, `TestLosingEveryDiskIsNoticed` and `TestCallersMoveToASuccessorOfAnotherShape` ran out of their minute.
+Callers got only `retry`. One at a time on those cores, as in CI, they passed in 107, 37 and 37 s.
 
 `TestALinkLeavesLossyUDP` and `TestRunThroughEveryFaultInPackets` are unchanged too. [They fail with 20 busy loops on two cores](transport.md#lossy-udp-on-a-starved-machine).
