@@ -37,7 +37,7 @@ That keeps the promise, but not the workload's own bar of 99.7%. The calls that 
 | `far.json`, with three of its continents' parties down | None | A median of 320 ms |
 | `slow-machine.json`: JSON callers that stay with the slow machine | None | 84% of all JSON calls |
 | All that one coordinator sends is 150 ms late, and its callers stay | 97.5% of all calls | 66.7%: none of that coordinator's |
-| Every process stalls for up to 90 ms, twice a second | 99% | About one seed in twelve misses, with 98.6 to 98.8% |
+| Every process stalls for up to 90 ms, twice a second | 99% | About one seed in twelve misses, with 98.6 to 98.8%. The cause was not traced: 42907836 had the trip and none of the changes above, and its worst of 24 seeds had 99.12%. |
 | The last four parties' links are full | 16,000 a second in the worst second | Some seeds miss |
 | An SDK is 70 ms from its only coordinator, and a connection breaks | No call late | Some of that connection's calls are late |
 

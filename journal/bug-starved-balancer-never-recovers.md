@@ -16,6 +16,6 @@
 
 **Fix.** The last row. HAProxy 2.6 has no bound on handshakes, so the configuration bounds calls by the rate of answers, which falls as it starves. It was not run at the peak.
 
-**Test.** `TestABalancerThatHasFallenBehindRefusesTheExcess` in `test/interop`.
+**Test.** `TestABalancerThatHasFallenBehindRefusesTheExcess` in `test/interop` shows the refusals. No test starves HAProxy, so the recovery rests on those two runs.
 
 State: fixed

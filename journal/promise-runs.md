@@ -73,7 +73,7 @@ The hosts were short of CPU. One checker's machine lost 13% of its time to them,
 
 Most misses came while three machines were away, and were refusals that named an overload or a slow party. The run of 0.2.0 below missed 0.38%, but on other hosts and with other faults, so this does not say which release is better.
 
-On one machine, at 50 jobs a second and untimed, three runs of the same commit signed 66,529 IDs and kept every check but one case of `results-kept`. There the checker was wrong: a seat that has met another message keeps no copy of the result, so wiping three others left too few to vouch for it. `TestASeatThatMetAnotherMessageKeepsTheResult` shows that. No run of this commit had a case of `stale-waits`, `policy` or `revocation`.
+On one machine, at 50 jobs a second and untimed, three runs of the same commit signed 66,529 IDs and kept every check but one case of `results-kept`. A seat that had met another message kept no copy of the result, so wiping three others left too few to vouch for it. We blamed the checker at first, but it was [a bug](bug-raced-result-has-few-copies.md). No run of this commit had a case of `stale-waits`, `policy` or `revocation`.
 
 ## With cancels and closed stamps
 
