@@ -125,7 +125,11 @@ func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
 	began := time.Now()
 	signed := []reply{c.signs(c.Keys[0])}
 	var calls sync.WaitGroup
-	for c.Status(c.Party(1)).Ready && len(signed) < 2000 {
+	full := func() bool { // for good: it may stand aside for a moment before that
+		s := c.Status(c.Party(1))
+		return !s.Ready && slices.ContainsFunc(s.Alarms, func(a status.Alarm) bool { return a.Kind == status.StorageFull })
+	}
+	for !full() && len(signed) < 2000 && time.Since(began) < testcluster.Patience {
 		replies := make([]reply, together)
 		for i := range replies {
 			calls.Go(func() { replies[i] = c.post(c.Coordinators[0], "", "hello") })
