@@ -292,6 +292,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [A burst of lookups of large messages cut the coordinator off from its parties](bug-large-lookups-break-links.md)
+- [Steady lookups of large messages filled a thin link with answers that came too late](bug-large-lookups-collapse.md)
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](bug-large-lookups-silence-parties.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](bug-large-policy-thin-link.md)

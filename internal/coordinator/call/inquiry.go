@@ -53,6 +53,7 @@ type inquiries struct {
 	list     []*inquiry
 	open     int // those that are not over
 	fetching int // questions that may yet bring a large message
+	withheld int // of the room for those
 }
 
 func newInquiries() inquiries {
@@ -148,7 +149,7 @@ func (t *Table) Findings(from ident.Peer, m *wire.Findings) {
 	}
 	punctual := t.Judge.Punctual()
 	if len(m.Findings) == 0 { // the party is not ready
-		t.inquiries.freeRoom(sent, every)
+		t.inquiries.freeRoom(sent, t.Host.Now(), every)
 		for _, q := range sent.inquiries {
 			q.waiting = q.waiting.Without(from.Party)
 			t.consider(q, punctual)
@@ -160,7 +161,7 @@ func (t *Table) Findings(from ident.Peer, m *wire.Findings) {
 			continue
 		}
 		q := sent.inquiries[f.Index]
-		t.inquiries.freeRoom(sent, func(i uint16) bool { return i == f.Index })
+		t.inquiries.freeRoom(sent, t.Host.Now(), func(i uint16) bool { return i == f.Index })
 		if q.over || !q.waiting.Has(from.Party) {
 			continue
 		}
@@ -219,7 +220,7 @@ func (t *Table) reconsider(now time.Duration) {
 	is.list = slices.DeleteFunc(is.list, func(q *inquiry) bool { return q.over })
 	for len(is.order) > 0 && now-is.order[0].at > timing.ContestedDeadline {
 		delete(is.sent, is.order[0].ticket)
-		is.freeRoom(is.order[0], every)
+		is.freeRoom(is.order[0], now, every)
 		is.order[0], is.order = nil, is.order[1:]
 	}
 }

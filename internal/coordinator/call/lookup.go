@@ -3,20 +3,27 @@ package call
 import (
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // A large message is fetched apart, from one party, once enough have reported its signature (rule 33).
-// maxFetching is how many may be on their way.
-const maxFetching = 32
+const (
+	// maxFetching is how many may be on their way. Fewer are, if they take over fetchTime each.
+	maxFetching = 32
+	fetchTime   = timing.Promise * 5 / 6
+)
 
 // lookUp finds what an ID yielded, and never signs (rule 14).
 func (t *Table) lookUp(r *Request) {
-	if r.sources != 0 && t.inquiries.fetching >= maxFetching {
+	// One that might come too late would only hold up the others.
+	is, doomed := &t.inquiries, r.Deadline()-r.Age(t.Host.Now()) < timing.Promise
+	if r.sources != 0 && (is.fetching >= maxFetching-is.withheld || doomed && is.fetching > 0) {
 		t.Rest(r, 0)
 		return
 	}
@@ -41,11 +48,20 @@ func (q *inquiry) noteLarge(p ident.Party, f *wire.Finding) {
 	f.Large = f.Large && !r.emptied.Has(p)
 }
 
-// freeRoom gives back the room of the questions that will bring nothing more.
-func (is *inquiries) freeRoom(sent *sentInquiry, over func(question uint16) bool) {
-	before := len(sent.whole)
-	sent.whole = slices.DeleteFunc(sent.whole, over)
-	is.fetching -= before - len(sent.whole)
+// freeRoom gives back the room of the questions that will bring nothing more. Each that was slow halves
+// the room, and each that was quick adds one to it, so a thin link's queue stays short.
+func (is *inquiries) freeRoom(sent *sentInquiry, now time.Duration, over func(question uint16) bool) {
+	sent.whole = slices.DeleteFunc(sent.whole, func(question uint16) bool {
+		if !over(question) {
+			return false
+		}
+		if is.fetching--; now-sent.at > fetchTime+sent.inquiries[question].asked[sent.peer.Party].RoundTrip {
+			is.withheld = min((is.withheld+maxFetching+1)/2, maxFetching-1)
+		} else {
+			is.withheld = max(is.withheld-1, 0)
+		}
+		return true
+	})
 }
 
 func every(uint16) bool { return true }

@@ -128,3 +128,36 @@ func TestALookupOfALargeMessageThatIsGoneEnds(t *testing.T) {
 		})
 	}
 }
+
+// Each message takes 20 ms of a link that all share, as one of 64 KiB does at 26 Mbit/s.
+func TestLookupsOfLargeMessagesThatOverloadALinkAreStillFound(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		r := w.fresh(c1)
+		r.message = strings.Repeat("x", ident.MaxMessage)
+		w.mustSign(c1, r)
+		w.settle()
+		const each, length = 20 * ms, 5 * time.Second
+		var free time.Duration
+		w.filter = func(pc parcel) bool {
+			if pc.kind == wire.TypeLargeFindings {
+				free = max(free, w.now) + each*time.Duration(len(pc.encoded)/ident.MaxMessage)
+				w.after(free-w.now, pc.deliver)
+			}
+			return pc.kind != wire.TypeLargeFindings
+		}
+		calls, found := slices.Clone(w.submit(c1, slices.Repeat([]request{lookupOf(r)}, 64)...)), 0
+		for end := w.now + length; w.now < end && !w.failed(); w.run(10 * ms) {
+			for i, c := range calls {
+				if c.signed() {
+					found++
+				}
+				if c.answered {
+					calls[i] = w.submit(c1, lookupOf(r))[0]
+				}
+			}
+		}
+		w.require(found >= int(length/each)/2, "%d were found, and the link could carry %d", found, length/each)
+		w.require(free-w.now < 500*ms, "messages will fill the link for %v more", free-w.now)
+	})
+}
