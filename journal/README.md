@@ -156,8 +156,6 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 
 Each entry says who found the bug, its cause, and the test that shows it.
 
-[Some open bugs](untested-bugs.md) have no test, and no entry of their own, yet.
-
 ### Open
 
 - [A cancel that brings another message says `outcome_unknown`, and the first is then signed](bug-cancel-with-other-message-then-signed.md)
