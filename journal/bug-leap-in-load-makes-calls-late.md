@@ -5,7 +5,7 @@
 | Leap | How it showed |
 |---|---|
 | A batch is lost just as the load passes 8,000 a second | [It is hedged late](surge.md#the-price). In the simulator 97.7% of that second is in time, and its calls get `retry`. |
-| Three coordinators restart, and their sessions all connect elsewhere | In one run of `coordinator-restarts.json`, the second restart left 94.9% of its 10 s in time |
+| Three coordinators restart, and their sessions all connect elsewhere | In `coordinator-restarts.json`, the second restart left 94.5, 93.7 and 92.8% of its 10 s in time. Before [the second trip was shortened](bug-second-trip-makes-far-calls-late.md), two runs had 94.5 and 95.8%. |
 | A step from idle, with new connections or to 260,000 a second | [The first seconds are late](balancer.md) |
 | A cell is lost, or is overloaded | [Its requests get `retry`](cells.md) until callers have moved |
 | A crowd of SDK clients leaves a frozen coordinator | They [move up to 750 ms later](front-door.md), since a crowd's heartbeats are spaced out |
