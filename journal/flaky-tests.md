@@ -22,7 +22,7 @@ No test got a retry, a skip or a wider limit. [An earlier hunt](slow-machines.md
 | Two tests that restart a stand-in coordinator | Its port had gone to someone else, or was not yet closed. | A bound socket holds the port, and a start waits until it accepts. |
 | Two tests of the SDK that count calls | On a busy machine the SDK hands signatures over, and those were counted as tries. | They count requests to sign. |
 | Tests that need a second block of ports | About 25 hold one block while they wait for another, and there were 16. Run alone, 18 of them all waited for each other. | Second blocks have a range of their own. |
-| `TestAFullStoreRefusesWorkAndKeepsOpenStamps` | It signed and checked one request at a time. That took over 30 s, after which a full store rightly closes a stamp. | It takes a new stamp and sends 32 at a time, until the party has raised its alarm. Stopping when it first stood aside sometimes left no alarm. On starved cores the batches took 11 and 18 s, where the old form failed twice of two. |
+| `TestAFullStoreRefusesWorkAndKeepsOpenStamps` | It signed and checked one request at a time. That took over 30 s, after which a full store rightly closes a stamp. | It takes a new stamp and sends 32 at a time, until any of the four parties stands aside with its alarm. Watching party 1 alone was wrong too: if another filled first, signing stopped until the stamp had closed. On starved cores the batches took 11 and 18 s, where the old form failed twice of two. |
 | `TestUnreadJSONRepliesStayOnTheirCallersAccount` | Loopback keeps dozens of replies for each connection, and making them all outlasted the wait. It failed 7 of 8 times on starved cores. | The connections have small segments and buffers. It passed 20 of 20, and failed 6 of 6 without the product's accounting. |
 | `TestATrysSignatureIsPublishedOnceItIsTaken` | It demands that no batch comes before the stream's end. In 3 of 300 runs the word that the signature was synced did, rightly. | The signer hears of the try only after that end. None of 1,000 runs failed. |
 | `TestAnOversizedBatchEndsOnlyItsStream` | [A read raced the refusal.](bug-oversized-batch-gets-no-code.md) | In the product. |

@@ -125,11 +125,15 @@ func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
 	began := time.Now()
 	signed := []reply{c.signs(c.Keys[0])}
 	var calls sync.WaitGroup
-	full := func() bool { // for good: it may stand aside for a moment before that
-		s := c.Status(c.Party(1))
+	full := -1 // any of the four may fill first, and then the others get no more
+	isFull := func(n *dev.Node) bool {
+		s := c.Status(n)
 		return !s.Ready && slices.ContainsFunc(s.Alarms, func(a status.Alarm) bool { return a.Kind == status.StorageFull })
 	}
-	for !full() && len(signed) < 2000 && time.Since(began) < testcluster.Patience {
+	for ; full < 0; full = slices.IndexFunc(c.Parties[:4], isFull) {
+		if len(signed) >= 2000 || time.Since(began) > testcluster.Patience {
+			t.Fatalf("no party is full after %d signatures", len(signed))
+		}
 		replies := make([]reply, together)
 		for i := range replies {
 			calls.Go(func() { replies[i] = c.post(c.Coordinators[0], "", "hello") })
@@ -143,7 +147,7 @@ func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
 			}
 		}
 	}
-	c.awaitAlarm(status.StorageFull, 1)
+	c.awaitAlarm(status.StorageFull, full+1)
 	var same atomic.Int64
 	for some := range slices.Chunk(signed, len(signed)/together+1) {
 		calls.Go(func() { same.Add(int64(c.retried(some))) })
