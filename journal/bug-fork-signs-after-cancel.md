@@ -13,6 +13,8 @@
 | Say `retry` until the seats that are out of reach have closed by their age | Every cancel after four restarts would take ten minutes, and the seeds allow 35 s. It also trusts the clock of a host that has forked its party. Not built. |
 | Seats stop signing when they lose touch with the rest | The far side has four parties, and is owed service. |
 
+[A cancel that brings another message](bug-cancel-with-other-message-then-signed.md) fails without any fork.
+
 **Test**, expected to fail: `TestNoForkLetsACancelledIDBeSigned` in `internal/testing/sim`.
 
 State: open
