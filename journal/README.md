@@ -161,6 +161,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A cancel that brings another message says `outcome_unknown`, and the first is then signed](bug-cancel-with-other-message-then-signed.md)
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
+- [After a label clash, a handover can need more than four old parties](bug-clash-stops-handover.md)
 - [A dishonest coordinator can block a request ID that it is shown](bug-coordinator-blocks-an-id.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
@@ -231,6 +232,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
 - [After a clash, a restore lost the other labels of a call, or stopped all listing](bug-clash-costs-other-labels.md)
+- [A coordinator that ran through a rollback called a key unknown, unless it had heard all four parties](bug-rollback-doubt-needs-all-four-heard.md)
 - [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [A coordinator ran as the same user as a party on its host](bug-coordinator-shares-partys-user.md)

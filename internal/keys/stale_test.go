@@ -127,6 +127,37 @@ func TestACoordinatorThatSawARollbackHidesNoKey(t *testing.T) {
 	}
 }
 
+func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
+	n := newNetwork(t, 4, 7, 1)
+	n.create("old")
+	n.pass(time.Second)
+	var disks []*memdisk.Disk
+	for _, x := range n.partiesNumbered(1, 2, 3, 4) {
+		disks = append(disks, x.disk.Snapshot())
+	}
+	late := n.create("late")[0]
+	n.pass(time.Second)
+	n.killAll(n.partiesNumbered(2, 3, 4))
+	x := n.restart(n.coordinator(1))
+	if n.beat(); call(n, x.desk.Get, service.GetKey{ID: late.ID}).value != late {
+		t.Fatal("it does not show the key before the rollback")
+	}
+	keepers := n.partiesNumbered(5, 6, 7)
+	n.killAll(n.parties())
+	for i, d := range disks {
+		n.startParty(0, ident.Party(i+1), d)
+	}
+	n.beat()
+	if denials := n.denials(x, late); denials > 0 {
+		t.Errorf("it hides the key in %d ways", denials)
+	}
+	n.revive(keepers[:1])
+	n.beat()
+	if o := call(n, x.desk.List, service.ListKeys{}); !slices.Contains(o.value.Keys, late) {
+		t.Errorf("with a party back that has the key, listing gives %v, %v", o.value, o.refusal)
+	}
+}
+
 func TestACoordinatorStopsWaitingForAKeyThatEveryPartyHasLost(t *testing.T) {
 	n, _, late, _ := rollBackTwo(t)
 	n.startParty(0, 3, memdisk.New(nil))

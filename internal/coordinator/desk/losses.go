@@ -1,6 +1,8 @@
 package desk
 
 import (
+	"slices"
+
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
@@ -37,10 +39,14 @@ func (d *Desk) NoteRuns(from ident.Peer, runs uint64) {
 	}
 }
 
-// forgetful is the linked parties that have fewer runs than they had.
+// forgetful is the linked parties that have fewer runs than they had, or than t parties had, for the desk may not have
+// heard each at its most. Fewer than t can merely lag behind t others.
 func (d *Desk) forgetful() (parties ident.PartySet) {
+	sorted := d.most
+	slices.Sort(sorted[:])
+	attested := sorted[len(sorted)-d.cluster.Threshold]
 	for p := range d.linked().All() {
-		if d.latest[p] < d.most[p] {
+		if d.latest[p] < max(d.most[p], attested) {
 			parties = parties.With(p)
 		}
 	}

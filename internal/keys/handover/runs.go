@@ -2,6 +2,7 @@ package handover
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -80,6 +81,14 @@ func (p *pass) hand(b *batch, done func(trouble string)) {
 		return &wire.Bequeath{Ticket: t, Successor: p.text, Serial: serial, Dealers: dealers, Sources: b.sources, Enclose: to == p.lister}
 	}, done, func(replies []*wire.HandoverReply) {
 		listed := replies[slices.Index(p.dealers, p.lister)]
+		if i := slices.IndexFunc(replies, func(r *wire.HandoverReply) bool { return !slices.Equal(r.Unlabelled, listed.Unlabelled) }); i >= 0 {
+			// Either may be lying, so both go to the back of the line.
+			p.faults[p.lister.Party]++
+			p.faults[p.dealers[i].Party]++
+			done(fmt.Sprintf("old parties %d and %d give a label to different keys, and %d must agree; start every old party (docs/runbook.md#label_clash)",
+				p.lister.Party, p.dealers[i].Party, p.old.Threshold))
+			return
+		}
 		m := wire.Inherit{Serial: serial, Dealers: dealers, Sources: listed.Sources, Unlabelled: listed.Unlabelled}
 		for _, r := range replies {
 			m.Dealings = append(m.Dealings, r.Dealing)
