@@ -239,6 +239,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](bug-cut-off-party-serves-revoked-client.md)
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](bug-deleted-transcripts-pass-for-safe.md)
 - [An export from a party that had not started since its restore left out the successor](bug-export-drops-restored-successor.md)
+- [After a clash, an export to the usual directory forgot which key had the label](bug-export-keeps-stale-rank.md)
 - [Seven distant coordinators that were all flooded shared a cell unevenly](bug-far-floods-share-unevenly.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](bug-full-coordinator-cuts-calls-off.md)
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](bug-harness-caps-calls-of-a-crowd.md)
@@ -349,6 +350,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](bug-restore-confirms-stranded-keys.md)
 - [Restoring a backup to one party made void keys confirmed everywhere](bug-restore-confirms-void-keys.md)
 - [`backup restore --keys` took a backup that lacked some of those keys for whole](bug-restore-ignores-missing-keys.md)
+- [A restore that failed left standing an earlier one's word that the party had every key](bug-restore-keeps-earlier-word.md)
 - [After a restore to a party of a third cell, labels got second keys](bug-restore-in-third-cell.md)
 - [Restoring a backup to one party moved confirmed labels to void keys](bug-restore-moves-label.md)
 - [Once the first cell had been replaced, a restore needed the same four parties in both cells](bug-restore-needs-same-four-twins.md)

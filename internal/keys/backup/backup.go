@@ -97,7 +97,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	}
 	standings := inv.standings
 	for _, id := range own {
-		standings[id] = higher(standings[id], standingAt(reader, id))
+		standings[id] = updated(standings[id], standingAt(reader, id))
 	}
 	ids, err := withFiles(backup, inv.listed())
 	if err != nil {

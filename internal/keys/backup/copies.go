@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -23,7 +24,7 @@ type inventory struct {
 	*index    // nil if it is not sound
 	err       error
 	standings map[ident.Digest]standing // of every transcript that any of them lists
-	successor []byte                    // as the first of them that names one has it
+	successor []byte                    // as the latest of them that names one has it
 	copies    []string                  // those that an export may remove
 	problems  []error                   // with copies
 }
@@ -31,30 +32,37 @@ type inventory struct {
 func (o Operator) takeInventory(backup fs.FS) inventory {
 	inv := inventory{standings: map[ident.Digest]standing{}}
 	inv.index, inv.err = o.readIndex(backup, indexName)
-	inv.add(inv.index)
+	var sound []*index
 	names, _ := fs.Glob(backup, copyPrefix+"*") // the pattern is sound
 	for _, name := range names {
 		x, err := o.readIndex(backup, name)
-		if inv.add(x); err != nil && !errors.Is(err, fs.ErrNotExist) { // a later copy may just have taken its place
+		if err == nil {
+			sound = append(sound, x)
+		} else if !errors.Is(err, fs.ErrNotExist) { // a later copy may just have taken its place
 			inv.problems = append(inv.problems, err)
 		}
 		if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion) {
 			inv.copies = append(inv.copies, name)
 		}
 	}
+	if inv.err == nil {
+		sound = append(sound, inv.index)
+	}
+	slices.SortStableFunc(sound, func(a, b *index) int { return cmp.Compare(a.unix, b.unix) })
+	for _, x := range sound {
+		inv.add(x)
+	}
 	return inv
 }
 
+// add takes in an index that is later than those before it.
 func (inv *inventory) add(x *index) {
-	if x == nil {
-		return
-	}
-	if len(inv.successor) == 0 {
+	if len(x.successor) > 0 {
 		inv.successor = x.successor
 	}
 	said := x.byID()
 	for _, id := range x.ids {
-		inv.standings[id] = higher(inv.standings[id], said[id])
+		inv.standings[id] = updated(inv.standings[id], said[id])
 	}
 }
 

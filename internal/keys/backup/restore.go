@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"slices"
 	"sync"
@@ -14,7 +15,8 @@ import (
 
 // Restore is Verify, and also writes to the disk of a stopped party each sound transcript that it lacks,
 // with the standing that the backup gives it. If the backup is whole and leaves no label in doubt, it is
-// the operator's word that the party has every key (rule 32). It may be interrupted and repeated.
+// the operator's word that the party has every key (rule 32). One with problems withdraws that word.
+// It may be interrupted and repeated.
 //
 // known, unless it is nil, is the keys that clients were given. It settles what the backup does not say.
 func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known []ident.Key) (*Report, error) {
@@ -32,6 +34,9 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 	}
 	if err == nil && known != nil {
 		err = report.settle(known)
+	}
+	if report != nil && len(report.Problems) > 0 {
+		err = errors.Join(err, files.Withdraw())
 	}
 	if err != nil {
 		return report, err

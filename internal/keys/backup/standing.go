@@ -9,7 +9,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// standing is what a backup says of a run (rule 32). An export only ever raises it.
+// standing is what a backup says of a run (rule 32). An export never takes back that a run is confirmed.
 type standing uint8
 
 const (
@@ -25,6 +25,14 @@ func higher(a, b standing) standing {
 		return min(a, b)
 	}
 	return max(a, b)
+}
+
+// updated is a standing after later news of it. A run's rank can get worse, when a restore brings it back behind a rival.
+func updated(was, now standing) standing {
+	if now >= confirmed {
+		return now
+	}
+	return max(was, now)
 }
 
 func standingAt(party *store.Reader, id ident.Digest) standing {

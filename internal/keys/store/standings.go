@@ -12,16 +12,19 @@ const (
 	standingsVersion = 1
 	presumedVersion  = 2       // adds Presumed
 	juniorVersion    = 3       // adds Junior
+	withdrawnVersion = 4       // adds withdrawn
 	maxStandings     = 1 << 16 // runs of each kind in one record
 )
 
-// Standings is a record of the log in confirmedDir. Losing one costs only time,
+// Standings is a record of the log in confirmedDir. Losing one that lists runs costs only time,
 // since the party then confirms those runs again before it speaks of them.
 type Standings struct {
 	WholeAt   uint64 // a revision of the manifest under which the party had every key
 	Confirmed []ident.Digest
 	Presumed  []ident.Digest // restored from a backup that does not say whether they were confirmed
 	Junior    []Junior
+
+	withdrawn bool // the WholeAt of earlier records no longer holds
 }
 
 // Junior is a confirmed run whose rank is above zero.
@@ -49,8 +52,11 @@ func (x *Standings) fields(c *codec.Codec) {
 	if len(x.Junior) > 0 {
 		version = juniorVersion
 	}
+	if x.withdrawn {
+		version = withdrawnVersion
+	}
 	codec.Uint(c, &version)
-	c.Require(version >= standingsVersion && version <= juniorVersion)
+	c.Require(version >= standingsVersion && version <= withdrawnVersion)
 	codec.Uint(c, &x.WholeAt)
 	id := func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) }
 	if codec.List(c, &x.Confirmed, maxStandings, id); version >= presumedVersion {
@@ -62,6 +68,9 @@ func (x *Standings) fields(c *codec.Codec) {
 			codec.Uint(c, &j.Rank)
 			c.Require(j.Rank <= MaxRank)
 		})
+	}
+	if version >= withdrawnVersion {
+		c.Bool(&x.withdrawn)
 	}
 }
 
@@ -91,6 +100,9 @@ func readStandings(log *frames, from transcripts.Source) *standingsLog {
 		if err := codec.Decode(plain, x.fields); err != nil {
 			return err
 		}
+		if x.withdrawn {
+			l.wholeAt = 0
+		}
 		l.records, l.wholeAt = l.records+1, max(l.wholeAt, x.WholeAt)
 		for _, id := range x.Confirmed {
 			l.confirmed[id] = 0
@@ -114,7 +126,7 @@ func (fs *Files) record(rest Standings) (int, error) {
 	for len(data) == 0 || rest.runs() > 0 {
 		x := Standings{Confirmed: takeSome(&rest.Confirmed), Presumed: takeSome(&rest.Presumed), Junior: takeSome(&rest.Junior)}
 		if rest.runs() == 0 { // so that a torn write does not claim it
-			x.WholeAt = rest.WholeAt
+			x.WholeAt, x.withdrawn = rest.WholeAt, rest.withdrawn
 		}
 		data = append(data, fs.confirmed.frame(ident.Digest{}, codec.Append(nil, x.fields))...)
 	}
@@ -130,8 +142,14 @@ func takeSome[T any](list *[]T) (some []T) {
 
 // BeginRestore comes before a restore writes anything. If the directory has no log of standings, it
 // begins one as the party's next start would have, so that what is restored is not taken for the party's own.
+// It withdraws the word of an earlier restore, since this one may be cut short.
 // wholeAt is the manifest's revision in one of the two lowest cells, and zero in others.
 func (fs *Files) BeginRestore(wholeAt uint64) error {
+	if _, err := fs.disk.Read(string(Restored)); err == nil {
+		if err := fs.Withdraw(); err != nil {
+			return err
+		}
+	}
 	ids, _ := fs.List() // what cannot be read is written again
 	if !readStandings(fs.confirmed, fs.disk).absent() {
 		return nil
@@ -159,6 +177,16 @@ func (fs *Files) BeginRestore(wholeAt uint64) error {
 	}
 	_, err := fs.record(x)
 	return err
+}
+
+// Withdraw takes back the word that a stopped party has every key. It must then copy them, or be restored again.
+func (fs *Files) Withdraw() error {
+	if readStandings(fs.confirmed, fs.disk).wholeAt > 0 {
+		if _, err := fs.record(Standings{withdrawn: true}); err != nil {
+			return err
+		}
+	}
+	return fs.disk.Remove(string(Restored))
 }
 
 // EndRestore records what is new in the standings of a backup whose runs have been saved.
