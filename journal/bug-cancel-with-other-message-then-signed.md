@@ -1,13 +1,17 @@
-# A cancel that brings another message says `outcome_unknown`, and the first is then signed
+# A cancel that brought another message said `outcome_unknown`, and the first was then signed
 
 **Found by** a model tester (the core).
 
-**How it shows.** A request gets `retry` after one seat has admitted it. Three parties are then away for over 30 s, and the ID is cancelled with another message. The outcome is `outcome_unknown`. Once the three are back, they and that seat sign the first message. The ID never gets two signatures.
+**How it showed.** A request got `retry` after one seat had admitted it. Three parties were then away for over 30 s, and the ID was cancelled with another message. The outcome was `outcome_unknown`. Once the three were back, they and that seat signed the first message. The ID never got two signatures.
 
-**Cause.** A seat that is bound to another message is not marked by the cancel, and the ruling counts it as heard.
+**Cause.** A seat that was bound to another message was not marked by the cancel, and the ruling counted it as heard.
 
-**Not tried,** for lack of time. `id_conflict` would be true, but today it means that the other message has a share. Or a cancel could mark a seat whatever message it knows.
+**Fix.** A cancel marks such a seat too, unless it keeps a share, which makes the answer `id_conflict`. The seat first gives the spends that it has admitted time to finish, so a mistaken cancel does not spoil a signing that is under way.
 
-**Test**, expected to fail: `TestACancelWithAnotherMessageStopsTheFirst` in `internal/testing/sim`.
+We did not answer `id_conflict` instead. Where seats are gone, the cancel's own message may be the one that they signed.
 
-State: open
+**Cost.** A cancel that is refused with `id_conflict` may have stopped a request that had stalled. That request then gets `cancelled`.
+
+**Tests.** `TestACancelWithAnotherMessageStopsTheFirst` in `internal/testing/sim`, and `TestACancelOfAnotherMessageStopsANameThatKeepsNoShare` and `TestACancelOfAnotherMessageSparesANameThatIsBeingSigned` in `internal/party/requests`.
+
+State: fixed

@@ -17,4 +17,6 @@ No fix was tried, for lack of time. The last four rows were not measured again, 
 
 **Test**, expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime` in `internal/testing/sim`.
 
+[The manual](../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
+
 State: open

@@ -8,4 +8,6 @@ Any seat with a holder made a lookup wait, even if a member of its attempt had e
 
 **Test.** `TestALookupOfAnIDInDoubtEnds`, `TestALookupWaitsForACallThatMayTryAgain` and `TestALookupOfAnAttemptThatNeverFinishedEnds` in `internal/testing/sim`.
 
+A tester also saw 127 lookups get `retry` well after a load had stopped. That run was not traced or repeated. The simulator now demands a final answer to each kind of call within 35 s.
+
 State: fixed

@@ -21,4 +21,6 @@
 
 **Tests**, expected to fail: `TestASuddenHeavyLossMakesFewMessagesLate` and `TestHeavyLossIsCoveredByParityOnMoreSeeds` in `internal/host/datagram`.
 
+[The manual](../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
+
 State: open

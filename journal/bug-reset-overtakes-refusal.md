@@ -1,14 +1,16 @@
-# A stream that is refused in mid-upload can be reset before it is told why
+# A stream that was refused in mid-upload could be reset before it was told why
 
 **Found by** repeating `TestAnOversizedBatchEndsOnlyItsStream`. It showed once in about a thousand runs, at a load average of several hundred.
 
-The caller got `RST_STREAM` with `PROTOCOL_ERROR` in place of `invalid`. Nothing is signed or lost.
+**How it showed.** The caller got `RST_STREAM` with `PROTOCOL_ERROR` in place of `invalid`. Nothing was signed or lost.
 
-**Likely cause,** from reading. A call that has ended is reset once 4 KiB more of its input have come, since gRPC would keep that while its status waits. gRPC ends a call's context just before it queues
-the status. If its goroutine loses the core between the two, the reset goes first.
+**Cause.** A call that had ended was reset once 4 KiB more of its input had come, since gRPC would keep that while its status waits. A reset drops a status that has not been written yet.
 
-**Not tried,** for lack of time. Allowing more input would loosen the bound on memory, and waiting for the status would let one caller stall a proxy's shared connection.
+**Fix.** The meter readdresses that input to a stream that does not exist, so gRPC drops it and the reset is not needed to bound memory. A call is now reset early only if its peer has sent
+1 MiB more, which is two of the largest requests, and its status has waited for a second.
 
-Test, expected to fail now and then: `TestARefusalIsNotOvertakenByAReset` in `internal/node/apiserver`. The test that found it is unchanged, and can fail in the same way.
+**Cost.** None.
 
-State: open
+**Tests.** `TestARefusalOutlastsTheUploadThatItEnds` in `internal/node/apiserver` holds the status back with a shut window, and fails without the fix. `TestGRPCIsNotGivenInputForACallThatHasEnded` checks the bound on memory.
+
+State: fixed

@@ -8,8 +8,8 @@
 
 **Fix.** A new kind of record withdraws the claims before it, and the mark goes with them. A restore writes one first if the mark is there, since it may be cut short. It also writes one whenever the backup is damaged or lacks a listed key, since a start removes the mark.
 
-**Cost.** A sound party that is given a damaged backup must hear from whole peers again, or be restored from a whole one. A restore from a mistyped path withdraws the word of one just before it. If the disk damages the withdrawing record itself, the earlier claim counts again. The removal of the mark is not synced, so a power cut just after it may bring the mark back, which twins in other cells would believe.
+**Cost.** A sound party that is given a damaged backup must hear from whole peers again, or be restored from a whole one. A restore from a mistyped path withdraws the word of one just before it. If the disk damages the withdrawing record itself, the earlier claim counts again.
 
-**Test.** `TestARestoreThatFailsWithdrawsAnEarlierOnesWord` in `internal/keys`. Each of its four cases fails without the fix.
+**Test.** `TestARestoreThatFailsWithdrawsAnEarlierOnesWord` in `internal/keys`. Each of its cases fails without the fix.
 
 State: fixed

@@ -47,4 +47,6 @@ Tests of the fixes: `TestATakenSignatureDoesNotWaitForTheNextBatch` and `TestANe
 
 Tests, expected to fail: `TestControllersKeepTheirBars` (`one-machine-sends-late`, `jitter`, `full-links`) in `internal/testing/sim`, and `TestADistantLinkStripesItsCallsAndOutlivesAStripe` in `internal/caller`.
 
+[The manual](../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
+
 State: open

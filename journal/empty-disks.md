@@ -16,7 +16,7 @@ A first cell was whole from its start, so seven empty disks gave a label a secon
 
 The index of a backup, in its version 2, records each run's standing. A run from an older backup is only presumed, and is confirmed once the party knows of no other key for its labels. Choosing between rivals by revision was no option: the void run is often the later one.
 
-`TestALabelKeepsItsKeyThroughLostDisksRestoresAndSuccessions` mixes these faults from seeds, and fails if an empty first cell passes for new. Ported to `c0fd6de`, it fails on 27 of its 28 seeds: 17 with a second key, an unknown key or a short listing, and 10 because one restored party did not bring the cluster back.
+`TestALabelKeepsItsKeyThroughLostDisksRestoresAndSuccessions` mixes these faults from seeds, and fails if an empty first cell passes for new. Ported to `c0fd6de`, it fails on 25 of its 28 seeds: 15 with a second key, an unknown key or a short listing, and 10 because one restored party did not bring the cluster back.
 
 ## The cost
 

@@ -1,5 +1,25 @@
 # Runs of the independent checker
 
+## After the last fixes
+
+**At the peak,** at 5d66f4e2, on a 32-core machine of its own. The run as written was ended after 840 s, while it was still judging, so it has no verdict. With `-duration 1m` it kept 44 promises and broke 7, and 9 had no case. The host withheld 83 s of CPU. All seven are about time, and allow 1% to miss.
+
+| Broken | Windows | The worst |
+|---|---|---|
+| `250-ms` | 2 of 134 | 2.0% late, at the start from idle, when the machine stalled for 310 ms |
+| `sdk-250-ms` | 4 of 65 | 20.9%, likewise. From the first fault on, 48 first tries missed. |
+| `repeats-250-ms` | 4 of 127 | 23.6%, at the start |
+| `sdk-retries-250-ms` | 12 of 66 | 15.2%, at the start |
+| `retries-250-ms` | 12 of 134 | 15.2%, around the killing of four parties |
+| `races-250-ms` | 11 of 65 | 1.7%, likewise |
+| `abandoned-250-ms` | 10 of 59 | 1 of 6 |
+
+None of 1,458,504 SDK calls was left unsigned, and 17,937 took over a second.
+
+**Untimed,** at bf0c07f3. A model tester that wrote none of the fixes recorded 2.2 million calls about 261,349 IDs, with a client and checker of its own, under kills, stops, pauses, cuts, forks and old disks. No ID had two signatures, no R served two IDs, and no `never_signed` was false. Signatures were lost only where six or seven disks were put back or forked. A client that used a stream's offers without waiting for `synced` lost 26 of 5,253 in a minute of kills, and one that waited lost none.
+
+It found [two](bug-reset-seat-passes-for-ended.md) [bugs](bug-stored-comes-before-answer.md). Some answers after races with cancels were not traced: 4 IDs got `never_signed` after `outcome_unknown`, and 32 got `not_found` after it. Its data was on a tmpfs, so it shows nothing about power cuts.
+
 ## At the peak, on 8-core machines
 
 Commit 844ab99 ran on seven 8-core machines in three sites, with 1,500-byte packets, 0.1% loss and nine faults, slow machines among them. The clients used 5.06 million IDs.

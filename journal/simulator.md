@@ -64,6 +64,11 @@ The last two seem to be covered by other checks: a member outside the stamp has 
 - The demand for final answers failed 1 seed in 5,000, wrongly: a call that was refused within its own submission was never sent again.
 - A scenario written for the late draws passed without the fix, and was dropped. The split scenario fails without it.
 
+Two checks still demand more than the manual promises. At 38dcca29 they failed 7 of the 20,000 seeds from 8,100,001, and we left them as they are, since the only excuses at hand are too broad.
+
+- Six seeds, such as 8116854, call a `message_dropped` untrue. In the two that we read, every signer had died within a second or been replaced by a fork of an older disk, so the message was gone. All six pass if a signer whose disk was ever tampered with counts as having lost it.
+- Seed 8112743 demands a final answer from three of four parties that were all put back to before the key, while the fourth is down. The coordinator had seen the key, and says `retry`, as rule 31 asks.
+
 ## The first 100,000 seeds
 
 A few thousand seeds had passed many times. At 100,000, 46 failed, none of them on safety.

@@ -34,6 +34,35 @@ A coordinator keeps the try of a request that it refused, so that the caller's r
 
 ## The cost
 
+c0fd6de and 40d7f10b ran in turns, three times each, on one 32-core AMD EPYC with AVX2. Each had its own harness and SDK. Keys were skewed, every signature was verified, and no safety check failed. The difference is that of every fix between the two commits, not of rule 30 alone.
+
+| `bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 20` | c0fd6de | 40d7f10b |
+|---|---|---|
+| p50, ms | 23.8, 22.3, 22.0 | 26.4, 27.4, 28.4 |
+| p99, ms | 62, 34, 34 | 41, 53, 46 |
+| CPU for a signature, µs | 231, 205, 199 | 259, 267, 280 |
+| The same, in V | 2.73, 2.98, 3.14 | 3.83, 3.77, 3.76 |
+| In time, in the worst 10 s | 100% in all | 100% in all |
+| Seconds that the cores waited for their host | 31, 0, 0 | 1, 1, 2 |
+
+| `bin/oncesig-harness run workloads/network/machines-lose-power.json` | c0fd6de | 40d7f10b |
+|---|---|---|
+| SDK first tries in time, in the worst 10 s | 98.94, 99.23, 99.50% | 94.87, 94.85, 98.10% |
+| The same for its retries | 98.52, 98.94, 99.25% | 96.83, 97.02, 98.66% |
+| The same for JSON calls | 99.05, 99.15, 99.17% | 95.32, 97.91, 98.32% |
+| Unsigned, of 2.1 million | 14, 19, 14 | 27, 16, 16 |
+| p50, ms | 101, 100, 100 | 120, 119, 116 |
+| p99, ms | 186, 166, 162 | 252, 274, 223 |
+| CPU for a signature, µs | 307, 292, 293 | 399, 400, 388 |
+| The same, in V | 3.56, 3.96, 3.87 | 4.86, 4.95, 4.87 |
+| Seconds that the cores waited for their host | 14, 3, 3 | 14, 5, 4 |
+
+By the medians, a signature at the peak takes 5 ms longer and 30% more CPU. Across sites, through the SDK and with power losses, it takes 18 ms longer and 36% more CPU. In V, both rises are just over a quarter.
+
+All six runs with power losses missed the workload's bars of 99.7% and five unsigned. The first tries of c0fd6de kept the promised 99% in two runs of three, and those of 40d7f10b in none.
+
+### When the rule was first built
+
 `bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 20` ran on one 32-core machine, for c0fd6de and efd53fa in turns. Keys were skewed, and every signature was verified. All seven parties shared one disk.
 
 | | c0fd6de | With rule 30 |

@@ -179,17 +179,20 @@ func (m *Machine) rescue(l *link) {
 	}
 }
 
-// affords reports whether a call may have another try at once. A first try whose coordinator
-// is surely gone is replaced for nothing.
-func (m *Machine) affords(c *Call, gone bool) bool {
-	return m.budget >= 1 || gone && c.latest.Number == 1 && !m.jammed()
+// free reports whether a try is replaced for nothing: it is a first one, and its coordinator is surely gone.
+// That is not sure while the tries that replace others meet silence too, since the caller's own link may be the cause.
+func (m *Machine) free(c *Call, gone bool) bool {
+	return gone && c.latest.Number == 1 && !m.jammed() && m.astray <= max(m.prompt, 1)
 }
+
+// affords reports whether a call may have another try at once.
+func (m *Machine) affords(c *Call, gone bool) bool { return m.budget >= 1 || m.free(c, gone) }
 
 func (m *Machine) pay(c *Call, gone bool) bool {
 	if !m.affords(c, gone) {
 		return false
 	}
-	if !gone || c.latest.Number > 1 || m.jammed() {
+	if !m.free(c, gone) {
 		m.budget--
 	}
 	return true
@@ -222,6 +225,9 @@ func (m *Machine) move(t *Try, gone bool, least Grade, within time.Duration) {
 
 // lose ends a try whose answer will not come.
 func (m *Machine) lose(t *Try, err error) {
+	if t.Number > 1 && m.links[t.Conn.Link].silent {
+		m.astray++
+	}
 	if m.driver.Ended(t, false, err); t.awaited() {
 		m.abandon(t)
 		m.fail(t.Call, err)

@@ -64,9 +64,17 @@ func (m *Machine) pump() {
 	}
 	if !m.closing {
 		m.serve(&m.fresh, maxFresh)
-		m.serve(&m.retries, retries)
+		if !m.unheard() {
+			m.serve(&m.retries, retries)
+		}
 	}
 	m.serve(&m.handOvers, retries)
+}
+
+// unheard reports whether no coordinator says anything, though enough first tries are out to serve as probes.
+// The caller's own link may be jammed. Retries would then keep it so, since each call that is quit frees a turn.
+func (m *Machine) unheard() bool {
+	return m.fresh.running >= probes && !slices.ContainsFunc(m.links, func(l *link) bool { return l.grade > Silent })
 }
 
 func (m *Machine) serve(q *queue, turns int) {

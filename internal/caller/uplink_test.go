@@ -32,7 +32,7 @@ func (u *uplink) Conclude(t *Try, taken bool) {
 // A call's word that it took its answer waits behind later calls. A hand-over would wait there too, and is as large as the call.
 func TestACallerRecoversFromAStallOfItsThinUplink(t *testing.T) {
 	tenSeeds(t, func(t *testing.T, seed uint64) {
-		for _, stall := range []time.Duration{300 * ms, time.Second} {
+		for _, stall := range []time.Duration{300 * ms, time.Second, 3 * time.Second} {
 			for _, places := range [][]time.Duration{{2 * ms}, {2 * ms, 2 * ms}, {20 * ms, 20 * ms, 70 * ms}} {
 				const perSecond = 180 // which fills 70% of it
 				u := &uplink{model: newModel(seed, places...), perByte: time.Second * 70 / 100 / perSecond / 600}

@@ -36,6 +36,8 @@ type Path struct {
 	Datagram int     // the size of its datagrams in bytes; zero if messages go over TCP
 	Loss     float64 // the share of datagrams lost in the last seconds, in the worse direction
 	Unsent   int     // bytes that wait for room in the datagrams' window
+	// UnsentLarge is the same for the large messages of lookups, which have another connection.
+	UnsentLarge int
 	// Delay is how much longer than the bare path an urgent message is now expected to take,
 	// one time in a hundred, for queues and for the repair of loss. It is zero on a sound link.
 	Delay time.Duration
@@ -114,8 +116,10 @@ type Disk interface {
 	Extend(name string, offset int64, data []byte, expected int64) error
 	// Uncache says that a file will hardly be read before an offset, and need not stay in memory.
 	Uncache(name string, before int64)
-	// Remove deletes a file, if it exists.
+	// Remove deletes a file, if it exists. A power cut may bring it back.
 	Remove(name string) error
+	// Erase is a durable Remove.
+	Erase(name string) error
 	// List returns a directory's files by name; a missing directory has none.
 	List(dir string) ([]File, error)
 	// Volume describes the file system that holds a directory, which need not exist.

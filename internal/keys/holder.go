@@ -107,6 +107,9 @@ func (k *Holder) closed(group string, labels []string) error {
 	if k.Awaiting() && k.copier.Blank() != nil {
 		return errAwaitingBlank
 	}
+	if len(labels) > 0 && k.store.Marked(store.RestoreUnfinished) { // whole peers would otherwise outvote it
+		return k.copier.Unfilled()
+	}
 	return k.succession.Closed(group, labels)
 }
 
@@ -200,6 +203,9 @@ func (k *Holder) InStep() bool { return k.copier.InStep() }
 
 // Refresh passes done whether the party is in step on word that is newer than the call. It is a step.
 func (k *Holder) Refresh(done func(inStep bool)) { k.copier.Refresh(done) }
+
+// Unheard is the peers that may have keys which the party has never been told of. It is a step.
+func (k *Holder) Unheard() ident.PartySet { return k.copier.Unheard() }
 
 // Transcripts is the number of certified transcripts held.
 func (k *Holder) Transcripts() int { return len(k.store.Runs()) }

@@ -291,7 +291,7 @@ func (f *fallible) Fatalf(format string, args ...any) {
 	runtime.Goexit()
 }
 
-// The seeds are those of 700 that showed it.
+// The seeds are those of 700 that once showed a short listing or a second key.
 func TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies(t *testing.T) {
 	var faults error
 	for _, seed := range []uint64{109, 323, 355} {
@@ -306,7 +306,10 @@ func TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies(t *testing.T) {
 		var history sync.WaitGroup
 		history.Go(c.live)
 		history.Wait()
+		if f.err != nil && !strings.Contains(f.err.Error(), "out of a listing") {
+			t.Errorf("seed %d: %v", seed, f.err)
+		}
 		faults = errors.Join(faults, f.err)
 	}
-	known.Rare(t, "liar-confirms-stranded-key", faults)
+	known.Rare(t, "liar-hides-key-after-failover", faults)
 }

@@ -66,7 +66,9 @@ func (p *Party) Status() status.Party {
 func (p *Party) StatusOfKeys(done func(status.Party)) {
 	p.keys.Refresh(func(inStep bool) {
 		s := p.Status()
-		s.KeysInStep = s.KeysInStep && inStep
+		if s.KeysInStep = s.KeysInStep && inStep; s.KeysInStep && p.keys.Unheard() != 0 {
+			s.KeysInStep, s.KeysUnheard = false, p.keys.Unheard().String()
+		}
 		done(s)
 	})
 }

@@ -154,7 +154,14 @@ func TestAwaitCountsTheWeakestCell(t *testing.T) {
 			_, err := c.await(4, "--card", card, "--hosts", fmt.Sprint(withstands), "--wait", "0s")
 			return err
 		})
-		c.says(withstands > 0, fmt.Sprint("withstands: ", withstands))(c.await(4, "--card", card, "--wait", "0s"))
+		c.Await(func() error {
+			out, err := c.await(4, "--card", card, "--wait", "0s")
+			if strings.Count(out, "has not answered") > 3-withstands && !strings.Contains(out, fmt.Sprint("withstands: ", withstands)) {
+				return errors.New(out) // a party that is up was late, and so was not counted
+			}
+			c.says(withstands > 0, fmt.Sprint("withstands: ", withstands))(out, err)
+			return nil
+		})
 	}
 
 	// The files that revoked the client count for nothing once an operator has let it back in.

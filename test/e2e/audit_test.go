@@ -164,6 +164,7 @@ func TestScheduledExportsMakeOneChain(t *testing.T) {
 func TestStalledExportHoldsUpNothing(t *testing.T) {
 	c := start(t, testcluster.Options{})
 	c.Stop(c.Parties[4:]...)
+	c.AwaitSeated(c.Parties[:4]...) // a stamp that was opened meanwhile lacks any party that was held up
 	load := c.startLoad()
 	for range 4 { // until the export is more than a pipe holds
 		load.advance()

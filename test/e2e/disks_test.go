@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 
 	"keelway.example/oncesig/internal/ops/dev"
@@ -34,8 +35,49 @@ func (c *cluster) awaitAlarm(kind status.AlarmKind, party int) {
 func (c *cluster) inherited(n *dev.Node) int {
 	c.t.Helper()
 	c.settle()
-	s := c.Status(n)
+	var s status.Party
+	c.Await(func() error {
+		if s = c.Status(n); !s.PoolFull { // nonces that are on their way are in no count
+			return fmt.Errorf("%s is filling its pool again: %+v", n.Name, s)
+		}
+		return nil
+	})
 	return s.Pool + int(s.SharesTotal+s.BurnedTotal) - int(s.GeneratedTotal)
+}
+
+// drained is a party's status once it has stopped drawing on its reserve. Until then it draws
+// whenever a link is reset, as happens if it is held up for long, so its counts soon go stale.
+func (c *cluster) drained(n *dev.Node) status.Party {
+	c.t.Helper()
+	c.settle()
+	_, err := c.Run("party", "drain", "--config", n.Config)
+	c.Must(err)
+	return c.Status(n)
+}
+
+// startDrained starts a party, and returns how many nonces of its reserve the others confirm. It is drained
+// before they can hear from it, since a draw that meets a reset link burns nonces that no count shows.
+func (c *cluster) startDrained(n *dev.Node) int {
+	c.t.Helper()
+	c.Signal(syscall.SIGSTOP, c.Parties...)
+	c.Start(n)
+	c.Status(n) // waits until it listens
+	c.does("party", "drain", "--config", n.Config)
+	c.Signal(syscall.SIGCONT, c.Parties...)
+	return c.awaitReserve(n, func(s status.Party) bool { return s.Reserve.Unconfirmed == 0 })
+}
+
+// awaitReserve returns the size of a party's reserve, at a moment when its disk lists all of it and a condition holds.
+func (c *cluster) awaitReserve(n *dev.Node, holds func(status.Party) bool) (nonces int) {
+	c.t.Helper()
+	c.Await(func() error {
+		s := c.Status(n)
+		if nonces = s.Reserve.Nonces; !s.Reserve.Whole || !holds(s) {
+			return fmt.Errorf("the reserve of %s is not at rest: %+v", n.Name, s)
+		}
+		return nil
+	})
+	return nonces
 }
 
 func TestRestartKeepsTheReserve(t *testing.T) {
@@ -43,12 +85,14 @@ func TestRestartKeepsTheReserve(t *testing.T) {
 	c.signs(c.Keys[0])
 	for _, n := range c.Parties[:2] {
 		c.settle()
-		reserve := c.Status(n).Reserve.Nonces
-		c.Restart(n)
-		if kept := c.inherited(n); reserve == 0 || kept < reserve {
+		reserve := c.awaitReserve(n, func(s status.Party) bool { return s.PoolFull })
+		c.Kill(n)
+		if kept := c.startDrained(n); reserve == 0 || kept < reserve {
 			t.Errorf("%s kept %d nonces of a reserve of %d", n.Name, kept, reserve)
 		}
+		c.Restart(n)
 	}
+	c.settle()
 	c.signs(c.Keys[0])
 	c.noAlarms()
 }
@@ -80,12 +124,10 @@ func TestOldDiskIsReportedAndKeepsOnlyWhatPeersConfirm(t *testing.T) {
 // No witness restarts here, so the undrawn part of the old reserve is still good.
 func TestOldDiskKeepsItsUndrawnReserve(t *testing.T) {
 	c := start(t, testcluster.Options{Pool: 20000})
-	c.settle()
 	n := c.Party(1)
-	old, reserve := c.Snapshot(n), c.Status(n).Reserve.Nonces
+	reserve, old := c.drained(n).Reserve.Nonces, c.Snapshot(n)
 	c.Restart(n) // this burns the lanes' stock, and restocking draws on the reserve
-	c.settle()
-	drawn := int(c.Status(n).DrawnTotal)
+	drawn := int(c.drained(n).DrawnTotal)
 	c.Restore(n, old)
 	c.Start(n)
 	if kept := c.inherited(n); drawn == 0 || kept != max(0, reserve-drawn) {

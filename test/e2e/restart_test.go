@@ -80,7 +80,7 @@ func (c *cluster) awaitSafeToRestart() {
 // after each of its peers' restarts, and dropped no part of it at any other time.
 func (c *cluster) burnedReserve(n *dev.Node) (burned int) {
 	moves := 0
-	for line := range strings.Lines(n.LogTail(math.MaxInt)) {
+	for line := range strings.Lines(testcluster.LogWithoutHoldUps(n)) {
 		var entry struct {
 			Level, Msg           string
 			Kept, Burned, Nonces int
@@ -88,9 +88,7 @@ func (c *cluster) burnedReserve(n *dev.Node) (burned int) {
 		if !strings.Contains(line, "reserve") {
 			continue
 		}
-		if c.Must(json.Unmarshal([]byte(line), &entry)); entry.Msg == "held up" { // it names the function that a slow disk delayed
-			continue
-		}
+		c.Must(json.Unmarshal([]byte(line), &entry))
 		if burned += entry.Burned + entry.Nonces; entry.Burned+entry.Nonces > 0 || entry.Level != "INFO" {
 			c.t.Errorf("%s lost part of its reserve: %s", n.Name, line)
 		}

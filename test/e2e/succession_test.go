@@ -165,9 +165,12 @@ func TestNothingOfSigningCrossesEpochs(t *testing.T) {
 	c.settle()
 	next := c.successor(testcluster.Options{Plan: small, Pool: 100})
 	for i, p := range next.Parties {
-		if c.Status(c.Parties[i]).Reserve.Nonces < 1000 {
-			t.Fatal("the old party has no reserve to hand on")
-		}
+		c.Await(func() error { // it draws on the reserve whenever a link is reset
+			if c.Status(c.Parties[i]).Reserve.Nonces < 1000 {
+				return errors.New("the old party has no reserve to hand on")
+			}
+			return nil
+		})
 		next.Restore(p, c.Snapshot(c.Parties[i]))
 		// The party may have moved its mark to the disk that has just been replaced.
 		c.Must(os.WriteFile(filepath.Join(p.DataDir, "first-start"), nil, 0o600))

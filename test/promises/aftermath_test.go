@@ -72,6 +72,18 @@ func (f *fake) forget(via node, faults ...fault) {
 	f.afterClosing(s).refuse(outcomeUnknown).Signature = nil
 }
 
+// deny adds a signature that is made in a calm, and refused at the first coordinator 205 s into the run.
+func (f *fake) deny(faults ...fault) {
+	f.Faults = append(f.Faults, faults...)
+	f.again(f.sign(f.fresh(100*time.Second)), 205*time.Second).refuse(outcomeUnknown).Via = coordinator(0)
+}
+
+// stall stops the machine for a second, and returns when.
+func (f *fake) stall() time.Duration {
+	f.Weather = []weather{{Time: span{quiet, quiet}, Stall: prompt}}
+	return quiet
+}
+
 func hit(kind faultKind, from, to time.Duration, nodes ...node) (faults []fault) {
 	for _, n := range nodes {
 		faults = append(faults, fault{Kind: kind, Node: n, Time: seconds(from, to)})
@@ -122,8 +134,10 @@ var aftermathForgeries = map[string][]func(*fake){
 		func(f *fake) { f.about(matchCall, f.first(), outage).refuse(needed) },
 		func(f *fake) { f.about(matchCall, f.first(), outage).refuse(notFound) },
 		func(f *fake) { f.lookup(f.first(), outage).refuse(notFound) },
+		func(f *fake) { f.fresh(f.stall()).refuse(outcomeUnknown) },
 	},
-	"refusal-form": {func(f *fake) { f.lookup(f.first(), outage).refuse(needed).Status = 404 }},
+	"open-id-signs": {func(f *fake) { f.again(f.fresh(f.stall()).refuse(retry), quiet+fast).refuse(outcomeUnknown) }},
+	"refusal-form":  {func(f *fake) { f.lookup(f.first(), outage).refuse(needed).Status = 404 }},
 	"results-kept": {
 		func(f *fake) { f.cancel(f.first(), quiet, inDoubt) },
 		func(f *fake) { f.again(f.first(), quiet).refuse(cancelled) },
@@ -137,9 +151,14 @@ var aftermathForgeries = map[string][]func(*fake){
 		func(f *fake) {
 			f.again(f.first(), f.lose(severed, outward(allParties()[:4], allNodes())...)).refuse(outcomeUnknown)
 		},
-		func(f *fake) {
-			f.Weather = []weather{{Time: span{quiet, quiet}, Stall: prompt}}
-			f.again(f.first(), quiet).refuse(outcomeUnknown)
+		func(f *fake) { f.again(f.first(), f.stall()).refuse(outcomeUnknown) },
+		func(f *fake) { f.deny(hit(killed, 200, 210, 1, 2, 7)...) }, // two signers are up
+		func(f *fake) { f.deny(hit(forked, 200, 210, coordinator(1))...) },
+		func(f *fake) { f.deny(fault{Kind: reshaped, Time: seconds(200, 210), Drained: true, Stalled: true}) },
+		func(f *fake) { // three signers have the message
+			s := f.sign(f.fresh(100 * time.Second))
+			f.Faults = append(f.Faults, hit(killed, 100, 101, 4, 5, 6, 7)...)
+			f.lookup(s, 200*time.Second).refuse(dropped)
 		},
 	},
 	"results-outlive": {
@@ -153,6 +172,7 @@ var aftermathForgeries = map[string][]func(*fake){
 			f.forget(sdk, slices.Concat(hit(restored, 90, 200, 1), hit(killed, 100, 101, allNodes()...))...)
 		},
 		func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 1, 2, 3)...) },
+		func(f *fake) { f.forget(sdk, hit(restored, 90, 200, 3, 4, 5, 6, 7)...) }, // two signers kept their disks
 		func(f *fake) { f.forget(coordinator(0), planned(hit(killed, 100, 101, allNodes()...))...) },
 		func(f *fake) { f.forget(coordinator(0), hit(killed, 100, 101, allCoordinators()...)...) },
 		func(f *fake) { f.forget(coordinator(0), hit(paused, 100, 104, allNodes()...)...) },

@@ -38,7 +38,9 @@ func (h *host) cellDeck() (deck []card) {
 	for rank, name := range []string{"first", "second", "third"} {
 		deck = append(deck,
 			card{"stall-" + name, func([]node) {
-				h.reshaping(true, func() { h.stalled(h.ranked(rank), func() { time.Sleep(hold) }) })
+				from := h.rec.now()
+				h.stalled(h.ranked(rank), func() { time.Sleep(hold) })
+				h.note(fault{Kind: reshaped, Time: span{from, h.rec.now()}, Drained: true, Stalled: true})
 			}},
 			card{"return-" + name, func([]node) { h.leaveAndReturn(h.ranked(rank)) }})
 	}

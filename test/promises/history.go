@@ -47,6 +47,7 @@ type history struct {
 	*record
 	byID      map[string][]*call
 	signature map[string]*call // the first call that named its message and got a signature, by ID
+	signers   map[digest]set   // the parties whose exports show each ID
 	discarded map[digest]bool
 	confirmed map[string]sighting
 	openUntil map[string]time.Duration // by stamp, when a probe last found it open
@@ -69,6 +70,10 @@ func index(r *record) *history {
 	h.discarded, h.openUntil = map[digest]bool{}, map[string]time.Duration{}
 	for _, id := range r.Discarded {
 		h.discarded[id] = true
+	}
+	h.signers = map[digest]set{}
+	for _, s := range r.Shares {
+		h.signers[s.ID] |= setOf(s.Party)
 	}
 	slices.SortStableFunc(r.Calls, func(a, b *call) int { return cmp.Compare(a.Time.To, b.Time.To) })
 	h.eachCall(func(c *call) { c.owed = c.Fresh && h.owed(c.Via, span{c.Due, c.Time.To}) })
@@ -206,7 +211,7 @@ func (h *history) calm(s span) bool {
 	return h.faultless(s) && !slices.ContainsFunc(h.stalls, span{s.From - recovery, s.To}.overlaps)
 }
 
-// faultless is calm for the promises about time, which no stall excuses.
+// faultless is calm for the promises about time and final answers, which no stall excuses.
 func (h *history) faultless(s span) bool {
 	s.From -= recovery
 	return !slices.ContainsFunc(h.Faults, func(f fault) bool {

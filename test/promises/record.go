@@ -225,6 +225,7 @@ type fault struct {
 	Tampered bool // its disk was damaged, or is another party's
 	Crowded  bool // it was squeezed so hard that it had no room for all its signatures either
 	Drained  bool // it was stopped by SIGTERM, so it ran on for much of the span
+	Stalled  bool // the cell was only paused, so its parties are waited for
 	// Blur is how much later than the span's start the fault may have struck, and how much earlier it may have ended.
 	Blur time.Duration
 }

@@ -73,7 +73,7 @@ func stampsClose(h *history, v *verdict) {
 func resultsKept(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
 		s := h.signedBefore(c)
-		if s == nil || c.Closed || c.Barred != "" || !c.Code.final() || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(c.Time) {
+		if s == nil || c.Closed || c.Barred != "" || !c.Code.final() || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(s, c) {
 			return
 		}
 		switch {
@@ -88,22 +88,41 @@ func resultsKept(h *history, v *verdict) {
 	})
 }
 
-// mayBeOutOfReach reports whether a call in s may have gone without both of the parties that are sure to have a signature.
+// mayBeOutOfReach reports whether c may have gone without every party that is sure to have the signature of s.
 // One that is only paused, cut off or slow is waited for.
-func (h *history) mayBeOutOfReach(s span) bool {
+func (h *history) mayBeOutOfReach(s, c *call) bool {
 	var gone set
 	for _, f := range h.Faults {
 		switch {
-		case !f.Time.overlaps(span{s.From - recovery, s.To}):
-		case f.Kind == reshaped, f.Kind == forked && !f.Node.isParty():
+		case !f.Time.overlaps(span{c.Time.From - recovery, c.Time.To}):
+		case f.Kind == reshaped && !f.Stalled, f.Kind == forked && !f.Node.isParty() && (c.Via == f.Node || c.Via == sdk):
 			return true
 		case f.Kind == killed, f.Kind == forked:
 			gone |= setOf(f.Node)
-		case s.To-f.Time.From > awaited && f.Kind != squeezed:
+		case c.Time.To-f.Time.From > awaited && f.Kind != squeezed:
 			gone |= setOf(f.Node, f.Peer)
 		}
 	}
-	return (gone & setOf(allParties()...)).size() >= copies
+	return (gone&setOf(allParties()...)).size() >= copies && (h.keepers(s, c.Time.To)&^gone).size() < copies
+}
+
+// keepers is signers that must still have the signature of s: no fault met them or a coordinator as it was made,
+// and their disks have not gone back since. The exports name some that did not sign, if there were several attempts.
+func (h *history) keepers(s *call, by time.Duration) set {
+	signers, made := h.signers[digestOf(s.ID)], span{h.born(s.ID) - recovery, s.Time.To + prompt}
+	if signers.size() != threshold || slices.ContainsFunc(h.stalls, made.overlaps) {
+		return 0
+	}
+	for _, f := range h.Faults {
+		switch {
+		case !f.Time.overlaps(made), f.Kind == restored && f.Time.To > by:
+		case !f.Node.isParty():
+			return 0
+		default:
+			signers &^= setOf(f.Node, f.Peer)
+		}
+	}
+	return signers
 }
 
 // signersFailed reports whether all four signers may have lost a signature's message before they had stored it.
@@ -113,6 +132,9 @@ func (h *history) signersFailed(s *call) bool {
 		if f.Time.overlaps(span{h.born(s.ID), s.Time.To + prompt}) && (f.isOutage() && f.Kind != paused && !f.Drained || f.Kind == restored || f.Kind == forked) {
 			lacking |= setOf(f.Node)
 		}
+	}
+	if signers := h.signers[digestOf(s.ID)]; signers.size() >= threshold {
+		lacking &= signers
 	}
 	return (lacking & setOf(allParties()...)).size() >= threshold
 }
@@ -172,7 +194,7 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 	}
 	// Two parties have synced it when it is returned, and the other signers a moment later.
 	signers := setOf(allParties()...)
-	return (putBack&signers).size() >= copies && ((putBack|missed)&signers).size() >= threshold
+	return (putBack&signers).size() >= copies && ((putBack|missed)&signers).size() >= threshold && h.keepers(s, by).size() < copies
 }
 
 // restartsDenyNothing is "results-kept" for the moments after a coordinator has started, when it has not yet met every party.

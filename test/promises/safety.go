@@ -191,14 +191,13 @@ func auditHolds(h *history, v *verdict) {
 			v.require(flagged[f.Node], "no finding on %v, whose disk went back at %v", f.Node, f.Time.To)
 		}
 	}
-	signers, releasers := map[digest]set{}, map[digest]set{}
+	releasers := map[digest]set{}
 	for _, c := range h.Calls {
 		if c.Disputed || c.Outcome == neverSigned {
 			releasers[digestOf(c.ID)] = 0
 		}
 	}
 	for _, s := range h.Shares {
-		signers[s.ID] |= setOf(s.Party)
 		if _, asked := releasers[s.ID]; asked && s.Released {
 			releasers[s.ID] |= setOf(s.Party)
 		}
@@ -207,7 +206,7 @@ func auditHolds(h *history, v *verdict) {
 		if c.Form == transitBatch {
 			continue
 		}
-		if shown := signers[digestOf(c.ID)].size(); c.signed() {
+		if shown := h.signers[digestOf(c.ID)].size(); c.signed() {
 			v.require(shown >= threshold, "only %d exports show %v", shown, c)
 		} else if c.Outcome == neverSigned {
 			v.require(releasers[digestOf(c.ID)].size() < threshold, "four parties released shares: %v", c)

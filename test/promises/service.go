@@ -32,7 +32,7 @@ func badRequestsRefused(h *history, v *verdict) {
 			continue
 		}
 		// A coordinator tells malformed and unauthenticated calls by itself. The others need the parties.
-		unsure := (c.Earns == unknownKey || c.Earns == notFound) && (c.Code == retry || c.Code == outcomeUnknown && !h.calm(c.Time))
+		unsure := (c.Earns == unknownKey || c.Earns == notFound) && (c.Code == retry || c.Code == outcomeUnknown && !h.faultless(c.Time))
 		helpful := strings.Contains(c.ID, ".") || c.Suggested != "" || !h.calm(c.Time)
 		v.require(unsure || c.Code == c.Earns && c.Field == c.Flaw && helpful, "wanted %s %s: %v", c.Earns, c.Flaw, c)
 	}
@@ -51,7 +51,7 @@ func trueRefusals(h *history, v *verdict) {
 			})
 			v.require(rival && (s == nil || s.subject() != c.subject()), "the ID is not bound to another message: %v", c)
 		case outcomeUnknown:
-			v.require(!c.Fresh || !h.calm(c.Time), "nothing was wrong: %v", c)
+			v.require(!c.Fresh || !h.faultless(c.Time), "nothing was wrong: %v", c)
 		case notFound: // no fault excuses it
 			s := h.signedBefore(c)
 			v.require(c.isLookup() && (s == nil || c.Kind == matchCall && s.subject() != c.subject()), "%v, after %v", c, s)
@@ -79,7 +79,7 @@ func openIDsSign(h *history, v *verdict) {
 				return
 			}
 		}
-		if life := (span{h.born(c.ID), c.Time.To}); life.length() < recovery && h.calm(life) {
+		if life := (span{h.born(c.ID), c.Time.To}); life.length() < recovery && h.faultless(life) {
 			v.require(c.signed(), "nothing was wrong, and it has no rival: %v", c)
 		}
 	})

@@ -113,10 +113,18 @@ func (u *upgrade) finish(allowed error) {
 		u.childrenAreKept(u.api)
 	}
 	for _, n := range u.Coordinators {
-		cluster, err := oncall.Fetch(u.t.Context(), u.Client(n))
-		if u.Must(err); len(cluster.Cells[0].Parties) != len(u.Parties) || len(oncall.Alarms(cluster.Cells[0])) > 0 {
-			u.t.Errorf("%s hears %d parties, and the alarms %+v", n.Name, len(cluster.Cells[0].Parties), oncall.Alarms(cluster.Cells[0]))
-		}
+		api := u.Client(n)
+		u.Await(func() error {
+			cluster, err := oncall.Fetch(u.t.Context(), api)
+			u.Must(err)
+			if alarms := oncall.Alarms(cluster.Cells[0]); len(alarms) > 0 {
+				u.t.Fatalf("%s hears the alarms %+v", n.Name, alarms)
+			}
+			if heard := len(cluster.Cells[0].Parties); heard != len(u.Parties) { // a status leaves out a party that is late
+				return fmt.Errorf("%s hears %d parties", n.Name, heard)
+			}
+			return nil
+		})
 	}
 	u.prints(fmt.Sprintf("that is all %d keys", len(u.Keys)), "backup", "verify", "--config", u.Party(2).Config, u.path("backup"))
 	u.prints("newer", "keys", "create", "--timeout", "1m", "newer")

@@ -178,7 +178,7 @@ func TestStoredSignaturesAreServed(t *testing.T) {
 			if alarms := r.Status(n).Alarms; len(alarms) > 0 {
 				r.t.Errorf("%s raises %+v", n.Name, alarms)
 			}
-			if log := n.LogTail(1000); strings.Contains(log, "damaged") || strings.Contains(log, `"ERROR"`) {
+			if log := testcluster.LogWithoutHoldUps(n); strings.Contains(log, "damaged") || strings.Contains(log, `"ERROR"`) {
 				r.t.Errorf("%s complains:\n%s", n.Name, log)
 			}
 		}

@@ -11,12 +11,16 @@ import (
 	"golang.org/x/text/unicode/norm"
 	"golang.org/x/text/unicode/rangetable"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // unicodeVersion fixes how labels and paths are normalized. It can never change, since
 // a path that was normalized otherwise would name another key.
 const unicodeVersion = "15.0.0"
+
+// longestSpelling bounds the text that can become a label or a path, since NFC leaves at least a quarter of it.
+const longestSpelling = 4 * ident.MaxName
 
 var assigned = rangetable.Assigned(unicodeVersion)
 
@@ -28,7 +32,12 @@ func unassigned(r rune) bool { return r >= utf8.RuneSelf && !unicode.Is(assigned
 // The form is NFC as Unicode 15.0 has it, whichever tables the program was built with.
 // Every later version agrees on the characters that 15.0 assigns, and 15.0 neither moves
 // nor combines the others, so those are kept from the tables.
+//
+// Text of over 512 bytes is returned as it is, since no form of it is short enough to be used.
 func Label(text string) string {
+	if len(text) > longestSpelling {
+		return text
+	}
 	var done []byte
 	for i := strings.IndexFunc(text, unassigned); i >= 0; i = strings.IndexFunc(text, unassigned) {
 		_, size := utf8.DecodeRuneInString(text[i:])

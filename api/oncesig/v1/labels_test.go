@@ -49,3 +49,26 @@ func TestNoAddressForAPathThatProgramsNormalizeDifferently(t *testing.T) {
 		}
 	}
 }
+
+func TestTextTooLongToBeALabelIsNotNormalized(t *testing.T) {
+	longest := strings.Repeat("e\u0301", longestSpelling/3)
+	if over := longest + "e\u0301"; Label(longest) == longest || Label(over) != over {
+		t.Error("the bound is not where it should be")
+	}
+	// No character has a spelling that is over four times its length. The longest is that of each of its parts.
+	spelling := map[string]int{}
+	for r := range unicode.MaxRune {
+		if c := string(r); norm.NFD.String(c) != c {
+			spelling[norm.NFD.String(c)] = max(spelling[norm.NFD.String(c)], len(c))
+		}
+	}
+	for parts := range spelling {
+		spelt := 0
+		for _, part := range parts {
+			spelt += max(spelling[string(part)], len(string(part)))
+		}
+		if short := Label(parts); max(spelt, spelling[parts]) > 4*len(short) {
+			t.Errorf("%+q can be spelt in %d bytes", short, spelt)
+		}
+	}
+}

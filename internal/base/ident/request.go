@@ -130,3 +130,7 @@ type Try struct {
 // Follows reports whether t is a later try of the same call as o. Its caller then
 // vouches that it took no signature from o.
 func (t Try) Follows(o Try) bool { return o.Number != 0 && t.Call == o.Call && t.Number > o.Number }
+
+// LastRound is the round whose ballots take a name over from any holder, so that none is the highest
+// (rule 13). Only a dishonest coordinator or a broken party can bring a name so far.
+const LastRound = 1<<32 - 1

@@ -158,6 +158,18 @@ func (q *Queue[T]) Shed(now, longest time.Duration, refuse func(T)) {
 	q.turns = slices.DeleteFunc(q.turns, (*client[T]).idle)
 }
 
+// Drop forgets the calls at the head of each line for as long as they have ended.
+func (q *Queue[T]) Drop(ended func(T) bool) {
+	for _, c := range q.turns {
+		for _, l := range [...]*line[T]{&c.fresh, &c.repeats} {
+			for len(l.entries) > 0 && ended(l.entries[0].Call) {
+				q.pop(l)
+			}
+		}
+	}
+	q.turns = slices.DeleteFunc(q.turns, (*client[T]).idle)
+}
+
 // Wait is how long the call whose turn is next has waited.
 func (q *Queue[T]) Wait(now time.Duration) time.Duration {
 	if q.waiting == 0 {

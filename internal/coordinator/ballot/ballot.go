@@ -9,7 +9,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// maxRoundStep keeps one lying party from using up the rounds.
+// maxRoundStep bounds a request's first takeover. So a lying party uses up the rounds only where the other seats will not do.
 const maxRoundStep = 1 << 16
 
 // Ballot is one request's hold on its name.
@@ -29,17 +29,20 @@ func (is *Issuer) First() Ballot {
 	return Ballot{Turn: wire.Turn{Serial: is.issued}}
 }
 
-// Above is a ballot higher than b, and than those that b has met.
+// Above is a ballot that takes over from b, and from those that b has met.
 func (is *Issuer) Above(b Ballot) Ballot {
 	next := is.First()
-	next.Turn.Round = max(b.highRound, b.Turn.Round) + 1
+	next.Turn.Round = min(max(b.highRound, b.Turn.Round), ident.LastRound-1) + 1
 	return next
 }
 
 // Meet notes the ballots that hold the name instead.
 func (b *Ballot) Meet(f *Findings) {
 	for p := range f.With(wire.Held).All() {
-		b.highRound = max(b.highRound, min(f[p].Round, b.Turn.Round+maxRoundStep))
+		b.highRound = max(b.highRound, f[p].Round)
+	}
+	if b.Turn.Round == 0 {
+		b.highRound = min(b.highRound, maxRoundStep)
 	}
 }
 

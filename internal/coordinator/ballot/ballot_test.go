@@ -94,3 +94,15 @@ func TestATakeoverOutbidsWhatItMetButNoLiarUsesUpTheRounds(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondTakeoverOutbidsAnyRoundAndNoneWrapsRound(t *testing.T) {
+	var is Issuer
+	for met, want := range map[uint32]uint32{1 << 31: 1<<31 + 1, ident.LastRound - 1: ident.LastRound, ident.LastRound: ident.LastRound} {
+		first := is.Above(is.First())
+		first.Meet(&Findings{2: {Verdict: wire.Held, Round: met}})
+		second := is.Above(first)
+		if third := is.Above(second); second.Turn.Round != want || third.Turn.Round < want || third.Turn == second.Turn {
+			t.Errorf("after round %d: %+v, then %+v", met, second, third)
+		}
+	}
+}

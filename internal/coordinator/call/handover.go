@@ -1,6 +1,7 @@
 package call
 
 import (
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
@@ -13,29 +14,23 @@ const handOverJob = 64
 // handOver verifies and publishes a signature that a caller took, and answers once two parties
 // have synced it (rules 12 and 30).
 func (t *Table) handOver(r *Request) {
-	t.dropLateHandOvers()
-	r.state, t.handed = asking, append(t.handed, r)
+	r.state = asking
+	t.handed.Push(r.client.share, admit.Entry[*Request]{Call: r, Weight: r.Weight()})
 }
 
-// dropLateHandOvers forgets those that ran out of time while they waited. Their callers send them again.
-func (t *Table) dropLateHandOvers() {
-	for len(t.handed) > 0 && t.handed[0].answered() {
-		t.handed[0], t.handed = nil, t.handed[1:]
-	}
-}
-
-// CheckHandOvers starts on those that wait, one job at a time.
+// CheckHandOvers starts on those that wait, one job at a time. Clients take turns, since no party has yet
+// checked their tags (rule 33). Those that ran out of time are forgotten, and their callers send them again.
 func (t *Table) CheckHandOvers() {
-	if t.dropLateHandOvers(); t.checking || len(t.handed) == 0 {
+	if t.handed.Drop((*Request).answered); t.checking || t.handed.Len() == 0 {
 		return
 	}
-	n := min(len(t.handed), handOverJob)
-	group, good := t.handed[:n:n], make([]bool, n)
-	signatures := make([]frost.Signature, n)
-	for i, r := range group {
-		signatures[i] = r.Call.Signature // a refusal would overwrite the call's
+	n := min(t.handed.Len(), handOverJob)
+	group, good, signatures := make([]*Request, n), make([]bool, n), make([]frost.Signature, n)
+	for i := range group {
+		group[i] = t.handed.Next()
+		signatures[i] = group[i].Call.Signature // a refusal would overwrite the call's
 	}
-	t.handed, t.checking = t.handed[n:], true
+	t.checking = true
 	t.Host.Work(host.Background, func() {
 		for i, r := range group {
 			good[i] = valid(r.Call.Key, r.Call.Path, r.Call.Message, signatures[i])

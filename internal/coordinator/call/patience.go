@@ -19,7 +19,9 @@ const (
 	// longestGap is the most that the time between two questions counts for. A party that
 	// is busy at two moments may have been well between them.
 	longestGap = timing.Hope / 6
-	// rememberFor, maxDebts and maxDelays bound what is kept of that.
+	// forgiveAfter is how long a party's count outlasts its last failure. Other IDs inherit it, and the party may be well by then.
+	forgiveAfter = timing.Hope
+	// rememberFor is the same for an ID's count, which thus ends however seldom it is asked about. The next two bound memory.
 	rememberFor = 10 * time.Minute
 	maxDebts    = 1 << 14
 	maxDelays   = 1 << 16
@@ -65,10 +67,10 @@ func newPatience() patience {
 
 func (q *inquiry) debt(p ident.Party) debt { return debt{q.asked[p].Peer, q.question.Stamp} }
 
-// wait notes that an answer is held up by some of the parties that were asked.
+// wait notes that an answer is held up by some of the parties that were asked, and that those which were given up on have failed again.
 func (ps *patience) wait(q *inquiry, parties ident.PartySet, now time.Duration) {
-	for p := range parties.All() {
-		if q.asked[p] != nil {
+	for i, l := range q.asked {
+		if p := ident.Party(i); l != nil && (parties.Has(p) || ps.debts[q.debt(p)].total > timing.Hope) {
 			note(ps.debts, q.debt(p), maxDebts, now)
 		}
 	}
@@ -117,7 +119,7 @@ func (ps *patience) watch(links *presence.Links, now time.Duration) {
 	}
 	if now >= ps.tidyAt {
 		ps.tidyAt = now + longestGap
-		maps.DeleteFunc(ps.debts, func(_ debt, w waited) bool { return now-w.last > rememberFor })
+		maps.DeleteFunc(ps.debts, func(_ debt, w waited) bool { return now-w.last > forgiveAfter })
 		full := len(ps.delays) == maxDelays // then those that have had their answer, or are asked about no more, make room
 		maps.DeleteFunc(ps.delays, func(_ delayed, w waited) bool { return now-w.last > rememberFor || full && now-w.last > timing.Hope })
 	}

@@ -212,3 +212,16 @@ func TestACoordinatorsOwnPauseIsNoPartysAbsence(t *testing.T) {
 		t.Errorf("later, Ended is %v and %v are expected", c.Ended(peer), c.Expected())
 	}
 }
+
+// A link that is reset on its way looks like the end of a process.
+func TestAPartyThatOthersStillReachIsExpected(t *testing.T) {
+	c, peer := newCell(), ident.Peer{Party: 1}
+	c.Lost(c.links.Find(peer))
+	if c.links.Down(peer); c.Expected() != 0 || c.Restarting() != parties(1, 1) {
+		t.Errorf("%v are expected, and %v restarting", c.Expected(), c.Restarting())
+	}
+	c.links.Find(ident.Peer{Party: 2}).Beat.Reach = []wire.Reach{{Party: 1}}
+	if c.Expected() != parties(1, 1) {
+		t.Errorf("on another's word, %v are expected", c.Expected())
+	}
+}

@@ -52,6 +52,7 @@ const (
 	longShare  = 320 << 10
 
 	stillRounds = 2
+	levelRounds = 4
 	maxFilled   = 16 // rounds, which are enough to work off a backlog
 )
 
@@ -83,6 +84,9 @@ type Window struct {
 	uncut  int  // rounds with one
 	filled int  // rounds in a row without room
 	still  int  // rounds in which a queue has not moved
+	// level is the rounds in a row whose shortest trip has been near to levelAt.
+	level   int
+	levelAt time.Duration
 
 	beneathTCP bool
 	// steady is the heavy loss that went on when the rate fell, and so is the path's own.
@@ -173,6 +177,7 @@ func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 	} else if w.still >= stillRounds {
 		t.restart(low)
 	}
+	w.followRoute(t)
 	// Only traffic that fits its window may go on through heavy loss.
 	if w.filled++; !r.limited {
 		w.filled = 0
@@ -220,6 +225,16 @@ func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 		w.size = min(w.size, w.warm(t))
 	}
 	return false
+}
+
+// followRoute takes a delay for the route's own once it has stayed level. A queue does that only while it overflows.
+func (w *Window) followRoute(t *Trip) {
+	r := &w.round
+	if w.level++; (r.low-w.levelAt).Abs() > CalmDelay/2 || r.loses(heavyLoss, 1) {
+		w.level, w.levelAt = 1, r.low
+	} else if w.level >= levelRounds && t.Queued() {
+		t.bare = r.low
+	}
 }
 
 // isSteady tells a path that loses heavily by itself from one that is full, and

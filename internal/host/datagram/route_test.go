@@ -110,6 +110,9 @@ func TestASuddenHeavyLossMakesFewMessagesLate(t *testing.T) {
 			late += every
 		}
 	}
+	if late > time.Second {
+		t.Errorf("the messages of %v were late, which is worse than is known", late)
+	}
 	var miss error
 	if late > 100*ms {
 		miss = fmt.Errorf("the messages of %v were late", late)
@@ -121,13 +124,16 @@ func TestASuddenHeavyLossMakesFewMessagesLate(t *testing.T) {
 func TestHeavyLossIsCoveredByParityOnMoreSeeds(t *testing.T) {
 	t.Parallel()
 	var miss error
-	for seed := uint64(10); seed < 50 && miss == nil; seed++ {
+	misses := 0
+	for seed := uint64(10); seed < 50 && (miss == nil || !testing.Short()); seed++ {
 		a, b := newWorld(t, seed).connect(Urgent, road{delay: 35 * ms})
 		a.run(time.Second)
 		a.road.loss, b.road.loss, a.tlsLoss, b.tlsLoss = 0.15, 0.15, 0.15, 0.15
 		converse(a, b, 10*time.Second)
 		if p99 := max(quantile(lastHalf(a.delays), 0.99), quantile(lastHalf(b.delays), 0.99)); p99 > 3*a.road.delay+10*ms {
-			miss = fmt.Errorf("on seed %d the p99 was %v", seed, p99)
+			if miss, misses = fmt.Errorf("on seed %d the p99 was %v", seed, p99), misses+1; p99 > 400*ms || misses > 10 {
+				t.Errorf("%v, and %d seeds have missed, which is worse than is known", miss, misses)
+			}
 		}
 	}
 	known.Rare(t, "lossy-udp-makes-calls-late", miss)

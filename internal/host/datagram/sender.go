@@ -190,13 +190,13 @@ func (s *sender) nudge(now time.Duration) {
 
 // plan is the shape of the next group.
 func (s *sender) plan() shape {
-	room, loss := s.size-overhead, min(s.out.loss.expected(), s.window.Covered(&s.out.trip))
-	mostData, mostParity := maxData, maxParity
+	room, loss := s.size-overhead, min(s.out.random.expected(), s.window.Covered(&s.out.trip))
+	mostData, mostParity, trip := maxData, maxParity, s.out.trip.Distance()
 	switch {
 	case s.onTLS():
 		room, mostParity = probeSizes[len(probeSizes)-1]-overhead, 0
 	case s.way == overTCP: // one pipe at a time is held up by a loss
-		room, mostParity = pipeSize-overhead, 1
+		room, mostParity, trip = pipeSize-overhead, 1, s.out.trip.Least()
 	case loss > congestion.MaxCovered:
 		mostData = lossyData
 	}
@@ -205,7 +205,7 @@ func (s *sender) plan() shape {
 	sh.size = (length + sh.data - 1) / sh.data
 	sh.padding = sh.data*sh.size - length
 	if !s.window.Crowded() { // where messages wait for room, parity only takes it
-		sh.parity = min(parityFor(sh.data, loss, s.out.trip.Least()), mostParity, maxGroup/sh.size-sh.data)
+		sh.parity = min(parityFor(sh.data, loss, trip), mostParity, maxGroup/sh.size-sh.data)
 	}
 	return sh
 }

@@ -218,7 +218,7 @@ func (s *Session) acknowledge(now time.Duration, p *packet) {
 	if err := s.sender.acknowledge(now, p); err != nil {
 		s.err = err
 	}
-	if sample, packets, lost, ok := s.out.measure(now, p.ack); ok && s.route.way != waiting {
+	if sample, packets, lost, ok := s.out.measure(now, p.ack, s.route.way); ok && s.route.way != waiting {
 		s.sender.window.Acknowledged(now, &s.out.trip, sample, packets, lost)
 	}
 }

@@ -193,6 +193,17 @@ func (d *Dir) Remove(name string) error {
 	return err
 }
 
+// Erase implements host.Disk. It syncs even if the file has gone, since whoever removed it may have died first.
+func (d *Dir) Erase(name string) error {
+	if err := d.Remove(name); err != nil {
+		return err
+	}
+	if err := syncDir(filepath.Dir(filepath.Join(d.root, name))); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // List implements host.Disk.
 func (d *Dir) List(dir string) ([]host.File, error) {
 	path, err := d.path(filepath.Clean(dir))

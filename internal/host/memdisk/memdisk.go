@@ -154,6 +154,9 @@ func (d *Disk) Remove(name string) error {
 	return nil
 }
 
+// Erase implements host.Disk.
+func (d *Disk) Erase(name string) error { return d.Remove(name) }
+
 // List implements host.Disk.
 func (d *Disk) List(dir string) ([]host.File, error) {
 	var list []host.File

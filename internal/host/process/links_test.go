@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -84,6 +85,27 @@ func TestSendToAStalledPeerResetsTheLink(t *testing.T) {
 	b.receive = func(ident.Peer, wire.Message) {}
 	close(release)
 	next(t, a.up)
+}
+
+func TestAPathShowsTheLargeFindingsThatWait(t *testing.T) {
+	c := newCluster()
+	a, b := startNode(t, c, ident.Peer{Coordinator: 1}), startNode(t, c, ident.Peer{Party: 2})
+	a.dial(b, b.address)
+	linked(t, a, b)
+	stalled, release := make(chan bool), make(chan bool)
+	defer close(release)
+	go a.Step(func() { a.receive = func(ident.Peer, wire.Message) {}; stalled <- true; <-release })
+	<-stalled
+	large := &wire.LargeFindings{Findings: wire.Findings{Findings: []wire.Finding{{Verdict: wire.Settled, Result: &wire.Result{Message: make([]byte, ident.MaxMessage)}}}}}
+	paths := make(chan host.Path, 1)
+	for range 2000 {
+		b.Step(func() { b.Send(a.self, large); paths <- b.Path(a.self) })
+		if next(t, paths).UnsentLarge > 1<<20 {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+	t.Error("it never showed them")
 }
 
 // blackHole relays connections. Those open while it is cut never carry another byte.

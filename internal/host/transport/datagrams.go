@@ -184,6 +184,12 @@ func (d *datagrams) stats() datagram.Stats {
 	return d.session.Stats()
 }
 
+func (d *datagrams) backlog() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.session.Backlog()
+}
+
 // tend is called at each tick. It returns how long messages were last held up, if they now get through again.
 func (d *datagrams) tend(now time.Duration) (heldUp time.Duration) {
 	d.mu.Lock()

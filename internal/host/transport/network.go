@@ -165,14 +165,15 @@ func (n *Network) sendOn(c *conn, m wire.Message) {
 	}
 }
 
-// Path describes how urgent messages reach a peer. It is for steps.
+// Path describes how messages reach a peer. It is for steps.
 func (n *Network) Path(to ident.Peer) host.Path {
 	l := n.links[to]
 	if l == nil || !l.up {
 		return host.Path{}
 	}
 	stats := l.conns[Urgent][0].datagrams.stats()
-	return host.Path{Datagram: stats.Size, Loss: stats.Loss, Unsent: stats.Unsent, Delay: stats.Delay}
+	large := l.conns[classOf(wire.TypeLargeFindings, Class(len(l.conns)))][0].datagrams.backlog()
+	return host.Path{Datagram: stats.Size, Loss: stats.Loss, Unsent: stats.Unsent, UnsentLarge: large, Delay: stats.Delay}
 }
 
 // TakeOutbox returns what the current step has sent.

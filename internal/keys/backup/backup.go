@@ -112,6 +112,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if unread != nil && (len(report.Problems) > 0 || reader.Known == 0) {
 		report.Problems = append(report.Problems, unread)
 	}
+	report.Problems = append(report.Problems, o.stillUnread(backup, inv)...)
 	if report.successor = inv.successor; o.Successor != nil {
 		report.successor = o.Successor.Bytes()
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -26,6 +27,7 @@ type inventory struct {
 	standings map[ident.Digest]standing // of every transcript that any of them lists
 	successor []byte                    // as the latest of them that names one has it
 	copies    []string                  // those that an export may remove
+	unread    []string                  // those that it may not, since they could not be opened
 	problems  []error                   // with copies
 }
 
@@ -43,6 +45,8 @@ func (o Operator) takeInventory(backup fs.FS) inventory {
 		}
 		if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion) {
 			inv.copies = append(inv.copies, name)
+		} else {
+			inv.unread = append(inv.unread, name)
 		}
 	}
 	if inv.err == nil {
@@ -67,6 +71,17 @@ func (inv *inventory) add(x *index) {
 }
 
 func (inv *inventory) listed() []ident.Digest { return slices.Collect(maps.Keys(inv.standings)) }
+
+// stillUnread names the copies that no export of this user's can mend, and that would fail its restore.
+// It tries them again, since another export may only just have written one.
+func (o Operator) stillUnread(backup fs.FS, inv inventory) (problems []error) {
+	for _, name := range inv.unread {
+		if _, err := o.readIndex(backup, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			problems = append(problems, fmt.Errorf("%w; let this user read that file, or export once as its owner", err))
+		}
+	}
+	return problems
+}
 
 // replaceIndex writes an index that has all that an inventory had.
 func (o Operator) replaceIndex(to directory, inv inventory, plain []byte) error {

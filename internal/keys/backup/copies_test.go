@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 )
 
@@ -43,5 +44,31 @@ func TestASlowExportMakesTheIndexForgetNothing(t *testing.T) {
 	}
 	if s.export(); len(must(fs.Glob(os.DirFS(s.dir), copyPrefix+"*"))) != 1 {
 		t.Error("copies of the index pile up")
+	}
+}
+
+func TestAnExportByRootLeavesEveryFileToTheDirectorysOwner(t *testing.T) {
+	const owner = 65534
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	if s.check(os.Mkdir(s.dir, 0o700)); os.Geteuid() != 0 || os.Chown(s.dir, owner, -1) != nil {
+		t.Skip("it takes root")
+	}
+	s.export()
+	s.check(filepath.Walk(s.dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Sys().(*syscall.Stat_t).Uid != owner {
+			t.Errorf("%s is root's", path)
+		}
+		return err
+	}))
+}
+
+func TestAnExportNamesACopyOfTheIndexThatItCannotRead(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	s.export()
+	s.check(os.Symlink(copyPrefix+"loop", filepath.Join(s.dir, copyPrefix+"loop"))) // which stops root too
+	if exported, verified := s.export().Problems, s.verify().Problems; len(exported) != 1 || len(verified) != 1 {
+		t.Errorf("an export has the problems %v, and a verify %v", exported, verified)
 	}
 }

@@ -16,6 +16,7 @@ import (
 type directory struct {
 	path  string
 	mode  fs.FileMode
+	owner int // or -1, unless root is writing
 	group int
 }
 
@@ -28,7 +29,11 @@ func openDirectory(path string) (directory, error) {
 	if err != nil {
 		return directory{}, err
 	}
-	d := directory{path: path, mode: info.Mode() & (fs.ModePerm | fs.ModeSetgid), group: int(info.Sys().(*syscall.Stat_t).Gid)}
+	stat := info.Sys().(*syscall.Stat_t)
+	d := directory{path: path, mode: info.Mode() & (fs.ModePerm | fs.ModeSetgid), owner: -1, group: int(stat.Gid)}
+	if os.Geteuid() == 0 { // or the directory's owner could not read what root adds
+		d.owner = int(stat.Uid)
+	}
 	d.permit(transcriptDir, d.mode)
 	return d, nil
 }
@@ -38,7 +43,7 @@ func (d directory) permit(name string, mode fs.FileMode) {
 	path := filepath.Join(d.path, name)
 	// Another operator could have put a link there, to a file of this one's.
 	if f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err == nil {
-		_, _, _ = f.Chown(-1, d.group), f.Chmod(mode), f.Close()
+		_, _, _ = f.Chown(d.owner, d.group), f.Chmod(mode), f.Close()
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 
 // Restore is Verify, and also writes to the disk of a stopped party each sound transcript that it lacks,
 // with the standing that the backup gives it. If the backup is whole and leaves no label in doubt, it is
-// the operator's word that the party has every key (rule 32). One with problems withdraws that word.
-// It may be interrupted and repeated.
+// the operator's word that the party has every key (rule 32). One with problems withdraws that word,
+// until a restore succeeds. It may be interrupted and repeated.
 //
 // known, unless it is nil, is the keys that clients were given. It settles what the backup does not say.
 func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known []ident.Key) (*Report, error) {
@@ -25,7 +25,8 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 		wholeAt = o.Manifest.Revision
 	}
 	files := o.files(d)
-	if err := files.BeginRestore(wholeAt); err != nil {
+	offered, _ := store.ListIDs(backup, transcriptDir) // saveAll reports a backup that cannot be listed
+	if err := files.BeginRestore(wholeAt, offered); err != nil {
 		return nil, err
 	}
 	report, err := o.saveAll(ctx, backup, files)
@@ -47,7 +48,11 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 			standings.Add(x.id, store.Rank(x.standing-confirmed))
 		}
 	}
-	return report, files.EndRestore(standings, len(report.Problems) == 0 && report.InDoubt == 0)
+	err = files.EndRestore(standings, len(report.Problems) == 0 && report.InDoubt == 0)
+	if err != nil || len(report.Problems) > 0 {
+		return report, err
+	}
+	return report, files.FinishRestore()
 }
 
 func (o Operator) files(d host.Disk) *store.Files {

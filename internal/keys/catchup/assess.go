@@ -97,7 +97,7 @@ func (c *Copier) assess() {
 
 	// Every confirmed key was on this disk and on each peer's. The absent can only have
 	// more if all these have lost some, which is taken to be so when they have none.
-	enough := everyone || completePeers >= c.cluster.Threshold-1 && c.store.Count() > 0
+	enough := everyone || completePeers.Len() >= c.cluster.Threshold-1 && c.store.Count() > 0
 	switch {
 	case !ready || !enough || !c.Current() || c.Makes() && (!c.Whole() || c.superseded()):
 		c.assurance = wire.Unassured
@@ -109,17 +109,17 @@ func (c *Copier) assess() {
 }
 
 // census counts the peers that the party has caught up with, and reports whether it has with all peers and twins.
-func (c *Copier) census() (settled, complete int, everyone bool) {
+func (c *Copier) census() (settled int, complete ident.PartySet, everyone bool) {
 	for p := range c.cluster.Everyone().Without(c.self.Party).All() {
 		met := c.met[ident.Peer{Cell: c.self.Cell, Party: p}]
 		if met.settled {
 			settled++
 		}
 		if met.complete {
-			complete++
+			complete = complete.With(p)
 		}
 	}
-	everyone = complete == c.cluster.Parties-1
+	everyone = complete.Len() == c.cluster.Parties-1
 	for _, cell := range c.manifest.Cells {
 		everyone = everyone && (cell.Number == c.self.Cell || c.met[ident.Peer{Cell: cell.Number, Party: c.self.Party}].complete)
 	}

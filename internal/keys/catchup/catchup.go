@@ -58,6 +58,10 @@ type Copier struct {
 	refreshes   wire.Ticket           // the echo of the last
 	remindAfter time.Duration
 	missedAfter time.Duration
+	makingSince uint64                     // the revision from which this process has seen its cell make keys throughout
+	favoured    map[*store.Run]wire.Ticket // unconfirmed runs that it has said to lead, and the last refresh before it last did
+	proposed    map[*store.Run]bool
+	proposals   uint64                // ever made
 	lastWhole   map[ident.Cell]uint64 // the last revision under which this process saw each twin whole
 
 	filled    bool // it is not of a new cell that has yet to copy the keys
@@ -65,6 +69,8 @@ type Copier struct {
 	refilled  bool // it has copied all from a twin that is whole
 	relaying  bool // it has copied all from a restored twin, and says so to its peers
 	newcomer  bool // it started with no keys, and has not been usable since
+	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
+	noting    bool // the mark that says so is being written
 	fetched   bool
 	assurance wire.Assurance
 	usable    atomic.Bool
@@ -98,6 +104,7 @@ type source struct {
 // news is what makes a KeyState worth sending, when it changes.
 type news struct {
 	version, revision, wholeAt uint64
+	judged                     int
 	rebuilding, filled, ready  bool
 	restored, refilled         bool
 }
@@ -118,12 +125,19 @@ func New(h host.Host, cfg Config) *Copier {
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
 		founder: cfg.Store.Marked(store.FirstStart), asking: asking{absent: map[ident.Key]time.Duration{}},
 	}
+	c.makingSince, c.proposed = c.manifest.Revision, map[*store.Run]bool{}
+	c.rebuilt = c.original() && (c.store.Marked(store.Rebuilt) || c.store.WholeAt() == 0 && !c.founder && !c.store.Unlogged())
 	c.openWhole()
+	c.openFavoured()
 	return c
 }
 
 // SetManifest takes a later revision.
 func (c *Copier) SetManifest(m *manifest.Manifest) {
+	if !c.Makes() || m.Revision > c.manifest.Revision+1 {
+		c.makingSince = m.Revision
+		clear(c.proposed)
+	}
 	c.manifest = m
 	c.Advance()
 }
@@ -205,29 +219,33 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 }
 
 func (c *Copier) news() news {
-	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(), c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled}
+	return news{c.store.Version() + c.proposals, c.manifest.Revision, c.offeredWhole(), c.judged(),
+		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled}
 }
 
-// catalog is a page of the party's catalog, with its present state.
-func (c *Copier) catalog(from int) *wire.Catalog {
+// catalog is a page of the party's catalog, with its present state. The source that it is for may be nil.
+func (c *Copier) catalog(to *source, from int) *wire.Catalog {
 	runs, cells := c.store.Runs(), c.manifest.Cells
 	c.serial++
 	m := &wire.Catalog{Total: len(runs), From: min(from, len(runs)), State: &wire.KeyState{
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(),
-		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: len(runs),
+		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.judged(),
 	}}
 	for _, r := range runs[m.From:min(m.From+wire.MaxCatalogPage, len(runs))] {
 		m.Entries = append(m.Entries, r.CatalogEntry)
 	}
 	for _, r := range c.store.Unsettled() {
 		if len(m.State.Unconfirmed) == wire.MaxCatalogPage {
-			m.State.Judged = r.Position
+			m.State.Judged = min(m.State.Judged, r.Position)
 			break
+		}
+		if c.proposesTo(to, r) {
+			continue
 		}
 		m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{
 			Position: r.Position, OnDisk: r.OnDisk(), Presumed: r.Presumed, Rank: uint8(r.Rank()),
-			Leads: c.Makes() && r.Revision != c.manifest.Revision && c.store.Leads(r),
+			Leads: c.favour(r),
 		})
 	}
 	return m
@@ -246,9 +264,9 @@ func (c *Copier) readCatalog(from ident.Peer, m *wire.Catalog) {
 			s.state = m.State
 		}
 		c.readEntries(s, m)
+		c.readRefresh(s, m.State)
 		c.readStandings(s, m.State)
 		c.readEcho(s, m)
-		c.readRefresh(s, m.State)
 	}
 	c.Advance()
 }
@@ -307,7 +325,11 @@ func (c *Copier) ask(s *source, now time.Duration) {
 		s.askAfter = now + askAgain
 	default:
 		s.askAfter = now + askAgain
-		c.host.Send(s.peer, &wire.CatalogQuery{From: s.total})
+		query := &wire.CatalogQuery{From: s.total}
+		if !c.isTwin(s) && len(c.favoured) > 0 {
+			query.Echo = c.newRefresh()
+		}
+		c.host.Send(s.peer, query)
 	}
 }
 
@@ -326,7 +348,7 @@ func (c *Copier) tell(s *source, now time.Duration) {
 	}
 	s.tellAfter = now + Period
 	if news := c.news(); s.toldOf != news {
-		c.host.Send(s.peer, c.catalog(s.told))
+		c.host.Send(s.peer, c.catalog(s, s.told))
 		s.told, s.toldOf = len(c.store.Runs()), news
 	}
 }

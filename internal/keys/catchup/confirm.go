@@ -3,6 +3,7 @@ package catchup
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -20,9 +21,10 @@ type listing struct {
 	position  int
 	confirmed bool
 	rank      store.Rank
-	presumed  bool   // the source restored it from a backup that does not say
-	backed    bool   // the source had it on disk, while it took itself for this cell's second
-	ledAt     uint64 // the revision under which the source was ready, and put it before any rival
+	presumed  bool        // the source restored it from a backup that does not say
+	backed    bool        // the source had it on disk, while it took itself for this cell's second
+	ledAt     uint64      // the revision under which the source was ready, and put it before any rival
+	ledAfter  wire.Ticket // the last refresh that it had answered by then
 }
 
 func (c *Copier) noteListed(s *source, id ident.Digest, position int) {
@@ -53,7 +55,9 @@ func (c *Copier) readStandings(s *source, state *wire.KeyState) {
 			l.presumed = l.presumed || u.Presumed
 			l.backed = l.backed || u.OnDisk && c.backs(state)
 			if u.Leads && state.Ready {
-				l.ledAt = max(l.ledAt, state.Revision)
+				if l.ledAt = max(l.ledAt, state.Revision); state == s.state {
+					l.ledAfter = s.echoed
+				}
 			}
 		}
 	}
@@ -109,12 +113,14 @@ func (c *Copier) second(test func(*source) bool) bool {
 // confirm confirms the runs that it can.
 func (c *Copier) confirm() {
 	var ready []*store.Run
+	c.reviewProposals()
 	for _, r := range c.store.Unsettled() {
-		if r.Standing() == store.Unconfirmed && (c.attested(r) || c.Makes() && c.confirmable(r)) {
+		if r.Standing() == store.Unconfirmed && (c.attested(r) || c.proposed[r] && len(c.manifest.Cells) == 1 || c.Makes() && c.confirmable(r)) {
 			ready = append(ready, r)
 		}
 	}
-	c.store.ConfirmBehind(ready)
+	c.store.ConfirmBehind(c.propose(ready))
+	maps.DeleteFunc(c.favoured, func(r *store.Run, _ wire.Ticket) bool { return r.Standing() == store.Confirmed })
 }
 
 // attested reports whether a twin or t peers have confirmed a run that is outvoted here.
@@ -128,7 +134,7 @@ func (c *Copier) confirmable(r *store.Run) bool {
 		return false
 	}
 	backed := r.Vouched || c.second(func(s *source) bool { return s.listed[r.ID] != nil && s.listed[r.ID].backed })
-	if !backed || !c.store.Kept(r) {
+	if !backed || !c.store.Kept(r) || !c.released(r) || c.forestalled(r) {
 		return false
 	}
 	// A peer that has a run may be about to deliver its rival.
@@ -158,7 +164,7 @@ func (c *Copier) ready() bool {
 }
 
 // unanimous reports whether every party of the cell, besides some, is ready under this revision, and puts a run before any rival.
-// Whoever confirms the run will never say that of a rival, so no two are confirmed in this way.
+// That word may be old, so [Copier.released] keeps two rivals from being confirmed in this way.
 func (c *Copier) unanimous(r *store.Run, besides ident.PartySet) bool {
 	ready := besides.Without(c.self.Party)
 	for _, s := range c.sources {

@@ -17,8 +17,7 @@ const (
 // Refresh passes done whether the party is [Copier.InStep] on word that is newer than the call (rule 31).
 // A link that was cut a moment ago, or whose news waits behind a pause, looks like a quiet one.
 func (c *Copier) Refresh(done func(bool)) {
-	c.refreshes += 2 // a round's echo is odd
-	echo, end := c.refreshes, c.host.Now()+refreshWait
+	echo, end := c.newRefresh(), c.host.Now()+refreshWait
 	for _, s := range c.sources {
 		c.host.Send(s.peer, &wire.CatalogQuery{From: s.read, Echo: echo})
 	}
@@ -32,6 +31,11 @@ func (c *Copier) Refresh(done func(bool)) {
 		}
 	}
 	check()
+}
+
+func (c *Copier) newRefresh() wire.Ticket {
+	c.refreshes += 2 // a round's echo is odd
+	return c.refreshes
 }
 
 // echoed reports whether t-1 peers and the twins in the two lowest cells have answered a refresh.
@@ -54,4 +58,14 @@ func (c *Copier) readRefresh(s *source, state *wire.KeyState) {
 	if state.Echo%2 == 0 && state.Echo <= c.refreshes && !unsure {
 		s.echoed = max(s.echoed, state.Echo)
 	}
+}
+
+// Unheard is the peers that the party has not caught up with since it started. Any of them may have keys that a
+// rollback took from all the others. An epoch that has a successor waits for none, since a handover takes t parties' word.
+func (c *Copier) Unheard() ident.PartySet {
+	if c.succeeded() {
+		return 0
+	}
+	_, complete, _ := c.census()
+	return c.cluster.Everyone().Without(c.self.Party) &^ complete
 }

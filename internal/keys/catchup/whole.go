@@ -39,13 +39,33 @@ func (c *Copier) reviewWhole() {
 		}
 	}
 	since, is := c.manifest.KeyCell(c.self.Cell)
-	if is && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
+	c.reviewRebuilt()
+	may := is && !c.noting && !c.store.Marked(store.RestoreUnfinished)
+	if may && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
 		c.store.SetWhole(c.manifest.Revision)
 	}
 	c.filled = c.filled || c.Whole() || c.founder && c.Makes()
 	if (c.relaying || c.store.Marked(store.Restored)) && c.restoreServed() {
 		c.relaying = false
 		c.store.Unmark(store.Restored)
+	}
+}
+
+// reviewRebuilt makes a party of the original cell remember, across restarts, that the unconfirmed runs
+// of earlier revisions are copies. The mark is written before the party can be whole.
+func (c *Copier) reviewRebuilt() {
+	switch {
+	case !c.rebuilt || c.noting:
+	case c.Whole() && !c.store.Rebuilding() && !c.anyUnconfirmed(func(*store.Run) bool { return true }):
+		c.rebuilt = false
+		c.store.Unmark(store.Rebuilt)
+	case !c.store.Marked(store.Rebuilt) && c.anyUnconfirmed(func(r *store.Run) bool { return !r.Claimed() && r.Revision < c.manifest.Revision }):
+		c.noting = true
+		c.store.Mark(store.Rebuilt, func(err error) {
+			if c.noting = false; err != nil {
+				c.host.Log().Warn("cannot write a mark; after a restart, listings may leave out a key until every party is up", "file", string(store.Rebuilt), "err", err)
+			}
+		})
 	}
 }
 
@@ -165,6 +185,8 @@ func (c *Copier) Unfilled() error {
 	switch {
 	case c.Whole():
 		return nil
+	case c.store.Marked(store.RestoreUnfinished):
+		return errors.New("its last restore failed or was interrupted; stop it, and " + restore + " (docs/backup.md#if-a-restore-fails)")
 	case c.store.Missing() > 0:
 		return fmt.Errorf("it has lost %d transcripts of confirmed keys; if no other party has them, %s", c.store.Missing(), restore)
 	case c.founder && c.Makes() && c.store.WholeAt() == 0:

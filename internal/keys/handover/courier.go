@@ -30,6 +30,7 @@ type Progress struct {
 	Handed  int    // that every new party has on disk
 	Trouble string // what held up the last pass
 	Ended   bool
+	Blank   bool // no new party is known to be new or whole, so the successor can sign, but list and make no key
 }
 
 // Courier is a host.Machine with links to the first cell of both epochs, which
@@ -190,6 +191,7 @@ func (p *pass) list(from int) {
 				p.again(why)
 				return
 			}
+			p.progress.Blank = count(replies, func(r *wire.HandoverReply) bool { return r.Whole }) == 0
 			for i, lot := range lots {
 				p.sort(lot, count(replies, func(r *wire.HandoverReply) bool { return i < len(r.Held) && r.Held[i] }))
 			}

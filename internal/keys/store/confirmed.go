@@ -15,6 +15,7 @@ type confirmations struct {
 	older     bool // the directory was last used by a release that kept no such log
 	forgetful bool // the log was absent or damaged at the start
 	marks     map[Mark]bool
+	proposals []Proposal
 
 	unrecorded      []*Run
 	recordedRuns    uint64
@@ -69,7 +70,7 @@ func (st *Store) Confirm(r *Run) { st.confirmAt(r, 0) }
 func (st *Store) ConfirmBehind(ready []*Run) {
 	ranks := map[*Run]Rank{}
 	for _, r := range ready {
-		if !st.waits(r, ready) {
+		if !st.Waits(r, ready) {
 			ranks[r] = r.due
 		}
 	}
@@ -114,7 +115,12 @@ func (st *Store) settle(r *Run) {
 }
 
 // WholeAt is the last revision of the manifest under which the party's cell had every key, or zero.
-func (st *Store) WholeAt() uint64 { return st.wholeAt }
+func (st *Store) WholeAt() uint64 {
+	if st.Marked(RestoreUnfinished) {
+		return 0
+	}
+	return st.wholeAt
+}
 
 // SetWhole raises WholeAt.
 func (st *Store) SetWhole(revision uint64) {

@@ -72,6 +72,9 @@ func (r *Run) Standing() Standing { return Standing(r.standing.Load()) }
 // Rank is that of a confirmed run, and otherwise zero. It is safe in jobs.
 func (r *Run) Rank() Rank { return Rank(r.rank.Load()) }
 
+// Unrecorded reports whether the run is confirmed, and the log does not say so yet.
+func (r *Run) Unrecorded() bool { return r.unrecorded }
+
 // Settled reports whether nothing can raise the run's standing or improve its rank.
 func (r *Run) Settled() bool { return r.Standing() == Confirmed && r.Rank() == 0 }
 
@@ -148,8 +151,8 @@ func (t *Table) precedence(a, b uint32) int {
 		cmp.Compare(y.backing(), x.backing()), cmp.Compare(y.Revision, x.Revision), bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
 }
 
-// rivals yields each run that has another key for a label of r, once for each such label.
-func (t *Table) rivals(r *Run) iter.Seq[*Run] {
+// Rivals yields each run that has another key for a label of r, once for each such label.
+func (t *Table) Rivals(r *Run) iter.Seq[*Run] {
 	return func(yield func(*Run) bool) {
 		for _, c := range r.contests {
 			own := t.at(c.positions[slices.IndexFunc(c.positions, func(p uint32) bool { return t.RunOf(t.at(p)) == r })])
@@ -166,7 +169,7 @@ func (t *Table) rivals(r *Run) iter.Seq[*Run] {
 // It returns those of the run's that have, or are said to have, two confirmed keys.
 func (t *Table) decide(r *Run) (clashes []Name) {
 	changed := []*Run{r}
-	for rival := range t.rivals(r) {
+	for rival := range t.Rivals(r) {
 		if r.yieldTo(rival); rival.yieldTo(r) {
 			changed = append(changed, rival)
 		}
@@ -223,7 +226,7 @@ func ordered(x, y *Run) bool {
 
 // anyRival reports whether an unconfirmed rival of a run passes a test.
 func (t *Table) anyRival(r *Run, test func(*Run) bool) bool {
-	for rival := range t.rivals(r) {
+	for rival := range t.Rivals(r) {
 		if rival.Standing() == Unconfirmed && test(rival) {
 			return true
 		}
@@ -245,9 +248,9 @@ func (t *Table) Disputed(r *Run) bool {
 	})
 }
 
-// waits reports whether a run must be left out when those in ready are confirmed. Rivals between which no peer
+// Waits reports whether a run must be left out when those in ready are confirmed. Rivals between which no peer
 // chooses are confirmed together, for the first would otherwise make the other junior. Those of a dispute never are.
-func (t *Table) waits(r *Run, ready []*Run) bool {
+func (t *Table) Waits(r *Run, ready []*Run) bool {
 	return t.anyRival(r, func(rival *Run) bool {
 		if slices.Contains(ready, rival) {
 			return t.Disputed(r)

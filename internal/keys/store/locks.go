@@ -162,6 +162,15 @@ func (st *Store) Leads(r *Run) bool {
 	return r.Standing() == Unconfirmed && !st.outranked(r) && len(st.Blockers(r)) == 0
 }
 
+// First is [Store.Leads], except that it follows the peers where some put one rival before another, and none the reverse.
+func (st *Store) First(r *Run) bool {
+	ahead := func(x, y *Run) bool { return !x.Outvoted() && !y.Outvoted() && preferred(x, y) && !preferred(y, x) }
+	if st.anyRival(r, func(rival *Run) bool { return ahead(rival, r) }) {
+		return false
+	}
+	return st.Leads(r) || r.Standing() == Unconfirmed && len(st.Blockers(r)) == 0 && !st.anyRival(r, func(rival *Run) bool { return !ahead(r, rival) })
+}
+
 // release ends a run's own lock, and those that must give way to it.
 func (st *Store) release(r *Run) {
 	if l := st.locks[r.ID]; l != nil {

@@ -11,6 +11,11 @@ const (
 	FirstStart Mark = "first-start"
 	// Restored says that a whole backup was restored here.
 	Restored Mark = "keys/restored"
+	// RestoreUnfinished says that the last restore failed or was cut short. The party has seen signs of keys that it lacks,
+	// and peers that call themselves whole may lack them too. Only a restore that succeeds, or the operator, removes it.
+	RestoreUnfinished Mark = "keys/restore-unfinished"
+	// Rebuilt is the party's own note that it has copied unconfirmed runs which a disk that it lost may have confirmed.
+	Rebuilt Mark = "keys/rebuilt"
 	// PassedOver says that the operator has signed for a further successor, in place of the party's unfinished epoch.
 	PassedOver Mark = "keys/passed-over"
 )
@@ -22,7 +27,7 @@ const SuccessorFile = "keys/succession/successor"
 func (m Mark) Put(d host.Disk) error { return d.Replace(string(m), nil) }
 
 func (st *Store) loadMarks() {
-	for _, m := range []Mark{FirstStart, Restored, PassedOver} {
+	for _, m := range []Mark{FirstStart, Restored, RestoreUnfinished, Rebuilt, PassedOver} {
 		_, err := st.Files.disk.Read(string(m))
 		st.marks[m] = err == nil
 	}
@@ -45,7 +50,7 @@ func (st *Store) Unmark(m Mark) {
 	}
 	st.marks[m] = false
 	var err error
-	st.UseDisk(func() { err = st.Files.disk.Remove(string(m)) }, func() {
+	st.UseDisk(func() { err = st.Files.disk.Erase(string(m)) }, func() {
 		if err != nil {
 			st.host.Log().Warn("cannot remove a mark that has served; the next start will try again", "file", string(m), "err", err)
 		}

@@ -142,15 +142,24 @@ func takeSome[T any](list *[]T) (some []T) {
 
 // BeginRestore comes before a restore writes anything. If the directory has no log of standings, it
 // begins one as the party's next start would have, so that what is restored is not taken for the party's own.
-// It withdraws the word of an earlier restore, since this one may be cut short.
+// Since the restore may be cut short, it withdraws the word of an earlier one, and any word of a party that lacks some of the backup's runs.
 // wholeAt is the manifest's revision in one of the two lowest cells, and zero in others.
-func (fs *Files) BeginRestore(wholeAt uint64) error {
-	if _, err := fs.disk.Read(string(Restored)); err == nil {
-		if err := fs.Withdraw(); err != nil {
-			return err
-		}
-	}
+func (fs *Files) BeginRestore(wholeAt uint64, backup []ident.Digest) error {
 	ids, _ := fs.List() // what cannot be read is written again
+	if err := fs.beginStandings(wholeAt, ids); err != nil {
+		return err
+	}
+	held := map[ident.Digest]bool{}
+	for _, id := range ids {
+		held[id] = true
+	}
+	if _, err := fs.disk.Read(string(Restored)); err == nil || slices.ContainsFunc(backup, func(id ident.Digest) bool { return !held[id] }) {
+		return fs.Withdraw()
+	}
+	return nil
+}
+
+func (fs *Files) beginStandings(wholeAt uint64, ids []ident.Digest) error {
 	if !readStandings(fs.confirmed, fs.disk).absent() {
 		return nil
 	}
@@ -179,14 +188,17 @@ func (fs *Files) BeginRestore(wholeAt uint64) error {
 	return err
 }
 
-// Withdraw takes back the word that a stopped party has every key. It must then copy them, or be restored again.
+// Withdraw takes back the word that a stopped party has every key. It must then be restored again.
 func (fs *Files) Withdraw() error {
+	if err := RestoreUnfinished.Put(fs.disk); err != nil {
+		return err
+	}
 	if readStandings(fs.confirmed, fs.disk).wholeAt > 0 {
 		if _, err := fs.record(Standings{withdrawn: true}); err != nil {
 			return err
 		}
 	}
-	return fs.disk.Remove(string(Restored))
+	return fs.disk.Erase(string(Restored))
 }
 
 // EndRestore records what is new in the standings of a backup whose runs have been saved.
@@ -208,3 +220,6 @@ func (fs *Files) EndRestore(x Standings, whole bool) error {
 	}
 	return Restored.Put(fs.disk)
 }
+
+// FinishRestore comes last in a restore that found no problem, and lets the party be whole again.
+func (fs *Files) FinishRestore() error { return fs.disk.Erase(string(RestoreUnfinished)) }

@@ -87,6 +87,7 @@ func Open(h host.Host, files *Files, events Events) *Store {
 	}
 	st.loadConfirmations()
 	st.loadMarks()
+	st.loadProposals()
 	st.loadShares()
 	st.loadTranscripts()
 	st.loadLocks()

@@ -67,7 +67,11 @@ func TestAPeerThatStopsInItsHandshakeHoldsNobodyUp(t *testing.T) {
 	for range 2 * atOnce() {
 		stopped = append(stopped, r.connect())
 		_ = tls.Client(mute{stopped[len(stopped)-1].Conn}, config).Handshake()
-		<-begun
+		select {
+		case <-begun:
+		case <-time.After(patience):
+			t.Fatal("a handshake never began, behind those that had stopped")
+		}
 	}
 	r.wantSignature(r.sign(r.id("x"), nil), nil)
 	// Had the others waited for it to time out, it would have been closed by now.

@@ -28,6 +28,7 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 			writeTransit(w, reply)
 		},
 	}
+	var turns transit.Turns
 	serve := func(x *connections.Exchange, body []byte) {
 		if x.Pass.Tagger == nil {
 			x.Finish(refusal.New(service.Denied, "Vault's API needs a gateway, and its token"))
@@ -37,7 +38,8 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 			r := x.Request
 			_, token, _ := strings.Cut(vault.Authorization(r.Header), " ")
 			reply := transit.Serve(x.Pass.Into(context.Background()), s.api.Transit(), &transit.Request{
-				Method: r.Method, URL: r.URL, Header: r.Header, Body: body, Token: strings.TrimSpace(token), Client: x.Pass.Client,
+				Method: r.Method, URL: r.URL, Header: r.Header, Body: body,
+				Token: strings.TrimSpace(token), Client: x.Pass.Client, Turn: turns.Of(x.Pass.Client),
 			})
 			x.Pass.Post(func() {
 				writeTransit(x.Reply(), reply)

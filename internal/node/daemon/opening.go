@@ -85,3 +85,7 @@ func (o *opening) Extend(name string, offset int64, data []byte, expected int64)
 func (o *opening) Remove(name string) error {
 	return o.write(func() error { return o.Disk.Remove(name) })
 }
+
+func (o *opening) Erase(name string) error {
+	return o.write(func() error { return o.Disk.Erase(name) })
+}

@@ -48,7 +48,7 @@ func describe(name string, key ident.Key) (Reply, error) {
 	})
 }
 
-func create(ctx context.Context, c Cluster, name string, body []byte) (Reply, error) {
+func create(ctx context.Context, c Cluster, name string, r *Request) (Reply, error) {
 	var p struct {
 		Type                 option `json:"type"`
 		Derived              option `json:"derived"`
@@ -66,7 +66,7 @@ func create(ctx context.Context, c Cluster, name string, body []byte) (Reply, er
 		HybridEC       ignored `json:"hybrid_key_type_ec"`
 		HybridPQC      ignored `json:"hybrid_key_type_pqc"`
 	}
-	if err := decode(body, &p); err != nil {
+	if err := r.parse(func() error { return decode(r.Body, &p) }); err != nil {
 		return Reply{}, err
 	}
 	if p.Type != keyType {

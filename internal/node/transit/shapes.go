@@ -68,20 +68,30 @@ func decode[Parameters any](body []byte, into *Parameters) error {
 	if len(bytes.TrimSpace(body)) == 0 {
 		return nil
 	}
+	if err := json.Unmarshal(body, new(ignored)); err != nil {
+		return badRequest("malformed JSON: %.200v", err)
+	}
+	if err := checkShape(json.NewDecoder(bytes.NewReader(body)), new(maxValues)); err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
 		return badRequest("unsupported parameter or malformed JSON: %.200v", err)
 	}
-	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		return badRequest("malformed JSON: more follows the object")
-	}
-	return checkNames(json.NewDecoder(bytes.NewReader(body)))
+	return nil
 }
 
-// checkNames reads one value that is well formed. Package json takes a name in any case,
-// and the last of several, so a proxy that checks "input" could be shown another than is signed.
-func checkNames(decoder *json.Decoder) error {
+// maxValues leaves room for a full batch whose items have every parameter.
+const maxValues = 10 * MaxBatch
+
+// checkShape reads one value that is well formed, and counts its parts off those that are left, since
+// each takes far more to decode than to send. Package json takes a name in any case, and the last
+// of several, so a proxy that checks "input" could be shown another than is signed.
+func checkShape(decoder *json.Decoder, left *int) error {
+	if *left--; *left < 0 {
+		return badRequest("the body has over %d values; batch_input may have %d items", maxValues, MaxBatch)
+	}
 	opening, _ := decoder.Token()
 	if opening != json.Delim('{') && opening != json.Delim('[') {
 		return nil
@@ -95,7 +105,7 @@ func checkNames(decoder *json.Decoder) error {
 			}
 			seen[name] = true
 		}
-		if err := checkNames(decoder); err != nil {
+		if err := checkShape(decoder, left); err != nil {
 			return err
 		}
 	}

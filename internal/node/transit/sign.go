@@ -74,7 +74,15 @@ type parameters struct {
 var ignoredHashes = []option{"sha1", "sha2-224", "sha2-256", "sha2-384", "sha3-224", "sha3-256", "sha3-384", "sha3-512"}
 
 // parse returns the call's items and the encoding of its signatures.
-func (p *parameters) parse(name string, hashInPath []string, body []byte) ([]item, *base64.Encoding, error) {
+func (p *parameters) parse(name string, hashInPath []string, r *Request) (items []item, encoding *base64.Encoding, err error) {
+	err = r.parse(func() (err error) {
+		items, encoding, err = p.read(name, hashInPath, r.Body)
+		return err
+	})
+	return items, encoding, err
+}
+
+func (p *parameters) read(name string, hashInPath []string, body []byte) ([]item, *base64.Encoding, error) {
 	if err := decode(body, p); err != nil {
 		return nil, nil, err
 	}
@@ -128,9 +136,9 @@ type signature struct {
 	KeyVersion int    `json:"key_version"`
 }
 
-func sign(ctx context.Context, c Cluster, name string, hashInPath []string, body []byte) (Reply, error) {
+func sign(ctx context.Context, c Cluster, name string, hashInPath []string, r *Request) (Reply, error) {
 	var p parameters
-	items, encoding, err := p.parse(name, hashInPath, body)
+	items, encoding, err := p.parse(name, hashInPath, r)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -178,9 +186,9 @@ type verdict struct {
 	Valid bool `json:"valid"`
 }
 
-func verify(ctx context.Context, c Cluster, name string, hashInPath []string, body []byte) (Reply, error) {
+func verify(ctx context.Context, c Cluster, name string, hashInPath []string, r *Request) (Reply, error) {
 	var p parameters
-	items, encoding, err := p.parse(name, hashInPath, body)
+	items, encoding, err := p.parse(name, hashInPath, r)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -193,9 +201,14 @@ func verify(ctx context.Context, c Cluster, name string, hashInPath []string, bo
 		outcome
 	}
 	results := make([]result, len(items))
-	for i := range items {
-		results[i].Valid, err = items[i].verify(key, encoding)
-		results[i].outcome = outcomeOf(&items[i], err)
+	if busy := r.Turn.run(len(items) > 1, func() error {
+		for i := range items {
+			results[i].Valid, err = items[i].verify(key, encoding)
+			results[i].outcome = outcomeOf(&items[i], err)
+		}
+		return nil
+	}); busy != nil {
+		return Reply{}, busy
 	}
 	switch {
 	case p.Batch != nil:

@@ -44,6 +44,7 @@ type Request struct {
 	Body   []byte
 	Token  string
 	Client ident.Client // in whose name the token signs
+	Turn   Turn         // the client's
 }
 
 // Reply is an HTTP status and a JSON body.
@@ -108,18 +109,18 @@ func route(ctx context.Context, c Cluster, r *Request) (Reply, error) {
 			return list(ctx, c)
 		}
 	case what == "keys" && len(parts) == 2 && write:
-		return create(ctx, c, parts[1], r.Body)
+		return create(ctx, c, parts[1], r)
 	case what == "keys" && len(parts) == 2:
 		if method == http.MethodGet {
 			return read(ctx, c, parts[1])
 		}
 	case what == "sign" && (len(parts) == 2 || len(parts) == 3):
 		if write {
-			return sign(ctx, c, parts[1], parts[2:], r.Body)
+			return sign(ctx, c, parts[1], parts[2:], r)
 		}
 	case what == "verify" && (len(parts) == 2 || len(parts) == 3):
 		if write {
-			return verify(ctx, c, parts[1], parts[2:], r.Body)
+			return verify(ctx, c, parts[1], parts[2:], r)
 		}
 	default:
 		return Reply{}, &failure{http.StatusNotFound, fmt.Sprintf("unsupported path %.200q: oncesig serves transit/keys, transit/sign and transit/verify", r.URL.Path)}

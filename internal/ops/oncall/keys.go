@@ -33,6 +33,8 @@ func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, e
 			return party, nil
 		case time.Now().After(deadline) && party.Reason != "":
 			return party, fmt.Errorf("the party is not ready: %s", party.Reason)
+		case time.Now().After(deadline) && party.KeysUnheard != "":
+			return party, fmt.Errorf("parties %s have not been heard in full since this one started, and may have keys that the others have lost", party.KeysUnheard)
 		case time.Now().After(deadline):
 			return party, errors.New("the party is still copying keys from the others, or cannot reach enough of its own cell, or its twin in one of the two lowest cells")
 		}

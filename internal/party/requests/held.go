@@ -11,7 +11,7 @@ import (
 const (
 	maxWait = 2 * time.Second
 	// These bound one coordinator's, in all and about one name, since each change of a name has
-	// all of its questions looked at again. Any more are answered as they stand.
+	// all of its questions looked at again. Any more are unread, but lookups are answered as they stand.
 	maxHeld      = 16384
 	maxHeldOnOne = 32
 	// holdGrain lets questions whose waits end at about the same time share a timer.

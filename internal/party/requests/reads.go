@@ -34,7 +34,7 @@ func reader(asker ident.Peer) ident.Peer {
 
 // roomForLarge is how many more large messages may be on their way to a peer (rule 33).
 func (b *Book) roomForLarge(asker ident.Peer) int {
-	if b.Host.Path(asker).Unsent > maxUnsent {
+	if path := b.Host.Path(asker); path.Unsent+path.UnsentLarge > maxUnsent {
 		return 0
 	}
 	return wire.MaxWhole - b.reads.whole[reader(asker)]

@@ -58,13 +58,38 @@ func TestANameKeepsItsFirstMessage(t *testing.T) {
 		other := c.bid(5, 1)
 		other.Message = nil
 		c.expect(fate+", a spend", c.release(other), wire.Conflict)
-		for _, purpose := range []wire.Purpose{wire.Takeover, wire.Recall, wire.Match, wire.Cancel} {
+		for _, purpose := range []wire.Purpose{wire.Takeover, wire.Recall, wire.Match} {
 			c.expect(fate+", a question", c.ask(purpose, otherMessage, waiting).Verdict, wire.Conflict)
 		}
 		c.expect("the first request", c.release(c.bid(0, 1)), wire.Released)
 		other.Stamp = c.newStamp()
 		c.expect("under another stamp", c.release(other), wire.Released)
 	}
+}
+
+func TestACancelOfAnotherMessageStopsANameThatKeepsNoShare(t *testing.T) {
+	for fate, end := range map[string]func(*spent){"under way": func(*spent) {}, "given up": func(s *spent) { s.c.GiveUp(s.Batch) }} {
+		c := newClerk(t)
+		end(c.admit(c.bid(0, 1)))
+		if f := c.ask(wire.Cancel, otherMessage); f.Verdict != wire.Conflict || !f.Unsigned {
+			t.Errorf("%s, the cancel got %+v", fate, f)
+		}
+		other := c.bid(5, 1)
+		other.Message = nil
+		c.expect(fate+", the other message", c.release(other), wire.Conflict)
+		c.expect(fate+", the first request", c.release(c.bid(0, 2)), wire.Cancelled)
+	}
+}
+
+func TestACancelOfAnotherMessageSparesANameThatIsBeingSigned(t *testing.T) {
+	c := newClerk(t)
+	underWay := c.admit(c.bid(0, 1))
+	early := c.put(first, c.question(wire.Cancel, otherMessage, waiting))
+	c.expect("the spend under way", underWay.release(), wire.Released)
+	if late := c.findings(); len(early) != 0 || len(late) != 1 || late[0].Verdict != wire.Conflict || late[0].Unsigned {
+		t.Errorf("the cancel got %+v, and then %+v", early, late)
+	}
+	c.expect("its hedge", c.release(c.bid(0, 2)), wire.Released)
 }
 
 func TestAReleaseShutsOutOtherBallotsAndOlderAttempts(t *testing.T) {
@@ -106,6 +131,21 @@ func TestATakeoverFencesLowerBallots(t *testing.T) {
 	c.expect("the old holder", c.release(c.bid(1, 2)), wire.Held)
 	c.expect("a lower takeover", c.seize(c.bid(2, 0)).Verdict, wire.Held)
 	c.expect("the new holder", c.release(c.bid(3, 1)), wire.Released)
+}
+
+func TestOnlyTheLastRoundTakesOverFromTheHighestBallot(t *testing.T) {
+	c := newClerk(t)
+	highest := c.bid(ident.LastRound, 1)
+	highest.Turn.Serial = 1<<64 - 1
+	c.release(highest)
+	c.expect("the round before", c.seize(c.bid(ident.LastRound-1, 0)).Verdict, wire.Held)
+	c.expect("a spend with no takeover", c.release(c.bid(ident.LastRound, 1)), wire.Held)
+	if f := c.seize(c.bid(ident.LastRound, 0)); f.Verdict != wire.Seized || f.Kept != c.keptFor(highest) {
+		t.Fatalf("the takeover found %+v", f)
+	}
+	highest.Attempt++
+	c.expect("the old holder", c.release(highest), wire.Held)
+	c.expect("the new holder", c.release(c.bid(ident.LastRound, 1)), wire.Released)
 }
 
 func TestOnlyALaterTryOfTheSameCallSucceedsAHolder(t *testing.T) {

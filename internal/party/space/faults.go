@@ -58,6 +58,9 @@ func (f *Faults) Extend(name string, offset int64, data []byte, expected int64) 
 // Remove implements host.Disk.
 func (f *Faults) Remove(name string) error { return f.note(f.Disk.Remove(name)) }
 
+// Erase implements host.Disk.
+func (f *Faults) Erase(name string) error { return f.note(f.Disk.Erase(name)) }
+
 // List implements host.Disk.
 func (f *Faults) List(dir string) ([]host.File, error) {
 	files, err := f.Disk.List(dir)

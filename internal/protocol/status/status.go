@@ -61,6 +61,8 @@ type Party struct {
 	LostTranscripts int     `json:"lost_transcripts"` // that its disk has lost, and it has yet to get back
 	KeysInStep      bool    `json:"keys_in_step"`     // it has every key that its peers, and its twins in the two lowest cells, list
 	PolicyVersion   uint64  `json:"policy_version"`
+	// KeysUnheard names the peers whose silence alone keeps it from being in step. Only /keys gives it.
+	KeysUnheard string `json:"keys_unheard,omitempty"`
 	// ManifestRevision is the latest that it has, from its host or from a peer.
 	ManifestRevision uint64 `json:"manifest_revision"`
 	// Succeeded means that its epoch has a successor, and makes no more keys.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -160,10 +161,27 @@ func TestNoForkLetsACancelledIDBeSigned(t *testing.T) {
 }
 
 func TestACancelWithAnotherMessageStopsTheFirst(t *testing.T) {
-	t.Parallel()
-	err := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
-		c1, c2 := w.open()
-		w.mustCarry(1, c1, c2)
+	cancelAmiss(t, func(_ *world, r request) request { return changed(r) })
+}
+
+func TestACancelWithAnotherPathStopsTheFirst(t *testing.T) {
+	cancelAmiss(t, func(_ *world, r request) request {
+		r.path = "alice"
+		return r
+	})
+}
+
+func TestACancelWithAnotherKeyStopsTheFirst(t *testing.T) {
+	cancelAmiss(t, func(w *world, r request) request {
+		r.key = w.confirmed[slices.IndexFunc(w.confirmed, func(k ident.Key) bool { return k != r.key })]
+		return r
+	})
+}
+
+// cancelAmiss cancels another request under the ID of one that a single seat has admitted, while three parties are away.
+func cancelAmiss(t *testing.T, other func(*world, request) request) {
+	t.Helper()
+	warm(t, func(w *world, c1, c2 *process) {
 		w.sever(c1, 5, 6, 7)
 		w.settle()
 		r := w.fresh(c1)
@@ -174,16 +192,15 @@ func TestACancelWithAnotherMessageStopsTheFirst(t *testing.T) {
 		w.filter = nil
 		w.divide(set(1, 2, 3))
 		w.run(32 * time.Second)
-		w.insistOn(c2, cancelOf(changed(r)))
+		w.mustHaveGot(w.insistOn(c2, cancelOf(other(w, r))), service.OutcomeUnknown)
 		w.heal(w.cluster.Everyone())
 		w.sever(c1, 5, 6, 7)
 		w.run(3 * time.Second)
-		w.insistOn(c1, r)
-	}).Err
-	if err != nil && !errors.Is(err, referee.ErrFalseRefusal) {
-		t.Fatal(err)
-	}
-	known.Bug(t, "cancel-with-other-message-then-signed", err)
+		w.require(!w.insistOn(c1, r).signed(), "the first message was signed")
+		w.cuts = nil
+		w.run(3 * time.Second)
+		w.mustHaveGot(w.insistOn(c1, r), service.Cancelled)
+	})
 }
 
 func TestAChangedMessageIsNotSentOnWhileTheFirstCanBeSigned(t *testing.T) {

@@ -115,5 +115,8 @@ func TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime(t *testing.T) {
 	if l.shareInTime() < 0.99 {
 		miss = fmt.Errorf("%v, and it refused %v", l.figures(&c), l.refusals)
 	}
+	if l.shareInTime() < 0.9 {
+		t.Errorf("it is worse than is known: %v", miss)
+	}
 	known.Rare(t, "leap-in-load-makes-calls-late", miss)
 }

@@ -68,7 +68,7 @@ func TestDisablingAChildOrItsParentDeniesIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
 				c1, _ := w.open()
-				w.referee.Threat.Dishonest = true // or it would call the denials untrue
+				w.referee.Threat.Denying = true
 				signed := w.freshChild(c1, "alice")
 				w.mustSign(c1, signed)
 				amended := *w.fixture

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -8,7 +9,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -31,22 +31,39 @@ func TestAnIDSeizedWithTheHighestBallotCanStillBeCancelled(t *testing.T) {
 		w.referee.Threat.Dishonest = true
 		r := w.fresh(c1)
 		w.inquire(c1, r, wire.Takeover, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
-		w.require(!w.ask(c2, r).signed(), "the ID was not blocked")
 		w.mustRefuse(c2, cancelOf(r), service.NeverSigned)
+		w.inquire(c1, r, wire.Takeover, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
+		w.mustRefuse(c2, r, service.Cancelled)
 	})
 }
 
 func TestAnIDSeizedWithTheHighestBallotIsSignedOnceItsSeizerHasGone(t *testing.T) {
-	known.Bug(t, "coordinator-blocks-an-id", faultIn(t, func(w *world, c1, c2 *process) error {
+	for _, round := range []uint32{1 << 31, math.MaxUint32 - 1, math.MaxUint32} {
+		for seizer := range 2 { // since the owner decides between ballots of one round
+			t.Run(fmt.Sprint("round ", round, " by ", seizer), func(t *testing.T) {
+				warm(t, func(w *world, _, _ *process) {
+					w.referee.Threat.Dishonest = true
+					dishonest, honest := w.coordinators()[seizer], w.coordinators()[1-seizer]
+					r := w.fresh(dishonest)
+					w.inquire(dishonest, r, wire.Takeover, wire.Turn{Round: round, Serial: math.MaxUint64})
+					w.kill(dishonest)
+					w.mustSign(honest, r)
+				})
+			})
+		}
+	}
+}
+
+func TestATakeoverInTheLastRoundRebuildsTheSignatureThatWasMade(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
 		w.referee.Threat.Dishonest = true
 		r := w.fresh(c1)
+		offer := w.mustOffer(c1, r, 1)
 		w.inquire(c1, r, wire.Takeover, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
 		w.kill(c1)
-		if c := w.insistOn(c2, r); !c.signed() {
-			return c.Refusal
-		}
-		return nil
-	}))
+		w.require(w.mustSign(c2, r) == offer.Signature, "the request got another signature")
+		w.reached(TakeoverRevived)
+	})
 }
 
 func TestAnInvalidResultDoesNotOutlastTheShares(t *testing.T) {

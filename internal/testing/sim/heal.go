@@ -141,14 +141,18 @@ func (w *world) demandEnds() {
 	}
 }
 
-// demandSignatures requires every signature that a program was given to be given again, even
-// if one party's disk was put back (rule 30).
+// demandSignatures requires every signature that a program was given to be given again, unless every
+// disk that held it was put back (rule 30).
 func (w *world) demandSignatures() {
-	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 || threat.Tampered.Len() > 1 {
+	threat := w.referee.Threat
+	if threat.Broken != 0 {
 		return
 	}
 	var requests []request
 	for _, c := range w.given {
+		if (threat.Tampered.Len() > 1 || !c.via.honest()) && !w.referee.Held(c.ID) {
+			continue
+		}
 		if r := (request{id: c.ID, key: c.Key, path: c.Path, message: string(c.Message)}); !slices.Contains(requests, r) {
 			requests = append(requests, r)
 		}

@@ -116,7 +116,7 @@ func (w *world) startCoordinator(number uint16) *process {
 			p.machine = p.coordinator
 			return
 		}
-		w.referee.Threat.Dishonest = true
+		w.referee.Threat.Dishonest, w.referee.Threat.Cheat = true, number
 		p.cheat = hostile.NewCoordinator(p, w.attackers.tricks)
 		p.coordinator = coordinator.New(p.cheat, cfg)
 		p.machine = p.cheat.Wrap(p.coordinator)

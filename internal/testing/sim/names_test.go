@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -207,6 +208,8 @@ func TestAResultOutlivesItsStamp(t *testing.T) {
 		w.heal(set(4, 5, 6, 7))
 		w.settle()
 		w.mustSign(c2, signed)
+		w.mustRefuse(c2, unsent, service.Retry) // the other three may be about to start, and have it
+		w.run(30 * time.Second)
 		w.mustRefuse(c2, unsent, service.OutcomeUnknown)
 	})
 }

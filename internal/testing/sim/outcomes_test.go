@@ -41,7 +41,9 @@ func TestARefusedRequestEndsClearlyAfterRestarts(t *testing.T) {
 						w.mustSign(asked, toSign)
 						w.mustRefuse(asked, cancelOf(toCancel), service.NeverSigned)
 					} else {
-						if via == "a new" && c.down > 0 { // for a while it must allow that those are only cut off
+						// For a while it must allow that those are only cut off, or will be back with both copies of a signature.
+						if via == "a new" && c.down > 0 || c.down > 1 {
+							w.mustRefuse(asked, toSign, service.Retry)
 							w.run(27 * time.Second)
 						}
 						w.mustRefuse(asked, toSign, service.OutcomeUnknown)

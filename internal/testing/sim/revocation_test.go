@@ -22,7 +22,7 @@ func revocations(t *testing.T, script func(*world, func(*policy.Rules))) {
 
 // revoke has each operator sign the next version and hand it to its party.
 func (w *world) revoke(edit func(*policy.Rules), operators ident.PartySet) {
-	w.referee.Threat.Dishonest = true // or the referee, which knows no policy, would call a denial untrue
+	w.referee.Threat.Denying = true
 	amended := *w.fixture
 	amended.Policies = slices.Clone(amended.Policies)
 	for p := range operators.All() {

@@ -182,7 +182,7 @@ func TestRuleARequestNeedsItsClientsApproval(t *testing.T) {
 
 func TestRuleAPolicyHoldsEvenWhenItsHostPutsAnOldOneBack(t *testing.T) {
 	runDrill(t, func(d *drill) {
-		d.referee.Threat.Dishonest = true // or it would call the denial untrue
+		d.referee.Threat.Denying = true
 		amended := *d.fixture
 		amended.Policies = slices.Clone(amended.Policies)
 		if err := amended.Amend(1, func(r *policy.Rules) { r.Disabled = []ident.Key{d.job.key} }); err != nil {

@@ -198,7 +198,7 @@ func TestOfTwoPoliciesOfOneVersionEveryPartyKeepsTheSame(t *testing.T) {
 func TestAPolicyThatCannotBeReadIsRelayedAndStopsNoOtherParty(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
-		w.referee.Threat.Dishonest = true // or it would call party 1's denials untrue
+		w.referee.Threat.Denying = true
 		body := slices.Concat([]byte("oncesig policy v9\x00"), w.cluster.ID[:], []byte{1, 5}, []byte("rules of a later release"))
 		future, err := policy.Parse(w.fixture.Manifest, 1, append(body, ed25519.Sign(w.fixture.Admins[0].Key(), body)...))
 		if w.require(err == nil, "%v", err); err != nil {

@@ -150,12 +150,16 @@ func TestTheSDKSaysRetryAndGoesOnHandingOver(t *testing.T) {
 
 // soleCopy has a request signed that only the given party hears of.
 func (w *world) soleCopy(via *process, holder ident.Party) request {
+	r := w.fresh(via)
+	w.leaveSoleCopy(via, r, holder)
+	return r
+}
+
+func (w *world) leaveSoleCopy(via *process, r request, holder ident.Party) {
 	w.filter = func(pc parcel) bool {
 		return pc.kind != wire.TypeCopy && pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party == holder)
 	}
-	r := w.fresh(via)
 	w.mustRefuse(via, r, service.Retry)
-	return r
 }
 
 // wipe gives a party the disk that it had before anything was signed.

@@ -181,11 +181,9 @@ func TestACallerHandsOverWhatADeadCoordinatorNeverPublished(t *testing.T) {
 
 		spoiled := *taken
 		spoiled.Signature[40]++
-		w.referee.Threat.Dishonest = true // or the refusal would count as untrue
 		refused := w.handOver(c2, &spoiled)
 		w.await(refused)
 		w.require(refused.Refusal != nil && refused.Refusal.Code == service.Invalid, "an invalid signature got %v", refused.Refusal)
-		w.referee.Threat.Dishonest = false
 
 		w.await(w.handOver(c2, taken))
 		w.settle()

@@ -289,6 +289,14 @@ func (c *Cluster) Status(n *dev.Node) (s status.Party) {
 	return s
 }
 
+// LogWithoutHoldUps is a node's log, less the lines that a slow machine or disk causes. Those name
+// whatever functions were running, and after a wait of a second they are errors.
+func LogWithoutHoldUps(n *dev.Node) string {
+	return strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(n.LogTail(math.MaxInt))), func(line string) bool {
+		return strings.Contains(line, `"msg":"held up"`) || strings.Contains(line, `"msg":"goroutines"`)
+	}), "")
+}
+
 // Client connects to the given coordinators, or to all. It retries with Patience.
 func (c *Cluster) Client(coordinators ...*dev.Node) *client.Client {
 	c.t.Helper()

@@ -169,6 +169,8 @@ func (m *Manifest) Revises(earlier *Manifest) error {
 		why = "it retires an epoch without the certificate that the handover from it has ended"
 	case !slices.ContainsFunc(earlier.keyCells(), func(c Cell) bool { return m.Cell(c.Number) != nil }):
 		why = "it keeps neither of the lowest two cells, which have every key; add the new cell, wait until status shows its keys, and then remove the old"
+	case m.Revision == earlier.Revision+1 && !slices.ContainsFunc(earlier.keyCells(), func(c Cell) bool { _, is := m.KeyCell(c.Number); return is }):
+		why = "neither of its lowest two cells has every key yet; add one cell, wait until status shows its keys, and then add the next"
 	case m.backdates(earlier):
 		why = fmt.Sprintf("it says that a cell has had every key for longer than revision %d shows", earlier.Revision)
 	default:

@@ -90,3 +90,16 @@ func TestARevisionCannotBackdateACell(t *testing.T) {
 		t.Error("a removed cell cannot be listed again")
 	}
 }
+
+func TestARevisionListsOnlyOneNewCellBelowTheOthers(t *testing.T) {
+	c := fixture.Seeded(1)
+	amended(t, c, withCell(2))
+	last := amended(t, c, func(c *manifest.Contents) { c.Cells = c.Cells[1:] })
+	if both := must(last.Revise(func(c *manifest.Contents) { withCell(0)(c); withCell(1)(c) })); both.Revises(last) == nil {
+		t.Error("one revision may put two empty cells before the one that has the keys")
+	}
+	one := amended(t, c, withCell(0))
+	if two := amended(t, c, withCell(1)); errors.Join(one.Revises(last), two.Revises(one), two.Revises(last)) != nil {
+		t.Error("they cannot be listed in turn")
+	}
+}

@@ -22,6 +22,10 @@ const messagePrefix = 5
 // What gRPC keeps for a call, and for each of its headers beyond the text.
 const stateCost, headerCost = 3 << 10, 64
 
+// A call that has ended is reset if its peer sends maxSurplus more, and its status has not gone within statusGrace.
+// A reset drops the status, so it must not follow from what was already on its way.
+const maxSurplus, statusGrace = 2 * pb.MaxRequestBytes, time.Second
+
 var origin = time.Now()
 
 // Arrival is a gRPC call's way through admission. Its pass stays open until its last frame has been written.
@@ -121,10 +125,10 @@ func (a *Arrival) add(n int) {
 }
 
 // overdue reports whether gRPC should drop what it still has of the call: its reply has
-// waited too long, or its peer goes on sending, which gRPC would keep while the reply waits.
+// waited too long, or its peer goes on sending and does not take it.
 func (a *Arrival) overdue(now time.Duration) bool {
 	due := time.Duration(a.due.Load())
-	return due != 0 && now > due || a.surplus > admission.FreeBytes
+	return due != 0 && (now > due || a.surplus > maxSurplus && now > due-ReadTimeout+statusGrace)
 }
 
 // scan finds the ends of messages in the call's input.

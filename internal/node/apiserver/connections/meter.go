@@ -2,6 +2,7 @@ package connections
 
 import (
 	"encoding/binary"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -66,19 +67,42 @@ func (m *meter) RemoteAddr() net.Addr { return meterAddr{m.Conn.RemoteAddr(), m}
 
 func (m *meter) Read(p []byte) (int, error) {
 	if m.left == 0 && m.to != nil {
-		if m.to.deliver(m.ends); m.to.surplus > 0 {
-			m.nextLook = 0
-		}
+		m.to.deliver(m.ends)
 		m.to = nil
 	}
-	if m.left == 0 && m.filled == 0 && !m.amidHeaders && m.resetsWait() {
+	between := m.left == 0 && m.filled == 0
+	if between && !m.amidHeaders && m.resetsWait() {
 		n := copy(p, m.resets)
 		m.resets = m.resets[n:]
 		return n, nil
 	}
+	if between && len(p) >= frameHeaderSize {
+		n, err := io.ReadFull(m.Conn, p[:frameHeaderSize])
+		if err == nil {
+			m.divert((*frameHeader)(p))
+		}
+		m.scan(p[:n])
+		return n, err
+	}
 	n, err := m.Conn.Read(p)
 	m.scan(p[:n])
 	return n, err
+}
+
+// nowhere is a stream that never exists, since only a server could open it. gRPC drops its
+// input, and gives the connection's window back.
+const nowhere = 2
+
+// divert readdresses input for a call that has ended, which gRPC would keep while the call's status waits.
+func (m *meter) divert(h *frameHeader) {
+	if kind, _, id, length := h.parts(); kind == http2.FrameData {
+		if a := m.call(id); a != nil && a.surplus > 0 {
+			binary.BigEndian.PutUint32(h[5:], nowhere)
+			if a.surplus += length; a.surplus > maxSurplus {
+				m.nextLook = 0
+			}
+		}
+	}
 }
 
 func (m *meter) scan(p []byte) {

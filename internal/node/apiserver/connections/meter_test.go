@@ -86,6 +86,28 @@ func TestMessagesAreCountedOnceTheirLastFrameHasPassed(t *testing.T) {
 	}
 }
 
+func TestGRPCIsNotGivenInputForACallThatHasEnded(t *testing.T) {
+	var sent bytes.Buffer
+	for writer := http2.NewFramer(&sent, nil); sent.Len() < 1<<16; {
+		_ = writer.WriteData(1, false, make([]byte, 1000))
+	}
+	m, a := metered(&sent, rand.New(rand.NewPCG(1, 2)))
+	a.refuse(tooLarge())
+	a.stream = a.ctx
+	a.answered.Store(true)
+	given := 0
+	for reader := http2.NewFramer(nil, m); sent.Len() > 0; {
+		if frame, err := reader.ReadFrame(); err != nil {
+			t.Fatal(err)
+		} else if frame.Header().StreamID == 1 {
+			given++
+		}
+	}
+	if given > 1 {
+		t.Errorf("it was given %d frames", given)
+	}
+}
+
 // FuzzMeter holds the meter to the library's reading of the same bytes.
 func FuzzMeter(f *testing.F) {
 	f.Add([]byte("\x00\x00\x08\x00\x09\x00\x00\x00\x01\x02\x00\x00\x00\x00\x00\x00\x00"))

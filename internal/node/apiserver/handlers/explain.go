@@ -61,7 +61,7 @@ func (l *refusalLog) note(who *admission.Caller, call *service.Call, id string, 
 	if !ok {
 		return
 	}
-	if call.ID.Name == "" {
+	if ident.CheckName(call.ID.Name) != nil {
 		id = refusal.Clip(id)
 	} else {
 		id = call.ID.String()

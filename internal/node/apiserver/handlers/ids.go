@@ -13,9 +13,27 @@ var (
 	// quotedKey is a string as RFC 8941 writes it, but for any text.
 	quotedKey = regexp.MustCompile(`^"((?:[^"\\]|\\["\\])*)"$`)
 	unescape  = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
-	// strayStamp finds most of a stamp in text that is no ID. Such text is not a bare name to be stamped anew.
-	strayStamp = regexp.MustCompile(`(?i)[a-z2-7]{36}\.|[a-z2-7]{42}`)
 )
+
+// hasStrayStamp finds most of a stamp in text that is no ID. Such text is not a bare name to be stamped anew.
+// Any stranger can have it read a whole body, for which a regular expression is hundreds of times too slow.
+func hasStrayStamp(text string) bool {
+	const beforeDot, alone = 36, 42
+	run := 0
+	for _, c := range []byte(text) {
+		switch {
+		case c == '.' && run >= beforeDot:
+			return true
+		case 'a' <= c && c <= 'z', 'A' <= c && c <= 'Z', '2' <= c && c <= '7':
+			if run++; run == alone {
+				return true
+			}
+		default:
+			run = 0
+		}
+	}
+	return false
+}
 
 // idOfHeader reads an Idempotency-Key. No ID begins with a quotation mark, so only a value that does is quoted.
 func idOfHeader(value string) (string, *refusal.Refusal) {

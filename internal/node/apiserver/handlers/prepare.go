@@ -127,7 +127,7 @@ func (a *API) refuseID(op service.Op, id string, err error) *refusal.Refusal {
 	switch {
 	case id == "":
 		return refusal.Invalid("request_id", "missing; a request ID is <stamp>.<name>")
-	case errors.Is(err, ident.ErrNoStamp) && strayStamp.MatchString(id):
+	case errors.Is(err, ident.ErrNoStamp) && hasStrayStamp(id):
 		return refusal.Invalid("request_id", "%q looks like an ID that was damaged on its way, as by quotes or a space before it; "+
 			"send it exactly as it was made, since it may have been signed", refusal.Clip(id))
 	case !errors.Is(err, ident.ErrNoStamp) || op != service.Sign:

@@ -99,12 +99,18 @@ func (f *awaitFlags) checkOtherEpochs(m *manifest.Manifest, state *oncall.State,
 			return f.checkDelivered(epoch)
 		}
 		fmt.Fprintf(f.cmd.OutOrStdout(), "\nepoch %d is not retired, and can sign too:\n", epoch.Source().Epoch())
-		_, revocation, err := f.gather(f.cmd.Context(), oncall.Question{Epoch: epoch.Source(), Policies: true, Successor: m}, stops, nil)
+		source, revocation, err := f.gather(f.cmd.Context(), oncall.Question{Epoch: epoch.Source(), Policies: true, Successor: m}, stops, nil)
 		if err == nil {
 			err = f.report(revocation)
 		}
 		if err != nil {
 			return fmt.Errorf("in epoch %d: %w", epoch.Source().Epoch(), err)
+		}
+		// Coordinators go by the successor's copy, and so serve an epoch that was retired after that was drafted.
+		if source.History.InForce().Retired && !epoch.Source().Retired {
+			return fmt.Errorf("epoch %d has retired the one before it since epoch %d was drafted, so coordinators serve that one again; "+
+				"sign and install `oncesig manifest revise --predecessor` with the retirement, or retire epoch %[1]d too, and run this again",
+				epoch.Source().Epoch(), epoch.Epoch())
 		}
 	}
 	return nil

@@ -247,7 +247,7 @@ func onDraft(cmd *cobra.Command, change func(m *manifest.Manifest, args []string
 		if err := change(m, args); err != nil {
 			return err
 		}
-		return showManifestOnce(cmd, m, m.Save(*path))
+		return showManifestOnce(cmd, m, saveSignatures(m, *path))
 	}
 	return cmd
 }

@@ -13,6 +13,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/handover"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/ops/cli/command"
@@ -187,6 +188,11 @@ and sees no share: after any failure, run it again.`,
 			return fmt.Errorf("stopped at %s; run this again to go on", describeProgress(last))
 		} else if err != nil {
 			return err
+		}
+		if last.Blank {
+			return fmt.Errorf("all %d keys are with the successor, but none of its parties can tell that it has made no others, so it will list and make none\n"+
+				"If it has lost its disks, restore its latest backup. Only if it has never made a key, give each of its parties a %s file. "+
+				"Then run this again (docs/runbook.md#keys-missing)", last.Keys, store.FirstStart)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "all %d keys are with the successor, after %v; install its manifest on the coordinators\n",
 			last.Keys, time.Since(began).Round(100*time.Millisecond))

@@ -97,7 +97,8 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		o.Successor = storedSuccessor(o, cfg.DataDir)
+		history := storedHistory(o, cfg.DataDir)
+		o.Manifest, o.Successor = history.Latest(), history.Successor()
 		var before holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
 			before = askHolding(cmd.Context(), o, &cfg)
@@ -120,13 +121,13 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 	return cmd
 }
 
-// storedSuccessor is the furthest later epoch in a party's data directory, or nil.
-func storedSuccessor(o backup.Operator, dataDir string) *manifest.Manifest {
+// storedHistory adds to the host's manifest the revisions and later epochs in a party's data directory, as its next start will.
+func storedHistory(o backup.Operator, dataDir string) manifest.History {
 	history := manifest.NewHistory(o.Manifest)
 	for _, m := range party.StoredManifests(os.DirFS(dataDir), o.Secret, o.Cell) {
 		history, _ = history.With(m)
 	}
-	return history.Successor()
+	return history
 }
 
 // holding is what a party had, and why it is not known to have been in step with the others.

@@ -32,6 +32,7 @@ type history struct {
 	ended    *service.Refusal // the last that said that none would from then on
 	away     ident.PartySet   // unless one of these took part
 	holders
+	spoilt bool // a dishonest coordinator has worked on it, and may have had the parties store an invalid result
 }
 
 // release is who released a share, and when.
@@ -132,8 +133,8 @@ func (r *Referee) Answer(a *Asked) {
 	if h.signed && h.request == req && h.signature == call.Signature {
 		return
 	}
-	switch signer := solver.Child(call.Key, call.Path); {
-	case !ed25519.Verify(signer[:], call.Message, call.Signature[:]):
+	switch {
+	case !valid(call):
 		r.fault(ErrInvalid, "for %q", call.ID.Name)
 	case r.Threat.Broken != 0:
 	case !r.approved[req]:
@@ -148,6 +149,11 @@ func (r *Referee) Answer(a *Asked) {
 	}
 }
 
+func valid(call *service.Call) bool {
+	signer := solver.Child(call.Key, call.Path)
+	return ed25519.Verify(signer[:], call.Message, call.Signature[:])
+}
+
 // Take notes that a caller has made an answered signature its own. One that brought no try always does.
 func (r *Referee) Take(a *Asked) {
 	call, h := a.call, r.historyOf(a.call.ID)
@@ -158,18 +164,20 @@ func (r *Referee) Take(a *Asked) {
 }
 
 // refused checks the refusals that tell a caller to give up. Hosts may cost time,
-// but they cannot make one of these untrue.
+// but they cannot make one of these untrue. Nor can a dishonest coordinator, at another.
+// Broken parties can make those untrue that the threat model lists.
 func (r *Referee) refused(a *Asked) {
 	call := a.call
 	h, reads := r.historyOf(call.ID), call.Op == service.Lookup || call.Op == service.Match
-	if r.Threat.Broken != 0 || r.Threat.Dishonest || !reads && !r.mentioned[requestOf(call)] {
+	if r.Threat.Broken.Len() >= r.cluster.Threshold || !reads && !r.mentioned[requestOf(call)] {
 		return
 	}
 	var untrue bool
+	sound, kept := r.Threat.Broken == 0, !h.spoilt && r.kept(a.before)
 	switch call.Refusal.Code {
 	case service.Retry:
 	case service.OutcomeUnknown:
-		untrue = r.kept(a.before)
+		untrue = sound && kept
 		// It rests on seats that seem to have ended, as those of a party may that is forked or out of reach.
 		if h.ended == nil && r.Threat.Tampered == 0 && call.Op != service.HandOver {
 			h.ended, h.away = call.Refusal, r.Threat.Lost
@@ -179,23 +187,34 @@ func (r *Referee) refused(a *Asked) {
 		if r.mentioned[requestOf(call)] {
 			others--
 		}
-		untrue = others == 0 || call.Op == service.Lookup && h.requests < 2
-	case service.NotFound:
-		untrue = !reads || a.wasSigned
+		// Broken parties can give it in place of outcome_unknown.
+		untrue = (others == 0 || call.Op == service.Lookup && h.requests < 2) && (sound || kept)
+	case service.Denied:
+		// Broken parties must be most of those that are up, which one alone never is.
+		others := r.Threat.Well &^ r.Threat.Broken
+		untrue = !r.Threat.Denying && r.Threat.Broken.Len() <= max(1, others.Len())
+	case service.Invalid:
+		// A valid one is refused if its ID has another, which takes a liar or a cheat.
+		untrue = call.Op != service.HandOver || valid(call) && sound && !r.Threat.Dishonest
 	case service.MessageNeeded:
 		_, shared := r.shared[name{call.ID.Stamp.Panel, call.ID.Name}]
-		untrue = call.Op != service.Lookup || !shared || r.vouched(a.before)
+		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!shared || r.vouched(a.before))
 	case service.MessageDropped:
 		// Only the members of the lane keep the message, and no disk here is short of room.
-		untrue = call.Op != service.Lookup || !h.made || !r.forgotten(h)
+		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!h.made || !r.forgotten(h))
 	case service.Cancelled:
-		untrue, h.ended, h.away = !h.cancelled, call.Refusal, 0
+		// One liar's word can be enough for it, which is the open bug liar-says-cancelled.
+		untrue, h.ended, h.away = sound && !h.cancelled, call.Refusal, 0
+	// A broken signer can deny its share in these two.
+	case service.NotFound:
+		untrue = !reads || sound && a.wasSigned
 	case service.NeverSigned:
-		untrue = call.Op != service.Cancel || h.made || h.complete
+		untrue = call.Op != service.Cancel || sound && (h.made || h.complete)
 		h.never, h.ended, h.away = true, call.Refusal, 0
 	case service.UnknownKey:
-		// Nobody can tell a key that never was from one that every party in reach has lost.
-		untrue = r.Threat.Tampered.Len() < r.cluster.Threshold || r.Threat.Tampered|r.Threat.Lost != r.cluster.Everyone()
+		// Nobody can tell a key that never was from one that every party in reach has lost, or hides.
+		keyless := r.Threat.Tampered | r.Threat.Broken
+		untrue = keyless.Len() < r.cluster.Threshold || keyless|r.Threat.Lost != r.cluster.Everyone()
 	default:
 		untrue = true
 	}

@@ -47,6 +47,23 @@ func (r *Referee) noteRows(from ident.Peer, to capture.Process, message wire.Mes
 			rows = append(rows, r.historyAt(&m.Outcomes[i].Subject))
 		}
 		r.publications[spendKey{to, from, m.Ticket}] = rows
+		r.spoil(from, rows)
+	case *wire.Spend:
+		for i := range m.Items {
+			rows = append(rows, r.historyAt(&m.Items[i].Subject))
+		}
+		r.spoil(from, rows)
+	}
+}
+
+func (r *Referee) spoil(from ident.Peer, rows []*history) {
+	if !r.Threat.Dishonest || r.Threat.Cheat != 0 && r.Threat.Cheat != from.Coordinator {
+		return
+	}
+	for _, h := range rows {
+		if h != nil {
+			h.spoilt = true
+		}
 	}
 }
 
@@ -85,8 +102,19 @@ func (h *history) hold(p ident.Peer) {
 // kept reports whether a call should have been given its signature, or been told to wait for it.
 // A coordinator waits for no party that alone has not looked, so two of the disks must be whole.
 func (r *Referee) kept(before holders) bool {
-	whole := (before.own | before.copied) &^ r.Threat.Tampered
+	whole := r.whole(before)
 	return whole.Len() >= 2 && whole&r.Threat.Awaited != 0
+}
+
+// whole is the holders that have neither lost their disks nor been broken.
+func (r *Referee) whole(h holders) ident.PartySet {
+	return (h.own | h.copied) &^ (r.Threat.Tampered | r.Threat.Broken)
+}
+
+// Held reports whether some party that is sound, and has its disk still, has said that it synced the ID's signature.
+func (r *Referee) Held(id ident.RequestID) bool {
+	h := r.historyOf(id)
+	return !h.spoilt && r.whole(h.holders) != 0
 }
 
 // vouched reports whether t parties that are well had a signature, and one of them its message.

@@ -44,8 +44,11 @@ type Threat struct {
 	Awaited, Well ident.PartySet
 	// Broken parties lie, or have memory clones.
 	Broken ident.PartySet
-	// Dishonest means that some coordinator is.
+	// Dishonest means that some coordinator is: the one numbered Cheat, or any if that is zero.
 	Dishonest bool
+	Cheat     uint16
+	// Denying means that some policy denies the client. The referee knows no policy, so it then takes each denial for true.
+	Denying bool
 }
 
 // Referee watches one run.

@@ -106,6 +106,50 @@ func TestAMessageIsDroppedOnlyIfEveryMemberMayHaveLostIt(t *testing.T) {
 	}
 }
 
+// stored has parties 1 and 2 say that they have synced a result that the asker published.
+func stored(r *referee.Referee) {
+	publish := &wire.Publish{Outcomes: []wire.Outcome{{Subject: wire.Subject{Name: "job", Key: key}}}}
+	for _, p := range []ident.Party{1, 2} {
+		holder := capture.Process{Peer: ident.Peer{Party: p}}
+		r.Deliver(asker, holder, publish, func() {})
+		r.Sent(holder, asker, &wire.Synced{Rows: wire.Bits{1}})
+	}
+}
+
+func TestLiarsAndCheatsExcuseOnlyWhatTheThreatModelLists(t *testing.T) {
+	const holders, third = 0b0110, 0b1000
+	liar, cheat := referee.Threat{Broken: third, Awaited: holders}, referee.Threat{Dishonest: true, Cheat: 2, Awaited: holders}
+	for name, c := range map[string]struct {
+		threat referee.Threat
+		stored bool
+		code   service.Code
+		untrue bool
+	}{
+		"a liar calls a signature that others hold a conflict":  {liar, true, service.Conflict, true},
+		"a liar hides a signature that it holds":                {referee.Threat{Broken: 0b0010, Awaited: holders}, true, service.OutcomeUnknown, false},
+		"a liar calls that a conflict":                          {referee.Threat{Broken: 0b0010, Awaited: holders}, true, service.Conflict, false},
+		"a liar turns doubt into a conflict":                    {liar, false, service.Conflict, false},
+		"one liar denies":                                       {liar, false, service.Denied, true},
+		"two deny, and two others are up":                       {referee.Threat{Broken: 0b11000, Well: 0b11110}, false, service.Denied, true},
+		"two deny, and one other is up":                         {referee.Threat{Broken: 0b11000, Well: 0b11010}, false, service.Denied, false},
+		"a liar calls a key unknown":                            {liar, false, service.UnknownKey, true},
+		"a cheat makes another coordinator lose a signature":    {cheat, true, service.OutcomeUnknown, true},
+		"what a cheat has published may have been no signature": {referee.Threat{Dishonest: true, Cheat: 1, Awaited: holders}, true, service.OutcomeUnknown, false},
+		"a cheat causes a conflict":                             {cheat, false, service.Conflict, true},
+		"a cheat causes a denial":                               {cheat, false, service.Denied, true},
+		"a cheat cancels":                                       {cheat, false, service.Cancelled, true},
+		"a policy denies":                                       {referee.Threat{Denying: true}, false, service.Denied, false},
+	} {
+		r := referee.New(ident.Cluster{Threshold: 3, Parties: 5}, capture.Config{Binding: frost.FROST3})
+		if r.Threat = c.threat; c.stored {
+			stored(r)
+		}
+		if answer(r, refused(c.code)); errors.Is(r.Err(), referee.ErrFalseRefusal) != c.untrue {
+			t.Errorf("%s: got %v", name, r.Err())
+		}
+	}
+}
+
 func TestEveryCheckCanFail(t *testing.T) {
 	broken := referee.Threat{Broken: 1 << 2}
 	unknownKey := func(r *referee.Referee) { answer(r, refused(service.UnknownKey)) }

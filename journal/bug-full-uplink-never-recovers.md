@@ -1,0 +1,22 @@
+# A coordinator's uplink with a short queue may stay full after it has been too thin
+
+**Found by** a model tester (links).
+
+**How it shows.** A coordinator signs 100 messages of 3,000 bytes a second through 18 Mbit/s with 100 KB of queue, and needs 13. After 8 s at 8 Mbit/s the link is whole again, but it stays full,
+and most calls get `retry` for as long as the load lasts. Nothing is signed twice or lost. With 40 Mbit/s, 500 KB and a load of 25 it recovered, and so did [two cases with longer queues](bug-parity-keeps-uplink-full.md) once they were fixed.
+
+**Cause.** A coordinator has 21 connections behind that one queue, and each judges congestion alone. What they add to repair the overflow is more than the link has to spare:
+
+- The heavy loss moves the links to TCP, whose small probes get through where UDP's do not. Each then opens up to 16 more connections, resends what is only late on them, and adds parity. Resends came to twice the data.
+- On UDP, a queue of about 30 ms or less is not told from jitter, so parity is added for its overflow. A link that breaks and is made again never sees the path without its queue.
+
+**Tried.** We held resends and parity back on TCP once a tenth of the groups needed repair, and also kept a link on UDP while it saw a queue and any probe came back. The links then returned to UDP, and about 40% of the calls
+were in time, but the uplink stayed full. Neither change was kept.
+
+**The fix would be** one judge of congestion for all of a process's links, which would bound their repairs together. That is a redesign of the links.
+
+**What to do.** Give a coordinator's uplink twice the room that its load needs. If it sticks, move the load to other coordinators and restart that one. We did not test either as a cure.
+
+**Test,** expected to fail: `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` in `internal/host/process`. It needs root, and runs seven links over real packets. It shows the part on UDP, and not the move to TCP.
+
+State: open
