@@ -112,7 +112,7 @@ func TestARepeatedCancelStillSaysNeverSigned(t *testing.T) {
 		w.run(3 * time.Second)
 		w.after(5*ms, w.hold(func(pc parcel) bool { return pc.kind == wire.TypeFindings && pc.from().peer.Party != member }))
 		if again := w.ask(c2, cancelOf(r)); again.signed() || again.Refusal.Code != service.NeverSigned {
-			return fmt.Errorf("the repeat got %v", again.Refusal)
+			return fmt.Errorf("the repeat got %w", again.Refusal)
 		}
 		return nil
 	}))
