@@ -2,13 +2,19 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -50,13 +56,12 @@ func (c *cluster) inherited(n *dev.Node) int {
 func (c *cluster) drained(n *dev.Node) status.Party {
 	c.t.Helper()
 	c.settle()
-	_, err := c.Run("party", "drain", "--config", n.Config)
-	c.Must(err)
-	return c.Status(n)
+	c.does("party", "drain", "--config", n.Config)
+	return c.awaitReserveAtRest(n)
 }
 
-// startDrained starts a party, and returns how many nonces of its reserve the others confirm. It is drained
-// before they can hear from it, since a draw that meets a reset link burns nonces that no count shows.
+// startDrained starts a party, and returns how many nonces of its reserve the others confirm.
+// It is drained before they can hear from it, so it neither draws nor makes any.
 func (c *cluster) startDrained(n *dev.Node) int {
 	c.t.Helper()
 	c.Signal(syscall.SIGSTOP, c.Parties...)
@@ -64,31 +69,38 @@ func (c *cluster) startDrained(n *dev.Node) int {
 	c.Status(n) // waits until it listens
 	c.does("party", "drain", "--config", n.Config)
 	c.Signal(syscall.SIGCONT, c.Parties...)
-	return c.awaitReserve(n, func(s status.Party) bool { return s.Reserve.Unconfirmed == 0 })
+	return c.awaitReserveAtRest(n).Reserve.Nonces
 }
 
-// awaitReserve returns the size of a party's reserve, at a moment when its disk lists all of it and a condition holds.
-func (c *cluster) awaitReserve(n *dev.Node, holds func(status.Party) bool) (nonces int) {
+// awaitReserveAtRest waits until a party's disk holds just the confirmed chunks of its reserve.
+// A chunk's file outlasts its draw, so every draw has then been counted.
+func (c *cluster) awaitReserveAtRest(n *dev.Node) (s status.Party) {
 	c.t.Helper()
 	c.Await(func() error {
-		s := c.Status(n)
-		if nonces = s.Reserve.Nonces; !s.Reserve.Whole || !holds(s) {
-			return fmt.Errorf("the reserve of %s is not at rest: %+v", n.Name, s)
+		files, err := os.ReadDir(filepath.Join(n.DataDir, reserve.Dir))
+		chunks := len(files) - 1 // the other is the deed
+		s = c.Status(n)
+		if !s.Reserve.Whole || s.Reserve.Unconfirmed > 0 || s.Reserve.Nonces != chunks*testcluster.SmallBlock {
+			return errors.Join(err, fmt.Errorf("the reserve of %s, with %d chunks on disk, is not at rest: %+v", n.Name, chunks, s))
 		}
 		return nil
 	})
-	return nonces
+	return s
+}
+
+// ungranted is how many nonces a party has burned in draws that too few witnesses answered, as when links are reset.
+func ungranted(n *dev.Node) int {
+	return strings.Count(n.LogTail(math.MaxInt), "a draw was not granted") * testcluster.SmallBlock
 }
 
 func TestRestartKeepsTheReserve(t *testing.T) {
 	c := start(t, testcluster.Options{})
 	c.signs(c.Keys[0])
 	for _, n := range c.Parties[:2] {
-		c.settle()
-		reserve := c.awaitReserve(n, func(s status.Party) bool { return s.PoolFull })
+		had := c.drained(n).Reserve.Nonces
 		c.Kill(n)
-		if kept := c.startDrained(n); reserve == 0 || kept < reserve {
-			t.Errorf("%s kept %d nonces of a reserve of %d", n.Name, kept, reserve)
+		if kept := c.startDrained(n); had == 0 || kept < had {
+			t.Errorf("%s kept %d nonces of a reserve of %d", n.Name, kept, had)
 		}
 		c.Restart(n)
 	}
@@ -125,13 +137,18 @@ func TestOldDiskIsReportedAndKeepsOnlyWhatPeersConfirm(t *testing.T) {
 func TestOldDiskKeepsItsUndrawnReserve(t *testing.T) {
 	c := start(t, testcluster.Options{Pool: 20000})
 	n := c.Party(1)
-	reserve, old := c.drained(n).Reserve.Nonces, c.Snapshot(n)
-	c.Restart(n) // this burns the lanes' stock, and restocking draws on the reserve
-	drawn := int(c.drained(n).DrawnTotal)
-	c.Restore(n, old)
+	had := c.drained(n).Reserve.Nonces
+	c.Kill(n) // this burns the lanes' stock, and restocking draws on the reserve
+	old := c.Snapshot(n)
+	earlier := ungranted(n)
 	c.Start(n)
-	if kept := c.inherited(n); drawn == 0 || kept != max(0, reserve-drawn) {
-		t.Errorf("it kept %d nonces of %d, of which %d had been drawn", kept, reserve, drawn)
+	drawn := int(c.drained(n).DrawnTotal)
+	// The witnesses may or may not have heard of such a draw. There is none unless the machine stalls.
+	doubtful := ungranted(n) - earlier
+	c.Restore(n, old)
+	kept := c.startDrained(n)
+	if drawn == 0 || kept > max(0, had-drawn) || kept < had-drawn-doubtful {
+		t.Errorf("it kept %d nonces of %d, of which %d had been drawn and %d claimed in vain", kept, had, drawn, doubtful)
 	}
 }
 

@@ -101,6 +101,7 @@ func (r *Reserve) Draw(target ident.PanelID, late func(), done func([]*lane.Bloc
 		}
 		// Another incarnation got there first, or a seat lies. Ask what is left, and
 		// slow down so that refusals cannot burn the reserve quickly.
+		r.Host.Log().Info("a draw was not granted, so its nonces are burned", "nonces", c.pairs())
 		r.pause = min(2*r.pause+100*time.Millisecond, maxDrawPause)
 		r.drawAt, r.surveyAt = r.Host.Now()+r.pause, 0
 		r.remove([]*chunk{c})

@@ -32,6 +32,9 @@ var PatientCommands = "ONCESIG_TIMEOUT=" + Patience.String()
 // largePool is the size from which a pool keeps the blocks that a real party has.
 const largePool = 500_000
 
+// SmallBlock is the number of nonces in a block of a smaller pool.
+const SmallBlock = 32
+
 // Options shape a cluster. The zero value is 4-of-7 with two coordinators,
 // three keys and a small pool.
 type Options struct {
@@ -57,7 +60,7 @@ func (o Options) plan() dev.Plan {
 	edit := o.Party
 	o.Party = func(n *dev.Node, cfg *config.Party) {
 		if cfg.Pool = cmp.Or(o.Pool, 4000); cfg.Pool < largePool {
-			cfg.BlockSize = 32
+			cfg.BlockSize = SmallBlock
 		}
 		if edit != nil {
 			edit(n, cfg)
@@ -103,6 +106,7 @@ func open(t testing.TB, dir string, plan dev.Plan, first int) *Cluster {
 	}, func(crash error) { t.Error(crash) })
 	c.Must(err)
 	c.Layout = c.rig.Layout
+	KeepLogs(t, dir)
 	t.Cleanup(c.finish)
 	return c
 }
@@ -185,13 +189,19 @@ func (c *Cluster) disk(s Snapshot) *rig.Disk {
 	return d
 }
 
+// copyDisk freezes a running party only while it links its files, and not while they are copied.
 func (c *Cluster) copyDisk(n *dev.Node, to *rig.Disk) {
 	c.t.Helper()
-	defer rig.Hold(c.Host(n))()
-	c.Must(c.Host(n).Disk.Copy(to))
+	links := c.t.TempDir()
+	thaw := rig.Hold(c.Host(n))
+	instant, err := c.Host(n).Disk.Snapshot(links)
+	thaw()
+	c.Must(err)
+	c.Must(to.CopyFrom(instant))
 }
 
-// Snapshot copies a party's disk, freezing the party meanwhile.
+// Snapshot copies a party's disk. A running party is frozen for a moment. On a busy machine that can reset
+// its links, and it then draws on its reserve. So a test that counts nonces ends the party first.
 func (c *Cluster) Snapshot(n *dev.Node) Snapshot {
 	c.t.Helper()
 	s := Snapshot(c.t.TempDir())
