@@ -558,6 +558,9 @@ components:
         field:
           description: With code invalid, the field at fault. With retry, tags if they are for another epoch.
           type: string
+        in_doubt:
+          description: 'With code retry: the parties in reach can neither sign this ID nor show that it has no signature. That may last until an unheard party returns, so the caller decides when to stop waiting. It then cancels the ID, and unless that gives a signature, signs the same message under a new ID.'
+          type: boolean
         message:
           description: The cause, for people. Required.
           type: string
@@ -570,6 +573,11 @@ components:
         suggested_request_id:
           description: For an ID with no stamp, a stamped one to store and use.
           type: string
+        unheard:
+          description: With in_doubt, the parties whose word is missing. It is empty if all have answered.
+          items:
+            type: integer
+          type: array
       required:
         - code
         - message

@@ -38,7 +38,14 @@ type Refusal struct {
 	// For an ID with no stamp, a stamped one to store and use.
 	SuggestedRequestId string `protobuf:"bytes,5,opt,name=suggested_request_id,json=suggestedRequestId,proto3" json:"suggested_request_id,omitempty"`
 	// The stamp for new request IDs. On a stream, the batch carries it.
-	Stamp         string `protobuf:"bytes,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp string `protobuf:"bytes,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// With code retry: the parties in reach can neither sign this ID nor show that it has
+	// no signature. That may last until an unheard party returns, so the caller decides when to
+	// stop waiting. It then cancels the ID, and unless that gives a signature, signs the same
+	// message under a new ID.
+	InDoubt bool `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// With in_doubt, the parties whose word is missing. It is empty if all have answered.
+	Unheard       []uint32 `protobuf:"varint,8,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +120,20 @@ func (x *Refusal) GetStamp() string {
 		return x.Stamp
 	}
 	return ""
+}
+
+func (x *Refusal) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Refusal) GetUnheard() []uint32 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
 }
 
 // A request for one signature.
@@ -2589,7 +2610,7 @@ var File_oncesig_v1_signer_proto protoreflect.FileDescriptor
 const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"\x17oncesig/v1/signer.proto\x12\n" +
-	"oncesig.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xb4\x01\n" +
+	"oncesig.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xe9\x01\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -2597,7 +2618,9 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x120\n" +
 	"\x14suggested_request_id\x18\x05 \x01(\tR\x12suggestedRequestId\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\tR\x05stamp\"\xc0\x02\n" +
+	"\x05stamp\x18\x06 \x01(\tR\x05stamp\x12\x19\n" +
+	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12\x18\n" +
+	"\aunheard\x18\b \x03(\rR\aunheard\"\xc0\x02\n" +
 	"\vSignRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\"\n" +
 	"\n" +

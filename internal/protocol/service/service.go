@@ -33,6 +33,11 @@ const (
 type Refusal struct {
 	Code    Code
 	Message string
+	// InDoubt goes only with Retry. The parties in reach can neither sign the ID nor show that
+	// it has no signature, and that may last as long as a party is away (rule 31).
+	InDoubt bool
+	// Unheard goes with InDoubt. It is the parties whose word is missing, and may be empty.
+	Unheard ident.PartySet
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Message) }

@@ -126,6 +126,19 @@ func Refuse(code service.Code) func(*service.Call) {
 	}
 }
 
+// Doubt returns a handler that calls every ID in doubt, for want of the parties' word.
+func Doubt(unheard ...ident.Party) func(*service.Call) {
+	why := no(service.Retry)
+	why.InDoubt = true
+	for _, p := range unheard {
+		why.Unheard = why.Unheard.With(p)
+	}
+	return func(call *service.Call) {
+		call.Refusal = why
+		call.Caller.Answer(call)
+	}
+}
+
 // Kill closes every connection without answering.
 func (co *Coordinator) Kill() {
 	ctx, cancel := context.WithCancel(context.Background())

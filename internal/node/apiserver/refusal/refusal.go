@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -106,6 +107,10 @@ func Of(err error) *Refusal {
 		return New(service.Retry, err.Error())
 	}
 	r := New(cause.Code, cause.Message)
+	r.Body.InDoubt = cause.InDoubt
+	for party := range cause.Unheard.All() {
+		r.Body.Unheard = append(r.Body.Unheard, uint32(party))
+	}
 	if field, _, found := strings.Cut(r.Body.Message, ": "); found && cause.Code == service.Invalid && !strings.Contains(field, " ") {
 		r.Body.Field = field
 	}
@@ -114,7 +119,11 @@ func Of(err error) *Refusal {
 
 // Cause is the refusal as a coordinator would give it.
 func (r *Refusal) Cause() error {
-	return &service.Refusal{Code: service.Code(r.Body.Code), Message: r.Body.Message}
+	cause := &service.Refusal{Code: service.Code(r.Body.Code), Message: r.Body.Message, InDoubt: r.Body.InDoubt}
+	for _, party := range r.Body.Unheard {
+		cause.Unheard = cause.Unheard.With(ident.Party(party))
+	}
+	return cause
 }
 
 // Clip shortens text that a caller chose.
