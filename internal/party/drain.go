@@ -23,8 +23,8 @@ const (
 	FinishWithin = 1500 * time.Millisecond
 )
 
-// Drain asks coordinators to go elsewhere. It calls done once they have, enough other parties are
-// signing, and the disk is up to date, or else with the reason why not. The party goes on serving whoever still needs it.
+// Drain asks coordinators to go elsewhere. It calls done once they have, enough other parties are signing, none is still
+// copying from this one, and the disk is up to date, or else with the reason why not. The party goes on serving whoever still needs it.
 func (p *Party) Drain(done func(error)) {
 	ended := false
 	end := func(err error) {
@@ -40,11 +40,11 @@ func (p *Party) Drain(done func(error)) {
 		case ended:
 		case p.space.Failing() != "":
 			end(errors.New(p.space.Failing()))
-		case p.needed():
+		case p.needed() || p.awaited():
 			p.host.After(presence.Period, check)
 		default:
 			p.leave(func() bool { return ended }, func(err error) {
-				if err != nil || !p.needed() {
+				if err != nil || !p.needed() && !p.awaited() {
 					end(err)
 				}
 				check()
@@ -88,10 +88,16 @@ func (p *Party) leave(abandoned func() bool, done func(error)) {
 // needed reports whether the party signs, and the others could not without it.
 func (p *Party) needed() bool { return p.notSigning() == "" && !p.dispensable() }
 
+// awaited reports whether peers are copying from the party. One that serves them nothing cannot wait for them.
+func (p *Party) awaited() bool { return p.copiers() != 0 && p.sharesRows() }
+
 // undrained says what holds a drain up.
 func (p *Party) undrained() error {
 	if p.needed() {
 		return fmt.Errorf("fewer than %d other parties are ready and staying, so stopping this one would stop all signing", p.cluster.Threshold)
+	}
+	if p.awaited() {
+		return fmt.Errorf("parties %v are still copying its signatures, some of which may be on no other disk", p.copiers())
 	}
 	if waiting, away := p.rebuilding(p.host.Now()); waiting && away != 0 {
 		return fmt.Errorf("it holds shares of signatures that are not yet stored, and cannot rebuild them while parties %v are out of reach", away)

@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
+	"keelway.example/oncesig/internal/party/copying"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/party/requests"
@@ -62,6 +63,7 @@ type Party struct {
 	reserve *reserve.Reserve
 	journal *journal.Journal
 	results *results.Store
+	copier  *copying.Copier
 	space   *space.Keeper
 	keys    *keys.Holder
 
@@ -83,6 +85,7 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 	p.stocking = newStocking(h.Now(), &t, t.plan(p.cluster))
 	p.loadPolicies(d, box)
 	p.openStores(d, box)
+	p.startCopying()
 	p.keys = keys.Open(h, d, keys.Config{
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
 		Shown: p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
@@ -108,6 +111,7 @@ func (p *Party) tick() {
 	p.spends.Tick()
 	p.lanes.Tick()
 	p.book.Tick()
+	p.copier.Tick()
 	p.reserve.Tick()
 	p.pump()
 	p.listLanes()
@@ -167,8 +171,8 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 		p.takeOffers(from, m)
 	case *wire.Orphans:
 		p.book.Orphans(from, m)
-	case *wire.Copy:
-		p.book.Copy(from, m)
+	case *wire.ListStamps, *wire.StampList, *wire.FetchRows, *wire.Copy:
+		p.copier.Receive(from, m)
 	case *wire.Withdrawal:
 		if !p.quarantined(from) {
 			p.host.Send(from, p.cfg.Incarnation.Witness(from, m))

@@ -28,6 +28,7 @@ func (p *Party) serveRequests() {
 		Host: p.host, Self: p.self.Party, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
 		Alive:    func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
 		CutOff:   p.cutOff,
+		Copying:  func() bool { return p.copier.Uncopied() != 0 },
 		Strained: func() bool { return p.spends.Strained() },
 		Life:     t.StampLife, Memory: t.NamesMemory,
 	})

@@ -57,6 +57,10 @@ func (p *Party) Status() status.Party {
 	s.LostTranscripts = p.keys.LostTranscripts()
 	s.ManifestRevision = p.policies.History().Latest().Revision
 	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()
+	for peer := range p.copier.Uncopied().All() {
+		s.Storage.CopyingFrom = append(s.Storage.CopyingFrom, int(peer))
+	}
+	s.Storage.CopiedTotal = p.copier.Copied
 	s.Stamps, s.Names = p.book.Size()
 	s.StampLifeSeconds = p.book.Lifetime().Seconds()
 	return s

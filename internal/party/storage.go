@@ -16,7 +16,7 @@ func (p *Party) openStores(d *space.Faults, box *seal.Box) {
 	t, jobs := &p.cfg.Tuning, space.Watch(p.host)
 	p.journal = journal.Open(jobs, d, box, p.self, t.JournalQuota)
 	p.journal.LimitBacklog(t.BacklogMemory / 4)
-	p.results = results.Open(jobs, d, box, t.ResultsQuota, t.Retention)
+	p.results = results.Open(jobs, d, box, p.resultKeys(), t.ResultsQuota, t.Retention)
 	p.results.LimitBacklog(t.BacklogMemory - t.BacklogMemory/4)
 	p.results.LimitRecent(t.RecentMemory)
 	p.space = space.Keep(space.Config{

@@ -28,8 +28,10 @@ type Tuning struct {
 	NamesMemory  int64
 	// BacklogMemory is for the records that wait for a slow disk, and RecentMemory for the latest signatures.
 	BacklogMemory, RecentMemory int64
-	Retention                   time.Duration
-	StampLife                   time.Duration
+	// CopyingMemory is for telling which of a peer's signatures the party has.
+	CopyingMemory int64
+	Retention     time.Duration
+	StampLife     time.Duration
 }
 
 // DefaultTuning suits a party with the given pool. Small pools get small
@@ -45,6 +47,7 @@ func DefaultTuning(pool int) Tuning {
 		NamesMemory:   400 << 20,
 		BacklogMemory: 640 << 20,
 		RecentMemory:  32 << 20,
+		CopyingMemory: 96 << 20,
 		Retention:     24 * time.Hour,
 		StampLife:     10 * time.Minute,
 	}

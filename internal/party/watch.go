@@ -64,6 +64,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given,
 	}
 	if to.Peer.IsParty() {
+		b.Uncopied = p.copier.Uncopied()
 		return b
 	}
 	now := p.host.Now()

@@ -116,6 +116,8 @@ func state(p status.Party) string {
 	switch {
 	case p.Draining:
 		return "draining"
+	case p.Ready && len(p.Storage.CopyingFrom) > 0:
+		return "ready, and " + copying(p.Storage.CopyingFrom, p.Storage.CopiedTotal)
 	case p.Ready:
 		return "ready"
 	}

@@ -1,14 +1,15 @@
 package oncall
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-// Obstacles lists why restarting a party now could fail requests or lose a
-// reserve. With party zero, it judges the restart of any one.
+// Obstacles lists why restarting a party now could fail requests or lose a reserve, or replacing
+// its disk could lose signatures. With party zero, it judges the restart of any one.
 //
 // A reserve needs all but one of its witnesses, so it survives one restart at a
 // time, and only once it has moved to a panel that includes the last to restart.
@@ -32,6 +33,9 @@ func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
 				note("party %d has no seat yet in the coordinator's stamp", number)
 			}
 		}
+		if reason := lastUncopyable(cell, c.Threshold, party); reason != "" {
+			note("%s", reason)
+		}
 		for number := 1; number <= c.Parties; number++ {
 			switch answers := incarnations(cell, number); {
 			case slices.Contains(gone, number):
@@ -42,7 +46,8 @@ func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
 			case len(answers) > 1:
 				note("party %d is forked", number)
 			default:
-				if reason := obstacle(answers[0], cell, party, gone); reason != "" {
+				reason := cmp.Or(obstacle(answers[0], cell, party, gone), stillCopying(answers[0], cell, party, gone))
+				if reason != "" {
 					note("party %d %s", number, reason)
 				}
 			}

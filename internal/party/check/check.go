@@ -97,6 +97,7 @@ type Row struct {
 	// two messages that share a fingerprint and have the second undo the first's result.
 	Name    results.Name
 	Request results.Fingerprint
+	Handle  wire.Handle
 	Allowed bool
 	Verdict wire.Verdict // if not
 }
@@ -131,15 +132,24 @@ func (c *Checker) Check(rows []Row, request func(int) Request) *Checked {
 		work.digester.Add((*[sha256.Size]byte)(&rows[i].Digest), work.text)
 	}
 	work.digester.Flush() // inputs of like length share a pass best
-	work.names = slices.Grow(work.names[:0], len(rows))[:len(rows)]
+	work.names = slices.Grow(work.names[:0], 2*len(rows))[:2*len(rows)]
+	keyed := work.names[:len(rows)]
+	plain := work.names[len(rows):]
 	for i := range rows {
 		work.text = append(append(work.text[:0], c.Secret[:]...), request(i).Name...)
-		work.digester.Add(&work.names[i], work.text)
+		work.digester.Add(&keyed[i], work.text)
+	}
+	work.digester.Flush()
+	for i := range rows {
+		work.text = append(work.text[:0], request(i).Name...)
+		work.digester.Add(&plain[i], work.text)
 	}
 	work.digester.Flush()
 	for i := range rows {
 		tag := c.fingerprinter.Tag(rows[i].Digest)
-		rows[i].Name, rows[i].Request = results.Name(work.names[i][:]), results.Fingerprint(tag[:])
+		rows[i].Name = results.Name(keyed[i][:])
+		rows[i].Request = results.Fingerprint(tag[:])
+		rows[i].Handle = handle(plain[i], rows[i].Digest)
 	}
 	k := &Checked{Rows: rows, checker: c, request: request}
 	if len(rows) > 0 && !request(0).Claimed {
@@ -147,6 +157,15 @@ func (c *Checker) Check(rows []Row, request func(int) Request) *Checked {
 	}
 	k.judge()
 	return k
+}
+
+// Handle is what other parties know a request's signature by.
+func Handle(name string, request ident.Digest) wire.Handle {
+	return handle(sha256.Sum256([]byte(name)), request)
+}
+
+func handle(name, request ident.Digest) wire.Handle {
+	return wire.Handle{Name: [8]byte(name[:]), Request: [4]byte(request[:])}
 }
 
 func (c *Checker) id(s *wire.Subject) ident.RequestID {

@@ -60,7 +60,7 @@ func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
 
 func (p *Published) record() results.Record {
 	return results.Record{
-		Name: p.Name, Request: p.Request,
+		Name: p.Name, Request: p.Request, Handle: p.Handle,
 		Result: wire.Result{Key: p.Subject.Key, Path: p.Subject.Path, MessageHash: p.MessageHash, Signature: p.Signature},
 	}
 }
@@ -85,6 +85,7 @@ func (e *Entry) store(p *Published) bool {
 func (e *Entry) Verified(signature frost.Signature) {
 	if r := e.Request; !e.settled && e.Stamp.stage != closed {
 		row := check.Row{Name: e.name, Digest: e.digest, Request: r.Fingerprint, MessageHash: sha256.Sum256(r.Message)}
+		row.Handle = check.Handle(r.Name, e.digest)
 		e.store(&Published{Row: row, Subject: &wire.Subject{Key: r.Key, Path: r.Path}, Signature: signature})
 	}
 }
@@ -204,6 +205,7 @@ func (w *whole) Record(position int, r *results.Record) bool {
 	i := w.positions[position]
 	it, row := &w.outcomes[i], &w.rows[i]
 	r.Name, r.Request, r.Undo = row.Name, row.Request, r.Undo[:0]
+	r.Handle = row.Handle
 	r.Result = wire.Result{Key: it.Key, Path: it.Path, MessageHash: row.MessageHash, Signature: it.Signature}
 	return w.fresh[i]
 }

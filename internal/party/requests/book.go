@@ -36,6 +36,8 @@ type Config struct {
 	Alive func(ident.Peer) bool
 	// CutOff, if set, reports whether too few peers answer for the party to be sure of hearing of a revocation.
 	CutOff func() bool
+	// Copying, if set, reports whether the party has yet to copy what some peer has.
+	Copying func() bool
 	// Crowded reports whether steps should leave what they can to jobs.
 	Crowded func() bool
 	// Strained reports whether spends wait for cores.

@@ -1,101 +1,165 @@
 package requests
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// A signature that only one party has must reach another before it is given (rule 30), though no
-// seat may be left to take it, and a lookup's tags store nothing in one. So the coordinator has that
-// party pass it on. A copy rests on one party's word, and counts for no more than that word would:
-// it changes no seat, is shown only to a caller that brings key and message, and is not passed on again.
+// A copy is a signature that came from another party (rule 30, and package copying). It rests on that
+// party's word, and counts for no more than that word would: it changes no seat, and is shown only to a
+// caller that brings key and message, whose coordinator verifies it. If that is disputed, the party
+// verifies its copies itself, and shows a valid one or answers as though it had none.
 
-// passOn sends this party's own synced result to the parties that a question names, if it is valid.
-func (b *Book) passOn(asker uint16, q *wire.Question, signature frost.Signature) {
-	if b.rivals[asker] >= maxRivals || sha256.Sum256(q.Message) != q.MessageHash {
-		return
-	}
-	b.rivals[asker]++
-	b.verify(host.Background, q.Key, q.Path, q.Message, signature, func(valid bool) {
-		if b.rivals[asker]--; !valid {
-			return
-		}
-		for _, to := range q.PassTo {
-			if peer := (ident.Peer{Party: to.Party, Cell: b.Checker.Cell, Incarnation: to.Incarnation}); b.Alive(peer) {
-				outcome := wire.Outcome{Subject: q.Subject, MessageHash: q.MessageHash, Signature: signature, Tag: to.Tag}
-				b.Host.Send(peer, &wire.Copy{Outcome: outcome, Purpose: q.Purpose})
-			}
-		}
-	})
-}
+// maxVerified bounds the copies that one question has verified.
+const maxVerified = 64
 
-// Copy stores a signature that another party passes on, if a client has asked about its ID.
-func (b *Book) Copy(from ident.Peer, m *wire.Copy) {
-	deed := deeds[m.Purpose]
-	if deed == check.Sign {
-		deed = check.Store
-	}
-	row := b.Checker.Check(make([]check.Row, 1), func(int) check.Request {
-		return check.Request{Subject: &m.Subject, Deed: deed, MessageHash: &m.MessageHash, Tag: &m.Tag}
-	}).Rows[0]
-	if !row.Allowed || deed == check.Lookup {
-		return
-	}
-	queries := []results.Query{results.Query{Stamp: m.Stamp, Name: row.Name}.Copy()}
-	b.read(from, queries, func(found []*results.Record) {
-		if found[0] == nil && !queries[0].Unread {
-			b.Store.PutCopy(m.Stamp, results.Record{Name: row.Name, Request: row.Request, Result: wire.Result{Signature: m.Signature}})
+// passOn sends this party's own synced result to the parties that a question names. A signature that only one party
+// has must reach another before it is given, though no seat may be left to take it, and a lookup's tags store nothing in one.
+func (b *Book) passOn(q *wire.Question, row wire.Row) {
+	for _, to := range q.PassTo {
+		peer := ident.Peer{Party: to.Party, Cell: b.Checker.Cell, Incarnation: to.Incarnation}
+		if b.Alive(peer) {
+			b.Host.Send(peer, &wire.Copy{Stamp: q.Stamp, Rows: []wire.Row{row}})
 		}
-	})
+	}
 }
 
 // reply sends findings. Those to which a copy could add something follow the rest.
 func (b *Book) reply(in *inquiry, findings []wire.Finding) {
 	var later []wire.Finding
-	var queries []results.Query
+	var queries []results.Query // two for each of those
 	now := findings[:0]
 	for _, f := range findings {
-		if q, row := &in.Questions[f.Index], &in.Rows[f.Index]; (f.Result == nil || q.Disputes) && row.Allowed && b.Store.HasCopies(q.Stamp) {
-			later, queries = append(later, f), append(queries, results.Query{Stamp: q.Stamp, Name: row.Name}.Copy())
-		} else {
+		q := &in.Questions[f.Index]
+		row := &in.Rows[f.Index]
+		f.Copying = f.Verdict == wire.Closed && in.copying
+		if f.Result != nil && !q.Disputes || !row.Allowed || !b.Store.HasCopies(q.Stamp) {
 			now = append(now, f)
+			continue
 		}
+		later = append(later, f)
+		queries = append(queries, b.Store.CopiesOf(q.Stamp, row.Handle), results.OldCopyOf(q.Stamp, row.Name))
 	}
-	if b.send(in, now); len(queries) == 0 {
+	b.send(in, now)
+	if len(later) == 0 {
 		return
 	}
-	b.read(in.asker, queries, func(copies []*results.Record) {
+	b.read(in.asker, queries, func(old []*results.Record) {
 		in.Confirm()
+		var ready []wire.Finding
 		for j, f := range later {
-			if copies[j] != nil {
-				later[j] = b.withCopy(in, f, copies[j])
-			} else if queries[j].Unread && f.Result == nil {
-				later[j] = wire.Finding{Index: f.Index, Verdict: wire.Unread}
+			c := gather(in, f, queries[2*j].Copies, old[2*j+1])
+			c.unread = queries[2*j].Unread || queries[2*j+1].Unread
+			if in.Questions[f.Index].Disputes && len(c.matching) > 0 {
+				b.verifyCopies(in, f, c)
+			} else {
+				ready = append(ready, c.amend(in, f))
 			}
 		}
-		b.send(in, later)
+		b.send(in, ready)
 	})
 }
 
-// withCopy is what a finding becomes when the party has a copy under the name.
-func (b *Book) withCopy(in *inquiry, f wire.Finding, copied *results.Record) wire.Finding {
-	q, row := &in.Questions[f.Index], &in.Rows[f.Index]
+// candidates is a party's copies under the name of one question.
+type candidates struct {
+	matching []frost.Signature // are said to be of its request
+	others   bool              // some are said to be of another
+	more     bool              // too many were planted to look at them all
+	unread   bool
+}
+
+// gather takes the first copy of each source, then the second of each and so on, so that one source cannot bury another's.
+func gather(in *inquiry, f wire.Finding, copies *results.Copies, old *results.Record) candidates {
+	row := &in.Rows[f.Index]
+	c := candidates{more: copies.More}
+	if old != nil && old.Request == row.Request {
+		c.matching = append(c.matching, old.Result.Signature)
+	} else if old != nil {
+		c.others = true
+	}
+	type ranked struct {
+		rank      int
+		signature frost.Signature
+	}
+	var all []ranked
+	var ranks [ident.MaxParties + 1]int
+	for _, found := range copies.Found {
+		if found.Handle != row.Handle {
+			c.others = true
+			continue
+		}
+		ranks[found.Source]++
+		all = append(all, ranked{ranks[found.Source], found.Signature})
+	}
+	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+	for _, r := range all {
+		if len(c.matching) == maxVerified {
+			c.more = true
+		} else if !slices.Contains(c.matching, r.signature) {
+			c.matching = append(c.matching, r.signature)
+		}
+	}
+	return c
+}
+
+// verifyCopies answers a question that disputes a result, with the first valid copy if there is one.
+func (b *Book) verifyCopies(in *inquiry, f wire.Finding, c candidates) {
+	q := &in.Questions[f.Index]
+	asker := in.asker.Coordinator
+	if b.rivals[asker] >= maxRivals || sha256.Sum256(q.Message) != q.MessageHash {
+		b.send(in, []wire.Finding{{Index: f.Index, Verdict: wire.Unread}})
+		return
+	}
+	b.rivals[asker]++
+	var valid []frost.Signature
+	b.Host.Work(host.Background, func() {
+		signer, err := service.SigningKey(q.Key, q.Path)
+		i := slices.IndexFunc(c.matching, func(s frost.Signature) bool {
+			return err == nil && ed25519.Verify(signer[:], q.Message, s[:])
+		})
+		if i >= 0 {
+			valid = c.matching[i : i+1]
+		}
+	}, func() {
+		b.rivals[asker]--
+		c.matching = valid
+		in.Confirm()
+		b.send(in, []wire.Finding{c.amend(in, f)})
+	})
+}
+
+// amend is what a finding becomes in the light of the party's copies.
+func (c *candidates) amend(in *inquiry, f wire.Finding) wire.Finding {
+	q := &in.Questions[f.Index]
+	row := &in.Rows[f.Index]
+	byID := q.Purpose == wire.Lookup
+	some := len(c.matching) > 0 || c.others
 	switch {
 	case !row.Allowed:
 		return wire.Finding{Index: f.Index, Verdict: row.Verdict}
-	case q.Purpose != wire.Lookup && copied.Request == row.Request:
-		result := &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: copied.Result.Signature}
-		return wire.Finding{Index: f.Index, Verdict: wire.Settled, Result: result, Synced: !copied.Unsynced, Copied: true}
-	case q.Purpose != wire.Lookup && f.Verdict == wire.Closed:
+	case !byID && len(c.matching) > 0:
+		result := &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: c.matching[0]}
+		return wire.Finding{Index: f.Index, Verdict: wire.Settled, Result: result, Synced: true, Copied: true}
+	case byID && some && (f.Verdict == wire.Closed || f.Verdict == wire.Vacant && f.Kept.Members == 0):
+		f.Verdict = wire.Settled
+		f.Copied = true
+		f.Copying = false
+	case c.unread && f.Result == nil:
+		return wire.Finding{Index: f.Index, Verdict: wire.Unread}
+	case f.Verdict != wire.Closed:
+	case c.more:
+		f.Copying = true
+	case c.others && !f.Copying:
 		f.Verdict = wire.Conflict
-	case q.Purpose == wire.Lookup && (f.Verdict == wire.Closed || f.Verdict == wire.Vacant && f.Kept.Members == 0):
-		f.Verdict, f.Copied = wire.Settled, true
 	}
 	return f
 }

@@ -61,7 +61,7 @@ func (s *Store) noteAge() {
 	milliseconds := func(d time.Duration) uint64 { return uint64(max(d, 0).Milliseconds()) }
 	n, last := note{milliseconds(s.age()), milliseconds(s.signaturesCut - s.retention), milliseconds(s.detailsCut - s.retention)}, s.noted
 	switch {
-	case len(s.parts) == 0:
+	case s.empty():
 		s.replaceNote(nil)
 	case last == nil || n.signatures != last.signatures || n.details != last.details || n.at >= last.at+milliseconds(s.grain()):
 		s.replaceNote(&n)

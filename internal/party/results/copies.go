@@ -1,50 +1,230 @@
 package results
 
-import "keelway.example/oncesig/internal/base/ident"
+import (
+	"slices"
+	"time"
 
-// A copy is a signature that another party has passed on, and that no seat here took. It is filed
-// under the complements of its stamp and name, so that nothing takes it for this party's own result.
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/party/results/page"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
 
-// maxLateTables bounds the tables that are open for copies and late results.
-const maxLateTables = 256
+// A copy is a row that another party has sent, and that nothing here can verify until a caller brings
+// its message. The sender may have made it up. So copies go to parts of their own, each from one source,
+// where they take the place of no result and of no other copy: a name may have any number.
 
-// Copy is the query for a copy of what q asks for.
-func (q Query) Copy() Query {
-	for i := range q.Stamp {
-		q.Stamp[i] = ^q.Stamp[i]
+const (
+	// Copies may keep this part of the limit while the party's own signatures go.
+	copiesShare = 16
+	// A source may have this many parts for each partLife of the retention, which bounds their memory and inodes.
+	partsPerLife, leastParts = 32, 1024
+	// maxCopyPages bounds what one lookup reads of a part.
+	maxCopyPages = 8
+)
+
+// copies is the parts of copies.
+type copies struct {
+	sources [ident.MaxParties + 1]source
+}
+
+// source is what one peer has sent.
+type source struct {
+	parts []*part // oldest first
+	bytes int64
+}
+
+func (s *Store) addCopies(h *holding, p *part) {
+	p.dropped[detailsKind] = true
+	p.dropped[largeKind] = true
+	p.expires = (time.Duration(p.number)-time.Duration(p.older))*time.Millisecond + s.retention
+	s.sources[p.source].parts = append(s.sources[p.source].parts, p)
+	if len(h.copies) == 0 || p.expires > h.expiry {
+		h.expiry = p.expires
 	}
-	for i := range q.Name {
-		q.Name[i] = ^q.Name[i]
+	h.copies = append(h.copies, p)
+}
+
+func (s *Store) removeCopies(p *part) {
+	s.sources[p.source].parts = without(s.sources[p.source].parts, p)
+	h := s.holdings[p.stamp]
+	h.copies = without(h.copies, p)
+}
+
+func (s *Store) copiesUnder(stamp ident.PanelID) []*part {
+	if h := s.holdings[stamp]; h != nil {
+		return h.copies
 	}
-	return Query{Stamp: q.Stamp, Name: q.Name, Bare: true}
+	return nil
 }
 
-// HasCopies reports whether a query for a copy under the stamp could find one.
-func (s *Store) HasCopies(stamp ident.PanelID) bool {
-	aside := Query{Stamp: stamp}.Copy().Stamp
-	return s.tables[aside] != nil || len(s.byStamp[aside]) > 0
+// expireCopies keeps copies for a grain longer than their sources said, so that peers whose ages differ a little need not be followed.
+func (s *Store) expireCopies() {
+	var expired []*part
+	before := s.age() - s.grain()
+	for _, h := range s.listed {
+		if len(h.copies) > 0 && h.expiry <= before {
+			expired = append(expired, h.copies...)
+		}
+	}
+	for _, p := range expired {
+		if p.table == nil {
+			s.remove(p)
+		}
+	}
 }
 
-// PutCopy stores a copy, unless the same one has just been stored or there is no room.
-func (s *Store) PutCopy(stamp ident.PanelID, r Record) {
-	q := Query{Stamp: stamp, Name: r.Name}.Copy()
-	r.Name = q.Name
-	s.PutLate(q.Stamp, r)
+// largestSource is the peer whose copies take most room, and what all copies take.
+func (s *Store) largestSource() (largest *source, total int64) {
+	largest = &s.sources[0]
+	for i := range s.sources {
+		total += s.sources[i].bytes
+		if s.sources[i].bytes > largest.bytes {
+			largest = &s.sources[i]
+		}
+	}
+	return largest, total
 }
 
-// PutLate is PutCopy for a result of a stamp that has closed, which then takes the place of any earlier one.
-func (s *Store) PutLate(stamp ident.PanelID, r Record) {
-	t := s.tables[stamp]
-	switch {
-	case s.Recent(Query{Stamp: stamp, Name: r.Name, Bare: true}) != nil, t == nil && s.lateTables == maxLateTables, t != nil && t.closed:
+// spareCopies is the part of copies to give up before any of the store's own signatures, or nil.
+// It is the oldest of the largest source, so that one peer's cannot push out another's.
+func (s *Store) spareCopies() *part {
+	largest, total := s.largestSource()
+	i := slices.IndexFunc(largest.parts, func(p *part) bool { return p.table == nil })
+	if i < 0 {
+		return nil
+	}
+	own := s.oldestClosed()
+	if own != nil && total <= s.limit/copiesShare && s.due(own) < s.due(largest.parts[i]) {
+		return nil
+	}
+	return largest.parts[i]
+}
+
+// Wants reports whether signatures of this age have yet to expire.
+func (s *Store) Wants(age time.Duration) bool { return age < s.retention }
+
+// Takes reports whether the store has room for more copies from a peer. If not, it notes that signatures of their age are missing.
+func (s *Store) Takes(from ident.Party, age time.Duration) bool {
+	largest, total := s.largestSource()
+	own := &s.sources[from]
+	free := s.bytes[logKind]+s.bytes[indexKind] < s.limit-min(s.limit/detailsShare, s.detailBytes())
+	fair := total < s.limit/copiesShare || own.bytes < largest.bytes/2
+	if (free || fair) && int64(len(own.parts)) < max(int64(s.retention/partLife)*partsPerLife, leastParts) {
+		return true
+	}
+	s.signaturesCut = max(s.signaturesCut, s.age()+s.retention-age)
+	return false
+}
+
+// Outlasts reports whether signatures of this age should be kept for longer than the store's copies under the stamp will be.
+// An empty Put under that age then keeps them, so that a peer cannot cut their life short by being the first to send them.
+func (s *Store) Outlasts(stamp ident.PanelID, age time.Duration) bool {
+	h := s.holdings[stamp]
+	return h != nil && len(h.copies) > 0 && s.age()+s.retention-age > h.expiry+s.grain()
+}
+
+// Intake stores one peer's copies under one stamp.
+type Intake struct{ table *Table }
+
+// Receive begins an intake of rows, the newest of which has an age that the store Wants.
+func (s *Store) Receive(stamp ident.PanelID, from ident.Party, age time.Duration) Intake {
+	return Intake{&Table{store: s, stamp: stamp, source: from, newest: s.age() - age}}
+}
+
+// Put stores rows, and keeps the slice. In a later step, done learns whether they are synced.
+func (in Intake) Put(rows []wire.Row, done func(synced bool)) {
+	t := in.table
+	s := t.store
+	b := batch{first: t.count, size: len(rows), rows: &copied{rows, &s.keys}}
+	if t.closed || s.Err() != nil || !s.enqueue(t, b) {
+		s.host.After(0, func() { done(false) })
 		return
-	case t == nil:
-		t = s.Begin(stamp)
-		s.lateTables++
-		s.host.After(partLife, func() {
-			s.lateTables--
-			t.Close()
-		})
 	}
-	t.Put([]Record{r})
+	t.count += uint32(len(rows))
+	s.await([]*Table{t}, func(err error) { s.host.After(0, func() { done(err == nil) }) })
+}
+
+// Close ends the intake, once its rows are written.
+func (in Intake) Close() { in.table.Close() }
+
+// copied is some rows on their way to the disk.
+type copied struct {
+	rows []wire.Row
+	keys *keys
+}
+
+// Record implements Rows.
+func (c *copied) Record(position int, r *Record) bool {
+	row := &c.rows[position]
+	*r = Record{Handle: row.Handle, Result: wire.Result{Signature: row.Signature}, Undo: r.Undo[:0]}
+	c.keys.nameCopy(&r.Name, row.Handle)
+	return true
+}
+
+func (k *keys) nameCopy(name *Name, h wire.Handle) {
+	*name = Name{}
+	copy(name[:], h.Name[:])
+	k.names.Encrypt(name[:], name[:])
+}
+
+// Copy is a synced row, and the party that sent it.
+type Copy struct {
+	wire.Row
+	Source ident.Party
+}
+
+// Copies is what Get has found under one name.
+type Copies struct {
+	Found []Copy
+	// More says that there were too many to read them all, which takes a liar.
+	More bool
+}
+
+func (c *Copies) add(o Copies) {
+	c.Found = append(c.Found, o.Found...)
+	c.More = c.More || o.More
+}
+
+// CopiesOf is the query for the copies under a handle's name, whatever their requests.
+func (s *Store) CopiesOf(stamp ident.PanelID, h wire.Handle) Query {
+	q := Query{Stamp: stamp, Bare: true, Copies: new(Copies)}
+	s.keys.nameCopy(&q.Name, h)
+	return q
+}
+
+// HasCopies reports whether a query for copies under the stamp, old or new, could find one.
+func (s *Store) HasCopies(stamp ident.PanelID) bool {
+	return len(s.copiesUnder(stamp)) > 0 || len(s.byStamp[OldCopyOf(stamp, Name{}).Stamp]) > 0
+}
+
+// OldCopyOf is the query for a copy in a log of version 2, which filed it under the complements of its stamp and name.
+func OldCopyOf(stamp ident.PanelID, name Name) Query {
+	for i := range stamp {
+		stamp[i] = ^stamp[i]
+	}
+	for i := range name {
+		name[i] = ^name[i]
+	}
+	return Query{Stamp: stamp, Name: name, Bare: true}
+}
+
+// fetchCopies runs in a job. It reads a name's rows from the first of the given pages of a part.
+func (s *Store) fetchCopies(r *pages.Reader, pr *probe, name Name, offsets []uint32) (c Copies, err error) {
+	id := pr.part.partID
+	c.More = len(offsets) > maxCopyPages
+	for _, offset := range offsets[:min(len(offsets), maxCopyPages)] {
+		data, readErr := r.Read(s.disk, id.file(s.box, logKind), pr.size, int64(offset), page.MaxBytes)
+		if failure(readErr) != nil {
+			err = readErr
+		} else if readErr != nil {
+			pr.damaged = true
+		}
+		for i, key := range page.V3.Keys(data) {
+			if key == name.Key() {
+				c.Found = append(c.Found, Copy{page.V3.Row(data, i), id.source})
+			}
+		}
+	}
+	return c, err
 }

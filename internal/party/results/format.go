@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/party/results/page"
 )
 
 // Dir is the store's place in a party's data directory.
@@ -30,19 +31,29 @@ const (
 
 var suffixes = [kinds]string{".msg", ".big", ".log", ".idx"}
 
+// version is that of the logs which are written. Those of earlier ones have no handles.
+const version = 3
+
 // partID names a part's files. Its number is the store's age when it was begun, in milliseconds.
 type partID struct {
-	number uint64
-	stamp  ident.PanelID
-	v1     bool
+	number  uint64
+	stamp   ident.PanelID
+	version int
+
+	// A part of copies has the party that they came from, and how old they were when it was begun, in milliseconds.
+	source ident.Party
+	older  uint64
 }
 
 func (id partID) path(k kind) string {
-	version := ".v2"
-	if id.v1 {
-		version = ""
+	form := ""
+	switch {
+	case id.source != 0:
+		form = fmt.Sprintf(".v%d-%x-%x", id.version, uint8(id.source), id.older)
+	case id.version > 1:
+		form = fmt.Sprintf(".v%d", id.version)
 	}
-	return fmt.Sprintf("%s/%012x-%x%s%s", Dir, id.number, id.stamp[:], version, suffixes[k])
+	return fmt.Sprintf("%s/%012x-%x%s%s", Dir, id.number, id.stamp[:], form, suffixes[k])
 }
 
 func parsePartID(file string) (id partID, k kind, ok bool) {
@@ -50,19 +61,28 @@ func parsePartID(file string) (id partID, k kind, ok bool) {
 	if k < 0 {
 		return id, k, false
 	}
-	name, v2 := strings.CutSuffix(strings.TrimSuffix(file, suffixes[k]), ".v2")
+	name, form, _ := strings.Cut(strings.TrimSuffix(file, suffixes[k]), ".v")
 	number, stamp, _ := strings.Cut(name, "-")
 	id.number, _ = strconv.ParseUint(number, 16, numberBits)
 	raw, _ := hex.DecodeString(stamp)
 	copy(id.stamp[:], raw)
-	id.v1 = !v2
-	return id, k, id.path(k) == Dir+"/"+file
+	id.version = 1
+	if form != "" {
+		_, _ = fmt.Sscanf(form, "%d-%x-%x", &id.version, &id.source, &id.older) // only copies have all three
+	}
+	known := id.version <= version && id.version >= 1 && (id.source == 0 || id.version == version && k >= logKind)
+	return id, k, known && id.source <= ident.MaxParties && id.older < 1<<numberBits && id.path(k) == Dir+"/"+file
 }
 
 // file gives access to the pages of any of the part's files but its index.
 func (id partID) file(box *seal.Box, k kind) pages.File {
-	if id.v1 {
-		return pages.File{Box: box, Kind: "results v1", Name: id.path(k)}
+	return pages.File{Box: box, Kind: "results v" + strconv.Itoa(id.version), Name: id.path(k)}
+}
+
+// layout is that of the log's rows, from version 2 on.
+func (id partID) layout() page.Layout {
+	if id.version == 2 {
+		return page.V2
 	}
-	return pages.File{Box: box, Kind: "results v2", Name: id.path(k)}
+	return page.V3
 }

@@ -26,6 +26,9 @@ type Query struct {
 	// Small spares reading a large message.
 	Small bool
 
+	// Copies asks for the copies under the name, in place of the party's own result. [Store.CopiesOf] makes such a query.
+	Copies *Copies
+
 	// Unread is set by Get if it gives no record, and yet cannot say that there is none.
 	Unread bool
 }
@@ -61,6 +64,7 @@ type sought struct {
 	query  int
 	offset uint32
 	result *Record
+	copies Copies
 	err    error
 }
 
@@ -74,6 +78,9 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 	byPart := map[*part]*probe{}
 	for i, q := range queries {
 		t := s.tables[q.Stamp]
+		if q.Copies != nil {
+			t = nil
+		}
 		ordinal, known := t.ordinal(q.Name)
 		if known {
 			if g.found[i] = t.findUnwritten(q.Name, ordinal); g.found[i] != nil {
@@ -81,7 +88,7 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 			}
 		}
 		queries[i].Unread = t == nil && s.unlisted != nil
-		for _, p := range s.candidates(q.Stamp, t, ordinal, known) {
+		for _, p := range s.candidates(&q, t, ordinal, known) {
 			if offset, ok := p.pageOf(ordinal); ok && known {
 				ready = append(ready, &probe{get: g, part: p, size: p.good, sought: []sought{{query: i, offset: offset}}})
 				continue
@@ -137,7 +144,10 @@ func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 
 // candidates returns the parts that may hold a name, given what its stamp's
 // table t, if any, knows of it.
-func (s *Store) candidates(stamp ident.PanelID, t *Table, ordinal uint32, known bool) []*part {
+func (s *Store) candidates(q *Query, t *Table, ordinal uint32, known bool) []*part {
+	if q.Copies != nil {
+		return slices.DeleteFunc(slices.Clone(s.copiesUnder(q.Stamp)), func(p *part) bool { return p.good == 0 })
+	}
 	if known {
 		i := sort.Search(len(t.parts), func(i int) bool { return t.parts[i].first > ordinal })
 		if i == 0 || t.parts[i-1].good == 0 {
@@ -145,7 +155,7 @@ func (s *Store) candidates(stamp ident.PanelID, t *Table, ordinal uint32, known 
 		}
 		return t.parts[i-1 : i]
 	}
-	all := s.byStamp[stamp]
+	all := s.byStamp[q.Stamp]
 	if t != nil && len(t.parts) > 0 {
 		// An open table knows all that it wrote itself.
 		return all[:sort.Search(len(all), func(i int) bool { return all[i].number >= t.parts[0].number })]
@@ -202,6 +212,7 @@ func (s *Store) read(probes []*probe) {
 		for _, pr := range probes {
 			if pr.damaged && !pr.part.evicted() {
 				s.gone = pr.part.path(logKind)
+				s.damaged(pr.part)
 			}
 			if pr.badIndex == nil || pr.last {
 				pr.answer()
@@ -233,6 +244,10 @@ func (s *Store) search(r *pages.Reader, pr *probe) {
 			offsets = listed[index.Tag(q.Name.Key())]
 		}
 		slices.Sort(offsets)
+		if q.Copies != nil {
+			one.copies, one.err = s.fetchCopies(r, pr, q.Name, slices.Compact(offsets))
+			continue
+		}
 		for _, offset := range slices.Backward(offsets) {
 			if one.result, one.err = s.fetch(r, pr, q, offset); one.result != nil || one.err != nil {
 				break
@@ -271,10 +286,10 @@ func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Rec
 		pr.damaged = pr.damaged || failure(err) == nil
 		return nil, failure(err)
 	}
-	if id.v1 {
+	if id.version == 1 {
 		return page.FindV1(data, q.Name), nil
 	}
-	record, position := page.FindRow(data, q.Name)
+	record, position := id.layout().FindRow(data, q.Name)
 	if record == nil || q.Bare {
 		return record, nil
 	}
@@ -317,6 +332,9 @@ func (s *Store) distrustIndex(p *part, err error) {
 func (pr *probe) answer() {
 	g := pr.get
 	for _, one := range pr.sought {
+		if all := g.queries[one.query].Copies; all != nil {
+			all.add(one.copies)
+		}
 		if one.result != nil && pr.part.number >= g.from[one.query] {
 			one.result.Skipped = one.result.Skipped && pr.part.size[largeKind] > 0 // or it has been dropped
 			g.found[one.query], g.from[one.query] = one.result, pr.part.number

@@ -38,7 +38,7 @@ func (d *ailing) List(dir string) ([]host.File, error) {
 func (r *rig) reopen(suffix string) *ailing {
 	r.restart(2)
 	d := &ailing{Disk: r.disk, suffix: suffix}
-	r.store = results.Open(r.host, d, seal.NewBox(&seal.Key{1}, 1, 0), r.quota, retention)
+	r.store = results.Open(r.host, d, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
 	return d
 }
 

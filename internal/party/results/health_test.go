@@ -23,7 +23,7 @@ func (r *rig) flush() error {
 
 func (r *rig) openOn(d host.Disk) {
 	r.restart(2)
-	r.store = results.Open(r.host, d, seal.NewBox(&seal.Key{1}, 1, 0), r.quota, retention)
+	r.store = results.Open(r.host, d, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
 }
 
 func TestADiskThatTakesNoWritesIsReportedUntilItDoes(t *testing.T) {
@@ -197,7 +197,7 @@ func TestAStormOfReadsLeavesThreadsForWrites(t *testing.T) {
 	r.fill(1, 400)
 	r.restart(2)
 	h, served := &counting{Host: r.host}, 0
-	r.store = results.Open(h, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), r.quota, retention)
+	r.store = results.Open(h, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
 	for i := range 400 {
 		r.ask(1, i, i+1, func(signatures, _ int) { served += signatures })
 	}

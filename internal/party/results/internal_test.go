@@ -1,11 +1,23 @@
 package results
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"keelway.example/oncesig/internal/base/ident"
+)
 
 func FuzzPartID(f *testing.F) {
-	f.Add(partID{number: 9}.path(logKind)[len(Dir)+1:])
+	f.Add(partID{number: 9, version: 1}.path(logKind)[len(Dir)+1:])
+	f.Add(partID{number: 9, version: version}.path(logKind)[len(Dir)+1:])
+	f.Add(partID{number: 9, version: version, source: 2, older: 5000}.path(indexKind)[len(Dir)+1:])
 	f.Fuzz(func(t *testing.T, file string) {
-		if id, _, ok := parsePartID(file); ok && (id.number >= 1<<numberBits || len(file) != map[bool]int{true: 65, false: 68}[id.v1]) {
+		id, _, ok := parsePartID(file)
+		length := map[int]int{1: 65, 2: 68, 3: 68}[id.version]
+		if id.source != 0 {
+			length += len(fmt.Sprintf("-1-%x", id.older))
+		}
+		if ok && (max(id.number, id.older) >= 1<<numberBits || id.source > ident.MaxParties || len(file) != length) {
 			t.Fatalf("accepted %q", file)
 		}
 	})

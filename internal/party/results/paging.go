@@ -7,6 +7,7 @@ import (
 	"keelway.example/oncesig/internal/party/results/index"
 	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/results/recent"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // buffers turn records into pages. They belong to one of the writer's jobs.
@@ -16,6 +17,7 @@ type buffers struct {
 	records [page.Rows]Record // those of the page
 	details page.Details
 	encoded []byte
+	marker  *Marker
 
 	files  [indexKind]pages.File
 	chunks [indexKind][]byte // pages that are yet to be appended to each
@@ -27,6 +29,9 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 		b.files[k], b.chunks[k] = w.part.file(s.box, k), b.chunks[k][:0]
 	}
 	b.page, b.details = b.page[:0], b.details[:0]
+	if b.marker == nil {
+		b.marker = s.Marker()
+	}
 	s.ring.Clear(w.recent)
 	for _, batch := range w.batches {
 		for i := range batch.size {
@@ -43,7 +48,10 @@ func (b *buffers) appendPages(s *Store, w *write) error {
 			}
 		}
 	}
-	if len(b.details) > 0 {
+	if w.part.source != 0 && w.size[logKind] == 0 && len(b.page) == 0 { // it has only its name to tell
+		b.page = append(b.page, make([]byte, page.HeadBytes)...)
+	}
+	if len(b.page) > 0 {
 		b.endPage(w)
 	}
 	return b.flush(s, true)
@@ -72,6 +80,7 @@ func (b *buffers) add(w *write, r *Record, ordinal uint32) {
 	}
 	w.entries = append(w.entries, index.Entry{Tag: index.Tag(r.Name.Key()), Offset: offset})
 	b.page = page.AppendRow(b.page, r)
+	b.marker.add(&w.tally, wire.Row{Handle: r.Handle, Signature: r.Result.Signature})
 	if len(r.Undo) > 0 {
 		b.undo |= 1 << len(b.details)
 	}

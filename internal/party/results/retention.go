@@ -36,7 +36,7 @@ func (s *Store) Crowded() bool { return s.bytes[logKind]+s.bytes[indexKind] >= s
 // grain longer, to be safe, but knows that it was written for no more than a part's life.
 func (s *Store) due(p *part) time.Duration {
 	begun := time.Duration(p.number) * time.Millisecond
-	if !s.inherited(p) {
+	if !s.inherited(p) || p.source != 0 {
 		return p.expires
 	}
 	return min(p.expires, min(begun+partLife+tickInterval, s.openedAt)+s.retention)

@@ -77,20 +77,27 @@ func (s *Store) resize(p *part, k kind, size int64) {
 	if k < logKind && p.size[k] == 0 && size > 0 {
 		s.detailed[k] = append(s.detailed[k], p)
 	}
+	if p.source != 0 {
+		s.sources[p.source].bytes += grown
+	}
 	if k >= logKind && p.pinned {
 		s.pinned += grown
 	}
 	p.size[k], s.bytes[k] = size, s.bytes[k]+grown
 }
 
-// evict gives up what has expired, and then what does not fit: details first,
-// and never a signature of an open stamp.
+// evict gives up what has expired, and then what does not fit: details first, then
+// copies, and never a signature of an open stamp.
 func (s *Store) evict() {
 	for p := s.oldestClosed(); p != nil && p.expires <= s.age(); p = s.oldestClosed() {
 		s.remove(p)
 	}
 	for s.Bytes() > s.limit {
-		if p := s.oldestClosed(); p != nil && s.detailBytes() <= s.limit/detailsShare {
+		p := s.spareCopies()
+		if p == nil {
+			p = s.oldestClosed()
+		}
+		if p != nil && s.detailBytes() <= s.limit/detailsShare {
 			s.signaturesCut = max(s.signaturesCut, s.due(p))
 			s.remove(p)
 		} else if !s.dropOldestDetails() {
@@ -146,6 +153,12 @@ func (s *Store) remove(p *part) {
 	}
 	p.marks, p.entries = nil, nil
 	s.finish(p)
+	s.counted(p, &p.tally)
+	defer s.letGo(p.stamp)
+	if p.source != 0 {
+		s.removeCopies(p)
+		return
+	}
 	s.parts = without(s.parts, p)
 	if s.byStamp[p.stamp] = without(s.byStamp[p.stamp], p); len(s.byStamp[p.stamp]) == 0 {
 		delete(s.byStamp, p.stamp)
@@ -153,7 +166,7 @@ func (s *Store) remove(p *part) {
 }
 
 // without removes p from list, which is quick when it is near the front.
-func without(list []*part, p *part) []*part {
+func without[T any](list []*T, p *T) []*T {
 	i := slices.Index(list, p)
 	copy(list[1:], list[:i])
 	list[0] = nil

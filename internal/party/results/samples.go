@@ -8,16 +8,21 @@ import (
 
 // Samples returns the files of the oldest part, the newest, and one that differs from turn to turn.
 func (s *Store) Samples(turn int) (samples []pages.Sample) {
-	n := len(s.parts)
+	all := s.allParts()
+	n := len(all)
 	if n == 0 {
 		return nil
 	}
-	for _, p := range slices.Compact([]*part{s.parts[0], s.parts[turn%n], s.parts[n-1]}) {
+	newest := all[n-1]
+	if len(s.parts) > 0 {
+		newest = s.parts[len(s.parts)-1]
+	}
+	for _, p := range slices.Compact([]*part{all[0], all[turn%n], newest}) {
 		for _, k := range []kind{logKind, detailsKind} {
 			if p.good > 0 && p.size[k] > 0 && !p.failed {
 				samples = append(samples, pages.Sample{
 					File: p.file(s.box, k), Size: p.size[k], Own: !s.inherited(p), Kept: func() bool { return !p.dropped[k] },
-					Abandon: func() { p.failed = true },
+					Abandon: func() { s.damaged(p) },
 				})
 			}
 		}

@@ -7,9 +7,12 @@
 // closed or the process has restarted. Keys and messages go to files beside
 // the log. Nothing is ever rewritten: room is made by deleting files (room.go).
 //
-// All methods are steps. Four kinds of job do the I/O: writers (write.go),
+// Signatures that came from other parties go to parts of their own (copies.go), and
+// the store can tell those parties what it has (listing.go).
+//
+// All methods are steps. Five kinds of job do the I/O: writers (write.go),
 // the indexer (upkeep.go) and the sweeper (sweep.go), one of each at a time,
-// and reads (get.go).
+// counters (counts.go), and reads (get.go, listing.go).
 package results
 
 import (
@@ -46,6 +49,10 @@ type part struct {
 	pinned  bool          // its stamp is open
 	failed  bool          // its files may not hold what was written, so nothing is added to them
 
+	tally     tally
+	uncounted bool // its tally is not known
+	suspected bool // it has been read again, or will be, to see what is left of it
+
 	// What the writer learned, kept until the index is written.
 	first   uint32 // ordinal of the first record
 	marks   []mark
@@ -75,29 +82,35 @@ type Store struct {
 
 	tables  map[ident.PanelID]*Table // open, or closed with records still to write
 	byStamp map[ident.PanelID][]*part
-	parts   []*part // oldest first
+	parts   []*part // its own, oldest first
 	next    uint64
 
-	lateTables int // that are open (copies.go)
+	lateTables int // that are open
+	keys       keys
 
 	ring    recent.Ring
 	readers int        // jobs under way
 	unread  [][]*probe // that wait for one
 
+	copies
+	counts
 	health
+	listing
 	room
 	writer
 	upkeep
 }
 
-// Open lists the stored files and reads none. Indexes that a crash left
+// Open lists the stored files and reads none before it returns. Indexes that a crash left
 // unwritten are rebuilt in the background, or at once when a Get needs them.
 // If the disk fails, Err says so until it works again.
-func Open(h host.Host, d host.Disk, box *seal.Box, quotaBytes int64, retention time.Duration) *Store {
+func Open(h host.Host, d host.Disk, box *seal.Box, k Keys, quotaBytes int64, retention time.Duration) *Store {
 	s := &Store{
 		host: h, disk: d, box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
 		tables: map[ident.PanelID]*Table{}, byStamp: map[ident.PanelID][]*part{},
 	}
+	s.keys = newKeys(k)
+	s.holdings = map[ident.PanelID]*holding{}
 	s.backlog.limit = MaxBacklog
 	s.load(d.List(Dir))
 	return s
@@ -124,19 +137,25 @@ func (s *Store) load(files []host.File, err error) {
 			// By name, a part's files come together.
 			if p == nil || p.partID != id {
 				p = s.addPart(id)
-				p.expires = time.Duration(id.number)*time.Millisecond + s.grain() + s.retention
+				if id.source == 0 {
+					p.expires = time.Duration(id.number)*time.Millisecond + s.grain() + s.retention
+				}
 			}
 			s.resize(p, k, min(f.Size, maxLogBytes))
 		}
 	}
 	s.openedAt = time.Duration(s.next) * time.Millisecond
 	s.ageAtZero = s.openedAt - s.host.Now()
-	for _, p := range slices.Clone(s.parts) {
-		if p.good = p.size[logKind]; p.good == 0 {
+	for _, p := range s.allParts() {
+		p.good = p.size[logKind]
+		if p.good == 0 {
 			s.remove(p)
+			continue
 		}
 		s.wantIndex(p)
+		s.wantCount(p)
 	}
+	s.startCounts()
 	s.tick()
 	s.probe()
 	s.startWrite()
@@ -144,8 +163,24 @@ func (s *Store) load(files []host.File, err error) {
 
 func (s *Store) addPart(id partID) *part {
 	p := &part{partID: id}
+	s.next = max(s.next, id.number+1)
+	h := s.hold(id.stamp)
+	if id.source != 0 {
+		s.addCopies(h, p)
+		return p
+	}
 	s.parts = append(s.parts, p)
 	s.byStamp[id.stamp] = append(s.byStamp[id.stamp], p)
-	s.next = max(s.next, id.number+1)
 	return p
 }
+
+// allParts is a new list of the store's own parts, and then those of copies.
+func (s *Store) allParts() []*part {
+	all := slices.Clone(s.parts)
+	for i := range s.sources {
+		all = append(all, s.sources[i].parts...)
+	}
+	return all
+}
+
+func (s *Store) empty() bool { return len(s.holdings) == 0 }

@@ -44,7 +44,7 @@ func (r *rig) restart(seed uint64) {
 }
 
 func (r *rig) open(retention time.Duration) *results.Store {
-	return results.Open(r.host, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), r.quota, retention)
+	return results.Open(r.host, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
 }
 
 func stamp(n int) ident.PanelID { return ident.PanelID{byte(n), byte(n >> 8), 1} }

@@ -67,7 +67,7 @@ func (h *holding) Work(class host.Class, job, done func()) {
 func TestAStampWaitsForNoOtherStampsSync(t *testing.T) {
 	r := newRig(t, 1<<30)
 	h := &holding{Host: r.host}
-	r.store = results.Open(h, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), r.quota, retention)
+	r.store = results.Open(h, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
 	r.host.Run()
 	slow, quick := r.store.Begin(stamp(1)), r.store.Begin(stamp(2))
 	h.hold = true

@@ -3,6 +3,7 @@ package results
 import (
 	"math"
 	"sort"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/prefetch"
@@ -19,6 +20,11 @@ type Table struct {
 	store  *Store
 	stamp  ident.PanelID
 	closed bool
+	late   bool // no seat has it
+
+	// A table of copies has no names. It has their source, and the store's age when the newest was made.
+	source ident.Party
+	newest time.Duration
 
 	names        ordinals.Map
 	known        int           // names
@@ -201,7 +207,32 @@ func (t *Table) retire() {
 	t.store.finish(t.live)
 	if t.store.tables[t.stamp] == t {
 		delete(t.store.tables, t.stamp)
+		t.store.announce(t.stamp)
 	}
+}
+
+// maxLateTables bounds the tables that are open for late results.
+const maxLateTables = 256
+
+// PutLate stores a result of a stamp that has closed, which then takes the place of any earlier one.
+// It does nothing if one has just been stored, or there is no room.
+func (s *Store) PutLate(stamp ident.PanelID, r Record) {
+	t := s.tables[stamp]
+	switch {
+	case s.Recent(Query{Stamp: stamp, Name: r.Name, Bare: true}) != nil:
+		return
+	case t == nil && s.lateTables == maxLateTables, t != nil && t.closed:
+		return
+	case t == nil:
+		t = s.Begin(stamp)
+		t.late = true
+		s.lateTables++
+		s.host.After(partLife, func() {
+			s.lateTables--
+			t.Close()
+		})
+	}
+	t.Put([]Record{r})
 }
 
 // signed reports whether this party had a hand in any of the batch's records.

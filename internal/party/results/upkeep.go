@@ -68,11 +68,13 @@ func (s *Store) tick() {
 	s.ticking, s.syncDue, s.dropped = false, true, 0
 	s.strays, s.undeleted = append(s.strays, s.undeleted...), nil
 	s.filling.Note(s.age())
+	s.expireCopies()
+	s.recount()
 	s.evict()
 	s.noteAge()
 	s.startSweep()
 	s.startIndex()
-	if len(s.parts)+len(s.doomed) > 0 {
+	if !s.empty() || len(s.doomed) > 0 {
 		s.wake()
 	}
 }
@@ -120,6 +122,7 @@ func (s *Store) startIndex() {
 	s.indexerBusy = true
 	p.jobs++
 	entries, size, evicted, log := p.entries, p.good, p.evicted(), s.host.Log()
+	sum := p.tally
 	var built index.Image
 	var err error
 	var partial bool
@@ -129,20 +132,28 @@ func (s *Store) startIndex() {
 		}
 		if entries == nil {
 			var skipped int64
-			if entries, skipped, err = s.scan(p.partID, size); skipped > 0 {
+			entries, sum, skipped, err = s.scan(p.partID, size)
+			if skipped > 0 {
 				log.Warn("stored results have a torn write or damage; the rest are served", "file", p.path(logKind), "bytes", skipped)
 			}
 		}
 		// What could be read is served even if the scan was cut short.
 		partial = err != nil
-		if built = index.Build(s.box, p.path(indexKind), entries); err == nil {
+		built = index.Build(s.box, p.path(indexKind), entries)
+		built = s.appendTally(built, p.partID, size, &sum)
+		if err == nil {
 			err = s.disk.Replace(p.path(indexKind), built)
 		}
-	}, func() { s.endIndex(p, built, partial, err) })
+	}, func() {
+		if !partial && !p.evicted() {
+			s.counted(p, &sum)
+		}
+		s.endIndex(p, built, partial, err)
+	})
 }
 
 // scan runs in the indexer's job.
-func (s *Store) scan(id partID, size int64) (entries []index.Entry, skipped int64, err error) {
+func (s *Store) scan(id partID, size int64) (entries []index.Entry, sum tally, skipped int64, err error) {
 	// A run that was killed may have left its last write unsynced. If this fails, so do the writers.
 	defer func() {
 		if len(entries) > 0 {
@@ -150,22 +161,26 @@ func (s *Store) scan(id partID, size int64) (entries []index.Entry, skipped int6
 		}
 	}()
 	var reader pages.Reader
+	marker := s.Marker()
 	skipped, err = reader.Scan(s.disk, id.file(s.box, logKind), size, 0, func(offset int64, data []byte) error {
-		if id.v1 {
+		if id.version == 1 {
 			for name := range page.RecordsV1(data) {
 				entries = append(entries, index.Entry{Tag: index.Tag(name.Key()), Offset: uint32(offset)})
 			}
 			return nil
 		}
-		for _, key := range page.Keys(data) {
+		for i, key := range id.layout().Keys(data) {
 			entries = append(entries, index.Entry{Tag: index.Tag(key), Offset: uint32(offset)})
+			if id.version == version {
+				marker.add(&sum, page.V3.Row(data, i))
+			}
 		}
 		return nil
 	})
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return entries, size, nil // the log has shrunk, and trying again will not help
+		return entries, sum, size, nil // the log has shrunk, and trying again will not help
 	}
-	return entries, skipped, err
+	return entries, sum, skipped, err
 }
 
 func (s *Store) endIndex(p *part, built index.Image, partial bool, err error) {

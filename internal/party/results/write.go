@@ -65,6 +65,7 @@ type write struct {
 	skip    [kinds]bool
 	marks   []mark
 	entries []index.Entry
+	tally   tally
 	err     error
 }
 
@@ -257,6 +258,10 @@ func (s *Store) beginWrite(t *Table) *write {
 	p.jobs++
 	t.queued, t.writing = false, true
 	w := &write{table: t, part: p, batches: t.unwritten, size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
+	w.tally = p.tally
+	if t.source != 0 {
+		return w
+	}
 	for other := range s.writing {
 		if !s.ring.Spares(other.recent, t.count-t.unwritten[0].first) { // or two jobs would fill the same rows
 			return w
@@ -271,17 +276,27 @@ func (s *Store) livePart(t *Table) *part {
 	now := s.age()
 	if p := t.live; p != nil {
 		// A part whose details were dropped takes no more of them.
-		lossy := p.dropped[detailsKind] || p.dropped[largeKind]
+		lossy := t.source == 0 && (p.dropped[detailsKind] || p.dropped[largeKind])
 		if p.size[logKind]+p.size[detailsKind]+p.size[largeKind] >= min(maxPartBytes, s.limit/(2*detailsShare)) ||
 			now-p.begun >= s.grain() || p.failed || lossy && now-p.begun >= tickInterval {
 			s.finish(p)
 		}
 	}
 	if t.live == nil {
-		p := s.addPart(partID{number: max(s.next, uint64(now.Milliseconds())), stamp: t.stamp})
-		p.table, p.pinned, p.first, p.begun, p.expires = t, true, t.unwritten[0].first, now, now+s.retention
+		id := partID{number: max(s.next, uint64(now.Milliseconds())), stamp: t.stamp, version: version, source: t.source}
+		if t.source != 0 {
+			id.older = uint64(max(int64(id.number)-t.newest.Milliseconds(), 0))
+		}
+		p := s.addPart(id)
+		p.table = t
+		p.first = t.unwritten[0].first
+		p.begun = now
+		if t.source == 0 {
+			p.pinned = true
+			p.expires = now + s.retention
+			t.parts = append(t.parts, p)
+		}
 		t.live = p
-		t.parts = append(t.parts, p)
 		s.live = append(s.live, p)
 		s.wake()
 	}
@@ -340,13 +355,16 @@ func (s *Store) written(w *write) {
 	t, p := w.table, w.part
 	s.forget(t, len(w.batches))
 	t.recent.Add(&s.ring, w.recent)
-	s.filling.Signatures += w.size[logKind] - p.good + int64(float64(len(w.entries)-len(p.entries))*index.EntrySpace)
+	if t.source == 0 { // copies say nothing of how fast the store will go on filling
+		s.filling.Signatures += w.size[logKind] - p.good + int64(float64(len(w.entries)-len(p.entries))*index.EntrySpace)
+		p.expires = s.age() + s.retention
+	}
 	if !p.dropped[detailsKind] {
 		s.filling.Details += w.size[detailsKind] - p.size[detailsKind]
 	}
 	s.grown(w)
 	p.good, p.marks, p.entries = w.size[logKind], w.marks, w.entries
-	p.expires = s.age() + s.retention
+	p.tally = w.tally
 	if !p.dirty {
 		p.dirty = true
 		s.dirty = append(s.dirty, p)

@@ -32,7 +32,7 @@ func newLive(t testing.TB) *live {
 	log := slog.New(slog.DiscardHandler)
 	l := &live{Process: process.New(transport.New(ident.Peer{Party: 1}, nil, nil, log), log)}
 	l.Step(func() {
-		l.store = results.Open(l, d, seal.NewBox(&seal.Key{1}, 1, 0), 1<<40, retention)
+		l.store = results.Open(l, d, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<40, retention)
 		for s := range l.tables {
 			l.tables[s] = l.store.Begin(stamp(s))
 		}

@@ -161,6 +161,8 @@ func (k *Keeper) Status() status.Storage {
 	signatures, messages = min(signatures, nextSignatures), min(messages, nextMessages)
 	unexported, lost := k.Journal.Unexported()
 	return status.Storage{
+		UncopyableSeconds: k.Results.Uncopyable().Seconds(),
+
 		FreeBytes: k.free, ResultsBytes: k.Results.Bytes(), ResultsRoomBytes: k.Results.Limit(),
 		JournalBytes: k.Journal.Bytes(), JournalRoomBytes: k.journalRoom, UnexportedBytes: unexported, UnexportedLostBytes: lost,
 		RetentionSeconds: signatures.Seconds(), MessageRetentionSeconds: messages.Seconds(), RetentionTargetSeconds: min(k.Retention, results.MaxRetention).Seconds(),

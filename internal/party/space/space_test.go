@@ -82,7 +82,7 @@ func (v *volume) startOn(d *memdisk.Disk, retention time.Duration) *party {
 	p.Keeper = space.Keep(space.Config{
 		Host: h, Disk: watched, ReserveBytes: func() int64 { return 0 }, JournalQuota: space.NoQuota, Retention: retention,
 		Journal: journal.Open(h, watched, box, ident.Peer{Party: 1}, space.NoQuota),
-		Results: results.Open(h, watched, box, space.NoQuota, retention),
+		Results: results.Open(h, watched, box, results.Keys{}, space.NoQuota, retention),
 		Raise:   func(kind status.AlarmKind, detail string) { p.alarms[kind] = detail },
 	})
 	return p

@@ -93,7 +93,7 @@ func newMember(t testing.TB) *member {
 	var checker *check.Checker
 	m.party, checker = checktest.New()
 	crowded := func() bool { return true }
-	book := requests.NewBook(requests.Config{Host: h, Self: 1, Seats: seats, Store: results.Open(h, m.disk, box, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
+	book := requests.NewBook(requests.Config{Host: h, Self: 1, Seats: seats, Store: results.Open(h, m.disk, box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
 	m.Spends = New(Config{
 		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Crowded: crowded,
 		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: testBlockSize}),

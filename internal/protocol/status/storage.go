@@ -15,6 +15,12 @@ type Storage struct {
 	RetentionTargetSeconds  float64 `json:"retention_target_seconds"`
 	MessageRetentionSeconds float64 `json:"message_retention_seconds"` // the same for lookups, of all but large messages
 
+	// CopyingFrom is the peers that may have signatures which the party has lost, or missed while it was down.
+	CopyingFrom []int  `json:"copying_from,omitempty"`
+	CopiedTotal uint64 `json:"copied_total"` // signatures, since the party started
+	// UncopyableSeconds is how much longer it keeps signatures in an older format, which no peer can copy.
+	UncopyableSeconds float64 `json:"uncopyable_seconds,omitempty"`
+
 	FreeBytes           int64 `json:"free_bytes"`
 	ResultsBytes        int64 `json:"results_bytes"`
 	ResultsRoomBytes    int64 `json:"results_room_bytes"`

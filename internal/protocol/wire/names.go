@@ -67,18 +67,17 @@ type Question struct {
 	Disputes bool
 	// Instead is the valid signature, if the asker has it.
 	Instead *frost.Signature
-	// PassTo asks a party that has synced the result to check it against Message, and send these a Copy.
-	PassTo  []Recipient
 	Message []byte
+	// PassTo asks a party that has synced the result to send these a Copy.
+	PassTo []Recipient
 	// Whole says that the asker of a Lookup has room for a large message.
 	Whole bool
 }
 
-// Recipient is another party of the cell, and the question's tag for it.
+// Recipient is another party of the cell.
 type Recipient struct {
 	Party       ident.Party
 	Incarnation ident.Incarnation
-	Tag         ident.Tag
 }
 
 // MaxWhole is how many Whole questions a coordinator may have with one party (rule 33).
@@ -115,7 +114,6 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		codec.List(c, &q.PassTo, ident.MaxParties, func(to *Recipient, c *codec.Codec) {
 			codec.Uint(c, &to.Party)
 			c.Fixed(to.Incarnation[:])
-			c.Fixed(to.Tag[:])
 		})
 		instead := q.Instead != nil
 		if c.Bool(&instead); instead && c.Reading() {
@@ -124,7 +122,8 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		if instead {
 			c.Fixed(q.Instead[:])
 		}
-		if c.Bool(&q.Disputes); q.Disputes || len(q.PassTo) > 0 {
+		c.Bool(&q.Disputes)
+		if q.Disputes {
 			c.Bytes(&q.Message, ident.MaxMessage)
 		}
 	})
@@ -177,6 +176,8 @@ type Finding struct {
 	Synced bool
 	// Copied says that the party has only a Copy, so that another party has synced it too.
 	Copied bool
+	// Copying, with Closed, says that the party may lack a result that it once had, or that a peer has.
+	Copying bool
 	// Large says that Result has a large message, which was not asked for or had no room.
 	Large bool
 	// Unsigned, with Conflict, says that the seat has only been sent the other
@@ -233,6 +234,7 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Flying)
 	c.Bool(&f.Synced)
 	c.Bool(&f.Copied)
+	c.Bool(&f.Copying)
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Awaited)
 	stored := f.Result != nil
@@ -257,23 +259,6 @@ func (o *Outcome) fields(c *codec.Codec) {
 	c.Fixed(o.MessageHash[:])
 	c.Fixed(o.Signature[:])
 	c.Fixed(o.Tag[:])
-}
-
-// Copy passes a signature that one party has synced on to another (rule 30).
-type Copy struct {
-	Outcome
-	Purpose Purpose // of the question that Tag is for
-}
-
-// Type implements Message.
-func (*Copy) Type() Type { return TypeCopy }
-
-// Fields implements Message.
-func (m *Copy) Fields(c *codec.Codec) {
-	new(subjects).fields(&m.Subject, c)
-	m.fields(c)
-	codec.Uint(c, &m.Purpose)
-	c.Require(m.Purpose <= Cancel)
 }
 
 // Sums completes signatures of a spend for its members, who know the rest. Those of

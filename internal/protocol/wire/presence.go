@@ -33,6 +33,7 @@ type Beat struct {
 	DiskDelay     time.Duration  // its recent time for one sync of the journal
 	Rate          uint32         // the requests that it has lately claimed in a second
 	Awaited       ident.PartySet // whose receipts hold up the recipient's batches
+	Uncopied      ident.PartySet // whose signatures it has yet to copy
 	Reach         []Reach
 }
 
@@ -69,6 +70,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.DiskDelay)
 	codec.Uint(c, &m.Rate)
 	codec.Uint(c, &m.Awaited)
+	codec.Uint(c, &m.Uncopied)
 	codec.List(c, &m.Reach, 4*ident.MaxParties, func(r *Reach, c *codec.Codec) {
 		codec.Uint(c, &r.Party)
 		codec.Uint(c, &r.Run)

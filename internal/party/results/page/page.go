@@ -9,19 +9,28 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Sizes of a page.
 const (
 	// A page of the log is a Head, and then up to Rows rows, each
-	// key of the name (8) | fingerprint | signature.
+	// key of the name (8) | fingerprint | signature | handle.
 	Rows      = 25
 	HeadBytes = 12
-	rowBytes  = 8 + len(Fingerprint{}) + len(frost.Signature{})
-	MaxBytes  = HeadBytes + Rows*rowBytes + pages.Overhead
+	MaxBytes  = HeadBytes + Rows*int(V3) + pages.Overhead
 
 	// LargeMessage is the length past which a message counts as large.
 	LargeMessage = 2 << 10
+)
+
+// Layout is the length of a row in one version of the log.
+type Layout int
+
+// Rows of version 2 are read but never written. They have no handle.
+const (
+	V2 = Layout(8 + len(Fingerprint{}) + len(frost.Signature{}))
+	V3 = V2 + Layout(len(wire.Handle{}.Name)+len(wire.Handle{}.Request))
 )
 
 // Extent is the place of one page. It is empty if there is none.
@@ -48,24 +57,38 @@ func ReadHead(page []byte) Head {
 // AppendRow adds a record to a page of the log.
 func AppendRow(page []byte, r *Record) []byte {
 	page = binary.BigEndian.AppendUint64(page, r.Name.Key())
-	return append(append(page, r.Request[:]...), r.Result.Signature[:]...)
+	page = append(page, r.Request[:]...)
+	page = append(page, r.Result.Signature[:]...)
+	page = append(page, r.Handle.Name[:]...)
+	return append(page, r.Handle.Request[:]...)
 }
 
 // Keys yields the position and the name's key of each row of a page.
-func Keys(page []byte) func(yield func(int, uint64) bool) {
+func (l Layout) Keys(page []byte) func(yield func(int, uint64) bool) {
 	return func(yield func(int, uint64) bool) {
-		for i := 0; HeadBytes+(i+1)*rowBytes <= len(page); i++ {
-			if !yield(i, binary.BigEndian.Uint64(page[HeadBytes+i*rowBytes:])) {
+		for i := 0; HeadBytes+(i+1)*int(l) <= len(page); i++ {
+			if !yield(i, binary.BigEndian.Uint64(page[HeadBytes+i*int(l):])) {
 				return
 			}
 		}
 	}
 }
 
+// Row is the row at a position that Keys has yielded, as other parties are sent it.
+func (l Layout) Row(page []byte, position int) (r wire.Row) {
+	stored := page[HeadBytes+position*int(l):][:l]
+	r.Signature = frost.Signature(stored[8+len(Fingerprint{}):])
+	if l == V3 {
+		r.Name = [8]byte(stored[V2:])
+		r.Request = [4]byte(stored[V2+8:])
+	}
+	return r
+}
+
 // FindRow returns the page's last record of the name, bare, and its position.
-func FindRow(page []byte, name Name) (r *Record, position int) {
+func (l Layout) FindRow(page []byte, name Name) (r *Record, position int) {
 	position = -1
-	for i, key := range Keys(page) {
+	for i, key := range l.Keys(page) {
 		if key == name.Key() {
 			position = i
 		}
@@ -73,10 +96,15 @@ func FindRow(page []byte, name Name) (r *Record, position int) {
 	if position < 0 {
 		return nil, position
 	}
-	row := page[HeadBytes+position*rowBytes+8:]
-	r = &Record{Name: name, Request: Fingerprint(row), Bare: true, UndoLost: ReadHead(page).Undo>>position&1 == 1}
-	r.Result.Signature = frost.Signature(row[len(r.Request):])
-	return r, position
+	row := l.Row(page, position)
+	return &Record{
+		Name:     name,
+		Request:  Fingerprint(page[HeadBytes+position*int(l)+8:]),
+		Handle:   row.Handle,
+		Result:   wire.Result{Signature: row.Signature},
+		Bare:     true,
+		UndoLost: ReadHead(page).Undo>>position&1 == 1,
+	}, position
 }
 
 // Detail is what a record has besides its row.

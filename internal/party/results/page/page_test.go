@@ -15,7 +15,7 @@ func FuzzPage(f *testing.F) {
 	f.Add(codec.Append(append(name[:], 0, 0, 0, 130), new(Record).fieldsV1))
 	f.Fuzz(func(t *testing.T, page []byte) {
 		FindV1(page, name)
-		if r, i := FindRow(page, name); r != nil && !bytes.HasPrefix(page[HeadBytes+i*rowBytes:], AppendRow(nil, r)) {
+		if r, i := V3.FindRow(page, name); r != nil && !bytes.HasPrefix(page[HeadBytes+i*int(V3):], AppendRow(nil, r)) {
 			t.Fatal("a row that was read is stored otherwise")
 		}
 		var read, again Details

@@ -22,11 +22,12 @@ func (n Name) Key() uint64 {
 // Fingerprint stands for a request's statement. It is too short to be an unkeyed hash.
 type Fingerprint [12]byte
 
-// Record is a result and the name that it is kept under. The signature and the
+// Record is a result and the name that it is kept under. The signature, the handle and the
 // request's fingerprint are kept longest. The rest are its details, which go first.
 type Record struct {
 	Name    Name
 	Request Fingerprint
+	Handle  wire.Handle
 	// Result comes back with a MessageHash only if it has its message.
 	Result wire.Result
 	// Undo is the caller's own, of up to MaxUndo bytes.
