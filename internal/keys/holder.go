@@ -84,7 +84,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	})
 	k.copier = catchup.New(h, catchup.Config{
 		Self: cfg.Self, Manifest: cfg.Manifest, Store: k.store, Busy: busy, Awaiting: k.Awaiting,
-		Succeeded: k.Succeeded, Late: k.succession.Late,
+		Lacking: k.succession.Lacking, Succeeded: k.Succeeded, Late: k.succession.Late,
 	})
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{

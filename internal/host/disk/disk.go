@@ -165,7 +165,7 @@ func (d *Dir) Replace(name string, data []byte) error {
 	return d.with(name, func(f *file) error {
 		dir := filepath.Dir(f.path)
 		err := d.inDir(dir, func() error {
-			temp, err := writeTemp(dir, data)
+			temp, err := writeTemp(dir, data, nil)
 			if err != nil {
 				return err
 			}
@@ -277,8 +277,11 @@ func (d *Dir) makeDir(dir string) error {
 }
 
 // WriteFile replaces a file outside any Dir, atomically and durably.
-func WriteFile(path string, data []byte) error {
-	temp, err := writeTemp(filepath.Dir(path), data)
+func WriteFile(path string, data []byte) error { return WriteFileAs(path, data, nil) }
+
+// WriteFileAs is [WriteFile], and first lets permit, unless it is nil, set the new file's owner and mode.
+func WriteFileAs(path string, data []byte, permit func(*os.File)) error {
+	temp, err := writeTemp(filepath.Dir(path), data, permit)
 	if err != nil {
 		return err
 	}
@@ -289,10 +292,13 @@ func WriteFile(path string, data []byte) error {
 	return syncDir(filepath.Dir(path))
 }
 
-func writeTemp(dir string, data []byte) (string, error) {
+func writeTemp(dir string, data []byte, permit func(*os.File)) (string, error) {
 	f, err := os.CreateTemp(dir, tempPrefix)
 	if err != nil {
 		return "", err
+	}
+	if permit != nil {
+		permit(f)
 	}
 	if _, err = f.Write(data); err == nil {
 		err = syncData(f)

@@ -305,7 +305,7 @@ func TestDamageIsNoticedSparesTheRestAndIsMended(t *testing.T) {
 func FuzzFile(f *testing.F) {
 	s := newSite(f, 1)
 	o := s.operator(1)
-	plain := o.newIndex([]ident.Digest{{1}}, nil, nil, noon)
+	plain := o.newIndex(&inventory{standings: map[ident.Digest]standing{{1}: unstated}}, noon)
 	f.Add(must(enclose(s.Manifest, indexName, indexVersion, plain)), false)
 	f.Add(plain, true)
 	f.Fuzz(func(t *testing.T, file []byte, enclosed bool) {

@@ -67,7 +67,8 @@ func TestAnExportNamesACopyOfTheIndexThatItCannotRead(t *testing.T) {
 	s := newSite(t, 1)
 	s.makeKeys("a")
 	s.export()
-	s.check(os.Symlink(copyPrefix+"loop", filepath.Join(s.dir, copyPrefix+"loop"))) // which stops root too
+	loop := copyPrefix + strings.Repeat("A", 26)
+	s.check(os.Symlink(loop, filepath.Join(s.dir, loop))) // which stops root too
 	if exported, verified := s.export().Problems, s.verify().Problems; len(exported) != 1 || len(verified) != 1 {
 		t.Errorf("an export has the problems %v, and a verify %v", exported, verified)
 	}

@@ -25,6 +25,9 @@ func openDirectory(path string) (directory, error) {
 	if err := os.MkdirAll(filepath.Join(path, transcriptDir), 0o700); err != nil {
 		return directory{}, err
 	}
+	if err := syncUpwards(filepath.Join(path, transcriptDir)); err != nil {
+		return directory{}, err
+	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return directory{}, err
@@ -38,25 +41,62 @@ func openDirectory(path string) (directory, error) {
 	return d, nil
 }
 
-// permit ignores failures: the file may be another operator's, or on a share that has no permissions.
-func (d directory) permit(name string, mode fs.FileMode) {
-	path := filepath.Join(d.path, name)
-	// Another operator could have put a link there, to a file of this one's.
-	if f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err == nil {
-		_, _, _ = f.Chown(d.owner, d.group), f.Chmod(mode), f.Close()
+// syncDir is a variable so that a test can see what is synced.
+var syncDir = disk.SyncDir
+
+// syncUpwards syncs a directory and all those above it, or a power cut could take the whole backup with
+// the entry of one. That holds for those that were there already, whose maker may have died before it synced.
+func syncUpwards(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return err
+	}
+	for {
+		// One that this user may only pass through, or that is read-only, has no entry of this user's making.
+		err := syncDir(dir)
+		if err != nil && !cannotSync(dir, err) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+		if dir == filepath.Dir(dir) {
+			return nil
+		}
+		dir = filepath.Dir(dir)
 	}
 }
 
-// share lets whoever may read the directory read a file. Nobody need write one, since a file is only ever replaced.
-func (d directory) share(name string) { d.permit(name, d.mode&0o044|0o600) }
+// permit ignores failures: the file may be another operator's, or on a share that has no permissions.
+func (d directory) permit(name string, mode fs.FileMode) {
+	// Another operator could have put a link there, to a file of this one's.
+	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	d.permitOpen(f, mode)
+}
 
+func (d directory) permitOpen(f *os.File, mode fs.FileMode) {
+	_ = f.Chown(d.owner, d.group)
+	_ = f.Chmod(mode)
+}
+
+// fileMode lets whoever may read the directory read a file. Nobody need write one, since a file is only ever replaced.
+func (d directory) fileMode() fs.FileMode { return d.mode&0o044 | 0o600 }
+
+func (d directory) share(name string) { d.permit(name, d.fileMode()) }
+
+// write replaces a file durably. It gets its owner and mode before its name, so
+// that no crash, and no other export, ever finds one that the others cannot read.
 func (d directory) write(name string, data []byte) error {
 	path := filepath.Join(d.path, name)
-	if err := disk.WriteFile(path, data); err != nil && !cannotSync(filepath.Dir(path), err) {
-		return err
+	err := disk.WriteFileAs(path, data, func(f *os.File) { d.permitOpen(f, d.fileMode()) })
+	if cannotSync(filepath.Dir(path), err) {
+		return nil
 	}
-	d.share(name)
-	return nil
+	return err
 }
 
 // cannotSync reports whether err only says that a file system has no way to sync that directory, as fsync(2) allows.

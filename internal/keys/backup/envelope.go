@@ -17,7 +17,8 @@ import (
 const (
 	magic             = "oncesig backup"
 	transcriptVersion = 1
-	indexVersion      = 2 // adds standings
+	standingsVersion  = 2 // of the index; adds standings and the successor
+	indexVersion      = 3 // adds the end of the handover
 	maxEnvelope       = 256 << 20
 )
 

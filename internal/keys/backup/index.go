@@ -8,6 +8,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -22,6 +23,7 @@ type index struct {
 	ids       []ident.Digest
 	standings []standing
 	successor []byte // the manifest of a later epoch, if the party had been shown one
+	ending    []byte // the certificate of the end of the handover to this epoch, if the backup has one
 	signature [ed25519.SignatureSize]byte
 }
 
@@ -30,13 +32,16 @@ func (x *index) contents(c *codec.Codec) {
 	codec.Uint(c, &x.party)
 	codec.Uint(c, &x.unix)
 	codec.List(c, &x.ids, most, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
-	if x.version >= indexVersion {
+	if x.version >= standingsVersion {
 		codec.List(c, &x.standings, most, func(s *standing, c *codec.Codec) {
 			codec.Uint(c, s)
 			c.Require(*s <= mostJunior)
 		})
 		c.Require(len(x.standings) == len(x.ids))
 		c.Bytes(&x.successor, manifest.MaxBytes)
+	}
+	if x.version >= indexVersion {
+		c.Bytes(&x.ending, dkg.MaxTranscript)
 	}
 }
 
@@ -58,10 +63,11 @@ func (x *index) byID() map[ident.Digest]standing {
 	return all
 }
 
-func (o Operator) newIndex(ids []ident.Digest, standings map[ident.Digest]standing, successor []byte, now time.Time) []byte {
-	x := &index{version: indexVersion, party: o.Secret.Number, unix: now.Unix(), ids: ids, successor: successor}
-	for _, id := range ids {
-		x.standings = append(x.standings, standings[id])
+// newIndex encodes an index of all that an inventory has.
+func (o Operator) newIndex(inv *inventory, now time.Time) []byte {
+	x := &index{version: indexVersion, party: o.Secret.Number, unix: now.Unix(), ids: inv.ids(), successor: inv.successor, ending: inv.ending}
+	for _, id := range x.ids {
+		x.standings = append(x.standings, inv.standings[id])
 	}
 	copy(x.signature[:], ed25519.Sign(o.Secret.Identity(), x.signed(o.Secret.Cluster())))
 	return codec.Append(nil, x.fields)

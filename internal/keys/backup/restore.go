@@ -25,11 +25,11 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 		wholeAt = o.Manifest.Revision
 	}
 	files := o.files(d)
-	offered, _ := store.ListIDs(backup, transcriptDir) // saveAll reports a backup that cannot be listed
-	if err := files.BeginRestore(wholeAt, offered); err != nil {
+	inv := o.takeInventory(backup)
+	if err := files.BeginRestore(wholeAt, inv.ids()); err != nil {
 		return nil, err
 	}
-	report, err := o.saveAll(ctx, backup, files)
+	report, err := o.saveAll(ctx, backup, inv, files)
 	if err == nil && report.Succeeded() {
 		err = d.Replace(store.SuccessorFile, report.successor)
 	}
@@ -48,6 +48,9 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 			standings.Add(x.id, store.Rank(x.standing-confirmed))
 		}
 	}
+	if report.ending != nil {
+		standings.Add(report.ending.id, 0)
+	}
 	err = files.EndRestore(standings, len(report.Problems) == 0 && report.InDoubt == 0)
 	if err != nil || len(report.Problems) > 0 {
 		return report, err
@@ -59,26 +62,58 @@ func (o Operator) files(d host.Disk) *store.Files {
 	return store.NewFiles(d, store.NewMember(o.Manifest, o.Secret), o.Secret, o.Cell)
 }
 
-func (o Operator) saveAll(ctx context.Context, backup fs.FS, files *store.Files) (*Report, error) {
-	var mu sync.Mutex
-	var group []*store.Recovered
-	waiting := 0
-	report, err := o.recoverAll(ctx, backup, files, func(id ident.Digest, got *store.Recovered) (bool, error) {
-		if _, err := files.Read(id); err == nil {
-			return false, nil
+// saveAll writes the sound transcripts that the party lacks, many with each sync.
+func (o Operator) saveAll(ctx context.Context, backup fs.FS, inv *inventory, files *store.Files) (*Report, error) {
+	in := o.inspector(backup)
+	out := &saver{files: files}
+	report, err := o.read(ctx, inv, func(id ident.Digest) outcome {
+		result := in.file(id)
+		if result.problem == nil {
+			result.written, result.fatal = out.add(result.shares)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		if group, waiting = append(group, got), waiting+got.Len(); waiting < dkg.MaxKeys {
-			return true, nil
-		}
-		full := group
-		group, waiting = nil, 0
-		return true, files.Save(full...)
+		return result
 	})
-	if err != nil {
+	if err == nil {
+		err = out.flush()
+	}
+	if err != nil || report.ending == nil {
 		return report, err
 	}
+	// It may have come from the index or the manifest.
+	if _, err := out.add(in.record(report.ending.certificate).shares); err != nil {
+		return report, err
+	}
+	return report, out.flush()
+}
+
+// saver gathers transcripts into groups.
+type saver struct {
+	files *store.Files
+
+	mu    sync.Mutex
+	group []*store.Recovered
+	keys  int
+}
+
+// add reports whether the party lacked a transcript. It is safe for concurrent use.
+func (s *saver) add(got *store.Recovered) (lacked bool, _ error) {
+	if _, err := s.files.Read(got.ID()); err == nil {
+		return false, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.group = append(s.group, got)
+	s.keys += got.Len()
+	if s.keys < dkg.MaxKeys {
+		return true, nil
+	}
+	return true, s.flush()
+}
+
+func (s *saver) flush() error {
+	group := s.group
+	s.group = nil
+	s.keys = 0
 	slices.SortFunc(group, func(a, b *store.Recovered) int { return compareIDs(a.ID(), b.ID()) }) // so that a small restore is repeatable
-	return report, files.Save(group...)
+	return s.files.Save(group...)
 }

@@ -49,7 +49,9 @@ func standingAt(party *store.Reader, id ident.Digest) standing {
 type run struct {
 	id       ident.Digest
 	standing standing
-	keys     []service.KeyInfo // nil after an export
+	keys     []service.KeyInfo
+	made     bool    // by this epoch, and not handed over to it
+	ending   *ending // if it is that
 }
 
 // rivals returns, for each label that has several keys, the runs that made them.

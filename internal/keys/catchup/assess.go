@@ -99,7 +99,7 @@ func (c *Copier) assess() {
 	// more if all these have lost some, which is taken to be so when they have none.
 	enough := everyone || completePeers.Len() >= c.cluster.Threshold-1 && c.store.Count() > 0
 	switch {
-	case !ready || !enough || !c.Current() || c.Makes() && (!c.Whole() || c.superseded()):
+	case !ready || !enough || c.lacking() != nil || !c.Current() || c.Makes() && (!c.Whole() || c.superseded()):
 		c.assurance = wire.Unassured
 	case withAll && (everyone || !slices.ContainsFunc(c.sources, func(s *source) bool { return s.state == nil })):
 		c.assurance = wire.Certain

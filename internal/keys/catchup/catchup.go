@@ -32,6 +32,8 @@ type Config struct {
 	Store    *store.Store
 	Busy     func() bool // whether runs are under way in this cell
 	Awaiting func() bool // whether the epoch still waits for its predecessor's keys
+	// Lacking is an error while that predecessor may have a key that the party lacks.
+	Lacking func() error
 	// Succeeded reports whether the epoch has a successor, which may have keys that this one lacks.
 	Succeeded func() bool
 	Late      func(*store.Run) bool // whether only that successor may confirm a run
@@ -47,6 +49,7 @@ type Copier struct {
 	busy     func() bool
 	awaiting func() bool
 
+	lacking   func() error
 	succeeded func() bool
 	late      func(*store.Run) bool
 
@@ -120,7 +123,7 @@ type acquaintance struct {
 func New(h host.Host, cfg Config) *Copier {
 	c := &Copier{
 		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, awaiting: cfg.Awaiting,
-		succeeded: cfg.Succeeded, late: cfg.Late,
+		lacking: cfg.Lacking, succeeded: cfg.Succeeded, late: cfg.Late,
 		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{}, lastWhole: map[ident.Cell]uint64{},
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
 		founder: cfg.Store.Marked(store.FirstStart), asking: asking{absent: map[ident.Key]time.Duration{}},

@@ -97,14 +97,3 @@ func (d readOnly) List(dir string) (files []host.File, _ error) {
 	}
 	return files, nil
 }
-
-// ListIDs returns the IDs that files in dir are named after. A missing directory has none.
-func ListIDs(root fs.FS, dir string) (ids []ident.Digest, err error) {
-	files, err := readOnly{root}.List(dir)
-	for _, f := range files {
-		if id, ok := transcripts.ParseName(f.Name); ok {
-			ids = append(ids, id)
-		}
-	}
-	return ids, err
-}

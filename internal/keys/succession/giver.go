@@ -103,6 +103,8 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 		reply.Refuse(wire.KeyDenied, errors.New("that successor takes its keys from another epoch"))
 	case !p.successor.Givers().Has(p.Self.Party):
 		reply.Refuse(wire.KeyDenied, errUnsigned)
+	case p.Lacking() != nil: // the successor would take the labels of those keys for free
+		reply.Refuse(wire.KeyLater, p.Lacking())
 	case !p.Copier.Whole():
 		reply.Refuse(wire.KeyLater, p.Copier.Unfilled())
 	case !p.Copier.Current():

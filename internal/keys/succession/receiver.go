@@ -29,15 +29,16 @@ var (
 // StallAfter is how long a new party waits for the next keys before it raises an alarm.
 const StallAfter = 2 * time.Minute
 
-// receiver is a new party's side of a handover (rules 22 to 24).
+// receiver is a new party's side of a handover (rules 22 to 24). Signing waits only for a sign that the handover
+// has ended, so that a lost transcript costs no other key. Making and listing keys need every key that it brought.
 type receiver struct {
 	predecessor *dkg.Roster                 // the epoch whose keys this one takes; nil in the first
 	inherited   map[ident.Digest]*store.Run // by the old transcript's ID
-	closing     *store.Run
+	closing     *store.Run                  // the one that counts the most keys
+	made        int                         // keys that this epoch made itself
 	heldBack    map[dkg.LabelHash]bool
-	ended       bool // it has the closing, and has fetched what came before
+	ended       bool // it has a sign of the end, and has fetched what came before
 	progressAt  time.Duration
-	recalled    *recalled
 }
 
 func (p *Party) openReceiver() {
@@ -51,66 +52,61 @@ func (p *Party) openReceiver() {
 	p.Store.PruneOffers(maxOffers, p.superfluous)
 }
 
-// Awaiting reports whether the party's epoch still waits for its predecessor's keys.
+// Awaiting reports whether the party's epoch still waits for its predecessor's keys, and so may not sign.
 func (p *Party) Awaiting() bool {
-	p.ended = p.ended || p.closing != nil && (p.Store.Count() >= p.closing.Estate || p.Copier.Fetched())
-	return p.predecessor != nil && !p.ended
+	if p.predecessor == nil || p.ended {
+		return false
+	}
+	p.ended = !p.Unended() && (p.hasEstate() || p.Copier.Fetched())
+	return !p.ended
 }
 
-// Unended reports whether the party is a successor's, and lacks the certificate of the handover's end.
-func (p *Party) Unended() bool { return p.predecessor != nil && p.closing == nil }
+// Unended reports whether the party is a successor's, and has no sign that the handover has ended. No key is made
+// before the end, and no epoch retired. A retirement is no sign on a disk without keys, which has nothing to sign with.
+func (p *Party) Unended() bool {
+	return p.predecessor != nil && p.closing == nil && p.made == 0 && (!p.Manifest.Retired || p.Store.Count() == 0)
+}
+
+// hasEstate reports whether the party has the closing, and as many inherited keys as that counts.
+func (p *Party) hasEstate() bool {
+	return p.closing != nil && p.Store.Count()-p.made >= p.closing.Estate
+}
+
+// Lacking is an error while the last epoch may have a key that this party lacks. It can then tell neither which
+// labels are free nor which keys there are. A retirement gives up the keys that were handed over and then lost.
+func (p *Party) Lacking() error {
+	switch {
+	case p.predecessor == nil:
+		return nil
+	case p.Awaiting():
+		return errAwaiting
+	case p.hasEstate() || p.Manifest.Retired && (p.closing != nil || p.made > 0):
+		return nil
+	case p.Manifest.Retired:
+		return errors.New("it has lost the end of the handover, and maybe keys; restore the latest backup (docs/backup.md#a-successors-backup)")
+	case p.closing == nil:
+		return errors.New("it has lost the end of the handover; run `oncesig succession run` again")
+	}
+	return fmt.Errorf("it has only %d of the %d keys that were handed over; run `oncesig succession run` again (docs/backup.md#a-successors-backup)",
+		p.Store.Count()-p.made, p.closing.Estate)
+}
 
 // HeldBack reports whether a label may have a key in an earlier epoch that was not handed over (rule 23).
 func (p *Party) HeldBack(group, label string) bool {
 	return len(p.heldBack) > 0 && !p.Manifest.Retired && (p.heldBack[dkg.EveryLabel] || p.heldBack[dkg.HashLabel(group, label)])
 }
 
-// Tick raises the alarm for a handover that has stopped, as it does while any new party is away.
+// Tick raises the alarm for a handover that has stopped, as it does while any new party is away, or that must be repeated.
 func (p *Party) Tick() {
-	p.recallClosing()
-	if p.Awaiting() && p.host.Now() > p.progressAt+StallAfter {
+	err := p.Lacking()
+	switch {
+	case err == nil || p.host.Now() <= p.progressAt+StallAfter:
+	case p.Awaiting():
 		p.Stalled(fmt.Sprintf("the handover has not ended, and this party has been given no key for %v, so none can be made; run `oncesig succession run` "+
 			"with every new party up, or if one is lost for good, sign a further successor", (p.host.Now() - p.progressAt).Round(time.Minute)))
+	default:
+		p.Stalled("no key can be made or listed, since " + err.Error())
 	}
-}
-
-// recalled is the closing that a retirement carries.
-type recalled struct {
-	closing *store.Recovered // nil until it has been read, and once it is installed
-	estate  int
-}
-
-// recallClosing takes the end of the handover from a retirement, since every disk and the backup may have lost
-// it, and no old party is left to make it again. It does so only on a disk that has as many keys as were handed over.
-func (p *Party) recallClosing() {
-	switch certificate, r := p.Manifest.Ending, p.recalled; {
-	case certificate == "" || p.closing != nil && !p.Store.Needs(p.closing.ID) || p.Store.WholeAt() == 0:
-	case r == nil:
-		p.recalled = new(recalled)
-		var read recalled
-		var err error
-		p.host.Work(host.Background, func() { read, err = p.readClosing(certificate) }, func() {
-			if *p.recalled = read; err != nil {
-				p.host.Log().Error("cannot take the end of the handover from the manifest", "err", err)
-			}
-		})
-	case r.closing != nil && p.Store.Count() >= r.estate:
-		p.Store.Install(r.closing)
-		r.closing = nil
-	}
-}
-
-func (p *Party) readClosing(certificate string) (recalled, error) {
-	var rec dkg.Record
-	if err := codec.Decode([]byte(certificate), rec.Fields); err != nil {
-		return recalled{}, err
-	}
-	t, err := p.Member.Parse(rec.Transcript)
-	if err != nil {
-		return recalled{}, err
-	}
-	closing, err := p.Store.Files.Recover(&rec)
-	return recalled{closing, t.Estate.Keys}, err
 }
 
 // Installed records what a run that has just come has brought. What comes before the end
@@ -131,7 +127,10 @@ func (p *Party) note(r *store.Run) {
 	for _, label := range r.HeldBack {
 		p.heldBack[label] = true
 	}
-	if r.Keys == 0 {
+	if len(r.Sources) == 0 {
+		p.made += r.Keys
+	}
+	if r.Keys == 0 && (p.closing == nil || r.Estate >= p.closing.Estate) {
 		p.closing = r
 	}
 }
@@ -146,7 +145,7 @@ func (p *Party) superfluous(t *dkg.Transcript) bool {
 }
 
 func (p *Party) held(m *wire.HeldQuery, reply replier) {
-	answer := wire.HandoverReply{Ended: !p.Awaiting() && p.closing.OnDisk()}
+	answer := wire.HandoverReply{Ended: p.Lacking() == nil && p.closing.OnDisk()}
 	if err := p.Store.Err(); err != nil {
 		reply.run().Refuse(wire.KeyFailed, err)
 		return
@@ -233,7 +232,7 @@ func (p *Party) offer(l *store.Lock, reply create.Responder) {
 	create.Endorse(p.Store, p.Member, p.Store.LockOf(t.ID), reply)
 }
 
-// close endorses the end of the handover, if the party has on disk just the keys
+// close endorses the end of the handover, if the party has inherited just the keys
 // that t old parties say they left. It holds back the labels that any of those names.
 func (p *Party) close(m *wire.Close, reply create.Responder) {
 	if p.predecessor == nil {
@@ -261,9 +260,14 @@ func (p *Party) close(m *wire.Close, reply create.Responder) {
 			reply.Refuse(wire.KeyFailed, fmt.Errorf("only %d old parties say that those are all the keys", witnesses))
 			return
 		}
+		if p.closing != nil && m.Estate.Keys < p.closing.Estate {
+			reply.Refuse(wire.KeyFailed, fmt.Errorf("the last epoch once left %d keys, and now has only %d; restore its backup to an old party, "+
+				"or give the rest up by retiring it", p.closing.Estate, m.Estate.Keys))
+			return
+		}
 		p.sumUp(p.Member.Roster, func(own dkg.Estate) {
 			if own != m.Estate || !p.Store.Saved() {
-				reply.Refuse(wire.KeyLater, fmt.Errorf("it has %d keys, which are not yet the %d that were left", own.Keys, m.Estate.Keys))
+				reply.Refuse(wire.KeyLater, fmt.Errorf("it has inherited %d keys, which are not yet the %d that were left", own.Keys, m.Estate.Keys))
 				return
 			}
 			p.offer(&store.Lock{Transcript: p.Member.Closing(m.Estate, heldBack...)}, reply)

@@ -47,11 +47,7 @@ type Party struct {
 
 	host     host.Host
 	carrying map[ident.Peer]int // unanswered steps, for each identity
-	summed   struct {
-		successor ident.ClusterID
-		shares    uint32
-		estate    dkg.Estate
-	}
+	summed   sum
 
 	giver
 	receiver
@@ -75,8 +71,9 @@ func (p *Party) Closed(group string, labels []string) error {
 		return errClosed
 	case p.Store.Marked(store.PassedOver):
 		return errPassedOver
-	case p.Awaiting():
-		return errAwaiting
+	}
+	if err := p.Lacking(); err != nil {
+		return err
 	}
 	if i := slices.IndexFunc(labels, func(label string) bool { return p.HeldBack(group, label) }); i >= 0 {
 		return fmt.Errorf("the last epoch may have a key for label %.130q, so it gets no other until that epoch is retired; "+
@@ -128,16 +125,36 @@ func (p *Party) step(from ident.Peer, ticket wire.Ticket, step func(replier)) {
 	}
 }
 
-// sumUp passes done the estate that the party's keys make for an epoch.
-func (p *Party) sumUp(successor *dkg.Roster, done func(dkg.Estate)) {
-	size := p.Store.Size()
-	if p.summed.successor == successor.Cluster.ID && p.summed.shares == size {
+// sumUp passes done the estate that the party's keys make for an epoch: all of them
+// for its successor, and for its own epoch, those that it has inherited.
+func (p *Party) sumUp(epoch *dkg.Roster, done func(dkg.Estate)) {
+	runs := p.Store.Runs()
+	if p.summed.epoch == epoch.Cluster.ID && p.summed.runs == len(runs) {
 		done(p.summed.estate)
 		return
 	}
+	own := epoch.Cluster.ID == p.Member.Cluster.ID
 	var estate dkg.Estate
-	p.host.Work(host.Background, func() { estate = successor.Estate(p.Store.IDs(size)) }, func() {
-		p.summed.successor, p.summed.shares, p.summed.estate = successor.Cluster.ID, size, estate
+	p.host.Work(host.Background, func() {
+		var keys []ident.Key
+		for _, r := range runs {
+			if own && len(r.Sources) == 0 {
+				continue
+			}
+			for i := range r.Keys {
+				keys = append(keys, p.Store.ShareOf(r, i).Key())
+			}
+		}
+		estate = epoch.Estate(keys)
+	}, func() {
+		p.summed = sum{epoch: epoch.Cluster.ID, runs: len(runs), estate: estate}
 		done(estate)
 	})
+}
+
+// sum is the last result of sumUp.
+type sum struct {
+	epoch  ident.ClusterID
+	runs   int
+	estate dkg.Estate
 }

@@ -11,11 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/backup"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/oncall"
@@ -123,14 +123,19 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 		held[key.ID] = key
 	}
 	if old != nil {
-		add(fmt.Sprintf("it has the %d keys of the old backup", len(left)), cmp.Or(leftErr, holds(held, unlabel(left, held))))
+		_, err := holds(held, unlabel(left, held))
+		add(fmt.Sprintf("it has the %d keys of the old backup", len(left)), cmp.Or(leftErr, err))
 	}
 	if len(x.Lists) == 0 {
 		add("it has the keys that clients know", errors.New("give each client's list with --keys"))
 	}
 	for _, path := range x.Lists {
-		listed, err := ReadList(path)
-		add(fmt.Sprintf("it has the %d keys of %s", len(listed), path), cmp.Or(err, holds(held, listed)))
+		listed, readErr := ReadList(path)
+		unlabelled, err := holds(held, listed)
+		add(fmt.Sprintf("it has the %d keys of %s", len(listed), path), cmp.Or(readErr, err))
+		for _, key := range unlabelled {
+			add(fmt.Sprintf("key %v signs by its ID alone, since label %q of group %q has stayed with another key of that list", key.ID, key.Label, key.Group), nil)
+		}
 	}
 	return items
 }
@@ -149,7 +154,7 @@ func (s *side) verify(ctx context.Context, dir, flag string) ([]service.KeyInfo,
 	} else if err == nil && len(own) == 0 { // its volume may only be unmounted
 		err = fmt.Errorf("%w: %s", backup.ErrNoKeys, s.cfg.DataDir)
 	}
-	return report.Held, cmp.Or(errors.Join(report.Problems...), err)
+	return report.Held, cmp.Or(errors.Join(report.Problems...), err, report.Err(), report.Short())
 }
 
 // unlabel drops the label of each old key that was handed over without one, since another key had it (rule 23).
@@ -164,43 +169,31 @@ func unlabel(left []service.KeyInfo, held map[ident.Key]service.KeyInfo) []servi
 	return left
 }
 
-// holds compares a group and label only where the list gives them.
-func holds(held map[ident.Key]service.KeyInfo, listed []service.KeyInfo) error {
-	lacking := slices.DeleteFunc(slices.Clone(listed), func(key service.KeyInfo) bool {
+// holds compares a group and label only where the list gives them. After a clash a list may give one label to
+// several keys, and a successor gives it to one. The others must then be there with no label, and are returned.
+func holds(held map[ident.Key]service.KeyInfo, listed []service.KeyInfo) (unlabelled []service.KeyInfo, _ error) {
+	kept := map[store.Name]bool{}
+	for _, key := range listed {
+		if held[key.ID] == key {
+			kept[store.Name{Group: key.Group, Label: key.Label}] = true
+		}
+	}
+	var lacking []service.KeyInfo
+	for _, key := range listed {
 		got, found := held[key.ID]
-		return found && (key.Label == "" || got == key)
-	})
+		switch {
+		case found && (key.Label == "" || got == key):
+		case found && got.Label == "" && got.Group == key.Group && kept[store.Name{Group: key.Group, Label: key.Label}]:
+			unlabelled = append(unlabelled, key)
+		default:
+			lacking = append(lacking, key)
+		}
+	}
 	if len(lacking) > 0 {
-		return fmt.Errorf("%d are absent or named otherwise, such as %v %q; restore the old backup to an old party, "+
+		return nil, fmt.Errorf("%d are absent or named otherwise, such as %v %q; restore the old backup to an old party, "+
 			"run `oncesig succession run` again, and export", len(lacking), lacking[0].ID, lacking[0].Label)
 	}
-	return nil
-}
-
-// ReadList reads lines of a key's ID, alone or with its group and label after tabs.
-func ReadList(path string) (keys []service.KeyInfo, _ error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	for i, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
-		fields := strings.Split(strings.TrimSpace(line), "\t")
-		if fields[0] == "" {
-			continue
-		}
-		var key service.KeyInfo
-		if key.ID, err = ident.ParseKey(fields[0]); err != nil || len(fields) == 2 {
-			return nil, fmt.Errorf("line %d is not a key's ID, alone or with its group and label after tabs", i+1)
-		}
-		if len(fields) > 2 {
-			key.Group, key.Label = fields[1], fields[2]
-		}
-		keys = append(keys, key)
-	}
-	if len(keys) == 0 {
-		return nil, errors.New("it lists no key")
-	}
-	return keys, nil
+	return unlabelled, nil
 }
 
 func (s *side) exported(ctx context.Context, path string) error {

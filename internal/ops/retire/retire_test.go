@@ -30,7 +30,7 @@ func TestAListIsComparedWithWhatIsHeld(t *testing.T) {
 		}
 		listed, err := ReadList(path)
 		if err == nil {
-			err = holds(map[ident.Key]service.KeyInfo{key.ID: key}, listed)
+			_, err = holds(map[ident.Key]service.KeyInfo{key.ID: key}, listed)
 		}
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
@@ -78,11 +78,11 @@ func TestAnOldKeyMayHaveLostItsLabelButNotGainedAnother(t *testing.T) {
 	old := []service.KeyInfo{{ID: ident.Key{1}, Group: "g", Label: "a"}}
 	for label, passes := range map[string]bool{"a": true, "": true, "b": false} {
 		held := map[ident.Key]service.KeyInfo{{1}: {ID: ident.Key{1}, Group: "g", Label: label}}
-		if (holds(held, unlabel(old, held)) == nil) != passes || (holds(held, old) == nil) != (label == "a") {
+		if has(held, unlabel(old, held)) != passes || has(held, old) != (label == "a") {
 			t.Errorf("a key that is now labelled %q is misjudged", label)
 		}
 	}
-	if holds(nil, unlabel(old, nil)) == nil {
+	if has(nil, unlabel(old, nil)) {
 		t.Error("a key that is absent passes")
 	}
 }

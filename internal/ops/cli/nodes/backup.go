@@ -110,7 +110,10 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := printBackupReport(cmd, verb, report); err != nil || offline {
+		if err := printBackupReport(cmd, verb, report); err != nil {
+			return err
+		}
+		if err := judgeBackup(cmd, verb, offline, report); err != nil || offline {
 			return err
 		}
 		if o.Successor != nil && !report.Succeeded() {
@@ -197,15 +200,25 @@ func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error 
 	if verb == "export" || verb == "restore" {
 		fmt.Fprintf(out, "%d transcripts written\n", r.Written)
 	}
-	if verb == "restore" && r.InDoubt > 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%d labels have two keys each, and the backup does not say which was confirmed; the party will ask the others, "+
-			"but if every disk was lost, restore again with --keys\n", r.InDoubt)
-	}
 	for _, problem := range r.Problems {
 		fmt.Fprintln(cmd.ErrOrStderr(), problem)
 	}
-	if len(r.Problems) > 0 {
-		return fmt.Errorf("the backup is not whole (bad or missing files: %d); an export from a party that has every key mends it", len(r.Problems))
-	}
 	return nil
+}
+
+// judgeBackup fails unless the backup would restore a cluster that had lost every disk.
+func judgeBackup(cmd *cobra.Command, verb string, offline bool, r *backup.Report) error {
+	if verb == "list" && len(r.Problems) == 0 { // the list is whole, and may be what settles the rest
+		return nil
+	}
+	if err := r.Err(); err != nil {
+		return err
+	}
+	err := r.Short()
+	// Those two are how an operator accepts a loss, and the handover can be repeated only after them.
+	if err != nil && offline && verb != "verify" {
+		fmt.Fprintln(cmd.ErrOrStderr(), "note:", err)
+		return nil
+	}
+	return err
 }
