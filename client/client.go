@@ -73,6 +73,8 @@ type Client struct {
 	stop    sync.Once
 	streams sync.WaitGroup
 	lobby   chan struct{} // the new calls that wait for mu
+	redials spacer
+	dones   sync.Pool // of channels, for calls
 
 	mu        sync.Mutex // taken by lock
 	machine   *caller.Machine
@@ -92,7 +94,9 @@ type Client struct {
 }
 
 // New starts connecting in the background. It fails only for a bad Config.
-func New(cfg Config) (*Client, error) {
+func New(cfg Config) (*Client, error) { return newClient(cfg, nil, redials) }
+
+func newClient(cfg Config, dial line.Dialer, redials spacer) (*Client, error) {
 	if len(cfg.Coordinators) == 0 {
 		return nil, errors.New("no coordinator is given")
 	}
@@ -112,6 +116,8 @@ func New(cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{cfg: settle(cfg), clock: clock{last: time.Now()}, change: make(chan struct{}), lobby: make(chan struct{}, lobbySize)}
+	c.cfg.access.Dial = dial
+	c.redials = redials
 	c.machine = caller.New(caller.Config{
 		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: randomID(),
 	}, (*driver)(c), 0)

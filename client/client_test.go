@@ -27,15 +27,27 @@ const patience = 20 * time.Second
 
 var gateway = client.Access{Token: apitest.Token}
 
+// virtually runs a test on virtual time, beside the others.
+func virtually(t *testing.T, test func(*testing.T, *apitest.Cluster)) {
+	t.Parallel()
+	apitest.Virtually(t, test)
+}
+
 func connect(t testing.TB, access client.Access, coordinators ...*apitest.Coordinator) *client.Client {
 	t.Helper()
-	cfg := client.Config{Access: access, Timeout: patience}
+	return configure(t, client.Config{Access: access, Timeout: patience}, coordinators...)
+}
+
+// configure returns a client of the coordinators, which is closed when the test ends.
+func configure(t testing.TB, cfg client.Config, coordinators ...*apitest.Coordinator) (c *client.Client) {
+	t.Helper()
 	for _, co := range coordinators {
 		cfg.Coordinators = append(cfg.Coordinators, co.URL)
 	}
-	c, err := client.New(cfg)
-	if err != nil {
-		t.Fatal(err)
+	if coordinators[0].Virtual() {
+		c = must[*client.Client](t)(client.NewApart(cfg, coordinators[0].Dial))
+	} else {
+		c = must[*client.Client](t)(client.New(cfg))
 	}
 	t.Cleanup(c.Close)
 	return c
@@ -172,20 +184,20 @@ func TestStrangersAreToldAtOnce(t *testing.T) {
 }
 
 func TestConcurrentCallsShareBatches(t *testing.T) {
-	cluster := apitest.NewCluster(t)
-	co, key := cluster.Start(t, 1), keyOf(cluster)
-	c, began := connect(t, gateway, co), time.Now()
-	var calls sync.WaitGroup
-	for i := range 1000 {
-		calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), nil) })
-	}
-	calls.Wait()
-	took := time.Since(began) // a call that has waited for over a second may be sent again
-	// On a busy machine the word that a signature is synced comes late, and it is handed over, which signs nothing.
-	if calls, batches := co.Signs.Load(), co.Batches.Load(); calls < 1000 || calls > 1000 && took < time.Second || batches > 500 {
-		t.Errorf("%d calls came in %d batches within %v", calls, batches, took)
-	}
-	t.Logf("%d hand-overs", co.Calls.Load()-co.Signs.Load())
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		co, key := cluster.Start(t, 1), keyOf(cluster)
+		co.Handle(func(call *service.Call) { time.AfterFunc(time.Millisecond, func() { cluster.Serve(call) }) })
+		c := connect(t, gateway, co)
+		var calls sync.WaitGroup
+		for i := range 1000 {
+			calls.Go(func() { want(t, sign(t.Context(), c, key, fmt.Sprint(i)), nil) })
+			time.Sleep(10 * time.Microsecond)
+		}
+		calls.Wait()
+		if calls, batches := co.Signs.Load(), co.Batches.Load(); calls != 1000 || batches > 500 {
+			t.Errorf("%d calls came in %d batches", calls, batches)
+		}
+	})
 }
 
 // faults are the ways in which a coordinator can fail a request.
@@ -277,21 +289,22 @@ func TestAKeyCallLeavesAFrozenCoordinator(t *testing.T) {
 }
 
 func TestALoneFaultyCoordinatorGivesRetryAndNoSignature(t *testing.T) {
+	t.Parallel()
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := apitest.NewCluster(t)
-			co := cluster.Start(t, 1)
-			c := connect(t, gateway, co)
-			id := must[client.RequestID](t)(c.NewRequestID(t.Context(), "x"))
-			fault(t, co)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			signature, err := c.Sign(ctx, id, keyOf(cluster), nil)
-			want(t, err, client.ErrRetry, context.DeadlineExceeded)
-			if signature != nil || errors.Is(err, client.ErrBadSignature) != (name == "lies") || co.Calls.Load() > 20 {
-				t.Errorf("signature %x after %d tries, with %v", signature, co.Calls.Load(), err)
-			}
+			virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+				co := cluster.Start(t, 1)
+				c := connect(t, gateway, co)
+				id := must[client.RequestID](t)(c.NewRequestID(t.Context(), "x"))
+				fault(t, co)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				signature, err := c.Sign(ctx, id, keyOf(cluster), nil)
+				want(t, err, client.ErrRetry, context.DeadlineExceeded)
+				if signature != nil || errors.Is(err, client.ErrBadSignature) != (name == "lies") || co.Calls.Load() > 20 {
+					t.Errorf("signature %x after %d tries, with %v", signature, co.Calls.Load(), err)
+				}
+			})
 		})
 	}
 }

@@ -110,7 +110,7 @@ func callOf(c *caller.Call) *call {
 // serve holds one stream, from its dial to its end.
 func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 	if again {
-		redials.await(ctx)
+		c.redials.await(ctx)
 	}
 	own, began := lineOf(conn), time.Now()
 	stream, err := line.Connect(ctx, c.cfg.Coordinators[conn.Link], line.Config{

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/caller"
@@ -99,15 +98,16 @@ func (r *roll) remove(c *call) {
 	*next, *previous, c.earlier, c.later = c.later, c.earlier, nil, nil
 }
 
-var doneChannels = sync.Pool{New: func() any { return make(chan struct{}, 1) }}
-
 // run has the machine see a call through.
 func (c *Client) run(ctx context.Context, call *call) error {
 	if err := ctx.Err(); err != nil {
 		return line.GaveUp(err, err)
 	}
-	done, _ := doneChannels.Get().(chan struct{})
-	defer doneChannels.Put(done)
+	done, kept := c.dones.Get().(chan struct{})
+	if !kept {
+		done = make(chan struct{}, 1)
+	}
+	defer c.dones.Put(done)
 	call.Owner, call.Size, call.done = call, new(call.request.inner()).Size(), done
 	call.Stamp, _, _ = strings.Cut(string(call.request.ID), ".")
 	begun, timeout, roll := time.Now(), c.cfg.Timeout, &c.timed

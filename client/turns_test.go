@@ -24,25 +24,27 @@ func (k tallied) Create(ctx context.Context, r service.CreateKeys, a service.App
 }
 
 func TestALongListOfLabelsIsSharedWithTheStandby(t *testing.T) {
-	cluster := apitest.NewCluster(t)
-	var calls [2]atomic.Int32
-	start := func(number int) *apitest.Coordinator {
-		return cluster.Start(t, number, func(cfg *apiserver.Config) { cfg.Keys = tallied{cfg.Keys, &calls[number-1]} })
-	}
-	c := connect(t, gateway, start(1), start(2))
-	labels := make([]string, service.MaxLabels+1)
-	for i := range labels {
-		labels[i] = fmt.Sprint(i)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	for calls[0].Load() != 1 || calls[1].Load() != 1 { // until both links are up
-		calls[0].Store(0)
-		calls[1].Store(0)
-		if keys, err := c.CreateKeys(ctx, "", labels, nil); err != nil || len(keys) != len(labels) {
-			t.Fatalf("no list was shared; the last gave %d keys and %v", len(keys), err)
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		var calls [2]atomic.Int32
+		start := func(number int) *apitest.Coordinator {
+			return cluster.Start(t, number, func(cfg *apiserver.Config) { cfg.Keys = tallied{cfg.Keys, &calls[number-1]} })
 		}
-	}
+		c := connect(t, gateway, start(1), start(2))
+		labels := make([]string, service.MaxLabels+1)
+		for i := range labels {
+			labels[i] = fmt.Sprint(i)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		for calls[0].Load() != 1 || calls[1].Load() != 1 { // until both links are up
+			calls[0].Store(0)
+			calls[1].Store(0)
+			if keys, err := c.CreateKeys(ctx, "", labels, nil); err != nil || len(keys) != len(labels) {
+				t.Fatalf("no list was shared; the last gave %d keys and %v", len(keys), err)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
 }
 
 // thinListing is a key service behind a link that is too slow for large pages.
@@ -57,19 +59,19 @@ func (k thinListing) List(ctx context.Context, r service.ListKeys, a service.App
 }
 
 func TestAllKeysComeOverALinkThatIsTooSlowForLargePages(t *testing.T) {
-	t.Parallel()
-	cluster := apitest.NewCluster(t)
-	const keys = 2100
-	for i := range keys {
-		cluster.Key("many", fmt.Sprint(i))
-	}
-	c, got := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Keys = thinListing{cfg.Keys} })), 0
-	for _, err := range c.AllKeys(t.Context(), "many") {
-		if got++; err != nil {
-			t.Fatal(err)
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		const keys = 2100
+		for i := range keys {
+			cluster.Key("many", fmt.Sprint(i))
 		}
-	}
-	if got != keys {
-		t.Errorf("got %d keys", got)
-	}
+		c, got := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Keys = thinListing{cfg.Keys} })), 0
+		for _, err := range c.AllKeys(t.Context(), "many") {
+			if got++; err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got != keys {
+			t.Errorf("got %d keys", got)
+		}
+	})
 }

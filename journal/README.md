@@ -190,7 +190,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Repeats of large requests can crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
-- [A stream can call a signature stored before it brings it](bug-stored-comes-before-answer.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
 - [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
@@ -443,6 +442,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)
 - [One create that was cut short stopped all listing, with all seven parties up](bug-stranded-key-stops-listing-seven-up.md)
 - [One create that was cut short stopped all listing while a party was down](bug-stranded-key-stops-listing.md)
+- [A stream can call a signature stored before it brings it](bug-stored-comes-before-answer.md)
 - [A stranger could write 5 MB a second into a coordinator's log](bug-stranger-fills-log.md)
 - [A stranger's bad hand-overs held up every client's real ones](bug-stranger-hand-overs-block-failover.md)
 - [A stranger's long request IDs stalled a coordinator](bug-stranger-long-id-stalls-coordinator.md)

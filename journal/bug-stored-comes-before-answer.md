@@ -6,8 +6,8 @@
 
 **Cause.** `stream.write` takes the answers, lets go of its lock, and takes the refs later. The answer and its `stored` can both come in between.
 
-**Why it is open.** There was no time to try a fix. It would hold a ref back until its answer has been sent.
+**Fix.** A stream counts the answers that it has been given and has sent. A ref is held back until every answer that came before it has been sent. That also covers an answer that waits for a later batch because this one is full.
 
-**Test**, expected to fail now and then: `TestNoRefIsCalledStoredBeforeItsAnswer` in `internal/node/apiserver`.
+**Test:** `TestNoRefIsCalledStoredBeforeItsAnswer` in `internal/node/apiserver` puts both in that gap. It once left this to the scheduler, and showed the bug only now and then.
 
-State: open
+State: fixed

@@ -36,7 +36,11 @@ type Access struct {
 	Token    func() string // a function, which nothing prints
 	Identity *Identity
 	TLS      *tls.Config
+	Dial     Dialer // nil: gRPC's own, which heeds HTTPS_PROXY
 }
+
+// Dialer connects to an address.
+type Dialer = func(ctx context.Context, address string) (net.Conn, error)
 
 // Conn is a gRPC connection to one coordinator.
 type Conn struct {
@@ -63,6 +67,7 @@ func dial(address string, access Access, patience time.Duration) (*Conn, error) 
 	sockets := watchSockets(transport)
 	cc, err := grpc.NewClient("dns:///"+url.PathEscape(target), // which tries a name's addresses 250 ms apart
 		grpc.WithDisableServiceConfig(),
+		grpc.WithContextDialer(access.Dial),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: cmp.Or(patience, 20*time.Second)}),
 		grpc.WithTransportCredentials(sockets),
 		grpc.WithStaticStreamWindowSize(flowWindow),

@@ -14,6 +14,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -83,8 +84,6 @@ func (r *rig) overfill(stream pb.Signer_SignStreamClient) {
 
 // halfBatch opens a stream whose first batch never ends, and returns a function that waits for its status.
 func (r *rig) halfBatch() func() string {
-	h2c := &http.Transport{Protocols: new(http.Protocols)}
-	h2c.Protocols.SetUnencryptedHTTP2(true)
 	rest, unblock := io.Pipe()
 	r.Cleanup(func() { _ = unblock.Close() })
 	request, _ := http.NewRequestWithContext(r.Context(), http.MethodPost, r.URL+pb.Signer_SignStream_FullMethodName, struct {
@@ -92,7 +91,7 @@ func (r *rig) halfBatch() func() string {
 		io.Closer
 	}{io.MultiReader(bytes.NewReader([]byte{0, 0, 0, 0, 9, 1}), rest), rest})
 	request.Header = http.Header{"Content-Type": {"application/grpc"}, "Authorization": {r.auth}}
-	response, err := h2c.RoundTrip(request) //nolint:bodyclose // the function that is returned does
+	response, err := r.h2c().RoundTrip(request) //nolint:bodyclose // the function that is returned does
 	if err != nil {
 		r.Fatal(err)
 	}
@@ -103,9 +102,14 @@ func (r *rig) halfBatch() func() string {
 	}
 }
 
-func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
+// stallers are more callers of each kind than a crew has workers.
+type stallers struct {
+	unread []pb.Signer_SignStreamClient // whose answers are not read
+	halves []func() string              // streams with half a batch
+	slow   []raw                        // requests with half a head
+}
+
+func (r *rig) startStallers() (s stallers) {
 	r.patience = bulkPatience
 	long := make([]byte, ident.MaxMessage)
 	r.Handle(func(call *service.Call) {
@@ -114,44 +118,59 @@ func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
 		}
 		call.Caller.Answer(call)
 	})
-	idle := r.open()
-	var unread []pb.Signer_SignStreamClient
-	var halves []func() string
-	var slow []raw
 	for range moreThanWorkers {
-		unread, halves, slow = append(unread, r.open(grpc.WithStaticStreamWindowSize(1<<16))), append(halves, r.halfBatch()), append(slow, r.connect())
-		fmt.Fprintf(slow[len(slow)-1], post, r.auth)
-	}
-	ping := func(stream pb.Signer_SignStreamClient) {
-		r.send(stream, r.batch(1))
-		if got := r.next(stream); len(got.Answers) != 1 {
-			t.Fatalf("got %v", got)
-		}
+		s.unread = append(s.unread, r.open(grpc.WithStaticStreamWindowSize(1<<16)))
+		s.halves = append(s.halves, r.halfBatch())
+		slow := r.connect()
+		fmt.Fprintf(slow, post, r.auth)
+		s.slow = append(s.slow, slow)
 	}
 	r.patience = patience
-	for _, stream := range unread {
+	for _, stream := range s.unread {
 		r.overfill(stream)
 		time.Sleep(20 * time.Millisecond) // for the crew to take on a worker, if one is stuck
 	}
-	ping(r.open())
-	overfilled := time.Now()
+	return s
+}
+
+func (r *rig) wantAnswer(stream pb.Signer_SignStreamClient) {
+	r.send(stream, r.batch(1))
+	if got := r.next(stream); len(got.Answers) != 1 {
+		r.Fatalf("got %v", got)
+	}
+}
+
+// It runs on real sockets, since their deadlines are package paced's own code.
+func TestCallersThatStallHoldNobodyUpAndAreEnded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	s := r.startStallers()
+	r.wantAnswer(r.open())
 	if testing.Short() {
 		return
 	}
-	for i, half := range halves {
+	for i, half := range s.halves {
 		if got := half(); !strings.HasPrefix(got, "retry: the request was cut short") {
 			t.Errorf("half a batch: %q", got)
 		}
-		_ = slow[i].SetDeadline(time.Now().Add(patience))
-		r.wantRefusal(slow[i].ask(""), 503, service.Retry, "")
+		_ = s.slow[i].SetDeadline(time.Now().Add(patience))
+		r.wantRefusal(s.slow[i].ask(""), 503, service.Retry, "")
 	}
-	time.Sleep(time.Until(overfilled.Add(13 * time.Second))) // the limit is 10
-	var err error
-	for err == nil {
-		_, err = unread[0].Recv()
-	}
-	if !strings.Contains(refusalIn(err).GetMessage(), "left unread") {
-		t.Errorf("unread answers: %v", err)
-	}
-	ping(idle) // a stream that is merely idle stays
+}
+
+func TestAStreamThatIsNotReadIsEndedAndAnIdleOneIsNot(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster)
+		idle := r.open()
+		s := r.startStallers()
+		time.Sleep(13 * time.Second) // the limit is 10
+		var err error
+		for err == nil {
+			_, err = s.unread[0].Recv()
+		}
+		if !strings.Contains(refusalIn(err).GetMessage(), "left unread") {
+			t.Errorf("unread answers: %v", err)
+		}
+		r.wantAnswer(idle)
+	})
 }

@@ -24,6 +24,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -34,7 +35,7 @@ const patience = 20 * time.Second
 const bulkPatience = 6 * patience
 
 func (r *rig) dial(options ...grpc.DialOption) (context.Context, pb.SignerClient) {
-	options = append([]grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}, options...)
+	options = append([]grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(r.Dial)}, options...)
 	conn, err := grpc.NewClient(r.Address, options...)
 	if err != nil {
 		r.Fatal(err)
@@ -241,28 +242,30 @@ func TestStreamsBeyondACallersShareAreToldToRetry(t *testing.T) {
 }
 
 func TestAClientThatNeverReadsIsHeldBack(t *testing.T) {
-	r := newRig(t)
-	r.patience = bulkPatience
-	r.Handle(func(call *service.Call) { call.Caller.Answer(call) })
-	stream := r.open(grpc.WithStaticStreamWindowSize(1 << 16))
-	const batches = 200
-	go func() {
-		batch := r.batch(pb.MaxBatchCalls)
-		for range batches {
-			_ = stream.Send(batch)
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster)
+		r.patience = bulkPatience
+		r.Handle(func(call *service.Call) { call.Caller.Answer(call) })
+		stream := r.open(grpc.WithStaticStreamWindowSize(1 << 16))
+		const batches = 200
+		go func() {
+			batch := r.batch(pb.MaxBatchCalls)
+			for range batches {
+				_ = stream.Send(batch)
+			}
+		}()
+		var taken int64
+		for taken == 0 || taken != r.Calls.Load() {
+			taken = r.Calls.Load()
+			time.Sleep(200 * time.Millisecond)
 		}
-	}()
-	var taken int64
-	for taken == 0 || taken != r.Calls.Load() {
-		taken = r.Calls.Load()
-		time.Sleep(200 * time.Millisecond)
-	}
-	if taken > 24*pb.MaxBatchCalls {
-		t.Errorf("%d calls were taken while no answer was read", taken)
-	}
-	for answered := 0; answered < batches*pb.MaxBatchCalls; {
-		answered += len(r.next(stream).Answers)
-	}
+		if taken > 24*pb.MaxBatchCalls {
+			t.Errorf("%d calls were taken while no answer was read", taken)
+		}
+		for answered := 0; answered < batches*pb.MaxBatchCalls; {
+			answered += len(r.next(stream).Answers)
+		}
+	})
 }
 
 func TestAStreamThatStaysFullRefusesFurtherCalls(t *testing.T) {
@@ -289,27 +292,29 @@ func TestAStreamThatStaysFullRefusesFurtherCalls(t *testing.T) {
 }
 
 func TestShutdownAnswersWhatIsUnderWay(t *testing.T) {
-	r := newRig(t)
-	held, stream := r.hold(), r.open()
-	r.open() // an idle stream must not hold the shutdown up
-	r.send(stream, r.batch(1))
-	unary := make(chan reply)
-	go func() { unary <- r.sign(r.id("json"), nil) }()
-	first, second := <-held, <-held
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	stopped := make(chan error)
-	go func() { stopped <- r.Server.Shutdown(ctx) }()
-	time.Sleep(50 * time.Millisecond)
-	r.cluster.Serve(first)
-	r.cluster.Serve(second)
-	r.wantSignature(<-unary, nil)
-	for len(r.next(stream).Answers) == 0 {
-		continue
-	}
-	if err := <-stopped; err != nil {
-		t.Error(err)
-	}
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster)
+		held, stream := r.hold(), r.open()
+		r.open() // an idle stream must not hold the shutdown up
+		r.send(stream, r.batch(1))
+		unary := make(chan reply)
+		go func() { unary <- r.sign(r.id("json"), nil) }()
+		first, second := <-held, <-held
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		stopped := make(chan error)
+		go func() { stopped <- r.Server.Shutdown(ctx) }()
+		time.Sleep(50 * time.Millisecond)
+		r.cluster.Serve(first)
+		r.cluster.Serve(second)
+		r.wantSignature(<-unary, nil)
+		for len(r.next(stream).Answers) == 0 {
+			continue
+		}
+		if err := <-stopped; err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAStreamOfManySmallBatchesIsToldWhenToSend(t *testing.T) {

@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -58,8 +60,33 @@ type rig struct {
 }
 
 func newRig(t testing.TB, edits ...func(*apiserver.Config)) *rig {
-	cluster := apitest.NewCluster(t)
-	return &rig{t, cluster.Start(t, 1, edits...), cluster, cluster.Key("default", "first").ID, "Bearer " + apitest.Token, &http.Client{}, patience}
+	return rigOf(t, apitest.NewCluster(t), edits...)
+}
+
+func rigOf(t testing.TB, cluster *apitest.Cluster, edits ...func(*apiserver.Config)) *rig {
+	r := &rig{t, cluster.Start(t, 1, edits...), cluster, cluster.Key("default", "first").ID, "Bearer " + apitest.Token, &http.Client{}, patience}
+	r.http.Transport = r.transport()
+	return r
+}
+
+// virtually runs a test on virtual time, beside the others.
+func virtually(t *testing.T, test func(*testing.T, *apitest.Cluster)) {
+	t.Parallel()
+	apitest.Virtually(t, test)
+}
+
+func (r *rig) transport() *http.Transport {
+	transport := &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return r.Dial(ctx, address) }}
+	r.Cleanup(transport.CloseIdleConnections)
+	return transport
+}
+
+// h2c speaks HTTP/2 without TLS.
+func (r *rig) h2c() *http.Transport {
+	transport := r.transport()
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return transport
 }
 
 func (r *rig) id(name string) string { return r.cluster.Stamp().String() + "." + name }

@@ -23,6 +23,7 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
 )
@@ -128,59 +129,60 @@ func (s *stalled) call(method string, request proto.Message) string {
 }
 
 func TestUnreadRepliesStayOnTheirCallersAccount(t *testing.T) {
-	r := newRig(t, small)
-	id, message := r.id("x"), make([]byte, ident.MaxMessage)
-	r.wantSignature(r.sign(id, message), message)
-	s := r.stall()
-	lookUp := func() string { return s.call(pb.Signer_Lookup_FullMethodName, &pb.LookupRequest{RequestId: id}) }
-	const most = 8 << 20 / ident.MaxMessage // fill the room for calls under way
-	fill := func() (held int) {
-		for lookUp() == "" {
-			if held++; held > most {
-				t.Fatalf("it holds %d unread replies", held)
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster, small)
+		id, message := r.id("x"), make([]byte, ident.MaxMessage)
+		r.wantSignature(r.sign(id, message), message)
+		s := r.stall()
+		lookUp := func() string { return s.call(pb.Signer_Lookup_FullMethodName, &pb.LookupRequest{RequestId: id}) }
+		const most = 8 << 20 / ident.MaxMessage // fill the room for calls under way
+		fill := func() (held int) {
+			for lookUp() == "" {
+				if held++; held > most {
+					t.Fatalf("it holds %d unread replies", held)
+				}
 			}
+			return held
 		}
-		return held
-	}
-	if held := fill(); held < most/4 {
-		t.Fatalf("it is refused after %d replies", held)
-	}
-	if _ = s.WriteRSTStream(3, http2.ErrCodeCancel); fill() == 0 {
-		t.Error("a reply that was given up made no room")
-	}
-	_, _ = s.WriteWindowUpdate(0, 1<<20), s.WriteWindowUpdate(5, 1<<20)
-	if await[*http2.MetaHeadersFrame](s); fill() == 0 {
-		t.Error("a reply that was read made no room")
-	}
-	if testing.Short() {
-		return
-	}
-	// A reply that is never taken is dropped, and the connection's other calls go on.
-	r.until("there was room again", func() bool { return lookUp() == "" })
+		if held := fill(); held < most/4 {
+			t.Fatalf("it is refused after %d replies", held)
+		}
+		if _ = s.WriteRSTStream(3, http2.ErrCodeCancel); fill() == 0 {
+			t.Error("a reply that was given up made no room")
+		}
+		_, _ = s.WriteWindowUpdate(0, 1<<20), s.WriteWindowUpdate(5, 1<<20)
+		if await[*http2.MetaHeadersFrame](s); fill() == 0 {
+			t.Error("a reply that was read made no room")
+		}
+		// A reply that is never taken is dropped, and the connection's other calls go on.
+		r.until("there was room again", func() bool { return lookUp() == "" })
+	})
 }
 
 func TestInputIsNotKeptForACallThatHasEnded(t *testing.T) {
-	s := newRig(t).stall()
-	s.begin("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo")
-	_ = s.WriteData(s.last, false, []byte{0, 0, 0, 0, 2, 7<<3 | 2, 0}) // list the services
-	s.verdict()
-	_ = s.WriteData(s.last, false, []byte{0, 0x7f, 0, 0, 0}) // too long, which ends the call; its status waits behind the list
-	// Each round adds 8 KiB, of a window of 4 MiB.
-	for range 400 {
-		_, _ = s.WriteData(s.last, false, make([]byte, 8<<10)), s.WriteSettings()
-		for acknowledged := false; !acknowledged; {
-			switch frame, err := s.ReadFrame(); frame := frame.(type) {
-			case nil:
-				t.Fatal(err)
-			case *http2.RSTStreamFrame:
-				return
-			case *http2.SettingsFrame:
-				acknowledged = frame.IsAck()
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		s := rigOf(t, cluster).stall()
+		s.begin("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo")
+		_ = s.WriteData(s.last, false, []byte{0, 0, 0, 0, 2, 7<<3 | 2, 0}) // list the services
+		s.verdict()
+		_ = s.WriteData(s.last, false, []byte{0, 0x7f, 0, 0, 0}) // too long, which ends the call; its status waits behind the list
+		// Each round adds 8 KiB, of a window of 4 MiB.
+		for range 400 {
+			_, _ = s.WriteData(s.last, false, make([]byte, 8<<10)), s.WriteSettings()
+			for acknowledged := false; !acknowledged; {
+				switch frame, err := s.ReadFrame(); frame := frame.(type) {
+				case nil:
+					t.Fatal(err)
+				case *http2.RSTStreamFrame:
+					return
+				case *http2.SettingsFrame:
+					acknowledged = frame.IsAck()
+				}
 			}
+			time.Sleep(5 * time.Millisecond)
 		}
-		time.Sleep(5 * time.Millisecond)
-	}
-	t.Error("the call was not reset")
+		t.Error("the call was not reset")
+	})
 }
 
 // connectNarrowly has the kernel keep about one large reply. With loopback's own segments it keeps dozens.

@@ -44,7 +44,7 @@ type raw struct {
 }
 
 func (r *rig) connect() raw {
-	conn, err := net.Dial("tcp", r.Address)
+	conn, err := r.Dial(r.Context(), r.Address)
 	if err != nil {
 		r.Fatal(err)
 	}
@@ -162,20 +162,22 @@ func TestStreamsThatOnlyPingMakeWayForCalls(t *testing.T) {
 }
 
 func TestStrangersConnectionsMakeWay(t *testing.T) {
-	r := newRig(t, small)
-	placed := r.connect()
-	placed.stamp(r.auth)
-	first := r.connect()
-	first.stamp("")
-	for range 30 {
-		r.connect().stamp(r.stranger().Header(credential.GetStamp, time.Now()))
-	}
-	for r.connect().stamp(r.auth).status != 200 {
-		time.Sleep(100 * time.Millisecond)
-	}
-	if kept, evicted := placed.stamp(r.auth).status, first.stamp("").status; kept != 200 || evicted != 0 {
-		t.Errorf("the placed connection got %d, and the oldest stranger's %d", kept, evicted)
-	}
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster, small)
+		placed := r.connect()
+		placed.stamp(r.auth)
+		first := r.connect()
+		first.stamp("")
+		for range 30 {
+			r.connect().stamp(r.stranger().Header(credential.GetStamp, time.Now()))
+		}
+		for r.connect().stamp(r.auth).status != 200 {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if kept, evicted := placed.stamp(r.auth).status, first.stamp("").status; kept != 200 || evicted != 0 {
+			t.Errorf("the placed connection got %d, and the oldest stranger's %d", kept, evicted)
+		}
+	})
 }
 
 // halfSent starts a gRPC call whose message never ends, and returns its status.
@@ -197,36 +199,36 @@ func (r *rig) halfSent(ctx context.Context, transport *http.Transport, auth stri
 }
 
 func TestHalfSentCallsAreRefusedUnreadOrBounded(t *testing.T) {
-	r := newRig(t, small)
-	h2c := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
-	h2c.Protocols.SetUnencryptedHTTP2(true)
-	if got := r.halfSent(t.Context(), h2c, "", 100); !strings.HasPrefix(got, "denied") {
-		t.Errorf("with no token: %q", got)
-	}
-	r.wantRefusal(r.connect().ask(post+"Content-Length: 500000\r\n\r\n{", ""), 401, service.Denied, "")
-
-	// Strangers may hold 4 MiB of input, which is ten of these.
-	const calls, held = 40, 10
-	ended := make(chan string, calls)
-	for range calls {
-		go func() {
-			ended <- r.halfSent(t.Context(), h2c, r.stranger().Header(credential.Subject{}, time.Now()), 400<<10)
-		}()
-	}
-	for range calls - held {
-		if got := <-ended; !strings.Contains(got, "retry: this caller has too much") {
-			t.Fatalf("got %q", got)
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster, small)
+		h2c := r.h2c()
+		h2c.MaxConnsPerHost = 1
+		if got := r.halfSent(t.Context(), h2c, "", 100); !strings.HasPrefix(got, "denied") {
+			t.Errorf("with no token: %q", got)
 		}
-	}
-	message := make([]byte, ident.MaxMessage)
-	r.wantSignature(r.sign(r.id("x"), message), message)
-	if !testing.Short() {
+		r.wantRefusal(r.connect().ask(post+"Content-Length: 500000\r\n\r\n{", ""), 401, service.Denied, "")
+
+		// Strangers may hold 4 MiB of input, which is ten of these.
+		const calls, held = 40, 10
+		ended := make(chan string, calls)
+		for range calls {
+			go func() {
+				ended <- r.halfSent(t.Context(), h2c, r.stranger().Header(credential.Subject{}, time.Now()), 400<<10)
+			}()
+		}
+		for range calls - held {
+			if got := <-ended; !strings.Contains(got, "retry: this caller has too much") {
+				t.Fatalf("got %q", got)
+			}
+		}
+		message := make([]byte, ident.MaxMessage)
+		r.wantSignature(r.sign(r.id("x"), message), message)
 		for range held {
 			if got := <-ended; !strings.HasPrefix(got, "retry") {
 				t.Errorf("at the deadline: %q", got)
 			}
 		}
-	}
+	})
 }
 
 func TestALongListIsRefusedBeforeItIsDecoded(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/http2"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
 )
 
 func TestARefusalIsNotOvertakenByAReset(t *testing.T) {
@@ -24,22 +25,24 @@ func TestARefusalIsNotOvertakenByAReset(t *testing.T) {
 
 // A shut window holds the status back, as a starved coordinator would.
 func TestARefusalOutlastsTheUploadThatItEnds(t *testing.T) {
-	s := newRig(t).stall()
-	s.begin(pb.Signer_SignStream_FullMethodName)
-	s.verdict()
-	_ = s.WriteData(s.last, false, []byte{0, 0x7f, 0, 0, 0}) // too long, which ends the call
-	for range 32 {
-		time.Sleep(time.Millisecond)
-		_ = s.WriteData(s.last, false, make([]byte, pb.MaxRequestBytes/32))
-	}
-	for _ = s.WriteWindowUpdate(s.last, 1<<20); ; {
-		switch frame, err := s.ReadFrame(); frame.(type) {
-		case nil:
-			t.Fatal(err)
-		case *http2.RSTStreamFrame:
-			t.Fatal("the call was reset before it was told why")
-		case *http2.MetaHeadersFrame:
-			return
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		s := rigOf(t, cluster).stall()
+		s.begin(pb.Signer_SignStream_FullMethodName)
+		s.verdict()
+		_ = s.WriteData(s.last, false, []byte{0, 0x7f, 0, 0, 0}) // too long, which ends the call
+		for range 32 {
+			time.Sleep(time.Millisecond)
+			_ = s.WriteData(s.last, false, make([]byte, pb.MaxRequestBytes/32))
 		}
-	}
+		for _ = s.WriteWindowUpdate(s.last, 1<<20); ; {
+			switch frame, err := s.ReadFrame(); frame.(type) {
+			case nil:
+				t.Fatal(err)
+			case *http2.RSTStreamFrame:
+				t.Fatal("the call was reset before it was told why")
+			case *http2.MetaHeadersFrame:
+				return
+			}
+		}
+	})
 }

@@ -139,27 +139,29 @@ func TestEveryListOfABatchIsBounded(t *testing.T) {
 }
 
 func TestAStoppingStreamTakesNoCallAndHearsWhatWasTaken(t *testing.T) {
-	r := newRig(t)
-	held, stream := r.hold(), r.open()
-	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1), r.tried(2, "b", 8, 1)}})
-	first, second := <-held, <-held
-	stopped := make(chan error)
-	go func() { stopped <- r.Server.Shutdown(t.Context()) }()
-	for r.next(stream).Ready {
-		continue
-	}
-	r.cluster.Serve(first)
-	r.answers(stream, 1)
-	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(3, "c", 9, 1)}, Taken: []*pb.Try{{CallId: 7, Number: 1}}})
-	if got := r.answers(stream, 1)[3]; got.GetRefusal().GetCode() != string(service.Retry) {
-		t.Errorf("a call to a stopping coordinator got %v", got)
-	}
-	r.cluster.Serve(second)
-	r.answers(stream, 1)
-	r.send(stream, &pb.CallBatch{Taken: []*pb.Try{{CallId: 8, Number: 1}}})
-	if err := <-stopped; err != nil || r.Taken.Load() != 2 || len(held) != 0 {
-		t.Errorf("it stopped having heard of %d of 2 tries, and taken %d more calls: %v", r.Taken.Load(), len(held), err)
-	}
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster)
+		held, stream := r.hold(), r.open()
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1), r.tried(2, "b", 8, 1)}})
+		first, second := <-held, <-held
+		stopped := make(chan error)
+		go func() { stopped <- r.Server.Shutdown(t.Context()) }()
+		for r.next(stream).Ready {
+			continue
+		}
+		r.cluster.Serve(first)
+		r.answers(stream, 1)
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(3, "c", 9, 1)}, Taken: []*pb.Try{{CallId: 7, Number: 1}}})
+		if got := r.answers(stream, 1)[3]; got.GetRefusal().GetCode() != string(service.Retry) {
+			t.Errorf("a call to a stopping coordinator got %v", got)
+		}
+		r.cluster.Serve(second)
+		r.answers(stream, 1)
+		r.send(stream, &pb.CallBatch{Taken: []*pb.Try{{CallId: 8, Number: 1}}})
+		if err := <-stopped; err != nil || r.Taken.Load() != 2 || len(held) != 0 {
+			t.Errorf("it stopped having heard of %d of 2 tries, and taken %d more calls: %v", r.Taken.Load(), len(held), err)
+		}
+	})
 }
 
 func TestAStreamTellsItsFeaturesOutlookAndHints(t *testing.T) {

@@ -24,8 +24,9 @@ import (
 // every party's tag against the real policy, and binds each ID to one message.
 type Cluster struct {
 	*fixture.Cluster
-	t     testing.TB
-	gates []*policy.Gate
+	t       testing.TB
+	gates   []*policy.Gate
+	network *network // nil on real sockets
 
 	mu      sync.Mutex
 	stamp   ident.Stamp

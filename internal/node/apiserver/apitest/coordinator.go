@@ -46,28 +46,29 @@ type Coordinator struct {
 
 	cluster *Cluster
 	handler atomic.Pointer[func(*service.Call)]
-	frozen  sync.RWMutex
+	thawed  atomic.Pointer[chan struct{}] // of the latest freeze
 }
 
 // Start runs a gateway as the given coordinator until the test ends. Each edit
 // may change its configuration first.
 func (c *Cluster) Start(t testing.TB, number int, edits ...func(*apiserver.Config)) *Coordinator {
 	t.Helper()
+	if c.network != nil {
+		return c.StartAt(t, c.network.newAddress().String(), number, edits...)
+	}
 	return c.StartAt(t, reserve(t), number, edits...)
 }
 
 // StartAt is Start at the address of a coordinator that was killed.
 func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...func(*apiserver.Config)) *Coordinator {
 	t.Helper()
-	listener, err := net.Listen("tcp", address)
+	co := &Coordinator{cluster: c}
+	co.Handle(c.Serve)
+	listener, err := co.listen(address)
 	if err != nil {
 		t.Fatal(err)
 	}
-	co := &Coordinator{Address: listener.Addr().String(), cluster: c}
-	co.Handle(c.Serve)
-	if listener, err = apiserver.Pace(listener.(*net.TCPListener), co); err != nil {
-		t.Fatal(err)
-	}
+	co.Address = listener.Addr().String()
 	cfg := apiserver.Config{
 		Manifest: c.Manifest, Signer: co, Keys: c, Secret: c.Coordinators[number-1],
 		Client: c.Client, Token: Token,
@@ -148,8 +149,9 @@ func (co *Coordinator) Kill() {
 
 // Freeze stops all traffic, with connections left open, until thaw is called.
 func (co *Coordinator) Freeze() (thaw func()) {
-	co.frozen.Lock()
-	return sync.OnceFunc(co.frozen.Unlock)
+	thawed := make(chan struct{})
+	co.thawed.Store(&thawed)
+	return sync.OnceFunc(func() { close(thawed) })
 }
 
 // Submit implements service.Signer.
@@ -212,17 +214,18 @@ func (l freezableListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	l.co.Connections.Add(1)
-	return freezableConn{paced.SocketOf(conn), &l.co.frozen}, nil
+	return freezableConn{paced.SocketOf(conn), l.co}, nil
 }
 
 type freezableConn struct {
 	paced.Socket
-	frozen *sync.RWMutex
+	co *Coordinator
 }
 
 func (c freezableConn) waitForThaw() {
-	c.frozen.RLock()
-	defer c.frozen.RUnlock()
+	if thawed := c.co.thawed.Load(); thawed != nil {
+		<-*thawed
+	}
 }
 
 func (c freezableConn) Read(p []byte) (int, error) {

@@ -43,7 +43,7 @@ type meter struct {
 	opened uint32
 
 	amidHeaders bool // no other frame may come next
-	nextLook    time.Duration
+	nextLook    time.Time
 	resets      []byte // frames for gRPC, before any more of the peer's
 	out         output
 
@@ -99,7 +99,7 @@ func (m *meter) divert(h *frameHeader) {
 		if a := m.call(id); a != nil && a.surplus > 0 {
 			binary.BigEndian.PutUint32(h[5:], nowhere)
 			if a.surplus += length; a.surplus > maxSurplus {
-				m.nextLook = 0
+				m.nextLook = time.Time{}
 			}
 		}
 	}

@@ -80,12 +80,12 @@ func (m *meter) dismiss() {
 // resetsWait reports whether gRPC is to be told to reset some calls. Closing the connection would do too,
 // but a proxy's is shared by many callers.
 func (m *meter) resetsWait() bool {
-	if now := time.Since(origin); len(m.resets) == 0 && now >= m.nextLook {
-		m.nextLook = now + lookEvery
+	if now := time.Now(); len(m.resets) == 0 && !now.Before(m.nextLook) {
+		m.nextLook = now.Add(lookEvery)
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		for id, a := range m.calls {
-			if a.overdue(now) {
+			if a.overdue(now.Sub(origin)) {
 				m.resets = appendReset(m.resets, id)
 			}
 		}

@@ -49,7 +49,8 @@ type stream struct {
 	mu       sync.Mutex
 	answered []*service.Call
 	synced   []uint64    // refs, which callers wait for
-	stored   []uint64    // refs, for the next batch
+	stored   []storedRef // for the next batch that is not ahead of their answers
+	given    uint64      // answers, in all
 	queued   atomic.Bool // a step is
 	beat     atomic.Bool // a heartbeat is due
 	cut      atomic.Bool // the call may go no further
@@ -64,6 +65,7 @@ type stream struct {
 	proofs    *credential.Stream // nil for the bearer of a token
 	greeting  *pb.AnswerBatch    // until it is sent
 	ready     []*service.Call    // answers that have been taken from answered
+	sent      uint64             // of those, in all
 	rejected  []*pb.Answer
 	owedCalls int
 	owedBytes int
@@ -120,6 +122,7 @@ func (s *stream) wake() {
 func (s *stream) Answer(call *service.Call) {
 	s.mu.Lock()
 	s.answered = append(s.answered, call)
+	s.given++
 	s.mu.Unlock()
 	s.wake()
 }
@@ -132,22 +135,35 @@ func (s *stream) Synced(call *service.Call) {
 	s.wake()
 }
 
+// storedRef is word of a stored signature. It must not overtake its answer, or the client would go on waiting for it.
+type storedRef struct {
+	ref    uint64
+	behind uint64 // how many answers the stream had been given by then
+}
+
 // Stored implements service.Keeper.
 func (s *stream) Stored(call *service.Call) {
 	s.mu.Lock()
-	s.stored = append(s.stored, call.Ref)
+	s.stored = append(s.stored, storedRef{call.Ref, s.given})
 	s.mu.Unlock()
 }
 
-// takeRefs returns as many of a list as suit one batch.
-func (s *stream) takeRefs(list *[]uint64) []uint64 {
+// takeRefs adds as many refs as suit one batch.
+func (s *stream) takeRefs(batch *pb.AnswerBatch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	refs := (*list)[:min(len(*list), maxOwedCalls)]
-	if *list = rest(*list, len(refs)); len(s.synced) > 0 {
+	batch.Synced = s.synced[:min(len(s.synced), maxOwedCalls)]
+	s.synced = rest(s.synced, len(batch.Synced))
+	if len(s.synced) > 0 {
 		s.wake()
 	}
-	return refs
+	for _, stored := range s.stored[:min(len(s.stored), maxOwedCalls)] {
+		if stored.behind > s.sent {
+			break
+		}
+		batch.Stored = append(batch.Stored, stored.ref)
+	}
+	s.stored = rest(s.stored, len(batch.Stored))
 }
 
 // step sends what has gathered and takes up what has come, as far as there is room.
@@ -389,7 +405,7 @@ func (s *stream) write() (sent bool, _ error) {
 		batch = &out.batch
 		batch.Answers, batch.PeriodMicros, batch.DueMicros = s.settle(out), s.pace.period, s.pace.due
 		_, period := s.api.signer.Pace()
-		batch.Synced, batch.Stored = s.takeRefs(&s.synced), s.takeRefs(&s.stored)
+		s.takeRefs(batch)
 		batch.GapMicros = uint32(s.api.streams.crowd.Gap(period, s.api.signer.Outlook().Expected).Microseconds())
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
@@ -416,7 +432,7 @@ var outgoings = sync.Pool{New: func() any { return new(outgoing) }}
 func (out *outgoing) release() {
 	clear(out.slab)
 	clear(out.batch.Answers)
-	out.batch, out.slab = pb.AnswerBatch{Answers: out.batch.Answers[:0]}, out.slab[:0]
+	out.batch, out.slab = pb.AnswerBatch{Answers: out.batch.Answers[:0], Stored: out.batch.Stored[:0]}, out.slab[:0]
 	outgoings.Put(out)
 }
 
@@ -450,6 +466,7 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 	if offered {
 		s.offered = time.Now()
 	}
+	s.sent += uint64(len(answers) - n)
 	s.rejected, s.ready = rest(s.rejected, n), rest(s.ready, len(answers)-n)
 	s.pass.Release(crowded*refusedCost, weighed+(len(answers)-crowded)*itemCost)
 	if s.owedCalls, s.owedBytes = s.owedCalls-len(answers), s.owedBytes-weighed; !s.owes(2) {
