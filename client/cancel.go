@@ -32,12 +32,18 @@ type Cancellation struct {
 
 // Cancel stops a request's ID from ever giving a new signature, and says whether it has
 // given one. It needs the request's key, path and message, but no approval. It never
-// signs. After ErrRetry the ID may or may not be cancelled, so call it again.
+// signs. After ErrRetry the ID may or may not be cancelled, so call it again. If that error is
+// also ErrInDoubt, the ID gives no new signature, and whether it has one is not yet known.
 func (c *Client) Cancel(ctx context.Context, r Request) (Cancellation, error) {
+	return c.cancel(ctx, r, nil)
+}
+
+// cancel is Cancel, and calls onDoubt, if set, when a coordinator first says that the ID is in doubt.
+func (c *Client) cancel(ctx context.Context, r Request, onDoubt func()) (Cancellation, error) {
 	if no := r.check(); no != nil {
 		return Cancellation{}, no
 	}
-	reply, err := unaryRequest(ctx, c, r.ID, func(ctx context.Context, api pb.SignerClient) (*pb.CancelResponse, error) {
+	reply, err := unaryRequest(ctx, c, r.ID, onDoubt, func(ctx context.Context, api pb.SignerClient) (*pb.CancelResponse, error) {
 		call := c.about(service.Cancel, &r)
 		reply, err := api.Cancel(ctx, &pb.CancelRequest{
 			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,
@@ -67,7 +73,7 @@ func (c *Client) LookupMessage(ctx context.Context, r Request) ([]byte, error) {
 	if no := r.check(); no != nil {
 		return nil, no
 	}
-	reply, err := unaryRequest(ctx, c, r.ID, func(ctx context.Context, api pb.SignerClient) (*pb.LookupResponse, error) {
+	reply, err := unaryRequest(ctx, c, r.ID, nil, func(ctx context.Context, api pb.SignerClient) (*pb.LookupResponse, error) {
 		call := c.about(service.Match, &r)
 		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{
 			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,

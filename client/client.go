@@ -28,6 +28,8 @@ import (
 const (
 	DefaultTimeout  = 2 * time.Second
 	DefaultFailover = 70 * time.Millisecond
+	// DefaultPatience outlasts a party's restart.
+	DefaultPatience = 30 * time.Second
 )
 
 // Config is what New needs.
@@ -39,6 +41,10 @@ type Config struct {
 	Access
 	// Timeout is how long a call keeps trying if its context has no deadline.
 	Timeout time.Duration
+	// Patience is how long SignJob and CancelJob wait for a request ID that is in doubt. It may span
+	// several calls and workers. A job has one signature whatever it is, but a short one
+	// more often leaves CancelJob unable to prove NeverSigned.
+	Patience time.Duration
 	// Failover is the silence, beyond a round trip, after which a coordinator's
 	// calls move to another.
 	Failover time.Duration
@@ -96,10 +102,11 @@ func New(cfg Config) (*Client, error) {
 	if len(cfg.Coordinators) == 0 {
 		return nil, errors.New("no coordinator is given")
 	}
-	if cfg.Timeout < 0 || cfg.Failover != 0 && cfg.Failover < time.Millisecond {
-		return nil, errors.New("the timeout cannot be negative, nor the failover time under a millisecond")
+	if cfg.Timeout < 0 || cfg.Patience < 0 || cfg.Failover != 0 && cfg.Failover < time.Millisecond {
+		return nil, errors.New("the timeout and the patience cannot be negative, nor the failover time under a millisecond")
 	}
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.Patience = cmp.Or(cfg.Patience, DefaultPatience)
 	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
 	cfg.Coordinators = slices.Clone(cfg.Coordinators)
 	for i, url := range cfg.Coordinators {

@@ -147,6 +147,8 @@ func (c *Client) receive(conn *caller.Conn, batch *pb.AnswerBatch) {
 			if signed := c.machine.Answered(conn, a.Ref, verdict, nil); signed != nil {
 				c.check(callOf(signed), a)
 			}
+		case Code(a.Refusal.Code) == ErrRetry && a.Refusal.InDoubt:
+			c.machine.Answered(conn, a.Ref, caller.InDoubt, line.RefusalOf(a.Refusal))
 		case Code(a.Refusal.Code) == ErrRetry:
 			c.machine.Answered(conn, a.Ref, caller.Retry, line.RefusalOf(a.Refusal))
 		case Code(a.Refusal.Code) == ErrOutcomeUnknown:
@@ -198,6 +200,9 @@ func (*driver) Conclude(t *caller.Try, taken bool) { lineOf(t.Conn).stream.Concl
 
 func (d *driver) Ended(t *caller.Try, answered bool, err error) {
 	call, began := callOf(t.Call), t.Sent
+	if err != nil && !call.Over() {
+		call.doubt.note(err)
+	}
 	if d.cfg.OnTry == nil || call.Kind == caller.HandOver {
 		return
 	}

@@ -17,8 +17,8 @@ const (
 	ErrRetry = Code(service.Retry)
 	// ErrConflict means that the ID is bound to another key or message.
 	ErrConflict = Code(service.Conflict)
-	// ErrOutcomeUnknown means that nobody can tell any more whether the ID was
-	// signed. Send the same message under a new ID.
+	// ErrOutcomeUnknown means that every party has forgotten the ID, so nobody can tell
+	// any more whether it was signed. Send the same message under a new ID.
 	ErrOutcomeUnknown = Code(service.OutcomeUnknown)
 	// ErrDenied means that the token, the client key or the policy forbids the request.
 	ErrDenied = Code(service.Denied)
@@ -42,6 +42,11 @@ const (
 var (
 	// ErrClosed means that Close was called.
 	ErrClosed = line.ErrClosed
+	// ErrInDoubt comes only together with ErrRetry. The parties in reach can neither sign the ID
+	// nor show that it has no signature, and that may last as long as a party is away. Go on with
+	// the same ID for as long as you care to wait. Then cancel it, and unless that gives a
+	// signature, sign the same message under a new ID. SignJob does so by itself.
+	ErrInDoubt = line.ErrInDoubt
 	// ErrBadSignature means that a coordinator returned a signature that does not verify.
 	ErrBadSignature = errors.New("the coordinator returned an invalid signature")
 )
@@ -53,6 +58,8 @@ var (
 //	Message string
 //	Field   string    // with ErrInvalid, the field at fault
 //	Suggest RequestID // for an ID with no stamp, a stamped one to store and use
+//	InDoubt bool      // it matches ErrInDoubt
+//	Unheard []int     // with InDoubt, the parties whose word is missing
 type Refusal = line.Refusal
 
 func invalid(field string, cause error) *Refusal {

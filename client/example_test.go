@@ -31,6 +31,8 @@ func Example() {
 	}
 	signature, err := c.Sign(ctx, id, key.ID, []byte("pay 5"))
 	switch {
+	case errors.Is(err, client.ErrInDoubt):
+		fmt.Println("try again later, or else cancel the ID and send the same message under a new one")
 	case errors.Is(err, client.ErrRetry):
 		fmt.Println("try again later, with the same ID")
 	case errors.Is(err, client.ErrOutcomeUnknown):

@@ -24,6 +24,11 @@ func (c *Client) Sign(ctx context.Context, id RequestID, key KeyID, message []by
 
 // SignRequest is Sign for a request that may also have a path and an approval.
 func (c *Client) SignRequest(ctx context.Context, r Request) ([]byte, error) {
+	return c.sign(ctx, r, nil)
+}
+
+// sign is SignRequest, and calls onDoubt, if set, when a coordinator first says that the ID is in doubt.
+func (c *Client) sign(ctx context.Context, r Request, onDoubt func()) ([]byte, error) {
 	if r.Lookup {
 		return nil, invalid("lookup", errors.New("SignRequest signs; call Lookup or LookupMessage"))
 	}
@@ -32,7 +37,7 @@ func (c *Client) SignRequest(ctx context.Context, r Request) ([]byte, error) {
 	}
 	// The request outlives this call, in a slow stream's queue or for a hand-over.
 	r.Message, r.Approval = slices.Clone(r.Message), slices.Clone(r.Approval)
-	call := &call{Call: caller.Call{Kind: caller.Sign, ID: randomID()}, request: r}
+	call := &call{Call: caller.Call{Kind: caller.Sign, ID: randomID()}, request: r, doubt: doubt{onFirst: onDoubt}}
 	if err := c.run(ctx, call); err != nil {
 		return nil, err
 	}
@@ -72,6 +77,7 @@ type call struct {
 	answer    Result // the latest, with the request's fields unless that is a lookup
 	hint      []byte
 	signature [64]byte // a copy for a hand-over, since the caller may change its own
+	doubt     doubt
 	err       error
 }
 
@@ -109,6 +115,7 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	done, _ := doneChannels.Get().(chan struct{})
 	defer doneChannels.Put(done)
 	call.Owner, call.Size, call.done = call, new(call.request.inner()).Size(), done
+	call.RequestID = string(call.request.ID)
 	call.Stamp, _, _ = strings.Cut(string(call.request.ID), ".")
 	begun, timeout, roll := time.Now(), c.cfg.Timeout, &c.timed
 	if deadline, ok := ctx.Deadline(); ok {
@@ -126,7 +133,7 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	if roll.add(call); c.closed {
 		c.finish(call, ErrClosed)
 	} else {
-		c.machine.Start(now, &call.Call)
+		c.start(now, call)
 	}
 	c.unlock()
 	select {
@@ -142,6 +149,24 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	return call.err
 }
 
+// start gives a call to the machine. If an earlier call for the same request took a signature and ran out
+// of time, this one goes on handing that over, since the parties may be unable to find it. It needs the lock.
+func (c *Client) start(now time.Duration, call *call) {
+	if left := c.machine.Unclaimed(call.RequestID); left != nil && call.Kind == caller.Sign {
+		if earlier := callOf(left); earlier.request.sameAs(&call.request) {
+			call.signature = earlier.signature
+			call.answer.Signature = slices.Clone(earlier.signature[:])
+			c.machine.Claim(now, &call.Call, left)
+			return
+		}
+	}
+	c.machine.Start(now, &call.Call)
+}
+
+func (r *Request) sameAs(other *Request) bool {
+	return r.ID == other.ID && r.Key == other.Key && r.Path == other.Path && slices.Equal(r.Message, other.Message)
+}
+
 // quit ends a call that can wait no longer. It needs the lock.
 func (c *Client) quit(now time.Duration, call *call, why error) {
 	switch failure := c.machine.Quit(now, &call.Call); {
@@ -153,7 +178,7 @@ func (c *Client) quit(now time.Duration, call *call, why error) {
 	default:
 		why = line.GaveUp(why, blame(c.cfg.Coordinators[failure.Link], failure.Err))
 	}
-	c.finish(call, why)
+	c.finish(call, call.doubt.explain(why))
 }
 
 // finish has a call's caller woken. It needs the lock.

@@ -34,20 +34,26 @@ func unary[Reply any](ctx context.Context, c *Client, call func(context.Context,
 
 // unaryRequest is unary for a call about a request ID, which ends at the timeout as Sign does. When parties
 // are cut apart, only a coordinator that hands out the ID's stamp may reach its seats. While there is one,
-// no other's outcome_unknown is final.
-func unaryRequest[Reply any](ctx context.Context, c *Client, id RequestID, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
+// no other's outcome_unknown is final. It calls onDoubt, if set, when a coordinator first says that the ID is in doubt.
+func unaryRequest[Reply any](ctx context.Context, c *Client, id RequestID, onDoubt func(),
+	call func(context.Context, pb.SignerClient) (*Reply, error),
+) (*Reply, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()
-	return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
+	doubt := doubt{onFirst: onDoubt}
+	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
 		reply, err := call(ctx, api)
+		refusal := line.Explain("", err)
+		doubt.note(refusal)
 		cancelled, _ := any(reply).(*pb.CancelResponse)
-		if cancelled.GetOutcome() == pb.OutcomeUnknown || errors.Is(line.Explain("", err), ErrOutcomeUnknown) {
+		if cancelled.GetOutcome() == pb.OutcomeUnknown || errors.Is(refusal, ErrOutcomeUnknown) {
 			if sources := c.handingOut(id); len(sources) > 0 && !slices.Contains(sources, api) {
 				return nil, errors.New("it cannot tell the outcome, and the coordinator that hands out the ID's stamp has yet to say")
 			}
 		}
 		return reply, err
 	})
+	return reply, doubt.explain(err)
 }
 
 // handingOut lists the coordinators that answer, and whose current stamp is an ID's.

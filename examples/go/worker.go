@@ -3,10 +3,13 @@
 //
 //	ONCESIG_URL=... ONCESIG_TOKEN=... go run ./examples/go [-crash] KEY JOB
 //
-// Files beside JOB stand in for the columns of a job queue.
+// Files beside JOB stand in for the columns of a job queue. PATIENCE is how many seconds
+// it tries one request ID, 30 by default. An ID that is then in doubt is replaced.
+// Client.SignJob does all of this for a job in a database.
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -38,7 +41,12 @@ func work(keyID, job string, crash bool) error {
 	if err != nil {
 		return err
 	}
+	patience, err := time.ParseDuration(cmp.Or(os.Getenv("PATIENCE"), "30") + "s")
+	if err != nil {
+		return fmt.Errorf("PATIENCE: %w", err)
+	}
 	c, err := client.New(client.Config{
+		Timeout:      patience,
 		Coordinators: strings.Split(os.Getenv("ONCESIG_URL"), ","),
 		Access:       client.Access{Token: os.Getenv("ONCESIG_TOKEN")},
 	})
@@ -46,11 +54,9 @@ func work(keyID, job string, crash bool) error {
 		return err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
-	defer cancel()
 
 	signature, err := once(job+".sig", func() (string, error) {
-		signature, err := sign(ctx, c, key, job)
+		signature, err := sign(c, key, job)
 		if err == nil && crash {
 			fmt.Println(signature)
 			log.Fatal("crashed before storing the signature")
@@ -63,26 +69,59 @@ func work(keyID, job string, crash bool) error {
 	return err
 }
 
-func sign(ctx context.Context, c *client.Client, key client.KeyID, job string) (string, error) {
+func sign(c *client.Client, key client.KeyID, job string) (string, error) {
 	message, err := os.ReadFile(job)
 	if err != nil {
 		return "", err
 	}
+	idFile := func(n int) string { return fmt.Sprintf("%s.id%d", job, n) }
 	for n := 1; ; n++ {
+		if exists(idFile(n + 1)) {
+			continue
+		}
 		// The ID is stored before it is first sent. A replacement finds it there.
-		id, err := once(fmt.Sprintf("%s.id%d", job, n), func() (string, error) {
-			id, err := c.NewRequestID(ctx, "") // a random name, since all clients share the names
+		id, err := once(idFile(n), func() (string, error) {
+			id, err := c.NewRequestID(context.Background(), "") // a random name, since all clients share the names
 			return string(id), err
 		})
 		if err != nil {
 			return "", err
 		}
-		signature, err := c.Sign(ctx, client.RequestID(id), key, message)
-		// Only this refusal calls for a new ID, and the message stays the same.
-		if !errors.Is(err, client.ErrOutcomeUnknown) {
+		signature, err := settle(c, client.Request{ID: client.RequestID(id), Key: key, Message: message}, idFile(n)+".given-up")
+		if signature != nil || err != nil {
 			return base64.StdEncoding.EncodeToString(signature), err
 		}
 	}
+}
+
+// settle returns a request's signature, or nil if the same message must be sent under a new ID.
+func settle(c *client.Client, r client.Request, givenUp string) ([]byte, error) {
+	if !exists(givenUp) {
+		signature, err := c.SignRequest(context.Background(), r)
+		switch {
+		case errors.Is(err, client.ErrOutcomeUnknown):
+			return nil, nil
+		case errors.Is(err, client.ErrInDoubt), errors.Is(err, client.ErrCancelled) && exists(givenUp):
+		default:
+			return signature, err
+		}
+	}
+	// This is stored first, so that other workers do not take the cancel for the end of the job.
+	if _, err := once(givenUp, func() (string, error) { return "", nil }); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), client.DefaultTimeout)
+	defer cancel()
+	end, err := c.Cancel(ctx, r)
+	if errors.Is(err, client.ErrInDoubt) { // the ID gives no new signature, and that is enough
+		return nil, nil
+	}
+	return end.Signature, err
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // once returns the value stored at path, first storing one if there is none. Of

@@ -15,17 +15,44 @@ export interface Lifetime {
 
 export type Fate = "paid" | "failed" | "expired";
 
+type Matcher = (id: string) => boolean;
+
+interface Found {
+  id: string;
+  slot: kit.Slot;
+}
+
 // A block checks a transaction's age before its own hash is added to the recent ones,
 // so the block after lastValidBlockHeight still takes it.
 const lastChance = ({ lastValid }: Lifetime) => lastValid + 1;
 
 const commitment = "finalized";
 
+// How often in a row one call waits for a node's rate limit.
+const maxWaits = 10;
+
+// Public nodes allow fewer calls in a row than a search of the blocks makes, so a call that gets 429 waits and is sent again.
+function patientTransport(url: string): kit.RpcTransport {
+  const transport = kit.createDefaultRpcTransport({ url });
+  return async <Reply>(request: Parameters<kit.RpcTransport>[0]) => {
+    for (let waits = 0; ; waits++) {
+      try {
+        return await transport<Reply>(request);
+      } catch (error) {
+        const limited = kit.isSolanaError(error, kit.SOLANA_ERROR__RPC__TRANSPORT_HTTP_ERROR) && error.context.statusCode === 429;
+        if (!limited || waits === maxWaits) throw error;
+        const seconds = Number(error.context.headers.get("retry-after")) || 2 ** waits;
+        await sleep(1000 * Math.min(seconds, 60));
+      }
+    }
+  };
+}
+
 export class Chain {
   readonly #rpc;
 
   constructor(url: string) {
-    this.#rpc = kit.createSolanaRpc(url);
+    this.#rpc = kit.createSolanaRpcFromTransport(patientTransport(url));
   }
 
   async newLifetime(): Promise<Lifetime> {
@@ -48,16 +75,21 @@ export class Chain {
         await this.#rpc.sendTransaction(wire.toString("base64") as kit.Base64EncodedWireTransaction, { encoding: "base64" }).send();
         continue;
       }
-      block = await this.#search(id, lifetime).catch((cause) => {
-        throw new Error(`${id} may have been paid. Run this again, with a node that keeps the blocks after slot ${lifetime.slot}`, { cause });
-      });
+      block = (await this.find(id, lifetime, (other) => other === id))?.slot;
       if (block === undefined) return "expired";
     }
   }
 
-  // Reads each final block that could hold the transaction, and returns the slot of the one that does.
+  // Returns the transaction whose ID matches, of those that an expired lifetime allowed. It throws if the node lacks their blocks.
+  find(name: string, lifetime: Lifetime, matches: Matcher): Promise<Found | undefined> {
+    return this.#search(lifetime, matches).catch((cause) => {
+      throw new Error(`${name} may have been paid. Run this again, with a node that keeps the blocks after slot ${lifetime.slot}`, { cause });
+    });
+  }
+
+  // Reads each final block that could hold the transaction.
   // Each block must name the one before it, so a list with a gap is caught, whichever node gave it.
-  async #search(id: kit.Signature, lifetime: Lifetime): Promise<kit.Slot | undefined> {
+  async #search(lifetime: Lifetime, matches: Matcher): Promise<Found | undefined> {
     let [parent, after] = [lifetime.blockhash, BigInt(lifetime.slot)];
     for (;;) {
       const slots = await this.#rpc.getBlocksWithLimit(after + 1n, 100, { commitment }).send();
@@ -65,7 +97,8 @@ export class Chain {
       for (const slot of slots) {
         const block = await this.#rpc.getBlock(slot, { commitment, transactionDetails: "signatures", rewards: false }).send();
         if (block?.previousBlockhash !== parent) throw new Error(`the node lacks the block that follows slot ${after}`);
-        if ((block.signatures as readonly string[]).includes(id)) return slot;
+        const id = (block.signatures as readonly string[]).find(matches);
+        if (id) return { id, slot };
         if (block.blockHeight >= lastChance(lifetime)) return undefined;
         [parent, after] = [block.blockhash, slot];
       }

@@ -22,11 +22,12 @@ const (
 type Call struct {
 	Kind Kind
 	// ID is random, not zero, and never used again (rule 11).
-	ID       uint64
-	Stamp    string // of its request ID
-	Size     int    // bytes on the wire
-	Deadline time.Duration
-	Owner    any // the driver's own
+	ID        uint64
+	RequestID string // by which Unclaimed finds it
+	Stamp     string // of its request ID
+	Size      int    // bytes on the wire
+	Deadline  time.Duration
+	Owner     any // the driver's own
 
 	state    state
 	since    time.Duration // when it began, or its answer was taken

@@ -116,6 +116,30 @@ func (m *Machine) orphan(l *link, conn *Conn) {
 	l.kept = fifo[*Call]{items: slices.DeleteFunc(all, func(c *Call) bool { return c.state != kept })}
 }
 
+// Unclaimed returns the call, if any, that still keeps a signature for a request ID although its caller has gone.
+func (m *Machine) Unclaimed(requestID string) *Call { return m.unclaimed[requestID] }
+
+// Claim is Start for a call that repeats an unclaimed one. It takes over that call's signature, and hands
+// it over at once. A new try would only meet doubt, and hold up the hand-over that ends the doubt.
+func (m *Machine) Claim(now time.Duration, c, unclaimed *Call) {
+	m.advance(now)
+	c.on(start)
+	c.Kind = HandOver
+	c.taken = unclaimed.taken
+	c.since = now
+	c.backoff = firstPause
+	c.waiting = true
+	m.active++
+	m.owing += c.Size
+	m.finish(unclaimed, nil)
+	if to := m.pick(nil); to != nil && to.grade >= Failing {
+		m.send(c, to)
+	} else {
+		m.handOvers.push(c)
+	}
+	m.soon()
+}
+
 func (m *Machine) handOver(c *Call) {
 	c.on(orphan)
 	c.Kind, c.backoff = HandOver, firstPause

@@ -94,7 +94,6 @@ func TestWhatWaitsToBeHandedOverIsBounded(t *testing.T) {
 	}
 }
 
-// Seats await a hand-over for only some seconds.
 func TestHandOversKeepTheirPaceWhenTheCallsStop(t *testing.T) {
 	w := sites(1)
 	w.places[0].stores = time.Hour

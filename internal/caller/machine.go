@@ -68,6 +68,8 @@ type Machine struct {
 	fresh, retries, handOvers, stampless queue
 	paused                               []*Call
 	active                               int // calls whose callers wait
+	// unclaimed is the calls whose callers left after a signature was taken, by request ID.
+	unclaimed map[string]*Call
 
 	// These fade over about a second, so each is also a rate.
 	calls, bytes float64
@@ -88,6 +90,7 @@ type Machine struct {
 // New returns a machine whose first tick is due at once.
 func New(cfg Config, driver Driver, now time.Duration) *Machine {
 	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, budget: minSavings}
+	m.unclaimed = map[string]*Call{}
 	m.turn = int(m.random.Int32() / 2)
 	for i := range cfg.Links {
 		m.links = append(m.links, newLink(i))
@@ -181,6 +184,7 @@ func (m *Machine) Start(now time.Duration, c *Call) {
 func (m *Machine) Quit(now time.Duration, c *Call) Failure {
 	m.advance(now)
 	if c.waiting, m.active = false, m.active-1; c.taken != nil {
+		m.unclaimed[c.RequestID] = c
 		return Failure{c.taken.Conn.Link, ErrUnsynced}
 	}
 	why := c.failure

@@ -13,6 +13,7 @@ const (
 	Signed  Verdict = iota // with a signature that nobody has verified, and two parties have synced
 	Offered                // the same, but no party has it yet
 	Retry                  // the same ID may be sent again
+	InDoubt                // likewise, but the cause is the ID's own, and no fault of the coordinator
 	Refused                // for good
 	Unknown                // for good too, unless that coordinator cannot see the stamp's seats
 )
@@ -49,7 +50,11 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 	if m.noteWay(l, t); !t.awaited() { // rule 12: it was abandoned, and a later try may be signed
 		return nil
 	}
-	if m.score(l, t, verdict); verdict != Retry && c.turn == &m.retries && !m.jammed() {
+	if verdict != InDoubt {
+		m.score(l, t, verdict)
+	}
+	again := verdict == Retry || verdict == InDoubt
+	if !again && c.turn == &m.retries && !m.jammed() {
 		m.budget += refund
 	}
 	switch {
@@ -59,7 +64,7 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 			conn.await(t)
 		}
 		return c
-	case verdict == Retry:
+	case again:
 		m.fail(c, refusal)
 	case verdict == Unknown && m.appeal(c, l):
 	default:

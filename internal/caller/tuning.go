@@ -71,7 +71,6 @@ const (
 	// A caller saves up to minSavings tries and as many as it makes in savedFor, which is what a failure catches in flight.
 	minSavings, savedFor = 32, 400 * time.Millisecond
 	// A backlog of answers is handed over in about handOverSpan, to leave room for the calls that moved.
-	// Seats wait only about twice as long before they let a repeat be told that its outcome is unknown.
 	handOverSpan = 4 * time.Second
 )
 

@@ -179,5 +179,8 @@ func (m *Machine) finish(c *Call, err error) {
 	if t := c.taken; t != nil {
 		delete(t.Conn.unstored, t.Ref)
 	}
+	if m.unclaimed[c.RequestID] == c {
+		delete(m.unclaimed, c.RequestID)
+	}
 	m.tell(c, err)
 }

@@ -27,6 +27,8 @@ const (
 var (
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("the client is closed")
+	// ErrInDoubt matches a refusal that has InDoubt set.
+	ErrInDoubt = errors.New("the request ID is in doubt")
 	// ErrEnded means that the coordinator ended a stream in good order.
 	ErrEnded = errors.New("it has ended the stream")
 	// ErrOtherKeys means that a coordinator's answer is not to the question.
@@ -49,20 +51,30 @@ type Refusal struct {
 	Message string
 	Field   string    // with ErrInvalid, the field at fault
 	Suggest RequestID // for an ID with no stamp, a stamped one to store and use
+	// InDoubt goes only with ErrRetry. The parties in reach can neither sign the ID nor show that it has no signature.
+	InDoubt bool
+	Unheard []int // with InDoubt, the parties whose word is missing
 	cause   error
 }
 
 func (r *Refusal) Error() string { return string(r.Code) + ": " + r.Message }
 
-// Is matches the refusal's code.
-func (r *Refusal) Is(target error) bool { return target == r.Code }
+// Is matches the refusal's code, and ErrInDoubt.
+func (r *Refusal) Is(target error) bool { return target == r.Code || target == ErrInDoubt && r.InDoubt }
 
 // Unwrap returns the local failure behind an ErrRetry, if any.
 func (r *Refusal) Unwrap() error { return r.cause }
 
 // RefusalOf reads a coordinator's refusal.
 func RefusalOf(r *pb.Refusal) *Refusal {
-	return &Refusal{Code: Code(r.Code), Message: r.Message, Field: r.Field, Suggest: RequestID(r.SuggestedRequestId)}
+	refusal := &Refusal{Code: Code(r.Code), Message: r.Message, Field: r.Field, Suggest: RequestID(r.SuggestedRequestId)}
+	if refusal.Code == ErrRetry && r.InDoubt {
+		refusal.InDoubt = true
+		for _, party := range r.Unheard {
+			refusal.Unheard = append(refusal.Unheard, int(party))
+		}
+	}
+	return refusal
 }
 
 // Retry is the refusal for a failure that was found on this side.
@@ -99,6 +111,8 @@ func GaveUp(why, last error) error {
 	r := Refusal{Code: ErrRetry, Message: last.Error(), cause: errors.Join(why, last)}
 	if refusal, ok := errors.AsType[*Refusal](last); ok && refusal.Code == ErrRetry {
 		r.Message = refusal.Message
+		r.InDoubt = refusal.InDoubt
+		r.Unheard = refusal.Unheard
 	}
 	return &r
 }

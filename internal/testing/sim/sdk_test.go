@@ -222,6 +222,9 @@ func (s *sdk) answer(t *caller.Try, c *call) {
 	case c.Refusal.Code == service.OutcomeUnknown:
 		s.Answered(t.Conn, t.Ref, caller.Unknown, c.Refusal)
 		return
+	case c.Refusal.InDoubt:
+		s.Answered(t.Conn, t.Ref, caller.InDoubt, c.Refusal)
+		return
 	case c.final():
 		s.Answered(t.Conn, t.Ref, caller.Refused, c.Refusal)
 		return

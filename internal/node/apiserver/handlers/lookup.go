@@ -20,8 +20,8 @@ func (a *API) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupRespon
 // LookupMessage implements pb.SignerServer.
 func (a *API) LookupMessage(ctx context.Context, r *pb.LookupMessageRequest) (*pb.LookupResponse, error) {
 	in, no := a.oneCall(ctx, service.Match, &pb.SignRequest{
-		Key: r.Key, RequestId: &r.RequestId, Message: r.Message, MessageHex: r.MessageHex, Tags: r.Tags, Path: r.Path, Label: r.Label, Group: r.Group,
-	}, nil)
+		Key: r.Key, RequestId: given(r.RequestId), Message: r.Message, MessageHex: r.MessageHex, Tags: r.Tags, Path: r.Path, Label: r.Label, Group: r.Group,
+	})
 	if no != nil {
 		return nil, a.Stamped(no)
 	}
@@ -42,8 +42,8 @@ func (a *API) lookUp(ctx context.Context, op service.Op, in *pb.Call) (*pb.Looku
 // Cancel implements pb.SignerServer.
 func (a *API) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelResponse, error) {
 	in, no := a.oneCall(ctx, service.Cancel, &pb.SignRequest{
-		Key: r.Key, RequestId: &r.RequestId, Message: r.Message, MessageHex: r.MessageHex, Tags: r.Tags, Path: r.Path, Label: r.Label, Group: r.Group,
-	}, nil)
+		Key: r.Key, RequestId: given(r.RequestId), Message: r.Message, MessageHex: r.MessageHex, Tags: r.Tags, Path: r.Path, Label: r.Label, Group: r.Group,
+	})
 	if no != nil {
 		return nil, a.Stamped(no)
 	}
@@ -61,6 +61,14 @@ func (a *API) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelRespon
 	}
 	reply.Key = call.Key.String()
 	return reply, nil
+}
+
+// given is nil for an ID that the body left out, so that an Idempotency-Key may stand for it.
+func given(requestID string) *string {
+	if requestID == "" {
+		return nil
+	}
+	return &requestID
 }
 
 func (a *API) serveOne(ctx context.Context, op service.Op, in *pb.Call) (*service.Call, *refusal.Refusal) {

@@ -54,7 +54,7 @@ func (a *API) StartSign(p *admission.Pass, r *pb.SignRequest, finish func(proto.
 
 func (a *API) submitOne(ctx context.Context, r *pb.SignRequest, o *order, done func()) *refusal.Refusal {
 	p := admission.PassOf(ctx)
-	in, no := a.oneCall(ctx, service.Sign, r, p.IdempotencyKey)
+	in, no := a.oneCall(ctx, service.Sign, r)
 	if no != nil {
 		return a.Stamped(p.Count(no, 1))
 	}
@@ -138,13 +138,13 @@ func (a *API) SignRows(ctx context.Context, r *pb.SignBatchRequest, unreadable F
 }
 
 // oneCall is callOf for a call of one request.
-func (a *API) oneCall(ctx context.Context, op service.Op, r *pb.SignRequest, idempotencyKey *string) (*pb.Call, *refusal.Refusal) {
+func (a *API) oneCall(ctx context.Context, op service.Op, r *pb.SignRequest) (*pb.Call, *refusal.Refusal) {
 	p := admission.PassOf(ctx)
 	var labels *search
 	if r.Label != "" {
 		labels = a.startSearch(p, time.Now(), r)
 	}
-	return a.callOf(p, labels, op, r, idempotencyKey)
+	return a.callOf(p, labels, op, r, p.IdempotencyKey)
 }
 
 // callOf puts a request in the form that a stream takes. It returns a call even

@@ -18,6 +18,14 @@ func init() { command.Register("", newCancelCmd) }
 // that a script which goes on to build another payment does so only when that is safe.
 const statusSigned, statusOutcomeUnknown = 3, 4
 
+// statusInDoubt is for any command about a request ID that was in doubt when the timeout came.
+const statusInDoubt = 5
+
+// inDoubt gives such a failure its status, and adds what to do.
+func inDoubt(err error, nextStep string) error {
+	return command.ExitStatus{Err: fmt.Errorf("%w\n%s", err, nextStep), Status: statusInDoubt}
+}
+
 func newCancelCmd() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -29,6 +37,9 @@ func newCancelCmd() *cobra.Command {
   signed            status 3: it came too late, and the signature follows in base64
   outcome_unknown   status 4: a signature may exist
 
+Status 5 means that the ID is in doubt. It gives no new signature, but the parties in reach
+cannot say whether it has one. Run it again later, or treat the request as signed.
+
 After any other failure the ID may or may not be cancelled, so run it again.`,
 		Args: oneArg("a request ID"),
 	}
@@ -39,6 +50,8 @@ After any other failure the ID may or may not be cancelled, so run it again.`,
 		return request.use(cmd, args[0], func(c *client.Client, r client.Request) error {
 			end, err := c.Cancel(cmd.Context(), r)
 			switch out := cmd.OutOrStdout(); {
+			case errors.Is(err, client.ErrInDoubt):
+				return inDoubt(err, "It gives no new signature, but may have one. Cancel again later, or treat it as signed")
 			case err != nil:
 			case asJSON:
 				err = json.NewEncoder(out).Encode(struct {

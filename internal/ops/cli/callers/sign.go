@@ -214,6 +214,9 @@ func newSignCmd() *cobra.Command {
 // withNextStep adds what to do about a refusal to sign.
 func withNextStep(err error) error {
 	switch {
+	case errors.Is(err, client.ErrInDoubt):
+		return inDoubt(err, "It may have been signed. Try again with the same --request-id for as long as you care to wait. Then run\n"+
+			"`oncesig cancel`, and unless that gives the signature, sign the same message under a new ID")
 	case errors.Is(err, client.ErrRetry):
 		return fmt.Errorf("%w\nIt may have been signed. Try again with the same --request-id", err)
 	case errors.Is(err, client.ErrConflict):
@@ -222,6 +225,17 @@ func withNextStep(err error) error {
 		return fmt.Errorf("%w\nSign the same message under a new ID from `oncesig request-id`", err)
 	case errors.Is(err, client.ErrCancelled):
 		return fmt.Errorf("%w\n`oncesig cancel` says whether it was signed first", err)
+	}
+	return err
+}
+
+// afterLookup adds what to do about a lookup's refusal.
+func afterLookup(err error) error {
+	switch {
+	case errors.Is(err, client.ErrInDoubt):
+		return inDoubt(err, "It may have been signed. Ask again later")
+	case errors.Is(err, client.ErrMessageNeeded), errors.Is(err, client.ErrMessageDropped):
+		return fmt.Errorf("%w\nAsk again with --key, and --message or --in", err)
 	}
 	return err
 }
@@ -241,7 +255,7 @@ By ID alone, a threshold of parties must hold it. With the key and the message, 
 			return request.use(cmd, args[0], func(c *client.Client, r client.Request) error {
 				signature, err := c.LookupMessage(cmd.Context(), r)
 				if err != nil {
-					return err
+					return afterLookup(err)
 				}
 				return printer.print(cmd.OutOrStdout(), r.ID, resultOf(r, signature))
 			})
@@ -253,11 +267,8 @@ By ID alone, a threshold of parties must hold it. With the key and the message, 
 		defer c.Close()
 		id := client.RequestID(pasted(args[0]))
 		result, err := c.Lookup(cmd.Context(), id)
-		if errors.Is(err, client.ErrMessageNeeded) || errors.Is(err, client.ErrMessageDropped) {
-			return fmt.Errorf("%w\nAsk again with --key, and --message or --in", err)
-		}
 		if err != nil {
-			return err
+			return afterLookup(err)
 		}
 		return printer.print(cmd.OutOrStdout(), id, result)
 	}

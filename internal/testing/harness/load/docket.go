@@ -30,6 +30,7 @@ type ended struct {
 	first            int // the number of the coordinator that it was first sent to
 	due              time.Duration
 	changed, unknown bool
+	doubted          bool
 	replies          []reply
 	retries          []retry
 }
@@ -55,6 +56,7 @@ func (e *ended) fields(c *codec.Codec) {
 	codec.Uint(c, &e.due)
 	c.Bool(&e.changed)
 	c.Bool(&e.unknown)
+	c.Bool(&e.doubted)
 	codec.List(c, &e.replies, math.MaxInt32, func(r *reply, c *codec.Codec) {
 		codec.Uint(c, &r.from)
 		codec.Uint(c, &r.retry)
@@ -181,6 +183,8 @@ func (d *docket) judge(verdict *Record, e *ended) {
 		verdict.Unsigned.add(false, "%s, due at %.3f s", e.id, e.due.Seconds())
 		if e.unknown {
 			verdict.OutcomeUnknown++
+		} else if e.doubted {
+			verdict.InDoubt++
 		}
 	}
 	inTime := signedAt-e.due <= verdict.Within

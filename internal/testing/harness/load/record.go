@@ -29,6 +29,7 @@ type Record struct {
 	Left           int64 // times that a session left a silent coordinator
 	Verified       int64
 	OutcomeUnknown int64 // requests that ended so
+	InDoubt        int64 // likewise
 	LongCalls      int64 // of an SDK, that went on past answer_ms
 	Refusals       map[string]int64
 	// Reasons counts refusals by code and text, up to some number of texts.
@@ -247,6 +248,7 @@ func (r *Record) add(o *Record) {
 	r.Connections, r.Shared = r.Connections+o.Connections, r.Shared || o.Shared
 	r.Resent, r.Unreachable, r.Breaks = r.Resent+o.Resent, r.Unreachable+o.Unreachable, r.Breaks+o.Breaks
 	r.Verified, r.OutcomeUnknown, r.LongCalls = r.Verified+o.Verified, r.OutcomeUnknown+o.OutcomeUnknown, r.LongCalls+o.LongCalls
+	r.InDoubt += o.InDoubt
 	for code, n := range o.Refusals {
 		r.Refusals[code] += n
 	}

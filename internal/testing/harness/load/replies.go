@@ -35,6 +35,7 @@ func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 	} else {
 		d.record.refuse(answer.Refusal, at)
 		r.unknown = r.unknown || answer.Refusal.Code == client.ErrOutcomeUnknown
+		r.doubted = r.doubted || answer.Refusal.InDoubt
 		if a.retry > 0 && answer.Refusal.Code == client.ErrConflict {
 			r.retries[a.retry-1].conflict = min(r.retries[a.retry-1].conflict, at)
 		}
@@ -96,7 +97,7 @@ func (d *Driver) finish(r *request) {
 	d.open--
 	d.docket.add(&ended{
 		id: string(r.id), stream: r.stream.index, key: r.key, first: cmp.Or(r.first, r.stream.homes[r.session].target).Name.Number,
-		due: r.due, changed: r.changed, unknown: r.unknown, replies: r.replies, retries: r.retries,
+		due: r.due, changed: r.changed, unknown: r.unknown, doubted: r.doubted, replies: r.replies, retries: r.retries,
 	})
 }
 

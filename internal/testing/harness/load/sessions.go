@@ -76,6 +76,7 @@ type request struct {
 	first   *target
 	changed bool // it was also sent with another message
 	unknown bool // it was refused as outcome_unknown
+	doubted bool // it was refused as in doubt
 	again   bool // it is sent once more after the load
 	replies []reply
 	retries []retry

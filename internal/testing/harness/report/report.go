@@ -91,6 +91,7 @@ type Report struct {
 	Unreachable    int64                   `json:"retries_to_dead_coordinator"`
 	Verified       int64                   `json:"signatures_verified"`
 	OutcomeUnknown int64                   `json:"outcome_unknown"`
+	InDoubt        int64                   `json:"in_doubt"`
 	Unsigned       int64                   `json:"unsigned"`
 	Again          int64                   `json:"sent_again_after_the_load"`
 	Refusals       map[string]int64        `json:"refusals"`
@@ -175,7 +176,7 @@ func New(e *Evidence) *Report {
 		Workload: e.Workload.Name, Duration: length.Seconds(), Setup: e.Setup, Failures: append([]string{}, e.Troubles...), Notes: e.Notes,
 		Attempts: rec.Attempts, Retries: rec.Retries, Resent: rec.Resent, Unreachable: rec.Unreachable, Verified: rec.Verified,
 		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Left: rec.Left, LongCalls: rec.LongCalls, Network: e.Workload.Cluster.Network,
-		OutcomeUnknown: rec.OutcomeUnknown, Unsigned: rec.Unsigned.Count, Again: rec.Again, Refusals: rec.Refusals, Reasons: rec.Reasons,
+		OutcomeUnknown: rec.OutcomeUnknown, InDoubt: rec.InDoubt, Unsigned: rec.Unsigned.Count, Again: rec.Again, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
 		LostCaptures: e.LostCaptures, Hosts: e.Hosts, Callers: e.Callers,
 		Capture: e.Capture, Waits: e.Waits, Leaks: e.Leaks, Races: e.Races, Faults: append([]stage.Done{}, e.Faults...),

@@ -98,8 +98,8 @@ func (r *Report) Summarize(w io.Writer) {
 		line("alarms", "%s", strings.Join(r.Alarms, ", "))
 	}
 	line("run", "%s", r.conditions())
-	line("clients", "%d requests, %d retries, %d never signed, %d of them as outcome_unknown; the harness sent 99%% within %s",
-		r.Requests, r.Retries, r.Unsigned, r.OutcomeUnknown, millis(r.SendDelayP99))
+	line("clients", "%d requests, %d retries, %d never signed, %d of them as outcome_unknown and %d in doubt; the harness sent 99%% within %s",
+		r.Requests, r.Retries, r.Unsigned, r.OutcomeUnknown, r.InDoubt, millis(r.SendDelayP99))
 	if r.Left > 0 {
 		line("clients", "%d sessions left a silent coordinator before their connections broke", r.Left)
 	}
