@@ -122,9 +122,9 @@ var aftermathForgeries = map[string][]func(*fake){
 		func(f *fake) { f.afterClosing(f.unsent(outage, neverSigned)).give(f.first()) },
 		func(f *fake) { f.lookup(f.unsent(outage, neverSigned), quiet).give(f.first()) },
 	},
-	"cancel-final": {func(f *fake) { f.sign(f.again(f.unsent(outage, inDoubt), quiet)) }},
+	"cancel-final": {func(f *fake) { f.sign(f.again(f.unsent(outage, unknownOutcome), quiet)) }},
 	"cancel-answers": {
-		func(f *fake) { f.unsent(quiet, inDoubt) },
+		func(f *fake) { f.unsent(quiet, unknownOutcome) },
 		func(f *fake) { f.unsent(outage, "maybe") },
 		func(f *fake) { f.again(f.unsent(quiet, neverSigned), quiet+time.Second).refuse(outcomeUnknown) },
 	},
@@ -139,7 +139,7 @@ var aftermathForgeries = map[string][]func(*fake){
 	"open-id-signs": {func(f *fake) { f.again(f.fresh(f.stall()).refuse(retry), quiet+fast).refuse(outcomeUnknown) }},
 	"refusal-form":  {func(f *fake) { f.lookup(f.first(), outage).refuse(needed).Status = 404 }},
 	"results-kept": {
-		func(f *fake) { f.cancel(f.first(), quiet, inDoubt) },
+		func(f *fake) { f.cancel(f.first(), quiet, unknownOutcome) },
 		func(f *fake) { f.again(f.first(), quiet).refuse(cancelled) },
 		func(f *fake) { f.about(matchCall, f.first(), quiet).refuse(outcomeUnknown) },
 		func(f *fake) { f.lookup(f.first(), quiet).refuse(needed) },

@@ -47,7 +47,7 @@ func (c *cluster) sdk(secret string, first int) *client.Client {
 	}
 	// With its own identity, the SDK takes the path that a bearer token does not.
 	access := client.Access{Identity: must(client.LoadIdentity(c.Manifest, secret))}
-	config := client.Config{Coordinators: urls, Access: access, Failover: c.rec.Failover}
+	config := client.Config{Coordinators: urls, Access: access, Failover: c.rec.Failover, Patience: jobPatience}
 	config.TLS = c.tls.Clone()
 	return must(client.New(config))
 }
@@ -65,6 +65,8 @@ type reply struct {
 	Message   string // a refusal's cause, or a lookup's bytes in base64
 	ID        string `json:"request_id"`
 	Suggested string `json:"suggested_request_id"`
+	InDoubt   bool   `json:"in_doubt"`
+	Unheard   []int
 	Stamp     string
 	Signature []byte
 	Outcome   outcome
@@ -190,6 +192,8 @@ func (c *call) take(r reply) {
 
 func (c *call) takeRefusal(r reply) {
 	c.Code, c.Text, c.Field, c.Suggested = r.Code, r.Message, r.Field, r.Suggested
+	c.InDoubt = r.InDoubt
+	c.Unheard = r.Unheard
 }
 
 func (a *api) bearer() http.Header {
@@ -261,5 +265,9 @@ func (c *call) refuseAs(err error) {
 		if errors.Is(err, target) {
 			c.Code = code
 		}
+	}
+	if refusal, ok := errors.AsType[*client.Refusal](err); ok {
+		c.InDoubt = errors.Is(err, client.ErrInDoubt)
+		c.Unheard = refusal.Unheard
 	}
 }

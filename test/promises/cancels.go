@@ -64,7 +64,7 @@ func neverSignedIsTrue(h *history, v *verdict) {
 // A coordinator that serves clones cannot tell the parties that they were cloned from.
 func cancelsAreFinal(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Outcome != "" && !h.sent(signCall, c.ID, c.Time.To) && (c.Outcome != inDoubt || !h.anyFault(forked, span{h.born(c.ID), c.Time.To})) {
+		if c.Outcome != "" && !h.sent(signCall, c.ID, c.Time.To) && (c.Outcome != unknownOutcome || !h.anyFault(forked, span{h.born(c.ID), c.Time.To})) {
 			v.require(h.signature[c.ID] == nil, "%v, after %v", h.signature[c.ID], c)
 		}
 	}
@@ -73,20 +73,20 @@ func cancelsAreFinal(h *history, v *verdict) {
 // cancelsAnswer demands a documented outcome, and the clearest answers when a young ID has seen no fault.
 func cancelsAnswer(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Kind != cancelCall || c.Code != served {
+		if c.Kind != cancelCall || c.Code != served && !c.InDoubt {
 			continue
 		}
 		young := func(c *call) bool {
 			life := span{h.born(c.ID), c.Time.To}
 			return life.length() < recovery && h.calm(life)
 		}
-		known := slices.Contains([]outcome{wasSigned, neverSigned, inDoubt}, c.Outcome)
+		known := c.InDoubt || slices.Contains([]outcome{wasSigned, neverSigned, unknownOutcome}, c.Outcome)
 		v.require(known && (c.Outcome == wasSigned) == (len(c.Signature) > 0), "%v", c)
 		if young(c) && !h.sent(signCall, c.ID, c.Time.To) {
 			v.require(c.Outcome == neverSigned, "nobody had asked to sign: %v", c)
 		}
 		for _, next := range h.byID[c.ID] {
-			if c.Outcome == neverSigned && next.Kind == signCall && next.Time.From > c.Time.To && next.Code.final() && young(next) {
+			if c.Outcome == neverSigned && next.Kind == signCall && next.Time.From > c.Time.To && next.decided() && young(next) {
 				v.require(next.Code == cancelled, "%v, after %v", next, c)
 			}
 		}

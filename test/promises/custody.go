@@ -84,7 +84,7 @@ func callsMoveFreely(h *history, v *verdict) {
 		}
 	}
 	h.eachCall(func(c *call) {
-		if c.Kind != signCall || c.Via != sdk || c.Earns != "" || !c.Code.final() || !h.alone(c) {
+		if c.Kind != signCall || c.Via != sdk || c.Earns != "" || !c.decided() || !h.alone(c) {
 			return
 		}
 		if life := (span{firstUse[c.stamp()] - recovery, c.Time.To}); life.length() < leastLife && h.partiesSound(life) && !h.faultless(c.Time) {

@@ -37,6 +37,19 @@ func (c *call) stamp() string {
 	return stamp
 }
 
+// decided reports whether the answer tells its caller where it stands: it is final, or says that the ID is in doubt.
+func (c *call) decided() bool { return c.Code.final() || c.InDoubt }
+
+// unclear reports whether the answer leaves it open that the ID has a signature, and gives none.
+func (c *call) unclear() bool {
+	return c.InDoubt || c.Code == outcomeUnknown || c.Outcome == unknownOutcome
+}
+
+// settled reports whether a healed cluster may stop at this answer. Doubt must then wait for no party, and end with the stamp.
+func (c *call) settled() bool {
+	return c.Code.final() || c.InDoubt && len(c.Unheard) == 0 && !c.Closed
+}
+
 // signed reports whether the answer gave a signature, in whatever way it was asked for.
 func (c *call) signed() bool {
 	return c.Code == served && (c.Kind == signCall || c.isLookup() || c.Outcome == wasSigned)

@@ -92,6 +92,9 @@ func (l *load) run(ctx context.Context) {
 		if n%cancelsEvery == 0 {
 			l.jobs.Go((&job{load: l, number: n, due: j.due, random: rand.New(rand.NewPCG(o.seed, 1<<60+uint64(n)))}).cancels)
 		}
+		if n%storedEvery == 0 {
+			l.jobs.Go((&job{load: l, number: n, random: rand.New(rand.NewPCG(o.seed, 1<<57+uint64(n)))}).stored)
+		}
 		if n%max(o.rate/2, 1) == 0 {
 			j := &job{load: l, number: n / max(o.rate/2, 1), random: rand.New(rand.NewPCG(^o.seed, uint64(n)))}
 			l.jobs.Go(j.create)

@@ -53,6 +53,8 @@ var promises = []promise{
 	{"sdk-persists", false, sdkPersists},
 	{"stamp-given", false, stampsGiven},
 	{"settles", false, retriesSettle},
+	{"job-ends", false, jobsEnd},
+	{"job-once", false, jobsEndOnce},
 	{"bad-input", false, badRequestsRefused},
 	{"alarm-due", false, alarmsWhenDue},
 	{"alarm-true", false, noFalseAlarms},

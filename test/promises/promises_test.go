@@ -134,6 +134,7 @@ func newFake() *fake {
 	last.Key, last.Signature = second.ID, ed25519.Sign(other, last.Message.bytes())
 	f.addFeatures()
 	f.addCustody()
+	f.addDoubt()
 	f.addAftermath()
 	return f
 }
@@ -327,7 +328,7 @@ func TestAnHonestRecordKeepsEveryPromise(t *testing.T) {
 
 func TestEveryCheckCanFail(t *testing.T) {
 	for _, p := range promises {
-		ways := slices.Concat(forgeries[p.name], featureForgeries[p.name], aftermathForgeries[p.name], custodyForgeries[p.name])
+		ways := slices.Concat(forgeries[p.name], featureForgeries[p.name], aftermathForgeries[p.name], custodyForgeries[p.name], doubtForgeries[p.name])
 		if len(ways) == 0 {
 			t.Errorf("%s has no forgery", p.name)
 		}

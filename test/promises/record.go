@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordVersion = 5
+	recordVersion = 6
 	parties       = 7
 	threshold     = 4
 	coordinators  = 3  // of a dev cluster
@@ -108,9 +108,9 @@ const (
 type outcome string
 
 const (
-	wasSigned   outcome = "signed"
-	neverSigned outcome = "never_signed"
-	inDoubt     outcome = "outcome_unknown"
+	wasSigned      outcome = "signed"
+	neverSigned    outcome = "never_signed"
+	unknownOutcome outcome = "outcome_unknown"
 )
 
 // final reports whether the caller need not send the request again.
@@ -170,6 +170,8 @@ type call struct {
 	Text       string
 	Field      string
 	RetryAfter bool
+	InDoubt    bool
+	Unheard    []int
 	Suggested  string
 	Stamped    bool // the answer carried a stamp
 	Signature  []byte
@@ -190,8 +192,12 @@ type call struct {
 }
 
 func (c *call) String() string {
+	detail := string(c.Outcome)
+	if c.InDoubt {
+		detail = fmt.Sprint("in_doubt", c.Unheard)
+	}
 	return fmt.Sprintf("%s %s %s%v via %v at %.3fs took %v: %s %s %q", c.Kind, c.Form, c.ID, c.Labels, c.Via,
-		c.Time.From.Seconds(), c.Time.length().Round(time.Millisecond), c.Code, c.Outcome, c.Text)
+		c.Time.From.Seconds(), c.Time.length().Round(time.Millisecond), c.Code, detail, c.Text)
 }
 
 type faultKind string
@@ -304,6 +310,7 @@ type record struct {
 	Failover     time.Duration // the SDK's setting
 	LoadEnd      time.Duration // when the clients' schedule stopped, and the closing sweep began
 	Calls        []*call
+	Jobs         []*storedJob
 	Faults       []fault
 	Episodes     []episode
 	Alarms       []alarm

@@ -12,12 +12,22 @@ import (
 const askers = 100
 
 // askAfterClosing waits for each stamp to close, and then asks again for every signature that was returned under it,
-// and for every ID that was called never signed.
+// and for every ID that was called never signed or was left in doubt.
 func (l *load) askAfterClosing() {
 	o := l.cluster.options
 	byStamp, first, seen := map[string][]call{}, map[string]time.Duration{}, map[string]bool{}
+	var answered, doubted []*call
 	for _, c := range l.cluster.rec.soFar() {
-		if seen[c.ID] || c.Kind == lookupCall || c.Form == transitBatch || !c.signed() && c.Outcome != neverSigned {
+		switch {
+		case c.Kind == lookupCall || c.Form == transitBatch:
+		case c.signed() || c.Outcome == neverSigned:
+			answered = append(answered, c)
+		case c.Final && c.InDoubt:
+			doubted = append(doubted, c)
+		}
+	}
+	for _, c := range slices.Concat(answered, doubted) {
+		if seen[c.ID] {
 			continue
 		}
 		stamp := c.stamp()
@@ -69,11 +79,14 @@ func stampsClose(h *history, v *verdict) {
 	}
 }
 
-// resultsKept judges every final answer about an ID whose signature had been returned, during faults too.
+// resultsKept judges every final answer, and all doubt in a calm, about an ID whose signature had been returned, during faults too.
 func resultsKept(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
 		s := h.signedBefore(c)
-		if s == nil || c.Closed || c.Barred != "" || !c.Code.final() || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(s, c) {
+		if s == nil || c.Closed || c.Barred != "" || !c.decided() || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(s, c) {
+			return
+		}
+		if c.InDoubt && !h.calm(c.Time) { // it may wait for a party that is only paused, cut off or slow
 			return
 		}
 		switch {

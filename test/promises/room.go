@@ -75,7 +75,7 @@ func (h *history) wasCrowded(s span) bool {
 // stampsLast demands that want of room closes no stamp in its first 30 s. The checker sees a stamp a little after it opens.
 func stampsLast(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.StampAge > 0 && c.StampAge < leastLife-recovery && c.Code.final() && h.calm(span{c.Time.From - c.StampAge, c.Time.To}) {
+		if c.StampAge > 0 && c.StampAge < leastLife-recovery && c.decided() && h.calm(span{c.Time.From - c.StampAge, c.Time.To}) {
 			v.require(c.signed(), "its stamp was %v old: %v", rounded(c.StampAge), c)
 		}
 	}

@@ -18,6 +18,10 @@ func (c *call) refused() bool { return c.Code != served && c.Code != unanswered 
 
 func wellFormedRefusals(h *history, v *verdict) {
 	for _, c := range h.Calls {
+		if c.InDoubt || len(c.Unheard) > 0 {
+			stranger := slices.ContainsFunc(c.Unheard, func(p int) bool { return !node(p).isParty() })
+			v.require(c.InDoubt && c.Code == retry && c.ID != "" && !stranger, "%v", c)
+		}
 		if c.refused() && (c.Via == sdk || c.Form == inBatch || c.Form.isTransit()) { // these have no status of their own
 			v.require(statusOf[c.Code] != nil, "%v", c)
 		} else if c.refused() {
@@ -50,8 +54,8 @@ func trueRefusals(h *history, v *verdict) {
 				return o.Kind == signCall && o.subject() != c.subject() && o.Time.From < c.Time.To
 			})
 			v.require(rival && (s == nil || s.subject() != c.subject()), "the ID is not bound to another message: %v", c)
-		case outcomeUnknown:
-			v.require(!c.Fresh || !h.faultless(c.Time), "nothing was wrong: %v", c)
+		case outcomeUnknown, retry:
+			v.require(!c.unclear() || !c.Fresh || !h.faultless(c.Time), "nothing was wrong: %v", c)
 		case notFound: // no fault excuses it
 			s := h.signedBefore(c)
 			v.require(c.isLookup() && (s == nil || c.Kind == matchCall && s.subject() != c.subject()), "%v, after %v", c, s)
@@ -63,7 +67,7 @@ func trueRefusals(h *history, v *verdict) {
 				v.require(h.mayBeLost(s, c.Time.To), "a lookup says so only when no attempt can give a signature: %v, and yet %v", c, s)
 			}
 		default:
-			v.require(c.Code == retry || c.Code == unknownKey, "a good request: %v", c) // keysKept judges unknownKey
+			v.require(c.Code == unknownKey, "a good request: %v", c) // keysKept judges unknownKey
 		}
 	}
 }
@@ -71,7 +75,7 @@ func trueRefusals(h *history, v *verdict) {
 // openIDsSign covers the sends that are not an ID's only first one: races, and retries of a request that is under way.
 func openIDsSign(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
-		if c.Kind != signCall || c.Fresh || c.Earns != "" || c.Closed || c.Probe || !c.Code.final() || h.sent(cancelCall, c.ID, c.Time.To) {
+		if c.Kind != signCall || c.Fresh || c.Earns != "" || c.Closed || c.Probe || !c.decided() || h.sent(cancelCall, c.ID, c.Time.To) {
 			return
 		}
 		for _, o := range h.byID[c.ID] {
@@ -144,7 +148,11 @@ func stampsGiven(h *history, v *verdict) {
 func retriesSettle(h *history, v *verdict) {
 	for _, c := range h.Calls {
 		if c.Final {
-			v.require(c.Code.final(), "%v", c)
+			v.require(c.settled(), "%v", c)
+		}
+		if c.Final && c.InDoubt {
+			ended := slices.ContainsFunc(h.byID[c.ID], func(o *call) bool { return o.Closed && o.Code.final() })
+			v.require(ended, "it had no final answer once its stamp had closed: %v", c)
 		}
 	}
 }

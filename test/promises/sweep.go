@@ -38,7 +38,7 @@ func (l *load) settle() {
 	l.pursue(l.open, 32)
 }
 
-// pursue sends each call until it has a final answer, so many at a time. A request for an old ID goes round the coordinators.
+// pursue sends each call until it is settled, so many at a time. A request for an old ID goes round the coordinators.
 func (l *load) pursue(calls []call, clients int) {
 	deadline := time.Now().Add(patience)
 	each(slices.Collect(slices.Chunk(calls, 1+len(calls)/clients)), func(calls []call) {
@@ -47,10 +47,10 @@ func (l *load) pursue(calls []call, clients int) {
 			for try := 0; ; try++ {
 				c.Final = time.Now().After(deadline) && try > coordinators
 				answer := l.send(l.sdks[i%len(l.sdks)], c)
-				if !answer.Code.final() && answer.Final {
+				if !answer.settled() && answer.Final {
 					stuck++
 				}
-				answer.Final = answer.Final || answer.Code.final()
+				answer.Final = answer.Final || answer.settled()
 				l.cluster.rec.add(answer)
 				if answer.Final {
 					break

@@ -59,9 +59,13 @@ func (t traffic) wait(c *call) time.Duration {
 	return c.Time.To - c.Due
 }
 
-// missed reports whether a request was late or went without. A repeat may rightly get a final refusal.
+// missed reports whether a request was late or went without. A repeat may rightly get a final refusal, or be in doubt.
+// The SDK then goes on until its deadline, so only JSON calls show how soon the doubt was told.
 func (t traffic) missed(c *call) bool {
-	return t.wait(c) > fast || c.Fresh && !c.signed() || !c.Code.final() && (c.Code != retry || !c.scarce)
+	if c.Via == sdk && c.InDoubt && !c.Fresh {
+		return false
+	}
+	return t.wait(c) > fast || c.Fresh && !c.signed() || !c.decided() && (c.Code != retry || !c.scarce)
 }
 
 // tally is how the requests that were due in some span fared.
@@ -154,7 +158,7 @@ func rarelyUnknown(h *history, v *verdict) {
 		owed, unknown := 0, []*call{}
 		for _, c := range h.Calls {
 			if t.has(h, c) {
-				if owed++; c.Code == outcomeUnknown {
+				if owed++; c.unclear() {
 					unknown = append(unknown, c)
 				}
 			}
