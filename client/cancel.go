@@ -33,7 +33,7 @@ type Cancellation struct {
 // Cancel stops a request's ID from ever giving a new signature, and says whether it has
 // given one. It needs the request's key, path and message, but no approval. It never
 // signs. After ErrRetry the ID may or may not be cancelled, so call it again. If that error is
-// also ErrInDoubt, the ID gives no new signature, and whether it has one is not yet known.
+// also ErrInDoubt, the parties in reach have cancelled it, but cannot say whether it has a signature.
 func (c *Client) Cancel(ctx context.Context, r Request) (Cancellation, error) {
 	return c.cancel(ctx, r, nil)
 }

@@ -27,7 +27,8 @@ import (
 //	           cancel                                  ended
 //	ended      none
 //
-// So no ID is left behind while it could still give a new signature.
+// So no ID is left behind before it has been cancelled or has lost its seats. A forked party may sign
+// it all the same, but the store takes a signature only for the ID that it holds, and only once.
 
 // cancelledAs precedes the outcome in the signature of a cancelled job.
 const cancelledAs = "cancelled: "
@@ -190,7 +191,7 @@ func (w *worker) cancelID(ctx context.Context, patience time.Duration) (end Canc
 		return err
 	})
 	switch {
-	case errors.Is(err, errPatienceOver): // a cancel is in doubt only once no lane is left that could sign
+	case errors.Is(err, errPatienceOver): // a cancel is in doubt only once every lane has a party that refuses the ID
 		return Cancellation{Outcome: OutcomeUnknown}, nil
 	case end.Outcome == NeverSigned && historyOf(w.job.ID, w.request.ID) != noneSigned:
 		return Cancellation{Outcome: OutcomeUnknown}, nil

@@ -113,7 +113,7 @@ func settle(c *client.Client, r client.Request, givenUp string) ([]byte, error) 
 	ctx, cancel := context.WithTimeout(context.Background(), client.DefaultTimeout)
 	defer cancel()
 	end, err := c.Cancel(ctx, r)
-	if errors.Is(err, client.ErrInDoubt) { // the ID gives no new signature, and that is enough
+	if errors.Is(err, client.ErrInDoubt) { // the parties in reach have cancelled it, and that is enough
 		return nil, nil
 	}
 	return end.Signature, err

@@ -118,7 +118,7 @@ async function settle(request: Request, givenUp: string): Promise<string | undef
   try {
     return (await call<{ signature?: string }>("/v1/cancel", { ...request, op: "cancel" }, timeout)).signature;
   } catch (error) {
-    if (isInDoubt(error)) return undefined; // the ID gives no new signature, and that is enough
+    if (isInDoubt(error)) return undefined; // the parties in reach have cancelled it, and that is enough
     throw error;
   }
 }

@@ -37,8 +37,8 @@ func newCancelCmd() *cobra.Command {
   signed            status 3: it came too late, and the signature follows in base64
   outcome_unknown   status 4: a signature may exist
 
-Status 5 means that the ID is in doubt. It gives no new signature, but the parties in reach
-cannot say whether it has one. Run it again later, or treat the request as signed.
+Status 5 means that the ID is in doubt. The parties in reach have cancelled it, but
+cannot say whether it has a signature. Run it again later, or treat the request as signed.
 
 After any other failure the ID may or may not be cancelled, so run it again.`,
 		Args: oneArg("a request ID"),
@@ -51,7 +51,7 @@ After any other failure the ID may or may not be cancelled, so run it again.`,
 			end, err := c.Cancel(cmd.Context(), r)
 			switch out := cmd.OutOrStdout(); {
 			case errors.Is(err, client.ErrInDoubt):
-				return inDoubt(err, "It gives no new signature, but may have one. Cancel again later, or treat it as signed")
+				return inDoubt(err, "It may have been signed. Cancel again later, or treat it as signed")
 			case err != nil:
 			case asJSON:
 				err = json.NewEncoder(out).Encode(struct {
