@@ -8,6 +8,8 @@
 
 **Fix.** The retirement carries the same certificate, so a party that lacks it takes it from the manifest. It does so only on a disk that has been whole, and has as many keys as were handed over. A first form lacked the count, and a model tester got second keys from it, by putting all seven disks back to before the handover.
 
+**Since.** That count let a second damaged file stop every key. [A later design](damaged-backups.md) replaced it.
+
 **Test.** `TestARetirementMakesUpForABackupThatLacksTheHandoversEnd` in internal/keys.
 
 State: fixed
