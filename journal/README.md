@@ -33,6 +33,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
 | [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | Yes, but [acknowledgements](stored-before-given.md) replaced its sample |
 | [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Testers found twelve answers that came too soon or never | Yes |
+| [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md) | Replace any ID that is cancelled | Argued: a cancel by hand would be followed by a signature | Yes |
 | [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
 | [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
@@ -54,6 +55,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Parties pass on every operator's policy](revocation.md) | Each sends only its own | One host undid a revocation, and 10 of 10 requests were signed | Yes, as part of the next row |
 | [Relay all signed files, and have commands ask the parties](signed-state.md) | Believe the file at hand | Old files were believed in five places, each with a failing case | Yes |
 | [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md) | Pass with a note | After all seven disks were wiped, `backup verify` passed and nothing raised an alarm | Yes |
+| [A successor signs on any sign of its handover's end, and makes keys only with all that it brought](damaged-backups.md) | One flag for both | Two damaged files stopped 100 sound keys from signing, and one gave a label a second key | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
@@ -190,7 +192,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Repeats of large requests can crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
-- [A stream can call a signature stored before it brings it](bug-stored-comes-before-answer.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
 - [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
@@ -443,6 +444,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)
 - [One create that was cut short stopped all listing, with all seven parties up](bug-stranded-key-stops-listing-seven-up.md)
 - [One create that was cut short stopped all listing while a party was down](bug-stranded-key-stops-listing.md)
+- [A stream can call a signature stored before it brings it](bug-stored-comes-before-answer.md)
 - [A stranger could write 5 MB a second into a coordinator's log](bug-stranger-fills-log.md)
 - [A stranger's bad hand-overs held up every client's real ones](bug-stranger-hand-overs-block-failover.md)
 - [A stranger's long request IDs stalled a coordinator](bug-stranger-long-id-stalls-coordinator.md)
