@@ -112,7 +112,8 @@ type Disk interface {
 	Append(name string, data []byte, sync bool) error
 	// Extend is a durable Append that costs less, for a file with one writer, whose data so far
 	// ends at offset. It may leave zeros after the data, up to about the file's expected size, and
-	// write over them later. After an error, any of the sectors of data may be there.
+	// write over them later. It writes over nothing else, and fails with fs.ErrExist if it would.
+	// After an error, any of the sectors of data may be there.
 	Extend(name string, offset int64, data []byte, expected int64) error
 	// Uncache says that a file will hardly be read before an offset, and need not stay in memory.
 	Uncache(name string, before int64)

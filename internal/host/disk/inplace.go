@@ -1,8 +1,11 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 	"sync"
@@ -96,12 +99,31 @@ func (p *inPlace) open(path string, offset int64) error {
 	if _, err = plain.ReadAt(p.head, offset-offset%block); err != nil {
 		return err
 	}
+	if err = onlyZeros(plain, offset, p.size); err != nil {
+		return err
+	}
 	flags := os.O_WRONLY
 	if !p.cached {
 		flags |= direct
 	}
 	p.fd, err = os.OpenFile(path, flags, 0)
 	return err
+}
+
+// onlyZeros fails if a file has data from an offset on. It is then another file than
+// its writer knows by that name, as when a volume has been mounted over the directory.
+func onlyZeros(f *os.File, offset, size int64) error {
+	buffer := make([]byte, min(max(size-offset, 0), minZeros))
+	for ; offset < size; offset += int64(len(buffer)) {
+		b := buffer[:min(size-offset, int64(len(buffer)))]
+		if _, err := f.ReadAt(b, offset); err != nil {
+			return err
+		}
+		if len(bytes.TrimLeft(b, "\x00")) > 0 {
+			return fmt.Errorf("%s has data that this process did not write: %w", f.Name(), fs.ErrExist)
+		}
+	}
+	return nil
 }
 
 // aligned returns n bytes of room that start at a multiple of block in memory.

@@ -114,6 +114,9 @@ func (d *Disk) Extend(name string, offset int64, data []byte, expected int64) er
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f := d.files[name]
+	if slices.ContainsFunc(f.data[min(int(offset), len(f.data)):], func(b byte) bool { return b != 0 }) {
+		return fmt.Errorf("write %s: %w", name, fs.ErrExist)
+	}
 	if int(offset) != len(f.data) { // it was padded or tampered with
 		resized := make([]byte, offset)
 		f.data, f.synced = resized, min(f.synced, copy(resized, f.data))

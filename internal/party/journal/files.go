@@ -48,6 +48,8 @@ type files struct {
 	// written again as it is, so that the chain does not branch either way.
 	unsaved []byte
 	page    []byte
+	// replacing says that a repair has failed, and may have left the current segment.
+	replacing bool
 }
 
 // load finds the end of the chain. It fails only if the disk does; damage just
@@ -57,13 +59,8 @@ func (f *files) load() error {
 	if err != nil {
 		return err
 	}
-	f.older, f.bytes = Segments(listing), 0
-	for _, s := range f.older {
-		f.bytes += s.Size
-		f.current.Number = s.Number + 1
-	}
+	f.adopt(Segments(listing))
 	var searched int64
-	f.firstOwn = f.current.Number
 	for i, s := range slices.Backward(f.older) {
 		found, err := f.loadTip(&f.older[i])
 		if err != nil {
@@ -121,9 +118,12 @@ func (f *files) add(g *Group, room int64, fresh bool) error {
 	}
 	f.page = f.current.File(f.box).Append(f.page[:0], f.current.Size, f.unsaved)
 	err := f.disk.Extend(f.current.Name(), f.current.Size, f.page, full)
+	if errors.Is(err, fs.ErrExist) && f.current.Size == 0 { // the repair finds it
+		return err
+	}
 	f.wrote()
 	if err != nil {
-		if f.current.failed = true; f.current.Size > int64(len(f.page)) && errors.Is(err, fs.ErrNotExist) {
+		if f.current.failed = true; f.current.Size > int64(len(f.page)) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)) {
 			f.damaged = f.current.Name()
 		}
 		f.rotate()
@@ -139,13 +139,52 @@ func (f *files) repair() error {
 	if !f.listed {
 		return f.load()
 	}
+	if err := f.passStrangers(); err != nil {
+		return err
+	}
 	f.page = f.current.File(f.box).Append(f.page[:0], 0, f.unsaved)
+	f.replacing = true
 	if err := f.disk.Replace(f.current.Name(), f.page); err != nil {
 		return err
 	}
+	f.replacing = false
 	f.wrote()
 	f.unsaved, f.tipSegment = f.unsaved[:0], f.current.Number
 	return nil
+}
+
+// passStrangers moves on past segments that this run neither found at its start nor wrote, as those of a
+// volume that was mounted late. Their records stay to be exported, though the chain does not follow from them.
+func (f *files) passStrangers() error {
+	listing, err := f.disk.List(Dir)
+	if err != nil {
+		return err
+	}
+	found := Segments(listing)
+	if len(found) == 0 {
+		return nil
+	}
+	last := found[len(found)-1]
+	own := f.replacing && last.Number == f.current.Number && last.Size == int64(len(f.page))
+	if last.Number < f.current.Number || own {
+		return nil
+	}
+	f.log.Warn("journal files have appeared since the start; continuing after them", "file", last.Name())
+	f.adopt(found)
+	f.damaged = last.Name()
+	f.replacing = false
+	return nil
+}
+
+// adopt takes the given segments for those of earlier runs.
+func (f *files) adopt(segments []Segment) {
+	f.older = segments
+	f.bytes = 0
+	for _, s := range segments {
+		f.bytes += s.Size
+		f.current.Number = s.Number + 1
+	}
+	f.firstOwn = f.current.Number
 }
 
 func (f *files) wrote() {

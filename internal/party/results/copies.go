@@ -195,7 +195,7 @@ func (s *Store) CopiesOf(stamp ident.PanelID, h wire.Handle) Query {
 
 // HasCopies reports whether a query for copies under the stamp, old or new, could find one.
 func (s *Store) HasCopies(stamp ident.PanelID) bool {
-	return len(s.copiesUnder(stamp)) > 0 || len(s.byStamp[OldCopyOf(stamp, Name{}).Stamp]) > 0
+	return len(s.copiesUnder(stamp)) > 0 || len(s.ownUnder(OldCopyOf(stamp, Name{}).Stamp)) > 0
 }
 
 // OldCopyOf is the query for a copy in a log of version 2, which filed it under the complements of its stamp and name.

@@ -89,8 +89,9 @@ type count struct {
 	logSize, indexSize int64
 	probeLog           bool
 
-	tally tally
-	fits  bool
+	tally  tally
+	fits   bool
+	shrunk bool // the log is shorter than when it was synced and counted
 }
 
 func (s *Store) startCounts() {
@@ -127,6 +128,7 @@ func (s *Store) readTally(r *pages.Reader, c *count) (fits bool) {
 		fields.Uint64(&size)
 		c.tally.fields(fields)
 	})
+	c.shrunk = err == nil && size > uint64(c.logSize) && c.tally.rows > 0
 	return err == nil && size == uint64(c.logSize)
 }
 
@@ -135,6 +137,9 @@ func (s *Store) endCounts(job []count) {
 	for i := range job {
 		switch c := &job[i]; {
 		case c.part.evicted():
+		case c.shrunk:
+			s.gone = c.part.path(logKind)
+			s.suspect(c.part)
 		case !c.fits:
 			s.suspect(c.part)
 		case !c.part.suspected && c.part.uncounted:

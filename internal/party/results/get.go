@@ -155,7 +155,7 @@ func (s *Store) candidates(q *Query, t *Table, ordinal uint32, known bool) []*pa
 		}
 		return t.parts[i-1 : i]
 	}
-	all := s.byStamp[q.Stamp]
+	all := s.ownUnder(q.Stamp)
 	if t != nil && len(t.parts) > 0 {
 		// An open table knows all that it wrote itself.
 		return all[:sort.Search(len(all), func(i int) bool { return all[i].number >= t.parts[0].number })]

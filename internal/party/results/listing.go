@@ -21,13 +21,14 @@ type listing struct {
 	places   uint64     // given out
 }
 
-// holding is what the store has under one stamp, besides its own parts.
+// holding is what the store has under one stamp.
 type holding struct {
 	stamp  ident.PanelID
 	place  uint64
 	closed bool // this run has had a table for it, and has written all of that
 	lost   bool // this run has found some of its rows gone
 
+	own    []*part       // oldest first
 	copies []*part       // oldest first
 	expiry time.Duration // of all of those, which is the latest that any was given
 }
@@ -42,6 +43,13 @@ func (s *Store) hold(stamp ident.PanelID) *holding {
 	return h
 }
 
+func (s *Store) ownUnder(stamp ident.PanelID) []*part {
+	if h := s.holdings[stamp]; h != nil {
+		return h.own
+	}
+	return nil
+}
+
 func (s *Store) listLast(h *holding) {
 	s.places++
 	h.place = s.places
@@ -51,7 +59,7 @@ func (s *Store) listLast(h *holding) {
 // letGo forgets a stamp if its last part has gone.
 func (s *Store) letGo(stamp ident.PanelID) {
 	h := s.holdings[stamp]
-	if len(h.copies)+len(s.byStamp[stamp]) == 0 {
+	if len(h.copies)+len(h.own) == 0 {
 		delete(s.holdings, stamp)
 		s.listed = without(s.listed, h)
 	}
@@ -105,7 +113,7 @@ func (s *Store) Receiving(stamp ident.PanelID) bool {
 
 // withHandles is a new list of the stamp's parts whose rows peers can use.
 func (s *Store) withHandles(stamp ident.PanelID) []*part {
-	parts := slices.Concat(s.byStamp[stamp], s.copiesUnder(stamp))
+	parts := slices.Concat(s.ownUnder(stamp), s.copiesUnder(stamp))
 	return slices.DeleteFunc(parts, func(p *part) bool { return p.version != version || p.good == 0 })
 }
 

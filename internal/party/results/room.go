@@ -160,9 +160,8 @@ func (s *Store) remove(p *part) {
 		return
 	}
 	s.parts = without(s.parts, p)
-	if s.byStamp[p.stamp] = without(s.byStamp[p.stamp], p); len(s.byStamp[p.stamp]) == 0 {
-		delete(s.byStamp, p.stamp)
-	}
+	h := s.holdings[p.stamp]
+	h.own = without(h.own, p)
 }
 
 // without removes p from list, which is quick when it is near the front.

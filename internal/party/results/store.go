@@ -80,10 +80,9 @@ type Store struct {
 	ageAtZero time.Duration // of the host's clock
 	openedAt  time.Duration // its age then
 
-	tables  map[ident.PanelID]*Table // open, or closed with records still to write
-	byStamp map[ident.PanelID][]*part
-	parts   []*part // its own, oldest first
-	next    uint64
+	tables map[ident.PanelID]*Table // open, or closed with records still to write
+	parts  []*part                  // its own, oldest first
+	next   uint64
 
 	lateTables int // that are open
 	keys       keys
@@ -107,7 +106,7 @@ type Store struct {
 func Open(h host.Host, d host.Disk, box *seal.Box, k Keys, quotaBytes int64, retention time.Duration) *Store {
 	s := &Store{
 		host: h, disk: d, box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
-		tables: map[ident.PanelID]*Table{}, byStamp: map[ident.PanelID][]*part{},
+		tables: map[ident.PanelID]*Table{},
 	}
 	s.keys = newKeys(k)
 	s.holdings = map[ident.PanelID]*holding{}
@@ -141,6 +140,10 @@ func (s *Store) load(files []host.File, err error) {
 					p.expires = time.Duration(id.number)*time.Millisecond + s.grain() + s.retention
 				}
 			}
+			// An index is written whole, and after its log is synced. By name, it comes first.
+			if f.Size == 0 && (k == indexKind || k == logKind && id.version == version && p.size[indexKind] > 0) {
+				s.gone = id.path(k)
+			}
 			s.resize(p, k, min(f.Size, maxLogBytes))
 		}
 	}
@@ -170,7 +173,7 @@ func (s *Store) addPart(id partID) *part {
 		return p
 	}
 	s.parts = append(s.parts, p)
-	s.byStamp[id.stamp] = append(s.byStamp[id.stamp], p)
+	h.own = append(h.own, p)
 	return p
 }
 

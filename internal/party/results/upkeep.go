@@ -154,9 +154,10 @@ func (s *Store) startIndex() {
 
 // scan runs in the indexer's job.
 func (s *Store) scan(id partID, size int64) (entries []index.Entry, sum tally, skipped int64, err error) {
+	var missing bool
 	// A run that was killed may have left its last write unsynced. If this fails, so do the writers.
 	defer func() {
-		if len(entries) > 0 {
+		if len(entries) > 0 || !missing && err == nil {
 			_ = s.disk.Append(id.path(logKind), nil, true)
 		}
 	}()
@@ -177,7 +178,8 @@ func (s *Store) scan(id partID, size int64) (entries []index.Entry, sum tally, s
 		}
 		return nil
 	})
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	missing = errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	if missing {
 		return entries, sum, size, nil // the log has shrunk, and trying again will not help
 	}
 	return entries, sum, skipped, err

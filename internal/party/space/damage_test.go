@@ -159,3 +159,48 @@ func TestADamagedJournalFileCanBeTakenAway(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesThatWereCutShortWhileStoppedRaiseAnAlarm(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix, suffix string
+		leave          int64
+		indexed        bool
+	}{
+		"all results":            {prefix: results.Dir},
+		"the whole journal":      {prefix: journal.Dir},
+		"every file":             {indexed: true},
+		"the logs":               {prefix: results.Dir, suffix: ".log", indexed: true},
+		"the ends of those logs": {prefix: results.Dir, suffix: ".log", leave: 3000, indexed: true},
+	} {
+		v := newVolume(t, 1<<30)
+		p := v.start(time.Hour)
+		v.run(5, false)
+		if c.indexed {
+			v.host.Advance(time.Minute)
+		}
+		for _, f := range p.Files() {
+			if strings.HasPrefix(f.Name, c.prefix) && strings.HasSuffix(f.Name, c.suffix) && (c.indexed || !strings.HasSuffix(f.Name, ".idx")) {
+				p.Truncate(f.Name, c.leave)
+			} else if !c.indexed && strings.HasSuffix(f.Name, ".idx") {
+				_ = p.Remove(f.Name)
+			}
+		}
+		p = v.restart(time.Hour)
+		v.host.Advance(time.Second)
+		if p.alarms[status.StorageDamaged] == "" {
+			t.Errorf("%s: the alarms are %v", name, p.alarms)
+		}
+	}
+}
+
+func TestTheEmptyAnchorsOfAnOldReleaseRaiseNoAlarm(t *testing.T) {
+	v := newVolume(t, 1<<30)
+	p := v.start(time.Hour)
+	v.run(5, false)
+	for _, name := range []string{space.Anchored, path.Join(journal.Dir, space.Anchor), path.Join(results.Dir, space.Anchor)} {
+		p.Truncate(name, 0)
+	}
+	if alarms := v.restart(time.Hour).alarms; len(alarms) > 0 {
+		t.Errorf("the alarms are %v", alarms)
+	}
+}
