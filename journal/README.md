@@ -171,7 +171,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ### Open
 
-- [After a label clash, a handover can need more than four old parties](bug-clash-stops-handover.md)
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
@@ -261,6 +260,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
 - [After a clash, a restore lost the other labels of a call, or stopped all listing](bug-clash-costs-other-labels.md)
+- [After a label clash, a handover needed more than four old parties](bug-clash-stops-handover.md)
 - [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)

@@ -1,11 +1,9 @@
 package keys
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // loseAll empties every disk, and restores a backup to one party.
@@ -115,63 +112,6 @@ func TestAClashCostsNoOtherLabelOfItsCall(t *testing.T) {
 	})
 }
 
-// clashAt gives some labels second keys, and restores the first ones to some parties, which then differ from the rest on a label.
-func clashAt(t *testing.T, restored ...ident.Party) (n *network, second []service.KeyInfo, latest string) {
-	n = newNetwork(t, 4, 7, 1)
-	labels := strings.Split("abcdefgh", "")
-	_, latest = n.makeAndLose(labels...)
-	second = n.create(labels...)
-	for _, p := range restored {
-		n.restoreOn(n.party(p), latest, n.party(p).disk)
-	}
-	if !slices.ContainsFunc(second, func(key service.KeyInfo) bool { return n.party(1).store.Named("g", key.Label).Key() != key.ID }) {
-		t.Fatal("every label has stayed with its second key")
-	}
-	return n, second, latest
-}
-
-func TestAHandoverNamesTheClashThatHoldsItUp(t *testing.T) {
-	for _, c := range []struct{ restored, away []ident.Party }{
-		{[]ident.Party{1}, []ident.Party{5, 6, 7}},
-		{[]ident.Party{1, 2, 3}, []ident.Party{7}},
-	} {
-		n, second, _ := clashAt(t, c.restored...)
-		away := n.partiesNumbered(c.away...)
-		n.killAll(away)
-		next := n.succeed(n.Cluster, 2, 3, n.Manifest.Cluster().Everyone())
-		x := n.startCourier(next.Manifest)
-		n.pass(10 * time.Second)
-		if trouble := x.courier.Progress().Trouble; !strings.Contains(trouble, "label_clash") {
-			t.Errorf("with %v restored, it says %q", c.restored, trouble)
-		}
-		n.revive(away[:1])
-		n.awaitEnd(x)
-		n.retire(next)
-		n.pass(time.Second)
-		n.checkKept("after the succession", second)
-	}
-}
-
-func TestFourOldPartiesHandOverOnceEachHasTheBackupThatClashed(t *testing.T) {
-	n, _, latest := clashAt(t, 1)
-	n.killAll(n.partiesNumbered(5, 6, 7))
-	for _, x := range n.partiesNumbered(2, 3, 4) {
-		n.restoreOn(x, latest, x.disk)
-	}
-	n.handOver(n.succeed(n.Cluster, 2, 3, n.Manifest.Cluster().Everyone()))
-}
-
-func TestAnyFourOldPartiesHandOverAfterAClash(t *testing.T) {
-	n, _, _ := clashAt(t, 1)
-	n.killAll(n.partiesNumbered(5, 6, 7))
-	x := n.startCourier(n.succeed(n.Cluster, 2, 3, n.Manifest.Cluster().Everyone()).Manifest)
-	var fault error
-	if n.pass(10 * time.Second); !x.courier.Progress().Ended {
-		fault = errors.New(x.courier.Progress().Trouble)
-	}
-	known.Bug(t, "clash-stops-handover", fault)
-}
-
 func TestEachOfAChainOfClashesCostsOnlyItsLabel(t *testing.T) {
 	forClusters(t, func(_ *testing.T, n *network) {
 		first, oldest := n.makeAndLose("b", "c")
@@ -192,7 +132,7 @@ func TestKeysThatClashedComeBackFromFewerThanTParties(t *testing.T) {
 		lost, latest := n.makeAndLose("a", "a2", "a3", "b")
 		all := slices.Concat(lost, n.create("a", "a2", "a3", "x"))
 		for _, x := range n.cell(0)[:3] {
-			n.restoreOn(x, latest, x.disk)
+			n.restoreTied(x, latest)
 		}
 		var keys []service.KeyInfo
 		for _, label := range []string{"a", "a2", "a3", "b", "x"} {

@@ -67,7 +67,8 @@ type Report struct {
 	Uninherited int
 
 	ending    *ending
-	runs      []*run
+	runs      []*run                    // that are sound
+	standings map[ident.Digest]standing // of those and the rest
 	successor []byte
 }
 

@@ -43,9 +43,10 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 		return report, err
 	}
 	standings := store.Standings{WholeAt: wholeAt, Presumed: report.with(unstated)}
+	ranks := report.ranksOn(files)
 	for _, x := range report.runs {
 		if isConfirmed(x) {
-			standings.Add(x.id, store.Rank(x.standing-confirmed))
+			standings.Add(x.id, ranks[x.id])
 		}
 	}
 	if report.ending != nil {

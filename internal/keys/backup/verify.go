@@ -76,7 +76,7 @@ func survey(ctx context.Context, inv *inventory, handle func(ident.Digest) outco
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	r := new(Report)
+	r := &Report{standings: inv.standings}
 	for _, o := range outcomes {
 		if o.problem != nil {
 			r.Problems = append(r.Problems, o.problem)

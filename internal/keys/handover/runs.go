@@ -15,6 +15,10 @@ import (
 type batch struct {
 	keys    int
 	sources []ident.Digest
+	// After a clash the dealers may differ on which keys keep their labels. They are then
+	// asked to follow one of them, and each round settles the labels on which one is sure.
+	rounds     int
+	unlabelled []int
 }
 
 // finishRuns certifies the runs that every old party has stored, so that their keys are handed over
@@ -78,10 +82,19 @@ func (p *pass) hand(b *batch, done func(trouble string)) {
 		dealers = dealers.With(peer.Party)
 	}
 	p.askAll(p.dealers, func(t wire.Ticket, to ident.Peer) wire.Message {
-		return &wire.Bequeath{Ticket: t, Successor: p.text, Serial: serial, Dealers: dealers, Sources: b.sources, Enclose: to == p.lister}
+		return &wire.Bequeath{
+			Ticket: t, Successor: p.text, Serial: serial, Dealers: dealers, Sources: b.sources, Enclose: to == p.lister,
+			Follow: b.rounds > 0, Unlabelled: b.unlabelled,
+		}
 	}, done, func(replies []*wire.HandoverReply) {
 		listed := replies[slices.Index(p.dealers, p.lister)]
-		if i := slices.IndexFunc(replies, func(r *wire.HandoverReply) bool { return !slices.Equal(r.Unlabelled, listed.Unlabelled) }); i >= 0 {
+		if i := differing(replies, listed.Unlabelled); i >= 0 {
+			if b.rounds <= p.old.Threshold {
+				b.unlabelled = replies[differing(replies, b.unlabelled)].Unlabelled
+				b.rounds++
+				p.hand(b, done)
+				return
+			}
 			// Either may be lying, so both go to the back of the line.
 			p.faults[p.lister.Party]++
 			p.faults[p.dealers[i].Party]++
@@ -98,6 +111,11 @@ func (p *pass) hand(b *batch, done func(trouble string)) {
 			return &m
 		}, done, func() { done("") })
 	})
+}
+
+// differing returns the first dealer that takes the labels from other keys than those, or -1.
+func differing(replies []*wire.HandoverReply, unlabelled []int) int {
+	return slices.IndexFunc(replies, func(r *wire.HandoverReply) bool { return !slices.Equal(r.Unlabelled, unlabelled) })
 }
 
 // confirm has every new party store a transcript, and then its certificate.

@@ -269,10 +269,15 @@ func (p *Party) dealTo(successor *dkg.Roster, m *wire.Bequeath, sources []*store
 	run := &dkg.Run{Serial: m.Serial, Handover: dkg.Handover{Dealers: m.Dealers, Sources: m.Sources}}
 	shares := make([]frost.KeyShare, 0, dkg.MaxKeys)
 	for _, r := range sources {
+		tied := p.tiedLabels(r)
 		for i := range r.Keys {
 			s := p.Store.ShareOf(r, i)
 			key := p.Store.Entry(s)
-			if key.Label != "" && !p.Store.Labelled(s) {
+			unlabelled := key.Label != "" && !p.Store.Labelled(s)
+			if m.Follow && tied[key.Label] {
+				unlabelled = slices.Contains(m.Unlabelled, len(shares))
+			}
+			if unlabelled {
 				run.Unlabelled = append(run.Unlabelled, len(shares))
 			}
 			run.Group, run.Labels, shares = key.Group, append(run.Labels, key.Label), append(shares, s.Secret)

@@ -75,6 +75,9 @@ type Bequeath struct {
 	Dealers   ident.PartySet
 	Sources   []ident.Digest
 	Enclose   bool // whether to send the transcripts too
+	// With Follow, Unlabelled is what another dealer has said. The party follows it where its own keys are tied.
+	Follow     bool
+	Unlabelled []int
 }
 
 // Type implements Message.
@@ -88,6 +91,8 @@ func (m *Bequeath) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Dealers)
 	codec.List(c, &m.Sources, dkg.MaxSources, digestFields)
 	c.Bool(&m.Enclose)
+	c.Bool(&m.Follow)
+	dkg.PositionFields(c, &m.Unlabelled, dkg.MaxKeys)
 }
 
 // HeldQuery asks a new party which old transcripts' keys it has on disk.

@@ -1,0 +1,34 @@
+package succession
+
+import "keelway.example/oncesig/internal/keys/store"
+
+// All the dealers of a key must say the same of whether it keeps its label. After a clash, one may hold two confirmed
+// keys in no order, where the others hold one before the other. It has no ground to choose, so it follows them. It never
+// yields a label to a key that it holds as unconfirmed or junior, for t-1 liars could then move any label that has a void key.
+
+// tiedLabels returns the labels for which a run and a rival are both confirmed, in equal rank, and before any other.
+func (p *Party) tiedLabels(r *store.Run) map[string]bool {
+	if !r.Contested() || r.Standing() != store.Confirmed {
+		return nil
+	}
+	own := map[string]*store.Share{}
+	for i := range r.Keys {
+		s := p.Store.ShareOf(r, i)
+		own[p.Store.Entry(s).Label] = s
+	}
+	tied := map[string]bool{}
+	seen := map[*store.Run]bool{}
+	for rival := range p.Store.Rivals(r) {
+		if seen[rival] || rival.Standing() != store.Confirmed || rival.Rank() != r.Rank() {
+			continue
+		}
+		seen[rival] = true
+		for i := range rival.Keys {
+			key := p.Store.Entry(p.Store.ShareOf(rival, i))
+			if s := own[key.Label]; key.Label != "" && s != nil && s.Key() != key.ID {
+				tied[key.Label] = p.Store.RunOf(p.Store.Named(key.Group, key.Label)).Rank() == r.Rank()
+			}
+		}
+	}
+	return tied
+}
