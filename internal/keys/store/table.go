@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"hash/maphash"
+	"strings"
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -23,7 +24,7 @@ type Share struct {
 	id        ident.Key
 	run       uint32 // position in the catalog
 	group     uint32
-	labelAt   uint32
+	labelAt   uint32 // in the text of its run, so that it does not grow with the table
 	column    uint16 // position in the transcript
 	labelSize uint8
 }
@@ -99,16 +100,13 @@ func (x *index) insert(position uint32, hashOf func(position uint32) uint64) {
 	put(*shard.slots.Load(), hash, position)
 }
 
-const (
-	sharesPerChunk = 372 // just fills eight pages
-	textPerChunk   = 16 << 10
-)
+const sharesPerChunk = 372 // just fills eight pages
 
 // Table holds every share. Steps add to it, and jobs may read it meanwhile.
 type Table struct {
 	seed    maphash.Seed     // decides where things lie, never what is returned
 	chunks  growing[[]Share] // as a pointer, each would be read for its nil check: a cache miss
-	text    growing[*[textPerChunk]byte]
+	text    growing[[]byte]  // the labels of each run, end to end
 	groups  growing[string]
 	runs    growing[*Run] // the catalog
 	byID    index
@@ -118,7 +116,7 @@ type Table struct {
 	count       uint32 // of keys
 	size        uint32 // in shares, of which a key may have several
 	contests    map[Name]*contest
-	textUsed    uint32
+	textBytes   int64
 	groupNumber map[string]uint32
 }
 
@@ -158,7 +156,7 @@ func (t *Table) at(position uint32) *Share {
 func (t *Table) Group(s *Share) string { return t.groups.all()[s.group] }
 
 func (t *Table) label(s *Share) []byte {
-	return t.text.all()[s.labelAt/textPerChunk][s.labelAt%textPerChunk:][:s.labelSize]
+	return t.text.all()[s.run][s.labelAt:][:s.labelSize]
 }
 
 // Entry describes a share's key.
@@ -202,6 +200,10 @@ func (t *Table) add(r *Run, group string, labels []string, keys []dkg.Key) {
 	}
 	r.Position, r.first = len(t.Runs()), t.size
 	t.runs.add(r)
+	text := []byte(strings.Join(labels, ""))
+	t.text.add(text)
+	t.textBytes += int64(cap(text))
+	var labelAt uint32
 	for i := range keys {
 		key := &keys[i]
 		if t.size%sharesPerChunk == 0 {
@@ -211,8 +213,9 @@ func (t *Table) add(r *Run, group string, labels []string, keys []dkg.Key) {
 		t.size++
 		*s = Share{
 			Secret: key.Secret, Point: key.Point, Public: key.Public, Bond: key.Bond, id: key.ID, run: uint32(r.Position), group: number,
-			labelAt: t.addText(labels[i]), column: uint16(i), labelSize: uint8(len(labels[i])),
+			labelAt: labelAt, column: uint16(i), labelSize: uint8(len(labels[i])),
 		}
+		labelAt += uint32(s.labelSize)
 		if slot, other := t.probeID(&s.id); other != 0 {
 			if bytes.Compare(r.ID[:], t.RunOf(t.at(other - 1)).ID[:]) < 0 {
 				slot.Store(position + 1)
@@ -225,14 +228,4 @@ func (t *Table) add(r *Run, group string, labels []string, keys []dkg.Key) {
 			t.enter(position, Name{group, labels[i]})
 		}
 	}
-}
-
-func (t *Table) addText(label string) (at uint32) {
-	if end := uint32(len(t.text.all())) * textPerChunk; t.textUsed+uint32(len(label)) >= end {
-		t.text.add(new([textPerChunk]byte))
-		t.textUsed = end
-	}
-	at = t.textUsed
-	t.textUsed += uint32(copy(t.text.all()[at/textPerChunk][at%textPerChunk:], label))
-	return at
 }
