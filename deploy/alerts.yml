@@ -80,6 +80,27 @@ groups:
           summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has lost key transcripts, and no other party has given them back"
           runbook: docs/runbook.md#transcripts_lost
 
+      - alert: OncesigKeysMemoryLow
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="keys_memory_low"}) < 60
+        labels: {severity: ticket}
+        annotations:
+          summary: "The keys of party {{ $labels.peer }} of cell {{ $labels.cell }} take over 80% of the memory that it has for them"
+          runbook: docs/runbook.md#keys_memory_low
+
+      - alert: OncesigKeysMemoryFull
+        expr: oncesig_party_keys_memory_bytes >= oncesig_party_keys_room_bytes
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.party }} of cell {{ $labels.cell }} has no memory for more keys"
+          runbook: docs/runbook.md#keys_memory_low
+
+      - alert: OncesigStaleFirstStart
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="stale_first_start"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has keys, and was started as if the cluster were new"
+          runbook: docs/runbook.md#stale_first_start
+
       - alert: OncesigHandoverStalled
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="handover_stalled"}) < 60
         labels: {severity: ticket}

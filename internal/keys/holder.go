@@ -39,6 +39,7 @@ type Config struct {
 	Secret   *secret.Party
 	Self     ident.Peer
 	Gate     func() *policy.Gate // the current policy, or nil while it may be an old one
+	Memory   int64               // that its keys may take before it makes no more; zero sets no bound
 	// Alarm, if not nil, reports that a condition holds now.
 	Alarm func(kind status.AlarmKind, detail string)
 	// BeforeDealing, if not nil, is called before the first share goes to a successor. An error stops that.
@@ -76,6 +77,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 		Installed: k.installed, Clashed: k.clashed, Busy: busy,
 		Lost: func(r *store.Run) { k.copier.Want(r) }, Changed: func() { k.copier.Advance() },
 	})
+	k.checkFirstStart()
 	k.succession = succession.Open(h, d, succession.Config{
 		Self: cfg.Self, Manifest: cfg.Manifest, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Gate: cfg.Gate, Closing: func() { k.maker.AbandonAll() },
@@ -89,6 +91,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{
 		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.closed, Voucher: k.voucherFor,
+		Full: k.full,
 	})
 	h.After(0, k.tick)
 	return k
@@ -313,4 +316,5 @@ func (k *Holder) tick() {
 	k.succession.Tick()
 	k.copier.Tick()
 	k.watchLosses()
+	k.watchMemory()
 }

@@ -77,21 +77,24 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		alarms: presence.NewAlarms(h),
 	}
 	p.links = presence.NewLinks(h, p.composeBeat)
-	h = p.links.Host()
+	jobs := space.Watch(p.links.Host()) // for every store, since any directory may be a volume that hangs by itself
+	h = jobs
 	p.host = h
 	t, box := cfg.Tuning, seal.NewBox(cfg.Secret.Sealing(), p.self.Party, p.self.Cell)
 	p.stocking = newStocking(h.Now(), &t, t.plan(p.cluster))
 	p.loadPolicies(d, box)
-	p.openStores(d, box)
+	p.openStores(jobs, d, box)
 	p.keys = keys.Open(h, d, keys.Config{
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
-		Shown: p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
+		Memory: t.KeysMemory,
+		Shown:  p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
+	p.limitBacklog()
 	p.watch = watch{journalStart: presence.Unread, known: map[ident.Peer]*incarnation{}}
 	p.serveRequests()
 	p.reserve = reserve.Open(reserve.Config{
-		Host: p.space.Host, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
+		Host: h, Disk: d, Box: box, Incarnation: cfg.Incarnation, Cluster: p.cluster, Links: p.links,
 		BlockSize: t.BlockSize, ChunkBlocks: p.stocking.plan.chunkBlocks, Room: p.space.ReserveRoom,
 	})
 	host.Every(h, presence.Period, p.tick)
@@ -104,6 +107,7 @@ func (p *Party) tick() {
 	if why := p.space.Failing(); why != "" { // it may be over before the keeper's next turn
 		p.alarms.Raise(status.DiskFailing, p.self.Party, why)
 	}
+	p.limitBacklog()
 	p.reviewMembers()
 	p.spends.Tick()
 	p.lanes.Tick()

@@ -54,6 +54,9 @@ func (p *Party) Status() status.Party {
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.KeysInStep, s.KeyTranscripts = p.keys.InStep() && p.hearsKeyCells(), p.keys.Transcripts()
+	s.KeysMemoryBytes = p.keys.Memory()
+	s.KeysRoomBytes = p.cfg.Tuning.KeysMemory
+	s.KeyObstacles = p.keys.Obstacles()
 	s.LostTranscripts = p.keys.LostTranscripts()
 	s.ManifestRevision = p.policies.History().Latest().Revision
 	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()

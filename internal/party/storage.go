@@ -12,12 +12,10 @@ import (
 )
 
 // openStores opens the journal and the results, and has them looked after.
-func (p *Party) openStores(d *space.Faults, box *seal.Box) {
-	t, jobs := &p.cfg.Tuning, space.Watch(p.host)
+func (p *Party) openStores(jobs *space.Jobs, d *space.Faults, box *seal.Box) {
+	t := &p.cfg.Tuning
 	p.journal = journal.Open(jobs, d, box, p.self, t.JournalQuota)
-	p.journal.LimitBacklog(t.BacklogMemory / 4)
 	p.results = results.Open(jobs, d, box, t.ResultsQuota, t.Retention)
-	p.results.LimitBacklog(t.BacklogMemory - t.BacklogMemory/4)
 	p.results.LimitRecent(t.RecentMemory)
 	p.space = space.Keep(space.Config{
 		Host: jobs, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: t.JournalQuota, Retention: t.Retention,

@@ -28,8 +28,10 @@ type Tuning struct {
 	NamesMemory  int64
 	// BacklogMemory is for the records that wait for a slow disk, and RecentMemory for the latest signatures.
 	BacklogMemory, RecentMemory int64
-	Retention                   time.Duration
-	StampLife                   time.Duration
+	// KeysMemory is what the keys may take before no more are made. The first BacklogForKeys of it comes out of BacklogMemory.
+	KeysMemory, BacklogForKeys int64
+	Retention                  time.Duration
+	StampLife                  time.Duration
 }
 
 // DefaultTuning suits a party with the given pool. Small pools get small

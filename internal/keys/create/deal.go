@@ -84,7 +84,7 @@ func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 		k.vouchParts(m, &request, answer, func(r wire.RunReply) { k.store.WhenRecorded(func() { reply(r) }) })
 		return
 	}
-	if err := k.Closed(request.Group, free); err != nil {
+	if err := cmp.Or(k.Closed(request.Group, free), k.Full()); err != nil {
 		reply.Refuse(wire.KeyClosed, err)
 		return
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	Gate   func() *policy.Gate // the current policy, or nil while it may be an old one
 	// Closed says why a succession lets those labels, or with none any label, have no new key.
 	Closed func(group string, labels []string) error
+	// Full says why the party has no room for a new key. It never stops a run that some party has stored.
+	Full func() error
 	// Voucher returns a function, safe in jobs, that signs for some of the keys, or nil if the party would not vouch for them.
 	Voucher func(ident.Client, []service.KeyInfo) func([]service.KeyInfo) dkg.Endorsement
 }

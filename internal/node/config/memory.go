@@ -25,15 +25,25 @@ const (
 
 // Names is how much RAM the names of open stamps may take.
 func (p *Party) Names() Size {
-	return cmp.Or(p.NamesMemory, Size(float64(min(cmp.Or(p.Memory, PartyMemory), 1<<40))*namesShare))
+	return cmp.Or(p.NamesMemory, Size(float64(p.memory())*namesShare))
 }
 
-// Backlog is how much RAM records may take while they wait for a slow disk: what the heap has left
-// beside the pool and the names. A party with the least memory takes a little from outside the heap's share.
-func (p *Party) Backlog() Size {
-	memory := min(cmp.Or(p.Memory, PartyMemory), 1<<40)
-	return max(Size(float64(memory)*HeapShare-p.fixedMemory())-p.Names(), memory/32)
+func (p *Party) memory() Size { return min(cmp.Or(p.Memory, PartyMemory), 1<<40) }
+
+// spare is what the heap has left beside the pool and the names. The keys and the backlog share it.
+// With the least memory it is nothing, and each takes a little from outside the heap's share.
+func (p *Party) spare() Size {
+	return Size(float64(p.memory())*HeapShare-p.fixedMemory()) - p.Names()
 }
+
+// Keys is how much RAM the keys may take before the party makes no more.
+func (p *Party) Keys() Size { return max(p.spare()/4*3, p.memory()/16) }
+
+// Backlog is how much RAM records may take while they wait for a slow disk, in a party that has no keys.
+func (p *Party) Backlog() Size { return max(p.spare(), p.memory()/32) }
+
+// BacklogForKeys is how much of the backlog gives way to keys, as they come.
+func (p *Party) BacklogForKeys() Size { return min(p.Keys(), p.Backlog()-p.memory()/32) }
 
 // Recent is how much of its base the party may spend on a copy of its latest signatures.
 func (p *Party) Recent() Size { return cmp.Or(p.Memory, PartyMemory) / 16 }

@@ -174,6 +174,8 @@ func Tuning(cfg *config.Party) party.Tuning {
 	t.JournalQuota = cmp.Or(int64(cfg.JournalQuota), t.JournalQuota)
 	t.ResultsQuota = cmp.Or(int64(cfg.ResultsQuota), t.ResultsQuota)
 	t.NamesMemory, t.BacklogMemory, t.RecentMemory = int64(cfg.Names()), int64(cfg.Backlog()), int64(cfg.Recent())
+	t.KeysMemory = int64(cfg.Keys())
+	t.BacklogForKeys = int64(cfg.BacklogForKeys())
 	t.Retention = cmp.Or(cfg.Retention.Duration, t.Retention)
 	t.StampLife = cmp.Or(cfg.StampLife.Duration, t.StampLife)
 	return t

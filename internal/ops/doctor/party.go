@@ -26,6 +26,7 @@ func (e *exam) party(ctx context.Context, cfg *config.Party) {
 		return
 	}
 	e.contents(cfg, self)
+	e.firstStart(cfg, self)
 	signed := e.policy(cfg.Policy, m, self.Number)
 	cell := m.Cell(cfg.Cell)
 	if cell == nil {
@@ -100,6 +101,7 @@ func (e *exam) runningParty(text []byte, number ident.Party, signed *policy.Sign
 	}
 	e.ways(s.Cell, s.Links)
 	e.retention(s.Storage)
+	e.keyObstacles(s.KeyObstacles)
 	for _, alarm := range s.Alarms {
 		e.add(Warn, "alarm", fmt.Sprintf("%s in party %d: %s", alarm.Kind, alarm.Party, alarm.Detail), "see docs/runbook.md")
 	}

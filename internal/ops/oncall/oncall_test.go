@@ -97,6 +97,12 @@ PARTY  INCARNATION  UP  KEYS  LANES  POOL   LASTS  RESERVE  DISK  KEEPS   POLICY
 2      run2         0s  0     0      9,000  idle   0        0 B   0s      0       v2       ready
 3      -            -   -     -      -      -      -        -     -       -       -        NO ANSWER
 
+These links are BROKEN:
+  the coordinator does not hear parties [3]
+
+Cell 0 can make no key:
+  that takes all 3 parties, and [3] did not answer
+
 ALARM forked: party 3, 5s ago: "\x1b[2J\nNo alarms." (seen by p1, p2)
 `
 	if out.String() != want {

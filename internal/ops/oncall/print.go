@@ -51,7 +51,11 @@ func printCells(out *strings.Builder, c *status.Cluster) {
 			fmt.Fprintf(out, "Requests are being refused: %s.\n\n", plain(why))
 		}
 		printParties(out, cell, c.Parties)
+		printBrokenLinks(out, cell, c)
 		printSlowLinks(out, cell)
+		if makesKeys(cell, c) {
+			printKeyObstacles(out, cell, c)
+		}
 		printAlarms(out, cell, c.Parties, len(c.Survivors) > 0)
 	}
 }

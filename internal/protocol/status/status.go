@@ -61,6 +61,10 @@ type Party struct {
 	LostTranscripts int     `json:"lost_transcripts"` // that its disk has lost, and it has yet to get back
 	KeysInStep      bool    `json:"keys_in_step"`     // it has every key that its peers, and its twins in the two lowest cells, list
 	PolicyVersion   uint64  `json:"policy_version"`
+	// KeysMemoryBytes is the RAM that its keys take. It makes no more once that reaches KeysRoomBytes.
+	KeysMemoryBytes int64        `json:"keys_memory_bytes"`
+	KeysRoomBytes   int64        `json:"keys_room_bytes"`
+	KeyObstacles    KeyObstacles `json:"key_obstacles,omitzero"`
 	// KeysUnheard names the peers whose silence alone keeps it from being in step. Only /keys gives it.
 	KeysUnheard string `json:"keys_unheard,omitempty"`
 	// ManifestRevision is the latest that it has, from its host or from a peer.

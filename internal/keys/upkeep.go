@@ -1,0 +1,68 @@
+package keys
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// memoryAlarmPercent leaves the operators time to restart all their parties with more.
+const memoryAlarmPercent = 80
+
+// Memory is about how much RAM the keys take. It is a step.
+func (k *Holder) Memory() int64 { return k.store.Memory() }
+
+func (k *Holder) memoryUse() string {
+	return fmt.Sprintf("its keys take %s of the %s that its memory has for them",
+		humanize.IBytes(uint64(k.Memory())), humanize.IBytes(uint64(k.cfg.Memory)))
+}
+
+// full is an error once the keys have used up their memory (rule 33). That stops only the dealing of new
+// keys. Those that exist must sign, so a party takes every one that is finished, copied or handed over.
+func (k *Holder) full() error {
+	if k.cfg.Memory == 0 || k.Memory() < k.cfg.Memory {
+		return nil
+	}
+	return fmt.Errorf("%s, so it makes no more; raise its memory (docs/runbook.md#%s)", k.memoryUse(), status.KeysMemoryLow)
+}
+
+func (k *Holder) watchMemory() {
+	if err := k.full(); err != nil {
+		k.alarm(status.KeysMemoryLow, err.Error())
+	} else if k.cfg.Memory > 0 && k.Memory() >= k.cfg.Memory/100*memoryAlarmPercent {
+		k.alarm(status.KeysMemoryLow, k.memoryUse())
+	}
+}
+
+// checkFirstStart runs at the start. Whatever has put back a mark that had served would
+// also pass an empty disk for a new cluster's (rule 32).
+func (k *Holder) checkFirstStart() {
+	if k.store.Marked(store.FirstStart) && k.store.Founded() {
+		k.alarm(status.StaleFirstStart, fmt.Sprintf("it has keys, yet it started with a %s file; "+
+			"delete the copy that brings that back, or empty disks will give labels second keys", store.FirstStart))
+	}
+}
+
+// Obstacles says what keeps a party of the cell that makes keys from making one. It is a step.
+func (k *Holder) Obstacles() (o status.KeyObstacles) {
+	if !k.copier.Makes() {
+		return o
+	}
+	if err := cmp.Or(k.closed("", nil), k.full(), k.store.Err()); err != nil {
+		o.Refuses = err.Error()
+		return o
+	}
+	err := k.copier.MayMake()
+	switch {
+	case err == nil:
+	case !k.copier.Current() || k.store.Marked(store.RestoreUnfinished):
+		o.Refuses = err.Error()
+	default:
+		o.Unsure = err.Error()
+	}
+	return o
+}
