@@ -56,8 +56,25 @@ func (d *Desk) forgetful() (parties ident.PartySet) {
 // Doubt is a refusal while t parties have lost keys that another may have, and otherwise nil. They cannot
 // tell that themselves, so it takes the place of their word that a key is unknown, or that a list is whole (rule 31).
 func (d *Desk) Doubt() *service.Refusal {
-	if forgetful := d.forgetful(); forgetful.Len() >= d.cluster.Threshold {
-		return refuse(service.Retry, "parties %v have fewer keys than they had, and have yet to copy them from the others; start every party", forgetful)
+	forgetful := d.forgetful()
+	if forgetful.Len() < d.cluster.Threshold {
+		return nil
 	}
-	return nil
+	if away := d.away(); away != 0 {
+		return refuse(service.Retry, "parties %v have fewer keys than they had, and %v, which may have the rest, cannot be reached; start every party", forgetful, away)
+	}
+	return refuse(service.Retry, "parties %v have fewer keys than they had, and have yet to copy them from the others", forgetful)
 }
+
+// DoubtAboutID is Doubt for a call about a request ID. Parties that lack its key can neither sign it nor
+// show that it has no signature, and that lasts for as long as those that have the key are away.
+func (d *Desk) DoubtAboutID() *service.Refusal {
+	refusal := d.Doubt()
+	if refusal != nil && d.away() != 0 {
+		refusal.InDoubt = true
+		refusal.Unheard = d.away()
+	}
+	return refusal
+}
+
+func (d *Desk) away() ident.PartySet { return d.cluster.Everyone() &^ d.linked() }

@@ -2,7 +2,7 @@ package store
 
 // What the store keeps in RAM, beside the text of the labels.
 const (
-	shareMemory = 224 // with its slots in both indexes just after they have doubled, and its place in the order of listings
+	shareMemory = 232 // with its slots in both indexes just after they have doubled, and its place in the order of listings
 	runMemory   = 800 // with its entries in the maps of runs and of transcripts
 )
 

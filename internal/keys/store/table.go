@@ -100,7 +100,7 @@ func (x *index) insert(position uint32, hashOf func(position uint32) uint64) {
 	put(*shard.slots.Load(), hash, position)
 }
 
-const sharesPerChunk = 372 // just fills eight pages
+const sharesPerChunk = 341 // just fills eight pages
 
 // Table holds every share. Steps add to it, and jobs may read it meanwhile.
 type Table struct {
