@@ -28,6 +28,8 @@ import (
 const (
 	DefaultTimeout  = 2 * time.Second
 	DefaultFailover = 70 * time.Millisecond
+	// DefaultPatience outlasts a party's restart.
+	DefaultPatience = 30 * time.Second
 )
 
 // Config is what New needs.
@@ -39,6 +41,10 @@ type Config struct {
 	Access
 	// Timeout is how long a call keeps trying if its context has no deadline.
 	Timeout time.Duration
+	// Patience is how long SignJob and CancelJob wait for a request ID that is in doubt. It may span
+	// several calls and workers. A job has one signature whatever it is, but a short one
+	// more often leaves CancelJob unable to prove NeverSigned.
+	Patience time.Duration
 	// Failover is the silence, beyond a round trip, after which a coordinator's
 	// calls move to another.
 	Failover time.Duration
@@ -73,6 +79,8 @@ type Client struct {
 	stop    sync.Once
 	streams sync.WaitGroup
 	lobby   chan struct{} // the new calls that wait for mu
+	redials spacer
+	dones   sync.Pool // of channels, for calls
 
 	mu        sync.Mutex // taken by lock
 	machine   *caller.Machine
@@ -92,14 +100,17 @@ type Client struct {
 }
 
 // New starts connecting in the background. It fails only for a bad Config.
-func New(cfg Config) (*Client, error) {
+func New(cfg Config) (*Client, error) { return newClient(cfg, nil, redials) }
+
+func newClient(cfg Config, dial line.Dialer, redials spacer) (*Client, error) {
 	if len(cfg.Coordinators) == 0 {
 		return nil, errors.New("no coordinator is given")
 	}
-	if cfg.Timeout < 0 || cfg.Failover != 0 && cfg.Failover < time.Millisecond {
-		return nil, errors.New("the timeout cannot be negative, nor the failover time under a millisecond")
+	if cfg.Timeout < 0 || cfg.Patience < 0 || cfg.Failover != 0 && cfg.Failover < time.Millisecond {
+		return nil, errors.New("the timeout and the patience cannot be negative, nor the failover time under a millisecond")
 	}
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.Patience = cmp.Or(cfg.Patience, DefaultPatience)
 	cfg.Failover = cmp.Or(cfg.Failover, DefaultFailover)
 	cfg.Coordinators = slices.Clone(cfg.Coordinators)
 	for i, url := range cfg.Coordinators {
@@ -112,6 +123,8 @@ func New(cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{cfg: settle(cfg), clock: clock{last: time.Now()}, change: make(chan struct{}), lobby: make(chan struct{}, lobbySize)}
+	c.cfg.access.Dial = dial
+	c.redials = redials
 	c.machine = caller.New(caller.Config{
 		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: randomID(),
 	}, (*driver)(c), 0)
