@@ -57,6 +57,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md) | Pass with a note | After all seven disks were wiped, `backup verify` passed and nothing raised an alarm | Yes |
 | [A successor signs on any sign of its handover's end, and makes keys only with all that it brought](damaged-backups.md) | One flag for both | Two damaged files stopped 100 sound keys from signing, and one gave a label a second key | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
+| [Count the keys' memory, and make no more once it is full](key-memory.md) | A limit on their number | A key takes 237 bytes in bulk, and 806 when made singly | Until keys move to disk |
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
 | [Only one named series of exports frees audit records](whole-audits.md) | Every export does | One copy on the side let a party delete 8,606 records that the regular exports never got | Yes |
@@ -309,6 +310,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Some hex messages of 16 characters or more were signed as base64](bug-hex-message-signed-as-base64.md)
 - [A hung disk raised no alarm while it hung](bug-hung-disk-no-alarm.md)
 - [While its disk hung, a party grew far past `memory`](bug-hung-disk-outgrows-memory.md)
+- [A hung `keys/` stopped all making of keys, and raised no alarm](bug-hung-keys-volume-no-alarm.md)
 - [An `Idempotency-Key` that ended in a quotation mark named another ID](bug-idempotency-key-loses-quote.md)
 - [An interrupted restore left a party sure that it had every key](bug-interrupted-restore-keeps-word.md)
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](bug-invalid-result-outlasts-shares.md)
@@ -326,6 +328,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A returned key lost its label to a stranded one, after three failovers](bug-label-moves-after-three-failovers.md)
 - [A label moved after the second cell had shown a key that the first had only proposed](bug-label-moves-when-second-cell-shows-first.md)
+- [Labels were overwritten past 4 GiB of label text](bug-label-text-wraps.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
 - [A party's bound on large replies watched the wrong connection](bug-large-findings-pass-their-bound.md)
@@ -348,6 +351,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](bug-lookups-take-every-disk-thread.md)
+- [An ID whose key only an absent party had got a plain `retry` for ever](bug-lost-key-retries-without-doubt.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)
 - [With the transcripts lost at all seven parties, nothing said so](bug-lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](bug-lost-without-any-restart.md)
@@ -434,11 +438,13 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
 - [A signature that only one party had was given, if no other could take a copy](bug-sole-copy-is-given.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
+- [A `first-start` mark that kept coming back was taken without a word](bug-stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](bug-stall-of-last-four-lingers.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
 - [A HAProxy that was short of CPU collapsed, and did not recover](bug-starved-balancer-never-recovers.md)
 - [A drained party that was needed again could be stopped with shares in hand](bug-starved-drain-leaves-doubt.md)
 - [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](bug-status-shows-label-to-stranger.md)
+- [`status` did not say that no key could be made, or which links were broken](bug-status-silent-on-keys-and-links.md)
 - [A coordinator that was stopped as it started could end with an error](bug-stop-at-start-ends-in-error.md)
 - [A stream was told `stored` for signatures that only one party had](bug-stored-for-refused-key.md)
 - [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)
