@@ -38,6 +38,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
 | [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
+| [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
 | [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Yes |
 
@@ -57,6 +58,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md) | Pass with a note | After all seven disks were wiped, `backup verify` passed and nothing raised an alarm | Yes |
 | [A successor signs on any sign of its handover's end, and makes keys only with all that it brought](damaged-backups.md) | One flag for both | Two damaged files stopped 100 sound keys from signing, and one gave a label a second key | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
+| [Count the keys' memory, and make no more once it is full](key-memory.md) | A limit on their number | A key takes 237 bytes in bulk, and 806 when made singly | Until keys move to disk |
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
 | [Only one named series of exports frees audit records](whole-audits.md) | Every export does | One copy on the side let a party delete 8,606 records that the regular exports never got | Yes |
@@ -190,7 +192,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A seat whose connections were all reset passes for ended](bug-reset-seat-passes-for-ended.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
-- [Repeats of large requests can crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
 - [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
@@ -309,6 +310,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Some hex messages of 16 characters or more were signed as base64](bug-hex-message-signed-as-base64.md)
 - [A hung disk raised no alarm while it hung](bug-hung-disk-no-alarm.md)
 - [While its disk hung, a party grew far past `memory`](bug-hung-disk-outgrows-memory.md)
+- [A hung `keys/` stopped all making of keys, and raised no alarm](bug-hung-keys-volume-no-alarm.md)
 - [An `Idempotency-Key` that ended in a quotation mark named another ID](bug-idempotency-key-loses-quote.md)
 - [An interrupted restore left a party sure that it had every key](bug-interrupted-restore-keeps-word.md)
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](bug-invalid-result-outlasts-shares.md)
@@ -326,6 +328,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A returned key lost its label to a stranded one, after three failovers](bug-label-moves-after-three-failovers.md)
 - [A label moved after the second cell had shown a key that the first had only proposed](bug-label-moves-when-second-cell-shows-first.md)
+- [Labels were overwritten past 4 GiB of label text](bug-label-text-wraps.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
 - [A party's bound on large replies watched the wrong connection](bug-large-findings-pass-their-bound.md)
@@ -348,6 +351,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](bug-lookups-take-every-disk-thread.md)
+- [An ID whose key only an absent party had got a plain `retry` for ever](bug-lost-key-retries-without-doubt.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)
 - [With the transcripts lost at all seven parties, nothing said so](bug-lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](bug-lost-without-any-restart.md)
@@ -433,12 +437,17 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The Solana worker paid a finished job again once the node had pruned its history](bug-solana-pays-again-after-pruning.md)
 - [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
 - [A signature that only one party had was given, if no other could take a copy](bug-sole-copy-is-given.md)
+- [Repeats of large requests could crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
+- [Results that were truncated raised no alarm](bug-emptied-results-no-alarm.md)
+- [A journal that was mounted late was overwritten](bug-late-mount-overwrites-journal.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
+- [A `first-start` mark that kept coming back was taken without a word](bug-stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](bug-stall-of-last-four-lingers.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
 - [A HAProxy that was short of CPU collapsed, and did not recover](bug-starved-balancer-never-recovers.md)
 - [A drained party that was needed again could be stopped with shares in hand](bug-starved-drain-leaves-doubt.md)
 - [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](bug-status-shows-label-to-stranger.md)
+- [`status` did not say that no key could be made, or which links were broken](bug-status-silent-on-keys-and-links.md)
 - [A coordinator that was stopped as it started could end with an error](bug-stop-at-start-ends-in-error.md)
 - [A stream was told `stored` for signatures that only one party had](bug-stored-for-refused-key.md)
 - [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)

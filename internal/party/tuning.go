@@ -30,8 +30,10 @@ type Tuning struct {
 	BacklogMemory, RecentMemory int64
 	// CopyingMemory is for telling which of a peer's signatures the party has.
 	CopyingMemory int64
-	Retention     time.Duration
-	StampLife     time.Duration
+	// KeysMemory is what the keys may take before no more are made. The first BacklogForKeys of it comes out of BacklogMemory.
+	KeysMemory, BacklogForKeys int64
+	Retention                  time.Duration
+	StampLife                  time.Duration
 }
 
 // DefaultTuning suits a party with the given pool. Small pools get small
@@ -47,7 +49,7 @@ func DefaultTuning(pool int) Tuning {
 		NamesMemory:   400 << 20,
 		BacklogMemory: 640 << 20,
 		RecentMemory:  32 << 20,
-		CopyingMemory: 96 << 20,
+		CopyingMemory: 48 << 20,
 		Retention:     24 * time.Hour,
 		StampLife:     10 * time.Minute,
 	}

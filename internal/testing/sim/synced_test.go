@@ -156,6 +156,7 @@ func (w *world) soleCopy(via *process, holder ident.Party) request {
 }
 
 func (w *world) leaveSoleCopy(via *process, r request, holder ident.Party) {
+	w.stallCopying()
 	w.filter = func(pc parcel) bool {
 		return pc.kind != wire.TypeCopy && pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party == holder)
 	}
