@@ -46,8 +46,9 @@ func changed(r request) request {
 	return r
 }
 
-// signedByFour has a request signed and stored while only the given parties are up.
+// signedByFour has a request signed and stored while only the given parties are up, and copied by no other.
 func (w *world) signedByFour(via *process, parties ident.PartySet) request {
+	w.stallCopying()
 	w.heal(parties)
 	w.settle()
 	r := w.fresh(via)

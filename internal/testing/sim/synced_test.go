@@ -287,6 +287,7 @@ func TestATakenSignatureDoesNotWaitForTheNextBatch(t *testing.T) {
 // A firewall resets the coordinator's links to both holders, as if their processes had ended.
 func TestHoldersThatOnlyTheOtherPartiesReachAreAwaited(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		w.filter = func(pc parcel) bool {
 			return pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party <= 2)
 		}
