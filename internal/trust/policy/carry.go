@@ -30,7 +30,9 @@ func Carry(old ident.Cluster, like ident.Party, policies ...*Signed) (Rules, err
 	entries, disablers := map[secret.ClientKey][]Client{}, map[ident.Key]int{}
 	for _, s := range latest {
 		for _, c := range s.rules.Clients {
-			entries[c.Key] = append(entries[c.Key], c)
+			if !c.Revoked() {
+				entries[c.Key] = append(entries[c.Key], c)
+			}
 		}
 		for _, key := range s.rules.Disabled {
 			if disablers[key]++; len(latest)-disablers[key] < old.Threshold {
@@ -46,6 +48,8 @@ func Carry(old ident.Cluster, like ident.Party, policies ...*Signed) (Rules, err
 				return Rules{}, err
 			}
 			rules.Clients = append(rules.Clients, c)
+		} else if len(c.Approvers) > 0 {
+			rules.Clients = append(rules.Clients, Client{Name: c.Name, Key: c.Key, Approvers: c.Approvers})
 		}
 	}
 	return rules.canonical(), nil

@@ -29,27 +29,39 @@ func (r *Rules) Find(nameOrID string) (*Client, error) {
 	return &r.Clients[i], nil
 }
 
-// Revoke removes the client with that name or ID.
+// Revoke removes the client with that name or ID. Its approvers stay, so that [Rules.Add] finds them.
 func (r *Rules) Revoke(nameOrID string) error {
 	found, err := r.Find(nameOrID)
 	if err != nil {
 		return err
 	}
-	key := found.Key
-	r.Clients = slices.DeleteFunc(r.Clients, func(c Client) bool { return c.Key == key })
+	found.Use = nil
+	found.Create = nil
+	if len(found.Approvers) == 0 {
+		r.remove(found.Key)
+	}
 	return nil
 }
 
-// Add lists a client. If the policy holds nothing but approvers for its key, as after [Rules.Guards], they stay.
-func (r *Rules) Add(c Client) {
-	for i, kept := range r.Clients {
-		if kept.Key == c.Key && len(kept.Use)+len(kept.Create) == 0 && len(kept.Approvers) > 0 {
-			c.Approvers = kept.Approvers
-			r.Clients[i] = c
-			return
-		}
+func (r *Rules) remove(key secret.ClientKey) {
+	r.Clients = slices.DeleteFunc(r.Clients, func(c Client) bool { return c.Key == key })
+}
+
+// Add lists a client that has no groups yet, and returns its entry. It takes over the
+// approvers of a revoked client with its key, or else of one with its name.
+func (r *Rules) Add(name string, key secret.ClientKey) *Client {
+	i := slices.IndexFunc(r.Clients, func(c Client) bool { return c.Revoked() && c.Key == key })
+	if i < 0 {
+		i = slices.IndexFunc(r.Clients, func(c Client) bool { return c.Revoked() && c.Name == name })
 	}
-	r.Clients = append(r.Clients, c)
+	if i < 0 {
+		i = len(r.Clients)
+		r.Clients = append(r.Clients, Client{})
+	}
+	c := &r.Clients[i]
+	c.Name = name
+	c.Key = key
+	return c
 }
 
 // Guards returns all that the rules forbid, and nothing that they allow.
@@ -110,8 +122,7 @@ func (c *Client) Guard(groups []string, approver secret.ClientKey) {
 	}
 }
 
-// Unguard undoes [Client.Guard].
-func (c *Client) Unguard(groups []string) error {
+func (c *Client) unguard(groups []string) error {
 	for _, group := range groups {
 		i := slices.IndexFunc(c.Approvers, func(a Approver) bool { return a.Group == strings.TrimSpace(group) })
 		if i < 0 {

@@ -73,7 +73,9 @@ func NewGate(s *Signed, self *secret.Party) *Gate {
 		revokers: ident.MaxParties, held: []*Signed{s}, approvers: new(sync.Map),
 	}
 	for id, c := range s.clients {
-		g.tagKeys[id] = g.agree(c.Key)
+		if !c.Revoked() {
+			g.tagKeys[id] = g.agree(c.Key)
+		}
 	}
 	return g
 }

@@ -1,18 +1,13 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
@@ -114,13 +109,14 @@ func newPolicyInitCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := announcePolicy(cmd, path, first, first.Create(path)); err != nil || !*lost {
+		if err := announcePolicy(cmd, path, first, first.Create(path)); err != nil {
 			return err
 		}
-		if link.offline {
-			fmt.Fprintln(cmd.ErrOrStderr(), "note: before you install it, disable the keys, name the approvers and quarantine the runs that the lost policy did")
-		} else {
-			printPolicy(cmd.OutOrStdout(), first)
+		switch {
+		case *lost && !link.offline:
+			printPolicy(cmd.OutOrStdout(), first, nil)
+		case *version > 1:
+			fmt.Fprintln(cmd.ErrOrStderr(), "note: before you install it, disable the keys, name the approvers and quarantine the runs that the policy before it did")
 		}
 		return nil
 	})
@@ -149,159 +145,3 @@ func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party) (poli
 	return policy.Rules{}, nil
 }
 
-func newPolicyShowCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "show", Short: "Check a policy's signature and print it", Args: cobra.NoArgs}
-	manifestPath, path := manifestFileFlag(cmd), policyFileFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		m, err := manifest.Load(*manifestPath)
-		if err != nil {
-			return err
-		}
-		s, err := policy.LoadAny(m, *path)
-		if err == nil {
-			printPolicy(cmd.OutOrStdout(), s)
-		}
-		return err
-	}
-	return cmd
-}
-
-func printPolicy(w io.Writer, s *policy.Signed) {
-	rules := s.Rules()
-	fmt.Fprintf(w, "party %d, version %d\n", s.Party(), s.Version())
-	if len(rules.Clients) == 0 {
-		fmt.Fprintln(w, "no clients: this party signs nothing")
-	}
-	for _, c := range rules.Clients {
-		fmt.Fprintf(w, "client       %v %q use=%q create=%q\n", c.Key.ID(), c.Name, c.Use, c.Create)
-		for _, a := range c.Approvers {
-			fmt.Fprintf(w, "  approver   %v for group %q\n", a.Key.ID(), a.Group)
-		}
-	}
-	for _, key := range rules.Disabled {
-		fmt.Fprintf(w, "disabled     %v\n", key)
-	}
-	for _, run := range rules.Quarantined {
-		fmt.Fprintf(w, "quarantined  %v\n", run)
-	}
-}
-
-// clientFlags are the rights of a new client.
-type clientFlags struct {
-	groups []string
-	create bool
-}
-
-func addClientFlags(cmd *cobra.Command) *clientFlags {
-	f := &clientFlags{}
-	cmd.Flags().StringArrayVar(&f.groups, "group", nil, "a `group` whose keys it may use, or '*' for all; may be repeated")
-	cmd.Flags().BoolVar(&f.create, "create", false, "also let it make keys in those groups")
-	return f
-}
-
-func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
-	if f.create && len(f.groups) == 0 {
-		return errors.New("--create needs a --group to make keys in")
-	}
-	key, err := secret.LoadClientCard(card)
-	if err != nil {
-		return err
-	}
-	client := policy.Client{Name: strings.TrimSpace(name), Key: key}
-	client.Allow(pb.Labels(f.groups), f.create)
-	rules.Add(client)
-	return nil
-}
-
-func newAddClientCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "add-client NAME CARD", Short: "List a client, by its card", Args: positional(2)}
-	rights := addClientFlags(cmd)
-	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
-		return rights.add(rules, args[0], args[1])
-	})
-}
-
-func newAddClientsCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "add-clients CARD...", Short: "List many clients at once, each named as its file without .card", Args: positional(1)}
-	rights := addClientFlags(cmd)
-	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, cards []string) error {
-		for _, card := range cards {
-			if err := rights.add(rules, strings.TrimSuffix(filepath.Base(card), ".card"), card); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func newRevokeClientCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "revoke-client CLIENT", Short: "Remove a client, by name or ID", Args: positional(1)}
-	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error { return rules.Revoke(args[0]) })
-}
-
-func newAllowGroupCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "allow-group CLIENT GROUP...", Short: "Let a client use the keys of groups, or of all with '*'", Args: positional(2)}
-	create := cmd.Flags().Bool("create", false, "also let it make keys in those groups")
-	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
-		client, err := rules.Find(args[0])
-		if err == nil {
-			client.Allow(pb.Labels(args[1:]), *create)
-		}
-		return err
-	})
-}
-
-func newDenyGroupCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "deny-group CLIENT GROUP...", Short: "Stop a client using and making the keys of groups", Args: positional(2)}
-	createOnly := cmd.Flags().Bool("create-only", false, "stop only its making of keys")
-	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
-		client, err := rules.Find(args[0])
-		if err != nil {
-			return err
-		}
-		return client.Deny(spellGroups(args[1:], client.Use), *createOnly)
-	})
-}
-
-// spellGroups normalizes what was typed, but for names that a policy lists exactly so.
-func spellGroups(typed, listed []string) []string {
-	for i, group := range typed {
-		if !slices.Contains(listed, group) {
-			typed[i] = pb.Label(group)
-		}
-	}
-	return typed
-}
-
-func newRequireApproverCmd() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "require-approver CLIENT CARD GROUP...", Args: positional(3),
-		Short: "Make a client need a second client's approval to sign with the keys of groups, or of all with '*'",
-	}
-	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
-		client, err := rules.Find(args[0])
-		if err != nil {
-			return err
-		}
-		groups := spellGroups(args[2:], client.Use)
-		for _, group := range groups {
-			if group = strings.TrimSpace(group); group != policy.AnyGroup && !client.Uses(group) {
-				return fmt.Errorf("client %q may not use group %.140q, so an approver would guard nothing; check its spelling, or give '*'", client.Name, group)
-			}
-		}
-		approver, err := secret.LoadClientCard(args[1])
-		client.Guard(groups, approver)
-		return err
-	})
-}
-
-func newDropApproverCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "drop-approver CLIENT GROUP...", Short: "Undo require-approver", Args: positional(2)}
-	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
-		client, err := rules.Find(args[0])
-		if err != nil {
-			return err
-		}
-		return client.Unguard(spellGroups(args[1:], client.Use))
-	})
-}

@@ -144,7 +144,7 @@ and the first file's party stands for --like.`,
 		if err != nil {
 			return err
 		}
-		printPolicy(cmd.OutOrStdout(), first)
+		printPolicy(cmd.OutOrStdout(), first, nil)
 		return announcePolicy(cmd, path, first, first.Create(path))
 	})
 }

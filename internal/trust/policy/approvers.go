@@ -1,0 +1,119 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// No change may do without an approver unless the operator says so. These are the
+// two ways in which one could, besides dropping it by name.
+var (
+	ErrReplacesApprover = errors.New("a client has one approver for a group, never two")
+	ErrSkipsApprover    = errors.New("the client would sign with no approver")
+)
+
+// Revoked reports whether the entry only keeps a client's approvers, for the day that it gets a group again.
+// The parties treat such a client as one that is not listed.
+func (c *Client) Revoked() bool {
+	return len(c.Use) == 0 && len(c.Create) == 0 && len(c.Approvers) > 0
+}
+
+// CheckGuard is an error if [Client.Guard] would take the place of another approver,
+// be it a group's own or the one for [AnyGroup].
+func (c *Client) CheckGuard(groups []string, approver secret.ClientKey) error {
+	for _, group := range groups {
+		group = strings.TrimSpace(group)
+		present, needed := c.ApproverFor(group)
+		if needed && present != approver {
+			return fmt.Errorf("%w, and %q needs %v for %.140q", ErrReplacesApprover, c.Name, present.ID(), group)
+		}
+	}
+	return nil
+}
+
+// CheckGrants is an error if the rules give a client a group that the earlier ones did not, and with no approver,
+// while some client needs one there. Rules cannot tell a new tenant from the same caller with a new secret.
+func (r Rules) CheckGrants(earlier *Signed) error {
+	guarded := earlier.rules.guardedGroups()
+	everyGuarded := slices.Sorted(maps.Keys(guarded))
+	for _, c := range r.canonical().Clients {
+		was := earlier.Client(c.Key.ID())
+		groups := c.Use
+		if c.Uses(AnyGroup) && !was.Uses(AnyGroup) {
+			groups = everyGuarded
+		}
+		for _, group := range groups {
+			other, found := guarded[group]
+			if !found {
+				other, found = guarded[AnyGroup]
+			}
+			if found && !was.Uses(group) && !c.needsApprover(group) {
+				return fmt.Errorf("%w: %q gets group %.140q, for which %q needs one", ErrSkipsApprover, c.Name, group, other)
+			}
+		}
+	}
+	return nil
+}
+
+// guardedGroups names, for each group, a client that needs an approver there. An approver for [AnyGroup]
+// counts for the groups that its client uses. A revoked client's are not known, so there it counts for all.
+func (r Rules) guardedGroups() map[string]string {
+	guarded := map[string]string{}
+	for _, c := range r.Clients {
+		for _, group := range c.named() {
+			counts := group != AnyGroup || c.Uses(AnyGroup) || c.Revoked()
+			if counts && c.needsApprover(group) {
+				guarded[group] = c.Name
+			}
+		}
+	}
+	return guarded
+}
+
+// DropApprovers undoes [Client.Guard] for one of the rules' clients. A revoked client goes with its last approver.
+func (r *Rules) DropApprovers(c *Client, groups []string) error {
+	revoked := c.Revoked()
+	if err := c.unguard(groups); err != nil {
+		return err
+	}
+	if revoked && len(c.Approvers) == 0 {
+		r.remove(c.Key)
+	}
+	return nil
+}
+
+// ApprovedBy names the clients that have this approver for some group.
+func (r Rules) ApprovedBy(approver secret.ClientKey) (names []string) {
+	for _, c := range r.Clients {
+		if slices.ContainsFunc(c.Approvers, func(a Approver) bool { return a.Key == approver }) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+// HasOwnApprover reports whether the client's entry names an approver for just that group.
+func (c *Client) HasOwnApprover(group string) bool {
+	_, found := slices.BinarySearchFunc(c.Approvers, Approver{Group: group}, byGroup)
+	return found
+}
+
+// Copy gives the client another's groups and approvers. It replaces none of the client's own.
+func (c *Client) Copy(model Client) error {
+	for _, a := range model.Approvers {
+		if err := c.CheckGuard([]string{a.Group}, a.Key); err != nil {
+			return err
+		}
+	}
+	for _, a := range model.Approvers {
+		c.Guard([]string{a.Group}, a.Key)
+	}
+	c.Use = append(c.Use, model.Use...)
+	c.Create = append(c.Create, model.Create...)
+	return nil
+}

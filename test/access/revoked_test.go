@@ -1,0 +1,44 @@
+package access
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+func TestAClientThatIsRevokedAndAddedAgainStillNeedsItsApprover(t *testing.T) {
+	c := start(t, dev.Plan{})
+	worker := c.guest("*")
+	card := c.card(worker)
+	risk := c.card(fixture.Seeded(201).Client)
+	c.fourOperators("require-approver", "guest", risk, "*")
+	c.fourOperators("revoke-client", "guest")
+	c.says(true, "withstands: 3")(c.await(4, "--card", card, "--hosts", "3", "--wait", "1m"))
+
+	c.fourOperators("add-client", "guest", card, "--group", "*")
+	c.says(true, "withstands: 3")(c.await(4, "--card", card, "--approver", risk, "--hosts", "3", "--wait", "1m"))
+	api := c.as(worker, c.Coordinators[0])
+	c.Await(func() error {
+		_, err := attempt(t.Context(), api, c.Keys[0])
+		if err == nil {
+			t.Fatal("it signed alone")
+		}
+		if !strings.Contains(err.Error(), "approv") {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestShowGivesTheLabelsOfDisabledKeys(t *testing.T) {
+	c := start(t, dev.Plan{})
+	key := c.Keys[0]
+	c.says(true, "signed version")(c.operator(1, "disable-key", key.Label))
+	c.says(true, "signed version")(c.operator(1, "disable-key", key.Label, "--path", "a"))
+	out, err := c.operator(1, "show", "--labels")
+	c.says(true, fmt.Sprintf("disabled     %v %q group=%q\n", key.ID, key.Label, key.Group))(out, err)
+	c.says(true, "is no stored key")(out, err)
+}
