@@ -70,6 +70,7 @@ FROM oncesig_jobs WHERE job = $1`
 
 // A commit whose wait for standbys is cancelled reports success, with only a warning that database/sql
 // hides. So the store counts them as the server does, once it has read the row, and on the same server.
+// The count comes before every name, after ANY or FIRST, and a name holds a parenthesis only in quotes.
 const commit = `COMMIT; DO $$ DECLARE
 	standbys text := current_setting('synchronous_standby_names');
 	needed int;
@@ -79,7 +80,7 @@ BEGIN
 	IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
 		RAISE 'sqlstore cannot see whether the synchronous standbys have a job; run: GRANT pg_read_all_stats TO %', quote_ident(current_user);
 	END IF;
-	needed := coalesce(substring(standbys FROM '([0-9]+)[[:space:]]*[(]')::int, 1);
+	needed := coalesce(substring(standbys FROM '^[^"0-9]*([0-9]+)[[:space:]]*[(]')::int, 1);
 	written := pg_current_wal_flush_lsn();
 	WHILE (SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= written) < needed LOOP
 		IF clock_timestamp() > now() + '5s' THEN

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -55,7 +57,14 @@ func parse(data []byte, dir string, into File) error {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(into); err != nil {
 		return errors.New(textfile.Explain(err))
 	}
-	if err := errors.Join(into.check(), checkUnits(data)); err != nil {
+	var written map[string]any
+	if err := toml.Unmarshal(data, &written); err != nil {
+		return errors.New(textfile.Explain(err))
+	}
+	if err := checkRepeats(written); err != nil {
+		return err
+	}
+	if err := errors.Join(into.check(), checkUnits(written)); err != nil {
 		return err
 	}
 	for _, p := range into.paths() {
@@ -78,4 +87,30 @@ func checkFields(data []byte, into File) error {
 	default:
 		return fmt.Errorf("line %d: unknown field %q", line, key[0])
 	}
+}
+
+// checkRepeats refuses a table that has a field in two spellings. The decoder takes a
+// name in any letter case, but sees a repeat only in the same, and so would keep the last.
+func checkRepeats(written any) error {
+	switch written := written.(type) {
+	case []any:
+		for _, item := range written {
+			if err := checkRepeats(item); err != nil {
+				return err
+			}
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, name := range slices.Sorted(maps.Keys(written)) {
+			field := strings.ToLower(name)
+			if other, seen := spellings[field]; seen {
+				return fmt.Errorf("%q and %q are one field, in different letter case; keep one spelling", other, name)
+			}
+			spellings[field] = name
+			if err := checkRepeats(written[name]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -10,9 +9,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/pelletier/go-toml/v2"
-
-	"keelway.example/oncesig/internal/base/textfile"
 )
 
 // Size is a number of bytes, written as "512 MiB" or "2GB".
@@ -51,12 +47,8 @@ func (s *Size) UnmarshalText(text []byte) error {
 func (s Size) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d B", int64(s)), nil }
 
 // checkUnits refuses a size such as 512, which was surely not meant in bytes.
-// The decoder shows a Size no bare integer, so this reads the file again.
-func checkUnits(data []byte) error {
-	var fields map[string]any
-	if err := toml.Unmarshal(data, &fields); err != nil {
-		return errors.New(textfile.Explain(err))
-	}
+// The decoder shows a Size no bare integer, so this takes the fields as they were written.
+func checkUnits(fields map[string]any) error {
 	for field, value := range fields {
 		switch strings.ToLower(field) {
 		case "memory", "names_memory", "journal_quota", "results_quota":
