@@ -36,6 +36,7 @@ type sender struct {
 	taken, arrived uint64        // bytes of the stream that have been cut, and acknowledged
 	heldUp         time.Duration // the longest that the oldest group has been overdue
 	repairs        lossMeter     // of groups, and those that were resent
+	outages        outages
 
 	resendAt   time.Duration // the earliest of the flights'
 	sentAt     time.Duration
@@ -69,6 +70,9 @@ func (s *sender) acknowledge(now time.Duration, p *packet) error {
 	end := s.base + uint64(len(s.flights))
 	if p.next > end || p.kind == kindReport && p.group > end {
 		return ErrProtocol
+	}
+	if since := max(s.progressAt, s.gainedAt); len(s.flights) > 0 && now-since > s.out.trip.Overdue()+2*ackDelay {
+		s.outages.note(now, since, end)
 	}
 	for ; s.base < p.next; s.base++ {
 		s.land(now, &s.flights[0])
@@ -240,7 +244,9 @@ func (s *sender) resend(now time.Duration, i, needed int) {
 	f := &s.flights[i]
 	if f.owed == 0 {
 		f.first, f.owed, f.index = s.out.number+1, needed+min(f.parity, 1), 0
-		s.repairs.add(now, 0, 1)
+		if s.base+uint64(i) >= s.outages.excused {
+			s.repairs.add(now, 0, 1)
+		}
 	}
 	count := min(f.owed, s.window.Burst()/f.size+1)
 	s.send(now, i, count, count == f.owed)
