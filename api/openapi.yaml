@@ -13,6 +13,12 @@ paths:
   /v1/cancel:
     post:
       operationId: Cancel
+      parameters:
+        - description: The request ID, if the body has no request_id. It may be a quoted string. An empty one is refused.
+          in: header
+          name: Idempotency-Key
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -119,7 +125,7 @@ paths:
         - in: query
           name: path
           schema:
-            description: Return the ID of the key's child at this path, with the key's label and group.
+            description: Return the ID of the key's child at this path, with the key's label and group. In a URL's query a + is a space, so write a plus sign as %2B.
             type: string
       responses:
         "200":
@@ -134,6 +140,12 @@ paths:
   /v1/lookup:
     post:
       operationId: LookupMessage
+      parameters:
+        - description: The request ID, if the body has no request_id. It may be a quoted string. An empty one is refused.
+          in: header
+          name: Idempotency-Key
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -191,6 +203,12 @@ paths:
   /v1/sign:
     post:
       operationId: Sign
+      parameters:
+        - description: The request ID, if the body has no request_id. It may be a quoted string. An empty one is refused.
+          in: header
+          name: Idempotency-Key
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -336,6 +354,9 @@ components:
     CancelResponse:
       description: What became of a request ID that was cancelled.
       properties:
+        derived_key:
+          description: For a request with a path, the ID of the key's child, under which the signature verifies.
+          type: string
         key:
           description: The ID of the key that the request named.
           type: string
@@ -447,6 +468,12 @@ components:
           type: string
         label:
           type: string
+        parent:
+          description: For a derived key, the ID of the stored key whose child it is.
+          type: string
+        path:
+          description: For a derived key, the path as it was read. Compare it with yours before you use the ID.
+          type: string
       required:
         - id
         - label
@@ -498,6 +525,9 @@ components:
     LookupResponse:
       description: A stored signature, with what it signs.
       properties:
+        derived_key:
+          description: For a request with a path, the ID of the key's child, under which the signature verifies.
+          type: string
         key:
           type: string
         message:
@@ -644,8 +674,11 @@ components:
     SignResponse:
       description: A signature.
       properties:
+        derived_key:
+          description: For a request with a path, the ID of the key's child, under which the signature verifies.
+          type: string
         key:
-          description: The ID of the key that the request named.
+          description: The ID of the key that the request named. With a path, that is the parent.
           type: string
         request_id:
           type: string
@@ -665,6 +698,9 @@ components:
     SignResult:
       description: A signature, or else a refusal.
       properties:
+        derived_key:
+          description: For a request with a path, the ID of the key's child, under which the signature verifies.
+          type: string
         key:
           description: The ID of the key that the request named, if it signed.
           type: string
@@ -712,7 +748,7 @@ components:
           format: byte
           type: string
         keys:
-          description: 1 to 1,000 keys, each with its ID, label and group. Required.
+          description: 1 to 1,000 stored keys, each with its ID, label and group. Required.
           items:
             $ref: '#/components/schemas/Key'
           type: array

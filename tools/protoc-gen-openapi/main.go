@@ -80,6 +80,12 @@ func document(file *protogen.File) any {
 	}
 }
 
+// idempotencyKey is a header of each call whose body has a request ID.
+var idempotencyKey = object{
+	"name": "Idempotency-Key", "in": "header", "schema": object{"type": "string"},
+	"description": "The request ID, if the body has no request_id. It may be a quoted string. An empty one is refused.",
+}
+
 func (used schemas) operation(method *protogen.Method, verb, path string) object {
 	op := object{
 		"operationId": method.GoName,
@@ -94,6 +100,9 @@ func (used schemas) operation(method *protogen.Method, verb, path string) object
 	}
 	if verb == http.MethodPost {
 		op["requestBody"] = object{"required": true, "content": content(used.refer(method.Input))}
+		if method.Input.Desc.Fields().ByName("request_id") != nil {
+			op["parameters"] = []object{idempotencyKey}
+		}
 		return op
 	}
 	var parameters []object
@@ -119,8 +128,8 @@ func (used schemas) refer(message *protogen.Message) object {
 	var required []protoreflect.Name
 	for _, field := range message.Fields {
 		properties[string(field.Desc.Name())] = used.field(field)
-		// A reply has all its fields. Elsewhere the comment says so.
-		if !strings.HasSuffix(name, "Request") && name != "Refusal" && field.Desc.Name() != "refusal" || strings.Contains(text(field.Comments), "Required") {
+		// A reply has all its fields but the optional ones. Elsewhere the comment says so.
+		if !strings.HasSuffix(name, "Request") && name != "Refusal" && !field.Desc.HasPresence() || strings.Contains(text(field.Comments), "Required") {
 			required = append(required, field.Desc.Name())
 		}
 	}

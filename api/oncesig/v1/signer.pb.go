@@ -263,8 +263,10 @@ type SignResponse struct {
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The stamp for new request IDs, or empty while none is open.
 	Stamp string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// The ID of the key that the request named.
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// The ID of the key that the request named. With a path, that is the parent.
+	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// For a request with a path, the ID of the key's child, under which the signature verifies.
+	DerivedKey    *string `protobuf:"bytes,5,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *SignResponse) GetStamp() string {
 func (x *SignResponse) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *SignResponse) GetDerivedKey() string {
+	if x != nil && x.DerivedKey != nil {
+		return *x.DerivedKey
 	}
 	return ""
 }
@@ -435,7 +444,9 @@ type SignResult struct {
 	// The ID of the key that the request named, if it signed.
 	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Present only if there is no signature.
-	Refusal       *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// For a request with a path, the ID of the key's child, under which the signature verifies.
+	DerivedKey    *string `protobuf:"bytes,5,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +507,13 @@ func (x *SignResult) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *SignResult) GetDerivedKey() string {
+	if x != nil && x.DerivedKey != nil {
+		return *x.DerivedKey
+	}
+	return ""
 }
 
 // A request for a stored signature.
@@ -562,7 +580,9 @@ type LookupResponse struct {
 	Key     string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Message []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	// If set, the signature is by the key's child at this path.
-	Path          string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	Path string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	// For a request with a path, the ID of the key's child, under which the signature verifies.
+	DerivedKey    *string `protobuf:"bytes,7,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +655,13 @@ func (x *LookupResponse) GetMessage() []byte {
 func (x *LookupResponse) GetPath() string {
 	if x != nil {
 		return x.Path
+	}
+	return ""
+}
+
+func (x *LookupResponse) GetDerivedKey() string {
+	if x != nil && x.DerivedKey != nil {
+		return *x.DerivedKey
 	}
 	return ""
 }
@@ -860,7 +887,9 @@ type CancelResponse struct {
 	// The stamp for new request IDs, or empty while none is open.
 	Stamp string `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The ID of the key that the request named.
-	Key           string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// For a request with a path, the ID of the key's child, under which the signature verifies.
+	DerivedKey    *string `protobuf:"bytes,6,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +955,13 @@ func (x *CancelResponse) GetStamp() string {
 func (x *CancelResponse) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *CancelResponse) GetDerivedKey() string {
+	if x != nil && x.DerivedKey != nil {
+		return *x.DerivedKey
 	}
 	return ""
 }
@@ -1647,7 +1683,11 @@ type Key struct {
 	Label string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
 	Group string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	// The operators have disabled the key, so hand its address to nobody.
-	Disabled      bool `protobuf:"varint,4,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	Disabled bool `protobuf:"varint,4,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// For a derived key, the ID of the stored key whose child it is.
+	Parent *string `protobuf:"bytes,5,opt,name=parent,proto3,oneof" json:"parent,omitempty"`
+	// For a derived key, the path as it was read. Compare it with yours before you use the ID.
+	Path          *string `protobuf:"bytes,6,opt,name=path,proto3,oneof" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1748,20 @@ func (x *Key) GetDisabled() bool {
 		return x.Disabled
 	}
 	return false
+}
+
+func (x *Key) GetParent() string {
+	if x != nil && x.Parent != nil {
+		return *x.Parent
+	}
+	return ""
+}
+
+func (x *Key) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
 }
 
 // A request for keys.
@@ -1973,6 +2027,7 @@ type GetKeyRequest struct {
 	// Omit it with a bearer token.
 	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
 	// Return the ID of the key's child at this path, with the key's label and group.
+	// In a URL's query a + is a space, so write a plus sign as %2B.
 	Path          *string `protobuf:"bytes,3,opt,name=path,proto3,oneof" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2032,7 +2087,7 @@ func (x *GetKeyRequest) GetPath() string {
 // A request for the parties' word on some keys.
 type VouchKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 1,000 keys, each with its ID, label and group. Required.
+	// 1 to 1,000 stored keys, each with its ID, label and group. Required.
 	Keys []*Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Omit it with a bearer token.
 	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
@@ -2638,29 +2693,35 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\b_messageB\a\n" +
 	"\x05_pathB\x0e\n" +
 	"\f_message_hexB\b\n" +
-	"\x06_group\"s\n" +
+	"\x06_group\"\xa9\x01\n" +
 	"\fSignResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"G\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12$\n" +
+	"\vderived_key\x18\x05 \x01(\tH\x00R\n" +
+	"derivedKey\x88\x01\x01B\x0e\n" +
+	"\f_derived_key\"G\n" +
 	"\x10SignBatchRequest\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.oncesig.v1.SignRequestR\brequests\"[\n" +
 	"\x11SignBatchResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.oncesig.v1.SignResultR\aresults\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\tR\x05stamp\"\x8a\x01\n" +
+	"\x05stamp\x18\x02 \x01(\tR\x05stamp\"\xc0\x01\n" +
 	"\n" +
 	"SignResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12-\n" +
-	"\arefusal\x18\x04 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\"B\n" +
+	"\arefusal\x18\x04 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\x12$\n" +
+	"\vderived_key\x18\x05 \x01(\tH\x00R\n" +
+	"derivedKey\x88\x01\x01B\x0e\n" +
+	"\f_derived_key\"B\n" +
 	"\rLookupRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04tags\x18\x02 \x01(\fR\x04tags\"\xa3\x01\n" +
+	"\x04tags\x18\x02 \x01(\fR\x04tags\"\xd9\x01\n" +
 	"\x0eLookupResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
@@ -2668,7 +2729,10 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\tR\x04path\"\x99\x02\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\x12$\n" +
+	"\vderived_key\x18\a \x01(\tH\x00R\n" +
+	"derivedKey\x88\x01\x01B\x0e\n" +
+	"\f_derived_key\"\x99\x02\n" +
 	"\x14LookupMessageRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2700,14 +2764,17 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\b_messageB\a\n" +
 	"\x05_pathB\x0e\n" +
 	"\f_message_hexB\b\n" +
-	"\x06_group\"\x8f\x01\n" +
+	"\x06_group\"\xc5\x01\n" +
 	"\x0eCancelResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\tR\x05stamp\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\tR\x03key\"\xf8\x01\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\x12$\n" +
+	"\vderived_key\x18\x06 \x01(\tH\x00R\n" +
+	"derivedKey\x88\x01\x01B\x0e\n" +
+	"\f_derived_key\"\xf8\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -2769,12 +2836,16 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06synced\x18\x0f \x03(\x04R\x06synced\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"]\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"\xa7\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x1a\n" +
-	"\bdisabled\x18\x04 \x01(\bR\bdisabled\"d\n" +
+	"\bdisabled\x18\x04 \x01(\bR\bdisabled\x12\x1b\n" +
+	"\x06parent\x18\x05 \x01(\tH\x00R\x06parent\x88\x01\x01\x12\x17\n" +
+	"\x04path\x18\x06 \x01(\tH\x01R\x04path\x88\x01\x01B\t\n" +
+	"\a_parentB\a\n" +
+	"\x05_path\"d\n" +
 	"\x11CreateKeysRequest\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x12\n" +
@@ -2968,9 +3039,14 @@ func file_oncesig_v1_signer_proto_init() {
 		return
 	}
 	file_oncesig_v1_signer_proto_msgTypes[1].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[2].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[5].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[7].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[8].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[9].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[10].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[11].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[19].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[20].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[22].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[24].OneofWrappers = []any{}

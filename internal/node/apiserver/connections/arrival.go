@@ -40,6 +40,7 @@ type Arrival struct {
 
 	stream   context.Context // ends when gRPC has only output left to deal with
 	answered atomic.Bool     // its reply has begun
+	dropped  atomic.Bool     // gRPC has been told to reset it
 	due      atomic.Int64    // when its reply must have gone, since origin; zero until its handler returns
 
 	ready  atomic.Int32 // messages that can be read without waiting

@@ -2,6 +2,7 @@ package connections
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,13 +16,18 @@ import (
 // that has none gets some with each keepalive ping.
 const lookEvery = time.Second
 
+// droppedCode is the only code of a reset that gRPC's clients report as UNAVAILABLE, which is retry. gRPC itself
+// would send PROTOCOL_ERROR, and no status can follow half a message. It lets a library send the call again, as retry does.
+const droppedCode = http2.ErrCodeRefusedStream
+
 // output is the meter's place in what gRPC writes.
 type output struct {
 	sync.Mutex
 	begun  bool
 	header frameHeader
-	filled int // of header
-	left   int // of the payload
+	filled int  // of header
+	left   int  // of the payload
+	recode bool // the payload is the code of a reset that the meter asked for
 }
 
 // Write ends each call before its peer can hear so, and thus before that sends the next.
@@ -32,13 +38,22 @@ func (m *meter) Write(whole []byte) (int, error) {
 	for o, p := &m.out, whole; len(p) > 0; {
 		skipped := min(o.left, len(p))
 		p, o.left = p[skipped:], o.left-skipped
+		if o.recode && o.left == 0 {
+			o.recode = false
+			whole = slices.Clone(whole)
+			whole[len(whole)-len(p)-1] = byte(droppedCode)
+		}
 		n := copy(o.header[o.filled:], p)
 		if p, o.filled = p[n:], o.filled+n; o.filled < frameHeaderSize {
 			break
 		}
 		kind, flags, id, length := o.header.parts()
 		switch o.filled, o.left = 0, length; {
-		case kind == http2.FrameRSTStream, kind == http2.FrameHeaders && flags.Has(http2.FlagHeadersEndStream):
+		case kind == http2.FrameRSTStream:
+			a := m.call(id)
+			o.recode = a != nil && a.dropped.Load()
+			m.end(id)
+		case kind == http2.FrameHeaders && flags.Has(http2.FlagHeadersEndStream):
 			m.end(id)
 		case kind == http2.FrameHeaders:
 			if a := m.call(id); a != nil {
@@ -86,6 +101,7 @@ func (m *meter) resetsWait() bool {
 		defer m.mu.Unlock()
 		for id, a := range m.calls {
 			if a.overdue(now) {
+				a.dropped.Store(true)
 				m.resets = appendReset(m.resets, id)
 			}
 		}

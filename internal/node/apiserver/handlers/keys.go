@@ -2,7 +2,6 @@ package handlers
 
 import (
 	"context"
-	"errors"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -49,15 +48,16 @@ func (a *API) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.Crea
 		return nil, no
 	}
 	made, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
-	// Its next call would wait for a batch of signatures that it is no part of.
-	if err == nil {
-		admission.PassOf(ctx).Hurry()
+	if err != nil {
+		return nil, hintAtGroup(refusal.Of(err), request.Group)
 	}
+	// Its next call would wait for a batch of signatures that it is no part of.
+	admission.PassOf(ctx).Hurry()
 	reply := &pb.CreateKeysResponse{Keys: keysOf(made.Keys...)}
 	if len(r.Tags) > 0 {
 		reply.Vouchers = vouchersOf(made.Vouchers)
 	}
-	return reply, err
+	return reply, nil
 }
 
 // ListKeys implements pb.SignerServer.
@@ -79,10 +79,23 @@ func (a *API) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 func (a *API) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
 	request := service.FindKey{Group: pb.Group(r.GetGroup()), Label: pb.Label(*r.Label)}
 	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
-	if no, ok := errors.AsType[*refusal.Refusal](err); ok && no.Has(service.UnknownKey) {
+	if err == nil {
+		return &pb.ListKeysResponse{Keys: keysOf(key)}, nil
+	}
+	no := refusal.Of(err)
+	if no.Has(service.UnknownKey) {
 		return &pb.ListKeysResponse{}, nil
 	}
-	return &pb.ListKeysResponse{Keys: keysOf(key)}, err
+	return nil, hintAtGroup(no, request.Group)
+}
+
+// hintAtGroup tells a client that is denied the default group what it has most likely left out.
+// It says only what the client sent, so a stranger learns nothing. It changes the refusal.
+func hintAtGroup(no *refusal.Refusal, group string) *refusal.Refusal {
+	if no.Has(service.Denied) && group == service.DefaultGroup {
+		no.Body.Message += `; the call is for group "` + service.DefaultGroup + `", as it is unless it names another`
+	}
+	return no
 }
 
 // GetKey implements pb.SignerServer.
@@ -103,7 +116,12 @@ func (a *API) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 		return nil, err
 	}
 	key.ID, err = service.SigningKey(id, path)
-	return keysOf(key)[0], err
+	reply := keysOf(key)[0]
+	if path != "" {
+		reply.Parent = new(id.String())
+		reply.Path = &path
+	}
+	return reply, err
 }
 
 // VouchKeys implements pb.SignerServer.
@@ -119,6 +137,10 @@ func (a *API) VouchKeys(ctx context.Context, r *pb.VouchKeysRequest) (*pb.VouchK
 		id, err := ident.ParseKey(key.Id)
 		if err != nil {
 			return nil, refusal.Invalid("keys", "key %d: %v", i, err)
+		}
+		if key.Parent != nil || key.Path != nil {
+			return nil, refusal.Invalid("keys", "key %d is a derived key, and the parties vouch only for stored ones; "+
+				"send its parent as GET /v1/keys/PARENT returns it, and derive the child from that", i)
 		}
 		request.Keys = append(request.Keys, service.KeyInfo{ID: id, Group: key.Group, Label: key.Label, Disabled: key.Disabled})
 	}

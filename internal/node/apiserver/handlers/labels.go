@@ -110,11 +110,11 @@ func (s *search) key(p *admission.Pass, group *string, label string) (none ident
 		// Each request gets a refusal of its own, to which its ID and the stamp are added.
 		own := *refusal.Of(q.err)
 		own.Body = proto.CloneOf(own.Body)
-		return none, &own
+		return none, hintAtGroup(&own, name.Group)
 	}
 	switch one := q.found[q.index[name]]; {
 	case one.Refusal != nil:
-		return none, refusal.Of(one.Refusal)
+		return none, hintAtGroup(refusal.Of(one.Refusal), name.Group)
 	case s.late:
 		return none, refusal.New(service.Retry, "the label's key was found too late for this try, and is known now")
 	default:

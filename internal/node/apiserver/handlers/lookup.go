@@ -35,7 +35,7 @@ func (a *API) lookUp(ctx context.Context, op service.Op, in *pb.Call) (*pb.Looku
 	}
 	return &pb.LookupResponse{
 		RequestId: in.RequestId, Signature: call.Signature[:], Stamp: a.stamp(),
-		Key: call.Key.String(), Path: call.Path, Message: call.Message,
+		Key: call.Key.String(), Path: call.Path, Message: call.Message, DerivedKey: derivedKeyOf(call),
 	}, nil
 }
 
@@ -52,6 +52,7 @@ func (a *API) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelRespon
 	switch {
 	case no == nil:
 		reply.Outcome, reply.Signature = pb.OutcomeSigned, call.Signature[:]
+		reply.DerivedKey = derivedKeyOf(call)
 	case no.Has(service.NeverSigned):
 		reply.Outcome = pb.OutcomeNeverSigned
 	case no.Has(service.OutcomeUnknown):

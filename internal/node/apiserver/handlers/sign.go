@@ -71,7 +71,10 @@ func (a *API) signed(p *admission.Pass, o *order) (*pb.SignResponse, error) {
 		return nil, a.Stamped(o.refusals[0])
 	}
 	call := &o.calls[0]
-	return &pb.SignResponse{RequestId: o.ins[0].RequestId, Signature: call.Signature[:], Stamp: a.stamp(), Key: call.Key.String()}, nil
+	return &pb.SignResponse{
+		RequestId: o.ins[0].RequestId, Signature: call.Signature[:], Stamp: a.stamp(),
+		Key: call.Key.String(), DerivedKey: derivedKeyOf(call),
+	}, nil
 }
 
 // SignBatch implements pb.SignerServer.
@@ -132,6 +135,7 @@ func (a *API) SignRows(ctx context.Context, r *pb.SignBatchRequest, unreadable F
 			reply.Results[i].Refusal = refusals[i].Body
 		} else {
 			reply.Results[i].Signature, reply.Results[i].Key = calls[i].Signature[:], calls[i].Key.String()
+			reply.Results[i].DerivedKey = derivedKeyOf(&calls[i])
 		}
 	}
 	return reply, nil
