@@ -161,8 +161,6 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`unknown_key` in a succession under faults](bug-successor-key-called-unknown.md)
 - [Lookups that went on getting `retry`](bug-lookup-in-doubt-never-ends.md)
 
-Two cases in which [`/readyz` said "too slow"](bug-ready-says-too-slow.md) were not traced either.
-
 ## Bugs
 
 Each entry says who found the bug, its cause, and the test that shows it.
@@ -190,7 +188,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Repeats of large requests can crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
-- [A stream can call a signature stored before it brings it](bug-stored-comes-before-answer.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
 - [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
@@ -246,6 +243,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`policy await` left the old epoch out once a retirement was signed](bug-await-trusts-undelivered-retirement.md)
 - [One export as root left a backup whose restore was not whole](bug-backup-export-by-root-spoils-restore.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](bug-balancer-holds-key-reads-a-minute.md)
+- [After one slow call, the shipped HAProxy refused most of every burst for good](bug-balancer-refuses-bursts-for-good.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
@@ -420,6 +418,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a stall of two seconds, an SDK client's thin uplink stayed jammed](bug-sdk-long-stall-never-recovers.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](bug-sdk-stops-signing-after-reroute.md)
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](bug-sdk-uplink-never-recovers.md)
+- [Ordinary policy commands did without a client's approver, and did not say so](bug-second-approver-replaces-first.md)
+- [A setting in two letter cases took its last value](bug-setting-twice-in-other-case.md)
+- [`sqlstore` read digits in a standby's name as the number of standbys](bug-standby-name-read-as-count.md)
+- [After one short cut, `/readyz` failed for five seconds while calls were quick](bug-one-cut-keeps-gateway-out.md)
+- [A gRPC reply that was dropped unread came out as `INTERNAL`](bug-dropped-reply-is-internal.md)
+- [Replies about a derived key named neither its path nor the key that verifies](bug-replies-hide-derived-key.md)
 - [Starting the Solana approver a second time erased approvals from the running one's ledger](bug-second-approver-start-erases-ledger.md)
 - [An empty second cell of a cluster's first revision gave confirmed labels new keys](bug-second-cell-of-first-revision-passes-for-whole.md)
 - [A second `party drain` said that the party could be stopped, without looking](bug-second-drain-checks-nothing.md)
@@ -443,6 +447,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)
 - [One create that was cut short stopped all listing, with all seven parties up](bug-stranded-key-stops-listing-seven-up.md)
 - [One create that was cut short stopped all listing while a party was down](bug-stranded-key-stops-listing.md)
+- [A stream can call a signature stored before it brings it](bug-stored-comes-before-answer.md)
 - [A stranger could write 5 MB a second into a coordinator's log](bug-stranger-fills-log.md)
 - [A stranger's bad hand-overs held up every client's real ones](bug-stranger-hand-overs-block-failover.md)
 - [A stranger's long request IDs stalled a coordinator](bug-stranger-long-id-stalls-coordinator.md)

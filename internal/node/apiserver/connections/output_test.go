@@ -42,7 +42,6 @@ func TestOnlyTheResetOfAnOverdueCallSaysToRetry(t *testing.T) {
 			if overdue {
 				a.due.Store(-1)
 			}
-			m.nextLook = 0
 			if m.resetsWait() != overdue {
 				t.Fatalf("the call is overdue: %t, and gRPC was told otherwise", overdue)
 			}
