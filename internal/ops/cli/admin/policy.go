@@ -144,4 +144,3 @@ func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party) (poli
 	}
 	return policy.Rules{}, nil
 }
-
