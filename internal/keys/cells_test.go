@@ -438,17 +438,23 @@ func TestPartiesCannotConfirmRivalStrandedKeys(t *testing.T) {
 	n.pass(0)
 	n.kill(desk)
 	n.settle(0, 1)
-	// Party 1 cannot confirm the earlier key, since its twin is not given it.
-	n.meddle = func(p *packet) bool {
-		return p.m.Type() != wire.TypeFetched || p.to.peer.Party != 1 || p.to.peer.Cell != 1
+	// Party 1 votes for the earlier key, and hears neither of its new ballot nor that it is confirmed.
+	hidesOutcome := func(p *packet) bool {
+		m, ok := p.m.(*wire.Catalog)
+		confirmed := ok && m.State != nil && len(m.State.Unconfirmed) < m.Total
+		return p.to.peer.Party == 1 && (confirmed || p.m.Type() == wire.TypeBallots)
 	}
+	n.meddle = func(p *packet) bool { return !hidesOutcome(p) }
 	revive()
 	shown := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"})
 	n.meddle = func(p *packet) bool {
-		return p.m.Type() != wire.TypeFetched || p.to == n.party(1)
+		return !hidesOutcome(p) && (p.m.Type() != wire.TypeFetched || p.to == n.party(1))
 	}
 	n.flying = append(n.flying, *certificate)
 	n.pass(2 * catchup.FetchTimeout)
+	if n.party(1).Count() != 2 {
+		t.Fatal("the later key has not reached party 1")
+	}
 	n.meddle = nil
 	n.pass(2 * catchup.FetchTimeout)
 	if shown.refusal != nil {

@@ -290,7 +290,7 @@ func TestALiarCannotTakeALabelFromAKeyThatIsBeingMade(t *testing.T) {
 	}
 	n.meddle, n.flying = nil, append(n.flying, certificates...)
 	n.pass(5 * time.Second)
-	if s := honest.store.Named("g", "b"); honest.store.RunOf(s) == void || !honest.store.RunOf(s).Settled() || void.Rank() == 0 {
-		t.Error("the new key does not have the label, or the liar's run is left unconfirmed")
+	if s := honest.store.Named("g", "b"); honest.store.RunOf(s) == void || !honest.store.RunOf(s).Settled() || void.Standing() != store.Void {
+		t.Error("the new key does not have the label, or the liar's run is no longer void")
 	}
 }

@@ -58,7 +58,8 @@ func TestARebuiltFirstCellLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
 	}
 }
 
-func TestAKeyThatALaterCellStrandedItselfStopsNoListingAfterRestarts(t *testing.T) {
+// The second cell is dead, so the stranded key cannot be confirmed. No other cell can have shown it.
+func TestAKeyThatALaterCellStrandedItselfStopsNoListing(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -70,12 +71,16 @@ func TestAKeyThatALaterCellStrandedItselfStopsNoListingAfterRestarts(t *testing.
 	call(n, n.startDesk(1, 3).create, wanting("b"))
 	n.killAll(slices.Concat(n.cell(2), n.cell(1)[2:]))
 	n.meddle = nil
+	for range 3 {
+		n.settle(1, 2)
+		n.checkNamed(1, keys)
+		two := n.cell(1)
+		n.killAll(two)
+		n.revive(two)
+		n.checkNamed(1, keys)
+	}
 	n.settle(1)
-	n.checkNamed(1, keys)
-	two := n.cell(1)
-	n.killAll(two)
-	n.revive(two)
-	known.Bug(t, "own-stranded-key-stops-listing", second(n.listIn(1)))
+	n.checkNamed(1, append(keys, n.cell(1)[0].keyOf("b")))
 }
 
 // One cell strands a key. The next stores another for that label, and its coordinator dies. The first then comes back.
@@ -98,9 +103,10 @@ func TestALockBesideAStrandedKeyStopsNoListing(t *testing.T) {
 	must(n.listIn(1))
 	revive()
 	n.pass(time.Minute)
-	known.Bug(t, "lock-and-stranded-key-stop-listing", second(n.listIn(1)))
-	call(n, n.startDesk(1, 3).create, wanting("a"))
-	must(n.listIn(1))
+	listed := must(n.listIn(1))
+	if made := call(n, n.startDesk(1, 3).create, wanting("a")); made.refusal != nil || !slices.Contains(listed, made.value[0]) {
+		t.Errorf("it listed %v, and creating gives %v, %v", listed, made.value, made.refusal)
+	}
 }
 
 func TestTwoLowerCellsMayBeListedBeforeEitherStarts(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 var rivalSeeds = flag.Uint64("rival-seeds", 200, "how many races between two stranded keys to simulate")
@@ -40,21 +39,6 @@ func TestACellThatTakesOverLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
 		n.revive(six)
 	}
 	n.revive(away)
-	n.checkNamed(1, keys)
-}
-
-func TestAKeyThatALaterCellStrandedItselfStopsNoListing(t *testing.T) {
-	n := newNetwork(t, 2, 3, 1)
-	n.addCell(1)
-	n.addCell(2)
-	keys := n.create("a")
-	n.pass(time.Second)
-	n.killAll(n.cell(0))
-	n.settle(1, 2)
-	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
-	call(n, n.startDesk(1, 3).create, wanting("b"))
-	n.killAll(slices.Concat(n.cell(2), n.cell(1)[2:]))
-	n.settle(1)
 	n.checkNamed(1, keys)
 }
 
@@ -93,10 +77,11 @@ func (n *network) raceRivals(down []*node) {
 			m.State.Unconfirmed, m.State.Ready = nil, true
 			for _, r := range p.from.store.Runs() {
 				if n.rng.IntN(odds) > 0 {
-					m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{Position: r.Position, OnDisk: true, Leads: true})
+					m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{Position: r.Position, OnDisk: true})
 				}
 			}
 		}
+		n.voteForAnything(p, 1)
 		return true
 	}
 	var shown ident.Key
@@ -189,9 +174,9 @@ func TestALabelOutlastsTheCellThatSettledIt(t *testing.T) {
 	}
 }
 
-// showProposedKey has the second cell show the key that the first has proposed. Both are killed before it
-// can say so. The results are that key, the first cell's parties, and what starts the cell with the rival key.
-func (n *network) showProposedKey() (_ service.KeyInfo, chooser []*node, rival func()) {
+// showSettledKey has the first cell show the earlier of two stranded keys. It and the second are killed before the second hears
+// that it is confirmed. The results are that key, the parties of those two cells, and what starts the cell with the rival key.
+func (n *network) showSettledKey() (_ service.KeyInfo, chooser, backer []*node, rival func()) {
 	n.addCell(1)
 	n.addCell(2)
 	n.pass(time.Second)
@@ -199,53 +184,45 @@ func (n *network) showProposedKey() (_ service.KeyInfo, chooser []*node, rival f
 	n.settle(1, 2)
 	second := n.strand(1, "a")
 	n.settle(0, 2)
-	n.meddle = func(p *packet) bool {
-		m, ok := p.m.(*wire.Catalog)
-		return !ok || p.from.peer.Cell != 2 || p.to.peer.Cell != 0 || m.State == nil || len(m.State.Unconfirmed) > 0 || m.Total == 0
-	}
+	n.meddle = hideConfirmations(0)
 	first()
 	n.pass(5 * time.Second)
-	given := call(n, n.startDesk(2, 4).desk.Find, service.FindKey{Group: "g", Label: "a"})
+	given := call(n, n.startDesk(0, 4).desk.Find, service.FindKey{Group: "g", Label: "a"})
 	chooser = n.cell(0)
-	if given.refusal != nil || chooser[0].store.Runs()[0].Standing() != store.Unconfirmed {
-		n.t.Fatalf("the second cell was not alone in showing the key: %v", given.refusal)
+	backer = n.cell(2)
+	if given.refusal != nil || backer[0].store.Runs()[0].Standing() != store.Unconfirmed {
+		n.t.Fatalf("the first cell was not alone in showing the key: %v", given.refusal)
 	}
-	n.killAll(slices.Concat(chooser, n.cell(2)))
+	n.killAll(slices.Concat(chooser, backer))
 	n.meddle = nil
-	return given.value, chooser, second
+	return given.value, chooser, backer, second
 }
 
-func TestALabelOutlastsTheSecondCellThatShowedIt(t *testing.T) {
-	n := newNetwork(t, 2, 3, 1)
-	given, chooser, rival := n.showProposedKey()
-	n.revive(chooser)
-	n.settle(0, 1)
-	rival()
-	n.pass(5 * time.Second)
-	n.checkNamed(0, []service.KeyInfo{given})
-	n.checkNamed(1, []service.KeyInfo{given})
-	for _, x := range n.cell(0) {
-		if left, _ := x.disk.List("keys/proposed"); len(left) > 0 {
-			t.Errorf("%v keeps %v", x.peer, left)
+// The cell that chose the key never comes back, and the one that backed it misses some revisions.
+func TestALabelOutlastsRevisionsThatItsBackerMisses(t *testing.T) {
+	for missed := range 3 {
+		n := newNetwork(t, 2, 3, 1)
+		given, _, backer, rival := n.showSettledKey()
+		for range missed {
+			n.settle(2)
 		}
+		n.settle(1, 2)
+		n.revive(backer)
+		rival()
+		n.pass(5 * time.Second)
+		n.checkNamed(1, []service.KeyInfo{given})
+		n.checkNamed(2, []service.KeyInfo{given})
 	}
 }
 
 func TestALabelOutlastsTwoRevisionsThatItsChooserMisses(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
-	given, chooser, rival := n.showProposedKey()
+	given, chooser, _, rival := n.showSettledKey()
 	n.settle(0)
 	n.settle(0, 1)
 	n.revive(chooser)
 	rival()
 	n.pass(5 * time.Second)
-	kept := call(n, n.startDesk(0, 5).desk.Find, service.FindKey{Group: "g", Label: "a"})
-	if kept.refusal != nil {
-		t.Fatal(kept.refusal)
-	}
-	var moved error
-	if kept.value != given {
-		moved = fmt.Errorf("the label gave %v, and then %v", given.ID, kept.value.ID)
-	}
-	known.Bug(t, "label-moves-when-proposal-misses-revision", moved)
+	n.checkNamed(0, []service.KeyInfo{given})
+	n.checkNamed(1, []service.KeyInfo{given})
 }

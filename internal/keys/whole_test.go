@@ -161,6 +161,7 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 		if n.killAll(n.cell(1)); removed {
 			n.settle(0)
 			first = first[:2]
+			keys = append(keys, first[0].keyOf("b")) // which nothing holds back any more
 		}
 		n.revive(first)
 		n.checkNamed(0, keys)

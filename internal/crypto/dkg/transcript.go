@@ -203,6 +203,8 @@ const (
 	// Left is said of a successor's closing by an old party that makes no more
 	// keys, and holds just those of its estate.
 	Left Statement = "left"
+	// Leads is said of a run and a ballot, by a party that knows of no rival with a higher one.
+	Leads Statement = "leads"
 )
 
 // Endorsement is a party's signature on a statement.

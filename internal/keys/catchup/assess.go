@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"fmt"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -43,6 +44,23 @@ func (c *Copier) InStep() bool {
 	return c.assurance == wire.Certain && c.store.Saved() && c.store.Recorded() && maker && peers.Len() >= c.cluster.Threshold-1
 }
 
+// HasAll is an error unless the party is whole, and has all that t-1 peers and its twins
+// in the two lowest cells listed when it last heard from them. No timeout ends that wait.
+func (c *Copier) HasAll() error {
+	if err := c.Unfilled(); err != nil {
+		return err
+	}
+	for _, cell := range c.otherKeyCells() {
+		if !c.met[ident.Peer{Cell: cell.Number, Party: c.self.Party}].complete {
+			return fmt.Errorf("it has not copied the keys of its twin in cell %d; start that, or remove the cell", cell.Number)
+		}
+	}
+	if _, peers, _ := c.census(); c.store.Rebuilding() || peers.Len() < c.cluster.Threshold-1 {
+		return errCatchingUp
+	}
+	return nil
+}
+
 // Fetched reports whether the party has heard from a peer, and has all that its sources could deliver.
 func (c *Copier) Fetched() bool { return c.fetched }
 
@@ -63,9 +81,9 @@ func (c *Copier) Maker() ident.Cell { return c.manifest.Cells[0].Number }
 // Revision is that of the party's manifest.
 func (c *Copier) Revision() uint64 { return c.manifest.Revision }
 
-// has reports whether the party holds, or has stored, each of the first so many runs that a source lists.
+// has reports whether the party holds, or has stored, each of the first so many runs that a source lists, and has its ballots.
 func (c *Copier) has(s *source, runs int) bool {
-	return s.state != nil && s.read >= runs && !s.state.Rebuilding && !slices.ContainsFunc(s.wanted, func(w wish) bool {
+	return s.state != nil && s.read >= runs && !s.state.Rebuilding && !c.lacksBallot(s) && !slices.ContainsFunc(s.wanted, func(w wish) bool {
 		return w.position < runs && c.store.Run(w.ID) == nil && c.store.LockOf(w.ID) == nil
 	})
 }

@@ -87,7 +87,7 @@ func (c *Copier) Unknown(key ident.Key) bool {
 // answer serves a page of the catalog. A twin that wants an echo is also told how far it can rely on that.
 func (c *Copier) answer(to ident.Peer, m *wire.CatalogQuery) {
 	send := func(a wire.Assurance) {
-		page := c.catalog(c.source(to), m.From)
+		page := c.catalog(m.From)
 		page.State.Echo, page.State.Assurance = m.Echo, a
 		c.host.Send(to, page)
 	}
@@ -170,7 +170,7 @@ func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
 // made keys before this one showed them once they were on this one's disks, and may have been lost before it said so.
 // So may this cell, on disks that it has lost since.
 func (c *Copier) mayBeKnown(r *store.Run) bool {
-	return r.Claimed() || r.Presumed || r.Forgotten || c.proposed[r] || (!c.original() || c.rebuilt) && r.Revision < c.makingSince
+	return r.Claimed() || r.Presumed || r.Forgotten || c.rebuilt && !r.Own || !c.original() && r.Revision < c.makingSince
 }
 
 // lacksConfirmed reports whether the party has only a lock on one of the first so many runs that a source calls confirmed,

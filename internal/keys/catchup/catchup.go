@@ -58,10 +58,7 @@ type Copier struct {
 	refreshes   wire.Ticket           // the echo of the last
 	remindAfter time.Duration
 	missedAfter time.Duration
-	makingSince uint64                     // the revision from which this process has seen its cell make keys throughout
-	favoured    map[*store.Run]wire.Ticket // unconfirmed runs that it has said to lead, and the last refresh before it last did
-	proposed    map[*store.Run]bool
-	proposals   uint64                // ever made
+	makingSince uint64                // the revision from which its cell has made keys throughout, if it makes them
 	lastWhole   map[ident.Cell]uint64 // the last revision under which this process saw each twin whole
 
 	filled    bool // it is not of a new cell that has yet to copy the keys
@@ -76,6 +73,7 @@ type Copier struct {
 	usable    atomic.Bool
 
 	asking
+	voting
 }
 
 // source is a linked party, and how much of its catalog this party has.
@@ -99,12 +97,12 @@ type source struct {
 
 	listings []*listing // of runs that are not confirmed here
 	listed   map[ident.Digest]*listing
+	raised   []*listing // those of them whose ballot was raised
 }
 
 // news is what makes a KeyState worth sending, when it changes.
 type news struct {
 	version, revision, wholeAt uint64
-	judged                     int
 	rebuilding, filled, ready  bool
 	restored, refilled         bool
 }
@@ -125,20 +123,21 @@ func New(h host.Host, cfg Config) *Copier {
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
 		founder: cfg.Store.Marked(store.FirstStart), asking: asking{absent: map[ident.Key]time.Duration{}},
 	}
-	c.makingSince, c.proposed = c.manifest.Revision, map[*store.Run]bool{}
-	c.rebuilt = c.original() && (c.store.Marked(store.Rebuilt) || c.store.WholeAt() == 0 && !c.founder && !c.store.Unlogged())
+	c.voting = voting{tallies: map[*store.Run]*tally{}, answering: map[ident.Peer]bool{}, verifying: map[ident.Peer]bool{}}
+	c.rebuilt = c.Makes() && (c.store.Marked(store.Rebuilt) || c.store.WholeAt() == 0 && !c.founder && !c.store.Unlogged())
+	c.reviewTenure(c.store.Tenure())
 	c.openWhole()
-	c.openFavoured()
 	return c
 }
 
 // SetManifest takes a later revision.
 func (c *Copier) SetManifest(m *manifest.Manifest) {
-	if !c.Makes() || m.Revision > c.manifest.Revision+1 {
-		c.makingSince = m.Revision
-		clear(c.proposed)
+	var tenure store.Tenure
+	if c.Makes() {
+		tenure = store.Tenure{From: c.makingSince, To: c.manifest.Revision}
 	}
 	c.manifest = m
+	c.reviewTenure(tenure)
 	c.Advance()
 }
 
@@ -215,22 +214,26 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 		c.serve(from, m)
 	case *wire.Fetched:
 		c.takeFetched(from, m)
+	case *wire.BallotQuery:
+		c.answerBallots(from, m)
+	case *wire.Ballots:
+		c.takeBallots(from, m)
 	}
 }
 
 func (c *Copier) news() news {
-	return news{c.store.Version() + c.proposals, c.manifest.Revision, c.offeredWhole(), c.judged(),
+	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(),
 		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled}
 }
 
-// catalog is a page of the party's catalog, with its present state. The source that it is for may be nil.
-func (c *Copier) catalog(to *source, from int) *wire.Catalog {
+// catalog is a page of the party's catalog, with its present state.
+func (c *Copier) catalog(from int) *wire.Catalog {
 	runs, cells := c.store.Runs(), c.manifest.Cells
 	c.serial++
 	m := &wire.Catalog{Total: len(runs), From: min(from, len(runs)), State: &wire.KeyState{
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(),
-		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.judged(),
+		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: len(runs),
 	}}
 	for _, r := range runs[m.From:min(m.From+wire.MaxCatalogPage, len(runs))] {
 		m.Entries = append(m.Entries, r.CatalogEntry)
@@ -240,12 +243,8 @@ func (c *Copier) catalog(to *source, from int) *wire.Catalog {
 			m.State.Judged = min(m.State.Judged, r.Position)
 			break
 		}
-		if c.proposesTo(to, r) {
-			continue
-		}
 		m.State.Unconfirmed = append(m.State.Unconfirmed, wire.UnconfirmedRun{
-			Position: r.Position, OnDisk: r.OnDisk(), Presumed: r.Presumed, Rank: uint8(r.Rank()),
-			Leads: c.favour(r),
+			Position: r.Position, Ballot: r.Ballot, OnDisk: r.OnDisk() && r.Standing() != store.Void, Presumed: r.Presumed, Rank: uint8(r.Rank()),
 		})
 	}
 	return m
@@ -291,7 +290,7 @@ func (c *Copier) Advance() {
 	now := c.host.Now()
 	for _, s := range c.sources {
 		c.pursue(s, now)
-		c.adoptStandings(s)
+		c.noteClaims(s)
 	}
 	// Peers in this cell go first, as they are likely nearer than twins.
 	for _, twins := range []bool{false, true} {
@@ -301,9 +300,11 @@ func (c *Copier) Advance() {
 			}
 		}
 	}
+	c.followClaims()
 	c.reviewWhole()
 	c.assess()
 	c.confirm()
+	c.askBallots(now)
 	for _, s := range c.sources {
 		c.ask(s, now)
 		c.tell(s, now)
@@ -325,11 +326,7 @@ func (c *Copier) ask(s *source, now time.Duration) {
 		s.askAfter = now + askAgain
 	default:
 		s.askAfter = now + askAgain
-		query := &wire.CatalogQuery{From: s.total}
-		if !c.isTwin(s) && len(c.favoured) > 0 {
-			query.Echo = c.newRefresh()
-		}
-		c.host.Send(s.peer, query)
+		c.host.Send(s.peer, &wire.CatalogQuery{From: s.total})
 	}
 }
 
@@ -348,7 +345,7 @@ func (c *Copier) tell(s *source, now time.Duration) {
 	}
 	s.tellAfter = now + Period
 	if news := c.news(); s.toldOf != news {
-		c.host.Send(s.peer, c.catalog(s, s.told))
+		c.host.Send(s.peer, c.catalog(s.told))
 		s.told, s.toldOf = len(c.store.Runs()), news
 	}
 }

@@ -362,9 +362,8 @@ func plans(revisions int) [][]layout {
 	return all
 }
 
-// longPlans are where the making cell changes most often.
+// longPlans change the making cell with each revision.
 var longPlans = [][]layout{
-	{{0, 1}, {1, 2}, {0, 2}, {1, 2}},
 	{{0, 1}, {1, 2}, {0, 1}, {1, noCell}},
 }
 

@@ -51,15 +51,15 @@ func (c *Copier) reviewWhole() {
 	}
 }
 
-// reviewRebuilt makes a party of the original cell remember, across restarts, that the unconfirmed runs
-// of earlier revisions are copies. The mark is written before the party can be whole.
+// reviewRebuilt makes a party remember, across restarts, that its unconfirmed runs are copies,
+// which a disk that it has lost may have confirmed. The mark is written before the party can be whole.
 func (c *Copier) reviewRebuilt() {
 	switch {
 	case !c.rebuilt || c.noting:
 	case c.Whole() && !c.store.Rebuilding() && !c.anyUnconfirmed(func(*store.Run) bool { return true }):
 		c.rebuilt = false
 		c.store.Unmark(store.Rebuilt)
-	case !c.store.Marked(store.Rebuilt) && c.anyUnconfirmed(func(r *store.Run) bool { return !r.Claimed() && r.Revision < c.manifest.Revision }):
+	case !c.store.Marked(store.Rebuilt) && c.anyUnconfirmed(func(r *store.Run) bool { return !r.Claimed() && !r.Own }):
 		c.noting = true
 		c.store.Mark(store.Rebuilt, func(err error) {
 			if c.noting = false; err != nil {
@@ -81,7 +81,7 @@ func (c *Copier) restoreServed() bool {
 // offeredWhole is the WholeAt that others may copy from. A party that has not caught up may have lost keys since,
 // and those who copy a run that it has yet to confirm would leave that out of listings, or wait for the second cell.
 func (c *Copier) offeredWhole() uint64 {
-	if !c.Usable() || c.store.Missing() > 0 || c.anyUnconfirmed(func(r *store.Run) bool { return r.Presumed || r.Vouched }) {
+	if !c.Usable() || c.store.Missing() > 0 || c.anyUnconfirmed(func(r *store.Run) bool { return r.Presumed }) {
 		return 0
 	}
 	return c.store.WholeAt()
@@ -127,11 +127,11 @@ func (c *Copier) copiedAll(since uint64) bool {
 	}
 	// Each party of the original cell stored every key. In another cell any one operator may lack some, unless it has just
 	// restored them. That may be a lie, which matters only if the party's own twin has lost keys too, or is away.
-	if i := slices.IndexFunc(c.sources, func(s *source) bool {
-		return !c.isTwin(s) && c.has(s, s.total) && whole(s) && (c.original() || s.state.Restored && c.Makes() && c.copiedSecond(s))
-	}); i >= 0 {
-		c.adoptClaims(c.sources[i].peer.Party)
-		return true
+	for _, s := range c.sources {
+		speaksForAll := !c.isTwin(s) && c.has(s, s.total) && whole(s) && (c.original() || s.state.Restored && c.Makes() && c.copiedSecond(s))
+		if speaksForAll && c.takeWordOf(s.peer.Party) {
+			return true
+		}
 	}
 	if !c.original() { // a twin is the same operator's
 		return c.copiedTwin() || c.peersThat(whole).Len() >= c.cluster.Threshold

@@ -66,6 +66,12 @@ func (k *Maker) commit(l *store.Lock, reply Responder) {
 		return
 	case k.store.LockOf(t.ID) != nil:
 		l = k.store.LockOf(t.ID)
+	case !k.Copier.Makes() || t.Revision > k.Copier.Revision(): // this party cannot tell whether the labels are free
+		reply.Refuse(wire.KeyLater, errors.New("the parties have different revisions of the manifest; install the same one everywhere"))
+		return
+	case !k.Copier.Whole():
+		reply.Refuse(wire.KeyLater, k.Copier.Unfilled())
+		return
 	case k.store.Taken(t):
 		reply.Refuse(wire.KeyFailed, errors.New("it has committed one of the labels to another transcript"))
 		return

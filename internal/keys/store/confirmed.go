@@ -15,7 +15,6 @@ type confirmations struct {
 	older     bool // the directory was last used by a release that kept no such log
 	forgetful bool // the log was absent or damaged at the start
 	marks     map[Mark]bool
-	proposals []Proposal
 
 	unrecorded      []*Run
 	recordedRuns    uint64
@@ -64,24 +63,13 @@ func (st *Store) Unsettled() []*Run {
 }
 
 // Confirm gives a run's keys their labels for good, and lets clients be told of them.
-func (st *Store) Confirm(r *Run) { st.confirmAt(r, 0) }
+func (st *Store) Confirm(r *Run) { st.ConfirmAt(r, 0) }
 
-// ConfirmBehind confirms runs that are ready for it, each behind the rivals that were confirmed before the call.
-func (st *Store) ConfirmBehind(ready []*Run) {
-	ranks := map[*Run]Rank{}
-	for _, r := range ready {
-		if !st.Waits(r, ready) {
-			ranks[r] = r.due
-		}
-	}
-	for _, r := range ready {
-		if rank, ok := ranks[r]; ok {
-			st.confirmAt(r, rank)
-		}
-	}
-}
+// ConfirmBehind confirms a run behind its confirmed rivals, if it has any.
+func (st *Store) ConfirmBehind(r *Run) { st.ConfirmAt(r, r.due) }
 
-func (st *Store) confirmAt(r *Run, rank Rank) {
+// ConfirmAt confirms a run with a rank, unless it has a better one.
+func (st *Store) ConfirmAt(r *Run, rank Rank) {
 	if r.Standing() != Confirmed || rank < r.Rank() {
 		r.rank.Store(uint32(rank))
 		r.stand(Confirmed)
@@ -96,21 +84,26 @@ func (st *Store) MayShow(r *Run) bool {
 	return r.Standing() == Confirmed && (r.Rank() == 0 || st.Missing() == 0)
 }
 
-// Claim notes that a peer calls a run confirmed. That may be a lie, so it only lets the run be confirmed in the usual way.
+// Claim notes that a peer calls a run confirmed. That may be a lie, so it changes no standing.
 func (st *Store) Claim(r *Run, by ident.Party, rank Rank) {
 	first := !r.Claimed()
-	if r.Claimants, r.claimed[by] = r.Claimants.With(by), rank; first && r.Standing() != Confirmed {
-		r.stand(Unconfirmed)
-		st.settle(r)
+	r.Claimants = r.Claimants.With(by)
+	r.claimed[by] = rank
+	if first && r.Standing() != Confirmed {
+		st.reportClashes(r)
 	}
 }
 
-// settle draws the consequences of a run's coming, or of a change in its standing.
-func (st *Store) settle(r *Run) {
-	st.version++
+func (st *Store) reportClashes(r *Run) {
 	if clashes := st.decide(r); len(clashes) > 0 {
 		st.events.Clashed(clashes)
 	}
+}
+
+// settle draws the consequences of a run's coming, or of a change in its standing or ballot.
+func (st *Store) settle(r *Run) {
+	st.version++
+	st.reportClashes(r)
 	st.release(r)
 }
 

@@ -23,6 +23,7 @@ const (
 	pendingDir    = "keys/pending"     // transcripts that the party has endorsed as stored
 	shareDir      = "keys/shares"      // a log of decrypted shares, which only makes a start fast
 	confirmedDir  = "keys/confirmed"   // a log of the runs that clients may be told of
+	ballotDir     = "keys/ballots"     // a log of the ballots that stranded runs were given
 
 	sharesVersion         = 1
 	handoverSharesVersion = 2 // adds sources and estate
@@ -30,7 +31,7 @@ const (
 )
 
 // Logs are the directories in which the store notices what it cannot read, and gets that back from peers.
-var Logs = []string{transcriptDir, pendingDir, shareDir, confirmedDir}
+var Logs = []string{transcriptDir, pendingDir, shareDir, confirmedDir, ballotDir}
 
 // Files is a party's keys on disk. Its methods block.
 type Files struct {
@@ -40,6 +41,7 @@ type Files struct {
 
 	certified, pending *transcripts.Dir
 	shares, confirmed  *frames
+	ballots            *frames
 }
 
 // NewMember returns a party's side of key generation.
@@ -54,6 +56,7 @@ func NewFiles(d host.Disk, member *dkg.Member, self *secret.Party, cell ident.Ce
 		disk: d, box: box, member: member,
 		certified: transcripts.New(d, box, transcriptDir), pending: transcripts.New(d, box, pendingDir),
 		shares: &frames{box: box, dir: shareDir}, confirmed: &frames{box: box, dir: confirmedDir},
+		ballots: &frames{box: box, dir: ballotDir},
 	}
 }
 

@@ -20,7 +20,7 @@ type Standing uint32
 
 // The standings.
 const (
-	// Void is a run that nobody calls confirmed, and one of whose labels has gone to a confirmed key.
+	// Void is a run that was not confirmed when one of its labels went to a confirmed key.
 	// It loses all its labels, since no client was told of any. Its keys still sign.
 	Void Standing = iota
 	// Unconfirmed is a run that the next cell may lack, so no client may be told of it yet.
@@ -29,8 +29,8 @@ const (
 	Confirmed
 )
 
-// Rank orders confirmed runs that share a label, lowest first. A run that is confirmed on the word of fewer than t peers,
-// after a rival was, is junior: its rank is above zero. So a lie can give out only labels that have no confirmed key.
+// Rank orders confirmed runs that share a label, lowest first. There are such runs only once every party has lost one, and it has
+// come back. It is then junior: its rank is above zero, and it gets only the labels that have no other confirmed key.
 type Rank uint8
 
 // MaxRank is shared by runs that would be more junior still.
@@ -39,12 +39,12 @@ const MaxRank Rank = 100
 // Run is a certified transcript whose shares are in the table.
 type Run struct {
 	wire.CatalogEntry
-	Position int    // in the catalog
-	Revision uint64 // of the manifest that it was made under; zero if inherited, or made before that was recorded
-	Own      bool   // this incarnation took part in it to the end
+	Position int         // in the catalog
+	Revision uint64      // of the manifest that it was made under; zero if inherited, or made before that was recorded
+	Ballot   wire.Ballot // the highest that is on this disk
+	Own      bool        // this incarnation took part in it to the end
 
 	Claimants ident.PartySet // the peers that say that it is confirmed, and the party itself if a twin calls it junior
-	Vouched   bool           // one of those made the party whole
 	Presumed  bool           // it came from a backup that does not say whether it was
 	Forgotten bool           // the party may have confirmed it, in a record that is lost
 
@@ -59,6 +59,7 @@ type Run struct {
 	claimed    [ident.MaxParties + 1]Rank // by each claimant
 	unrecorded bool                       // it is confirmed, and the log does not say so yet
 	logged     bool                       // the log confirms it, with any rank
+	raising    bool                       // a higher ballot is being written
 	contests   []*contest
 	first      uint32        // position of its first share in the table
 	lost       bool          // its file is missing or damaged
@@ -72,23 +73,27 @@ func (r *Run) Standing() Standing { return Standing(r.standing.Load()) }
 // Rank is that of a confirmed run, and otherwise zero. It is safe in jobs.
 func (r *Run) Rank() Rank { return Rank(r.rank.Load()) }
 
-// Unrecorded reports whether the run is confirmed, and the log does not say so yet.
-func (r *Run) Unrecorded() bool { return r.unrecorded }
-
 // Settled reports whether nothing can raise the run's standing or improve its rank.
 func (r *Run) Settled() bool { return r.Standing() == Confirmed && r.Rank() == 0 }
 
-// Outvoted reports whether the run could be confirmed only as a junior, unless t peers or a twin say otherwise.
-func (r *Run) Outvoted() bool { return r.Standing() != Confirmed && r.due > 0 }
+// Due is the best rank that would put an unconfirmed run behind each confirmed rival.
+func (r *Run) Due() Rank { return r.due }
 
-// Backers counts the claimants that do not call the run junior.
-func (r *Run) Backers() (n int) {
-	for p := range r.Claimants.All() {
-		if r.claimed[p] == 0 {
-			n++
-		}
+// ClaimBy is the rank with which a party calls the run confirmed, if it does.
+func (r *Run) ClaimBy(p ident.Party) (_ Rank, claimed bool) { return r.claimed[p], r.Claimants.Has(p) }
+
+// RankBy is the best rank that at least so many of those parties grant the run, if enough call it confirmed.
+func (r *Run) RankBy(parties ident.PartySet, count int) (_ Rank, enough bool) {
+	parties &= r.Claimants
+	if parties.Len() < count {
+		return 0, false
 	}
-	return n
+	var ranks []Rank
+	for p := range parties.All() {
+		ranks = append(ranks, r.claimed[p])
+	}
+	slices.Sort(ranks)
+	return ranks[count-1], true
 }
 
 // Claimed reports whether any peer says that the run is confirmed.
@@ -133,22 +138,15 @@ func (t *Table) enter(position uint32, name Name) {
 	}
 }
 
-// backing puts an unconfirmed run that a peer has confirmed before one that none has, unless it is outvoted.
-func (r *Run) backing() int {
-	switch {
-	case r.Outvoted():
-		return -1
-	case r.Claimed() && r.Standing() == Unconfirmed:
-		return 1
-	}
-	return 0
-}
-
-// precedence puts first the key that gets a label. Two are confirmed only after every party has lost one, or one has lied.
+// precedence puts first the key that gets a label. Two are confirmed only after every party has lost one.
+// Their order must then be the same on every disk, so it takes no account of ballots, which backups lack.
 func (t *Table) precedence(a, b uint32) int {
 	x, y := t.RunOf(t.at(a)), t.RunOf(t.at(b))
-	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(x.Rank(), y.Rank()),
-		cmp.Compare(y.backing(), x.backing()), cmp.Compare(y.Revision, x.Revision), bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
+	later := y.Ballot.Compare(x.Ballot)
+	if x.Standing() == Confirmed {
+		later = cmp.Compare(y.Revision, x.Revision)
+	}
+	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(x.Rank(), y.Rank()), later, bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
 }
 
 // Rivals yields each run that has another key for a label of r, once for each such label.
@@ -197,66 +195,39 @@ func (r *Run) yieldTo(rival *Run) bool {
 		return false
 	}
 	was := r.due
-	if r.due = max(r.due, min(rival.Rank()+1, MaxRank)); !r.Claimed() && len(r.Sources) == 0 {
+	r.due = max(r.due, min(rival.Rank()+1, MaxRank))
+	if len(r.Sources) == 0 {
 		r.stand(Void)
 	}
 	return r.due != was
 }
 
-// outranked reports whether an unconfirmed key comes before one of a run's, and so must be settled first.
-func (t *Table) outranked(r *Run) bool {
-	return slices.ContainsFunc(r.contests, func(c *contest) bool {
-		winner := t.RunOf(t.at(slices.MinFunc(c.positions, t.precedence)))
-		return winner != r && winner.Standing() == Unconfirmed
-	})
-}
-
-// preferred reports whether some peer puts x before y.
-func preferred(x, y *Run) bool { return x.Claimants&^y.Claimants != 0 || ordered(x, y) }
-
-// ordered reports whether some peer calls both runs confirmed, and y the more junior.
-func ordered(x, y *Run) bool {
-	for p := range (x.Claimants & y.Claimants).All() {
-		if x.claimed[p] < y.claimed[p] {
-			return true
-		}
-	}
-	return false
-}
-
-// anyRival reports whether an unconfirmed rival of a run passes a test.
-func (t *Table) anyRival(r *Run, test func(*Run) bool) bool {
+// AnyRival reports whether a rival of a run passes a test.
+func (t *Table) AnyRival(r *Run, test func(*Run) bool) bool {
 	for rival := range t.Rivals(r) {
-		if rival.Standing() == Unconfirmed && test(rival) {
+		if test(rival) {
 			return true
 		}
 	}
 	return false
 }
 
-// Disputed reports whether an unconfirmed rival must be settled before a run, since a peer puts it first.
-// A run that is outvoted, as a liar's would be, also waits for one that is not, unless the peers say that both are junior.
-func (t *Table) Disputed(r *Run) bool {
-	return t.anyRival(r, func(rival *Run) bool {
-		switch {
-		case rival.Outvoted() == r.Outvoted():
-			return preferred(rival, r)
-		case rival.Outvoted():
-			return ordered(rival, r)
-		}
-		return rival.Own || preferred(rival, r) || !ordered(r, rival)
+// Disputed reports whether some party puts a rival before a run, where the run's claimant does not.
+func (t *Table) Disputed(r *Run, claimant ident.Party) bool {
+	return t.AnyRival(r, func(rival *Run) bool {
+		before := rival.putBefore(r)
+		return rival.Standing() != Confirmed && before != 0 && !before.Has(claimant)
 	})
 }
 
-// Waits reports whether a run must be left out when those in ready are confirmed. Rivals between which no peer
-// chooses are confirmed together, for the first would otherwise make the other junior. Those of a dispute never are.
-func (t *Table) Waits(r *Run, ready []*Run) bool {
-	return t.anyRival(r, func(rival *Run) bool {
-		if slices.Contains(ready, rival) {
-			return t.Disputed(r)
+// putBefore is the parties that call r confirmed, and a rival either junior to it or unconfirmed.
+func (r *Run) putBefore(rival *Run) (parties ident.PartySet) {
+	for p := range r.Claimants.All() {
+		if !rival.Claimants.Has(p) || r.claimed[p] < rival.claimed[p] {
+			parties = parties.With(p)
 		}
-		return rival.Claimed() && rival.Outvoted() == r.Outvoted() && !preferred(r, rival) && !preferred(rival, r)
-	})
+	}
+	return parties
 }
 
 // Shown describes a share's key to a client. A junior run's key has no label where another key has that. It is safe in jobs.

@@ -69,7 +69,7 @@ func (st *Store) loadLocks() {
 		case err != nil:
 			st.host.Log().Warn("an unfinished key transcript is unreadable; peers have it if it counts", "err", err)
 			st.unread = append(st.unread, id)
-		case st.byID[id] == nil && (!t.Makes() || !st.Taken(t)):
+		case st.byID[id] == nil && (!t.Makes() || !st.anyHolder(t, func(r *Run) bool { return yields(t, r) })):
 			st.AddLock(&Lock{Transcript: t, Checked: rec.Endorsements})
 		}
 	}
@@ -99,16 +99,21 @@ func (st *Store) Expects(id ident.Digest) bool {
 }
 
 // yields reports whether a transcript that awaits its certificate must give way to a run that has one of its labels.
-// It need not for an older run that nobody calls confirmed, since it may be confirmed elsewhere itself, nor for one that is outvoted.
+// It need not for one with a lower ballot, since it may be confirmed elsewhere itself, nor for one that is behind a confirmed rival.
 func yields(t *dkg.Transcript, to *Run) bool {
-	return to.Standing() == Confirmed || !to.Outvoted() && (to.Claimed() || to.Revision >= t.Revision)
+	return to.Standing() == Confirmed || to.due == 0 && to.Ballot.Revision >= t.Revision
 }
 
-// Taken reports whether any label of t has a lock, or a key that t must give way to.
+// Taken reports whether any label of t has a lock or a key, so that the party must not begin to store it.
 func (st *Store) Taken(t *dkg.Transcript) bool {
+	return st.anyHolder(t, func(*Run) bool { return true })
+}
+
+// anyHolder reports whether any label of t has a lock, or a key whose run passes a test.
+func (st *Store) anyHolder(t *dkg.Transcript, test func(*Run) bool) bool {
 	return slices.ContainsFunc(t.Labels, func(label string) bool {
 		s := st.Named(t.Group, label)
-		return st.locked[Name{t.Group, label}] != nil || s != nil && yields(t, st.RunOf(s))
+		return st.locked[Name{t.Group, label}] != nil || s != nil && test(st.RunOf(s))
 	})
 }
 
@@ -155,20 +160,6 @@ func (st *Store) Blockers(r *Run) (found []*Lock) {
 		}
 	}
 	return found
-}
-
-// Leads reports whether a run is unconfirmed, and no other run or lock must be settled before it.
-func (st *Store) Leads(r *Run) bool {
-	return r.Standing() == Unconfirmed && !st.outranked(r) && len(st.Blockers(r)) == 0
-}
-
-// First is [Store.Leads], except that it follows the peers where some put one rival before another, and none the reverse.
-func (st *Store) First(r *Run) bool {
-	ahead := func(x, y *Run) bool { return !x.Outvoted() && !y.Outvoted() && preferred(x, y) && !preferred(y, x) }
-	if st.anyRival(r, func(rival *Run) bool { return ahead(rival, r) }) {
-		return false
-	}
-	return st.Leads(r) || r.Standing() == Unconfirmed && len(st.Blockers(r)) == 0 && !st.anyRival(r, func(rival *Run) bool { return !ahead(r, rival) })
 }
 
 // release ends a run's own lock, and those that must give way to it.

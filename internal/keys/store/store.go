@@ -73,6 +73,7 @@ type Store struct {
 	underway int
 
 	confirmations
+	balloting
 	locking
 }
 
@@ -87,7 +88,7 @@ func Open(h host.Host, files *Files, events Events) *Store {
 	}
 	st.loadConfirmations()
 	st.loadMarks()
-	st.loadProposals()
+	st.loadBallots()
 	st.loadShares()
 	st.loadTranscripts()
 	st.loadLocks()
@@ -216,6 +217,10 @@ func (st *Store) hold(s *shareSet) *Run {
 	r := &Run{
 		CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, Revision: s.revision,
 		Sources: s.sources, Estate: s.estate, HeldBack: s.heldBack, Presumed: st.presumed[s.id],
+	}
+	r.Ballot = wire.Ballot{Revision: s.revision}
+	if b, ok := st.raised[r.ID]; ok {
+		r.Ballot = b.Ballot
 	}
 	r.stand(Unconfirmed)
 	if rank, ok := st.recorded[r.ID]; ok {

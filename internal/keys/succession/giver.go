@@ -103,13 +103,11 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 		reply.Refuse(wire.KeyDenied, errors.New("that successor takes its keys from another epoch"))
 	case !p.successor.Givers().Has(p.Self.Party):
 		reply.Refuse(wire.KeyDenied, errUnsigned)
-	case !p.Copier.Whole():
-		reply.Refuse(wire.KeyLater, p.Copier.Unfilled())
-	case !p.Copier.Current():
-		reply.Refuse(wire.KeyLater, errors.New("it is catching up with its peers"))
 	case p.TwinKnows != nil && len(p.Manifest.Cells) > 1 && !p.TwinKnows(p.Manifest.Cells[1].Number):
 		// That cell would make keys if this one were removed.
 		reply.Refuse(wire.KeyLater, fmt.Errorf("its twin in cell %d has not heard of the successor; start it, or remove that cell", p.Manifest.Cells[1].Number))
+	case p.Copier.HasAll() != nil:
+		reply.Refuse(wire.KeyLater, p.Copier.HasAll())
 	default:
 		then(p.Roster(p.successor))
 	}

@@ -21,6 +21,8 @@ const (
 	TypeCatalog
 	TypeFetch
 	TypeFetched
+	TypeBallotQuery
+	TypeBallots
 )
 
 func init() {
@@ -36,6 +38,8 @@ func init() {
 	register[Catalog](true)
 	register[Fetch](false)
 	register[Fetched](true)
+	register[BallotQuery](true)
+	register[Ballots](true)
 }
 
 // Limits on the messages below.
@@ -222,9 +226,9 @@ type KeyState struct {
 // UnconfirmedRun is a run whose keys a party tells no client of, or that has lost a label.
 type UnconfirmedRun struct {
 	Position int
-	OnDisk   bool
+	Ballot   Ballot
+	OnDisk   bool  // and not void
 	Presumed bool  // it came from a backup that does not say whether it was confirmed
-	Leads    bool  // it is of an earlier revision, and the party knows of no rival that comes before it
 	Rank     uint8 // if above zero, it is confirmed after all, but behind a rival
 }
 
@@ -243,9 +247,9 @@ func (s *KeyState) fields(c *codec.Codec) {
 	codec.Uint(c, &s.Judged)
 	codec.List(c, &s.Unconfirmed, MaxCatalogPage, func(u *UnconfirmedRun, c *codec.Codec) {
 		codec.Uint(c, &u.Position)
+		u.Ballot.Fields(c)
 		c.Bool(&u.OnDisk)
 		c.Bool(&u.Presumed)
-		c.Bool(&u.Leads)
 		codec.Uint(c, &u.Rank)
 	})
 	codec.Uint(c, &s.Echo)
