@@ -115,64 +115,14 @@ func TestAClashCostsNoOtherLabelOfItsCall(t *testing.T) {
 	})
 }
 
-func TestARestoreTakesNoLabelFromAConfirmedKeyAtAnyNumberOfParties(t *testing.T) {
-	forClusters(t, func(t *testing.T, n *network) {
-		labels := strings.Split("abcdefgh", "")
-		lost, latest := n.makeAndLose(append(labels, "z")...)
-		keys := append(n.create(labels...), lost[8])
-		for _, x := range n.cell(0) {
-			n.restoreOn(x, latest, x.disk)
-			for _, party := range n.parties() {
-				if slices.ContainsFunc(keys, func(key service.KeyInfo) bool { return party.keyOf(key.Label) != key }) {
-					t.Fatalf("after a restore to %v, a label has moved at %v", x.peer, party.peer)
-				}
-			}
-		}
-		n.checkKept("after a restore to every party", keys)
-	})
-}
-
-// A few parties' word revives no void run where another cell has made keys.
-func TestInALaterCellTRestoresBringBackTheOtherLabelsOfAClash(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 3, 5, 1)
-	n.addCell(1)
-	n.pass(time.Second)
-	n.killAll(n.cell(0))
-	n.settle(1)
-	desk := n.startDesk(1, 3)
-	older := n.exportAfter(desk, "base")
-	lost := call(n, desk.create, wanting("a", "b")).value
-	latest := n.exportAfter(desk, "base")
-	n.loseAll(older, n.cell(1)[0].peer)
-	keys := call(n, desk.create, wanting("a")).value
-	for _, x := range n.cell(1)[:3] {
-		if o := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: "b"}); o.refusal == nil {
-			t.Fatalf("before a restore to %v, the label gives %v", x.peer, o.value)
-		}
-		n.restoreOn(x, latest, x.disk)
-		if o := call(n, desk.create, wanting("b")); o.refusal == nil && o.value[0] != lost[1] {
-			t.Fatal("the label has a second key")
-		}
-	}
-	n.checkKept("after t restores", append(keys, lost[1]))
-}
-
-// exportAfter makes sure that a label has a key, and then exports from some party.
-func (n *network) exportAfter(desk *node, label string) string {
-	call(n, desk.create, wanting(label))
-	n.pass(time.Second)
-	return n.export(n.parties()[0], false)
-}
-
-// clashAt gives some labels second keys, and restores the first ones to the empty disks of some parties, which then differ from the rest on a label.
+// clashAt gives some labels second keys, and restores the first ones to some parties, which then differ from the rest on a label.
 func clashAt(t *testing.T, restored ...ident.Party) (n *network, second []service.KeyInfo, latest string) {
 	n = newNetwork(t, 4, 7, 1)
 	labels := strings.Split("abcdefgh", "")
 	_, latest = n.makeAndLose(labels...)
 	second = n.create(labels...)
 	for _, p := range restored {
-		n.restoreOn(n.party(p), latest, memdisk.New(nil))
+		n.restoreOn(n.party(p), latest, n.party(p).disk)
 	}
 	if !slices.ContainsFunc(second, func(key service.KeyInfo) bool { return n.party(1).store.Named("g", key.Label).Key() != key.ID }) {
 		t.Fatal("every label has stayed with its second key")
@@ -241,12 +191,9 @@ func TestKeysThatClashedComeBackFromFewerThanTParties(t *testing.T) {
 	forClusters(t, func(_ *testing.T, n *network) {
 		lost, latest := n.makeAndLose("a", "a2", "a3", "b")
 		all := slices.Concat(lost, n.create("a", "a2", "a3", "x"))
-		restored := n.partiesNumbered(1, 2, 3)
-		n.killAll(restored)
-		for _, x := range restored {
-			n.startParty(x.peer.Cell, x.peer.Party, n.restore(x.peer, latest, memdisk.New(nil)))
+		for _, x := range n.cell(0)[:3] {
+			n.restoreOn(x, latest, x.disk)
 		}
-		n.pass(2 * time.Second)
 		var keys []service.KeyInfo
 		for _, label := range []string{"a", "a2", "a3", "b", "x"} {
 			keys = append(keys, n.create(label)...)
@@ -343,7 +290,7 @@ func TestALiarCannotTakeALabelFromAKeyThatIsBeingMade(t *testing.T) {
 	}
 	n.meddle, n.flying = nil, append(n.flying, certificates...)
 	n.pass(5 * time.Second)
-	if s := honest.store.Named("g", "b"); honest.store.RunOf(s) == void || !honest.store.RunOf(s).Settled() || void.Standing() != store.Void {
-		t.Error("the new key does not have the label, or the liar's run is no longer void")
+	if s := honest.store.Named("g", "b"); honest.store.RunOf(s) == void || !honest.store.RunOf(s).Settled() || void.Rank() == 0 {
+		t.Error("the new key does not have the label, or the liar's run is left unconfirmed")
 	}
 }

@@ -43,7 +43,11 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 		return report, err
 	}
 	standings := store.Standings{WholeAt: wholeAt, Presumed: report.with(unstated)}
-	report.addConfirmed(&standings, files)
+	for _, x := range report.runs {
+		if isConfirmed(x) {
+			standings.Add(x.id, store.Rank(x.standing-confirmed))
+		}
+	}
 	if report.ending != nil {
 		standings.Add(report.ending.id, 0)
 	}

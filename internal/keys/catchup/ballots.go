@@ -42,7 +42,7 @@ func (c *Copier) open(r *store.Run) bool {
 		return l != nil && l.ballot.Compare(r.Ballot) > 0
 	}
 	rivalled := c.store.AnyRival(r, func(rival *store.Run) bool { return rival.Standing() == store.Unconfirmed })
-	return rivalled || c.Makes() && !c.recent(r) || slices.ContainsFunc(c.sources, lags)
+	return rivalled || c.Makes() && !c.decided(r) || slices.ContainsFunc(c.sources, lags)
 }
 
 // askBallots asks every source about the open runs, each period and whenever one of them has changed.

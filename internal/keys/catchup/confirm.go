@@ -36,16 +36,22 @@ func (c *Copier) mayConfirm(r *store.Run) bool {
 	if !c.backed(r, r.Ballot) {
 		return false
 	}
-	chosen := c.decided(r) && (r.Own || c.comparedWithCell()) || c.presumable(r)
-	return chosen && len(c.store.Blockers(r)) == 0
+	return c.decided(r) && (r.Own || c.comparedWithCell()) || c.presumable(r)
 }
 
 // decided reports whether no rival can ever get a ballot as high as a run's. That takes this operator's
 // signature, so the party need only rule out what it may have signed itself, here or in another cell.
 func (c *Copier) decided(r *store.Run) bool {
-	return c.recent(r) && !c.store.AnyRival(r, func(rival *store.Run) bool {
+	return c.recent(r) && !c.blocked(r) && !c.store.AnyRival(r, func(rival *store.Run) bool {
 		return rival.Standing() == store.Unconfirmed && rival.Ballot.Next(c.manifest.Revision).Compare(r.Ballot) >= 0
 	})
+}
+
+// blocked reports whether the party has stored a rival of a run, which others may have certified.
+// Such a lock gives way once the run has a ballot of this revision.
+func (c *Copier) blocked(r *store.Run) bool {
+	mayBe := r.Ballot.Revision < c.manifest.Revision || r.Standing() == store.Void
+	return mayBe && len(c.store.Blockers(r)) > 0
 }
 
 // recent reports whether no other cell has made keys under a revision later than a run's ballot.

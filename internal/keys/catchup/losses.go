@@ -43,13 +43,13 @@ func (c *Copier) delivering(s *source) bool {
 // revivable reports whether a void run may be confirmed as a junior on any peer's claim, which gives it its free labels.
 // Only in the original cell has the party stored every rival, so that a lie can take no label from another.
 func (c *Copier) revivable(r *store.Run) bool {
-	return r.Claimed() && c.original() && c.comparedWithCell() && c.rivalsConfirmed(r) && len(c.store.Blockers(r)) == 0
+	return r.Claimed() && c.original() && c.comparedWithCell() && c.rivalsConfirmed(r) && !c.blocked(r)
 }
 
 // presumable reports whether to confirm a run from a backup that does not say whether it was. The party must have copied all that
 // others list. A rival from elsewhere yields only if no peer is whole, for the backup is then the only word on which keys count.
 func (c *Copier) presumable(r *store.Run) bool {
-	if !r.Presumed || c.assurance != wire.Certain || !c.ready() {
+	if !r.Presumed || c.assurance != wire.Certain || !c.ready() || c.blocked(r) {
 		return false
 	}
 	sound := slices.ContainsFunc(c.sources, func(s *source) bool { return !c.isTwin(s) && c.wholeNow(s) })

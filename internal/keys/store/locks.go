@@ -99,9 +99,9 @@ func (st *Store) Expects(id ident.Digest) bool {
 }
 
 // yields reports whether a transcript that awaits its certificate must give way to a run that has one of its labels.
-// It need not for one with a lower ballot, since it may be confirmed elsewhere itself, nor for one that is behind a confirmed rival.
+// It need not for one with a lower ballot, since it may be confirmed elsewhere itself, nor for one that is void.
 func yields(t *dkg.Transcript, to *Run) bool {
-	return to.Standing() == Confirmed || to.due == 0 && to.Ballot.Revision >= t.Revision
+	return to.Standing() == Confirmed || to.Standing() == Unconfirmed && to.Ballot.Revision >= t.Revision
 }
 
 // Taken reports whether any label of t has a lock or a key, so that the party must not begin to store it.

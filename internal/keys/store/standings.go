@@ -201,9 +201,6 @@ func (fs *Files) Withdraw() error {
 	return fs.disk.Erase(string(Restored))
 }
 
-// Ranks returns the runs that a stopped party's log confirms.
-func (fs *Files) Ranks() map[ident.Digest]Rank { return readStandings(fs.confirmed, fs.disk).confirmed }
-
 // EndRestore records what is new in the standings of a backup whose runs have been saved.
 // whole is the operator's word that the party has every key (rule 32).
 func (fs *Files) EndRestore(x Standings, whole bool) error {
