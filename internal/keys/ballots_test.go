@@ -72,7 +72,9 @@ func TestARemountedCellConfirmsNoKeyThatTheSecondHasReplaced(t *testing.T) {
 			t.Fatalf("seed %d: the stranded key is confirmed while the copying stalls", seed)
 		}
 		n.meddle = nil
-		n.pass(2 * catchup.FetchTimeout)
+		n.until("the copying", func() bool {
+			return !slices.ContainsFunc(n.cell(0), func(x *node) bool { return x.Find(keys[0].ID) == nil })
+		})
 		n.checkNamed(0, keys)
 		n.checkNamed(1, keys)
 	}
@@ -136,6 +138,63 @@ func TestADeadCellsLastKeyIsFoundAndListedByTParties(t *testing.T) {
 	n.settle(1)
 	n.revive(four)
 	n.checkNamed(1, keys)
+}
+
+func TestACellThatCannotConfirmTheLastKeyOfADeadOneListsNothingWithoutIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	n.pass(time.Second)
+	n.meddle = hideConfirmations(0)
+	keys := n.create("a")
+	third := n.cell(2)
+	n.killAll(slices.Concat(n.cell(0), third))
+	n.meddle = nil
+	n.settle(1, 2)
+	if listed, err := n.listIn(1); err == nil {
+		t.Errorf("with the second cell down, it lists %v", listed)
+	}
+	n.revive(third)
+	n.checkNamed(1, keys)
+}
+
+// Party 1 confirms the later key and goes down. Its peers have only stored that, when the earlier key reaches them.
+func TestAKeyIsNotConfirmedBesideALockOnItsRival(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.pass(time.Second)
+	revive := n.strand(0, "a")
+	n.settle(1)
+	n.meddle = func(p *packet) bool {
+		return p.m.Type() != wire.TypeFetched && (p.m.Type() != wire.TypeCertify || p.to.peer.Party == 1)
+	}
+	desk := n.startDesk(1, 3)
+	begin(n, desk.create, wanting("a"))
+	n.pass(0)
+	lone := n.cell(1)[:1]
+	n.killAll(append(slices.Clone(lone), desk))
+	n.meddle = nil
+	revive()
+	n.pass(2 * catchup.FetchTimeout)
+	n.revive(lone)
+	n.checkNamed(1, []service.KeyInfo{lone[0].keyOf("a")})
+}
+
+// The backup does not say which keys were confirmed. The rival is of a later revision.
+func TestAnOldBackupComesBackBesideARemovedCellsStrandedKey(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	earlier, later := n.twoStranded()
+	n.revive(earlier)
+	keys := n.create("a")
+	dir := n.export(n.party(1), true)
+	n.wipeAll(n.parties())
+	n.revive(later)
+	n.restoreOn(n.party(1), dir, memdisk.New(nil))
+	n.pass(catchup.RemindEvery)
+	n.checkNamed(0, keys)
 }
 
 // The operator restores its dead party's run with a list that says that clients know it.

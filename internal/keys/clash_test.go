@@ -112,6 +112,39 @@ func TestAClashCostsNoOtherLabelOfItsCall(t *testing.T) {
 	})
 }
 
+// A few parties' word revives no void run where another cell has made keys.
+func TestInALaterCellTRestoresBringBackTheOtherLabelsOfAClash(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3, 5, 1)
+	n.addCell(1)
+	n.pass(time.Second)
+	n.killAll(n.cell(0))
+	n.settle(1)
+	desk := n.startDesk(1, 3)
+	older := n.exportAfter(desk, "base")
+	lost := call(n, desk.create, wanting("a", "b")).value
+	latest := n.exportAfter(desk, "base")
+	n.loseAll(older, n.cell(1)[0].peer)
+	keys := call(n, desk.create, wanting("a")).value
+	for _, x := range n.cell(1)[:3] {
+		if o := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: "b"}); o.refusal == nil {
+			t.Fatalf("before a restore to %v, the label gives %v", x.peer, o.value)
+		}
+		n.restoreOn(x, latest, x.disk)
+		if o := call(n, desk.create, wanting("b")); o.refusal == nil && o.value[0] != lost[1] {
+			t.Fatal("the label has a second key")
+		}
+	}
+	n.checkKept("after t restores", append(keys, lost[1]))
+}
+
+// exportAfter makes sure that a label has a key, and then exports from some party.
+func (n *network) exportAfter(desk *node, label string) string {
+	call(n, desk.create, wanting(label))
+	n.pass(time.Second)
+	return n.export(n.parties()[0], false)
+}
+
 func TestEachOfAChainOfClashesCostsOnlyItsLabel(t *testing.T) {
 	forClusters(t, func(_ *testing.T, n *network) {
 		first, oldest := n.makeAndLose("b", "c")
@@ -230,7 +263,7 @@ func TestALiarCannotTakeALabelFromAKeyThatIsBeingMade(t *testing.T) {
 	}
 	n.meddle, n.flying = nil, append(n.flying, certificates...)
 	n.pass(5 * time.Second)
-	if s := honest.store.Named("g", "b"); honest.store.RunOf(s) == void || !honest.store.RunOf(s).Settled() || void.Rank() == 0 {
-		t.Error("the new key does not have the label, or the liar's run is left unconfirmed")
+	if s := honest.store.Named("g", "b"); honest.store.RunOf(s) == void || !honest.store.RunOf(s).Settled() || void.Standing() != store.Void {
+		t.Error("the new key does not have the label, or the liar's run is no longer void")
 	}
 }
