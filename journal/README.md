@@ -48,6 +48,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [One proof of possession for each key](key-generation.md) | One for each dealing | It costs 5.9 V a key against 2.9, but no proof of FROST covers the cheaper one | Yes |
 | [Deal keys ahead of time under load](key-generation.md#keys-dealt-ahead) | Deal for each call | Two runs of three then met the aim of 2,000 single keys a second | Yes |
 | [A key is unconfirmed, confirmed or void](one-key-for-a-label.md) | The lower ID takes the label | 9 of 12 labels moved when a removed cell came back | Yes |
+| [Unconfirmed rivals are ordered by ballots that all seven sign](label-ballots.md) | Each party stamps a run with the present revision | A model with liars gives a label two keys without the signatures | Yes |
 | [A request names a parent key and a path](derived-keys.md) | It names the child | Argued: every client would pay a base multiplication for each request | Yes |
 | [Fix the Unicode version of paths](derived-keys.md#unicode-versions) | Refuse paths that change between versions | Argued: that would lock their funds | Yes |
 | [A successor is a plain new cluster](succession.md) | One process holds both epochs' secrets | Argued. 60,000 keys moved in 2.7 s at the peak, with no request late. | Yes |
@@ -177,16 +178,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A coordinator's uplink with a short queue may stay full after it has been too thin](bug-full-uplink-never-recovers.md)
 - [A hand-over of another ID's signature, during a signing, gives one ID two signatures](bug-hand-over-race-gives-two-signatures.md)
 - [A hand-over gives a `never_signed` ID a signature that was made under another ID](bug-hand-over-takes-another-ids-signature.md)
-- [A label can move if the cell that chose its key is down for two revisions](bug-label-moves-when-proposal-misses-revision.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
-- [A lying party can hide a key from a listing, just after a failover](bug-liar-hides-key-after-failover.md)
 - [One lying party can have a request refused as `cancelled`, though nobody cancelled it](bug-liar-says-cancelled.md)
-- [After two creates are cut short, listings stop until that create is repeated](bug-lock-and-stranded-key-stop-listing.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
 - [A cancel says `never_signed`, and its repeat says `outcome_unknown`](bug-never-signed-turns-unknown.md)
-- [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
 - [A seat whose connections were all reset passes for ended](bug-reset-seat-passes-for-ended.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
@@ -209,6 +206,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
 - [Making keys can stop until an operator acts](bug-key-creation-stops-for-good.md)
 - [Two keys that 0.2.0 made for one label both count as confirmed](bug-label-had-two-keys-before-upgrade.md)
+- [A lying party can hide a key from a listing, just after a failover](bug-liar-hides-key-after-failover.md)
 - [A broken signer can deny a signature while the other signers are out of reach](bug-lying-signer-denies-signature.md)
 - [Under TLS, most callers beyond the room for connections are not told why they cannot connect](bug-no-room-no-refusal-under-tls.md)
 - [A restore that is out of date passes for the latest, if nothing newer is left](bug-old-restore-passes-for-latest.md)
@@ -325,6 +323,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A batch with many unknown labels was answered after more than a second](bug-label-batch-hangs.md)
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A returned key lost its label to a stranded one, after three failovers](bug-label-moves-after-three-failovers.md)
+- [A label can move if the cell that chose its key is down for two revisions](bug-label-moves-when-proposal-misses-revision.md)
 - [A label moved after the second cell had shown a key that the first had only proposed](bug-label-moves-when-second-cell-shows-first.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
@@ -341,6 +340,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A listing of 10,000 keys failed at a coordinator behind a thin link](bug-listing-never-fits-thin-link.md)
 - [After a failover, listings left out a key that a create had returned](bug-listing-omits-key-after-failover.md)
+- [After two creates are cut short, listings stop until that create is repeated](bug-lock-and-stranded-key-stop-listing.md)
 - [After a coordinator's pause of over 30 s, a party that was paused for 3 s passed for ended](bug-long-pause-spends-the-wait.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [A lookup by ID got `message_needed` though four parties had the signature, and one its message](bug-lookup-by-id-fails-after-power-cut.md)
@@ -364,6 +364,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a handover, the old epoch's second cell could go on to make keys](bug-old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](bug-old-vouchers-hide-a-disabled-key.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](bug-oversized-batch-gets-no-code.md)
+- [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
 - [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](bug-parity-keeps-uplink-full.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](bug-paused-seat-passes-for-ended.md)
@@ -379,9 +380,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A first cell that was rebuilt listed without a key that a create had returned](bug-rebuilt-first-cell-omits-key.md)
 - [A party with the least `memory` outgrew it on a sound disk](bug-recent-ring-outgrows-memory.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](bug-refusals-not-counted-no-page.md)
+- [A first cell that ran without its volumes moved labels once they were mounted](bug-remounted-cell-moves-labels.md)
 - [A removed cell would not start on the latest manifest](bug-removed-cell-cannot-start.md)
 - [A removed cell went on giving stamps while no listed cell could sign](bug-removed-cell-gives-stamps.md)
 - [A removed cell passed an empty one for whole, and a label got a second key](bug-removed-cell-refills-with-stale-keys.md)
+- [A removed cell's stranded key kept an old backup from bringing the cluster back](bug-removed-cell-stops-old-restore.md)
 - [A coordinator that was removed during a succession came back, and signed](bug-removed-coordinator-returns-in-successor.md)
 - [A gateway that the successor had removed signed again in the old epoch](bug-removed-gateway-signs-in-old-epoch.md)
 - [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](bug-removed-token-still-signs.md)

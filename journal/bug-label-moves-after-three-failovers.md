@@ -10,6 +10,8 @@
 
 **Cost.** One more trip and one more sync, for such runs alone.
 
-**Test.** `TestALabelOutlastsTheCellThatSettledIt` in `internal/keys`. One case fails without the first half of the fix, and the other if the twin answers before its sync.
+**Then.** [Ballots](label-ballots.md) replaced that fix.
+
+**Test.** `TestALabelOutlastsTheCellThatSettledIt` in `internal/keys`.
 
 State: fixed

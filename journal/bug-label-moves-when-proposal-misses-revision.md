@@ -11,8 +11,10 @@
 | Record the proposal | Built. It holds if the party sees each revision, or starts on the next. |
 | Keep it however many revisions pass | If another cell chose the rival meanwhile, that key would lose the label instead. |
 | Settle neither key | The label, and every listing, would get `retry` for good. |
-| Twins tell each other their proposals with their revisions, and the latest wins | This would be the fix. It changes the messages between nodes, and was not built. |
+| Twins tell each other their proposals with their revisions, and the latest wins | Close to the fix, but one operator's word would order its peers' runs. |
 
-**Test**, expected to fail: `TestALabelOutlastsTwoRevisionsThatItsChooserMisses` in `internal/keys`.
+**Fix.** [Ballots](label-ballots.md) replace proposals. A ballot carries its revision and every party's signature, so it needs no record of which cell made keys since.
 
-State: open
+**Tests.** `TestALabelOutlastsTwoRevisionsThatItsChooserMisses` and `TestALabelOutlastsRevisionsThatItsBackerMisses` in `internal/keys`.
+
+State: fixed

@@ -10,6 +10,8 @@
 
 **Cost.** One more sync for such a run. A party that misses a whole revision forgets its proposal, so [the label can still move then](bug-label-moves-when-proposal-misses-revision.md).
 
-**Test.** `TestALabelOutlastsTheSecondCellThatShowedIt` in `internal/keys`.
+**Then.** [Ballots](label-ballots.md) replaced proposals. The second cell no longer shows a key before the first does.
+
+**Test.** `TestALabelOutlastsTwoRevisionsThatItsChooserMisses` in `internal/keys`.
 
 State: fixed

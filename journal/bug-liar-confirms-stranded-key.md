@@ -10,6 +10,8 @@
 
 **Cost.** Such a key is confirmed up to a second later, and needs every party of the cell. A liar can keep its label at `retry` until the others restart. It can still [hide a key from a listing](bug-liar-hides-key-after-failover.md).
 
+**Then.** A model tester showed on the real programs that one claim still put a run first, so that the honest parties agreed on the wrong one. A restore with a false list of keys was enough. [Ballots](label-ballots.md) have replaced both the claims and the fix above, and `TestOneOperatorsFalseRestoreGivesNoLabelToAStrandedKey` has that case.
+
 **Test.** In `internal/keys`, `TestALiarCannotHaveTwoStrandedKeysConfirmedInTurn` and `TestALiarCannotSplitPartiesBetweenTwoStrandedKeys`. Without the fix, 21 of the latter's first 1,000 seeds give a second key, and with it none of 3,000. Of 2,100 histories of cells that come and go with a liar, two gave a second key, and now none does.
 
 State: fixed

@@ -8,8 +8,15 @@
 
 **What is fixed.** A party that has the run [no longer lists without it](bug-listing-omits-key-after-failover.md), and [the label keeps its key](bug-liar-confirms-stranded-key.md).
 
-**Why it is open.** The party that lacks the key cannot tell this from a failover in which a peer is merely down. It would have to hear from all six peers before it lists, or making a key would have to wait for all seven of the second cell. Either gives up the promise that four are enough, for every failover, and neither was built.
+**Why there is no fix.** Take two histories. In the first, three liars and one honest operator return a key, and of the second cell only that operator's party has copied it. The first cell is lost, and that party is down. In the second, nobody lies, the same party is down, and no key was returned. The other six parties send and receive the same in both. So they list alike, and in the second history they must list. One of two promises would have to go.
 
-**Test**, expected to fail: `TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies` in `internal/keys`.
+| Option | Cost |
+|---|---|
+| Return a key only once all seven parties of the second cell have it | One party down in either cell stops the making of keys. Six would still leave one honest party to join the liars. |
+| List only on word from all seven, after a failover | Reading keys would need seven parties, where it needs four |
 
-State: open
+The same liars can have the key called unknown. Its label gets no other key, since that takes all seven, and it is back once that party is.
+
+**Test**, expected to fail: `TestALiarCannotHideAKeyAfterAFailover` in `internal/keys`.
+
+State: no fix

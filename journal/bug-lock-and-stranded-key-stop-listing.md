@@ -6,10 +6,10 @@
 
 **Cause.** The later lock does not yield to the stranded run, and blocks it, so that run is never settled. Only a create finishes a lock. A party [withholds listings](bug-listing-omits-key-after-failover.md) beside such a run.
 
-**Why it is open.** No fix was tried. Parties could finish a lock by themselves, which takes new messages. Or they could list once all seven are known to hold the later lock, which they do not tell each other. One party's lock does not show that no client knows the run.
+**Fix.** The parties sign a new [ballot](label-ballots.md) for the stranded run, whatever they have stored, and a lock gives way to that. A party that has the later run's certificate does not sign, and the others then copy that run from it. Either way the label is settled with no call.
 
-**Way out.** Repeat the create that failed.
+We had thought that parties must finish the lock by themselves. But a lock only has to delay a confirmation, and not a vote.
 
-**Test**, expected to fail: `TestALockBesideAStrandedKeyStopsNoListing` in `internal/keys`.
+**Test.** `TestALockBesideAStrandedKeyStopsNoListing` in `internal/keys`.
 
-State: open
+State: fixed

@@ -6,10 +6,8 @@
 
 **Cause.** A party [withholds listings](bug-listing-omits-key-after-failover.md) beside an unconfirmed run that another cell may have made. It knows since when its cell has made keys only in memory, so after a restart it takes its own run for another cell's.
 
-**Why it is open.** The fix is to store that revision, which changes a stored format. It was not tried. Listing without that knowledge could leave out a returned key.
+**Fix.** That revision is now on disk, in the log of [ballots](label-ballots.md). And once the dead cell is removed, four parties confirm such a key, since no other cell can have made a rival.
 
-**Way out.** Start every party of the cell.
+**Test.** `TestAKeyThatALaterCellStrandedItselfStopsNoListing` in `internal/keys`.
 
-**Test**, expected to fail: `TestAKeyThatALaterCellStrandedItselfStopsNoListingAfterRestarts` in `internal/keys`.
-
-State: open
+State: fixed

@@ -3,10 +3,7 @@ package keys
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -279,37 +276,53 @@ func TestALiarCannotHaveTwoStrandedKeysConfirmedInTurn(t *testing.T) {
 	}
 }
 
-// fallible is a test whose fatal error ends only its goroutine.
-type fallible struct {
-	testing.TB
-	err error
-}
-
-func (f *fallible) Fatalf(format string, args ...any) {
-	first, _, _ := strings.Cut(fmt.Sprintf(format, args...), ", after:")
-	f.err = errors.New(first)
-	runtime.Goexit()
-}
-
-// The seeds are those of 700 that once showed a short listing or a second key.
+// Party 1 calls runs confirmed at random, and signs any ballot. It can shorten a listing, which the next test shows.
 func TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies(t *testing.T) {
-	var faults error
-	for _, seed := range []uint64{109, 323, 355} {
-		c, f := newChurn(t, seed, new(churnMarks)), &fallible{TB: t}
-		usual := c.meddle
-		c.t, c.meddle = f, func(p *packet) bool {
-			if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 1 && p.to.peer.Party != 1 {
-				m.State.Unconfirmed = slices.DeleteFunc(m.State.Unconfirmed, func(wire.UnconfirmedRun) bool { return seed/7%2|uint64(c.rng.IntN(2)) == 1 })
-			}
-			return usual(p)
-		}
-		var history sync.WaitGroup
-		history.Go(c.live)
-		history.Wait()
-		if f.err != nil && !strings.Contains(f.err.Error(), "out of a listing") {
-			t.Errorf("seed %d: %v", seed, f.err)
-		}
-		faults = errors.Join(faults, f.err)
+	t.Parallel()
+	seeds := []uint64{109, 323, 355} // which once showed a short listing or a second key
+	for seed := range *churnSeeds / 6 {
+		seeds = append(seeds, seed)
 	}
-	known.Rare(t, "liar-hides-key-after-failover", faults)
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newChurn(t, seed, new(churnMarks))
+			c.shortLists = true
+			usual := c.meddle
+			c.meddle = func(p *packet) bool {
+				if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 1 && p.to.peer.Party != 1 {
+					m.State.Unconfirmed = slices.DeleteFunc(m.State.Unconfirmed, func(wire.UnconfirmedRun) bool { return seed/7%2|uint64(c.rng.IntN(2)) == 1 })
+				}
+				c.voteForAnything(p, 1)
+				return usual(p)
+			}
+			c.live()
+		})
+	}
+}
+
+// Party 1 shows a key that its twin lacks. Of the second cell only party 2 has the key, and it is down after the failover.
+func TestALiarCannotHideAKeyAfterAFailover(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.create("base")
+	n.pass(time.Second)
+	others := []*node{n.cell(1)[0], n.cell(1)[2]}
+	n.killAll(others)
+	n.meddle = func(p *packet) bool {
+		if a, ok := p.m.(*wire.RunReply); ok && p.from == n.party(1) && a.Verdict == wire.KeyAlone {
+			a.Verdict = wire.KeyDone
+		}
+		return true
+	}
+	key := n.create("a")[0]
+	n.killAll(n.parties())
+	n.settle(1)
+	n.revive(others)
+	var fault error
+	if listed, err := n.listIn(1); err == nil && !slices.Contains(listed, key) {
+		fault = errors.New("a listing leaves out a key that was returned")
+	}
+	known.Bug(t, "liar-hides-key-after-failover", fault)
 }
