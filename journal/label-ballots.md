@@ -54,7 +54,3 @@ We meant to delete junior and presumed runs too. Ballots order unconfirmed runs,
 | Presumed runs | Backups of 0.4.0 do not say which runs were confirmed, and a ballot needs seven whole parties | Nothing |
 
 Claims no longer change a standing or the order of different ballots. Proposals, the record of what a party had favoured, and the rules for confirming rivals together are gone.
-
-## Figures
-
-FIGURES
