@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,10 +21,10 @@ func newMutantsCmd() *cobra.Command {
 	var check, table, outside bool
 	var rules []int
 	cmd := &cobra.Command{
-		Use:   "mutants",
+		Use:   "mutants [PACKAGE...]",
 		Short: "Check that a test catches each planted break of a safety rule; run it in the checkout",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		Long:  "Try every planted break, or those whose tests are in the given directories, such as internal/safety.",
+		RunE: func(cmd *cobra.Command, packages []string) error {
 			root, err := os.Getwd()
 			if err != nil {
 				return err
@@ -42,6 +43,9 @@ func newMutantsCmd() *cobra.Command {
 				}
 			}
 			breaks = slices.DeleteFunc(breaks, func(b mutants.Break) bool { return rules != nil && !slices.Contains(rules, b.Rule) })
+			if breaks, err = inPackages(breaks, packages); err != nil {
+				return err
+			}
 			switch {
 			case table:
 				fmt.Fprint(cmd.OutOrStdout(), mutants.Table(breaks))
@@ -57,9 +61,7 @@ func newMutantsCmd() *cobra.Command {
 			case outside:
 				return tryOutside(cmd, root, bugs)
 			}
-			return eachPlanted(cmd, breaks, "breaks were caught", func(b *mutants.Break) (string, error) {
-				return fmt.Sprintf("%v (%s)", b, b.Test), b.Try(cmd.Context(), root)
-			})
+			return tryBreaks(cmd, root, breaks)
 		},
 	}
 	cmd.Flags().IntSliceVar(&rules, "rule", nil, "only the breaks of these rules")
@@ -67,6 +69,41 @@ func newMutantsCmd() *cobra.Command {
 	cmd.Flags().BoolVar(&table, "table", false, "only print the breaks and their tests, in Markdown")
 	cmd.Flags().BoolVar(&outside, "outside", false, "instead, check that bugs outside internal/safety reuse no nonce")
 	return cmd
+}
+
+// inPackages keeps the breaks whose tests are in the packages, or all if none is given.
+func inPackages(breaks []mutants.Break, packages []string) ([]mutants.Break, error) {
+	if len(packages) == 0 {
+		return breaks, nil
+	}
+	var kept []mutants.Break
+	for _, pkg := range packages {
+		before := len(kept)
+		for _, b := range breaks {
+			if b.Package() == filepath.Clean(pkg) {
+				kept = append(kept, b)
+			}
+		}
+		if len(kept) == before {
+			return nil, fmt.Errorf("no break names a test in %s", pkg)
+		}
+	}
+	return kept, nil
+}
+
+func tryBreaks(cmd *cobra.Command, root string, breaks []mutants.Break) error {
+	dir, err := os.MkdirTemp("", "oncesig-mutants-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	trials, err := mutants.Prepare(cmd.Context(), root, dir, breaks)
+	if err != nil {
+		return err
+	}
+	return eachPlanted(cmd, trials, "breaks were caught", func(t *mutants.Trial) (string, error) {
+		return fmt.Sprintf("%v (%s)", t.Break, t.Break.Test), t.Run(cmd.Context())
+	})
 }
 
 func tryOutside(cmd *cobra.Command, root string, bugs *mutants.Outside) error {

@@ -69,6 +69,13 @@ func Load(dir string) ([]Break, error) {
 	return breaks, nil
 }
 
+// Package is the directory of the break's test, from the module's root.
+func (b *Break) Package() string {
+	return filepath.Join("internal", b.Test[:max(strings.LastIndex(b.Test, "."), 0)])
+}
+
+func (b *Break) testName() string { return b.Test[strings.LastIndex(b.Test, ".")+1:] }
+
 func decode[T any](path string, into *T) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -100,34 +107,6 @@ func (b *Break) Apply(root string) (map[string]string, error) {
 	return files, nil
 }
 
-// Try is nil if the test passes on the module at root, and fails with the break.
-// The go command caches the pass, so breaks that share a test pay for it once.
-func (b *Break) Try(ctx context.Context, root string) error {
-	files, err := b.Apply(root)
-	if err != nil {
-		return err
-	}
-	if passed, err := b.run(ctx, root); err != nil {
-		return err
-	} else if !passed {
-		return ErrBaseline
-	}
-	dir, err := os.MkdirTemp("", "oncesig-mutant-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	overlay, err := writeOverlay(dir, files)
-	if err != nil {
-		return err
-	}
-	passed, err := b.run(ctx, root, "-overlay", overlay)
-	if passed {
-		return ErrSurvived
-	}
-	return err
-}
-
 // Build writes the product and the harness, with the break in them, into dir.
 func (b *Break) Build(ctx context.Context, root, dir string) error {
 	files, err := b.Apply(root)
@@ -155,24 +134,6 @@ func writeOverlay(dir string, files map[string]string) (path string, err error) 
 	text, _ := json.Marshal(struct{ Replace map[string]string }{replace}) // strings always encode
 	path = filepath.Join(dir, "overlay.json")
 	return path, errors.Join(err, os.WriteFile(path, text, 0o600))
-}
-
-// run takes only the test's own verdict, so that a break which does not compile
-// is not mistaken for one that was caught.
-func (b *Break) run(ctx context.Context, root string, flags ...string) (passed bool, _ error) {
-	dot := strings.LastIndex(b.Test, ".") // the package may begin with ../
-	pkg, test := b.Test[:max(dot, 0)], b.Test[dot+1:]
-	args := slices.Concat([]string{"test", "-v", "-vet=off", "-timeout=5m", "-run", "^" + test + "$"}, flags, []string{"./internal/" + pkg})
-	cmd := exec.CommandContext(ctx, "go", args...)
-	cmd.Dir = root
-	out, err := cmd.CombinedOutput()
-	switch {
-	case err == nil && bytes.Contains(out, []byte("--- PASS: "+test+" ")):
-		return true, nil
-	case bytes.Contains(out, []byte("--- FAIL: "+test+" ")):
-		return false, nil
-	}
-	return false, errors.Join(fmt.Errorf("%w:\n%.2000s", ErrNoResult, out), err)
 }
 
 // Table lists rule against break against test, in Markdown.
