@@ -10,7 +10,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build succession races profile attack bench demo test simulate mutants lint generate install pages dist clean
+.PHONY: build succession races profile attack bench demo test campaign check simulate mutants lint generate install pages dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
@@ -35,11 +35,21 @@ attack: build
 succession: build
 	SUCCESSION=1 test/guide.sh $(PORT)
 
-# Real clusters keep real deadlines, so their tests run last, and one package at a time on a small machine.
-CLUSTERED = ./test/... ./internal/testing/harness/cli
+# Tests come in three sizes: `make test`, `.ci/run` and `make campaign`. This one leaves out the long
+# simulations, and all real clusters but one.
+CLUSTERED = ./test/e2e ./test/access ./test/interop ./test/upgrade ./internal/testing/harness/cli
 test:
-	@go test -timeout 60m $(TESTFLAGS) $(filter-out $(shell go list $(CLUSTERED)),$(shell go list ./...))
-	go test -timeout 60m -p $$(($$(nproc) / 8 + 1)) $(TESTFLAGS) $(CLUSTERED)
+	@go test -short -timeout 30m $(TESTFLAGS) $(filter-out $(shell go list $(CLUSTERED)),$(shell go list ./...))
+	go test $(TESTFLAGS) ./test/e2e -run '^TestAnyFourCarryOn$$'
+
+campaign:
+	.ci/run -campaign
+
+# The quick checks, for after an edit.
+check: lint
+	go mod tidy -diff
+	go run ./cmd/oncesig-harness mutants --check
+	go test ./test/manual
 
 # `make mutants MUTANTS="--rule 8"` runs less, and `MUTANTS=--check` only sees that the breaks still apply.
 mutants: build

@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -12,8 +11,7 @@ import (
 )
 
 // One seed of all the cases takes some minutes of CPU, since the signing is real.
-// So a machine with under ten cores runs a seed for each core, unless it is told otherwise.
-var timingSeeds = flag.Int("timing-seeds", min(10, runtime.GOMAXPROCS(0)), "seeds over which each timing case is judged")
+var timingSeeds = flag.Int("timing-seeds", 10, "seeds over which each timing case is judged")
 
 // figures is what one run of a case achieved, or the least that it must.
 type figures struct {

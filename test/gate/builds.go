@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"keelway.example/oncesig/internal/testing/testbuild"
+)
+
+const module = "keelway.example/oncesig/"
+
+// variant is one way to build and run all the tests.
+type variant struct {
+	name string
+	// env and buildFlags say how its tests are built.
+	env, buildFlags []string
+	runFlags        []string
+	// node is the oncesig that its clusters run.
+	node string
+	// clusterCores is what one of its clusters needs.
+	clusterCores int
+
+	packages []string
+	plan     testbuild.Plan
+}
+
+// builds is all that is built once, before any check runs.
+type builds struct {
+	// The release variant tests the binary that ships. The portable one is what
+	// plain `go build` and other CPUs get.
+	release, race, portable *variant
+	bin                     string
+}
+
+func newBuilds(ctx context.Context) (*builds, error) {
+	bin, err := filepath.Abs("bin")
+	if err != nil {
+		return nil, err
+	}
+	short := []string{"-test.short"}
+	simd := []string{"GOEXPERIMENT=simd"}
+	b := &builds{
+		bin:     bin,
+		release: &variant{name: "release", env: simd, node: bin + "/oncesig", clusterCores: 2},
+		// The detector slows a node's arithmetic many times over.
+		race:     &variant{name: "race", env: simd, buildFlags: []string{"-race"}, runFlags: short, node: bin + "/race/oncesig", clusterCores: 4},
+		portable: &variant{name: "portable", env: []string{"GOEXPERIMENT="}, runFlags: short, node: bin + "/portable/oncesig", clusterCores: 2},
+	}
+	for _, v := range b.variants() {
+		cmd := exec.CommandContext(ctx, "go", slices.Concat([]string{"list"}, v.buildFlags,
+			[]string{"-f", "{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}", "./..."})...)
+		cmd.Env = append(cmd.Environ(), v.env...)
+		out, err := output(cmd)
+		if err != nil {
+			return nil, err
+		}
+		v.packages = strings.Fields(strings.ReplaceAll(out, module, ""))
+		v.plan = testbuild.New(filepath.Join(bin, v.name, "tests"), v.packages, v.buildFlags...)
+	}
+	return b, nil
+}
+
+func (b *builds) variants() []*variant { return []*variant{b.race, b.release, b.portable} }
+
+// jobs all run at once, each free to use every core.
+func (b *builds) jobs() []*job {
+	jobs := []*job{
+		{name: "install tools", online: true, commands: [][]string{{".ci/install"}}},
+		{name: "build nodes", online: true, commands: shell("make build && go build -o bin/ ./test/promises ./internal/testing/sim/cmd/simulate")},
+	}
+	for _, v := range b.variants() {
+		jobs = append(jobs, &job{name: "build " + v.name, online: true, env: v.env, commands: slices.Concat(v.plan.Commands, b.buildNode(v))})
+	}
+	return jobs
+}
+
+func (b *builds) buildNode(v *variant) [][]string {
+	switch v {
+	case b.race: // only the profile build lets a race report reach the log
+		return [][]string{{"go", "build", "-race", "-tags", "profile", "-o", v.node, "./cmd/oncesig"}}
+	case b.portable:
+		return [][]string{{"go", "build", "-o", v.node, "./cmd/oncesig"}}
+	}
+	return nil
+}
+
+// list returns the names of a package's tests, examples and fuzz targets.
+func (v *variant) list(ctx context.Context, pkg string) ([]string, error) {
+	cmd := exec.CommandContext(ctx, v.plan.Binaries[pkg], "-test.list", "^(Test|Example|Fuzz)")
+	cmd.Dir = pkg
+	out, err := output(cmd)
+	return strings.Fields(out), err
+}
+
+// test is a job that runs a package's tests, as `go test` would.
+func (v *variant) test(name, pkg string, flags ...string) *job {
+	command := slices.Concat([]string{v.plan.Binaries[pkg], "-test.v", "-test.paniconexit0"}, v.runFlags, flags)
+	return &job{
+		name:     v.name + " " + name,
+		commands: [][]string{command},
+		dir:      pkg,
+		env:      slices.Concat(v.env, []string{"ONCESIG_BINARY=" + v.node}),
+		tests:    true,
+	}
+}
+
+func output(cmd *exec.Cmd) (string, error) {
+	var complaint strings.Builder
+	cmd.Stderr = &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("%v: %w\n%s", cmd, err, &complaint)
+	}
+	return string(out), nil
+}

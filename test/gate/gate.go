@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"keelway.example/oncesig/internal/testing/harness/attack"
+	"keelway.example/oncesig/internal/testing/harness/mutants"
+)
+
+const (
+	simulator   = "internal/testing/sim"
+	timingTest  = "TestControllersKeepTheirBars"
+	timingSeeds = 10
+	// timingMemory is what to allow for each timing case that runs at once. One needs up to 2.5 GiB.
+	timingMemory = 8 << 30
+	stormSeeds   = 5000
+	// stackWordsTest fails on the profile build, which logs tracebacks.
+	stackWordsTest = "TestAPartyShowsItsHostNoStackWords"
+)
+
+// clustered is the packages whose tests each start real nodes. Each such test is a job.
+// In the race variant their nodes have the detector too, if this says so.
+var clustered = map[string]struct{ raceInNodes bool }{
+	"test/e2e":                     {true},
+	"test/access":                  {true},
+	"test/interop":                 {true},
+	"test/upgrade":                 {false},
+	"internal/testing/harness/cli": {false},
+}
+
+// timeless is the packages, with those below them, whose tests give the same verdict however
+// slowly they run. Any other package is taken to keep real time.
+var timeless = []string{
+	"api", "internal/base", "internal/coordinator", "internal/crypto", "internal/host/datagram", "internal/keys",
+	"internal/ops/audit", "internal/party", "internal/peers", "internal/protocol", "internal/safety",
+	"internal/testing/harness/mutants", simulator, "internal/trust", "test/manual", "test/promises",
+}
+
+func keepsRealTime(pkg string) bool {
+	return !slices.ContainsFunc(timeless, func(top string) bool { return strings.HasPrefix(pkg+"/", top+"/") })
+}
+
+func gateStages(ctx context.Context, b *builds) ([][]*job, error) {
+	timing, err := timingJob(b.release)
+	if err != nil {
+		return nil, err
+	}
+	breaks, err := breakJobs()
+	if err != nil {
+		return nil, err
+	}
+	jobs := slices.Concat(staticJobs(), []*job{timing}, drillJobs(), breaks)
+	jobs = append(jobs, &job{name: "storms", cores: 12, commands: shell(fmt.Sprint("bin/simulate -seed 1 -count ", stormSeeds))})
+	for _, v := range b.variants() {
+		for _, pkg := range v.packages {
+			tests, err := b.testJobs(ctx, v, pkg)
+			if err != nil {
+				return nil, err
+			}
+			jobs = append(jobs, tests...)
+		}
+	}
+	return [][]*job{jobs}, nil
+}
+
+// staticJobs read the source. They come first, since they are the quickest to fail.
+func staticJobs() []*job {
+	return []*job{
+		{name: "make check", online: true, commands: shell("make check")},
+		{name: "portable vet", cores: 4, commands: shell("GOEXPERIMENT= go vet ./...")},
+		{name: "generated code", cores: 4, online: true, commands: [][]string{{"scripts/check-generated.sh"}}},
+	}
+}
+
+// drillJobs run real clusters through the commands that people use.
+func drillJobs() []*job {
+	drill := func(name string, cores int, script string) *job {
+		return &job{name: name, cores: cores, realTime: true, commands: shell(script)}
+	}
+	newcomer := drill("make test", 4, "make test TESTFLAGS='-v -count=1'")
+	newcomer.tests = true
+	jobs := []*job{
+		newcomer,
+		drill("races racing-draws", 3, "bin/oncesig-harness races --scale 0.05 racing-draws"),
+		drill("races memory-clones", 3, "bin/oncesig-harness races --scale 0.05 memory-clones"),
+		drill("deck nodes", 3, "bin/promises -decks nodes -seed 1 -duration 1m -rate 100 -pool 20000 -timed=false"),
+	}
+	for _, deck := range []string{"cells", "network", "operator", "stops", "custody"} {
+		jobs = append(jobs, drill("deck "+deck, 3, "bin/promises -decks "+deck+" -seed 1 -duration 1m -rate 50 -pool 5000 -timed=false"))
+	}
+	jobs = append(jobs,
+		drill("workload ci", 4, "bin/oncesig-harness run workloads/ci.json"),
+		drill("make succession", 2, "make --assume-old build succession"),
+		drill("install", 2, "scripts/check-install.sh"),
+		drill("make demo", 2, "make --assume-old build demo"),
+	)
+	for _, a := range attack.All {
+		jobs = append(jobs, drill("control "+a.Name, 2, "bin/oncesig-harness control "+a.Name))
+	}
+	return jobs
+}
+
+func timingJob(v *variant) (*job, error) {
+	var machine unix.Sysinfo_t
+	if err := unix.Sysinfo(&machine); err != nil {
+		return nil, err
+	}
+	j := v.test("timing", simulator, "-test.run", "^"+timingTest+"$", fmt.Sprint("-timing-seeds=", timingSeeds))
+	j.cores = max(int(uint64(machine.Totalram)*uint64(machine.Unit)/timingMemory), 1)
+	return j, nil
+}
+
+// breakJobs try the planted breaks. A starved test may fail for the wrong reason,
+// which would count as a catch, so those that keep real time are a job apart.
+func breakJobs() ([]*job, error) {
+	breaks, err := mutants.Load("test/mutants")
+	if err != nil {
+		return nil, err
+	}
+	packages := map[bool][]string{}
+	for _, b := range breaks {
+		realTime := keepsRealTime(b.Package())
+		if !slices.Contains(packages[realTime], b.Package()) {
+			packages[realTime] = append(packages[realTime], b.Package())
+		}
+	}
+	command := []string{"bin/oncesig-harness", "mutants"}
+	return []*job{
+		{name: "breaks in real time", cores: 4, realTime: true, commands: [][]string{slices.Concat(command, packages[true])}},
+		{name: "breaks", cores: 8, commands: [][]string{slices.Concat(command, packages[false])}},
+	}, nil
+}
+
+// testJobs run all of a package's tests but the timing cases, which have a job of their own.
+func (b *builds) testJobs(ctx context.Context, v *variant, pkg string) ([]*job, error) {
+	names, err := v.list(ctx, pkg)
+	if err != nil || len(names) == 0 { // it may have only benchmarks
+		return nil, err
+	}
+	kind, split := clustered[pkg]
+	if !split {
+		j := v.test(pkg, pkg, "-test.skip", "^"+timingTest+"$")
+		j.cores = 2
+		j.realTime = keepsRealTime(pkg)
+		if pkg == simulator || pkg == "internal/keys" {
+			j.cores = 6
+		}
+		return []*job{j}, nil
+	}
+	var jobs []*job
+	for _, name := range names {
+		j := v.test(pkg+" "+name, pkg, "-test.run", "^"+name+"$", "-test.parallel=1")
+		j.cores = v.clusterCores
+		j.realTime = true
+		if v == b.race && (!kind.raceInNodes || name == stackWordsTest) {
+			j.env = append(j.env, "ONCESIG_BINARY="+b.release.node)
+		}
+		jobs = append(jobs, j)
+	}
+	return jobs, nil
+}
