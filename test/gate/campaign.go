@@ -79,10 +79,10 @@ func fuzzJobs(ctx context.Context, v *variant) ([]*job, error) {
 	return jobs, nil
 }
 
-// timedJobs each take the whole machine.
+// timedJobs each take the whole machine, and its disk.
 func timedJobs() []*job {
 	timed := func(name, script string) *job {
-		return &job{name: "timed " + name, cores: math.MaxInt, realTime: true, commands: shell(script)}
+		return &job{name: "timed " + name, cores: math.MaxInt, realTime: true, realDisk: true, commands: shell(script)}
 	}
 	var jobs []*job
 	for _, name := range timedWorkloads {

@@ -71,7 +71,7 @@ func gateStages(ctx context.Context, b *builds) ([][]*job, error) {
 // staticJobs read the source. They come first, since they are the quickest to fail.
 func staticJobs() []*job {
 	return []*job{
-		{name: "make check", online: true, commands: shell("make check")},
+		{name: "make check", cores: 6, online: true, commands: shell("make check")},
 		{name: "portable vet", cores: 4, commands: shell("GOEXPERIMENT= go vet ./...")},
 		{name: "generated code", cores: 4, online: true, commands: [][]string{{"scripts/check-generated.sh"}}},
 	}
@@ -81,6 +81,11 @@ func staticJobs() []*job {
 func drillJobs() []*job {
 	drill := func(name string, cores int, script string) *job {
 		return &job{name: name, cores: cores, realTime: true, commands: shell(script)}
+	}
+	// These set no tight bound on time, so they can show that a real disk works.
+	onDisk := func(j *job) *job {
+		j.realDisk = true
+		return j
 	}
 	newcomer := drill("make test", 4, "make test TESTFLAGS='-v -count=1'")
 	newcomer.tests = true
@@ -95,9 +100,9 @@ func drillJobs() []*job {
 	}
 	jobs = append(jobs,
 		drill("workload ci", 4, "bin/oncesig-harness run workloads/ci.json"),
-		drill("make succession", 2, "make --assume-old build succession"),
-		drill("install", 2, "scripts/check-install.sh"),
-		drill("make demo", 2, "make --assume-old build demo"),
+		onDisk(drill("make succession", 2, "make --assume-old build succession")),
+		onDisk(drill("install", 2, "scripts/check-install.sh")),
+		onDisk(drill("make demo", 2, "make --assume-old build demo")),
 	)
 	for _, a := range attack.All {
 		jobs = append(jobs, drill("control "+a.Name, 2, "bin/oncesig-harness control "+a.Name))
@@ -111,7 +116,7 @@ func timingJob(v *variant) (*job, error) {
 		return nil, err
 	}
 	j := v.test("timing", simulator, "-test.run", "^"+timingTest+"$", fmt.Sprint("-timing-seeds=", timingSeeds))
-	j.cores = max(int(uint64(machine.Totalram)*uint64(machine.Unit)/timingMemory), 1)
+	j.cores = max(int(machine.Totalram*uint64(machine.Unit)/timingMemory), 1)
 	return j, nil
 }
 

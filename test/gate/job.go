@@ -25,6 +25,8 @@ type job struct {
 	cores int
 	// realTime means that its verdict could change if it had to wait for a core.
 	realTime bool
+	// realDisk means that it keeps real time, and yet must write to the machine's disk.
+	realDisk bool
 	// online means that it may fetch packages, and so stays in the machine's network.
 	online bool
 	// tests means that it runs Go tests verbosely, and must report at least one.
@@ -77,11 +79,28 @@ func (j *job) run(ctx context.Context, cores []int, log string) outcome {
 	return o
 }
 
-// confine gives a command the job's cores or priority, and its network.
+// isolated runs a command in a network of its own. It ends as the command did.
+var isolated = []string{"unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "-"}
+
+// inMemory gives a command a temporary directory in memory, since one job's writes make
+// another's syncs take seconds on a shared disk. If it fails, what it left there is kept.
+var inMemory = []string{"unshare", "--mount", "sh", "-c", `
+	export TMPDIR=$(mktemp -d)
+	trap 'umount --lazy $TMPDIR; rmdir $TMPDIR' EXIT
+	mount -t tmpfs tmpfs $TMPDIR || exit
+	"$@" && exit
+	status=$?
+	cp -a $TMPDIR/. "$ONCESIG_TEST_LOGS"
+	exit $status`, "-"}
+
+// confine gives a command the job's cores or priority, its network and its disk.
 func (j *job) confine(ctx context.Context, command []string, cores []int) *exec.Cmd {
 	env := j.env
+	if j.realTime && !j.realDisk {
+		command = slices.Concat(inMemory, command)
+	}
 	if !j.online {
-		command = slices.Concat([]string{"unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "-"}, command)
+		command = slices.Concat(isolated, command)
 	}
 	switch {
 	case j.realTime:

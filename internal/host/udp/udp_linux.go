@@ -154,7 +154,27 @@ type lot struct {
 	buffers  *[readsAtOnce][1 << 16]byte
 }
 
-var lots = sync.Pool{New: func() any {
+// spareLots keeps a lot for each of a few threads that read at once. A sync.Pool would
+// drop them, at random under the race detector, and each takes a megabyte to make.
+var spareLots = make(chan *lot, 4)
+
+func takeLot() *lot {
+	select {
+	case in := <-spareLots:
+		return in
+	default:
+		return newLot()
+	}
+}
+
+func (in *lot) release() {
+	select {
+	case spareLots <- in:
+	default:
+	}
+}
+
+func newLot() *lot {
 	in := &lot{buffers: new([readsAtOnce][1 << 16]byte)}
 	for i := range in.messages {
 		m := &in.messages[i]
@@ -164,13 +184,13 @@ var lots = sync.Pool{New: func() any {
 		m.SetControllen(unix.CmsgSpace(4))
 	}
 	return in
-}}
+}
 
 // Read lends receive some datagrams, and reports whether the socket may hold more. An
 // error is news of an earlier datagram's fate, which the session learns in its own way.
 func (s *Socket) Read(receive func(datagram []byte)) (more bool) {
-	in := lots.Get().(*lot)
-	defer lots.Put(in)
+	in := takeLot()
+	defer in.release()
 	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&in.messages)), readsAtOnce, 0, 0, 0)
 	if errno != 0 {
 		return errno != unix.EAGAIN
