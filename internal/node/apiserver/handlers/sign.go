@@ -54,7 +54,7 @@ func (a *API) StartSign(p *admission.Pass, r *pb.SignRequest, finish func(proto.
 
 func (a *API) submitOne(ctx context.Context, r *pb.SignRequest, o *order, done func()) *refusal.Refusal {
 	p := admission.PassOf(ctx)
-	in, no := a.oneCall(ctx, service.Sign, r, p.IdempotencyKey)
+	in, no := a.oneCall(ctx, service.Sign, r)
 	if no != nil {
 		return a.Stamped(p.Count(no, 1))
 	}
@@ -71,7 +71,10 @@ func (a *API) signed(p *admission.Pass, o *order) (*pb.SignResponse, error) {
 		return nil, a.Stamped(o.refusals[0])
 	}
 	call := &o.calls[0]
-	return &pb.SignResponse{RequestId: o.ins[0].RequestId, Signature: call.Signature[:], Stamp: a.stamp(), Key: call.Key.String()}, nil
+	return &pb.SignResponse{
+		RequestId: o.ins[0].RequestId, Signature: call.Signature[:], Stamp: a.stamp(),
+		Key: call.Key.String(), DerivedKey: derivedKeyOf(call),
+	}, nil
 }
 
 // SignBatch implements pb.SignerServer.
@@ -132,19 +135,20 @@ func (a *API) SignRows(ctx context.Context, r *pb.SignBatchRequest, unreadable F
 			reply.Results[i].Refusal = refusals[i].Body
 		} else {
 			reply.Results[i].Signature, reply.Results[i].Key = calls[i].Signature[:], calls[i].Key.String()
+			reply.Results[i].DerivedKey = derivedKeyOf(&calls[i])
 		}
 	}
 	return reply, nil
 }
 
 // oneCall is callOf for a call of one request.
-func (a *API) oneCall(ctx context.Context, op service.Op, r *pb.SignRequest, idempotencyKey *string) (*pb.Call, *refusal.Refusal) {
+func (a *API) oneCall(ctx context.Context, op service.Op, r *pb.SignRequest) (*pb.Call, *refusal.Refusal) {
 	p := admission.PassOf(ctx)
 	var labels *search
 	if r.Label != "" {
 		labels = a.startSearch(p, time.Now(), r)
 	}
-	return a.callOf(p, labels, op, r, idempotencyKey)
+	return a.callOf(p, labels, op, r, p.IdempotencyKey)
 }
 
 // callOf puts a request in the form that a stream takes. It returns a call even
