@@ -29,6 +29,9 @@ const Patience = time.Minute
 // PatientCommands is the variable that gives the command line the same Patience.
 var PatientCommands = "ONCESIG_TIMEOUT=" + Patience.String()
 
+// promptExit keeps a command that has the race detector from sleeping for a second as it ends.
+const promptExit = "GORACE=atexit_sleep_ms=0"
+
 // largePool is the size from which a pool keeps the blocks that a real party has.
 const largePool = 500_000
 
@@ -322,7 +325,7 @@ func (c *Cluster) Client(coordinators ...*dev.Node) *client.Client {
 // Run runs the command line against the first coordinator, and returns all that it printed.
 func (c *Cluster) Run(args ...string) (string, error) {
 	cmd := exec.Command(Binary(c.t), args...)
-	cmd.Env = []string{"ONCESIG_URL=" + c.Coordinators[0].URL(), "ONCESIG_TOKEN=" + c.Token, PatientCommands}
+	cmd.Env = []string{"ONCESIG_URL=" + c.Coordinators[0].URL(), "ONCESIG_TOKEN=" + c.Token, PatientCommands, promptExit}
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("oncesig %q: %w\n%s", args, err, out)
