@@ -4,7 +4,7 @@
 
 **Why it is no bug.** The answer is a warning to a balancer, and is meant to come before calls are late. A coordinator gives it once it expects its callers to wait 200 ms, if others would be 75 ms quicker. It takes it back after a second under 150 ms. [The manual](../docs/operations.md#the-admin-listener) says that a slower coordinator gives 503. It goes on signing meanwhile, and if all are slow, none says so.
 
-**What was not shown.** The first two cases were not traced, so this is only their likely cause. `ready-true` still counts such a probe as untrue.
+**What was not shown.** The first two cases were not traced. The one of 4.8 s matches [a fault that was found later](bug-one-cut-keeps-gateway-out.md). `ready-true` still counts such a probe as untrue.
 
 **Test.** `TestOnlyACoordinatorThatIsSlowerThanOthersSaysThatItIsBehind` in `internal/testing/sim`.
 
