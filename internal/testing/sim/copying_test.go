@@ -19,8 +19,8 @@ import (
 
 // stallCopying keeps parties from fetching what they lack, until the result is called. A sole copy is still passed on.
 func (w *world) stallCopying() (resume func()) {
-	w.eaten |= 1 << wire.TypeFetchRows
-	return func() { w.eaten &^= 1 << wire.TypeFetchRows }
+	w.barred |= 1 << wire.TypeFetchRows
+	return func() { w.barred &^= 1 << wire.TypeFetchRows }
 }
 
 func copyingFrom(p *process) []int { return p.party.Status().Storage.CopyingFrom }

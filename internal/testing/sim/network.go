@@ -26,6 +26,8 @@ type network struct {
 	excusedUntil [ident.MaxParties + 1]time.Duration
 
 	weather
+	// barred is like eaten, and outlasts a heal.
+	barred   uint64
 	latency  time.Duration // the most that a message takes in calm weather
 	cuts     []cut
 	recorded []parcel
@@ -188,7 +190,7 @@ func (w *world) send(from *process, to ident.Peer, m wire.Message) {
 
 func (w *world) post(pc parcel) {
 	from, e := pc.from(), pc.to
-	if w.blocked(from, e.owner) || e.closing || w.eaten>>pc.kind&1 == 1 || w.chance(w.loss) || w.filter != nil && !w.filter(pc) {
+	if w.blocked(from, e.owner) || e.closing || (w.eaten|w.barred)>>pc.kind&1 == 1 || w.chance(w.loss) || w.filter != nil && !w.filter(pc) {
 		return
 	}
 	class := 0
