@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -58,18 +59,19 @@ func TestAStandbyCoordinatorLeasesFewLanes(t *testing.T) {
 	})
 }
 
-// A party that has just started assumes that clients are being served. A block
-// takes it a millisecond on average, so unpaced it would make one in each.
+// A party that has just started assumes that clients are being served. Unpaced, it would
+// spend all its time on blocks. What each takes is drawn at random, so the test adds that up.
 func TestSpareRestockingLeavesTheCoresMostlyFree(t *testing.T) {
 	scenario(t, func(w *world) {
 		w.open()
 		w.restart(w.first(2))
 		p := w.restart(w.first(1))
-		var madeAt []time.Duration
+		var madeAt, worked []time.Duration
 		w.require(w.runUntil(1900*ms, func() bool {
 			s := p.party.Status()
 			for uint64(len(madeAt)*w.tuning.BlockSize) < s.GeneratedTotal {
 				madeAt = append(madeAt, w.now)
+				worked = append(worked, p.worked[host.Refill]+p.worked[host.Background])
 			}
 			return s.PoolFull && s.Reserve.Whole
 		}), "the pool does not fill")
@@ -77,7 +79,8 @@ func TestSpareRestockingLeavesTheCoresMostlyFree(t *testing.T) {
 		const blocks = 16
 		w.require(len(madeAt) > blocks, "only %d blocks were made", len(madeAt))
 		for i, at := range madeAt[blocks:] {
-			w.require(at-madeAt[i] > 2*blocks*ms, "%d blocks were made in %v", blocks, at-madeAt[i])
+			took := worked[i+blocks] - worked[i]
+			w.require(took > 0 && at-madeAt[i] > 2*took, "%d blocks that took %v were made in %v", blocks, took, at-madeAt[i])
 		}
 	})
 }

@@ -42,6 +42,7 @@ type process struct {
 	tasks    map[int]*task // timers, jobs and their callbacks
 	lastTask int
 	slowness [host.IO + 1]time.Duration // added to the most that a job of each class takes
+	worked   [host.IO + 1]time.Duration // what those jobs have taken
 	// busyUntil is when its cores are free for the next signing job, by the world's clock.
 	busyUntil time.Duration
 
@@ -202,9 +203,12 @@ func (p *process) Work(class host.Class, job, done func()) {
 		queued, limit = min(max(0, p.busyUntil-p.w.now), 3*ms), limit+p.slowness[host.Sign]
 	default:
 	}
-	p.plan(queued+p.w.upTo(limit/2), func() {
+	before := p.w.upTo(limit / 2)
+	p.plan(queued+before, func() {
 		job()
-		p.plan(p.w.upTo(limit/2), done)
+		after := p.w.upTo(limit / 2)
+		p.worked[class] += before + after
+		p.plan(after, done)
 	})
 }
 
