@@ -187,7 +187,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Repeats of large requests can crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
-- [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
 - [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
@@ -263,6 +262,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](bug-closed-stamp-handed-out.md)
+- [A power cut just after a key was confirmed could keep the last disk from refilling its cell](bug-confirmed-lock-counts-as-lost.md)
 - [A dishonest coordinator could block a request ID for good](bug-coordinator-blocks-an-id.md)
 - [A coordinator ran as the same user as a party on its host](bug-coordinator-shares-partys-user.md)
 - [`--count 0100` made 64 keys](bug-count-read-as-octal.md)
@@ -471,6 +471,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Transit decoded a long list before it counted it, and the gateway outgrew `memory`](bug-transit-long-list-passes-memory.md)
 - [Transit took `INPUT` for `input`, and signed its value](bug-transit-reads-names-in-any-case.md)
 - [One client's bulk `transit/verify` stopped all signing at its gateway](bug-transit-verify-starves-signing.md)
+- [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
 - [One revision that listed two lower cells stopped all making and listing of keys](bug-two-lower-cells-stop-keys.md)
 - [The TypeScript worker could not sign a message whose base64 reads as hex](bug-typescript-worker-refused-as-hex.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)

@@ -163,8 +163,12 @@ func (k *Holder) Succeeded() bool { return k.succession.Succeeded() }
 // Unended reports whether the party is a successor's, and has no sign that the handover has ended. It is a step.
 func (k *Holder) Unended() bool { return k.succession.Unended() }
 
-// Blank reports whether nothing shows the party's disk to be either new or whole. It is a step.
-func (k *Holder) Blank() bool { return k.copier.Blank() != nil }
+// Blank reports whether nothing shows the party's disk to be either new or whole, in one of the two lowest cells. It is a step.
+func (k *Holder) Blank() bool {
+	_, keyCell := k.revision.KeyCell(k.cfg.Self.Cell)
+	second := keyCell && !k.copier.Makes()
+	return k.copier.Blank() != nil || second && !k.copier.Whole()
+}
 
 // PassOver takes its operator's word that a further successor is to take this epoch's place. Unless the handover
 // has ended, the party then helps to end none, and makes no key. It is a step, and calls done once that is on disk.

@@ -11,7 +11,6 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // listIn asks a new coordinator of a cell for a listing.
@@ -109,7 +108,8 @@ func TestALockBesideAStrandedKeyStopsNoListing(t *testing.T) {
 	}
 }
 
-func TestTwoLowerCellsMayBeListedBeforeEitherStarts(t *testing.T) {
+// Operators sign such revisions only offline. The parties cannot tell this from a loss of both cells' disks, with cell 2 behind.
+func TestARestoreMendsTwoLowerCellsThatWereListedBeforeEitherStarted(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -124,7 +124,7 @@ func TestTwoLowerCellsMayBeListedBeforeEitherStarts(t *testing.T) {
 	n.startCell(0)
 	n.startCell(1)
 	n.pass(time.Minute)
-	known.Bug(t, "two-lower-cells-in-two-revisions", second(n.listIn(0)))
+	n.checkRefuses(0, service.KeyInfo{Label: "b"}, "restore")
 	n.restoreOn(n.party(1), n.export(n.cell(2)[0], false), n.party(1).disk)
 	n.checkNamed(0, keys)
 }

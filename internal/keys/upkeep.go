@@ -59,7 +59,7 @@ func (k *Holder) Obstacles() (o status.KeyObstacles) {
 	err := k.copier.MayMake()
 	switch {
 	case err == nil:
-	case !k.copier.Current() || k.store.Marked(store.RestoreUnfinished):
+	case !k.copier.Current() || !k.copier.Whole():
 		o.Refuses = err.Error()
 	default:
 		o.Unsure = err.Error()

@@ -122,6 +122,31 @@ func TestAPartyThatHasLostConfirmedKeysIsNotWhole(t *testing.T) {
 	n.checkNamed(0, keys)
 }
 
+// Its peers' word confirmed the key before its certificate was on this disk. The power then failed, and the peers lost their disks.
+func TestAPartyThatHasOnlyALockOnAConfirmedKeyRefillsItsCell(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	n.storedOnly("b")
+	locked := n.party(1).disk.Snapshot()
+	keys = append(keys, n.create("b")...)
+	n.pass(time.Second)
+	for _, f := range n.party(1).disk.Files() {
+		if strings.HasPrefix(f.Name, confirmedDir+"/") {
+			must(0, locked.Replace(f.Name, must(n.party(1).disk.Read(f.Name))))
+		}
+	}
+	n.wipeAll(n.parties())
+	x := n.restartOn(n.party(1), locked)
+	n.pass(2 * time.Second)
+	if x.store.Uncertified() != 1 || x.Unknown(keys[1].ID) {
+		t.Fatal("the party has more than a lock, or calls the key unknown")
+	}
+	if got := slices.Concat(n.create("a"), n.create("b")); !slices.Equal(got, keys) {
+		t.Fatalf("creating gives %v, and not %v", got, keys)
+	}
+	n.checkNamed(0, keys)
+}
+
 func TestAWipedSuccessorMakesNoKeyAfterASecondHandover(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")

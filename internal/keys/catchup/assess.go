@@ -116,6 +116,7 @@ func (c *Copier) assess() {
 	// Every confirmed key was on this disk and on each peer's. The absent can only have
 	// more if all these have lost some, which is taken to be so when they have none.
 	enough := everyone || completePeers.Len() >= c.cluster.Threshold-1 && c.store.Count() > 0
+	enough = enough && c.store.Uncertified() == 0
 	switch {
 	case !ready || !enough || c.lacking() != nil || !c.Current() || c.Makes() && (!c.Whole() || c.superseded()):
 		c.assurance = wire.Unassured

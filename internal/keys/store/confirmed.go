@@ -51,8 +51,22 @@ func (st *Store) Older() bool {
 	return st.Unlogged() && !slices.ContainsFunc(st.Runs(), func(r *Run) bool { return r.Revision > 0 })
 }
 
-// Missing is the number of runs that the party once confirmed, and does not hold.
-func (st *Store) Missing() int { return len(st.recorded) }
+// Missing is the number of runs that the party once confirmed, and has neither as keys nor as locks.
+func (st *Store) Missing() int { return len(st.recorded) - st.Uncertified() }
+
+// Uncertified is the number of runs that the party once confirmed, and of which it has only a lock. Peers' word
+// can confirm a run before its certificate is on this disk. The lock still holds the labels, and can be finished again.
+func (st *Store) Uncertified() (runs int) {
+	if len(st.recorded) == 0 {
+		return 0
+	}
+	for id := range st.locks {
+		if _, confirmed := st.recorded[id]; confirmed {
+			runs++
+		}
+	}
+	return runs
+}
 
 // Unsettled returns the runs that are unconfirmed, void or junior, in the order of the catalog.
 func (st *Store) Unsettled() []*Run {
@@ -81,7 +95,7 @@ func (st *Store) ConfirmAt(r *Run, rank Rank) {
 
 // MayShow reports whether a client may be told of a run's keys. The rival that a junior one is behind may be among the missing.
 func (st *Store) MayShow(r *Run) bool {
-	return r.Standing() == Confirmed && (r.Rank() == 0 || st.Missing() == 0)
+	return r.Standing() == Confirmed && (r.Rank() == 0 || len(st.recorded) == 0)
 }
 
 // Claim notes that a peer calls a run confirmed. That may be a lie, so it changes no standing.

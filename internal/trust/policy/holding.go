@@ -25,7 +25,7 @@ type Holding struct {
 	Succeeded bool
 	// Awaiting means that it is a successor's, and lacks the certificate of the handover's end.
 	Awaiting bool
-	// Blank means that its disk may have been lost, and with it any sign of a successor or of that end.
+	// Blank means that it is in one of the two lowest cells, and may lack keys. If its disk was lost, so is any sign of a successor or of that end.
 	Blank bool
 }
 

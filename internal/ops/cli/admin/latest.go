@@ -131,7 +131,10 @@ func (l *operatorLink) vetRevision(draft *manifest.Manifest) error {
 			"end the handover, and revise the successor's manifest instead: a coordinator that is removed there is shut out of both epochs\n" +
 			"If the handover cannot end, sign with --offline, and then revise the successor with --predecessor")
 	}
-	return l.signer.own.vet(draft, now)
+	if err := l.signer.own.vet(draft, now); err != nil {
+		return err
+	}
+	return l.vetKeyCells(draft, now, state)
 }
 
 // loadPredecessor returns what a successor's draft builds on: the latest signed revision, and what is in force.
